@@ -44,7 +44,10 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [When a bit flips on an etcd disk](etcd-rot.md), and who may reach a local etcd
 - [What live inputs cost, and who pays](live-inputs.md), and when repeated rollbacks halt a run
 - [Starting a new generation](recovery.md): where a rollback's time goes, the pace of a replay, which workers load the grid, and which deaths are counted
-- [Replicas and forwarding were set aside](replicas-set-aside.md)
+- [Replicas and forwarding were set aside](replicas-set-aside.md) and [merged later](replicas-merged.md); [their runs](runs-with-replicas.md)
+- [Lasting machines](lasting-machines.md): where copies go, when machines leave together
+- [Stores keep the inputs](essentials.md), and [why etcd stays](keeping-etcd.md)
+- [Run folders frozen for tests](frozen-runs.md)
 - [Doing without a store](lost-stores.md)
 - [A new build must reproduce the run](upgrades.md), and [every data folder names its owner](folder-owners.md)
 - [A tick that stands still is always explained](explaining-stalls.md)
@@ -63,6 +66,8 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 **Wildfire**
 
 - [How a fire spreads](fire-spread.md), and [its smoke's coarser grid](smoke-grid.md)
+- [A top speed of influence](top-speed.md) makes arrivals the same at any tick length
+- [Weather files, dates and times](weather-files-and-times.md)
 - [Landscapes are fetched in pages](landscape-pages.md)
 - [Checkpoints drop their runs of zeros](sparse-checkpoints.md), and [ticks pass over blank planes](blank-planes.md)
 
@@ -106,6 +111,10 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 **Wrong answers**
 
 - [Arrival times depended on the length of a tick](bug-arrivals-depend-on-the-tick.md)
+- [Smoke depended on the wind's angle to the grid](bug-smoke-depends-on-direction.md)
+- [Rasters were misread in silence, and a fire that was cut off looked whole](bug-misleading-rasters.md)
+- [The map stated six things that it did not know](bug-map-says-what-it-does-not-know.md)
+- [A flank was up to 3.6 times too intense](bug-flank-intensity.md)
 - [Without TLS, bytes that changed on a link were believed](bug-changed-bytes-on-a-link.md)
 - [`check` passed unsound models](bug-check-passes-unsound-models.md)
 - [A checked upgrade could change ticks that had been published](bug-checked-upgrade.md)

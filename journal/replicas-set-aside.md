@@ -1,7 +1,7 @@
 # Replicas and forwarding were set aside
 
-Commit 1759953 has a whole later tree, with two replicas of each shard, two-hop forwarding, one upload throttle, and many new names. It is in the
-history and not in this tree. It is new protocol that nobody has attacked, and it failed its own tests.
+Commit 1759953 has a whole later tree, with two replicas of each shard, two-hop forwarding, one upload throttle, and many new names. It was left
+out of 897f3e2, since it was new protocol that nobody had attacked, and it failed its own tests. [It has since been merged](replicas-merged.md).
 
 | measured at that tree, or shortly before it | result |
 | --- | --- |
@@ -10,7 +10,7 @@ history and not in this tree. It is new protocol that nobody has attacked, and i
 | forwarding on 300 one-core machines, at tick 450 | a lag of 0.05 s instead of 15.4 s; whole runs still ended 5.8 s behind |
 | the throttle, `storm-120m` at 200 Mbit/s | it kept saving, with 44 to 89 late gaps instead of 4 to 7 |
 
-Its docs/performance.md has the runs. These failed there:
+[runs-with-replicas.md](runs-with-replicas.md) has the runs. These failed there:
 
 - With two replicas, `test_a_random_mixture_while_spares_join` and `test_a_path_stays_cut_through_a_takeover_and_a_rollback`, before their first fault.
   Spares had joined and stayed. [That part of the cause](bug-spares-stay-in-use.md) was in this tree too, and is fixed.

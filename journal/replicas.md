@@ -9,7 +9,7 @@ about a second, because only the leader published.
 A sealed tick is a pure function, so two workers can step the same shard with no agreement between them. The alternatives were estimated, not built:
 a checkpoint to a buddy every 2 s would give a gap of 3 to 5 s, and replaying only the lost ranges from the senders' logs 1.1 to 2.5 s. Neither
 comes near 200 ms. [docs/architecture.md](../docs/architecture.md#two-replicas) describes what was built, and
-[docs/performance.md](../docs/performance.md#two-replicas) has all the runs.
+[docs/performance.md](runs-with-replicas.md#two-replicas) has all the runs.
 
 ## How frames cross between the sides
 
