@@ -7,6 +7,7 @@
 #include <future>
 #include <ranges>
 
+#include "etcd/election_timeout.hpp"
 #include "etcd/exit.hpp"
 #include "etcd/lead.hpp"
 #include "etcd/member_status.hpp"
@@ -195,6 +196,7 @@ class EtcdService final : public supervisor::Service {
 
   bool may_go_on() {
     if (has_been_away() || disk_was_swapped() || is_rotten_ || has_lost_its_socket() || must_step_down()) return false;
+    if (needs_longer_elections()) return false;
     if (has_had_its_turn()) {
       if (!is_taker_) failed_starts_ = kMostFailedStarts;
       return false;
@@ -207,6 +209,13 @@ class EtcdService final : public supervisor::Service {
     if (!cleared_) return false;
     is_rotten_ = must_rejoin();
     return !is_rotten_;
+  }
+
+  bool needs_longer_elections() {
+    if (!election_timeout_.lengthen_if_too_short()) return false;
+    report(fmt::format("sees one election after another fail, as on slow disks, and starts again to give each {} ms",
+                       election_timeout_.value() / 1ms));
+    return true;
   }
 
   bool must_step_down() {
@@ -398,8 +407,10 @@ class EtcdService final : public supervisor::Service {
     if (served_ && takes_a_write(self_)) {
       stuck_for_ = {};
       last_in_company_ = now;
+      election_timeout_.note_write();
       return false;
     }
+    election_timeout_.note_no_write(log().current_term);
     const AllStatuses all = ask_everybody();
     if (is_majority_heard(all)) last_in_company_ = now;
     if (may_be_foreign(all, options_.own_index) || was_restored(all) || is_forked(all, options_.own_index)) return true;
@@ -690,6 +701,7 @@ class EtcdService final : public supervisor::Service {
     // A learner refuses this call.
     if (takes_a_write(self_)) {
       end_joining();  // The answer to its promotion may have come too late.
+      election_timeout_.note_write();
       cleared_ = true;
       is_excused_ = false;
       failed_starts_ = 0;
@@ -736,7 +748,7 @@ class EtcdService final : public supervisor::Service {
         "--listen-metrics-urls=" + options_.listen_metrics_url,
         fmt::format("--initial-cluster={}", fmt::join(peers, ",")), "--initial-cluster-state=" + state,
         fmt::format("--heartbeat-interval={}", protocol::kEtcdHeartbeatInterval / 1ms),
-        fmt::format("--election-timeout={}", protocol::kEtcdElectionTimeout / 1ms), "--pre-vote", "--logger=zap",
+        fmt::format("--election-timeout={}", election_timeout_.value() / 1ms), "--pre-vote", "--logger=zap",
         "--log-level=warn",
         // That check refuses any change for five seconds after a member reconnects. Ours never cost a quorum.
         "--strict-reconfig-check=false",
@@ -794,6 +806,7 @@ class EtcdService final : public supervisor::Service {
   StampMemory memory_;
   EtcdScrubber scrubber_;
   EtcdLead lead_;
+  ElectionTimeout election_timeout_;
   /// The scrubber has found damage, and etcd has been stopped for it.
   bool is_rotten_ = false;
   /// What the database claimed when etcd last was not running.
