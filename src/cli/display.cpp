@@ -120,15 +120,15 @@ std::string summary_line(const cluster::RunStatus& status) {
 std::string status_table(const cluster::RunStatus& status) {
   std::string table = fmt::format(
       "state       {}\ntick        {} of {}\nsaved tick  {}\n{}epoch       {}\nleader      {}\ncells       {}\n"
-      "tick time   {:.1f} ms\nbalance     {:.2f}x\nprotection  {}\n\n{:>7}  {:<20} {:>7} {:>7} {:>9} {:>11}\n",
+      "tick time   {:.1f} ms\nbalance     {:.2f}x\nprotection  {}\n\n{:>7}  {:<20} {:>7} {:>9} {:>11} {:>7}\n",
       state_text(status), tick_text(status.tick), tick_text(status.last_tick), tick_text(status.saved_tick),
       loss_lines(status), status.epoch, status.leader ? fmt::format("coordinator {}", *status.leader) : "none",
-      count_text(status.cells), status.busy_ms, status.balance, protection_text(status), "WORKER", "MACHINE", "SHARD",
-      "CELLS", "BUSY MS", "MEMORY MiB");
+      count_text(status.cells), status.busy_ms, status.balance, protection_text(status), "WORKER", "MACHINE", "CELLS",
+      "BUSY MS", "MEMORY MiB", "SHARD");
   for (const cluster::WorkerStatus& worker : status.workers) {
-    table += fmt::format("{:>7}  {:<20} {:>7} {:>7} {:>9.1f} {:>11}{}\n", worker.id, worker.machine,
-                         worker.shard ? std::to_string(*worker.shard) : "spare", count_text(worker.cells),
-                         worker.busy_ms, worker.memory_bytes / MiB, worker.leaving ? "  leaving" : "");
+    table += fmt::format("{:>7}  {:<20} {:>7} {:>9.1f} {:>11} {:>7}{}\n", worker.id, worker.machine,
+                         count_text(worker.cells), worker.busy_ms, worker.memory_bytes / MiB,
+                         worker.shard ? std::to_string(*worker.shard) : "spare", worker.leaving ? "  leaving" : "");
   }
   return table;
 }
