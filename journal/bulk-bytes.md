@@ -57,7 +57,8 @@ between ticks. Once a checkpoint is overdue they may go at any time, except whil
 | give the quorum to whichever stores are quickest | It needs a rank for every copy at every moment, and two remote stores can take a chunk that a local store should have had. |
 | **one throttle: the quorum first, and a deadline** | See below. |
 
-`UploadThrottle` has three rules, for paced and unpaced runs alike.
+`UploadThrottle`, in commit 1759953, has three rules, for paced and unpaced runs alike. Today's uploader takes only the order of the first: the quorum, then the last copies. The deadline
+of 25 s was not kept, because the leader evicts a worker whose upload is 15 s in arrears.
 
 1. The two copies that make a quorum are spread over the first half of the upload's time, and the third copies over the second half. A copy on the worker's own machine is always among
    the first two, so the network carries one copy in each half, at the same rate as before, and the tick is saved in half the time. The two other stores take turns to be last.
@@ -83,7 +84,7 @@ fetches them itself, but not while uploads of that checkpoint are still arriving
 A window of a single part used to shrink on every slow round trip, so jitter alone kept it at its least size, and a repair in the simulator missed its deadline. It now shrinks
 only if the last eight trips were all slow.
 
-## Repairs have a least rate
+## A least rate for repairs
 
 In seed 1924 the last checkpoint's missing copies took over a minute. Answers to queries, which have no window, kept 1 to 2 s of queue on two links of 100 Mbit/s.
 A window shrinks whoever has filled the queue, so each repair moved 16 KiB in a round trip, which is about 10 KB a second. The stores also took each other for silent, and one
@@ -98,7 +99,11 @@ repaired the older checkpoint first. We suspected those two, but they were sympt
 | **a request for at least 64 KiB every 100 ms, for all sources together** | 12 s |
 
 Each change makes the seed run differently, so these figures are rough. `repair_rate_test.cpp` isolates the effect: behind a queue of 0.2 or 1.5 s, 4 MB took 49 and 99 s,
-and now takes 6 and 10 s. On an idle link nothing changes. One such part takes 5 ms at 100 Mbit/s, which is within the window's target.
+and with that rule 6 and 10 s. On an idle link nothing changes. One such part takes 5 ms at 100 Mbit/s, which is within the window's target.
+
+**That rule is only in commit 1759953.** Today's fetcher has [another fix of the same symptom](bug-slow-repair-on-a-slow-link.md): the newest checkpoint first, and a window of 64 KiB once a copy is 10 s overdue.
+It is slower behind traffic that does not yield, where the same 4 MB take 20 and 86 s. But it bounds its own queue, whereas a least rate of 640 KiB a second asks for more than a link under 5 Mbit/s can carry.
+A rule that does both would have to measure the link first, and has not been tried.
 
 ## How much code there is
 

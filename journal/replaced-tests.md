@@ -273,7 +273,7 @@ The reader wrote none of the changes from b246a04 to f9dfb13, nor 996ffc8. The r
 
 **Seed 1924 failed `progress` at f9dfb13**, with or without these changes. No machine is slow in it. The last checkpoint takes 23 s to save, and its missing
 copies take another 59 s: stores call each other silent and change sources, and the lagging one fetches the previous checkpoint first.
-The cause was a starved window, which [is fixed](bulk-bytes.md#repairs-have-a-least-rate).
+The cause was a starved window, which [is fixed](bulk-bytes.md#a-least-rate-for-repairs).
 
 
 ## The memory trial, and the trial of bad memory
