@@ -125,7 +125,7 @@ class KernelOf final : public Kernel {
       input.refuse("this model takes no live inputs");
     } else if constexpr (std::is_void_v<decltype(model_.add_input(input, tick))>) {
       explaining("add_input()", [&] { model_.add_input(input, tick); });
-      return IgnitionSite{.tick = tick};
+      return IgnitionSite{.tick = tick, .bounds = {}};
     } else {
       return explaining("add_input()", [&] { return model_.add_input(input, tick); });
     }

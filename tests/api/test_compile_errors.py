@@ -44,10 +44,15 @@ MISTAKES = {
 }
 
 
-def compile_model(folder, text):
+def compile_model(folder, text, *options):
     (folder / "model.cpp").write_text(text)
     command = ["c++", "-std=c++20", "-fsyntax-only", "-Wno-psabi", f"-I{ROOT / 'include'}", folder / "model.cpp"]
-    return subprocess.run(command, capture_output=True, text=True, timeout=300)
+    return subprocess.run([*command, *options], capture_output=True, text=True, timeout=300)
+
+
+def test_the_example_compiles_without_a_warning(tmp_path):
+    result = compile_model(tmp_path, EXAMPLE, "-Wall", "-Wextra", "-Werror")
+    assert result.returncode == 0, result.stderr
 
 
 def test_a_final_model_with_a_float_in_its_message_compiles(tmp_path):

@@ -139,7 +139,7 @@ def test_alert_rules():
 
 
 def test_prometheus_scrapes_every_role_and_has_all_that_dashboard_and_alerts_ask_for(scratch, machines):
-    cluster = machines(steady_fire(ticks=1_000_000).write(scratch), 3, tick_ms=20, open_metrics=True)
+    cluster = machines(steady_fire(ticks=1_000_000).write(scratch), 3, tick_ms=20, open_metrics=True, gateways=None)
     cluster.start(0, 1, 2)
     cluster.await_tick(0, "saved_tick")
     shutil.copy(DEPLOY / "prometheus/alerts.yml", scratch)
@@ -159,7 +159,7 @@ def test_prometheus_scrapes_every_role_and_has_all_that_dashboard_and_alerts_ask
     words = ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", f"--web.listen-address={address}"]
     with subprocess.Popen(["prometheus", *words], cwd=scratch, stderr=subprocess.DEVNULL) as server:
         try:
-            eventually("2 gateways, 2 coordinators and 3 of each other role", lambda: len(query("up == 1") or []) == 13)
+            eventually("2 coordinators and 3 of each other role", lambda: len(query("up == 1") or []) == 14)
             for expression in expressions:
                 eventually(expression, lambda: query(expression.replace("$__rate_interval", "1m")))
             for metric in set(re.findall(r"tickgrid_\w+", (scratch / "alerts.yml").read_text())):

@@ -51,10 +51,10 @@ def test_gateways_name_each_other(pair):
     assert [gateway.status()["other_gateways"] for gateway in (pair.second, pair.gateway)] == [[url] for url in urls]
 
 
-def test_init_puts_two_gateways_in_two_zones(tmp_path):
+def test_init_takes_the_gateways_from_the_zones_in_turn(tmp_path):
     zones = ["--zone", "a=n[1-2]", "--zone", "b=n[3-4]"]
     assert tickgrid("init", TINY, "--dir", tmp_path, "--machines", "n[1-4]", *zones).returncode == 0
-    assert tomllib.loads((tmp_path / "cluster.toml").read_text())["machines"]["gateways"] == ["n1", "n3"]
+    assert tomllib.loads((tmp_path / "cluster.toml").read_text())["machines"]["gateways"] == ["n1", "n3", "n2"]
 
 
 def test_only_the_other_gateways_pages_have_cross_origin_access(pair):
@@ -137,7 +137,7 @@ def test_up_prints_every_tick_and_ends_though_its_first_gateway_is_frozen(up, re
 
 
 def test_over_tls_with_a_token_as_its_file_has_it_and_the_first_gateway_frozen(machines, tmp_path):
-    cluster = machines(steady_fire(ticks=1_000_000).write(tmp_path), 4, tick_ms=20)
+    cluster = machines(steady_fire(ticks=1_000_000).write(tmp_path), 4, tick_ms=20, gateways=None)
     cluster.start(0, 1, 2, 3)
     cluster.await_tick(5)
     token = (cluster.credentials / "operator.token").read_text()

@@ -1,5 +1,6 @@
 """What the commands show of a model that is not one of the bundled ones."""
 
+import json
 import subprocess
 from pathlib import Path
 
@@ -20,6 +21,10 @@ def frost(*words):
     result = subprocess.run([program, *words], capture_output=True, text=True, timeout=TIMEOUT_S)
     assert result.returncode == 0, result.stderr
     return result
+
+
+def test_a_negative_total_wraps_around(scenario):
+    assert json.loads(frost("reference", scenario, "--ticks=1").stdout)["totals"] == {"celsius": 2**64 - 3}
 
 
 def test_check_shows_its_progress(scenario):

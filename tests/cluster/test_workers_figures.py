@@ -22,7 +22,7 @@ def test_the_workers_of_a_paused_run_show_their_cells(up, tmp_path, what):
     scenario = steady_fire(1_000_000).write(tmp_path)
     cluster = up(scenario, 2, tick_ms=50)
     cluster.await_tick(1)
-    cluster.gateway.insist("POST", "/v1/pause")
+    cluster.gateway.request_with_retries("POST", "/v1/pause")
     at_rest(cluster)
     if what == "the run restarts":
         cluster.up.send_signal(signal.SIGINT)

@@ -16,7 +16,7 @@ def test_a_survivor_that_was_behind_is_noticed_though_most_stores_are_old(three_
     cluster.crash()
     for number in (0, 1):
         shutil.copytree(cluster.data(number) / "store", tmp_path / f"backup-{number}")
-    shutil.copytree(cluster.data(2), tmp_path / "behind")
+    shutil.copytree(cluster.data(2), tmp_path / "behind", ignore=shutil.ignore_patterns("*.tmp"))
     cluster.start(0, 1, 2)
     cluster.await_tick(0)
     add_input(cluster, EARLY)
