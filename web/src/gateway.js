@@ -13,6 +13,8 @@ const PROBE_INTERVAL_MS = 200;
 /** A gateway sends something on a quiet stream every 2 s, unless it is waiting for a store. */
 const STREAM_SILENCE_MS = 15_000;
 const STREAMS_FOLLOWED = 2;
+/** These refuse an input itself, and for good with that key. The others, such as 401, refuse only one attempt. */
+export const VERDICTS = [400, 409, 413];
 
 /** The gateways' base URLs. The one that answered last is first. */
 let gateways = [""];

@@ -1,10 +1,8 @@
 // Inputs on their way. Each is sent with one key until its fate is known, and none overtakes another.
 import { notice } from "./dom.js";
-import { post, sleep } from "./gateway.js";
+import { post, sleep, VERDICTS } from "./gateway.js";
 
 const RETRY_MS = 1000;
-/** These refuse an input itself, and for good with that key. The others, such as 401, refuse only one attempt. */
-const VERDICTS = [400, 409, 413];
 
 async function deliver(input, onDoubt) {
   const headers = { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
