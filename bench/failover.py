@@ -7,7 +7,9 @@ first fault. Further options, such as --forecasters or --out, go to measure.py.
 """
 
 import sys
+from collections.abc import Iterator
 
+from harness.documents import Document
 from harness.figures import LATE_GAP_MS
 from harness.local import ROOT
 from measure import does_not_count, measure_and_print
@@ -16,7 +18,7 @@ RUN = "--workers 12 --threads 2 --replicas 2 --gateways 2 --input-every 1"
 FAULTS = ["kill:worker@400", "freeze:worker@520+5", "freeze:leader@640", "freeze:etcd_leader@740"]
 
 
-def failures(found):
+def failures(found: Document) -> Iterator[str]:
     if does_not_count(found):
         yield "the run does not count"
     if late := found["gap_ms"]["all"]["late"]:
@@ -27,9 +29,10 @@ def failures(found):
         yield f"{found['unprotected_before_faults']} shards were unprotected before the first fault"
 
 
-def main():
+def main() -> int:
     if {"-h", "--help"} & set(sys.argv):
-        return print(__doc__)
+        print(__doc__)
+        return 0
     words = [str(ROOT / "scenarios/storm-60m.toml"), *RUN.split(), *(f"--fault={fault}" for fault in FAULTS)]
     failed = "; ".join(failures(measure_and_print(words + sys.argv[1:])))
     print(f"FAILED: {failed}" if failed else "passed")

@@ -14,10 +14,13 @@ import sys
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from harness import golden
+from harness.documents import Document
+from harness.gateway import Gateway
 from harness.local import TICKGRID, victim
 from harness.loopback import LoopbackCluster, metrics_of
 from harness.network import Network
@@ -29,7 +32,7 @@ REACH_IN_REGIONS = 5
 SAMPLED_WORKERS = 40
 
 
-def parse(words):
+def parse(words: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     add = parser.add_argument
     add("--machines", type=int, required=True, help="each has a store and its workers; three more run the other roles")
@@ -41,12 +44,13 @@ def parse(words):
     add("--timeout", type=float, default=90, metavar="SECONDS", help="for each stage")
     add("--dir", help="keep the machines' folders here; by default they are in memory, since all share one disk")
     add("--tickgrid", default=TICKGRID, metavar="PROGRAM", help="the build to measure")
-    options, options.for_init = parser.parse_known_args(words)
+    options, others = parser.parse_known_args(words)
+    options.for_init = others
     options.workers = options.machines * options.workers_per_machine
     return options
 
 
-def scenario_text(shards):
+def scenario_text(shards: int) -> str:
     """One round fire that grows and drifts, so that the balancer keeps moving ranges."""
     region = 64 * math.sqrt(TILES_PER_SHARD)
     radius = round(region * math.sqrt(shards / math.pi))
@@ -61,17 +65,17 @@ def scenario_text(shards):
 class Stages:
     """Follows the tick stream, and prints how long each stage of the run took."""
 
-    def __init__(self, gateway, timeout_s):
-        self.records = []
+    def __init__(self, gateway: Gateway, timeout_s: float) -> None:
+        self.records: list[Document] = []
         self._gateway = gateway
         self._timeout_s = timeout_s
         threading.Thread(target=self._follow, daemon=True).start()
 
-    def _follow(self):
+    def _follow(self) -> None:
         for _, record in self._gateway.ticks(replays=True):
             self.records.append(record)
 
-    def wait_for(self, stage, is_reached):
+    def wait_for(self, stage: str, is_reached: Callable[[Document], bool]) -> None:
         """Waits for a record, among those still to come, of which `is_reached` is true."""
         began_s, seen = time.monotonic(), len(self.records)
         while not any(map(is_reached, self.records[seen:])):
@@ -87,7 +91,7 @@ class Stages:
         )
 
 
-def sockets_of(pid):
+def sockets_of(pid: int) -> int:
     count = 0
     for descriptor in Path(f"/proc/{pid}/fd").iterdir():
         with suppress(FileNotFoundError):
@@ -95,10 +99,10 @@ def sockets_of(pid):
     return count
 
 
-def counters_of(process):
+def counters_of(process: Document) -> dict[str, float]:
     metrics = metrics_of(process)
 
-    def total(prefix):
+    def total(prefix: str) -> float:
         return sum(value for name, value in metrics.items() if name.startswith(prefix))
 
     return {
@@ -111,7 +115,7 @@ def counters_of(process):
     }
 
 
-def measure(cluster, stages, seconds):
+def measure(cluster: LoopbackCluster, stages: Stages, seconds: float) -> None:
     """Prints a table of the roles. Where a role has several processes, each figure is their median."""
     leader = victim(cluster, "coordinator")
     workers = cluster.processes("worker")
@@ -129,11 +133,11 @@ def measure(cluster, stages, seconds):
     ticks_a_second = (last["tick"] - first["tick"]) / (time.monotonic() - began_s)
     after = {role: [counters_of(process) for process in processes] for role, processes in roles.items()}
 
-    def rate(role, name):
+    def rate(role: str, name: str) -> float:
         pairs = zip(before[role], after[role])
         return statistics.median((new[name] - old[name]) / (new["at_s"] - old["at_s"]) for old, new in pairs)
 
-    def median(processes, figure):
+    def median(processes: list[Document], figure: Callable[[int], float]) -> float:
         return statistics.median(figure(process["pid"]) for process in processes)
 
     print("| role | messages a second | sockets | resident MiB | event loop, CPU ms a second |\n" + "| --- " * 5 + "|")
@@ -153,14 +157,14 @@ def measure(cluster, stages, seconds):
     )
 
 
-def lose_the_leader(cluster, stages):
+def lose_the_leader(cluster: LoopbackCluster, stages: Stages) -> None:
     """Its whole machine goes, with a member of etcd. Otherwise it would be restarted before a standby took over."""
     cluster.destroy([victim(cluster, "coordinator")["address"].partition(":")[0]])
     sealed = cluster.gateway.status()["runnable_tick"]
     stages.wait_for("takeover, until a tick that the next leader sealed", lambda record: record["tick"] > sealed + 1)
 
 
-def lose_a_shard(cluster, stages):
+def lose_a_shard(cluster: LoopbackCluster, stages: Stages) -> None:
     workers = [worker for worker in cluster.gateway.status()["workers"] if not worker["spare"]]
     shard = workers[len(workers) // 2]["shard"]
     cluster.destroy([worker["machine"] for worker in workers if worker["shard"] == shard])
@@ -171,7 +175,7 @@ def lose_a_shard(cluster, stages):
     )
 
 
-def exercise(cluster, options):
+def exercise(cluster: LoopbackCluster, options: argparse.Namespace) -> list[Document]:
     stages = Stages(cluster.gateway, options.timeout)
     began_s = time.monotonic()
     cluster.start()
@@ -188,7 +192,7 @@ def exercise(cluster, options):
     return list(stages.records)
 
 
-def main():
+def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     options = parse(sys.argv[1:])
     with ExitStack() as stack:

@@ -15,13 +15,14 @@ import time
 from contextlib import ExitStack
 
 from harness import golden
+from harness.documents import Document
 from harness.local import TICKGRID, LocalCluster, victim
 
 # A client hears of a save a tick or two after it is made, and each save takes a little longer or shorter than the last.
 TICKS_BEFORE_A_SAVE = 3
 
 
-def parse(words):
+def parse(words: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     add = parser.add_argument
     add("scenario", help="one that has a file in tests/golden")
@@ -30,20 +31,23 @@ def parse(words):
     add("--kill-from", type=int, required=True, metavar="TICK", help="the kill comes at the next such --moment")
     add("--moment", choices=["midway", "before-save"], required=True, help="in the time between two saves")
     add("--tickgrid", default=TICKGRID, metavar="PROGRAM", help="the build to measure")
-    options, options.for_up = parser.parse_known_args(words)
+    options, others = parser.parse_known_args(words)
+    options.for_up = others
     return options
 
 
-def has_come(moment, records):
+def has_come(moment: str, records: list[Document]) -> bool:
     """Goes by the age of the saved tick, which is compared with its age just before and just after the last save."""
     ages = [record["tick"] - record["saved_tick"] for record in records]
     oldest, youngest = [(age, following) for age, following in zip(ages, ages[1:]) if following < age][-1]
     return ages[-1] == (oldest + youngest) // 2 if moment == "midway" else ages[-1] >= oldest - TICKS_BEFORE_A_SAVE
 
 
-def follow_until_recovered(cluster, options):
+def follow_until_recovered(cluster: LocalCluster, options: argparse.Namespace) -> tuple[list[Document], list[Document]]:
     """The records from before the rollback, and those after it through the first new tick. Each has its time."""
-    before, after, killed = [], [], False
+    before: list[Document] = []
+    after: list[Document] = []
+    killed = False
     for at_s, record in cluster.gateway.ticks(check=cluster.check, replays=True):
         if record["tick"] < options.paced_from:
             continue
@@ -54,9 +58,10 @@ def follow_until_recovered(cluster, options):
         if not killed and record["tick"] >= options.kill_from and has_come(options.moment, before):
             os.kill(victim(cluster, "worker")["pid"], signal.SIGKILL)
             killed = True
+    sys.exit("The run ended before it had recovered.")
 
 
-def describe(started_s, before, after):
+def describe(started_s: float, before: list[Document], after: list[Document]) -> str:
     gaps_ms = [1000 * (second["at_s"] - first["at_s"]) for first, second in zip(before, before[1:])]
     saves_ms = [
         round(1000 * (second["at_s"] - before[second["saved_tick"] - before[0]["tick"]]["at_s"]))
@@ -75,13 +80,13 @@ def describe(started_s, before, after):
     )
 
 
-def main():
+def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     options = parse(sys.argv[1:])
     with ExitStack() as stack:
         folder = stack.enter_context(tempfile.TemporaryDirectory())
 
-        def start(*more):
+        def start(*more: object) -> LocalCluster:
             cluster = LocalCluster(
                 options.scenario, options.workers, folder, [*options.for_up, *more], options.tickgrid
             )

@@ -11,13 +11,13 @@ import tempfile
 from pathlib import Path
 
 
-def output(*command, **how):
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, **how).stdout
+def output(*command: str | Path, cwd: str | None = None) -> str:
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, cwd=cwd).stdout
 
 
-def binaries_by_source():
+def binaries_by_source() -> dict[str, str]:
     """From apt's local lists. The Go source code is in the packages that end in -dev or -src, so those come first."""
-    binaries = {}
+    binaries: dict[str, list[str]] = {}
     for paragraph in output("apt-cache", "dumpavail").split("\n\n"):
         if fields := dict(re.findall(r"^(Package|Source): (\S+)", paragraph, re.MULTILINE)):
             binaries.setdefault(fields.get("Source", fields["Package"]), []).append(fields["Package"])
@@ -27,14 +27,14 @@ def binaries_by_source():
     }
 
 
-def notice_of(binary):
+def notice_of(binary: str) -> str:
     with tempfile.TemporaryDirectory() as folder:
         output("apt-get", "download", "-qq", binary, cwd=folder)
         output("dpkg-deb", "--extract", *Path(folder).glob("*.deb"), folder)
         return Path(folder, "usr/share/doc", binary, "copyright").read_text().strip()
 
 
-def main():
+def main() -> None:
     built_using = output("dpkg-query", "--show", "--showformat=${Built-Using}", "etcd-server")
     binaries = binaries_by_source()
     print("The licence notices of the libraries in etcd, from the Debian source packages that it was built from.")

@@ -1,7 +1,9 @@
 """What faults cost, from annotated tick records that carry `unix_s`, and from what monitors.py keeps."""
 
 import math
+from typing import Optional
 
+from .documents import Document, SentInput
 from .figures import LAST_STARTUP_TICK, LATE_GAP_MS, spread
 
 LONG_GAP_MS = 150
@@ -12,12 +14,14 @@ LAG_TREND_S = (20, 25)
 TOGETHER_S = 1
 
 
-def after_fault(ticks, unix_s, period_ms, next_fault_s=math.inf):
+def after_fault(
+    ticks: list[Document], unix_s: float, period_ms: float, next_fault_s: float = math.inf
+) -> Optional[Document]:
     """The figures of the gaps that end after this fault, and begin before the next. None unless it came in the run."""
     if not ticks[0]["unix_s"] <= unix_s < ticks[-1]["unix_s"]:
         return None
 
-    def gaps_until(end_s):
+    def gaps_until(end_s: float) -> list[Document]:
         pairs = zip(ticks, ticks[1:])
         return [tick for before, tick in pairs if tick["unix_s"] > unix_s and before["unix_s"] < end_s]
 
@@ -40,7 +44,7 @@ def after_fault(ticks, unix_s, period_ms, next_fault_s=math.inf):
     return found
 
 
-def protection_after(changes, unix_s, next_fault_s):
+def protection_after(changes: list[Document], unix_s: float, next_fault_s: float) -> Document:
     """The most shards that were unprotected before the next fault, and how long after this one none was any more."""
     before = [change for change in changes if change["unix_s"] <= unix_s][-1:]
     during = before + [change for change in changes if unix_s < change["unix_s"] < next_fault_s]
@@ -55,7 +59,7 @@ def protection_after(changes, unix_s, next_fault_s):
     }
 
 
-def unprotected_in_quiet(changes, first_fault_s):
+def unprotected_in_quiet(changes: list[Document], first_fault_s: float) -> Optional[int]:
     """The most shards that were unprotected from the end of start-up until the first fault."""
     quiet = [change for change in changes if change["unix_s"] < first_fault_s]
     at_start = [change for change in quiet if change["tick"] <= LAST_STARTUP_TICK + 1][-1:]
@@ -63,13 +67,15 @@ def unprotected_in_quiet(changes, first_fault_s):
     return max((change["unprotected_shards"] for change in at_start + later), default=None)
 
 
-def input_delays(ticks, inputs):
+def input_delays(ticks: list[Document], inputs: list[SentInput]) -> list[tuple[float, float]]:
     """(when it was sent, the milliseconds until its tick arrived) for each input that showed."""
     arrivals = {tick["tick"]: tick["unix_s"] for tick in ticks}
     return [(sent_s, (arrivals[tick] - sent_s) * 1000) for sent_s, tick in inputs if tick in arrivals]
 
 
-def of_run(ticks, period_ms, faults, changes, inputs):
+def of_run(
+    ticks: list[Document], period_ms: float, faults: list[Document], changes: list[Document], inputs: list[SentInput]
+) -> Document:
     """A fault is {"what", "victims", "unix_s"}. Those that came outside the run are left out."""
     faults = [fault for fault in faults if ticks[0]["unix_s"] <= fault["unix_s"] < ticks[-1]["unix_s"]]
     faults.sort(key=lambda fault: fault["unix_s"])
@@ -79,7 +85,9 @@ def of_run(ticks, period_ms, faults, changes, inputs):
         end_s = min((other["unix_s"] for other in faults if other["unix_s"] > began_s + TOGETHER_S), default=math.inf)
         # An input that was on its way when the fault came belongs to it too.
         met = [delay for sent_s, delay in delays if sent_s + delay / 1000 > began_s and sent_s < end_s]
-        figures = {**after_fault(ticks, began_s, period_ms, end_s), **protection_after(changes, began_s, end_s)}
+        figures = after_fault(ticks, began_s, period_ms, end_s)
+        assert figures is not None
+        figures.update(protection_after(changes, began_s, end_s))
         found.append({**fault, **figures, "worst_input_delay_ms": max(met, default=None)})
     first_fault_s = faults[0]["unix_s"] if faults else math.inf
     return {
@@ -96,9 +104,9 @@ def of_run(ticks, period_ms, faults, changes, inputs):
     }
 
 
-def describe_gap(gap):
+def describe_gap(gap: Document) -> str:
     return f"{gap['gap_ms']:.0f} ms before tick {gap['tick']}, which came at Unix time {gap['unix_s']:.3f}"
 
 
-def describe_protection(changes):
+def describe_protection(changes: list[Document]) -> str:
     return ", ".join(f"{change['unprotected_shards']} from tick {change['tick']}" for change in changes) or "unknown"

@@ -5,9 +5,11 @@ import math
 import os
 import signal
 import subprocess
+from collections.abc import Iterable
 from contextlib import closing
 from pathlib import Path
 
+from .documents import Document
 from .gateway import Gateway
 from .local import TICKGRID, TIED_TO_US, listed_processes, send_signal
 
@@ -15,7 +17,7 @@ from .local import TICKGRID, TIED_TO_US, listed_processes, send_signal
 HEADS = 3
 
 
-def metrics_of(process):
+def metrics_of(process: Document) -> dict[str, float]:
     """The process's metrics, by their names and labels."""
     with closing(http.client.HTTPConnection(process["metrics"], timeout=30)) as connection:
         connection.request("GET", "/metrics")
@@ -26,11 +28,13 @@ def metrics_of(process):
 class LoopbackCluster:
     """Make it inside a network of its own, because it uses fixed ports and may take all the others."""
 
-    def __init__(self, scenario, machines, folder, options=(), program=TICKGRID):
+    def __init__(
+        self, scenario: Path, machines: int, folder: Path, options: Iterable[object] = (), program: str = TICKGRID
+    ) -> None:
         self._program = program
         self._folder = Path(folder)
         self._names = [f"127.1.{number // 250}.{1 + number % 250}" for number in range(HEADS + machines)]
-        self._nodes = {}
+        self._nodes: dict[str, subprocess.Popen[bytes]] = {}
         heads = ",".join(self._names[:HEADS])
         layout = ["--machines", ",".join(self._names), "--no-workers", heads, "--no-store", heads]
         command = [program, "init", scenario, "--dir", self._folder / "cluster", *layout, *options]
@@ -39,14 +43,14 @@ class LoopbackCluster:
         self.gateway = (
             Gateway(
                 f"https://{self._names[0]}:8700",
-                secrets / "authority.pem",
+                str(secrets / "authority.pem"),
                 (secrets / "operator.token").read_text().strip(),
             )
             if secrets.exists()
             else Gateway(f"http://{self._names[0]}:8700")
         )
 
-    def start(self):
+    def start(self) -> None:
         """Each machine is bound to one core. The heads share a sixth of the cores, which the others leave alone."""
         cores = sorted(os.sched_getaffinity(0))
         for_heads, for_others = cores[: math.ceil(len(cores) / 6)], cores[len(cores) // 6 + 1 :] or cores
@@ -57,17 +61,17 @@ class LoopbackCluster:
                 node = [self._program, "node", self._folder / "cluster", "--name", name, "--data", self._folder / name]
                 # Linux shares a busy core among sessions, so in ours a head would get only a thousandth of our share.
                 self._nodes[name] = subprocess.Popen(
-                    [*TIED_TO_US, *bound, *node],
+                    [*TIED_TO_US, *bound, *map(str, node)],
                     stdin=subprocess.DEVNULL,
                     stdout=output,
                     stderr=output,
                     start_new_session=number < HEADS,
                 )
 
-    def processes(self, role):
+    def processes(self, role: str) -> list[Document]:
         return [process for name in self._nodes for process in listed_processes(self._folder / name, role)]
 
-    def destroy(self, names):
+    def destroy(self, names: list[str]) -> None:
         """Kills the machines' processes. All are frozen first, so that none reacts to the loss of the others."""
         nodes = [self._nodes.pop(name) for name in names]
         send_signal([node.pid for node in nodes], signal.SIGSTOP)
@@ -77,5 +81,5 @@ class LoopbackCluster:
         for node in nodes:
             node.wait()
 
-    def close(self):
+    def close(self) -> None:
         self.destroy(list(self._nodes))

@@ -5,9 +5,11 @@ import time
 import uuid
 from contextlib import suppress
 from dataclasses import replace
+from typing import Optional
 
+from .documents import Document, SentInput
 from .figures import LAST_STARTUP_TICK
-from .gateway import UNREACHABLE, Refused
+from .gateway import UNREACHABLE, Gateway, Gateways, Refused
 
 POLL_EVERY_S = 0.2
 REQUEST_TIMEOUT_S = 1
@@ -22,11 +24,11 @@ INPUT_TIMEOUT_S = 10
 class ProtectionMonitor:
     """Keeps each change in the number of unprotected shards, and in the generation, which a rollback raises."""
 
-    def __init__(self, gateways):
+    def __init__(self, gateways: Gateways) -> None:
         self._gateways = gateways
-        self.changes = []
+        self.changes: list[Document] = []
 
-    def run(self, over):
+    def run(self, over: threading.Event) -> None:
         last = None
         while not over.wait(POLL_EVERY_S):
             with suppress(*UNREACHABLE):
@@ -40,22 +42,23 @@ class ProtectionMonitor:
 class InputSender:
     """Sends an input at regular times, whether or not the one before has been answered."""
 
-    def __init__(self, gateways, ticks, last_tick, every_s):
+    def __init__(self, gateways: Gateways, ticks: list[Document], last_tick: int, every_s: Optional[float]) -> None:
         """`ticks` is the list to which the timing client appends."""
         self._gateways, self._ticks, self._last_tick, self._every_s = gateways, ticks, last_tick, every_s
-        self.inputs = []  # [Unix time of sending, the tick that it was bound to or None]
+        self.inputs: list[SentInput] = []
 
-    def run(self, over):
+    def run(self, over: threading.Event) -> None:
         while self._every_s and not over.wait(self._every_s):
             if self._ticks and LAST_STARTUP_TICK < self._ticks[-1]["tick"] < self._last_tick - TICKS_WITHOUT_INPUTS:
                 self.inputs.append([time.time(), None])
                 threading.Thread(target=self._send, args=[self.inputs[-1], over], daemon=True).start()
 
-    def _send(self, entry, over):
+    def _send(self, entry: SentInput, over: threading.Event) -> None:
         """Another gateway gets the input too, under the same key, as soon as it is ahead of those that have it."""
-        key, asked = uuid.uuid4().hex, set()
+        key = uuid.uuid4().hex
+        asked: set[str] = set()
 
-        def send_to(gateway):
+        def send_to(gateway: Gateway) -> None:
             with suppress(*UNREACHABLE, Refused):
                 entry[1] = replace(gateway, timeout_s=INPUT_TIMEOUT_S).add_input(INERT_INPUT, key)
             asked.remove(gateway.url)
