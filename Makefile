@@ -6,9 +6,10 @@ BUILD_PACKAGES := g++ cmake ninja-build ccache etcd-server libboost1.81-dev libb
   libboost-url1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libssl-dev libtomlplusplus-dev libxxhash-dev \
   libhowardhinnant-date-dev liblz4-dev libstb-dev python3-gdal curl $(NODE_PACKAGES)
 TEST_PACKAGES := libgmock-dev libgtest-dev librapidcheck-dev python3-numpy python3-pytest python3-pytest-xdist \
-  python3-pytest-timeout golly spin iproute2 openssl nftables prometheus strace systemd chromium python3-jsonschema python3-pil gdal-bin python3-xarray
+  python3-pytest-timeout golly spin iproute2 openssl nftables prometheus strace systemd chromium python3-jsonschema python3-pil gdal-bin python3-xarray \
+  python3-matplotlib
 FORMAT_PACKAGES := git clang-format-16 black
-LINT_PACKAGES := git clang-tidy-16 python3-pyflakes
+LINT_PACKAGES := git clang-tidy-16 python3-pyflakes mypy
 SANITIZER_PACKAGES := clang-16 libclang-rt-16-dev llvm-16
 SLURM_PACKAGES := slurm-wlm
 BENCH_PACKAGES := python3 python3-matplotlib iproute2
@@ -20,14 +21,22 @@ CORES := $(shell nproc)
 JOBS ?= $(shell awk '/^MemAvailable/ { n = int($$2 / 1572864); print (n < 1 ? 1 : n < $(CORES) ? n : $(CORES)) }' /proc/meminfo)
 # A local cluster is a dozen processes or more.
 CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
-# Those that force no moves spend most of their time waiting.
-IDLE_CLUSTERS ?= $(shell echo $$(( $(CLUSTERS) * 3 / 2 )))
+# Those of the fault tests and the known issues spend most of their time waiting.
+WAITING_CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
+# A prefix for the tests that only compute. With it, .ci/run gives them only the processor time that others leave.
+WHEN_IDLE ?=
+# Those of tests/faults/README.md that `make test` leaves out.
+OTHER_FAULT_CONFIGURATIONS := defaults replicas indirect
+# By default pytest-xdist deals tests out in batches, and ends by waiting for whoever drew the long ones.
+ONE_BY_ONE := --dist loadgroup
 
 sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
 CXX_SOURCES = $(call sources,'*.cpp' '*.hpp')
 PYTHON_SOURCES = $(call sources,'*.py')
 
-.PHONY: build package demo test test-build test-unit test-spec test-cluster test-known-issues test-planted test-slurm asan tsan fuzz format format-check lint bench-packages clean
+.PHONY: build package demo check test test-build test-unit test-spec test-cluster test-faults-others test-known-issues \
+  test-planted test-slurm asan asan-build tsan tsan-build fuzz fuzz-build format format-check lint lint-quick \
+  lint-clang lint-odr ci-packages bench-packages clean
 .NOTPARALLEL:
 
 build:
@@ -41,19 +50,27 @@ package: build
 demo: build
 	@tools/demo
 
-test: test-unit test-spec test-cluster
+check: lint-quick test-unit
+
+test: test-unit test-spec test-faults-restless test-cluster
 
 test-build:
 	@tools/install $(BUILD_PACKAGES) $(TEST_PACKAGES)
 	@cmake --preset release --log-level=WARNING >/dev/null
 	ninja -C build -j$(JOBS)
 
-test-unit: test-build
-	ctest --preset release -j$(JOBS)
+test-unit: release-ctest-real-time release-ctest-computing
+release-ctest-real-time release-ctest-computing: test-build
+
+%-ctest-real-time:
+	ctest --preset $* -j$(CLUSTERS) --label-regex real_time
+
+%-ctest-computing:
+	$(WHEN_IDLE) ctest --preset $* -j$(JOBS) --label-exclude real_time
 
 test-spec:
 	@tools/install gcc $(TEST_PACKAGES)
-	$(PYTHON) -m pytest tests/spec -n $(CLUSTERS)
+	$(WHEN_IDLE) $(PYTHON) -m pytest tests/spec -n $(CLUSTERS)
 
 test-planted:
 	@tools/install $(BUILD_PACKAGES) $(TEST_PACKAGES) git
@@ -64,30 +81,39 @@ test-slurm: test-build
 	$(PYTHON) -m pytest tests/cluster/test_slurm.py
 
 test-cluster: test-build
-	$(PYTHON) -m pytest tests --ignore tests/spec --ignore tests/known_issues -n $(CLUSTERS)
+	$(PYTHON) -m pytest tests --ignore tests/spec --ignore tests/faults --ignore tests/known_issues -n $(CLUSTERS)
 
 # Each of these shows a bug that is still open, and is expected to fail.
 test-known-issues: test-build
-	$(PYTHON) -m pytest tests/known_issues -n $(IDLE_CLUSTERS)
+	$(PYTHON) -m pytest tests/known_issues -n $(WAITING_CLUSTERS)
 
-# The fault tests in one of the configurations of tests/faults/README.md. `make test` runs only `restless`.
-test-faults-defaults: CLUSTERS = $(IDLE_CLUSTERS)
+# The fault tests in one configuration.
 test-faults-%: test-build
-	TICKGRID_FAULT_CONFIGURATION=$* $(PYTHON) -m pytest tests/faults -n $(CLUSTERS)
+	TICKGRID_FAULT_CONFIGURATION=$* $(PYTHON) -m pytest tests/faults $(ONE_BY_ONE) -n $(WAITING_CLUSTERS)
 
-tsan: export TSAN_OPTIONS := halt_on_error=1 suppressions=$(CURDIR)/tests/tsan.supp
-asan tsan:
-	@tools/install $(BUILD_PACKAGES) $(TEST_PACKAGES) $(SANITIZER_PACKAGES)
-	@cmake --preset $@ --log-level=WARNING >/dev/null
-	ninja -C build-$@ -j$(JOBS)
-	ctest --preset $@ -j$(JOBS)
-	TICKGRID=$(CURDIR)/build-$@/bin/tickgrid $(PYTHON) -m pytest tests/cluster -m sanitized -n $(CLUSTERS)
+test-faults-others: test-build
+	TICKGRID_FAULT_CONFIGURATION="$(OTHER_FAULT_CONFIGURATIONS)" \
+	  $(PYTHON) -m pytest tests/faults $(ONE_BY_ONE) -n $(WAITING_CLUSTERS)
 
-fuzz:
+asan-build tsan-build fuzz-build: %-build:
 	@tools/install $(BUILD_PACKAGES) $(TEST_PACKAGES) $(SANITIZER_PACKAGES)
-	@cmake --preset fuzz --log-level=WARNING >/dev/null
-	ninja -C build-fuzz -j$(JOBS) fuzzers
-	ctest --preset fuzz -j$(JOBS)
+	@cmake --preset $* --log-level=WARNING >/dev/null
+	ninja -C build-$* -j$(JOBS) $(if $(filter fuzz,$*),fuzzers)
+
+asan: asan-ctest-real-time asan-cluster asan-ctest-computing
+asan-ctest-real-time asan-cluster asan-ctest-computing: asan-build
+
+tsan: tsan-ctest-real-time tsan-cluster tsan-ctest-computing
+tsan-ctest-real-time tsan-cluster tsan-ctest-computing: tsan-build
+tsan-%: export TSAN_OPTIONS := halt_on_error=1 suppressions=$(CURDIR)/tests/tsan.supp
+
+asan-cluster tsan-cluster: %-cluster:
+	TICKGRID=$(CURDIR)/build-$*/bin/tickgrid TICKGRID_SLOTS_PER_TEST=2 \
+	  $(PYTHON) -m pytest tests/cluster -m sanitized -n $(CLUSTERS)
+
+# A fuzzer runs for a fixed time, so it must not wait for a processor.
+fuzz: fuzz-build
+	ctest --preset fuzz -j$(CLUSTERS)
 
 format:
 	@tools/install $(FORMAT_PACKAGES)
@@ -99,18 +125,37 @@ format-check:
 	@clang-format-16 --dry-run -Werror $(CXX_SOURCES)
 	@$(PYTHON) -m black --quiet --check --diff $(PYTHON_SOURCES)
 
-lint: format-check
-	@tools/install $(BUILD_PACKAGES) $(LINT_PACKAGES) $(SANITIZER_PACKAGES)
+lint: lint-quick lint-clang lint-odr
+
+ESLINT := tools/eslint/node_modules/.bin/eslint
+$(ESLINT): tools/eslint/package-lock.json
+	@tools/install $(NODE_PACKAGES)
+	cd tools/eslint && npm ci --ignore-scripts --prefer-offline --no-audit --no-fund --no-update-notifier --loglevel=error
+	@touch $@
+
+lint-quick: format-check $(ESLINT)
+	@tools/install $(BUILD_PACKAGES) $(LINT_PACKAGES)
 	$(PYTHON) tools/check_layers.py
 	@$(PYTHON) -m pyflakes $(PYTHON_SOURCES)
+	$(PYTHON) -m mypy
+	$(ESLINT) --config tools/eslint/eslint.config.js .
+
+lint-clang:
+	@tools/install $(BUILD_PACKAGES) $(LINT_PACKAGES) $(SANITIZER_PACKAGES)
 	@cmake --preset lint --log-level=WARNING >/dev/null
 	ninja -C build-lint -j$(JOBS) all_verify_interface_header_sets
 	run-clang-tidy-16 -quiet -j$(JOBS) -p build-lint '$(CURDIR)/(src|models)/'
+
+lint-odr:
+	@tools/install $(BUILD_PACKAGES)
 	@cmake --preset odr --log-level=WARNING >/dev/null
 	ninja -C build-odr -j$(JOBS) tickgrid
+
+ci-packages:
+	@tools/install gcc $(sort $(BUILD_PACKAGES) $(TEST_PACKAGES) $(FORMAT_PACKAGES) $(LINT_PACKAGES) $(SANITIZER_PACKAGES))
 
 bench-packages:
 	@tools/install $(BENCH_PACKAGES)
 
 clean:
-	rm -rf build build-asan build-tsan build-fuzz build-lint build-odr
+	rm -rf build build-asan build-tsan build-fuzz build-lint build-odr build-ci tools/eslint/node_modules

@@ -1,0 +1,50 @@
+# The checks run side by side
+
+## The problem
+
+`.ci/run` ran eight stages in turn, and took 41 to 49 minutes on 32 cores. In one run of 2,821 s, `make test` took 914, the fault
+tests with default options 562, the known issues 103, the planted bugs 108, lint 265, asan 376, tsan 329 and fuzzing 164.
+Replicas and forwarding then took the fault suite from 286 cases to about 690.
+
+For half of that time most cores were idle. Twelve fault tests at once used 0.54 of a core each, and twelve cluster tests 0.71.
+Both figures are from a few minutes on a busy machine.
+
+## The choice
+
+- **Stages that only compute run under `SCHED_IDLE`.** These are the sanitizers' builds, lint, the planted bugs, spin, and all of
+  ctest but the tests labelled `real_time`. A test's thread takes the core from them as soon as it wakes.
+- **All stages stay in one session.** With autogroups, Linux first shares the processors among sessions, so an idle compiler in
+  another session would get as much as all the tests together.
+- **All runs of pytest share one set of slots**, seven for eight cores. A sanitized test takes two. So the load is the same whichever
+  stages are running, and the last tests of one stage leave no slot empty.
+- **Fault tests are dealt out one by one.** Cluster tests are still dealt in batches, since neighbours share a cached reference run.
+  They are mostly short, so they come last.
+- **Fuzzers run at normal priority.** They run for a fixed time, and would otherwise try fewer inputs.
+
+Separate cores for the two kinds of work were not tried. The tests' cores would be idle for much of the time, and the largest
+golden test is skipped with fewer than 16.
+
+## What did not make compiling cheaper
+
+Each figure is the processor time for five files under AddressSanitizer and UBSan: the leader, the sealer, the balancer, an HTTP
+connection and a unit test. Each was measured once, on a machine so busy that a tenth either way is noise.
+
+| option | seconds | verdict |
+| --- | --- | --- |
+| `-O2`, as before | 69.8 | kept |
+| `-O1` | 67.5 | We expected to save a third. |
+| `-O0` | 45.5 | Not taken, since sanitized clusters would be slower still, against the same deadlines. |
+| parsing alone | 27.1 | This bounds what precompiled headers can gain. |
+| parsing alone, with the standard library, fmt and the messages precompiled | 16.0 | |
+| `-O2` with that header | 73.4 | The sixth that it should gain was lost in the noise, and ccache would need looser checks. |
+| `-O1` with libFuzzer's coverage | 87.9 | One build for asan and fuzz would pay this on all the tests' files too, and slow the sanitized clusters. |
+
+Asio is in 49 of 447 translation units and toml++ in 2, so compiling them once was not tried. Nor was another linker: all links of
+the release build take under 60 core-seconds.
+
+The sanitizers' builds no longer compile the long scenarios, the balancer's benchmark and the fuzz targets, which they never ran.
+
+## What the new linters found
+
+ESLint's first run found a name that a merge had left undefined, in the map page's failover between gateways. That was in an old
+file, and was the only finding, so no JavaScript is left out. mypy leaves out the older Python files that `pyproject.toml` lists.
