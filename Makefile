@@ -64,7 +64,7 @@ test-slurm: test-build
 	$(PYTHON) -m pytest tests/cluster/test_slurm.py
 
 test-cluster: test-build
-	$(PYTHON) -m pytest tests --ignore tests/spec --ignore tests/known_issues -n $(CLUSTERS)
+	TICKGRID_FAULT_CONFIGURATION=restless $(PYTHON) -m pytest tests --ignore tests/spec --ignore tests/known_issues -n $(CLUSTERS)
 
 # Each of these shows a bug that is still open, and is expected to fail.
 test-known-issues: test-build

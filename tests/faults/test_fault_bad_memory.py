@@ -12,7 +12,10 @@ from faultlab import checker
 from faultlab.history import History, Truth
 from faultlab.machine import crash_together, read_proc
 from faultlab.program import HOTSPOT, where_to_look
+from faultlab.trial import has_its_own_replicas
 from test_fault_replicas import pairs, replicated
+
+pytestmark = has_its_own_replicas
 
 CELL_COUNT, KEY, ACTIVE_CELLS, FIRST_PLANE = 8, 64, 192, 704  # offsets in a tile record, from docs/formats.md
 CHECKS_OF_CONTENT = [

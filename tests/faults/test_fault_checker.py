@@ -9,7 +9,7 @@ from faultlab import checker
 from faultlab.history import History, Truth
 from faultlab.program import HOTSPOT
 from faultlab.recorder import WHOLE_MAP
-from faultlab.trial import TOGETHER, under_load
+from faultlab.trial import TOGETHER, is_outside_the_protocol, under_load
 
 DOCTORS = []
 OF_FURTHER_CLIENTS = {checker.patches_are_of_one_tick, checker.acknowledged_saves_show_in_the_status}
@@ -216,6 +216,7 @@ def nothing_at_all(history):
     history.entries.clear()
 
 
+@is_outside_the_protocol
 def test_every_check_has_a_doctored_history():
     assert {check for check, _ in DOCTORS} == set(checker.CHECKS)
 

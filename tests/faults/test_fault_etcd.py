@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from faultlab.machine import crash_together, wait_until
-from faultlab.trial import PORT, WITH_ONE_REPLICA, in_each_mode, under_load
+from faultlab.trial import PORT, WITH_ONE_REPLICA, in_each_mode, is_outside_the_protocol, under_load
 from local_etcd import flip_a_bit_after
 
 
@@ -24,6 +24,7 @@ def test_it_halts_without_a_quorum(tmp_path, mode):
                 trial.halts("etcd", "leader")
 
 
+@is_outside_the_protocol
 def test_a_leader_whose_large_packets_reach_no_follower_steps_down(tmp_path):
     """Its heartbeats are small and arrive, so no other member calls an election."""
     with under_load(tmp_path) as trial:
@@ -38,6 +39,7 @@ def test_a_leader_whose_large_packets_reach_no_follower_steps_down(tmp_path):
                 member.network.filter([])
 
 
+@is_outside_the_protocol
 def test_a_leader_that_loses_its_large_packets_steps_down(tmp_path):
     """It has lost one follower, and keeps the other, which therefore calls no election. Coordinators hear only that one.
 
@@ -60,6 +62,7 @@ def test_a_leader_that_loses_its_large_packets_steps_down(tmp_path):
             lost.network.filter([])
 
 
+@is_outside_the_protocol
 def test_a_leader_is_not_stopped_for_a_member_that_has_just_started(tmp_path):
     """Such a member may answer no client for 5.6 s. Its port is closed here, so that this does not depend on chance."""
     with under_load(tmp_path) as trial:

@@ -18,7 +18,7 @@ from faultlab.machine import LIMIT_S, crash_together, wait_until
 from faultlab.network import HUB_ADDRESS, Namespace
 from faultlab.program import HOTSPOT, TICKGRID, json_lines
 from faultlab.recorder import Gateway
-from faultlab.trial import PORT, TOGETHER, WITH_ONE_REPLICA, in_each_mode, under_load
+from faultlab.trial import PORT, TOGETHER, WITH_ONE_REPLICA, in_each_mode, is_outside_the_protocol, under_load
 from faultlab.unreliable import Unreliable
 
 STRANGER = 999999
@@ -88,6 +88,7 @@ def test_strangers_are_refused(tmp_path):
                 trial.wait_for("it has joined", has_joined)
 
 
+@is_outside_the_protocol
 def test_tokens_are_demanded(tmp_path):
     with under_load(tmp_path, layout=TOGETHER) as trial:
         read_token = (trial.credentials / "read.token").read_text().strip()
@@ -167,6 +168,7 @@ def test_a_flood_of_connections_locks_out_no_other_address(tmp_path):
         assert pids == machine.network.pids(), "a process died"
 
 
+@is_outside_the_protocol
 def test_machines_with_each_others_disks_change_nothing(tmp_path):
     def files(machine):
         return {path: path.read_bytes() for path in machine.disk.glob("store/*")}

@@ -15,7 +15,9 @@ from faultlab.machine import crash_together, cut, wait_until
 from faultlab.mixture import SEEDS
 from faultlab.network import send
 from faultlab.recorder import NO_ANSWER
-from faultlab.trial import PORT, under_load
+from faultlab.trial import PORT, is_outside_the_protocol, under_load
+
+pytestmark = is_outside_the_protocol
 
 FIVE_MEMBERS = [
     ("etcd", "gateway", "store", "worker"),

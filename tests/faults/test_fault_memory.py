@@ -2,7 +2,7 @@
 
 import re
 
-from faultlab.configuration import CONFIGURATION
+from faultlab import configuration
 from faultlab.machine import read_proc
 from faultlab.program import SHOWERS
 from faultlab.trial import TOGETHER, in_each_mode, under_load
@@ -11,13 +11,16 @@ LIMIT_MIB = 64
 LEAST_LIMIT_MIB = 48  # that `tickgrid init` accepts. It leaves half as much room beside a worker's fixed 32 MiB
 TWO_WORKERS = [roles if "gateway" in roles else roles[:-1] for roles in TOGETHER]
 FIRE_TICKS = 71
-# The fire has three times the area where a configuration adds workers. A larger map would not fit in one answer.
-FIRE_SCALE = 3 if CONFIGURATION.has_spares or CONFIGURATION.replicas == 2 else 1
 
 
-def light_fire(trial, scale=FIRE_SCALE):
+def fire_scale():
+    """The fire has three times the area where a configuration adds workers. A larger map would not fit in one answer."""
+    return 3 if configuration.current.has_spares or configuration.current.replicas == 2 else 1
+
+
+def light_fire(trial, scale=None):
     """Returns the tick in which it begins."""
-    peak = round(650 * scale**0.5)
+    peak = round(650 * (scale or fire_scale()) ** 0.5)
     radii = (0, 100), (40, peak), (FIRE_TICKS - 1, peak), (FIRE_TICKS, 0)
     return trial.send_input({"spot": {"rounds": 1, "keys": [[tick, 1050000, 1048560, r, 0] for tick, r in radii]}})
 
@@ -59,6 +62,6 @@ def test_a_full_cluster_saves_halts_and_goes_on_when_workers_join(tmp_path, mode
             trial.restart_everything()
             while is_short(now := trial.wait_for("it asks or goes on", lambda s: is_short(s) or is_past_the_fire(s))):
                 print(now["reason"])
-                assert workers_asked_for(now) <= 24 * FIRE_SCALE, "it asks for far more than the documents say"
+                assert workers_asked_for(now) <= 24 * fire_scale(), "it asks for far more than the documents say"
                 trial.add_machine(workers_asked_for(now) - trial.workers())
         assert_within_memory(trial, LEAST_LIMIT_MIB)

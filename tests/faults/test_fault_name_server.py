@@ -6,8 +6,10 @@ from contextlib import contextmanager
 from faultlab import network
 from faultlab.machine import crash_together
 from faultlab.program import HOTSPOT
-from faultlab.trial import Trial, skip_without_rights
+from faultlab.trial import Trial, is_outside_the_protocol, skip_without_rights
 from test_fault_names import LAYOUT, lose_names_and_connections
+
+pytestmark = is_outside_the_protocol
 
 ROUTE_TO_NOWHERE = "route add default via 198.18.0.200\nneigh add 198.18.0.200 lladdr 02:00:00:00:00:77 dev eth0\n"
 

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from faultlab.machine import Machine, wait_until
-from faultlab.trial import under_load
+from faultlab.trial import is_outside_the_protocol, under_load
 
 LAYOUT = [
     ("etcd", "coordinator", "store", "worker"),
@@ -55,6 +55,7 @@ def assert_starts_without_rejoining(machine):
     assert "rejoins as a learner" not in log.read_text()
 
 
+@is_outside_the_protocol
 def test_a_replaced_machine_that_boots_again_leaves_its_replacement_in_etcd(tmp_path):
     with under_load(tmp_path, names=True) as trial:
         leader = trial.etcd_leader()

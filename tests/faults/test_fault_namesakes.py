@@ -6,7 +6,9 @@ from pathlib import Path
 from faultlab import network
 from faultlab.machine import Machine, crash_together, wait_until
 from faultlab.program import HOTSPOT
-from faultlab.trial import Trial, skip_without_rights
+from faultlab.trial import Trial, is_outside_the_protocol, skip_without_rights
+
+pytestmark = is_outside_the_protocol
 
 LAYOUT = [("etcd", "gateway", "store"), *[("etcd", "coordinator", "store")] * 2, ("worker",)]
 

@@ -14,7 +14,7 @@ from faultlab.history import History
 from faultlab.machine import LIMIT_S, cut, wait_until
 from faultlab.network import send
 from faultlab.program import json_lines, tickgrid
-from faultlab.trial import in_each_mode, under_load
+from faultlab.trial import has_its_own_replicas, in_each_mode, under_load
 from test_fault_replicas import outages, pairs
 from test_fault_spares import HEADS
 
@@ -54,6 +54,7 @@ def test_ticks_are_published_while_all_coordinators_are_frozen(tmp_path):
             trial.halts("leader")
 
 
+@has_its_own_replicas
 def test_no_tick_waits_until_a_frozen_replica_is_dropped(tmp_path):
     """Only a leader can drop a replica, and all coordinators are frozen."""
     with under_load(tmp_path, layout=HEADS + [("worker",)] * 6, tick_ms=100, replicas=2) as trial:

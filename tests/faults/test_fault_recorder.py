@@ -6,6 +6,9 @@ import sys
 import time
 
 from faultlab import recorder
+from faultlab.trial import is_outside_the_protocol
+
+pytestmark = is_outside_the_protocol
 
 # Each wait of the main thread lingers where a signal rarely finds it: inside the event's lock.
 UNLUCKY = """

@@ -13,9 +13,11 @@ from faultlab.machine import LIMIT_S, crash_together, cut, down_together
 from faultlab.mixture import SEEDS, draw_fault
 from faultlab.network import address_of
 from faultlab.program import DISC, HEAVY, HOTSPOT, SHOWERS, WILDFIRE, tickgrid
-from faultlab.trial import in_each_mode, is_protected, shards, spares, under_load
+from faultlab.trial import has_its_own_replicas, in_each_mode, is_protected, shards, spares, under_load
 from test_fault_memory import FIRE_TICKS, LIMIT_MIB, assert_within_memory, light_fire, workers_asked_for
 from test_fault_spares import HEADS
+
+pytestmark = has_its_own_replicas
 
 WORKER = ("worker",)
 WITH_STORE = ("store", "worker")

@@ -1,6 +1,6 @@
 """A machine that is slow, but alive. The simulator judges how soon the pace returns; here no speed is asserted."""
 
-from faultlab.configuration import CONFIGURATION
+from faultlab import configuration
 from faultlab.program import DISC
 from faultlab.trial import FIVE_TOGETHER, in_use, under_load
 
@@ -10,7 +10,7 @@ def test_a_machine_behind_a_capped_link_is_named_and_relieved(tmp_path):
         working = [worker["machine"] for worker in in_use(trial.wait_for("it answers"))]
         victim = [machine for machine in trial.machines[: len(FIVE_TOGETHER)] if machine.address in working][-1]
         # Its part of the cells, and so of the traffic, is a fifth unless there are spares.
-        fair_share = working.count(victim.address) / len(working) if CONFIGURATION.has_spares else 1 / 5
+        fair_share = working.count(victim.address) / len(working) if configuration.current.has_spares else 1 / 5
 
         def entries(status):
             return [slow for slow in status["slow_machines"] if slow["machine"] == victim.address]

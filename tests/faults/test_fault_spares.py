@@ -6,7 +6,6 @@ import signal
 
 import pytest
 
-from faultlab.configuration import ALWAYS_USED
 from faultlab.machine import LIMIT_S, cut, down_together
 from faultlab.mixture import SEEDS, overlap_faults
 from faultlab.program import DISC, HOTSPOT
@@ -25,11 +24,15 @@ FOR_EVER = 20000  # ticks
 
 
 def wait_for_eight_in_use(trial):
-    return trial.wait_for("eight are in use, and the rest spare", lambda s: len(in_use(s)) == ALWAYS_USED and spares(s))
+    return trial.wait_for(
+        "eight are in use, and the rest spare", lambda s: len(in_use(s)) == trial.always_used() and spares(s)
+    )
 
 
 def wait_until_spares_have_cells(trial):
-    return trial.wait_for("over eight have cells", lambda s: sum(w["cells"] > 0 for w in in_use(s)) > ALWAYS_USED)
+    return trial.wait_for(
+        "over eight have cells", lambda s: sum(w["cells"] > 0 for w in in_use(s)) > trial.always_used()
+    )
 
 
 def owners_by_cells(status):
@@ -118,7 +121,7 @@ def test_a_takeover_while_spares_join_costs_no_rollback(tmp_path):
         leader = trial.leader()
         with trial.fault("the leader is killed as the first spare joins"):
             light_growing_fire(trial, rings=6)
-            trial.wait_for("a spare joins", lambda status: len(in_use(status)) > ALWAYS_USED)
+            trial.wait_for("a spare joins", lambda status: len(in_use(status)) > trial.always_used())
             with leader.down():
                 trial.wait_for("all are in use", lambda status: len(in_use(status)) == trial.workers())
                 wait_until_spares_have_cells(trial)

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from faultlab.configuration import CONFIGURATION
+from faultlab import configuration
 from faultlab.machine import down_together, is_stopped, wait_until
 from faultlab.network import send
 from faultlab.trial import WITH_ONE_REPLICA, in_each_mode, shards, under_load
@@ -33,7 +33,7 @@ def struck(trial, machine, event, action):
 
     machine.restart(TICKGRID_STRIKE=f"{event}:{action}")
     armed = wait_until(f"{machine} runs its processes", all_processes)
-    if CONFIGURATION.has_spares and machine.workers and event != "loaded":
+    if configuration.current.has_spares and machine.workers and event != "loaded":
         # It may have come back as a spare. A rollback chooses the workers anew, evenly over the machines.
         everybody = sum(each.workers for each in trial.machines)
 

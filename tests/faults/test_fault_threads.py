@@ -12,7 +12,7 @@ from faultlab.machine import LIMIT_S, crash_together, cut, id_of, read_proc
 from faultlab.network import libc, succeed
 from faultlab.program import BROAD, HOTSPOT, SHOWERS, VALLEY, WILDFIRE
 from faultlab.trial import WITH_ONE_REPLICA, in_use, under_load
-from test_fault_memory import FIRE_SCALE, FIRE_TICKS, assert_within_memory, light_fire, workers_asked_for
+from test_fault_memory import FIRE_TICKS, assert_within_memory, fire_scale, light_fire, workers_asked_for
 from test_fault_strikes import struck
 
 THREE_WORKERS_APART = [
@@ -133,6 +133,6 @@ def test_threaded_workers_keep_to_a_tight_memory_limit(tmp_path):
             trial.having("worker")[1].kill("worker")
             while is_short(now := trial.wait_for("it asks or goes on", is_short_or_past_the_fire)):
                 print(now["reason"])
-                assert workers_asked_for(now) <= 16 * FIRE_SCALE, "it asks for far more than the documents say"
+                assert workers_asked_for(now) <= 16 * fire_scale(), "it asks for far more than the documents say"
                 trial.add_machine(workers_asked_for(now) - trial.workers(), 3)
         assert_within_memory(trial, limit_mib)

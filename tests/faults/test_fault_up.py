@@ -6,8 +6,7 @@ import signal
 import subprocess
 import time
 
-from faultlab import network
-from faultlab.configuration import CONFIGURATION
+from faultlab import configuration, network
 from faultlab.hotspot import Hotspot
 from faultlab.machine import LIMIT_S, wait_until
 from faultlab.program import HOTSPOT, TICKGRID, json_lines, tickgrid
@@ -16,9 +15,10 @@ from faultlab.trial import in_each_mode, recording, skip_without_rights, spares
 
 
 def up_command(folder, mode, workers):
-    command = [TICKGRID, "up", HOTSPOT, "--dir", folder / "run", f"--workers={CONFIGURATION.workers_for_up(workers)}"]
-    command += [f"--replicas={CONFIGURATION.replicas}", f"--cutover={mode}", f"--tick-ms={CONFIGURATION.tick_ms}"]
-    return command + list(CONFIGURATION.options)
+    chosen = configuration.current
+    command = [TICKGRID, "up", HOTSPOT, "--dir", folder / "run", f"--workers={chosen.workers_for_up(workers)}"]
+    command += [f"--replicas={chosen.replicas}", f"--cutover={mode}", f"--tick-ms={chosen.tick_ms}"]
+    return command + list(chosen.options)
 
 
 def has_spares(gateway):
@@ -52,7 +52,7 @@ def test_up_resumes_on_any_number_of_workers(tmp_path, mode):
                     kill_everything()
                     supervisor = up(workers)
                     wait_until(f"a tick after {mark + 40} is saved", lambda: saved_tick(gateway) > mark + 40)
-                    if CONFIGURATION.has_spares:
+                    if configuration.current.has_spares:
                         wait_until("there are spares", lambda: has_spares(gateway))
                     mark = saved_tick(gateway)
             supervisor.terminate()

@@ -1,7 +1,6 @@
-"""The configurations in which the whole suite can be run. TICKGRID_FAULT_CONFIGURATION names one."""
+"""The configurations in which the trials are run."""
 
 import math
-import os
 from dataclasses import dataclass
 
 SHARDS_ALWAYS_USED = 8  # any further workers are spares until the load needs them
@@ -22,6 +21,10 @@ class Configuration:
         """If it does not, a trial asks for moves at the moments when it needs them."""
         return any(option.startswith("--repartition-every") for option in self.options)
 
+    @property
+    def is_as_large(self):
+        return "--as-large" in self.options
+
     def layout(self, wanted):
         """With two replicas it adds a machine for each that has workers, so that a trial has as many shards."""
         return wanted + [("worker",) for roles in wanted if "worker" in roles] * (self.replicas - 1)
@@ -38,6 +41,8 @@ CONFIGURATIONS = {
     "restless": Configuration(RESTLESS_OPTIONS, tick_ms=50),
     "defaults": Configuration(has_spares=True),
     "replicas": Configuration(RESTLESS_OPTIONS, tick_ms=50, replicas=2),
+    "indirect": Configuration((*RESTLESS_OPTIONS, "--as-large"), tick_ms=50),
 }
-CONFIGURATION = CONFIGURATIONS[os.environ.get("TICKGRID_FAULT_CONFIGURATION", "restless")]
-ALWAYS_USED = SHARDS_ALWAYS_USED * CONFIGURATION.replicas  # workers
+
+# conftest.py sets this for each trial, so read it as `configuration.current`, and never while a module is imported.
+current = CONFIGURATIONS["restless"]

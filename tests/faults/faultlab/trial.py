@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import re
 import shutil
 import signal
 import ssl
@@ -13,13 +14,14 @@ import urllib.request
 
 import pytest
 
-from . import checker, network, recorder
-from .configuration import CONFIGURATION, RESTLESS_OPTIONS
+from . import checker, configuration, network, recorder
+from .configuration import RESTLESS_OPTIONS, SHARDS_ALWAYS_USED
 from .history import History, Truth, grouped
 from .machine import Machine, crash_together, cut, id_of, wait_until
 from .program import HOTSPOT, cutover_modes, tickgrid, where_to_look
 
 PORT = 8700
+WORKER_METRICS_PORT = PORT + 1010
 
 # With a machine for each process, a cut or a crash hits one role alone.
 APART = [
@@ -39,6 +41,10 @@ FIVE_TOGETHER = TOGETHER + [("store", "worker")]
 WITH_ONE_REPLICA = "with one replica"
 
 in_each_mode = pytest.mark.parametrize("mode", cutover_modes())
+# A trial that asks for two replicas is the same in `replicas` as in `restless`.
+has_its_own_replicas = pytest.mark.not_in("replicas")
+# For trials of the supervisor, of etcd's members among themselves, of the clients' port, or of these tests' own tools.
+is_outside_the_protocol = pytest.mark.not_in("replicas", "indirect")
 
 
 def in_use(status):
@@ -73,6 +79,9 @@ class Trial:
 
     def workers(self):
         return sum(machine.workers for machine in self.machines)
+
+    def always_used(self):
+        return SHARDS_ALWAYS_USED * self.replicas
 
     def machine_of(self, worker):
         return next(machine for machine in self.machines if machine.address == worker["machine"])
@@ -160,7 +169,7 @@ class Trial:
 
     def provoke_move(self):
         """Asks for a repartition, unless the configuration forces them anyway. It may be refused during a fault."""
-        if not CONFIGURATION.forces_moves:
+        if not configuration.current.forces_moves:
             self.gateways[0].request("POST", "/v1/repartition", "")
 
     def wait_for_move(self):
@@ -182,6 +191,25 @@ class Trial:
             self.wait_for("all shards are protected", lambda s: is_protected(s) and len(s["workers"]) >= self.workers())
         for gateway in range(len(self.gateways)):
             self.wait_for("it runs", lambda now: now["state"] == "running" and (now["tick"] or 0) >= tick, gateway)
+
+    def behaves_as_large(self):
+        """Waits until heartbeats go through aggregators, and frames through forwarders, which takes three shards."""
+
+        def shown(name):
+            wait_until(
+                f"a worker shows {name}", lambda: any(self.worker_metric(each, name) for each in self.having("worker"))
+            )
+
+        shown("tickgrid_worker_has_aggregator")
+        if self.workers() >= 3 * self.replicas:
+            shown("tickgrid_worker_forwarders")
+
+    def worker_metric(self, machine, name):
+        """Its value at the machine's first worker, or None."""
+        with machine.network.entered():
+            code, _, body = recorder.Gateway(f"http://127.0.0.1:{WORKER_METRICS_PORT}").request("GET", "/metrics")
+        found = code == 200 and re.search(rf"(?m)^{name} (\S+)$", body.decode())
+        return float(found[1]) if found else None
 
     def ask_etcd(self, machine, path):
         """Its member's answer, or None."""
@@ -338,30 +366,30 @@ def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=No
     """
     skip_without_rights()
     with network.hub():
-        workers = more.get("workers", 1)
+        chosen, workers = configuration.current, more.get("workers", 1)
         if "replicas" not in more:
-            workers = CONFIGURATION.workers_per_machine(sum("worker" in roles for roles in layout), workers)
-            layout = CONFIGURATION.layout(layout)
-        trial = Trial(folder, scenario, layout, workers, more.get("replicas", CONFIGURATION.replicas))
+            workers = chosen.workers_per_machine(sum("worker" in roles for roles in layout), workers)
+            layout = chosen.layout(layout)
+        trial = Trial(folder, scenario, layout, workers, more.get("replicas", chosen.replicas))
         for machine in trial.machines:
             machine.has_further_workers = machine.workers > more.get("workers", 1)
         if more.get("names"):
             trial.name_machines()
         can_move = trial.workers() >= 2 * trial.replicas  # which takes two shards
         try:
-            options = [
-                each for each in CONFIGURATION.options if not (more.get("defaults") and each in RESTLESS_OPTIONS)
-            ]
+            options = [each for each in chosen.options if not (more.get("defaults") and each in RESTLESS_OPTIONS)]
             options += more.get("options", ())
-            trial.start(mode, CONFIGURATION.tick_ms if tick_ms is None else tick_ms, options, more.get("threads", ()))
+            trial.start(mode, chosen.tick_ms if tick_ms is None else tick_ms, options, more.get("threads", ()))
             access = "--authority", trial.credentials / "authority.pem"
             access += "--token-file", trial.credentials / "operator.token"
             access += ("--also", *more.get("clients", ()))
             with recording(folder, scenario, [gateway.url for gateway in trial.gateways], *access, waived=waived):
                 trial.is_whole_again()
-                if CONFIGURATION.has_spares and "replicas" not in more:
+                if chosen.has_spares and "replicas" not in more:
                     trial.wait_for("there are spares", spares)
-                if can_move and not CONFIGURATION.forces_moves:
+                if chosen.is_as_large:
+                    trial.behaves_as_large()
+                if can_move and not chosen.forces_moves:
                     trial.wait_for_move()
                 yield trial
             wait_until("verify finds all sound", lambda: trial.verify().returncode == 0, trial.verify)
