@@ -56,6 +56,12 @@ We hoped that covering sooner would make it wait only for the faster replica of 
 
 **Some slow ticks are not ours.** On the 140 machines, most gaps over 150 ms came at the same phase of a two-second cycle of the wall clock, in every run, and several workers then took 100 ms or more at once.
 
+## Testing it in a small cluster
+
+Forwarding begins at 40 neighbours and aggregators at 128 processes, so no fault trial on real processes reached either.
+`--as-large` lowers both thresholds, and makes groups of two. We chose one switch over an option for each threshold, since nobody
+should tune them, and since whatever else only a large cluster does can then join the same trials.
+
 ## What is left
 
 - Subframes for the current tick and the next count against no memory limit. A feeder can bring 176 KiB, which would be 14 MiB if 1,000 shards were all neighbours.

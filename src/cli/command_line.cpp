@@ -96,6 +96,10 @@ void add_ticks(CLI::App& command, std::optional<Tick>& ticks) {
       ->transform(whole_number(1, std::numeric_limits<std::int32_t>::max()));
 }
 
+void add_as_large(CLI::App& command, bool& as_large) {
+  command.add_flag("--as-large", as_large, "For testing: behave as a large cluster does, whatever the size");
+}
+
 void add_run_options(CLI::App& command, cluster::RunOptions& run) {
   const auto add_time = [&](const char* name, const char* unit, double& value, double most, const char* summary) {
     command.add_option(name, value, summary)->type_name(unit)->transform(number(0, most))->capture_default_str();
@@ -121,6 +125,7 @@ void add_run_options(CLI::App& command, cluster::RunOptions& run) {
                    "Use every worker, even if the load is too small to need them all");
   add_time("--repartition-every", "SECONDS", run.repartition_every_s, cluster::RunOptions::kMostSeconds,
            "For testing: force a move this often, even in a balanced run; 0 is never");
+  add_as_large(command, run.as_large);
   add_time("--checkpoint-every", "SECONDS", run.checkpoint_every_s, cluster::RunOptions::kMostSeconds,
            "The time between checkpoints; 0 saves only the last tick");
 }

@@ -45,6 +45,7 @@ void add_role_commands(CommandLine& line);
 
 void add_scenario(CLI::App& command, Path& scenario);
 void add_ticks(CLI::App& command, std::optional<Tick>& ticks);
+void add_as_large(CLI::App& command, bool& as_large);
 void add_run_options(CLI::App& command, cluster::RunOptions& run);
 void add_memory(CLI::App& command, const std::string& name, u64& bytes);
 

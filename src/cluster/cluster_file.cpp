@@ -111,6 +111,7 @@ void read_run(const Settings& table, ClusterFile& cluster) {
   run.cutover = mode->second;
   run.balance = table["balance"].flag();
   if (const auto use_all = table.find("use_all_workers")) run.use_all_workers = use_all->flag();
+  if (const auto as_large = table.find("as_large")) run.as_large = as_large->flag();
   run.repartition_every_s = table["repartition_every_s"].number(0, RunOptions::kMostSeconds);
   run.checkpoint_every_s = table["checkpoint_every_s"].number(0, RunOptions::kMostSeconds);
   if (const auto workers = table.find("workers_per_machine")) {
@@ -179,6 +180,7 @@ std::string ClusterFile::text() const {
       fmt::format("use_all_workers = {}  # true: keep no worker as a spare for lack of load\n", run.use_all_workers);
   text +=
       fmt::format("replicas = {}  # 2: two workers step each shard, so that losing one costs no tick\n", run.replicas);
+  if (run.as_large) text += "as_large = true  # for testing; it must be the same on every machine\n";
   text += line(run.ticks.has_value(), "ticks", run.ticks.value_or(1000));
   text += line(workers_per_machine.has_value(), "workers_per_machine", workers_per_machine.value_or(1));
   text += line(threads.has_value(), "threads", threads.value_or(4));

@@ -22,6 +22,7 @@ void Launcher::start(const WorkerArguments& worker) {
   std::vector<std::string> more{fmt::format("--memory={}", worker.memory_bytes),
                                 fmt::format("--sharers={}", worker.sharers),
                                 fmt::format("--threads={}", worker.threads)};
+  if (worker.as_large) more.emplace_back("--as-large");
   if (worker.numa_node) more.push_back(fmt::format("--numa-node={}", *worker.numa_node));
   start({"worker"}, worker.role, std::move(more));
 }

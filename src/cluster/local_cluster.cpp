@@ -241,7 +241,7 @@ void LocalCluster::scale(u32 workers) {
     RoleArguments worker = role(next_worker_++);
     // A shard's replicas never share a machine, so each worker has to count as a machine of its own.
     if (up_.run.replicas > 1) worker.machine = fmt::format("worker-{}", worker.id);
-    launcher_.start(layout.worker(i, std::move(worker)));
+    launcher_.start(layout.worker(i, std::move(worker), up_.run));
   }
 }
 

@@ -160,7 +160,7 @@ bool MachineRoles::start() {
     launcher_.start(
         StoreArguments{.role = role(*machine, Port::store), .data = data_.store(), .is_lasting = is_lasting()});
   for (u32 i = 0; i < workers_.count; ++i)
-    launcher_.start(workers_.worker(i, role(*machine * kWorkerIdsPerMachine + i, Port::first_worker, i)));
+    launcher_.start(workers_.worker(i, role(*machine * kWorkerIdsPerMachine + i, Port::first_worker, i), cluster_.run));
   notify_(fmt::format("{} is machine {} of {}, with {}; its logs are in {}", name_, *machine, cluster_.name,
                       workers_.describe(), (data_.path / "logs").string()));
   return true;

@@ -104,17 +104,18 @@ int run(const WorkerArguments& worker, scenario::Models models) {
   hosting.shed_memory = [&] { spare.shed(); };
   const u64 connection_bytes = hosting.credentials ? protocol::kTlsConnectionBytes : protocol::kPlainConnectionBytes;
   host::Host host(hosting);
-  return host.run(
-      *protocol::make_worker(scenario, {.self = {protocol::WorkerId{role.id}, new_incarnation(), host.address(),
-                                                 machine_of(role), worker.threads, role.zone},
-                                        .coordinators = role.coordinators,
-                                        .memory_bytes = memory_bytes,
-                                        .connection_bytes = connection_bytes,
-                                        .bulk_sharers = worker.sharers,
-                                        .stopwatch = [] { return std::chrono::steady_clock::now(); },
-                                        .time_not_running = os::time_not_running,
-                                        .resident_bytes = os::resident_bytes,
-                                        .expect_memory = [&](u64 bytes) { spare.expect(bytes); }}));
+  protocol::WorkerOptions options{.self = {protocol::WorkerId{role.id}, new_incarnation(), host.address(),
+                                           machine_of(role), worker.threads, role.zone},
+                                  .coordinators = role.coordinators,
+                                  .memory_bytes = memory_bytes,
+                                  .connection_bytes = connection_bytes,
+                                  .bulk_sharers = worker.sharers,
+                                  .stopwatch = [] { return std::chrono::steady_clock::now(); },
+                                  .time_not_running = os::time_not_running,
+                                  .resident_bytes = os::resident_bytes,
+                                  .expect_memory = [&](u64 bytes) { spare.expect(bytes); }};
+  if (worker.as_large) behave_as_large(options);
+  return host.run(*protocol::make_worker(scenario, std::move(options)));
 }
 
 int run(const CoordinatorArguments& coordinator, scenario::Models models) {
@@ -132,6 +133,7 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
                   coordinator.etcd_sockets};
   host::Host host(hosting);
   protocol::CoordinatorOptions options = coordinator.run.for_coordinator(scenario);
+  if (coordinator.run.as_large) behave_as_large(options);
   options.id = protocol::CoordinatorId{role.id};
   options.incarnation = new_incarnation();
   options.address = host.address();

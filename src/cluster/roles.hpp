@@ -36,6 +36,8 @@ struct WorkerArguments {
   u64 memory_bytes = 0;  ///< 0: a share of the machine's
   u32 sharers = 1;
   u32 threads = 1;
+  /// As RunOptions::as_large. All the workers of a run must agree on it.
+  bool as_large = false;
   std::optional<u32> numa_node;
 };
 

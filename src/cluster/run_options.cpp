@@ -19,6 +19,7 @@ std::vector<std::string> RunOptions::arguments() const {
                                  fmt::format("--repartition-every={}", repartition_every_s),
                                  fmt::format("--checkpoint-every={}", checkpoint_every_s)};
   if (use_all_workers) words.emplace_back("--use-all-workers");
+  if (as_large) words.emplace_back("--as-large");
   if (ticks) words.push_back(fmt::format("--ticks={}", *ticks));
   return words;
 }
@@ -32,6 +33,15 @@ protocol::CoordinatorOptions RunOptions::for_coordinator(const Scenario& scenari
           .repartition_every = from_seconds(repartition_every_s),
           .checkpoint_every = from_seconds(checkpoint_every_s),
           .use_all_workers = use_all_workers};
+}
+
+void behave_as_large(protocol::CoordinatorOptions& options) {
+  options.most_direct_senders = 3;
+  options.aggregator_group = 2;
+}
+
+void behave_as_large(protocol::WorkerOptions& options) {
+  options.forwarding = {.most_direct_neighbours = 1, .group_size = 2};
 }
 
 const std::map<std::string, protocol::CutoverMode>& cutover_modes() {

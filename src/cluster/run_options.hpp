@@ -26,6 +26,9 @@ struct RunOptions {
   /// Forces needless moves, so that they can be tested and measured. It gains a run nothing and costs traffic, so it is
   /// off (0). Turn it on only for such trials (journal/cutover.md).
   double repartition_every_s = 0;
+  /// Has a cluster of any size take the paths of a large one, so that a few processes can test them. It gains a run
+  /// nothing and costs each message a hop, so it is off. Turn it on only for such trials (journal/forwarding.md).
+  bool as_large = false;
   double checkpoint_every_s = in_ms(protocol::CoordinatorOptions().checkpoint_every) / 1000;
 
   static constexpr u32 kMostReplicas = 2;
@@ -36,6 +39,10 @@ struct RunOptions {
   std::vector<std::string> arguments() const;
   protocol::CoordinatorOptions for_coordinator(const Scenario& scenario) const;
 };
+
+/// What RunOptions::as_large does to each role: it lowers the sizes from which a cluster counts as large.
+void behave_as_large(protocol::CoordinatorOptions& options);
+void behave_as_large(protocol::WorkerOptions& options);
 
 Duration from_seconds(double seconds);
 

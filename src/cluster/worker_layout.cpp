@@ -20,8 +20,8 @@ WorkerLayout WorkerLayout::choose(const Request& request, u32 cores, std::vector
   return layout;
 }
 
-WorkerArguments WorkerLayout::worker(u32 index, RoleArguments role) const {
-  WorkerArguments worker{std::move(role), memory_bytes, count, threads};
+WorkerArguments WorkerLayout::worker(u32 index, RoleArguments role, const RunOptions& run) const {
+  WorkerArguments worker{std::move(role), memory_bytes, count, threads, run.as_large};
   if (!numa_nodes.empty()) worker.numa_node = numa_nodes[index % numa_nodes.size()];
   return worker;
 }

@@ -19,7 +19,7 @@ struct WorkerLayout {
   /// memory allows. Throws a UserError if the parts of the request do not fit together.
   static WorkerLayout choose(const Request& request, u32 cores, std::vector<u32> numa_nodes);
 
-  WorkerArguments worker(u32 index, RoleArguments role) const;
+  WorkerArguments worker(u32 index, RoleArguments role, const RunOptions& run) const;
   /// Such as "2 workers of 8 threads".
   std::string describe() const;
 

@@ -545,6 +545,8 @@ void TickLoop::add_metrics(std::vector<Metric>& metrics) const {
                      double(partner_.covered_ticks())});
   metrics.push_back(
       {"tickgrid_worker_neighbours", "The shards that it waits for in each tick.", double(neighbours_.senders.size())});
+  metrics.push_back({"tickgrid_worker_forwarders", "The shards that pass on its small frames in each tick.",
+                     double(neighbours_.forwarding.forwarders().size())});
 }
 
 }  // namespace tickgrid::protocol

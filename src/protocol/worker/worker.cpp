@@ -95,6 +95,8 @@ class Worker final : public StateMachine {
     std::vector<Metric> metrics{
         {"tickgrid_worker_threads", "The threads that step its tiles.", double(context_.threads())},
         {"tickgrid_worker_room_bytes", "The most tiles that it may hold.", double(budget_.most_tile_bytes())},
+        {"tickgrid_worker_has_aggregator", "1 if it has been given an aggregator for its heartbeats.",
+         context_.uplink.has_aggregator() ? 1.0 : 0.0},
         {"tickgrid_worker_horizon", "The last tick that it knows to be sealed.", double(context_.schedule.horizon())}};
     if (loop_) loop_->add_metrics(metrics);
     return metrics;
