@@ -48,7 +48,8 @@ def test_some_links_fail_while_the_rest_work(tmp_path, mode):
         trial.wait_for("all are trusted again", lambda status: all(slow["share"] for slow in status["slow_machines"]))
         with trial.fault("a worker cannot reach the stores in a rollback", may_roll_back=True):
             with cut(workers[1:2], stores):
-                workers[2].kill("worker")
+                for machine in trial.with_partner(workers[2]):
+                    machine.kill("worker")
                 keeps_saving()
         with trial.fault("a gateway cannot reach a worker"), cut(workers[:1], trial.having("gateway")[1:]):
             trial.goes_on()

@@ -372,7 +372,7 @@ def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=No
             layout = chosen.layout(layout)
         trial = Trial(folder, scenario, layout, workers, more.get("replicas", chosen.replicas))
         for machine in trial.machines:
-            machine.has_further_workers = machine.workers > more.get("workers", 1)
+            machine.has_further_workers = machine.workers > 1 and more.get("workers", 1) == 1
         if more.get("names"):
             trial.name_machines()
         can_move = trial.workers() >= 2 * trial.replicas  # which takes two shards
