@@ -39,7 +39,6 @@ std::vector<net::HttpServer> gateways_for(const cluster::NodeArguments& node, co
   return gateways;
 }
 
-/// Runs one machine's roles, and watches the run through its gateways until there is a reason to end them.
 /// When the others will have obeyed the stop that this file records. A clock that was set back adds nothing to the
 /// wait.
 Instant when_all_have_obeyed(const Path& obeyed_stop) {
@@ -63,7 +62,9 @@ class Node {
       if (signals_.wait(500ms)) return 0;
     }
     while (!signals_.wait(kPollEvery)) {
-      const protocol::Ending ending = ending_by(poll_status());
+      const bool answered = poll_status();
+      cluster::excuse_from_asking(roles_.data().ending(), answered && status_.leader && status_.intent != "stop");
+      const protocol::Ending ending = ending_by(answered);
       if (status_.generation > 0 || ending.saved_tick != kNoTick) note_that_run_has_begun();
       if (!ends_this_launch(ending)) {
         if (ending.kind == protocol::Ending::Kind::stopped) lift(ending.stop);
@@ -160,6 +161,7 @@ class Node {
   int leave() {
     if (is_over()) return 0;
     display_.notify("draining this machine's workers");
+    cluster::excuse_from_asking(roles_.data().ending(), false);
     if (poll_status()) note_tick_to_save();
     if (status_.generation > 0) note_that_run_has_begun();
     roles_.drain_store();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <fstream>
 #include <sstream>
 
 #include "os/log.hpp"
@@ -10,6 +11,11 @@
 
 namespace tickgrid::cluster {
 namespace {
+
+/// A little more than the time between a node's polls. The roles must ask before the leader's machine has lingered.
+constexpr Duration kExcuseLasts = 2500ms;
+
+Path excuse_beside(const Path& file) { return Path(file) += "-not-needed"; }
 
 std::string text_of(const protocol::Ending& ending) {
   constexpr std::array kWords{"resumed", "stopped", "finished"};
@@ -35,6 +41,24 @@ protocol::Ending read_ending(const Path& file) {
 bool is_lifted(const Path& file, u64 stop) {
   const protocol::Ending ending = read_ending(file);
   return ending.kind == protocol::Ending::Kind::goes_on && stop != 0 && ending.stop == stop;
+}
+
+void excuse_from_asking(const Path& file, bool knows) {
+  // What the roles have written must not be left to grow stale.
+  const protocol::Ending written = read_ending(file);
+  const bool is_blank =
+      written.kind == protocol::Ending::Kind::goes_on && written.leavers == protocol::Ending::Leavers::none;
+  // If the disk fails, the excuse lapses.
+  if (std::error_code ignored; knows && is_blank)
+    std::ofstream(excuse_beside(file)).close();
+  else
+    std::filesystem::remove(excuse_beside(file), ignored);
+}
+
+bool is_excused_from_asking(const Path& file) {
+  std::error_code error;
+  const auto given = std::filesystem::last_write_time(excuse_beside(file), error);
+  return !error && std::chrono::abs(std::chrono::file_clock::now() - given) < kExcuseLasts;
 }
 
 void EndingWriter::operator()(protocol::Ending ending) try {

@@ -244,6 +244,7 @@ void MachineRoles::watch_for_ending() {
                         .scenario_fingerprint = scenario_fingerprint_,
                         .credentials = tls_from(cluster_.credentials()),
                         .on_ending = EndingWriter(data_.ending()),
+                        .needs_ending = [file = data_.ending()] { return !is_excused_from_asking(file); },
                         .coordinators = cluster_.addresses(cluster_.coordinators, Port::coordinator)});
 }
 

@@ -64,6 +64,7 @@ host::HostOptions host_options(const RoleArguments& role, const Scenario& scenar
   if (!role.metrics.empty()) options.metrics_listen = role.metrics;
   if (!role.ending_file.empty()) {
     options.on_ending = EndingWriter(role.ending_file);
+    options.needs_ending = [file = role.ending_file] { return !is_excused_from_asking(file); };
     options.coordinators = role.coordinators;
   }
   return options;

@@ -16,20 +16,13 @@ class EndingWatcher::Running {
   void run() {
     while (!context_.stopped()) {
       try {
-        ask();
+        links_.send(questions_for_ending(options_));
         for (const Instant next = net::clock_now() + kAskForEndingEvery; context_.run_one_until(next) > 0;) listen();
       } catch (const std::exception& error) {
         os::write_log_rate_limited(protocol::LogEvent::Level::warning, "ending_unheard", error.what());
         std::this_thread::sleep_for(kAskForEndingEvery);
       }
     }
-  }
-
-  void ask() {
-    protocol::Effects questions;
-    for (const Address& coordinator : options_.coordinators)
-      questions.send(coordinator, protocol::Lane::control, protocol::AskEnding{});
-    links_.send(std::move(questions.sends));
   }
 
   void listen() {

@@ -44,6 +44,14 @@ net::LinkOptions HostOptions::for_links() const {
           .aliases = aliases};
 }
 
+std::vector<protocol::Send> questions_for_ending(const HostOptions& options) {
+  if (!options.needs_ending()) return {};
+  protocol::Effects questions;
+  for (const Address& coordinator : options.coordinators)
+    questions.send(coordinator, protocol::Lane::control, protocol::AskEnding{});
+  return std::move(questions.sends);
+}
+
 const protocol::Ending* ending_in(const protocol::Event& event) {
   const auto* received = std::get_if<protocol::Received>(&event);
   return received != nullptr ? std::get_if<protocol::Ending>(&received->message) : nullptr;
@@ -56,8 +64,7 @@ class Host::Loop {
         pool_may_poll_(options.cores >= options.threads),
         loop_may_poll_(options.cores > options.threads),
         shed_memory_(options.shed_memory),
-        on_ending_(options.on_ending),
-        coordinators_(options.coordinators) {
+        on_ending_(options.on_ending) {
     if (options.etcd) etcd_.emplace(context_, events_, *options.etcd);
     if (options.folder) disk_.emplace(context_, events_, *options.folder);
     if (options.threads > 0) pool_.emplace(options.threads, job_callbacks());
@@ -66,7 +73,7 @@ class Host::Loop {
           context_, *options.metrics_listen, [this] { return metrics(); }, options.ports_are_kept);
     await_signal();
     release_memory_now_and_then();
-    if (on_ending_) ask_for_ending_now_and_then();
+    if (on_ending_) ask_for_ending_now_and_then(options);
   }
 
   int run(protocol::StateMachine& machine) {
@@ -234,15 +241,12 @@ class Host::Loop {
     });
   }
 
-  void ask_for_ending_now_and_then() {
+  void ask_for_ending_now_and_then(const HostOptions& options) {
     ending_timer_.expires_after(kAskForEndingEvery);
-    ending_timer_.async_wait([this](net::ErrorCode cancelled) {
+    ending_timer_.async_wait([this, options](net::ErrorCode cancelled) {
       if (cancelled) return;
-      protocol::Effects questions;
-      for (const Address& coordinator : coordinators_)
-        questions.send(coordinator, protocol::Lane::control, protocol::AskEnding{});
-      links_.send(std::move(questions.sends));
-      ask_for_ending_now_and_then();
+      links_.send(questions_for_ending(options));
+      ask_for_ending_now_and_then(options);
     });
   }
 
@@ -253,7 +257,6 @@ class Host::Loop {
   const bool loop_may_poll_;
   const std::function<void()> shed_memory_;
   const std::function<void(const protocol::Ending&)> on_ending_;
-  const std::vector<Address> coordinators_;
   std::optional<etcd::EtcdClient> etcd_;
   std::optional<runtime::DiskThreads> disk_;
   std::optional<runtime::ThreadPool> pool_;

@@ -52,14 +52,18 @@ struct HostOptions {
   /// Addresses that a person has written, so that their members may call themselves otherwise. Any other name must lead
   /// to the member of that name.
   std::vector<Address> aliases;
-  /// If set, it is given the leader's Ending, for which `coordinators` are asked every second.
+  /// If set, it is given the leader's Ending, for which `coordinators` are asked every second while
+  /// `needs_ending` says so.
   std::function<void(const protocol::Ending&)> on_ending;
+  std::function<bool()> needs_ending = [] { return true; };
   std::vector<Address> coordinators;
 
   net::LinkOptions for_links() const;
 };
 
 inline constexpr Duration kAskForEndingEvery = std::chrono::seconds(1);
+/// What to send in this second.
+std::vector<protocol::Send> questions_for_ending(const HostOptions& options);
 /// Null unless the event brings one.
 const protocol::Ending* ending_in(const protocol::Event& event);
 
