@@ -17,6 +17,10 @@ target_compile_options(tickgrid_api INTERFACE -ffp-contract=off -fno-math-errno 
 # A layer is a folder of src/, and may use only the layers named before it.
 function(tickgrid_layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cpp)
+  if(TICKGRID_SANITIZE MATCHES fuzzer)
+    # No fuzzer calls these, and they are half of the build. One that did would fail to link.
+    list(FILTER sources EXCLUDE REGEX "/src/(protocol/(coordinator|worker|gateway|transfer)|supervisor|etcd|host)/")
+  endif()
   if(NOT sources)
     add_library(tickgrid_${name} INTERFACE)
     target_link_libraries(tickgrid_${name} INTERFACE ${ARGN})

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -11,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from cluster import eventually
+from faultlab.configuration import CONFIGURATIONS
 
 ROOT = Path(__file__).resolve().parents[2]
 CHECKS = {"test", "test-faults-others", "test-known-issues", "test-planted", "lint", "asan", "tsan", "fuzz"}
@@ -92,3 +94,10 @@ def test_runs_of_pytest_share_the_slots(tmp_path, slots_per_test, most):
     runs = [subprocess.Popen([sys.executable, "-m", "pytest"], cwd=tmp_path, env=os.environ | slots) for _ in range(4)]
     assert [run.wait() for run in runs] == [0] * 4
     assert len(events(tmp_path)) == 24 and most_at_once(events(tmp_path)) <= most
+
+
+def test_every_configuration_of_the_fault_tests_is_run():
+    command = ["make", "--dry-run", "test", "test-faults-others"]
+    printed = subprocess.run(command, cwd=ROOT, check=True, capture_output=True, text=True).stdout
+    settings = re.findall(r'TICKGRID_FAULT_CONFIGURATION="?([\w ]+)', printed)
+    assert sorted(" ".join(settings).split()) == sorted(CONFIGURATIONS)
