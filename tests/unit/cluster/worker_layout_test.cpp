@@ -17,14 +17,14 @@ constexpr u64 kAmple = 4096 * MiB;
 TEST(WorkerLayout, ByDefaultEachNumaNodeHasAWorkerWithAThreadForEachCore) {
   const WorkerLayout layout = WorkerLayout::choose({.memory_bytes = kAmple}, 64, {0, 2});
   EXPECT_EQ(layout.describe(), "2 workers of 32 threads");
-  EXPECT_EQ(layout.worker(1, {}).numa_node, 2);
-  EXPECT_EQ(WorkerLayout::choose({.memory_bytes = kAmple}, 5, {0}).worker(0, {}).numa_node, std::nullopt);
+  EXPECT_EQ(layout.worker(1, {}, {}).numa_node, 2);
+  EXPECT_EQ(WorkerLayout::choose({.memory_bytes = kAmple}, 5, {0}).worker(0, {}, {}).numa_node, std::nullopt);
 }
 
 TEST(WorkerLayout, WorkersThatDoNotDivideEvenlyAmongTheNodesAreNotBound) {
   const WorkerLayout layout = WorkerLayout::choose({3, std::nullopt, kAmple}, 64, {0, 1});
   EXPECT_EQ(layout.describe(), "3 workers of 21 threads");
-  EXPECT_EQ(layout.worker(0, {}).numa_node, std::nullopt);
+  EXPECT_EQ(layout.worker(0, {}, {}).numa_node, std::nullopt);
 }
 
 TEST(WorkerLayout, LittleMemoryMeansFewerThreadsUnlessTheyAreAskedFor) {
