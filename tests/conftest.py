@@ -1,14 +1,18 @@
-"""Bounds how many tests run at once, across all the runs of pytest that .ci/run starts side by side.
+"""Bounds the disk that the tests fill, and how many run at once across the runs of pytest that .ci/run starts.
 
-A slot is a lock on one byte of TICKGRID_SLOT_FILE, so the kernel frees those of a process that dies.
+Each test then takes a slot. A slot is a lock on one byte of TICKGRID_SLOT_FILE,
+so the kernel frees those of a process that dies.
 """
 
 import fcntl
 import os
+import shutil
 import time
 from contextlib import contextmanager, nullcontext, suppress
 
 import pytest
+
+HAS_FAILED = pytest.StashKey[bool]()
 
 
 @contextmanager
@@ -38,3 +42,14 @@ def pytest_runtest_protocol(item):
     only_computes = item.path.parent.name == "spec"
     with slots_taken(path, slots, wanted) if path and not only_computes else nullcontext():
         yield
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item, call):
+    """Empties a test's folder unless it has failed. The folder stays, so that no later test gets the same path."""
+    if (yield).get_result().failed:
+        item.stash[HAS_FAILED] = True
+    folder = (item.funcargs or {}).get("tmp_path")
+    if call.when == "teardown" and folder and HAS_FAILED not in item.stash and not os.environ.get("TICKGRID_KEEP"):
+        shutil.rmtree(folder, ignore_errors=True)
+        folder.mkdir(exist_ok=True)

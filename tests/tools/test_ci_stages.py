@@ -101,3 +101,16 @@ def test_every_configuration_of_the_fault_tests_is_run():
     printed = subprocess.run(command, cwd=ROOT, check=True, capture_output=True, text=True).stdout
     settings = re.findall(r'TICKGRID_FAULT_CONFIGURATION="?([\w ]+)', printed)
     assert sorted(" ".join(settings).split()) == sorted(CONFIGURATIONS)
+
+
+def test_only_a_failed_test_keeps_its_files(tmp_path):
+    shutil.copy(ROOT / "tests/conftest.py", tmp_path)
+    (tmp_path / "test_it.py").write_text(
+        "import pytest\n"
+        "@pytest.fixture\n"
+        "def file(tmp_path): yield; (tmp_path / 'file').touch()\n"
+        "def test_good(file): pass\n"
+        "def test_bad(file): assert False\n"
+    )
+    subprocess.run([sys.executable, "-m", "pytest", "--basetemp=t"], cwd=tmp_path, env={})
+    assert [path.parent.name for path in tmp_path.glob("t/*0/file")] == ["test_bad0"]
