@@ -21,14 +21,14 @@ CORES := $(shell nproc)
 JOBS ?= $(shell awk '/^MemAvailable/ { n = int($$2 / 1572864); print (n < 1 ? 1 : n < $(CORES) ? n : $(CORES)) }' /proc/meminfo)
 # A local cluster is a dozen processes or more.
 CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
-# Those of the fault tests and the known issues spend most of their time waiting.
-WAITING_CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
+# Those of the fault tests spend most of their time waiting.
+FAULT_CLUSTERS ?= $(shell echo $$(( $(CLUSTERS) * 3 / 2 )))
 # A prefix for the tests that only compute. With it, .ci/run gives them only the processor time that others leave.
 WHEN_IDLE ?=
 # Those of tests/faults/README.md that `make test` leaves out.
 OTHER_FAULT_CONFIGURATIONS := defaults replicas indirect
-# By default pytest-xdist deals tests out in batches, and ends by waiting for whoever drew the long ones.
-ONE_BY_ONE := --dist loadgroup
+# `loadgroup` deals the tests out one by one. With batches, the run ends by waiting for whoever drew the long ones.
+FAULT_TESTS = tools/pytest-in-memory $(FAULT_CLUSTERS) $(PYTHON) -m pytest tests/faults --dist loadgroup
 
 sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
 CXX_SOURCES = $(call sources,'*.cpp' '*.hpp')
@@ -85,15 +85,14 @@ test-cluster: test-build
 
 # Each of these shows a bug that is still open, and is expected to fail.
 test-known-issues: test-build
-	$(PYTHON) -m pytest tests/known_issues -n $(WAITING_CLUSTERS)
+	$(PYTHON) -m pytest tests/known_issues -n $(CLUSTERS)
 
 # The fault tests in one configuration.
 test-faults-%: test-build
-	TICKGRID_FAULT_CONFIGURATION=$* $(PYTHON) -m pytest tests/faults $(ONE_BY_ONE) -n $(WAITING_CLUSTERS)
+	TICKGRID_FAULT_CONFIGURATION=$* $(FAULT_TESTS)
 
 test-faults-others: test-build
-	TICKGRID_FAULT_CONFIGURATION="$(OTHER_FAULT_CONFIGURATIONS)" \
-	  $(PYTHON) -m pytest tests/faults $(ONE_BY_ONE) -n $(WAITING_CLUSTERS)
+	TICKGRID_FAULT_CONFIGURATION="$(OTHER_FAULT_CONFIGURATIONS)" $(FAULT_TESTS)
 
 asan-build tsan-build fuzz-build: %-build:
 	@tools/install $(BUILD_PACKAGES) $(TEST_PACKAGES) $(SANITIZER_PACKAGES)

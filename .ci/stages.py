@@ -124,7 +124,7 @@ class Runner:
         variables = {
             "JOBS": self._cores // 2,
             "CLUSTERS": self._cores // 4,
-            "WAITING_CLUSTERS": self._slots,
+            "FAULT_CLUSTERS": self._slots,
             "WHEN_IDLE": " ".join(WHEN_IDLE),
         }
         command += [f"{name}={value}" for name, value in (variables | self._slot_variables).items()]
@@ -159,7 +159,7 @@ def run_all(runner: Runner) -> list[Outcome]:
 def main() -> int:
     parser = argparse.ArgumentParser(prog=".ci/run", description=__doc__)
     parser.add_argument("--jobs", type=int, default=os.environ.get("JOBS") or usable_cores(), help="the cores to use")
-    parser.add_argument("--slots", type=int, help="tests on real processes at once; by default 7 for each 8 cores")
+    parser.add_argument("--slots", type=int, help="tests on real processes at once; by default 3 for each 4 cores")
     parser.add_argument("--logs", type=Path, default=Path("build-ci"), help="the folder for each stage's log")
     options = parser.parse_args()
     options.logs.mkdir(parents=True, exist_ok=True)
@@ -169,7 +169,7 @@ def main() -> int:
             signal.signal(ending, signal.default_int_handler)
     os.environ["PYTEST_ADDOPTS"] = "--durations=0 --durations-min=10 " + os.environ.get("PYTEST_ADDOPTS", "")
     with tempfile.NamedTemporaryFile(prefix="tickgrid-slots-") as slot_file:
-        runner = Runner(options.jobs, options.slots or options.jobs * 7 // 8, options.logs, slot_file.name)
+        runner = Runner(options.jobs, options.slots or options.jobs * 3 // 4, options.logs, slot_file.name)
         outcomes = run_all(runner)
     failed = [outcome.target for outcome in outcomes if not outcome.has_passed]
     lines = [line for outcome in outcomes for line in (str(outcome), *outcome.failures)]

@@ -6,8 +6,8 @@
 tests with default options 562, the known issues 103, the planted bugs 108, lint 265, asan 376, tsan 329 and fuzzing 164.
 Replicas and forwarding then took the fault suite from 286 cases to about 690.
 
-For half of that time most cores were idle. Twelve fault tests at once used 0.54 of a core each, and twelve cluster tests 0.71.
-Both figures are from a few minutes on a busy machine.
+For half of that time most cores were idle. In a few samples on a busy machine, a fault test used 0.5 to 1.2 cores, and a
+cluster test 0.7.
 
 ## The choice
 
@@ -15,8 +15,11 @@ Both figures are from a few minutes on a busy machine.
   ctest but the tests labelled `real_time`. A test's thread takes the core from them as soon as it wakes.
 - **All stages stay in one session.** With autogroups, Linux first shares the processors among sessions, so an idle compiler in
   another session would get as much as all the tests together.
-- **All runs of pytest share one set of slots**, seven for eight cores. A sanitized test takes two. So the load is the same whichever
+- **All runs of pytest share one set of slots**, three for four cores. A sanitized test takes two. So the load is the same whichever
   stages are running, and the last tests of one stage leave no slot empty.
+- **The fault tests' folders are on a tmpfs.** With over twenty clusters on one disk, a sync took 0.1 to 0.5 s. These tests never
+  cut the power, so they could not tell a disk from memory. The cluster tests stay on the disk.
+- **A test that passes has its folder emptied at once.** Otherwise one run of pytest left 22 GB.
 - **Fault tests are dealt out one by one.** Cluster tests are still dealt in batches, since neighbours share a cached reference run.
   They are mostly short, so they come last.
 - **Fuzzers run at normal priority.** They run for a fixed time, and would otherwise try fewer inputs.

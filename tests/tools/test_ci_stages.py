@@ -99,7 +99,7 @@ def test_runs_of_pytest_share_the_slots(tmp_path, slots_per_test, most):
 def test_every_configuration_of_the_fault_tests_is_run():
     command = ["make", "--dry-run", "test", "test-faults-others"]
     printed = subprocess.run(command, cwd=ROOT, check=True, capture_output=True, text=True).stdout
-    settings = re.findall(r'TICKGRID_FAULT_CONFIGURATION="?([\w ]+)', printed)
+    settings = re.findall(r'TICKGRID_FAULT_CONFIGURATION="?([\w ]+)"? tools/', printed)
     assert sorted(" ".join(settings).split()) == sorted(CONFIGURATIONS)
 
 
