@@ -24,15 +24,6 @@ export TICKGRID=${TICKGRID:-tickgrid}
 
 addresses_of() { sinfo --noheader --Node --nodes="$1" --format=%o | sort --unique --version-sort | paste -sd,; }
 
-# Anybody can create a folder in /var/tmp, and its owner could replace the run's data, or redirect it with a link.
-claim_disk() {
-  (umask 077 && mkdir -p "$TICKGRID_DISK")
-  [ -n "$(find "${TICKGRID_DISK%/}" -maxdepth 0 -type d -uid "$UID" ! -perm /go=w)" ] && return
-  echo "$TICKGRID_DISK on $SLURMD_NODENAME must be a folder, not a link, that you own and only you can write." \
-    "Set TICKGRID_DISK to one that is." >&2
-  return 2
-}
-
 if [ ! -e "$dir/cluster.toml" ]; then
   "$TICKGRID" init "$scenario" --dir "$dir" --machines "$(addresses_of "$SLURM_JOB_NODELIST")" "$@"
   echo "$SLURM_JOB_NODELIST" >"$dir/slurm-nodes"
@@ -64,14 +55,12 @@ if [ -n "$(comm -23 <(scontrol show hostnames "$home" | sort) <(scontrol show ho
   exit
 fi
 
-export -f addresses_of claim_disk
-srun --label bash -c claim_disk
-
 out_of_time=false
 trap 'out_of_time=true; "$TICKGRID" stop --keep-pause --cluster "$dir" || true' USR1
 # On preemption Slurm sends every node SIGTERM, and they save. This shell only has to wait for them.
 trap : TERM
 
+export -f addresses_of
 cluster=$(sed -n 's/^name = "\(.*\)"/\1/p' "$dir/cluster.toml")
 srun --label --kill-on-bad-exit=0 --cpu-bind=none --whole bash -c '
   name=$(addresses_of "$SLURMD_NODENAME")
