@@ -273,7 +273,7 @@ The reader wrote none of the changes from b246a04 to f9dfb13, nor 996ffc8. The r
 
 **Seed 1924 failed `progress` at f9dfb13**, with or without these changes. No machine is slow in it. The last checkpoint takes 23 s to save, and its missing
 copies take another 59 s: stores call each other silent and change sources, and the lagging one fetches the previous checkpoint first.
-The cause was a starved window, which [is fixed](bulk-bytes.md#repairs-have-a-least-rate).
+The cause was a starved window, which [is fixed](bulk-bytes.md#a-least-rate-for-repairs).
 
 
 ## The memory trial, and the trial of bad memory
@@ -294,7 +294,7 @@ Exactly as many workers join as the halt asks for, because a surplus would not s
 | `defaults` | 3.99 | 2.42 | 10 | 25 and 21 | 72 | passed | passed |
 | `replicas` | 3.99 | 0.93 and 1.01 | 4 | 24 | 72 | **failed** | passed |
 
-The failure is the system's, and the run was not repeated: the halted run never saved its last two ticks. It is R5 in [the audit](../docs/audit.md#findings).
+The failure is the system's, and the run was not repeated: the halted run never saved its last two ticks. It is R5 in [the audit](../docs/audit.md).
 
 The reader of `test_fault_bad_memory.py` had not written it.
 
