@@ -57,7 +57,7 @@ between ticks. Once a checkpoint is overdue they may go at any time, except whil
 | give the quorum to whichever stores are quickest | It needs a rank for every copy at every moment, and two remote stores can take a chunk that a local store should have had. |
 | **one throttle: the quorum first, and a deadline** | See below. |
 
-`UploadThrottle`, in commit 1759953, has three rules, for paced and unpaced runs alike. Today's uploader takes only the order of the first: the quorum, then the last copies. The deadline
+`UploadThrottle`, in commit 1759953, has three rules, for paced and unpaced runs alike. Today's uploader takes only [the first](replicas-merged.md#the-quorum-first). The deadline
 of 25 s was not kept, because the leader evicts a worker whose upload is 15 s in arrears.
 
 1. The two copies that make a quorum are spread over the first half of the upload's time, and the third copies over the second half. A copy on the worker's own machine is always among

@@ -92,6 +92,7 @@ bool run_sweep(const Sweep& sweep, std::string_view program) {
   Reaches events;
   Reaches faults;
   for (const std::string_view name : FaultInjector::fault_names()) faults.emplace(name, Reach{});
+  if (sweep.theme.replicas == 1) faults.erase("fail a replica");
   u64 begun = 0;
   u64 failures = 0;
   while (true) {

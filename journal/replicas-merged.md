@@ -1,0 +1,68 @@
+# Replicas were merged
+
+Commit 1759953, which [had been set aside](replicas-set-aside.md), was merged with all the fixes made since. This entry says how the result was tested,
+and what that found. All times are simulated.
+
+## What failed after the merge
+
+| test | cause | change |
+| --- | --- | --- |
+| seed 77 of `--spot-stores`: a save named tick 50 after the client had seen 57 | The gateway that had published tick 57 had restarted, and the run had rolled back before the tick was recorded. So no process remembered it. | After a rollback, and when it hears a new gateway, the leader takes every sealed tick for published. The next save can wait one lookahead longer. Transcript 232 fails without the second half. |
+| `FarTooSlowLink.IsDroppedIfItHoldsUpALoad` | One side ordered no checkpoint during a first replay. The other looks for a slow link only while a checkpoint is under way. | A replay puts the saving at most 5 s in arrears. |
+| `FarTooSlowLink.IsDroppedIfItTakesLongOverEachPartOfALoad` | The same, and two more. A leader that took over just before the rollback owed no save, and the 14 s for which the worker waited for its load order were not counted. | Both now count. With the first change alone the machine was dropped 59 s after its link was capped, and with all three after 42 s. The last two were not timed apart. |
+| `FullLinks.DoNotStarveTheSaving` | It wants a tick beyond 90 saved within 60 s, and one save takes 38 s on its links. The checkpoint was of tick 90, since the lookahead now shrinks while ticks are slow. | None of its own. With the quorum first, the checkpoint is of tick 91, and still takes 38 s. **So it passes by one tick.** |
+| two tests of `ManyStores` | Their fixture knew neither that stores keep the manifests, nor that a store counts as leaving only after 2 s. With that mended, one showed a real fault: a store that the spread list named twice began a needless third copyset. | Dealing ends when every store has been used. |
+
+Reading that code showed another fault. If one zone had most of the stores, the last copysets lay wholly inside it. A store of another zone is now used again, at the price of more load on a small zone.
+
+## The quorum first
+
+The merge kept the released uploader, and gave it only the order within each store's queue. All three copies of a chunk still left together, so a save took the whole spread.
+Now the writer releases the quorum over the first half of the spread, and each last copy as much later as that takes.
+
+| from the order to the manifest, on idle links | before | after |
+| --- | --- | --- |
+| four workers of 16 MB | 2,770 ms | 1,723 ms |
+
+About 640 ms of both is the wait for the ordered tick. The quorum spans two zones where the copyset does. A store that fails, or is silent for 1.5 s, releases the last copies early, or else a long
+spread would make the worker look cut off.
+
+The price is that a saved tick has two copies for up to half the spread, which is 1.9 s by default, and less in proportion for parts under 32 MiB. If both machines are lost in that time, the run waits for one of them.
+On full links nothing is gained: 37.8 s before, and 38.4 s after. There two of four stores are in both copysets, and take most of the bytes.
+
+## Moves just after a link is capped
+
+`FreeLinks.KeepTheTicksOnTimeThoughACheckpointIsOverdue` passes with balancing on, so we did not take a change that turned it off. To see how safely, we ran it with 570 to 620 tiles for each worker, in steps of ten.
+
+| balancing | worst gaps, in ms |
+| --- | --- |
+| off | 101, 101, 100, 100, 101, 101 |
+| on | 101, 100, 100, 153 (the test), 100, 589 |
+
+In the last run the balancer moved 800 KB to join two ranges, 2 s after the cap, and moved most of it on again two ticks later. No checkpoint was overdue yet, so
+[nothing had lowered the budget](lasting-machines.md) of the fast link. That is still open.
+
+## The fifteen conflicts of meaning
+
+These are the places where both sides were right by themselves, and wrong together. Numbers are transcripts.
+
+| | what must hold | tests |
+| --- | --- | --- |
+| 1 | A gateway publishes nothing under a contradicted log, but goes on under an unconfirmed one. | `Conflict.ReportsArePublishedUnderAnUnconfirmedLogButNotUnderAContradictedOne`, `Conflict.ALeaderCanWithholdTicksBeforeItsLogIsConfirmed` |
+| 2 | A heartbeat that comes by an aggregator shows a foreign store and a dead disk. | `FailureDetector.AnAggregatedHeartbeatShowsAStrangerAndADeadDisk`, 107 |
+| 3 | Answers to a roll call wait for no batch, and a leader that nobody hears is noticed. | `230-roll-call-through-an-aggregator`, 159 |
+| 4 | Lazy witnessing calls each new store, and overwrites no evidence. | `ManyStores.ANewProcessIsCalledEvenIfItHasWitnessedEverything`, `.OnlyAnEntryOnWhichNothingReliesWaitsForItsWitnesses`, `.AStoreThatIsBehindKeepsEvidenceAgainstTheLog` |
+| 5 | A standby reads a large log once and checks the run's name, and a takeover has time for its roll call. | `LargeLog.EachStandbyReadsItOnceAndOneLeads`, `.AStandbyThatFollowsItTakesOverWithoutReadingItAgain`, `Takeover.InAClusterWithAggregatorsDelaysNoTickAndDialsNobody`, `test_a_second_run_does_not_take_over_the_log_in_etcd` |
+| 6 | A large update is neither repeated nor overtaken. | `AggregatedLargeLog.NoUpdateTakesAnAggregatorWhileALargeOneIsUnderWay`, `LargeLog.ANewLeaderSendsALargeEntryOnlyOnce`, `.ASlowLinkCarriesEachInputOnce` |
+| 7 | A forwarder that waits is not blamed, and a replica that blocks is dropped without a rollback. | 26, 27 |
+| 8 | Copysets leave out leavers, leader and writer agree on them, new homes respect pairs and zones, and a second save outlives its leader. | `ManyStores.NoCopysetHasAStoreThatIsLeaving`, `.WorkersOfAMachineThatIsInTwoCopysetsUseBoth`, `.ANewHomeIsInAFurtherZoneAndNotBesideAPartner`, 231 |
+| 9 | A part presses before its machine would be evicted, the writer outlives its tick loop, and the quorum goes first. | `Exchange.APartThatGetsNoTimeLagsAndPressesBeforeItsMachineWouldBeEvicted`, `Replicas.ASurvivorThatHasBeenDrainedStillDeliversItsPartOfACheckpoint`, `FreeLinks.CarryTheQuorumInTheFirstHalfOfTheSpreadAndTheLastCopiesInTheSecond` |
+| 10 | Subframes count against memory, a repeat is no progress, and the backlogs' shares add up to at most one. | `Exchange.TheSubframesOfARelayedMarkerTakeRoomToo`, `.AFrameThatIsRepeatedOrFollowsAWholeReplicaIsNoProgress`, `.ScatteredMessagesTakeRoomForTheirIndexes`, `ForwardedExchange.SubframesOfThisTickCountAgainstItsMessagesAndAreStillForwarded`, an assertion in `margins.hpp` |
+| 11 | A leader computes nothing after a stop during the start, or if its launch would end too soon. | 29, 73, 157, `FinishedRun.ALaunchThatWouldEndSoonerStartsNoGeneration` |
+| 12 | A profile goes by the aggregator, and can still be relayed. | `Exchange.AProfileGoesByTheAggregatorAndIsStillKeptForASecondWay`, `.AProfileTakesASecondWayIfTheLinkToTheLeaderStalls` |
+| 13 | A request to leave has one term, and folders of version 9 open. | 31, 32, `Codec.AnEntryOfVersion9KeepsItsHashWhereverItIsSent`, `test_frozen_runs.py` |
+| 14 | The model's API keeps its names, and `omits`. | `test_compile_errors.py`, which also compiles `examples/blight` as it was released |
+| 15 | The planted bugs fit the code, and are caught. | `planted_bugs_still_apply`, `make test-planted` |
+
+The loss of both replicas with their disks just after a save is tested by `Replicas.MayBothBeLostWithTheirDisksJustAfterASave`, and with real processes in `test_fault_replicas.py`.
+A flipped bit in one replica is tested by `test_a_flipped_bit_is_named_and_leaves_no_trace_after_a_resume` and `test_fault_bad_memory.py`, and the comparison itself by `TickAssemblerTest`.
