@@ -49,7 +49,7 @@ TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryB
       profile_job_(effects),
       pages_(pages),
       page_fetcher_(pages_, page_holders(context), effects),
-      receiver_(shard_->format(), first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
+      receiver_(format_, first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
       sender_(context, neighbours_, effects),
       reporter_(context, effects),
       checkpoint_(checkpoint),
@@ -105,11 +105,24 @@ void TickLoop::receive(Instant now, Frame frame, const Address& from) {
 void TickLoop::receive(Instant now, const LoadOrder& order) {
   auto* loading = std::get_if<Loading>(&phase_);
   if (loading == nullptr) return;
+  // A partner that has loaded the tick may save it again, cut into other chunks. The two must not be mixed.
+  const LogIndex checkpoint = order.chunks.empty() ? LogIndex{UINT64_MAX} : order.chunks.front().name.entry;
+  if (checkpoint < loading->checkpoint) return;
+  if (loading->ordered && checkpoint > loading->checkpoint) discard(*loading);
+  loading->checkpoint = checkpoint;
   loading->ordered = true;
   for (const ChunkRef& chunk : order.chunks) {
     if (!loading->loaded.contains(chunk.name)) loading->fetcher->want(chunk, order.stores);
   }
   for (const StoreId store : order.silent_stores) loading->fetcher->suspect(now, store);
+}
+
+void TickLoop::discard(Loading& loading) {
+  loading.fetcher->cancel_all();
+  loading.loaded.clear();
+  shard_job_.cancel();
+  shard_ = grid::Shard::create(context_.kernel->schema(), context_.threads());
+  stepper_ = grid::ShardStepper::create(shard_, context_.options.stopwatch);
 }
 
 Fetcher* TickLoop::fetcher() const {

@@ -53,6 +53,8 @@ class TickLoop {
   struct Loading {
     std::unique_ptr<Fetcher> fetcher;
     bool ordered = false;
+    /// The checkpoint that all its chunks belong to.
+    LogIndex checkpoint{};
     std::set<ChunkName> loaded;
   };
   struct AtBoundary {
@@ -80,6 +82,7 @@ class TickLoop {
 
   void receive(Instant now, Frame frame, const Address& from);
   void receive(Instant now, const LoadOrder& order);
+  void discard(Loading& loading);
   Fetcher* fetcher() const;
   Activity activity() const;
   /// When the tick after tick_ may begin: kNever while it is not sealed.
@@ -122,6 +125,7 @@ class TickLoop {
   u64 received_ = 0;  ///< see Activity::received
   bool news_ = false;
 
+  const grid::BatchFormat format_{context_.kernel->schema()};
   std::shared_ptr<grid::Shard> shard_;
   std::shared_ptr<grid::ShardStepper> stepper_;
   /// Loads, steps or adopts. While it runs, only the size of the shard's tiles may be read.
