@@ -25,6 +25,8 @@ CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 FAULT_CLUSTERS ?= $(shell echo $$(( $(CLUSTERS) * 3 / 2 )))
 # A prefix for the tests that only compute. With it, .ci/run gives them only the processor time that others leave.
 WHEN_IDLE ?=
+# Only a hang should run into a timeout, however long such a test has had to wait.
+IDLE_TIMEOUT = $(if $(WHEN_IDLE),--timeout 3000)
 # Those of tests/faults/README.md that `make test` leaves out.
 OTHER_FAULT_CONFIGURATIONS := defaults replicas indirect
 # `loadgroup` deals the tests out one by one. With batches, the run ends by waiting for whoever drew the long ones.
@@ -66,11 +68,11 @@ release-ctest-real-time release-ctest-computing: test-build
 	ctest --preset $* -j$(CLUSTERS) --label-regex real_time
 
 %-ctest-computing:
-	$(WHEN_IDLE) ctest --preset $* -j$(JOBS) --label-exclude real_time
+	$(WHEN_IDLE) ctest --preset $* -j$(JOBS) --label-exclude real_time $(IDLE_TIMEOUT)
 
 test-spec:
 	@tools/install gcc $(TEST_PACKAGES)
-	$(WHEN_IDLE) $(PYTHON) -m pytest tests/spec -n $(CLUSTERS)
+	$(WHEN_IDLE) $(PYTHON) -m pytest tests/spec -n $(CLUSTERS) $(IDLE_TIMEOUT)
 
 test-planted:
 	@tools/install $(BUILD_PACKAGES) $(TEST_PACKAGES) git
