@@ -511,3 +511,9 @@ The recorder [now waits for SIGTERM, and has no handler](bug-recorder-hangs.md).
 | Does the new test fail without the fix? | Yes, after 60 s, with the recorder as it was before ffbbb0e. |
 | Can it fail by chance? | Only by a stall of 60 s. It passed ten times of ten, with all ten at once on one core of a busy host. |
 | Does it show all that its name says? | **No.** It takes any input that is sent 2 s after the signal for the closing, and the clients repeat inputs too. So it catches the deadlock, but it also passes with a recorder that never heeds the signal. Every trial would time out with such a recorder. |
+
+## The Slurm script's private folder
+
+`test_the_slurm_script_uses_only_a_private_folder` tested a check in the script, with a stand-in for the program. `node` makes that check itself, of the whole path, so the script's was removed.
+`test_no_node_starts_on_disks_that_another_user_could_change` runs the script with the real program, on another user's folder, their link, and a folder in which anybody may write.
+It is less strict in one way: the old test refused the user's own link too, which 897f3e2 accepts.

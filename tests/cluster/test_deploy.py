@@ -1,7 +1,6 @@
 """The packages, a model built against them, and the files for systemd, Prometheus and Grafana."""
 
 import json
-import os
 import re
 import shutil
 import subprocess
@@ -97,40 +96,6 @@ def test_the_debian_package_and_its_units(scratch):
     for unit in units:
         unit.write_text(unit.read_text().replace("=/usr/bin/", f"={root}/usr/bin/"))
     assert "tickgrid-" not in run("systemd-analyze", "verify", *units).stderr
-
-
-def run_batch_script(folder, disk, exit_status):
-    """Runs the Slurm script with stand-ins for Slurm's commands and the program, and says whether a node was started."""
-    commands = {
-        "sinfo": "echo node1",
-        "scontrol": "echo node1",
-        "srun": 'while [ "$1" != bash ]; do shift; done; exec "$@"',
-        "tickgrid": 'echo "ran $1"',
-    }
-    for name, script in commands.items():
-        (folder / name).write_text(f"#!/bin/bash\n{script}\n")
-        (folder / name).chmod(0o755)
-    (folder / "cluster.toml").write_text('name = "test"\n')
-    (folder / "slurm-nodes").write_text("node1\n")
-    env = {"PATH": f"{folder}:/usr/bin:/bin", "SLURMD_NODENAME": "node1", "TICKGRID_DISK": str(disk)}
-    result = run("bash", DEPLOY / "slurm/tickgrid.sbatch", TINY, folder, exit_status=exit_status, env=env)
-    assert (str(disk) in result.stderr) == (exit_status != 0)
-    return "ran node" in result.stdout
-
-
-@pytest.mark.parametrize("flaw", ["a link", "writable by others", "somebody else's"])
-def test_the_slurm_script_uses_only_a_private_folder(tmp_path, flaw):
-    disk = tmp_path / "disk"
-    assert run_batch_script(tmp_path, disk, 0)
-    if flaw == "a link":
-        disk.symlink_to(disk.rename(tmp_path / "elsewhere"))
-    elif flaw == "writable by others":
-        disk.chmod(0o777)
-    elif os.geteuid() == 0:
-        os.chown(disk, 12345, 12345)
-    else:
-        disk = Path("/usr")
-    assert not run_batch_script(tmp_path, disk, 2)
 
 
 def test_alert_rules():

@@ -1,11 +1,16 @@
 """The Slurm job starts its nodes on the disks that the run began on, or not at all. Slurm's commands are stand-ins."""
 
 import os
+import shutil
 import subprocess
 
 import pytest
-from cluster import TIMEOUT_S
-from harness.local import ROOT
+from cluster import TIMEOUT_S, TINY
+from harness.local import ROOT, TICKGRID
+from machines import machine_name
+from test_own_folders import OTHER, assert_refused, make, needs_root, public
+
+__all__ = ["public"]  # a fixture
 
 STAND_INS = {
     "scontrol": "echo node1",
@@ -59,3 +64,23 @@ def test_a_node_that_cannot_learn_its_name_does_not_start(tmp_path):
     assert "--data /disks/fire/node1" in submit(tmp_path, stand_ins).stdout
     job = submit(tmp_path, stand_ins | {"sinfo": "exit 1"})
     assert job.returncode != 0 and job.stdout == ""
+
+
+@needs_root
+def test_no_node_starts_on_disks_that_another_user_could_change(public):
+    job, mine, link = make(public / "job"), make(public / "mine"), make(public / "sticky", 0o1777) / "link"
+    link.symlink_to(mine)
+    os.lchown(link, OTHER, OTHER)
+    shutil.copy(TINY, job / "fire.toml")
+    names = [machine_name(number) for number in range(3)]
+    assert submit(job, {"sinfo": f"printf '%s\\n' {' '.join(names)}"}, TICKGRID=TICKGRID).returncode == 0
+
+    stand_ins = {"sinfo": f"echo {names[0]}", "srun": 'shift 4; exec "$@"'}
+    for disks, why in [
+        (link, "belongs to another user"),
+        (make(public / "theirs", owner=OTHER), "belongs to another user"),
+        (make(public / "open", 0o777), "other users may write"),
+    ]:
+        (job / "slurm-disk").unlink()
+        assert_refused(submit(job, stand_ins, TICKGRID=TICKGRID, TICKGRID_DISK=disks), why)
+        assert not list(disks.iterdir())
