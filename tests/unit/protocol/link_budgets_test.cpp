@@ -16,15 +16,22 @@ class LinkBudgetsTest : public testing::Test {
                                    .busy = step,
                                    .finished = step,
                                    .deliveries = {{tick, WorkerId{1}, bytes, took}},
-                                   .link = {.second_slowest = round_trip}}}},
+                                   .link = {.bytes = traffic_bytes, .second_slowest = round_trip}}}},
                       100ms);
     }
   }
 
   u64 budget() const { return budgets.of(sender); }
 
+  double link_cost_ms() const {
+    partition::LoadSample sample{.profiles = {{.pieces = {{{0, 1}, 0, MiB}}}}};
+    budgets.add_link_time(sample, {{partition::WorkerCapacity{}}});
+    return double(sample.profiles.front().pieces.front().cost_ns) / 1e6;
+  }
+
   Member sender{.id = WorkerId{0}};
   Duration round_trip{};
+  u64 traffic_bytes = MiB;
   LinkBudgets budgets;
 };
 
@@ -65,13 +72,24 @@ TEST_F(LinkBudgetsTest, ABudgetDoesNotShrinkBecauseMessagesAreQueueing) {
 TEST_F(LinkBudgetsTest, TilesCostTimeOnTheLinkOnlyWhereThatIsLongerThanTheSteps) {
   const auto cost_ms_with = [&](Duration step) {
     run(200, 400, step);
-    partition::LoadSample sample{.profiles = {{.pieces = {{{0, 1}, 0, MiB}}}}};
-    budgets.add_link_time(sample, {{partition::WorkerCapacity{}}});
-    return double(sample.profiles.front().pieces.front().cost_ns) / 1e6;
+    return link_cost_ms();
   };
   round_trip = 70ms;
   EXPECT_EQ(cost_ms_with(70ms), 0);
   EXPECT_NEAR(cost_ms_with(30ms), 20, 0.1);
+}
+
+TEST_F(LinkBudgetsTest, TilesAreNotChargedForADelayThatTheirBytesCannotCause) {
+  round_trip = 300ms;
+  traffic_bytes = 2000;
+  run(200, 400, 1ms);
+  EXPECT_NEAR(link_cost_ms(), 1, 0.1);
+}
+
+TEST_F(LinkBudgetsTest, ASlowFirstRoundTripCountsNoMoreThanALaterOne) {
+  round_trip = 185ms;
+  run(1, 400, 1ms);
+  EXPECT_NEAR(link_cost_ms(), 5, 0.1);
 }
 
 TEST_F(LinkBudgetsTest, TicksThatStayLongLeaveMoreTimeForShipping) {

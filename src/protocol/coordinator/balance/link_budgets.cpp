@@ -1,6 +1,7 @@
 #include "protocol/coordinator/balance/link_budgets.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace tickgrid::protocol {
@@ -15,6 +16,8 @@ constexpr int kShippingTimesPerTick = 4;
 constexpr Duration kLeastShippingTime = 10ms;
 constexpr u32 kTicksUntilStale = 30;
 constexpr double kLinkTimeGain = 1.0 / 16;
+/// A worker's part of its machine's link is taken to be at least 16 Mbit/s.
+constexpr Duration kLongestPerByte = 500ns;
 
 /// What one worker sent, or what it received, in one tick.
 struct Traffic {
@@ -29,6 +32,11 @@ double revised(double bytes_per_ms, Traffic traffic, Duration shipping_time, Dur
   const bool large = double(traffic.bytes) >= bytes_per_ms * in_ms(shipping_time) / 4;
   const bool link_is_slow = large && traffic.took > std::max(shipping_time, explained);
   return std::max(proven, link_is_slow ? bytes_per_ms / 2 : bytes_per_ms);
+}
+
+/// Any longer delay is a stall or sheer distance. It is not the tiles' doing, and more workers would not shorten it.
+Duration longest_transit(const WorkerTick& worker) {
+  return kLongestPerByte * i64(std::min<u64>(worker.link.bytes, UINT32_MAX));
 }
 
 Duration median_over(std::span<const WorkerTick> workers, auto&& measure) {
@@ -56,7 +64,8 @@ void LinkBudgets::observe(std::span<const WorkerTick> workers, Duration period) 
   shipping_time_ = std::max(std::max(period, sustained) / kShippingTimesPerTick, kLeastShippingTime);
   const Duration round_trip = median_over(workers, [](const WorkerTick& worker) { return worker.link.second_slowest; });
   const Duration unexplained = round_trip - std::max(median_over(workers, &WorkerTick::busy), shipping_time_);
-  link_time_ns_.add(double(std::max(unexplained, 0ns).count()) / 2, kLinkTimeGain);
+  const Duration link_time = std::clamp(unexplained / 2, 0ns, median_over(workers, longest_transit));
+  link_time_ns_ = std::lerp(link_time_ns_, double(link_time.count()), kLinkTimeGain);
   for (const auto& [link, traffic] : links) {
     const WorkerId worker = std::get<WorkerId>(link);
     const double speed = revised(bytes_per_ms(worker), traffic, shipping_time_, longest + round_trip);
@@ -87,7 +96,7 @@ void LinkBudgets::add_link_time(partition::LoadSample& sample,
   // Costs are added up over threads, and all the threads wait for the link.
   double threads = 0;
   for (const partition::WorkerCapacity& worker : workers) threads += worker.threads;
-  const double ns_per_byte = link_time_ns_.value() * threads / double(bytes);
+  const double ns_per_byte = link_time_ns_ * threads / double(bytes);
   for (partition::Profile& profile : sample.profiles) {
     for (RangeLoad& piece : profile.pieces) {
       const auto ns = u64(ns_per_byte * double(piece.bytes));

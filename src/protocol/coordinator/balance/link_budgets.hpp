@@ -39,8 +39,9 @@ class LinkBudgets {
   /// A checkpoint has been overdue long after the last shipment, so slices are small until the next has been timed.
   bool may_have_slowed_ = false;
   Duration shipping_time_ = 25ms;
-  /// The part of the usual one-way transit of a marker that neither a step nor a shipment explains.
-  partition::Smoothed link_time_ns_;
+  /// The part of the usual one-way transit of a marker that neither a step nor a shipment explains. It starts
+  /// at 0, and not at the first measurement, since a generation's first markers wait for their links to be dialled.
+  double link_time_ns_ = 0;
   Duration last_longest_step_{};  ///< of any worker, in the tick before
 };
 
