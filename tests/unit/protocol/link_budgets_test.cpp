@@ -86,6 +86,14 @@ TEST_F(LinkBudgetsTest, TilesAreNotChargedForADelayThatTheirBytesCannotCause) {
   EXPECT_NEAR(link_cost_ms(), 1, 0.1);
 }
 
+TEST_F(LinkBudgetsTest, TilesAreChargedLittleForStallsThatSpareEverySecondTick) {
+  for (int tick = 0; tick < 200; ++tick) {
+    round_trip = tick % 2 == 0 ? 1ms : 85ms;
+    run(1, 400, 1ms);
+    EXPECT_LT(link_cost_ms(), 4);
+  }
+}
+
 TEST_F(LinkBudgetsTest, ASlowFirstRoundTripCountsNoMoreThanALaterOne) {
   round_trip = 185ms;
   run(1, 400, 1ms);

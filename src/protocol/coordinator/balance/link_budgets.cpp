@@ -15,7 +15,9 @@ constexpr u64 kMostBytesPerThread = 4 * MiB;
 constexpr int kShippingTimesPerTick = 4;
 constexpr Duration kLeastShippingTime = 10ms;
 constexpr u32 kTicksUntilStale = 30;
-constexpr double kLinkTimeGain = 1.0 / 16;
+/// Messages that fill a link delay every tick, and stalls only some. So a short delay counts for more than a long one.
+constexpr double kLinkTimeRise = 1.0 / 16;
+constexpr double kLinkTimeFall = 1.0 / 2;
 /// A worker's part of its machine's link is taken to be at least 16 Mbit/s.
 constexpr Duration kLongestPerByte = 500ns;
 
@@ -64,8 +66,8 @@ void LinkBudgets::observe(std::span<const WorkerTick> workers, Duration period) 
   shipping_time_ = std::max(std::max(period, sustained) / kShippingTimesPerTick, kLeastShippingTime);
   const Duration round_trip = median_over(workers, [](const WorkerTick& worker) { return worker.link.second_slowest; });
   const Duration unexplained = round_trip - std::max(median_over(workers, &WorkerTick::busy), shipping_time_);
-  const Duration link_time = std::clamp(unexplained / 2, 0ns, median_over(workers, longest_transit));
-  link_time_ns_ = std::lerp(link_time_ns_, double(link_time.count()), kLinkTimeGain);
+  const auto delay_ns = double(std::clamp(unexplained / 2, 0ns, median_over(workers, longest_transit)).count());
+  link_time_ns_ = std::lerp(link_time_ns_, delay_ns, delay_ns > link_time_ns_ ? kLinkTimeRise : kLinkTimeFall);
   for (const auto& [link, traffic] : links) {
     const WorkerId worker = std::get<WorkerId>(link);
     const double speed = revised(bytes_per_ms(worker), traffic, shipping_time_, longest + round_trip);
