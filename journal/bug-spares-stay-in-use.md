@@ -5,7 +5,7 @@ tick 17, probably because a stall was taken for work, and stayed for good. The s
 Found by a developer, in those trials.
 
 **Cause.** Workers leave when over twice as many are in use as help. But that number was never taken to be below the eight that are always used, so up
-to sixteen stayed however small the fire was. We did not confirm why the spares joined in those two trials.
+to sixteen stayed however small the fire was. Why they joined was [found later](bug-stalls-call-in-spares.md).
 
 **Fix.** The roster is compared with what the load needs, and is then cut down to no fewer than eight.
 
