@@ -21,6 +21,9 @@ add_custom_command(
   DEPENDS ${web_build}/node_modules/.package-lock.json ${web_modules}
   WORKING_DIRECTORY ${web_build}
   COMMENT "Bundling the map page")
+# Without a target of their own, these would wait for the lower layers to be linked, and so would every source above.
+add_custom_target(map_page DEPENDS ${web_build}/map.js ${web_build}/map.css)
+add_dependencies(tickgrid_http map_page)
 
 set_source_files_properties(src/http/assets.cpp PROPERTIES
   COMPILE_DEFINITIONS "TICKGRID_WEB_SOURCE=\"${web_source}\";TICKGRID_WEB_BUILD=\"${web_build}\""

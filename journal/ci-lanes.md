@@ -45,7 +45,11 @@ connection and a unit test. Each was measured once, on a machine so busy that a 
 Asio is in 49 of 447 translation units and toml++ in 2, so compiling them once was not tried. Nor was another linker: all links of
 the release build take under 60 core-seconds.
 
+## What did
+
 The sanitizers' builds no longer compile the long scenarios, the balancer's benchmark and the fuzz targets, which they never ran.
+The fuzzers link 66 of about 300 source files, so their build leaves out the roles that they never call.
+And the layers from `http` up used to wait for all lower ones to be linked, because the map page's bundle did. None of the three was timed.
 
 ## What the new linters found
 
