@@ -9,6 +9,9 @@
 namespace tickgrid::protocol {
 namespace {
 
+/// One stall can inflate the forecast, and a spare that joins alone meanwhile is unprotected for seconds.
+constexpr Duration kLackOfTimeToGiveUpPairs = 3s;
+
 std::size_t count_staying(std::span<const partition::WorkerCapacity> capacities) {
   return std::ranges::count(capacities, false, &partition::WorkerCapacity::leaving);
 }
@@ -73,7 +76,9 @@ void Protection::review(Instant now, const Layout& layout, Load load) {
   Roster usable = free;
   std::ranges::copy_if(*layout.roster, std::back_inserter(usable), [&](const Member& one) { return is_usable(one); });
   possible_pairs_ = most_pairs(usable);
-  const double filled = std::max(load.by_time, load.by_memory);
+  if (load.by_time <= double(possible_pairs_) * kMostLoadToKeepPairs) had_time_at_ = now;
+  const bool may_pass = wants_pairs_ && had_time_at_ < now && now - had_time_at_ < kLackOfTimeToGiveUpPairs;
+  const double filled = std::max(may_pass ? 0 : load.by_time, load.by_memory);
   needed_shards_ = std::size_t(std::ceil(filled / kMostLoadToFormPairs));
   const bool fits = filled <= double(possible_pairs_) * (wants_pairs_ ? kMostLoadToKeepPairs : kMostLoadToFormPairs);
   wants_pairs_ = possible_pairs_ > 0 && fits && now >= next_attempt_;

@@ -52,6 +52,7 @@ class Protection {
   bool wants_pairs_ = context_.options.replicas > 1;
   /// Pairs that have proved too small are not tried again before this.
   Instant next_attempt_ = Instant::min();
+  Instant had_time_at_;  ///< when the forecast last left pairs enough time
   /// How many pairs the workers could make, and how many shards the load needs.
   std::size_t possible_pairs_ = 0;
   std::size_t needed_shards_ = 0;
