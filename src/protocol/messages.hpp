@@ -361,9 +361,11 @@ struct Probe {
   Bytes padding;
 };
 
-/// To any coordinator, for pages of the model's imported data. Each gets a reply of its own.
+/// To any coordinator or PageMirror, for pages of the model's imported data. Each gets a reply of its own.
 struct PageRequest {
   std::vector<PageNumber> numbers;
+  /// For a mirror: the rest of the way, which ends with a coordinator.
+  std::vector<Address> upstream;
 };
 
 struct PageReply {
@@ -777,7 +779,10 @@ struct QueryPart {
 // ---- Supervisors ----
 
 /// To every coordinator, from a role whose supervisor must learn of the end even if no gateway can tell it.
-struct AskEnding {};
+struct AskEnding {
+  /// If not empty, the machine remembers that the run had begun, and this tells the operator why no new one begins.
+  std::string refusal_to_begin;
+};
 
 /// The leader's answer. It gives none while the run is between going on and being over.
 struct Ending {

@@ -11,8 +11,13 @@ constexpr std::size_t kPagesAtOnce = 16;
 
 }  // namespace
 
-PageFetcher::PageFetcher(grid::PageCache& cache, std::vector<Address> holders, Effects& effects)
-    : cache_(cache), holders_(std::move(holders)), effects_(effects), job_(effects), timeout_(kFirstPageTimeout) {}
+PageFetcher::PageFetcher(grid::PageCache& cache, std::vector<Address> holders, Effects& effects, Mirrors mirrors)
+    : cache_(cache),
+      holders_(std::move(holders)),
+      mirrors_(std::move(mirrors)),
+      effects_(effects),
+      job_(effects),
+      timeout_(kFirstPageTimeout) {}
 
 void PageFetcher::require(const grid::PagesNeeded& needed) {
   job_.cancel();
@@ -49,11 +54,28 @@ Instant PageFetcher::advance(Instant now) {
     effects_.debug("pages_overdue", holders_.at(holder_++ % holders_.size()));
     timeout_ = std::min(2 * timeout_, kLongestPageTimeout);
   }
+  const std::vector<PageNumber> overdue = asked_;
   const std::span wanted = cache_.wanted();
   asked_.assign(wanted.begin(), wanted.begin() + std::ptrdiff_t(std::min(wanted.size(), kPagesAtOnce)));
   if (asked_.empty()) return kNever;
-  effects_.send(holders_.at(holder_ % holders_.size()), Lane::control, PageRequest{asked_});
+  ask(overdue);
   return give_up_at_ = now + timeout_;
+}
+
+void PageFetcher::ask(std::span<const PageNumber> overdue) {
+  const Address& holder = holders_.at(holder_ % holders_.size());
+  PageRequest direct;
+  for (const PageNumber number : asked_) {
+    const bool is_first_attempt = std::ranges::count(overdue, number) == 0;
+    std::vector<Address> way = is_first_attempt && mirrors_ ? mirrors_(number) : std::vector<Address>();
+    if (way.empty()) {
+      direct.numbers.push_back(number);
+      continue;
+    }
+    way.push_back(holder);
+    effects_.send(way.front(), Lane::tick, PageRequest{{number}, {way.begin() + 1, way.end()}});
+  }
+  if (!direct.numbers.empty()) effects_.send(holder, Lane::control, std::move(direct));
 }
 
 std::string PageFetcher::describe_wait() const {

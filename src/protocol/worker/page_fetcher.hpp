@@ -8,8 +8,11 @@ namespace tickgrid::protocol {
 
 class PageFetcher {
  public:
-  /// It asks the first holder, and moves on to the next whenever one fails.
-  PageFetcher(grid::PageCache& cache, std::vector<Address> holders, Effects& effects);
+  using Mirrors = std::function<std::vector<Address>(PageNumber)>;
+
+  /// It asks the first holder, and moves on to the next whenever one fails. Only a first attempt goes through a page's
+  /// mirrors.
+  PageFetcher(grid::PageCache& cache, std::vector<Address> holders, Effects& effects, Mirrors mirrors = {});
 
   /// Fetches what a step cannot go on without.
   void require(const grid::PagesNeeded& needed);
@@ -24,9 +27,12 @@ class PageFetcher {
   std::string describe_wait() const;
 
  private:
+  void ask(std::span<const PageNumber> overdue);
+
   grid::PageCache& cache_;
   std::vector<Address> holders_;
   std::size_t holder_ = 0;
+  Mirrors mirrors_;
   Effects& effects_;
   JobHandle job_;
   std::vector<TileKey> prefetched_blocks_;

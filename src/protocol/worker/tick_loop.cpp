@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/worker/measured_load.hpp"
+#include "protocol/worker/page_mirror.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -48,7 +49,10 @@ TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryB
       shard_job_(effects),
       profile_job_(effects),
       pages_(pages),
-      page_fetcher_(pages_, page_holders(context), effects),
+      page_fetcher_(pages_, page_holders(context), effects,
+                    [&context](PageNumber page) {
+                      return mirrors_of(page, *context.schedule.layouts().front().roster, context.id());
+                    }),
       receiver_(shard_->format(), first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
       sender_(context, neighbours_, effects),
       reporter_(context, effects),

@@ -5,6 +5,7 @@
 
 #include "protocol/codec.hpp"
 #include "protocol/worker/link_warmer.hpp"
+#include "protocol/worker/page_mirror.hpp"
 #include "protocol/worker/tick_loop.hpp"
 
 namespace tickgrid::protocol {
@@ -14,6 +15,8 @@ namespace {
 constexpr std::size_t kMostEarlyMessages = 65'536;
 /// A spare copy of an update saves a moment if a link stalls. One of more than this would cost a slow link far more.
 constexpr u64 kMostSpareCopyBytes = 32 * KiB;
+/// One part in this many of the memory for pages holds those that it passes on to other workers.
+constexpr u64 kMirrorDivisor = 16;
 /// A slow link that loses a packet brings nothing for a while.
 constexpr Duration kReceivingLasts = 2s;
 
@@ -127,6 +130,9 @@ class Worker final : public StateMachine {
     if (const auto* update = std::get_if<ScheduleUpdate>(&received.message)) return follow(now, *update);
     if (const auto* leave = std::get_if<Leave>(&received.message)) return obey(*leave);
     if (auto* probe = std::get_if<Probe>(&received.message)) return effects_.send(received.from, Lane::tick, *probe);
+    if (const auto* request = std::get_if<PageRequest>(&received.message))
+      return page_mirror_.handle(now, received.from, *request);
+    if (const auto* page = std::get_if<PageReply>(&received.message)) page_mirror_.handle(*page);
     if (const auto* ack = std::get_if<ChunkAck>(&received.message)) return checkpoint_.handle(now, *ack);
     if (std::holds_alternative<PartRequest>(received.message)) return checkpoint_.resend();
     if (auto* relay = std::get_if<Relay>(&received.message)) return pass_on(std::move(*relay));
@@ -300,7 +306,8 @@ class Worker final : public StateMachine {
   MemoryBudget budget_;
   LiveModel model_;
   /// Imported pages never change, so they are kept through a rollback.
-  grid::PageCache pages_{context_.kernel->imported, context_.page_bytes()};
+  grid::PageCache pages_{context_.kernel->imported, context_.page_bytes() - context_.page_bytes() / kMirrorDivisor};
+  PageMirror page_mirror_{context_.kernel->imported, context_.page_bytes() / kMirrorDivisor, effects_};
   LinkWarmer link_warmer_{context_, effects_};
   CheckpointWriter checkpoint_{context_, budget_, effects_};
   std::unique_ptr<TickLoop> loop_;

@@ -1,7 +1,10 @@
 // Imported pages, from an import's records to a worker's cache.
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "protocol/worker/page_fetcher.hpp"
+#include "protocol/worker/page_mirror.hpp"
 #include "tickgrid/random.hpp"
 #include "unit/protocol/jobs.hpp"
 
@@ -144,6 +147,85 @@ TEST_F(FetchingPages, TurnsToAnotherHolderAfterSilenceOrDamage) {
   EXPECT_EQ(ask(), "a");
   answer();
   EXPECT_TRUE(hold(Numbers{7}));
+}
+
+/// Workers that all want every page, and a coordinator. Messages take no time.
+struct ManyReaders : testing::Test {
+  static constexpr u32 kWorkers = 1000;
+
+  struct Reader {
+    Reader(const std::shared_ptr<grid::PagedFile>& index, const Roster& roster, WorkerId id)
+        : cache(index, MiB),
+          fetcher(cache, {"coordinator"}, effects,
+                  [&roster, id](PageNumber page) { return mirrors_of(page, roster, id); }),
+          mirror(index, 3 * kPageBytes, effects) {}
+
+    Effects effects;
+    grid::PageCache cache;
+    PageFetcher fetcher;
+    PageMirror mirror;
+  };
+
+  ManyReaders() {
+    Numbers all(kPages);
+    std::iota(all.begin(), all.end(), 0);
+    const auto index = FetchingPages::index_only();
+    for (u32 id = 0; id < kWorkers; ++id) {
+      roster.push_back({.id = WorkerId{id}, .address = std::to_string(id)});
+      readers.try_emplace(roster.back().address, index, roster, WorkerId{id})
+          .first->second.fetcher.require({all, kPages});
+    }
+  }
+
+  void deliver(const Address& from, const Send& send) {
+    const auto* request = std::get_if<PageRequest>(&send.message);
+    if (send.to == "coordinator") {
+      for (const PageNumber number : request->numbers)
+        deliver(send.to, {.to = from, .message = PageReply{number, file.packed(number)}});
+    } else if (readers.contains(send.to) && request != nullptr) {
+      readers.at(send.to).mirror.handle(now, from, *request);
+    } else if (readers.contains(send.to)) {
+      ++pages_sent[from];
+      readers.at(send.to).mirror.handle(std::get<PageReply>(send.message));
+      readers.at(send.to).fetcher.handle(std::get<PageReply>(send.message));
+    }
+  }
+
+  /// Returns how many workers still lack a page once nothing more is sent.
+  std::size_t settle() {
+    for (bool is_busy = true; std::exchange(is_busy, false);) {
+      for (auto& [address, reader] : readers) {
+        reader.fetcher.advance(now);
+        is_busy |= !reader.effects.sends.empty();
+        for (const Send& send : std::exchange(reader.effects.sends, {})) deliver(address, send);
+      }
+    }
+    return std::ranges::count_if(readers, [](const auto& reader) { return !reader.second.cache.wanted().empty(); });
+  }
+
+  grid::PagedFile file{sample_files()};
+  Roster roster;
+  std::map<Address, Reader> readers;
+  std::map<Address, u32> pages_sent;
+  Instant now;
+};
+
+TEST_F(ManyReaders, ACoordinatorSendsEachPageOnlyAFewTimes) {
+  EXPECT_EQ(settle(), 0);
+  EXPECT_LE(pages_sent["coordinator"], 3 * kPages);
+  for (const auto& [sender, pages] : pages_sent) EXPECT_LT(pages, kWorkers * kPages / 100) << sender;
+}
+
+TEST_F(ManyReaders, ThoseWhoseMirrorsAreDeadTurnToACoordinator) {
+  for (u32 id = 0; id < kWorkers; id += 20) readers.erase(std::to_string(id));
+  EXPECT_GT(settle(), 0);
+  // Each of a worker's three requests may have to time out.
+  for (int timeouts = 0; timeouts < 3; ++timeouts) {
+    now += kFirstPageTimeout;
+    settle();
+  }
+  EXPECT_EQ(settle(), 0);
+  EXPECT_LT(pages_sent["coordinator"], kWorkers * kPages / 5);
 }
 
 TEST(PagedFile, RefusesDamage) {
