@@ -61,10 +61,25 @@ std::vector<StoreLocation> stores_to_use(const LeaderContext& context) {
   return stores;
 }
 
-/// Every store is in some copyset. One that would be short is filled up with stores that are in another already.
-/// Stores from a further zone come first, since skipping a partner would otherwise lead back to the same zone.
+/// How many zones a copyset can span, and how many it must. The last few stores of a zone could not take a copy of
+/// everything.
+std::pair<std::size_t, std::size_t> zones_to_span(const std::vector<StoreLocation>& stores) {
+  constexpr std::size_t kMostOverload = 4;
+  std::map<std::string_view, std::size_t> sizes;
+  std::size_t largest = 0;
+  for (const StoreLocation& store : stores) largest = std::max(largest, ++sizes[store.zone]);
+  const std::size_t able =
+      std::ranges::count_if(sizes, [&](const auto& zone) { return kMostOverload * zone.second >= largest; });
+  return {std::min(sizes.size(), kCopies), std::min(able, kCopies)};
+}
+
+/// Every store is in some copyset. One that would lack a zone, or be short, is filled up with stores that are in
+/// another already.
 std::vector<Copyset> deal(const std::vector<StoreLocation>& stores, const PairedMachines& pairs) {
+  const auto [most_zones, least_zones] = zones_to_span(stores);
   std::vector<Copyset> copysets;
+  // The stores of a small zone take turns.
+  std::size_t next_turn = 0;
   for (std::list left(stores.begin(), stores.end()); !left.empty();) {
     Copyset& copyset = copysets.emplace_back();
     const auto add = [&](const StoreLocation& store, bool from_new_zone) {
@@ -76,13 +91,19 @@ std::vector<Copyset> deal(const std::vector<StoreLocation>& stores, const Paired
       copyset.push_back(store);
       return true;
     };
-    for (const bool from_new_zone : {true, false}) {
-      for (auto at = left.begin(); at != left.end() && copyset.size() < kCopies;)
+    const auto take_unused = [&](std::size_t size, bool from_new_zone) {
+      for (auto at = left.begin(); at != left.end() && copyset.size() < size;)
         at = add(*at, from_new_zone) ? left.erase(at) : std::next(at);
-    }
-    for (const bool from_new_zone : {true, false}) {
-      for (auto at = stores.begin(); at != stores.end() && copyset.size() < kCopies; ++at) add(*at, from_new_zone);
-    }
+    };
+    const auto take_any = [&](std::size_t size, bool from_new_zone, std::size_t turn) {
+      for (const std::size_t end = turn + stores.size(); turn < end && copyset.size() < size; ++turn)
+        add(stores[turn % stores.size()], from_new_zone);
+      return turn;
+    };
+    take_unused(most_zones, true);
+    next_turn = take_any(least_zones, true, next_turn);
+    take_unused(kCopies, false);
+    take_any(kCopies, false, 0);
   }
   return copysets;
 }
@@ -123,14 +144,15 @@ void assign_missing_copies(const LeaderContext& context, ChunkRef& chunk) {
 }
 
 HomeFinder::HomeFinder(const Layout& layout, std::span<const StoreLocation> hosts)
-    : hosts_(hosts), pairs_(paired_machines(layout)) {
+    : hosts_(hosts),
+      lasting_(std::ranges::count_if(hosts, &StoreLocation::is_lasting)),
+      pairs_(paired_machines(layout)) {
   for (const StoreLocation& host : hosts) zones_.insert(host.zone);
 }
 
 void HomeFinder::add_homes(std::vector<const StoreLocation*> homes, std::vector<StoreId>& stores) const {
-  const std::size_t lasting = std::ranges::count_if(hosts_, &StoreLocation::is_lasting);
   // The chunks of one copyset stay together, and those of different ones go to different stores.
-  const std::size_t first = hash_bytes(std::as_bytes(std::span(stores))) % std::max<std::size_t>(lasting, 1);
+  const std::size_t first = hash_bytes(std::as_bytes(std::span(stores))) % std::max<std::size_t>(lasting_, 1);
   std::set<std::string_view> machines;
   for (const StoreLocation* home : homes) machines.insert(failure_domain(*home));
   for (std::size_t count = machines.size(); count < kCopies; ++count) {

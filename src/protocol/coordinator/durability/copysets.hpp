@@ -35,6 +35,7 @@ class HomeFinder {
                                  std::span<const StoreId> listed) const;
 
   std::span<const StoreLocation> hosts_;
+  std::size_t lasting_;
   PairedMachines pairs_;
   std::set<std::string_view> zones_;
 };
