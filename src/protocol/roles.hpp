@@ -67,6 +67,10 @@ struct CoordinatorOptions {
   u32 aggregator_group = 32;
   /// If not empty, the run is known to have begun, and this tells the operator why an empty etcd gets no new log.
   std::string refusal_to_begin;
+  /// No new run begins until this process has listened for so long for other machines that refuse.
+  Duration wait_for_refusals{};
+  /// A larger manifest is spread over several entries. This many chunks take about one of etcd's transactions.
+  u32 most_chunks_in_entry = 768;
 };
 
 /// One each for vetting inputs, finding activations and planning, so that none of these waits for another.

@@ -54,7 +54,7 @@ std::string find_shortage(const Lineage& lineage, std::span<const Testimony> tes
   for (const Testimony& testimony : testimonies) absent.erase(raw(testimony.store));
   const std::size_t all = lineage.witnesses.size();
   const std::size_t heard = all - absent.size();
-  if (outweighs_old_disks(all, heard, heard)) return {};
+  if (outweighs_old_disks(all, assured_quorum(all), heard, heard)) return {};
   return fmt::format("only {} of the run's {} witnesses are here, and those may be behind; add the folder of store {}",
                      heard, all, fmt::join(absent, ", store "));
 }

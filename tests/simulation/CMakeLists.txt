@@ -17,6 +17,7 @@ else()
   add_test(NAME simulation COMMAND simulate --seeds 2000)
   add_test(NAME simulation_with_large_inputs COMMAND simulate --seeds 100 --large-inputs)
   add_test(NAME simulation_with_spot_stores COMMAND simulate --seeds 100 --spot-stores)
+  add_test(NAME simulation_with_many_stores COMMAND simulate --seeds 60 --many-stores --log-loss)
   foreach(seed 219 342 495)
     add_test(NAME simulation_with_large_inputs_${seed} COMMAND simulate --first ${seed} --seeds 1 --large-inputs)
   endforeach()
@@ -48,7 +49,7 @@ if(NOT TICKGRID_SANITIZE)
 endif()
 
 # Stores that are lost, removed or unreadable, in a run that rests.
-add_executable(custody_tests scenarios/custody_test.cpp)
+add_executable(custody_tests scenarios/custody_test.cpp scenarios/cold_start_test.cpp)
 target_link_libraries(custody_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 gtest_discover_tests(custody_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 

@@ -106,6 +106,7 @@ void draw_run(Random& random, Plan& plan) {
   // Few seeds have enough workers to use either with the usual options.
   if (run.ticks % 3 == 0) force_aggregators(plan);
   if (run.ticks % 2 == 0) force_forwarding(plan);
+  if (run.ticks % 7 < 2) run.most_chunks_in_entry = 3;
   // Unpaced, the run would be over before the first fault if stepping were as quick as it really is.
   plan.slowest_step = run.period == 0ms ? random.scale(200us, 5ms) : random.scale(20us, 150us);
 }
@@ -172,6 +173,7 @@ Plan draw_plan(Random& random, Theme theme) {
     plan.large_inputs = true;
     plan.network.node_bytes_per_s = 12.5e6;
   }
+  if (theme.many_stores) plan.stores = random.between(20u, 23u);
   // The stories in which etcd goes back choose their minorities among all the stores.
   if (theme.spot_stores && plan.severity != Severity::log_loss) {
     plan.spot_stores = random.between(1u, 7u);

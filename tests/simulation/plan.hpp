@@ -62,6 +62,8 @@ struct Theme {
   bool indirect = false;
   /// Each has further stores that are not lasting, and that vanish together.
   bool spot_stores = false;
+  /// Each has so many stores that a quorum is more than a majority, and a cold start does without some.
+  bool many_stores = false;
 };
 
 Plan draw_plan(Random& random, Theme theme);

@@ -1,4 +1,4 @@
-/* How the stores witness the log, for spin. The names are those of src/protocol/coordinator/notary.cpp.
+/* How the stores witness the log, for spin. The names are those of LogLossGuard.
  *
  * etcd goes back once, as far as it likes, and so do the disks of any minority of the stores. Stores restart at any
  * time, and a new leader hears whichever of them it happens to. An entry stands for all that comes before it, and is
@@ -9,6 +9,9 @@
  * With SALVAGE, a store fetches the inputs in a step of its own, and an operator may at any time recover them from any
  * of the folders, as in src/protocol/salvage.cpp.
  *
+ * With MARGIN, a quorum is that many more than a majority, as in a large cluster, and a reader need hear that many fewer.
+ * The first leader writes the first OLDER_ENTRIES as storage version 9 did, with a bare majority.
+ *
  * Defining one of the names that start with BUG_ plants a mistake, which test_witness.py expects to be found.
  */
 #ifndef STORES
@@ -17,7 +20,14 @@
 #ifndef ENTRIES
 #define ENTRIES 2
 #endif
+#ifndef MARGIN
+#define MARGIN 0
+#endif
+#ifndef OLDER_ENTRIES
+#define OLDER_ENTRIES 0
+#endif
 #define MINORITY ((STORES - 1) / 2)
+#define MAJORITY (STORES / 2 + 1)
 #define smaller(a, b) ((a) < (b) -> (a) : (b))
 
 byte leader = 1;
@@ -41,6 +51,21 @@ byte acknowledged, acknowledged_author;
 
 #define in_log(at, by) ((at) <= last && author[at] == (by))
 #define is_genuine(s) in_log(stores[s].index, stores[s].writer)
+
+#define ends_in_older_format (OLDER_ENTRIES > 0 && last <= OLDER_ENTRIES && author[last] <= 1)
+#define quorum (ends_in_older_format -> MAJORITY : MAJORITY + MARGIN)
+
+#ifdef BUG_MAJORITY_ACKNOWLEDGES
+#define writers_quorum MAJORITY
+#else
+#define writers_quorum quorum
+#endif
+
+#ifdef BUG_OLDER_LOG_HAS_MARGIN
+#define readers_quorum (MAJORITY + MARGIN)
+#else
+#define readers_quorum quorum
+#endif
 
 #ifdef BUG_NO_CHECK_BEFORE_BASE
 #define contradicts(s) (stores[s].index > base && !is_genuine(s))
@@ -96,7 +121,7 @@ inline salvage() {
   }
 #endif
   if
-  :: heard == STORES || 2 * (heard - smaller(heard, OLD_FOLDERS)) >= STORES ->
+  :: heard == STORES || heard - smaller(heard, OLD_FOLDERS) + MAJORITY + MARGIN > STORES ->
      assert(leads_back(stores[furthest].kept, stores[furthest].kept_writer, acknowledged, acknowledged_author))
   :: else
   fi;
@@ -113,7 +138,7 @@ inline keep_as_witnessed(s) {
 inline acknowledge() {
   for (i : 0 .. STORES - 1) { heard = heard + (stores[i].index == last && is_genuine(i)) }
   if
-  :: 2 * heard > STORES && author[last] == leader ->
+  :: heard >= writers_quorum && author[last] == leader ->
      assert(in_log(acknowledged, acknowledged_author));
      acknowledged = last; acknowledged_author = author[last]
   :: else
@@ -131,7 +156,7 @@ inline consult_stores() {
     :: true /* it is not heard; to hear a contradiction would only halt the run */
     fi
   }
-  trusted = heard == STORES || (2 * heard >= STORES && 2 * (heard - smaller(restarted, MAY_BE_OLD)) >= STORES);
+  trusted = heard == STORES || (2 * heard >= STORES && heard - smaller(restarted, MAY_BE_OLD) + readers_quorum > STORES);
   trusted = trusted && has_evidence;
   assert(!trusted || in_log(acknowledged, acknowledged_author));
   i = 0; heard = 0; restarted = 0; witnesses = 0

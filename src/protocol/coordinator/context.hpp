@@ -100,4 +100,9 @@ const Change* find_change(const auto& changes) {
   return nullptr;
 }
 
+template <class... Changes>
+bool has_any(const Entry& entry) {
+  return ((find_change<Changes>(entry.metadata) != nullptr) || ...);
+}
+
 }  // namespace tickgrid::protocol

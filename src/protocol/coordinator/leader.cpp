@@ -52,9 +52,12 @@ void Leader::handle(Instant now, Received received) {
                    weigh_strangers();
                    if (conflict_ || loss_guard_.keeps_waiting(now, heartbeat)) return;
                    if (loss_guard_.is_new(heartbeat)) refuse_waiting_trust(heartbeat.location.id);
-                   if (loss_guard_.is_new(heartbeat) && context_.begun()) call_roll(now);
+                   if (loss_guard_.is_new(heartbeat) && context_.begun()) {
+                     if (!loss_guard_.may_call_roll(now)) return;
+                     call_roll(now);
+                   }
                    loss_guard_.hear(now, heartbeat);
-                   if (loss_guard_.trusts_log()) placement_.hear(heartbeat);
+                   if (loss_guard_.has_trusted_log()) placement_.hear(heartbeat);
                  },
                  [&](PieceRequest& request) { loss_guard_.handle(request); },
                  [&](ChunkAck& ack) {
@@ -62,10 +65,10 @@ void Leader::handle(Instant now, Received received) {
                    checkpoints_.handle(now, ack);
                  },
                  [&](ChunkPart& part) {
-                   placement_.hear(received.from, part.name, true);
+                   placement_.hear(received.from, part);
                    if (!part.bytes.empty()) recovery_.hear_part(now, received.from);
                  },
-                 [&](ChunkMissing& missing) { placement_.hear(received.from, missing.name, missing.unreadable); },
+                 [&](ChunkMissing& missing) { placement_.hear(received.from, missing); },
                  [&](Probe& reply) { context_.quarantine.handle(now, reply); },
                  [&](GatewayHeartbeat& heartbeat) {
                    cross_check(heartbeat.position);
@@ -298,8 +301,7 @@ void Leader::draft(Instant now, Entry& entry) {
   rollback_limit_.count(now, entry);
   const Phase current = phase(now);
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
-  const bool may_restart =
-      std::holds_alternative<Restarting>(current) && find_change<Manifest>(entry.metadata) == nullptr;
+  const bool may_restart = std::holds_alternative<Restarting>(current) && !has_any<Manifest, ManifestPart>(entry);
   if (may_restart && recovery_.propose(now, entry)) {
     close_generation();
   } else {

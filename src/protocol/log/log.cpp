@@ -16,14 +16,6 @@ constexpr std::size_t kMostOriginals = 32'768;
 constexpr std::size_t kMostRefusals = 16'384;
 constexpr std::size_t kMostReasons = 512;
 
-void for_each_chunk(RunMetadata& metadata, auto&& visit) {
-  for (auto* manifest : {&metadata.saved, &metadata.previous}) {
-    if (!*manifest) continue;
-    for (CheckpointChunk& chunk : (*manifest)->chunks) visit(chunk.ref);
-  }
-  for (ArchiveRef& archive : metadata.archives) visit(archive.chunk);
-}
-
 }  // namespace
 
 u64 fingerprint(const grid::TickSummary& summary) {
@@ -72,6 +64,7 @@ void RunState::apply(const MetadataChange& change) {
                    for (const TickRecord& one : published.records) record(one);
                  },
                  [&](const Manifest& manifest) { save(manifest); },
+                 [&](const ManifestPart& part) { stage(part); },
                  [&](Previous fate) {
                    if (fate == Previous::restored) restore_previous();
                    metadata_.previous.reset();
@@ -114,9 +107,22 @@ void RunState::record(const TickRecord& record) {
   }
 }
 
+void RunState::stage(const ManifestPart& part) {
+  std::vector<CheckpointChunk>& staged = metadata_.staged_chunks;
+  if (part.first == 0) staged.clear();
+  ensure(part.first == staged.size(), "a part of a manifest is missing");
+  staged.insert(staged.end(), part.chunks.begin(), part.chunks.end());
+}
+
 void RunState::save(const Manifest& manifest) {
   ensure(manifest.tick <= metadata_.highest_recorded, "a tick is saved before it is recorded");
   metadata_.previous = std::exchange(metadata_.saved, manifest);
+  std::vector<CheckpointChunk> staged = std::exchange(metadata_.staged_chunks, {});
+  // A manifest that is whole begins with the first key. What was staged is then of a checkpoint that was abandoned.
+  if (!staged.empty() && manifest.chunks.at(0).range.from == staged.back().range.end) {
+    staged.insert(staged.end(), manifest.chunks.begin(), manifest.chunks.end());
+    metadata_.saved->chunks = std::move(staged);
+  }
   std::erase_if(metadata_.reservations, [&](const Reservation& one) { return one.tick <= manifest.tick; });
   const Tick oldest_needed = metadata_.previous ? metadata_.previous->tick : kNoTick;
   const Tick needed = std::min<Tick>(metadata_.highest_recorded - oldest_needed, std::ssize(metadata_.originals));

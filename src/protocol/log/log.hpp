@@ -104,7 +104,7 @@ struct OverflowedTick {
   Tick tick = std::numeric_limits<Tick>::max();
 };
 
-/// What a majority of the stores has witnessed, so that etcd cannot lose it unnoticed. Clients are told only this.
+/// What a quorum of the stores has witnessed, so that etcd cannot lose it unnoticed. Clients are told only this.
 struct Witnessed {
   Tick saved_tick = kNoTick;
   u64 inputs = 0;  ///< how many of the schedule's inputs
@@ -198,10 +198,18 @@ struct Repartition {
   bool is_owed = false;
 };
 
+/// A manifest that would hold up the seals is spread over several entries. Each but the last has one of these, and the
+/// last has a Manifest with the rest of the chunks.
+struct ManifestPart {
+  /// How many chunks come before these. A new leader begins again with 0.
+  u64 first = 0;
+  std::vector<CheckpointChunk> chunks;
+};
+
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
 using MetadataChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent,
                                     Commanded, Alarm, SealLimit, Replay, Witnessed, Build, Reservation, RefusedInput,
-                                    FailedAttempts, SlowMachines, Repartition, OverflowedTick>;
+                                    FailedAttempts, SlowMachines, Repartition, OverflowedTick, ManifestPart>;
 
 struct Entry {
   LogIndex index{};
@@ -257,7 +265,18 @@ struct RunMetadata {
   /// The tick that the pause or stop in force had named when an impasse came. Nobody has seen it, but the run goes on
   /// to it if there is room.
   Tick promised_rest = kNoTick;
+  /// From the ManifestParts since the last manifest.
+  std::vector<CheckpointChunk> staged_chunks;
 };
+
+/// Visits the ChunkRefs of a RunMetadata: the saved tick's, the previous one's, and the archives'.
+void for_each_chunk(auto& metadata, auto&& visit) {
+  for (auto* manifest : {&metadata.saved, &metadata.previous}) {
+    if (!*manifest) continue;
+    for (auto& chunk : (*manifest)->chunks) visit(chunk.ref);
+  }
+  for (auto& archive : metadata.archives) visit(archive.chunk);
+}
 
 struct RunImage {
   LogPosition position;
@@ -307,6 +326,7 @@ class RunState {
  private:
   void apply(const MetadataChange& change);
   void record(const TickRecord& record);
+  void stage(const ManifestPart& part);
   void save(const Manifest& manifest);
   void restore_previous();
   void remember(const RefusedInput& refused);

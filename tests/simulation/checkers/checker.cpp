@@ -59,7 +59,7 @@ void Checker::see_called_saved(Tick tick) {
 }
 
 void Checker::conclude() const {
-  demand(2 * missed_.size() <= plan_.stores || alarmed_, "log-loss",
+  demand(missed_.size() < assured_quorum(plan_.stores) || alarmed_, "log-loss",
          "etcd lost a witnessed entry, and the run never said so");
   // A run that has halted is checked against the log that was lost. A run that has gone on is checked against its
   // current log.
@@ -132,7 +132,8 @@ void Checker::see_entry(const Entry& entry, bool writer_lives) {
                             }
                           },
                           [&](const Manifest& manifest) {
-                            if (log()) copies_.check_manifest(manifest);
+                            // Earlier entries may have had some of its chunks.
+                            if (log()) copies_.check_manifest(state().metadata().saved.value());
                             truth_.claim_summary(manifest.tick, manifest.summary);
                           },
                           [&](const ArchiveRef& archive) { copies_.check_counts(archive.chunk); },

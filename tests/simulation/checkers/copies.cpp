@@ -2,6 +2,7 @@
 
 #include "checkers/promise.hpp"
 #include "protocol/store/files.hpp"
+#include "protocol/witness_quorum.hpp"
 
 namespace tickgrid::sim {
 namespace {
@@ -67,8 +68,8 @@ void CopiesChecker::note_witness(StoreId store) {
 void CopiesChecker::check_witnessed(LogIndex entry, std::size_t stores) const {
   const std::size_t witnesses = std::ranges::count_if(
       witnessed_, [&](const auto& one) { return one.second >= entry && cluster_.is_lasting(one.first); });
-  demand(2 * witnesses > stores, "inputs", "an input in entry {} is acknowledged with {} witnesses among {} stores",
-         raw(entry), witnesses, stores);
+  demand(witnesses >= witness_quorum(stores), "inputs",
+         "an input in entry {} is acknowledged with {} witnesses among {} stores", raw(entry), witnesses, stores);
 }
 
 std::string CopiesChecker::missing_copy() const {

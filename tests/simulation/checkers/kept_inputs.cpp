@@ -3,6 +3,7 @@
 #include "base/hash.hpp"
 #include "checkers/promise.hpp"
 #include "protocol/store/files.hpp"
+#include "protocol/witness_quorum.hpp"
 
 namespace tickgrid::sim {
 namespace {
@@ -52,8 +53,8 @@ void KeptInputsChecker::see_witness(StoreId store, const Drive::Files& durable) 
 void KeptInputsChecker::check_acknowledged(const Input& input, std::size_t witnesses) const {
   const auto found = supervised_.find(hash_of(input));
   const std::size_t keepers = found != supervised_.end() ? found->second.size() : 0;
-  demand(2 * keepers > witnesses, "inputs", "input {} is acknowledged with its bytes on {} of {} witnesses", input.key,
-         keepers, witnesses);
+  demand(keepers >= witness_quorum(witnesses), "inputs",
+         "input {} is acknowledged with its bytes on {} of {} witnesses", input.key, keepers, witnesses);
 }
 
 }  // namespace tickgrid::sim

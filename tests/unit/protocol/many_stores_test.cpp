@@ -1,6 +1,7 @@
 // How a leader uses its stores when they are in zones, beside pairs of replicas, and behind aggregators.
 #include <gmock/gmock.h>
 
+#include "base/hash.hpp"
 #include "protocol/coordinator/durability/chunk_placement.hpp"
 #include "protocol/coordinator/durability/copysets.hpp"
 
@@ -42,12 +43,16 @@ struct ManyStores : testing::Test {
     for (const StoreHeartbeat& store : stores) detector.hear(store);
   }
 
-  void answer_roll_call(LogLossGuard& guard) {
+  void send_answers(LogLossGuard& guard) {
     const u64 number = take<RollCall>().back().number;
     for (StoreHeartbeat answer : stores) {
       answer.roll_call = number;
       guard.hear(now, answer);
     }
+  }
+
+  void answer_roll_call(LogLossGuard& guard) {
+    send_answers(guard);
     ASSERT_TRUE(guard.trusts_log());
     effects.sends.clear();
   }
@@ -102,14 +107,103 @@ TEST_F(ManyStores, AStoreThatIsBehindKeepsEvidenceAgainstTheLog) {
   EXPECT_EQ(take<Witness>().size(), 0);
 }
 
-TEST_F(ManyStores, ABurstOfNewStoresWithdrawsTrustAtOnceAndSharesOneRollCall) {
+TEST_F(ManyStores, StoresThatStartTogetherShareOneRollCallAndWitnessNothingBeforeIt) {
   LogLossGuard guard(context, now);
   answer_roll_call(guard);
-  for (int joined = 0; joined < 50; ++joined) guard.call_roll(now += 1ms);
+  for (const u32 id : {0, 1}) {
+    stores[id].incarnation = Incarnation{id + 1};
+    stores[id].is_current = false;
+  }
+  now += 100ms;
+  hear_stores();
+  EXPECT_FALSE(guard.may_call_roll(now));
+  guard.committed(commit({.metadata = {SealLimit{9}}}));
+  EXPECT_EQ(take<Witness>().size(), kMachines - 2);
+
+  ASSERT_TRUE(guard.may_call_roll(now += 400ms));
+  guard.call_roll(now);
   EXPECT_FALSE(guard.trusts_log());
-  EXPECT_EQ(take<RollCall>().size(), 0);
-  guard.hear(now += 50ms, stores[0]);
-  EXPECT_GE(take<RollCall>().size(), kMachines);
+  EXPECT_EQ(take<RollCall>().size(), kMachines);
+  EXPECT_FALSE(guard.is_new(stores[0]) || guard.is_new(stores[1]));
+}
+
+TEST_F(ManyStores, AColdStartDoesWithoutSomeOnlyIfTheLogNoLongerEndsInTheOlderFormat) {
+  Entry entry;
+  for (u32 id = kMachines; id < 21; ++id) {
+    stores.push_back({.location = {StoreId{id}, std::to_string(id), std::to_string(id)},
+                      .witnessed = context.state().position(),
+                      .provenance = context.log.provenance()});
+    entry.metadata.emplace_back(stores.back().location);
+  }
+  StoredLog older = context.log;
+  std::string encoded = encode(commit(entry));
+  stores.pop_back();
+  for (StoreHeartbeat& store : stores) store.is_current = false;
+  hear_stores();
+  LogLossGuard guard(context, now);
+  answer_roll_call(guard);
+
+  encoded.front() = kOldestStorageVersion;
+  Head head = context.log.head();
+  head.position.hash = hash_text(encoded);
+  ASSERT_TRUE(older.follow(now, head, {{key_prefix("log", head.position.index), encoded}}));
+  context.log = older;
+  LogLossGuard wary(context, now);
+  send_answers(wary);
+  EXPECT_FALSE(wary.trusts_log());
+  EXPECT_THAT(wary.stores_awaited(), testing::ElementsAre(20));
+}
+
+TEST_F(ManyStores, AManifestIsJoinedFromItsOwnPartsAlone) {
+  const auto chunk = [](TileKey from, TileKey end) { return CheckpointChunk{.range = {from, end}}; };
+  const auto saved_ends = [&] {
+    std::vector<TileKey> ends;
+    for (const CheckpointChunk& one : context.metadata().saved.value().chunks) ends.push_back(one.range.end);
+    return ends;
+  };
+  commit({.metadata = {ManifestPart{0, {chunk(0, 1)}}}});
+  commit({.metadata = {ManifestPart{0, {chunk(0, 2)}}}});
+  commit({.metadata = {ManifestPart{1, {chunk(2, 3)}}}});
+  EXPECT_FALSE(context.metadata().saved);
+  commit({.metadata = {Manifest{.chunks = {chunk(3, grid::kEndKey)}}}});
+  EXPECT_THAT(saved_ends(), testing::ElementsAre(2, 3, grid::kEndKey));
+
+  commit({.metadata = {ManifestPart{0, {chunk(0, 1)}}}});
+  commit({.metadata = {Manifest{.chunks = {chunk(0, grid::kEndKey)}}}});
+  EXPECT_THAT(saved_ends(), testing::ElementsAre(grid::kEndKey));
+  EXPECT_THROW(commit({.metadata = {ManifestPart{1, {chunk(1, 2)}}}}), Violation);
+}
+
+TEST_F(ManyStores, ThousandsOfLostChunksAreSoughtAFewAtATime) {
+  constexpr u32 kChunks = 2000;
+  Manifest manifest;
+  for (u32 part = 0; part < kChunks; ++part) {
+    manifest.chunks.push_back({{{.part = part}, 1, 1, {StoreId{0}}}});
+    stores[0].shortfalls.push_back({{.part = part}, Shortfall::Cause::absent});
+  }
+  commit({.metadata = {manifest}});
+  for (StoreHeartbeat& store : stores) {
+    store.incarnation = Incarnation{raw(store.location.id) + 1};
+    store.assignment = context.state().position().index;
+  }
+  LogLossGuard guard(context, now);
+  ChunkPlacement placement(context, context.copy_counts, guard);
+  std::size_t questions = 0;
+  for (int round = 0; round < 20 && !context.copy_counts.has_lost_saved_tick(); ++round, now += kHeartbeatInterval) {
+    hear_stores();
+    context.copy_counts.take(now, context.metadata(), detector);
+    effects.sends.clear();
+    Entry next;
+    placement.propose(next, {});
+    for (const Send& send : effects.sends) {
+      const StoreId store{u32(std::stoul(send.to))};
+      placement.hear(send.to, ChunkMissing{std::get<ChunkRequest>(send.message).name, store});
+    }
+    questions += effects.sends.size();
+  }
+  EXPECT_TRUE(context.copy_counts.has_lost_saved_tick());
+  EXPECT_LT(questions, kChunks);
+  EXPECT_TRUE(context.copy_counts.chunks().back().second.search.is_put_off);
 }
 
 TEST_F(ManyStores, NoCopysetHasAStoreThatIsLeaving) {
@@ -118,6 +212,28 @@ TEST_F(ManyStores, NoCopysetHasAStoreThatIsLeaving) {
   const std::vector<Copyset> copysets = choose_copysets(context, 0);
   ASSERT_EQ(copysets.size(), 2);
   for (const Copyset& copyset : copysets) EXPECT_EQ(std::ranges::count(copyset, stores[4].location), 0);
+}
+
+TEST_F(ManyStores, EveryCopysetSpansTheZonesThoughOneIsLarger) {
+  Entry entry;
+  for (u32 id = kMachines; id < kMachines + 4; ++id) {
+    stores.push_back({.location = {StoreId{id}, std::to_string(id), std::to_string(id), true, "1"}});
+    entry.metadata.emplace_back(stores.back().location);
+  }
+  commit(entry);
+  hear_stores();
+  for (u32 rotation = 0; rotation < 10; ++rotation) {
+    std::set<StoreId> used;
+    for (const Copyset& copyset : choose_copysets(context, rotation)) {
+      std::set<std::string> zones;
+      for (const StoreLocation& store : copyset) {
+        zones.insert(store.zone);
+        used.insert(store.id);
+      }
+      EXPECT_EQ(zones.size(), 3) << rotation;
+    }
+    EXPECT_EQ(used.size(), stores.size());
+  }
 }
 
 TEST_F(ManyStores, WorkersOfAMachineThatIsInTwoCopysetsUseBoth) {

@@ -39,9 +39,11 @@ void Archiver::begin(Instant now) {
   Archive archive{.before = context_.log.base().schedule};
   archive.before.inputs.clear();
   for (const StoredLog::Link& link : context_.log.links()) {
-    archive.entries.push_back(link.entry);
-    std::erase_if(archive.entries.back().metadata,
-                  [](const MetadataChange& change) { return !std::holds_alternative<Records>(change); });
+    const Entry& whole = link.entry;
+    Entry& kept = archive.entries.emplace_back(
+        Entry{whole.index, whole.term, whole.previous_hash, {}, whole.schedule, whole.author, whole.stored_hash});
+    std::ranges::copy_if(whole.metadata, std::back_inserter(kept.metadata),
+                         [](const MetadataChange& change) { return std::holds_alternative<Records>(change); });
   }
   const Bytes bytes = Bytes::copy_of(encode(archive));
   ChunkRef chunk{.name = {ChunkName::Kind::archive, end}, .size = bytes.size(), .hash = hash_bytes(bytes.span())};

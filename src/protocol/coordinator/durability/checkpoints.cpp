@@ -79,6 +79,8 @@ void Checkpoints::observe_saved_tick() {
 void Checkpoints::add(PartStored part) {
   if (!current_ || part.order != current_->order.id) return;
   if (has_bytes(part)) quarantine_.note_saved(part.worker);
+  for (const CheckpointChunk& chunk : part.chunks)
+    current_->proven_stores.insert(chunk.ref.stores.begin(), chunk.ref.stores.end());
   current_->parts[part.worker] = std::move(part);
 }
 
@@ -124,11 +126,11 @@ bool Checkpoints::has_lost_its_part(WorkerId writer) const {
 void Checkpoints::save(Instant now, Entry& entry) {
   if (!current_) return;
   note_progress(now);
-  if (!stores_keep_up()) stores_troubled_at_ = now;
+  note_trouble(now);
   probe_stores(now);
   if (current_->summary && current_->parts.size() == current_->order.writers.size()) {
     if (!context_.saved_is_witnessed() || publisher_.recorded() < current_->order.tick) return;
-    entry.metadata.emplace_back(assemble());
+    if (!write_manifest(entry)) return;
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
     const Duration every = context_.options.checkpoint_every;
     owed_at_ = every > Duration{} ? due_at_ + spread_of(every) : kNever;
@@ -147,6 +149,21 @@ void Checkpoints::save(Instant now, Entry& entry) {
   }
 }
 
+bool Checkpoints::write_manifest(Entry& entry) {
+  if (!current_->unwritten) current_->unwritten = assemble();
+  std::vector<CheckpointChunk>& chunks = current_->unwritten->chunks;
+  const u32 most = context_.options.most_chunks_in_entry;
+  if (chunks.size() <= most) {
+    entry.metadata.emplace_back(*std::move(current_->unwritten));
+    return true;
+  }
+  const std::move_iterator first(chunks.begin());
+  entry.metadata.emplace_back(ManifestPart{current_->written_chunks, {first, first + most}});
+  chunks.erase(chunks.begin(), chunks.begin() + most);
+  current_->written_chunks += most;
+  return false;
+}
+
 void Checkpoints::note_progress(Instant now) {
   u64 stored_chunks = 0;
   u64 arrived_bytes = 0;
@@ -163,26 +180,35 @@ void Checkpoints::note_progress(Instant now) {
   progressed_at_ = now;
 }
 
-bool Checkpoints::stores_keep_up() const {
+bool Checkpoints::keeps_up(const Copyset& stores) const {
   // The order may name the address that a store had before it restarted.
   const auto is_prompt = [&](const StoreLocation& store) {
     return context_.detector.is_usable(store) && context_.detector.is_prompt(store.id);
   };
-  return std::ranges::all_of(current_->order.copysets, [&](const Copyset& stores) {
-    return std::cmp_greater_equal(std::ranges::count_if(stores, is_prompt), kQuorum);
-  });
+  return std::cmp_greater_equal(std::ranges::count_if(stores, is_prompt), kQuorum);
 }
 
-bool Checkpoints::stores_are_proven(Instant now) const {
-  if (!current_ || now < stores_troubled_at_ + kAfterStoresRecover) return false;
-  std::set<StoreId> proven;
-  for (const auto& [worker, part] : current_->parts) {
-    for (const CheckpointChunk& chunk : part.chunks) proven.insert(chunk.ref.stores.begin(), chunk.ref.stores.end());
+bool Checkpoints::stores_keep_up() const {
+  return std::ranges::all_of(current_->order.copysets, [&](const Copyset& stores) { return keeps_up(stores); });
+}
+
+void Checkpoints::note_trouble(Instant now) {
+  for (const Copyset& stores : current_->order.copysets) {
+    if (keeps_up(stores)) continue;
+    stores_troubled_at_ = now;
+    for (const StoreLocation& store : stores) troubled_at_[store.id] = now;
   }
-  const auto is_proven = [&](const StoreLocation& store) { return proven.contains(store.id); };
-  return std::ranges::all_of(current_->order.copysets, [&](const Copyset& stores) {
-    return std::cmp_greater_equal(std::ranges::count_if(stores, is_proven), kQuorum);
-  });
+}
+
+bool Checkpoints::stores_are_proven(Instant now, const Member& writer) const {
+  if (!current_) return false;
+  const Copyset& stores = current_->order.copyset_of(writer);
+  const auto was_troubled = [&](const StoreLocation& store) {
+    return troubled_at_.contains(store.id) && now < troubled_at_.at(store.id) + kAfterStoresRecover;
+  };
+  const auto is_proven = [&](const StoreLocation& store) { return current_->proven_stores.contains(store.id); };
+  return std::ranges::none_of(stores, was_troubled) &&
+         std::cmp_greater_equal(std::ranges::count_if(stores, is_proven), kQuorum);
 }
 
 Roster Checkpoints::stuck_writers(Instant now) const {

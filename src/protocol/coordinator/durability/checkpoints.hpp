@@ -41,8 +41,8 @@ class Checkpoints {
   Duration age(Instant now) const { return current_ ? now - ordered_at_ : Duration{}; }
   /// For how long a newer tick than the saved one should have been saved. It is 0 unless a checkpoint is under way.
   Duration arrears(Instant now) const { return current_ && now > owed_at_ ? now - owed_at_ : Duration{}; }
-  /// Whether the stores have shown, by taking other parts, that they are not what keeps the rest.
-  bool stores_are_proven(Instant now) const;
+  /// Whether the writer's stores have shown, by taking other parts, that they are not what keeps its own.
+  bool stores_are_proven(Instant now, const Member& writer) const;
   /// Why nothing is being saved, for the operator. It stays set until a checkpoint succeeds.
   std::string problem(Instant now) const;
   /// Whether the saved tick is much older than the time between checkpoints explains.
@@ -57,6 +57,11 @@ class Checkpoints {
     std::optional<grid::TickSummary> summary;
     Epoch epoch{};
     std::map<WorkerId, PartStored> parts;
+    /// Those that the parts name.
+    std::set<StoreId> proven_stores;
+    /// Once it is being written: the manifest, without the chunks that earlier entries have.
+    std::optional<Manifest> unwritten;
+    u64 written_chunks = 0;
     /// The most chunks that the writers have been known to have stored.
     u64 stored_chunks = 0;
     /// How many of their bytes had arrived when it last made progress.
@@ -86,19 +91,25 @@ class Checkpoints {
   /// The writers that get no answer from their stores, once no other is awaited.
   Roster stuck_writers(Instant now) const;
   void probe_stores(Instant now);
+  bool keeps_up(const Copyset& stores) const;
   bool stores_keep_up() const;
+  void note_trouble(Instant now);
   /// Those that have taken some worker's part.
   std::vector<Copyset> working_copysets() const;
   void blame(Instant now, Roster stuck);
   std::string_view hopeless(Instant now) const;
   Manifest assemble() const;
+  /// Adds as much of the manifest as one entry takes. Returns whether that was the last of it.
+  bool write_manifest(Entry& entry);
 
   const LeaderContext& context_;
   Quarantine& quarantine_;
   const Publisher& publisher_;
   std::optional<UnderWay> current_;
   Instant ordered_at_;
+  /// When any copyset last failed to keep up, and when each store's own did.
   Instant stores_troubled_at_ = Instant::min();
+  std::map<StoreId, Instant> troubled_at_;
   Instant progressed_at_;
   Instant due_at_;
   /// When the first checkpoint after the saved one would have been stored, if none had been late.

@@ -11,23 +11,8 @@ using Use = ChunkCopyCounts::Chunk::Use;
 
 /// A store that fetches nothing for this long, although there is a copy to fetch, is not counted on for that copy.
 constexpr Duration kLongestFetch = 45s;
-
-/// What a store has last said.
-struct Testimony {
-  const StoreHeartbeat* heartbeat = nullptr;
-  std::map<ChunkName, Shortfall::Cause> shortfalls;
-  Standing standing = Standing::gone;
-  std::size_t machine = 0;
-
-  State state_of(const ChunkName& name, LogIndex asked_in) const {
-    if (heartbeat == nullptr) return State::out_of_reach;
-    if (heartbeat->assignment < asked_in) return State::untold;
-    const auto shortfall = shortfalls.find(name);
-    if (shortfall == shortfalls.end()) return State::held;
-    if (shortfall->second == Shortfall::Cause::unchecked) return State::untold;
-    return shortfall->second == Shortfall::Cause::unreadable ? State::unreadable : State::absent;
-  }
-};
+/// Searches that together await this many answers put off the rest. With most stores silent, every chunk has one.
+constexpr std::size_t kMostAwaited = 1024;
 
 /// No lasting one, if the run could not go on without them. They then count as staying, and help to replace those that
 /// are gone.
@@ -40,22 +25,19 @@ std::set<StoreId> find_leavers(const RunMetadata& metadata, const FailureDetecto
   return leavers;
 }
 
-std::map<StoreId, Testimony> gather(const RunMetadata& metadata, const FailureDetector& detector,
-                                    const std::set<StoreId>& leavers) {
-  std::map<StoreId, Testimony> stores;
-  for (const auto& [id, heard] : detector.stores()) {
-    stores[id].heartbeat = &heard.heartbeat;
-    for (const Shortfall& shortfall : heard.heartbeat.shortfalls)
-      stores[id].shortfalls[shortfall.name] = shortfall.cause;
-  }
-  std::map<std::string_view, std::size_t> machines;
-  for (const StoreLocation& location : metadata.stores) {
-    Testimony& store = stores[location.id];
-    store.machine = machines.try_emplace(failure_domain(location), machines.size() + 1).first->second;
-    if (detector.has_given_up_on(location.id) || detector.has_dead_disk(location.id)) continue;
-    store.standing = leavers.contains(location.id) ? Standing::leaving : Standing::staying;
-  }
-  return stores;
+/// In the order of their names, and without those that have no bytes.
+std::vector<std::pair<const ChunkRef*, Use>> listed_chunks(const RunMetadata& metadata) {
+  std::vector<std::pair<const ChunkRef*, Use>> listed;
+  const auto add_all = [&](const std::optional<Manifest>& manifest, Use use) {
+    if (!manifest) return;
+    for (const CheckpointChunk& chunk : manifest->chunks) listed.emplace_back(&chunk.ref, use);
+  };
+  add_all(metadata.saved, Use::saved);
+  add_all(metadata.previous, Use::previous);
+  for (const ArchiveRef& archive : metadata.archives) listed.emplace_back(&archive.chunk, Use::archive);
+  std::erase_if(listed, [](const auto& chunk) { return chunk.first->size == 0; });
+  std::ranges::sort(listed, {}, [](const auto& chunk) -> const ChunkName& { return chunk.first->name; });
+  return listed;
 }
 
 bool may_be_held(const ChunkCopyCounts::Copy& copy) {
@@ -99,36 +81,53 @@ std::string describe_danger(const ChunkCopyCounts::Chunk& chunk, Tick tick) {
 
 }  // namespace
 
+State ChunkCopyCounts::Testimony::state_of(const ChunkName& name, LogIndex asked_in) const {
+  if (!process) return State::out_of_reach;
+  if (assignment < asked_in) return State::untold;
+  const auto shortfall = shortfalls.find(name);
+  if (shortfall == shortfalls.end()) return has_inspected ? State::held : State::untold;
+  if (shortfall->second == Shortfall::Cause::unchecked) return State::untold;
+  return shortfall->second == Shortfall::Cause::unreadable ? State::unreadable : State::absent;
+}
+
 void ChunkCopyCounts::list(const RunState& log, LogIndex counted) {
-  std::map<ChunkName, Chunk> known = std::exchange(chunks_, {});
-  const auto add = [&](const ChunkRef& ref, Use use) {
-    if (ref.size == 0) return;
-    const std::vector<Copy>& before = known[ref.name].copies;
-    Chunk& chunk = chunks_[ref.name] = {use, ref.hash, {}, {.denials = known[ref.name].search.denials}};
-    for (const StoreId store : ref.stores) {
+  listed_in_ = log.position().index;
+  const auto listed = listed_chunks(log.metadata());
+  std::vector<NamedChunk> known = std::exchange(chunks_, {});
+  chunks_.reserve(listed.size());
+  auto old = known.begin();
+  for (const auto& [ref, use] : listed) {
+    while (old != known.end() && old->first < ref->name) ++old;
+    const bool is_known = old != known.end() && old->first == ref->name;
+    Chunk& chunk = chunks_.emplace_back(ref->name, is_known ? std::move(old->second) : Chunk{}).second;
+    chunk.use = use;
+    chunk.hash = ref->hash;
+    chunk.search.finders.clear();
+    chunk.search.awaited.clear();
+    if (std::ranges::equal(chunk.copies, ref->stores, {}, &Copy::store)) continue;
+
+    chunk.is_settled = chunk.search.is_over = false;
+    const std::vector<Copy> before = std::exchange(chunk.copies, {});
+    const bool is_fresh = use == Use::saved && ref->name.entry == counted;
+    chunk.copies.reserve(ref->stores.size());
+    for (const StoreId store : ref->stores) {
       const auto copy = std::ranges::find(before, store, &Copy::store);
-      const bool is_fresh = use == Use::saved && ref.name.entry == counted;
-      chunk.copies.push_back(copy != before.end() ? *copy : Copy{store, log.position().index, is_fresh});
+      chunk.copies.push_back(copy != before.end() ? *copy : Copy{store, listed_in_, is_fresh});
     }
-  };
-  const auto add_all = [&](const std::optional<Manifest>& manifest, Use use) {
-    if (!manifest) return;
-    for (const CheckpointChunk& chunk : manifest->chunks) add(chunk.ref, use);
-  };
-  add_all(log.metadata().saved, Use::saved);
-  add_all(log.metadata().previous, Use::previous);
-  for (const ArchiveRef& archive : log.metadata().archives) add(archive.chunk, Use::archive);
-  due_at_ = Instant::min();
+  }
+  unsettle({});
+  hasten();
 }
 
 void ChunkCopyCounts::await_inspection(u64 inspection) {
   inspection_ = inspection;
-  due_at_ = Instant::min();
+  hasten();
 }
 
 void ChunkCopyCounts::note_answer(const ChunkName& name, const StoreHeartbeat& store, bool has_file) {
-  const auto chunk = chunks_.find(name);
-  if (chunk == chunks_.end() || !chunk->second.search.awaited.contains(store.location.id)) return;
+  const auto chunk = std::ranges::lower_bound(chunks_, name, {}, &NamedChunk::first);
+  if (chunk == chunks_.end() || chunk->first != name || !chunk->second.search.awaited.contains(store.location.id))
+    return;
   if (has_file)
     chunk->second.search.finders.insert(store.location.id);
   else
@@ -145,43 +144,114 @@ void ChunkCopyCounts::take(Instant now, const RunMetadata& metadata, const Failu
       progress.at = now;
   }
   leavers_ = find_leavers(metadata, detector);
-  std::map<StoreId, Testimony> stores = gather(metadata, detector, leavers_);
-  for (auto& [name, chunk] : chunks_) {
-    for (Copy& copy : chunk.copies) {
-      const Testimony& store = stores[copy.store];
-      copy.state = store.state_of(name, copy.asked_in);
-      if (copy.state == State::held && store.heartbeat->inspection < inspection_) copy.state = State::untold;
-      copy.standing = store.standing;
-      copy.machine = store.machine;
-      copy.is_fresh &= copy.state == State::untold;
-    }
-    const bool has_source = std::ranges::count(chunk.copies, State::held, &Copy::state) > 0;
-    for (Copy& copy : chunk.copies) {
-      if (copy.state == State::held || !has_source || copy.excused_at == kNever) copy.excused_at = now;
-      copy.is_overdue = now - std::max(copy.excused_at, progress_[copy.store].at) > kLongestFetch;
-    }
-  }
-  sum_up(metadata, detector);
+  const News news = adopt(gather(metadata, detector));
+  if (!news.stores.empty()) unsettle(news.stores);
+  for (const std::size_t at : unsettled_) recount(now, chunks_[at].first, chunks_[at].second);
+  taken_at_ = now;
+  review_searches(metadata, detector, news.bears_on_searches);
+  std::erase_if(unsettled_, [&](std::size_t at) { return chunks_[at].second.is_settled; });
+  sum_up(metadata);
 }
 
-void ChunkCopyCounts::sum_up(const RunMetadata& metadata, const FailureDetector& detector) {
+ChunkCopyCounts::Testimonies ChunkCopyCounts::gather(const RunMetadata& metadata,
+                                                     const FailureDetector& detector) const {
+  Testimonies stores(testimonies_.size());
+  for (const auto& [id, heard] : detector.stores()) {
+    Testimony& store = stores[id] = {.process = heard.heartbeat.incarnation,
+                                     .has_hung_disk = detector.has_hung_disk(id),
+                                     .assignment = std::min(heard.heartbeat.assignment, listed_in_),
+                                     .has_inspected = heard.heartbeat.inspection >= inspection_};
+    for (const Shortfall& shortfall : heard.heartbeat.shortfalls) store.shortfalls[shortfall.name] = shortfall.cause;
+  }
+  std::map<std::string_view, std::size_t> machines;
+  for (const StoreLocation& location : metadata.stores) {
+    Testimony& store = stores[location.id];
+    store.machine = machines.try_emplace(failure_domain(location), machines.size() + 1).first->second;
+    if (detector.has_given_up_on(location.id) || detector.has_dead_disk(location.id)) continue;
+    store.standing = leavers_.contains(location.id) ? Standing::leaving : Standing::staying;
+  }
+  return stores;
+}
+
+ChunkCopyCounts::News ChunkCopyCounts::adopt(Testimonies testimonies) {
+  Testimonies earlier = std::exchange(testimonies_, std::move(testimonies));
+  for (const auto& [id, testimony] : testimonies_) earlier.try_emplace(id);
+  News news;
+  for (const auto& [id, before] : earlier) {
+    const Testimony& after = testimony_of(id);
+    if (before != after) news.stores.insert(id);
+    news.bears_on_searches |= before.process != after.process || before.standing != after.standing ||
+                              before.has_hung_disk != after.has_hung_disk;
+  }
+  return news;
+}
+
+const ChunkCopyCounts::Testimony& ChunkCopyCounts::testimony_of(StoreId store) const {
+  static const Testimony none;
+  const auto found = testimonies_.find(store);
+  return found != testimonies_.end() ? found->second : none;
+}
+
+/// Lists the unsettled chunks anew, with all those of these stores.
+void ChunkCopyCounts::unsettle(const boost::unordered_flat_set<StoreId>& stores) {
+  const auto has_news = [&](const Copy& copy) { return stores.contains(copy.store); };
+  unsettled_.clear();
+  for (std::size_t at = 0; at < chunks_.size(); ++at) {
+    Chunk& chunk = chunks_[at].second;
+    if (!stores.empty() && std::ranges::any_of(chunk.copies, has_news)) chunk.is_settled = false;
+    if (!chunk.is_settled) unsettled_.push_back(at);
+  }
+}
+
+void ChunkCopyCounts::recount(Instant now, const ChunkName& name, Chunk& chunk) {
+  for (Copy& copy : chunk.copies) {
+    const Testimony& store = testimony_of(copy.store);
+    // It may have been settled, and so not counted, for long.
+    if (copy.state == State::held) copy.excused_at = taken_at_;
+    copy.state = store.state_of(name, copy.asked_in);
+    copy.standing = store.standing;
+    copy.machine = store.machine;
+    copy.is_fresh &= copy.state == State::untold;
+  }
+  const bool has_source = std::ranges::count(chunk.copies, State::held, &Copy::state) > 0;
+  for (Copy& copy : chunk.copies) {
+    if (copy.state == State::held || !has_source || copy.excused_at == kNever) copy.excused_at = now;
+    copy.is_overdue = now - std::max(copy.excused_at, progress_[copy.store].at) > kLongestFetch;
+  }
+  const auto stays = [](const Copy& copy) { return copy.state == State::held && copy.standing == Standing::staying; };
+  chunk.is_settled = std::ranges::all_of(chunk.copies, stays) && chunk.machines(stays) >= kCopies;
+}
+
+void ChunkCopyCounts::review_searches(const RunMetadata& metadata, const FailureDetector& detector, bool reopens) {
+  const auto may_supply = [](const Copy& copy) { return copy.state <= State::untold; };
+  std::size_t awaited = 0;
+  for (const std::size_t at : unsettled_) {
+    Chunk& chunk = chunks_[at].second;
+    Search& search = chunk.search;
+    if (chunk.use == Use::previous || std::ranges::any_of(chunk.copies, may_supply)) {
+      search = {};
+    } else if (reopens || !search.is_over) {
+      search.is_put_off = awaited >= kMostAwaited;
+      search.awaited = search.is_put_off ? std::set<StoreId>() : find_awaited(chunk, metadata, detector);
+      search.is_over = !search.is_put_off && search.awaited.empty();
+      awaited += search.awaited.size();
+    }
+  }
+}
+
+void ChunkCopyCounts::sum_up(const RunMetadata& metadata) {
   missing_copies_ = 0;
   unproven_.clear();
   danger_.clear();
   has_lost_saved_tick_ = false;
-  for (auto& [name, chunk] : chunks_) {
-    const auto may_supply = [](const Copy& copy) { return copy.state <= State::untold; };
-    if (chunk.use == Use::previous || std::ranges::any_of(chunk.copies, may_supply))
-      chunk.search = {};
-    else
-      chunk.search.awaited = find_awaited(chunk, metadata, detector);
+  for (const auto& [name, chunk] : unsettled_chunks()) {
     const std::size_t copies = chunk.machines(may_be_held);
     if (chunk.use != Use::previous) missing_copies_ += kCopies - std::min(copies, kCopies);
     if (chunk.use != Use::archive && chunk.machines(is_proven) < kQuorum) unproven_.insert(name.entry);
     if (chunk.use != Use::saved || copies >= kQuorum) continue;
     if (danger_.empty()) danger_ = describe_danger(chunk, metadata.saved.value().tick);
     const auto is_absent = [](const Copy& copy) { return copy.state == State::absent; };
-    const bool is_nowhere_else = chunk.search.awaited.empty() && chunk.search.finders.empty();
+    const bool is_nowhere_else = chunk.search.is_over && chunk.search.finders.empty();
     has_lost_saved_tick_ |= std::ranges::all_of(chunk.copies, is_absent) && is_nowhere_else;
   }
 }

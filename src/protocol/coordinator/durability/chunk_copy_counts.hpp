@@ -1,6 +1,9 @@
 // Which stores really hold which chunks. The log says only where they belong.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <ranges>
+
 #include "protocol/coordinator/durability/failure_domains.hpp"
 
 namespace tickgrid::protocol {
@@ -49,6 +52,10 @@ class ChunkCopyCounts {
     std::set<StoreId> finders;
     /// Those that have not denied it, and are up or may be back soon.
     std::set<StoreId> awaited;
+    /// Other searches await too many answers, so this one asks nobody for now.
+    bool is_put_off = false;
+    /// It awaited nobody when the stores last changed.
+    bool is_over = false;
   };
 
   struct Chunk {
@@ -58,6 +65,8 @@ class ChunkCopyCounts {
     u64 hash = 0;
     std::vector<Copy> copies;
     Search search;
+    /// It has all its copies, and each is held by a store that stays. Only news from one of those can change that.
+    bool is_settled = false;
 
     /// On how many separate machines there is a copy that passes the test.
     std::size_t machines(auto&& test) const {
@@ -70,8 +79,12 @@ class ChunkCopyCounts {
     }
   };
 
+  using NamedChunk = std::pair<ChunkName, Chunk>;
+
   /// Call when the log has changed the chunks or their stores. `counted` is the order of a manifest that it has added.
   void list(const RunState& log, LogIndex counted = {});
+  /// The next take() is not put off.
+  void hasten() { due_at_ = Instant::min(); }
   /// From now on, a store vouches for the saved tick only once it has carried out this ChunkAssignment::inspection.
   void await_inspection(u64 inspection);
   /// A store's answer in the search for a chunk.
@@ -79,7 +92,11 @@ class ChunkCopyCounts {
   /// Reads the stores' heartbeats, unless it has just done so.
   void take(Instant now, const RunMetadata& metadata, const FailureDetector& detector);
 
-  const std::map<ChunkName, Chunk>& chunks() const { return chunks_; }
+  /// Both are in the order of their names.
+  const std::vector<NamedChunk>& chunks() const { return chunks_; }
+  auto unsettled_chunks() const {
+    return unsettled_ | std::views::transform([this](std::size_t at) -> const NamedChunk& { return chunks_[at]; });
+  }
   /// Whether the store has asked to leave, and enough others stay for it to be let go.
   bool may_leave(StoreId store) const { return leavers_.contains(store); }
   /// Rises each time that the census is taken.
@@ -99,10 +116,45 @@ class ChunkCopyCounts {
     Instant at = Instant::min();
   };
 
-  void sum_up(const RunMetadata& metadata, const FailureDetector& detector);
+  /// What a store has last said, and what is expected of it.
+  struct Testimony {
+    /// Unless it is silent.
+    std::optional<Incarnation> process;
+    Standing standing = Standing::gone;
+    bool has_hung_disk = false;
+    std::size_t machine = 0;
+    LogIndex assignment{};
+    bool has_inspected = false;
+    std::map<ChunkName, Shortfall::Cause> shortfalls;
 
-  std::map<ChunkName, Chunk> chunks_;
-  std::map<StoreId, Progress> progress_;
+    State state_of(const ChunkName& name, LogIndex asked_in) const;
+    friend bool operator==(const Testimony&, const Testimony&) = default;
+  };
+  using Testimonies = boost::unordered_flat_map<StoreId, Testimony>;
+
+  /// How the testimonies differ from those of the census before.
+  struct News {
+    boost::unordered_flat_set<StoreId> stores;
+    /// Whether a search may have to hear other stores now.
+    bool bears_on_searches = false;
+  };
+
+  Testimonies gather(const RunMetadata& metadata, const FailureDetector& detector) const;
+  News adopt(Testimonies testimonies);
+  const Testimony& testimony_of(StoreId store) const;
+  void unsettle(const boost::unordered_flat_set<StoreId>& stores);
+  void recount(Instant now, const ChunkName& name, Chunk& chunk);
+  void review_searches(const RunMetadata& metadata, const FailureDetector& detector, bool reopens);
+  void sum_up(const RunMetadata& metadata);
+
+  std::vector<NamedChunk> chunks_;
+  /// Their places in `chunks_`, ascending.
+  std::vector<std::size_t> unsettled_;
+  /// No copy was asked for in a later entry.
+  LogIndex listed_in_{};
+  Testimonies testimonies_;
+  boost::unordered_flat_map<StoreId, Progress> progress_;
+  Instant taken_at_;
   std::set<StoreId> leavers_;
   Instant due_at_ = Instant::min();
   u64 inspection_ = 0;

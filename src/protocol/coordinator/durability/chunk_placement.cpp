@@ -33,45 +33,58 @@ ChunkPlacement::ChunkPlacement(const LeaderContext& context, ChunkCopyCounts& co
       copy_counts_(copy_counts),
       loss_guard_(loss_guard),
       rearranged_in_(context.state().position().index) {
+  list_chunks();
   revise_assignments();
 }
 
 void ChunkPlacement::hear(const StoreHeartbeat& heartbeat) {
-  const Address& store = heartbeat.location.address;
-  if (heartbeat.assignment >= nothing_.version && heartbeat.inspection >= nothing_.inspection) return;
-  const auto assignment = assignments_.find(heartbeat.location.id);
-  context_.downlink.send(store, assignment != assignments_.end() ? assignment->second : nothing_);
+  if (heartbeat.assignment < nothing_.version || heartbeat.inspection < nothing_.inspection)
+    context_.downlink.send(heartbeat.location.address, assignment_of(heartbeat.location.id));
 }
 
-void ChunkPlacement::hear(const Address& from, const ChunkName& name, bool has_file) {
+void ChunkPlacement::hear(const Address& from, const ChunkPart& part) {
   for (const auto& [id, heard] : context_.detector.stores()) {
-    if (heard.heartbeat.location.address == from) copy_counts_.note_answer(name, heard.heartbeat, has_file);
+    if (heard.heartbeat.location.address == from) copy_counts_.note_answer(part.name, heard.heartbeat, true);
   }
+}
+
+void ChunkPlacement::hear(const Address& from, const ChunkMissing& missing) {
+  const auto heard = context_.detector.stores().find(missing.store);
+  if (heard != context_.detector.stores().end() && heard->second.heartbeat.location.address == from)
+    copy_counts_.note_answer(missing.name, heard->second.heartbeat, missing.unreadable);
 }
 
 void ChunkPlacement::inspect() {
   if (!context_.saved_is_held()) return;
   // No earlier leader has used so high a number.
   nothing_.inspection = std::max(nothing_.inspection, u64{raw(context_.log.term())} << 32) + 1;
-  for (auto& [store, assignment] : assignments_) assignment.inspection = nothing_.inspection;
   copy_counts_.await_inspection(nothing_.inspection);
 }
 
 void ChunkPlacement::committed(const Entry& entry) {
   const auto bears_on_stores = [](const MetadataChange& change) {
     return !std::holds_alternative<Records>(change) && !std::holds_alternative<SealLimit>(change) &&
-           !std::holds_alternative<Witnessed>(change);
+           !std::holds_alternative<Witnessed>(change) && !std::holds_alternative<ManifestPart>(change);
   };
   const auto* manifest = find_change<Manifest>(entry.metadata);
+  if (has_any<Manifest, Previous, ArchiveRef, Rehome, Retirement>(entry))
+    list_chunks(manifest != nullptr ? manifest->order : LogIndex{});
   if (std::ranges::any_of(entry.metadata, bears_on_stores) || find_change<CheckpointOrder>(entry.schedule) != nullptr)
-    revise_assignments(manifest != nullptr ? manifest->order : LogIndex{});
-  if (std::exchange(is_changing_witnesses_, false) || find_change<Rehome>(entry.metadata) != nullptr ||
-      find_change<Retirement>(entry.metadata) != nullptr)
-    rearranged_in_ = entry.index;
+    revise_assignments();
+  if (std::exchange(is_changing_witnesses_, false) || has_any<Rehome, Retirement>(entry)) rearranged_in_ = entry.index;
 }
 
-void ChunkPlacement::revise_assignments(LogIndex counted) {
+void ChunkPlacement::list_chunks(LogIndex counted) {
   copy_counts_.list(context_.state(), counted);
+  chunks_of_.clear();
+  const auto add = [&](const ChunkRef& chunk) {
+    for (const StoreId holder : chunk.stores) chunks_of_[holder].push_back(&chunk);
+  };
+  for_each_chunk(context_.metadata(), add);
+}
+
+void ChunkPlacement::revise_assignments() {
+  copy_counts_.hasten();
   const RunMetadata& metadata = context_.metadata();
   const LogIndex version = context_.state().position().index;
   const std::optional<CheckpointOrder>& order = context_.schedule().checkpoint();
@@ -82,38 +95,34 @@ void ChunkPlacement::revise_assignments(LogIndex counted) {
   for (const GivenUp& lost : metadata.given_up) {
     if (lost.tick > metadata.witnessed.saved_tick) nothing_.live.push_back(lost.order);
   }
+  if (metadata.saved) nothing_.live.push_back(metadata.saved->order);
+  if (metadata.previous) nothing_.live.push_back(metadata.previous->order);
 
-  std::vector<const ChunkRef*> chunks;
-  for (const auto* manifest : {&metadata.saved, &metadata.previous}) {
-    if (!*manifest) continue;
-    nothing_.live.push_back((*manifest)->order);
-    for (const CheckpointChunk& chunk : (*manifest)->chunks) chunks.push_back(&chunk.ref);
-  }
-  for (const ArchiveRef& archive : metadata.archives) chunks.push_back(&archive.chunk);
-
-  stores_ = {};
+  stores_.clear();
   for (const StoreLocation& store : metadata.stores) {
     stores_[store.id] = store;
     if (context_.quarantine.avoids_stores_of(store.machine)) nothing_.slow_stores.push_back(store.id);
   }
-  assignments_.clear();
-  for (const ChunkRef* chunk : chunks) {
-    for (const StoreId holder : chunk->stores) {
-      ChunkAssignment& assignment = assignments_.try_emplace(holder, nothing_).first->second;
-      assignment.chunks.push_back(*chunk);
-      for (const StoreId other : chunk->stores) {
-        if (stores_.contains(other) && std::ranges::count(assignment.stores, other, &StoreLocation::id) == 0)
-          assignment.stores.push_back(stores_.at(other));
-      }
+}
+
+ChunkAssignment ChunkPlacement::assignment_of(StoreId store) const {
+  ChunkAssignment assignment = nothing_;
+  if (!chunks_of_.contains(store)) return assignment;
+  for (const ChunkRef* chunk : chunks_of_.at(store)) {
+    assignment.chunks.push_back(*chunk);
+    for (const StoreId other : chunk->stores) {
+      if (stores_.contains(other) && std::ranges::count(assignment.stores, other, &StoreLocation::id) == 0)
+        assignment.stores.push_back(stores_.at(other));
     }
   }
+  return assignment;
 }
 
 void ChunkPlacement::propose(Entry& entry, const std::set<StoreId>& receiving) {
   enlist(entry);
   loss_guard_.hold_back_new_stores(entry);
   // The decisions below use the chunks that the log lists now, so they wait if this entry changes that list.
-  if (find_change<Manifest>(entry.metadata) != nullptr || find_change<ArchiveRef>(entry.metadata) != nullptr) return;
+  if (has_any<Manifest, ArchiveRef>(entry)) return;
   if (std::exchange(round_, copy_counts_.round()) == copy_counts_.round()) return;
   if (context_.metadata().previous && context_.saved_is_witnessed() && saved_has_all_copies())
     entry.metadata.emplace_back(Previous::released);
@@ -151,7 +160,7 @@ bool ChunkPlacement::change_a_witness(Entry& entry) {
   const RunMetadata& metadata = context_.metadata();
   const std::size_t able = std::ranges::count_if(
       metadata.stores, [&](const StoreLocation& store) { return store.is_lasting && detector.is_usable(store); });
-  const bool can_spare_one = able > kCopies && 2 * (able - 1) >= count_witnesses(metadata);
+  const bool can_spare_one = able > kCopies && able - 1 >= witness_quorum(count_witnesses(metadata) - 1);
   const auto changed = std::ranges::find_if(metadata.stores, [&](const StoreLocation& store) {
     return detector.is_usable(store) &&
            detector.stores().at(store.id).heartbeat.location.is_lasting != store.is_lasting &&
@@ -163,19 +172,22 @@ bool ChunkPlacement::change_a_witness(Entry& entry) {
 }
 
 bool ChunkPlacement::is_needed(StoreId store) const {
-  return assignments_.contains(store) && needed_stores().contains(store);
+  return chunks_of_.contains(store) && needed_stores().contains(store);
 }
 
 bool ChunkPlacement::is_being_searched(StoreId store) const {
-  return std::ranges::any_of(copy_counts_.chunks() | std::views::values,
-                             [&](const ChunkCopyCounts::Chunk& chunk) { return chunk.search.awaited.contains(store); });
+  return std::ranges::any_of(copy_counts_.unsettled_chunks() | std::views::values,
+                             [&](const ChunkCopyCounts::Chunk& chunk) {
+                               return chunk.search.is_put_off || chunk.search.awaited.contains(store);
+                             });
 }
 
 bool ChunkPlacement::saved_has_all_copies() const {
-  return std::ranges::all_of(copy_counts_.chunks() | std::views::values, [](const ChunkCopyCounts::Chunk& chunk) {
-    const std::size_t wanted = std::clamp(chunk.copies.size(), kQuorum, kCopies);
-    return chunk.use != Use::saved || chunk.machines(is_held) >= wanted;
-  });
+  return std::ranges::all_of(copy_counts_.unsettled_chunks() | std::views::values,
+                             [](const ChunkCopyCounts::Chunk& chunk) {
+                               const std::size_t wanted = std::clamp(chunk.copies.size(), kQuorum, kCopies);
+                               return chunk.use != Use::saved || chunk.machines(is_held) >= wanted;
+                             });
 }
 
 std::vector<StoreLocation> ChunkPlacement::hosts() const {
@@ -189,7 +201,7 @@ std::vector<StoreLocation> ChunkPlacement::hosts() const {
 
 void ChunkPlacement::seek_lost_chunks() const {
   std::map<StoreId, std::size_t> questions;
-  for (const auto& [name, chunk] : copy_counts_.chunks()) {
+  for (const auto& [name, chunk] : copy_counts_.unsettled_chunks()) {
     for (const StoreId store : chunk.search.awaited) {
       const auto heard = context_.detector.stores().find(store);
       if (heard != context_.detector.stores().end() && ++questions[store] <= kMostSoughtAtOnce)
@@ -201,7 +213,7 @@ void ChunkPlacement::seek_lost_chunks() const {
 
 Rehome ChunkPlacement::list_finders() const {
   Rehome found;
-  for (const auto& [name, chunk] : copy_counts_.chunks()) {
+  for (const auto& [name, chunk] : copy_counts_.unsettled_chunks()) {
     if (chunk.search.finders.empty()) continue;
     std::vector<StoreId> stores;
     std::ranges::transform(chunk.copies, std::back_inserter(stores), &Copy::store);
@@ -217,7 +229,7 @@ Rehome ChunkPlacement::find_homes(std::span<const StoreLocation> hosts) const {
   const HomeFinder finder(context_.schedule().newest(), hosts);
   const std::size_t left_behind = copies_to_leave_behind(hosts);
   Rehome rehome;
-  for (const auto& [name, chunk] : copy_counts_.chunks()) {
+  for (const auto& [name, chunk] : copy_counts_.unsettled_chunks()) {
     const auto is_surplus = [&, settled = chunk.machines(is_settled)](const Copy& copy) {
       return !is_home(copy) && settled >= (copy.standing == Standing::leaving ? left_behind : kCopies);
     };
@@ -243,12 +255,12 @@ std::size_t ChunkPlacement::copies_to_leave_behind(std::span<const StoreLocation
   std::set<std::string_view> machines;
   for (const StoreLocation& host : hosts) machines.insert(failure_domain(host));
   const std::size_t witnesses = std::ranges::count_if(hosts, &StoreLocation::is_lasting);
-  return machines.size() == kQuorum && 2 * witnesses > count_witnesses(context_.metadata()) ? kQuorum : kCopies;
+  return machines.size() == kQuorum && are_quorum(witnesses, context_.metadata()) ? kQuorum : kCopies;
 }
 
 std::set<StoreId> ChunkPlacement::needed_stores() const {
   std::set<StoreId> needed;
-  for (const auto& [name, chunk] : copy_counts_.chunks()) {
+  for (const auto& [name, chunk] : copy_counts_.unsettled_chunks()) {
     if (chunk.machines(is_settled) >= kCopies) continue;
     // An archive that nobody is known to have goes on naming its stores, but does not keep the silent ones witnesses.
     const auto is_missing = [](const Copy& copy) { return copy.state >= State::absent; };
@@ -264,18 +276,24 @@ void ChunkPlacement::retire(Entry& entry, std::span<const StoreLocation> hosts,
   std::optional<std::set<StoreId>> needed;
   std::vector<StoreLocation> lasting;
   std::ranges::copy_if(hosts, std::back_inserter(lasting), &StoreLocation::is_lasting);
+  // No checkpoint can free the lost stores of their chunks until the rest are a quorum again.
+  const bool is_urgent =
+      lasting.size() >= majority_of(count_witnesses(context_.metadata())) && !loss_guard_.has_witnesses();
+  // Witnesses that leave go one at a time, so that each quorum of witnesses overlaps the one before.
+  bool is_next_turn = loss_guard_.is_witnessed(rearranged_in_);
   for (const StoreLocation& store : context_.metadata().stores) {
     const bool is_silent = detector.has_given_up_on(store.id);
-    // Witnesses that leave go one at a time, so that each majority of witnesses overlaps the one before.
-    const bool may_leave = copy_counts_.may_leave(store.id) && loss_guard_.is_witnessed(rearranged_in_);
-    if (!is_silent && !detector.has_dead_disk(store.id) && !may_leave) continue;
-    if (!is_silent && receiving.contains(store.id)) continue;
+    const bool is_lost = is_silent || detector.has_dead_disk(store.id);
+    const bool may_leave = copy_counts_.may_leave(store.id) && is_next_turn;
+    if (!is_lost && !may_leave) continue;
     if (store.is_lasting && lasting.size() < (may_leave ? copies_to_leave_behind(lasting) : kCopies)) continue;
     if (!needed) needed = needed_stores();
-    if (needed->contains(store.id)) continue;
+    const bool is_in_use = needed->contains(store.id) || (!is_silent && receiving.contains(store.id));
+    if (is_in_use && !(is_lost && is_urgent)) continue;
     context_.effects.warn("store_retired", fmt::format("the run does without store {}", raw(store.id)));
     entry.metadata.emplace_back(Retirement{store.id});
-    if (store.is_lasting) return;
+    if (store.is_lasting && may_leave) return;
+    is_next_turn &= !store.is_lasting;
   }
 }
 

@@ -12,7 +12,8 @@ class ChunkPlacement {
 
   void hear(const StoreHeartbeat& heartbeat);
   /// The answer of the store at this address to the question whether it has a lost chunk.
-  void hear(const Address& from, const ChunkName& name, bool has_file);
+  void hear(const Address& from, const ChunkPart& part);
+  void hear(const Address& from, const ChunkMissing& missing);
   /// Has the stores read the saved tick from their disks, before it is confirmed once more.
   void inspect();
   void committed(const Entry& entry);
@@ -20,7 +21,9 @@ class ChunkPlacement {
   void propose(Entry& entry, const std::set<StoreId>& receiving);
 
  private:
-  void revise_assignments(LogIndex counted = {});
+  void list_chunks(LogIndex counted = {});
+  void revise_assignments();
+  ChunkAssignment assignment_of(StoreId store) const;
   void enlist(Entry& entry) const;
   /// Lists a store anew that has become lasting, or has ceased to be. Returns whether it has done so.
   bool change_a_witness(Entry& entry);
@@ -45,9 +48,10 @@ class ChunkPlacement {
   ChunkCopyCounts& copy_counts_;
   const LogLossGuard& loss_guard_;
   /// The stores that the log lists.
-  IdMap<StoreId, StoreLocation> stores_;
+  boost::unordered_flat_map<StoreId, StoreLocation> stores_;
   ChunkAssignment nothing_;
-  std::map<StoreId, ChunkAssignment> assignments_;
+  /// They point into the log's state, so they are listed anew with each entry that changes its chunks.
+  boost::unordered_flat_map<StoreId, std::vector<const ChunkRef*>> chunks_of_;
   /// The round of the census that has been acted on.
   u64 round_ = 0;
   /// No later entry has rehomed a chunk, retired a store, or changed whether one is a witness.

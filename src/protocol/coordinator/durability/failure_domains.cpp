@@ -12,7 +12,7 @@ bool do_enough_stores_stay(const RunMetadata& metadata, const FailureDetector& d
     machines.insert(store.machine);
     ++staying;
   }
-  return machines.size() >= kCopies || (machines.size() >= kQuorum && 2 * staying > count_witnesses(metadata));
+  return machines.size() >= kCopies || (machines.size() >= kQuorum && are_quorum(staying, metadata));
 }
 
 std::vector<Copyset> spread_copysets(std::vector<StoreLocation> stores, u32 rotation) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/coordinator/failure_detector.hpp"
+#include "protocol/witness_quorum.hpp"
 
 namespace tickgrid::protocol {
 
@@ -15,6 +16,11 @@ inline std::string_view failure_domain(const StoreLocation& store) {
 /// Only the lasting stores are witnesses of the log.
 inline std::size_t count_witnesses(const RunMetadata& metadata) {
   return std::ranges::count_if(metadata.stores, &StoreLocation::is_lasting);
+}
+
+/// Whether so many of the listed witnesses are enough to witness an entry.
+inline bool are_quorum(std::size_t witnesses, const RunMetadata& metadata) {
+  return witnesses >= witness_quorum(count_witnesses(metadata));
 }
 
 /// Whether the run could go on without the lasting stores that have asked to leave.

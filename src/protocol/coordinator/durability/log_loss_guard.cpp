@@ -1,7 +1,6 @@
 #include "protocol/coordinator/durability/log_loss_guard.hpp"
 
 #include "base/hash.hpp"
-#include "protocol/witness_quorum.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -11,14 +10,15 @@ namespace {
 constexpr Tick kLeastHeadroomTicks = 4;
 /// The next leader owes all those ticks, which may be far slower than the present ones. It is twice the longest lead.
 constexpr Tick kMostHeadroomTicks = 128;
-/// Bounds the claims that are kept while no majority answers. Beyond this number, the newest claim is updated in place.
+/// Bounds the claims that are kept while no quorum answers. Beyond this number, the newest claim is updated in place.
 constexpr std::size_t kMostClaims = 64;
 /// Well below the time for which a standby lets the head stand still.
 constexpr Duration kAnswersDueIn = 200ms;
 static_assert(kUrgentBatchDelay + kDraftEvery < kClaimToSeal, "a new leader calls the roll before its first seal");
 constexpr Duration kCallAgainAfter = 2s;
-/// Each store that joins needs a new roll call, and a thousand may join at once.
-constexpr Duration kLeastBetweenRollCalls = kAnswersDueIn / 2;
+/// Each store that starts needs a new roll call, during which nothing is sealed, and a thousand may start in a minute.
+constexpr Duration kLeastBetweenRollCalls = 500ms;
+static_assert(2 * kAnswersDueIn < kLeastBetweenRollCalls);
 /// If the stores hear no coordinator, the lead changes hands this often.
 constexpr Duration kLongestRollCall = 10s;
 constexpr u64 kLogBytesPerSecond = 8 * MiB;
@@ -35,11 +35,6 @@ bool has_witnessed(const LeaderContext& context, StoreId store, LogIndex index) 
          !heard.at(store).heartbeat.lacks_essentials;
 }
 
-template <class... Changes>
-bool has_any(const Entry& entry) {
-  return ((find_change<Changes>(entry.metadata) != nullptr) || ...);
-}
-
 /// Whether the log shows that the stores have witnessed it. Until then it is as it should be that they are empty.
 bool was_ever_witnessed(const RunMetadata& metadata) {
   return metadata.witnessed != Witnessed{} || metadata.highest_recorded != kNoTick;
@@ -49,7 +44,6 @@ bool was_ever_witnessed(const RunMetadata& metadata) {
 
 LogLossGuard::LogLossGuard(const LeaderContext& context, Instant now) : context_(context) {
   note_claims();
-  for (const auto& [id, heard] : context_.detector.stores()) note_newcomer(heard.heartbeat);
   call_roll(now);
 }
 
@@ -63,17 +57,14 @@ void LogLossGuard::call_roll(Instant now) {
   answered_.clear();
   called_at_ = now;
   roll_call_.number = hash_pair(raw(context_.options.incarnation), now.time_since_epoch().count()) | 1;
-  send_roll_call_if_due(now);
+  for (const auto& [id, heard] : context_.detector.stores()) {
+    note_newcomer(heard.heartbeat);
+    context_.downlink.send(heard.heartbeat.location.address, roll_call_);
+  }
 }
 
-void LogLossGuard::send_roll_call_if_due(Instant now) {
-  if (all_called_with_ == roll_call_.number) return;
-  // In a large cluster the next heartbeat, which sends a call that was put off, is never far away.
-  if (is_large_cluster(context_.detector, context_.options) && now < all_called_at_ + kLeastBetweenRollCalls) return;
-  all_called_at_ = now;
-  all_called_with_ = roll_call_.number;
-  for (const auto& [id, heard] : context_.detector.stores())
-    context_.downlink.send(heard.heartbeat.location.address, roll_call_);
+bool LogLossGuard::may_call_roll(Instant now) const {
+  return now >= called_at_ + kLeastBetweenRollCalls || !is_large_cluster(context_.detector, context_.options);
 }
 
 bool LogLossGuard::awaits_answers(Instant now) const { return !trusted_ && now - called_at_ < kAnswersDueIn; }
@@ -92,7 +83,8 @@ bool LogLossGuard::is_unheard() const {
 
 const StoreHeartbeat* LogLossGuard::answer_of(StoreId store) const {
   const auto heard = context_.detector.stores().find(store);
-  return heard != context_.detector.stores().end() && answered_.contains(store) ? &heard->second.heartbeat : nullptr;
+  if (heard == context_.detector.stores().end() || !answered_.contains(store)) return nullptr;
+  return is_new(heard->second.heartbeat) ? nullptr : &heard->second.heartbeat;
 }
 
 std::size_t LogLossGuard::count_answers(LogIndex witnessed) const {
@@ -141,7 +133,10 @@ bool LogLossGuard::allows_for_old_disks() const {
     const StoreHeartbeat* answer = answer_of(store.id);
     return answer != nullptr && !answer->is_current;
   });
-  return outweighs_old_disks(all, heard, may_be_old);
+  // A log that ends in an older format may have gone on in it, with a bare majority.
+  const auto& links = context_.log.links();
+  const bool is_older = links.empty() || links.back().entry.stored_hash;
+  return outweighs_old_disks(all, is_older ? majority_of(all) : assured_quorum(all), heard, may_be_old);
 }
 
 /// An empty store agrees with any log, even another run's. The rest must share a store with every majority.
@@ -166,12 +161,12 @@ std::vector<u32> LogLossGuard::stores_awaited() const {
 
 bool LogLossGuard::has_witnesses() const {
   const auto usable = [&](const StoreLocation& store) { return context_.detector.is_usable(store); };
-  return trusted_ && 2 * count_stores(context_, usable) > count_witnesses(context_.metadata());
+  return trusted_ && are_quorum(count_stores(context_, usable), context_.metadata());
 }
 
 bool LogLossGuard::is_witnessed(LogIndex index) const {
   const auto is_witness = [&](const StoreLocation& store) { return has_witnessed(context_, store.id, index); };
-  return 2 * count_stores(context_, is_witness) > count_witnesses(context_.metadata());
+  return are_quorum(count_stores(context_, is_witness), context_.metadata());
 }
 
 std::vector<u32> LogLossGuard::stores_behind() const {
@@ -189,15 +184,15 @@ bool LogLossGuard::is_new(const StoreHeartbeat& heartbeat) const {
 }
 
 bool LogLossGuard::keeps_waiting(Instant now, const StoreHeartbeat& heartbeat) {
-  const bool is_listed = std::ranges::count(context_.metadata().stores, heartbeat.location.id, &StoreLocation::id) > 0;
-  if (!is_new(heartbeat) || is_listed || !trusted_ || !context_.begun()) return false;
+  if (!is_new(heartbeat) || !trusted_ || !context_.begun()) return false;
+  if (std::ranges::count(context_.metadata().stores, heartbeat.location.id, &StoreLocation::id) > 0) return false;
   // Stores that have just been lost are still on the roll.
   const Instant since = waiting_since_.try_emplace(heartbeat.location.id, now).first->second;
   const auto& detector = context_.detector.stores();
   const auto is_up = [&](const StoreLocation& store) {
     return detector.contains(store.id) && detector.at(store.id).heartbeat_at >= since;
   };
-  if (2 * count_stores(context_, is_up) <= count_witnesses(context_.metadata())) return true;
+  if (!are_quorum(count_stores(context_, is_up), context_.metadata())) return true;
   waiting_since_.erase(heartbeat.location.id);
   return false;
 }
@@ -210,14 +205,15 @@ void LogLossGuard::hear(Instant now, const StoreHeartbeat& heartbeat) {
   note_newcomer(heartbeat);
   essentials_.hear(heartbeat);
   if (heartbeat.roll_call == roll_call_.number) answered_[heartbeat.location.id] = now;
-  send_roll_call_if_due(now);
   // An answer may be lost, or be dropped because a later heartbeat has overtaken it. A store that has answered is
   // called again only to see that the leader is still heard, which can wait for a batch.
   const auto answer = answered_.find(heartbeat.location.id);
   const bool is_awaited = answer == answered_.end();
   if (is_awaited || now - answer->second > kCallAgainAfter)
     context_.downlink.send(heartbeat.location.address, RollCall{roll_call_.number, is_awaited});
-  if (trusts_log() && needs_call(now, heartbeat)) call_witness(heartbeat, false);
+  // Many answers are counted once in each of the leader's reviews, and not again for each one.
+  if (!is_large_cluster(context_.detector, context_.options)) trusts_log();
+  if (trusted_ && needs_call(now, heartbeat)) call_witness(heartbeat, false);
 }
 
 bool LogLossGuard::needs_call(Instant now, const StoreHeartbeat& heartbeat) const {
@@ -270,7 +266,7 @@ void LogLossGuard::call_witnesses() const {
 
 void LogLossGuard::call_witness(const StoreHeartbeat& heartbeat, bool urgent) const {
   const StoredLog& log = context_.log;
-  if (log.contradicts(heartbeat.witnessed, heartbeat.provenance)) return;
+  if (is_new(heartbeat) || log.contradicts(heartbeat.witnessed, heartbeat.provenance)) return;
   const auto newcomer = newcomers_.find(heartbeat.location.id);
   const bool is_current =
       newcomer != newcomers_.end() && newcomer->second.incarnation == heartbeat.incarnation && newcomer->second.is_told;
@@ -293,7 +289,7 @@ Witnessed LogLossGuard::witnessed() const {
 }
 
 /// If etcd went back to before they were listed, no leader would know to ask them. So new stores must not make up for a
-/// majority of the listed ones that cannot witness their coming. And each must be a witness before it is listed, or
+/// quorum of the listed ones that cannot witness their coming. And each must be a witness before it is listed, or
 /// after a crash it would pass for one that has lost its disk.
 void LogLossGuard::hold_back_new_stores(Entry& entry) const {
   const std::vector<StoreLocation>& listed = context_.metadata().stores;
@@ -302,7 +298,7 @@ void LogLossGuard::hold_back_new_stores(Entry& entry) const {
     return detector.contains(store.id) && detector.at(store.id).heartbeat.problem.empty();
   });
   const std::size_t all = count_witnesses(context_.metadata());
-  const bool is_open = (all < kCopies && !context_.begun()) || 2 * able > all;
+  const bool is_open = (all < kCopies && !context_.begun()) || able >= witness_quorum(all);
   std::erase_if(entry.metadata, [&](const MetadataChange& change) {
     // Nor do they count among the three that may carry on without the rest.
     if (std::holds_alternative<Retirement>(change)) return !is_open && able < kCopies;

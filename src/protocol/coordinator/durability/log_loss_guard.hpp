@@ -6,7 +6,7 @@
 namespace tickgrid::protocol {
 
 /// Detects that etcd has lost entries, for instance because it was restored from an old disk. The stores sync the log's
-/// latest position to their own disks, which is called witnessing it. If etcd loses an entry that a majority of them
+/// latest position to their own disks, which is called witnessing it. If etcd loses an entry that a quorum of them
 /// has witnessed, the next leader notices and halts. The loss of a later entry may go unnoticed, so the run relies only
 /// on what the log lists as Witnessed.
 class LogLossGuard {
@@ -24,6 +24,8 @@ class LogLossGuard {
   /// Call if another may have led until now, since etcd may have gone back after that. What the stores have said so far
   /// no longer confirms the log.
   void call_roll(Instant now);
+  /// Whether a new process may have its roll call now. Until then it is not asked to witness, and confirms nothing.
+  bool may_call_roll(Instant now) const;
   /// Whether the log is not trusted, but the roll was called so lately that the answers may just be on their way.
   bool awaits_answers(Instant now) const;
   /// Whether most of the stores that it hears do not answer, so that what it sends does not seem to arrive.
@@ -33,7 +35,7 @@ class LogLossGuard {
   bool take_operators_word(const std::set<StoreId>& lost = {});
   /// Whether the log is trusted, and enough stores are up to witness more of it.
   bool has_witnesses() const;
-  /// Whether a majority of the stores has synced a position at or after this entry.
+  /// Whether a quorum of the stores has synced a position at or after this entry.
   bool is_witnessed(LogIndex index) const;
   /// The ids of the stores that have not synced the oldest entry that still needs witnesses, if there is one.
   std::vector<u32> stores_behind() const;
@@ -48,7 +50,7 @@ class LogLossGuard {
   /// Call when etcd has confirmed a write, unless the log is in doubt.
   void confirmed();
   void committed(const Entry& entry);
-  /// Takes out of the entry the changes of stores that must wait for a majority of the listed ones.
+  /// Takes out of the entry the changes of stores that must wait for a quorum of the listed ones.
   void hold_back_new_stores(Entry& entry) const;
   /// Adds to the entry what has been witnessed since the last one. The entry must already hold any changes to the list
   /// of stores.
@@ -82,7 +84,6 @@ class LogLossGuard {
   bool allows_for_old_disks() const;
   bool has_evidence() const;
   void trust();
-  void send_roll_call_if_due(Instant now);
   bool needs_call(Instant now, const StoreHeartbeat& heartbeat) const;
   void note_newcomer(const StoreHeartbeat& heartbeat);
   void vouch_for_newcomers();
@@ -96,15 +97,12 @@ class LogLossGuard {
   bool trusted_ = false;
   RollCall roll_call_;
   Instant called_at_;
-  /// When a roll call was last sent to all the stores, and its number.
-  Instant all_called_at_ = Instant::min();
-  u64 all_called_with_ = 0;
   /// When each store last answered it.
-  std::map<StoreId, Instant> answered_;
+  boost::unordered_flat_map<StoreId, Instant> answered_;
   std::deque<Claim> claims_;
   /// The last entry for whose witnesses something may be waiting.
   LogIndex relied_on_ = context_.state().position().index;
-  std::map<StoreId, Newcomer> newcomers_;
+  boost::unordered_flat_map<StoreId, Newcomer> newcomers_;
   /// When each store that is kept waiting was first heard.
   std::map<StoreId, Instant> waiting_since_;
 };

@@ -78,7 +78,7 @@ void PathWaits::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   }
   if (uploads || heartbeat.activity.awaits_stores) {
     // A fault of the stores is never blamed on the workers, not even after it is over.
-    const bool stores_are_sound = uploads ? checkpoints_.stores_are_proven(now) : is_being_served(now, heartbeat);
+    const bool stores_are_sound = uploads ? checkpoints_.stores_are_proven(now, self) : is_being_served(now, heartbeat);
     Wait& wait = waits_[{self.id, std::nullopt}];
     wait = {{self.machine}, wait.length + passed, wait.blamed + (stores_are_sound ? passed : 0s)};
   }
