@@ -63,7 +63,9 @@ class Node {
     }
     while (!signals_.wait(kPollEvery)) {
       const bool answered = poll_status();
-      cluster::excuse_from_asking(roles_.data().ending(), answered && status_.leader && status_.intent != "stop");
+      // Its roles' questions also carry its refusal to let a new run begin.
+      const bool goes_on = answered && status_.leader && status_.intent != "stop";
+      cluster::excuse_from_asking(roles_.data().ending(), goes_on && (status_.generation > 0 || !remembered_run_));
       const protocol::Ending ending = ending_by(answered);
       if (status_.generation > 0 || ending.saved_tick != kNoTick) note_that_run_has_begun();
       if (!ends_this_launch(ending)) {
@@ -271,6 +273,7 @@ class Node {
   const u64 obeyed_stop_ = std::strtoull(os::read_file(roles_.data().obeyed_stop()).value_or("").c_str(), nullptr, 10);
   const Instant may_lift_at_ = when_all_have_obeyed(roles_.data().obeyed_stop());
   const bool store_was_empty_ = !os::read_file(roles_.data().store() / protocol::kWitnessFile);
+  const bool remembered_run_ = !cluster::refusal_to_begin(roles_.begun_marks()).empty();
   cluster::RunStatus status_;
   std::optional<Tick> tick_to_save_;
   bool said_it_cannot_lift_ = false;

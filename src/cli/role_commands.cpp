@@ -29,6 +29,8 @@ void add_role(CLI::App& command, cluster::RoleArguments& role) {
   command.add_option("--build", role.build, "Refuse to run as any other build");
   command.add_flag("--kept-ports", role.ports_are_kept, "Share its ports with a supervisor that keeps them for it");
   command.add_option("--ending-file", role.ending_file, "Say in this file when the leader finds the run over");
+  command.add_option("--begun-mark", role.begun_marks, "If this file is there, begin no new run on an empty etcd")
+      ->allow_extra_args(false);
 }
 
 CLI::Option* add_coordinators(CLI::App& command, cluster::RoleArguments& role, const char* summary) {
@@ -77,9 +79,6 @@ void add_coordinator(CommandLine& line) {
   command.add_option("--workers", coordinator.workers, "How many workers to wait for at the start")
       ->transform(whole_number(1, kMostId))
       ->capture_default_str();
-  command
-      .add_option("--begun-mark", coordinator.begun_marks, "If this file is there, begin no new run on an empty etcd")
-      ->allow_extra_args(false);
   add_run_options(command, coordinator.run);
 }
 

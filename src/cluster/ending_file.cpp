@@ -6,6 +6,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "cluster/begun_mark.hpp"
 #include "os/log.hpp"
 #include "tickgrid/settings.hpp"
 
@@ -59,6 +60,11 @@ bool is_excused_from_asking(const Path& file) {
   std::error_code error;
   const auto given = std::filesystem::last_write_time(excuse_beside(file), error);
   return !error && std::chrono::abs(std::chrono::file_clock::now() - given) < kExcuseLasts;
+}
+
+std::optional<protocol::AskEnding> ending_question(const Path& file, std::span<const Path> begun_marks) {
+  if (is_excused_from_asking(file)) return std::nullopt;
+  return protocol::AskEnding{refusal_to_begin(begun_marks)};
 }
 
 void EndingWriter::operator()(protocol::Ending ending) try {

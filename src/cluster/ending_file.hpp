@@ -16,6 +16,8 @@ bool is_lifted(const Path& file, u64 stop);
 /// not ask the leader. They begin again within seconds if it stops saying so, as when it is frozen.
 void excuse_from_asking(const Path& file, bool knows);
 bool is_excused_from_asking(const Path& file);
+/// Nothing while the machine's roles are excused.
+std::optional<protocol::AskEnding> ending_question(const Path& file, std::span<const Path> begun_marks);
 
 /// Keeps the file up to date with the latest leader's word, and writes only when that changes.
 class EndingWriter {

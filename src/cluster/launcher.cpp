@@ -36,7 +36,6 @@ void Launcher::start(const CoordinatorArguments& coordinator) {
   more.push_back("--etcd-prefix=" + coordinator.etcd_prefix);
   if (!coordinator.etcd_credentials.empty())
     more.push_back("--etcd-credentials=" + coordinator.etcd_credentials.string());
-  for (const Path& mark : coordinator.begun_marks) more.push_back("--begun-mark=" + mark.string());
   start({"coordinator"}, coordinator.role, std::move(more));
 }
 
@@ -73,6 +72,7 @@ void Launcher::start(supervisor::ProcessInfo info, const RoleArguments& role, st
   add("metrics", role.metrics);
   add("credentials", role.credentials);
   add("ending-file", role.ending_file);
+  for (const Path& mark : role.begun_marks) add("begun-mark", mark);
   add("coordinators", fmt::to_string(fmt::join(role.coordinators, ",")));
   if (info.role != "coordinator") {
     add("machine", role.machine);

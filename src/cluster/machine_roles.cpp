@@ -244,7 +244,7 @@ void MachineRoles::watch_for_ending() {
                         .scenario_fingerprint = scenario_fingerprint_,
                         .credentials = tls_from(cluster_.credentials()),
                         .on_ending = EndingWriter(data_.ending()),
-                        .needs_ending = [file = data_.ending()] { return !is_excused_from_asking(file); },
+                        .ending_question = [this] { return ending_question(data_.ending(), begun_marks()); },
                         .coordinators = cluster_.addresses(cluster_.coordinators, Port::coordinator)});
 }
 
@@ -281,7 +281,8 @@ RoleArguments MachineRoles::role(u32 id, Port port, u32 offset) const {
           .credentials = cluster_.credentials(),
           .insecure = cluster_.insecure,
           .ports_are_kept = true,
-          .ending_file = asks_for_ending ? data_.ending() : Path()};
+          .ending_file = asks_for_ending ? data_.ending() : Path(),
+          .begun_marks = begun_marks()};
 }
 
 void MachineRoles::start_etcd(u32 etcd_index) {
@@ -337,8 +338,7 @@ void MachineRoles::start_coordinator(u32 id) {
                                        .etcd_prefix = etcd.prefix,
                                        .etcd_credentials = cluster_.etcd_credentials(),
                                        .workers = std::max(1U, working_machines * workers_each),
-                                       .run = cluster_.run,
-                                       .begun_marks = begun_marks()});
+                                       .run = cluster_.run});
 }
 
 }  // namespace tickgrid::cluster

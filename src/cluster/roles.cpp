@@ -64,7 +64,7 @@ host::HostOptions host_options(const RoleArguments& role, const Scenario& scenar
   if (!role.metrics.empty()) options.metrics_listen = role.metrics;
   if (!role.ending_file.empty()) {
     options.on_ending = EndingWriter(role.ending_file);
-    options.needs_ending = [file = role.ending_file] { return !is_excused_from_asking(file); };
+    options.ending_question = [role] { return ending_question(role.ending_file, role.begun_marks); };
     options.coordinators = role.coordinators;
   }
   return options;
@@ -142,7 +142,8 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
   options.build = os::build_id();
   options.etcd_members = coordinator.etcd;
   options.expected_workers = coordinator.workers;
-  options.refusal_to_begin = refusal_to_begin(coordinator.begun_marks);
+  options.refusal_to_begin = refusal_to_begin(role.begun_marks);
+  if (!role.begun_marks.empty()) options.wait_for_refusals = host::kAskForEndingEvery * 3 / 2;
   return host.run(*protocol::make_coordinator(scenario, options));
 }
 

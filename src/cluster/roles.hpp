@@ -29,6 +29,8 @@ struct RoleArguments {
   bool ports_are_kept = false;
   /// Where to tell the supervisor that the run is over, if anywhere.
   Path ending_file;
+  /// If one of these files is there, no new run begins. Any role tells the coordinators so when it asks for the ending.
+  std::vector<Path> begun_marks;
 };
 
 struct WorkerArguments {
@@ -49,8 +51,6 @@ struct CoordinatorArguments {
   Path etcd_credentials;
   u32 workers = 1;
   RunOptions run;
-  /// If one of these files is there, it begins no new log.
-  std::vector<Path> begun_marks;
 };
 
 struct StoreArguments {

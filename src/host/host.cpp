@@ -45,10 +45,11 @@ net::LinkOptions HostOptions::for_links() const {
 }
 
 std::vector<protocol::Send> questions_for_ending(const HostOptions& options) {
-  if (!options.needs_ending()) return {};
+  const std::optional<protocol::AskEnding> question = options.ending_question();
+  if (!question) return {};
   protocol::Effects questions;
   for (const Address& coordinator : options.coordinators)
-    questions.send(coordinator, protocol::Lane::control, protocol::AskEnding{});
+    questions.send(coordinator, protocol::Lane::control, *question);
   return std::move(questions.sends);
 }
 
@@ -242,11 +243,10 @@ class Host::Loop {
   }
 
   void ask_for_ending_now_and_then(const HostOptions& options) {
+    links_.send(questions_for_ending(options));
     ending_timer_.expires_after(kAskForEndingEvery);
     ending_timer_.async_wait([this, options](net::ErrorCode cancelled) {
-      if (cancelled) return;
-      links_.send(questions_for_ending(options));
-      ask_for_ending_now_and_then(options);
+      if (!cancelled) ask_for_ending_now_and_then(options);
     });
   }
 

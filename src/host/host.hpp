@@ -53,9 +53,9 @@ struct HostOptions {
   /// to the member of that name.
   std::vector<Address> aliases;
   /// If set, it is given the leader's Ending, for which `coordinators` are asked every second while
-  /// `needs_ending` says so.
+  /// there is an `ending_question`.
   std::function<void(const protocol::Ending&)> on_ending;
-  std::function<bool()> needs_ending = [] { return true; };
+  std::function<std::optional<protocol::AskEnding>()> ending_question = [] { return protocol::AskEnding{}; };
   std::vector<Address> coordinators;
 
   net::LinkOptions for_links() const;

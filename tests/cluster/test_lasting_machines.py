@@ -150,6 +150,21 @@ def test_a_cluster_does_not_begin_again_on_empty_disks(machines, endless):
     assert cluster.nodes[3].wait(TIMEOUT_S) == 2 and "has begun again" in cluster.said(3)
 
 
+@pytest.mark.parametrize("lacks", [[], ["no_store", "no_workers"]])
+def test_one_machine_that_remembers_the_run_keeps_a_new_one_from_beginning(machines, endless, lacks):
+    cluster = machines(endless, 4, tick_ms=50, threads=1, **dict.fromkeys(lacks, machine_name(3)))
+    cluster.data(3).mkdir(mode=0o700)
+    mark = cluster.data(3) / "begun"
+    mark.write_text("0123456789abcdef")
+    cluster.start(3)
+    eventually("its roles to start", lambda: "is machine 3" in cluster.said(3))
+    cluster.start(*LISTED)
+    status = cluster.await_status("an outcome", lambda now: "had begun" in now["reason"] or now["tick"] is not None)
+    assert status["tick"] is None and str(mark) in status["reason"] and machine_name(3) in status["reason"]
+    mark.unlink()
+    cluster.await_tick(0)
+
+
 def test_up_does_not_begin_again_on_empty_disks(tmp_path):
     words = ["up", TINY, "--dir", tmp_path / "run", "--ticks", 5, "--workers", 1, "--listen", "127.0.0.1:0"]
     assert tickgrid(*words).returncode == 0

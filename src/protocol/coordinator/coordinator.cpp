@@ -128,6 +128,7 @@ class Coordinator final : public StateMachine {
     if (const auto* report = std::get_if<Report>(&received.message)) detector_.hear(*report);
     if (const auto* store = std::get_if<StoreHeartbeat>(&received.message)) return detector_.hear(*store, age);
     if (const auto* gateway = std::get_if<GatewayHeartbeat>(&received.message)) detector_.hear(received.from, *gateway);
+    if (const auto* question = std::get_if<AskEnding>(&received.message)) detector_.hear(received.from, *question);
     return true;
   }
 

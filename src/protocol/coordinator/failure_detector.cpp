@@ -14,7 +14,7 @@ constexpr u32 kWeightOfWitness = 1 << 20;
 }  // namespace
 
 void FailureDetector::pass_time(Instant now) {
-  if (!began_) began_ = now_ = next_sweep_ = last_arrival_ = all_stores_stayed_at_ = now;
+  if (!began_) began_ = started_at_ = now_ = next_sweep_ = last_arrival_ = all_stores_stayed_at_ = now;
   if (now - now_ > 2 * kHeartbeatInterval) forgive(now - now_);
   now_ = now;
   if (now < next_sweep_) return;
@@ -29,6 +29,7 @@ void FailureDetector::pass_time(Instant now) {
 
 void FailureDetector::forgive(Duration frozen) {
   *began_ += frozen;
+  started_at_ += frozen;
   for (auto& [id, heard] : workers_) {
     heard.at += frozen;
     heard.directly_at += frozen;
@@ -118,6 +119,13 @@ void FailureDetector::hear(const Report& report) {
     if (known == workers_.end() || known->second.heartbeat.generation != report.generation) continue;
     if (now_ - known->second.directly_at < kLongestWithoutHeartbeat) known->second.at = now_;
   }
+}
+
+void FailureDetector::hear(const Address& from, const AskEnding& question) {
+  if (question.refusal_to_begin.empty())
+    refusals_to_begin_.erase(from);
+  else
+    refusals_to_begin_[from] = question.refusal_to_begin;
 }
 
 const WorkerHeartbeat* FailureDetector::heartbeat_of(const Member& member) const {

@@ -34,6 +34,7 @@ class FailureDetector {
   /// kLongestWithoutHeartbeat.
   void hear(const Report& report);
   void hear(const Address& from, const GatewayHeartbeat& heartbeat) { gateways_[from] = {heartbeat, now_}; }
+  void hear(const Address& from, const AskEnding& question);
 
   /// From now on a store that holds the data of any other run is a stranger, and is not among the stores.
   void belong_to(RunId run);
@@ -43,6 +44,10 @@ class FailureDetector {
   const IdMap<StoreId, Heard<StoreHeartbeat>>& stores() const { return stores_; }
   const std::map<Address, Heard<StoreHeartbeat>>& strangers() const { return strangers_; }
   const std::map<Address, Heard<GatewayHeartbeat>>& gateways() const { return gateways_; }
+
+  /// The last AskEnding::refusal_to_begin of each process that has one. It stands even if the process falls silent.
+  const std::map<Address, std::string>& refusals_to_begin() const { return refusals_to_begin_; }
+  Duration uptime() const { return now_ - started_at_; }
 
   /// The last heartbeat of this very process, or null.
   const WorkerHeartbeat* heartbeat_of(const Member& member) const;
@@ -94,6 +99,7 @@ class FailureDetector {
   /// No timeout starts before this. It keeps advancing while no quorum of stores is heard, because this process may
   /// then be the one that is cut off, and no generation could run anyway.
   std::optional<Instant> began_;
+  Instant started_at_;
   Instant now_;
   Instant next_sweep_;
   Instant last_arrival_;
@@ -104,6 +110,7 @@ class FailureDetector {
   std::optional<RunId> run_;
   std::map<Address, Heard<StoreHeartbeat>> strangers_;
   std::map<Address, Heard<GatewayHeartbeat>> gateways_;
+  std::map<Address, std::string> refusals_to_begin_;
   /// Processes that were replaced, and workers that fell silent and have not come back.
   std::set<Incarnation> gone_;
   std::map<StoreId, Instant> stores_last_heard_;

@@ -82,10 +82,16 @@ void Recovery::send_load_order(const Member& member) const {
   const Ranges ranges = schedule.layouts().front().table.ranges_of(schedule.replicas_with(member.id)->shard);
   LoadOrder order{.generation = schedule.generation()};
   std::set<StoreId> stores;
-  for (const CheckpointChunk& chunk : saved->chunks) {
-    if (chunk.ref.size == 0 || !grid::overlaps(ranges, chunk.range)) continue;
-    order.chunks.push_back(chunk.ref);
-    stores.insert(chunk.ref.stores.begin(), chunk.ref.stores.end());
+  // Both are ascending.
+  auto chunk = saved->chunks.begin();
+  for (const Range range : ranges) {
+    chunk = std::partition_point(chunk, saved->chunks.end(),
+                                 [&](const CheckpointChunk& one) { return one.range.end <= range.from; });
+    for (; chunk != saved->chunks.end() && chunk->range.from < range.end; ++chunk) {
+      if (chunk->ref.size == 0) continue;
+      order.chunks.push_back(chunk->ref);
+      stores.insert(chunk->ref.stores.begin(), chunk->ref.stores.end());
+    }
   }
   std::ranges::copy_if(context_.metadata().stores, std::back_inserter(order.stores),
                        [&](const StoreLocation& store) { return stores.contains(store.id); });
@@ -270,6 +276,16 @@ Roster Recovery::available_workers(Leavers leavers) const {
     if (leavers == Leavers::included || !is_leaver) roster.push_back(member);
   }
   return roster;
+}
+
+/// A log that shows no run may have been lost, and any machine may be the one that remembers.
+bool Recovery::may_begin() {
+  if (context_.begun()) return true;
+  if (obstacle_.reason.kind == Kind::log_lost) obstacle_ = {};
+  const auto& refusals = context_.detector.refusals_to_begin();
+  if (refusals.empty()) return context_.detector.uptime() >= context_.options.wait_for_refusals;
+  obstacle_ = {{Kind::log_lost, fmt::format("{} says: {}", refusals.begin()->first, refusals.begin()->second)}, true};
+  return false;
 }
 
 /// Whether there are workers for the next generation, and each has been heard since this generation failed.
@@ -473,7 +489,7 @@ bool Recovery::repeats_ticks_that_fitted(const NextGeneration& next) const {
 bool Recovery::propose(Instant now, Entry& entry) {
   // What the next generation owes depends on the impasse, so that goes first.
   if (overflowed_tick_.tick < context_.metadata().overflowed_tick.tick) return false;
-  if (!cause_ || now < next_attempt_ || !has_workers(now)) return false;
+  if (!cause_ || now < next_attempt_ || !may_begin() || !has_workers(now)) return false;
   std::optional<NextGeneration> planned = size_up_best();
   if (planned && !planned->fit().fits()) planned = size_up_last_resort();
   if (!planned) {

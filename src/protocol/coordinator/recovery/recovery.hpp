@@ -93,6 +93,7 @@ class Recovery {
   void evict_blockers(Instant now);
   HaltReason find_cause() const;
   HaltReason find_unsavable() const;
+  bool may_begin();
   bool has_workers(Instant now);
   /// Whether workers have died, and each has a successor that is ready to work. Then nobody else is expected.
   bool are_dead_replaced() const;
