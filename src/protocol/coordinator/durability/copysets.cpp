@@ -61,26 +61,28 @@ std::vector<StoreLocation> stores_to_use(const LeaderContext& context) {
   return stores;
 }
 
-/// How many zones a copyset can span, and how many it must. The last few stores of a zone could not take a copy of
-/// everything.
-std::pair<std::size_t, std::size_t> zones_to_span(const std::vector<StoreLocation>& stores) {
+/// A chunk counts once two stores have it, so even two in one zone are avoided. But the last few stores of a third zone
+/// could not take a copy of everything.
+std::size_t zones_to_span(const std::vector<StoreLocation>& stores) {
   constexpr std::size_t kMostOverload = 4;
   std::map<std::string_view, std::size_t> sizes;
   std::size_t largest = 0;
   for (const StoreLocation& store : stores) largest = std::max(largest, ++sizes[store.zone]);
-  const std::size_t able =
-      std::ranges::count_if(sizes, [&](const auto& zone) { return kMostOverload * zone.second >= largest; });
-  return {std::min(sizes.size(), kCopies), std::min(able, kCopies)};
+  const auto is_able = [&](const auto& zone) { return kMostOverload * zone.second >= largest; };
+  return std::clamp<std::size_t>(std::ranges::count_if(sizes, is_able), std::min(sizes.size(), kQuorum), kCopies);
 }
 
-/// Every store is in some copyset. One that would lack a zone, or be short, is filled up with stores that are in
-/// another already.
+/// Every store is in some copyset. One that would be short is filled up with stores that are in another already.
+/// Stores from a further zone come first, since skipping a partner would otherwise lead back to the same zone. If none
+/// is left, one is used again, so that no copyset is lost with a zone.
 std::vector<Copyset> deal(const std::vector<StoreLocation>& stores, const PairedMachines& pairs) {
-  const auto [most_zones, least_zones] = zones_to_span(stores);
   std::vector<Copyset> copysets;
-  // The stores of a small zone take turns.
-  std::size_t next_turn = 0;
-  for (std::list left(stores.begin(), stores.end()); !left.empty();) {
+  // A store may be in the list several times.
+  std::set<StoreId> unused;
+  for (const StoreLocation& store : stores) unused.insert(store.id);
+  const std::size_t zones = zones_to_span(stores);
+  std::size_t searched = 0;
+  for (std::list left(stores.begin(), stores.end()); !unused.empty();) {
     Copyset& copyset = copysets.emplace_back();
     const auto add = [&](const StoreLocation& store, bool from_new_zone) {
       if (from_new_zone && std::ranges::count(copyset, store.zone, &StoreLocation::zone) > 0) return false;
@@ -89,21 +91,20 @@ std::vector<Copyset> deal(const std::vector<StoreLocation>& stores, const Paired
       };
       if (std::ranges::any_of(copyset, conflicts)) return false;
       copyset.push_back(store);
+      unused.erase(store.id);
       return true;
     };
-    const auto take_unused = [&](std::size_t size, bool from_new_zone) {
-      for (auto at = left.begin(); at != left.end() && copyset.size() < size;)
+    // Each search goes on where the last one ended, so that the stores share the extra load.
+    const auto use_again = [&](std::size_t up_to, bool from_new_zone) {
+      for (std::size_t tried = 0; tried < stores.size() && copyset.size() < up_to; ++tried)
+        add(stores[searched++ % stores.size()], from_new_zone);
+    };
+    for (const bool from_new_zone : {true, false}) {
+      for (auto at = left.begin(); at != left.end() && copyset.size() < kCopies;)
         at = add(*at, from_new_zone) ? left.erase(at) : std::next(at);
-    };
-    const auto take_any = [&](std::size_t size, bool from_new_zone, std::size_t turn) {
-      for (const std::size_t end = turn + stores.size(); turn < end && copyset.size() < size; ++turn)
-        add(stores[turn % stores.size()], from_new_zone);
-      return turn;
-    };
-    take_unused(most_zones, true);
-    next_turn = take_any(least_zones, true, next_turn);
-    take_unused(kCopies, false);
-    take_any(kCopies, false, 0);
+      use_again(zones, true);
+    }
+    for (const bool from_new_zone : {true, false}) use_again(kCopies, from_new_zone);
   }
   return copysets;
 }
