@@ -6,7 +6,7 @@ namespace tickgrid::partition {
 namespace {
 
 // The map is divided into equal squares, which are as small as these two limits allow. The limits bound the time taken.
-constexpr std::size_t kMostGrowingSquares = 1024;
+constexpr std::size_t kMostGrowingSquares = 8192;
 constexpr int kMostDistanceInSquares = 6;
 
 /// The growth of all the patches whose middles are in one square.
