@@ -50,3 +50,15 @@ after their upgrade a new import might differ, and then no longer match the run 
 
 Pages were checked only by the worker that used them, so a damaged cache was copied over a run's sound pages at a resume. Now every
 page is checked before the cache is used and before anything is copied, and a sound copy is never rewritten.
+
+## A thousand readers
+
+Each worker fetched from one of two coordinators, and while a fire is small all want the same pages. Above 128 workers, each page now has a tree of its own (`page_mirror.hpp`).
+Workers are ranked by a hash of the page and their id, and fall into branches of about 32. A reader asks the best of its branch, which asks the best of all, which asks a coordinator.
+The request carries its way, so a mirror needs no roster. After 100 ms the reader asks a coordinator itself.
+
+When 1,000 workers want the same 40 pages (`ManyReaders`, in which messages take no time), a coordinator sends at most 120 in place of 40,000, and no worker sends 400. It was not timed on real machines.
+A page that only one worker wants still comes from a coordinator, and takes three round trips in place of one.
+
+We did not build one mirror for each page, which would put all 1,000 readers on a one-core worker, nor reading a local copy of the file, which may be on a shared file system.
+Two ways to retry failed with a twentieth of the workers dead. Filling the retry up with fresh pages sent 40% of all pages directly. Sending those fresh pages through mirrors made the retry itself time out, and the timeout double.

@@ -41,7 +41,8 @@ until the operator vouches for the log, and `trust-log` wants a majority. So the
 ## Empty disks, and `verify`
 
 A `node` writes `begun` in its data folder and in the cluster's folder. A coordinator that finds one founds no log. The check is there and not where etcd is founded,
-so that it also covers an external etcd, and shows in the status. If only another machine has the file, the run does begin again, and that machine refuses to join it.
+so that it also covers an external etcd, and shows in the status. Any other machine that has the file says so in the question that its roles put to the coordinators each second, and no first generation starts until it takes that back.
+Heartbeats would not do, since a machine that runs only etcd sends none. So a coordinator listens for 1.5 s from its start before it begins a run. A machine that comes only after that refuses to join.
 The few bytes in `/dev/shm` are not used: they show that etcd has run, not that the run has begun. If every folder is new, nothing can tell.
 
 `verify` on one machine of many always has chunks out of sight, and a daily timer must not fail for that. So it asks the leader, and says `UNKNOWN` unless no copy is missing.

@@ -49,24 +49,26 @@ void PageFetcher::handle(const PageReply& reply) {
 }
 
 Instant PageFetcher::advance(Instant now) {
-  if (!asked_.empty()) {
-    if (now < give_up_at_) return give_up_at_;
-    effects_.debug("pages_overdue", holders_.at(holder_++ % holders_.size()));
-    timeout_ = std::min(2 * timeout_, kLongestPageTimeout);
+  const bool is_retry = !asked_.empty();
+  if (is_retry && now < give_up_at_) return give_up_at_;
+  // A mirror's failure is not held against the coordinator.
+  if (!is_retry || !asked_mirrors_) {
+    if (is_retry) {
+      effects_.debug("pages_overdue", holders_.at(holder_++ % holders_.size()));
+      timeout_ = std::min(2 * timeout_, kLongestPageTimeout);
+    }
+    const std::span wanted = cache_.wanted();
+    asked_.assign(wanted.begin(), wanted.begin() + std::ptrdiff_t(std::min(wanted.size(), kPagesAtOnce)));
   }
-  const std::vector<PageNumber> overdue = asked_;
-  const std::span wanted = cache_.wanted();
-  asked_.assign(wanted.begin(), wanted.begin() + std::ptrdiff_t(std::min(wanted.size(), kPagesAtOnce)));
   if (asked_.empty()) return kNever;
-  ask(overdue);
+  ask(!is_retry);
   return give_up_at_ = now + timeout_;
 }
 
-void PageFetcher::ask(std::span<const PageNumber> overdue) {
+void PageFetcher::ask(bool is_first_attempt) {
   const Address& holder = holders_.at(holder_ % holders_.size());
   PageRequest direct;
   for (const PageNumber number : asked_) {
-    const bool is_first_attempt = std::ranges::count(overdue, number) == 0;
     std::vector<Address> way = is_first_attempt && mirrors_ ? mirrors_(number) : std::vector<Address>();
     if (way.empty()) {
       direct.numbers.push_back(number);
@@ -75,6 +77,7 @@ void PageFetcher::ask(std::span<const PageNumber> overdue) {
     way.push_back(holder);
     effects_.send(way.front(), Lane::tick, PageRequest{{number}, {way.begin() + 1, way.end()}});
   }
+  asked_mirrors_ = direct.numbers.size() < asked_.size();
   if (!direct.numbers.empty()) effects_.send(holder, Lane::control, std::move(direct));
 }
 

@@ -27,7 +27,7 @@ class PageFetcher {
   std::string describe_wait() const;
 
  private:
-  void ask(std::span<const PageNumber> overdue);
+  void ask(bool is_first_attempt);
 
   grid::PageCache& cache_;
   std::vector<Address> holders_;
@@ -39,6 +39,7 @@ class PageFetcher {
 
   /// One request is open at a time, which bounds the bytes in flight.
   std::vector<PageNumber> asked_;
+  bool asked_mirrors_ = false;
   /// The last page that a holder did not have intact.
   std::optional<PageNumber> unavailable_;
   Instant give_up_at_;

@@ -1,7 +1,9 @@
-// Clusters that are large enough to start without some of their machines. All times are simulated.
+// Clusters that are large enough to start without some of their machines, and to pass pages on. All times are
+// simulated.
 #include <gmock/gmock.h>
 
 #include "scenarios/watched_run.hpp"
+#include "test_model.hpp"
 
 namespace tickgrid::sim {
 namespace {
@@ -80,6 +82,22 @@ TEST(ColdStart, ARunWaitsIfThoseThatAreMissingMayBeAllThatKnowBetter) {
   EXPECT_FALSE(run.saves_within(2 * kGiveUpOnStoreAfter));
   EXPECT_EQ(run.cluster().posts_of(Role::gateway).front()->gateway->overview().status.reason.kind,
             HaltReason::Kind::log_unconfirmed);
+}
+
+TEST(ColdStart, ManyWorkersGetMostOfTheirPagesFromEachOther) {
+  Plan plan = wide_plan(140, 10, 1);
+  const std::array models{test_model()};
+  plan.scenario = grid::read_scenario(
+      "test_model",
+      "model = 'test_model'\nseed = 1\nticks = 140\n[test_model]\nx = 4000\ny = 4000\nside = 800\nreach = 10\n", models,
+      {}, [](const Import&, const std::string&) { return import_soil(); });
+  WatchedRun run(plan);
+  std::map<bool, int> from_worker;
+  run.watch_sends([&](const Process& sender, const Send& send) {
+    if (std::holds_alternative<PageReply>(send.message)) ++from_worker[sender.name().starts_with("worker")];
+  });
+  run.run_ticks(5);
+  EXPECT_GT(from_worker[true], 2 * from_worker[false]);
 }
 
 TEST(WideQuorum, NoTickWaitsForAThirdOfTheStores) {
