@@ -1,5 +1,6 @@
 """A local cluster as the tests use it, and the checks that most of them end with."""
 
+import fcntl
 import os
 import subprocess
 import time
@@ -55,6 +56,15 @@ def processes_in(folder):
     return found
 
 
+def is_held(lock):
+    try:
+        with open(lock) as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
+
+
 class Cluster(LocalCluster):
     def __init__(self, scenario, workers, folder, environment=None, program=TICKGRID, **options):
         sanitizers = ["ASAN_OPTIONS", "UBSAN_OPTIONS", "TSAN_OPTIONS"]
@@ -92,6 +102,12 @@ class Cluster(LocalCluster):
 
     def await_workers(self, count):
         return self.await_status(f"{count} workers", lambda status: len(status["workers"]) == count)
+
+    def crash(self):
+        """On a busy machine, killed processes can keep the folder's lock for longer than the next `up` waits."""
+        if self.up.poll() is None:
+            super().crash()
+            eventually("its folder to be free", lambda: not is_held(self.run_dir / "lock"))
 
     def survivors(self):
         return processes_in(self.folder)

@@ -1,11 +1,10 @@
 """Several machines on this one: a `tickgrid node` for each, on loopback addresses of their own."""
 
-import fcntl
 import os
 import subprocess
 from pathlib import Path
 
-from cluster import TIMEOUT_S, Cluster, eventually, flags, processes_in, tickgrid
+from cluster import TIMEOUT_S, Cluster, eventually, flags, is_held, processes_in, tickgrid
 from harness.gateway import Gateway
 from harness.local import TICKGRID
 
@@ -15,15 +14,6 @@ BASE_PORT = 11700
 def machine_name(number):
     pid = os.getpid()
     return f"127.{128 + (pid >> 8) % 127}.{pid & 255}.{number + 1}"
-
-
-def is_held(lock):
-    try:
-        with open(lock) as file:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except OSError as error:
-        return isinstance(error, BlockingIOError)
-    return False
 
 
 class Machines:
