@@ -382,11 +382,22 @@ void FaultInjector::turn_etcd_and_stores_back() {
 
 void FaultInjector::mislay_disk(Post& store) {
   world_.timeline.trace(store.process.name(), "gets an empty disk, until its own is found");
-  world_.timeline.after(any_length(), [this, &store, own = store.drive->durable()] {
-    cut_power(store);
-    store.drive->overwrite(own);
+  mislaid_disks_.emplace_back(&store, store.drive->durable());
+  world_.timeline.after(any_length(), [this, &store] {
+    find_disk(store);
+    // Half of the disks confirm the log. If the rest had a chunk's last copy, the run would be right to give it up.
+    if (2 * mislaid_disks_.size() > plan_.stores || !checker_.copies().is_a_saved_chunk_on_no_disk()) return;
+    while (!mislaid_disks_.empty()) find_disk(*mislaid_disks_.front().first);
   });
   store.drive->overwrite({});
+}
+
+void FaultInjector::find_disk(Post& store) {
+  const auto own = std::ranges::find_if(mislaid_disks_, [&](const auto& disk) { return disk.first == &store; });
+  if (own == mislaid_disks_.end()) return;
+  cut_power(store);
+  store.drive->overwrite(own->second);
+  mislaid_disks_.erase(own);
 }
 
 void FaultInjector::restore_etcd(const LogCopy& contents, const LogChecker& log) {

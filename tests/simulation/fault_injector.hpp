@@ -76,6 +76,7 @@ class FaultInjector {
   void turn_etcd_and_stores_back();
   /// The store must not be running.
   void mislay_disk(Post& store);
+  void find_disk(Post& store);
   void restore_etcd(const LogCopy& contents, const LogChecker& log);
   bool rot_etcd_value();
   bool rot_etcd_key();
@@ -109,6 +110,7 @@ class FaultInjector {
   /// Replicas that have been made to fail, by their incarnations, and whose partners must therefore be spared.
   std::set<Incarnation> failed_replicas_;
   bool has_stranded_ = false;
+  std::vector<std::pair<Post*, Drive::Files>> mislaid_disks_;
   bool has_killed_disk_ = false;
 };
 

@@ -88,6 +88,15 @@ std::string CopiesChecker::missing_copy() const {
   return {};
 }
 
+bool CopiesChecker::is_a_saved_chunk_on_no_disk() const {
+  return std::ranges::any_of(relied_on(), [&](const ChunkRef& chunk) {
+    const std::string file = chunk_file_name(key_of(chunk));
+    const auto has_it = [&](const Post* store) { return is_sound(store->drive->durable(), file); };
+    return chunk.name.kind == ChunkName::Kind::checkpoint && chunk.size > 0 &&
+           std::ranges::none_of(cluster_.posts_of(Role::store), has_it);
+  });
+}
+
 bool CopiesChecker::can_spare(StoreId store, const Drive::Files& contents) const {
   return std::ranges::all_of(cluster_.drive_of(store).durable(), [&](const auto& entry) {
     const std::string& file = entry.first;

@@ -13,12 +13,13 @@ class CopiesChecker {
 
   void check_manifest(const Manifest& manifest) const;
   void check_counts(const ChunkRef& chunk) const;
-  /// Checks that a majority of this many stores has witnessed the entry, so that etcd cannot lose it unnoticed.
+  /// Checks that a quorum of this many stores has witnessed the entry, so that etcd cannot lose it unnoticed.
   void check_witnessed(LogIndex entry, std::size_t stores) const;
   const KeptInputsChecker& kept_inputs() const { return kept_inputs_; }
 
   /// Empty if every chunk that the log relies on is sound on each of its stores that still exists.
   std::string missing_copy() const;
+  bool is_a_saved_chunk_on_no_disk() const;
   /// Whether the store's disk may be given these contents: a chunk that was once durable must keep one intact copy.
   bool can_spare(StoreId store, const Drive::Files& contents) const;
   /// A fault has destroyed every copy, on purpose.
