@@ -67,3 +67,27 @@ These are the places where both sides were right by themselves, and wrong togeth
 
 The loss of both replicas with their disks just after a save is tested by `Replicas.MayBothBeLostWithTheirDisksJustAfterASave`, and with real processes in `test_fault_replicas.py`.
 A flipped bit in one replica is tested by `test_a_flipped_bit_is_named_and_leaves_no_trace_after_a_resume` and `test_fault_bad_memory.py`, and the comparison itself by `TickAssemblerTest`.
+
+## The sweep
+
+| flags | first seed | seeds | failed at 710bfab8 | failed at 168fd69b |
+| --- | --- | --- | --- | --- |
+| `--only-replicas 1` | 400001 | 3,200 | 0 | not run |
+| `--only-replicas 2` | 410001 | 3,200 | 2 | 0 |
+| `--only-replicas 1 --indirect` | 420001 | 3,200 | 0 | not run |
+| `--only-replicas 2 --indirect` | 430001 | 3,200 | 4 | 1 |
+| `--spot-stores` | 440001 | 3,200 | not run | 0 |
+| `--log-loss` | 450001 | 3,200 | not run | 0 |
+| `--large-inputs` | 460001 | 800 | not run | 0 |
+
+Five of the six failures were the mixed checkpoints above. Two findings are open:
+
+- **Seed 432409 fails `progress`.** Its only shard is written by a replica that needs over a minute for 27 MB, after a link was made slow for good. The partner is not tried instead.
+  No other part shows that the stores work, so nobody is blamed. The bytes were still arriving, and the status named the worker.
+- **Seed 310347, with two replicas, failed `balance` at 014adf29,** in a first sweep of 2,500 seeds. After a forced repartition of a tiny grid, one of 34 workers had over 2.5 times the median's work for the ten ticks
+  that were sealed with it, and 22 times in the last. We did not find the cause, and no later seed has shown it.
+
+One run caught 34 of the 35 planted bugs. The other, a survivor that stays on its side, was expected to fail `progress`. We stopped its search after five minutes, in which it had failed
+`healthy` in 21 seeds and `progress` in none: a machine is now evicted for it, and the run goes on. It now names `healthy`, and a run of its own caught it in seed 22.
+
+The 66 checks of `tests/spec` pass.
