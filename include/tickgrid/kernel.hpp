@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -29,6 +30,8 @@ struct FieldLayout {
   std::size_t value_bytes = 0;
   std::size_t offset = 0;  ///< of its plane, in a tile's cells
   Visibility visibility = Visibility::own;
+  /// Empty unless the field is derived.
+  std::function<void(std::span<const std::byte> memo, Selection cells, std::byte* plane)> paint = {};
 };
 
 struct Schema {
@@ -40,6 +43,7 @@ struct Schema {
   std::uint32_t reach = 0;        ///< how far one flies, in cells along each axis
   /// The optional functions that the model does not have.
   std::vector<std::string_view> absent_hooks = {};
+  TileSize tile_size = TileSize::fixed;
 };
 
 /// Where a neighbouring tile lies. Opposite directions differ in their lowest bit.
@@ -73,6 +77,12 @@ struct TileStep {
   /// So many bytes at the end of the model's Cells are known to be zero: before the step, and after it.
   std::size_t blank_before = 0;
   std::size_t blank_after = 0;
+  bool planes_are_unchanged = false;
+  std::span<const std::byte> memo_before;
+  /// The first `kept_bytes` are the next memo.
+  std::vector<std::byte> memo_after;
+  std::size_t kept_bytes = 0;
+  double coming_cost = 1;  ///< as a multiple of this step's
   /// The cells of the tile that will be stepped next, or of this one.
   const std::byte* next_cells = nullptr;
   const Pages* pages = nullptr;

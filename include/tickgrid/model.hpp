@@ -15,7 +15,8 @@
 // and, if it needs them:
 //
 //   using Far = ...;  std::uint32_t reach() const;   far messages, and how many cells they fly along each axis
-//   bool habitable(Square, Tick);   might a cell in the square be active in that tick? If not, messages to empty
+//   static constexpr TileSize tile_size = TileSize::varying;   memos, derived fields, and blank planes that take no
+//   memory bool habitable(Square, Tick);   might a cell in the square be active in that tick? If not, messages to empty
 //                                   land there are applied with no effect, and without making a tile
 //   void add_input(const Settings&, Tick);   a live input. It may affect that tick and later ones, never earlier ones.
 //                                            An input is refused if what it ignites in that tick cannot fit. To name a
@@ -67,7 +68,13 @@ FieldLayout layout_of(const Field<Cells, T>& field) {
   const Number number = std::is_floating_point_v<T> ? Number::floating
                         : std::is_signed_v<T>       ? Number::signed_integer
                                                     : Number::unsigned_integer;
-  return {std::string(field.name), std::string(field.unit), number, sizeof(T), std::size_t(offset), field.visibility};
+  FieldLayout layout{std::string(field.name), std::string(field.unit), number, sizeof(T),
+                     std::size_t(offset),     field.visibility};
+  if (field.paint == nullptr) return layout;
+  layout.paint = [paint = field.paint](std::span<const std::byte> memo, Selection selection, std::byte* plane) {
+    paint(memo, selection, *reinterpret_cast<Plane<T>*>(plane));
+  };
+  return layout;
 }
 
 template <Model M>
@@ -78,6 +85,7 @@ Schema schema_of(const M& model) {
       .cells_bytes = sizeof(typename M::Cells),
       .neighbourhood = M::neighbourhood,
       .absent_hooks = absent_hooks<M>(),
+      .tile_size = HasVaryingTiles<M> ? TileSize::varying : TileSize::fixed,
   };
   if constexpr (HasFar<M>) {
     schema.message_words = sizeof(typename M::Far) / 4;

@@ -9,6 +9,7 @@
 
 #include "tickgrid/kernel.hpp"
 #include "tickgrid/misspellings.hpp"
+#include "tickgrid/tile.hpp"
 
 namespace tickgrid::detail {
 
@@ -96,6 +97,14 @@ constexpr void check_declarations() {
   static_assert(have_distinct_names(M::fields, "x", "y", "column", "row", "active"),
                 "each field needs a name of its own, but clients use x, y, column, row and active");
   static_assert(have_distinct_names(M::totals), "each total needs a name of its own");
+  static_assert(
+      std::apply(
+          [](const auto&... field) {
+            return ((field.paint == nullptr || (HasVaryingTiles<M> && field.visibility == Visibility::own)) && ...);
+          },
+          M::fields),
+      "a derived field must have Visibility::own, and its model a public `static constexpr TileSize tile_size = "
+      "TileSize::varying;`");
 
   static_assert(HasHabitable<M> || !TICKGRID_DECLARES(M, habitable),
                 "`habitable` must be a public `bool habitable(Square, Tick)`");

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "tickgrid/geometry.hpp"
@@ -17,6 +18,19 @@ enum class Visibility : std::uint8_t {
   near,  ///< Each tick, every active cell sends the field's value to its neighbours.
 };
 
+/// How much memory a model's tiles take.
+enum class TileSize : std::uint8_t {
+  fixed,  ///< Each holds all its planes. That is quickest if most tiles use them all.
+  /// Each holds only the planes that are not blank, and may keep a memo. See Tile::leave_blank_from() and Tile::keep().
+  varying,
+};
+
+/// Some cells of a tile: those that are in one of these rows and in one of these columns. Each has a bit.
+struct Selection {
+  std::uint64_t rows = ~std::uint64_t{0};
+  std::uint64_t columns = ~std::uint64_t{0};
+};
+
 /// One plane of a model's `Cells`. T is an integer of up to 64 bits, float or double.
 template <class Cells, class T>
 struct Field {
@@ -24,6 +38,9 @@ struct Field {
   Plane<T> Cells::*plane;
   Visibility visibility = Visibility::own;
   std::string_view unit = {};
+  /// Makes the field derived: whoever reads it from a tile that has a memo gets what this paints, and step() leaves the
+  /// plane zero. It must write at least the selected cells, and is called from any thread.
+  void (*paint)(std::span<const std::byte> memo, Selection cells, Plane<T>& values) = nullptr;
 };
 
 template <class Cells, class T, class... Rest>
@@ -42,5 +59,6 @@ enum class Optional : std::uint8_t { habitable, add_input, pages, describe };
 
 inline constexpr std::size_t kMaxTotals = 12;
 inline constexpr std::size_t kMaxFarBytes = 16;
+inline constexpr std::size_t kMaxMemoBytes = std::size_t{64} << 20;
 
 }  // namespace tickgrid

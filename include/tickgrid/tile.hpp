@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <cstring>
 #include <span>
+#include <stdexcept>
 #include <tuple>
 #include <type_traits>
 
@@ -12,6 +13,9 @@
 #include "tickgrid/random.hpp"
 
 namespace tickgrid {
+
+template <class Model>
+concept HasVaryingTiles = requires { requires Model::tile_size == TileSize::varying; };
 
 /// A far message that has reached its cell.
 template <class Far>
@@ -78,7 +82,7 @@ class Before {
 };
 
 /// One tile in one tick. The model turns the last tick's cells into this tick's, in place, and leaves zero in every
-/// field of a cell that is not active. A new tile is all zeros; a tile with no active cell is dropped.
+/// field of a cell that is not active. A new tile is all zeros; a tile with no active cell and no memo is dropped.
 template <class Model>
 class Tile {
  public:
@@ -164,7 +168,7 @@ class Tile {
   void sleep() { step_.sleeps = true; }
 
   /// Optional. Says that this plane, and all after it in Cells, hold only zeros. Until the tile's next step the runtime
-  /// then spends no time on them.
+  /// then spends no time on them, and with TileSize::varying no memory.
   template <class T>
   void leave_blank_from(Plane<T> Cells::*plane) {
     step_.blank_after = bytes_from(plane);
@@ -174,6 +178,33 @@ class Tile {
   bool was_blank_from(Plane<T> Cells::*plane) {
     return step_.blank_before >= bytes_from(plane);
   }
+
+  /// What the tile kept in its last step, followed by zeros up to a multiple of 8 bytes. It is aligned for any type.
+  std::span<const std::byte> memo() const { return step_.memo_before; }
+  /// Adds values, which must have no padding, to the end of the tile's next memo. A memo is for state that belongs to
+  /// no one cell. It is moved and saved with the tile, and lasts until the tile's next step.
+  template <class T>
+  void keep(std::span<const T> values) {
+    static_assert(HasVaryingTiles<Model>,
+                  "a model that keeps memos needs a public `static constexpr TileSize tile_size = TileSize::varying;`");
+    static_assert(std::is_trivially_copyable_v<T>);
+    if (values.empty()) return;
+    const std::size_t end = step_.kept_bytes + values.size_bytes();
+    if (end > step_.memo_after.size()) [[unlikely]]
+      grow_memo(end);
+    std::memcpy(step_.memo_after.data() + step_.kept_bytes, values.data(), values.size_bytes());
+    step_.kept_bytes = end;
+  }
+
+  /// Optional. Says that this step has written no plane. If the tile has a memo, the runtime then does not read them.
+  void leave_planes_unchanged() {
+    step_.planes_are_unchanged = true;
+    step_.blank_after = step_.blank_before;
+  }
+
+  /// Optional. Says that one of the tile's coming steps will take this many times as long as this one. The balancer
+  /// plans for that cost, so say it in each step for some seconds before. No cell depends on it.
+  void expect_cost(double times) { step_.coming_cost = times; }
 
   /// Optional. Called for each row while computing, this fetches the next tile from memory at no cost in time, or only
   /// its first bytes.
@@ -187,6 +218,11 @@ class Tile {
 
  private:
   [[gnu::noinline]] void grow() { step_.sent_messages.resize(2 * step_.sent_messages.size() + 1024); }
+
+  [[gnu::noinline]] void grow_memo(std::size_t bytes) {
+    if (bytes > kMaxMemoBytes) throw std::length_error("a tile's memo may have 64 MiB at most");
+    step_.memo_after.resize(bytes);
+  }
 
   template <class T>
   std::size_t bytes_from(Plane<T> Cells::*plane) {

@@ -16,6 +16,7 @@ namespace {
 struct Output {
   Totals totals = {};
   u64 cell_messages = 0;  ///< an order-free hash
+  u64 memo = 0;           ///< a hash
   bool sleeps = false;
 
   friend bool operator==(const Output&, const Output&) = default;
@@ -30,8 +31,8 @@ using TileIndex = std::map<TileKey, const TileRecord*>;
 
 constexpr int kTileCells = kTileSide * kTileSide;
 
-std::span<const std::byte> value_at(const std::byte* cells, const FieldLayout& field, int cell) {
-  return {cells + field.offset + cell * field.value_bytes, field.value_bytes};
+std::span<const std::byte> value_at(const std::byte* plane, const FieldLayout& field, int cell) {
+  return {plane + cell * field.value_bytes, field.value_bytes};
 }
 
 bool is_active(const Mask& mask, int cell) { return (mask[cell / kTileSide] >> cell % kTileSide & 1) != 0; }
@@ -142,12 +143,16 @@ class CheckedKernel final : public Kernel {
     const NamedPages named(*model_, step);
     const Pages* all = std::exchange(step.pages, &named);
     step.beyond_rim = beyond_rim_;
+    const std::span planes(step.cells, schema().cells_bytes);
+    const u64 planes_before = hash_bytes(planes);
     model_->step(step);
     step.pages = all;
-    refuse_nans(step);
-    refuse_leftovers(step);
+    const std::span memo = std::span(step.memo_after).first(step.kept_bytes);
+    inspect_fields(step, memo);
     refuse_false_blanks(step);
-    Output output{.totals = step.totals, .sleeps = step.sleeps};
+    if (step.planes_are_unchanged && hash_bytes(planes) != planes_before)
+      throw Violation(fmt::format("the tile at {} calls planes unchanged that are not", name_cell(step.origin, 0)));
+    Output output{.totals = step.totals, .memo = hash_bytes(memo), .sleeps = step.sleeps};
     const std::size_t words = 2 + schema().message_words;
     for (std::size_t at = 0; at < step.sent_words; at += words) {
       output.cell_messages += hash_bytes(std::as_bytes(std::span(step.sent_messages).subspan(at, words)));
@@ -168,26 +173,32 @@ class CheckedKernel final : public Kernel {
     }
   }
 
-  /// The bits of a NaN depend on the order of operands, which may differ between instruction sets.
-  void refuse_nans(const TileStep& step) const {
+  void inspect_fields(const TileStep& step, std::span<const std::byte> memo) const {
+    PlaneRoom room;
     for (const FieldLayout& field : schema().fields) {
-      if (field.number != Number::floating) continue;
-      for (int cell = 0; cell < kTileCells; ++cell) {
-        if (!is_nan(value_at(step.cells, field, cell))) continue;
-        throw Violation(fmt::format("{} has `{}` = NaN; look for 0 / 0 or the square root of a negative number",
-                                    name_cell(step.origin, cell), field.name));
-      }
+      const bool is_painted = field.paint && !memo.empty();
+      if (is_painted) field.paint(memo, {}, room.bytes.data());
+      const std::byte* plane = is_painted ? room.bytes.data() : step.cells + field.offset;
+      if (field.number == Number::floating) refuse_nans(step, field, plane);
+      refuse_leftovers(step, field, plane);
     }
   }
 
-  void refuse_leftovers(const TileStep& step) const {
+  /// The bits of a NaN depend on the order of operands, which may differ between instruction sets.
+  static void refuse_nans(const TileStep& step, const FieldLayout& field, const std::byte* plane) {
+    for (int cell = 0; cell < kTileCells; ++cell) {
+      if (!is_nan(value_at(plane, field, cell))) continue;
+      throw Violation(fmt::format("{} has `{}` = NaN; look for 0 / 0 or the square root of a negative number",
+                                  name_cell(step.origin, cell), field.name));
+    }
+  }
+
+  static void refuse_leftovers(const TileStep& step, const FieldLayout& field, const std::byte* plane) {
     const auto inspect = [&](int cell) {
-      for (const FieldLayout& field : schema().fields) {
-        const auto value = value_at(step.cells, field, cell);
-        if (std::ranges::count(value, std::byte{0}) == std::ssize(value)) continue;
-        throw Violation(fmt::format("{} is not active, but its `{}` is {}; leave zero in every field of such a cell",
-                                    name_cell(step.origin, cell), field.name, value_text(value, field)));
-      }
+      const auto value = value_at(plane, field, cell);
+      if (std::ranges::count(value, std::byte{0}) == std::ssize(value)) return;
+      throw Violation(fmt::format("{} is not active, but its `{}` is {}; leave zero in every field of such a cell",
+                                  name_cell(step.origin, cell), field.name, value_text(value, field)));
     };
     for (int r = 0; r < kTileSide; ++r) for_each_column(~(*step.active)[r], [&](int c) { inspect(r * kTileSide + c); });
   }
@@ -234,6 +245,13 @@ class RoundRobin {
 /// Either tile may be missing. Nothing if their cells are alike.
 std::optional<std::string> compare_cells(const Schema& schema, Point origin, const TileRecord* baseline,
                                          const TileRecord* other) {
+  std::deque<PlaneRoom> rooms;
+  std::vector<std::array<const std::byte*, 2>> planes;
+  for (const FieldLayout& field : schema.fields) {
+    if (baseline == nullptr || other == nullptr) break;
+    planes.push_back({plane_of(*baseline, schema, field, {}, rooms.emplace_back()),
+                      plane_of(*other, schema, field, {}, rooms.emplace_back())});
+  }
   for (int cell = 0; cell < kTileCells; ++cell) {
     const bool active = baseline != nullptr && is_active(baseline->active, cell);
     if (active != (other != nullptr && is_active(other->active, cell))) {
@@ -241,9 +259,10 @@ std::optional<std::string> compare_cells(const Schema& schema, Point origin, con
                          active ? "in" : "");
     }
     if (!active) continue;
-    for (const FieldLayout& field : schema.fields) {
-      const auto one = value_at(baseline->cells(), field, cell);
-      const auto another = value_at(other->cells(), field, cell);
+    for (std::size_t n = 0; n < planes.size(); ++n) {
+      const FieldLayout& field = schema.fields[n];
+      const auto one = value_at(planes[n][0], field, cell);
+      const auto another = value_at(planes[n][1], field, cell);
       if (std::ranges::equal(one, another)) continue;
       return fmt::format("{} has `{}` = {}, but {}", name_cell(origin, cell), field.name, value_text(one, field),
                          value_text(another, field));
@@ -256,6 +275,7 @@ std::optional<std::string> compare_outputs(Point origin, const Output& baseline,
   if (baseline == other) return std::nullopt;
   const char* what = baseline.cell_messages != other.cell_messages ? "sends other far messages"
                      : baseline.totals != other.totals             ? "adds other totals"
+                     : baseline.memo != other.memo                 ? "keeps another memo"
                                                                    : "decides otherwise about sleeping";
   return fmt::format("the tile at {} {}", name_cell(origin, 0), what);
 }

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "grid/field_type.hpp"
+#include "grid/planes.hpp"
 #include "grid/tiles_in_box.hpp"
 
 namespace tickgrid::grid {
@@ -135,17 +136,19 @@ class Maxima {
   }
 
   void add(const TileRecord& tile, Run band, std::span<const Run> runs) {
+    if (runs.empty()) return;
+    if (std::exchange(open_tile_, &tile) != &tile) find_planes(tile);
     targets_.clear();
     for (const Run run : runs) targets_.push_back({run, row_of(run.patch, band.patch)});
     std::size_t field_offset = sizeof(Point);
-    for (const FieldLayout& field : schema_.fields) {
+    for (std::size_t n = 0; n < planes_.size(); ++n) {
+      const FieldLayout& field = schema_.fields[n];
       visit_type(field, [&]<class T>(T) {
-        if (field.offset + tile.blank_bytes >= schema_.cells_bytes) {
+        if (planes_[n] == kBlankPlane.bytes.data()) {
           for (const Target& target : targets_) raise_value(rows_ + target.row_offset + field_offset, T{});
           return;
         }
-        const auto most =
-            column_maxima(*reinterpret_cast<const Plane<T>*>(tile.cells() + field.offset), tile.active, band);
+        const auto most = column_maxima(*reinterpret_cast<const Plane<T>*>(planes_[n]), tile.active, band);
         for (const auto& [run, row_offset] : targets_) {
           raise_value(rows_ + row_offset + field_offset,
                       std::accumulate(&most[run.from], most.data() + run.end, kLeast<T>,
@@ -161,6 +164,12 @@ class Maxima {
     Run run;
     std::size_t row_offset = 0;
   };
+
+  void find_planes(const TileRecord& tile) {
+    planes_.clear();
+    for (const FieldLayout& field : schema_.fields)
+      planes_.push_back(plane_of(tile, schema_, field, {}, rooms_[planes_.size()]));
+  }
 
   /// Where the patch's row is, after making it if need be.
   std::size_t row_of(u64 column, u64 line) {
@@ -184,6 +193,9 @@ class Maxima {
   BlockPatches patches_;
   std::vector<u32> offsets_;  ///< of each patch's row
   std::vector<Target> targets_;
+  const TileRecord* open_tile_ = nullptr;
+  std::vector<const std::byte*> planes_;  ///< of its fields
+  std::unique_ptr<PlaneRoom[]> rooms_ = std::make_unique_for_overwrite<PlaneRoom[]>(schema_.fields.size());
 };
 
 }  // namespace

@@ -86,16 +86,16 @@ std::array<u64, kDirections> active_edges(const Mask& active) {
 
 Outbox::Outbox(const BatchFormat& format, Router& router) : format_(format), router_(router) {}
 
-void Outbox::post_halo_strips(const TileRecord& tile) {
+void Outbox::post_halo_strips(const TileRecord& tile, const std::byte* cells) {
   if (format_.halo_bytes() == 0) return;
   const std::size_t directions = format_.schema().neighbourhood == Neighbourhood::four ? 4 : kDirections;
   const auto active = active_edges(tile.active);
   for (std::size_t towards = 0; towards < directions; ++towards) {
-    if (active[towards] != 0) post_halo_strip(tile, Direction(towards), active[towards]);
+    if (active[towards] != 0) post_halo_strip(tile, cells, Direction(towards), active[towards]);
   }
 }
 
-void Outbox::post_halo_strip(const TileRecord& tile, Direction towards, u64 active) {
+void Outbox::post_halo_strip(const TileRecord& tile, const std::byte* cells, Direction towards, u64 active) {
   const Edge& edge = kEdges[raw(towards)];
   const Point origin = origin_of(tile.key);
   const Point target{origin.x + edge.dx * kTileSide, origin.y + edge.dy * kTileSide};
@@ -116,7 +116,7 @@ void Outbox::post_halo_strip(const TileRecord& tile, Direction towards, u64 acti
   std::byte* values = strip.data() + sizeof header;
   for (const FieldLayout& field : format_.schema().fields) {
     if (field.visibility != Visibility::near) continue;
-    copy_edge(tile.cells() + field.offset, field.value_bytes, edge, values);
+    copy_edge(cells + field.offset, field.value_bytes, edge, values);
     values += edge.cells * field.value_bytes;
   }
   std::fill(values, strip.data() + strip.size(), std::byte{0});

@@ -17,7 +17,7 @@ class Outbox {
   Outbox(const BatchFormat& format, Router& router);
 
   /// Sends the halo fields of the tile's edge cells to the tiles around it. An edge with no active cell is not sent.
-  void post_halo_strips(const TileRecord& tile);
+  void post_halo_strips(const TileRecord& tile, const std::byte* cells);
   /// Sends a step's far messages, and flushes if they are very many. Throws a Violation if one flies beyond the model's
   /// reach.
   void post_cell_messages(const TileStep& step);
@@ -69,7 +69,7 @@ class Outbox {
   BlockBuckets find_buckets(TileKey block);
   Queue& queue_of(Contents kind) { return queues_[raw(kind) - raw(kKinds[0])]; }
   std::byte* enqueue_strip(Contents kind, const BlockBuckets& buckets, u32 place);
-  void post_halo_strip(const TileRecord& tile, Direction towards, u64 active);
+  void post_halo_strip(const TileRecord& tile, const std::byte* cells, Direction towards, u64 active);
   template <class Item>
   void post_cell_messages_as(const TileStep& step, std::span<const u32> sent_words);
   void scatter(Contents kind, std::span<std::byte*> cursors);

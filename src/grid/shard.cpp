@@ -53,7 +53,7 @@ Job Shard::load(std::vector<Bytes> chunks, Ranges ranges) {
   return {"load", {parallel_stage(pending->size(), load_chunk), serial_stage(commit)}};
 }
 
-ShardView Shard::view() const { return {tiles_.blocks(), tiles_.bytes_each(), inbox_}; }
+ShardView Shard::view() const { return {tiles_.blocks(), tiles_.sizes(), inbox_}; }
 
 std::shared_ptr<Snapshot> Shard::snapshot(Ranges ranges, u64 chunk_bytes) {
   auto snapshot = std::make_shared<Snapshot>(shared_from_this(), std::move(ranges), chunk_bytes);

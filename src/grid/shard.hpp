@@ -16,8 +16,12 @@ class Snapshot;
 /// it points to do.
 struct ShardView {
   Tiles::Index blocks;
-  std::size_t tile_bytes_each = 0;
+  TileSizes tile_sizes;
   Inbox inbox;
+
+  u64 held_bytes(TileKey key, const Tiles::Block& block) const {
+    return tile_sizes.held(block.stored_bytes[key % kBlockTiles]);
+  }
 };
 
 /// Jobs share the ownership of a shard. Only one job at a time may change it, and nobody may read it meanwhile, except

@@ -45,13 +45,19 @@ struct PagesNeeded {
   std::size_t required = 0;         ///< the first `required` pages are enough to step at least one block
 };
 
+/// A tile that a tick made or enlarged, and the memory that this took.
+struct Growth {
+  TileKey key = 0;
+  u64 bytes = 0;
+};
+
 /// Emitted after all the tick's buffers.
 struct TickOutcome {
   TickSummary summary;
   /// A tile or a message did not fit in the limits, so the tick is incomplete and the shard must be thrown away.
   bool overflowed = false;
-  /// The tiles that the tick made, or would have made.
-  std::vector<TileKey> made;
+  /// It includes what did not fit.
+  std::vector<Growth> made;
   /// The blocks in which anything happened, in order.
   std::vector<TileKey> blocks;
 

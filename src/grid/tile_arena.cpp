@@ -17,7 +17,26 @@ TileArena::TileArena(std::size_t slot_bytes, u32 threads)
       slots_per_slab_(slab_bytes_ / slot_bytes),
       filling_(threads) {}
 
-std::byte* TileArena::take(u32 thread) {
+/// The allocator's own aligned blocks are not used, as it cannot reuse one for another of the same size.
+std::byte* TileArena::take_loose(std::size_t bytes) {
+  auto memory = std::make_unique_for_overwrite<std::byte[]>(bytes - kHeapHeaderBytes);
+  std::byte* slot = memory.get() + -reinterpret_cast<std::uintptr_t>(memory.get()) % kAlignment;
+  const std::lock_guard lock(mutex_);
+  loose_.emplace(slot, std::move(memory));
+  ++loose_slots_;
+  loose_bytes_ += bytes;
+  return slot;
+}
+
+void TileArena::give_back_loose(std::byte* slot, std::size_t bytes) {
+  const std::lock_guard lock(mutex_);
+  loose_.erase(slot);
+  --loose_slots_;
+  loose_bytes_ -= bytes;
+}
+
+std::byte* TileArena::take(u32 thread, std::size_t bytes) {
+  if (bytes != slot_bytes_) return take_loose(bytes);
   const std::lock_guard lock(mutex_);
   Slab*& slab = filling_.at(thread);
   if (slab == nullptr) slab = &slab_with_room();
@@ -25,7 +44,7 @@ std::byte* TileArena::take(u32 thread) {
   slab->free.pop_back();
   slab->reserved = !slab->free.empty();
   if (!slab->reserved) slab = nullptr;
-  ++slots_in_use_;
+  ++slab_slots_;
   return slot;
 }
 
@@ -37,12 +56,13 @@ TileArena::Slab& TileArena::slab_with_room() {
   return slabs_.emplace(start, std::move(slab)).first->second;
 }
 
-void TileArena::give_back(std::byte* slot) {
+void TileArena::give_back(std::byte* slot, std::size_t bytes) {
+  if (bytes != slot_bytes_) return give_back_loose(slot, bytes);
   const std::lock_guard lock(mutex_);
   const auto place = std::prev(slabs_.upper_bound(slot));
   Slab& slab = place->second;
   slab.free.push_back(slot);
-  --slots_in_use_;
+  --slab_slots_;
   if (!slab.reserved) open_.emplace(slab.number, &slab);
   if (slab.free.size() < slots_per_slab_) return;
   open_.erase(slab.number);
@@ -55,7 +75,7 @@ std::vector<std::byte*> TileArena::begin_compaction() {
   std::vector<Slab*> candidates;
   u64 holes = 0;
   for (Slab* slab : std::views::values(open_)) holes += candidates.emplace_back(slab)->free.size();
-  const u64 surplus = holes - std::min(holes, slots_in_use_ / kTilesPerSpareHole);
+  const u64 surplus = holes - std::min(holes, slab_slots_ / kTilesPerSpareHole);
   const std::size_t count = std::min(surplus / slots_per_slab_, filling_.size());
   if (count == 0) return {};
 

@@ -8,6 +8,8 @@ namespace {
 /// Tiles are shipped in buffers of about this size, so that the first leave early and the receiver's threads share
 /// them.
 constexpr std::size_t kShipmentBytes = 512 * KiB;
+constexpr Duration kYardstickEvery = std::chrono::microseconds(100);
+constexpr double kMostComingCost = 1000;
 
 }  // namespace
 
@@ -21,6 +23,7 @@ TileStepper::TileStepper(const BatchFormat& format, Tiles& tiles, u32 thread, St
       messages_(format),
       outbox_(format, *this) {
   step_.pages = &pages_;
+  if (tiles.sizes().varies()) spare_planes_.resize(format.schema().cells_bytes / sizeof(PlaneRoom) + 1);
 }
 
 Kernel& TileStepper::model_for(const TickPlan& plan) {
@@ -79,38 +82,92 @@ void TileStepper::open(const BlockWork& work) {
 
 void TileStepper::step_tile(u32 n) {
   results_.summary.applied += messages_.deliver(n, step_);
-  TileRecord* const tile = check_out(n);
-  if (tile == nullptr) return;
-  const TileRecord* next = prefetch_tile(n);
-  step_.next_cells = (next != nullptr ? next : tile)->cells();
-  step_.origin = origin_of(tile->key);
-  step_.active = &tile->active;
-  step_.cells = tile->cells();
-  step_.sent_words = 0;
-  step_.totals = {};
-  step_.sleeps = false;
-  step_.blank_before = tile->active_cells > 0 ? tile->blank_bytes : format_.schema().cells_bytes;
-  step_.blank_after = 0;
-  model_->step(step_);
-  tile->totals = step_.totals;
-  tile->asleep = step_.sleeps ? 1 : 0;
-  tile->blank_bytes = u32(step_.blank_after);
+  Tiles::Block* const block = open_.work->tiles;
+  TileRecord* const before = check_out(n);
+  if (before == nullptr) return;
+  run_model(*before, prefetch_tile(n));
   outbox_.post_cell_messages(step_);
-  if (!step_.sleeps) outbox_.post_halo_strips(*tile);
+  if (!step_.sleeps) outbox_.post_halo_strips(*before, step_.cells);
+  TileRecord* const tile = store(*before, block == nullptr || block->tiles[n] == nullptr);
 
   const Instant stepped = stopwatch_();
-  if (!writer_.measure(*tile)) {
+  if (tile == nullptr || !writer_.measure(*tile, step_.planes_are_unchanged)) {
     results_.summary += {.totals = step_.totals};
-    writer_.drop(*tile, open_.work->tiles);
+    writer_.drop(tile != nullptr ? *tile : *before, block);
     lap_ = stepped;
     return;
   }
-  const Instant now = stopwatch_();
-  const auto ns_since = [&](Instant then) { return double((now - then).count()); };
-  results_.times += core_.charge(timer_, tile->cost_ns, tile->last_step_ns, ns_since(lap_), ns_since(stepped));
-  lap_ = now;
+  charge(*tile, stepped);
   if ((open_.leaving >> n & 1) != 0) return ship(*tile);
-  writer_.check_in(*tile, open_.work->tiles);
+  writer_.check_in(*tile, block);
+}
+
+void TileStepper::run_model(TileRecord& tile, const TileRecord* next) {
+  const Schema& schema = format_.schema();
+  step_.next_cells = (next != nullptr ? next : &tile)->cells();
+  step_.origin = origin_of(tile.key);
+  step_.active = &tile.active;
+  step_.cells = all_planes_of(tile);
+  step_.sent_words = 0;
+  step_.totals = {};
+  step_.sleeps = false;
+  step_.blank_before = tile.active_cells > 0 ? tile.blank_bytes : schema.cells_bytes;
+  step_.blank_after = 0;
+  step_.planes_are_unchanged = false;
+  step_.memo_before = memo_of(tile, schema);
+  step_.kept_bytes = 0;
+  step_.coming_cost = 1;
+  model_->step(step_);
+  tile.totals = step_.totals;
+  tile.asleep = step_.sleeps ? 1 : 0;
+  if (step_.blank_after != tile.blank_bytes) step_.planes_are_unchanged = false;
+}
+
+std::byte* TileStepper::all_planes_of(TileRecord& tile) {
+  if (!tiles_.sizes().varies() || tile.blank_bytes == 0) return tile.cells();
+  auto* planes = reinterpret_cast<std::byte*>(spare_planes_.data());
+  std::copy_n(tile.cells(), format_.schema().cells_bytes - tile.blank_bytes, planes);
+  return planes;
+}
+
+/// Puts into a tile the planes and the memo that its step has left. Returns where it is then, or null if it does not
+/// fit.
+TileRecord* TileStepper::store(TileRecord& tile, bool is_new) {
+  const TileSizes& sizes = tiles_.sizes();
+  const auto blank_bytes = u32(step_.blank_after);
+  if (!sizes.varies()) return &writer_.reshape(tile, blank_bytes, 0);
+
+  const auto memo_bytes = u32((step_.kept_bytes + 7) / 8 * 8);
+  const u64 held_before = is_new ? 0 : sizes.held(tile);
+  const u64 held = sizes.held(sizes.stored(blank_bytes, memo_bytes));
+  const std::size_t used_bytes = format_.schema().cells_bytes - blank_bytes;
+  const std::span spare(step_.cells, step_.cells != tile.cells() ? used_bytes : 0);
+  TileRecord* stored = nullptr;
+  if (held <= held_before || has_room_for({tile.key, held - held_before})) {
+    stored = &writer_.reshape(tile, blank_bytes, memo_bytes);
+    std::ranges::copy(spare, stored->cells());
+    std::byte* memo = stored->cells() + used_bytes;
+    std::fill(std::copy_n(step_.memo_after.data(), step_.kept_bytes, memo), memo + memo_bytes, std::byte{0});
+  }
+  std::ranges::fill(spare, std::byte{0});
+  return stored;
+}
+
+/// Where tiles vary in size, so does the time for their digests, and the core's speed is measured apart.
+void TileStepper::charge(TileRecord& tile, Instant stepped) {
+  const bool varies = tiles_.sizes().varies();
+  const Instant now = varies ? stepped : stopwatch_();
+  const Duration step = now - std::exchange(lap_, now);
+  Duration digest = now - stepped;
+  if (varies && now >= next_yardstick_) {
+    digest = TileTimer::time_yardstick(stopwatch_);
+    lap_ = stopwatch_();
+    next_yardstick_ = lap_ + kYardstickEvery;
+  }
+  const double digest_ns = varies && digest == Duration{} ? core_.digest_ns() : double(digest.count());
+  results_.times += core_.charge(timer_, tile.cost_ns, tile.last_step_ns, double(step.count()), digest_ns);
+  const double times = step_.coming_cost > 1 ? std::min(step_.coming_cost, kMostComingCost) : 1;
+  tile.foreseen_ns = u32(std::min<double>(tile.cost_ns * times, UINT32_MAX)) - tile.cost_ns;
 }
 
 /// The tile in slot n of the open block, or a new one, or null if none may live there or fit.
@@ -123,12 +180,14 @@ TileRecord* TileStepper::check_out(u32 n) {
     return tile;
   }
   const bool may_live = (work.activating >> n & 1) != 0 || model_->habitable(square_of({key, key + 1}), step_.tick);
-  return may_live && has_room_for(key) ? &writer_.make(key) : nullptr;
+  // The size of a tile that varies is known only after its step.
+  const TileSizes& sizes = tiles_.sizes();
+  return may_live && (sizes.varies() || has_room_for({key, sizes.whole()})) ? &writer_.make(key) : nullptr;
 }
 
-bool TileStepper::has_room_for(TileKey key) {
-  results_.made.push_back(key);
-  if (tiles_.weight() + tiles_.bytes_each() > tick_->plan.most_tile_bytes(tick_->sent_bytes)) tick_->overflowed = true;
+bool TileStepper::has_room_for(Growth growth) {
+  results_.made.push_back(growth);
+  if (tiles_.weight() + growth.bytes > tick_->plan.most_tile_bytes(tick_->sent_bytes)) tick_->overflowed = true;
   return !tick_->overflowed;
 }
 
@@ -139,18 +198,18 @@ const TileRecord* TileStepper::prefetch_tile(u32 n) const {
   const TileSet coming = block != nullptr ? open_.to_step & block->present & (~TileSet{1} << n) : 0;
   if (coming == 0) return nullptr;
   const u32 next = std::countr_zero(coming);
-  prefetch(block->tiles[next], sizeof(TileRecord));
+  prefetch(block->tiles[next], sizeof(TileRecord) + 64);
   messages_.prefetch_tile(next);
   return block->tiles[next];
 }
 
 void TileStepper::ship(TileRecord& tile) {
   const u32 destination = route(tile.key).destination;
-  const std::size_t stored = stored_size(tiles_.bytes_each(), tile.blank_bytes);
+  const std::size_t stored = tiles_.sizes().stored(tile);
   const std::size_t size = sizeof(BatchHeader) + stored;
   if (destination != shipment_.destination || shipped_tiles_.size() + size > kShipmentBytes) send_shipment();
   shipment_.destination = destination;
-  shipment_.tile_bytes += tiles_.bytes_each();
+  shipment_.tile_bytes += tiles_.sizes().held(tile);
   shipped_tiles_.reserve(kShipmentBytes);
   write_tile_batch(tile, stored, shipped_tiles_.extend(size));
   results_.summary += share_of(tile);

@@ -2,6 +2,7 @@
 
 #include "grid/block_messages.hpp"
 #include "grid/outbox.hpp"
+#include "grid/planes.hpp"
 #include "grid/snapshot.hpp"
 #include "grid/tick_plan.hpp"
 #include "grid/tile_timer.hpp"
@@ -34,7 +35,7 @@ class alignas(64) TileStepper final : private Router {
   /// What the thread has contributed to a tick, besides its changes to the tiles.
   struct Results {
     TickSummary summary;  ///< the ledgers, and the share of the tiles that it has dropped or shipped
-    std::vector<TileKey> made;
+    std::vector<Growth> made;
     std::vector<std::shared_ptr<const SortedBatches>> local_messages;
     std::vector<BlockWork> lacking_pages;
     u64 cross_worker = 0;
@@ -67,7 +68,11 @@ class alignas(64) TileStepper final : private Router {
   void open(const BlockWork& work);
   void step_tile(u32 n);
   TileRecord* check_out(u32 n);
-  bool has_room_for(TileKey key);
+  void run_model(TileRecord& tile, const TileRecord* next);
+  std::byte* all_planes_of(TileRecord& tile);
+  TileRecord* store(TileRecord& tile, bool is_new);
+  void charge(TileRecord& tile, Instant stepped);
+  bool has_room_for(Growth growth);
   const TileRecord* prefetch_tile(u32 n) const;
   void ship(TileRecord& tile);
   void send_shipment();
@@ -89,6 +94,9 @@ class alignas(64) TileStepper final : private Router {
   BlockMessages messages_;
   Outbox outbox_;
   TileStep step_;
+  /// A tile that lacks some planes is stepped here. It is all zeros between steps.
+  std::vector<PlaneRoom> spare_planes_;
+  Instant next_yardstick_;
 
   /// These are in use from the first step() to the flush().
   TickContext* tick_ = nullptr;

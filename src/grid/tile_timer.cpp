@@ -1,8 +1,11 @@
 #include "grid/tile_timer.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <utility>
+
+#include "base/hash.hpp"
 
 namespace tickgrid::grid {
 namespace {
@@ -54,6 +57,14 @@ TileTimer::Sums TileTimer::PerThread::charge(const TileTimer& timer, u32& cost_n
 
   const double spike_ns = sample_ns - steady_ns > kLeastSpikeNs ? sample_ns - steady_ns : 0;
   return {step_ns, spike_ns, double(cost_ns), 1, digest_now_ns_};
+}
+
+Duration TileTimer::time_yardstick(const std::function<Instant()>& stopwatch) {
+  alignas(64) static constexpr std::array<std::byte, 16 * KiB> kBytes{};
+  hash_bytes(kBytes);  // This brings them into the cache.
+  const Instant began = stopwatch();
+  hash_bytes(kBytes);
+  return stopwatch() - began;
 }
 
 void TileTimer::end_tick(const Sums& tick, double busy_ns) {

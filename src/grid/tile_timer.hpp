@@ -1,6 +1,7 @@
 // Estimates each tile's usual cost from noisy measurements of its step time.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/basics.hpp"
@@ -33,10 +34,15 @@ class TileTimer {
     /// Updates a tile's cost and its last step time, which both start at 0. `digest_ns` is the part of `step_ns` that
     /// was spent on the digest.
     Sums charge(const TileTimer& timer, u32& cost_ns, u32& last_step_ns, double step_ns, double digest_ns);
+    /// What a digest has taken lately.
+    double digest_ns() const { return digest_now_ns_; }
 
    private:
     double digest_now_ns_ = 0;
   };
+
+  /// Times a digest of a fixed size, for tiles whose own digests are not all the same work.
+  static Duration time_yardstick(const std::function<Instant()>& stopwatch);
 
   /// `busy_ns` is all the threads' time in the tick, in tiles and outside them. No thread may be charging meanwhile.
   void end_tick(const Sums& tick, double busy_ns);

@@ -33,51 +33,79 @@ TileSet tiles_within(TileKey block, std::span<const Range> ranges) {
 }
 
 TileRecord& Tiles::Writer::make(TileKey key) {
-  std::byte* slot = tiles_.arena_.take(thread_);
-  std::memset(slot, 0, tiles_.bytes_each_);
+  const TileSizes& sizes = tiles_.sizes_;
+  const std::size_t bytes = sizes.varies() ? sizeof(TileRecord) : sizes.whole();
+  std::byte* slot = tiles_.arena_.take(thread_, sizes.held(bytes));
+  std::memset(slot, 0, bytes);
   tile_in(slot)->key = key;
+  tile_in(slot)->blank_bytes = u32(sizes.whole() - bytes);
+  return *tile_in(slot);
+}
+
+TileRecord& Tiles::Writer::reshape(TileRecord& tile, u32 blank_bytes, u32 memo_bytes) {
+  const TileSizes& sizes = tiles_.sizes_;
+  std::byte* slot = slot_of(tile);
+  if (const std::size_t held = sizes.held(sizes.stored(blank_bytes, memo_bytes)); held != sizes.held(tile)) {
+    slot = tiles_.arena_.take(thread_, held);
+    std::memcpy(slot, slot_of(tile), sizes.stored(std::max(blank_bytes, tile.blank_bytes), 0));
+    tiles_.arena_.give_back(slot_of(tile), sizes.held(tile));
+  }
+  tile_in(slot)->blank_bytes = blank_bytes;
+  tile_in(slot)->memo_bytes = memo_bytes;
   return *tile_in(slot);
 }
 
 void Tiles::Writer::check_out(const TileRecord& tile) {
   sum_ -= share_of(tile);
-  stored_bytes_ -= stored_size(tiles_.bytes_each_, tile.blank_bytes);
+  stored_bytes_ -= tiles_.sizes_.stored(tile);
 }
 
-bool Tiles::Writer::measure(TileRecord& tile) const {
+bool Tiles::Writer::measure(TileRecord& tile, bool planes_are_unchanged) const {
   tile.active_cells = active_cells_of(tile);
-  tile.digest = tile.active_cells > 0 ? tiles_.digest_of(tile) : 0;
-  return tile.active_cells > 0;
+  const std::span<const std::byte> used(slot_of(tile), tiles_.sizes_.whole() - tile.blank_bytes);
+  if (tile.memo_bytes == 0) {
+    tile.planes_digest = 0;
+    tile.digest = tile.active_cells > 0 ? hash_bytes(used.subspan(offsetof(TileRecord, key))) : 0;
+    return tile.active_cells > 0;
+  }
+  if (!planes_are_unchanged || tile.planes_digest == 0)
+    tile.planes_digest = hash_bytes(used.subspan(sizeof(TileRecord)));
+  const u64 of_record = hash_bytes(used.first(sizeof(TileRecord)).subspan(offsetof(TileRecord, key)));
+  const u64 of_memo = hash_bytes({used.data() + used.size(), tile.memo_bytes});
+  tile.digest = hash_pair(hash_pair(of_record, tile.planes_digest), of_memo);
+  return true;
 }
 
 void Tiles::Writer::check_in(TileRecord& tile, Block* block) {
   sum_ += share_of(tile);
-  stored_bytes_ += stored_size(tiles_.bytes_each_, tile.blank_bytes);
-  const TileSet bit = bit_of(tile.key);
-  if (block != nullptr && (block->present & bit) != 0 && ((block->awake & bit) == 0) == (tile.asleep != 0)) {
-    tiles_.note_measurements(tile, *block);
-  } else {
-    if (block == nullptr && (changes_.empty() || block_of(changes_.back().key) != block_of(tile.key)))
-      ++tiles_.block_count_;
-    changes_.push_back({tile.key, &tile});
-  }
+  stored_bytes_ += tiles_.sizes_.stored(tile);
+  const TileRecord* indexed = block != nullptr ? block->tiles[tile.key % kBlockTiles] : nullptr;
+  if (indexed == &tile && ((block->awake & bit_of(tile.key)) == 0) == (tile.asleep != 0))
+    return tiles_.note_measurements(tile, *block);
+  if (block == nullptr && (changes_.empty() || block_of(changes_.back().key) != block_of(tile.key)))
+    ++tiles_.block_count_;
+  const bool has_moved = indexed != nullptr && indexed != &tile;
+  if (has_moved) changes_.push_back({tile.key, nullptr});
+  changes_.push_back({tile.key, &tile});
 }
 
 void Tiles::Writer::drop(TileRecord& tile, const Block* block) {
   if (block != nullptr && (block->present & bit_of(tile.key)) != 0) changes_.push_back({tile.key, nullptr});
-  tiles_.arena_.give_back(slot_of(tile));
+  tiles_.arena_.give_back(slot_of(tile), tiles_.sizes_.held(tile));
 }
 
 void Tiles::Writer::adopt(std::span<const std::byte> stored) {
-  const std::size_t whole = tiles_.bytes_each_;
+  const TileSizes& sizes = tiles_.sizes_;
+  const std::size_t whole = sizes.whole();
   ensure(stored.size() >= sizeof(TileRecord), "a tile has the wrong size");
   const auto header = read_value<TileRecord>(stored.data());
   ensure(header.key < kEndKey, "a tile lies beyond the map");
   ensure(header.blank_bytes <= whole - sizeof(TileRecord), "a tile is more than blank");
-  ensure(stored.size() == stored_size(whole, header.blank_bytes), "a tile has the wrong size");
-  std::byte* slot = tiles_.arena_.take(thread_);
+  ensure(stored.size() == sizes.stored(header) && (sizes.varies() || header.memo_bytes == 0),
+         "a tile has the wrong size");
+  std::byte* slot = tiles_.arena_.take(thread_, sizes.held(header));
   std::memcpy(slot, stored.data(), stored.size());
-  std::memset(slot + whole - header.blank_bytes, 0, header.blank_bytes);
+  if (!sizes.varies()) std::memset(slot + whole - header.blank_bytes, 0, header.blank_bytes);
   TileRecord& tile = *tile_in(slot);
   ensure(measure(tile) && tile.digest == header.digest && tile.active_cells == header.active_cells,
          "a tile was damaged on its way");
@@ -85,13 +113,14 @@ void Tiles::Writer::adopt(std::span<const std::byte> stored) {
 }
 
 void Tiles::Writer::relocate(TileRecord& tile) {
-  std::byte* slot = tiles_.arena_.take(thread_);
-  std::memcpy(slot, slot_of(tile), tiles_.bytes_each_);
+  const std::size_t whole = tiles_.sizes_.whole();
+  std::byte* slot = tiles_.arena_.take(thread_, whole);
+  std::memcpy(slot, slot_of(tile), whole);
   tiles_.find(block_of(tile.key))->tiles[tile.key % kBlockTiles] = tile_in(slot);
-  tiles_.arena_.give_back(slot_of(tile));
+  tiles_.arena_.give_back(slot_of(tile), whole);
 }
 
-Tiles::Tiles(const Schema& schema, u32 threads) : bytes_each_(tile_bytes(schema)), arena_(bytes_each_, threads) {
+Tiles::Tiles(const Schema& schema, u32 threads) : sizes_(schema), arena_(sizes_.whole(), threads) {
   for (u32 thread = 0; thread < threads; ++thread) writers_.emplace_back(*this, thread);
 }
 
@@ -130,19 +159,14 @@ void Tiles::apply(const Writer::Change& change) {
 }
 
 void Tiles::note_measurements(const TileRecord& tile, Block& block) const {
-  block.cost_ns[tile.key % kBlockTiles] = tile.asleep != 0 ? 0 : tile.cost_ns;
-  block.stored_bytes[tile.key % kBlockTiles] = u32(stored_size(bytes_each_, tile.blank_bytes));
+  block.cost_ns[tile.key % kBlockTiles] = tile.asleep != 0 ? 0 : tile.cost_ns + tile.foreseen_ns;
+  block.stored_bytes[tile.key % kBlockTiles] = u32(sizes_.stored(tile));
 }
 
 std::vector<TileRecord*> Tiles::begin_compaction() {
   std::vector<TileRecord*> tiles;
   std::ranges::transform(arena_.begin_compaction(), std::back_inserter(tiles), tile_in);
   return tiles;
-}
-
-u64 Tiles::digest_of(const TileRecord& tile) const {
-  const std::span used(reinterpret_cast<const std::byte*>(&tile), bytes_each_ - tile.blank_bytes);
-  return hash_bytes(used.subspan(offsetof(TileRecord, key)));
 }
 
 }  // namespace tickgrid::grid

@@ -15,20 +15,24 @@
 
 namespace tickgrid::grid {
 
-/// The start of a tile; the model's cells follow it. There are no pointers: the same bytes are stepped, shipped and
-/// saved.
+/// The start of a tile; the model's cells follow it, and any memo takes the place of their blank end. There are no
+/// pointers: the same bytes are stepped, shipped and saved.
 struct alignas(64) TileRecord {
   // Measurements, and values that are derived from the state.
   u64 digest = 0;
   u32 active_cells = 0;
   u32 cost_ns = 0;
   u32 last_step_ns = 0;
+  u32 foreseen_ns = 0;    ///< what the model expects a coming step to take beyond `cost_ns`
+  u64 planes_digest = 0;  ///< zero unless it has a memo
 
-  // The state, which the digest covers from here up to the blank bytes at the end of the cells.
+  // The state, which the digest covers from here up to the blank bytes at the end of the cells. It also covers the
+  // memo.
   alignas(64) TileKey key = 0;
   u32 asleep = 0;
   u32 blank_bytes = 0;  ///< this many bytes at the end of the cells are zero, and need not be read
   Totals totals = {};
+  u32 memo_bytes = 0;  ///< a multiple of 8
   alignas(64) Mask active = {};
 
   std::byte* cells() { return reinterpret_cast<std::byte*>(this + 1); }
@@ -39,6 +43,35 @@ constexpr std::size_t tile_bytes(const Schema& schema) {
   return sizeof(TileRecord) + (schema.cells_bytes + 63) / 64 * 64;
 }
 
+inline std::span<const std::byte> memo_of(const TileRecord& tile, const Schema& schema) {
+  return {tile.cells() + schema.cells_bytes - tile.blank_bytes, tile.memo_bytes};
+}
+
+/// How large the tiles of one model are.
+class TileSizes {
+ public:
+  explicit TileSizes(const Schema& schema)
+      : whole_(tile_bytes(schema)), varies_(schema.tile_size == TileSize::varying) {}
+
+  bool varies() const { return varies_; }
+  /// With every plane and no memo.
+  std::size_t whole() const { return whole_; }
+  /// Without its blank planes, and with its memo. Only these bytes are shipped and saved.
+  std::size_t stored(std::size_t blank_bytes, std::size_t memo_bytes) const {
+    return whole_ - blank_bytes / 8 * 8 + memo_bytes;
+  }
+  std::size_t stored(const TileRecord& tile) const { return stored(tile.blank_bytes, tile.memo_bytes); }
+  /// The memory that a tile takes.
+  std::size_t held(std::size_t stored_bytes) const {
+    return !varies_ || stored_bytes == whole_ ? whole_ : TileArena::loose_bytes(stored_bytes);
+  }
+  std::size_t held(const TileRecord& tile) const { return held(stored(tile)); }
+
+ private:
+  std::size_t whole_;
+  bool varies_;
+};
+
 /// A set of the tiles in one block: bit n is the tile whose key is the block's plus n.
 using TileSet = u64;
 
@@ -46,11 +79,6 @@ constexpr TileSet bit_of(TileKey key) { return TileSet{1} << key % kBlockTiles; 
 
 /// The tiles of a block that lie in the ranges.
 TileSet tiles_within(TileKey block, std::span<const Range> ranges);
-
-/// The bytes of a tile before its blank end. Only these are shipped and saved.
-inline std::size_t stored_size(std::size_t tile_bytes, std::size_t blank_bytes) {
-  return tile_bytes - blank_bytes / 8 * 8;
-}
 
 /// What one tile adds to its tick's summary.
 inline TickSummary share_of(const TileRecord& tile) {
@@ -88,12 +116,15 @@ class Tiles {
    public:
     Writer(Tiles& tiles, u32 thread) : tiles_(tiles), thread_(thread) {}
 
-    /// A new tile, all zeros, which is checked out.
+    /// A new tile, all zeros, which is checked out. If tiles vary in size, it holds no planes yet.
     TileRecord& make(TileKey key);
+    /// Gives a tile that is checked out room for other planes and another memo, for which it may have to move. The
+    /// planes that it has both before and after keep their values.
+    TileRecord& reshape(TileRecord& tile, u32 blank_bytes, u32 memo_bytes);
     /// Takes a tile out of the sums, in order to change it or to drop it.
     void check_out(const TileRecord& tile);
-    /// Brings a changed tile's count and digest up to date. Returns whether it has any active cell.
-    bool measure(TileRecord& tile) const;
+    /// Brings a changed tile's count and digest up to date. Returns whether it has an active cell or a memo.
+    bool measure(TileRecord& tile, bool planes_are_unchanged = false) const;
     /// Takes back a tile that is checked out and measured. `block` is its entry in the index, if there is one.
     void check_in(TileRecord& tile, Block* block);
     /// Frees a tile that is checked out.
@@ -125,11 +156,11 @@ class Tiles {
   /// For planning a step. Only writers may change the blocks.
   Index& blocks() { return blocks_; }
   Block* find(TileKey block);
-  std::size_t bytes_each() const { return bytes_each_; }
+  const TileSizes& sizes() const { return sizes_; }
   /// Unlike the other accessors, this may be called while writers are at work.
-  u64 bytes() const { return arena_.slots_in_use() * bytes_each_; }
+  u64 bytes() const { return arena_.bytes_in_use(); }
   /// With what keeps track of them, which is much if they lie far apart. This too may be called at any time.
-  u64 weight() const { return arena_.slots_in_use() * (bytes_each_ + kTileWeight) + block_count_ * kBlockWeight; }
+  u64 weight() const { return bytes() + arena_.slots_in_use() * kTileWeight + block_count_ * kBlockWeight; }
   /// The size of all the tiles, without their blank bytes.
   u64 stored_bytes() const { return stored_bytes_; }
   /// The totals, cells and digest of all the tiles.
@@ -147,11 +178,10 @@ class Tiles {
   }
 
  private:
-  u64 digest_of(const TileRecord& tile) const;
   void note_measurements(const TileRecord& tile, Block& block) const;
   void apply(const Writer::Change& change);
 
-  std::size_t bytes_each_;
+  TileSizes sizes_;
   TileArena arena_;
   Index blocks_;
   std::atomic<u64> block_count_ = 0;  ///< with those that the next commit() may add
@@ -163,15 +193,12 @@ class Tiles {
 /// Gives tiles, in ascending order, their parts of Tiles::weight(). The first of each block bears the block's.
 class TileScale {
  public:
-  explicit TileScale(u64 bytes_each) : bytes_each_(bytes_each) {}
-
-  u64 weigh(TileKey key) {
+  u64 weigh(TileKey key, u64 held_bytes) {
     const bool opens_block = std::exchange(block_, block_of(key)) != block_of(key);
-    return bytes_each_ + Tiles::kTileWeight + (opens_block ? Tiles::kBlockWeight : 0);
+    return held_bytes + Tiles::kTileWeight + (opens_block ? Tiles::kBlockWeight : 0);
   }
 
  private:
-  u64 bytes_each_;
   TileKey block_ = kEndKey;
 };
 

@@ -4,6 +4,7 @@
 
 #include "grid/field_type.hpp"
 #include "grid/maxima.hpp"
+#include "grid/planes.hpp"
 #include "grid/tiles_in_box.hpp"
 
 namespace tickgrid::grid {
@@ -19,10 +20,7 @@ u64 sampled(i64 origin, i64 start, i64 length, i64 step) {
 }
 
 /// The rows and columns of one tile that a window samples.
-struct Samples {
-  u64 rows = 0;
-  u64 columns = 0;
-
+struct Samples : Selection {
   /// Calls visit(row, columns) with the active cells among them in each row.
   void for_each_row(const TileRecord& tile, auto&& visit) const {
     for_each_column(rows, [&](int r) { visit(r, tile.active[r] & columns); });
@@ -41,7 +39,7 @@ void for_each_sampled_tile(TileKey key, const Tiles::Block& block, const Window&
   }
   for_each_column(block.present, [&](int n) {
     const Point within = origin_of(n);
-    const Samples samples{rows[within.y / kTileSide], columns[within.x / kTileSide]};
+    const Samples samples{{rows[within.y / kTileSide], columns[within.x / kTileSide]}};
     if (samples.rows != 0 && samples.columns != 0) visit(std::as_const(*block.tiles[n]), samples);
   });
 }
@@ -65,8 +63,9 @@ std::byte* copy_samples(const TileRecord& tile, Samples samples, const Schema& s
   };
   const Point origin = origin_of(tile.key);
   fill_column([origin](u32 cell) { return Point{origin.x + cell % kTileSide, origin.y + cell / kTileSide}; });
+  PlaneRoom room;
   for (const FieldLayout& field : schema.fields) {
-    const std::byte* plane = tile.cells() + field.offset;
+    const std::byte* plane = plane_of(tile, schema, field, samples, room);
     visit_type(field,
                [&]<class T>(T) { fill_column([plane](u32 cell) { return read_value<T>(plane + cell * sizeof(T)); }); });
   }

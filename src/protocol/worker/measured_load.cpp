@@ -47,10 +47,11 @@ std::vector<RangeLoad> messages_in(const grid::MessageIndex& index, Range range)
 std::vector<RangeLoad> load_of(const grid::ShardView& shard, const MemoryBudget& budget, std::span<const Range> ranges,
                                const grid::MessageIndex* index) {
   std::vector<RangeLoad> pieces;
-  grid::TileScale scale(shard.tile_bytes_each);
+  grid::TileScale scale;
   for (const Range range : ranges) {
     grid::for_each_indexed(shard.blocks, range, [&](TileKey key, const grid::Tiles::Block& block) {
-      pieces.push_back({{key, key + 1}, block.cost_ns[key % grid::kBlockTiles], scale.weigh(key)});
+      pieces.push_back(
+          {{key, key + 1}, block.cost_ns[key % grid::kBlockTiles], scale.weigh(key, shard.held_bytes(key, block))});
     });
   }
   // The weight of a checkpoint's messages is known to its index, and is not read again for each chunk.
@@ -81,8 +82,9 @@ std::vector<RangeLoad> surplus_of(std::span<const RangeLoad> messages, const gri
   std::vector<RangeLoad> surplus;
   for (const RangeLoad& piece : partition::confine(messages, ranges)) {
     u64 tile_bytes = 0;
-    grid::for_each_indexed(shard.blocks, piece.range,
-                           [&](TileKey, const grid::Tiles::Block&) { tile_bytes += shard.tile_bytes_each; });
+    grid::for_each_indexed(shard.blocks, piece.range, [&](TileKey key, const grid::Tiles::Block& block) {
+      tile_bytes += shard.held_bytes(key, block);
+    });
     if (const u64 bytes = budget.surplus_load_bytes(tile_bytes, piece.bytes); bytes > 0)
       surplus.push_back({piece.range, 0, bytes});
   }

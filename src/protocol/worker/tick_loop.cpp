@@ -405,10 +405,9 @@ std::vector<RangeLoad> TickLoop::added_message_load(std::span<const RangeLoad> d
 
 void TickLoop::overflow(std::span<const RangeLoad> message_load) {
   std::vector<RangeLoad> tiles;
-  const u64 bytes_each = shard_->tiles().bytes_each();
-  std::ranges::sort(last_outcome_.made);
-  grid::TileScale scale(bytes_each);
-  for (const TileKey key : last_outcome_.made) tiles.push_back({{key, key + 1}, bytes_each, scale.weigh(key)});
+  std::ranges::sort(last_outcome_.made, {}, &grid::Growth::key);
+  grid::TileScale scale;
+  for (const auto [key, bytes] : last_outcome_.made) tiles.push_back({{key, key + 1}, bytes, scale.weigh(key, bytes)});
   effects_.warn("overflow",
                 fmt::format("there is no room for tick {}, which makes {} tiles and sends {} bytes of messages", tick_,
                             tiles.size(), last_outcome_.sent_bytes));

@@ -221,7 +221,7 @@ TEST_F(OneShard, RefusesATileTwiceOrDamaged) {
 
   Buffer damaged;
   damaged.append(state.span());
-  damaged.data()[shard->tiles().bytes_each() / 2] ^= std::byte{1};
+  damaged.data()[shard->tiles().sizes().whole() / 2] ^= std::byte{1};
   EXPECT_THROW(load_range(model->schema(), damaged.share()), Violation);
 }
 
@@ -261,7 +261,7 @@ TEST_F(OneShard, AFullOutboxIsSentBeforeTheNextTileIsStepped) {
 TEST_F(OneShard, SaysWhichTilesATickWouldMakeIfTheyDoNotFit) {
   const TickOutcome outcome = step({.tick = 0, .model = model, .most_tile_bytes = [](u64) { return 1; }});
   EXPECT_TRUE(outcome.overflowed);
-  EXPECT_THAT(outcome.made, testing::ElementsAre(0));
+  EXPECT_THAT(outcome.made, testing::ElementsAre(testing::Field(&Growth::key, 0)));
   EXPECT_EQ(shard->tiles().bytes(), 0);
 }
 
@@ -325,7 +325,7 @@ TEST(Tiles, CompactingKeepsEveryTileAndFreesTheHoles) {
     huge_pages.insert(reinterpret_cast<std::uintptr_t>(&tile) / kHugePageBytes);
   });
   EXPECT_EQ(found, sum);
-  EXPECT_EQ(tiles.bytes(), 30 * tiles.bytes_each());
+  EXPECT_EQ(tiles.bytes(), 30 * tiles.sizes().whole());
   EXPECT_LE(huge_pages.size(), 2);
 }
 

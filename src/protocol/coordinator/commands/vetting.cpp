@@ -31,7 +31,7 @@ struct SiteTiles {
 /// The search stops once those that are added weigh more than `most_weight`.
 SiteTiles find_site_tiles(Kernel& with, Kernel& without, const IgnitionSite& site, u64 most_weight) {
   SiteTiles tiles;
-  grid::TileScale scale(grid::tile_bytes(with.schema()));
+  grid::TileScale scale;
   grid::descend([&](Range node) {
     const Square square = grid::square_of(node);
     if (tiles.added_weight > most_weight || !site.bounds.overlaps(Bounds::of(square)) ||
@@ -41,7 +41,7 @@ SiteTiles find_site_tiles(Kernel& with, Kernel& without, const IgnitionSite& sit
     tiles.keys.push_back(node.from);
     if (without.ignites(square, site.tick)) return true;
     ++tiles.added;
-    tiles.added_weight += scale.weigh(node.from);
+    tiles.added_weight += scale.weigh(node.from, grid::tile_bytes(with.schema()));
     return true;
   });
   return tiles;
