@@ -57,16 +57,8 @@ double chance_of_ignition(double moisture_pct) {
 
 }  // namespace
 
-bool Front::Later::operator()(const Letter& a, const Letter& b) const {
-  const auto order = [](const Letter& l) {
-    const Path& p = l.path;
-    return std::tuple(p.due_ms, p.left_ms, l.to.y, l.to.x, p.from_y, p.from_x, p.course, p.bearing, p.progress);
-  };
-  return order(a) > order(b);
-}
-
 Front::Front(const Options& options, Behaviour& behaviour, SpeedLimit& limit, const Events& events,
-             const Weather& weather, Tick tick, Point origin, Cells& cells, const Halo& halo)
+             const Weather& weather, Tick tick, Point origin, Cells& cells, Halo& halo, Lists& lists)
     : options_(options),
       behaviour_(behaviour),
       limit_(limit),
@@ -80,8 +72,15 @@ Front::Front(const Options& options, Behaviour& behaviour, SpeedLimit& limit, co
       reported_(halo),
       halo_(halo),
       firebreaks_(events.firebreaks(), {origin.x, origin.y, kTileSide}, 2 * kMargin, tick),
-      firebreak_is_new_(firebreaks_.any_is_new()) {
+      firebreak_is_new_(firebreaks_.any_is_new()),
+      due_(lists.due),
+      letters_(lists.letters),
+      waiting_(lists.waiting) {
+  due_.begin(origin);
+  letters_.clear();
+  waiting_.clear();
   enter_period(options.start_of(tick));
+  weather_changes_ = present_.start_ms == start_ms_ || end_ms_ < tick_ends_ms_;
 }
 
 std::int64_t Front::steps_to(Point cell) const {
@@ -101,8 +100,33 @@ void Front::enter_period(Milliseconds from_ms) {
   behaviour_.begin_period(present_);
 }
 
-void Front::receive(Point cell, Path path) {
-  if (awaits_fire(cell) && may_matter(cell, now_ms_)) take_up({cell, path, !is_mine(cell)});
+/// A path to which nothing happens in this tick stays as it is, in each tile that has it. A copy of any other lasts for
+/// this tick at most, as the cell's own tile sends what has become of it.
+void Front::receive(std::span<const Waiting> paths) {
+  for (const Waiting& waiting : paths) {
+    const Point cell{origin_.x + waiting.column, origin_.y + waiting.row};
+    if (!awaits_fire(cell)) continue;
+    const bool stays = waiting.path.due_ms >= tick_ends_ms_ && !weather_changes_ && !waiting.path.is_ember();
+    if (stays && !firebreak_is_new_) [[likely]] {
+      waiting_.push_back(waiting);
+      continue;
+    }
+    Letter letter{cell, waiting.path, !is_mine(cell)};
+    if (firebreak_is_new_ && !passes_new_firebreaks(letter)) continue;
+    if (stays) {
+      waiting_.push_back({letter.path, waiting.column, waiting.row});
+    } else if (may_matter(cell, now_ms_)) {
+      take_up(letter);
+    }
+  }
+}
+
+/// One may also lie across a tack, which is then open again.
+bool Front::passes_new_firebreaks(Letter& letter) const {
+  Path& path = letter.path;
+  if (path.hold() != Hold::none || path.is_ember()) return true;
+  if (path.course == Course::tacking && is_near_new_firebreak(letter.to)) path.course = Course::open;
+  return !firebreaks_.block(line_of(letter));
 }
 
 /// A path that has been waiting since before this period, or this tick.
@@ -116,11 +140,6 @@ void Front::take_up(Letter letter) {
     return route(letter);
   }
   if (path.is_ember()) return land(letter);
-  if (firebreak_is_new_) {
-    if (firebreaks_.block(line_of(letter))) return;
-    // It may lie across a tack.
-    if (path.course == Course::tacking && is_near_new_firebreak(letter.to)) path.course = Course::open;
-  }
   meets_new_weather ? time_again(letter) : route(letter);
 }
 
@@ -172,27 +191,26 @@ void Front::advance() {
     std::erase_if(letters_, [&](const Letter& letter) { return has_burnt(letter.to); });
     if (end_ms_ == tick_ends_ms_) break;
     enter_period(end_ms_);
-    firebreak_is_new_ = false;
     for (const Letter& letter : std::exchange(letters_, {})) take_up(letter);
   }
   std::erase_if(letters_, [](const Letter& letter) { return letter.is_copy; });
+  for (const auto& [to, path, is_copy] : letters_) {
+    if (is_mine(to)) waiting_.push_back({path, std::int16_t(to.x - origin_.x), std::int16_t(to.y - origin_.y)});
+  }
 }
 
 /// The tile's own paths are followed even to cells that have burnt in its halo, where the fire may not be the true one.
 void Front::follow_paths(Milliseconds until_ms) {
-  while (!due_.empty() && due_.top().path.due_ms < until_ms) {
-    const Letter letter = due_.top();
-    due_.pop();
+  while (const std::optional<Letter> next = due_.take_before(until_ms)) {
+    const Letter& letter = *next;
     now_ms_ = letter.path.due_ms;
     if (letter.is_copy ? !awaits_fire(letter.to) : has_burnt(letter.to)) continue;
     if (letter.path.hold() != Hold::none) {
       letter.path.is_ember() ? land(letter) : release(letter);
     } else if (letter.path.course == Course::open) {
       settle(letter);
-    } else if (can_ever_burn(letter.to)) {
-      // The cell's own tile has foreseen this path, unless the run was begun with a tick that is now refused.
-      if (!letter.is_copy && !is_mine(letter.to)) letters_.push_back(letter);
-      if (awaits_fire(letter.to)) catch_fire(letter);
+    } else if (awaits_fire(letter.to) && can_ever_burn(letter.to)) {
+      catch_fire(letter);
     }
   }
 }
@@ -205,13 +223,14 @@ void Front::offer(Point cell, Vector from, Milliseconds left_ms, const Letter& p
   const bool is_copy = !is_mine(parent.to);
   if ((is_copy ? !awaits_fire(cell) : has_burnt(cell)) || from == centre_of(cell)) return;
   const Vector back = (from - centre_of(cell)) * Path::kStepsInCell;
+  const std::int64_t steps = steps_between(parent.to, cell);
   const Path path{.from_x = std::int32_t(back.x),
                   .from_y = std::int32_t(back.y),
                   .left_ms = left_ms,
-                  .due_ms = after_steps(steps_between(parent.to, cell)),
+                  .due_ms = after_steps(steps),
                   .bearing = parent.path.bearing,
                   .progress = std::uint32_t(parent.path.course == Course::steady ? Hold::plain : Hold::with_bearing)};
-  route({cell, path, is_copy});
+  route({cell, path, is_copy}, steps == 1 ? Queue::steps : Queue::any);
 }
 
 /// Times a path whose hold has ended.
@@ -277,18 +296,22 @@ void Front::settle(Letter letter) {
   route({letter.to, timed(path, way.timing), letter.is_copy});
 }
 
-void Front::route(Letter letter) {
+void Front::route(Letter letter, Queue queue) {
   letter.path.due_ms = std::max(letter.path.due_ms, now_ms_);
   if (letter.is_copy && !(awaits_fire(letter.to) && may_matter(letter.to, letter.path.due_ms))) return;
-  if (letter.path.due_ms < end_ms_ && is_near(letter.to)) {
-    due_.push(letter);
-  } else {
-    letters_.push_back(letter);
-  }
+  if (!is_near(letter.to)) return letters_.push_back(letter);
+  const bool is_for_another_tile = !letter.is_copy && !is_mine(letter.to);
+  if (!is_for_another_tile && due_.is_beaten(letter.to, letter.path.due_ms)) return;
+  if (letter.path.due_ms >= end_ms_) return letters_.push_back(letter);
+  // The cell's own tile has foreseen this path, unless the run was begun with a tick that is now refused.
+  if (is_for_another_tile && letter.path.is_firm() && can_ever_burn(letter.to)) letters_.push_back(letter);
+  queue == Queue::steps ? due_.add_step(letter) : due_.add(letter);
 }
 
 void Front::record(Point cell, Phase phase, Milliseconds at_ms, double intensity_kw_m) {
-  if (!is_mine(cell)) return halo_.burn(cell);
+  halo_.burn(cell);
+  if (!is_mine(cell)) return;
+  reported_.burn(cell);
   const std::uint32_t r = cell.y - origin_.y;
   const std::uint32_t c = cell.x - origin_.x;
   cells_.phase[r][c] = phase;
@@ -390,8 +413,8 @@ void Front::throw_embers(Point cell, double flame_m) {
 /// For how many steps of the top speed an ember is held. A halo's width of them lasts at least a tick.
 std::int64_t Front::steps_of_ember(Point from, Point to) const {
   constexpr std::int64_t kMost = SpeedLimit::kMostSteps;
-  // In a fire's first two ticks a halo may burn a scar that has not yet reported, whose embers must not land at once.
-  // When the run begins there are no scars.
+  // In a fire's first two ticks a halo may burn a scar of storage version 9, which has not yet reported. Its embers
+  // must not land at once. When the run begins there are no scars.
   const auto since_ms = Milliseconds(std::max<std::int64_t>(1, now_ms_ - kMost * step_ms_));
   const bool is_new_fire = events_.ignites_between(widened({from.x, from.y, 1}, kMost), since_ms, now_ms_);
   return std::clamp<std::int64_t>(steps_between(from, to), is_new_fire ? Halo::kWidth : 0, kMost);

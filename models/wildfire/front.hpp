@@ -13,8 +13,7 @@
 // or on which tile has it.
 #pragma once
 
-#include <queue>
-
+#include "wildfire/agenda.hpp"
 #include "wildfire/behaviour.hpp"
 #include "wildfire/events.hpp"
 #include "wildfire/halo.hpp"
@@ -40,24 +39,28 @@ class Front {
   /// It reads the ground no further than this from its tile.
   static constexpr int kMargin = int(Halo::kWidth) + kTrail + kLongestLeap + Tacking::kWidestTack + 4;
 
-  Front(const Options& options, Behaviour& behaviour, SpeedLimit& limit, const Events& events, const Weather& weather,
-        Tick tick, Point origin, Cells& cells, const Halo& halo);
+  /// Memory that is used again from step to step.
+  struct Lists {
+    Agenda due;
+    /// After advance(): the paths that are new or have changed, embers among them. Other tiles must be told of these.
+    std::vector<Letter> letters;
+    /// After advance(): those that the tile keeps. They include the letters to its own cells.
+    std::vector<Waiting> waiting;
+  };
 
-  void receive(Point cell, Path path);
+  /// The tile's cells that burn are marked in `halo` too.
+  Front(const Options& options, Behaviour& behaviour, SpeedLimit& limit, const Events& events, const Weather& weather,
+        Tick tick, Point origin, Cells& cells, Halo& halo, Lists& lists);
+
+  void receive(std::span<const Waiting> paths);
   /// For as much of the tile at `origin` as this tile and its halo hold. The ignition must be due in this tick.
   void schedule(const Ignition& ignition, Point origin) { ignitions_.emplace_back(&ignition, origin); }
   /// Follows every path that is due in this tick, through each period of weather in turn.
   void advance();
 
-  /// After advance(): the paths to send, embers among them.
-  const std::vector<Letter>& letters() const { return letters_; }
   const Catch& caught() const { return caught_; }
 
  private:
-  struct Later {
-    bool operator()(const Letter& a, const Letter& b) const;
-  };
-
   struct Trail {
     Vector start;
     Milliseconds left_ms = 0;
@@ -65,21 +68,21 @@ class Front {
 
   bool is_mine(Point cell) const { return cell.x - origin_.x < kTileSide && cell.y - origin_.y < kTileSide; }
   /// For certain, which the halo's own working is not.
-  bool has_burnt(Point cell) const {
-    if (is_mine(cell)) return cells_.phase[cell.y - origin_.y][cell.x - origin_.x] != kUnburnt;
-    return is_near(cell) && !reported_.is_unburnt(cell);
-  }
+  bool has_burnt(Point cell) const { return reported_.has_burnt(cell); }
   /// From the nearest cell of the tile.
   std::int64_t steps_to(Point cell) const;
   /// Whether it is in the tile or its halo.
-  bool is_near(Point cell) const { return steps_to(cell) <= Halo::kWidth; }
+  bool is_near(Point cell) const {
+    return ((cell.x - origin_.x + Halo::kWidth) | (cell.y - origin_.y + Halo::kWidth)) < Halo::kSide;
+  }
   /// Whether fire that is at the cell at that time may reach the tile in this tick, whatever the weather does first.
   bool may_matter(Point cell, Milliseconds at_ms) const {
     return std::min(at_ms, end_ms_) + steps_to(cell) * least_step_ms_ < tick_ends_ms_;
   }
   /// Whether this tile follows the cell's fire, and it has not burnt.
-  bool awaits_fire(Point cell) const { return is_mine(cell) ? !has_burnt(cell) : halo_.is_unburnt(cell); }
+  bool awaits_fire(Point cell) const { return halo_.is_unburnt(cell); }
   void enter_period(Milliseconds from_ms);
+  bool passes_new_firebreaks(Letter& letter) const;
   void take_up(Letter letter);
   void light(const Ignition& ignition, Point origin);
   void follow_paths(Milliseconds until_ms);
@@ -93,7 +96,8 @@ class Front {
   std::uint32_t guess_bearing(const Segment& line, Milliseconds left_ms, std::optional<std::uint32_t> like);
   void time_again(Letter letter);
   void settle(Letter letter);
-  void route(Letter letter);
+  enum class Queue : std::uint8_t { any, steps };
+  void route(Letter letter, Queue queue = Queue::any);
   void record(Point cell, Phase phase, Milliseconds at_ms, double intensity_kw_m);
   double intensity_of(const Letter& letter);
   void catch_fire(const Letter& letter);
@@ -122,14 +126,16 @@ class Front {
   Milliseconds least_step_ms_;
   Point origin_;
   Cells& cells_;
-  const Halo& reported_;
+  Halo& reported_;
   Halo halo_;
 
   Firebreaks::Nearby firebreaks_;
   bool firebreak_is_new_;
+  bool weather_changes_ = false;  ///< at the tick's start, or within it
   std::vector<std::pair<const Ignition*, Point>> ignitions_;
-  std::priority_queue<Letter, std::vector<Letter>, Later> due_;
-  std::vector<Letter> letters_;
+  Agenda& due_;
+  std::vector<Letter>& letters_;
+  std::vector<Waiting>& waiting_;
   Catch caught_;
 };
 

@@ -1,20 +1,25 @@
 // The cells within half a tile of a tile. The tile works out their fire too, from copies, as far as it can reach the
 // tile within the tick. No fire from further away can (speed_limit.hpp).
 //
-// The copies last for one tick. Each path goes to the three other tiles whose halos hold its cell, and near a fire each
-// tile reports which of its cells are unburnt. Land that has made no report counts as unburnt. A sleeping scar is woken
-// in time to report, except in a fire's first two ticks, which Front::steps_of_ember() allows for.
+// A path that is new or has changed goes to the three other tiles whose halos hold its cell, and they keep their copies
+// until it is due to change again. A tile also reports to them each cell that burns, which they remember.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <span>
 
 #include "wildfire/state.hpp"
 
 namespace tickgrid::models::fire {
 
+/// Which cells are unburnt in a tile and its halo.
 class Halo {
  public:
   static constexpr std::uint32_t kWidth = kTileSide / 2;
+  static constexpr std::uint32_t kSide = kTileSide + 2 * kWidth;
+  /// A bit for each cell that is unburnt.
+  using Row = std::array<std::uint32_t, kSide / kWidth>;
 
   /// Where a copy is sent, to tell of a cell.
   struct Address {
@@ -32,19 +37,36 @@ class Halo {
             beyond == Beyond::y || beyond == Beyond::both ? across_farthest_border(to.y) : to.y};
   }
 
-  explicit Halo(Point origin) : corner_{origin.x - kWidth, origin.y - kWidth} {
-    for (auto& row : unburnt_) row.fill(UINT32_MAX);
+  static Point corner_of(Point origin) { return {origin.x - kWidth, origin.y - kWidth}; }
+  /// Those of the tile itself.
+  static Mask burnt_cells(std::span<const Row> rows) {
+    Mask burnt;
+    for (int r = 0; r < kTileSide; ++r)
+      burnt[r] = ~(rows[kWidth + r][1] | std::uint64_t{rows[kWidth + r][2]} << kWidth);
+    return burnt;
+  }
+
+  /// Nothing has burnt if there are no rows.
+  void begin(Point origin, std::span<const Row> rows) {
+    corner_ = corner_of(origin);
+    if (rows.data() != unburnt_.data()) std::ranges::copy(rows, unburnt_.begin());
+    if (rows.empty()) unburnt_.fill(kAllUnburnt);
+  }
+  std::span<const Row> rows() const { return unburnt_; }
+  bool any_has_burnt() const {
+    return std::ranges::any_of(unburnt_, [](const Row& row) { return row != kAllUnburnt; });
   }
 
   void receive(Point first_cell, Report report) {
     const Point at = within(first_cell);
-    for (std::uint32_t r = 0; r < report.rows; ++r) unburnt_.at(at.y + r).at(at.x / kWidth) = report.unburnt;
+    for (std::uint32_t r = 0; r < report.rows; ++r) unburnt_.at(at.y + r).at(at.x / kWidth) &= report.unburnt;
   }
 
-  /// The cell must not be the tile's own. False if it is beyond the halo.
+  /// These two are false of a cell beyond the halo.
+  bool has_burnt(Point cell) const { return (within(cell).x | within(cell).y) < kSide && !is_unburnt(cell); }
   bool is_unburnt(Point cell) const {
     const Point at = within(cell);
-    return at.x < kSide && at.y < kSide && (unburnt_[at.y][at.x / kWidth] >> at.x % kWidth & 1) != 0;
+    return (at.x | at.y) < kSide && (unburnt_[at.y][at.x / kWidth] >> at.x % kWidth & 1) != 0;
   }
   void burn(Point cell) {
     const Point at = within(cell);
@@ -52,7 +74,7 @@ class Halo {
   }
 
  private:
-  static constexpr std::uint32_t kSide = kTileSide + 2 * kWidth;
+  static constexpr Row kAllUnburnt{UINT32_MAX, UINT32_MAX, UINT32_MAX, UINT32_MAX};
 
   static std::uint32_t across_nearest_border(std::uint32_t at) {
     return at % kTileSide < kWidth ? at - kTileSide : at + kTileSide;
@@ -63,7 +85,7 @@ class Halo {
   Point within(Point cell) const { return {cell.x - corner_.x, cell.y - corner_.y}; }
 
   Point corner_;
-  std::array<std::array<std::uint32_t, kSide / kWidth>, kSide> unburnt_;
+  std::array<Row, kSide> unburnt_ = {};
 };
 
 }  // namespace tickgrid::models::fire

@@ -1,20 +1,13 @@
-// Smoke in a well-mixed layer of air.
+// Smoke in a well-mixed layer of air, on the nodes of air_grid.hpp. Its mass is in whole micrograms, so none is lost to
+// rounding. Only diffusion takes it from one node to another.
 //
-// The wind crosses many cells in a tick, and spreads smoke far wider than a cell. So, as in coupled fire and weather
-// models, the air has a coarser grid of its own: a node at every 4th to 64th cell. Its mass is in whole micrograms and
-// all of it travels as puffs in each tick, so none is lost to rounding. Cells show it interpolated.
-//
-// That grid drifts with the wind. So carrying smoke does not blur it, and only diffusion takes it from one node to
-// another (journal/bug-smoke-depends-on-direction.md).
+// A node's next mass is what its keeper works out, plus what fires give off meanwhile. The keeper and the fires each
+// tell the tiles that paint from the node, which add those parts up. So no tile shows smoke a tick late.
 #pragma once
 
-#include <algorithm>
-#include <vector>
+#include <utility>
 
-#include "tickgrid/description.hpp"
-#include "wildfire/drift.hpp"
-#include "wildfire/state.hpp"
-#include "wildfire/vector.hpp"
+#include "wildfire/air_grid.hpp"
 
 namespace tickgrid::models::fire {
 
@@ -28,124 +21,102 @@ struct SmokeAccount {
   friend bool operator==(const SmokeAccount&, const SmokeAccount&) = default;
 };
 
-/// The air over one tile at a time. It has copies of the nodes around its own, from which to paint its edges.
+/// What one tile at a time does about smoke: as a keeper, as a fire and as a painter.
 class Smoke {
  public:
-  struct Sent {
-    Point to;
-    Puff puff;
-  };
-
   /// In a longer tick, smoke would spread over more than a tile.
   static double longest_tick_ms(const Options& options);
 
   /// `blamed` is refused if the tick is longer than that.
   Smoke(const Options& options, const Georeference& grid, const Settings& blamed);
 
-  /// How many cells a puff may fly.
-  double reach(double wind_m_s) const { return wind_m_s * nodes_per_m_s_ * spacing_ + 4 * spacing_ + kTileSide; }
-
+  double reach(double wind_m_s) const { return grid_.reach(wind_m_s); }
   /// Must be called before the weather takes a live wind for that time.
-  void expect_wind(Milliseconds from_ms, const Weather& weather);
+  void expect_wind(Milliseconds from_ms, const Weather& weather) { grid_.expect_wind(from_ms, weather); }
 
-  void begin(Point origin, Milliseconds start_ms, const Weather& weather);
-  void receive(const Puff& puff) { mass_ug_.at(kRim + puff.row).at(kRim + puff.column) += puff.mass_ug; }
-  void emit(int row, int column, std::uint64_t mass_ug) {
-    Source& source = sources_[row / spacing_][column / spacing_];
-    source.mass_ug += mass_ug;
-    source.moment = source.moment + Vector{double(column), double(row)} * double(mass_ug);
-    account_.emitted_ug += mass_ug;
+  /// `kept_ug` is what air_ug() gave in the tile's last step.
+  void begin(Point origin, Milliseconds start_ms, const Weather& weather, std::span<const std::uint64_t> kept_ug);
+  /// Each of these came to that cell of the tile.
+  void receive(int row, int column, Masses masses);
+  void receive(int row, int column, Levels levels) {
+    levels.add_to(&shown().at(std::size_t(row * kTileSide + column) * Levels::kCount));
   }
-  /// Takes away what fades or settles, and sends the rest on its way.
+  void receive(Puff puff);
+  void emit(int row, int column, double mass_ug) {
+    Source& source = sources_[row >> grid_.spacing_bits()][column >> grid_.spacing_bits()];
+    source.mass_ug += mass_ug;
+    source.moment = source.moment + Vector{double(column), double(row)} * mass_ug;
+    has_sources_ = true;
+  }
+  /// Takes away what fades or settles, and sends the rest on its way. What follows may be called then.
   void blow();
 
-  const std::vector<Sent>& puffs() const { return puffs_; }
+  const std::vector<Sent>& sent() const { return sent_; }
   const SmokeAccount& account() const { return account_; }
-
-  /// After blow(): writes one row of what had arrived. Inline, so that it is compiled for each instruction set.
-  void paint(int row, std::array<std::uint16_t, kTileSide>& pm25_ug_m3) const {
-    const auto [first, weights] = down_.blends[row];
-    const auto* lines = &along_rows_[kRim + first];
-    for (int c = 0; c < kTileSide; ++c) {
-      const float blended = lines[0][c] * weights[0] + lines[1][c] * weights[1] + lines[2][c] * weights[2];
-      // NOLINTNEXTLINE(bugprone-incorrect-roundings): it is never negative, and lround would not be vectorised
-      pm25_ug_m3[c] = std::uint16_t(std::int32_t(blended + 0.5F));
-    }
-    const std::int64_t inside = origin_.y + row < height_ ? width_ - origin_.x : 0;
-    if (inside < kTileSide) std::fill(pm25_ug_m3.begin() + inside, pm25_ug_m3.end(), 0);
-  }
+  /// Empty unless the tile is a keeper with smoke.
+  std::span<const std::uint64_t> air_ug() const { return next_ug_; }
+  /// Of the smoke that had arrived when the tick began.
+  Haze haze();
 
  private:
-  static constexpr int kLeastSpacing = 4;
-  /// How many nodes a tile may need on each side of its own.
-  static constexpr int kRim = 2;
-  static constexpr int kMostNodes = kTileSide / kLeastSpacing + 2 * kRim;
+  static constexpr int kMostSources = kTileSide / Haze::kLeastSpacing;
   template <class T>
-  using Nodes = std::array<std::array<T, kMostNodes>, kMostNodes>;
-
-  /// What three nodes in a line have of one place.
-  struct Blend {
-    int first = 0;
-    std::array<float, 3> weights = {};
-  };
-
-  /// The grid along x or y in one tick. Nodes are counted from a tile's first own one.
-  struct Axis {
-    std::array<Blend, kTileSide> blends;  ///< that paint each cell
-    double shift = 0;                     ///< how far the wind goes, in nodes
-    std::int64_t whole_shift = 0;         ///< by how much that changes each node's number
-    double next_offset = 0;               ///< of node 0 from cell 0 when the tick ends, in nodes
-    int first_wanted = 0;                 ///< of the nodes that a tile then paints from
-    int last_wanted = 0;
-  };
+  using Window = std::array<T, std::size_t{Haze::kMostNodes} * Haze::kMostNodes>;
 
   /// What the cells of a square as wide as a node have given off in this tick.
   struct Source {
-    std::uint64_t mass_ug = 0;
+    double mass_ug = 0;
     Vector moment;
   };
 
-  static Blend smooth_blend(double at);
-  Blend blend_for_painting(int cell, double offset) const;
-  Axis axis_between(double start_m, double end_m) const;
-  int own_nodes() const { return kTileSide / spacing_; }
-  void interpolate_rows();
-  std::uint64_t thinned(std::uint64_t mass_ug);
-  void diffuse(int column, int row, std::uint64_t mass_ug);
-  void lay_streak(const Source& source);
-  void add(std::int64_t column, std::int64_t row, std::uint64_t mass_ug);
-  void send(std::int64_t column, std::int64_t row, std::uint64_t mass_ug);
+  /// What diffusion takes from a node to each of the four nearest, and to each of the next four.
+  struct Parts {
+    std::uint64_t side_ug = 0;
+    std::uint64_t corner_ug = 0;
+  };
 
-  int spacing_ = kLeastSpacing;  ///< in cells
-  double nodes_per_m_s_;
-  double node_m_;
-  /// Not if a tile has few nodes, and they are fine beside a plume. Smoke is then painted along straight lines and
-  /// diffuses to four nodes, which takes as little as a third of the puffs.
-  bool is_smooth_;
-  /// What diffusion takes in a tick to each of the four nearest nodes, and to each of the next four.
+  enum class Age : std::uint8_t { old, fresh };
+
+  std::int64_t kept_side() const { return grid_.nodes_in_district() + 2 * AirGrid::kRim; }
+  std::size_t nodes_shown() const { return std::size_t{grid_.across().now.haze.nodes} * grid_.down().now.haze.nodes; }
+  Window<std::uint32_t>& shown() {
+    if (!std::exchange(has_levels_, true)) std::fill_n(levels_.begin(), nodes_shown(), 0);
+    return levels_;
+  }
+  void thin_and_divide();
+  void diffuse();
+  void lay_streak(const Source& source);
+  void add_fresh(std::int64_t column, std::int64_t row, std::uint64_t mass_ug);
+  void release_fresh(Patch patch);
+  void release(Patch patch, Age age);
+  void hand_to(Point keeper, const Patch& part, Age age);
+
+  AirGrid grid_;
   double side_share_;
   double corner_share_;
   double settling_;  ///< the share that settles in a tick
-  double volume_m3_;
-  std::uint64_t least_ug_;  ///< that a node must hold to be shown
   std::uint64_t faint_ug_;
   std::uint64_t fading_ug_;  ///< what a node with less than faint_ug_ loses in a tick
-  std::int64_t width_;
-  std::int64_t height_;
-  Milliseconds tick_ms_;
-
-  Drift drift_;
-  Milliseconds start_ms_ = kNeverMs;  ///< of the tick that the axes are for
-  Axis across_;
-  Axis down_;
 
   Point origin_;
-  Nodes<std::uint64_t> mass_ug_ = {};
-  Nodes<std::uint64_t> next_ug_ = {};
-  Nodes<Source> sources_ = {};
-  std::array<std::array<float, kTileSide>, kMostNodes> along_rows_ = {};
-  std::vector<Sent> puffs_;
+  std::vector<Sent> sent_;
   SmokeAccount account_;
+
+  /// A keeper's nodes, row by row with their rim, in this tick and in the next. Each is empty while it has no smoke.
+  std::vector<std::uint64_t> mass_ug_;
+  std::vector<std::uint64_t> next_ug_;
+  std::vector<Parts> parts_;
+  bool is_near_fire_ = false;
+
+  bool has_sources_ = false;
+  std::array<std::array<Source, kMostSources>, kMostSources> sources_ = {};
+  /// The fresh smoke for the nodes around the tile, and those of them that have any.
+  std::vector<std::uint64_t> fresh_ug_;
+  Bounds fresh_nodes_;
+
+  bool has_levels_ = false;
+  Window<std::uint32_t> levels_ = {};
+  Window<float> ug_m3_ = {};
 };
 
 }  // namespace tickgrid::models::fire

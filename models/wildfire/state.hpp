@@ -1,4 +1,5 @@
-// The state of a wildfire. Cells record what has happened; all that is still on its way is in messages.
+// The state of a wildfire. Cells record what has happened; all that is still on its way is in messages and memos
+// (memo.hpp).
 #pragma once
 
 #include <cstdint>
@@ -10,17 +11,17 @@ namespace tickgrid::models::fire {
 
 enum Phase : std::uint8_t { kUnburnt, kBurnt, kSmouldering, kFlaming };
 
-/// Most tiles hold only smoke, so that comes first and the rest can be left blank.
+/// Most tiles hold only smoke, and leave all of these blank.
 struct Cells {
-  Plane<std::uint16_t> pm25_ug_m3;
+  Plane<std::uint16_t> pm25_ug_m3;  ///< derived, and so zero, except in a tile of storage version 9
   Plane<std::uint8_t> phase;
   Plane<std::uint16_t> intensity_kw_m;
   Plane<float> arrival_s;
   Plane<float> flame_m;
 };
 
-/// A path has only one bit to spare for this, so the others are odd.
-enum class Kind : std::uint32_t { path = 0, puff = 1, report = 3 };
+/// A path has only one bit to spare for this, so the others are odd. They take a byte.
+enum class Kind : std::uint32_t { path = 0, puff = 1, report = 3, masses = 5, levels = 7 };
 
 /// Along which axes the cell of a message lies outside the tile that gets it. See halo.hpp.
 enum class Beyond : std::uint32_t { neither, x, y, both };
@@ -36,7 +37,7 @@ enum class Course : std::uint32_t {
 /// A new path is held until the top speed has come from the cell that offers it (speed_limit.hpp), and is timed then.
 enum class Hold : std::uint32_t { none, plain, with_bearing };
 
-/// Fire that is running to the centre of a cell. It is sent to that cell again in each tick until it is due. One that
+/// Fire that is running to the centre of a cell. It waits with that cell's tile until it is due. One that
 /// starts where it ends is an ember.
 struct Path {
   static constexpr double kStepsInCell = 256;
@@ -59,9 +60,48 @@ struct Path {
   /// A held path is due when its hold ends. It counts as steady, and keeps the hold in place of its progress.
   Hold hold() const { return course == Course::steady ? Hold(progress) : Hold::none; }
   bool is_ember() const { return from_x == 0 && from_y == 0; }
+  bool is_firm() const { return hold() == Hold::none && course != Course::open; }
 };
 
-/// Smoke for one node of a tile's air.
+/// Smoke for two nodes side by side. It is sent to the cell of their keeper that has the first one's place in its
+/// array.
+struct Masses {
+  static constexpr std::uint64_t kMostInSecond_ug = (std::uint64_t{1} << 55) - 1;
+
+  std::uint64_t first_ug;
+  std::uint32_t second_low;
+  std::uint32_t kind : 8;
+  std::uint32_t is_fresh : 1;  ///< whether it comes from a fire
+  std::uint32_t second_high : 23;
+
+  static Masses of(std::uint64_t first_ug, std::uint64_t second_ug, bool is_fresh) {
+    return {first_ug, std::uint32_t(second_ug), std::uint32_t(Kind::masses), std::uint32_t{is_fresh},
+            std::uint32_t(second_ug >> 32)};
+  }
+  std::uint64_t second_ug() const { return std::uint64_t{second_high} << 32 | second_low; }
+};
+
+/// How thick the smoke is at five of the nodes that a tile paints from. The nth five are sent to its nth cell. Each
+/// word has a level above its lowest byte, and the first three of those bytes hold the fifth.
+struct Levels {
+  static constexpr std::uint32_t kCount = 5;
+  static constexpr double kInOneUgM3 = 256;
+  static constexpr std::uint32_t kMost = UINT16_MAX * std::uint32_t(kInOneUgM3);
+
+  std::array<std::uint32_t, 4> words{0, 0, 0, std::uint32_t(Kind::levels)};
+
+  static Levels of(const std::uint32_t* five) {
+    return {{five[0] << 8 | (five[4] & 0xff), five[1] << 8 | (five[4] >> 8 & 0xff), five[2] << 8 | five[4] >> 16,
+             five[3] << 8 | std::uint32_t(Kind::levels)}};
+  }
+  void add_to(std::uint32_t* five) const {
+    for (std::size_t n = 0; n < words.size(); ++n) five[n] = std::min(five[n], kMost) + (words[n] >> 8);
+    five[4] = std::min(five[4], kMost) + ((words[0] & 0xff) | (words[1] & 0xff) << 8 | (words[2] & 0xff) << 16);
+  }
+  friend bool operator==(const Levels&, const Levels&) = default;
+};
+
+/// Smoke for one node in or around a tile. Only a checkpoint of storage version 9 has these.
 struct Puff {
   std::uint64_t mass_ug = 0;
   std::int16_t column = 0;  ///< from the tile's first own node
@@ -70,20 +110,27 @@ struct Puff {
 };
 
 /// Which cells are unburnt, in some rows of a quarter of a tile that are all alike. It is sent to the first of those
-/// cells.
+/// cells when they change.
 struct Report {
   std::uint32_t unburnt = 0;  ///< a bit for each column
   std::uint16_t rows = 0;
-  std::uint16_t wants_reports = 0;  ///< whether the sender has fire in or near it
+  std::uint16_t unused = 0;
   Beyond beyond = Beyond::neither;
   Kind kind = Kind::report;
 };
 
-/// A Path, a Puff or a Report.
+/// One of any kind.
 struct Message {
   std::array<std::uint32_t, 4> words;
 
-  Kind kind() const { return words.back() % 2 == 0 ? Kind::path : Kind(words.back()); }
+  Kind kind() const { return words.back() % 2 == 0 ? Kind::path : Kind(words.back() & 0xff); }
+};
+
+/// A path that a tile keeps, for a cell of its own or of its halo.
+struct Waiting {
+  Path path;
+  std::int16_t column = 0;  ///< from the tile's first
+  std::int16_t row = 0;
 };
 
 struct Letter {

@@ -7,6 +7,10 @@
 
 namespace tickgrid::models::fire {
 
+/// These two are quicker than std::floor(), for which the first x86-64 processors have no instruction.
+inline std::int64_t floor_of(double value) { return std::int64_t(value) - int{value < double(std::int64_t(value))}; }
+inline std::int64_t nearest_to(double value) { return floor_of(value + 0.5); }
+
 /// On the map, x is east and y is south. A position is in cells, and cell (0, 0) spans from 0 to 1.
 struct Vector {
   double x = 0;

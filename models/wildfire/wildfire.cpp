@@ -4,6 +4,7 @@
 #include "wildfire/appearance.hpp"
 #include "wildfire/burning.hpp"
 #include "wildfire/front.hpp"
+#include "wildfire/memo.hpp"
 #include "wildfire/smoke.hpp"
 #include "wildfire/speed_limit.hpp"
 
@@ -34,6 +35,10 @@ std::uint64_t at_least(const std::array<T, kTileSide>& row, T least) {
   return cells;
 }
 
+void paint_pm25(std::span<const std::byte> memo, Selection cells, Plane<std::uint16_t>& values) {
+  Memo::read(memo).haze.paint(cells, [&](int r, const Haze::Row& row) { values[r] = row; });
+}
+
 class Wildfire {
  public:
   static constexpr std::string_view name = "wildfire";
@@ -45,9 +50,10 @@ class Wildfire {
       Field{"arrival_s", &Cells::arrival_s, Visibility::own, "s"},
       Field{"flame_m", &Cells::flame_m, Visibility::own, "m"},
       Field{"intensity_kw_m", &Cells::intensity_kw_m, Visibility::own, "kW/m"},
-      Field{"pm25", &Cells::pm25_ug_m3, Visibility::own, "µg/m³"},
+      Field{"pm25", &Cells::pm25_ug_m3, Visibility::own, "µg/m³", &paint_pm25},
   };
   static constexpr Neighbourhood neighbourhood = Neighbourhood::eight;
+  static constexpr TileSize tile_size = TileSize::varying;
 
   enum { kCells, kBurntCells, kBurningCells, kEmbers, kEmitted, kAirborne, kSettled, kDropped };
   static constexpr std::array totals{
@@ -106,30 +112,36 @@ class Wildfire {
   }
 
   void step(Tile<Wildfire>& tile) {
-    const Period present = weather_.at(options_.start_of(tile.tick()));
-    behaviour_.begin_step(tile.pages(), weather_, present);
-    smoke_.begin(tile.origin(), options_.start_of(tile.tick()), weather_);
-    const News news = take_in_smoke(tile);
-    const bool fire_arrives = news.paths || ignites(tile.square(), tile.tick());
-    const Catch caught = fire_arrives ? spread(tile) : Catch{};
-    const bool may_have_burnt = fire_arrives || !tile.was_blank_from(&Cells::phase);
-    const int burning = may_have_burnt ? burn(tile, caught.cells) : 0;
-    if (fire_arrives || (news.wants_reports && may_have_burnt)) report(tile, fire_arrives);
-    smoke_.blow();
+    Memo memo = Memo::read(tile.memo());
+    smoke_.begin(tile.origin(), options_.start_of(tile.tick()), weather_, memo.air_ug);
+    const bool hears_of_fire = take_in_smoke(tile) || ignites(tile.square(), tile.tick());
+    const bool is_of_version_9 = tile.memo().empty() && !tile.was_blank_from(&Cells::pm25_ug_m3);
+    if (is_of_version_9) take_over(tile, memo);
 
-    for (const auto& [to, puff] : smoke_.puffs()) tile.send(to, std::bit_cast<Message>(puff));
-    const bool only_scar = show(tile, may_have_burnt);
-    const SmokeAccount& smoke = smoke_.account();
-    tile.add(kBurningCells, burning);
-    tile.add(kEmbers, caught.embers);
-    tile.add(kEmitted, smoke.emitted_ug);
-    tile.add(kAirborne, smoke.airborne_ug);
-    tile.add(kSettled, smoke.settled_ug);
-    tile.add(kDropped, smoke.dropped_ug);
-    if (only_scar && burning == 0 && caught.embers == 0 && smoke == SmokeAccount{}) tile.sleep();
+    const std::uint32_t burnt_before = memo.burnt_cells;
+    burning_.begin(memo.alight);
+    const bool may_catch = memo.burnt_cells < kTileCells && (hears_of_fire || !memo.waiting.empty());
+    const std::uint64_t embers = may_catch ? spread(tile, memo) : 0;
+    const bool has_aged = burning_.burn(options_.start_of(tile.tick()) / 1000.0,
+                                        options_.start_of(tile.tick() + 1) / 1000.0, smoke_, tile.cells().phase);
+    memo.alight = burning_.cells();
+    blow(tile, memo);
+
+    mark_active(tile.active(), memo);
+    tile.add(kCells, count(tile.active()));
+    tile.add(kBurntCells, memo.burnt_cells);
+    tile.add(kBurningCells, memo.alight.size());
+    tile.add(kEmbers, embers);
+    memo.keep_with(tile);
+    if (!is_of_version_9 && !has_aged && memo.burnt_cells == burnt_before) tile.leave_planes_unchanged();
+    if (memo.burnt_cells == 0) tile.leave_blank_from(&Cells::pm25_ug_m3);
+    const bool has_smoke = !memo.haze.ug_m3.empty() || smoke_.account() != SmokeAccount{};
+    if (!has_smoke && memo.alight.empty() && memo.waiting.empty() && embers == 0) tile.sleep();
   }
 
  private:
+  static constexpr std::uint32_t kTileCells = kTileSide * kTileSide;
+
   Wildfire(const Setup& setup, const Site& site)
       : ticks_(setup.ticks),
         options_(setup, site.landscape.place().cell_m),
@@ -138,7 +150,8 @@ class Wildfire {
         events_(grid_, options_.tick_ms, weather_.calendar()),
         behaviour_(site.landscape, options_),
         speed_limit_(setup, options_, site.landscape, weather_),
-        smoke_(options_, grid_, setup.settings["tick_s"]) {
+        smoke_(options_, grid_, setup.settings["tick_s"]),
+        burning_(options_) {
     const auto ignitions = setup.settings.find("ignitions");
     if (!ignitions) return;
     if (ignitions->is_text()) {
@@ -206,21 +219,54 @@ class Wildfire {
     return has_fuel;
   }
 
-  /// What else has arrived.
-  struct News {
-    bool paths = false;
-    bool wants_reports = false;
-  };
-
-  News take_in_smoke(const Tile<Wildfire>& tile) {
-    News news;
+  /// Returns whether anything else has arrived.
+  bool take_in_smoke(const Tile<Wildfire>& tile) {
+    bool has_more = false;
     for (const auto& arrival : tile.arrivals()) {
       const Message message = arrival.message();
-      if (message.kind() == Kind::puff) smoke_.receive(std::bit_cast<Puff>(message));
-      news.paths |= message.kind() == Kind::path;
-      news.wants_reports |= message.kind() == Kind::report && std::bit_cast<Report>(message).wants_reports != 0;
+      if (message.kind() == Kind::levels) {
+        smoke_.receive(arrival.row(), arrival.column(), std::bit_cast<Levels>(message));
+      } else if (message.kind() == Kind::masses) {
+        smoke_.receive(arrival.row(), arrival.column(), std::bit_cast<Masses>(message));
+      } else if (message.kind() == Kind::puff) {
+        smoke_.receive(std::bit_cast<Puff>(message));
+      } else {
+        has_more = true;
+      }
     }
-    return news;
+    return has_more;
+  }
+
+  void blow(Tile<Wildfire>& tile, Memo& memo) {
+    smoke_.blow();
+    for (const auto& [to, message] : smoke_.sent()) tile.send(to, message);
+    memo.air_ug = smoke_.air_ug();
+    memo.haze = smoke_.haze();
+    const SmokeAccount& smoke = smoke_.account();
+    tile.add(kEmitted, smoke.emitted_ug);
+    tile.add(kAirborne, smoke.airborne_ug);
+    tile.add(kSettled, smoke.settled_ug);
+    tile.add(kDropped, smoke.dropped_ug);
+  }
+
+  /// A tile of storage version 9 has no memo, and its neighbours remember nothing of it. Its planes say all.
+  [[gnu::noinline]] void take_over(Tile<Wildfire>& tile, Memo& memo) {
+    Cells& cells = tile.cells();
+    cells.pm25_ug_m3 = {};
+    if (tile.was_blank_from(&Cells::phase)) return;
+    begin_fire(tile, memo);
+    Mask alight;
+    for (int r = 0; r < kTileSide; ++r) {
+      alight[r] = at_least<std::uint8_t>(cells.phase[r], kSmouldering);
+      for_each_column(at_least<std::uint8_t>(cells.phase[r], kBurnt), [&](int c) {
+        halo_.burn({tile.origin().x + c, tile.origin().y + r});
+      });
+    }
+    burning_.begin({});
+    set_alight(tile, alight);
+    taken_over_.assign(burning_.cells().begin(), burning_.cells().end());
+    memo.alight = taken_over_;
+    note_burnt(tile, {}, memo);
   }
 
   /// Calls receive(cell, message) for each arrival of that kind, whose cell may be in the halo.
@@ -241,11 +287,41 @@ class Wildfire {
     }
   }
 
-  Catch spread(Tile<Wildfire>& tile) {
-    Halo halo(tile.origin());
-    for_each_arrival<Report>(tile, Kind::report, [&](Point cell, Report heard) { halo.receive(cell, heard); });
-    Front front(options_, behaviour_, speed_limit_, events_, weather_, tile.tick(), tile.origin(), tile.cells(), halo);
-    for_each_arrival<Path>(tile, Kind::path, [&](Point cell, Path path) { front.receive(cell, path); });
+  void begin_fire(const Tile<Wildfire>& tile, const Memo& memo) {
+    behaviour_.begin_step(tile.pages(), weather_, weather_.at(options_.start_of(tile.tick())));
+    halo_.begin(tile.origin(), memo.unburnt);
+  }
+
+  /// Returns how many embers the tile has thrown.
+  std::uint64_t spread(Tile<Wildfire>& tile, Memo& memo) {
+    const Point origin = tile.origin();
+    begin_fire(tile, memo);
+    for_each_arrival<Report>(tile, Kind::report, [&](Point cell, Report heard) { halo_.receive(cell, heard); });
+    const Mask burnt_before = Halo::burnt_cells(halo_.rows());
+    arrived_.clear();
+    for_each_arrival<Path>(tile, Kind::path, [&](Point cell, Path path) {
+      arrived_.push_back({path, std::int16_t(cell.x - origin.x), std::int16_t(cell.y - origin.y)});
+    });
+
+    Front front(options_, behaviour_, speed_limit_, events_, weather_, tile.tick(), origin, tile.cells(), halo_,
+                paths_);
+    front.receive(memo.waiting);
+    front.receive(arrived_);
+    if (events_.ignites(widened(tile.square(), kTileSide), tile.tick())) schedule_ignitions(tile, front);
+    front.advance();
+
+    for (const Letter& letter : paths_.letters) {
+      if (std::max(letter.to.x - origin.x, letter.to.y - origin.y) >= kTileSide)
+        tile.send(letter.to, std::bit_cast<Message>(letter.path));
+      send_to_halos(tile, letter.to, letter.path);
+    }
+    memo.waiting = paths_.waiting;
+    note_burnt(tile, burnt_before, memo);
+    set_alight(tile, front.caught().cells);
+    return front.caught().embers;
+  }
+
+  void schedule_ignitions(const Tile<Wildfire>& tile, Front& front) const {
     for (const int dy : {-kTileSide, 0, kTileSide}) {
       for (const int dx : {-kTileSide, 0, kTileSide}) {
         const Point origin{tile.origin().x + dx, tile.origin().y + dy};
@@ -254,25 +330,22 @@ class Wildfire {
         for (const Ignition* ignition : events_.ignitions(square, tile.tick())) front.schedule(*ignition, origin);
       }
     }
-    front.advance();
-    for (const Letter& letter : front.letters()) {
-      tile.send(letter.to, std::bit_cast<Message>(letter.path));
-      send_to_halos(tile, letter.to, letter.path);
-    }
-    return front.caught();
   }
 
-  /// Tells the tiles around which cells are unburnt.
-  static void report(Tile<Wildfire>& tile, bool wants_reports) {
+  /// Tells the memo and the tiles around of the cells that have burnt. No fire matters to a tile that is all burnt.
+  void note_burnt(Tile<Wildfire>& tile, const Mask& before, Memo& memo) const {
     constexpr std::uint32_t kHalf = Halo::kWidth;
-    Mask unburnt;
-    for (int r = 0; r < kTileSide; ++r) unburnt[r] = ~at_least<std::uint8_t>(tile.cells().phase[r], kBurnt);
+    const Mask burnt = Halo::burnt_cells(halo_.rows());
+    memo.burnt_cells = count(burnt);
+    memo.unburnt = memo.burnt_cells < kTileCells && halo_.any_has_burnt() ? halo_.rows() : std::span<const Halo::Row>();
+    if (memo.burnt_cells == kTileCells) memo.waiting = {};
+    if (burnt == before) return;
     for (const std::uint32_t left : {0U, kHalf}) {
+      const auto unburnt = [&](const Mask& cells, std::uint32_t row) { return ~std::uint32_t(cells[row] >> left); };
       for (std::uint32_t top = 0; top < kTileSide;) {
-        Report alike{.unburnt = std::uint32_t(unburnt[top] >> left), .rows = 1, .wants_reports = wants_reports};
-        while ((top + alike.rows) % kHalf != 0 && std::uint32_t(unburnt[top + alike.rows] >> left) == alike.unburnt)
-          ++alike.rows;
-        if (wants_reports || alike.unburnt != UINT32_MAX) {
+        Report alike{.unburnt = unburnt(burnt, top), .rows = 1};
+        if (alike.unburnt != unburnt(before, top)) {
+          while ((top + alike.rows) % kHalf != 0 && unburnt(burnt, top + alike.rows) == alike.unburnt) ++alike.rows;
           send_to_halos(tile, {tile.origin().x + left, tile.origin().y + top}, alike);
         }
         top += alike.rows;
@@ -280,46 +353,26 @@ class Wildfire {
     }
   }
 
-  /// Ages the cells that are alight, and returns how many still are. One that has just caught shows as flaming.
-  int burn(Tile<Wildfire>& tile, const Mask& caught) {
-    Cells& cells = tile.cells();
-    const double before_s = options_.start_of(tile.tick()) / 1000.0;
-    const double now_s = options_.start_of(tile.tick() + 1) / 1000.0;
-    int burning = 0;
+  void set_alight(Tile<Wildfire>& tile, const Mask& alight) {
+    const Cells& cells = tile.cells();
     for (int r = 0; r < kTileSide; ++r) {
-      for_each_column(at_least<std::uint8_t>(cells.phase[r], kSmouldering), [&](int c) {
+      for_each_column(alight[r], [&](int c) {
         const Ground ground = behaviour_.ground(centre_of({tile.origin().x + c, tile.origin().y + r}));
-        const auto arrival_ms = Milliseconds(std::min<double>(cells.arrival_s[r][c], now_s) * 1000);
+        const auto arrival_ms =
+            Milliseconds(std::min<double>(cells.arrival_s[r][c] * 1000.0, options_.start_of(tile.tick() + 1)));
         const double front_m_s = behaviour_.front_m_s(ground.fuel, cells.intensity_kw_m[r][c], arrival_ms);
-        const Burning cell(*find_fuel_model(ground.fuel), front_m_s, options_);
-        const bool is_new = (caught[r] >> c & 1) != 0;
-        const double age_s = now_s - cells.arrival_s[r][c];
-        smoke_.emit(r, c, cell.emitted_ug(is_new ? 0 : before_s - cells.arrival_s[r][c], age_s));
-        if (!is_new) cells.phase[r][c] = cell.phase(age_s);
-        burning += cells.phase[r][c] != kBurnt ? 1 : 0;
+        burning_.add({cells.arrival_s[r][c], burning_.crossing_s(front_m_s), std::uint8_t(r), std::uint8_t(c),
+                      ground.fuel, cells.phase[r][c]});
       });
     }
-    return burning;
   }
 
-  /// Paints the smoke and counts the cells. Returns whether there is no smoke.
-  bool show(Tile<Wildfire>& tile, bool may_have_burnt) const {
-    Cells& cells = tile.cells();
-    std::uint64_t any_smoke = 0;
-    int burnt = 0;
-    for (int r = 0; r < kTileSide; ++r) {
-      tile.look_ahead<sizeof cells.pm25_ug_m3>(r);
-      smoke_.paint(r, cells.pm25_ug_m3[r]);
-      const std::uint64_t smoke = at_least<std::uint16_t>(cells.pm25_ug_m3[r], 1);
-      const std::uint64_t fire = may_have_burnt ? at_least<std::uint8_t>(cells.phase[r], kBurnt) : 0;
-      tile.active()[r] = smoke | fire;
-      any_smoke |= smoke;
-      burnt += std::popcount(fire);
-    }
-    tile.add(kCells, count(tile.active()));
-    tile.add(kBurntCells, burnt);
-    if (burnt == 0) tile.leave_blank_from(&Cells::phase);
-    return any_smoke == 0;
+  /// The cells that have burnt, or show smoke.
+  static void mark_active(Mask& active, const Memo& memo) {
+    if (memo.burnt_cells == kTileCells || memo.haze.covers_every_cell()) return active.fill(UINT64_MAX);
+    active = memo.unburnt.empty() ? Mask{} : Halo::burnt_cells(memo.unburnt);
+    if (memo.haze.ug_m3.empty()) return;
+    memo.haze.paint({}, [&](int r, const Haze::Row& row) { active[r] |= at_least<std::uint16_t>(row, 1); });
   }
 
   Tick ticks_;
@@ -330,6 +383,13 @@ class Wildfire {
   Behaviour behaviour_;
   SpeedLimit speed_limit_;  ///< before the smoke, as the tick that its refusal names suits both
   Smoke smoke_;
+
+  // For the tile that is being stepped.
+  Burning burning_;
+  Halo halo_;
+  Front::Lists paths_;
+  std::vector<Waiting> arrived_;
+  std::vector<Alight> taken_over_;
 };
 
 }  // namespace

@@ -1,0 +1,81 @@
+// The paths that are due in a tile and its halo, in order of time.
+#pragma once
+
+#include <optional>
+#include <queue>
+#include <tuple>
+#include <vector>
+
+#include "wildfire/halo.hpp"
+
+namespace tickgrid::models::fire {
+
+/// A path is firm if it is neither held nor open, so that it lights its cell when it is due. Of those to one cell, only
+/// the first comes out. Among paths that are due at once the firm ones come last, as the others may yet beat them.
+class Agenda {
+ public:
+  void begin(Point origin) {
+    if (!heap_.empty() || next_step_ < steps_.size()) *this = {};  // The last step threw an exception.
+    first_to_.resize(std::size_t{Halo::kSide} * Halo::kSide);
+    letters_.resize(1);
+    corner_ = Halo::corner_of(origin);
+  }
+
+  /// Whether a firm path is due at the cell before that time.
+  bool is_beaten(Point cell, Milliseconds due_ms) {
+    const std::uint32_t first = first_to(cell);
+    return first != 0 && letters_[first].path.due_ms < due_ms;
+  }
+
+  void add(const Letter& letter) {
+    const bool is_firm = letter.path.is_firm();
+    const auto number = std::uint32_t(letters_.size());
+    if (is_firm) {
+      std::uint32_t& first = first_to(letter.to);
+      if (first != 0 && rank(letters_[first].path) <= rank(letter.path)) return;
+      first = number;
+    }
+    letters_.push_back(letter);
+    heap_.push(std::uint64_t{letter.path.due_ms} << 32 | (is_firm ? kFirm : 0) | number);
+  }
+  /// Quicker, for a held path that is due no sooner than any that was added in this way.
+  void add_step(const Letter& letter) {
+    if (next_step_ == steps_.size()) {
+      steps_.clear();
+      next_step_ = 0;
+    }
+    steps_.push_back(letter);
+  }
+
+  std::optional<Letter> take_before(Milliseconds until_ms) {
+    for (;;) {
+      const Milliseconds soonest_ms = heap_.empty() ? kNeverMs : Milliseconds(heap_.top() >> 32);
+      const Milliseconds step_ms = next_step_ < steps_.size() ? steps_[next_step_].path.due_ms : kNeverMs;
+      if (std::min(soonest_ms, step_ms) >= until_ms) return std::nullopt;
+      if (step_ms <= soonest_ms) return steps_[next_step_++];
+      const auto entry = std::uint32_t(heap_.top());
+      heap_.pop();
+      const Letter& letter = letters_[entry % kFirm];
+      if (entry < kFirm) return letter;
+      if (first_to(letter.to) != entry % kFirm) continue;
+      first_to(letter.to) = 0;
+      return letter;
+    }
+  }
+
+ private:
+  static constexpr std::uint32_t kFirm = 1U << 31;
+
+  using Rank = std::tuple<Milliseconds, Milliseconds, int, int, Course, std::uint32_t, std::uint32_t>;
+  static Rank rank(const Path& p) { return {p.due_ms, p.left_ms, p.from_y, p.from_x, p.course, p.bearing, p.progress}; }
+  std::uint32_t& first_to(Point cell) { return first_to_[(cell.y - corner_.y) * Halo::kSide + cell.x - corner_.x]; }
+
+  Point corner_;
+  std::vector<Letter> letters_;          ///< numbered from 1
+  std::vector<std::uint32_t> first_to_;  ///< the number of the first firm path to each cell, or 0
+  std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> heap_;
+  std::vector<Letter> steps_;
+  std::size_t next_step_ = 0;
+};
+
+}  // namespace tickgrid::models::fire

@@ -1,0 +1,67 @@
+// What a tile keeps from one tick to the next, besides its cells.
+#pragma once
+
+#include "tickgrid/schema.hpp"
+#include "wildfire/burning.hpp"
+#include "wildfire/halo.hpp"
+#include "wildfire/haze.hpp"
+
+namespace tickgrid::models::fire {
+
+/// Its bytes are a Head, and then each list in the order of for_each_list().
+struct Memo {
+  std::uint32_t burnt_cells = 0;
+  std::span<const std::uint64_t> air_ug;
+  /// Empty if nothing has burnt in the tile or its halo, or if the whole tile has.
+  std::span<const Halo::Row> unburnt;
+  Haze haze;
+  std::span<const Alight> alight;
+  std::span<const Waiting> waiting;
+
+  /// The lists point into the bytes.
+  static Memo read(std::span<const std::byte> bytes) {
+    Memo memo;
+    if (bytes.empty()) return memo;
+    const auto& head = *reinterpret_cast<const Head*>(bytes.data());
+    memo.burnt_cells = head.burnt_cells;
+    memo.haze.across = head.across;
+    memo.haze.down = head.down;
+    const std::byte* next = bytes.data() + sizeof head;
+    const std::uint32_t* size = head.sizes.data();
+    memo.for_each_list([&]<class T>(std::span<const T>& list) {
+      list = {reinterpret_cast<const T*>(next), *size++};
+      next += list.size_bytes();
+    });
+    return memo;
+  }
+
+  /// Keeps nothing if there is nothing to say.
+  void keep_with(auto& tile) {
+    Head head{haze.across, haze.down, burnt_cells, {}};
+    std::uint32_t* size = head.sizes.data();
+    std::uint32_t any = burnt_cells;
+    for_each_list([&](auto list) { any |= * size++ = std::uint32_t(list.size()); });
+    if (any == 0) return;
+    tile.keep(std::span<const Head>(&head, 1));
+    for_each_list([&](auto list) { tile.keep(list); });
+  }
+
+ private:
+  struct alignas(std::uint64_t) Head {
+    Haze::Axis across;
+    Haze::Axis down;
+    std::uint32_t burnt_cells;
+    std::array<std::uint32_t, 5> sizes;
+  };
+  static_assert(sizeof(Head) == 40, "it must have no padding");
+
+  void for_each_list(auto&& visit) {
+    visit(air_ug);
+    visit(haze.ug_m3);
+    visit(unburnt);
+    visit(alight);
+    visit(waiting);
+  }
+};
+
+}  // namespace tickgrid::models::fire
