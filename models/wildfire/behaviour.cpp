@@ -1,19 +1,22 @@
 #include "wildfire/behaviour.hpp"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
 namespace tickgrid::models::fire {
 namespace {
 
-constexpr int kEllipseBits = 13;
+constexpr int kEllipseBits = 15;
+constexpr int kStandBits = 10;
+constexpr std::size_t kMostRecentPeriods = 64;
+/// A fire that is slower stands still, so that no float of its ellipse underflows.
+constexpr double kSlowestPace_ms = 1e15;
 constexpr std::size_t kMostFuelBeds = 4096;
 constexpr double kKjM2InOneBtuFt2 = 11.356527;
 
 /// One coordinate of a walk along a line through the plots. Progress runs from 0 to 1.
 struct Axis {
-  Axis(double from, double to) : plot(std::int64_t(std::floor(from))), step(to > from ? 1 : -1) {
+  Axis(double from, double to) : plot(floor_of(from)), step(to > from ? 1 : -1) {
     if (to == from) return;
     stride = 1 / std::abs(to - from);
     next_border = std::abs(double(plot + (to > from ? 1 : 0)) - from) * stride;
@@ -28,6 +31,13 @@ struct Axis {
   double stride = 0;
   double next_border = HUGE_VAL;
 };
+
+std::uint64_t bits_of(Ground ground) {
+  const auto parts = std::bit_cast<std::array<std::uint16_t, 3>>(ground);
+  return parts[0] | std::uint64_t{parts[1]} << 16 | std::uint64_t{parts[2]} << 32;
+}
+
+std::size_t hash_of(std::uint64_t key, int bits) { return key * 0x9e3779b97f4a7c15 >> (64 - bits); }
 
 bool burns(Ground ground) { return find_fuel_model(ground.fuel) != nullptr; }
 
@@ -50,7 +60,7 @@ struct RayAxis {
   bool would_turn_back(double speed) const { return speed * entered < 0; }
 
   double at;
-  std::int64_t plot = std::int64_t(std::floor(at));
+  std::int64_t plot = floor_of(at);
   int entered = 0;  ///< the way that it crossed the border on which it stands, if any
 };
 
@@ -62,20 +72,6 @@ double midflame_ft_min(const Options& options, Ground ground) {
       options.wind_to_20ft *
       wind_adjustment(*find_fuel_model(ground.fuel), ground.canopy_cover_pct / 100.0, ground.canopy_height_m / kFoot_m);
   return shelter * 60 / kFoot_m;
-}
-
-/// The runs that take `pace` or less are those for which (run - centre)' M (run - centre) <= scale.
-Ellipse::Motion Ellipse::facing(Vector normal) const {
-  const double xx = 1 + gradient.x * gradient.x - lead.x * lead.x;
-  const double xy = gradient.x * gradient.y - lead.x * lead.y;
-  const double yy = 1 + gradient.y * gradient.y - lead.y * lead.y;
-  const double over_determinant = 1 / (xx * yy - xy * xy);
-  const auto solve = [&](Vector v) { return Vector{yy * v.x - xy * v.y, xx * v.y - xy * v.x} * over_determinant; };
-  const Vector centre = solve(lead);
-  const Vector outwards = solve(normal);
-  const double over_depth = 1 / dot(normal, outwards);
-  const double stretch = std::sqrt((1 + dot(lead, centre)) * over_depth) / pace;
-  return {centre * (1 / pace) + outwards * stretch, stretch * over_depth * over_determinant};
 }
 
 Behaviour::Behaviour(Landscape landscape, const Options& options)
@@ -94,11 +90,43 @@ void Behaviour::begin_step(const Pages& pages, const Weather& weather, const Per
   weather_ = &weather;
   present_ = present;
   ellipses_.resize(std::size_t{1} << kEllipseBits);
+  stands_.resize(std::size_t{1} << kStandBits);
 }
 
 void Behaviour::forget() {
   ellipses_.clear();
+  stands_.clear();
+  recent_.clear();
   fuel_beds_.clear();
+}
+
+[[gnu::always_inline]] inline const Behaviour::Known& Behaviour::known(Ground ground, const Period& period) {
+  Known& found = ellipses_[hash_of(bits_of(ground) + (std::uint64_t{period.start_ms} << 29), kEllipseBits)];
+  if (found.ground != bits_of(ground) || found.period_ms != period.start_ms) [[unlikely]]
+    found = work_out(ground, period);
+  return found;
+}
+
+/// Like Weather::any_past_period() up to the present, but with no search unless it goes far back.
+[[gnu::always_inline]] inline void Behaviour::read_past(Milliseconds from_ms, const auto& stops_in) {
+  if (recent_until_ms_ != present_.start_ms || recent_.empty() || from_ms < recent_.back().start_ms) [[unlikely]] {
+    if (!recall(from_ms)) {
+      weather_->any_past_period(from_ms, present_.start_ms,
+                                std::function<bool(const Period&, double)>(std::cref(stops_in)));
+      return;
+    }
+  }
+  std::size_t n = 0;
+  while (recent_[n].start_ms > from_ms) ++n;
+  while (!stops_in(recent_[n], n > 0 ? recent_[n - 1].start_ms : present_.start_ms) && n > 0) --n;
+}
+
+/// Returns whether the recent periods now go back to that time.
+bool Behaviour::recall(Milliseconds from_ms) {
+  if (std::exchange(recent_until_ms_, present_.start_ms) != present_.start_ms) recent_.clear();
+  const auto oldest_ms = [&] { return recent_.empty() ? present_.start_ms : recent_.back().start_ms; };
+  while (oldest_ms() > from_ms && recent_.size() < kMostRecentPeriods) recent_.push_back(weather_->at(oldest_ms() - 1));
+  return oldest_ms() <= from_ms;
 }
 
 std::optional<Timing> Behaviour::walk(const Segment& line, double at_ms, double progress, const auto& crossing_ms) {
@@ -111,8 +139,13 @@ std::optional<Timing> Behaviour::walk(const Segment& line, double at_ms, double 
     const Ground ground = landscape_.at(x.plot, y.plot);
     if (!burns(ground)) return std::nullopt;
     if (const double from = std::max(done, progress); until > from) {
-      const Timing plot = cross(ground, (line.to - line.from) * (until - from), timing.due_ms, crossing_ms);
-      timing = {plot.due_ms, timing.progress + plot.progress * (until - from)};
+      const Vector run = (line.to - line.from) * (until - from);
+      if (timing.due_ms >= present_.start_ms) {
+        timing.due_ms += crossing_ms(known(ground, present_).ellipse, run);
+      } else {
+        const Timing plot = cross(ground, run, timing.due_ms, crossing_ms);
+        timing = {plot.due_ms, timing.progress + plot.progress * (until - from)};
+      }
     }
     if (until == 1) return timing;
     done = until;
@@ -135,7 +168,7 @@ Timing Behaviour::cross(Ground ground, Vector run, double left_ms, const auto& c
   bool arrives = false;
   const auto stops_in = [&](const Period& period, double end_ms) {
     ++periods_read_;
-    const double needed_ms = crossing_ms(ellipse(ground, period), run);
+    const double needed_ms = crossing_ms(known(ground, period).ellipse, run);
     // No wind moves a fire in wet fuel, so the readings of a whole night can be passed over.
     if (needed_ms == HUGE_VAL && period.moisture_ends_ms > end_ms) {
       time_ms = std::min(period.moisture_ends_ms, present_.start_ms);
@@ -151,11 +184,9 @@ Timing Behaviour::cross(Ground ground, Vector run, double left_ms, const auto& c
     time_ms = end_ms;
     return arrives = run == Vector{};
   };
-  while (!arrives && time_ms < present_.start_ms) {
-    weather_->any_past_period(Milliseconds(time_ms), present_.start_ms, stops_in);
-  }
+  while (!arrives && time_ms < present_.start_ms) read_past(Milliseconds(time_ms), stops_in);
   if (arrives) return {time_ms, 1};
-  return {time_ms + crossing_ms(ellipse(ground, present_), run), 1 - share_left};
+  return {time_ms + crossing_ms(known(ground, present_).ellipse, run), 1 - share_left};
 }
 
 std::optional<Timing> Behaviour::time_along(const Segment& line, double at_ms) {
@@ -164,11 +195,12 @@ std::optional<Timing> Behaviour::time_along(const Segment& line, double at_ms) {
 
 std::optional<Timing> Behaviour::time_front(const Segment& line, Vector normal, double at_ms, double progress) {
   return walk(line, at_ms, progress, [&](const Ellipse& shape, Vector run) {
-    return shape.pace == HUGE_VAL ? HUGE_VAL : dot(normal, run) / dot(normal, shape.facing(normal).velocity);
+    return shape.is_too_wet() ? HUGE_VAL : dot(normal, run) / shape.speed_facing(normal);
   });
 }
 
-Ray Behaviour::follow(Vector from, double left_ms, Vector normal, double distance, const RayFilter& may_run) {
+Ray Behaviour::follow(Vector from, double left_ms, Vector normal, double distance, double longest_stretch,
+                      const RayFilter& may_run) {
   constexpr double kStretch = 0.5;
   Ray ray{.at = from, .time_ms = left_ms, .present_at = from};
   RayAxis x{in_plots(from.x)};
@@ -191,7 +223,7 @@ Ray Behaviour::follow(Vector from, double left_ms, Vector normal, double distanc
     const double across_ms = x.until_border_ms(plots.x);
     const double down_ms = y.until_border_ms(plots.y);
     const double arrives_ms = std::max(0.0, distance - dot(ray.at - from, normal)) / dot(velocity, normal);
-    const double stretch_ms = 2 * kStretch / (std::abs(velocity.x) + std::abs(velocity.y));
+    const double stretch_ms = longest_stretch / (std::abs(velocity.x) + std::abs(velocity.y));
     const double step_ms = std::min({end_ms - ray.time_ms, across_ms, down_ms, arrives_ms, stretch_ms});
 
     ray.at = ray.at + velocity * step_ms;
@@ -212,8 +244,8 @@ Ray Behaviour::follow(Vector from, double left_ms, Vector normal, double distanc
     while (!stopped && ray.time_ms < end_ms) {
       const Ground ground = landscape_.at(x.plot, y.plot);
       if (!burns(ground)) return stopped = true;
-      const Ellipse& shape = ellipse(ground, period);
-      if (shape.pace == HUGE_VAL) {
+      const Ellipse& shape = known(ground, period).ellipse;
+      if (shape.is_too_wet()) {
         ray.time_ms = std::max<double>(end_ms, std::min(period.moisture_ends_ms, present_.start_ms));
         return ray.time_ms > end_ms;
       }
@@ -221,23 +253,26 @@ Ray Behaviour::follow(Vector from, double left_ms, Vector normal, double distanc
     }
     return stopped;
   };
-  while (!stopped && ray.time_ms < present_.start_ms) {
-    weather_->any_past_period(Milliseconds(ray.time_ms), present_.start_ms, stops_in);
-  }
+  while (!stopped && ray.time_ms < present_.start_ms) read_past(Milliseconds(ray.time_ms), stops_in);
   ray.present_at = ray.at;
   stops_in(present_, HUGE_VAL);
   return ray;
 }
 
-const Ellipse& Behaviour::ellipse_at(Vector at, Milliseconds at_ms) {
-  return ellipse(ground(at), at_ms < present_.start_ms ? weather_->at(at_ms) : present_);
+const Behaviour::Known& Behaviour::known_at(Ground ground, Milliseconds at_ms) {
+  if (at_ms >= present_.start_ms) return known(ground, present_);
+  if (!recall(at_ms)) return known(ground, weather_->at(at_ms));
+  return known(ground, *std::ranges::find_if(recent_, [&](const Period& period) { return period.start_ms <= at_ms; }));
 }
 
+const Ellipse& Behaviour::ellipse_at(Vector at, Milliseconds at_ms) { return known_at(ground(at), at_ms).ellipse; }
+
 double Behaviour::intensity_kw_m(Vector at, Vector direction, Milliseconds at_ms) {
-  if (!burns(ground(at))) return 0;
-  const Ellipse& shape = ellipse_at(at, at_ms);
-  if (direction == Vector{}) return shape.heat_kj_m2 * shape.head_m_s;
-  return shape.heat_kj_m2 * options_.cell_m * 1000 / shape.front_crossing_ms(direction);
+  const Ground here = ground(at);
+  if (!burns(here)) return 0;
+  const Known& fire = known_at(here, at_ms);
+  if (direction == Vector{}) return double{fire.heat_kj_m2} * fire.head_m_s;
+  return fire.heat_kj_m2 * options_.cell_m * 1000 / fire.ellipse.front_crossing_ms(direction);
 }
 
 double Behaviour::front_m_s(std::uint8_t fuel, double intensity_kw_m, Milliseconds at_ms) {
@@ -249,39 +284,39 @@ double Behaviour::front_m_s(std::uint8_t fuel, double intensity_kw_m, Millisecon
   return heat.kj_m2 > 0 ? intensity_kw_m / heat.kj_m2 : 0;
 }
 
-const Ellipse& Behaviour::ellipse(Ground ground, const Period& period) {
-  std::uint64_t key = 0;
-  std::memcpy(&key, &ground, sizeof ground);
-  Known& known = ellipses_[(key + (std::uint64_t{period.start_ms} << 29)) * 0x9e3779b97f4a7c15 >> (64 - kEllipseBits)];
-  if (known.ground != ground || known.period_ms != period.start_ms) {
-    known = {ground, period.start_ms, work_out(ground, period)};
-  }
-  return known.ellipse;
-}
-
 const FuelBed& Behaviour::fuel_bed(std::uint8_t fuel, const Period& period) {
   if (fuel_beds_.size() > kMostFuelBeds) fuel_beds_.clear();
   const std::uint64_t key = std::uint64_t{period.moisture_ends_ms} << 8 | fuel;
   return fuel_beds_.try_emplace(key, *find_fuel_model(fuel), period.moisture_pct).first->second;
 }
 
-Ellipse Behaviour::work_out(Ground ground, const Period& period) {
+const Behaviour::Stand& Behaviour::stand(Ground ground, const Period& period) {
+  const std::uint64_t key =
+      std::uint64_t{period.start_ms} << 24 | ground.fuel << 16 | ground.canopy_cover_pct << 8 | ground.canopy_height_m;
+  Stand& found = stands_[hash_of(key, kStandBits)];
+  if (found.key == key) return found;
   const FuelBed& bed = fuel_bed(ground.fuel, period);
   const Vector wind_ft_min = period.wind_m_s * midflame_ft_min(options_, ground);
-  const Vector uphill = heading(ground.aspect_deg + 180);
+  return found = {key, bed, wind_ft_min, bed.wind_factor(length(wind_ft_min))};
+}
+
+[[gnu::noinline]] Behaviour::Known Behaviour::work_out(Ground ground, const Period& period) {
+  const Stand& level = stand(ground, period);
+  const FuelBed& bed = level.bed.value();
+  const Vector uphill = heading_of<360>(ground.aspect_deg + 180);
   const Vector sideways{-uphill.y, uphill.x};
-  const double stretch = 1 / maths::cos_degrees(ground.slope_deg);
-  const double slope = maths::sin_degrees(ground.slope_deg) * stretch;
-  const Spread spread =
-      bed.spread({{dot(wind_ft_min, uphill), dot(wind_ft_min, sideways)}, slope, options_.wind_limit});
+  const Vector tilt = heading_of<360>(ground.slope_deg);
+  const double stretch = -1 / tilt.y;
+  const double slope = tilt.x * stretch;
+  const Vector wind_ft_min{dot(level.wind_ft_min, uphill), dot(level.wind_ft_min, sideways)};
+  const Spread spread = bed.spread({wind_ft_min, slope, options_.wind_limit}, level.wind_factor);
 
   const double head_m_s = spread.head_ft_min * kFoot_m / 60;
   const double eccentricity = spread.eccentricity();
-  return {.gradient = uphill * slope,
-          .lead = (uphill * (spread.direction.x * stretch) + sideways * spread.direction.y) * eccentricity,
-          .pace = head_m_s > 0 ? 1000 * options_.cell_m / (head_m_s * (1 - eccentricity)) : HUGE_VAL,
-          .head_m_s = head_m_s,
-          .heat_kj_m2 = heat_kj_m2(bed)};
+  const Vector lead = (uphill * (spread.direction.x * stretch) + sideways * spread.direction.y) * eccentricity;
+  const double pace_ms = head_m_s > 0 ? 1000 * options_.cell_m / (head_m_s * (1 - eccentricity)) : HUGE_VAL;
+  return {bits_of(ground), period.start_ms, float(head_m_s), float(heat_kj_m2(bed)),
+          Ellipse(uphill * slope, lead, pace_ms < kSlowestPace_ms ? pace_ms : HUGE_VAL)};
 }
 
 }  // namespace tickgrid::models::fire

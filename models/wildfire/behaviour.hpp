@@ -6,46 +6,13 @@
 #include <optional>
 #include <unordered_map>
 
+#include "wildfire/ellipse.hpp"
 #include "wildfire/landscape.hpp"
 #include "wildfire/polyline.hpp"
 #include "wildfire/rothermel.hpp"
 #include "wildfire/weather.hpp"
 
 namespace tickgrid::models::fire {
-
-/// The shape of a fire on one kind of ground, seen from above.
-struct Ellipse {
-  Vector gradient;  ///< of the ground's height
-  Vector lead;      ///< its dot product with a run is the eccentricity times the run's length towards the head
-  double pace = 0;  ///< ms to cross a cell at right angles to the head; infinite if the fuel is too wet
-  double head_m_s = 0;
-  double heat_kj_m2 = 0;
-
-  double length_on_slope(Vector run) const {
-    return std::sqrt(dot(run, run) + dot(gradient, run) * dot(gradient, run));
-  }
-  double crossing_ms(Vector run) const { return pace * (length_on_slope(run) - dot(lead, run)); }
-
-  /// Which way the front faces where the fire runs in this direction. It is not a unit vector.
-  Vector normal_at(Vector run) const {
-    return (run + gradient * dot(gradient, run)) * (1 / length_on_slope(run)) - lead;
-  }
-
-  /// The time in which the front there moves a cell at right angles to itself, along the slope.
-  double front_crossing_ms(Vector run) const {
-    const Vector normal = normal_at(run);
-    const double uphill = dot(gradient, normal);
-    return pace * std::sqrt(dot(normal, normal) - uphill * uphill / (1 + dot(gradient, gradient)));
-  }
-
-  /// How a point of the outline moves, in cells a millisecond.
-  struct Motion {
-    Vector velocity;
-    double radius = 0;  ///< of the outline's curve there
-  };
-  /// That of the point which faces along this unit vector. No other gets as far in that direction.
-  Motion facing(Vector normal) const;
-};
 
 /// The wind at the flames, for each metre a second that the weather has. The ground must be able to burn.
 double midflame_ft_min(const Options& options, Ground ground);
@@ -67,7 +34,7 @@ struct Ray {
   bool arrived = false;
 };
 
-/// Sees each stretch of a ray, of about half a cell, and returns whether it may go on.
+/// Sees each stretch of a ray, of half a cell or more, and returns whether it may go on.
 using RayFilter = std::function<bool(const Segment&)>;
 
 class Behaviour {
@@ -96,7 +63,9 @@ class Behaviour {
   /// way at `at_ms`. No fire on such ground is quicker than that, however it tacks.
   std::optional<Timing> time_front(const Segment& line, Vector normal, double at_ms, double progress = 0);
   /// Follows a ray over the ground that it really meets, until it is `distance` further along `normal` or is stopped.
-  Ray follow(Vector from, double left_ms, Vector normal, double distance, const RayFilter& may_run);
+  /// A stretch ends where the ray bends, or after about `longest_stretch` cells.
+  Ray follow(Vector from, double left_ms, Vector normal, double distance, double longest_stretch,
+             const RayFilter& may_run);
 
   /// The ground there must be able to burn.
   const Ellipse& ellipse_at(Vector at, Milliseconds at_ms);
@@ -112,10 +81,20 @@ class Behaviour {
   std::uint64_t periods_read() const { return periods_read_; }
 
  private:
-  struct Known {
-    Ground ground;
+  struct alignas(64) Known {
+    std::uint64_t ground = 0;  ///< its bits
     Milliseconds period_ms = kNeverMs;
+    float head_m_s = 0;
+    float heat_kj_m2 = 0;
     Ellipse ellipse;
+  };
+
+  /// What one fuel under one canopy has in a period, whatever the slope.
+  struct Stand {
+    std::uint64_t key = 0;
+    std::optional<FuelBed> bed;
+    Vector wind_ft_min;
+    double wind_factor = 0;
   };
 
   /// What a fuel's front gives off while the moisture holds.
@@ -127,12 +106,16 @@ class Behaviour {
 
   /// Nudged, so that a cell whose centre is on the border of a plot lies clearly inside it.
   double in_plots(double cells) const { return cells * plots_per_cell_ + 1e-6; }
-  std::int64_t plot_of(double cells) const { return std::int64_t(std::floor(in_plots(cells))); }
+  std::int64_t plot_of(double cells) const { return floor_of(in_plots(cells)); }
   std::optional<Timing> walk(const Segment& line, double at_ms, double progress, const auto& crossing_ms);
   Timing cross(Ground ground, Vector run, double left_ms, const auto& crossing_ms);
-  const Ellipse& ellipse(Ground ground, const Period& period);
+  void read_past(Milliseconds from_ms, const auto& stops_in);
+  bool recall(Milliseconds from_ms);
+  const Known& known(Ground ground, const Period& period);
+  const Known& known_at(Ground ground, Milliseconds at_ms);
+  const Stand& stand(Ground ground, const Period& period);
   const FuelBed& fuel_bed(std::uint8_t fuel, const Period& period);
-  Ellipse work_out(Ground ground, const Period& period);
+  Known work_out(Ground ground, const Period& period);
 
   Landscape landscape_;
   Options options_;
@@ -140,7 +123,12 @@ class Behaviour {
   const Weather* weather_ = nullptr;
   Period present_;
   std::uint64_t periods_read_ = 0;
-  std::vector<Known> ellipses_;  ///< each in the one place that its hash picks
+  /// Some of the periods before the one that starts at `recent_until_ms_`, from the last backwards.
+  std::vector<Period> recent_;
+  Milliseconds recent_until_ms_ = 0;
+  /// Each of these is in the one place that its hash picks.
+  std::vector<Known> ellipses_;
+  std::vector<Stand> stands_;
   std::unordered_map<std::uint64_t, FuelBed> fuel_beds_;
   std::array<Heat, UINT8_MAX + 1> heats_;  ///< the last that was needed for each fuel
 };

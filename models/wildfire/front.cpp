@@ -25,27 +25,31 @@ std::int64_t steps_between(Point a, Point b) {
 
 double degrees_of(std::uint32_t bearing) { return bearing * 360.0 / Path::kBearings; }
 
+Vector normal_of(std::uint32_t bearing) { return heading_of<Path::kBearings>(bearing); }
+
 std::uint32_t nearest_bearing(double degrees) {
-  return std::uint32_t(std::llround(degrees / 360 * Path::kBearings)) % Path::kBearings;
+  return std::uint32_t(nearest_to(degrees / 360 * Path::kBearings)) % Path::kBearings;
 }
 
-Milliseconds rounded(double time_ms) { return time_ms < kNeverMs - 1 ? Milliseconds(std::llround(time_ms)) : kNeverMs; }
+Milliseconds rounded(double time_ms) { return time_ms < kNeverMs - 1 ? Milliseconds(nearest_to(time_ms)) : kNeverMs; }
 
-double on_step(double cells) { return std::floor(cells * Path::kStepsInCell + 0.5) / Path::kStepsInCell; }
+double on_step(double cells) { return double(nearest_to(cells * Path::kStepsInCell)) / Path::kStepsInCell; }
 
 float flame_m_of(double intensity_kw_m) { return float(flame_length_ft(intensity_kw_m / kKwMInOneBtuFtS) * kFoot_m); }
 
 /// Of the runs from a cell to another a few cells ahead, the one that keeps closest to this direction.
 Vector nearest_leap(Vector direction) {
   const Vector step = direction * (1 / std::max(std::abs(direction.x), std::abs(direction.y)));
-  Vector best;
+  const double aside = std::min(std::abs(step.x), std::abs(step.y));
+  int best = 0;
   double least_miss = HUGE_VAL;
   for (int steps = Front::kLongestLeap / 3; steps <= Front::kLongestLeap; ++steps) {
-    const Vector leap{std::floor(step.x * steps + 0.5), std::floor(step.y * steps + 0.5)};
-    const double miss = std::abs(cross(leap, step));
-    if (miss < least_miss) std::tie(best, least_miss) = std::pair(leap, miss);
+    const double past = aside * steps - double(int(aside * steps));
+    const double miss = std::min(past, 1 - past);
+    best = miss < least_miss ? steps : best;
+    least_miss = std::min(miss, least_miss);
   }
-  return best;
+  return {double(nearest_to(step.x * best)), double(nearest_to(step.y * best))};
 }
 
 /// The chance that an ember lights fine dead fuel: Schroeder (1969), for fuel at 30 C.
@@ -97,6 +101,7 @@ void Front::enter_period(Milliseconds from_ms) {
   progress_ms_ = before.start_ms;
   step_before_ms_ = limit_.step_ms(before);
   step_ms_ = limit_.step_ms(present_);
+  dither_ = Random(0, {}, present_.start_ms).uniform();
   behaviour_.begin_period(present_);
 }
 
@@ -163,6 +168,7 @@ bool Front::can_ever_burn(Point cell) {
 
 /// The fire of a perimeter is at its rim. What lies within has burnt already.
 void Front::light(const Ignition& ignition, Point origin) {
+  if (count(Halo::burnt_cells(reported_.rows())) == kTileSide * kTileSide) return;
   const Shape::Cover cover = ignition.shape.cover(origin);
   for (int r = 0; r < kTileSide; ++r) {
     for_each_column(cover.all[r], [&](int c) {
@@ -246,23 +252,22 @@ void Front::release(Letter letter) {
   } else if (find_fuel_model(behaviour_.ground(line.to).fuel) != nullptr) {
     path.course = Course::open;
     path.bearing = guess_bearing(line, path.left_ms, like);
-    timing = behaviour_.time_front(line, heading(degrees_of(path.bearing)), path.left_ms);
+    timing = behaviour_.time_front(line, normal_of(path.bearing), path.left_ms);
   }
   if (timing) route({letter.to, timed(path, *timing), letter.is_copy});
 }
 
 /// Progress is rounded up in some periods and down in others, so that the errors of many small steps do not add up.
 Path Front::timed(Path path, Timing timing) const {
-  const double dither = Random(0, {}, present_.start_ms).uniform();
   path.due_ms = rounded(timing.due_ms);
-  path.progress = std::uint32_t(std::clamp(timing.progress * Path::kWholeWay + dither, 0.0, Path::kWholeWay - 1));
+  path.progress = std::uint32_t(std::clamp(timing.progress * Path::kWholeWay + dither_, 0.0, Path::kWholeWay - 1));
   return path;
 }
 
 /// Any bearing that leads along the line will do, but a good one puts off the settling of the path for longer.
 std::uint32_t Front::guess_bearing(const Segment& line, Milliseconds left_ms, std::optional<std::uint32_t> like) {
   const Vector run = line.to - line.from;
-  const auto leads_on = [&](std::uint32_t bearing) { return dot(heading(degrees_of(bearing)), run) > 0; };
+  const auto leads_on = [&](std::uint32_t bearing) { return dot(normal_of(bearing), run) > 0; };
   if (like && leads_on(*like)) return *like;
   const std::uint32_t straight = nearest_bearing(bearing_of(behaviour_.ellipse_at(line.to, left_ms).normal_at(run)));
   return leads_on(straight) ? straight : nearest_bearing(bearing_of(run));
@@ -274,7 +279,7 @@ void Front::time_again(Letter letter) {
   const bool was_steady = path.course == Course::steady;
   if (was_steady) path.bearing = guess_bearing(line, path.left_ms, std::nullopt);
   path.course = Course::open;
-  const Vector normal = heading(degrees_of(path.bearing));
+  const Vector normal = normal_of(path.bearing);
   const Milliseconds from_ms = was_steady ? path.left_ms : progress_ms_;
   path = timed(path, behaviour_.time_front(line, normal, from_ms, path.progress / Path::kWholeWay).value());
   route(letter);
@@ -290,7 +295,7 @@ void Front::settle(Letter letter) {
   path.bearing = nearest_bearing(way.bearing_deg);
   if (!way.tacks && way.timing.due_ms >= end_ms_ - 1) {
     // A later wind may yet make a tack pay. But where the ground forbids that, the front says nothing once it is past.
-    const Timing front = behaviour_.time_front(line, heading(degrees_of(path.bearing)), path.left_ms).value();
+    const Timing front = behaviour_.time_front(line, normal_of(path.bearing), path.left_ms).value();
     if (front.due_ms > present_.start_ms) way.timing.progress = front.progress;
   }
   route({letter.to, timed(path, way.timing), letter.is_copy});
@@ -333,7 +338,7 @@ double Front::intensity_of(const Letter& letter) {
     burns_ms = std::min(burns_ms, rounded(unheld.due_ms) - 1);
   }
   if (letter.path.course == Course::tacking) {
-    run = behaviour_.ellipse_at(centre, burns_ms).facing(heading(degrees_of(letter.path.bearing))).velocity;
+    run = behaviour_.ellipse_at(centre, burns_ms).facing(normal_of(letter.path.bearing)).velocity;
   }
   return behaviour_.intensity_kw_m(centre, run, burns_ms);
 }
@@ -343,7 +348,7 @@ void Front::catch_fire(const Letter& letter) {
   record(letter.to, kFlaming, letter.path.due_ms, intensity_kw_m);
   if (is_mine(letter.to)) caught_.cells[letter.to.y - origin_.y] |= std::uint64_t{1} << (letter.to.x - origin_.x);
   spread_from(letter);
-  throw_embers(letter.to, flame_m_of(intensity_kw_m));
+  throw_embers(letter.to, intensity_kw_m);
 }
 
 std::optional<Front::Trail> Front::trail_of(const Letter& letter) {
@@ -386,15 +391,16 @@ void Front::spread_from(const Letter& letter) {
 }
 
 /// An ember rises in proportion to the flames, and is carried by the wind while it falls.
-void Front::throw_embers(Point cell, double flame_m) {
+void Front::throw_embers(Point cell, double intensity_kw_m) {
   constexpr double kLoftInFlames = 12;
   constexpr double kFall_m_s = 4;
   constexpr double kScatter = 0.25;
-  if (flame_m < options_.embers.least_flame_m) return;
-
   Random random(options_.seed, cell, 0);
   const double expected = options_.embers.per_hectare * options_.cell_m * options_.cell_m / 10'000;
-  for (int left = int(expected + random.uniform()); left > 0; --left) {
+  const int embers = int(expected + random.uniform());
+  const double flame_m = embers > 0 ? flame_m_of(intensity_kw_m) : 0;
+  if (flame_m < options_.embers.least_flame_m) return;
+  for (int left = embers; left > 0; --left) {
     const double flight_s = -maths::log(1 - random.uniform()) * kLoftInFlames * flame_m / kFall_m_s;
     const Vector wind = present_.wind_m_s;
     const Vector flight_m = (wind + Vector{-wind.y, wind.x} * (kScatter * (2 * random.uniform() - 1))) * flight_s;

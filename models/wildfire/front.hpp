@@ -103,7 +103,7 @@ class Front {
   void catch_fire(const Letter& letter);
   std::optional<Trail> trail_of(const Letter& letter);
   void spread_from(const Letter& letter);
-  void throw_embers(Point cell, double flame_m);
+  void throw_embers(Point cell, double intensity_kw_m);
   std::int64_t steps_of_ember(Point from, Point to) const;
 
   const Options& options_;
@@ -112,6 +112,7 @@ class Front {
   const Events& events_;
   const Weather& weather_;
   Period present_;
+  double dither_ = 0;  ///< by which progress is rounded in that period
   /// The part of the tick that is in the present period.
   Milliseconds start_ms_ = 0;
   Milliseconds end_ms_ = 0;

@@ -68,14 +68,12 @@ constexpr FuelModel kFuelModels[] = {
     {204, kStatic, 2.7, 25, 8000, tons({5.25, 3.5, 5.25, 0, 0}), {2000, 1800, 1600}},        // SB4
 };
 
-constexpr auto kByCode = [] {
+}  // namespace
+
+constexpr std::array<const FuelModel*, 256> kFuelModelsByCode = [] {
   std::array<const FuelModel*, 256> by_code{};
   for (const FuelModel& model : kFuelModels) by_code[model.code] = &model;
   return by_code;
 }();
-
-}  // namespace
-
-const FuelModel* find_fuel_model(std::uint8_t code) { return kByCode[code]; }
 
 }  // namespace tickgrid::models::fire

@@ -21,7 +21,9 @@ struct FuelModel {
   } surface_per_ft;  ///< the ratio of a particle's surface to its volume
 };
 
+extern const std::array<const FuelModel*, 256> kFuelModelsByCode;
+
 /// Null for a code that does not burn.
-const FuelModel* find_fuel_model(std::uint8_t code);
+inline const FuelModel* find_fuel_model(std::uint8_t code) { return kFuelModelsByCode[code]; }
 
 }  // namespace tickgrid::models::fire

@@ -114,18 +114,22 @@ FuelBed::FuelBed(const FuelModel& fuel, const ByClass& moisture_pct) {
   slope_scale_ = 5.275 * pow(packing, -0.3);
 }
 
-Spread FuelBed::spread(const Drive& drive) const {
+double FuelBed::wind_factor(double midflame_wind_ft_min) const {
+  return wind_scale_ * pow(midflame_wind_ft_min, wind_exponent_);
+}
+
+Spread FuelBed::spread(const Drive& drive, double its_wind_factor) const {
   if (calm_spread_ft_min_ == 0) return {};
   const double wind = length(drive.midflame_wind_ft_min);
   Vector push{slope_scale_ * drive.slope * drive.slope, 0};
-  if (wind > 0) push = push + drive.midflame_wind_ft_min * (wind_scale_ * pow(wind, wind_exponent_) / wind);
+  if (wind > 0) push = push + drive.midflame_wind_ft_min * (its_wind_factor / wind);
 
   double factor = length(push);
   const Vector direction = factor > 0 ? push * (1 / factor) : Vector{1, 0};
   double effective_wind = pow(factor / wind_scale_, 1 / wind_exponent_);
   if (drive.wind_limit && effective_wind > 0.9 * reaction_btu_ft2_min_) {
     effective_wind = 0.9 * reaction_btu_ft2_min_;
-    factor = wind_scale_ * pow(effective_wind, wind_exponent_);
+    factor = wind_factor(effective_wind);
   }
   return {calm_spread_ft_min_ * (1 + factor), direction, length_to_width(effective_wind)};
 }

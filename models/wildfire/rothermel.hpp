@@ -31,7 +31,10 @@ class FuelBed {
  public:
   FuelBed(const FuelModel& fuel, const ByClass& moisture_pct);
 
-  Spread spread(const Drive& drive) const;
+  Spread spread(const Drive& drive) const { return spread(drive, wind_factor(length(drive.midflame_wind_ft_min))); }
+  /// The same in two steps, of which the first does not depend on the slope.
+  double wind_factor(double midflame_wind_ft_min) const;
+  Spread spread(const Drive& drive, double its_wind_factor) const;
 
   double reaction_btu_ft2_min() const { return reaction_btu_ft2_min_; }
   double residence_min() const { return residence_min_; }

@@ -16,12 +16,12 @@ constexpr double kWidestAngle_deg = 89;
 
 /// Newton's method, which falls back on halving.
 Tacking::Way Tacking::quickest(double guess_deg, double soonest_ms) {
-  const Vector run = line_.to - line_.from;
-  const double line_deg = bearing_of(run);
   const Timing straight = behaviour_.time_along(line_, left_ms_).value();
   const double to_beat_ms = left_ms_ + (straight.due_ms - left_ms_) * (1 - kLeastGain);
   if (soonest_ms >= to_beat_ms) return {straight, guess_deg, false};
 
+  const Vector run = line_.to - line_.from;
+  const double line_deg = bearing_of(run);
   double least_deg = -kWidestAngle_deg;
   double most_deg = kWidestAngle_deg;
   double angle_deg = guess_deg - line_deg;
@@ -30,8 +30,8 @@ Tacking::Way Tacking::quickest(double guess_deg, double soonest_ms) {
   for (int rays = 0; rays < kMostRays; ++rays) {
     const Vector normal = heading(line_deg + angle_deg);
     const double distance = dot(run, normal);
-    const Ray ray =
-        behaviour_.follow(line_.from, left_ms_, normal, distance, [&](const Segment& s) { return may_run(s); });
+    const Ray ray = behaviour_.follow(line_.from, left_ms_, normal, distance, HUGE_VAL,
+                                      [&](const Segment& s) { return may_run(s); });
     if (ray.time_ms >= to_beat_ms) break;
     if (ray.arrived && length(ray.at - line_.to) <= kLargestMiss * length(run)) {
       return {{ray.time_ms, dot(ray.present_at - line_.from, normal) / distance}, line_deg + angle_deg, true};
@@ -47,12 +47,12 @@ Tacking::Way Tacking::quickest(double guess_deg, double soonest_ms) {
 std::optional<Ray> Tacking::approach(double bearing_deg, double cells) {
   const Vector normal = heading(bearing_deg);
   bool is_near = false;
-  const Ray ray =
-      behaviour_.follow(line_.from, left_ms_, normal, dot(line_.to - line_.from, normal), [&](const Segment& stretch) {
-        if (!may_run(stretch)) return false;
-        is_near = length(stretch.to - line_.to) <= cells;
-        return !is_near;
-      });
+  const Ray ray = behaviour_.follow(line_.from, left_ms_, normal, dot(line_.to - line_.from, normal), 1,
+                                    [&](const Segment& stretch) {
+                                      if (!may_run(stretch)) return false;
+                                      is_near = length(stretch.to - line_.to) <= cells;
+                                      return !is_near;
+                                    });
   return is_near ? std::optional(ray) : std::nullopt;
 }
 

@@ -29,6 +29,17 @@ inline double length(Vector a) { return std::sqrt(dot(a, a)); }
 /// The unit vector at an angle clockwise from the top of the map.
 inline Vector heading(double degrees) { return {maths::sin_degrees(degrees), -maths::cos_degrees(degrees)}; }
 
+/// The same, from a table, for a whole number of equal parts of a turn.
+template <std::uint32_t Parts>
+Vector heading_of(std::uint32_t parts) {
+  static const auto all = [] {
+    std::array<Vector, Parts> headings;
+    for (std::uint32_t n = 0; n < Parts; ++n) headings[n] = heading(n * 360.0 / Parts);
+    return headings;
+  }();
+  return all[parts % Parts];
+}
+
 inline double bearing_of(Vector direction) { return maths::atan2_degrees(direction.x, -direction.y); }
 
 inline Vector centre_of(Point cell) { return {cell.x + 0.5, cell.y + 0.5}; }

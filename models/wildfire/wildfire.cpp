@@ -321,9 +321,10 @@ class Wildfire {
     return front.caught().embers;
   }
 
+  /// The tile's own come first, as they may leave it nothing to burn.
   void schedule_ignitions(const Tile<Wildfire>& tile, Front& front) const {
-    for (const int dy : {-kTileSide, 0, kTileSide}) {
-      for (const int dx : {-kTileSide, 0, kTileSide}) {
+    for (const int dy : {0, -kTileSide, kTileSide}) {
+      for (const int dx : {0, -kTileSide, kTileSide}) {
         const Point origin{tile.origin().x + dx, tile.origin().y + dy};
         const Square square{origin.x, origin.y, kTileSide};
         if (!habitable(square, tile.tick())) continue;
