@@ -6,7 +6,7 @@
 
 #include "cli/hold.hpp"
 #include "cli/operate.hpp"
-#include "data/raster_writer.hpp"
+#include "data/chunk_painter.hpp"
 #include "data/run_storage.hpp"
 #include "grid/reference.hpp"
 #include "grid/snapshot.hpp"
@@ -15,6 +15,7 @@
 #include "os/build.hpp"
 #include "os/process.hpp"
 #include "os/resources.hpp"
+#include "runtime/thread_pool.hpp"
 #include "scenario/input_log.hpp"
 
 namespace tickgrid::cli {
@@ -86,7 +87,8 @@ Tick export_scenario(const ExportArguments& arguments, scenario::Models models) 
   const grid::Window whole = whole_grid(model, arguments.step);
   const Tick last = cluster::ticks_to_run(scenario, arguments.ticks) - 1;
   data::RasterWriter writer(model, last, arguments.step, arguments.out);
-  grid::Reference grid(*scenario::model_with_inputs(scenario, arguments.inputs));
+  grid::Reference grid(*scenario::model_with_inputs(scenario, arguments.inputs),
+                       runtime::blocking_pool(os::usable_cores()));
   for (Tick tick = 0; tick <= last; ++tick) grid.step();
   for (const grid::Window& piece : pieces_of(whole, kPieceSide)) writer.add(grid.capture(piece).text());
   for (const grid::Window& piece : edge_windows(model, arguments.step)) writer.add_edge(grid.capture(piece).text());
@@ -128,14 +130,11 @@ Tick export_saved(const ExportArguments& arguments, scenario::Models models) {
   const data::Audit files(log, storage.folders());
   const auto kernel = storage.scenario().kernel->clone();
   data::RasterWriter writer(model, log.saved_tick(), arguments.step, arguments.out);
-  const std::vector<grid::Window> edge = edge_windows(model, arguments.step);
+  data::ChunkPainter painter(writer, kernel->schema(), whole, edge_windows(model, arguments.step));
   for (const protocol::CheckpointChunk& chunk : log.metadata().saved->chunks) {
-    if (chunk.ref.size == 0) continue;
-    const auto shard = grid::load_range(kernel->schema(), files.read(chunk.ref), chunk.range);
-    writer.add(grid::capture(shard->tiles(), kernel->schema(), whole).text());
-    for (const grid::Window& piece : edge)
-      writer.add_edge(grid::capture(shard->tiles(), kernel->schema(), piece).text());
+    if (chunk.ref.size > 0) painter.add(files.read(chunk.ref), chunk.range);
   }
+  painter.flush();
   writer.finish();
   return log.saved_tick();
 }

@@ -10,6 +10,7 @@ import sys
 import tempfile
 import time
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import datetime, timedelta
 
@@ -27,9 +28,10 @@ except ImportError:
 
 BLOCK = 256
 TURN_PATIENCE_S = 30
-EDGE_FOLLOWS = b"edge"  # It is shorter than any row.
+EDGE_FOLLOWS, SQUARE_FOLLOWS = b"edge", b"square"  # They are shorter than any row.
+CORES = len(os.sched_getaffinity(0))
 IN_MEMORY = "/vsimem/perimeter.geojson"
-OPTIONS = ["TILED=YES", "SPARSE_OK=YES", "COMPRESS=DEFLATE", "ZLEVEL=1", "BIGTIFF=IF_SAFER"]
+OPTIONS = ["TILED=YES", "SPARSE_OK=YES", "COMPRESS=DEFLATE", "ZLEVEL=1", "BIGTIFF=IF_SAFER", f"NUM_THREADS={CORES}"]
 
 
 def read_record(channel):
@@ -134,12 +136,31 @@ class Export:
             if rows[name].any():
                 block = self.read_block(raster, west, north)
                 block[y - north, x - west] = rows[name]
-                raster.GetRasterBand(1).WriteArray(block, west, north)
-                self.checksums[name][west, north] = zlib.crc32(block)
+                self.write_block(name, block, west, north)
         if self.outlined and self.drawn(rows[self.outlined["field"]]).any():
             self.outlined_blocks.add((west, north))
             if self.edge:
                 self.add_edge(rows)
+
+    def add_square(self, field: int, west: int, north: int, record: bytes) -> None:
+        name = list(self.fields)[field]
+        values = np.frombuffer(record, self.fields[name]["type"]).reshape(BLOCK, BLOCK)
+        values = values[: max(0, self.height - north), : max(0, self.width - west)]
+        if not values.any():
+            return
+        block = values.astype(gdal_array.GDALTypeCodeToNumericTypeCode(self.rasters[name].GetRasterBand(1).DataType))
+        if (west, north) in self.checksums[name]:
+            block.view("u1")[:] |= self.read_block(self.rasters[name], west, north).view("u1")
+        self.write_block(name, block, west, north)
+        if self.outlined and name == self.outlined["field"] and self.drawn(values).any():
+            self.outlined_blocks.add((west, north))
+            if self.edge:
+                y, x = np.nonzero(self.drawn(values))
+                self.add_edge({"x": x + west, "y": y + north, name: values[y, x]})
+
+    def write_block(self, name: str, block: np.ndarray, west: int, north: int) -> None:
+        self.rasters[name].GetRasterBand(1).WriteArray(block, west, north)
+        self.checksums[name][west, north] = zlib.crc32(block)
 
     def read_block(self, raster, west, north):
         return raster.ReadAsArray(west, north, min(BLOCK, self.width - west), min(BLOCK, self.height - north))
@@ -151,22 +172,22 @@ class Export:
         """A layer with a polygon around each patch."""
         source = ogr.GetDriverByName("Memory").CreateDataSource("")
         layer = source.CreateLayer("patches", self.crs, ogr.wkbPolygon)
-        if self.outlined_blocks:
-            xs, ys = zip(*self.outlined_blocks)
-            box = [
-                min(xs),
-                min(ys),
-                min(max(xs) + BLOCK, self.width) - min(xs),
-                min(max(ys) + BLOCK, self.height) - min(ys),
-            ]
-            values = gdal.Translate("", self.rasters[self.outlined["field"]], format="VRT", srcWin=box)
-            mask = gdal.GetDriverByName("MEM").Create("", box[2], box[3], 1, gdal.GDT_Byte)
-            mask.SetGeoTransform(values.GetGeoTransform())
-            for north in range(0, box[3], BLOCK):
-                strip = values.ReadAsArray(0, north, box[2], min(BLOCK, box[3] - north))
-                mask.GetRasterBand(1).WriteArray(self.drawn(strip).astype("u1"), 0, north)
+        for blocks in groups_that_touch(self.outlined_blocks):
+            mask = self.mask_of(blocks)
             gdal.Polygonize(mask.GetRasterBand(1), mask.GetRasterBand(1), layer, -1)
         return source, layer
+
+    def mask_of(self, blocks: list[tuple[int, int]]) -> gdal.Dataset:
+        """The smallest raster that holds these blocks, with 1 where they are outlined."""
+        xs, ys = zip(*blocks)
+        west, north = min(xs), min(ys)
+        mask = gdal.GetDriverByName("MEM").Create("", max(xs) + BLOCK - west, max(ys) + BLOCK - north, 1, gdal.GDT_Byte)
+        west_m, side_m, _, north_m, *_ = self.geotransform
+        mask.SetGeoTransform((west_m + west * side_m, side_m, 0, north_m - north * side_m, 0, -side_m))
+        for x, y in blocks:
+            values = self.read_block(self.rasters[self.outlined["field"]], x, y)
+            mask.GetRasterBand(1).WriteArray(self.drawn(values).astype("u1"), x - west, y - north)
+        return mask
 
     def write_perimeter(self):
         _source, patches = self.outlines()
@@ -203,10 +224,32 @@ class Export:
 
     def read_back(self, name):
         """GDAL tells nobody of a write that fails while it closes a file, and a block that is missing reads as empty."""
-        raster = gdal.Open(os.path.join(self.folder, name + ".tif"))
-        checksums = {corner: zlib.crc32(self.read_block(raster, *corner)) for corner in self.checksums[name]}
-        if checksums != self.checksums[name] or raster.GetMetadataItem("tick") != str(self.tick):
+        path, written = os.path.join(self.folder, name + ".tif"), list(self.checksums[name].items())
+        parts = min(CORES, len(written) // 16 + 1)
+
+        def holds(part: int) -> bool:
+            raster = gdal.Open(path)
+            same = all(zlib.crc32(self.read_block(raster, *corner)) == crc for corner, crc in written[part::parts])
+            return same and raster.GetMetadataItem("tick") == str(self.tick)
+
+        with ThreadPoolExecutor(parts) as pool:
+            is_whole = all(pool.map(holds, range(parts)))
+        if not is_whole:
             raise OSError(f"{name}.tif does not hold what was written to it")
+
+
+def groups_that_touch(blocks: set[tuple[int, int]]) -> list[list[tuple[int, int]]]:
+    """No patch spans two of them, so the land between need not be searched."""
+    groups, left = [], set(blocks)
+    for first in sorted(blocks, key=lambda corner: corner[::-1]):
+        if first in left:
+            left.remove(first)
+            groups.append(group := [first])
+            for x, y in group:
+                beside = sorted(left & {(x - BLOCK, y), (x + BLOCK, y), (x, y - BLOCK), (x, y + BLOCK)})
+                left.difference_update(beside)
+                group += beside
+    return groups
 
 
 def sync(path):
@@ -242,7 +285,9 @@ def main(tick, step):
     with os.fdopen(3, "rb") as channel, tempfile.TemporaryDirectory(prefix=".unfinished-", dir=".") as drafts:
         export = Export(json.loads(read_record(channel)), int(tick), int(step), drafts)
         while record := read_record(channel):
-            if record != EDGE_FOLLOWS:
+            if record == SQUARE_FOLLOWS:
+                export.add_square(*struct.unpack("<3I", read_record(channel)), read_record(channel))
+            elif record != EDGE_FOLLOWS:
                 export.add(record)
             elif (rows := read_record(channel)) and export.edge:
                 export.add_edge(np.frombuffer(rows, export.row_type))
