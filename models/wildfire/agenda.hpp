@@ -22,18 +22,15 @@ class Agenda {
   }
 
   /// Whether a firm path is due at the cell before that time.
-  bool is_beaten(Point cell, Milliseconds due_ms) {
-    const std::uint32_t first = first_to(cell);
-    return first != 0 && letters_[first].path.due_ms < due_ms;
-  }
+  bool is_beaten(Point cell, Milliseconds due_ms) { return first_to(cell).due_ms < due_ms; }
 
   void add(const Letter& letter) {
     const bool is_firm = letter.path.is_firm();
     const auto number = std::uint32_t(letters_.size());
     if (is_firm) {
-      std::uint32_t& first = first_to(letter.to);
-      if (first != 0 && rank(letters_[first].path) <= rank(letter.path)) return;
-      first = number;
+      First& first = first_to(letter.to);
+      if (first.due_ms <= letter.path.due_ms && rank(letters_[first.number].path) <= rank(letter.path)) return;
+      first = {letter.path.due_ms, number};
     }
     letters_.push_back(letter);
     heap_.push(std::uint64_t{letter.path.due_ms} << 32 | (is_firm ? kFirm : 0) | number);
@@ -57,8 +54,8 @@ class Agenda {
       heap_.pop();
       const Letter& letter = letters_[entry % kFirm];
       if (entry < kFirm) return letter;
-      if (first_to(letter.to) != entry % kFirm) continue;
-      first_to(letter.to) = 0;
+      if (first_to(letter.to).number != entry % kFirm) continue;
+      first_to(letter.to) = {};
       return letter;
     }
   }
@@ -66,13 +63,18 @@ class Agenda {
  private:
   static constexpr std::uint32_t kFirm = 1U << 31;
 
+  struct First {
+    Milliseconds due_ms = kNeverMs;
+    std::uint32_t number = 0;
+  };
+
   using Rank = std::tuple<Milliseconds, Milliseconds, int, int, Course, std::uint32_t, std::uint32_t>;
   static Rank rank(const Path& p) { return {p.due_ms, p.left_ms, p.from_y, p.from_x, p.course, p.bearing, p.progress}; }
-  std::uint32_t& first_to(Point cell) { return first_to_[(cell.y - corner_.y) * Halo::kSide + cell.x - corner_.x]; }
+  First& first_to(Point cell) { return first_to_[(cell.y - corner_.y) * Halo::kSide + cell.x - corner_.x]; }
 
   Point corner_;
-  std::vector<Letter> letters_;          ///< numbered from 1
-  std::vector<std::uint32_t> first_to_;  ///< the number of the first firm path to each cell, or 0
+  std::vector<Letter> letters_;  ///< numbered from 1
+  std::vector<First> first_to_;  ///< the first firm path to each cell
   std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> heap_;
   std::vector<Letter> steps_;
   std::size_t next_step_ = 0;

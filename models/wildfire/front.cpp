@@ -109,6 +109,7 @@ void Front::enter_period(Milliseconds from_ms) {
 /// this tick at most, as the cell's own tile sends what has become of it.
 void Front::receive(std::span<const Waiting> paths) {
   for (const Waiting& waiting : paths) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&waiting) + 2048);
     const Point cell{origin_.x + waiting.column, origin_.y + waiting.row};
     if (!awaits_fire(cell)) continue;
     const bool stays = waiting.path.due_ms >= tick_ends_ms_ && !weather_changes_ && !waiting.path.is_ember();
@@ -205,6 +206,18 @@ void Front::advance() {
   }
 }
 
+/// Each waiting path is then timed again, and most new ones must be settled. The weights are in
+/// journal/wildfire-cost.md.
+double Front::cost_of_new_weather() const {
+  constexpr double kOfTile = 12;
+  constexpr double kOfSettling = 4;
+  constexpr double kOfWaiting = 0.02;
+  constexpr double kSettledShare = 0.4;
+  const auto waiting = double(waiting_.size());
+  const double now = kOfTile + released_ + kOfSettling * settled_ + kOfWaiting * waiting;
+  return weather_changes_ ? 1 : (kOfTile + released_ * (1 + kOfSettling * kSettledShare) + waiting) / now;
+}
+
 /// The tile's own paths are followed even to cells that have burnt in its halo, where the fire may not be the true one.
 void Front::follow_paths(Milliseconds until_ms) {
   while (const std::optional<Letter> next = due_.take_before(until_ms)) {
@@ -241,6 +254,7 @@ void Front::offer(Point cell, Vector from, Milliseconds left_ms, const Letter& p
 
 /// Times a path whose hold has ended.
 void Front::release(Letter letter) {
+  ++released_;
   const Segment line = line_of(letter);
   if (firebreaks_.block(line)) return;
   Path& path = letter.path;
@@ -287,6 +301,7 @@ void Front::time_again(Letter letter) {
 
 /// Finds the quickest way for a path, from its start, and sends it on with the time that this takes.
 void Front::settle(Letter letter) {
+  ++settled_;
   const Segment line = line_of(letter);
   Path& path = letter.path;
   Tacking::Way way =

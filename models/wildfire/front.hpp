@@ -59,6 +59,8 @@ class Front {
   void advance();
 
   const Catch& caught() const { return caught_; }
+  /// How many times as long a step like this one would take just after a change of weather.
+  double cost_of_new_weather() const;
 
  private:
   struct Trail {
@@ -89,15 +91,15 @@ class Front {
   bool is_near_new_firebreak(Point cell) const;
   void land(Letter ember);
   bool can_ever_burn(Point cell);
-  void offer(Point cell, Vector from, Milliseconds left_ms, const Letter& parent);
+  [[gnu::always_inline]] inline void offer(Point cell, Vector from, Milliseconds left_ms, const Letter& parent);
   Milliseconds after_steps(std::int64_t steps) const;
-  void release(Letter letter);
+  [[gnu::always_inline]] inline void release(Letter letter);
   Path timed(Path path, Timing timing) const;
   std::uint32_t guess_bearing(const Segment& line, Milliseconds left_ms, std::optional<std::uint32_t> like);
   void time_again(Letter letter);
   void settle(Letter letter);
   enum class Queue : std::uint8_t { any, steps };
-  void route(Letter letter, Queue queue = Queue::any);
+  [[gnu::always_inline]] inline void route(Letter letter, Queue queue = Queue::any);
   void record(Point cell, Phase phase, Milliseconds at_ms, double intensity_kw_m);
   double intensity_of(const Letter& letter);
   void catch_fire(const Letter& letter);
@@ -138,6 +140,8 @@ class Front {
   std::vector<Letter>& letters_;
   std::vector<Waiting>& waiting_;
   Catch caught_;
+  std::uint32_t released_ = 0;
+  std::uint32_t settled_ = 0;
 };
 
 }  // namespace tickgrid::models::fire

@@ -37,6 +37,13 @@ class Halo {
             beyond == Beyond::y || beyond == Beyond::both ? across_farthest_border(to.y) : to.y};
   }
 
+  /// How many steps the cell lies from the tile that is told of it.
+  static std::uint32_t depth_of(Address address) {
+    const auto along = [](std::uint32_t at) { return std::min(at % kTileSide + 1, kTileSide - at % kTileSide); };
+    return std::max(address.beyond != Beyond::y ? along(address.to.x) : 0,
+                    address.beyond != Beyond::x ? along(address.to.y) : 0);
+  }
+
   static Point corner_of(Point origin) { return {origin.x - kWidth, origin.y - kWidth}; }
   /// Those of the tile itself.
   static Mask burnt_cells(std::span<const Row> rows) {

@@ -23,7 +23,9 @@ struct Haze {
   static constexpr int kLeastSpacing = 4;
   /// Along each side.
   static constexpr int kMostNodes = kTileSide / kLeastSpacing + 4;
-  using Row = std::array<std::uint16_t, kTileSide>;
+  /// So many cells side by side are painted at once.
+  static constexpr int kRun = 16;
+  using Run = std::array<float, kRun>;
 
   /// How the nodes lie along x or y.
   struct Axis {
@@ -51,41 +53,57 @@ struct Haze {
            std::ranges::count(ug_m3, 0.0F) == 0;
   }
 
-  /// Calls use(row, values) for each selected row. Inline, so that it is compiled for each instruction set.
+  /// Calls use(row, first_column, run) for each run that has a selected cell. A cell shows the whole part of its value.
+  /// Inline, so that it is compiled for each instruction set.
   void paint(Selection cells, auto&& use) const {
-    const int west = std::countr_zero(cells.columns);
-    const int east = ug_m3.empty() ? 0 : std::min<int>(kTileSide - std::countl_zero(cells.columns), across.cells);
     std::array<Blend, kTileSide> blends;
-    for (int c = west; c < east; ++c) blends[c] = across.blend(c);
-    std::array<Line, kMostNodes + 1> lines;
-    int lines_done = 0;
-    for_each_column(cells.rows, [&](int r) {
-      Row values{};
-      if (west < east && r < down.cells) {
-        const auto [first, weights] = down.blend(r);
+    const int rows = ug_m3.empty() ? 0 : down.cells;
+    if (rows > 0) for_each_column(cells.rows, [&](int r) { blends[r] = down.blend(r); });
+    for (int west = 0; west < kTileSide; west += kRun) {
+      if (std::uint16_t(cells.columns >> west) == 0) continue;
+      const Weights along = rows > 0 ? weights_from(west) : Weights{};
+      std::array<Run, kMostNodes + 1> lines;
+      int lines_done = 0;
+      for_each_column(cells.rows, [&](int r) {
+        if (r >= rows) return use(r, west, Run{});
+        const auto& [first, weights] = blends[r];
         for (lines_done = std::max(lines_done, first); lines_done < first + 3; ++lines_done)
-          blend_along(std::min(lines_done, down.nodes - 1), std::span(blends).first(east), west, lines[lines_done]);
-        const Line* near = &lines[first];
-        for (int c = west; c < east; ++c) {
-          const float blended = near[0][c] * weights[0] + near[1][c] * weights[1] + near[2][c] * weights[2];
-          // NOLINTNEXTLINE(bugprone-incorrect-roundings): it is never negative, and lround would not be vectorised
-          values[c] = std::uint16_t(std::int32_t(blended + 0.5F));
-        }
-      }
-      use(r, values);
-    });
+          lines[lines_done] = blended(std::min(lines_done, down.nodes - 1), along);
+        const Run* near = &lines[first];
+        Run values;
+#pragma GCC unroll 4
+        for (int c = 0; c < kRun; ++c)
+          values[c] = near[0][c] * weights[0] + near[1][c] * weights[1] + near[2][c] * weights[2] + 0.5F;
+        use(r, west, values);
+      });
+    }
   }
 
  private:
-  using Line = std::array<float, kTileSide>;
+  /// What some nodes in a row have of each cell of a run.
+  struct Weights {
+    int first = 0;
+    int end = 0;
+    std::array<Run, kRun / kLeastSpacing + 3> of_node = {};
+  };
 
-  void blend_along(int row, std::span<const Blend> blends, std::size_t west, Line& line) const {
-    std::array<float, kMostNodes + 1> nodes{};
-    std::ranges::copy(ug_m3.subspan(std::size_t(row) * across.nodes, across.nodes), nodes.begin());
-    for (std::size_t c = west; c < blends.size(); ++c) {
-      const auto& [first, weights] = blends[c];
-      line[c] = nodes[first] * weights[0] + nodes[first + 1] * weights[1] + nodes[first + 2] * weights[2];
+  Weights weights_from(int west) const {
+    Weights along{across.blend(west).first, std::min<int>(across.blend(west + kRun - 1).first + 3, across.nodes)};
+    for (int c = 0; c < std::min(kRun, across.cells - west); ++c) {
+      const Blend blend = across.blend(west + c);
+      for (int n = 0; n < 3; ++n) along.of_node[blend.first - along.first + n][c] = blend.weights[n];
     }
+    return along;
+  }
+
+  Run blended(int row, const Weights& along) const {
+    Run line{};
+    for (int node = along.first; node < along.end; ++node) {
+      const float value = ug_m3[row * across.nodes + node];
+#pragma GCC unroll 4
+      for (int c = 0; c < kRun; ++c) line[c] += value * along.of_node[node - along.first][c];
+    }
+    return line;
   }
 };
 

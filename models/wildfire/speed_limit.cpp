@@ -57,6 +57,11 @@ SpeedLimit::SpeedLimit(const Setup& setup, const Options& options, const Landsca
     }
   }
   if (longest_tick_ms(worst.speed_m_s) < options.tick_ms) refuse_tick(setup.settings["tick_s"], worst);
+
+  double most_m_s = 0;
+  for (const auto& [moisture_pct, wind_m_s] : strongest_winds(weather, kNeverMs))
+    most_m_s = std::max(most_m_s, fastest_m_s(moisture_pct, weather.strongest_wind_m_s()));
+  most_steps_in_tick_ = std::min(options.tick_ms / step_ms(most_m_s) + 1, Halo::kWidth);
 }
 
 void SpeedLimit::refuse_tick(const Settings& tick_s, Fastest fire) const {
@@ -81,12 +86,16 @@ Milliseconds SpeedLimit::step_ms(const Period& period) {
   if (steps_ms_.size() > kMostPeriods) forget();
   Milliseconds& known_ms = steps_ms_[period.start_ms];
   if (known_ms != 0) return known_ms;
-  double fastest_m_s = 0;
+  return known_ms = step_ms(fastest_m_s(period.moisture_pct, length(period.wind_m_s)));
+}
+
+double SpeedLimit::fastest_m_s(const ByClass& moisture_pct, double wind_m_s) const {
+  double most_m_s = 0;
   for (const Ground ground : grounds_) {
-    const FuelBed bed(*find_fuel_model(ground.fuel), period.moisture_pct);
-    fastest_m_s = std::max(fastest_m_s, head_m_s(options_, ground, bed, length(period.wind_m_s)));
+    const FuelBed bed(*find_fuel_model(ground.fuel), moisture_pct);
+    most_m_s = std::max(most_m_s, head_m_s(options_, ground, bed, wind_m_s));
   }
-  return known_ms = step_ms(fastest_m_s);
+  return most_m_s;
 }
 
 Milliseconds SpeedLimit::least_step_ms(const Weather& weather, Tick tick) {
@@ -98,12 +107,12 @@ Milliseconds SpeedLimit::least_step_ms(const Weather& weather, Tick tick) {
   return least_ms;
 }
 
-Milliseconds SpeedLimit::step_ms(double fastest_m_s) const {
-  const double top_cells_ms = kCatchUp * fastest_m_s / options_.cell_m / 1000;
+Milliseconds SpeedLimit::step_ms(double fire_m_s) const {
+  const double top_cells_ms = kCatchUp * fire_m_s / options_.cell_m / 1000;
   const double longest_ms = std::ceil(options_.embers.longest_delay_s * 1000 / kMostSteps);
   return Milliseconds(top_cells_ms > 0 ? std::clamp(1 / top_cells_ms, 1.0, longest_ms) : longest_ms);
 }
 
-Milliseconds SpeedLimit::longest_tick_ms(double fastest_m_s) const { return Halo::kWidth * step_ms(fastest_m_s); }
+Milliseconds SpeedLimit::longest_tick_ms(double fire_m_s) const { return Halo::kWidth * step_ms(fire_m_s); }
 
 }  // namespace tickgrid::models::fire

@@ -27,6 +27,8 @@ class SpeedLimit {
   /// How long the top speed takes for a step to any of a cell's eight neighbours.
   Milliseconds step_ms(const Period& period);
   Milliseconds least_step_ms(const Weather& weather, Tick tick);
+  /// In any weather that the run can have, but no more than a halo's width.
+  std::uint32_t most_steps_in_tick() const { return most_steps_in_tick_; }
   /// Must be called when a period is added or changed.
   void forget() { steps_ms_.clear(); }
 
@@ -36,13 +38,15 @@ class SpeedLimit {
     double speed_m_s = 0;
   };
 
-  Milliseconds step_ms(double fastest_m_s) const;
-  Milliseconds longest_tick_ms(double fastest_m_s) const;
+  double fastest_m_s(const ByClass& moisture_pct, double wind_m_s) const;
+  Milliseconds step_ms(double fire_m_s) const;
+  Milliseconds longest_tick_ms(double fire_m_s) const;
   void refuse_tick(const Settings& tick_s, Fastest fire) const;
 
   Options options_;
   std::vector<Ground> grounds_;
   double strongest_live_wind_m_s_;
+  std::uint32_t most_steps_in_tick_ = Halo::kWidth;
   std::unordered_map<Milliseconds, Milliseconds> steps_ms_;  ///< by the periods' starts
 };
 

@@ -21,22 +21,10 @@ Georeference divided_into_cells(Georeference place, double cell_m) {
   return place;
 }
 
-/// The cells of a row whose value is at least `least`.
-template <class T>
-std::uint64_t at_least(const std::array<T, kTileSide>& row, T least) {
-  std::array<char, kTileSide> flags;
-  for (int c = 0; c < kTileSide; ++c) flags[c] = char(row[c] >= least ? -1 : 0);
-  std::uint64_t cells = 0;
-  for (int c = 0; c < kTileSide; c += sizeof(__m128i)) {
-    __m128i some;
-    simd::load(&flags[c], some);
-    cells |= std::uint64_t(_mm_movemask_epi8(some)) << c;
-  }
-  return cells;
-}
-
 void paint_pm25(std::span<const std::byte> memo, Selection cells, Plane<std::uint16_t>& values) {
-  Memo::read(memo).haze.paint(cells, [&](int r, const Haze::Row& row) { values[r] = row; });
+  Memo::read(memo).haze.paint(cells, [&](int r, int west, const Haze::Run& run) {
+    for (int c = 0; c < Haze::kRun; ++c) values[r][west + c] = std::uint16_t(std::int32_t(run[c]));
+  });
 }
 
 class Wildfire {
@@ -111,7 +99,7 @@ class Wildfire {
             .edge = landscape.edge(grid_)};
   }
 
-  void step(Tile<Wildfire>& tile) {
+  void step(Tile<Wildfire>& tile, auto vectors) {
     Memo memo = Memo::read(tile.memo());
     smoke_.begin(tile.origin(), options_.start_of(tile.tick()), weather_, memo.air_ug);
     const bool hears_of_fire = take_in_smoke(tile) || ignites(tile.square(), tile.tick());
@@ -127,8 +115,7 @@ class Wildfire {
     memo.alight = burning_.cells();
     blow(tile, memo);
 
-    mark_active(tile.active(), memo);
-    tile.add(kCells, count(tile.active()));
+    tile.add(kCells, mark_active(tile.active(), memo, vectors));
     tile.add(kBurntCells, memo.burnt_cells);
     tile.add(kBurningCells, memo.alight.size());
     tile.add(kEmbers, embers);
@@ -255,12 +242,12 @@ class Wildfire {
     cells.pm25_ug_m3 = {};
     if (tile.was_blank_from(&Cells::phase)) return;
     begin_fire(tile, memo);
-    Mask alight;
+    Mask alight{};
     for (int r = 0; r < kTileSide; ++r) {
-      alight[r] = at_least<std::uint8_t>(cells.phase[r], kSmouldering);
-      for_each_column(at_least<std::uint8_t>(cells.phase[r], kBurnt), [&](int c) {
-        halo_.burn({tile.origin().x + c, tile.origin().y + r});
-      });
+      for (int c = 0; c < kTileSide; ++c) {
+        if (cells.phase[r][c] != kUnburnt) halo_.burn({tile.origin().x + c, tile.origin().y + r});
+        alight[r] |= std::uint64_t{cells.phase[r][c] >= kSmouldering} << c;
+      }
     }
     burning_.begin({});
     set_alight(tile, alight);
@@ -280,10 +267,13 @@ class Wildfire {
     }
   }
 
-  static void send_to_halos(Tile<Wildfire>& tile, Point cell, auto message) {
+  template <class T>
+  static void send_to_halos(Tile<Wildfire>& tile, Point cell, const T& message, std::uint32_t deepest = Halo::kWidth) {
     for (const auto [to, beyond] : Halo::addresses_of(cell)) {
-      message.beyond = beyond;
-      tile.send(to, std::bit_cast<Message>(message));
+      if (Halo::depth_of({to, beyond}) > deepest) continue;
+      // Setting the field of a copy would make the processor wait for that write.
+      const auto mark = std::bit_cast<simd::Sse2::Lanes>(T{.beyond = beyond});
+      tile.send(to, std::bit_cast<Message>(std::bit_cast<simd::Sse2::Lanes>(message) | mark));
     }
   }
 
@@ -313,12 +303,20 @@ class Wildfire {
     for (const Letter& letter : paths_.letters) {
       if (std::max(letter.to.x - origin.x, letter.to.y - origin.y) >= kTileSide)
         tile.send(letter.to, std::bit_cast<Message>(letter.path));
-      send_to_halos(tile, letter.to, letter.path);
+      send_to_halos(tile, letter.to, letter.path, speed_limit_.most_steps_in_tick());
     }
+    if (weather_will_change(tile.tick())) tile.expect_cost(front.cost_of_new_weather());
     memo.waiting = paths_.waiting;
     note_burnt(tile, burnt_before, memo);
     set_alight(tile, front.caught().cells);
     return front.caught().embers;
+  }
+
+  /// Soon enough that the balancer should prepare for it.
+  bool weather_will_change(Tick tick) const {
+    constexpr Tick kForesight = 100;
+    const Tick next = weather_.next_line_ms(options_.start_of(tick)) / options_.tick_ms;
+    return next <= tick + kForesight && next < ticks_;
   }
 
   /// The tile's own come first, as they may leave it nothing to burn.
@@ -368,12 +366,25 @@ class Wildfire {
     }
   }
 
-  /// The cells that have burnt, or show smoke.
-  static void mark_active(Mask& active, const Memo& memo) {
-    if (memo.burnt_cells == kTileCells || memo.haze.covers_every_cell()) return active.fill(UINT64_MAX);
+  /// The cells that have burnt, or show smoke. Returns how many they are.
+  template <class Vectors>
+  static int mark_active(Mask& active, const Memo& memo, Vectors /*vectors*/) {
+    if (memo.burnt_cells == kTileCells || memo.haze.covers_every_cell()) {
+      active.fill(UINT64_MAX);
+      return kTileCells;
+    }
     active = memo.unburnt.empty() ? Mask{} : Halo::burnt_cells(memo.unburnt);
-    if (memo.haze.ug_m3.empty()) return;
-    memo.haze.paint({}, [&](int r, const Haze::Row& row) { active[r] |= at_least<std::uint16_t>(row, 1); });
+    if (memo.haze.ug_m3.empty()) return int(memo.burnt_cells);
+    memo.haze.paint({}, [&](int r, int west, const Haze::Run& run) {
+      std::uint64_t clear = 0;
+      for (int c = 0; c < Haze::kRun; c += Vectors::kLanes) {
+        typename Vectors::Lanes bits;  // Those of positive floats are in their order.
+        simd::load(&run[c], bits);
+        clear |= Vectors::below(bits, std::bit_cast<std::uint32_t>(1.0F)) << c;
+      }
+      active[r] |= std::uint64_t{std::uint16_t(~clear)} << west;
+    });
+    return count(active);
   }
 
   Tick ticks_;

@@ -99,8 +99,8 @@ class Fire {
     return tally_.totals.at(std::ranges::find(totals, name, &Total::name) - totals.begin());
   }
 
-  std::vector<Cell> cells() const {
-    const Bytes rows = grid_.capture({{0, 0, kMapSide, kMapSide}});
+  std::vector<Cell> cells(const Window& window = {{0, 0, kMapSide, kMapSide}}) const {
+    const Bytes rows = grid_.capture(window);
     std::vector<Cell> all;
     for (const std::byte* row = rows.data(); row != rows.data() + rows.size();
          row += row_bytes(scenario_.kernel->schema())) {
@@ -464,6 +464,62 @@ TEST(Wildfire, EveryMicrogramOfSmokeIsAccountedFor) {
   EXPECT_GT(dropped, airborne / 10);
 }
 
+/// A fire in the middle of 700 cells, whose smoke soon crosses districts and leaves the landscape.
+Scenario smoky_fire(double cell_m, double tick_s) {
+  const std::string text = fmt::format(
+      "model = 'wildfire'\nseed = 1\nticks = 999\n[wildfire]\ncell_m = {}\ntick_s = {}\nembers.per_hectare = 0\n"
+      "smoke.mixing_height_m = 10\nignitions = [{{ x = 350, y = 350, radius_m = {} }}]\n"
+      "landscape = {{ generate = 'uniform', fuel = 8, side_m = {} }}\n"
+      "weather = {{ wind_m_s = 2, wind_from_deg = 200, {} }}",
+      cell_m, tick_s, 40 * cell_m, 700 * cell_m, kMoistureKeys);
+  return read_scenario("fire.toml", text, bundled(), {});
+}
+
+constexpr std::array kEverySpacingOfNodes{std::pair{1., 10.}, {2., 10.}, {4., 10.}, {10., 30.}, {30., 60.}};
+
+TEST(Wildfire, NoSmokeIsLostBetweenDistrictsInTheStrongestWinds) {
+  for (const auto& [cell_m, tick_s] : kEverySpacingOfNodes) {
+    Fire fire(smoky_fire(cell_m, tick_s));
+    u64 airborne = 0;
+    for (int tick = 0; tick < 120; ++tick) {
+      if (tick % 5 == 0) fire.input(wind_input(tick % 15 == 10 ? 30 : tick % 4, tick * 47 % 360));
+      fire.run(1);
+      airborne += fire.total("smoke_emitted_ug") - fire.total("smoke_settled_ug") - fire.total("smoke_dropped_ug");
+      ASSERT_EQ(fire.total("smoke_airborne_ug"), airborne) << cell_m << " m, tick " << tick;
+    }
+    EXPECT_GT(airborne, 0);
+  }
+}
+
+TEST(Wildfire, SmokeIsPaintedAlikeHoweverItIsRead) {
+  for (const auto& [cell_m, tick_s] : kEverySpacingOfNodes) {
+    Fire fire(smoky_fire(cell_m, tick_s));
+    std::map<Place, int> whole;
+    for (const Cell& cell : fire.run(12).cells()) {
+      ASSERT_TRUE(cell.pm25 > 0 || cell.fire > 0);
+      if (int(cell.at.x + kMiddle) % 23 == 5 && int(cell.at.y + kMiddle) % 23 == 9)
+        whole[{cell.at.x, cell.at.y}] = cell.pm25;
+    }
+    std::map<Place, int> sampled;
+    for (const Cell& cell : fire.cells({{5, 9, 999, 999}, 23})) sampled[{cell.at.x, cell.at.y}] = cell.pm25;
+    EXPECT_GT(whole.size(), 15);
+    EXPECT_EQ(sampled, whole) << cell_m;
+  }
+}
+
+TEST(Wildfire, AFrontExpectsToCostMoreOnlyBeforeAChangeOfWeather) {
+  const Scenario scenario =
+      Plan{.weather_csv = kCsvHeadings + std::string("0,3,270,4,5,6,30,60\n0.5,3,200,4,5,6,30,60\n")}.scenario();
+  const auto shard = Shard::create(scenario.kernel->schema(), 1);
+  const auto stepper = ShardStepper::create(shard, [now = Instant()]() mutable { return now += Duration(1000); });
+  for (Tick tick = 0; tick < 200; ++tick) {
+    step_and_wait(*stepper, {tick, scenario.kernel});
+    u64 foreseen_ns = 0;
+    shard->tiles().for_each(kAllKeys, [&](const TileRecord& tile) { foreseen_ns += tile.foreseen_ns; });
+    ASSERT_EQ(foreseen_ns > 0, tick >= 80 && tick < 180) << tick;
+  }
+}
+
 TEST(Wildfire, SmokeTravelsWithTheWindAndTheCellsHoldItsMass) {
   // Only one cell burns, as the fuel is soaked straight after.
   Fire fire({.more = "smoke = { threshold_ug_m3 = 1, mixing_height_m = 10, half_life_s = 1e12 }",
@@ -735,9 +791,9 @@ TEST(Wildfire, AFireThatStandsStillNeverReadsTheOldWindsAgain) {
       step_and_wait(*stepper, {tick, tick <= kDusk + 100 || tick >= kDawn ? truth : at_night});
     }
     EXPECT_GT(shard->tiles().sum().cells, cells_at_dawn);
-    return shard->tiles().sum();
+    return std::string(capture(shard->tiles(), truth->schema(), {{0, 0, kMapSide, kMapSide}}).text());
   };
-  EXPECT_EQ(morning(model_with_day_wind(0)), morning(truth));
+  EXPECT_TRUE(morning(model_with_day_wind(0)) == morning(truth));
 }
 
 /// In the morning, trails reach back to the day before. They must not read each wind of the night.
