@@ -30,6 +30,15 @@ std::uint64_t Patch::sum_ug() const {
   return sum;
 }
 
+bool Patch::is_clear() const {
+  for (std::int64_t y = nodes.north; y <= nodes.south; ++y) {
+    for (std::int64_t x = nodes.west; x <= nodes.east; ++x) {
+      if (at(x, y) != 0) return false;
+    }
+  }
+  return true;
+}
+
 AirGrid::AirGrid(const Options& options, const Georeference& grid, double variance_m2, double most_variance)
     : cell_m_(options.cell_m),
       tick_ms_(options.tick_ms),
@@ -98,7 +107,7 @@ std::uint32_t AirGrid::keeper_of(std::int64_t district, const Axis& axis) const 
 
 void AirGrid::tell_painters(const Patch& patch, std::uint32_t least_level, std::vector<Sent>& sent) {
   const Bounds& nodes = patch.nodes;
-  levels_.resize((nodes.east - nodes.west + 1) * (nodes.south - nodes.north + 1));
+  levels_.resize(patch.size());
   std::uint32_t* next = levels_.data();
   std::uint32_t any = 0;
   for (std::int64_t y = nodes.north; y <= nodes.south; ++y) {

@@ -29,7 +29,9 @@ struct Patch {
   }
   /// It may be left with no nodes.
   Patch within(Bounds bounds) const;
+  std::int64_t size() const { return (nodes.east - nodes.west + 1) * (nodes.south - nodes.north + 1); }
   std::uint64_t sum_ug() const;
+  bool is_clear() const;
 };
 
 struct Sent {

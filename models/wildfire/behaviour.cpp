@@ -17,7 +17,7 @@ constexpr double kKjM2InOneBtuFt2 = 11.356527;
 /// One coordinate of a walk along a line through the plots. Progress runs from 0 to 1.
 struct Axis {
   Axis(double from, double to) : plot(floor_of(from)), step(to > from ? 1 : -1) {
-    if (to == from) return;
+    if (floor_of(to) == plot) return;
     stride = 1 / std::abs(to - from);
     next_border = std::abs(double(plot + (to > from ? 1 : 0)) - from) * stride;
   }
@@ -135,7 +135,7 @@ std::optional<Timing> Behaviour::walk(const Segment& line, double at_ms, double 
   Axis y(in_plots(line.from.y), in_plots(line.to.y));
   Timing timing{at_ms, progress};
   for (double done = 0;;) {
-    const double until = std::min({x.next_border, y.next_border, 1.0});
+    const double until = std::min(std::min(x.next_border, y.next_border), 1.0);
     const Ground ground = landscape_.at(x.plot, y.plot);
     if (!burns(ground)) return std::nullopt;
     if (const double from = std::max(done, progress); until > from) {
@@ -224,7 +224,8 @@ Ray Behaviour::follow(Vector from, double left_ms, Vector normal, double distanc
     const double down_ms = y.until_border_ms(plots.y);
     const double arrives_ms = std::max(0.0, distance - dot(ray.at - from, normal)) / dot(velocity, normal);
     const double stretch_ms = longest_stretch / (std::abs(velocity.x) + std::abs(velocity.y));
-    const double step_ms = std::min({end_ms - ray.time_ms, across_ms, down_ms, arrives_ms, stretch_ms});
+    const double step_ms =
+        std::min(std::min(std::min(across_ms, down_ms), std::min(arrives_ms, stretch_ms)), end_ms - ray.time_ms);
 
     ray.at = ray.at + velocity * step_ms;
     ray.radius += radius * step_ms;

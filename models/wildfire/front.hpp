@@ -85,7 +85,7 @@ class Front {
   bool awaits_fire(Point cell) const { return halo_.is_unburnt(cell); }
   void enter_period(Milliseconds from_ms);
   bool passes_new_firebreaks(Letter& letter) const;
-  void take_up(Letter letter);
+  [[gnu::always_inline]] inline void take_up(Letter letter);
   void light(const Ignition& ignition, Point origin);
   void follow_paths(Milliseconds until_ms);
   bool is_near_new_firebreak(Point cell) const;

@@ -127,6 +127,10 @@ void Smoke::thin_and_divide() {
   for (std::int64_t row = 1; row < side - 1; ++row) {
     for (std::int64_t column = 1; column < side - 1; ++column) {
       const std::uint64_t mass_ug = mass_ug_[row * side + column];
+      if (mass_ug == 0) {
+        parts_[row * side + column] = {};
+        continue;
+      }
       const std::uint64_t faded_ug = mass_ug < faint_ug_ ? std::min(mass_ug, fading_ug_) : 0;
       const std::uint64_t settled_ug = part_of(mass_ug - faded_ug, settling_);
       const std::uint64_t left_ug = mass_ug - faded_ug - settled_ug;
@@ -211,14 +215,14 @@ void Smoke::release(Patch patch, Age age) {
   const Patch inside = patch.within(grid_.nodes_in_landscape());
   const std::uint64_t inside_ug = inside.sum_ug();
   account_.airborne_ug += inside_ug;
-  account_.dropped_ug += patch.sum_ug() - inside_ug;
+  if (inside.size() < patch.size()) account_.dropped_ug += patch.sum_ug() - inside_ug;
   if (inside_ug == 0) return;
   grid_.for_each_keeper(inside, [&](Point keeper, const Patch& part) { hand_to(keeper, part, age); });
   grid_.tell_painters(inside, age == Age::fresh || is_near_fire_ ? 1 : grid_.least_level_shown(), sent_);
 }
 
 void Smoke::hand_to(Point keeper, const Patch& part, Age age) {
-  if (part.sum_ug() == 0) return;
+  if (keeper == origin_ && part.is_clear()) return;
   const Bounds district = grid_.district_at(keeper);
   const Patch kept{moved(part.nodes, AirGrid::kRim - district.west, AirGrid::kRim - district.north), part.first_ug,
                    part.stride};

@@ -1,0 +1,22 @@
+# The wildfire keeps its state with its tiles, and paints smoke when it is read
+
+**The problem.** At 897f3e2 a fire of two billion cells cost 4.3 processor seconds a tick, and 12.6 after a change of weather. Mail took a third to a half of the time:
+every waiting path went to four tiles in every tick, and a node of air took 20 to 59 messages. A tile of smoke took 54 KB for what a few numbers said.
+
+## What was built
+
+| change | why this form |
+| --- | --- |
+| A tile may keep a **memo** of any size, and holds only the planes that are not blank | The record stays one run of bytes, so moves, checkpoints and digests needed little. A whole tile still comes from a slab, and any other from the heap: slabs for each size would each take 2 MiB for each thread. A tile that lacks planes is stepped in spare ones, so a model still sees a plain struct |
+| It is **opt-in**, by `tile_size` | A varying tile's size is known only after its step, so the memory limit is applied then. Other models keep the check before the step, and their digests |
+| `pm25` is **derived** from the memo, and keeps its place in `Cells` | A tile of storage version 9 has no memo, so it shows its plane, and its first step converts it. Burnt tiles pay 8 KB of zeros for that. A painter is told which rows and columns are wanted, or a sampled view would paint every tile whole |
+| One **keeper** holds the air of up to 8 x 8 tiles | An earlier trial showed smoke a tick late. But the next state is the keeper's diffusion plus the fires' fresh smoke, so each tells the painting tiles its own part. Thin smoke is told of only in districts that have just had fresh smoke. The reach at 1 m grows from about 700 cells to 1,100 or less |
+| **Waiting paths stay** in the memos of their tile and of its neighbours | Sending a halo only the paths that are due next is wrong for live inputs, which give no notice. So a copy stays until something happens to the path. Every holder sees that at the same tick, and the owner then sends the result |
+| Tiles **remember their halo's burnt cells**, and report only changes | A sleeping scar no longer looks unburnt |
+| A copy goes only **as deep as the top speed can come** in any weather that the run allows | It helps where ticks are short, or `strongest_wind_m_s` is low |
+| An **agenda** with a plain queue for the steps to neighbours, and the first firm path to each cell | Beaten paths never enter the heap |
+| Cells that are **alight are a list** in the memo | Their smoke is vectorised, and a step that changes no phase does not hash the planes |
+| An **ellipse** is 64 bytes with its key and inverse, and a ray is checked only where it bends | The only change that moves arrivals, by rounding |
+| Export sends GDAL **squares of values**, from every core | It sent rows of 21 bytes, which Python sorted back into squares |
+
+The time of a tile's digest used to measure its core's speed. With tiles of many sizes it says nothing, so such workers time a fixed 16 KiB every 100 µs.
