@@ -475,7 +475,8 @@ Scenario smoky_fire(double cell_m, double tick_s) {
   return read_scenario("fire.toml", text, bundled(), {});
 }
 
-constexpr std::array kEverySpacingOfNodes{std::pair{1., 10.}, {2., 10.}, {4., 10.}, {10., 30.}, {30., 60.}};
+constexpr auto kEverySpacingOfNodes =
+    std::to_array<std::pair<double, double>>({{1, 10}, {2, 10}, {4, 10}, {10, 30}, {30, 60}});
 
 TEST(Wildfire, NoSmokeIsLostBetweenDistrictsInTheStrongestWinds) {
   for (const auto& [cell_m, tick_s] : kEverySpacingOfNodes) {
