@@ -25,27 +25,31 @@ std::int64_t steps_between(Point a, Point b) {
 
 double degrees_of(std::uint32_t bearing) { return bearing * 360.0 / Path::kBearings; }
 
+Vector normal_of(std::uint32_t bearing) { return heading_of<Path::kBearings>(bearing); }
+
 std::uint32_t nearest_bearing(double degrees) {
-  return std::uint32_t(std::llround(degrees / 360 * Path::kBearings)) % Path::kBearings;
+  return std::uint32_t(nearest_to(degrees / 360 * Path::kBearings)) % Path::kBearings;
 }
 
-Milliseconds rounded(double time_ms) { return time_ms < kNeverMs - 1 ? Milliseconds(std::llround(time_ms)) : kNeverMs; }
+Milliseconds rounded(double time_ms) { return time_ms < kNeverMs - 1 ? Milliseconds(nearest_to(time_ms)) : kNeverMs; }
 
-double on_step(double cells) { return std::floor(cells * Path::kStepsInCell + 0.5) / Path::kStepsInCell; }
+double on_step(double cells) { return double(nearest_to(cells * Path::kStepsInCell)) / Path::kStepsInCell; }
 
 float flame_m_of(double intensity_kw_m) { return float(flame_length_ft(intensity_kw_m / kKwMInOneBtuFtS) * kFoot_m); }
 
 /// Of the runs from a cell to another a few cells ahead, the one that keeps closest to this direction.
 Vector nearest_leap(Vector direction) {
   const Vector step = direction * (1 / std::max(std::abs(direction.x), std::abs(direction.y)));
-  Vector best;
+  const double aside = std::min(std::abs(step.x), std::abs(step.y));
+  int best = 0;
   double least_miss = HUGE_VAL;
   for (int steps = Front::kLongestLeap / 3; steps <= Front::kLongestLeap; ++steps) {
-    const Vector leap{std::floor(step.x * steps + 0.5), std::floor(step.y * steps + 0.5)};
-    const double miss = std::abs(cross(leap, step));
-    if (miss < least_miss) std::tie(best, least_miss) = std::pair(leap, miss);
+    const double past = aside * steps - double(int(aside * steps));
+    const double miss = std::min(past, 1 - past);
+    best = miss < least_miss ? steps : best;
+    least_miss = std::min(miss, least_miss);
   }
-  return best;
+  return {double(nearest_to(step.x * best)), double(nearest_to(step.y * best))};
 }
 
 /// The chance that an ember lights fine dead fuel: Schroeder (1969), for fuel at 30 C.
@@ -57,16 +61,8 @@ double chance_of_ignition(double moisture_pct) {
 
 }  // namespace
 
-bool Front::Later::operator()(const Letter& a, const Letter& b) const {
-  const auto order = [](const Letter& l) {
-    const Path& p = l.path;
-    return std::tuple(p.due_ms, p.left_ms, l.to.y, l.to.x, p.from_y, p.from_x, p.course, p.bearing, p.progress);
-  };
-  return order(a) > order(b);
-}
-
 Front::Front(const Options& options, Behaviour& behaviour, SpeedLimit& limit, const Events& events,
-             const Weather& weather, Tick tick, Point origin, Cells& cells, const Halo& halo)
+             const Weather& weather, Tick tick, Point origin, Cells& cells, Halo& halo, Lists& lists)
     : options_(options),
       behaviour_(behaviour),
       limit_(limit),
@@ -80,8 +76,15 @@ Front::Front(const Options& options, Behaviour& behaviour, SpeedLimit& limit, co
       reported_(halo),
       halo_(halo),
       firebreaks_(events.firebreaks(), {origin.x, origin.y, kTileSide}, 2 * kMargin, tick),
-      firebreak_is_new_(firebreaks_.any_is_new()) {
+      firebreak_is_new_(firebreaks_.any_is_new()),
+      due_(lists.due),
+      letters_(lists.letters),
+      waiting_(lists.waiting) {
+  due_.begin(origin);
+  letters_.clear();
+  waiting_.clear();
   enter_period(options.start_of(tick));
+  weather_changes_ = present_.start_ms == start_ms_ || end_ms_ < tick_ends_ms_;
 }
 
 std::int64_t Front::steps_to(Point cell) const {
@@ -98,11 +101,38 @@ void Front::enter_period(Milliseconds from_ms) {
   progress_ms_ = before.start_ms;
   step_before_ms_ = limit_.step_ms(before);
   step_ms_ = limit_.step_ms(present_);
+  dither_ = Random(0, {}, present_.start_ms).uniform();
   behaviour_.begin_period(present_);
 }
 
-void Front::receive(Point cell, Path path) {
-  if (awaits_fire(cell) && may_matter(cell, now_ms_)) take_up({cell, path, !is_mine(cell)});
+/// A path to which nothing happens in this tick stays as it is, in each tile that has it. A copy of any other lasts for
+/// this tick at most, as the cell's own tile sends what has become of it.
+void Front::receive(std::span<const Waiting> paths) {
+  for (const Waiting& waiting : paths) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&waiting) + 2048);
+    const Point cell{origin_.x + waiting.column, origin_.y + waiting.row};
+    if (!awaits_fire(cell)) continue;
+    const bool stays = waiting.path.due_ms >= tick_ends_ms_ && !weather_changes_ && !waiting.path.is_ember();
+    if (stays && !firebreak_is_new_) [[likely]] {
+      waiting_.push_back(waiting);
+      continue;
+    }
+    Letter letter{cell, waiting.path, !is_mine(cell)};
+    if (firebreak_is_new_ && !passes_new_firebreaks(letter)) continue;
+    if (stays) {
+      waiting_.push_back({letter.path, waiting.column, waiting.row});
+    } else if (may_matter(cell, now_ms_)) {
+      take_up(letter);
+    }
+  }
+}
+
+/// One may also lie across a tack, which is then open again.
+bool Front::passes_new_firebreaks(Letter& letter) const {
+  Path& path = letter.path;
+  if (path.hold() != Hold::none || path.is_ember()) return true;
+  if (path.course == Course::tacking && is_near_new_firebreak(letter.to)) path.course = Course::open;
+  return !firebreaks_.block(line_of(letter));
 }
 
 /// A path that has been waiting since before this period, or this tick.
@@ -116,11 +146,6 @@ void Front::take_up(Letter letter) {
     return route(letter);
   }
   if (path.is_ember()) return land(letter);
-  if (firebreak_is_new_) {
-    if (firebreaks_.block(line_of(letter))) return;
-    // It may lie across a tack.
-    if (path.course == Course::tacking && is_near_new_firebreak(letter.to)) path.course = Course::open;
-  }
   meets_new_weather ? time_again(letter) : route(letter);
 }
 
@@ -144,6 +169,7 @@ bool Front::can_ever_burn(Point cell) {
 
 /// The fire of a perimeter is at its rim. What lies within has burnt already.
 void Front::light(const Ignition& ignition, Point origin) {
+  if (count(Halo::burnt_cells(reported_.rows())) == kTileSide * kTileSide) return;
   const Shape::Cover cover = ignition.shape.cover(origin);
   for (int r = 0; r < kTileSide; ++r) {
     for_each_column(cover.all[r], [&](int c) {
@@ -172,27 +198,38 @@ void Front::advance() {
     std::erase_if(letters_, [&](const Letter& letter) { return has_burnt(letter.to); });
     if (end_ms_ == tick_ends_ms_) break;
     enter_period(end_ms_);
-    firebreak_is_new_ = false;
     for (const Letter& letter : std::exchange(letters_, {})) take_up(letter);
   }
   std::erase_if(letters_, [](const Letter& letter) { return letter.is_copy; });
+  for (const auto& [to, path, is_copy] : letters_) {
+    if (is_mine(to)) waiting_.push_back({path, std::int16_t(to.x - origin_.x), std::int16_t(to.y - origin_.y)});
+  }
+}
+
+/// Each waiting path is then timed again, and most new ones must be settled. The weights are in
+/// journal/wildfire-cost.md.
+double Front::cost_of_new_weather() const {
+  constexpr double kOfTile = 12;
+  constexpr double kOfSettling = 4;
+  constexpr double kOfWaiting = 0.02;
+  constexpr double kSettledShare = 0.4;
+  const auto waiting = double(waiting_.size());
+  const double now = kOfTile + released_ + kOfSettling * settled_ + kOfWaiting * waiting;
+  return weather_changes_ ? 1 : (kOfTile + released_ * (1 + kOfSettling * kSettledShare) + waiting) / now;
 }
 
 /// The tile's own paths are followed even to cells that have burnt in its halo, where the fire may not be the true one.
 void Front::follow_paths(Milliseconds until_ms) {
-  while (!due_.empty() && due_.top().path.due_ms < until_ms) {
-    const Letter letter = due_.top();
-    due_.pop();
+  while (const std::optional<Letter> next = due_.take_before(until_ms)) {
+    const Letter& letter = *next;
     now_ms_ = letter.path.due_ms;
     if (letter.is_copy ? !awaits_fire(letter.to) : has_burnt(letter.to)) continue;
     if (letter.path.hold() != Hold::none) {
       letter.path.is_ember() ? land(letter) : release(letter);
     } else if (letter.path.course == Course::open) {
       settle(letter);
-    } else if (can_ever_burn(letter.to)) {
-      // The cell's own tile has foreseen this path, unless the run was begun with a tick that is now refused.
-      if (!letter.is_copy && !is_mine(letter.to)) letters_.push_back(letter);
-      if (awaits_fire(letter.to)) catch_fire(letter);
+    } else if (awaits_fire(letter.to) && can_ever_burn(letter.to)) {
+      catch_fire(letter);
     }
   }
 }
@@ -205,17 +242,19 @@ void Front::offer(Point cell, Vector from, Milliseconds left_ms, const Letter& p
   const bool is_copy = !is_mine(parent.to);
   if ((is_copy ? !awaits_fire(cell) : has_burnt(cell)) || from == centre_of(cell)) return;
   const Vector back = (from - centre_of(cell)) * Path::kStepsInCell;
+  const std::int64_t steps = steps_between(parent.to, cell);
   const Path path{.from_x = std::int32_t(back.x),
                   .from_y = std::int32_t(back.y),
                   .left_ms = left_ms,
-                  .due_ms = after_steps(steps_between(parent.to, cell)),
+                  .due_ms = after_steps(steps),
                   .bearing = parent.path.bearing,
                   .progress = std::uint32_t(parent.path.course == Course::steady ? Hold::plain : Hold::with_bearing)};
-  route({cell, path, is_copy});
+  route({cell, path, is_copy}, steps == 1 ? Queue::steps : Queue::any);
 }
 
 /// Times a path whose hold has ended.
 void Front::release(Letter letter) {
+  ++released_;
   const Segment line = line_of(letter);
   if (firebreaks_.block(line)) return;
   Path& path = letter.path;
@@ -227,23 +266,22 @@ void Front::release(Letter letter) {
   } else if (find_fuel_model(behaviour_.ground(line.to).fuel) != nullptr) {
     path.course = Course::open;
     path.bearing = guess_bearing(line, path.left_ms, like);
-    timing = behaviour_.time_front(line, heading(degrees_of(path.bearing)), path.left_ms);
+    timing = behaviour_.time_front(line, normal_of(path.bearing), path.left_ms);
   }
   if (timing) route({letter.to, timed(path, *timing), letter.is_copy});
 }
 
 /// Progress is rounded up in some periods and down in others, so that the errors of many small steps do not add up.
 Path Front::timed(Path path, Timing timing) const {
-  const double dither = Random(0, {}, present_.start_ms).uniform();
   path.due_ms = rounded(timing.due_ms);
-  path.progress = std::uint32_t(std::clamp(timing.progress * Path::kWholeWay + dither, 0.0, Path::kWholeWay - 1));
+  path.progress = std::uint32_t(std::clamp(timing.progress * Path::kWholeWay + dither_, 0.0, Path::kWholeWay - 1));
   return path;
 }
 
 /// Any bearing that leads along the line will do, but a good one puts off the settling of the path for longer.
 std::uint32_t Front::guess_bearing(const Segment& line, Milliseconds left_ms, std::optional<std::uint32_t> like) {
   const Vector run = line.to - line.from;
-  const auto leads_on = [&](std::uint32_t bearing) { return dot(heading(degrees_of(bearing)), run) > 0; };
+  const auto leads_on = [&](std::uint32_t bearing) { return dot(normal_of(bearing), run) > 0; };
   if (like && leads_on(*like)) return *like;
   const std::uint32_t straight = nearest_bearing(bearing_of(behaviour_.ellipse_at(line.to, left_ms).normal_at(run)));
   return leads_on(straight) ? straight : nearest_bearing(bearing_of(run));
@@ -255,7 +293,7 @@ void Front::time_again(Letter letter) {
   const bool was_steady = path.course == Course::steady;
   if (was_steady) path.bearing = guess_bearing(line, path.left_ms, std::nullopt);
   path.course = Course::open;
-  const Vector normal = heading(degrees_of(path.bearing));
+  const Vector normal = normal_of(path.bearing);
   const Milliseconds from_ms = was_steady ? path.left_ms : progress_ms_;
   path = timed(path, behaviour_.time_front(line, normal, from_ms, path.progress / Path::kWholeWay).value());
   route(letter);
@@ -263,6 +301,7 @@ void Front::time_again(Letter letter) {
 
 /// Finds the quickest way for a path, from its start, and sends it on with the time that this takes.
 void Front::settle(Letter letter) {
+  ++settled_;
   const Segment line = line_of(letter);
   Path& path = letter.path;
   Tacking::Way way =
@@ -271,24 +310,28 @@ void Front::settle(Letter letter) {
   path.bearing = nearest_bearing(way.bearing_deg);
   if (!way.tacks && way.timing.due_ms >= end_ms_ - 1) {
     // A later wind may yet make a tack pay. But where the ground forbids that, the front says nothing once it is past.
-    const Timing front = behaviour_.time_front(line, heading(degrees_of(path.bearing)), path.left_ms).value();
+    const Timing front = behaviour_.time_front(line, normal_of(path.bearing), path.left_ms).value();
     if (front.due_ms > present_.start_ms) way.timing.progress = front.progress;
   }
   route({letter.to, timed(path, way.timing), letter.is_copy});
 }
 
-void Front::route(Letter letter) {
+void Front::route(Letter letter, Queue queue) {
   letter.path.due_ms = std::max(letter.path.due_ms, now_ms_);
   if (letter.is_copy && !(awaits_fire(letter.to) && may_matter(letter.to, letter.path.due_ms))) return;
-  if (letter.path.due_ms < end_ms_ && is_near(letter.to)) {
-    due_.push(letter);
-  } else {
-    letters_.push_back(letter);
-  }
+  if (!is_near(letter.to)) return letters_.push_back(letter);
+  const bool is_for_another_tile = !letter.is_copy && !is_mine(letter.to);
+  if (!is_for_another_tile && due_.is_beaten(letter.to, letter.path.due_ms)) return;
+  if (letter.path.due_ms >= end_ms_) return letters_.push_back(letter);
+  // The cell's own tile has foreseen this path, unless the run was begun with a tick that is now refused.
+  if (is_for_another_tile && letter.path.is_firm() && can_ever_burn(letter.to)) letters_.push_back(letter);
+  queue == Queue::steps ? due_.add_step(letter) : due_.add(letter);
 }
 
 void Front::record(Point cell, Phase phase, Milliseconds at_ms, double intensity_kw_m) {
-  if (!is_mine(cell)) return halo_.burn(cell);
+  halo_.burn(cell);
+  if (!is_mine(cell)) return;
+  reported_.burn(cell);
   const std::uint32_t r = cell.y - origin_.y;
   const std::uint32_t c = cell.x - origin_.x;
   cells_.phase[r][c] = phase;
@@ -310,7 +353,7 @@ double Front::intensity_of(const Letter& letter) {
     burns_ms = std::min(burns_ms, rounded(unheld.due_ms) - 1);
   }
   if (letter.path.course == Course::tacking) {
-    run = behaviour_.ellipse_at(centre, burns_ms).facing(heading(degrees_of(letter.path.bearing))).velocity;
+    run = behaviour_.ellipse_at(centre, burns_ms).facing(normal_of(letter.path.bearing)).velocity;
   }
   return behaviour_.intensity_kw_m(centre, run, burns_ms);
 }
@@ -320,7 +363,7 @@ void Front::catch_fire(const Letter& letter) {
   record(letter.to, kFlaming, letter.path.due_ms, intensity_kw_m);
   if (is_mine(letter.to)) caught_.cells[letter.to.y - origin_.y] |= std::uint64_t{1} << (letter.to.x - origin_.x);
   spread_from(letter);
-  throw_embers(letter.to, flame_m_of(intensity_kw_m));
+  throw_embers(letter.to, intensity_kw_m);
 }
 
 std::optional<Front::Trail> Front::trail_of(const Letter& letter) {
@@ -363,15 +406,16 @@ void Front::spread_from(const Letter& letter) {
 }
 
 /// An ember rises in proportion to the flames, and is carried by the wind while it falls.
-void Front::throw_embers(Point cell, double flame_m) {
+void Front::throw_embers(Point cell, double intensity_kw_m) {
   constexpr double kLoftInFlames = 12;
   constexpr double kFall_m_s = 4;
   constexpr double kScatter = 0.25;
-  if (flame_m < options_.embers.least_flame_m) return;
-
   Random random(options_.seed, cell, 0);
   const double expected = options_.embers.per_hectare * options_.cell_m * options_.cell_m / 10'000;
-  for (int left = int(expected + random.uniform()); left > 0; --left) {
+  const int embers = int(expected + random.uniform());
+  const double flame_m = embers > 0 ? flame_m_of(intensity_kw_m) : 0;
+  if (flame_m < options_.embers.least_flame_m) return;
+  for (int left = embers; left > 0; --left) {
     const double flight_s = -maths::log(1 - random.uniform()) * kLoftInFlames * flame_m / kFall_m_s;
     const Vector wind = present_.wind_m_s;
     const Vector flight_m = (wind + Vector{-wind.y, wind.x} * (kScatter * (2 * random.uniform() - 1))) * flight_s;
@@ -390,8 +434,8 @@ void Front::throw_embers(Point cell, double flame_m) {
 /// For how many steps of the top speed an ember is held. A halo's width of them lasts at least a tick.
 std::int64_t Front::steps_of_ember(Point from, Point to) const {
   constexpr std::int64_t kMost = SpeedLimit::kMostSteps;
-  // In a fire's first two ticks a halo may burn a scar that has not yet reported, whose embers must not land at once.
-  // When the run begins there are no scars.
+  // In a fire's first two ticks a halo may burn a scar of storage version 9, which has not yet reported. Its embers
+  // must not land at once. When the run begins there are no scars.
   const auto since_ms = Milliseconds(std::max<std::int64_t>(1, now_ms_ - kMost * step_ms_));
   const bool is_new_fire = events_.ignites_between(widened({from.x, from.y, 1}, kMost), since_ms, now_ms_);
   return std::clamp<std::int64_t>(steps_between(from, to), is_new_fire ? Halo::kWidth : 0, kMost);

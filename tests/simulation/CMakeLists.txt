@@ -17,6 +17,7 @@ else()
   add_test(NAME simulation COMMAND simulate --seeds 2000)
   add_test(NAME simulation_with_large_inputs COMMAND simulate --seeds 100 --large-inputs)
   add_test(NAME simulation_with_spot_stores COMMAND simulate --seeds 100 --spot-stores)
+  add_test(NAME simulation_with_many_stores COMMAND simulate --seeds 60 --many-stores --log-loss)
   add_test(NAME simulation_with_log_loss COMMAND simulate --seeds 100 --log-loss)
   foreach(replicas 1 2)
     set(sweep simulate --first ${replicas}0001 --seeds 100 --only-replicas ${replicas})
@@ -56,7 +57,7 @@ endif()
 add_custom_target(test_a_thousand_machines scenario_tests --gtest_filter=AThousandMachines.* USES_TERMINAL VERBATIM)
 
 # Stores that are lost, removed or unreadable, in a run that rests.
-add_executable(custody_tests scenarios/custody_test.cpp)
+add_executable(custody_tests scenarios/custody_test.cpp scenarios/cold_start_test.cpp)
 target_link_libraries(custody_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 gtest_discover_tests(custody_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 

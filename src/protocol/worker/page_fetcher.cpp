@@ -11,8 +11,13 @@ constexpr std::size_t kPagesAtOnce = 16;
 
 }  // namespace
 
-PageFetcher::PageFetcher(grid::PageCache& cache, std::vector<Address> holders, Effects& effects)
-    : cache_(cache), holders_(std::move(holders)), effects_(effects), job_(effects), timeout_(kFirstPageTimeout) {}
+PageFetcher::PageFetcher(grid::PageCache& cache, std::vector<Address> holders, Effects& effects, Mirrors mirrors)
+    : cache_(cache),
+      holders_(std::move(holders)),
+      mirrors_(std::move(mirrors)),
+      effects_(effects),
+      job_(effects),
+      timeout_(kFirstPageTimeout) {}
 
 void PageFetcher::require(const grid::PagesNeeded& needed) {
   job_.cancel();
@@ -44,16 +49,36 @@ void PageFetcher::handle(const PageReply& reply) {
 }
 
 Instant PageFetcher::advance(Instant now) {
-  if (!asked_.empty()) {
-    if (now < give_up_at_) return give_up_at_;
-    effects_.debug("pages_overdue", holders_.at(holder_++ % holders_.size()));
-    timeout_ = std::min(2 * timeout_, kLongestPageTimeout);
+  const bool is_retry = !asked_.empty();
+  if (is_retry && now < give_up_at_) return give_up_at_;
+  // A mirror's failure is not held against the coordinator.
+  if (!is_retry || !asked_mirrors_) {
+    if (is_retry) {
+      effects_.debug("pages_overdue", holders_.at(holder_++ % holders_.size()));
+      timeout_ = std::min(2 * timeout_, kLongestPageTimeout);
+    }
+    const std::span wanted = cache_.wanted();
+    asked_.assign(wanted.begin(), wanted.begin() + std::ptrdiff_t(std::min(wanted.size(), kPagesAtOnce)));
   }
-  const std::span wanted = cache_.wanted();
-  asked_.assign(wanted.begin(), wanted.begin() + std::ptrdiff_t(std::min(wanted.size(), kPagesAtOnce)));
   if (asked_.empty()) return kNever;
-  effects_.send(holders_.at(holder_ % holders_.size()), Lane::control, PageRequest{asked_});
+  ask(!is_retry);
   return give_up_at_ = now + timeout_;
+}
+
+void PageFetcher::ask(bool is_first_attempt) {
+  const Address& holder = holders_.at(holder_ % holders_.size());
+  PageRequest direct;
+  for (const PageNumber number : asked_) {
+    std::vector<Address> way = is_first_attempt && mirrors_ ? mirrors_(number) : std::vector<Address>();
+    if (way.empty()) {
+      direct.numbers.push_back(number);
+      continue;
+    }
+    way.push_back(holder);
+    effects_.send(way.front(), Lane::tick, PageRequest{{number}, {way.begin() + 1, way.end()}});
+  }
+  asked_mirrors_ = direct.numbers.size() < asked_.size();
+  if (!direct.numbers.empty()) effects_.send(holder, Lane::control, std::move(direct));
 }
 
 std::string PageFetcher::describe_wait() const {

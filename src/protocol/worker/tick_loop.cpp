@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/worker/measured_load.hpp"
+#include "protocol/worker/page_mirror.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -48,7 +49,10 @@ TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryB
       shard_job_(effects),
       profile_job_(effects),
       pages_(pages),
-      page_fetcher_(pages_, page_holders(context), effects),
+      page_fetcher_(pages_, page_holders(context), effects,
+                    [&context](PageNumber page) {
+                      return mirrors_of(page, *context.schedule.layouts().front().roster, context.id());
+                    }),
       receiver_(format_, first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
       sender_(context, neighbours_, effects),
       reporter_(context, effects),
@@ -418,10 +422,9 @@ std::vector<RangeLoad> TickLoop::added_message_load(std::span<const RangeLoad> d
 
 void TickLoop::overflow(std::span<const RangeLoad> message_load) {
   std::vector<RangeLoad> tiles;
-  const u64 bytes_each = shard_->tiles().bytes_each();
-  std::ranges::sort(last_outcome_.made);
-  grid::TileScale scale(bytes_each);
-  for (const TileKey key : last_outcome_.made) tiles.push_back({{key, key + 1}, bytes_each, scale.weigh(key)});
+  std::ranges::sort(last_outcome_.made, {}, &grid::Growth::key);
+  grid::TileScale scale;
+  for (const auto [key, bytes] : last_outcome_.made) tiles.push_back({{key, key + 1}, bytes, scale.weigh(key, bytes)});
   effects_.warn("overflow",
                 fmt::format("there is no room for tick {}, which makes {} tiles and sends {} bytes of messages", tick_,
                             tiles.size(), last_outcome_.sent_bytes));

@@ -61,6 +61,17 @@ std::vector<StoreLocation> stores_to_use(const LeaderContext& context) {
   return stores;
 }
 
+/// A chunk counts once two stores have it, so even two in one zone are avoided. But the last few stores of a third zone
+/// could not take a copy of everything.
+std::size_t zones_to_span(const std::vector<StoreLocation>& stores) {
+  constexpr std::size_t kMostOverload = 4;
+  std::map<std::string_view, std::size_t> sizes;
+  std::size_t largest = 0;
+  for (const StoreLocation& store : stores) largest = std::max(largest, ++sizes[store.zone]);
+  const auto is_able = [&](const auto& zone) { return kMostOverload * zone.second >= largest; };
+  return std::clamp<std::size_t>(std::ranges::count_if(sizes, is_able), std::min(sizes.size(), kQuorum), kCopies);
+}
+
 /// Every store is in some copyset. One that would be short is filled up with stores that are in another already.
 /// Stores from a further zone come first, since skipping a partner would otherwise lead back to the same zone. If none
 /// is left, one is used again, so that no copyset is lost with a zone.
@@ -69,6 +80,7 @@ std::vector<Copyset> deal(const std::vector<StoreLocation>& stores, const Paired
   // A store may be in the list several times.
   std::set<StoreId> unused;
   for (const StoreLocation& store : stores) unused.insert(store.id);
+  const std::size_t zones = zones_to_span(stores);
   std::size_t searched = 0;
   for (std::list left(stores.begin(), stores.end()); !unused.empty();) {
     Copyset& copyset = copysets.emplace_back();
@@ -90,7 +102,7 @@ std::vector<Copyset> deal(const std::vector<StoreLocation>& stores, const Paired
     for (const bool from_new_zone : {true, false}) {
       for (auto at = left.begin(); at != left.end() && copyset.size() < kCopies;)
         at = add(*at, from_new_zone) ? left.erase(at) : std::next(at);
-      use_again(kQuorum, true);
+      use_again(zones, true);
     }
     for (const bool from_new_zone : {true, false}) use_again(kCopies, from_new_zone);
   }
@@ -133,14 +145,15 @@ void assign_missing_copies(const LeaderContext& context, ChunkRef& chunk) {
 }
 
 HomeFinder::HomeFinder(const Layout& layout, std::span<const StoreLocation> hosts)
-    : hosts_(hosts), pairs_(paired_machines(layout)) {
+    : hosts_(hosts),
+      lasting_(std::ranges::count_if(hosts, &StoreLocation::is_lasting)),
+      pairs_(paired_machines(layout)) {
   for (const StoreLocation& host : hosts) zones_.insert(host.zone);
 }
 
 void HomeFinder::add_homes(std::vector<const StoreLocation*> homes, std::vector<StoreId>& stores) const {
-  const std::size_t lasting = std::ranges::count_if(hosts_, &StoreLocation::is_lasting);
   // The chunks of one copyset stay together, and those of different ones go to different stores.
-  const std::size_t first = hash_bytes(std::as_bytes(std::span(stores))) % std::max<std::size_t>(lasting, 1);
+  const std::size_t first = hash_bytes(std::as_bytes(std::span(stores))) % std::max<std::size_t>(lasting_, 1);
   std::set<std::string_view> machines;
   for (const StoreLocation* home : homes) machines.insert(failure_domain(*home));
   for (std::size_t count = machines.size(); count < kCopies; ++count) {

@@ -1,0 +1,110 @@
+// The smoke that a tile shows. It is kept as the nodes of air around the tile, and painted when somebody reads it.
+#pragma once
+
+#include <algorithm>
+#include <span>
+
+#include "tickgrid/schema.hpp"
+
+namespace tickgrid::models::fire {
+
+/// What three nodes in a line have of one place.
+struct Blend {
+  int first;
+  std::array<float, 3> weights;
+
+  /// A quadratic B-spline, which is as wide wherever the place lies. It is `past` the nearest node, by a half at most.
+  static Blend smooth(int nearest, float past) {
+    return {nearest - 1, {(0.5F - past) * (0.5F - past) / 2, 0.75F - past * past, (0.5F + past) * (0.5F + past) / 2}};
+  }
+};
+
+struct Haze {
+  static constexpr int kLeastSpacing = 4;
+  /// Along each side.
+  static constexpr int kMostNodes = kTileSide / kLeastSpacing + 4;
+  /// So many cells side by side are painted at once.
+  static constexpr int kRun = 16;
+  using Run = std::array<float, kRun>;
+
+  /// How the nodes lie along x or y.
+  struct Axis {
+    float first_cell_at = 0;   ///< in nodes from the first
+    std::uint8_t spacing = 0;  ///< in cells
+    std::uint8_t is_smooth = 0;
+    std::uint8_t nodes = 0;
+    std::uint8_t cells = 0;  ///< that are in the landscape
+
+    Blend blend(int cell) const {
+      const float at = first_cell_at + float(cell) * (1 / float(spacing));
+      // NOLINTNEXTLINE(bugprone-incorrect-roundings): it is never negative
+      const int node = int(is_smooth != 0 ? at + 0.5F : at);
+      const float past = at - float(node);
+      return is_smooth != 0 ? Blend::smooth(node, past) : Blend{node, {1 - past, past, 0}};
+    }
+  };
+
+  Axis across;
+  Axis down;
+  std::span<const float> ug_m3;  ///< row by row; zero where it is too thin to show, and empty if all of it is
+
+  bool covers_every_cell() const {
+    return !ug_m3.empty() && across.cells == kTileSide && down.cells == kTileSide &&
+           std::ranges::count(ug_m3, 0.0F) == 0;
+  }
+
+  /// Calls use(row, first_column, run) for each run that has a selected cell. A cell shows the whole part of its value.
+  /// Inline, so that it is compiled for each instruction set.
+  void paint(Selection cells, auto&& use) const {
+    std::array<Blend, kTileSide> blends;
+    const int rows = ug_m3.empty() ? 0 : down.cells;
+    if (rows > 0) for_each_column(cells.rows, [&](int r) { blends[r] = down.blend(r); });
+    for (int west = 0; west < kTileSide; west += kRun) {
+      if (std::uint16_t(cells.columns >> west) == 0) continue;
+      const Weights along = rows > 0 ? weights_from(west) : Weights{};
+      std::array<Run, kMostNodes + 1> lines;
+      int lines_done = 0;
+      for_each_column(cells.rows, [&](int r) {
+        if (r >= rows) return use(r, west, Run{});
+        const auto& [first, weights] = blends[r];
+        for (lines_done = std::max(lines_done, first); lines_done < first + 3; ++lines_done)
+          lines[lines_done] = blended(std::min(lines_done, down.nodes - 1), along);
+        const Run* near = &lines[first];
+        Run values;
+#pragma GCC unroll 4
+        for (int c = 0; c < kRun; ++c)
+          values[c] = near[0][c] * weights[0] + near[1][c] * weights[1] + near[2][c] * weights[2] + 0.5F;
+        use(r, west, values);
+      });
+    }
+  }
+
+ private:
+  /// What some nodes in a row have of each cell of a run.
+  struct Weights {
+    int first = 0;
+    int end = 0;
+    std::array<Run, kRun / kLeastSpacing + 3> of_node = {};
+  };
+
+  Weights weights_from(int west) const {
+    Weights along{across.blend(west).first, std::min<int>(across.blend(west + kRun - 1).first + 3, across.nodes)};
+    for (int c = 0; c < std::min(kRun, across.cells - west); ++c) {
+      const Blend blend = across.blend(west + c);
+      for (int n = 0; n < 3; ++n) along.of_node[blend.first - along.first + n][c] = blend.weights[n];
+    }
+    return along;
+  }
+
+  Run blended(int row, const Weights& along) const {
+    Run line{};
+    for (int node = along.first; node < along.end; ++node) {
+      const float value = ug_m3[row * across.nodes + node];
+#pragma GCC unroll 4
+      for (int c = 0; c < kRun; ++c) line[c] += value * along.of_node[node - along.first][c];
+    }
+    return line;
+  }
+};
+
+}  // namespace tickgrid::models::fire
