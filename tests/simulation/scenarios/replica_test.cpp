@@ -58,6 +58,21 @@ class ReplicatedRun : public WatchedRun {
       if (post.process.node() == node) post.process.pause(length);
   }
 
+  /// It also makes them equally fast, or the slower of a pair would be dropped for its lag while the run catches up.
+  void steal_from_every_worker(double share) {
+    for (Post* post : cluster().posts_of(Role::worker)) {
+      checker().slow_nodes.insert(post->process.node());
+      post->process.stolen_share = share;
+      post->process.slowest_step = plan().slowest_step * 3 / 4;
+    }
+  }
+
+  u32 most_unprotected_during(Duration length) {
+    u32 most = 0;
+    for (const Duration end = now() + length; now() < end; pass(50ms)) most = std::max(most, unprotected());
+    return most;
+  }
+
   void expect_no_late_tick_and_protection_within(Duration limit) {
     EXPECT_LT(pass(kDeadAfter + 1s), kLateGapMs);
     for (const Duration end = now() + limit; unprotected() > 0 && now() < end;) EXPECT_LT(pass(1s), kLateGapMs);
@@ -231,6 +246,34 @@ TEST(Replicas, AreGivenUpRatherThanThePace) {
   EXPECT_GT(run.unprotected(), 0);
   EXPECT_EQ(run.gateway().overview().status.reason.kind, HaltReason::Kind::cannot_pair);
   EXPECT_LT(in_ms(run.ticks.back().lag), kLateGapMs);
+}
+
+TEST(Replicas, AreKeptThroughAPassingLackOfProcessorTime) {
+  ReplicatedRun run(with_replicas(steady_plan(6, 12)));
+  run.steal_from_every_worker(0.85);
+  EXPECT_EQ(run.most_unprotected_during(12s), 0);
+  EXPECT_EQ(run.gateway().overview().status.reason.kind, HaltReason::Kind::cluster_too_small);
+  run.steal_from_every_worker(0);
+  EXPECT_EQ(run.most_unprotected_during(10s), 0);
+}
+
+TEST(Replicas, ASpareDoesNotJoinAloneBecauseOfAFewSlowSteps) {
+  ReplicatedRun run(with_replicas(steady_plan(5, 12)));
+  for (Post* post : run.cluster().posts_of(Role::worker)) post->process.slowest_step *= 8;
+  EXPECT_EQ(run.most_unprotected_during(1500ms), 0);
+  for (Post* post : run.cluster().posts_of(Role::worker)) post->process.slowest_step /= 8;
+  EXPECT_EQ(run.most_unprotected_during(15s), 0);
+}
+
+TEST(Replicas, AreGivenUpInALastingLackOfProcessorTimeAndReturnWithoutARestart) {
+  ReplicatedRun run(with_replicas(steady_plan(6, 12)));
+  run.steal_from_every_worker(0.9);
+  EXPECT_EQ(run.most_unprotected_during(60s), 6);
+  run.steal_from_every_worker(0);
+  run.pass(90s);
+  EXPECT_EQ(run.unprotected(), 0);
+  EXPECT_EQ(run.shards().size(), 3);
+  EXPECT_EQ(run.gateway().overview().generation, Generation{1});
 }
 
 TEST(Replicas, OneThatIsToldToLeaveJustAfterItsPartnerHasFailedIsKept) {

@@ -74,6 +74,8 @@ void HealthMonitor::add(Instant now, const Published& published, const Roster& r
     const Member* worker = find_member(roster, report.worker);
     if (worker == nullptr) continue;
     window.thread_time += report.busy * worker->threads;
+    window.work += report.work * worker->threads;
+    window.stolen += report.stolen * worker->threads;
     Sums& sums = window.machines[worker->machine];
     sums.threads[worker->id] = worker->threads;
     ++sums.reports;
@@ -208,6 +210,7 @@ void HealthMonitor::examine_size(ClusterHealth& health, Duration lateness) {
   else if (overloaded_windows_ > 0)
     --overloaded_windows_;
   health.too_small = overloaded_windows_ >= kWindowsToConfirm && health.threads_needed > health.threads;
+  health.is_starved = window_->stolen > kLeastStolenShare * (window_->stolen + window_->work);
 }
 
 void HealthMonitor::confirm(ClusterHealth& health) {

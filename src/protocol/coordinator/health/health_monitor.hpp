@@ -43,6 +43,8 @@ struct ClusterHealth {
   u32 threads_needed = 0;
   /// Whether the run keeps falling behind although its work is spread well enough.
   bool too_small = false;
+  /// Whether the workers, taken together, spent much of their steps waiting for a processor.
+  bool is_starved = false;
 };
 
 /// Sums up the workers' reports over windows of about a second, and compares each machine with the median. It goes by
@@ -84,6 +86,8 @@ class HealthMonitor {
     Instant last_tick_at = began;
     Duration longest_gap{};
     Duration thread_time{};
+    Duration work{};
+    Duration stolen{};
     std::map<std::string, Sums> machines;
     std::vector<SlowRoundTrip> round_trips;
     std::vector<SlowRoundTrip> earlier_round_trips;  ///< those of the window before

@@ -9,8 +9,13 @@
 namespace tickgrid::protocol {
 namespace {
 
-/// One stall can inflate the forecast, and a spare that joins alone meanwhile is unprotected for seconds.
-constexpr Duration kLackOfTimeToGiveUpPairs = 3s;
+/// A stall inflates the forecast and delays heartbeats, and a spare that joined alone meanwhile would be unprotected.
+/// See journal/bug-pairs-given-up-in-a-stall.md for this and the next two.
+constexpr Duration kLongestDoubt = 10s;
+/// About half a minute. Other programs may soon give the processors back, but split pairs stay so for over a minute.
+constexpr u32 kStarvedWindowsToGiveUp = 40;
+/// A worker that has just been drained needs a moment before it can join again.
+constexpr Duration kLongestWaitForPair = 5s;
 
 std::size_t count_staying(std::span<const partition::WorkerCapacity> capacities) {
   return std::ranges::count(capacities, false, &partition::WorkerCapacity::leaving);
@@ -35,6 +40,7 @@ void Protection::restart(Instant now, const Layout& layout) {
   wants_pairs_ = context_.options.replicas > 1 && !has_declined_pairs;
   pairs_to_split_ = 0;
   drains_are_blocked_ = needs_restart_ = false;
+  in_doubt_since_ = free_pair_since_ = std::nullopt;
   leaving_since_.clear();
 }
 
@@ -61,7 +67,10 @@ Roster Protection::free_workers(const Layout& layout) const {
 }
 
 void Protection::observe(Instant now, const ClusterHealth& health) {
+  if (!health.too_small && windows_behind_ > 0) --windows_behind_;
   if (context_.options.replicas == 1 || !health.too_small) return;
+  windows_behind_ = std::min(windows_behind_ + 1, kStarvedWindowsToGiveUp);
+  if (wants_pairs_ && health.is_starved && windows_behind_ < kStarvedWindowsToGiveUp) return;
   next_attempt_ = now + kRetryPairsAfter;
   const std::size_t workers = context_.schedule().newest().roster->size();
   const double excess = 1 - double(health.threads) / health.threads_needed;
@@ -70,18 +79,35 @@ void Protection::observe(Instant now, const ClusterHealth& health) {
   if (count_usable_spares() == 0) pairs_to_split_ = std::max(pairs_to_split_, too_many);
 }
 
+void Protection::decide_on_pairs(Instant now, const Layout& layout, Load load) {
+  const double room = double(possible_pairs_) * (wants_pairs_ ? kMostLoadToKeepPairs : kMostLoadToFormPairs);
+  const bool fits_memory = possible_pairs_ > 0 && load.by_memory <= room;
+  const bool fits = fits_memory && load.by_time <= room;
+  const auto may_be_heard_again = [&](const Member& worker) {
+    return !context_.detector.was_heard_lately(worker) && !context_.detector.is_dead(worker);
+  };
+  const Instant since = in_doubt_since_.value_or(now);
+  const bool may_pass = !fits && wants_pairs_ && now - since < kLongestDoubt &&
+                        (fits_memory || std::ranges::any_of(*layout.roster, may_be_heard_again));
+  in_doubt_since_ = may_pass ? std::optional(since) : std::nullopt;
+  wants_pairs_ = (fits || may_pass) && now >= next_attempt_;
+}
+
+void Protection::note_free_workers(Instant now, const Roster& free) {
+  free_pair_since_ = most_pairs(free) > 0 ? std::optional(free_pair_since_.value_or(now)) : std::nullopt;
+  awaits_pair_ = free_pair_since_ && now - *free_pair_since_ < kLongestWaitForPair;
+}
+
 void Protection::review(Instant now, const Layout& layout, Load load) {
   if (context_.options.replicas == 1) return;
   const Roster free = free_workers(layout);
   Roster usable = free;
   std::ranges::copy_if(*layout.roster, std::back_inserter(usable), [&](const Member& one) { return is_usable(one); });
   possible_pairs_ = most_pairs(usable);
-  if (load.by_time <= double(possible_pairs_) * kMostLoadToKeepPairs) had_time_at_ = now;
-  const bool may_pass = wants_pairs_ && had_time_at_ < now && now - had_time_at_ < kLackOfTimeToGiveUpPairs;
-  const double filled = std::max(may_pass ? 0 : load.by_time, load.by_memory);
+  const double filled = std::max(load.by_time, load.by_memory);
   needed_shards_ = std::size_t(std::ceil(filled / kMostLoadToFormPairs));
-  const bool fits = filled <= double(possible_pairs_) * (wants_pairs_ ? kMostLoadToKeepPairs : kMostLoadToFormPairs);
-  wants_pairs_ = possible_pairs_ > 0 && fits && now >= next_attempt_;
+  decide_on_pairs(now, layout, load);
+  note_free_workers(now, free);
   drains_are_blocked_ = false;
 
   const std::size_t shards = layout.shards->size();
@@ -95,7 +121,7 @@ void Protection::review(Instant now, const Layout& layout, Load load) {
 }
 
 void Protection::drain_unpaired(const ReplicaSets& shards, std::span<partition::WorkerCapacity> capacities) const {
-  if (!wants_pairs_) return;
+  if (!wants_pairs_ || in_doubt_since_) return;
   // The last survivor can be paired only once it is free, so the rest may be one shard short meanwhile.
   const std::size_t enough = std::clamp<std::size_t>(needed_shards_, 1, possible_pairs_) - 1;
   const std::size_t fewest = std::max({enough, count_staying(capacities) / 2, std::size_t{1}});
@@ -108,6 +134,7 @@ void Protection::drain_unpaired(const ReplicaSets& shards, std::span<partition::
 
 void Protection::note_blocked_drains(const ReplicaSets& shards) {
   drains_are_blocked_ = true;
+  if (in_doubt_since_ || awaits_pair_) return;
   const u32 unpaired = count_unpaired(shards);
   needs_restart_ |= wants_pairs_ && unpaired > 0 && possible_pairs_ > shards.size() - unpaired;
 }

@@ -47,12 +47,20 @@ class Protection {
   std::size_t count_usable_spares() const;
   /// The usable workers that are not in this layout. Some may have only just left, and not be spares yet.
   Roster free_workers(const Layout& layout) const;
+  void decide_on_pairs(Instant now, const Layout& layout, Load load);
+  void note_free_workers(Instant now, const Roster& free);
 
   const LeaderContext& context_;
   bool wants_pairs_ = context_.options.replicas > 1;
   /// Pairs that have proved too small are not tried again before this.
   Instant next_attempt_ = Instant::min();
-  Instant had_time_at_;  ///< when the forecast last left pairs enough time
+  /// Since when pairs that are still wanted have seemed not to fit. Meanwhile no shard is drained for their sake.
+  std::optional<Instant> in_doubt_since_;
+  /// It rises with each window in which the cluster is too small, and falls with any other.
+  u32 windows_behind_ = 0;
+  /// Since when two free workers could have made a pair, and whether they may still be about to join.
+  std::optional<Instant> free_pair_since_;
+  bool awaits_pair_ = false;
   /// How many pairs the workers could make, and how many shards the load needs.
   std::size_t possible_pairs_ = 0;
   std::size_t needed_shards_ = 0;

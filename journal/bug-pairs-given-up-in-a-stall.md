@@ -1,0 +1,20 @@
+# Pairs were given up in a passing stall
+
+**How it showed.** On a host with many times more work than cores, four fault trials with two replicas and the wildfire failed in all eight runs.
+Each had given up its pairs. Then a worker's death cost a rollback, or protection did not return, or it returned only by a new generation.
+
+| cause | fix |
+| --- | --- |
+| One tick's forecast decided whether pairs were wanted. A stall inflates it, and a late heartbeat lowers the count of possible pairs. A spare then joined without a partner. | The doubt must last for 10 s. Meanwhile no spare joins alone, and no shard is drained for the sake of pairing. A lack of memory still counts at once, unless a silent worker may be the reason. |
+| Pairs were split after 3 s behind the pace, even if other programs had merely taken the processors for a while. They then stayed split for over a minute. | If the workers wait for a processor during over a quarter of their steps, the run must be behind for about 30 s. A grid that is too large by its own work still splits them after 3 s. |
+| When pairs were wanted again, the unprotected shards were drained down to one before the freed workers were ready to join. A single shard can be paired only by a new generation. | The leader waits up to 5 s for two free workers that could make a pair. |
+
+**Options.** Never to split pairs for stolen time would leave a run on shared machines behind for good, though half the work would fit. To ignore the forecast
+would drain the survivors of a lost zone into too few pairs. The three times are judgements, and we did not tune them.
+
+**Tests.** `Replicas.ASpareDoesNotJoinAloneBecauseOfAFewSlowSteps`, `AreKeptThroughAPassingLackOfProcessorTime` and
+`AreGivenUpInALastingLackOfProcessorTimeAndReturnWithoutARestart`, in the order of the rows.
+
+**Cost.** A run whose machines all lose much of their processors for good is late for 30 s instead of 3 before it gives up replicas.
+
+**What remains.** A host that is starved for minutes still loses its pairs. While a run catches up, the slower replica of a pair can fall so far behind that it is dropped.
