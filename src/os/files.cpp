@@ -27,6 +27,18 @@ bool write_all(const UniqueFd& file, std::string_view text) {
   return true;
 }
 
+/// A killed process can take seconds to exit on a busy machine, and its children die only after it.
+constexpr auto kWaitForOwner = 2s;
+constexpr auto kWaitForItsChildren = 20s;
+
+/// Children share their parent's flock, but not its record lock, which therefore shows that the parent is alive.
+struct flock record_lock(const UniqueFd& file, int command) {
+  struct flock lock {};
+  lock.l_type = F_WRLCK;
+  ::fcntl(file.get(), command, &lock);
+  return lock;
+}
+
 }  // namespace
 
 UniqueFd open_to_read(const Path& path) { return UniqueFd(::open(path.c_str(), O_RDONLY | O_CLOEXEC)); }
@@ -81,14 +93,16 @@ FolderLock::FolderLock(const Path& folder)
   if (!file_) refuse(folder, "write in the folder");
   // Whoever can read the file can lock it.
   ::fchmod(file_.get(), 0600);
-  const auto deadline = std::chrono::steady_clock::now() + 2s;
+  const auto began = std::chrono::steady_clock::now();
   while (::flock(file_.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) refuse(folder, "lock the folder");
-    if (std::chrono::steady_clock::now() > deadline) {
+    const bool has_owner = record_lock(file_, F_OFD_GETLK).l_type != F_UNLCK;
+    if (std::chrono::steady_clock::now() - began > (has_owner ? kWaitForOwner : kWaitForItsChildren)) {
       throw UserError(fmt::format("{}: in use by another tickgrid; stop that, or use another folder", folder.string()));
     }
     std::this_thread::sleep_for(20ms);
   }
+  record_lock(file_, F_SETLK);
 }
 
 bool FolderLock::is_held(const Path& folder) {
