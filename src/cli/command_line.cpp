@@ -128,6 +128,18 @@ void add_run_options(CLI::App& command, cluster::RunOptions& run) {
   add_as_large(command, run.as_large);
   add_time("--checkpoint-every", "SECONDS", run.checkpoint_every_s, cluster::RunOptions::kMostSeconds,
            "The time between checkpoints; 0 saves only the last tick");
+  CLI::Option* keep =
+      command.add_option("--keep-every", run.keep_every, "Keep a checkpoint this often, for going back to")
+          ->type_name("TICKS")
+          ->transform(whole_number(0, std::numeric_limits<std::int32_t>::max()));
+  command
+      .add_option_function<std::string>(
+          "--keep-disk", [&](const std::string& text) { run.keep_bytes = cluster::parse_size(text); },
+          "The most that the kept checkpoints may take, in each of their three copies")
+      ->type_name("SIZE")
+      ->check(readable_by(cluster::parse_size))
+      ->default_str(fmt::format("{}MiB", run.keep_bytes / MiB))
+      ->needs(keep);
 }
 
 void add_memory(CLI::App& command, const std::string& name, u64& bytes) {

@@ -10,9 +10,8 @@
 namespace tickgrid::cli {
 
 struct ReferenceArguments {
-  Path scenario;
+  cluster::StartArguments start;
   std::optional<Tick> ticks;
-  Path inputs;
   u32 threads = 1;
 };
 
@@ -28,7 +27,7 @@ struct ScaleArguments {
 };
 
 struct InitArguments {
-  Path scenario;
+  cluster::StartArguments start;
   Path dir;
   /// Its lists may hold patterns such as "node[0-9]", and those of its roles may be empty.
   cluster::ClusterFile cluster;
@@ -66,7 +65,7 @@ struct OrderArguments {
 
 struct UpgradeArguments {
   RunLocation where;
-  /// As UpArguments::force_upgrade, and for the same reasons (journal/upgrades.md).
+  /// As StartArguments::force_upgrade, and for the same reasons (journal/upgrades.md).
   bool force = false;
 };
 
@@ -84,24 +83,29 @@ struct ForgetArguments {
   bool trust_log = false;
 };
 
-/// Either `dir`, or `cluster` with the data folders that are in reach.
+/// Either `dir`, `from`, or `cluster` with the data folders that are in reach.
 struct VerifyArguments {
   Path dir;
   Path cluster;
   std::vector<Path> data;
+  Path from;
 };
 
 struct SnapshotArguments {
+  /// Either this or `stores` is given.
+  RunLocation where;
   std::vector<Path> stores;
+  /// In place of the copy that the run has.
+  Path scenario;
+  std::optional<Tick> tick;
   Path out;
 };
 
 struct ExportArguments {
-  /// Either this or `scenario` is given.
+  /// Either this, `from` or `scenario` is given.
   RunLocation where;
-  /// Reads the stores' files, so that a large export pauses no live run; the gain was not measured. Off, since the
-  /// saved tick is older than the latest. Turn it on if the run must not wait, or answers no query
-  /// (journal/bug-full-cluster-never-stops.md).
+  /// Reads the stores' files, and so needs no gateway, which is nothing to measure. Off, since the saved tick is older
+  /// than the latest. Turn it on if the run answers no query (journal/bug-full-cluster-never-stops.md).
   bool saved = false;
   /// Gains an export without the build that computed the tick, which is nothing to measure. Off, since this build may
   /// read the cells differently. Turn it on if you know that the model's fields are the same (journal/upgrades.md has
@@ -112,6 +116,10 @@ struct ExportArguments {
   Path inputs;
   Path out;
   i64 step = 1;
+  Path from;
+  /// As StartArguments::accept_incomplete, and for the same reasons (journal/snapshots.md).
+  bool accept_incomplete = false;
+  std::optional<Tick> tick;
 };
 
 int run(const ReferenceArguments& reference, scenario::Models models);
@@ -126,7 +134,7 @@ int run(const OrderArguments& order);
 int run(const UpgradeArguments& upgrade, scenario::Models models);
 int run(const DrainArguments& drain);
 int run(const ForgetArguments& forget);
-int run(const SnapshotArguments& snapshot);
+int run(const SnapshotArguments& snapshot, scenario::Models models);
 int run(const ExportArguments& arguments, scenario::Models models);
 
 }  // namespace tickgrid::cli

@@ -115,16 +115,40 @@ std::string summary_line(const cluster::RunStatus& status) {
       status.busy_ms, status.balance, status.epoch, tick_text(status.saved_tick), condition_text(status));
 }
 
+std::string some_of(std::span<const std::string> items) {
+  constexpr std::size_t kMostShown = 8;
+  const std::string first = fmt::to_string(fmt::join(items.first(std::min(items.size(), kMostShown)), ", "));
+  return items.size() > kMostShown ? fmt::format("{} and {} more", first, items.size() - kMostShown) : first;
+}
+
+std::string storage_lines(const cluster::RunStatus& status) {
+  std::string lines;
+  const auto add = [&](std::string_view label, const std::string& text) {
+    lines += fmt::format("{:<12}{}\n", label, text);
+  };
+  const auto health = [&](u32 count, std::span<const std::string> ailing) -> std::string {
+    if (!ailing.empty()) return some_of(ailing);
+    return count > 0 && status.leader ? fmt::format("all {} are up", count) : "not known without a leader";
+  };
+  add("stores", health(status.store_count, status.ailing_stores));
+  add("etcd", health(status.etcd_count, status.ailing_etcd_members));
+  if (!status.awaited_machines.empty()) add("waiting for", some_of(status.awaited_machines));
+  if (!status.origin_run.empty())
+    add("origin", fmt::format("tick {} of run {}", tick_text(status.origin_tick), status.origin_run));
+  if (!status.kept_ticks.empty()) add("kept ticks", fmt::to_string(fmt::join(status.kept_ticks, " ")));
+  return lines;
+}
+
 }  // namespace
 
 std::string status_table(const cluster::RunStatus& status) {
   std::string table = fmt::format(
       "state       {}\ntick        {} of {}\nsaved tick  {}\n{}epoch       {}\nleader      {}\ncells       {}\n"
-      "tick time   {:.1f} ms\nbalance     {:.2f}x\nprotection  {}\n\n{:>7}  {:<20} {:>7} {:>9} {:>11} {:>7}\n",
+      "tick time   {:.1f} ms\nbalance     {:.2f}x\nprotection  {}\n{}\n{:>7}  {:<20} {:>7} {:>9} {:>11} {:>7}\n",
       state_text(status), tick_text(status.tick), tick_text(status.last_tick), tick_text(status.saved_tick),
       loss_lines(status), status.epoch, status.leader ? fmt::format("coordinator {}", *status.leader) : "none",
-      count_text(status.cells), status.busy_ms, status.balance, protection_text(status), "WORKER", "MACHINE", "CELLS",
-      "BUSY MS", "MEMORY MiB", "SHARD");
+      count_text(status.cells), status.busy_ms, status.balance, protection_text(status), storage_lines(status),
+      "WORKER", "MACHINE", "CELLS", "BUSY MS", "MEMORY MiB", "SHARD");
   for (const cluster::WorkerStatus& worker : status.workers) {
     table += fmt::format("{:>7}  {:<20} {:>7} {:>9.1f} {:>11} {:>7}{}\n", worker.id, worker.machine,
                          count_text(worker.cells), worker.busy_ms, worker.memory_bytes / MiB,

@@ -4,10 +4,12 @@
 #include <boost/json.hpp>
 #include <map>
 
-#include "cli/hold.hpp"
 #include "cli/operate.hpp"
+#include "cli/run_sources.hpp"
+#include "data/folder_source.hpp"
 #include "data/raster_writer.hpp"
-#include "data/run_storage.hpp"
+#include "data/snapshot_source.hpp"
+#include "data/tick_reader.hpp"
 #include "grid/reference.hpp"
 #include "grid/snapshot.hpp"
 #include "http/problem_types.hpp"
@@ -94,50 +96,46 @@ Tick export_scenario(const ExportArguments& arguments, scenario::Models models) 
   return last;
 }
 
-/// The builds that computed the saved tick, or have since reproduced it. The oldest is first.
-std::vector<std::string> builds_of_saved_tick(const protocol::RunState& log) {
-  std::vector<std::string> ids;
-  for (const protocol::Build& build : log.metadata().builds) {
-    if (build.first_tick <= log.saved_tick()) {
-      ids = {build.id};
-    } else if (build.basis == protocol::Build::Basis::verified) {
-      ids.push_back(build.id);
-    }
-  }
-  return ids;
-}
-
 /// A checkpoint holds only the planes' bytes. Their names, units and place on the map come from this program's model.
-void require_build_of_saved_tick(const protocol::RunState& log) {
-  const std::vector<std::string> ids = builds_of_saved_tick(log);
+void require_build_of(const data::TickReader& reader) {
+  const std::vector<std::string> ids = data::builds_of_tick(reader.excerpt().builds, reader.tick());
   if (std::ranges::count(ids, os::build_id()) > 0) return;
   throw UserError(
       fmt::format("tick {} was computed by build {}, and this is build {}, whose model may read its cells differently; "
                   "export with that build, or let `up` check this one first, or say --force",
-                  log.saved_tick(), ids.at(0), os::build_id()));
+                  reader.tick(), ids.at(0), os::build_id()));
 }
 
-Tick export_saved(const ExportArguments& arguments, scenario::Models models) {
-  const data::RunStorage storage(arguments.where.dir, models);
-  const std::string model = model_of(storage.scenario());
+void export_chunks(const ExportArguments& arguments, const Scenario& scenario, data::TickReader& reader) {
+  const std::string model = model_of(scenario);
   const grid::Window whole = whole_grid(model, arguments.step);
-  const protocol::RunState log = data::read_log(storage.etcd(), storage.folders());
-  if (!log.metadata().saved) throw UserError(fmt::format("{}: no tick is saved yet", arguments.where.dir.string()));
-  if (!arguments.force) require_build_of_saved_tick(log);
-
-  const data::Audit files(log, storage.folders());
-  const auto kernel = storage.scenario().kernel->clone();
-  data::RasterWriter writer(model, log.saved_tick(), arguments.step, arguments.out);
+  const auto kernel = scenario.kernel->clone();
+  data::RasterWriter writer(model, reader.tick(), arguments.step, arguments.out);
   const std::vector<grid::Window> edge = edge_windows(model, arguments.step);
-  for (const protocol::CheckpointChunk& chunk : log.metadata().saved->chunks) {
-    if (chunk.ref.size == 0) continue;
-    const auto shard = grid::load_range(kernel->schema(), files.read(chunk.ref), chunk.range);
+  reader.read(1, [&](const protocol::CheckpointChunk& chunk, const Bytes& bytes) {
+    const auto shard = grid::load_range(kernel->schema(), bytes, chunk.range);
     writer.add(grid::capture(shard->tiles(), kernel->schema(), whole).text());
     for (const grid::Window& piece : edge)
       writer.add_edge(grid::capture(shard->tiles(), kernel->schema(), piece).text());
-  }
+  });
   writer.finish();
-  return log.saved_tick();
+}
+
+Tick export_stored(const ExportArguments& arguments, data::RunSource& source) {
+  whole_grid(model_of(source.scenario()), arguments.step);  // It may refuse, which should not take a replay.
+  Tick tick = kNoTick;
+  data::retry_if_checkpoint_goes([&] {
+    data::TickReader reader(source, arguments.tick);
+    if (arguments.from.empty() && !arguments.tick && !source.gaps().other.empty())
+      throw std::runtime_error("a chunk of the saved tick has no sound copy; `tickgrid verify` says more");
+    tick = reader.tick();
+    if (tick == kNoTick) throw UserError("no tick is saved yet");
+    if (!arguments.force && arguments.from.empty()) require_build_of(reader);
+    if (!arguments.force && !reader.is_replayed())
+      data::require_same_model(source.scenario(), reader.excerpt(), "--force");
+    export_chunks(arguments, source.scenario(), reader);
+  });
+  return tick;
 }
 
 struct Cells {
@@ -174,23 +172,6 @@ std::optional<Cells> ask_cells(cluster::GatewayClient& gateway, const grid::Wind
   return Cells{std::stoll(answer.headers["Tickgrid-Tick"]), std::move(answer.body)};
 }
 
-void copy_in_pieces(cluster::GatewayClient& gateway, const grid::Window& window, i64 samples, Hold& hold,
-                    data::RasterWriter& writer) {
-  const Tick tick = hold.tick();
-  for (const grid::Window& piece : pieces_of(window, samples)) {
-    if (hold.is_interrupted()) throw std::runtime_error("interrupted");
-    const std::optional<Cells> cells = ask_cells(gateway, piece, tick);
-    if (cells && cells->tick != tick) throw std::runtime_error("somebody resumed the run during the export");
-    if (cells) {
-      writer.add(cells->rows);
-    } else {
-      // A worker is short of memory, so ask for smaller pieces.
-      ensure(samples > kTileSide, "the gateway refuses even a small window");
-      copy_in_pieces(gateway, piece, samples / 2, hold, writer);
-    }
-  }
-}
-
 /// The run need not wait for this, as a cell keeps the time at which it was reached.
 void copy_edge(cluster::GatewayClient& gateway, const std::vector<grid::Window>& windows, Tick tick,
                data::RasterWriter& writer) {
@@ -204,9 +185,8 @@ void copy_edge(cluster::GatewayClient& gateway, const std::vector<grid::Window>&
   }
 }
 
-Tick export_live(const ExportArguments& arguments) {
-  const std::vector<net::HttpServer> servers = gateways_of(arguments.where);
-  cluster::GatewayClient gateway(servers);
+Tick export_live(const ExportArguments& arguments, scenario::Models models) {
+  cluster::GatewayClient gateway(gateways_of(arguments.where));
   gateway.keep_to_one_run();
   const net::HttpAnswer model = retry_while_unavailable(gateway, [&] { return gateway.get("/v1/model", kTimeout); });
   require_success(gateway, model);
@@ -219,27 +199,28 @@ Tick export_live(const ExportArguments& arguments) {
     writer.finish();
     return cells->tick;
   }
-  std::optional<Hold> hold(std::in_place, gateway, servers);
-  const Tick tick = hold->tick();
-  data::RasterWriter writer(model.body, tick, arguments.step, arguments.out);
-  copy_in_pieces(gateway, whole, kPieceSide, *hold, writer);
-  hold.reset();
-  copy_edge(gateway, edge, tick, writer);
-  writer.finish();
-  return tick;
+  // No query can hold the grid, so it is read from a checkpoint. That is a new one, if the token may ask for it.
+  const net::HttpAnswer save = retry_while_unavailable(gateway, [&] { return gateway.post("/v1/save", kTimeout); });
+  if (save.status != 403) require_success(gateway, save);
+  return export_stored(arguments, *source_at(arguments.where, {}, models));
 }
 
 Tick export_from_source(const ExportArguments& arguments, scenario::Models models) {
   if (!arguments.scenario.empty()) return export_scenario(arguments, models);
-  const Path& dir = arguments.where.dir;
-  if (!dir.empty() && (arguments.saved || !os::FolderLock::is_held(dir))) return export_saved(arguments, models);
-  return export_live(arguments);
+  if (!arguments.from.empty()) {
+    data::SnapshotSource snapshot(arguments.from, models);
+    if (!arguments.accept_incomplete) snapshot.require_complete();
+    return export_stored(arguments, snapshot);
+  }
+  if (arguments.saved) return export_stored(arguments, *data::FolderSource::of_run(arguments.where.dir, models));
+  if (is_live(arguments.where) && !arguments.tick) return export_live(arguments, models);
+  return export_stored(arguments, *source_at(arguments.where, {}, models));
 }
 
 }  // namespace
 
 int run(const ExportArguments& arguments, scenario::Models models) {
-  os::raise_descriptor_limit();
+  prepare_for_background_work();
   const Tick tick = export_from_source(arguments, models);
   fmt::print("wrote tick {} to {}\n", tick, arguments.out.string());
   return 0;

@@ -5,6 +5,7 @@
 #include "cli/commands.hpp"
 #include "cluster/begun_mark.hpp"
 #include "cluster/worker_layout.hpp"
+#include "data/start.hpp"
 #include "os/resources.hpp"
 
 namespace tickgrid::cli {
@@ -45,6 +46,8 @@ cluster::ClusterFile complete(const InitArguments& init) {
   if (cluster.external_etcd.empty()) fill(cluster.etcd, 0, 3);
   fill(cluster.gateways, 0, 3);
   fill(cluster.coordinators, 1, 3);
+  cluster.has_beginning = !init.start.from.empty() || !init.start.inputs.empty();
+  if (!cluster.snapshots.folder.empty()) cluster.snapshots.folder = std::filesystem::absolute(cluster.snapshots.folder);
   cluster.name = fmt::format("cluster-{:016x}", os::random_word());
   return cluster;
 }
@@ -77,22 +80,39 @@ void write_prometheus_targets(const cluster::ClusterFile& cluster) {
   os::replace_file(folder / "gateways.json", boost::json::serialize(gateways), os::Durability::durable);
 }
 
+/// Returns whether the scenario is that of the folder's run with more ticks, which the run is then given.
+bool lengthen_run(const Path& dir, const Scenario& scenario, scenario::Models models) {
+  if (scenario.added_ticks <= 0 || !scenario::holds_scenario(dir, scenario)) return false;
+  if (scenario.ticks == scenario::load_scenario(scenario::scenario_copy_in(dir), models).ticks) return false;
+  scenario::copy_scenario(scenario, dir);
+  fmt::print(
+      "The run in {0} now has {1} ticks, and nothing else has changed. Copy {0} to each machine, and start all of them "
+      "again.\n",
+      dir.string(), scenario.ticks);
+  if (const std::optional<Tick> early = cluster::ClusterFile::load(dir).run.ticks)
+    fmt::print("It still stops after {}, unless you remove `ticks` from {}.\n", *early, cluster::kClusterFileName);
+  return true;
+}
+
 }  // namespace
 
 int run(const InitArguments& init, scenario::Models models) {
-  const Scenario scenario = scenario::load_scenario(init.scenario, models);
-  cluster::ticks_to_run(scenario, init.cluster.run.ticks);
+  const data::Start start = data::Start::read(init.start, init.dir, init.cluster.run.ticks, models);
+  const Scenario& scenario = start.scenario;
   if (init.cluster.threads && init.cluster.worker_memory_bytes != 0)
     cluster::require_room_for_threads(init.cluster.worker_memory_bytes, *init.cluster.threads);
   const Path file = init.dir / cluster::kClusterFileName;
   const std::string text = complete(init).text();
   const cluster::ClusterFile cluster = cluster::ClusterFile::parse(file, text);
   if (std::filesystem::exists(file)) {
+    if (lengthen_run(init.dir, scenario, models)) return 0;
     throw UserError(fmt::format("{}: already there, and a run may depend on it; use another --dir", file.string()));
   }
 
   os::create_writable_folder(init.dir);
   scenario::holds_scenario(init.dir, scenario);
+  if (!cluster.snapshots.folder.empty()) os::create_writable_folder(cluster.snapshots.folder);
+  cluster::write_beginning(init.dir, start.offered);
   scenario::copy_scenario(scenario, init.dir);
   if (!cluster.insecure) {
     cluster::Names servers = cluster.etcd;

@@ -7,6 +7,7 @@
 #include "cluster/ending_file.hpp"
 #include "cluster/gateway_client.hpp"
 #include "cluster/machine_roles.hpp"
+#include "data/snapshot_series.hpp"
 #include "os/build.hpp"
 #include "os/process.hpp"
 #include "os/resources.hpp"
@@ -55,7 +56,9 @@ class Node {
   Node(const cluster::NodeArguments& node, const cluster::ClusterFile& cluster, const Scenario& scenario)
       : node_(node),
         gateway_(gateways_for(node, cluster)),
-        roles_(node, cluster, scenario, [this](const std::string& text) { display_.notify(text); }) {}
+        roles_(node, cluster, scenario, [this](const std::string& text) { display_.notify(text); }),
+        snapshots_(cluster.snapshots, roles_.coordinates(), gateways_for(node, cluster), scenario,
+                   [this](const std::string& text) { display_.notify(text); }) {}
 
   int run() {
     while (!roles_.start()) {
@@ -69,9 +72,11 @@ class Node {
       const protocol::Ending ending = ending_by(answered);
       if (status_.generation > 0 || ending.saved_tick != kNoTick) note_that_run_has_begun();
       if (!ends_this_launch(ending)) {
+        if (status_.goes_on()) snapshots_.note_that_run_goes_on();
+        if (ending.kind == protocol::Ending::Kind::finished && !leave_snapshot(ending.saved_tick)) return exit_status();
         if (ending.kind == protocol::Ending::Kind::stopped) lift(ending.stop);
       } else if (linger_unless_resumed(ending)) {
-        return 0;
+        return exit_status();
       }
     }
     return leave();
@@ -132,7 +137,8 @@ class Node {
   /// Returns whether to exit.
   bool linger_unless_resumed(const protocol::Ending& ending) {
     say_it_stops(ending.saved_tick);
-    const bool may_stay = !signals_.wait(kLinger) && ending.kind == protocol::Ending::Kind::stopped;
+    const bool may_stay =
+        leave_snapshot(ending.saved_tick) && !signals_.wait(kLinger) && ending.kind == protocol::Ending::Kind::stopped;
     const bool is_led = may_stay && poll_status() && status_.leader;
     if (is_led ? status_.intent != "stop" : may_stay && cluster::is_lifted(roles_.data().ending(), ending.stop)) {
       display_.notify("the run has been resumed, so this machine goes on");
@@ -148,9 +154,19 @@ class Node {
 
   int linger(Tick saved_tick) {
     say_it_stops(saved_tick);
-    signals_.wait(kLinger);
-    return 0;
+    if (leave_snapshot(saved_tick)) signals_.wait(kLinger);
+    return exit_status();
   }
+
+  /// Returns false if a signal has cut that short.
+  bool leave_snapshot(Tick saved_tick) {
+    bool is_interrupted = false;
+    lacks_snapshot_ = !snapshots_.conclude(
+        saved_tick, [&](Duration wait) { return is_interrupted |= signals_.wait(wait).has_value(); });
+    return !is_interrupted;
+  }
+
+  int exit_status() const { return lacks_snapshot_ ? 1 : 0; }
 
   void remember_stop(u64 stop) try {
     if (stop != 0) os::replace_file(roles_.data().obeyed_stop(), std::to_string(stop), os::Durability::transient);
@@ -161,7 +177,7 @@ class Node {
   /// Drains this machine's workers and its store. If every worker of the run turns out to be leaving, the tiles have
   /// nowhere to go, and the run is saved instead. A second signal ends the wait.
   int leave() {
-    if (is_over()) return 0;
+    if (is_over()) return exit_status();
     display_.notify("draining this machine's workers");
     cluster::excuse_from_asking(roles_.data().ending(), false);
     if (poll_status()) note_tick_to_save();
@@ -270,6 +286,8 @@ class Node {
   Display display_{Display::Style::lines, 60s};
   cluster::GatewayClient gateway_;
   cluster::MachineRoles roles_;
+  data::SnapshotSeries snapshots_;
+  bool lacks_snapshot_ = false;
   const u64 obeyed_stop_ = std::strtoull(os::read_file(roles_.data().obeyed_stop()).value_or("").c_str(), nullptr, 10);
   const Instant may_lift_at_ = when_all_have_obeyed(roles_.data().obeyed_stop());
   const bool store_was_empty_ = !os::read_file(roles_.data().store() / protocol::kWitnessFile);
@@ -287,7 +305,9 @@ int run(const cluster::NodeArguments& node, scenario::Models models) {
   const cluster::ClusterFile cluster = cluster::ClusterFile::load(node.cluster);
   const Scenario scenario = scenario::load_scenario(scenario::scenario_copy_in(cluster.folder), models);
   cluster::ticks_to_run(scenario, cluster.run.ticks);
-  return Node(node, cluster, scenario).run();
+  const int exit_status = Node(node, cluster, scenario).run();
+  data::retract_final_if_behind(cluster.snapshots.folder, node.data);
+  return exit_status;
 }
 
 }  // namespace tickgrid::cli

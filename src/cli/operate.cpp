@@ -15,25 +15,8 @@ namespace {
 namespace json = boost::json;
 
 constexpr Duration kStatusTimeout = 5s;
-/// An order may have to wait for a checkpoint.
-constexpr Duration kOrderTimeout = 120s;
 /// A gateway answers `trust-log` within 8 s.
 constexpr Duration kWordPatience = 15s;
-
-std::string describe_failure(const cluster::GatewayClient& gateway, const net::HttpAnswer& answer) {
-  if (answer.status == 0) return fmt::format("no answer from {}: {}", gateway.url(), answer.body);
-  json::error_code error;
-  const json::value problem = json::parse(answer.body, error);
-  const json::value* detail = problem.find_pointer("/detail", error);
-  return fmt::format("{} answers {}: {:.300}", gateway.url(), answer.status,
-                     detail != nullptr && detail->is_string() ? detail->get_string().c_str() : answer.body);
-}
-
-std::string body_of(const cluster::GatewayClient& gateway, net::HttpAnswer answer) {
-  require_success(gateway, answer);
-  answer.body.erase(answer.body.find_last_not_of('\n') + 1);
-  return std::move(answer.body);
-}
 
 cluster::RunStatus status_from(const std::string& body) {
   auto status = cluster::RunStatus::parse(body);
@@ -65,7 +48,8 @@ std::vector<net::HttpServer> gateways_of(const RunLocation& where) {
   std::vector<net::HttpServer> gateways;
   const std::string token = where.token_file.empty() ? "" : cluster::read_token(where.token_file);
   const auto add = [&](const std::vector<std::string>& urls) {
-    for (const std::string& url : urls) gateways.push_back({url, token, where.authority});
+    for (const std::string& url : urls)
+      gateways.push_back({.url = url, .token = token, .authority = where.authority, .is_public = true});
   };
   add(where.urls);
   if (gateways.size() > 1) return gateways;
@@ -73,28 +57,6 @@ std::vector<net::HttpServer> gateways_of(const RunLocation& where) {
   if (const auto status = first.brief_status(kStatusTimeout)) add(status->other_gateways);
   for (net::HttpServer& gateway : gateways) gateway.run = first.run();
   return gateways;
-}
-
-net::HttpAnswer retry_while_unavailable(const cluster::GatewayClient& gateway,
-                                        const std::function<net::HttpAnswer()>& request) {
-  const Instant deadline = std::chrono::steady_clock::now() + kOrderTimeout;
-  const bool was_there = gateway.has_answered();
-  net::HttpAnswer answer = request();
-  const auto may_pass = [&] { return answer.status == 503 || (answer.status == 0 && was_there); };
-  if (may_pass()) fmt::print(stderr, "tickgrid: {}; trying again\n", describe_failure(gateway, answer));
-  while (may_pass() && std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(500ms);
-    answer = request();
-  }
-  return answer;
-}
-
-void require_success(const cluster::GatewayClient& gateway, const net::HttpAnswer& answer) {
-  if (answer.status / 100 != 2) throw std::runtime_error(describe_failure(gateway, answer));
-}
-
-std::string send_order(cluster::GatewayClient& gateway, const std::string& target) {
-  return body_of(gateway, retry_while_unavailable(gateway, [&] { return gateway.post(target, kOrderTimeout); }));
 }
 
 int run(const StatusArguments& status) {

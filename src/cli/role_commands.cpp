@@ -79,6 +79,12 @@ void add_coordinator(CommandLine& line) {
   command.add_option("--workers", coordinator.workers, "How many workers to wait for at the start")
       ->transform(whole_number(1, kMostId))
       ->capture_default_str();
+  command.add_option("--beginning", coordinator.beginning,
+                     "The beginning-copy that `init` wrote for --from or --inputs");
+  command
+      .add_option("--expect-machine", coordinator.machines,
+                  "The status of a starting run names this machine until it is heard")
+      ->allow_extra_args(false);
   add_run_options(command, coordinator.run);
 }
 

@@ -9,6 +9,8 @@
 #include "cluster/begun_mark.hpp"
 #include "cluster/gateway_client.hpp"
 #include "cluster/local_cluster.hpp"
+#include "data/snapshot_series.hpp"
+#include "data/start.hpp"
 #include "os/process.hpp"
 #include "os/signals.hpp"
 
@@ -32,19 +34,22 @@ Display::Style style_for(const cluster::UpArguments& up) {
 /// Starts a local cluster, and watches it through its gateways until there is a reason to end it.
 class Up {
  public:
-  Up(const cluster::UpArguments& up, const Scenario& scenario, Tick last_tick)
+  Up(const cluster::UpArguments& up, const data::Start& start, Tick last_tick)
       : up_(up),
-        scenario_(scenario),
+        scenario_(start.scenario),
         display_(style_for(up), 1s),
-        cluster_(up, scenario, [this](const std::string& text) { display_.notify(text); }),
+        cluster_(up, scenario_, start.offered, [this](const std::string& text) { display_.notify(text); }),
         gateways_(cluster_.gateways()),
         gateway_(gateways_),
+        snapshots_(up.snapshots, true, gateways_, scenario_,
+                   [this](const std::string& text) { display_.notify(text); }),
         last_tick_(last_tick),
         status_{.last_tick = last_tick} {}
 
   int run() {
     display_.notify(fmt::format("{} {} in {}; the map is at {}/", cluster_.resumes() ? "resuming" : "starting",
-                                up_.scenario.string(), up_.dir.string(), gateways_[0].url));
+                                (up_.start.from.empty() ? up_.start.scenario : up_.start.from).string(),
+                                up_.dir.string(), gateways_[0].url));
     // The status is read once before any worker starts, to tell the ticks of this launch from those published earlier.
     // A tick that was about to be saved will not be published again, so that must be settled too.
     while (up_.json && cluster_.resumes() && !(refresh() && status_.leader && !status_.save_pending)) {
@@ -81,7 +86,7 @@ class Up {
       std::packaged_task<void(std::stop_token)> task(
           [this, status = status_, gateways = gateways_](const std::stop_token& stop) {
             const supervisor::Notify notify = [this](const std::string& text) { display_.notify(text); };
-            if (up_.force_upgrade) return force_upgrade(gateways, status, notify);
+            if (up_.start.force_upgrade) return force_upgrade(gateways, status, notify);
             upgrade_if_same(gateways, status.upgrade.value(), scenario_, notify, stop);
           });
       upgraded_ = task.get_future();
@@ -95,14 +100,28 @@ class Up {
       display_.notify("the run has halted: " + status_.alarm);
       return 1;
     }
-    if (!status_.stopped() && (!status_.finished() || up_.stay)) return std::nullopt;
+    if (!status_.stopped() && !status_.finished()) {
+      if (status_.goes_on()) snapshots_.note_that_run_goes_on();
+      return std::nullopt;
+    }
+    const bool has_snapshot = leave_snapshot();
+    if (!status_.stopped() && up_.stay && !is_snapshot_interrupted_) return std::nullopt;
     if (has_unprinted_records()) return await_reader();
     if (!status_.finished()) say_how_to_resume();
     signals_.wait(kLinger);
-    return 0;
+    return has_snapshot ? 0 : 1;
   }
 
-  bool has_unprinted_records() const { return printer_ && printer_->printed() < status_.saved_tick; }
+  /// Returns false if the run is to leave a final snapshot, and has not.
+  bool leave_snapshot() {
+    return snapshots_.conclude(status_.saved_tick, [this](Duration wait) {
+      return is_snapshot_interrupted_ |= signals_.wait(wait).has_value();
+    });
+  }
+
+  bool has_unprinted_records() const {
+    return printer_ && std::max(printer_->printed(), status_.origin_tick) < status_.saved_tick;
+  }
 
   /// A slow reader gets every record, but one that has stalled does not keep a cluster up for ever.
   std::optional<int> await_reader() {
@@ -136,6 +155,7 @@ class Up {
              std::chrono::steady_clock::now() < deadline)
         std::this_thread::sleep_for(kPollEvery);
     }
+    const bool has_snapshot = (status_.at_rest || status_.finished()) && leave_snapshot();
     if (!status_.finished()) {
       say_how_to_resume();
       return 128 + signal;
@@ -145,7 +165,7 @@ class Up {
       say_what_is_unprinted();
       return 128 + signal;
     }
-    return 0;
+    return has_snapshot ? 0 : 1;
   }
 
   void say_how_to_resume() {
@@ -166,9 +186,11 @@ class Up {
   cluster::LocalCluster cluster_;
   const std::vector<net::HttpServer> gateways_;
   cluster::GatewayClient gateway_;
+  data::SnapshotSeries snapshots_;
   const Tick last_tick_;
   cluster::RunStatus status_;
   bool has_begun_ = false;
+  bool is_snapshot_interrupted_ = false;
   /// What had been printed when the reader was last seen to get on, after the run's end.
   std::optional<Tick> printed_;
   Instant printed_at_;
@@ -178,8 +200,11 @@ class Up {
 
 int run(const cluster::UpArguments& up, scenario::Models models) {
   os::raise_descriptor_limit();
-  const Scenario scenario = scenario::load_scenario(up.scenario, models, scenario::acceptance_in(up.dir));
-  return Up(up, scenario, cluster::ticks_to_run(scenario, up.run.ticks) - 1).run();
+  const data::Start start = data::Start::read(up.start, up.dir, up.run.ticks, models);
+  if (!up.snapshots.folder.empty()) os::create_writable_folder(up.snapshots.folder);
+  const int exit_status = Up(up, start, cluster::ticks_to_run(start.scenario, up.run.ticks) - 1).run();
+  data::retract_final_if_behind(up.snapshots.folder, up.dir);
+  return exit_status;
 }
 
 }  // namespace tickgrid::cli

@@ -30,9 +30,9 @@ u64 hash_results(const json::value& record) {
 
 /// Reads the hashes of all published ticks before any is recomputed, since a gateway may drop a client that reads as
 /// slowly as the model computes.
-std::vector<u64> read_published_results(const std::vector<net::HttpServer>& gateways, Tick through,
+std::vector<u64> read_published_results(const std::vector<net::HttpServer>& gateways, Tick first, Tick through,
                                         const std::stop_token& stop) {
-  std::vector<u64> results;
+  std::vector<u64> results(first);
   std::stop_source done;
   const std::stop_callback interrupt(stop, [&] { done.request_stop(); });
   const auto take = [&](std::string_view event) {
@@ -71,7 +71,7 @@ void upgrade_if_same(const std::vector<net::HttpServer>& gateways, const cluster
   }
   notify(fmt::format("the run was computed by build {}; this build computes its {} ticks again, to compare them",
                      upgrade.from, upgrade.through_tick + 1));
-  const std::vector<u64> published = read_published_results(gateways, upgrade.through_tick, stop);
+  const std::vector<u64> published = read_published_results(gateways, upgrade.first_tick, upgrade.through_tick, stop);
   if (stop.stop_requested()) return;
   cluster::GatewayClient gateway(gateways);
   grid::Reference grid(*model_with_the_runs_inputs(gateway, scenario), runtime::blocking_pool(os::usable_cores()));
@@ -81,7 +81,8 @@ void upgrade_if_same(const std::vector<net::HttpServer>& gateways, const cluster
     if (stop.stop_requested()) return;
     summary = grid.step();
     os::require_unchanged_build();
-    if (hash_results(json::parse(http::summary_json(scenario.kernel->schema(), tick, summary))) != published.at(tick)) {
+    if (tick >= upgrade.first_tick &&
+        hash_results(json::parse(http::summary_json(scenario.kernel->schema(), tick, summary))) != published.at(tick)) {
       throw UserError(
           fmt::format("this build computes tick {} differently from what the run published; begin a new run, or go "
                       "back to build {}. "

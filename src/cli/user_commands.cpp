@@ -18,14 +18,51 @@ CLI::Option* add_path(CLI::App& command, const char* name, const char* kind, Pat
   return command.add_option(name, path, summary)->type_name(kind)->check(not_empty);
 }
 
-template <class Arguments>
-void add_one_process(CommandLine& line, const char* name, const char* summary) {
-  auto [command, arguments] = line.add<Arguments>(kLocal, name, summary);
-  add_scenario(command, arguments.scenario);
-  add_ticks(command, arguments.ticks);
-  add_path(command, "--inputs", "FILE", arguments.inputs, "Live inputs, as GET /v1/inputs gives them");
-  if constexpr (std::is_same_v<Arguments, ReferenceArguments>)
-    add_threads(command, arguments.threads, "How many threads step the tiles")->capture_default_str();
+CLI::Option* add_accept_incomplete(CLI::App& command, bool& accepts) {
+  return command.add_flag("--accept-incomplete", accepts, "Use a snapshot from too few stores, which may lack inputs");
+}
+
+void add_start(CLI::App& command, cluster::StartArguments& start) {
+  command.add_option("SCENARIO", start.scenario, "A scenario's TOML file; with --from, only to change `ticks`")
+      ->type_name("");
+  CLI::Option* from = add_path(command, "--from", "FOLDER", start.from, "Start after this snapshot's tick");
+  add_path(command, "--inputs", "FILE", start.inputs,
+           "Inputs that are bound to their ticks, as GET /v1/inputs gives them");
+  command.add_flag("--force-upgrade", start.force_upgrade,
+                   "Go on from another build's tick without checking that this computes the same");
+  add_accept_incomplete(command, start.accept_incomplete)->needs(from);
+}
+
+CLI::Option* add_tick(CLI::App& command, std::optional<Tick>& tick) {
+  return command.add_option("--tick", tick, "A past tick, which is replayed here from the nearest checkpoint")
+      ->type_name("T")
+      ->transform(whole_number(0, std::numeric_limits<std::int32_t>::max() - 1));
+}
+
+void add_snapshot_options(CLI::App& command, cluster::SnapshotOptions& snapshots) {
+  CLI::Option* folder = add_path(command, "--snapshots", "FOLDER", snapshots.folder,
+                                 "Leave snapshots here, every so often and at the end. All machines must share it");
+  command.add_option("--snapshot-every", snapshots.every_s, "The time between those; 0 leaves only the last")
+      ->type_name("SECONDS")
+      ->transform(number(0, cluster::RunOptions::kMostSeconds))
+      ->capture_default_str()
+      ->needs(folder);
+}
+
+void add_reference(CommandLine& line) {
+  auto [command, reference] =
+      line.add<ReferenceArguments>(kLocal, "reference", "Run in one process, and print each tick's totals and digest");
+  add_start(command, reference.start);
+  add_ticks(command, reference.ticks);
+  add_threads(command, reference.threads, "How many threads step the tiles")->capture_default_str();
+}
+
+void add_check(CommandLine& line) {
+  auto [command, check] =
+      line.add<CheckArguments>(kLocal, "check", "Find out whether a model is deterministic, and keeps to its reach");
+  add_scenario(command, check.scenario);
+  add_ticks(command, check.ticks);
+  add_path(command, "--inputs", "FILE", check.inputs, "Live inputs, as GET /v1/inputs gives them");
 }
 
 void add_refound_etcd(CLI::App& command, bool& refound) {
@@ -34,7 +71,7 @@ void add_refound_etcd(CLI::App& command, bool& refound) {
 
 void add_up(CommandLine& line) {
   auto [command, up] = line.add<cluster::UpArguments>(kLocal, "up", "Start a whole cluster, or resume one");
-  add_scenario(command, up.scenario);
+  add_start(command, up.start);
   add_workers(command, "--workers", up.workers, 1, cluster::kMostLocalWorkers,
               "How many workers to start; by default one for each NUMA node and replica");
   add_threads(command, up.threads, "Threads in each worker; by default 1 with --workers, or else a share of the cores");
@@ -48,11 +85,10 @@ void add_up(CommandLine& line) {
       ->transform(whole_number(1, cluster::kMostLocalGateways))
       ->capture_default_str();
   add_run_options(command, up.run);
+  add_snapshot_options(command, up.snapshots);
   add_memory(command, "--worker-memory", up.worker_memory_bytes);
   command.add_flag("--stay", up.stay, "Keep answering after the last tick, until SIGINT or SIGTERM");
   command.add_flag("--json", up.json, "Print each tick record, in place of the progress display");
-  command.add_flag("--force-upgrade", up.force_upgrade,
-                   "Resume another build's run without checking that this computes the same");
   command.add_flag("--insecure", up.insecure, "Let the gateway listen off loopback, open to all");
   add_refound_etcd(command, up.refound_etcd);
 }
@@ -71,7 +107,7 @@ void add_init(CommandLine& line) {
   const auto add_names = [&app = command](const char* name, cluster::Names& names, const char* summary) {
     return app.add_option(name, names, summary)->type_name("NAMES")->allow_extra_args(false);
   };
-  add_scenario(command, init.scenario);
+  add_start(command, init.start);
   add_path(command, "--dir", "DIR", init.dir, "The folder to write, which every machine gets")->required();
   add_names("--machines", cluster.machines, "Host names or addresses, such as head,node[1-99]")->required();
   add_names("--zone", init.zones, "Machines that may fail together, such as rack1=node[1-40]; give it for each zone")
@@ -97,6 +133,7 @@ void add_init(CommandLine& line) {
               "Threads in each worker; by default the workers share all of the machine's cores");
   add_memory(command, "--worker-memory", cluster.worker_memory_bytes);
   add_run_options(command, cluster.run);
+  add_snapshot_options(command, cluster.snapshots);
   command.add_flag("--open-metrics", cluster.open_metrics, "Serve each role's /metrics to the network");
   command.add_flag("--insecure", cluster.insecure, "No TLS and no tokens: whoever can connect may do anything");
 }
@@ -167,10 +204,13 @@ void add_export(CommandLine& line) {
   add_path(command, "--out", "DIR", arguments.out, "The folder to write to")->required();
   CLI::App& source = add_location(command, arguments.where);
   CLI::Option* scenario = add_path(source, "--scenario", "FILE", arguments.scenario, "Run this in one process instead");
+  CLI::Option* from = add_path(source, "--from", "FOLDER", arguments.from, "A snapshot");
   command.add_flag("--saved", arguments.saved, "The saved tick, even if the run is live")
       ->needs(source.get_option("--dir"));
   command.add_flag("--force", arguments.force, "Export a saved tick even if another build computed it")
-      ->needs(source.get_option("--dir"));
+      ->excludes(scenario);
+  add_tick(command, arguments.tick)->excludes(scenario)->excludes("--saved");
+  add_accept_incomplete(command, arguments.accept_incomplete)->needs(from);
   add_ticks(command, arguments.ticks);
   add_path(command, "--inputs", "FILE", arguments.inputs,
            "The inputs of the run to repeat, as GET /v1/inputs gives them");
@@ -182,9 +222,10 @@ void add_export(CommandLine& line) {
 
 void add_verify(CommandLine& line) {
   auto [command, verify] =
-      line.add<VerifyArguments>(kOperate, "verify", "Check what is saved against the stores' files");
+      line.add<VerifyArguments>(kOperate, "verify", "Check a snapshot, or what is saved against the stores' files");
   CLI::App& run = *command.add_option_group("Which run")->require_option(1);
   add_path(run, "--dir", "DIR", verify.dir, "The folder of an `up`, running or not");
+  add_path(run, "--from", "FOLDER", verify.from, "A snapshot");
   CLI::Option* cluster = add_path(run, "--cluster", "DIR", verify.cluster, "The folder that `init` wrote");
   cluster->needs(command.add_option("--data", verify.data, "With --cluster: the data folder of a `node`, or several")
                      ->type_name("DIR"));
@@ -192,11 +233,15 @@ void add_verify(CommandLine& line) {
 
 void add_snapshot(CommandLine& line) {
   auto [command, snapshot] =
-      line.add<SnapshotArguments>(kOperate, "snapshot", "Recover the inputs and the saved tick without etcd");
-  command.add_option("--stores", snapshot.stores, "The folders of stores, of `node`s, or of an `up`")
-      ->type_name("FOLDER")
-      ->required();
-  add_path(command, "--out", "FOLDER", snapshot.out, "A new folder to write to")->required();
+      line.add<SnapshotArguments>(kOperate, "snapshot", "Copy one tick, and all that it takes to go on from it");
+  add_location(command, snapshot.where)
+      .add_option("--stores", snapshot.stores,
+                  "The folders of stores, of `node`s, or of an `up`. Nothing need run, nor etcd be there")
+      ->type_name("FOLDER");
+  add_path(command, "--out", "FOLDER", snapshot.out, "A new folder to write to, or an unfinished snapshot")->required();
+  add_tick(command, snapshot.tick);
+  add_path(command, "--scenario", "FILE", snapshot.scenario,
+           "The run's scenario, if its stores or its gateway lack some of it");
 }
 
 void add_order(CommandLine& line, const char* name, const char* summary) {
@@ -210,8 +255,8 @@ void add_order(CommandLine& line, const char* name, const char* summary) {
 }  // namespace
 
 void add_user_commands(CommandLine& line) {
-  add_one_process<ReferenceArguments>(line, "reference", "Run in one process, and print each tick's totals and digest");
-  add_one_process<CheckArguments>(line, "check", "Find out whether a model is deterministic, and keeps to its reach");
+  add_reference(line);
+  add_check(line);
   add_up(line);
   add_scale(line);
   add_init(line);

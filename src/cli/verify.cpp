@@ -3,6 +3,8 @@
 #include "cli/operate.hpp"
 #include "cluster/machine_roles.hpp"
 #include "data/run_storage.hpp"
+#include "data/snapshot_index.hpp"
+#include "data/snapshot_source.hpp"
 #include "os/process.hpp"
 #include "os/resources.hpp"
 
@@ -103,6 +105,30 @@ data::AuditReport audit_machines(const VerifyArguments& verify, scenario::Models
   return with_imported_pages(std::move(report), scenario, coordinates);
 }
 
+data::AuditReport audit_snapshot(const Path& folder, scenario::Models models) {
+  // Naming another kind of folder is a mistake, and no verdict.
+  if (!data::is_snapshot(folder)) data::read_index(folder);
+  data::AuditReport report;
+  try {
+    data::SnapshotSource snapshot(folder, models);
+    const protocol::Excerpt excerpt = snapshot.excerpt(protocol::kAnyTick);
+    report.lines.push_back(fmt::format("every file matches its checksum; there are {} inputs", excerpt.inputs.size()));
+    const auto read = [&](const protocol::ChunkRef& chunk) { return snapshot.chunk(chunk); };
+    if (excerpt.checkpoint)
+      data::audit_checkpoint("saved", *excerpt.checkpoint, *snapshot.scenario().kernel, read, report);
+    snapshot.require_complete();
+  } catch (const UserError& error) {
+    report.fail(error.what());
+  }
+  return report;
+}
+
+data::AuditReport audit_named(const VerifyArguments& verify, scenario::Models models) {
+  if (!verify.from.empty()) return audit_snapshot(verify.from, models);
+  if (verify.dir.empty()) return audit_machines(verify, models);
+  return data::is_snapshot(verify.dir) ? audit_snapshot(verify.dir, models) : audit_local_run(verify.dir, models);
+}
+
 /// The last line, and the exit status.
 std::pair<std::string_view, int> verdict_on(const data::AuditReport& report) {
   if (!report.sound) return {"NOT SOUND", 1};
@@ -114,8 +140,7 @@ std::pair<std::string_view, int> verdict_on(const data::AuditReport& report) {
 
 int run(const VerifyArguments& verify, scenario::Models models) {
   os::raise_descriptor_limit();
-  const data::AuditReport report =
-      verify.dir.empty() ? audit_machines(verify, models) : audit_local_run(verify.dir, models);
+  const data::AuditReport report = audit_named(verify, models);
   const auto [verdict, exit_status] = verdict_on(report);
   fmt::print("{}\n{}\n", fmt::join(report.lines, "\n"), verdict);
   return exit_status;

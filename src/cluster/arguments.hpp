@@ -13,14 +13,28 @@ inline constexpr u32 kMostWorkersOnAMachine = 990;
 inline constexpr u32 kMostLocalWorkers = 8000;
 inline constexpr u32 kMostLocalGateways = 16;
 
-struct UpArguments {
+/// What a run starts from. There is a scenario, a snapshot, or both.
+struct StartArguments {
   Path scenario;
+  Path from;
+  Path inputs;
+  /// Skips the replay that checks a new build; the time saved was not measured. Off, since the run may then mix two
+  /// models. Turn it on if you mean the model to change, or the check does not fit one machine (journal/upgrades.md).
+  bool force_upgrade = false;
+  /// Gains a run back from too few stores' folders, which is nothing to measure. Off, since an acknowledged input may
+  /// be missing. Turn it on if the other folders are gone for good (journal/snapshots.md).
+  bool accept_incomplete = false;
+};
+
+struct UpArguments {
+  StartArguments start;
   std::optional<u32> workers;
   std::optional<u32> threads;
   Path dir;
   Address listen = "127.0.0.1:8700";
   u32 gateways = 1;
   RunOptions run;
+  SnapshotOptions snapshots;
   u64 worker_memory_bytes = 0;  ///< 0: a share of the machine's
   /// Gains queries and the map after the last tick. Off, so that a script gets its exit status and the machine back: an
   /// idle cluster costs about 0.12 cores. Turn it on to look at the result (journal/supervision.md).
@@ -28,9 +42,6 @@ struct UpArguments {
   /// Gains every tick's record on standard output, at a cost that was not measured. Off, since people read the progress
   /// display. Turn it on to feed another program (journal/bug-stalled-reader.md).
   bool json = false;
-  /// Skips the replay that checks a new build; the time saved was not measured. Off, since the run may then mix two
-  /// models. Turn it on if you mean the model to change, or the check does not fit one machine (journal/upgrades.md).
-  bool force_upgrade = false;
   /// Lets other machines reach the gateway, and gains no speed. Off, since whoever connects may then command the run.
   /// Turn it on only on a network of your own (journal/bug-other-user-joins-up.md).
   bool insecure = false;

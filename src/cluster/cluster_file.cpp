@@ -114,6 +114,13 @@ void read_run(const Settings& table, ClusterFile& cluster) {
   if (const auto as_large = table.find("as_large")) run.as_large = as_large->flag();
   run.repartition_every_s = table["repartition_every_s"].number(0, RunOptions::kMostSeconds);
   run.checkpoint_every_s = table["checkpoint_every_s"].number(0, RunOptions::kMostSeconds);
+  if (const auto every = table.find("keep_every"))
+    run.keep_every = every->integer(0, std::numeric_limits<std::int32_t>::max());
+  if (const auto disk = table.find("keep_disk")) run.keep_bytes = parse_setting(*disk, parse_size);
+  if (const auto beginning = table.find("has_beginning")) cluster.has_beginning = beginning->flag();
+  if (const auto folder = table.find("snapshots")) cluster.snapshots.folder = cluster.folder / folder->text();
+  if (const auto every = table.find("snapshot_every_s"))
+    cluster.snapshots.every_s = every->number(0, RunOptions::kMostSeconds);
   if (const auto workers = table.find("workers_per_machine")) {
     cluster.workers_per_machine = workers->integer(1, kMostWorkersOnAMachine);
   }
@@ -185,6 +192,13 @@ std::string ClusterFile::text() const {
   text += line(workers_per_machine.has_value(), "workers_per_machine", workers_per_machine.value_or(1));
   text += line(threads.has_value(), "threads", threads.value_or(4));
   text += line(worker_memory_bytes != 0, "worker_memory", fmt::format("\"{}MiB\"", memory_mib));
+  text += line(run.keep_every > 0, "keep_every", run.keep_every > 0 ? run.keep_every : 600);
+  text += line(run.keep_every > 0, "keep_disk", fmt::format("\"{}MiB\"", double(run.keep_bytes) / MiB));
+  const bool has_snapshots = !snapshots.folder.empty();
+  text += line(has_snapshots, "snapshots",
+               fmt::format("{:?}", has_snapshots ? snapshots.folder.string() : "/shared/snapshots"));
+  text += line(has_snapshots, "snapshot_every_s", snapshots.every_s);
+  if (has_beginning) text += "has_beginning = true  # the run starts from beginning-copy/\n";
   for (const Zone& zone : zones)
     text += fmt::format("\n[[zones]]\nname = {:?}\nmachines = {}\n", zone.name, zone.machines);
   if (external_etcd.empty()) return text;

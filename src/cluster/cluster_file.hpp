@@ -66,6 +66,9 @@ struct ClusterFile {
   std::optional<u32> threads;   ///< in each worker
   u64 worker_memory_bytes = 0;  ///< 0: a share of the machine's
   RunOptions run;
+  SnapshotOptions snapshots;
+  /// The run starts from a snapshot or with inputs, which are in the folder too.
+  bool has_beginning = false;
 
   /// `path` is the file or its folder.
   static ClusterFile load(const Path& path);

@@ -13,6 +13,9 @@ struct CredentialsFolder {
   Path path;
 
   net::Credentials tls() const { return {path / "authority.pem", path / "member.pem", path / "member.key"}; }
+  /// The operator may add these, for the gateways to show to browsers.
+  Path public_certificate() const { return path / "gateway.pem"; }
+  Path public_key() const { return path / "gateway.key"; }
   Path read_token() const { return path / "read.token"; }
   Path operator_token() const { return path / "operator.token"; }
 

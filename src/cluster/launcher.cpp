@@ -36,6 +36,8 @@ void Launcher::start(const CoordinatorArguments& coordinator) {
   more.push_back("--etcd-prefix=" + coordinator.etcd_prefix);
   if (!coordinator.etcd_credentials.empty())
     more.push_back("--etcd-credentials=" + coordinator.etcd_credentials.string());
+  if (!coordinator.beginning.empty()) more.push_back("--beginning=" + coordinator.beginning.string());
+  for (const std::string& machine : coordinator.machines) more.push_back("--expect-machine=" + machine);
   start({"coordinator"}, coordinator.role, std::move(more));
 }
 

@@ -92,6 +92,7 @@ supervisor::RunIdentity RunFolder::identify(const Scenario& scenario) const {
   supervisor::RunIdentity run{
       names.empty() ? fmt::format("local-{:016x}", os::random_word()) : std::ranges::max(names, {}, count),
       scenario.fingerprint};
+  for (u32 id = 0; id < kStores; ++id) require_readable_format(store(id));
   for (u32 id = 0; id < kEtcdMembers; ++id) supervisor::refuse_other_owner(etcd(id), etcd::etcd_owner(id, run));
   for (u32 id = 0; id < kStores; ++id) check_store_folder(store(id), store_owner(id, run));
   for (const Path& part : data_folders()) refuse_shared_folder(path, part);
@@ -105,7 +106,8 @@ std::vector<Path> RunFolder::data_folders() const {
   return parts;
 }
 
-LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, supervisor::Notify notify)
+LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario,
+                           const std::optional<OfferedBeginning>& beginning, supervisor::Notify notify)
     : up_(up),
       notify_(std::move(notify)),
       workers_(first_workers(up)),
@@ -117,6 +119,8 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, supe
       http_(reserve_http()),
       name_(fmt::format("{}/{:016x}", identity_.name, os::random_word())),
       supervisor_(folder_.path, lock_, notify_) {
+  if (!resumes_) write_beginning(folder_.path, beginning);
+  if (resumes_ && beginning) require_same_beginning(folder_.path, *beginning);
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) os::create_writable_folder(folder_.etcd(id));
   for (u32 id = 0; id < RunFolder::kStores; ++id) os::create_private_folder(folder_.store(id));
   for (const Path& part : folder_.data_folders()) record_home(folder_.path, part);
@@ -130,12 +134,14 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario, supe
   const etcd::EtcdOptions etcd = start_local_etcd(folder_, identity_, etcd_program_, etcd::DamagedMember::rejoins,
                                                   ports_, etcd_guards_, supervisor_, notify_, up_.refound_etcd);
   for (u32 id = 0; id < kCoordinators; ++id) {
-    const CoordinatorArguments coordinator{.role = role(id),
-                                           .etcd = etcd.endpoints,
-                                           .etcd_sockets = etcd.sockets,
-                                           .etcd_credentials = folder_.etcd_credentials(),
-                                           .workers = workers_.count,
-                                           .run = up.run};
+    const CoordinatorArguments coordinator{
+        .role = role(id),
+        .etcd = etcd.endpoints,
+        .etcd_sockets = etcd.sockets,
+        .etcd_credentials = folder_.etcd_credentials(),
+        .workers = workers_.count,
+        .run = up.run,
+        .beginning = std::filesystem::exists(beginning_in(folder_.path)) ? beginning_in(folder_.path) : Path()};
     coordinators_.push_back(coordinator.role.listen);
     launcher_.start(coordinator);
   }

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "cluster/arguments.hpp"
+#include "cluster/beginning_folder.hpp"
 #include "cluster/launcher.hpp"
 #include "cluster/worker_layout.hpp"
 #include "etcd/member_proxy.hpp"
@@ -62,7 +63,8 @@ etcd::EtcdOptions start_local_etcd(const RunFolder& run, const supervisor::RunId
 class LocalCluster {
  public:
   /// Starts every role but the workers. All checks of the arguments and the folder come before any process is started.
-  LocalCluster(const UpArguments& up, const Scenario& scenario, supervisor::Notify notify);
+  LocalCluster(const UpArguments& up, const Scenario& scenario, const std::optional<OfferedBeginning>& beginning,
+               supervisor::Notify notify);
 
   /// Whether the folder already held a run.
   bool resumes() const { return resumes_; }

@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "cluster/beginning_folder.hpp"
 #include "cluster/ending_file.hpp"
 #include "cluster/etcd_guard.hpp"
 #include "cluster/namesake.hpp"
 #include "cluster/store_folder.hpp"
 #include "etcd/executable.hpp"
+#include "net/tls_context.hpp"
 #include "os/resources.hpp"
 #include "protocol/log/etcd_scrub.hpp"
 #include "protocol/store/files.hpp"
@@ -84,7 +86,7 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
                            supervisor::Notify notify)
     : cluster_(cluster),
       run_(supervisor::RunIdentity::of_cluster(cluster.name, scenario.fingerprint)),
-      scenario_fingerprint_(scenario.fingerprint),
+      scenario_fingerprint_(fingerprint_for_links(scenario)),
       notify_(std::move(notify)),
       name_(own_name(node, cluster)),
       zone_(own_zone(node, cluster, name_)),
@@ -102,6 +104,10 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
       os::require_own_folder(folder);
     }
   }
+  if (cluster.has_beginning && coordinates()) read_beginning(beginning_in(cluster.folder));
+  const CredentialsFolder secrets{cluster.credentials()};
+  if (!cluster.insecure && place_of(name_, cluster.gateways) && std::filesystem::exists(secrets.public_certificate()))
+    net::load_credentials({secrets.tls().authority, secrets.public_certificate(), secrets.public_key()});
   reserve_ports();
   supervisor::claim_folder(data_.path, {std::string(kMachineRole) + name_, run_}, notify_);
   std::filesystem::remove(data_.ending());
@@ -172,8 +178,7 @@ void MachineRoles::drain_workers() {
 
 std::optional<std::string> MachineRoles::step_down() {
   const std::optional<u32> etcd_index = place_of(name_, cluster_.etcd);
-  const bool coordinates = place_of(name_, cluster_.coordinators).has_value();
-  if (!etcd_index && !coordinates) return std::nullopt;
+  if (!etcd_index && !coordinates()) return std::nullopt;
   const bool had_ended = !supervisor_.runs("etcd") && !supervisor_.runs("coordinator");
   const std::vector<protocol::Head> heads = heads_of_sound_members(cluster_.etcd_options(), etcd_index);
   if (etcd_index && 2 * heads.size() <= cluster_.etcd.size()) return "etcd has no sound majority without it";
@@ -184,7 +189,7 @@ std::optional<std::string> MachineRoles::step_down() {
   // A majority that has gone back takes writes too.
   if (etcd_member_ && !etcd::do_others_hold_its_log(*etcd_member_))
     return "the other members of etcd may lack what it has";
-  if (!coordinates) return std::nullopt;
+  if (!coordinates()) return std::nullopt;
   if (!heads.empty()) {
     const protocol::Head& newest = *std::ranges::max_element(heads, protocol::is_older);
     if (!head_at_parting_) head_at_parting_ = newest;
@@ -333,12 +338,18 @@ void MachineRoles::start_coordinator(u32 id) {
   const etcd::EtcdOptions etcd = cluster_.etcd_options();
   const auto working_machines = u32(cluster_.machines.size() - cluster_.no_workers.size());
   const u32 workers_each = cluster_.workers_per_machine.value_or(u32(os::usable_numa_nodes().size()));
+  Names machines = cluster_.machines;
+  std::erase_if(machines, [&](const std::string& name) {
+    return place_of(name, cluster_.no_workers) && place_of(name, cluster_.no_store);
+  });
   launcher_.start(CoordinatorArguments{.role = role(id, Port::coordinator),
                                        .etcd = etcd.endpoints,
                                        .etcd_prefix = etcd.prefix,
                                        .etcd_credentials = cluster_.etcd_credentials(),
                                        .workers = std::max(1U, working_machines * workers_each),
-                                       .run = cluster_.run});
+                                       .run = cluster_.run,
+                                       .beginning = cluster_.has_beginning ? beginning_in(cluster_.folder) : Path(),
+                                       .machines = std::move(machines)});
 }
 
 }  // namespace tickgrid::cluster

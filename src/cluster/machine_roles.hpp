@@ -44,6 +44,7 @@ class MachineRoles {
   const DataFolder& data() const { return data_; }
   void drain_workers();
   bool any_worker_runs() const { return supervisor_.any_worker_runs(); }
+  bool coordinates() const { return place_of(name_, cluster_.coordinators).has_value(); }
   bool has_store() const;
   bool is_lasting() const { return cluster_.is_lasting(name_); }
   std::vector<Path> begun_marks() const { return {begun_mark_in(cluster_.folder), begun_mark_in(data_.path)}; }

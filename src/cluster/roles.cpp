@@ -8,7 +8,9 @@
 #include <csignal>
 
 #include <cerrno>
+#include <thread>
 
+#include "cluster/beginning_folder.hpp"
 #include "cluster/begun_mark.hpp"
 #include "cluster/credentials_folder.hpp"
 #include "cluster/ending_file.hpp"
@@ -56,7 +58,7 @@ host::HostOptions host_options(const RoleArguments& role, const Scenario& scenar
   host::HostOptions options{.listen = role.listen,
                             .advertised_host = role.advertise,
                             .cluster = role.cluster,
-                            .scenario_fingerprint = scenario.fingerprint,
+                            .scenario_fingerprint = fingerprint_for_links(scenario),
                             .credentials = tls_from(role.credentials),
                             .ports_are_kept = role.ports_are_kept};
   // A supervisor gives each coordinator the name by which the others are told to dial it.
@@ -144,6 +146,11 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
   options.expected_workers = coordinator.workers;
   options.refusal_to_begin = refusal_to_begin(role.begun_marks);
   if (!role.begun_marks.empty()) options.wait_for_refusals = host::kAskForEndingEvery * 3 / 2;
+  if (!coordinator.beginning.empty()) {
+    options.beginning = std::make_shared<const protocol::Beginning>(read_beginning(coordinator.beginning));
+    options.read_first_chunk = std::bind_front(read_chunk, coordinator.beginning);
+  }
+  options.machines = coordinator.machines;
   return host.run(*protocol::make_coordinator(scenario, options));
 }
 
@@ -151,9 +158,10 @@ int run(const StoreArguments& store, scenario::Models models) {
   // A node repeats its request to drain, which must not kill a store that is still starting.
   std::signal(SIGUSR1, SIG_IGN);
   const RoleArguments& role = store.role;
-  host::HostOptions hosting = crowded_host_options(role, set_up_process("store", role, models));
+  const Scenario scenario = set_up_process("store", role, models);
+  host::HostOptions hosting = crowded_host_options(role, scenario);
   const supervisor::FolderOwner owner =
-      store_owner(role.id, supervisor::RunIdentity::of_cluster(role.cluster, hosting.scenario_fingerprint));
+      store_owner(role.id, supervisor::RunIdentity::of_cluster(role.cluster, scenario.fingerprint));
   check_store_folder(store.data, owner);
   hosting.folder = os::create_private_folder(store.data);
   host::Host host(hosting);
@@ -161,13 +169,25 @@ int run(const StoreArguments& store, scenario::Models models) {
   supervisor::claim_folder(store.data, owner, [](const std::string& text) {
     os::write_log(protocol::LogEvent::Level::warning, "owner_damaged", text);
   });
+  // A slow or full disk must not keep the store from serving what it has.
+  const std::jthread copying([&] {
+    try {
+      if (store.is_lasting) keep_scenario_in_store(store.data, role.id, scenario);
+    } catch (const UserError& error) {
+      os::write_log(protocol::LogEvent::Level::warning, "scenario_not_kept", error.what());
+    }
+  });
   protocol::StoreOptions options{
       .self = {protocol::StoreId{role.id}, host.address(), machine_of(role), store.is_lasting, role.zone},
       .incarnation = new_incarnation(),
       .coordinators = role.coordinators,
       .files = host.files()};
   if (store.is_supervised) use_supervisors_memory(options);
-  return host.run(*make_store(std::move(options)));
+  bool is_dismissed = false;
+  options.on_dismissal = [&] { is_dismissed = true; };
+  const int exit_status = host.run(*make_store(std::move(options)));
+  // A supervisor takes 0 to mean that the chunks are safe. A scheduler's SIGTERM may come just before it asks to drain.
+  return exit_status == 0 && store.is_supervised && !is_dismissed ? 128 + SIGTERM : exit_status;
 }
 
 int run(const GatewayArguments& gateway, scenario::Models models) {
@@ -177,11 +197,16 @@ int run(const GatewayArguments& gateway, scenario::Models models) {
                          .owner_only = gateway.owner_only,
                          .port_is_kept = role.ports_are_kept,
                          .insecure = role.insecure,
-                         .other_gateways = gateway.other_gateways};
+                         .other_gateways = gateway.other_gateways,
+                         .scenario_files = scenario::files_of_copy(scenario)};
   if (!role.credentials.empty() && !gateway.owner_only) {
     const CredentialsFolder secrets{role.credentials};
     http.certificate_file = secrets.tls().certificate;
     http.key_file = secrets.tls().key;
+    if (std::filesystem::exists(secrets.public_certificate())) {
+      http.public_certificate_file = secrets.public_certificate();
+      http.public_key_file = secrets.public_key();
+    }
     http.read_token = read_token(secrets.read_token());
     http.operator_token = read_token(secrets.operator_token());
   }

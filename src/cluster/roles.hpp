@@ -51,6 +51,10 @@ struct CoordinatorArguments {
   Path etcd_credentials;
   u32 workers = 1;
   RunOptions run;
+  /// The folder of the run's Beginning, if it has one.
+  Path beginning;
+  /// So that the status can name those that have yet to start.
+  std::vector<std::string> machines;
 };
 
 struct StoreArguments {
@@ -73,6 +77,9 @@ struct GatewayArguments {
   bool owner_only = false;
   std::vector<std::string> other_gateways;
 };
+
+/// A run keeps its fingerprint when it is made longer, but its processes must agree on how long it is.
+inline u64 fingerprint_for_links(const Scenario& scenario) { return scenario.fingerprint + u64(scenario.added_ticks); }
 
 int run(const WorkerArguments& worker, scenario::Models models);
 int run(const CoordinatorArguments& coordinator, scenario::Models models);

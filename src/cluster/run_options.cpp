@@ -21,6 +21,8 @@ std::vector<std::string> RunOptions::arguments() const {
   if (use_all_workers) words.emplace_back("--use-all-workers");
   if (as_large) words.emplace_back("--as-large");
   if (ticks) words.push_back(fmt::format("--ticks={}", *ticks));
+  if (keep_every > 0)
+    words.insert(words.end(), {fmt::format("--keep-every={}", keep_every), fmt::format("--keep-disk={}", keep_bytes)});
   return words;
 }
 
@@ -32,7 +34,9 @@ protocol::CoordinatorOptions RunOptions::for_coordinator(const Scenario& scenari
           .balance = balance,
           .repartition_every = from_seconds(repartition_every_s),
           .checkpoint_every = from_seconds(checkpoint_every_s),
-          .use_all_workers = use_all_workers};
+          .use_all_workers = use_all_workers,
+          .keep_every = keep_every,
+          .keep_bytes = keep_bytes};
 }
 
 void behave_as_large(protocol::CoordinatorOptions& options) {
@@ -62,7 +66,7 @@ Tick ticks_to_run(const Scenario& scenario, std::optional<Tick> asked) {
   return asked.value_or(scenario.ticks);
 }
 
-u64 parse_worker_memory(const std::string& text) {
+u64 parse_size(const std::string& text) {
   static const std::map<std::string_view, double> units{
       {"", 1},       {"B", 1},      {"KiB", 0x1p10}, {"MiB", 0x1p20}, {"GiB", 0x1p30}, {"TiB", 0x1p40}, {"K", 0x1p10},
       {"M", 0x1p20}, {"G", 0x1p30}, {"kB", 1e3},     {"MB", 1e6},     {"GB", 1e9},     {"TB", 1e12}};
@@ -70,14 +74,19 @@ u64 parse_worker_memory(const std::string& text) {
   const char* end = text.data() + text.size();
   const auto [rest, error] = std::from_chars(text.data(), end, number);
   const auto unit = units.find(std::string_view(rest + (*rest == ' ' ? 1 : 0), end));
-  if (error != std::errc{} || unit == units.end() || !(number * unit->second < 0x1p60)) {
+  if (error != std::errc{} || unit == units.end() || number < 0 || !(number * unit->second < 0x1p60)) {
     throw UserError(fmt::format("\"{}\" is not a size; write one such as 256MiB or 4GiB", text));
   }
-  if (number * unit->second < protocol::least_worker_memory_bytes(1)) {
+  return u64(number * unit->second);
+}
+
+u64 parse_worker_memory(const std::string& text) {
+  const u64 bytes = parse_size(text);
+  if (bytes < protocol::least_worker_memory_bytes(1)) {
     throw UserError(fmt::format("{} leaves no room for cells; give a worker at least {}MiB", text,
                                 protocol::least_worker_memory_bytes(1) / MiB));
   }
-  return u64(number * unit->second);
+  return bytes;
 }
 
 u64 default_worker_memory(u32 workers) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <optional>
 #include <string>
@@ -30,6 +31,10 @@ struct RunOptions {
   /// nothing and costs each message a hop, so it is off. Turn it on only for such trials (journal/forwarding.md).
   bool as_large = false;
   double checkpoint_every_s = in_ms(protocol::CoordinatorOptions().checkpoint_every) / 1000;
+  /// Gains a short replay to any past tick. Off (0), since each kept checkpoint takes three times the grid's size of
+  /// disk. Turn it on if you may want to go back (journal/snapshots.md).
+  Tick keep_every = 0;
+  u64 keep_bytes = protocol::CoordinatorOptions().keep_bytes;
 
   static constexpr u32 kMostReplicas = 2;
   static constexpr double kMostMs = 3'600'000;
@@ -38,6 +43,14 @@ struct RunOptions {
   /// These options as arguments of the `coordinator` command.
   std::vector<std::string> arguments() const;
   protocol::CoordinatorOptions for_coordinator(const Scenario& scenario) const;
+};
+
+/// Where a run leaves snapshots of itself.
+struct SnapshotOptions {
+  /// Gains a run that outlives all its machines. Off (empty), since only the operator knows a folder that does. Turn it
+  /// on if there is one (journal/snapshots.md).
+  std::filesystem::path folder;
+  double every_s = 600;  ///< 0: only at the end
 };
 
 /// What RunOptions::as_large does to each role: it lowers the sizes from which a cluster counts as large.
@@ -52,7 +65,9 @@ std::string name_of(protocol::CutoverMode mode);
 /// How many ticks to run. Throws a UserError if more are asked for than the scenario has.
 Tick ticks_to_run(const Scenario& scenario, std::optional<Tick> asked);
 
-/// Reads a size such as "256MiB". Throws a UserError if it is not one, or is too small for a worker.
+/// Reads a size such as "256MiB". Throws a UserError if it is not one.
+u64 parse_size(const std::string& text);
+/// The same, but it also throws if the size is too small for a worker.
 u64 parse_worker_memory(const std::string& text);
 
 /// A worker's share of this machine's memory.

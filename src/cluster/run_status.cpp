@@ -1,5 +1,7 @@
 #include "cluster/run_status.hpp"
 
+#include <fmt/format.h>
+
 #include <boost/json.hpp>
 
 namespace tickgrid::cluster {
@@ -28,6 +30,29 @@ WorkerStatus worker_from(const json::value& worker) {
           .memory_bytes = member<u64>(worker, "memory_bytes"),
           .leaving = member<bool>(worker, "leaving"),
           .shard = optional_member<u32>(worker, "shard")};
+}
+
+void read_storage(const json::value& root, RunStatus& status) {
+  status.store_count = member<u32>(root, "store_count");
+  for (const json::value& store : member<json::array>(root, "stores")) {
+    if (store.at("state") == "up") continue;
+    status.ailing_stores.push_back(fmt::format("{} on {} is {}", member<u32>(store, "id"),
+                                               member<std::string>(store, "machine"),
+                                               member<std::string>(store, "state")));
+  }
+  for (const json::value& etcd : member<json::array>(root, "etcd")) {
+    ++status.etcd_count;
+    if (etcd.at("state") == "up") continue;
+    status.ailing_etcd_members.push_back(
+        fmt::format("{} is {}", member<std::string>(etcd, "address"), member<std::string>(etcd, "state")));
+  }
+  status.awaited_machines = member<std::vector<std::string>>(root, "awaited_machines");
+  for (const json::value& kept : member<json::array>(root, "kept_checkpoints"))
+    status.kept_ticks.push_back(member<Tick>(kept, "tick"));
+  if (const auto origin = optional_member<json::value>(root, "origin")) {
+    status.origin_run = member<std::string>(*origin, "run");
+    status.origin_tick = member(*origin, "tick", kNoTick);
+  }
 }
 
 }  // namespace
@@ -64,9 +89,10 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
                    .worker_count = member<u32>(root, "worker_count"),
                    .leaving_count = member<u32>(root, "leaving_count")};
   if (const Tick highest = member(root, "tick", kNoTick); highest != kNoTick) status.highest_tick = highest;
+  read_storage(root, status);
   if (const json::value* upgrade = root.as_object().if_contains("pending_upgrade"); upgrade && !upgrade->is_null()) {
     status.upgrade = {member<std::string>(*upgrade, "from"), member<std::string>(*upgrade, "to"),
-                      member(*upgrade, "through_tick", kNoTick)};
+                      member(*upgrade, "through_tick", kNoTick), status.origin_tick + 1};
   }
   for (const json::value& worker : root.at("workers").as_array()) status.workers.push_back(worker_from(worker));
   return status;

@@ -25,6 +25,7 @@ struct PendingUpgrade {
   std::string from;
   std::string to;
   Tick through_tick = kNoTick;  ///< the last that was published
+  Tick first_tick = 0;          ///< a branch has no records of earlier ticks
 };
 
 /// The answer to GET /v1/status.
@@ -66,6 +67,16 @@ struct RunStatus {
   u32 leaving_count = 0;
   /// Empty in a brief status.
   std::vector<WorkerStatus> workers;
+  /// A description of each that is not up.
+  std::vector<std::string> ailing_stores;
+  std::vector<std::string> ailing_etcd_members;
+  std::vector<std::string> awaited_machines;
+  u32 store_count = 0;
+  u32 etcd_count = 0;
+  /// Empty unless the run is a branch.
+  std::string origin_run;
+  Tick origin_tick = kNoTick;
+  std::vector<Tick> kept_ticks;
 
   /// Nothing if the text is not a status.
   static std::optional<RunStatus> parse(std::string_view text);
@@ -79,6 +90,8 @@ struct RunStatus {
     return intent == "stop" && at_rest && (saved_tick >= tick || !can_replay) && saved_tick_is_held &&
            (state == "halted" || state == "finished");
   }
+  /// Unlike the lack of finished() and stopped(), this does not hold while the machines of a run that has ended exit.
+  bool goes_on() const { return leader && intent != "stop" && saved_tick < last_tick && state != "starting"; }
   /// Whether an alarm is what halts the run. One that is left in the log from before the cluster started does not.
   bool alarmed() const {
     return !alarm.empty() && (is(protocol::HaltReason::Kind::alarm) || is(protocol::HaltReason::Kind::log_lost));

@@ -8,13 +8,34 @@
 namespace tickgrid::cluster {
 
 void check_store_folder(const Path& folder, const supervisor::FolderOwner& owner) {
+  require_readable_format(folder);
+  supervisor::refuse_other_owner(folder, owner);
+}
+
+void require_readable_format(const Path& folder) {
   // A store would take chunks of another format for damaged ones, and delete them.
   const std::string witness = os::read_file(folder / protocol::kWitnessFile).value_or("");
   const u64 version =
       protocol::version_of_witness_file(std::as_bytes(std::span(witness))).value_or(protocol::kStorageVersion);
-  if (protocol::can_read_storage(version)) return supervisor::refuse_other_owner(folder, owner);
-  throw UserError(fmt::format("{}: holds a run in {}; use the build that began it, or another folder", folder.string(),
-                              protocol::describe_unreadable_storage(version)));
+  if (protocol::can_read_storage(version)) return;
+  throw UserError(
+      fmt::format("{}: holds a run in {}; use the build that began it, or another folder. If the format is an older "
+                  "one, `tickgrid snapshot` converts it",
+                  folder.string(), protocol::describe_unreadable_storage(version)));
+}
+
+void keep_scenario_in_store(const Path& folder, u32 id, const Scenario& scenario) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(folder, error)) {
+    const Path& file = entry.path();
+    if (file.filename().string().starts_with(kScenarioPrefix) && file.extension() == ".new")
+      std::filesystem::remove(file, error);
+  }
+  const bool keeps_pages = id < protocol::kCopies && scenario::find_import_damage(scenario).empty();
+  for (const auto& [name, contents] : scenario::files_of_copy(scenario)) {
+    if (keeps_pages || name != "imported.pages")
+      os::update_file(folder / (std::string(kScenarioPrefix) + name), contents.text());
+  }
 }
 
 }  // namespace tickgrid::cluster

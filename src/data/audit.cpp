@@ -38,9 +38,8 @@ std::optional<Bytes> sound_chunk(const protocol::ChunkKey& key, const Path& path
 }  // namespace
 
 Audit::Audit(const protocol::RunState& log, const StoreFolders& folders) : metadata_(log.metadata()) {
-  for (const auto* manifest : {&metadata_.saved, &metadata_.previous}) {
-    if (!*manifest) continue;
-    for (const protocol::CheckpointChunk& chunk : (*manifest)->chunks) open(chunk.ref, folders);
+  for (const protocol::Manifest* manifest : metadata_.checkpoints()) {
+    for (const protocol::CheckpointChunk& chunk : manifest->chunks) open(chunk.ref, folders);
   }
   for (const protocol::ArchiveRef& archive : metadata_.archives) open(archive.chunk, folders);
 }
@@ -56,12 +55,13 @@ void Audit::open(const protocol::ChunkRef& chunk, const StoreFolders& folders) {
 
 AuditReport Audit::report(const Kernel& model) const {
   AuditReport report;
-  if (metadata_.saved) {
-    check_checkpoint(*metadata_.saved, true, model, report);
-  } else {
-    report.lines.emplace_back("no tick is saved yet");
+  if (!metadata_.saved) report.lines.emplace_back("no tick is saved yet");
+  for (const protocol::Manifest* manifest : metadata_.checkpoints()) {
+    const bool is_saved = metadata_.saved && manifest->order == metadata_.saved->order;
+    const bool is_kept = std::ranges::count(metadata_.kept, manifest->order, &protocol::Manifest::order) > 0;
+    const auto read = [&](const protocol::ChunkRef& chunk) { return check_chunk(chunk, is_saved || is_kept, report); };
+    audit_checkpoint(is_saved ? "saved" : is_kept ? "kept" : "previous", *manifest, model, read, report);
   }
-  if (metadata_.previous) check_checkpoint(*metadata_.previous, false, model, report);
   for (const protocol::ArchiveRef& archive : metadata_.archives) check_chunk(archive.chunk, true, report);
   if (!metadata_.archives.empty()) {
     report.lines.push_back(fmt::format("{} archives of the log, through tick {}", metadata_.archives.size(),
@@ -70,16 +70,9 @@ AuditReport Audit::report(const Kernel& model) const {
   return report;
 }
 
-Bytes Audit::read(const protocol::ChunkRef& chunk) const {
-  AuditReport report;
-  if (auto bytes = check_chunk(chunk, false, report)) return std::move(*bytes);
-  throw std::runtime_error(
-      fmt::format("{} has no sound copy; `tickgrid verify` says more", protocol::chunk_file_name(key_of(chunk))));
-}
-
-void Audit::check_checkpoint(const protocol::Manifest& manifest, bool needed, const Kernel& model,
-                             AuditReport& report) const {
-  const std::string name = fmt::format("{} tick {}", needed ? "saved" : "previous", manifest.tick);
+void audit_checkpoint(std::string_view kind, const protocol::Manifest& manifest, const Kernel& model,
+                      const ChunkReader& read, AuditReport& report) {
+  const std::string name = fmt::format("{} tick {}", kind, manifest.tick);
   if (!covers_every_key_once(manifest)) report.fail(name + ": its chunks do not cover every key exactly once");
   const auto kernel = model.clone();
   grid::Snapshot::Chunk sum;
@@ -88,7 +81,7 @@ void Audit::check_checkpoint(const protocol::Manifest& manifest, bool needed, co
   for (const protocol::CheckpointChunk& chunk : manifest.chunks) {
     bytes += chunk.ref.size;
     if (chunk.ref.size == 0) continue;
-    if (const auto batches = check_chunk(chunk.ref, needed, report)) {
+    if (const auto batches = read(chunk.ref)) {
       // The chunk is loaded as a worker would load it, and its digest is computed again.
       const grid::Snapshot::Chunk part =
           grid::copy_range(*grid::load_range(kernel->schema(), *batches, chunk.range), chunk.range);

@@ -34,6 +34,13 @@ struct AuditReport {
   }
 };
 
+/// Gives nothing if there is no sound copy.
+using ChunkReader = std::function<std::optional<Bytes>(const protocol::ChunkRef&)>;
+
+/// Checks that the chunks add up to the tick that was published. The report calls it "`kind` tick T".
+void audit_checkpoint(std::string_view kind, const protocol::Manifest& manifest, const Kernel& model,
+                      const ChunkReader& read, AuditReport& report);
+
 class Audit {
  public:
   /// Opens every file at once, because a live run soon deletes a checkpoint. Stores that are not among `folders` are
@@ -41,8 +48,6 @@ class Audit {
   Audit(const protocol::RunState& log, const StoreFolders& folders);
 
   AuditReport report(const Kernel& model) const;
-  /// Reads a chunk that the log refers to. Throws if none of the folders has a sound copy.
-  Bytes read(const protocol::ChunkRef& chunk) const;
 
  private:
   struct Copy {
@@ -51,8 +56,6 @@ class Audit {
   };
 
   void open(const protocol::ChunkRef& chunk, const StoreFolders& folders);
-  void check_checkpoint(const protocol::Manifest& manifest, bool needed, const Kernel& model,
-                        AuditReport& report) const;
   /// Returns the chunk's bytes, if any of the folders has a sound copy. If the chunk is `needed`, it is a failure for
   /// fewer than a quorum of its copies to be left.
   std::optional<Bytes> check_chunk(const protocol::ChunkRef& chunk, bool needed, AuditReport& report) const;

@@ -80,6 +80,8 @@ LogInspection inspect_log(const etcd::EtcdOptions& etcd, const StoreFolders& sto
   if (!readable) return inspection;
   const protocol::StoredLog log({}, readable->first, readable->second);
   inspection.log = log.state();
+  inspection.run = log.run();
+  for (const protocol::StoredLog::Link& link : log.links()) inspection.entries.push_back(link.entry);
   for (const auto& [folder, witness] : witnessed) {
     const auto& [position, provenance] = witness;
     if (!log.contradicts(position, provenance)) continue;
@@ -90,12 +92,16 @@ LogInspection inspect_log(const etcd::EtcdOptions& etcd, const StoreFolders& sto
   return inspection;
 }
 
-protocol::RunState read_log(const etcd::EtcdOptions& etcd, const StoreFolders& stores) {
+LogInspection inspect_sound_log(const etcd::EtcdOptions& etcd, const StoreFolders& stores) {
   LogInspection inspection = inspect_log(etcd, stores);
   if (!inspection.forgotten.empty()) throw etcd::EtcdError(inspection.forgotten.front());
   if (!inspection.log)
     throw etcd::EtcdError(fmt::format("the log cannot be read: {}", fmt::join(inspection.damage, "; ")));
-  return *std::move(inspection.log);
+  return inspection;
+}
+
+protocol::RunState read_log(const etcd::EtcdOptions& etcd, const StoreFolders& stores) {
+  return inspect_sound_log(etcd, stores).log.value();
 }
 
 RunStorage::RunStorage(const Path& dir, scenario::Models models)

@@ -23,12 +23,16 @@ struct LogInspection {
   std::vector<std::string> forgotten;
   /// The stores' witness files that are missing or damaged, and so could not be compared with it.
   std::vector<Path> unread_witnesses;
+  protocol::RunId run{};
+  /// Those that are not archived yet.
+  std::vector<protocol::Entry> entries;
 };
 
 /// Reads and checks every member's copy, and compares the log with what these stores have witnessed. Throws an
 /// EtcdError if too few members answer.
 LogInspection inspect_log(const etcd::EtcdOptions& etcd, const StoreFolders& stores);
 /// The same, but it also throws if the log cannot be read, or has gone back.
+LogInspection inspect_sound_log(const etcd::EtcdOptions& etcd, const StoreFolders& stores);
 protocol::RunState read_log(const etcd::EtcdOptions& etcd, const StoreFolders& stores);
 
 class RunStorage {

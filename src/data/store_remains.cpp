@@ -7,6 +7,7 @@
 #include "cluster/local_cluster.hpp"
 #include "cluster/machine_roles.hpp"
 #include "cluster/store_folder.hpp"
+#include "os/scratch_folder.hpp"
 
 namespace tickgrid::data {
 namespace {
@@ -30,11 +31,10 @@ std::optional<protocol::StoreId> store_of(const supervisor::FolderOwner& owner) 
   return cluster::store_owner(id, owner.run) == owner ? std::optional(protocol::StoreId{id}) : std::nullopt;
 }
 
-void gather_files(const Path& folder, StoreRemains& remains) {
+void gather_pieces(const Path& folder, StoreRemains& remains) {
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
     const std::string name = entry.path().filename();
-    if (const auto key = protocol::parse_chunk_file_name(name)) remains.chunks.emplace(*key, entry.path());
     const std::optional<u64> hash = protocol::parse_piece_file_name(name);
     if (!hash || remains.pieces.contains(*hash)) continue;
     if (const Bytes piece = Bytes::copy_of(os::read_file(entry.path()).value_or("")); protocol::is_piece(*hash, piece))
@@ -62,25 +62,62 @@ void hear_witness(const Path& folder, StoreRemains& remains) {
   }
 }
 
+/// Nothing unless the folder has a whole and sound copy, whose files' names have this prefix.
+std::optional<Scenario> scenario_in(const Path& folder, std::string_view prefix, scenario::Models models) {
+  const os::ScratchFolder links;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(fs::absolute(folder), error)) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(prefix)) fs::create_symlink(entry.path(), links.path() / name.substr(prefix.size()), error);
+  }
+  try {
+    Scenario found = scenario::load_scenario(links.path(), models);
+    return scenario::find_import_damage(found).empty() ? std::optional(std::move(found)) : std::nullopt;
+  } catch (const UserError&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
+
+std::multimap<protocol::ChunkKey, Path> chunk_files_in(const Path& folder) {
+  std::multimap<protocol::ChunkKey, Path> files;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
+    if (const auto key = protocol::parse_chunk_file_name(entry.path().filename().string()))
+      files.emplace(*key, entry.path());
+  }
+  return files;
+}
 
 StoreRemains StoreRemains::read(std::span<const Path> paths) {
   StoreRemains remains;
   for (const Path& path : paths) {
     for (const Path& folder : stores_in(path)) {
+      remains.folders.push_back(folder);
       hear_witness(folder, remains);
-      gather_files(folder, remains);
+      gather_pieces(folder, remains);
+      remains.chunks.merge(chunk_files_in(folder));
     }
   }
   return remains;
 }
 
-std::optional<std::string> StoreRemains::chunk_file(const protocol::ChunkKey& key) const {
-  for (auto [copy, end] = chunks.equal_range(key); copy != end; ++copy) {
-    std::optional<std::string> file = os::read_file(copy->second);
-    if (file && chunk_file_damage(key, std::as_bytes(std::span(*file))).empty()) return file;
+Scenario StoreRemains::find_scenario(scenario::Models models) const {
+  // A stale folder may be from before the run was made longer.
+  std::vector<Path> newest_first = folders;
+  std::ranges::stable_sort(newest_first, std::greater(), [&](const Path& folder) {
+    const auto heard = std::ranges::find(testimonies, folder.string(), &protocol::Testimony::folder);
+    return heard != testimonies.end() ? heard->position.index : protocol::LogIndex{};
+  });
+  for (const Path& folder : newest_first) {
+    std::optional<Scenario> found = scenario_in(folder, cluster::kScenarioPrefix, models);
+    if (!found) found = scenario_in(scenario::scenario_copy_in(folder / ".." / ".."), "", models);
+    if (found && found->fingerprint == run.scenario) return *std::move(found);
   }
-  return std::nullopt;
+  throw UserError(
+      "none of these folders has a sound copy of the scenario and its landscape, for a model of this program; "
+      "add the folder of store 0, 1 or 2, or name the run's scenario-copy with --scenario");
 }
 
 }  // namespace tickgrid::data

@@ -3,18 +3,23 @@
 
 #include "protocol/salvage.hpp"
 #include "protocol/store/files.hpp"
+#include "scenario/scenario_files.hpp"
 #include "supervisor/folder_owner.hpp"
 
 namespace tickgrid::data {
+
+/// None if the folder cannot be read.
+std::multimap<protocol::ChunkKey, Path> chunk_files_in(const Path& folder);
 
 struct StoreRemains {
   /// Each path is a store's folder, the data folder of a `node`, or the folder of an `up`. Throws a UserError if one is
   /// no folder.
   static StoreRemains read(std::span<const Path> paths);
 
-  /// The file of a sound copy, if there is one.
-  std::optional<std::string> chunk_file(const protocol::ChunkKey& key) const;
+  /// The run's scenario, from a sound copy in or beside these folders. Throws a UserError if there is none.
+  Scenario find_scenario(scenario::Models models) const;
 
+  std::vector<Path> folders;
   supervisor::RunIdentity run;
   std::vector<protocol::Testimony> testimonies;
   /// The sound ones of all the folders.

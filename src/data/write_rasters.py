@@ -149,7 +149,8 @@ class Export:
 
     def outlines(self):
         """A layer with a polygon around each patch."""
-        source = ogr.GetDriverByName("Memory").CreateDataSource("")
+        # GDAL 3.11 has renamed the driver.
+        source = ogr.GetDriverByName("MEM" if int(gdal.VersionInfo()) >= 3_11_00_00 else "Memory").CreateDataSource("")
         layer = source.CreateLayer("patches", self.crs, ogr.wkbPolygon)
         if self.outlined_blocks:
             xs, ys = zip(*self.outlined_blocks)

@@ -82,12 +82,13 @@ class EtcdAdmin {
   std::optional<std::string> head(std::size_t member) const;
   /// Reads every member's head and, unless only one `member` is named, every member's keys. Never throws an EtcdError.
   std::vector<std::optional<protocol::MemberSample>> sample(std::optional<std::size_t> member = std::nullopt) const;
+  /// The keys of one member, as they are. Nothing if it does not answer.
+  std::optional<protocol::LogCopy> read_copy(std::size_t member) const;
 
  private:
-  /// Each of these asks one member, and returns nothing if it does not answer.
+  /// Asks one member, and returns nothing if it does not answer.
   std::optional<protocol::TransactionResult> transact(std::size_t member,
                                                       const protocol::Transaction& transaction) const;
-  std::optional<protocol::LogCopy> read_copy(std::size_t member) const;
 
   EtcdOptions options_;
   Duration timeout_;

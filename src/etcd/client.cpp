@@ -9,6 +9,14 @@ namespace {
 
 constexpr std::array<std::string_view, 3> kOutcomeNames{"applied", "refused", "unknown"};
 
+/// Empty for the errors that pass, or that a lost quorum explains.
+std::string complaint_in(const std::string& error) {
+  if (error.find("database space exceeded") != std::string::npos)
+    return error + "; compact and defragment it, and then run `etcdctl alarm disarm`";
+  if (error.find("larger than max") != std::string::npos) return error + "; use etcd 3.4.17 or later";
+  return {};
+}
+
 }  // namespace
 
 EtcdClient::EtcdClient(asio::io_context& context, std::vector<protocol::Event>& events, const EtcdOptions& options)
@@ -41,7 +49,9 @@ protocol::TransactionResult EtcdClient::interpret(const protocol::Transaction& t
   }
   os::write_log_rate_limited(protocol::LogEvent::Level::warning, "etcd_unavailable",
                              answer.error.empty() ? "etcd's answer to a transaction is malformed" : answer.error);
-  return {transaction.id, protocol::TransactionResult::Outcome::unknown};
+  return {.id = transaction.id,
+          .outcome = protocol::TransactionResult::Outcome::unknown,
+          .complaint = complaint_in(answer.error)};
 }
 
 void EtcdClient::add_metrics(os::MetricsPage& page) const {

@@ -33,6 +33,17 @@ Path search_for_etcd() {
   throw UserError("etcd is not on the PATH; install it (apt install etcd-server), or name it in TICKGRID_ETCD");
 }
 
+void require_large_answers(const Path& program, const std::string& printed_version) {
+  constexpr int kFirstGoodPatch = 17;
+  for (int patch = 0; patch < kFirstGoodPatch; ++patch) {
+    if (printed_version.find(fmt::format("etcd Version: 3.4.{}\n", patch)) == std::string::npos) continue;
+    throw UserError(
+        fmt::format("{} is etcd 3.4.{}, which cannot serve a log of over 4 MiB; install 3.4.{} or later, or name it in "
+                    "TICKGRID_ETCD",
+                    program.string(), patch, kFirstGoodPatch));
+  }
+}
+
 }  // namespace
 
 Path find_etcd() {
@@ -42,7 +53,10 @@ Path find_etcd() {
   std::optional<os::Exit> exit;
   while (!exit) exit = etcd.wait(std::chrono::minutes(1));
   // A program that cannot even say its version writes no log, and its supervisor reports each failure to start it.
-  if (exit->status == 0) require_known_wal_format(program, os::map_file(printed).text());
+  if (exit->status != 0) return program;
+  const std::string version(os::map_file(printed).text());
+  require_known_wal_format(program, version);
+  require_large_answers(program, version);
   return program;
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <limits>
+#include <utility>
 
 #include "base/document.hpp"
 #include "base/hash.hpp"
@@ -20,6 +21,8 @@ const ModelEntry& find_model(const Settings& name, std::span<const ModelEntry> m
   name.refuse(fmt::format("this program has no model \"{}\"; use one of: {}", name.text(), fmt::join(names, ", ")));
 }
 
+}  // namespace
+
 u64 fingerprint_of(const Scenario& scenario) {
   u64 fingerprint = hash_text(scenario.text);
   for (const auto& [path, contents] : scenario.files) fingerprint = hash_pair(fingerprint, hash_text(contents));
@@ -27,11 +30,9 @@ u64 fingerprint_of(const Scenario& scenario) {
   return imported ? hash_pair(fingerprint, hash_text(imported->files().index)) : fingerprint;
 }
 
-}  // namespace
-
 Scenario read_scenario(const std::string& source, std::string text, std::span<const ModelEntry> models,
-                       const FileReader& read_file, const Importer& importer, const Warner& warn,
-                       Acceptance acceptance) {
+                       const FileReader& read_file, const Importer& importer, const Warner& warn, Acceptance acceptance,
+                       std::optional<Tick> ticks) {
   const Document document = Document::from_toml(source, text);
   const Settings root = document.root(acceptance);
   const ModelEntry& model = find_model(root["model"], models);
@@ -39,6 +40,7 @@ Scenario read_scenario(const std::string& source, std::string text, std::span<co
                     .ticks = root["ticks"].integer(1, std::numeric_limits<std::int32_t>::max()),
                     .text = std::move(text),
                     .acceptance = acceptance};
+  if (ticks) scenario.added_ticks = *ticks - std::exchange(scenario.ticks, *ticks);
   const auto read_and_keep = [&](const Settings& path) {
     const auto contents = read_file(path.text());
     if (!contents) path.refuse(fmt::format("cannot read \"{}\"; paths are relative to the scenario", path.text()));

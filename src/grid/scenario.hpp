@@ -25,6 +25,8 @@ struct Scenario {
   /// The model with no live input yet. Each user steps a clone.
   std::shared_ptr<const Kernel> kernel;
   Acceptance acceptance = Acceptance::offered;
+  /// By how much `ticks` exceeds what the text says. The fingerprint leaves it out, so a run can be made longer.
+  Tick added_ticks = 0;
 };
 
 /// The contents of a file, by a path relative to the scenario; nothing if it cannot be read.
@@ -36,10 +38,12 @@ using Importer = std::function<ImportFiles(const Import&, const std::string& tab
 /// Shows the user a model's warning.
 using Warner = std::function<void(const std::string& text)>;
 
-/// Throws a UserError that names `source`, the key and the fix.
+/// Throws a UserError that names `source`, the key and the fix. `ticks` overrules the text.
 Scenario read_scenario(const std::string& source, std::string text, std::span<const ModelEntry> models,
                        const FileReader& read_file, const Importer& importer = {}, const Warner& warn = {},
-                       Acceptance acceptance = Acceptance::offered);
+                       Acceptance acceptance = Acceptance::offered, std::optional<Tick> ticks = {});
+
+u64 fingerprint_of(const Scenario& scenario);
 
 /// Gives a model a live input. After a UserError the model may hold part of it, so try an unchecked input on a clone.
 std::optional<IgnitionSite> add_input(Kernel& kernel, std::string_view json, Tick tick,

@@ -40,6 +40,12 @@ const std::vector<Route>& routes() {
       {"POST", "/v1/trust-log", operate, {}, post_trust_log},
       {"POST", "/v1/forget", operate, {"machines", "trust_log"}, post_forget},
       {"POST", "/v1/upgrade", operate, {"build", "ticks", "fingerprint", "force"}, post_upgrade},
+      {"GET", "/v1/snapshot", read, {"tick"}, get_excerpt},
+      {"GET", "/v1/snapshot/chunk", read, {"name"}, get_chunk},
+      {"GET", "/v1/snapshot/records", read, {"from"}, get_records},
+      {"GET", "/v1/snapshot/scenario", read, {"file", "offset"}, get_scenario},
+      {"GET", "/healthz", none, {}, get_health},
+      {"GET", "/readyz", none, {}, get_readiness},
       {"GET", "/metrics", read, {}, get_metrics},
       {"GET", "/v1/tiles/{layer}/{z}/{x}/{y}.png", read, {"min_tick"}, get_map_tile},
       {"GET", "/v1/backdrop.png", read, {}, get_backdrop},
@@ -112,6 +118,7 @@ TickStreams::Subscription subscription_for(const Request& request) {
                                          request.choice("replays", {"false", "true"}) == "true"};
   if (const std::string_view last = request.header("last-event-id"); !last.empty()) {
     subscription.from = parse_integer("Last-Event-ID", last, 0, kLastPossibleTick) + 1;
+    subscription.is_reconnection = true;
   }
   return subscription;
 }

@@ -14,6 +14,7 @@ struct Services {
   const Scenario& scenario;
   const Description description;
   const std::vector<std::string> other_gateways;
+  const std::vector<std::pair<std::string, Bytes>> scenario_files;
   const host::Host& host;
   GatewayQueue& gateway;
   TickStreams& streams;

@@ -17,5 +17,10 @@ Handler get_table, get_status, get_model, get_moves, get_slow_ticks, get_trace, 
 Handler post_input, post_repartition, post_drain, post_pause, post_resume, post_save, post_stop, post_upgrade;
 Handler post_trust_log;
 Handler post_forget;
+Handler get_excerpt, get_chunk, get_records, get_scenario;
+Handler get_health, get_readiness;
+
+/// A gateway that has just been cut off does not know it yet, so only this shows that something does not exist.
+Task<void> catch_up(Services& services, const Request& request);
 
 }  // namespace tickgrid::http

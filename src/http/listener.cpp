@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <netinet/tcp.h>
+#include <openssl/x509v3.h>
 
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
@@ -26,19 +27,28 @@ constexpr Duration kCheckDeadlinesEvery = 500ms;
 constexpr Duration kTimeToFinish = 1s;
 constexpr Duration kRestAfterError = 50ms;
 
-asio::ssl::context load_certificate(const HttpOptions& options) try {
+asio::ssl::context load_certificate(const std::string& certificate, const std::string& key) try {
   asio::ssl::context context(asio::ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
   SSL_CTX_set_options(context.native_handle(), SSL_OP_NO_RENEGOTIATION);
   // A stranger could fill a cache of sessions. Tickets serve the same purpose, and are kept by the client.
   SSL_CTX_set_session_cache_mode(context.native_handle(), SSL_SESS_CACHE_OFF);
   net::offer_cheap_groups(context.native_handle());
-  context.use_certificate_chain_file(options.certificate_file);
-  context.use_private_key_file(options.key_file, asio::ssl::context::pem);
+  context.use_certificate_chain_file(certificate);
+  context.use_private_key_file(key, asio::ssl::context::pem);
   return context;
 } catch (const boost::system::system_error& failure) {
-  throw UserError(fmt::format("{}, {}: not a certificate and its key in PEM: {}", options.certificate_file,
-                              options.key_file, failure.code().message()));
+  throw UserError(
+      fmt::format("{}, {}: not a certificate and its key in PEM: {}", certificate, key, failure.code().message()));
+}
+
+/// The cluster's own programs ask for no name, and so go on getting the certificate that they trust.
+int choose_certificate(SSL* connection, int* /*alert*/, void* public_context) {
+  auto* context = static_cast<SSL_CTX*>(public_context);
+  const char* name = SSL_get_servername(connection, TLSEXT_NAMETYPE_host_name);
+  if (name != nullptr && X509_check_host(SSL_CTX_get0_certificate(context), name, 0, 0, nullptr) == 1)
+    SSL_set_SSL_CTX(connection, context);
+  return SSL_TLSEXT_ERR_OK;
 }
 
 net::Tcp::acceptor listen_on(const Address& address, bool port_is_kept, const asio::any_io_executor& executor) try {
@@ -63,7 +73,11 @@ Listener::Listener(const HttpOptions& options, std::size_t threads)
       deadline_timer_(acceptor_.get_executor()),
       unauthenticated_(kMostUnauthenticated),
       authenticated_(kMostAuthenticated) {
-  if (!options.certificate_file.empty()) tls_ = load_certificate(options);
+  if (!options.certificate_file.empty()) tls_ = load_certificate(options.certificate_file, options.key_file);
+  if (!tls_ || options.public_certificate_file.empty()) return;
+  public_tls_ = load_certificate(options.public_certificate_file, options.public_key_file);
+  SSL_CTX_set_tlsext_servername_arg(tls_->native_handle(), public_tls_->native_handle());
+  SSL_CTX_set_tlsext_servername_callback(tls_->native_handle(), choose_certificate);
 }
 
 void Listener::start(const Access& access, Answerer answerer) {

@@ -53,6 +53,7 @@ class Listener {
   const Access* access_ = nullptr;
   Answerer answerer_;
   std::optional<asio::ssl::context> tls_;
+  std::optional<asio::ssl::context> public_tls_;
   /// A connection stays on one thread. Built by clang 16, a coroutine that wanders among the threads of a pool goes on
   /// using the thread_local allocator of the first, and corrupts it.
   struct Thread : asio::thread_pool {

@@ -27,13 +27,6 @@ Task<Response> command(Services& services, const Request& request, gateway::Requ
   co_return respond_with_json(json_text(json::object{{"tick", json_tick(reply->get<gateway::Done>().tick)}}));
 }
 
-/// A gateway that has just been cut off does not know it yet, so only this shows that something does not exist.
-Task<void> catch_up(Services& services, const Request& request) {
-  const gateway::Request ask = gateway::AskNews{};
-  const auto reply = co_await services.gateway.ask(ask, request.is_abandoned);
-  reply->get<gateway::Done>();
-}
-
 /// An order may have lain unread for any time, as in a frozen gateway. If its client has gone, it might undo a later
 /// one.
 void require_waiting_client(const Request& request) {
@@ -53,10 +46,34 @@ Task<Response> set_intent(Services& services, const Request& request, protocol::
 
 }  // namespace
 
+Task<void> catch_up(Services& services, const Request& request) {
+  const gateway::Request ask = gateway::AskNews{};
+  const auto reply = co_await services.gateway.ask(ask, request.is_abandoned);
+  reply->get<gateway::Done>();
+}
+
+/// It goes by way of the state machine's thread, so that a gateway which hangs there does not answer.
+Task<Response> get_health(Services& services, const Request&) {
+  const auto look = [](const Gateway&) { return true; };
+  co_await services.gateway.inspect(look);
+  co_return respond_with("text/plain", "ok\n");
+}
+
+/// Anybody may ask, so the reason is left to the status.
+Task<Response> get_readiness(Services& services, const Request&) {
+  const auto look = [](const Gateway& gateway) { return gateway.can_answer_queries(); };
+  const bool is_ready = co_await services.gateway.inspect(look);
+  if (!is_ready) throw Problem(503, "this gateway cannot answer queries just now; /v1/status says why");
+  co_return respond_with("text/plain", "ok\n");
+}
+
 Task<Response> get_status(Services& services, const Request& request) {
   const bool with_workers = request.choice("workers", {"true", "false"}) == "true";
   const gateway::Overview run = co_await overview(services);
-  co_return respond_with_json(status_json(run, with_workers, services.other_gateways));
+  std::vector<protocol::StoreLocation> stores;
+  const auto look = [](const Gateway& gateway) { return gateway.stores(); };
+  if (with_workers) stores = co_await services.gateway.inspect(look);
+  co_return respond_with_json(status_json(run, with_workers, services.other_gateways, stores));
 }
 
 Task<Response> get_model(Services& services, const Request&) {
@@ -104,7 +121,9 @@ Task<Response> get_inputs(Services& services, const Request& request) {
   const auto look = [&text = services.input_log](const Gateway& gateway) -> std::variant<gateway::Refusal, Bytes> {
     const auto inputs = gateway.inputs();
     if (const auto* refusal = std::get_if<gateway::Refusal>(&inputs)) return *refusal;
-    return text.of(std::get<std::span<const protocol::Input>>(inputs));
+    const Bytes bound = text.of(std::get<std::span<const protocol::Input>>(inputs));
+    const Bytes to_come = InputLogText().of(gateway.inputs_to_come());
+    return to_come.empty() ? bound : Bytes::copy_of(std::string(bound.text()).append(to_come.text()));
   };
   const auto log = co_await services.gateway.inspect(look);
   if (const auto* refusal = std::get_if<gateway::Refusal>(&log)) throw Reply::problem_of(*refusal);

@@ -21,7 +21,14 @@ class Server final : public gateway::Gateway {
         access_(http, listener_.on_loopback()),
         queue_(*this, [this] { host_.post([this] { queue_.serve(); }); }),
         streams_(scenario.kernel->schema(), queue_),
-        services_{scenario,  scenario.kernel->describe(), http.other_gateways, host, queue_, streams_, meters_,
+        services_{scenario,
+                  scenario.kernel->describe(),
+                  http.other_gateways,
+                  http.scenario_files,
+                  host,
+                  queue_,
+                  streams_,
+                  meters_,
                   renderers_} {
     listener_.start(access_, [this](Connection& connection, Request request) {
       return answer(services_, access_, connection, std::move(request));

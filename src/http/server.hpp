@@ -30,6 +30,11 @@ struct HttpOptions {
   bool insecure = false;
   /// The URLs of the cluster's other gateways. Clients are told of them, and their map pages may use this gateway.
   std::vector<std::string> other_gateways;
+  /// The names and contents of the files in a copy of the scenario.
+  std::vector<std::pair<std::string, Bytes>> scenario_files;
+  /// PEM files from another authority than the cluster's. A client gets this certificate if it asks for a name in it.
+  std::string public_certificate_file;
+  std::string public_key_file;
 };
 
 /// Returns what Host::run() returns. Throws a UserError if it cannot listen, or if the options would leave it

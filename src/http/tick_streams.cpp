@@ -83,6 +83,7 @@ Task<void> TickStreams::stream(Connection& connection, Subscription subscription
   Instant last_write = std::chrono::steady_clock::now();
   for (;;) {
     if (!cursor) cursor = cursor_for(subscription);
+    if (head_ && cursor) cursor->next_tick = std::max(cursor->next_tick, head_->first_tick);
     std::string text;
     if (head_ && cursor && cursor->next_tick < first_held_tick_) {
       text = co_await old_events(*cursor);
@@ -103,6 +104,12 @@ Task<void> TickStreams::stream(Connection& connection, Subscription subscription
       co_await connection.write_events(text);
       last_write = now;
     }
+  }
+  // An EventSource connects again whenever a stream ends, until it gets this status.
+  if (!has_begun && subscription.is_reconnection) {
+    const Response nothing_more{.status = 204, .headers = headers};
+    co_await connection.write(nothing_more);
+    co_return;
   }
   if (!has_begun) co_await connection.begin_events(headers);
   co_await connection.write_events("");

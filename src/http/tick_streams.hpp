@@ -15,6 +15,7 @@ class TickStreams {
   struct Subscription {
     std::optional<Tick> from;  ///< nothing: the latest tick
     bool replays = false;
+    bool is_reconnection = false;
   };
 
   TickStreams(const Schema& schema, GatewayQueue& gateway) : schema_(schema), gateway_(gateway) {}

@@ -64,6 +64,30 @@ std::pair<std::size_t, std::size_t> count_workers(const gateway::Overview& run) 
           std::ranges::count_if(run.status.leaving, is_listed)};
 }
 
+/// A gateway is sent no log until the stores have confirmed it, and meanwhile knows only those that are not up.
+json::array stores_of(const protocol::Status& status, std::span<const protocol::StoreLocation> listed) {
+  std::map<protocol::StoreId, std::pair<std::string_view, std::string_view>> stores;
+  for (const protocol::StoreLocation& store : listed) stores[store.id] = {store.machine, "up"};
+  for (const auto& [id, machine, state] : status.ailing_stores)
+    stores[id] = {machine, std::array{"silent", "failing", "leaving"}.at(raw(state))};
+  return array_of(stores, [](const auto& store) {
+    return json::object{{"id", raw(store.first)}, {"machine", store.second.first}, {"state", store.second.second}};
+  });
+}
+
+json::array etcd_of(const protocol::Status& status) {
+  return array_of(status.etcd_members, [&](const Address& member) {
+    const char* state = std::ranges::count(status.damaged_etcd_members, member) > 0   ? "damaged"
+                        : std::ranges::count(status.missing_etcd_members, member) > 0 ? "missing"
+                                                                                      : "up";
+    return json::object{{"address", member}, {"state", state}};
+  });
+}
+
+json::object kept_checkpoint_of(const std::pair<Tick, u64>& kept) {
+  return {{"tick", kept.first}, {"bytes", kept.second}};
+}
+
 json::object build_of(const protocol::Build& build) {
   constexpr std::array kBases{"first", "verified", "forced"};
   return {{"id", build.id}, {"first_tick", build.first_tick}, {"basis", kBases.at(raw(build.basis))}};
@@ -138,6 +162,10 @@ json::object move_of(const gateway::MoveRecord& move) {
 
 std::string name_of(protocol::RunId run) { return fmt::format("{:016x}", raw(run)); }
 
+json::value origin_of(const std::optional<protocol::Origin>& origin) {
+  return origin ? json::object{{"run", name_of(origin->run)}, {"tick", origin->tick}} : json::value();
+}
+
 std::string_view name_of(protocol::RunPhase phase) {
   return std::array{"starting", "running", "recovering", "halted", "finished"}.at(raw(phase));
 }
@@ -149,11 +177,13 @@ std::string_view name_of(protocol::SlowCause cause) {
       .at(raw(cause));
 }
 
-std::string status_json(const gateway::Overview& run, bool with_workers, std::span<const std::string> other_gateways) {
+std::string status_json(const gateway::Overview& run, bool with_workers, std::span<const std::string> other_gateways,
+                        std::span<const protocol::StoreLocation> stores) {
   const gateway::Effort effort = run.timing ? gateway::effort_of(run.timing->workers) : gateway::Effort{};
   const double balance = effort.mean_busy.count() > 0 ? in_ms(effort.max_busy) / in_ms(effort.mean_busy) : 1;
   const std::vector<Address>& damaged = run.status.damaged_etcd_members;
   const std::vector<Address>& missing = run.status.missing_etcd_members;
+  const std::vector<std::string>& awaited = run.status.awaited_machines;
   const auto [worker_count, leaving_count] = count_workers(run);
   return json_text(
       {{"state", name_of(run.status.phase)},
@@ -194,6 +224,12 @@ std::string status_json(const gateway::Overview& run, bool with_workers, std::sp
        {"lateness_ms", json_ms(run.timing ? run.timing->lateness : Duration{})},
        {"busy_ms", json_ms(effort.max_busy)},
        {"balance", std::round(balance * 1000) / 1000},
+       {"origin", origin_of(run.origin)},
+       {"kept_checkpoints", array_of(run.kept, kept_checkpoint_of)},
+       {"store_count", run.store_count},
+       {"stores", with_workers ? stores_of(run.status, stores) : json::array()},
+       {"etcd", etcd_of(run.status)},
+       {"awaited_machines", with_workers ? json::array(awaited.begin(), awaited.end()) : json::array()},
        {"worker_count", worker_count},
        {"leaving_count", leaving_count},
        {"workers", with_workers ? workers_of(run) : json::array()}});

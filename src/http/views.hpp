@@ -1,6 +1,8 @@
 // The JSON documents of docs/http.md, except those for ticks and cells.
 #pragma once
 
+#include <boost/json/value.hpp>
+
 #include "grid/scenario.hpp"
 #include "protocol/gateway/move_log.hpp"
 #include "protocol/gateway/overview.hpp"
@@ -11,7 +13,10 @@ std::string name_of(protocol::RunId run);
 std::string_view name_of(protocol::RunPhase phase);
 std::string_view name_of(protocol::SlowCause cause);
 
-std::string status_json(const gateway::Overview& run, bool with_workers, std::span<const std::string> other_gateways);
+/// Null if there is none.
+boost::json::value origin_of(const std::optional<protocol::Origin>& origin);
+std::string status_json(const gateway::Overview& run, bool with_workers, std::span<const std::string> other_gateways,
+                        std::span<const protocol::StoreLocation> stores = {});
 std::string model_json(const Scenario& scenario, const Description& description, const protocol::Status& status);
 std::string table_json(const gateway::EpochTable& epoch);
 std::string moves_json(std::span<const gateway::MoveRecord> moves);

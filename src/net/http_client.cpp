@@ -130,6 +130,10 @@ class HttpClient::Connection {
     const auto endpoints = asio::ip::tcp::resolver(context_).resolve(host_, port_);
     buffer_.clear();
     stream_.emplace(context_, tls_);
+    error_code is_name;
+    asio::ip::make_address(host_, is_name);
+    if (server.is_public && is_name)
+      SSL_ctrl(stream_->native_handle(), SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name, host_.data());
     await([&](auto&, auto done) { asio::async_connect(stream_->next_layer(), endpoints, done); });
     if (secure_) await([&](auto&, auto done) { stream_->async_handshake(asio::ssl::stream_base::client, done); });
   }

@@ -21,6 +21,8 @@ struct HttpServer {
   os::Path authority;
   /// The run that it has been seen to serve, if any.
   std::string run;
+  /// Whether to ask for the host by name, as a browser does. A gateway may then show its public certificate.
+  bool is_public = false;
 };
 
 struct HttpAnswer {

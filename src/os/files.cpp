@@ -75,6 +75,11 @@ void replace_file(const Path& path, std::string_view contents, Durability durabi
   if (::fsync(folder.get()) != 0) refuse(path, "sync its folder");
 }
 
+void update_file(const Path& path, std::string_view contents) {
+  const UniqueFd file = open_to_read(path);
+  if (!file || map_file(file).text() != contents) replace_file(path, contents, Durability::durable);
+}
+
 FolderLock::FolderLock(const Path& folder)
     : file_(::open((require_own_folder(folder) / "lock").c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600)) {
   if (!file_ && errno == ELOOP) throw UserError(fmt::format("{}: is a link; remove it", (folder / "lock").string()));
@@ -85,7 +90,8 @@ FolderLock::FolderLock(const Path& folder)
   while (::flock(file_.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) refuse(folder, "lock the folder");
     if (std::chrono::steady_clock::now() > deadline) {
-      throw UserError(fmt::format("{}: in use by another tickgrid; stop that, or use another folder", folder.string()));
+      throw FolderInUse(
+          fmt::format("{}: in use by another tickgrid; stop that, or use another folder", folder.string()));
     }
     std::this_thread::sleep_for(20ms);
   }

@@ -30,6 +30,14 @@ enum class Durability {
 /// A reader sees the old contents or the new, never a mixture.
 void replace_file(const Path& path, std::string_view contents, Durability durability);
 
+/// Replaces it durably, unless it has these contents already.
+void update_file(const Path& path, std::string_view contents);
+
+class FolderInUse : public UserError {
+ public:
+  using UserError::UserError;
+};
+
 /// Exclusive use of a folder. It lasts until this object, and every child that inherits descriptor(), is gone.
 class FolderLock {
  public:

@@ -62,6 +62,13 @@ struct Manifest {
   grid::TickSummary summary;
   std::vector<CheckpointChunk> chunks;
   Epoch epoch{};  ///< in which the tick ran
+
+  /// Of one copy.
+  u64 bytes() const {
+    u64 sum = 0;
+    for (const CheckpointChunk& chunk : chunks) sum += chunk.ref.size;
+    return sum;
+  }
 };
 
 }  // namespace tickgrid::protocol

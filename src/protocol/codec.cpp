@@ -9,6 +9,8 @@
 
 #include "base/hash.hpp"
 #include "protocol/essentials.hpp"
+#include "protocol/excerpt.hpp"
+#include "protocol/roles.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -277,5 +279,7 @@ TICKGRID_STORED(LogPosition);
 TICKGRID_STORED(Manifest);
 TICKGRID_STORED(Lineage);
 TICKGRID_STORED(History);
+TICKGRID_STORED(Beginning);
+TICKGRID_STORED(Excerpt);
 
 }  // namespace tickgrid::protocol

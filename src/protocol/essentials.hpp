@@ -20,6 +20,8 @@ struct Lineage {
 struct History {
   std::vector<ArchiveRef> archives;
   std::vector<Build> builds;
+  std::optional<Origin> origin;
+  std::vector<Manifest> kept;
 };
 
 /// Small enough to travel with the heartbeats, on links that are always up.

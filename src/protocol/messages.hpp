@@ -576,6 +576,8 @@ struct GatewayHeartbeat {
   u64 question = 0;
   /// It has not seen the current tick computed.
   bool lacks_figures = false;
+  /// The checkpoints that its clients are copying. The stores keep their files, even once the log has let go of them.
+  std::vector<LogIndex> pinned_checkpoints;
 };
 
 enum class RunPhase : u8 { starting, running, recovering, halted, finished };
@@ -589,6 +591,16 @@ struct Status {
     std::string machine;
 
     friend bool operator==(const Spare&, const Spare&) = default;
+  };
+
+  struct AilingStore {
+    enum class State : u8 { silent, failing, leaving };
+
+    StoreId id{};
+    std::string machine;
+    State state{};
+
+    friend bool operator==(const AilingStore&, const AilingStore&) = default;
   };
 
   RunPhase phase = RunPhase::starting;
@@ -627,6 +639,11 @@ struct Status {
   /// The leader has raised an alarm, or has seen evidence that etcd lost part of the log, so the gateways must not
   /// publish by themselves either.
   bool withholds_ticks = false;
+  /// The stores that the log lists, and that are silent, cannot write, or are leaving.
+  std::vector<AilingStore> ailing_stores;
+  std::vector<Address> etcd_members;
+  /// While the run is starting: the machines of the cluster file from which no worker or store is heard.
+  std::vector<std::string> awaited_machines;
 
   friend bool operator==(const Status&, const Status&) = default;
 };

@@ -35,6 +35,13 @@ std::unique_ptr<StateMachine> make_worker(const Scenario& scenario, WorkerOption
 
 enum class CutoverMode : u8 { pause, slices };
 
+/// What a run starts from, if that is more than its scenario.
+struct Beginning {
+  Founding founding;
+  /// The origin's tick, as the snapshot has it.
+  std::optional<Manifest> checkpoint;
+};
+
 struct CoordinatorOptions {
   CoordinatorId id{};
   Incarnation incarnation{};
@@ -71,6 +78,14 @@ struct CoordinatorOptions {
   Duration wait_for_refusals{};
   /// A larger manifest is spread over several entries. This many chunks take about one of etcd's transactions.
   u32 most_chunks_in_entry = 768;
+  std::shared_ptr<const Beginning> beginning;
+  /// Reads a chunk of the beginning's checkpoint, in a job. It throws what the operator should be told.
+  std::function<Bytes(const ChunkRef&)> read_first_chunk;
+  Tick keep_every = 0;  ///< 0: no checkpoint is kept for going back to
+  /// The most that one copy of all the kept checkpoints may take.
+  u64 keep_bytes = 16 * 1024 * MiB;
+  /// Those of the cluster file that run a worker or a store.
+  std::vector<std::string> machines;
 };
 
 /// One each for vetting inputs, finding activations and planning, so that none of these waits for another.

@@ -77,6 +77,8 @@ Salvage salvage_inputs(std::vector<Testimony> testimonies, const Pieces& pieces)
   const auto lineage = decode<Lineage>(text_of_chain(pieces, source->essentials.lineage).value());
   require_one_log(*source, lineage, {source, testimonies.end()});
   Salvage salvage{*source, unpack_inputs(text_of_chain(pieces, source->essentials.inputs).value())};
+  // The stores have the planned inputs first.
+  std::ranges::stable_sort(salvage.inputs, {}, &Input::tick);
   if (source->position != furthest.position) salvage.doubts.push_back(find_gap(furthest, pieces));
   if (std::string shortage = find_shortage(lineage, testimonies); !shortage.empty())
     salvage.doubts.push_back(std::move(shortage));

@@ -155,6 +155,8 @@ struct TransactionResult {
   u64 identity = 0;
   /// How long the member took to answer, if the host has measured that.
   Duration took{};
+  /// Why etcd would not answer, in words for the operator, if no repetition can help.
+  std::string complaint;
 };
 
 struct DiskResult {

@@ -6,6 +6,7 @@
 
 #include "base/document.hpp"
 #include "base/strict_json.hpp"
+#include "http/json.hpp"
 
 namespace tickgrid::scenario {
 namespace {
@@ -28,6 +29,13 @@ std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const Path& 
 
 std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::string& source, const std::string& log) {
   auto model = scenario.kernel->clone();
+  add_inputs(*model, scenario, source, log, scenario.acceptance);
+  return model;
+}
+
+std::vector<protocol::Input> add_inputs(Kernel& model, const Scenario& scenario, const std::string& source,
+                                        const std::string& log, Acceptance acceptance) {
+  std::vector<protocol::Input> inputs;
   std::istringstream lines(log);
   std::size_t number = 0;
   for (std::string line; std::getline(lines, line);) {
@@ -42,13 +50,14 @@ std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::s
     document.refuse_unread_keys();
     // The input is read from its own text, by the function that the workers use.
     try {
-      grid::add_input(*model, text_of_member(line, "input"), tick, scenario.acceptance);
+      grid::add_input(model, text_of_member(line, "input"), tick, acceptance);
     } catch (const UserError& error) {
       const bool replays = would_replay(scenario, line, tick);
       throw UserError(fmt::format("{}: {}{}", place, error.what(), replays ? kHowToReplay : ""));
     }
+    inputs.push_back({.tick = tick, .json = http::minify(text_of_member(line, "input"))});
   }
-  return model;
+  return inputs;
 }
 
 }  // namespace tickgrid::scenario

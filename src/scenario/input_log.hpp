@@ -2,6 +2,7 @@
 
 #include "grid/scenario.hpp"
 #include "os/files.hpp"
+#include "protocol/log/schedule.hpp"
 
 namespace tickgrid::scenario {
 
@@ -10,5 +11,9 @@ namespace tickgrid::scenario {
 std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const Path& log);
 /// The same for a log's text. `source` names it in a UserError.
 std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::string& source, const std::string& log);
+
+/// Gives the model a log's inputs, and returns them as a gateway would have logged them.
+std::vector<protocol::Input> add_inputs(Kernel& model, const Scenario& scenario, const std::string& source,
+                                        const std::string& log, Acceptance acceptance);
 
 }  // namespace tickgrid::scenario

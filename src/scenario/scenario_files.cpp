@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
+
 #include "base/hash.hpp"
+#include "base/toml.hpp"
 #include "os/build.hpp"
 
 namespace tickgrid::scenario {
@@ -10,6 +13,8 @@ namespace {
 
 constexpr std::string_view kText = "scenario.toml";
 constexpr std::string_view kImported = "imported";
+/// Only there if the run has been made longer. It overrules the text.
+constexpr std::string_view kTicks = "ticks";
 /// Written last, so a copy without it is unfinished.
 constexpr std::string_view kFingerprint = "fingerprint";
 
@@ -19,6 +24,38 @@ std::string name_in_copy(const std::string& path) {
 }
 
 std::string fingerprint_line(const Scenario& scenario) { return fmt::format("{:016x}\n", scenario.fingerprint); }
+
+std::optional<Tick> raised_ticks(const Path& copy) {
+  const std::optional<std::string> line = os::read_file(copy / kTicks);
+  if (!line) return std::nullopt;
+  std::int32_t ticks = 0;
+  std::from_chars(line->data(), line->data() + line->size(), ticks);
+  if (ticks > 0 && *line == fmt::format("{}\n", ticks)) return ticks;
+  throw UserError(
+      fmt::format("{}: is damaged; remove it, and name the scenario's own TOML file", (copy / kTicks).string()));
+}
+
+/// The text's `ticks`, if that is all by which it differs from the scenario's own text.
+std::optional<Tick> ticks_of_variant(const std::string& text, const Scenario& scenario) try {
+  toml::table variant = toml::parse(text);
+  toml::table own = toml::parse(scenario.text);
+  const std::optional<Tick> ticks = variant["ticks"].value<Tick>();
+  variant.erase("ticks");
+  own.erase("ticks");
+  return variant == own ? ticks : std::nullopt;
+} catch (const toml::parse_error&) {
+  return std::nullopt;
+}
+
+/// The same scenario under another text, if that differs only in `ticks`.
+std::optional<Scenario> under_text(Scenario scenario, std::string text) {
+  const std::optional<Tick> ticks = ticks_of_variant(text, scenario);
+  if (!ticks) return std::nullopt;
+  scenario.text = std::move(text);
+  scenario.added_ticks = scenario.ticks - *ticks;
+  scenario.fingerprint = grid::fingerprint_of(scenario);
+  return scenario;
+}
 
 Scenario read_original_or_copy(const Path& path, Models models, Acceptance acceptance, Notes notes) {
   const auto fingerprint = os::read_file(path / kFingerprint);
@@ -39,7 +76,7 @@ Scenario read_original_or_copy(const Path& path, Models models, Acceptance accep
   Scenario scenario = grid::read_scenario(
       path / kText, os::read_required_file(path / kText), models,
       [&](const std::string& named) { return os::read_file(path / name_in_copy(named)); }, copied_import, {},
-      Acceptance::accepted);
+      Acceptance::accepted, raised_ticks(path));
   if (fingerprint_line(scenario) != fingerprint) {
     throw UserError(fmt::format("{}: has changed since it was copied; put the original back", path.string()));
   }
@@ -67,21 +104,59 @@ bool holds_scenario(const Path& folder, const Scenario& scenario) {
     throw UserError(fmt::format("{}: holds the run of another scenario; use another --dir, or resume that run with {}",
                                 folder.string(), scenario_copy_in(folder).string()));
   }
+  if (const std::optional<Tick> ticks = fingerprint ? raised_ticks(scenario_copy_in(folder)) : std::nullopt;
+      ticks > scenario.ticks) {
+    throw UserError(
+        fmt::format("{}: its run has been given {} ticks, and `ticks` cannot be lowered; say --ticks to stop early",
+                    folder.string(), *ticks));
+  }
   return fingerprint.has_value();
+}
+
+bool differs_only_in_ticks(const Scenario& one, const Scenario& other) {
+  const std::optional<Scenario> renamed = under_text(one, other.text);
+  return renamed && renamed->fingerprint == other.fingerprint;
+}
+
+Scenario load_scenario_for(const Path& folder, const Path& path, Models models) {
+  Scenario given = load_scenario(path, models, acceptance_in(folder));
+  const Path copy = scenario_copy_in(folder);
+  std::optional<Scenario> longer = under_text(given, os::read_file(copy / kText).value_or(""));
+  if (!longer || longer->added_ticks <= 0 || fingerprint_line(*longer) != os::read_file(copy / kFingerprint))
+    return given;
+  // The added ticks are new, so the model may refuse what happens in them.
+  if (longer->ticks > raised_ticks(copy)) load_scenario(path, models, Acceptance::offered, Notes::skip);
+  return *std::move(longer);
+}
+
+std::vector<std::pair<std::string, Bytes>> files_of_copy(const Scenario& scenario) {
+  std::vector<std::pair<std::string, Bytes>> files;
+  files.emplace_back(kText, Bytes::copy_of(scenario.text));
+  for (const auto& [named, contents] : scenario.files)
+    files.emplace_back(name_in_copy(named), Bytes::copy_of(contents));
+  if (const auto& imported = scenario.kernel->imported) {
+    if (!imported->lacks_pages()) files.emplace_back(fmt::format("{}.pages", kImported), imported->files().pages);
+    files.emplace_back(fmt::format("{}.index", kImported),
+                       Bytes(imported, std::as_bytes(std::span(imported->files().index))));
+  }
+  if (scenario.added_ticks != 0) files.emplace_back(kTicks, Bytes::copy_of(fmt::format("{}\n", scenario.ticks)));
+  files.emplace_back(kFingerprint, Bytes::copy_of(fingerprint_line(scenario)));
+  return files;
+}
+
+std::string find_import_damage(const Scenario& scenario) {
+  return scenario.kernel->imported ? grid::find_damage(scenario.kernel->imported->files()) : "";
 }
 
 void copy_scenario(const Scenario& scenario, const Path& folder) {
   const Path copy = scenario_copy_in(folder);
-  const auto keep = [&](std::string_view name, const std::string& contents) {
-    if (os::read_file(copy / name) != contents) os::replace_file(copy / name, contents, os::Durability::durable);
-  };
   os::create_writable_folder(copy);
-  keep(kText, scenario.text);
-  for (const auto& [named, contents] : scenario.files) keep(name_in_copy(named), contents);
-  if (const auto& imported = scenario.kernel->imported; imported && !imported->lacks_pages()) {
+  if (const auto& imported = scenario.kernel->imported; imported && !imported->lacks_pages())
     keep_import(imported->files(), copy / kImported);
+  for (const auto& [name, contents] : files_of_copy(scenario)) {
+    // keep_import() sees to those, so that damaged pages never replace sound ones.
+    if (!name.starts_with(kImported)) os::update_file(copy / name, contents.text());
   }
-  keep(kFingerprint, fingerprint_line(scenario));
 }
 
 }  // namespace tickgrid::scenario

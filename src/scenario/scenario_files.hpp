@@ -21,8 +21,21 @@ Path scenario_copy_in(const Path& folder);
 /// That of a scenario for the run in `folder`, which holds_scenario() must then find to be the run's own.
 Acceptance acceptance_in(const Path& folder);
 
-/// Whether `folder` has a copy. Throws a UserError if that is of another scenario.
+/// Whether `folder` has a copy. Throws a UserError if that is of another scenario, or has more ticks.
 bool holds_scenario(const Path& folder, const Scenario& scenario);
+
+/// Whether the two are the same, but perhaps for `ticks`.
+bool differs_only_in_ticks(const Scenario& one, const Scenario& other);
+
+/// Loads a scenario for the run in `folder`. If it is the run's own with more ticks, it gets the run's fingerprint, so
+/// that the run can go on with it.
+Scenario load_scenario_for(const Path& folder, const Path& path, Models models);
+
+/// The names and contents of the files in a copy, in the order in which they must be written.
+std::vector<std::pair<std::string, Bytes>> files_of_copy(const Scenario& scenario);
+
+/// Which file of the imported data is damaged or missing, if any.
+std::string find_import_damage(const Scenario& scenario);
 
 void copy_scenario(const Scenario& scenario, const Path& folder);
 

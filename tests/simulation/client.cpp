@@ -1,5 +1,6 @@
 #include "client.hpp"
 
+#include "base/hash.hpp"
 #include "checkers/promise.hpp"
 
 namespace tickgrid::sim {
@@ -52,9 +53,10 @@ void Client::act() {
     if (checker_.state().metadata().intent != Intent::run) ask(Intent::run, [](const Result&) {});
     return;
   }
+  if (plan_.copies_checkpoints && world_.timeline.now() >= next_copy_at_) copy_checkpoint();
   if (random.one_in(6)) look_up_table();
   if (random.one_in(12)) operate();
-  if (random.one_in(60)) next_record_ = random.between(Tick{0}, next_record_);
+  if (random.one_in(60)) next_record_ = random.between(plan_.first_tick(), next_record_);
 }
 
 void Client::ask(Request request, OnResult on_result) {
@@ -122,7 +124,9 @@ void Client::query() {
     demand(cells->tick >= floor, "in-order", "{} answers from tick {}, after {}", post_.process.name(), cells->tick,
            floor);
     demand(cells->tick <= checker_.highest_published(), "whole-answer", "tick {} is not published", cells->tick);
-    if (const LogChecker* log = checker_.log()) log->check_epoch(cells->epoch, cells->tick);
+    // The tick from which a run has branched belongs to none of its epochs.
+    if (const LogChecker* log = checker_.log(); log != nullptr && cells->tick >= plan_.first_tick())
+      log->check_epoch(cells->epoch, cells->tick);
     checker_.truth().claim_cells(cells->tick, window, cells->parts);
     highest_seen_ = std::max(highest_seen_, cells->tick);
     highest_answered_ = std::max(highest_answered_, cells->tick);
@@ -176,6 +180,35 @@ void Client::send_input(const Command::AddInput& input) {
       refused_.insert(sent.key);
     }
     inputs_.erase(sent.key);
+  });
+}
+
+/// It waits for so long between the manifest and the chunk that the run has often replaced the checkpoint.
+void Client::copy_checkpoint() {
+  Random& random = world_.random;
+  const Duration wait = random.between(0ms, 4000ms);
+  next_copy_at_ = world_.timeline.now() + wait + 500ms;
+  const Tick tick = random.one_in(2) ? kAnyTick : random.between(Tick{0}, plan_.run.ticks);
+  ask(AskExcerpt{tick}, [this, tick, wait](const Result& result) {
+    const auto* excerpt = std::get_if<Excerpt>(&result);
+    if (excerpt == nullptr || !excerpt->checkpoint) return;
+    demand(excerpt->checkpoint->tick <= tick, "snapshot", "tick {} is offered for {}", excerpt->checkpoint->tick, tick);
+    checker_.truth().claim_excerpt(*excerpt);
+    const ChunkRef chunk = world_.random.pick_from(excerpt->checkpoint->chunks).ref;
+    const bool is_promised = tick == kAnyTick && plan_.severity == Severity::calm;
+    if (chunk.size > 0) world_.timeline.after(wait, [=, this] { copy_chunk(chunk, is_promised); });
+  });
+}
+
+void Client::copy_chunk(const ChunkRef& chunk, bool is_promised) {
+  ask(AskChunk{chunk.name}, [=, this](const Result& result) {
+    const auto* bytes = std::get_if<Bytes>(&result);
+    demand(bytes != nullptr || !is_promised, "snapshot", "checkpoint {} goes while it is being copied",
+           raw(chunk.name.entry));
+    if (bytes == nullptr) return;
+    demand(hash_bytes(bytes->span()) == chunk.hash, "snapshot", "a chunk of checkpoint {} arrives damaged",
+           raw(chunk.name.entry));
+    world_.on_log_event(post_.process, {LogEvent::Level::debug, "chunk_copied"});
   });
 }
 

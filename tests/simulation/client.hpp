@@ -34,6 +34,9 @@ class Client {
   void draw_inputs(int count);
   void send_input(const Command::AddInput& input);
   void operate();
+  void copy_checkpoint();
+  /// `is_promised`: nothing can excuse that the run has let go of it.
+  void copy_chunk(const ChunkRef& chunk, bool is_promised);
 
   World& world_;
   Cluster& cluster_;
@@ -45,7 +48,7 @@ class Client {
   u64 requests_ = 0;
 
   /// The first tick whose record it lacks.
-  Tick next_record_ = 0;
+  Tick next_record_ = plan_.first_tick();
   bool catching_up_ = false;
   Tick last_streamed_ = kNoTick;  ///< from this incarnation of the gateway
   Tick highest_seen_ = kNoTick;   ///< from any incarnation, in the stream or in an answer
@@ -54,6 +57,7 @@ class Client {
   std::map<std::string, std::string> inputs_;
   std::set<std::string> refused_;
   u64 inputs_drawn_ = 0;
+  Duration next_copy_at_{};
 };
 
 }  // namespace tickgrid::sim

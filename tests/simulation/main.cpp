@@ -31,6 +31,8 @@ int main(int argc, char** argv) try {
   app.add_flag("--indirect", sweep.theme.indirect, "Give every seed aggregators and forwarding");
   app.add_flag("--many-stores", sweep.theme.many_stores, "Give every seed twenty stores or more");
   app.add_flag("--spot-stores", sweep.theme.spot_stores, "Give every seed stores that are not lasting");
+  app.add_flag("--branches", sweep.theme.branches,
+               "Start every seed from a snapshot or with inputs, and copy its checkpoints");
   app.add_option("--all-faults-from", sweep.all_faults_from, "From this many seeds on, every kind of fault must fire")
       ->capture_default_str();
   auto* replay = app.add_option("--replay", replayed, "Run this one seed, and print its transcript");

@@ -1,5 +1,7 @@
 #include "plan.hpp"
 
+#include "branch_plan.hpp"
+
 #include "bundled.hpp"
 #include "test_model.hpp"
 
@@ -179,6 +181,7 @@ Plan draw_plan(Random& random, Theme theme) {
     plan.spot_stores = random.between(1u, 7u);
     plan.stores += plan.spot_stores;
   }
+  if (theme.branches) make_branch(random, plan);
   if (theme.replicas > 0) plan.run.replicas = theme.replicas;
   if (theme.indirect) {
     force_aggregators(plan);

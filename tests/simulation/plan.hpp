@@ -48,6 +48,13 @@ struct Plan {
   bool clients = true;
   /// The clients send inputs of up to the largest size, until the log has several MiB.
   bool large_inputs = false;
+  /// The clients read checkpoints through their gateways, as `tickgrid snapshot` does.
+  bool copies_checkpoints = false;
+
+  /// The first that the run publishes.
+  Tick first_tick() const {
+    return run.beginning && run.beginning->checkpoint ? run.beginning->checkpoint->tick + 1 : 0;
+  }
 };
 
 /// What all the seeds of a sweep have in common.
@@ -64,6 +71,8 @@ struct Theme {
   bool spot_stores = false;
   /// Each has so many stores that a quorum is more than a majority, and a cold start does without some.
   bool many_stores = false;
+  /// See make_branch().
+  bool branches = false;
 };
 
 Plan draw_plan(Random& random, Theme theme);

@@ -29,6 +29,8 @@ struct LeaderContext {
   const Schedule& schedule() const { return state().schedule(); }
   const RunMetadata& metadata() const { return state().metadata(); }
   bool begun() const { return schedule().generation() != Generation{}; }
+  /// Whether the run is to start from a snapshot or with inputs, and the log does not have them yet.
+  bool awaits_founding() const { return options.beginning && !metadata().is_founded && !begun(); }
   /// Whether another build has computed the run so far. Its model may differ, so this one must not compute any tick.
   bool awaits_upgrade() const { return !metadata().builds.empty() && metadata().builds.back().id != options.build; }
   Tick last_tick() const { return options.ticks - 1; }

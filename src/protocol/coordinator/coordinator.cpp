@@ -1,6 +1,7 @@
 // The coordinator: a standby or the leader. In either role it keeps a failure detector up to date.
 #include <fmt/format.h>
 
+#include "protocol/coordinator/health/unheard_machines.hpp"
 #include "protocol/coordinator/leader.hpp"
 #include "protocol/coordinator/standby.hpp"
 
@@ -93,7 +94,16 @@ class Coordinator final : public StateMachine {
       if (leader != nullptr) downlink_.offer_aggregator(now, received.from);
     }
     if (leader != nullptr) return leader->handle(now, std::move(received));
-    if (std::holds_alternative<GatewayHeartbeat>(received.message)) report_obstacle(received.from);
+    if (const auto* gateway = std::get_if<GatewayHeartbeat>(&received.message)) {
+      report_obstacle(received.from);
+      if (gateway->term == Term{} && !options_.machines.empty()) report_absent(received.from, gateway->incarnation);
+    }
+  }
+
+  /// A cluster that lacks machines may get no leader until they come. No leader's update has term 0.
+  void report_absent(const Address& address, Incarnation gateway) {
+    effects_.send(address, Lane::control,
+                  LogUpdate{.gateway = gateway, .status = {.awaited_machines = unheard_machines(options_, detector_)}});
   }
 
   /// Links are dialled by their sender. A new leader has no time for handshakes, so a standby keeps a link to each

@@ -62,6 +62,7 @@ void Leader::handle(Instant now, Received received) {
                  [&](PieceRequest& request) { loss_guard_.handle(request); },
                  [&](ChunkAck& ack) {
                    archiver_.handle(now, ack);
+                   founder_.handle(now, ack);
                    checkpoints_.handle(now, ack);
                  },
                  [&](ChunkPart& part) {
@@ -89,6 +90,7 @@ void Leader::handle(Instant now, JobOutput& output) {
   inputs_.handle(output);
   sealer_.handle(output);
   cutter_.handle(output);
+  founder_.handle(now, output);
   next_review_ = now;
 }
 
@@ -97,6 +99,7 @@ void Leader::handle(Instant now, const JobDone& done) {
   inputs_.handle(done);
   sealer_.handle(done);
   cutter_.handle(done);
+  founder_.handle(done);
   next_review_ = now;
 }
 
@@ -217,7 +220,7 @@ void Leader::call_roll(Instant now) {
 Instant Leader::advance(Instant now) {
   // A published tick is sent to the gateways before any time is spent on planning.
   if (std::exchange(just_published_, false)) return next_review_ = now;
-  const Instant upload = archiver_.advance(now);
+  const Instant upload = std::min(archiver_.advance(now), founder_.advance(now));
   if (now >= next_review_) {
     next_review_ = now + kLeaderReviewEvery;
     reviewed_at_ = now;
@@ -299,10 +302,12 @@ void Leader::draft(Instant now, Entry& entry) {
   }
   if (const auto basis = std::exchange(takes_charge_, std::nullopt))
     entry.metadata.emplace_back(Build{context_.options.build, context_.state().saved_tick() + 1, *basis});
+  founder_.propose(entry);
   rollback_limit_.count(now, entry);
   const Phase current = phase(now);
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
-  const bool may_restart = std::holds_alternative<Restarting>(current) && !has_any<Manifest, ManifestPart>(entry);
+  const bool may_restart = std::holds_alternative<Restarting>(current) && !context_.awaits_founding() &&
+                           !has_any<Manifest, ManifestPart>(entry);
   if (may_restart && recovery_.propose(now, entry)) {
     close_generation();
   } else {
@@ -346,7 +351,7 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
       sealer_.try_next_tick();
     // A sealer that has run out of memory seals nothing, but must keep checking whether there is enough again.
     const Tick trusted = sealer_.workers_needed() > 0 ? limit : loss_guard_.highest_horizon(entry);
-    seal.horizon = sealer_.extend(now, std::min(limit, trusted), entry);
+    seal.horizon = sealer_.extend(now, std::min({limit, trusted, inputs_.highest_horizon()}), entry);
     const bool comes_to_rest = seal.horizon >= limit || sealer_.workers_needed() > 0;
     // Until this entry reaches them, workers can step no further than rest_tick(), so none can miss an order for it.
     const Tick tick = comes_to_rest ? seal.horizon - 1 : context_.rest_tick();

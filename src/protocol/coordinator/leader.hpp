@@ -5,6 +5,7 @@
 #include "protocol/coordinator/durability/archiver.hpp"
 #include "protocol/coordinator/durability/checkpoints.hpp"
 #include "protocol/coordinator/durability/chunk_placement.hpp"
+#include "protocol/coordinator/durability/founder.hpp"
 #include "protocol/coordinator/durability/log_loss_guard.hpp"
 #include "protocol/coordinator/health/replica_monitor.hpp"
 #include "protocol/coordinator/recovery/recovery.hpp"
@@ -24,6 +25,7 @@ class Leader {
   void handle(Instant now, Received received);
   void handle(Instant now, const LinkBroken& broken) {
     archiver_.handle(now, broken);
+    founder_.handle(now, broken);
     broadcaster_.handle(broken);
     if (broken.lane == Lane::control) answer_again(broken.peer);
   }
@@ -179,6 +181,7 @@ class Leader {
   Checkpoints checkpoints_;
   PathWaits path_waits_{context_, checkpoints_};
   Archiver archiver_;
+  Founder founder_{context_};
   LogBroadcaster broadcaster_;
   HealthMonitor health_monitor_{context_.detector, context_.options.period};
   /// The health monitor's latest result.

@@ -26,11 +26,14 @@ LeaderModel::LeaderModel(const LeaderContext& context)
       replay_(context.effects),
       sealing_(context.effects, kLookahead, context.last_tick()),
       starting_(context.effects, 1, context.last_tick()) {
-  if (context.schedule().inputs().empty()) {
+  std::vector<Input> inputs =
+      context.awaits_founding() ? context.options.beginning->founding.planned_inputs : context.schedule().inputs();
+  std::ranges::copy(context.metadata().planned_inputs, std::back_inserter(inputs));
+  if (inputs.empty()) {
     newest_ = context.scenario.kernel;
     return;
   }
-  replay_.start(serial_job("replay_inputs", [bare = context.scenario.kernel, inputs = context.schedule().inputs()] {
+  replay_.start(serial_job("replay_inputs", [bare = context.scenario.kernel, inputs = std::move(inputs)] {
     return with_inputs(*bare, inputs);
   }));
 }

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "protocol/coordinator/health/stall.hpp"
+#include "protocol/coordinator/health/unheard_machines.hpp"
 #include "protocol/coordinator/leader.hpp"
 
 namespace tickgrid::protocol {
@@ -34,6 +35,19 @@ std::vector<SlowMachine> slow_machines(const Quarantine& quarantine, const EtcdQ
 std::string describe_slow_members(const std::vector<Address>& slow) {
   if (slow.empty()) return {};
   return fmt::format("etcd at {} answers slowly; check that machine's disk and link", fmt::join(slow, " and "));
+}
+
+std::vector<Status::AilingStore> ailing_stores(const LeaderContext& context) {
+  using enum Status::AilingStore::State;
+  const FailureDetector& detector = context.detector;
+  std::vector<Status::AilingStore> ailing;
+  for (const StoreLocation& store : context.metadata().stores) {
+    if (!detector.is_usable(store))
+      ailing.push_back({store.id, store.machine, detector.stores().contains(store.id) ? failing : silent});
+    else if (detector.is_leaving(store.id))
+      ailing.push_back({store.id, store.machine, leaving});
+  }
+  return ailing;
 }
 
 bool is_loading(const LeaderContext& context) {
@@ -79,7 +93,10 @@ Status Leader::status(Instant now) const {
                 .everyone_is_leaving = context_.detector.everyone_is_leaving(),
                 .credit = credit(),
                 .replicas = context_.options.replicas,
-                .withholds_ticks = alarmed() || conflict_ || context_.awaits_upgrade()};
+                .withholds_ticks = alarmed() || conflict_ || context_.awaits_upgrade(),
+                .ailing_stores = ailing_stores(context_),
+                .etcd_members = context_.options.etcd_members};
+  if (run_phase == RunPhase::starting) status.awaited_machines = unheard_machines(context_.options, context_.detector);
   for (const GivenUp& lost : context_.metadata().given_up)
     status.given_up_tick = std::max(status.given_up_tick, lost.tick);
   for (const auto& [id, heard] : context_.detector.workers()) {
@@ -272,6 +289,10 @@ std::optional<Leader::Diagnosis> Leader::diagnose_common(Instant now, bool is_co
 Leader::Diagnosis Leader::diagnose(Instant now, Restarting restarting) const {
   using enum RunPhase;
   if (auto common = diagnose_common(now, restarting.is_cold_start)) return *common;
+  if (context_.awaits_founding()) {
+    HaltReason wait = founder_.describe();
+    return {wait.kind == Kind::in_progress ? starting : halted, std::move(wait)};
+  }
   const Recovery::Obstacle& obstacle = recovery_.obstacle();
   if (obstacle.lasting) return {halted, obstacle.reason};
   if (restarting.is_cold_start)

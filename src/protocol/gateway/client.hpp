@@ -5,6 +5,7 @@
 #include <optional>
 #include <variant>
 
+#include "protocol/excerpt.hpp"
 #include "protocol/messages.hpp"
 
 namespace tickgrid::protocol::gateway {
@@ -38,10 +39,20 @@ struct AskRecords {
 /// what is not in it may exist nevertheless.
 struct AskNews {};
 
+/// Answered with an Excerpt that has the latest checkpoint at or before the tick, whose chunks may then be asked for.
+struct AskExcerpt {
+  Tick tick = kAnyTick;
+};
+
+/// Answered with its Bytes.
+struct AskChunk {
+  ChunkName name;
+};
+
 inline constexpr Tick kRecordsInAnswer = 128;  ///< at most
 
 /// An action is answered with Done. An input without a key is given one.
-using Request = std::variant<AskCells, AskTable, AskRecords, AskNews, Command::Action>;
+using Request = std::variant<AskCells, AskTable, AskRecords, AskNews, Command::Action, AskExcerpt, AskChunk>;
 
 // ---- Answers ----
 
@@ -86,7 +97,7 @@ struct Refusal {
   std::string detail;
 };
 
-using Result = std::variant<Refusal, Cells, EpochTable, Records, Done>;
+using Result = std::variant<Refusal, Cells, EpochTable, Records, Done, Excerpt, Bytes>;
 
 /// Every request gets exactly one answer, or at most one if it is cancelled. Equal queries share theirs.
 struct Answer {

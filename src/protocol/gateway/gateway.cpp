@@ -46,14 +46,14 @@ void Gateway::handle(Instant now, Event event) {
                    [&](QueryPart& part) { queries_.handle(now, part, answers_); },
                    [&](CannotLead& obstacle) { obstacle_.emplace(std::move(obstacle), now); },
                    [&](CommandReply& reply) { commands_.handle(reply, term_, answers_); },
-                   [&](ChunkPart& part) { archives_.fetcher().handle(now, part); },
-                   [&](ChunkMissing& missing) { archives_.fetcher().handle(now, missing); },
+                   [&](ChunkPart& part) { tell_fetchers(now, part); },
+                   [&](ChunkMissing& missing) { tell_fetchers(now, missing); },
                    [](auto&) {},
                },
                received->message);
   } else if (const auto* broken = std::get_if<LinkBroken>(&event)) {
     queries_.handle(now, *broken);
-    archives_.fetcher().handle(now, *broken);
+    tell_fetchers(now, *broken);
     if (broken->peer == leader_address_) commands_.send_again(now + kResendCommandAfterBreak);
     if (!broken->refusal.empty() && std::ranges::count(options_.coordinators, broken->peer) > 0) {
       const auto why = fmt::format("this gateway cannot use the coordinator at {}: {}", broken->peer, broken->refusal);
@@ -66,6 +66,10 @@ void Gateway::handle(Instant now, Event event) {
 
 void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
   if (update.gateway != options_.incarnation || update.term < term_ || !alarm_.empty()) return;
+  if (update.term == Term{}) {
+    status_.awaited_machines = std::move(update.status.awaited_machines);  // A standby knows nothing else.
+    return;
+  }
   if (update.term > term_) {
     commands_.send_again(now);
     if (standstill_) ++standstill_->takeovers;
@@ -125,6 +129,10 @@ void Gateway::note_doubt(Instant now, LogUpdate& update) {
     status_.reason = std::move(update.status.reason);
   }
   status_.damaged_etcd_members = std::move(update.status.damaged_etcd_members);
+  status_.missing_etcd_members = std::move(update.status.missing_etcd_members);
+  status_.etcd_members = std::move(update.status.etcd_members);
+  status_.ailing_stores = std::move(update.status.ailing_stores);
+  status_.awaited_machines = std::move(update.status.awaited_machines);
   status_.caught_up = false;
   // A log that is merely unconfirmed stops no tick, since any takeover may show one.
   status_.withholds_ticks |= update.status.withholds_ticks;
@@ -141,6 +149,7 @@ void Gateway::adopt(RunImage image) {
 
 void Gateway::apply(const Entry& entry) {
   state_.apply(entry);
+  ticks_.skip_through(state_.metadata().first_tick() - 1);
   for (const MetadataChange& change : entry.metadata) {
     const auto* published = std::get_if<Records>(&change);
     if (!published) continue;
@@ -202,7 +211,8 @@ void Gateway::raise_alarm(Instant now, std::string reason) {
 void Gateway::heartbeat(Instant now) {
   for (const Address& coordinator : options_.coordinators) {
     effects_.send(coordinator, Lane::control,
-                  GatewayHeartbeat{options_.incarnation, state_.position(), term_, news_.question(), lacks_figures()});
+                  GatewayHeartbeat{options_.incarnation, state_.position(), term_, news_.question(), lacks_figures(),
+                                   checkpoints_.pinned()});
   }
   last_heartbeat_ = now;
   next_heartbeat_ = now + kHeartbeatInterval;
@@ -233,9 +243,9 @@ Instant Gateway::advance(Instant now) {
   const Instant queries =
       leader_ ? queries_.advance(now, {state_, status_, ticks_, assembler_, *first_new_tick_}, effects_, answers_)
               : kNever;
-  return std::min({next_heartbeat_, queries,
-                   commands_.advance(now, leader_address_, state_, ticks_.highest(), effects_, answers_),
-                   archives_.advance(now, state_.metadata(), effects_, answers_)});
+  return std::min(
+      {next_heartbeat_, queries, commands_.advance(now, leader_address_, state_, ticks_.highest(), effects_, answers_),
+       archives_.advance(now, state_.metadata(), effects_, answers_), checkpoints_.advance(now, effects_, answers_)});
 }
 
 // ---- Serving clients ----
@@ -248,14 +258,17 @@ void Gateway::ask(Instant now, RequestId request, Request what) {
     const Refusal::Kind kind = is_final ? Refusal::Kind::conflict : Refusal::Kind::unavailable;
     return answers_.push_back({{request}, Refusal{kind, problem().text}});
   }
-  std::visit(Overloaded{
-                 [&](const AskCells& query) { ask_cells(now, request, query); },
-                 [&](const AskTable& table) { ask_table(now, request, table.epoch); },
-                 [&](const AskRecords& records) { ask_records(now, request, records.from); },
-                 [&](AskNews) { ask_news(now, request); },
-                 [&](Command::Action action) { commands_.ask(now, request, std::move(action), answers_); },
-             },
-             std::move(what));
+  std::visit(
+      Overloaded{
+          [&](const AskCells& query) { ask_cells(now, request, query); },
+          [&](const AskTable& table) { ask_table(now, request, table.epoch); },
+          [&](const AskRecords& records) { ask_records(now, request, records.from); },
+          [&](AskNews) { ask_news(now, request); },
+          [&](AskExcerpt excerpt) { ask_excerpt(now, request, excerpt.tick); },
+          [&](const AskChunk& chunk) { checkpoints_.ask(now, request, chunk.name, state_.metadata(), answers_); },
+          [&](Command::Action action) { commands_.ask(now, request, std::move(action), answers_); },
+      },
+      std::move(what));
 }
 
 void Gateway::ask_cells(Instant now, RequestId request, const AskCells& query) {
@@ -290,7 +303,19 @@ void Gateway::ask_news(Instant now, RequestId request) {
   news_.ask(now, request);
 }
 
+void Gateway::ask_excerpt(Instant now, RequestId request, Tick tick) {
+  if (const auto log = inputs(); std::holds_alternative<Refusal>(log))
+    return answers_.push_back({{request}, std::get<Refusal>(log)});
+  if (state_.schedule().layouts().empty()) return answers_.push_back(unavailable(request, "the run has not begun"));
+  Excerpt excerpt = excerpt_of(state_, checkpoints_.pin(now, state_.metadata(), tick));
+  excerpt.run = run_;
+  excerpt.highest_tick = ticks_.highest();
+  beat_soon();
+  answers_.push_back({{request}, std::move(excerpt)});
+}
+
 void Gateway::ask_records(Instant now, RequestId request, Tick from) {
+  from = std::max(from, state_.metadata().first_tick());
   if (from < ticks_.first_held()) return archives_.ask(now, request, from, answers_);
   Records found;
   for (Tick tick = from; tick <= ticks_.highest() && tick - from < kRecordsInAnswer; ++tick) {
@@ -309,6 +334,15 @@ HaltReason Gateway::problem() const {
           "this gateway hears from no leader: the coordinators are down, cut off, or without etcd"};
 }
 
+bool Gateway::can_answer_queries() const {
+  if (!leader_ || problem() || !leader_caught_up_) return false;
+  if (ticks_.current() < std::max<Tick>({ticks_.highest(), first_new_tick_.value(), 0})) return false;
+  if (status_.phase == RunPhase::finished)
+    return !status_.reason || status_.reason.kind == HaltReason::Kind::etcd_damaged;
+  const bool is_paused = status_.phase == RunPhase::halted && status_.reason.kind == HaltReason::Kind::requested;
+  return is_paused || (status_.phase == RunPhase::running && !(standstill_ && standstill_->is_overdue));
+}
+
 Epoch Gateway::current_epoch() const {
   const Schedule& schedule = state_.schedule();
   if (schedule.layouts().empty()) return {};
@@ -318,7 +352,8 @@ Epoch Gateway::current_epoch() const {
 std::optional<StreamHead> Gateway::stream_head() const {
   if (!leader_ || is_contradicted()) return std::nullopt;
   return StreamHead{ticks_.highest(), std::max(ticks_.highest(), announced_),
-                    status_.phase == RunPhase::finished && ticks_.current() >= status_.tick};
+                    status_.phase == RunPhase::finished && ticks_.current() >= status_.tick,
+                    state_.metadata().first_tick()};
 }
 
 Overview Gateway::overview() const {
@@ -349,7 +384,10 @@ Overview Gateway::overview() const {
                     .moves = moves_.count(),
                     .slow_ticks = timings_.slow_count(),
                     .waiting_queries = queries_.waiting(),
-                    .rebound_queries = queries_.rebound()};
+                    .rebound_queries = queries_.rebound(),
+                    .origin = state_.metadata().origin,
+                    .store_count = state_.metadata().stores.size()};
+  for (const Manifest& kept : state_.metadata().kept) overview.kept.emplace_back(kept.tick, kept.bytes());
   if (status_.replicas > 1 && !schedule.layouts().empty())
     overview.unprotected_shards = count_unpaired(*schedule.layouts().front().shards);
   overview.status.tick = std::max(status_.tick, ticks_.current());

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/gateway/archive_reader.hpp"
+#include "protocol/gateway/checkpoint_reader.hpp"
 #include "protocol/gateway/commands.hpp"
 #include "protocol/gateway/move_log.hpp"
 #include "protocol/gateway/news_requests.hpp"
@@ -22,6 +23,8 @@ struct StreamHead {
   Tick announced = kNoTick;
   /// No tick will follow `published`.
   bool finished = false;
+  /// A branch has no records of earlier ticks.
+  Tick first_tick = 0;
 
   friend bool operator==(const StreamHead&, const StreamHead&) = default;
 };
@@ -44,17 +47,26 @@ class Gateway : public StateMachine {
   std::optional<StreamHead> stream_head() const;
   /// Why this gateway cannot answer for the present state of the run, if it cannot.
   HaltReason problem() const;
+  /// Whether a query that came now could expect an answer.
+  bool can_answer_queries() const;
   Overview overview() const;
   /// 0 until a leader has been heard.
   RunId run() const { return run_; }
   /// Holds every input that this gateway has acknowledged, and is valid until the next event.
   std::variant<Refusal, std::span<const Input>> inputs() const;
+  /// The planned inputs that follow those.
+  std::vector<Input> inputs_to_come() const { return state_.inputs_to_come(); }
   std::vector<MoveRecord> moves(std::size_t most) const;
+  const std::vector<StoreLocation>& stores() const { return state_.metadata().stores; }
   const Timings& timings() const { return timings_; }
 
  private:
   void receive(Instant now, const Address& from, LogUpdate& update);
   void receive(Instant now, Published& published);
+  void tell_fetchers(Instant now, const auto& event) {
+    archives_.fetcher().handle(now, event);
+    checkpoints_.fetcher().handle(now, event);
+  }
   void note_doubt(Instant now, LogUpdate& update);
   bool is_contradicted() const { return status_.credit == LogCredit::contradicted; }
   void publish_whole_ticks(Instant now);
@@ -69,6 +81,7 @@ class Gateway : public StateMachine {
   void ask_cells(Instant now, RequestId request, const AskCells& query);
   void ask_table(Instant now, RequestId request, std::optional<Epoch> epoch);
   void ask_news(Instant now, RequestId request);
+  void ask_excerpt(Instant now, RequestId request, Tick tick);
   void ask_records(Instant now, RequestId request, Tick from);
 
   Epoch current_epoch() const;
@@ -122,6 +135,7 @@ class Gateway : public StateMachine {
   Commands commands_;
   NewsRequests news_;
   ArchiveReader archives_;
+  CheckpointReader checkpoints_{options_.machine};
   Answers answers_;
 };
 

@@ -41,6 +41,10 @@ struct Overview {
   u64 slow_ticks = 0;
   u64 waiting_queries = 0;
   Rebindings rebound_queries;
+  std::optional<Origin> origin;
+  std::size_t store_count = 0;
+  /// The tick and the bytes of each checkpoint that is kept for going back to.
+  std::vector<std::pair<Tick, u64>> kept;
 };
 
 }  // namespace tickgrid::protocol::gateway

@@ -123,6 +123,7 @@ std::optional<TransactionResult> EtcdQuorum::handle(TransactionResult answer) {
   if (answered) examine(request, answer);
   if (answered && request.stands_for > 0ns) note_answer_time(request, answer.took);
   if (!pending_ || request.is_check || answer.id < pending_->first_request) return std::nullopt;
+  if (!answer.complaint.empty()) complaint_ = answer.complaint;
   if (pending_->untried) return read_on(request.member, std::move(answer));
 
   const bool counts = answered && head_in(answer.head).has_value();
@@ -151,7 +152,8 @@ std::optional<TransactionResult> EtcdQuorum::advance(Instant now) {
 
 TransactionResult EtcdQuorum::give_up() {
   const std::string damage = describe_damage();
-  const std::string obstacle = damage.empty() ? "" : "etcd has too few sound members: " + damage;
+  const std::string obstacle =
+      damage.empty() ? std::exchange(complaint_, {}) : "etcd has too few sound members: " + damage;
   if (std::exchange(obstacle_, obstacle) != obstacle && !obstacle.empty()) effects_.error("etcd_unreadable", obstacle);
   return {std::exchange(pending_, std::nullopt)->transaction.id, Outcome::unknown};
 }
@@ -184,6 +186,7 @@ std::optional<TransactionResult> EtcdQuorum::decide(const TransactionResult& lat
   for (const auto& vote : votes) members_[vote.first].preferred = agrees(vote);
   agreed_ = head;
   obstacle_.clear();
+  complaint_.clear();
   pending_.reset();
   return result;
 }

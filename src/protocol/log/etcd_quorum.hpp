@@ -126,6 +126,8 @@ class EtcdQuorum {
   std::optional<Pending> pending_;
   Head agreed_;
   std::string obstacle_;
+  /// A member's, since a transaction last ended.
+  std::string complaint_;
 };
 
 }  // namespace tickgrid::protocol

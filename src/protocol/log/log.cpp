@@ -15,12 +15,33 @@ namespace {
 constexpr std::size_t kMostOriginals = 32'768;
 constexpr std::size_t kMostRefusals = 16'384;
 constexpr std::size_t kMostReasons = 512;
+/// No header of a request can hold a line break.
+constexpr std::string_view kPlannedKey = "\nplanned ";
 
 }  // namespace
 
 u64 fingerprint(const grid::TickSummary& summary) {
   static_assert(std::has_unique_object_representations_v<grid::TickSummary>);
   return hash_bytes(std::as_bytes(std::span(&summary, 1)));
+}
+
+std::vector<Input> plan_inputs(std::vector<Input> inputs) {
+  std::ranges::stable_sort(inputs, {}, &Input::tick);
+  for (std::size_t n = 0; n < inputs.size(); ++n) inputs[n].key = std::string(kPlannedKey) + std::to_string(n);
+  return inputs;
+}
+
+bool is_planned(const Input& input) { return input.key.starts_with(kPlannedKey); }
+
+std::vector<const Manifest*> RunMetadata::checkpoints() const {
+  std::vector<const Manifest*> all;
+  const auto add = [&](const Manifest& manifest) {
+    if (std::ranges::count(all, manifest.order, &Manifest::order) == 0) all.push_back(&manifest);
+  };
+  if (saved) add(*saved);
+  if (previous) add(*previous);
+  std::for_each(kept.rbegin(), kept.rend(), add);
+  return all;
 }
 
 Witnessed Witnessed::within(const Witnessed& other) const {
@@ -39,12 +60,24 @@ void RunState::apply(const Entry& entry) {
   ensure(entry.index == successor(position_.index) && entry.previous_hash == position_.hash, "the log has forked");
   if (entry.author != author_of(position_.index)) metadata_.tenures.push_back({entry.index, entry.author});
   for (const MetadataChange& change : entry.metadata) apply(change);
+  std::ptrdiff_t planned = 0;
   for (const ScheduleChange& change : entry.schedule) {
+    if (const auto* input = std::get_if<Input>(&change); input != nullptr && is_planned(*input)) ++planned;
     if (std::holds_alternative<Restart>(change)) note_restart();
     schedule_.apply(change);
   }
+  ensure(planned <= std::ssize(metadata_.planned_inputs), "a planned input is scheduled twice");
+  metadata_.planned_inputs.erase(metadata_.planned_inputs.begin(), metadata_.planned_inputs.begin() + planned);
   metadata_.witnessed = metadata_.witnessed.within(facts());
   position_ = {entry.index, entry.stored_hash ? *entry.stored_hash : hash_text(encode(entry))};
+}
+
+std::vector<Input> RunState::inputs_to_come() const {
+  std::vector<Input> inputs;
+  std::ranges::copy_if(std::span(schedule_.inputs()).subspan(metadata_.witnessed.inputs), std::back_inserter(inputs),
+                       is_planned);
+  std::ranges::copy(metadata_.planned_inputs, std::back_inserter(inputs));
+  return inputs;
 }
 
 Author RunState::author_of(LogIndex index) const {
@@ -92,6 +125,8 @@ void RunState::apply(const MetadataChange& change) {
                  [&](Reservation reservation) { metadata_.reservations.push_back(reservation); },
                  [&](const RefusedInput& refused) { remember(refused); },
                  [&](const FailedAttempts& failures) { metadata_.failures = failures; },
+                 [&](const Founding& founding) { found(founding); },
+                 [&](const Retention& retention) { retain(retention); },
              },
              change);
 }
@@ -116,6 +151,9 @@ void RunState::stage(const ManifestPart& part) {
 
 void RunState::save(const Manifest& manifest) {
   ensure(manifest.tick <= metadata_.highest_recorded, "a tick is saved before it is recorded");
+  // The tick from which a run has branched has no record.
+  if (manifest.tick == metadata_.highest_recorded && metadata_.originals.empty())
+    metadata_.originals = {fingerprint(manifest.summary)};
   metadata_.previous = std::exchange(metadata_.saved, manifest);
   std::vector<CheckpointChunk> staged = std::exchange(metadata_.staged_chunks, {});
   // A manifest that is whole begins with the first key. What was staged is then of a checkpoint that was abandoned.
@@ -132,6 +170,22 @@ void RunState::save(const Manifest& manifest) {
 void RunState::restore_previous() {
   const std::optional<Manifest> lost = std::exchange(metadata_.saved, metadata_.previous);
   if (lost && lost->tick > saved_tick()) metadata_.given_up.push_back({lost->order, lost->tick});
+  std::erase_if(metadata_.kept, [&](const Manifest& kept) { return lost && kept.order == lost->order; });
+}
+
+void RunState::found(const Founding& founding) {
+  ensure(!metadata_.is_founded && schedule_.generation() == Generation{}, "a run is founded after it has begun");
+  metadata_.is_founded = true;
+  metadata_.origin = founding.origin;
+  metadata_.planned_inputs = founding.planned_inputs;
+  metadata_.highest_recorded = metadata_.first_tick() - 1;
+}
+
+void RunState::retain(const Retention& retention) {
+  ensure(metadata_.saved.has_value(), "a checkpoint is kept before it is saved");
+  std::erase_if(metadata_.kept,
+                [&](const Manifest& kept) { return std::ranges::count(retention.dropped, kept.order) > 0; });
+  metadata_.kept.push_back(*metadata_.saved);
 }
 
 void RunState::remember(const RefusedInput& refused) {

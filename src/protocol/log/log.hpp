@@ -206,10 +206,31 @@ struct ManifestPart {
   std::vector<CheckpointChunk> chunks;
 };
 
+/// The tick of another run from which this one has branched.
+struct Origin {
+  RunId run{};
+  Tick tick = kNoTick;
+};
+
+/// What a run is given before its first generation. With an origin, the Manifest of that tick follows in the same
+/// entry.
+struct Founding {
+  std::optional<Origin> origin;
+  /// In the order of their ticks. Each enters the schedule just before its tick is sealed, so that the schedule stays
+  /// in that order and a live input need not wait behind them.
+  std::vector<Input> planned_inputs;
+};
+
+/// Keeps the saved checkpoint for going back to, and gives up older ones to make room for it.
+struct Retention {
+  std::vector<LogIndex> dropped;
+};
+
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
-using MetadataChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent,
-                                    Commanded, Alarm, SealLimit, Replay, Witnessed, Build, Reservation, RefusedInput,
-                                    FailedAttempts, SlowMachines, Repartition, OverflowedTick, ManifestPart>;
+using MetadataChange =
+    std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent, Commanded, Alarm,
+                 SealLimit, Replay, Witnessed, Build, Reservation, RefusedInput, FailedAttempts, SlowMachines,
+                 Repartition, OverflowedTick, ManifestPart, Founding, Retention>;
 
 struct Entry {
   LogIndex index{};
@@ -267,13 +288,27 @@ struct RunMetadata {
   Tick promised_rest = kNoTick;
   /// From the ManifestParts since the last manifest.
   std::vector<CheckpointChunk> staged_chunks;
+  bool is_founded = false;
+  std::optional<Origin> origin;
+  /// Those that are not in the schedule yet.
+  std::vector<Input> planned_inputs;
+  /// Oldest first. The newest may also be the saved one or the previous one.
+  std::vector<Manifest> kept;
+
+  /// All that the stores must hold, each once, newest first.
+  std::vector<const Manifest*> checkpoints() const;
+  /// The first tick that this run publishes.
+  Tick first_tick() const { return origin ? origin->tick + 1 : 0; }
 };
 
-/// Visits the ChunkRefs of a RunMetadata: the saved tick's, the previous one's, and the archives'.
+/// Visits the ChunkRefs of a RunMetadata: the saved tick's, the previous one's, the kept ones', and the archives'.
 void for_each_chunk(auto& metadata, auto&& visit) {
   for (auto* manifest : {&metadata.saved, &metadata.previous}) {
     if (!*manifest) continue;
     for (auto& chunk : (*manifest)->chunks) visit(chunk.ref);
+  }
+  for (auto& kept : metadata.kept) {
+    for (auto& chunk : kept.chunks) visit(chunk.ref);
   }
   for (auto& archive : metadata.archives) visit(archive.chunk);
 }
@@ -292,6 +327,10 @@ struct Archive {
 };
 
 u64 fingerprint(const grid::TickSummary& summary);
+
+/// Sorts inputs by their ticks, and gives them keys that no client can send.
+std::vector<Input> plan_inputs(std::vector<Input> inputs);
+bool is_planned(const Input& input);
 
 /// The state that results from applying the log's entries in order.
 class RunState {
@@ -318,6 +357,8 @@ class RunState {
   std::span<const Input> witnessed_inputs() const {
     return std::span(schedule_.inputs()).first(metadata_.witnessed.inputs);
   }
+  /// The planned inputs that follow those.
+  std::vector<Input> inputs_to_come() const;
   /// Who wrote the entry, which must not be beyond position().
   Author author_of(LogIndex index) const;
   /// The fingerprint of the tick's first record, if there is one and it is still kept.
@@ -329,6 +370,8 @@ class RunState {
   void stage(const ManifestPart& part);
   void save(const Manifest& manifest);
   void restore_previous();
+  void found(const Founding& founding);
+  void retain(const Retention& retention);
   void remember(const RefusedInput& refused);
   void rehome(const Rehome& rehome);
   void retire(Retirement gone);

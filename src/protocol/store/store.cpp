@@ -57,30 +57,31 @@ class Store final : public StateMachine {
 
  private:
   void receive(Instant now, const Address& from, Message message) {
-    std::visit(
-        Overloaded{[&](const ChunkPart& part) {
-                     if (repairer_.is_store(from))
-                       repairer_.fetcher().handle(now, part);
-                     else
-                       uploads_.handle(now, from, part);
-                   },
-                   [&](const ChunkMissing& missing) { repairer_.fetcher().handle(now, missing); },
-                   [&](const ChunkRequest& request) { serve(now, from, request); },
-                   [&](const RollCall& call) { answer(from, call); },
-                   [&](const Witness& witness) { bear_witness(now, from, witness); },
-                   [&](const PieceReply& piece) { essentials_.handle(piece); },
-                   [&](const Leave& leave) { effects_.exit |= leave.now && leave.incarnation == options_.incarnation; },
-                   [&](ChunkAssignment& assignment) {
-                     if (assignment.run == checked_by_) repairer_.follow(now, std::move(assignment));
-                   },
-                   [&](const ToAggregator& upward) { aggregator_.handle(now, from, upward); },
-                   [&](BatchReply& reply) { aggregator_.handle(now, from, std::move(reply)); },
-                   [&](const FromAggregator& news) {
-                     for (Received& each : uplink_.handle(now, from, news))
-                       receive(now, each.from, std::move(each.message));
-                   },
-                   [](const auto&) {}},
-        message);
+    std::visit(Overloaded{[&](const ChunkPart& part) {
+                            if (repairer_.is_store(from))
+                              repairer_.fetcher().handle(now, part);
+                            else
+                              uploads_.handle(now, from, part);
+                          },
+                          [&](const ChunkMissing& missing) { repairer_.fetcher().handle(now, missing); },
+                          [&](const ChunkRequest& request) { serve(now, from, request); },
+                          [&](const RollCall& call) { answer(from, call); },
+                          [&](const Witness& witness) { bear_witness(now, from, witness); },
+                          [&](const PieceReply& piece) { essentials_.handle(piece); },
+                          [&](const Leave& leave) {
+                            if (leave.now && leave.incarnation == options_.incarnation) exit_dismissed();
+                          },
+                          [&](ChunkAssignment& assignment) {
+                            if (assignment.run == checked_by_) repairer_.follow(now, std::move(assignment));
+                          },
+                          [&](const ToAggregator& upward) { aggregator_.handle(now, from, upward); },
+                          [&](BatchReply& reply) { aggregator_.handle(now, from, std::move(reply)); },
+                          [&](const FromAggregator& news) {
+                            for (Received& each : uplink_.handle(now, from, news))
+                              receive(now, each.from, std::move(each.message));
+                          },
+                          [](const auto&) {}},
+               message);
   }
 
   /// Once it is leaving, its exit tells whoever runs it that its chunks are safe.
@@ -89,7 +90,13 @@ class Store final : public StateMachine {
       effects_.info("store_leaving", "others must hold its chunks first");
     const bool is_witness = witnessed_ != LogPosition{} || essentials_.heard().position != LogPosition{};
     const bool is_unused = !is_witness && repairer_.version() == LogIndex{} && chunks_.is_empty();
-    effects_.exit |= !leaving_ || is_unused;
+    effects_.exit |= !leaving_;
+    if (leaving_ && is_unused) exit_dismissed();
+  }
+
+  void exit_dismissed() {
+    options_.on_dismissal();
+    effects_.exit = true;
   }
 
   void serve(Instant now, const Address& to, const ChunkRequest& request) {

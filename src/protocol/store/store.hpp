@@ -17,6 +17,8 @@ struct StoreOptions {
   /// claimed to witness, or 0 if its disk may have been old even then.
   LogIndex remembered{};
   std::function<void(LogIndex)> remember = [](LogIndex) {};
+  /// Called before it exits, if that is because the run no longer needs it.
+  std::function<void()> on_dismissal = [] {};
 };
 
 std::unique_ptr<StateMachine> make_store(StoreOptions options);

@@ -2,20 +2,17 @@
 
 #include <fmt/format.h>
 
-#include "grid/sparse.hpp"
-#include "protocol/worker/measured_load.hpp"
+#include "protocol/worker/packed_chunk.hpp"
 
 namespace tickgrid::protocol {
 namespace {
 
-constexpr u64 kChunkBytes = 4 * MiB;
 /// Less than this crowds nobody, and leaves sooner in proportion.
 constexpr u64 kLeastSpreadBytes = 32 * MiB;
 /// In a paced run, a part is overdue once it has taken twice the time over which it was to be spread, or this much
 /// more.
 constexpr Duration kLongestGrace = 7500ms;
 constexpr u64 kOverdueWindowBytes = 512 * KiB;
-constexpr std::size_t kPiecesPerChunk = 4;
 /// A machine that is still evicted after this long has nowhere to hand its tiles to.
 constexpr Duration kLongestHandOver = 40s;
 /// An overdue part keeps a late tick waiting, once more for as long as the frames took with each of these that passes.
@@ -28,13 +25,6 @@ struct ChunkCount {
   std::size_t chunks = 0;
 };
 
-struct PackedChunk {
-  u32 part = 0;
-  grid::Snapshot::Chunk contents;
-  u64 hash = 0;
-  std::vector<RangeLoad> load;
-};
-
 /// Packs at most one chunk on each thread, so that a tick which is queued behind the job waits only a millisecond or
 /// two.
 Job pack_job(const std::shared_ptr<grid::Snapshot>& snapshot, std::size_t first, u32 threads,
@@ -44,12 +34,7 @@ Job pack_job(const std::shared_ptr<grid::Snapshot>& snapshot, std::size_t first,
     return std::min<std::size_t>(snapshot->chunk_count() - first, threads);
   };
   const auto pack = [=](const JobThread& thread, std::size_t task) {
-    grid::Snapshot::Chunk chunk = snapshot->pack(first + task);
-    chunk.batches = grid::make_sparse(chunk.batches);
-    const std::span range(&chunk.range, 1);
-    thread.emit(PackedChunk{
-        u32(first + task), chunk, hash_bytes(chunk.batches.span()),
-        summarise(load_of(snapshot->view(), budget, range, &snapshot->messages()), range, kPiecesPerChunk)});
+    thread.emit(pack_chunk(*snapshot, u32(first + task), budget));
   };
   return {"pack_chunks", {{count, pack}}};
 }
@@ -63,7 +48,7 @@ void CheckpointWriter::begin_if_ordered(Instant now, grid::Shard& shard, Tick ti
   if (!std::ranges::binary_search(order.writers, context_.id())) return;
   effects_.debug("snapshot_begun", fmt::format("tick {}", order.tick));
   abandon();
-  snapshot_ = shard.snapshot(ranges, kChunkBytes);
+  snapshot_ = shard.snapshot(ranges, kUsualChunkBytes);
   part_ = {.order = order.id, .worker = context_.id()};
   copyset_ = order.copyset_of(context_.options.self);
   spread_ = order.spread;

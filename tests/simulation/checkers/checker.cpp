@@ -14,6 +14,7 @@ Checker::Checker(World& world, Cluster& cluster, const Plan& plan)
       copies_(cluster, log_.state()),
       late_worker_(plan.run.replicas, plan.forwarding.most_direct_neighbours),
       balance_(cluster) {
+  highest_published_ = plan.first_tick() - 1;
   world.on_send = [this](Process& process, const Send& send) { see_send(process, send); };
   world.on_event = [this](Process& process, const Event& event) { see_event(process.endpoint().address, event); };
   world.network.on_queued = [this](const Endpoint& from, const Send& send, Network::Place place) {
@@ -31,7 +32,7 @@ void Checker::see_log_event(const Process& process, const LogEvent& logged) {
     paired_anew_after_ = state().schedule().generation();
   if (logged.event == "alarm") see_alarm(process.name(), reason_for_alarm(logged.text));
   demand(logged.event != "claiming" || plan_.severity != Severity::calm || plan_.slowest_model_call == Duration{} ||
-             highest_published_ == kNoTick,
+             highest_published_ < plan_.first_tick(),
          "leader-stays", "{} deposes a leader that has met no fault: {}", process.name(), logged.text);
 }
 
@@ -64,6 +65,13 @@ void Checker::conclude() const {
   // A run that has halted is checked against the log that was lost. A run that has gone on is checked against its
   // current log.
   const std::vector<Input>& inputs = state().schedule().inputs();
+  if (plan_.run.beginning && !forgot_) {
+    for (const Input& planned : plan_.run.beginning->founding.planned_inputs) {
+      const auto logged = std::ranges::find(inputs, planned.key, &Input::key);
+      demand(logged != inputs.end() ? logged->tick == planned.tick : planned.tick >= plan_.run.ticks, "inputs",
+             "the input that was planned for tick {} is not bound to it", planned.tick);
+    }
+  }
   truth_.check(alarmed_ && forgot_->size() > inputs.size() ? *forgot_ : inputs);
 }
 

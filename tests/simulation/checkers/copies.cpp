@@ -27,10 +27,10 @@ CopiesChecker::CopiesChecker(Cluster& cluster, const RunState& log) : cluster_(c
       }
       synced_[file].erase(store);
       if (!log_is_true) return;
-      const RunMetadata& metadata = log_.metadata();
-      const auto is_of = [&](const auto& manifest) { return manifest && manifest->order == key->name.entry; };
-      demand(key->name.kind == ChunkName::Kind::checkpoint && !is_of(metadata.saved) && !is_of(metadata.previous),
-             "saved", "store {} removes {}, which is still needed", raw(store), file);
+      const auto is_of = [&](const Manifest* manifest) { return manifest->order == key->name.entry; };
+      demand(
+          key->name.kind == ChunkName::Kind::checkpoint && std::ranges::none_of(log_.metadata().checkpoints(), is_of),
+          "saved", "store {} removes {}, which is still needed", raw(store), file);
     };
   }
 }
@@ -124,6 +124,8 @@ std::vector<ChunkRef> CopiesChecker::relied_on() const {
   const RunMetadata& metadata = log_.metadata();
   if (metadata.saved)
     for (const CheckpointChunk& chunk : metadata.saved->chunks) chunks.push_back(chunk.ref);
+  for (const Manifest& kept : metadata.kept)
+    for (const CheckpointChunk& chunk : kept.chunks) chunks.push_back(chunk.ref);
   for (const ArchiveRef& archive : metadata.archives) chunks.push_back(archive.chunk);
   return chunks;
 }

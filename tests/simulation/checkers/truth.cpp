@@ -5,6 +5,20 @@
 #include "grid/reference.hpp"
 
 namespace tickgrid::sim {
+namespace {
+
+std::ptrdiff_t count_through(std::span<const Input> inputs, Tick tick) {
+  demand(std::ranges::is_sorted(inputs, {}, &Input::tick), "inputs", "{} inputs are out of order", inputs.size());
+  return std::ranges::upper_bound(inputs, tick, {}, &Input::tick) - inputs.begin();
+}
+
+}  // namespace
+
+void TruthChecker::claim_excerpt(const Excerpt& excerpt) {
+  const Manifest& checkpoint = excerpt.checkpoint.value();
+  claim_summary(checkpoint.tick, checkpoint.summary);
+  claims_[checkpoint.tick].input_counts.push_back(count_through(excerpt.inputs, checkpoint.tick));
+}
 
 void TruthChecker::claim_summary(Tick tick, const grid::TickSummary& summary) {
   std::optional<grid::TickSummary>& first = claims_[tick].summary;
@@ -29,6 +43,8 @@ void TruthChecker::check(std::span<const Input> inputs) const {
     demand(claimed.applied == summary.applied, "exactly-once", "tick {} applied {} messages, not the reference's {}",
            tick, claimed.applied.count, summary.applied.count);
     demand(claimed == summary, "state", "tick {} differs from the reference", tick);
+    for (const std::ptrdiff_t count : claims.input_counts)
+      demand(count == count_through(inputs, tick), "snapshot", "a copy of tick {} has {} inputs", tick, count);
     for (const auto& [window, rows] : claims.windows) {
       const grid::Ledger expected = sum_rows(std::array{reference.capture(window)});
       demand(rows == expected, "whole-answer", "an answer for tick {} has {} rows that are not the reference's {}",

@@ -4,7 +4,7 @@
 
 #include "grid/scenario.hpp"
 #include "grid/window.hpp"
-#include "protocol/log/schedule.hpp"
+#include "protocol/excerpt.hpp"
 
 namespace tickgrid::sim {
 
@@ -20,6 +20,8 @@ class TruthChecker {
   void claim_cells(Tick tick, const grid::Window& window, std::span<const Bytes> parts);
   /// A client was told that this input is durable and bound to its tick.
   void claim_input(Input input) { acknowledged_.push_back(std::move(input)); }
+  /// Its checkpoint must be the reference's, and it must have every input through that tick.
+  void claim_excerpt(const Excerpt& excerpt);
 
   void check(std::span<const Input> inputs) const;
 
@@ -27,6 +29,8 @@ class TruthChecker {
   struct Claims {
     std::optional<grid::TickSummary> summary;
     std::vector<std::pair<grid::Window, grid::Ledger>> windows;
+    /// How many inputs of this tick and earlier ones each excerpt had.
+    std::vector<std::ptrdiff_t> input_counts;
   };
 
   grid::Ledger sum_rows(std::span<const Bytes> parts) const;

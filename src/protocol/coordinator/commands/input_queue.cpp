@@ -20,6 +20,9 @@ constexpr std::size_t kMostReasonBytes = 600;
 /// Twice the size at which the log is archived.
 constexpr u64 kOverdueLogBytes = 4 * MiB;
 constexpr std::size_t kFewRefusals = 1024;
+/// A planned input is scheduled this far beyond the horizon, so that it is witnessed before a seal has to wait for
+/// that. A live input that comes meanwhile is bound no earlier.
+constexpr Tick kPlannedLeadTicks = 3;
 
 u64 hash_of(std::string_view key, std::string_view json) { return hash_pair(hash_text(key), hash_text(json)); }
 
@@ -34,7 +37,7 @@ bool refusals_fill(const StoredLog& log) {
 
 InputQueue::InputQueue(const LeaderContext& context, const LogLossGuard& loss_guard, LeaderModel& model)
     : context_(context), loss_guard_(loss_guard), model_(model), job_(context.effects) {
-  for (const Input& input : context.schedule().inputs()) logged_.emplace(input.key, logged_.size());
+  follow_log();
 }
 
 std::optional<CommandReply> InputQueue::submit(const Command::AddInput& input, LogIndex log_end) {
@@ -140,7 +143,32 @@ void InputQueue::handle(JobOutput& output) {
   margin_ = 0;
 }
 
+void InputQueue::schedule_planned(Tick through, Entry& entry) {
+  const std::vector<Input>& planned = context_.metadata().planned_inputs;
+  for (; planned_in_entry_ < planned.size() && planned[planned_in_entry_].tick <= through; ++planned_in_entry_) {
+    logged_.emplace(planned[planned_in_entry_].key, logged_.size());
+    entry.schedule.emplace_back(planned[planned_in_entry_]);
+  }
+}
+
+Tick InputQueue::highest_horizon() const {
+  const std::vector<Input>& planned = context_.metadata().planned_inputs;
+  return planned_in_entry_ < planned.size() ? planned[planned_in_entry_].tick - 1 : std::numeric_limits<Tick>::max();
+}
+
+void InputQueue::follow_log() {
+  for (const Input& input : context_.schedule().inputs() | std::views::drop(logged_.size()))
+    logged_.emplace(input.key, logged_.size());
+}
+
 void InputQueue::propose(Entry& entry) {
+  follow_log();
+  planned_in_entry_ = 0;
+  propose_batch(entry);
+  schedule_planned(context_.schedule().horizon() + kPlannedLeadTicks, entry);
+}
+
+void InputQueue::propose_batch(Entry& entry) {
   if (!batch_ || !batch_->vetted) return;
   Batch batch = *std::exchange(batch_, std::nullopt);
   // A new generation may have fewer workers, and so less room.
@@ -152,6 +180,7 @@ void InputQueue::propose(Entry& entry) {
   margin_ = is_slow && (batch.tick < earliest || !waiting_.empty()) ? 2 * sealed : 0;
   if (batch.tick < earliest) return put_back(std::move(batch));
 
+  schedule_planned(batch.tick, entry);
   for (Input& input : batch.inputs) {
     context_.effects.info("input_bound", fmt::format("to tick {}", input.tick));
     logged_.emplace(input.key, logged_.size());

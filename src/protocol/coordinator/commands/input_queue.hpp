@@ -26,6 +26,8 @@ class InputQueue {
   void propose_refusals(Entry& entry);
   /// Adds the inputs that have been vetted to the entry. Call it before sealing.
   void propose(Entry& entry);
+  /// After propose(): the entry must seal no later tick, since that has a planned input which is not scheduled yet.
+  Tick highest_horizon() const;
   /// Starts to vet the inputs that wait, if it can. Call it when the entry is complete.
   void vet_next(const Entry& entry);
 
@@ -50,11 +52,17 @@ class InputQueue {
   /// The first tick to which an input could be bound once the horizon is this.
   Tick earliest_tick(Tick horizon) const;
   void start_job(Tick earliest, const InputBudget& room);
+  /// Notes the inputs that have come into the log by another way than propose().
+  void follow_log();
+  void schedule_planned(Tick through, Entry& entry);
+  void propose_batch(Entry& entry);
   void put_back(Batch batch);
 
   const LeaderContext& context_;
   const LogLossGuard& loss_guard_;
   LeaderModel& model_;
+  /// How many of the planned inputs the latest draft schedules.
+  std::size_t planned_in_entry_ = 0;
   /// For each key, its place among the schedule's inputs.
   std::map<std::string, std::size_t> logged_;
   std::deque<Command::AddInput> waiting_;

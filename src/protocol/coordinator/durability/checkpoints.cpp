@@ -4,6 +4,7 @@
 
 #include "base/hash.hpp"
 #include "protocol/coordinator/durability/copysets.hpp"
+#include "protocol/coordinator/durability/retention.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -159,11 +160,15 @@ void Checkpoints::save(Instant now, Entry& entry) {
 }
 
 bool Checkpoints::write_manifest(Entry& entry) {
-  if (!current_->unwritten) current_->unwritten = assemble();
+  if (!current_->unwritten) {
+    current_->unwritten = assemble();
+    current_->retention = plan_retention(context_.options, context_.metadata(), *current_->unwritten);
+  }
   std::vector<CheckpointChunk>& chunks = current_->unwritten->chunks;
   const u32 most = context_.options.most_chunks_in_entry;
   if (chunks.size() <= most) {
     entry.metadata.emplace_back(*std::move(current_->unwritten));
+    if (current_->retention) entry.metadata.emplace_back(*current_->retention);
     return true;
   }
   const std::move_iterator first(chunks.begin());
@@ -387,7 +392,9 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
   // save on its way, since faults that recur must not keep the run from ever saving. So does a replay that outlasts
   // its delay: only while a checkpoint is under way does PathWaits look for the machine that holds it up.
   const bool spares_replay = context_.metadata().failures.count == 1 && now - kLongestDelayForReplay < next_owed_at();
-  const bool due = awaited || (every > Duration{} && now >= due_at_ && !spares_replay);
+  const bool is_time =
+      (every > Duration{} && now >= due_at_) || is_due_to_be_kept(context_.options, context_.metadata(), tick);
+  const bool due = awaited || (is_time && !spares_replay);
   if (!due || current_ || find_change<Manifest>(entry.metadata) != nullptr) return;
   if (tick <= saved) owed_at_ = kNever;
   // The saved tick is saved again if it has lost its copies, and the writers still hold it.

@@ -61,6 +61,7 @@ class Checkpoints {
     std::set<StoreId> proven_stores;
     /// Once it is being written: the manifest, without the chunks that earlier entries have.
     std::optional<Manifest> unwritten;
+    std::optional<Retention> retention;
     u64 written_chunks = 0;
     /// The most chunks that the writers have been known to have stored.
     u64 stored_chunks = 0;

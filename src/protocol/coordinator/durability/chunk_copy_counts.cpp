@@ -33,6 +33,11 @@ std::vector<std::pair<const ChunkRef*, Use>> listed_chunks(const RunMetadata& me
     for (const CheckpointChunk& chunk : manifest->chunks) listed.emplace_back(&chunk.ref, use);
   };
   add_all(metadata.saved, Use::saved);
+  for (const Manifest& kept : metadata.kept) {
+    const auto is_also = [&](const std::optional<Manifest>& other) { return other && other->order == kept.order; };
+    if (is_also(metadata.saved) || is_also(metadata.previous)) continue;
+    for (const CheckpointChunk& chunk : kept.chunks) listed.emplace_back(&chunk.ref, Use::archive);
+  }
   add_all(metadata.previous, Use::previous);
   for (const ArchiveRef& archive : metadata.archives) listed.emplace_back(&archive.chunk, Use::archive);
   std::erase_if(listed, [](const auto& chunk) { return chunk.first->size == 0; });

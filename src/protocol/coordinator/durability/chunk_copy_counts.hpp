@@ -59,6 +59,7 @@ class ChunkCopyCounts {
   };
 
   struct Chunk {
+    /// A checkpoint that is only kept for going back to counts as an archive.
     enum class Use : u8 { saved, previous, archive };
 
     Use use{};

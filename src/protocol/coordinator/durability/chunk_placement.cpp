@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "protocol/coordinator/durability/copysets.hpp"
+#include "protocol/coordinator/durability/founder.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -80,7 +81,10 @@ void ChunkPlacement::list_chunks(LogIndex counted) {
   const auto add = [&](const ChunkRef& chunk) {
     for (const StoreId holder : chunk.stores) chunks_of_[holder].push_back(&chunk);
   };
-  for_each_chunk(context_.metadata(), add);
+  for (const Manifest* manifest : context_.metadata().checkpoints()) {
+    for (const CheckpointChunk& chunk : manifest->chunks) add(chunk.ref);
+  }
+  for (const ArchiveRef& archive : context_.metadata().archives) add(archive.chunk);
 }
 
 void ChunkPlacement::revise_assignments() {
@@ -92,11 +96,13 @@ void ChunkPlacement::revise_assignments() {
               .dead_before = order ? order->id : version,
               .inspection = nothing_.inspection,
               .run = context_.log.run()};
+  if (context_.awaits_founding()) nothing_.live.push_back(kFoundingOrder);
   for (const GivenUp& lost : metadata.given_up) {
     if (lost.tick > metadata.witnessed.saved_tick) nothing_.live.push_back(lost.order);
   }
-  if (metadata.saved) nothing_.live.push_back(metadata.saved->order);
-  if (metadata.previous) nothing_.live.push_back(metadata.previous->order);
+  for (const auto& [address, heard] : context_.detector.gateways())
+    std::ranges::copy(heard.heartbeat.pinned_checkpoints, std::back_inserter(nothing_.live));
+  for (const Manifest* manifest : metadata.checkpoints()) nothing_.live.push_back(manifest->order);
 
   stores_.clear();
   for (const StoreLocation& store : metadata.stores) {

@@ -121,7 +121,8 @@ std::vector<Copyset> choose_copysets(const LeaderContext& context, u32 rotation)
     for (const Copyset& spread : spread_copysets(std::exchange(stores, {}), rotation))
       stores.insert(stores.end(), spread.begin(), spread.end());
   }
-  std::vector<Copyset> copysets = deal(stores, paired_machines(context.schedule().newest()));
+  std::vector<Copyset> copysets =
+      deal(stores, context.begun() ? paired_machines(context.schedule().newest()) : PairedMachines{});
   std::erase_if(copysets, [&](const Copyset& copyset) { return !has_quorum(context, copyset); });
   return copysets.empty() ? deal(stores, {}) : copysets;
 }

@@ -35,9 +35,7 @@ void EssentialsSource::follow_log() {
     older_pieces_ = std::exchange(pieces_, {});
     for (const u64 hash : chains_of(older_pieces_, newest_)) pieces_[hash] = older_pieces_.at(hash);
   }
-  const std::span<const Input> inputs = context_.schedule().inputs();
-  if (inputs.size() > inputs_)
-    newest_.inputs = extend(newest_.inputs, pack_inputs(inputs.subspan(std::exchange(inputs_, inputs.size()))));
+  follow_inputs();
 
   const RunMetadata& metadata = context_.metadata();
   std::vector<StoreId> witnesses = witnesses_of(metadata);
@@ -45,11 +43,24 @@ void EssentialsSource::follow_log() {
     lineage_ = {std::move(witnesses), metadata.tenures};
     newest_.lineage = extend(0, encode(*lineage_));
   }
-  if (const std::size_t count = metadata.archives.size() + metadata.builds.size(); archives_and_builds_ != count) {
-    archives_and_builds_ = count;
-    newest_.history = extend(0, encode(History{metadata.archives, metadata.builds}));
-  }
+  const std::pair version(metadata.archives.size() + metadata.builds.size() + (metadata.origin ? 1 : 0),
+                          metadata.kept.empty() ? LogIndex{} : metadata.kept.back().order);
+  if (std::exchange(history_version_, version) != version)
+    newest_.history = extend(0, encode(History{metadata.archives, metadata.builds, metadata.origin, metadata.kept}));
   follow_manifests();
+}
+
+/// All the planned inputs come first, whether or not they are scheduled yet, so the chain only ever grows.
+void EssentialsSource::follow_inputs() {
+  const std::span<const Input> scheduled = context_.schedule().inputs();
+  std::vector<Input> added;
+  if (newest_.inputs == 0) {
+    std::ranges::copy_if(scheduled, std::back_inserter(added), is_planned);
+    std::ranges::copy(context_.metadata().planned_inputs, std::back_inserter(added));
+  }
+  std::ranges::remove_copy_if(scheduled.subspan(std::exchange(inputs_, scheduled.size())), std::back_inserter(added),
+                              is_planned);
+  if (!added.empty()) newest_.inputs = extend(newest_.inputs, pack_inputs(added));
 }
 
 /// A manifest is cut once. Its chunks may move to other stores afterwards, and are then found by their names.

@@ -27,6 +27,7 @@ class EssentialsSource {
  private:
   bool keeps_catalogue(const StoreHeartbeat& heartbeat) const;
   u64 extend(u64 last, std::string_view text);
+  void follow_inputs();
   void follow_manifests();
   void recruit_keepers();
   void answer_requests();
@@ -36,7 +37,7 @@ class EssentialsSource {
   /// What `newest_` was made from.
   std::size_t inputs_ = 0;
   std::optional<Lineage> lineage_;
-  std::optional<std::size_t> archives_and_builds_;
+  std::optional<std::pair<std::size_t, LogIndex>> history_version_;
   std::map<LogIndex, u64> manifests_;
 
   /// A store may be a few entries behind, so pieces that are out of date last for a while.

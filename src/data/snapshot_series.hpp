@@ -1,0 +1,48 @@
+#pragma once
+
+#include <thread>
+
+#include "cluster/run_options.hpp"
+#include "data/gateway_source.hpp"
+#include "supervisor/supervisor.hpp"
+
+namespace tickgrid::data {
+
+/// The snapshots that a run leaves of itself, every so often and at its end, in a folder that all its machines share.
+///
+/// The link `latest` there leads to the newest. The link `final` is there only while the run has ended on that
+/// snapshot, so that starting from it loses nothing. Several machines may write, and take turns by the folder's lock.
+/// If the options name no folder, this does nothing.
+class SnapshotSeries {
+ public:
+  /// A machine that is no writer only waits for the last snapshot, since its store is needed for that.
+  SnapshotSeries(cluster::SnapshotOptions options, bool is_writer, std::vector<net::HttpServer> gateways,
+                 const Scenario& scenario, supervisor::Notify notify);
+
+  /// Call whenever the run is seen not to have ended.
+  void note_that_run_goes_on();
+  /// Returns once the run has a final snapshot, or false if that has failed. `is_interrupted` waits for up to the time
+  /// that it is given.
+  bool conclude(Tick saved_tick, const std::function<bool(Duration)>& is_interrupted);
+
+ private:
+  void write_periodically(const std::stop_token& stop);
+  bool write_final(Tick saved_tick, const std::stop_token& stop);
+  /// Returns false if another machine is writing.
+  bool write(bool is_final, const std::stop_token& stop);
+  bool has_final(Tick saved_tick) const;
+
+  const cluster::SnapshotOptions options_;
+  const bool is_writer_;
+  const std::vector<net::HttpServer> gateways_;
+  const Scenario& scenario_;
+  const supervisor::Notify notify_;
+  bool may_have_final_ = true;
+  std::optional<bool> conclusion_;
+  std::jthread writer_;
+};
+
+/// Call once a store has exited. If it has witnessed an input since the final snapshot was written, that is not final.
+void retract_final_if_behind(const Path& folder, const Path& store);
+
+}  // namespace tickgrid::data
