@@ -3,7 +3,7 @@ groups:
   - name: tickgrid-run
     rules:
       - alert: TickgridUnreachable
-        expr: max(up{job="tickgrid"}) == 0
+        expr: max(up{job="tickgrid"}) == 0 or max(absent(up{job="tickgrid"}))
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -105,6 +105,7 @@ groups:
 
   - name: tickgrid-roles
     rules:
+      # These two need the stores' and the coordinators' own pages, which are scraped only after `init --open-metrics`.
       - alert: TickgridDiskErrors
         expr: increase(tickgrid_disk_errors_total[5m]) > 0
         labels: {severity: warning}

@@ -3,6 +3,16 @@ rule_files: [alerts.yml]
 evaluation_interval: 10s
 
 tests:
+  - name: no targets at all
+    interval: 10s
+    input_series: []
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: TickgridUnreachable
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: No gateway answers.}
+
   - name: one gateway that is cut off is no halt, but two that agree are
     interval: 10s
     input_series:

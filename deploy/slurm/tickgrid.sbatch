@@ -5,6 +5,7 @@
 #
 # DIR is on a file system that all nodes share; `tickgrid status --cluster DIR` shows the run. Checkpoints are on each
 # node's own disk, below TICKGRID_DISK, which must outlast the job. TICKGRID names a program with your own model.
+# The run leaves snapshots in DIR/snapshots, from the last of which a requeued job starts if it is given other nodes.
 #
 #SBATCH --job-name=tickgrid
 #SBATCH --nodes=3
@@ -12,6 +13,7 @@
 #SBATCH --exclusive
 #SBATCH --mem=0
 #SBATCH --requeue
+#SBATCH --no-kill
 #SBATCH --open-mode=append
 #SBATCH --signal=B:USR1@120
 set -euo pipefail
@@ -22,11 +24,36 @@ export TICKGRID=${TICKGRID:-tickgrid}
 # A later job may be submitted from another folder.
 [[ ${TICKGRID_DISK:-/} == /* ]] || TICKGRID_DISK=$PWD/$TICKGRID_DISK
 
-addresses_of() { sinfo --noheader --Node --nodes="$1" --format=%o | sort --unique --version-sort | paste -sd,; }
+# A line for each node, with its name and its address. Slurm is asked once, since a call from every node can swamp it.
+TICKGRID_ADDRESSES=$(sinfo --noheader --Node --nodes="$SLURM_JOB_NODELIST" --format='%N %o' | sort --unique --version-sort)
+export TICKGRID_ADDRESSES
 
-if [ ! -e "$dir/cluster.toml" ]; then
-  "$TICKGRID" init "$scenario" --dir "$dir" --machines "$(addresses_of "$SLURM_JOB_NODELIST")" "$@"
+hostnames() { scontrol show hostnames "$1" | sort; }
+lacks_any_of() { [ -n "$(comm -23 <(hostnames "$1") <(hostnames "$SLURM_JOB_NODELIST"))" ]; }
+
+init() {
+  "$TICKGRID" init --dir "$dir" --machines "$(cut -d' ' -f2 <<<"$TICKGRID_ADDRESSES" | paste -sd,)" \
+    --snapshots "$dir/snapshots" "$@"
   echo "$SLURM_JOB_NODELIST" >"$dir/slurm-nodes"
+}
+
+# Makes DIR that of a new run on this job's nodes. If the job dies meanwhile, the next one does all of it again.
+init_from_final_snapshot() {
+  local options=() earlier=$dir/earlier-run
+  while (($#)); do
+    case $1 in --from) shift ;; --from=*) ;; *) options+=("$1") ;; esac
+    shift
+  done
+  mkdir -p "$earlier"
+  for part in cluster.toml credentials scenario-copy slurm-nodes; do
+    if [ -e "$dir/$part" ]; then rm -rf "${earlier:?}/$part" && mv "$dir/$part" "$earlier"; fi
+  done
+  init --from "$dir/snapshots/final" "${options[@]}"
+  [ ! -d "$earlier/credentials" ] || find "$earlier/credentials" \( -name '*.token' -o -name 'gateway.*' \) -exec cp -p {} "$dir/credentials" \;
+}
+
+if [ ! -e "$dir/cluster.toml" ] && [ ! -e "$dir/snapshots/final" ]; then
+  init "$scenario" "$@"
   # Any user of the nodes could take a name in /var/tmp that can be foreseen, and `node` would then refuse it.
   TICKGRID_DISK=${TICKGRID_DISK:-$(mktemp --dry-run "/var/tmp/tickgrid-$UID-XXXXXXXXXXXX")}
 fi
@@ -44,26 +71,34 @@ if [ "${TICKGRID_DISK:-$disks}" != "$disks" ]; then
 fi
 export TICKGRID_DISK=$disks
 
-# The saved tick is on the nodes that the run began on, so a job that was given others goes back to wait for those.
-home=$(cat "$dir/slurm-nodes")
-if [ -n "$(comm -23 <(scontrol show hostnames "$home" | sort) <(scontrol show hostnames | sort))" ]; then
-  echo "The run's disks are on $home; waiting for those nodes."
-  trap '' TERM
-  scontrol requeuehold "$SLURM_JOB_ID"
-  scontrol update JobId="$SLURM_JOB_ID" ReqNodeList="$home"
-  scontrol release "$SLURM_JOB_ID"
-  exit
+if [ -e "$dir/snapshots/final" ]; then
+  if [ ! -e "$dir/cluster.toml" ] || [ ! -s "$dir/slurm-nodes" ] || lacks_any_of "$(cat "$dir/slurm-nodes")"; then
+    init_from_final_snapshot "$@"
+  fi
+elif home=$(cat "$dir/slurm-nodes") && lacks_any_of "$home"; then
+  # The last job was cut short, so only its nodes have the newest inputs. This one waits for those that are not dead.
+  dead=$(sinfo --noheader --Node --nodes="$home" --states=down,no_respond --format=%N | sort)
+  wanted=$(comm -23 <(hostnames "$home") <(echo "$dead") | paste -sd,)
+  if lacks_any_of "${wanted:=$home}"; then
+    echo "The run's disks are on $home; waiting for $wanted."
+    trap '' TERM
+    scontrol requeuehold "$SLURM_JOB_ID"
+    scontrol update JobId="$SLURM_JOB_ID" ReqNodeList="$wanted"
+    scontrol release "$SLURM_JOB_ID"
+    exit
+  fi
 fi
+
+rm -f "$dir/snapshots/final"
 
 out_of_time=false
 trap 'out_of_time=true; "$TICKGRID" stop --keep-pause --cluster "$dir" || true' USR1
 # On preemption Slurm sends every node SIGTERM, and they save. This shell only has to wait for them.
 trap : TERM
 
-export -f addresses_of
 cluster=$(sed -n 's/^name = "\(.*\)"/\1/p' "$dir/cluster.toml")
-srun --label --kill-on-bad-exit=0 --cpu-bind=none --whole bash -c '
-  name=$(addresses_of "$SLURMD_NODENAME")
+srun --label --no-kill --kill-on-bad-exit=0 --cpu-bind=none --whole bash -c '
+  name=$(sed -n "s/^$SLURMD_NODENAME //p" <<<"$TICKGRID_ADDRESSES")
   exec "$TICKGRID" node "$1" --name "${name:?sinfo gave no address for this node}" --data "$TICKGRID_DISK/$2/$name"' node "$dir" "$cluster" &
 nodes=$!
 

@@ -82,11 +82,12 @@ def test_a_job_saves_and_resumes_when_out_of_time_and_when_preempted(slurm, tmp_
             time.sleep(2)
             slurm("scontrol", "update", f"JobId={job}", "StartTime=now")
 
-    def await_running(generation):
+    def await_running(generation, other_than=None):
         def probe():
             hurry()
             status = json.loads(slurm(TICKGRID, "status", "--cluster=cluster", "--json") or "{}")
-            return status.get("state") == "running" and status["generation"] >= generation and status
+            is_running = status.get("state") == "running" and status["tick"] is not None
+            return is_running and status["generation"] >= generation and status["run"] != other_than and status
 
         return eventually(f"generation {generation} to run", probe)
 
@@ -95,21 +96,32 @@ def test_a_job_saves_and_resumes_when_out_of_time_and_when_preempted(slurm, tmp_
     second = await_running(first["generation"] + 1)
     assert second["saved_tick"] >= first["tick"]
 
-    # Preempted, and first offered a node that has none of its data.
+    # Preempted, and given a node that has none of its data in place of one that is gone.
     slurm("scontrol", "update", "NodeName=n1", "State=DRAIN", "Reason=test")
     slurm("scontrol", "requeue", job)
+    third = await_running(1, other_than=second["run"])
+    assert third["origin"]["run"] == second["run"] and third["origin"]["tick"] >= second["tick"] > second["saved_tick"]
+
+    # Without a final snapshot it goes back to the nodes that have its disks.
+    slurm("scontrol", "update", "NodeName=n1", "State=RESUME")
+    slurm("scontrol", "update", "NodeName=n2", "State=DRAIN", "Reason=test")
+    slurm("scontrol", "requeuehold", job)
+    eventually("the job to end", lambda: "JobState=PENDING" in slurm("scontrol", "show", "job", job))
+    (tmp_path / "cluster/snapshots/final").unlink()
+    slurm("scontrol", "release", job)
 
     def waits_for_its_own_nodes():
         hurry()
-        return "ReqNodeList=n[1-3]" in slurm("scontrol", "show", "job", job)
+        return "ReqNodeList=n[2-4]" in slurm("scontrol", "show", "job", job).replace("n2,n3,n4", "n[2-4]")
 
     eventually("it to ask for its own nodes", waits_for_its_own_nodes)
-    slurm("scontrol", "update", "NodeName=n1", "State=RESUME")
-    third = await_running(second["generation"] + 1)
-    assert third["saved_tick"] >= second["tick"] > second["saved_tick"]
+    slurm("scontrol", "update", "NodeName=n2", "State=RESUME")
+    fourth = await_running(third["generation"] + 1)
+    assert fourth["run"] == third["run"] and fourth["saved_tick"] >= third["tick"]
 
     slurm(TICKGRID, "save", "--cluster=cluster")
-    report = slurm(TICKGRID, "verify", "--cluster=cluster", "--data", *tmp_path.glob("disk/*/*"))
+    name = re.search(r'name = "(.*)"', (tmp_path / "cluster/cluster.toml").read_text())[1]
+    report = slurm(TICKGRID, "verify", "--cluster=cluster", "--data", *tmp_path.glob(f"disk/{name}/*"))
     tick, digest = re.search(r"saved tick (\d+).* digest (\w+)", report).groups()
     assert golden.reference(scenario, "--ticks", int(tick) + 1)[-1]["digest"] == digest
 

@@ -14,7 +14,7 @@ __all__ = ["public"]  # a fixture
 
 STAND_INS = {
     "scontrol": "echo node1",
-    "sinfo": "echo node1",
+    "sinfo": "echo node1 node1",
     "srun": 'echo "started on $TICKGRID_DISK"',
     "tickgrid": """echo 'name = "fire"' >cluster.toml""",
 }
@@ -25,7 +25,7 @@ def submit(folder, stand_ins=None, **settings):
         (folder / name).write_text(f"#!/bin/bash\n{body}\n")
         (folder / name).chmod(0o755)
     command = ["bash", ROOT / "deploy/slurm/tickgrid.sbatch", "fire.toml", folder]
-    settings |= {"PATH": f"{folder}:{os.environ['PATH']}", "SLURM_JOB_NODELIST": "node1"}
+    settings |= {"PATH": f"{folder}:{os.environ['PATH']}", "SLURM_JOB_NODELIST": "node1", "SLURMD_NODENAME": "node1"}
     return subprocess.run(command, env=settings, cwd=folder, capture_output=True, text=True, timeout=TIMEOUT_S)
 
 
@@ -59,7 +59,7 @@ def test_a_job_that_is_submitted_again_with_other_disks_is_refused(tmp_path, at_
 
 
 def test_a_node_that_cannot_learn_its_name_does_not_start(tmp_path):
-    stand_ins = {"srun": 'shift 4; exec "$@"', "tickgrid": 'echo "$@"'}
+    stand_ins = {"srun": 'shift 5; exec "$@"', "tickgrid": 'echo "$@"'}
     submit(tmp_path, TICKGRID_DISK="/disks")
     assert "--data /disks/fire/node1" in submit(tmp_path, stand_ins).stdout
     job = submit(tmp_path, stand_ins | {"sinfo": "exit 1"})
@@ -73,9 +73,9 @@ def test_no_node_starts_on_disks_that_another_user_could_change(public):
     os.lchown(link, OTHER, OTHER)
     shutil.copy(TINY, job / "fire.toml")
     names = [machine_name(number) for number in range(3)]
-    assert submit(job, {"sinfo": f"printf '%s\\n' {' '.join(names)}"}, TICKGRID=TICKGRID).returncode == 0
+    assert submit(job, {"sinfo": f"printf 'node %s\\n' {' '.join(names)}"}, TICKGRID=TICKGRID).returncode == 0
 
-    stand_ins = {"sinfo": f"echo {names[0]}", "srun": 'shift 4; exec "$@"'}
+    stand_ins = {"sinfo": f"echo node1 {names[0]}", "srun": 'shift 5; exec "$@"'}
     for disks, why in [
         (link, "belongs to another user"),
         (make(public / "theirs", owner=OTHER), "belongs to another user"),
