@@ -29,10 +29,10 @@ def golden_records(scenario):
 
 
 def flags(**options):
-    """tick_ms=0, stay=True becomes --tick-ms 0 --stay."""
+    """tick_ms=0, stay=True becomes --tick-ms 0 --stay, and from_ becomes --from."""
     words = []
     for name, value in options.items():
-        words += ["--" + name.replace("_", "-")] + ([] if value is True else [value])
+        words += ["--" + name.rstrip("_").replace("_", "-")] + ([] if value is True else [value])
     return words
 
 

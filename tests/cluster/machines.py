@@ -28,8 +28,8 @@ class Machines:
         names = ",".join(map(machine_name, range(count)))
         options = {"machines": names, "base_port": BASE_PORT, "workers_per_machine": 1, "replicas": 1} | options
         # One gateway, unless a test names others, or asks with None for those that `init` chooses.
-        if options.setdefault("gateways", machine_name(0)) is None:
-            del options["gateways"]
+        options.setdefault("gateways", machine_name(0))
+        options = {name: value for name, value in options.items() if value is not None}
         result = tickgrid("init", scenario, "--dir", self.cluster, *flags(**options))
         assert result.returncode == 0, result.stderr
         self.address = f"{machine_name(0)}:{BASE_PORT}"

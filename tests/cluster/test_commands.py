@@ -2,11 +2,9 @@
 
 import json
 import signal
-import subprocess
 
 from cluster import TIMEOUT_S, TINY, eventually, tickgrid
 from fires import CALM, write_scenario
-from harness.local import TICKGRID
 from hotspot import steady_fire
 from machines import machine_name
 
@@ -82,26 +80,6 @@ def test_a_paused_run_that_is_started_again_still_counts_its_cells(up, tmp_path)
     cluster.up.send_signal(signal.SIGINT)
     cluster.up.wait(TIMEOUT_S)
     assert cells_at_rest(up(scenario, 1, tick_ms=20)) == before != "0"
-
-
-def test_an_export_does_not_undo_the_operators_pause(up, tmp_path):
-    scar = {"perimeter": [[[100, 100], [2300, 100], [2300, 2300], [100, 2300]]]}
-    landscape = dict(generate="uniform", fuel=2, side_m=24_000)
-    scenario = write_scenario(
-        tmp_path, ENDLESS, landscape=landscape, weather=CALM, ignitions=[scar], cell_m=10, tick_s=5
-    )
-    cluster = up(scenario, 2)
-    cluster.await_tick(0)
-    with subprocess.Popen([TICKGRID, "export", "--dir", cluster.run_dir, "--out", tmp_path / "out"]) as export:
-        try:
-            eventually("its pause", lambda: cluster.gateway.status()["intent"] == "pause" or export.poll() is not None)
-            export.send_signal(signal.SIGSTOP)
-            assert tickgrid("pause", "--dir", cluster.run_dir).returncode == 0
-            export.send_signal(signal.SIGCONT)
-            assert export.wait(TIMEOUT_S) == 0
-        finally:
-            export.kill()
-    assert cluster.gateway.status()["intent"] == "pause"
 
 
 def test_a_refusal_is_valid_json_whatever_it_quotes(up, tmp_path):

@@ -66,9 +66,12 @@ def test_the_server_does_what_its_openapi_document_says(burning):
     validate(burning.stream(1)[1], {"$ref": "#/components/schemas/TickRecord"})
     paths = document["paths"]
     del paths["/v1/ticks"]
-    for path in sorted(paths, key=lambda path: path == "/v1/stop"):
+    for path in sorted(paths, key=lambda path: {"/readyz": -1, "/v1/stop": 1}.get(path, 0)):
         for method, operation in paths[path].items():
-            assert call(path, method, operation) == (404 if path.endswith((".png", "/forget")) else 200), (method, path)
+            assert call(path, method, operation) == (404 if path.endswith((".png", "/forget", "/chunk")) else 200), (
+                method,
+                path,
+            )
 
 
 def test_a_stream_resumes_and_ends_with_the_run(up, reference):

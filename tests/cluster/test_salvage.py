@@ -32,9 +32,10 @@ def snapshot(out, *folders):
     return result
 
 
-def test_every_acknowledged_input_outlives_all_of_etcds_disks(machines, tmp_path):
+@pytest.mark.parametrize("replicas", [1, 2])
+def test_every_acknowledged_input_outlives_all_of_etcds_disks(machines, tmp_path, replicas):
     scenario = steady_fire(ticks=1_000_000, radius=30).write(tmp_path)
-    cluster = machines(scenario, 3, tick_ms=20, checkpoint_every=0.2, threads=1)
+    cluster = machines(scenario, 3, tick_ms=20, checkpoint_every=0.2, threads=1, replicas=replicas)
     cluster.start(0, 1, 2)
     cluster.await_tick(0)
     acknowledged, numbers, over = [], itertools.count(), threading.Event()

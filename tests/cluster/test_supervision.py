@@ -13,6 +13,7 @@ from cluster import TIMEOUT_S, TINY, assert_published, assert_undisturbed, event
 from harness import golden
 from harness.local import TICKGRID
 from hotspot import steady_fire
+from local_etcd import OwnersClient
 
 
 def test_nothing_outlives_up_even_if_it_is_killed(up):
@@ -86,6 +87,26 @@ def test_an_etcd_whose_log_we_cannot_read_is_refused(tmp_path, printed):
     assert not (tmp_path / "run").exists()
 
 
+def test_an_etcd_that_cannot_serve_a_large_log_is_refused(tmp_path):
+    etcd = tmp_path / "etcd"
+    etcd.write_text("#!/bin/sh\necho etcd Version: 3.4.16\n")
+    etcd.chmod(0o755)
+    result = tickgrid("up", TINY, "--workers", 1, "--dir", tmp_path / "run", env={"TICKGRID_ETCD": str(etcd)})
+    assert result.returncode == 2 and "3.4.17 or later" in result.stderr
+
+
+def test_a_full_etcd_is_not_taken_for_a_lost_quorum(up, tmp_path):
+    cluster = up(steady_fire(1_000_000, radius=20).write(tmp_path), 1, tick_ms=20)
+    cluster.await_tick(0)
+    member = OwnersClient(cluster.processes("etcd")[0])
+    member.timeout_s = TIMEOUT_S
+    member.post("/v3/maintenance/alarm", {"action": "ACTIVATE", "alarm": "NOSPACE"})
+    halted = cluster.await_status("the cause", lambda status: "etcdctl alarm disarm" in status["reason"])
+    assert "database space exceeded" in halted["reason"]
+    member.post("/v3/maintenance/alarm", {"action": "DEACTIVATE", "alarm": "NOSPACE"})
+    cluster.await_tick(halted["runnable_tick"] + 1)
+
+
 def test_logs_are_bounded(up):
     cluster = up(TINY, 1, stay=True)
     cluster.await_tick(0)
@@ -120,3 +141,12 @@ def test_ctrl_c_at_a_terminal_saves_and_stops(tmp_path):
     for shown in (b"the map is at http://127.0.0.1:", b"tick time", b"balance", b"epoch", b"resumes after tick"):
         assert shown in screen
     assert b"started again" not in screen
+
+
+def test_a_store_that_is_told_to_end_does_not_pass_for_one_that_has_drained(up):
+    """Slurm signals every process, so this exit can come just after a `node` has asked its store to drain."""
+    cluster = up(TINY, 1, stay=True)
+    cluster.await_status("every store", lambda status: status["store_count"] == 3)
+    os.kill(cluster.processes("store")[0]["pid"], signal.SIGTERM)
+    said = eventually("its exit", lambda: re.search(r"store 0 exited with status (\d+)", cluster.complaints()))
+    assert said[1] != "0"

@@ -80,7 +80,7 @@ def freeze(name, folder, sources, at_end):
     where = ["--dir", folder / "run"] if launcher == "up" else ["--cluster", folder / "cluster"]
     if launcher == "nodes":
         machines.machine_name = names.__getitem__
-        nodes = machines.Machines(scenario, 3, folder, **PACE)
+        nodes = machines.Machines(scenario, 3, folder, **PACE, replicas=None)
         at_end.callback(nodes.forget_disks)
         at_end.callback(nodes.crash)
 
@@ -127,8 +127,10 @@ def pack(folder, archive):
 
 if __name__ == "__main__":
     version = re.search(r"storage format (\d+)", tickgrid("--version").stdout)[1]
-    target = Path(__file__).resolve().with_name(f"format-{version}")
-    target.mkdir(exist_ok=True)
+    target = Path(__file__).resolve().parent / ("old" if int(version) < 9 else "") / f"format-{version}"
+    target.mkdir(parents=True, exist_ok=True)
+    if "--threads" not in tickgrid("up", "--help").stdout:
+        del PACE["threads"]
     with tempfile.TemporaryDirectory() as run, tempfile.TemporaryDirectory() as scratch, ExitStack() as stack:
         freeze(sys.argv[1], Path(run), Path(scratch), stack)
         pack(Path(run), target / f"{sys.argv[1]}.tar.xz")

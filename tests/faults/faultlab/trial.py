@@ -331,12 +331,23 @@ class Trial:
 
 
 @contextlib.contextmanager
-def recording(folder, scenario, urls, *access, waived=()):
-    """Keeps clients busy meanwhile, and then judges their record. After a failure the verdict is only printed."""
+def clients_of(folder, scenario, urls, *access):
+    """Keeps clients busy meanwhile. Their record is `folder`/history.jsonl."""
     model, window = where_to_look(scenario)
     path = folder / "history.jsonl"
     arguments = [recorder.__file__, *urls, "--history", path, "--model", model, "--window", *window, *access]
     with subprocess.Popen([sys.executable, *map(str, arguments)]) as clients:
+        try:
+            yield clients
+        finally:
+            clients.kill()
+
+
+@contextlib.contextmanager
+def recording(folder, scenario, urls, *access, waived=()):
+    """Keeps clients busy meanwhile, and then judges their record. After a failure the verdict is only printed."""
+    path = folder / "history.jsonl"
+    with clients_of(folder, scenario, urls, *access) as clients:
         try:
             yield
             clients.terminate()
