@@ -1,0 +1,37 @@
+# One snapshot serves for backups, branches, history and salvage
+
+**The problem.** Once a run on several machines had ended, nothing could be exported until all of them were started again. There was no backup.
+A run could not be made longer. "What if we had cut a firebreak an hour ago" meant computing from tick 0 in one process. A large export paused the run,
+and [could leave it paused](bug-export-leaves-the-run-paused.md).
+
+**The choice.** A snapshot is a checkpoint with its inputs and its scenario, and it starts a *new* run. So it needs no fencing, and the old machines may return.
+Of the options below only the chosen ones were built, so the others have reasons and no numbers.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| Where do the bytes come from? | The stores, through a gateway | The workers: that is the pause that exports had. The stores directly: every analyst would need the members' key |
+| How does a checkpoint outlast its copying? | The gateway names it in its heartbeats, for a minute after the last read | An entry in the log: a reader that dies would need a lease as well, and the read token could write to etcd. Losing a pin only makes the copy begin again |
+| How does a branch get its state? | The leader uploads the chunks, and logs them as the saved tick | Workers read the snapshot: every machine would need all of it, and loading would have a second path. The price is that three copies pass through one link, which we estimate at six minutes for 16 GB at 1 Gbit/s |
+| Inputs for later ticks? | They wait beside the schedule, and enter it three ticks before their seal | All in the schedule at once: it is in the order of ticks, so a live input would wait behind the last of them |
+| More ticks? | A file `ticks` in the copy overrules the text, outside the fingerprint | A fingerprint without `ticks`: every stored folder names the old one |
+| Which old checkpoints go first? | The one whose loss leaves the shortest gap | The oldest: early ticks would then replay from tick 0 |
+| May a requeued job start from a periodic snapshot? | No, only from a final one. Otherwise it waits for its nodes that are not down | Doing so would drop the inputs that were acknowledged since, in silence |
+
+## Figures
+
+`bench/snapshot.py` measures the gaps, the speed and the memory of a snapshot of storm-120m at its peak. It has not been run on a quiet machine yet.
+
+## What went wrong
+
+- The first version scheduled the planned inputs of the next three ticks, and then the live ones of the next tick, in one entry. The log was then out of order.
+  The simulator's `--branches` found that at its sixth seed; no test on real processes had.
+- A stopped run still takes inputs while its nodes linger, so a "final" snapshot can lack one. Each node now compares its store with the snapshot after its roles
+  have exited, and removes the link if the store has more.
+- We took it that one store that was not restored gives the saved tick. With four stores it has only three quarters of the chunks. The fault test showed that.
+  `snapshot` now names the tick, and `--tick` computes it again from a stale folder's checkpoint, or from tick 0.
+
+## Trying to break salvage
+
+Before any of this, we wiped all of etcd's disks under a stream of inputs: on 3 and 8 machines with one replica, and on 4 and 5 with two. In three of those four runs a machine had died earlier.
+We then gave `snapshot --stores` about 240 random mixtures of new, stale and missing folders. It exited 0 for 92 of them, and each of those had every acknowledged input and the saved tick.
+Folders that are *all* old copies of one moment cannot be told from a run that ended then.
