@@ -19,7 +19,15 @@ Of the options below only the chosen ones were built, so the others have reasons
 
 ## Figures
 
-`bench/snapshot.py` measures the gaps, the speed and the memory of a snapshot of storm-120m at its peak. It has not been run on a quiet machine yet.
+One run of `bench/snapshot.py scenarios/storm-120m.toml --workers 6 --threads 4 --then-workers 5`, paced, on an otherwise idle machine of 32 cores:
+
+| tick | size | speed | the command's memory | worst gap during it | worst gap in the 10 s before |
+| --- | --- | --- | --- | --- | --- |
+| 213 | 408 MB | 200 MB/s | 103 MiB | 183 ms | 2,017 ms |
+| 764, with 122 million cells | 1,077 MB | 202 MB/s | 116 MiB | 115 ms | 112 ms |
+
+The idle disk wrote 543 MB/s, so **the target of half its speed is missed**. The run's three stores were writing to that disk too; we have not found out whether that or the gateway is the limit.
+Nor do we know the cause of the early gaps, the larger of which came before any snapshot. On 5 workers the branch gave its first tick after 9.9 s, and 30 ticks had the golden totals.
 
 ## What went wrong
 
