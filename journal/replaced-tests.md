@@ -517,3 +517,20 @@ The recorder [now waits for SIGTERM, and has no handler](bug-recorder-hangs.md).
 `test_the_slurm_script_uses_only_a_private_folder` tested a check in the script, with a stand-in for the program. `node` makes that check itself, of the whole path, so the script's was removed.
 `test_no_node_starts_on_disks_that_another_user_could_change` runs the script with the real program, on another user's folder, their link, and a folder in which anybody may write.
 It is less strict in one way: the old test refused the user's own link too, which 897f3e2 accepts.
+
+## A second reader, on the changes that followed the merge of replicas
+
+This reader is a model that wrote none of them. It read the diffs from 014adf29 to 14de8025, and ran none of these tests.
+
+| change | verdict |
+| --- | --- |
+| The tests of gateways over TLS, of Prometheus and of `init`'s zones expect the default of three gateways. | As strict. The count and the list are still exact, and the first two gateways are still in two zones. |
+| The Slurm script's folder | Stricter in running the real program and demanding that nothing be written. Weaker, as recorded above, for the user's own link. **It is also skipped without root**, which the original was not. |
+| `Cluster.crash` waits for the folder's lock. | As strict for what the tests assert: the wait is bounded, and is for killed processes alone. But these tests no longer show that `up` may follow a kill at once. On an overloaded host it could not, since it waits for only 2 s. |
+| `test_old_witnesses.py` leaves `*.tmp` out of its copy. | Stricter. It was failing before it reached the bug that it is expected to show. |
+| The configuration is a parameter of each fault trial. | As strict. Every value is the same, and no trial leaves `restless` or `defaults`. `replicas` is **narrower** by the 16 trials marked `is_outside_the_protocol`. That of swapped disks does run workers, and is now tried with one replica only. |
+| One end of a link inside a machine fails; a worker cannot reach the stores in a rollback. | Stricter. The first leaves the other end alive, and the second kills the partner too. No limit changed. The second allows a rollback, and still does not demand one. |
+| `link_budgets_test.cpp` reports 1 MiB of traffic. | As strict. The assertions are the same. The old fixture demanded a charge for no bytes, which was the bug, and a new case covers few bytes. |
+| `many_stores_test.cpp` hears a leaving store for 3 s. | Sound, since a store counts as leaving after 2 s. The assertions are the same. It no longer says anything of those 2 s. |
+| The planted bug `survivor-stays-on-its-side` must be caught by `healthy`, among seeds with two replicas. | Sound: the seed must still pass without the bug. It no longer shows that the mixed sweep finds it within as many seeds. |
+| The fault trials' folders are on a tmpfs. | No limit changed, but it is **an easier setting**: their syncs cost nothing, so only the trials that slow a disk on purpose meet a slow one. |
