@@ -2,6 +2,8 @@
 
 #include <date/date.h>
 
+#include <algorithm>
+#include <array>
 #include <boost/algorithm/string.hpp>
 #include <map>
 #include <regex>
@@ -20,8 +22,21 @@ constexpr std::size_t kLongestText = 64;
 int number_in(const std::ssub_match& digits) { return digits.matched ? std::stoi(digits) : 0; }
 
 std::string capitals(const std::string& text) {
-  const std::string trimmed = boost::trim_copy(text, std::locale::classic());
-  return trimmed.size() > kLongestText ? "" : boost::to_upper_copy(trimmed, std::locale::classic());
+  using Spelling = std::pair<std::string_view, std::string_view>;
+  // Browsers and Apple's programs put a narrow space before PM.
+  static constexpr std::array kSpellings{Spelling{"\u202f", " "}, Spelling{"\u00a0", " "}, Spelling{"\u2212", "-"},
+                                         Spelling{"A.M.", "AM"}, Spelling{"P.M.", "PM"}};
+  std::string plain = boost::to_upper_copy(text, std::locale::classic());
+  for (const auto& [written, usual] : kSpellings) boost::replace_all(plain, written, usual);
+  boost::trim(plain, std::locale::classic());
+  return plain.size() > kLongestText ? "" : plain;
+}
+
+bool is_a_real_zone(minutes ahead) {
+  if (ahead >= minutes(0)) return ahead <= hours(14) && ahead % 15 == minutes(0);
+  // Newfoundland, Venezuela until 2016, and the Marquesas.
+  constexpr std::array kOddMinutesBehind{150, 210, 270, 570};
+  return ahead >= hours(-12) && (ahead % 60 == minutes(0) || std::ranges::count(kOddMinutesBehind, -ahead.count()) > 0);
 }
 
 /// The machine's own table of zones is not used, since every worker must read a time alike. CST, BST and IST are left
@@ -69,7 +84,10 @@ Calendar::Calendar(const Settings& wildfire) {
     if (!usual_offset_ || std::chrono::abs(*usual_offset_) > hours(14))
       zone->refuse(R"(must be "UTC", or an offset from it such as "-07:00")");
   }
-  if (const auto start = wildfire.find("start")) start_ = read(*start);
+  if (const auto start = wildfire.find("start")) {
+    const Moment moment = start_.emplace(read(*start));
+    if (const auto doubt = doubt_about_zone(moment)) start->refuse_if_new(*doubt);
+  }
 }
 
 std::optional<Moment> Calendar::read(const std::string& text, DateOrder order) const {
@@ -87,7 +105,7 @@ std::optional<Moment> Calendar::read(const std::string& text, DateOrder order) c
     return std::nullopt;
   if (parts[kHalfOfDay].matched) hour = hour % 12 + (parts[kHalfOfDay] == "P" ? 12 : 0);
   const seconds clock = hours(hour) + minutes(number_in(parts[kMinute])) + seconds(number_in(parts[kSecond]));
-  return Moment{*day + clock - offset.value_or(minutes(0)), offset.has_value()};
+  return Moment{*day + clock - offset.value_or(minutes(0)), offset.has_value(), offset && !is_a_real_zone(*offset)};
 }
 
 Moment Calendar::read(const Settings& value) const {
@@ -119,6 +137,8 @@ double Calendar::seconds_until(const Settings& value) const {
 }
 
 std::optional<std::string> Calendar::doubt_about_zone(Moment moment) const {
+  if (moment.has_unreal_zone)
+    return "has a zone that no place has; correct it, or if it is a period, such as 14:00-14:20, write when it begins";
   if (!start_ || moment.has_zone == start_->has_zone) return std::nullopt;
   return std::string(moment.has_zone ? "has a time zone, but the run's start has none"
                                      : "has no time zone, but the run's start has one") +

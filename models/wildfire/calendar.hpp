@@ -13,6 +13,8 @@ struct Moment {
   /// In UTC if it has a zone, and otherwise as it was written.
   std::chrono::sys_seconds time;
   bool has_zone = false;
+  /// No place has its offset, as when the period 14:00-14:20 is read as a time and a zone.
+  bool has_unreal_zone = false;
 
   bool operator==(const Moment&) const = default;
   /// Such as 2024-08-01T21:00:00Z.
@@ -38,7 +40,7 @@ class Calendar {
   /// Refuses one that is before the start, or cannot be compared with it.
   double seconds_until(const Settings& value) const;
 
-  /// A cause and a mend, if only one of this moment and the start has a zone.
+  /// A cause and a mend, if its zone is unreal, or only one of this moment and the start has a zone.
   std::optional<std::string> doubt_about_zone(Moment moment) const;
 
   static constexpr const char* kNoTime = "must be a date and time such as 2024-08-01T14:00 or 2024-08-01T14:00-07:00";

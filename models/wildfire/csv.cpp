@@ -66,8 +66,10 @@ std::string plain_name(std::string_view name) {
 
 Csv::Csv(std::string_view text, std::span<const std::string_view> known) {
   const std::vector<std::string> lines = lines_of(text);
-  std::size_t next = find_headings(lines, known);
+  std::size_t next = find_headings(lines, known, false);
+  if (headings_.empty()) next = find_headings(lines, known, true);
   if (headings_.empty()) return;
+  titles_.assign(lines.begin(), lines.begin() + std::ptrdiff_t(std::min(next - 1, kMostLinesOfTitle)));
   // Under a last column that may be empty, one value too many could as well come from a decimal comma.
   const bool may_trail = std::ranges::count(plain_names(known), plain_headings_.back()) > 0;
   while (next < lines.size()) {
@@ -80,8 +82,9 @@ Csv::Csv(std::string_view text, std::span<const std::string_view> known) {
     std::vector<std::string> values = values_of(record, separator_);
     while (may_trail && values.size() > headings_.size() && values.back().empty()) values.pop_back();
     if (values.size() != headings_.size()) {
-      const char* mend = std::ranges::count(record, '"') % 2 != 0
-                             ? "close or remove its quotation mark"
+      const char* mend = std::ranges::count(record, '"') % 2 != 0 ? "close or remove its quotation mark"
+                         : values.size() == 1
+                             ? "begin a remark with #, and part values as the headings are parted"
                              : "part the values as the headings are parted, and write decimals with a point";
       throw UserError("line " + std::to_string(number) + ": has " + std::to_string(values.size()) +
                       " values, but there are " + std::to_string(headings_.size()) + " headings; " + mend);
@@ -90,12 +93,13 @@ Csv::Csv(std::string_view text, std::span<const std::string_view> known) {
   }
 }
 
-std::size_t Csv::find_headings(const std::vector<std::string>& lines, std::span<const std::string_view> known) {
+std::size_t Csv::find_headings(const std::vector<std::string>& lines, std::span<const std::string_view> known,
+                               bool in_comments) {
   const std::vector<std::string> wanted = plain_names(known);
   std::ptrdiff_t most = 0;
   std::size_t below = 0;
   for (std::size_t n = 0, tried = 0; n < lines.size() && tried < kMostLinesOfTitle; ++n) {
-    if (is_skipped(lines[n])) continue;
+    if (is_skipped(lines[n]) != in_comments) continue;
     ++tried;
     for (const char separator : {',', ';', '\t'}) {
       std::vector<std::string> values = values_of(lines[n], separator);

@@ -12,7 +12,8 @@ namespace tickgrid::models::fire {
 /// Its letters and digits, in lower case, with one spelling for each unit: "Wind (km/h)" and "wind_kph" are alike.
 std::string plain_name(std::string_view name);
 
-/// Commas, semicolons or tabs part the values. Empty lines and those that start with # are skipped.
+/// Commas, semicolons or tabs part the values. Empty lines and those that start with # are skipped, unless
+/// only such a line has the headings.
 class Csv {
  public:
   /// The headings are in the line that has most of those `known`, and what is above them is skipped. Throws a UserError
@@ -21,6 +22,8 @@ class Csv {
 
   /// None if no line has one that is known.
   const std::vector<std::string>& headings() const { return headings_; }
+  /// The lines above the headings, comments too.
+  const std::vector<std::string>& titles() const { return titles_; }
   std::size_t rows() const { return lines_.size(); }
   bool has(std::string_view heading) const;
   /// The first that is a heading to the letter, or else the first whose plain name is a heading's.
@@ -50,11 +53,13 @@ class Csv {
   };
 
   /// Returns the index of the line below them.
-  std::size_t find_headings(const std::vector<std::string>& lines, std::span<const std::string_view> known);
+  std::size_t find_headings(const std::vector<std::string>& lines, std::span<const std::string_view> known,
+                            bool in_comments);
   /// Joins the lines over which a value in quotes runs, and leaves `next` after them.
   std::string take_record(const std::vector<std::string>& lines, std::size_t& next) const;
 
   char separator_ = ',';
+  std::vector<std::string> titles_;
   std::vector<std::string> headings_;
   std::vector<std::string> plain_headings_;
   std::vector<std::string> units_;

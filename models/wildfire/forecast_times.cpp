@@ -4,6 +4,7 @@
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
 #include <cmath>
+#include <regex>
 #include <set>
 
 namespace tickgrid::models::fire {
@@ -16,6 +17,9 @@ constexpr std::array kOtherClocks{"date_time"sv,  "timestamp"sv, "valid_time"sv,
                                   "time_local"sv, "time_utc"sv,  "date_time_utc"sv, "date"sv};
 constexpr std::array kZones{"tz"sv, "zone"sv, "timezone"sv, "utcoffset"sv};
 constexpr double kMostHours = 1e5;
+constexpr std::size_t kLongestTitle = 300;
+/// A spreadsheet dates a time of day that has no date to 1899, 1900 or 1904.
+constexpr std::chrono::sys_days kFirstRealDay{std::chrono::year(1904) / 1 / 3};
 
 bool is_bracket(char letter) { return "()[]"sv.find(letter) != std::string_view::npos; }
 
@@ -157,9 +161,19 @@ void check_zone(const std::string& time, const std::string& zone, const Calendar
   }
 }
 
-/// A zone in a column of its own, or in the row of units, must be the one in which the time was read.
+/// The words of a title that may name a zone. WEST and WET are more often plain words.
+std::vector<std::string> zones_in(const std::string& title) {
+  static const std::regex kZone(R"(\b(?:(?:UTC|GMT) ?[+-]\d\d?(?::?\d\d)?|(?!WES?T)[A-Z]{3,4})\b)");
+  const std::string text = title.substr(0, kLongestTitle);
+  return {std::sregex_token_iterator(text.begin(), text.end(), kZone), std::sregex_token_iterator()};
+}
+
+/// A zone in a title, in a column of its own, or in the row of units, must be the one in which the time was read.
 void check_zones_beside(const Csv& csv, std::string_view clock, const Calendar& calendar, const Doubt& doubt) {
   const std::vector<std::string> times = written_times(csv, clock);
+  for (const std::string& title : csv.titles()) {
+    for (const std::string& zone : zones_in(title)) check_zone(times.front(), zone, calendar, doubt);
+  }
   for (std::size_t column = 0; column < csv.headings().size(); ++column) {
     if (!csv.units().empty() && plain_name(csv.headings()[column]) == plain_name(clock))
       check_zone(times.front(), boost::trim_copy_if(csv.units()[column], is_bracket), calendar, doubt);
@@ -177,6 +191,17 @@ bool are_periods(const std::vector<std::string>& times) {
   return ends.size() > 2;
 }
 
+/// Dates that are wrong, or were read wrongly, would leave the last line to hold for the whole run.
+void check_last_date(Moment last, Moment start, const Doubt& doubt) {
+  const std::string dated = "the last line is dated " + last.text();
+  if (last.time < kFirstRealDay)
+    doubt(dated + ", as a spreadsheet dates a bare time; write the real date there, or only the time of day");
+  if (last.time + std::chrono::days(1) < start.time) {
+    doubt(dated + ", over a day before the run starts at " + start.text() +
+          "; correct the dates, with the year first, or wildfire.start. If it is meant, add a line for the start");
+  }
+}
+
 std::vector<double> read_dates_s(const Csv& csv, std::string_view clock, Calendar& calendar, const Doubt& doubt) {
   if (are_periods(written_times(csv, clock)))
     doubt("the times seem to be periods, such as 08:00-09:00; write only when each begins, and all in one zone");
@@ -188,6 +213,7 @@ std::vector<double> read_dates_s(const Csv& csv, std::string_view clock, Calenda
     if (const auto mend = calendar.doubt_about_zone(moment)) doubt(csv.place(times_s.size(), clock) + " " + *mend);
     times_s.push_back(double((moment.time - start.time).count()));
   }
+  check_last_date(moments.back(), start, doubt);
   return times_s;
 }
 
@@ -196,7 +222,8 @@ std::vector<double> read_dates_s(const Csv& csv, std::string_view clock, Calenda
 std::vector<double> read_times_s(const Csv& csv, Calendar& calendar, const Doubt& doubt) {
   auto clock = csv.first_of(kClocks);
   if (!clock) clock = csv.first_of(kOtherClocks);
-  if (!clock) throw UserError("there is no column time or hours_since_start; add one");
+  if (!clock)
+    throw UserError("there is no column time or hours_since_start; add one, or rename the one that has the times");
   std::vector<double> times_s = clock->starts_with("hour") ? read_hours_s(csv, *clock, calendar, doubt)
                                                            : read_dates_s(csv, *clock, calendar, doubt);
   const std::string hint = clock == "hour" ? ". An hour of the clock belongs in a column time, with its date" : "";

@@ -15,8 +15,10 @@ GEOJSON_MEMBERS = {"type", "id", "bbox", "crs", "geometry", "properties", "coord
 # One word of a name, such as "Date" in "FireDiscoveryDate", or all of "FIREDATE".
 TIME_WORDS = re.compile(
     r"(?!update|validate|candidate|timezone)(\w*(time|date)|(time|date)\w*)"
-    r"|when|start(ed|s)?|begin|ignited|dtg|year|month|day|doy|hours?|minutes?|seconds|t"
+    r"|when|start(ed|s)?|begin|ignited|dtg|year|month|day|doy|hours?|minutes?|seconds|t|delay|elapsed"
 )
+# All of a name, since "min" or "hr" among other words may be a minimum or a class of fuel.
+TIME_NAMES = re.compile(r"(offset|ign[a-z]*|lit|after|at)_(s|secs?|mins?|h|hrs?)|secs?|mins?|hrs?")
 MONTH = (
     "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)"
 )
@@ -32,6 +34,8 @@ TIME_ALONE = re.compile(
     rf"|{YEAR}[01]\d[0-3]\d([t_ ]?(\d\d){{1,3}}z?)?|1\d{{9}}(\d{{3}})?(\.0)?"
 )
 ZONE_NAMES = {"tz", "timezone", "time_zone", "utc_offset"}
+# A "zone" or an "offset" may be of many kinds, so its value must tell.
+ZONE_VALUE = re.compile(r"UTC|(?!WES?T|EAST)[A-Z]{2,3}T|(UTC|GMT)? ?[+-]\d\d?(:?\d\d)?")
 NUMBER_WORDS = {"id", "objectid", "fid", "phone", "area"}
 
 
@@ -84,7 +88,7 @@ def shapes_of(geometry: Table | None, place: Callable[[Points], Points]) -> list
 
 def is_a_time(name: str, value: Any) -> bool:
     text, words = (value if isinstance(value, str) else json.dumps(value)).strip().lower(), words_of(name)
-    if any(map(TIME_WORDS.fullmatch, words)):
+    if any(map(TIME_WORDS.fullmatch, words)) or TIME_NAMES.fullmatch("_".join(words)):
         return bool(re.search(r"\d|noon|night|morning|evening", text))
     return bool(TIME_IN_TEXT.search(text) or (TIME_ALONE.fullmatch(text) and NUMBER_WORDS.isdisjoint(words)))
 
@@ -103,13 +107,14 @@ def settings_of(feature: Table, time_s: float | None) -> Table:
     properties = {"_".join(re.findall(r"[^\W_]+", key.lower())): value for key, value in written.items()}
     radius = {"radius_m": number_of(properties["radius_m"], "radius_m")} if "radius_m" in properties else {}
     for key in properties:
-        if not radius and key.startswith("radius"):
+        if not radius and re.search("radius|diameter", key):
             raise Refusal(f'"{key}" looks like its radius; give that in metres as "radius_m", or remove it')
     if time_s is not None:
         return {"time_s": time_s} | radius
     times: Table = {"time": time_of(properties["time"], properties.get("date"))} if "time" in properties else {}
-    for key in sorted(ZONE_NAMES & properties.keys()):
-        if times and re.search(r"[ T]\d\d?:[\d:.]+ *([AP]M)?$", times["time"].strip().upper()):
+    for key, value in properties.items():
+        is_a_zone = key in ZONE_NAMES or (re.search("zone|^tz|^offset$", key) and ZONE_VALUE.fullmatch(str(value)))
+        if times and is_a_zone and re.search(r"[ T]\d\d?:[\d:.]+ *([AP]M)?$", times["time"].strip().upper()):
             raise Refusal(
                 f'"{key}" stands apart from its time; write the zone in the time, as in 2024-08-01T14:00-07:00'
             )
@@ -128,6 +133,26 @@ def settings_of(feature: Table, time_s: float | None) -> Table:
                 "wildfire.ignitions_time_s = 0 to light every feature as the run starts"
             )
     return times | radius
+
+
+def crs_of(document: Table) -> str | None:
+    """Old programs give a code, and not a name."""
+    if not (named := (document.get("crs") or {}).get("properties")):
+        return None
+    if "name" not in named and "code" not in named:
+        raise Refusal('its crs has no name; write "crs": {"type": "name", "properties": {"name": "EPSG:32611"}}')
+    return named["name"] if "name" in named else f"EPSG:{named['code']}"
+
+
+def check_collection(document: Table, features: list[Table]) -> None:
+    """A time beside the features may be theirs, or only that of the file."""
+    for key, value in (document | (document.get("properties") or {})).items():
+        if key.lower() in ("time", "time_s") and not is_empty(value):
+            if not all(feature.keys() & {"time", "time_s"} for feature in features):
+                raise Refusal(
+                    f'"{key}" stands beside the features; write it among the properties of each, or set '
+                    "wildfire.ignitions_time_s = 0 to light every feature as the run starts"
+                )
 
 
 def load(path: str) -> Any:
@@ -149,7 +174,7 @@ def read(
     ignitions: list[Table] = []
     empty = []
     try:
-        crs = (document.get("crs") or {}).get("properties", {}).get("name")
+        crs = crs_of(document)
         features = document.get("features", [document])
         for number, feature in enumerate(features, 1):
             where = f"{path}, feature {number}"
@@ -158,6 +183,10 @@ def read(
                 ignitions += [shape | settings for shape in shapes]
             else:
                 empty.append(number)
+        where = path
+        check_collection(document, ignitions)
+        if any((feature.get("properties") or {}).get("cut_off") == "yes" for feature in features):
+            note(f"{path} is of a fire that the landscape's edge had cut off, so it lacks whatever burnt beyond that")
     except Refusal as refusal:
         raise Refusal(f"{where}: {refusal}")
     except (ValueError, LookupError, TypeError, AttributeError, RuntimeError) as error:

@@ -122,7 +122,13 @@ def slope_in_degrees(layer: Layer, values: Array, measured_deg: Array, options: 
     if unit in slopes_deg and "slope_unit" not in options:
         check_stated_slope_unit(layer, unit, signs, slopes_deg, measured_deg)
     if not unit:
-        signs |= {"percent"} if np.nanmax(values) > 90 else set()
+        if np.nanmax(values) > 90:
+            if not signs and import_values.steepness_ratio(slopes_deg["percent"], measured_deg) > 2:
+                layer.refuse(
+                    "is over twice as steep as the elevations, as tenths of a degree would be; write degrees or "
+                    'percent, or set slope_unit = "percent" if it is so'
+                )
+            signs.add("percent")
         fitting = unit_that_fits(slopes_deg, measured_deg)
         # Degrees over elevations that are 45% too flat fit just as percent does, so that alone proves nothing.
         if fitting == "degrees" or (fitting and signs):
@@ -153,6 +159,7 @@ def aspect_on_grid(layer: Layer, values: Array, measured_slope: Array, measured_
         turn, reason = round(np.angle(agreement, deg=True)), "to agree with the elevations"
         if abs(agreement) < 0.4 or abs(turn) > 60:
             layer.refuse("does not agree with the elevations; write degrees clockwise from north, or leave it out")
+        import_values.check_aspects_reach_west(values[steep], measured_aspect[steep], layer.refuse)
     if turn:
         note(f"the aspects of {layer.path} are turned by {turn} degrees, {reason}")
     return (values + turn) % 360

@@ -46,6 +46,15 @@ def check_aspects(degrees: Values, refuse: Refuse) -> None:
         refuse("has only small numbers, as radians or classes are; write degrees clockwise from north, or leave it out")
 
 
+def check_aspects_reach_west(degrees: Values, measured_deg: Values, refuse: Refuse) -> None:
+    """For steep plots. A byte cannot hold a bearing over 255, and no turn makes up for that."""
+    north_west = ((measured_deg > 295) & (measured_deg < 330)).sum()
+    if degrees.max() <= 255 and north_west > max(20, 0.02 * len(degrees)):
+        refuse(
+            "has no aspect over 255, as if kept in a byte, though hills face that way; write degrees, or leave it out"
+        )
+
+
 def check_steepness(degrees: Values, refuse: Refuse, note: Callable[[str], None]) -> None:
     if (cliffs := (degrees > STEEPEST_DEG + 0.5).sum()) > 0.05 * len(degrees):
         refuse(f"makes cliffs of {cliffs / len(degrees):.0%} of the fuel; correct slope_unit or elevation_unit")

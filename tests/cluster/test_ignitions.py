@@ -44,6 +44,7 @@ def with_point(folder, properties, coordinates=(0.005, -0.01), **more):
 
 def test_ordinary_properties_are_not_taken_for_times(tmp_path):
     names = {"name": "Route 2 Junction", "near": "Mile 4 Marker", "validated": True, "updated_by": "crew 7"}
+    names |= {"zone": "EAST", "rh_min": 12, "fuel_10_hr": 7}
     numbers = {"radius_m": math.nan, "scale": "1:24000", "OBJECTID": 1234567890, "DateCurrent": ""}
     assert burnt(with_point(tmp_path, names | numbers, ["0.005", "-0.01"])) == burnt(with_point(tmp_path, {}))
 
@@ -138,6 +139,11 @@ def test_a_live_run_refuses_degrees_and_takes_the_same_cell_in_whole_numbers(up,
     [
         ({"Radius (ft)": 500}, "looks like its radius"),
         ({"time": "2024-08-01 12:05", "timezone": "PDT"}, "stands apart from its time"),
+        ({"time": "2024-08-01 12:05", "zone": "PDT"}, "stands apart from its time"),
+        ({"time": "2024-08-01 12:05-12:15"}, "a zone that no place has"),
+        ({"diameter_m": 200}, "looks like its radius"),
+        ({"delay": 10}, "looks like its time"),
+        ({"ign_min": 10}, "looks like its time"),
         ({"tick": 9, "time_s": 600}, "exported with no date"),
     ],
 )
@@ -145,3 +151,28 @@ def test_a_property_that_changes_the_fire_is_not_ignored(tmp_path, properties, c
     feature = dict(type="Feature", geometry=dict(type="Point", coordinates=[0.005, -0.01]), properties=properties)
     (tmp_path / "lit.geojson").write_text(json.dumps(feature))
     assert cause in refusal(scenario(tmp_path, ignitions="lit.geojson", start=NOON, time_zone="UTC"))
+
+
+def with_collection(folder, coordinates, members, **more):
+    feature = dict(type="Feature", geometry=dict(type="Point", coordinates=coordinates))
+    (folder / "lit.geojson").write_text(json.dumps(dict(type="FeatureCollection", features=[feature]) | members))
+    return scenario(folder, ignitions="lit.geojson", start=NOON, **more)
+
+
+def test_a_time_beside_the_features_is_not_ignored(tmp_path):
+    timed = tmp_path, [0.005, -0.01], dict(properties=dict(time="2024-08-01T12:10Z"))
+    assert "stands beside the features" in refusal(with_collection(*timed))
+    assert burnt(with_collection(*timed, ignitions_time_s=0)) == burnt(with_point(tmp_path, {}))
+
+
+def test_a_crs_may_be_given_by_its_code(tmp_path):
+    utm = dict(crs=dict(type="EPSG", properties=dict(code=32631)))
+    assert burnt(with_collection(tmp_path, [166_578.6, -1106.8], utm)) == burnt(with_point(tmp_path, {}))
+
+
+def test_going_on_from_a_fire_that_was_cut_off_says_so(tmp_path):
+    first = exported(tmp_path, "--scenario", scenario(tmp_path, ignitions=[dict(x=98, y=50)], start=NOON))
+    result = tickgrid(
+        "reference", scenario(tmp_path, 30, start=NOON, ignitions=str(first["folder"] / "perimeter.geojson"))
+    )
+    assert result.returncode == 0 and "edge had cut off" in result.stderr

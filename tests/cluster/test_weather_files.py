@@ -65,6 +65,11 @@ FORMS = {
     "a comma after each row": PLAIN.replace("70\n", "70,\n"),
     "a line break in a remark": PLAIN.replace("Pine Ridge", '"Pine, ""the""\n\n# Ridge"'),
     "stray quotation marks": PLAIN.replace("_pct\n", "_pct,note\n").replace("70\n", '70,"\n'),
+    "headings as numpy writes them": "# " + PLAIN,
+    "a column of line numbers": hourly("1,2024-08-01 {}:00", "#,time"),
+    "a narrow space": hourly("Aug 1 2024 {}:00\u202fAM"),
+    "a.m.": hourly("2024-08-01 {}:00 a.m."),
+    "a typeset minus, in Newfoundland": hourly("2024-08-01 {}:00\u221202:30"),
     "a calm": PLAIN.replace(",0,0,", ",0,,"),
     "the compass": PLAIN.replace("270", "W").replace("247.5", "WSW").replace(",0,0,", ",Calm,VRB,"),
     "slashes": hourly("2024/8/1 {}:00"),
@@ -98,6 +103,9 @@ FAULTS = {
     'wind_mph has the unit "m/s"': below_headings(",,m/s,,,,,,"),
     "no column wind_mph, wind_km_h or wind_m_s": PLAIN.replace("wind_mph", "wind"),
     "close or remove its quotation mark": PLAIN.replace("Pine Ridge", '"'),
+    "begin a remark with #": PLAIN + "Source: the ridge's station\n",
+    "line 2: time has a zone that no place has": table("time", ["2024-08-01 8:00-8:30", "2024-08-01 8:30-9:00"]),
+    "as a spreadsheet dates a bare time": hourly("2024-08-01,1899-12-30 {}:00", "date,time"),
     "not UTF-8": PLAIN.encode("utf-16"),
     "headings of the fuel moistures": "RAWS_UNITS: English\nYear Mth Day Time Temp RH\n2024 8 1 1400 91 14\n",
     "mherb_pct is 1%, drier than any living fuel": PLAIN.replace(",40,", ",1.0,"),
@@ -145,8 +153,12 @@ def test_a_hurricane_is_taken_if_it_is_expected(tmp_path):
 
 @pytest.mark.parametrize(
     "weather",
-    [hourly("2024-08-01 {:02}:00,UTC", "time,Time zone"), below_headings("(UTC),,mph,deg,%,%,%,%,%")],
-    ids=["column", "row of units"],
+    [
+        hourly("2024-08-01 {:02}:00,UTC", "time,Time zone"),
+        below_headings("(UTC),,mph,deg,%,%,%,%,%"),
+        "# WEST RIDGE RAWS, all times UTC\n" + PLAIN,
+    ],
+    ids=["column", "row of units", "title"],
 )
 def test_a_zone_that_stands_apart_is_not_ignored(tmp_path, weather):
     start = "2024-08-01T09:00Z"
@@ -166,6 +178,13 @@ def test_a_period_is_not_taken_for_a_time_and_its_zone(tmp_path):
     assert "seem to be periods" in refusal(
         tmp_path, table("time", [f"2024-08-01 0{n}:00-0{n + 1}:00" for n in (6, 7, 8)])
     )
+
+
+@pytest.mark.parametrize("form", ["2023-08-01 {}:00", "08.01.2024 {}:00"])
+def test_weather_that_ends_long_before_the_start_is_refused(tmp_path, form):
+    start = "2024-08-01T08:00"
+    assert "over a day before the run starts" in refusal(tmp_path, hourly(form), start=start)
+    assert fire(tmp_path, hourly(form) + PLAIN, start=start) == fire(tmp_path, PLAIN)
 
 
 def test_a_spreadsheets_error_is_not_taken_for_a_comment(tmp_path):
