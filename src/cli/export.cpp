@@ -6,8 +6,8 @@
 
 #include "cli/operate.hpp"
 #include "cli/run_sources.hpp"
+#include "data/chunk_painter.hpp"
 #include "data/folder_source.hpp"
-#include "data/raster_writer.hpp"
 #include "data/snapshot_source.hpp"
 #include "data/tick_reader.hpp"
 #include "grid/reference.hpp"
@@ -17,6 +17,7 @@
 #include "os/build.hpp"
 #include "os/process.hpp"
 #include "os/resources.hpp"
+#include "runtime/thread_pool.hpp"
 #include "scenario/input_log.hpp"
 
 namespace tickgrid::cli {
@@ -88,7 +89,8 @@ Tick export_scenario(const ExportArguments& arguments, scenario::Models models) 
   const grid::Window whole = whole_grid(model, arguments.step);
   const Tick last = cluster::ticks_to_run(scenario, arguments.ticks) - 1;
   data::RasterWriter writer(model, last, arguments.step, arguments.out);
-  grid::Reference grid(*scenario::model_with_inputs(scenario, arguments.inputs));
+  grid::Reference grid(*scenario::model_with_inputs(scenario, arguments.inputs),
+                       runtime::blocking_pool(os::usable_cores()));
   for (Tick tick = 0; tick <= last; ++tick) grid.step();
   for (const grid::Window& piece : pieces_of(whole, kPieceSide)) writer.add(grid.capture(piece).text());
   for (const grid::Window& piece : edge_windows(model, arguments.step)) writer.add_edge(grid.capture(piece).text());
@@ -111,13 +113,9 @@ void export_chunks(const ExportArguments& arguments, const Scenario& scenario, d
   const grid::Window whole = whole_grid(model, arguments.step);
   const auto kernel = scenario.kernel->clone();
   data::RasterWriter writer(model, reader.tick(), arguments.step, arguments.out);
-  const std::vector<grid::Window> edge = edge_windows(model, arguments.step);
-  reader.read(1, [&](const protocol::CheckpointChunk& chunk, const Bytes& bytes) {
-    const auto shard = grid::load_range(kernel->schema(), bytes, chunk.range);
-    writer.add(grid::capture(shard->tiles(), kernel->schema(), whole).text());
-    for (const grid::Window& piece : edge)
-      writer.add_edge(grid::capture(shard->tiles(), kernel->schema(), piece).text());
-  });
+  data::ChunkPainter painter(writer, kernel->schema(), whole, edge_windows(model, arguments.step));
+  reader.read(1, [&](const protocol::CheckpointChunk& chunk, const Bytes& bytes) { painter.add(bytes, chunk.range); });
+  painter.flush();
   writer.finish();
 }
 
