@@ -162,7 +162,8 @@ std::optional<OldLog> read_member(const Path& member, const os::ScratchFolder& s
 
 /// Format 2 had all of a block's tiles in one batch, each with its blank end.
 Bytes with_a_batch_for_each_tile(const Bytes& chunk, const Schema& schema) {
-  const std::size_t whole = grid::tile_bytes(schema);
+  const grid::TileSizes sizes(schema);
+  const std::size_t whole = sizes.whole();
   const Bytes dense = grid::make_dense(chunk);
   Buffer out;
   for (std::size_t at = 0; at < dense.size();) {
@@ -175,7 +176,7 @@ Bytes with_a_batch_for_each_tile(const Bytes& chunk, const Schema& schema) {
     }
     for (std::size_t item = sizeof header; item < batch.size(); item += whole) {
       const Bytes tile = batch.slice(item, whole);
-      const std::size_t stored = grid::stored_size(whole, read_value<grid::TileRecord>(tile.data()).blank_bytes);
+      const std::size_t stored = sizes.stored(read_value<grid::TileRecord>(tile.data()));
       out.append_value(grid::BatchHeader{header.block, grid::Contents::tile, u32(stored)});
       out.append(tile.slice(0, stored).span());
     }
