@@ -17,6 +17,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Planning is a job](planning.md), and when sealing waits for it
 - [Keeping each worker in one place](locality.md)
 - [Relieving a worker faster than a fire grows](relief.md)
+- [Foreseeing a cost that spreads](surges.md)
 - [Finding neighbours](neighbours.md)
 - [Holding a worker to its memory](memory.md)
 
@@ -27,6 +28,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Relaying round stalled links](stalls.md), and [dialling links before a tick needs them](warm-links.md)
 - [The control plane on a thousand machines](control-plane.md): aggregators, and why all the stores still witness
 - [Workers in reserve](reserve.md)
+- [What grew on the leader's thread](leader-costs.md), and [starting a thousand machines without all of them](large-cold-start.md)
 - [Between machines, packets cost more than bytes](fewer-packets.md), so [small frames take two hops](forwarding.md)
 - [One overloaded machine](overload.md)
 - [Seeing a slow machine, and doing without it](slow-machines.md)
@@ -47,6 +49,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Replicas and forwarding were set aside](replicas-set-aside.md) and [merged later](replicas-merged.md); [their runs](runs-with-replicas.md)
 - [Lasting machines](lasting-machines.md): where copies go, when machines leave together
 - [Stores keep the inputs](essentials.md), and [why etcd stays](keeping-etcd.md)
+- [One snapshot serves for backups, branches, history and salvage](snapshots.md)
 - [Run folders frozen for tests](frozen-runs.md)
 - [Doing without a store](lost-stores.md)
 - [A new build must reproduce the run](upgrades.md), and [every data folder names its owner](folder-owners.md)
@@ -57,6 +60,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Simulating machines that have one core](one-core-simulation.md), and the checkers for late workers and for balance
 - [Transcripts that survive changes to the protocol](transcripts.md)
 - [Checking and measuring from outside](outside-checks.md)
+- [The checks run side by side](ci-lanes.md)
 - [Tests that were replaced or narrowed](replaced-tests.md), and who was right
 
 **Writing a model**
@@ -67,6 +71,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 
 - [How a fire spreads](fire-spread.md), and [its smoke's coarser grid](smoke-grid.md)
 - [A top speed of influence](top-speed.md) makes arrivals the same at any tick length
+- [The wildfire keeps its state with its tiles, and paints smoke when it is read](wildfire-cost.md)
 - [Weather files, dates and times](weather-files-and-times.md)
 - [Landscapes are fetched in pages](landscape-pages.md)
 - [Checkpoints drop their runs of zeros](sparse-checkpoints.md), and [ticks pass over blank planes](blank-planes.md)
@@ -272,6 +277,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A checkpoint whose bytes were arriving was begun again](bug-slow-checkpoint-begun-again.md)
 - [A slow disk spent minutes removing files that it had never written](bug-slow-disk-removes-what-it-never-wrote.md)
 - [On slow disks, a member of etcd never came back](bug-slow-etcd-outlasts-patience.md)
+- [On slow disks, etcd never finished an election](bug-endless-elections.md)
 - [A node is slow to exit while another member of etcd is cut off](bug-slow-exit-beside-a-silent-member.md)
 - [One link that was far too slow stopped the saving](bug-slow-link-stops-saving.md)
 - [A slow link outlasts the simulator's patience (open)](bug-slow-links-outlast-the-simulator.md)
@@ -280,6 +286,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A machine that lost half its processor kept making ticks late](bug-slow-processor-not-evicted.md)
 - [A store on a slow link was over a minute late with its copy of the saved tick](bug-slow-repair-on-a-slow-link.md)
 - [Spares that joined for a moment's load never left](bug-spares-stay-in-use.md)
+- [A stall on the links was taken for work, and called in every spare](bug-stalls-call-in-spares.md)
 - [`up --json` waited for ever for a reader that had stalled](bug-stalled-reader.md)
 - [A terminal that took no output stopped the supervisor](bug-stalled-terminal.md)
 - [No standby could take over while names did not resolve](bug-standby-knows-no-names.md)

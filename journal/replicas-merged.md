@@ -91,3 +91,11 @@ One run caught 34 of the 35 planted bugs. The other, a survivor that stays on it
 `healthy` in 21 seeds and `progress` in none: a machine is now evicted for it, and the run goes on. It now names `healthy`, and a run of its own caught it in seed 22.
 
 The 66 checks of `tests/spec` pass.
+
+## How it was merged
+
+1759953 had renamed most files and classes, so a plain merge took 23 files that had since been fixed for deleted. Renaming the base and 897f3e2 by script first
+left 678 conflicts in place of 953. The fixes for lost data and wrong answers were written under the old names, so that they could land alone, and were renamed by the same script.
+
+Every name that a user sees is that of 897f3e2. The uploader is that of 897f3e2 too, since the saving's deadline reads its state. Stored structs only gain members
+at their ends, so that version 9 is read without a converter.
