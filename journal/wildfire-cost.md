@@ -20,3 +20,31 @@ every waiting path went to four tiles in every tick, and a node of air took 20 t
 | Export sends GDAL **squares of values**, from every core | It sent rows of 21 bytes, which Python sorted back into squares |
 
 The time of a tile's digest used to measure its core's speed. With tiles of many sizes it says nothing, so such workers time a fixed 16 KiB every 100 µs.
+
+Before each line of the forecast, a tile at the front tells the balancer what it expects to cost. Counted in timings of a new path, a tile is taken as 12, settling a path as 4, and a waiting
+path as 0.02, or 1 when the weather changes. Those weights are read off profiles. **What this gains on a cluster has not been measured.**
+
+## What each step gained
+
+Processor seconds of `reference`, one run each on a very busy machine, so a gain of under 15% shows nothing. Each row includes those above it.
+The changes within a row were not timed apart. [The guide](../docs/wildfire.md#the-benchmark) has the whole gain, from a quiet machine.
+
+| | `ordinary-bare-300s` | `ordinary` | Santa Ana, 300 ticks | `gusty` |
+| --- | --- | --- | --- | --- |
+| with the [top speed](top-speed.md), before this work | 7.3 | 28.3 | | 97.6 |
+| memos, keepers, waiting paths, the agenda and the list of cells alight | 5.5 | 13.2 | | |
+| ellipses, tables and rays | 4.2 | | 12.0 | |
+| shallower copies, and painting in runs of 16 cells | 4.2 | | 10.3 | 27.1 |
+
+After the second row five fires had exactly as many burnt cells as before, and the same smoke within 0.001%. After the last, the largest difference in these fires is 0.07% of the area and 0.1% of the smoke.
+39 random fires, with embers, irregular weather and live inputs, had the same arrivals at the longest tick and at a half to a tenth of it, both before and after.
+
+## The floor, and what is left
+
+A burnt cell needs about nine paths timed, at 50 ns each, and a place in a heap: about 1 µs in steady weather, and 3 to 5 µs at 30 m, where a trail crosses many plots and hours.
+We take about 5 and 21. A tile of smoke must be read and hashed: 14 cache lines, or about 0.2 µs. So Santa Ana's floor is about 20 s.
+
+- The halo about doubles the front's work at 1 m, since the top speed is that of the worst ground anywhere. A top speed for each neighbourhood would change the rule for holds.
+- Walks and rays are nearly half of `ordinary-bare-300s`, and waiting for an ellipse to come from memory is 13%.
+- **The offers of a cell do not share one walk along their trail.** Their lines cross different plots, so sharing would change which path wins. It was not tried.
+- Inlining the routing of paths gained nothing that could be measured.
