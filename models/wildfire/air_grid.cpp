@@ -90,7 +90,8 @@ AirGrid::Axis::Window AirGrid::window_at(double offset) const {
                   std::uint8_t(is_smooth_)};
   const int unused = haze.blend(0).first;
   haze.first_cell_at -= float(unused);
-  haze.nodes = std::uint8_t(haze.blend(kTileSide - 1).first + (is_smooth_ ? 3 : 2));
+  // One fewer would sometimes do, but then every tile of smoke would change its size in the same tick.
+  haze.nodes = std::uint8_t(nodes_in_tile() + (is_smooth_ ? 3 : 2));
   return {unused - kRim, haze};
 }
 
