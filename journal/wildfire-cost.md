@@ -36,8 +36,14 @@ The changes within a row were not timed apart. [The guide](../docs/wildfire.md#t
 | ellipses, tables and rays | 4.2 | | 12.0 | |
 | shallower copies, and painting in runs of 16 cells | 4.2 | | 10.3 | 27.1 |
 
-After the second row five fires had exactly as many burnt cells as before, and the same smoke within 0.001%. After the last, the largest difference in these fires is 0.07% of the area and 0.1% of the smoke.
+After the second row five fires had exactly as many burnt cells as before, and the same smoke within 0.001%. After the last, the largest difference in these fires is 0.07% of the area and 0.1% of the smoke. `fire-2b` was not compared.
 39 random fires, with embers, irregular weather and live inputs, had the same arrivals at the longest tick and at a half to a tenth of it, both before and after.
+
+## A stall that only the full size showed
+
+The dearest tick of `fire-2b` hardly fell at first, and was no change of weather. In some ticks the drift leaves one row of a tile's nodes unused. Leaving that row out took every tile
+of smoke below a size of slot, so half a million moved under the arena's lock, and moved back in the next tick. With the same nodes in every tick, the dearest tick on 12 threads fell from 9.1 s to 2.3 s,
+and is now the last change of weather. Another model whose memos all change size at once would meet that lock too.
 
 ## The floor, and what is left
 
