@@ -54,3 +54,16 @@ We take about 5 and 21. A tile of smoke must be read and hashed: 14 cache lines,
 - Walks and rays are nearly half of `ordinary-bare-300s`, and waiting for an ellipse to come from memory is 13%.
 - **The offers of a cell do not share one walk along their trail.** Their lines cross different plots, so sharing would change which path wins. It was not tried.
 - Inlining the routing of paths gained nothing that could be measured.
+
+## A second reader's verdict on a changed test
+
+The reader is a model that did not write the change. `AFireThatStandsStillNeverReadsTheOldWindsAgain` gives the night a false record of the day's winds, from 100 ticks after dusk.
+With memos its two digests differed, and it was changed to compare cells.
+
+**That hid no digest that depends on history or on the partition, but it checked less than it could.** Waiting paths were messages, which a tile's digest never covered, and now they are in the memo.
+In wet fuel a leap of 12 cells is held for up to 135 of that test's ticks, and is then timed, once, through the day's winds. So the false winds did reach some paths, and the states truly differed.
+The digests differ when the false record starts 100 ticks after dusk, and agree from 135 on. They also agree when a fresh model with the true winds takes over at dusk.
+The test now asserts those two digests as well as the cells.
+
+On real processes, two fires of about 330 ticks had `reference`'s digest in every tick, through forced moves, two threads, kills, and live and planned inputs. One had slices and one replica, the other pauses and two.
+41 of the windows that were read meanwhile were compared with exports from one process, and were the same.

@@ -46,22 +46,42 @@ SpeedLimit::SpeedLimit(const Setup& setup, const Options& options, const Landsca
   if (double(std::max(place.width, place.height)) * place.cell_m <= kTileSide * options.cell_m) return;
 
   Fastest worst;
-  double& live_m_s = strongest_live_wind_m_s_;
   for (const auto& [moisture_pct, wind_m_s] : strongest_winds(weather, options.start_of(setup.ticks))) {
     for (const Ground ground : grounds_) {
       const FuelBed bed(*find_fuel_model(ground.fuel), moisture_pct);
       worst = std::ranges::max(worst, {ground, head_m_s(options, ground, bed, wind_m_s)}, {}, &Fastest::speed_m_s);
-      while (live_m_s > 0 && longest_tick_ms(head_m_s(options, ground, bed, live_m_s)) < options.tick_ms) {
-        live_m_s = (std::ceil(live_m_s * 10 - 0.5) - 1) / 10;
-      }
     }
   }
   if (longest_tick_ms(worst.speed_m_s) < options.tick_ms) refuse_tick(setup.settings["tick_s"], worst);
+
+  // A live wind blows on if the run is given more ticks.
+  double& live_m_s = strongest_live_wind_m_s_;
+  for (const auto& [moisture_pct, wind_m_s] : strongest_winds(weather, latest_end_ms(weather, setup.ticks))) {
+    while (live_m_s > 0 && !can_follow(moisture_pct, live_m_s)) live_m_s = (std::ceil(live_m_s * 10 - 0.5) - 1) / 10;
+  }
 
   double most_m_s = 0;
   for (const auto& [moisture_pct, wind_m_s] : strongest_winds(weather, kNeverMs))
     most_m_s = std::max(most_m_s, fastest_m_s(moisture_pct, weather.strongest_wind_m_s()));
   most_steps_in_tick_ = std::min(options.tick_ms / step_ms(most_m_s) + 1, Halo::kWidth);
+}
+
+bool SpeedLimit::can_follow(const ByClass& moisture_pct, double wind_m_s) const {
+  return longest_tick_ms(fastest_m_s(moisture_pct, wind_m_s)) >= options_.tick_ms;
+}
+
+/// How long a run of so many ticks could be made before its tick would be refused.
+Milliseconds SpeedLimit::latest_end_ms(const Weather& weather, Tick ticks) const {
+  std::map<ByClass, double> followed_m_s;
+  for (const Period& period : weather.forecast()) {
+    if (period.start_ms < options_.start_of(ticks)) continue;
+    const double wind_m_s = length(period.wind_m_s);
+    const auto [followed, is_new] = followed_m_s.try_emplace(period.moisture_pct);
+    if (!is_new && wind_m_s <= followed->second) continue;
+    if (!can_follow(period.moisture_pct, wind_m_s)) return period.start_ms;
+    followed->second = wind_m_s;
+  }
+  return kNeverMs;
 }
 
 void SpeedLimit::refuse_tick(const Settings& tick_s, Fastest fire) const {

@@ -41,6 +41,8 @@ class SpeedLimit {
   double fastest_m_s(const ByClass& moisture_pct, double wind_m_s) const;
   Milliseconds step_ms(double fire_m_s) const;
   Milliseconds longest_tick_ms(double fire_m_s) const;
+  bool can_follow(const ByClass& moisture_pct, double wind_m_s) const;
+  Milliseconds latest_end_ms(const Weather& weather, Tick ticks) const;
   void refuse_tick(const Settings& tick_s, Fastest fire) const;
 
   Options options_;

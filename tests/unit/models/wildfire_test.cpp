@@ -216,6 +216,17 @@ TEST(Wildfire, ALiveWindInWhichTheFireWouldFallBehindIsRefused) {
   EXPECT_THAT([&] { fire.input(wind_input(7.1, 0)); }, ThrowsMessage<UserError>(HasSubstr("send 7 or less")));
 }
 
+/// The wind would blow on into the dry hours. No run can reach the last line, for which the tick is too long.
+TEST(Wildfire, ALiveWindIsRefusedIfTheFireWouldFallBehindWithMoreTicks) {
+  Plan plan{.tick_s = 21.25 / Plan{7}.head_cells_s()};
+  plan.weather_csv =
+      kCsvHeadings + std::string("0,1,270,12,13,14,90,150\n1,1,270,4,5,6,30,60\n99,20,270,2,3,4,30,40\n");
+  for (const Tick ticks : {2, 200}) {
+    plan.ticks = ticks;
+    EXPECT_THAT([&] { Fire(plan).input(wind_input(7.1, 0)); }, ThrowsMessage<UserError>(HasSubstr("send 7 or less")));
+  }
+}
+
 TEST(Wildfire, AtTheLongestTickTheFireIsNeverBehind) {
   constexpr Tick kTicks = 20;
   for (const double from_deg : {270, 225, 203}) {
@@ -783,18 +794,24 @@ TEST(Wildfire, AFireThatStandsStillNeverReadsTheOldWindsAgain) {
     return model;
   };
   const std::shared_ptr<Kernel> truth = model_with_day_wind(3);
-  const auto morning = [&](const std::shared_ptr<Kernel>& at_night) {
+  const auto morning = [&](const std::shared_ptr<Kernel>& at_night, Tick after_dusk) {
     const auto shard = Shard::create(truth->schema(), 1);
     const auto stepper = ShardStepper::create(shard);
     u64 cells_at_dawn = 0;
     for (Tick tick = 0; tick < kDawn + 10; ++tick) {
       if (tick == kDawn) cells_at_dawn = shard->tiles().sum().cells;
-      step_and_wait(*stepper, {tick, tick <= kDusk + 100 || tick >= kDawn ? truth : at_night});
+      step_and_wait(*stepper, {tick, tick <= kDusk + after_dusk || tick >= kDawn ? truth : at_night});
     }
     EXPECT_GT(shard->tiles().sum().cells, cells_at_dawn);
-    return std::string(capture(shard->tiles(), truth->schema(), {{0, 0, kMapSide, kMapSide}}).text());
+    return std::pair(std::string(capture(shard->tiles(), truth->schema(), {{0, 0, kMapSide, kMapSide}}).text()),
+                     shard->tiles().sum());
   };
-  EXPECT_TRUE(morning(model_with_day_wind(0)) == morning(truth));
+  const auto [cells, summary] = morning(truth, 0);
+  EXPECT_TRUE(morning(model_with_day_wind(0), 100).first == cells);
+  // The digest also covers the waiting paths. One that was held at dusk is first timed when its hold ends.
+  constexpr Tick kLongestHold = 135;  // a leap of 12 cells, at 112.5 s for each
+  EXPECT_EQ(morning(model_with_day_wind(0), kLongestHold).second, summary);
+  EXPECT_EQ(morning(model_with_day_wind(3), 0).second, summary);
 }
 
 /// In the morning, trails reach back to the day before. They must not read each wind of the night.
