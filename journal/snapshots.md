@@ -43,3 +43,14 @@ Nor do we know the cause of the early gaps, the larger of which came before any 
 Before any of this, we wiped all of etcd's disks under a stream of inputs: on 3 and 8 machines with one replica, and on 4 and 5 with two. In three of those four runs a machine had died earlier.
 We then gave `snapshot --stores` about 240 random mixtures of new, stale and missing folders. It exited 0 for 92 of them, and each of those had every acknowledged input and the saved tick.
 Folders that are *all* old copies of one moment cannot be told from a run that ended then.
+
+## A second reader's trials
+
+A model that wrote none of this compared a wildfire with smoke against `reference`: branches of branches, inputs at and around the snapshot's tick, two replicas, crashes before the first save,
+30 damaged or missing files, six killed snapshots, and more ticks. No published tick differed. It found four faults at the edges, which are mended:
+
+- A branch that was forced from another model's snapshot exported a past that never was, since it has no records to check a replay by.
+- A branch that had not yet stored its beginning gave a "complete" snapshot from its folders, with no tick and no input.
+- A live wind was weighed only against the hours before the run's end, but blew on into drier ones when `ticks` was raised. The limit no longer depends on `ticks`.
+  Checking the winds when `ticks` is raised was not chosen: `init` cannot read them, and such a run could never go on.
+- `init` with more ticks ignored a changed `--inputs` or `--from`.

@@ -81,9 +81,11 @@ void write_prometheus_targets(const cluster::ClusterFile& cluster) {
 }
 
 /// Returns whether the scenario is that of the folder's run with more ticks, which the run is then given.
-bool lengthen_run(const Path& dir, const Scenario& scenario, scenario::Models models) {
+bool lengthen_run(const Path& dir, const data::Start& start, scenario::Models models) {
+  const Scenario& scenario = start.scenario;
   if (scenario.added_ticks <= 0 || !scenario::holds_scenario(dir, scenario)) return false;
   if (scenario.ticks == scenario::load_scenario(scenario::scenario_copy_in(dir), models).ticks) return false;
+  if (start.offered) cluster::require_same_beginning(dir, *start.offered);
   scenario::copy_scenario(scenario, dir);
   fmt::print(
       "The run in {0} now has {1} ticks, and nothing else has changed. Copy {0} to each machine, and start all of them "
@@ -105,7 +107,7 @@ int run(const InitArguments& init, scenario::Models models) {
   const std::string text = complete(init).text();
   const cluster::ClusterFile cluster = cluster::ClusterFile::parse(file, text);
   if (std::filesystem::exists(file)) {
-    if (lengthen_run(init.dir, scenario, models)) return 0;
+    if (lengthen_run(init.dir, start, models)) return 0;
     throw UserError(fmt::format("{}: already there, and a run may depend on it; use another --dir", file.string()));
   }
 

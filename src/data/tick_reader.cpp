@@ -10,6 +10,31 @@
 #include "runtime/thread_pool.hpp"
 
 namespace tickgrid::data {
+namespace {
+
+bool agrees_with(const Replay& replay, const Scenario& scenario, std::string_view record) {
+  const boost::json::value published = boost::json::parse(record);
+  const boost::json::value computed =
+      boost::json::parse(http::summary_json(scenario.kernel->schema(), replay.tick(), replay.summary()));
+  return std::ranges::all_of(computed.as_object(),
+                             [&](const auto& member) { return published.at(member.key()) == member.value(); });
+}
+
+/// A branch has no records from before its first tick, and does not know which build computed those ticks. So this
+/// checks that a replay from tick 0 leads to what the branch does have.
+bool leads_to_branch(RunSource& source, std::span<const protocol::Input> inputs, Tick first_tick) {
+  Replay replay(source.scenario(), inputs, os::usable_cores());
+  if (const std::string record = source.records(first_tick, first_tick); !record.empty()) {
+    replay.step_through(first_tick);
+    return agrees_with(replay, source.scenario(), record);
+  }
+  const std::optional<protocol::Manifest> saved = source.excerpt(protocol::kAnyTick).checkpoint;
+  if (!saved) return false;
+  replay.step_through(saved->tick);
+  return replay.summary() == saved->summary;
+}
+
+}  // namespace
 
 TickReader::TickReader(RunSource& source, std::optional<Tick> tick)
     : source_(source),
@@ -33,6 +58,13 @@ void TickReader::replay() {
                     "{}, which needs none, and start a cluster --from that",
                     bytes / MiB, excerpt_.checkpoint->tick));
   }
+  if (const auto& origin = excerpt_.origin;
+      origin && tick_ <= origin->tick && !leads_to_branch(source_, excerpt_.inputs, origin->tick + 1)) {
+    throw UserError(
+        fmt::format("tick {} is from before this run branched, and a replay by this build does not lead to the branch; "
+                    "use the run and the build that computed it",
+                    tick_));
+  }
   replay_.emplace(source_.scenario(), excerpt_.inputs, os::usable_cores());
   if (excerpt_.checkpoint) replay_->load(source_, *excerpt_.checkpoint);
   const std::string record = source_.records(tick_, tick_);
@@ -42,13 +74,11 @@ void TickReader::replay() {
         "another build computed tick {}, and there is no record to check a replay by; use that build", tick_));
   replay_->step_through(tick_);
   if (record.empty()) return;
-  const boost::json::value published = boost::json::parse(record);
-  const boost::json::value computed =
-      boost::json::parse(http::summary_json(source_.scenario().kernel->schema(), tick_, replay_->summary()));
-  for (const auto& [key, value] : computed.as_object()) {
-    if (published.at(key) == value) continue;
-    throw UserError(fmt::format(
-        "this build computes tick {} differently from what the run published; use the run's own build", tick_));
+  if (!agrees_with(*replay_, source_.scenario(), record)) {
+    throw UserError(
+        fmt::format("this build computes tick {} differently from what the run published; use the run's own build. "
+                    "After a forced upgrade, a replay needs a checkpoint that was kept since",
+                    tick_));
   }
   if (!is_same_build) excerpt_.builds.push_back({os::build_id(), tick_ + 1, protocol::Build::Basis::verified});
 }

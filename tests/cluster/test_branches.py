@@ -8,6 +8,7 @@ from harness import golden
 from hotspot import steady_fire
 from machines import machine_name
 from snapshots import ENDLESS, assert_true_snapshot, index_of, new_fire, succeed, take_snapshot, write_inputs
+from test_upgrades import Build
 
 PAST, FUTURE = {"tick": 3, "input": new_fire(0)}, {"tick": 26, "input": new_fire(1)}
 
@@ -75,6 +76,8 @@ def test_machines_start_from_a_snapshot_and_can_be_given_more_ticks(machines, pa
     hidden = chunk.rename(tmp_path / "hidden")
     cluster.start(0, 1, 2, stay=True)
     cluster.await_status("it to miss the chunk", lambda now: now["state"] == "halted" and chunk.name in now["reason"])
+    early = tickgrid("snapshot", "--stores", *map(cluster.data, range(3)), "--out", tmp_path / "early")
+    assert early.returncode != 0, "a snapshot without the branch's beginning passed for complete"
     hidden.rename(chunk)
     cluster.await_tick(39, "saved_tick")
     cluster.crash()
@@ -128,3 +131,23 @@ def test_a_run_that_has_begun_takes_no_other_beginning(up, parent, tmp_path):
     for options in ["--from", parent / "snapshot"], ["--inputs", parent / "inputs.jsonl"]:
         result = tickgrid("up", parent / "scenario.toml", *options, "--dir", cluster.run_dir, "--listen", "127.0.0.1:0")
         assert result.returncode == 2 and "did not begin with" in result.stderr
+
+
+def test_more_ticks_for_machines_do_not_drop_new_inputs_in_silence(parent, tmp_path):
+    where = ["--dir", tmp_path / "cluster", "--machines", ",".join(map(machine_name, range(3)))]
+    succeed("init", parent / "scenario.toml", *where, "--inputs", parent / "inputs.jsonl")
+    longer = with_ticks(parent / "scenario.toml", 60, tmp_path / "longer.toml")
+    more = write_inputs(tmp_path / "more", [FUTURE, PAST, {"tick": 50, "input": new_fire(2)}])
+    result = tickgrid("init", longer, *where, "--inputs", more)
+    assert result.returncode == 2 and "did not begin with" in result.stderr
+    assert "60 ticks" in succeed("init", longer, *where, "--inputs", parent / "inputs.jsonl")
+
+
+def test_a_branch_from_another_model_does_not_make_up_its_past(up, parent, tmp_path):
+    other = Build(tmp_path / "other", changes_model=True)
+    options = dict(from_=parent / "snapshot", force_upgrade=True, keep_every=10, program=other.path)
+    cluster = up(parent / "scenario.toml", 1, tick_ms=0, stay=True, **options)
+    cluster.await_state("finished")
+    before = other("snapshot", "--dir", cluster.run_dir, "--tick", 7, "--out", tmp_path / "before")
+    assert before.returncode == 2 and "before this run branched" in before.stderr
+    assert other("snapshot", "--dir", cluster.run_dir, "--tick", 25, "--out", tmp_path / "after").returncode == 0
