@@ -28,14 +28,19 @@ void add_older_checkpoints(const StoreRemains& remains, std::vector<protocol::Ma
   }
 }
 
-/// Adds what the furthest of the stores that keep the manifests has.
-void read_catalogue(const StoreRemains& remains, FolderSource::Catalogue& catalogue) {
+/// Adds what the furthest of the stores that keep the manifests has. `saved_tick` is that of the furthest of all.
+void read_catalogue(const StoreRemains& remains, Tick saved_tick, FolderSource::Catalogue& catalogue) {
   const protocol::Testimony& keeper = *std::ranges::max_element(
       remains.testimonies, {},
       [](const protocol::Testimony& one) { return std::pair(one.essentials.history != 0, one.position.index); });
   std::vector<std::string>& gaps = catalogue.gaps.other;
-  if (keeper.essentials.history == 0)
+  if (keeper.essentials.history == 0) {
     gaps.emplace_back("none of these stores keeps the manifests; add the folders of the others");
+  } else if (keeper.essentials.saved_tick < saved_tick) {
+    gaps.push_back(
+        fmt::format("the folders that keep the manifests, such as {}, are older than saved tick {}; add a newer one",
+                    keeper.folder, saved_tick));
+  }
   const auto text_of = [&](u64 chain) -> std::optional<std::string> {
     if (chain == 0) return std::nullopt;
     std::optional<std::string> text = protocol::text_of_chain(remains.pieces, chain);
@@ -78,7 +83,7 @@ std::unique_ptr<FolderSource> FolderSource::of_stores(StoreRemains remains, cons
   protocol::Salvage salvage = salvage_inputs(remains.testimonies, remains.pieces);
   Catalogue catalogue{.run = {.run = salvage.source.provenance.run, .inputs = std::move(salvage.inputs)},
                       .gaps = {std::move(salvage.doubts)}};
-  read_catalogue(remains, catalogue);
+  read_catalogue(remains, salvage.source.essentials.saved_tick, catalogue);
   Scenario found = scenario.empty() ? remains.find_scenario(models)
                                     : scenario::load_scenario(scenario, models, Acceptance::accepted);
   if (found.fingerprint != remains.run.scenario)

@@ -59,7 +59,7 @@ std::vector<u64> chain_of(const Pieces& pieces, u64 last) {
 
 std::vector<u64> chains_of(const Pieces& pieces, const Essentials& essentials) {
   std::vector<u64> all;
-  const auto& [inputs, lineage, history, saved, previous] = essentials;
+  const auto& [inputs, lineage, history, saved, previous, saved_tick] = essentials;
   for (const u64 last : {inputs, lineage, history, saved, previous})
     std::ranges::copy(chain_of(pieces, last), std::back_inserter(all));
   return all;

@@ -429,6 +429,8 @@ struct Essentials {
   u64 history = 0;
   u64 saved = 0;
   u64 previous = 0;
+  /// Not a chain. Every store keeps it, so that a catalogue is known to be old even if all of its keepers' disks are.
+  Tick saved_tick = kNoTick;
 
   friend bool operator==(const Essentials&, const Essentials&) = default;
 };

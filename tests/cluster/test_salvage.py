@@ -13,6 +13,7 @@ from cluster import Cluster, assert_published, eventually, tickgrid
 from harness import golden
 from harness.gateway import UNREACHABLE
 from hotspot import spot, steady_fire
+from machines import machine_name
 
 CLIENTS = 4
 
@@ -172,6 +173,34 @@ def test_a_saved_tick_without_its_chunks_is_not_passed_off_as_whole(history, sto
     assert result.returncode == 1 and "checkpoint-" in result.stderr
     assert result.index["tick"] is None and result.index["has_every_input"]
     assert result.inputs == history.inputs["late"]
+
+
+def test_an_earlier_tick_is_not_passed_off_as_the_saved_one_if_all_keepers_of_manifests_are_old(machines, tmp_path):
+    """Seven stores keep them, and that is a minority of fifteen."""
+    scenario = steady_fire(ticks=1_000_000, radius=20).write(tmp_path)
+    cluster = machines(
+        scenario, 15, no_workers=",".join(map(machine_name, range(1, 15))), threads=1, checkpoint_every=600
+    )
+    folders = [cluster.data(number) / "store" for number in range(15)]
+
+    def run_beyond(tick, out):
+        cluster.start(*range(15))
+        cluster.await_tick(tick + 5)
+        cluster.order("save")
+        cluster.crash()
+        result = snapshot(tmp_path / out, *folders)
+        assert result.returncode == 0, result.stderr
+        return result.index["tick"]
+
+    def keeps_manifests(folder):
+        return any((folder / "witness").read_bytes()[64:72])
+
+    early = run_beyond(0, "early")
+    old = {folder: shutil.copytree(folder, tmp_path / "old" / folder.parent.name) for folder in folders}
+    late = run_beyond(early, "late")
+    result = snapshot(tmp_path / "out", *(old[folder] if keeps_manifests(folder) else folder for folder in folders))
+    assert result.returncode == 1 and f"older than saved tick {late}" in result.stderr, result.stdout
+    assert result.index["tick"] == early and result.index["has_every_input"]
 
 
 def test_nothing_is_written_over(stores):

@@ -73,6 +73,7 @@ void EssentialsSource::follow_manifests() {
   };
   newest_.saved = chain(context_.metadata().saved);
   newest_.previous = chain(context_.metadata().previous);
+  newest_.saved_tick = context_.state().saved_tick();
 }
 
 /// A store that has begun to keep it goes on, so that no copy is dropped before another is made.
@@ -82,7 +83,8 @@ bool EssentialsSource::keeps_catalogue(const StoreHeartbeat& heartbeat) const {
 }
 
 Essentials EssentialsSource::for_store(const StoreHeartbeat& heartbeat) const {
-  return keeps_catalogue(heartbeat) ? newest_ : Essentials{.inputs = newest_.inputs, .lineage = newest_.lineage};
+  if (keeps_catalogue(heartbeat)) return newest_;
+  return {.inputs = newest_.inputs, .lineage = newest_.lineage, .saved_tick = newest_.saved_tick};
 }
 
 bool EssentialsSource::is_wanting(const StoreHeartbeat& heartbeat) const {
