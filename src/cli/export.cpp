@@ -8,7 +8,6 @@
 #include "cli/run_sources.hpp"
 #include "data/chunk_painter.hpp"
 #include "data/folder_source.hpp"
-#include "data/raster_writer.hpp"
 #include "data/snapshot_source.hpp"
 #include "data/tick_reader.hpp"
 #include "grid/reference.hpp"
