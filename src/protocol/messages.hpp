@@ -429,6 +429,8 @@ struct Essentials {
   u64 history = 0;
   u64 saved = 0;
   u64 previous = 0;
+  /// Not a chain. Every store keeps it, so that a catalogue is known to be old even if all of its keepers' disks are.
+  Tick saved_tick = kNoTick;
 
   friend bool operator==(const Essentials&, const Essentials&) = default;
 };
@@ -576,6 +578,8 @@ struct GatewayHeartbeat {
   u64 question = 0;
   /// It has not seen the current tick computed.
   bool lacks_figures = false;
+  /// The checkpoints that its clients are copying. The stores keep their files, even once the log has let go of them.
+  std::vector<LogIndex> pinned_checkpoints;
 };
 
 enum class RunPhase : u8 { starting, running, recovering, halted, finished };
@@ -589,6 +593,16 @@ struct Status {
     std::string machine;
 
     friend bool operator==(const Spare&, const Spare&) = default;
+  };
+
+  struct AilingStore {
+    enum class State : u8 { silent, failing, leaving };
+
+    StoreId id{};
+    std::string machine;
+    State state{};
+
+    friend bool operator==(const AilingStore&, const AilingStore&) = default;
   };
 
   RunPhase phase = RunPhase::starting;
@@ -627,6 +641,11 @@ struct Status {
   /// The leader has raised an alarm, or has seen evidence that etcd lost part of the log, so the gateways must not
   /// publish by themselves either.
   bool withholds_ticks = false;
+  /// The stores that the log lists, and that are silent, cannot write, or are leaving.
+  std::vector<AilingStore> ailing_stores;
+  std::vector<Address> etcd_members;
+  /// While the run is starting: the machines of the cluster file from which no worker or store is heard.
+  std::vector<std::string> awaited_machines;
 
   friend bool operator==(const Status&, const Status&) = default;
 };
