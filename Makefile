@@ -29,6 +29,9 @@ WHEN_IDLE ?=
 IDLE_TIMEOUT = $(if $(WHEN_IDLE),--timeout 3000)
 # Those of tests/faults/README.md that `make test` leaves out.
 OTHER_FAULT_CONFIGURATIONS := defaults replicas indirect
+# All their trials take 35 minutes of 32 cores, so `test-faults-others` runs these. `test-faults-NAME` runs every one.
+OTHER_FAULT_TRIALS := (in_defaults and not fault_replicas) or mixture or stays_cut or fault_bad_memory \
+  or fault_cut_paths or deaf_or_mute or a_worker_is_struck or killed_again_and_again
 # `loadgroup` deals the tests out one by one. With batches, the run ends by waiting for whoever drew the long ones.
 FAULT_TESTS = tools/pytest-in-memory $(FAULT_CLUSTERS) $(PYTHON) -m pytest tests/faults --dist loadgroup
 
@@ -94,7 +97,7 @@ test-faults-%: test-build
 	TICKGRID_FAULT_CONFIGURATION=$* $(FAULT_TESTS)
 
 test-faults-others: test-build
-	TICKGRID_FAULT_CONFIGURATION="$(OTHER_FAULT_CONFIGURATIONS)" $(FAULT_TESTS)
+	TICKGRID_FAULT_CONFIGURATION="$(OTHER_FAULT_CONFIGURATIONS)" $(FAULT_TESTS) -k "$(OTHER_FAULT_TRIALS)"
 
 asan-build tsan-build fuzz-build: %-build:
 	@tools/install $(BUILD_PACKAGES) $(TEST_PACKAGES) $(SANITIZER_PACKAGES)

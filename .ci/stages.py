@@ -24,12 +24,17 @@ class Stage:
     target: str
     after: str | None = None
     only_computes: bool = False
+    # Parts of the target that are stages of their own, so that they run beside the rest of it.
+    apart: tuple[str, ...] = ()
 
 
 STAGES = [
     Stage("ci-packages"),
     Stage("test-build", after="ci-packages"),
-    Stage("test", after="test-build"),
+    Stage("test", after="test-build", apart=("test-unit", "test-spec", "test-faults-restless")),
+    Stage("test-unit", after="test-build"),
+    Stage("test-spec", after="test-unit"),
+    Stage("test-faults-restless", after="test-build"),
     Stage("test-faults-others", after="test-build"),
     Stage("test-known-issues", after="test-build"),
     Stage("test-planted", after="test-build", only_computes=True),
@@ -80,7 +85,7 @@ def failures_in(log: str) -> list[str]:
 
 class Runner:
     def __init__(self, cores: int, slots: int, logs: Path, slot_file: str) -> None:
-        self._cores, self._slots, self._logs = cores, slots, logs
+        self._cores, self._logs = cores, logs
         self._slot_variables = {"TICKGRID_SLOT_FILE": slot_file, "TICKGRID_SLOTS": str(slots)}
         self._overlaps = cores >= LEAST_CORES_TO_OVERLAP
         self._began = time.monotonic()
@@ -116,7 +121,7 @@ class Runner:
                     os.kill(pid, signal.SIGTERM)
 
     def _command(self, stage: Stage, before: Outcome | None) -> list[str]:
-        command = ["make", "--keep-going", stage.target]
+        command = ["make", "--keep-going", stage.target, *(f"--assume-old={part}" for part in stage.apart)]
         if before and before.has_passed:
             command.append(f"--assume-old={before.target}")
         if not self._overlaps or stage.target in SHARED_WORK:
@@ -124,7 +129,7 @@ class Runner:
         variables = {
             "JOBS": self._cores // 2,
             "CLUSTERS": self._cores // 4,
-            "FAULT_CLUSTERS": self._slots,
+            "FAULT_CLUSTERS": self._cores // 4,
             "WHEN_IDLE": " ".join(WHEN_IDLE),
         }
         command += [f"{name}={value}" for name, value in (variables | self._slot_variables).items()]
@@ -159,7 +164,7 @@ def run_all(runner: Runner) -> list[Outcome]:
 def main() -> int:
     parser = argparse.ArgumentParser(prog=".ci/run", description=__doc__)
     parser.add_argument("--jobs", type=int, default=os.environ.get("JOBS") or usable_cores(), help="the cores to use")
-    parser.add_argument("--slots", type=int, help="tests on real processes at once; by default 3 for each 4 cores")
+    parser.add_argument("--slots", type=int, help="tests on real processes at once; by default 2 for each 3 cores")
     parser.add_argument("--logs", type=Path, default=Path("build-ci"), help="the folder for each stage's log")
     options = parser.parse_args()
     options.logs.mkdir(parents=True, exist_ok=True)
@@ -169,7 +174,7 @@ def main() -> int:
             signal.signal(ending, signal.default_int_handler)
     os.environ["PYTEST_ADDOPTS"] = "--durations=0 --durations-min=10 " + os.environ.get("PYTEST_ADDOPTS", "")
     with tempfile.NamedTemporaryFile(prefix="tickgrid-slots-") as slot_file:
-        runner = Runner(options.jobs, options.slots or options.jobs * 3 // 4, options.logs, slot_file.name)
+        runner = Runner(options.jobs, options.slots or max(1, options.jobs * 2 // 3), options.logs, slot_file.name)
         outcomes = run_all(runner)
     failed = [outcome.target for outcome in outcomes if not outcome.has_passed]
     lines = [line for outcome in outcomes for line in (str(outcome), *outcome.failures)]
