@@ -1,23 +1,27 @@
 """Bits flip in the memory of one replica. Clients may then see wrong ticks, but only those that the alarm names."""
 
 import contextlib
+import ctypes
+import mmap
+import os
 import re
 import struct
 import time
 
-import numpy
 import pytest
 
 from faultlab import checker
 from faultlab.history import History, Truth
 from faultlab.machine import crash_together, read_proc
 from faultlab.program import HOTSPOT, where_to_look
-from faultlab.trial import has_its_own_replicas
+from faultlab.trial import has_its_own_replicas, is_outside_the_protocol
 from test_fault_replicas import pairs, replicated
 
 pytestmark = has_its_own_replicas
 
 CELL_COUNT, KEY, ACTIVE_CELLS, FIRST_PLANE = 8, 64, 192, 704  # offsets in a tile record, from docs/formats.md
+TILE_BYTES = FIRST_PLANE + 2 * 64 * 64 * 4  # with the planes of heat and trace
+SLAB_BYTES = 2 << 20
 CHECKS_OF_CONTENT = [
     checker.ticks_equal_one_machine,
     checker.replays_match_originals,
@@ -36,22 +40,47 @@ def keys_around_the_fire():
     return [spread(x // 64 + right) | spread(y // 64 + down) << 1 for right in range(-4, 6) for down in range(-4, 6)]
 
 
+def slots_for_tiles(pid):
+    """The addresses at which a slab of src/grid/tile_arena.hpp can have a tile.
+
+    The heap has only what is left of copies. Its bytes may have been reused, so a flip there can crash the worker.
+    """
+    for bounds in re.findall(r"(?m)^(\w+)-(\w+) rw-p", read_proc(pid, "maps")):
+        begin, end = (int(bound, 16) for bound in bounds)
+        if begin % SLAB_BYTES == end % SLAB_BYTES == 0:
+            for slab in range(begin, end, SLAB_BYTES):
+                yield from range(slab, slab + SLAB_BYTES - TILE_BYTES + 1, TILE_BYTES)
+
+
 def flip_a_bit_in_each_tile(pid):
     """In the heat of its first active cell. A tile is recognised by its key, and by a count that fits its mask."""
-    flipped = 0
+    flipped, keys = 0, keys_around_the_fire()
     with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-        for bounds in re.findall(r"(?m)^(\w+)-(\w+) rw-p", read_proc(pid, "maps")):
-            begin, end = (int(bound, 16) for bound in bounds)
-            memory.seek(begin)
-            region = memory.read(end - begin)
-            keys = numpy.frombuffer(region, "<u8", offset=KEY)
-            for tile in (8 * numpy.flatnonzero(numpy.isin(keys, keys_around_the_fire()))).tolist():
-                active = int.from_bytes(region[tile + ACTIVE_CELLS : tile + FIRST_PLANE], "little")
-                if active and active.bit_count() == struct.unpack_from("<I", region, tile + CELL_COUNT)[0]:
-                    heat = tile + FIRST_PLANE + 4 * ((active & -active).bit_length() - 1)
-                    memory.seek(begin + heat)
-                    flipped += memory.write(bytes([region[heat] ^ 1]))
+        for slot in slots_for_tiles(pid):
+            with contextlib.suppress(OSError):  # the worker may release spare pages meanwhile
+                tile = os.pread(memory.fileno(), TILE_BYTES, slot).ljust(TILE_BYTES, b"\0")
+                (key,), (count,) = struct.unpack_from("<Q", tile, KEY), struct.unpack_from("<I", tile, CELL_COUNT)
+                active = int.from_bytes(tile[ACTIVE_CELLS:FIRST_PLANE], "little")
+                if key in keys and active and active.bit_count() == count:
+                    heat = FIRST_PLANE + 4 * ((active & -active).bit_length() - 1)
+                    flipped += os.pwrite(memory.fileno(), bytes([tile[heat] ^ 1]), slot + heat)
     return flipped
+
+
+@is_outside_the_protocol
+def test_bits_flip_only_in_the_slots_of_slabs():
+    tile = bytearray(TILE_BYTES)
+    tile[CELL_COUNT] = tile[ACTIVE_CELLS] = 1
+    struct.pack_into("<Q", tile, KEY, keys_around_the_fire()[0])
+    with mmap.mmap(-1, 3 * SLAB_BYTES, mmap.MAP_PRIVATE) as pages:
+        slab = -ctypes.addressof(ctypes.c_char.from_buffer(pages)) % SLAB_BYTES
+        pages.madvise(mmap.MADV_DONTFORK, slab, SLAB_BYTES)  # which makes it a mapping of its own
+        places = slab + TILE_BYTES, slab + 3 * TILE_BYTES + 64, slab + SLAB_BYTES + 64
+        for place in places:
+            pages[place : place + TILE_BYTES] = tile
+        assert flip_a_bit_in_each_tile(os.getpid()) == 1
+        assert [pages[place + FIRST_PLANE] for place in places] == [1, 0, 0]
+    assert tile[FIRST_PLANE] == 0, "the copy in the heap was hit"
 
 
 def ticks_in_doubt(halt):

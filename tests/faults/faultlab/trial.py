@@ -358,6 +358,8 @@ def recording(folder, scenario, urls, *access, waived=()):
             history = History.read(path, *folder.glob("operator.jsonl"))
             breaches = checker.judge(history, Truth.compute(scenario, history), waived)
             print(f"{path}: {history.summary()}\n{checker.describe(breaches)}")
+            if not history.answered("final_input_log"):
+                print(f"The record was not closed, so it was judged without any input after {history.input_log()[-1:]}")
     assert not breaches, checker.describe(breaches)
 
 
