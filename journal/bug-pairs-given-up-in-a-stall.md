@@ -18,3 +18,17 @@ would drain the survivors of a lost zone into too few pairs. The three times are
 **Cost.** A run whose machines all lose much of their processors for good is late for 30 s instead of 3 before it gives up replicas.
 
 **What remains.** A host that is starved for minutes still loses its pairs. While a run catches up, the slower replica of a pair can fall so far behind that it is dropped.
+
+## A second reader, on the two scenarios of starvation
+
+Both scenarios failed at first, and their helper `steal_from_every_worker` was then changed in two ways. This reader is a model that wrote none of that.
+It read the code, and traced a build from before the two changes. **The scenarios are narrower than they were, and the first failure was the system's.**
+
+| change | verdict |
+| --- | --- |
+| Every node is declared slow. | Sound while the processors are stolen, which is when the lasting scenario had failed, at 43 s. But it is **wider than need be**: it is never taken back, so a sound machine may be evicted after the stall too. It also turns off the check of balance. The checks of answers and of rollbacks still apply. |
+| All workers are made equally fast; they had differed by up to a factor of two. | **An easier workload, not a test as strict.** With unequal workers, the passing scenario dropped a replica for its lag and evicted its sound machine, 8.4 s after the stall had ended. That left a shard unprotected, which the scenario forbids. operating.md describes this drop, but it is not mended. |
+
+They still test the second and third fixes: 12 s of starvation split no pair, 60 s split all, and the pairs return within the first generation.
+They hold the half minute only to between those two times. They do not show that **unequal** machines keep their protection through a stall.
+To show that, the leader must bear with a lag while the run catches up, and the passing scenario must run without either change.
