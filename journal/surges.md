@@ -1,9 +1,12 @@
 # Foreseeing a cost that spreads
 
+**This was taken back.** On [300 real machines](router.md#on-300-machines) it nearly tripled the moves, and the run fell 33 s behind where it had fallen 14. It probably takes the noise
+in measured costs for surges. Commits 4f974f26 and 5e62da67 have it.
+
 **Problem.** On 1,000 simulated workers, the busiest took 2.8 times the mean in `storm-2b`. A tile in one of its two towns costs fifty times its neighbour, so twelve are a worker's whole share,
 and the worker next door owns hundreds that are still cheap. A sample is 8 to 11 ticks old when it is used, and by then the town has spread over several rows of them.
 
-**What we do.** Tiles whose cost doubles between two samples, to four times the mean or more, are a surge. The forecast puts half of their cost on the nearest cheap land, over six times the area that
+**What we tried.** Tiles whose cost doubles between two samples, to four times the mean or more, are a surge. The forecast puts half of their cost on the nearest cheap land, over six times the area that
 their speed suggests, since their direction is unknown (`advance_surges`). That land is then shared out beforehand. A costly place that stands still gets no such margin.
 
 These are single runs of `balancer_bench large-storm workers=1000 sample_age=8`, which is the lookahead of one replica. [balancer.md](balancer.md) explains the columns. Planning was timed on a busy machine.

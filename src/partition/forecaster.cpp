@@ -3,6 +3,8 @@
 #include <queue>
 #include <utility>
 
+#include "partition/fronts.hpp"
+
 namespace tickgrid::partition {
 namespace {
 
@@ -15,8 +17,6 @@ constexpr double kHeadroomTicks = 8;
 constexpr std::size_t kMostActivations = 256;
 
 bool follows(Range range, TileKey done) { return range.from >= done && !range.empty() && range.end <= grid::kEndKey; }
-
-double ns_per_byte(Load load) { return load.bytes >= 1 ? load.work_ns / load.bytes : 0; }
 
 /// The smoothing gains of the two trends: the weight of a new measurement in each.
 struct Gains {
@@ -32,17 +32,12 @@ Estimate updated(Estimate before, Load measured, double ticks, Gains gains) {
   if (before.level.work_ns > 3 * measured.work_ns && before.level.bytes > 3 * measured.bytes) {
     before = before * (3 * measured.bytes / before.level.bytes);
   }
+  const auto ns_per_byte = [](Load load) { return load.bytes >= 1 ? load.work_ns / load.bytes : 0; };
   const Load change = (measured - before.level) * (1 / ticks);
   const double size_trend = std::lerp(before.trend.bytes, change.bytes, gains.size);
   const double cost_trend = std::lerp(before.trend.work_ns - before.trend.bytes * ns_per_byte(before.level),
                                       change.work_ns - change.bytes * ns_per_byte(measured), gains.cost);
   return {measured, {size_trend * ns_per_byte(measured) + cost_trend, size_trend}};
-}
-
-/// By how much the cost of a piece's tiles has risen, if that makes it a surge. Otherwise 0.
-double surge_ns(Load before, Load measured, double least_ns_per_byte) {
-  const bool surges = before.bytes >= 1 && ns_per_byte(measured) > std::max(2 * ns_per_byte(before), least_ns_per_byte);
-  return surges ? measured.work_ns - measured.bytes * ns_per_byte(before) : 0;
 }
 
 }  // namespace
@@ -59,9 +54,7 @@ void Forecaster::observe(const LoadSample& sample) {
   const std::vector<SpeedEstimator::Scale> scales = speeds_.observe(sample, slowness_seen(sample), tuning_);
   const auto gain = [&](double memory) { return 1 - std::exp(-ticks / (memory * std::max(work_ticks_, 1.0))); };
   const Gains gains{gain(tuning_.size_trend_memory), gain(tuning_.cost_trend_memory)};
-  const double surge_ns_per_byte = tuning_.surge_contrast * ns_per_byte(measured_.total().level);
   measured_.clear();
-  surges_.clear();
   for (const auto& [piece, profile, jumped, before] : measurements_) {
     const auto [slowness, correction] = scales[profile];
     const Load load{static_cast<double>(piece->cost_ns) / slowness, static_cast<double>(piece->bytes)};
@@ -69,11 +62,6 @@ void Forecaster::observe(const LoadSample& sample) {
     estimate.level.work_ns *= correction;
     estimate.trend.work_ns *= correction;
     measured_.append(piece->range, estimate);
-    if (const double rise_ns = jumped ? 0 : surge_ns(before.level, load, surge_ns_per_byte); rise_ns > 0) {
-      surges_.push_back({piece->range,
-                         {tuning_.surge_area * tuning_.surge_share * rise_ns / ticks, 0},
-                         tuning_.surge_share * load.work_ns / static_cast<double>(piece->range.width())});
-    }
   }
   tick_ = sample.tick;
   forecast_.reset();
@@ -145,12 +133,13 @@ std::vector<double> Forecaster::slowness_seen(const LoadSample& sample) const {
 
 LoadMap Forecaster::new_tiles(Tick tick, std::span<const RangeLoad> activations) const {
   const Load known = measured_.total().level;
-  const double usual = known.work_ns > 0 && known.bytes > 0 ? ns_per_byte(known) : kGuessedNsPerByte;
+  const double ns_per_byte = known.work_ns > 0 && known.bytes > 0 ? known.work_ns / known.bytes : kGuessedNsPerByte;
   std::vector<RangeLoad> added;
   for (RangeLoad load : activations) {
     // A live input can add activations to a tick after those of later ticks have been counted.
     if (last_activation_tick_ >= tick - 1 && grid::overlaps(last_activated_, load.range)) continue;
-    if (load.cost_ns == 0) load.cost_ns = static_cast<u64>(std::min(static_cast<double>(load.bytes) * usual, 1e18));
+    if (load.cost_ns == 0)
+      load.cost_ns = static_cast<u64>(std::min(static_cast<double>(load.bytes) * ns_per_byte, 1e18));
     added.push_back(load);
   }
   added = not_yet_in(measured_, added);
@@ -179,7 +168,6 @@ Forecast Forecaster::forecast(Tick tick) {
   next.sampled_ = measured_.total();
   work_ticks_ = next.at(tick).work_ticks;
   LoadMap additions = advance_fronts(measured_, work_ticks_, tuning_.front_growth);
-  if (!surges_.empty()) additions = additions + advance_surges(measured_, surges_, work_ticks_);
   LoadMap new_tiles;
   for (auto activation = activations_.begin(); activation != activations_.end(); ++activation) {
     if (activation == coming) {

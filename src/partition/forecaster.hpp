@@ -5,7 +5,6 @@
 #include <memory>
 #include <optional>
 
-#include "partition/fronts.hpp"
 #include "partition/load_forecast.hpp"
 #include "partition/speed_estimator.hpp"
 #include "partition/tuning.hpp"
@@ -88,7 +87,6 @@ class Forecaster {
   std::optional<Tick> tick_;  ///< of the last sample
   double work_ticks_ = 8;     ///< how far trends were last followed
   LoadMap measured_;
-  std::vector<GrowingPatch> surges_;    ///< in the last sample
   std::deque<Activation> activations_;  ///< the new tiles that no sample has measured yet, by ascending tick
   Ranges last_activated_;               ///< all tiles, new or not, that activate in `last_activation_tick_`
   Tick last_activation_tick_ = 0;

@@ -18,13 +18,7 @@ struct Tuning {
   /// However old the last sample is, its trends are followed for no longer than this.
   double most_trend_ticks = 24;
   /// A patch is taken to be at a front if it is expected to grow by this share of its size.
-  double front_growth = 0.1;
-  /// Tiles surge if their cost doubles between two samples, to this many times that of the mean tile.
-  double surge_contrast = 4;
-  /// Nobody knows which way a surge will go. So it is expected to cover this many times as much land as its speed
-  /// suggests, at this share of its cost.
-  double surge_area = 6;
-  double surge_share = 0.5;
+  double front_growth = 0.2;
 
   /// A worker sheds load once it is this far above an even share, plus so many times the noise in the samples.
   double tolerance = 0.03;

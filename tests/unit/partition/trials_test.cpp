@@ -35,18 +35,6 @@ INSTANTIATE_TEST_SUITE_P(Trials, EveryFire,
                                          Family{"steady_source", with_steady_source},
                                          Family{"pulsing_source", with_pulsing_source}));
 
-TEST(Trials, TheLandAroundASpreadingCostlyPlaceIsSharedOutBeforehand) {
-  constexpr double kAt = 1'048'000;
-  const Fire fire{
-      .ticks = 90,
-      .spots = {{16, {{0, kAt, kAt, 5000, 0}}}, {1200, {{20, kAt, kAt, 0, 0}, {90, kAt + 900, kAt, 1500, 0}}}}};
-  const auto usual_balance = [&](const Tuning& tuning) {
-    return run_trial(fire, {.workers = 100, .sample_every = 4, .sample_age = 8, .tuning = tuning})
-        .quantile(0.5, balance_of, 45);
-  };
-  EXPECT_LT(usual_balance({}), 0.6 * usual_balance({.surge_contrast = 1e9}));
-}
-
 TEST(Trials, NoiseAloneMovesLittleEvenBetweenUnequalWorkers) {
   Conditions conditions = small();
   conditions.speed_spread = 2;
