@@ -17,6 +17,8 @@ struct StoreOptions {
   /// claimed to witness, or 0 if its disk may have been old even then.
   LogIndex remembered{};
   std::function<void(LogIndex)> remember = [](LogIndex) {};
+  /// If set, it asks the coordinators this every second. See Effects::ending.
+  std::function<std::optional<AskEnding>()> ending_question;
 };
 
 std::unique_ptr<StateMachine> make_store(StoreOptions options);

@@ -4,6 +4,8 @@
 #include <ranges>
 #include "protocol/memory/margins.hpp"
 
+#include "protocol/routing/router.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 
@@ -93,6 +95,8 @@ void WorkerDemand::review(const Roster& roster, std::size_t helpful) {
 }
 
 void propose_spares(const LeaderContext& context, Entry& entry) {
+  // They are listed only so that the workers can dial them beforehand.
+  if (context.options.router != nullptr && context.options.router->is_routing()) return;
   const auto is_in = [](const Roster& roster, const Member& worker) {
     const Member* member = find_member(roster, worker.id);
     return member != nullptr && member->address == worker.address;
