@@ -103,6 +103,9 @@ class WarmLinks : public testing::Test {
     run_->world().network.on_wait_for_dial = [this](const Endpoint& from, const Send& send) {
       if (const auto* frame = std::get_if<Frame>(&send.message); frame != nullptr && frame->last && frame->tick > 0)
         waited_.push_back(fmt::format("{} to {} in tick {}", from.address, send.to, frame->tick));
+      const auto* parcel = std::get_if<Parcel>(&send.message);
+      if (parcel != nullptr && parcel->kind == Parcel::Kind::piece && parcel->lane == Lane::tick)
+        waited_.push_back(fmt::format("{} to {}, for {}", from.address, send.to, parcel->to));
     };
     run_->watch_sends([this](const Process& sender, const Send& send) {
       if (std::holds_alternative<Frame>(send.message)) pairs_.emplace(sender.node(), send.to);
