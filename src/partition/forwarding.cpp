@@ -43,10 +43,15 @@ bool is_crowded(const Table& table, std::span<const ShardId> shards, u32 reach, 
   return crowded > kSamples / 2;
 }
 
+/// Whether the shards are in a cluster whose machines are not all linked.
+bool go_by_seats(std::span<const ShardId> shards, const ForwardingOptions& options) {
+  return !shards.empty() && raw(std::ranges::max(shards)) / options.ids_per_machine >= options.seats.most_fully_linked;
+}
+
 class Groups {
  public:
   Groups(std::span<const ShardId> shards, const ForwardingOptions& options) {
-    if (raw(std::ranges::max(shards)) / options.ids_per_machine >= options.seats.most_fully_linked) {
+    if (go_by_seats(shards, options)) {
       std::map<std::pair<u32, u32>, u32> numbers;
       for (const ShardId shard : shards) {
         // The first workers of a group's machines are one group, their second workers another.
@@ -132,7 +137,9 @@ std::vector<ShardId> Forwarding::grouped_with(ShardId shard) const {
 Forwarding find_forwarding(const Table& now, const Table& next, u32 reach, ShardId self,
                            std::span<const ShardId> receivers, const ForwardingOptions& options) {
   const std::vector<ShardId> shards = along_the_curve(now, next);
-  if (!is_crowded(now, shards, reach, options.most_direct_neighbours)) return {};
+  // A frame that goes through a hub costs two packets and two acknowledgements.
+  const u32 most_neighbours = options.most_direct_neighbours / (go_by_seats(shards, options) ? 4 : 1);
+  if (!is_crowded(now, shards, reach, most_neighbours)) return {};
   const Groups groups(shards, options);
   const std::span<const ShardId> own_group = groups.group_of(self);
 

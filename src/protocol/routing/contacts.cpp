@@ -106,7 +106,9 @@ void Contacts::note(Instant now, Greeting& greeting) {
   if (now >= std::exchange(contact.up_until, now + kStaysUpFor)) last_came_up_at_ = now;
   contact.unanswered = 0;
   // Greetings are frequent at first, while the seats that it misses change. Each link has an interval of its own.
-  const Duration interval = std::clamp<Duration>(2 * (now - began_at_.value_or(now)), 2s, kGreetEvery);
+  // A guest must also learn at once of those that came with it.
+  const Duration least = seating_.is_guest() ? 250ms : 2000ms;
+  const Duration interval = std::clamp<Duration>(2 * (now - began_at_.value_or(now)), least, kGreetEvery);
   const u64 share = 192 + hash_pair(hash_text(peer), seating_.self().seat) % 128;
   contact.greet_at = now + interval * i64(share) / 256;
   next_at_ = std::min(next_at_, contact.greet_at);
@@ -118,7 +120,12 @@ void Contacts::doubt(Instant now, const Address& peer) {
   if (machine == nullptr || (seating_.hops_to(*machine) != 1 && !contacts_.contains(peer))) return;
   const Contact stranger{.machine = *machine, .kept_until = now + kLinkSilenceTimeout};
   Contact& contact = contacts_.try_emplace(peer, stranger).first->second;
-  if (now < std::exchange(contact.up_until, now)) contact.greet_at = now;
+  if (now < contact.up_until) {
+    // The path to that machine may be at fault.
+    for (auto& [address, other] : contacts_) {
+      if (other.machine.seat == machine->seat && now < other.up_until) other.up_until = other.greet_at = now;
+    }
+  }
   next_at_ = std::min(next_at_, std::max(contact.greet_at, next_greeting_at_));
 }
 
@@ -191,9 +198,10 @@ std::vector<u32> Contacts::missing_seats(Instant now) const {
 }
 
 bool Contacts::allow_shortcut(Instant now, const Address& peer, bool dials) {
-  // A machine's two hubs share the links that its seat leaves over.
+  // A machine's two hubs share the links that its seat leaves over. Its worker has far more peers than its store.
   const u32 left_over = kMostLinkedMachines - std::min(seating_.most_links() + kSpareLinks, kMostLinkedMachines);
-  return seating_.self().is_hub() && add_shortcut(now, peer, dials, left_over / 2);
+  const u32 share = seating_.self().kind == Kind::store ? left_over / 4 : left_over * 3 / 4;
+  return seating_.self().is_hub() && add_shortcut(now, peer, dials, share);
 }
 
 void Contacts::reach_out(Instant now, const Address& peer) {
@@ -240,10 +248,12 @@ u32 Contacts::cost_of(const Contact& hub, const Need& need) const {
   // Frames pass through workers, and all else through stores, which yield the processor to them.
   const bool suits_lane = (hub.kind == Kind::first_worker) == (need.lane == Lane::tick);
   if (need.any_distance) return u32(!suits_lane);
+  // A store's tick lane would have to be dialled, which is worse than a further hop.
+  const u32 cost_of_lane = need.lane == Lane::tick ? 16 : 2;
   // All that goes to one group shares a first hop. But a central machine's group could not carry all that goes there.
   const bool is_in_group = seating_.plan().group_of(hub.machine.seat) == seating_.plan().group_of(need.target.seat);
   return 8 * seating_.hops_between(hub.machine, need.target) + 4 * u32(!can_get_closer(hub, need)) +
-         2 * u32(!suits_lane) + u32(is_in_group == need.target.is_central);
+         (suits_lane ? 0 : cost_of_lane) + u32(is_in_group == need.target.is_central);
 }
 
 Address Contacts::choose_hub(Instant now, const Need& need) const {

@@ -14,22 +14,27 @@ constexpr Duration kLeastPatience = kAckDelay + kStalledAfter;
 constexpr Duration kLeastBulkPatience = 250ms;
 constexpr Duration kLongestPatience = 1s;
 /// A stall often affects several of a machine's paths, so a few ways are probed in turn before the pause doubles.
-constexpr Duration kFirstProbePause = 20ms;
-constexpr u32 kProbesPerDoubling = 2;
-constexpr u32 kMostDoublings = 4;
+constexpr Duration kFirstProbePause = 10ms;
+constexpr u32 kProbesPerDoubling = 3;
+constexpr u32 kMostDoublings = 5;
 constexpr Duration kKeepWayFor = 2s;
 /// One hub is about as good as another, so there is no hurry to return to one that has failed.
 constexpr Duration kKeepOtherHubFor = 30s;
 /// Copies of no more than this need no credit.
 constexpr u64 kSmallCopyBytes = 16 * KiB;
 /// A peer that is sent this much within this time is worth a link of its own.
-constexpr u64 kHeavyBytes = 256 * KiB;
-constexpr Duration kHeavyWithin = 2s;
+constexpr u64 kHeavyBytes = 768 * KiB;
+constexpr Duration kHeavyWithin = 3s;
 /// The receiver of an idle flow remembers it for longer than its sender does.
 constexpr Duration kSenderForgetsAfter = kLinkIdleTimeout;
 constexpr Duration kReceiverForgetsAfter = 2 * kSenderForgetsAfter;
 /// Two lanes are usually in use, in both directions.
 constexpr u64 kConnectionsPerContact = 4;
+
+/// No tick waits for these, and prompt acknowledgements would double a coordinator's messages.
+bool can_wait(const Message& message) {
+  return std::holds_alternative<HeartbeatBatch>(message) || std::holds_alternative<BatchReply>(message);
+}
 
 }  // namespace
 
@@ -61,6 +66,7 @@ void Router::send(Instant now, Send send) {
   if (!peer.sending.contains(send.lane)) peer.sending.emplace(send.lane, Sending{Outflow(++last_flow_), send.lane});
   Sending& sending = peer.sending.at(send.lane);
   if (sending.flow.is_idle()) sending.heard_at = now;
+  if (can_wait(send.message)) sending.usual_wait = kDirectPatience / 2;
   sending.flow.push(std::move(send.message));
   pump(now, peer, sending);
 }
@@ -126,13 +132,16 @@ void Router::dispatch(Peer& peer, Address first_hop, Lane lane, Parcel parcel) {
 /// Silence may mean a stalled way or a peer that is late, and copies would make a late peer later. So a probe takes
 /// another way first, and the pieces follow it only if it has overtaken them.
 void Router::probe(Instant now, Peer& peer, Sending& sending) {
+  // Stores are tried twice each: see receive().
+  const u32 attempt = sending.lane == Lane::tick ? sending.probes : sending.probes / 2;
+  ++probes_;
   const Address hub = contacts_.choose_hub(now, {.target = *seating_.find(peer.address),
                                                  .lane = sending.lane,
                                                  .avoided_seats = {seating_.find(sending.first_hop)->seat},
-                                                 .salt = last_flow_ + ++probes_,
-                                                 .any_distance = sending.probes % 2 == 1});
+                                                 .salt = hash_pair(sending.flow.id(), attempt),
+                                                 .any_distance = attempt % 2 == 1});
   // Now and then it takes the same way, which may have lost the pieces and be the only one.
-  const bool stays = hub.empty() || sending.probes % 4 == 2;
+  const bool stays = hub.empty() || attempt % 4 == 2;
   const bool goes_straight =
       sending.probes % 4 == 0 && sending.first_hop != peer.address && contacts_.reaches(now, peer.address);
   dispatch(peer, goes_straight ? peer.address : stays ? sending.first_hop : hub, sending.lane, sending.flow.probe());
@@ -151,6 +160,9 @@ void Router::note_ack(Instant now, Peer& peer, const Parcel::Ack& ack, const Add
     await_ack(now, peer, sending);
     // The way is either slow or has only just stalled, and another probe will tell which.
     if (was_overtaken) review_by(sending.probe_at = now + kPollLinksEvery);
+    // A small copy costs less than finding out.
+    const u64 bytes = sending.flow.bytes_on_their_way();
+    if (was_overtaken && bytes > 0 && bytes <= kSmallCopyBytes) go_round(now, peer, sending, last_hop);
   } else if (was_overtaken) {
     go_round(now, peer, sending, last_hop);
   }
@@ -210,7 +222,15 @@ void Router::handle(Instant now, Event event) {
 }
 
 void Router::receive(Instant now, const Address& last_hop, Parcel parcel) {
-  if (parcel.to != seating_.self().address) return transit_.pass_on(now, std::move(parcel));
+  if (parcel.to != seating_.self().address) {
+    const bool is_probe = parcel.kind == Parcel::Kind::probe && parcel.lane != Lane::tick;
+    const std::size_t before = sends_.size();
+    transit_.pass_on(now, std::move(parcel));
+    // Every way may lead to one frozen store. The sender's next probe then goes round it from here.
+    if (is_probe && sends_.size() > before && sends_.back().to != std::get<Parcel>(sends_.back().message).to)
+      contacts_.doubt(now, sends_.back().to);
+    return;
+  }
   Peer& peer = peer_at(parcel.from);
   for (const Parcel::Ack& ack : parcel.acks) note_ack(now, peer, ack, last_hop);
   if (parcel.wants_shortcut) contacts_.allow_shortcut(now, parcel.from, true);
@@ -226,8 +246,9 @@ void Router::accept(Instant now, Peer& peer, Parcel parcel) {
     });
   }
   Receiving& receiving = is_new ? peer.receiving.emplace_back(Receiving{Inflow(parcel.flow), parcel.lane}) : *known;
-  if (std::optional<Message> message = receiving.flow.accept(parcel))
-    events_.emplace_back(Received{peer.address, *std::move(message)});
+  std::optional<Message> message = receiving.flow.accept(parcel);
+  const Duration ack_delay = parcel.hubs.empty() || (message && can_wait(*message)) ? kDirectAckDelay : kAckDelay;
+  if (message) events_.emplace_back(Received{peer.address, *std::move(message)});
 
   const bool is_report_due = receiving.flow.is_amid_message() && now >= receiving.report_at;
   if (is_report_due) events_.emplace_back(LinkReceiving{peer.address, parcel.lane});
@@ -236,7 +257,7 @@ void Router::accept(Instant now, Peer& peer, Parcel parcel) {
 
   receiving.heard_at = now;
   receiving.hubs = std::move(parcel.hubs);
-  receiving.ack_at = std::min(receiving.ack_at, now + (receiving.hubs.empty() ? kDirectAckDelay : kAckDelay));
+  receiving.ack_at = std::min(receiving.ack_at, now + ack_delay);
   review_by(receiving.ack_at);
   if (receiving.flow.owes_ack_at_once()) acknowledge(peer, receiving);
 }

@@ -115,7 +115,13 @@ std::vector<const Member*> in_turn(const Roster& candidates, const Roster& servi
   std::map<std::string_view, u32> on_machine;
   for (const Member& member : serving) ++on_machine[member.machine];
   std::multimap<u32, const Member*> by_turn;
-  for (const Member& candidate : candidates) by_turn.emplace(on_machine[candidate.machine]++, &candidate);
+  // In a large cluster the last seats come first. Even a small table then shows that its groups must follow the seats.
+  const bool is_large = !candidates.empty() && raw(candidates.back().id) / partition::kWorkerIdsPerMachine >=
+                                                   partition::SeatPlan{}.most_fully_linked;
+  for (const Member& candidate : candidates) {
+    const u32 turn = on_machine[candidate.machine]++;
+    by_turn.emplace_hint(is_large ? by_turn.lower_bound(turn) : by_turn.upper_bound(turn), turn, &candidate);
+  }
   const auto members = by_turn | std::views::values;
   return {members.begin(), members.end()};
 }
