@@ -121,7 +121,8 @@ def count_links(cluster: LoopbackCluster) -> None:
     linked = linked_machines(cluster)
     heads = [len(linked.pop(name, ())) for name in cluster.heads]
     counts = sorted(map(len, linked.values()))
-    print(f"a worker's machine has links to {counts[len(counts) // 2]} others, or {counts[-1]} at most; the heads to {heads}", flush=True)
+    middle, most = counts[len(counts) // 2], counts[-1]
+    print(f"a worker's machine has links to {middle} others, or {most} at most; the heads to {heads}", flush=True)
 
 
 def counters_of(process: Document) -> dict[str, float]:

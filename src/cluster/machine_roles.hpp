@@ -44,6 +44,7 @@ class MachineRoles {
   const DataFolder& data() const { return data_; }
   void drain_workers();
   bool any_worker_runs() const { return supervisor_.any_worker_runs(); }
+  bool coordinates() const { return place_of(name_, cluster_.coordinators).has_value(); }
   bool has_store() const;
   /// A gateway cannot have links to all of a large cluster. The others learn of the run's end through their roles.
   bool may_poll_gateways() const;
