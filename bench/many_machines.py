@@ -103,10 +103,10 @@ def sockets_of(pid: int) -> int:
 def linked_machines(cluster: LoopbackCluster) -> dict[str, set[str]]:
     """For each machine, the others with which any of its processes has a connection, in either direction."""
     owners = {}
-    for name, pids in cluster.pids().items():
+    for machine, pids in cluster.pids().items():
         for descriptor in (each for pid in pids for each in Path(f"/proc/{pid}/fd").iterdir()):
             with suppress(FileNotFoundError):
-                owners[os.readlink(descriptor)] = name
+                owners[os.readlink(descriptor)] = machine
     # Every connection on loopback comes from 127.0.0.1, so its ends are told by who has them open.
     rows = [line.split() for line in Path("/proc/thread-self/net/tcp").read_text().splitlines()[1:]]
     ends = {(row[1], row[2]): owners.get(f"socket:[{row[9]}]") for row in rows}
