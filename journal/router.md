@@ -1,6 +1,96 @@
 # A router, so that a machine talks to a bounded set of others
 
-## The question for real machines
+Links are now bounded, and cold ones stop nobody. **But 300 one-core machines do not keep the pace of `storm-600m`**, and the router has replaced no mechanism in small clusters.
 
-One machine cannot show what cold tunnels, and the processor time that they take, do to routed traffic. Do 300 one-core machines, which is about the fewest
-whose links go cold, keep the pace of `storm-600m` on bounded links?
+## The problem
+
+On 995 one-core machines, dialling every machine gave 23 ticks in 150 s. Dialling on demand left ticks waiting up to a minute for a first contact.
+A bare lockstep on fixed links made 20 ticks a second on the same machines.
+
+## Options
+
+[docs/architecture.md](../docs/architecture.md#links-between-machines) describes what we built. We did not build the alternatives.
+
+| question | chosen | alternative, and why not |
+| --- | --- | --- |
+| who knows the seats | the cluster file; greetings spread the rest | The leader. Every machine would first have to dial it. |
+| what notices a loss | the two ends, by numbered pieces | Each hop. The kernel of a frozen hub acknowledges all, so nobody would. |
+| when to send a copy | once a probe has overtaken the original | After a timeout. That floods a peer that is merely late ([stalls.md](stalls.md)). |
+| which process is the hub | the first worker for frames, the store for the rest | The worker alone. Once all workers have drained, no store could hear that the run is over. |
+| how small frames share packets | [forwarding](forwarding.md), with the seats' groups | Holding them at a hub for some milliseconds. Steps end up to 40 ms apart, so that costs either packets or time. |
+
+## What stays, and why
+
+- **Forwarding** knows when all of a tick's frames are in, which a router cannot.
+- **Aggregators** save the coordinators' messages. Each now serves its own group of seats.
+- **Relays and warm links** do nothing above 100 machines. Below that, and for roles that are started by hand, they are all there is. They were tuned on 80 large machines,
+  where we have not measured the router. That measurement is needed before they can go.
+- **The second way down the tree** is probably needless under a router. We have not tried without it.
+
+## In the simulator
+
+A first contact takes up to 1.5 s, or up to a minute for one machine in twenty. Links go cold after 30 s, one pair in 200 never connects, and one machine in 50 never comes.
+Each row is one seed. The runs of 300 and 1,000 were made before the last changes to probing.
+
+| | first tick | ticks | worst gap after tick 30, ms | most links of a worker's machine; of a central one |
+| --- | --- | --- | --- | --- |
+| 64 machines, all dialled | | 74 in 40 s | | |
+| 64, routed | 11.6 s | 231 | 112 | 19; 6 |
+| 300 | 11.5 s, on 283 workers | 231 | 111 | 36; 22 |
+| 1,000 | 11.9 s, on 936 workers | 81 | 105 | 82; 69 |
+
+We stopped the last after 19 minutes of processor time, before its test had ended or had looked for a saved tick.
+
+## On one machine
+
+With 120 `node`s and TLS, a worker's machine had links to 24 others and at most 28, where it had 122. Five busy cores were too few for them. The routed run rolled back twice
+while starting, and the other once. A later rollback took 17 s against 5, though with ticks of 500 ms against 1,000. Starved stores, which now carry the control lane, may be the cause.
+We did not run 300 or 1,000 `node`s on one machine.
+
+## On 300 machines
+
+The question: one machine cannot show what cold tunnels, and the processor time that they take, do to routed traffic. Do 300 one-core machines, which is about the fewest
+whose links go cold, keep the pace of `storm-600m` on bounded links? The targets were a lag within 1 s and a p99 within 170 ms.
+
+These are all the runs, in order, on one set of machines: paced, with TLS, to the end. Three four-core machines had etcd, the coordinators and the gateways. An attempt before them never started,
+since `node` refused a data folder that others could write. **Each run had all 900 ticks right and no rollback, and each missed both targets.**
+
+| | gap p99; worst, ms | worst lag, s | mean step; busiest, ms | moved, over the peak state | most links of a worker's machine |
+| --- | --- | --- | --- | --- | --- |
+| 1. the first router | 280; 909 | 16.2 | 19; 82 | 5.0 | 82 |
+| the bare lockstep, unpaced: 39 ms a tick | 80; 96 | | 13; 43 (medians) | | 24 |
+| 2. groups by seats from the first table, more shortcuts for workers, and a balancer that follows finer fronts | 306; 406 | 25.0 | 20; 93 | 12.9 | 102 |
+| 3. and quicker probes, which is today's router and balancer | 356; 531 | 32.5 | 21; 98 | 14.1 | 103 |
+| 4. as 3, without checkpoints | 265; 324 | 23.2 | 20; 91 | 14.8 | 99 |
+| 5. as 1, with `--use-all-workers` | 257; 537 | 11.1 | 16; 71 | 5.0 | 83 |
+| 6. as 3, on a later tree, without the balancer's finer fronts and its sharing of costly land | 269; 426 | 13.7 | 18; 78 | 5.4 | 100 |
+
+Links were counted every 5 s, and in runs 3 to 6 on 285 of the machines. A central machine had at most 68.
+
+- **The balancer's two changes nearly triple the moves on real machines** (3 against 6). We guess that they take the noise in measured costs for fronts.
+- **Checkpoints are not the main cause** (4).
+- **The busiest step is four and a half times the mean**, and the slowest machine already takes 3.3 times the median in the bare lockstep. A tick that is behind takes that step and two hops.
+  Groups of seats ignore the map, so probably almost every worker waits for almost every other, and delays add up.
+- On the four machines that we looked at, hubs passed on 15 to 24% of what their workers sent on the tick lane. Their stores passed on another 30 to 47% of the checkpoints' bytes.
+  Detours were rare: a dozen or fewer for a worker in a minute.
+
+An earlier build that dialled every machine kept the pace to tick 450 on another 300, with steps of 11 and 45 ms ([forwarding.md](forwarding.md)). We did not run it on these,
+so we cannot say how much of the miss is the router's.
+
+Next to try: keep a group's shards together on the map, choose copysets along links, and let moves prefer linked machines.
+
+## What failed on the way
+
+- **Choosing the nearest hub was not enough.** With a corner's seat empty, parcels circled within one group, and simulated gaps reached 389 ms. A hub now counts as better if it has a corner to go to.
+- **A flow went back to its first hub every 2 s**, and paid for the same detour each time. It now keeps another hub for 30 s.
+- **All the ways of one flow seemed to lead through one frozen store**, for a gap of 2 s. A hub that passes a probe on now tests the next hub.
+- **A few survivors can have no way between them.** Several of the first 700 seeds never finished. The peer is now dialled as a last resort.
+- **Guests learnt of each other too slowly**, so 25 markers waited for a dial.
+
+## What is left
+
+- A frozen machine gets no copies, but in the simulator it got about 400 messages beyond its frames and receipts over a freeze of 1 s. We take them for acknowledgements and probes. Relays alone send it fewer than a dozen.
+- A lane that two linked machines have not used yet is dialled by its first message. That is a handshake, but no first contact.
+- With two replicas, only a shard's first worker is sure to forward along links.
+- A machine that is draining polls a gateway whatever its seat, so stopping all at once can exceed a gateway's 256 links.
+- A machine that the cluster file does not list dials etcd and the coordinators when it starts.
