@@ -28,6 +28,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Relaying round stalled links](stalls.md), and [dialling links before a tick needs them](warm-links.md)
 - [The control plane on a thousand machines](control-plane.md): aggregators, and why all the stores still witness
 - [Workers in reserve](reserve.md)
+- [A router with bounded links](router.md), which is set aside, and its runs on 300 machines
 - [What grew on the leader's thread](leader-costs.md), and [starting a thousand machines without all of them](large-cold-start.md)
 - [Between machines, packets cost more than bytes](fewer-packets.md), so [small frames take two hops](forwarding.md)
 - [One overloaded machine](overload.md)
@@ -57,6 +58,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [What an operator is told after a mistake](operator-mistakes.md)
 - [Supervision](supervision.md), its races, and what an idle cluster costs
 - [What the simulator found](simulator.md), [the spin model](spin-model.md), and [what an audit from outside found](audit.md)
+- [The audit after the replicas were merged](audit-of-the-merge.md)
 - [Simulating machines that have one core](one-core-simulation.md), and the checkers for late workers and for balance
 - [Transcripts that survive changes to the protocol](transcripts.md)
 - [Checking and measuring from outside](outside-checks.md)
@@ -287,6 +289,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A store on a slow link was over a minute late with its copy of the saved tick](bug-slow-repair-on-a-slow-link.md)
 - [Spares that joined for a moment's load never left](bug-spares-stay-in-use.md)
 - [A stall on the links was taken for work, and called in every spare](bug-stalls-call-in-spares.md)
+- [Pairs were given up in a passing stall](bug-pairs-given-up-in-a-stall.md)
 - [`up --json` waited for ever for a reader that had stalled](bug-stalled-reader.md)
 - [A terminal that took no output stopped the supervisor](bug-stalled-terminal.md)
 - [No standby could take over while names did not resolve](bug-standby-knows-no-names.md)
