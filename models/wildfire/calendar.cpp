@@ -105,7 +105,9 @@ std::optional<Moment> Calendar::read(const std::string& text, DateOrder order) c
     return std::nullopt;
   if (parts[kHalfOfDay].matched) hour = hour % 12 + (parts[kHalfOfDay] == "P" ? 12 : 0);
   const seconds clock = hours(hour) + minutes(number_in(parts[kMinute])) + seconds(number_in(parts[kSecond]));
-  return Moment{*day + clock - offset.value_or(minutes(0)), offset.has_value(), offset && !is_a_real_zone(*offset)};
+  static const std::regex kPeriod(R"(.* \d\d?:\d\d-\d\d?:\d\d)");
+  const minutes ahead = offset.value_or(minutes(0));
+  return Moment{*day + clock - ahead, offset.has_value(), ahead, clock < -ahead && std::regex_match(written, kPeriod)};
 }
 
 Moment Calendar::read(const Settings& value) const {
@@ -130,14 +132,19 @@ double Calendar::seconds_until(const Settings& value) const {
                  "\", or give the weather a time column" + or_at_start);
   }
   if (const auto doubt = doubt_about_zone(moment)) value.refuse_if_new(*doubt);
+  if (may_be_period(moment)) value.refuse_if_new(std::string("may be a period; ") + kPeriodOrZone);
   if (moment.time < start_->time)
     value.refuse("is before the run starts, at " + start_->text() + "; move it, or set an earlier wildfire.start" +
                  or_at_start);
   return double((moment.time - start_->time).count());
 }
 
+bool Calendar::may_be_period(Moment moment) const {
+  return moment.looks_like_period && moment.offset != usual_offset_ && (!start_ || moment.offset != start_->offset);
+}
+
 std::optional<std::string> Calendar::doubt_about_zone(Moment moment) const {
-  if (moment.has_unreal_zone)
+  if (!is_a_real_zone(moment.offset))
     return "has a zone that no place has; correct it, or if it is a period, such as 14:00-14:20, write when it begins";
   if (!start_ || moment.has_zone == start_->has_zone) return std::nullopt;
   return std::string(moment.has_zone ? "has a time zone, but the run's start has none"

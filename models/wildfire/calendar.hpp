@@ -13,10 +13,12 @@ struct Moment {
   /// In UTC if it has a zone, and otherwise as it was written.
   std::chrono::sys_seconds time;
   bool has_zone = false;
-  /// No place has its offset, as when the period 14:00-14:20 is read as a time and a zone.
-  bool has_unreal_zone = false;
+  /// How far its zone is ahead of UTC.
+  std::chrono::minutes offset{0};
+  /// It is written as a period would be, as in 2024-08-01 08:00-09:00.
+  bool looks_like_period = false;
 
-  bool operator==(const Moment&) const = default;
+  bool operator==(const Moment& other) const { return time == other.time && has_zone == other.has_zone; }
   /// Such as 2024-08-01T21:00:00Z.
   std::string text() const;
 };
@@ -42,7 +44,11 @@ class Calendar {
 
   /// A cause and a mend, if its zone is unreal, or only one of this moment and the start has a zone.
   std::optional<std::string> doubt_about_zone(Moment moment) const;
+  /// Whether it looks like one, and neither the start nor `time_zone` has the zone that it would otherwise have.
+  bool may_be_period(Moment moment) const;
 
+  static constexpr const char* kPeriodOrZone =
+      "write only when a period begins, or write the seconds before a zone, as in 08:00:00-09:00";
   static constexpr const char* kNoTime = "must be a date and time such as 2024-08-01T14:00 or 2024-08-01T14:00-07:00";
   static constexpr const char* kTwoOrders =
       "may have the day or the month first; write the year first, as in 2024-08-01";

@@ -15,7 +15,12 @@ using namespace std::string_view_literals;
 constexpr std::array kClocks{"time"sv, "hour"sv, "hours_since_start"sv};
 constexpr std::array kOtherClocks{"date_time"sv,  "timestamp"sv, "valid_time"sv,    "local_time"sv,
                                   "time_local"sv, "time_utc"sv,  "date_time_utc"sv, "date"sv};
-constexpr std::array kZones{"tz"sv, "zone"sv, "timezone"sv, "utcoffset"sv};
+constexpr std::array kZones{"tz"sv, "timezone"sv, "utcoffset"sv};
+constexpr std::array kNoZones{""sv, "na"sv, "nan"sv, "none"sv, "null"sv, "local"sv, "localtime"sv, "lt"sv};
+constexpr const char* kRegionsZone =
+    R"((?:Africa|America|Antarctica|Asia|Atlantic|Australia|Europe|Pacific|Etc)/[\w/+-]+)"
+    R"(|(?:US|Canada)/(?:Pacific|Mountain|Central|Eastern|Atlantic|Alaska|Arizona|Hawaii))"
+    R"(|(?:Pacific|Mountain|Central|Eastern|Atlantic|Alaska|European) (?:Standard |Daylight |Summer )?Time)";
 constexpr double kMostHours = 1e5;
 constexpr std::size_t kLongestTitle = 300;
 /// A spreadsheet dates a time of day that has no date to 1899, 1900 or 1904.
@@ -80,6 +85,31 @@ bool may_be_the_clocks(const std::vector<double>& hours, const Csv& csv, const C
          !(std::ranges::is_sorted(hours) && counts_from_start(hours.front(), csv, calendar));
 }
 
+/// A spreadsheet keeps 01:00 as 0.0417. Such numbers are round times of day, but as hours they are no whole minutes.
+bool are_round_only_as_days(const std::vector<double>& numbers) {
+  const auto are_whole = [&](double parts, double rounding) {
+    return std::ranges::all_of(numbers,
+                               [&](double one) { return std::abs(std::remainder(one, 1 / parts)) < rounding; });
+  };
+  const double rounding = are_whole(100, 1e-9) ? 0.00501 : are_whole(1000, 1e-9) ? 0.000501 : 0.0001;
+  // If the rounding is much of a part, any number would pass for whole.
+  const auto divide_a_day = [&](double parts) { return parts * rounding < 0.15 && are_whole(parts, rounding); };
+  return !are_whole(60, rounding) && std::ranges::any_of(std::array{24.0, 24.0 * 12}, divide_a_day);
+}
+
+/// Whether a column of dates and times moves on by so many days from the first row to the last.
+bool dates_span(double days, const Csv& csv, const Calendar& calendar) {
+  for (std::size_t column = 0; column < csv.headings().size(); ++column) {
+    for (const DateOrder order : {DateOrder::day_first, DateOrder::month_first}) {
+      const auto first = calendar.read(csv.values(0)[column], order);
+      const auto last = calendar.read(csv.values(csv.rows() - 1)[column], order);
+      if (first && last && std::abs(double((last->time - first->time).count()) / 86'400 - days) < days / 10)
+        return true;
+    }
+  }
+  return false;
+}
+
 std::vector<double> read_hours_s(const Csv& csv, std::string_view clock, const Calendar& calendar, const Doubt& doubt) {
   const std::string mend =
       "the column hour may be the clock's. If so, rename it to time, beside a column date or columns year, month and "
@@ -89,6 +119,12 @@ std::vector<double> read_hours_s(const Csv& csv, std::string_view clock, const C
   for (std::size_t row = 0; row < csv.rows(); ++row) {
     hours.push_back(csv.number(row, clock, "h"));
     if (std::abs(hours.back()) > kMostHours) csv.refuse(row, clock, "must count the hours from the run's start");
+  }
+  if (clock == "hour" && (are_round_only_as_days(hours) || dates_span(hours.back() - hours.front(), csv, calendar))) {
+    doubt(
+        "the column hour seems to hold fractions of a day, as a spreadsheet keeps times. If so, multiply it by 24; "
+        "once "
+        "it counts the hours from the run's start, rename it to hours_since_start");
   }
   if (clock == "hour" && may_be_the_clocks(hours, csv, calendar)) doubt(mend);
   for (double& time : hours) time *= 3600;
@@ -150,36 +186,93 @@ std::vector<Moment> read_moments(const Csv& csv, std::string_view clock, const C
   return fits(day_first) ? day_first : month_first;
 }
 
-void check_zone(const std::string& time, const std::string& zone, const Calendar& calendar, const Doubt& doubt) {
-  const std::string with_zone = time + (is_digits(zone) ? " +" : " ") + zone;
-  for (const DateOrder order : {DateOrder::day_first, DateOrder::month_first}) {
-    const auto meant = calendar.read(with_zone, order);
-    const auto taken = calendar.read(time, order);
-    // With neither a start nor a zone in the scenario, the run goes by the weather's own clock.
-    if (meant && taken && meant != taken && (taken->has_zone || calendar.start()))
-      doubt("the zone " + zone + " stands apart from its time; write it in each time, or set wildfire.time_zone to it");
+/// Such as America/Los_Angeles or Pacific Time. Its offset changes with the date, by rules that the model does not
+/// have.
+bool names_a_regions_zone(const std::string& text) {
+  static const std::regex kWhole(kRegionsZone, std::regex::icase);
+  return text.size() < kLongestTitle && std::regex_match(text, kWhole);
+}
+
+/// As it would follow a time: 7 as +7, and Pacific Daylight Time as PDT.
+std::string short_form(const std::string& zone) {
+  static const std::regex kInWords(R"((?=Pacific|Mountain|Central|Eastern)(.)\w+ (?=Standard|Daylight)(.)\w+ Time)");
+  if (is_digits(zone)) return "+" + zone;
+  return names_a_regions_zone(zone) ? std::regex_replace(zone, kInWords, "$1$2T") : zone;
+}
+
+/// What stands apart from a time, and may be its zone.
+struct ZoneBeside {
+  std::string text;
+  bool is_surely_a_zone = names_a_regions_zone(text);
+
+  bool operator==(const ZoneBeside&) const = default;
+};
+
+/// Each that can be read must be the zone in which the time was read. If none can, none may be a zone.
+void check_zones(const std::string& time, const std::vector<ZoneBeside>& zones, const Calendar& calendar,
+                 const Doubt& doubt) {
+  if (zones.empty()) return;
+  const DateOrder order = calendar.read(time, DateOrder::day_first) ? DateOrder::day_first : DateOrder::month_first;
+  const bool has_its_own = !calendar.read(time + " UTC", order);
+  if (has_its_own) return;
+  bool is_any_read = false;
+  for (const ZoneBeside& zone : zones) {
+    const auto meant = calendar.read(time + " " + short_form(zone.text), order);
+    is_any_read |= meant.has_value();
+    if (meant && meant != calendar.read(time, order))
+      doubt("the zone " + zone.text +
+            " stands apart from its time; write it in each time, or set wildfire.time_zone to it");
+  }
+  if (const auto zone = std::ranges::find(zones, true, &ZoneBeside::is_surely_a_zone);
+      !is_any_read && zone != zones.end()) {
+    doubt("the zone " + zone->text.substr(0, kLongestTitle) +
+          " stands apart from its time, and its offset is not known; write the offset in each time, as in "
+          "2024-08-01T14:00-07:00, or remove the zone from the file and set wildfire.time_zone to its offset");
   }
 }
 
-/// The words of a title that may name a zone. WEST and WET are more often plain words.
-std::vector<std::string> zones_in(const std::string& title) {
-  static const std::regex kZone(R"(\b(?:(?:UTC|GMT) ?[+-]\d\d?(?::?\d\d)?|(?!WES?T)[A-Z]{3,4})\b)");
-  const std::string text = title.substr(0, kLongestTitle);
-  return {std::sregex_token_iterator(text.begin(), text.end(), kZone), std::sregex_token_iterator()};
+/// The words of the titles that may name a zone. WEST and WET are more often plain words.
+std::vector<ZoneBeside> zones_in_titles(const Csv& csv) {
+  static const std::regex kZone(std::string(R"(\b(?:)") + kRegionsZone +
+                                R"(|(?:UTC|GMT) ?[+-]\d\d?(?::?\d\d)?|(?!WES?T)[A-Z]{3,4})\b)");
+  std::vector<ZoneBeside> zones;
+  for (const std::string& title : csv.titles()) {
+    const std::string text = title.substr(0, kLongestTitle);
+    for (std::sregex_iterator word(text.begin(), text.end(), kZone); word != std::sregex_iterator(); ++word)
+      zones.push_back({word->str()});
+  }
+  return zones;
+}
+
+/// For each row. A column `zone` may as well hold a forecast's district.
+std::vector<std::vector<ZoneBeside>> zones_in_columns(const Csv& csv) {
+  std::vector<std::vector<ZoneBeside>> zones(csv.rows());
+  for (std::size_t column = 0; column < csv.headings().size(); ++column) {
+    const std::string heading = plain_name(csv.headings()[column]);
+    const bool has_zones = std::ranges::count(kZones, heading) > 0 || names_a_regions_zone(csv.values(0)[column]);
+    if (!has_zones && heading != "zone") continue;
+    for (std::size_t row = 0; row < csv.rows(); ++row) {
+      const std::string& text = csv.values(row)[column];
+      if (std::ranges::count(kNoZones, plain_name(text)) == 0) zones[row].push_back({text, has_zones});
+    }
+  }
+  return zones;
 }
 
 /// A zone in a title, in a column of its own, or in the row of units, must be the one in which the time was read.
-void check_zones_beside(const Csv& csv, std::string_view clock, const Calendar& calendar, const Doubt& doubt) {
+void check_zones_beside(const Csv& csv, std::string_view clock, Moment first, const Calendar& calendar,
+                        const Doubt& doubt) {
   const std::vector<std::string> times = written_times(csv, clock);
-  for (const std::string& title : csv.titles()) {
-    for (const std::string& zone : zones_in(title)) check_zone(times.front(), zone, calendar, doubt);
+  const auto zones = zones_in_columns(csv);
+  const auto is_as_the_first = [&](const auto& row) { return row.empty() || row == zones.front(); };
+  // With neither a start nor a zone in the scenario, the run goes by the weather's own clock, if it has only one.
+  if (!first.has_zone && !calendar.start() && std::ranges::all_of(zones, is_as_the_first)) return;
+  check_zones(times.front(), zones_in_titles(csv), calendar, doubt);
+  for (std::size_t column = 0; column < csv.units().size(); ++column) {
+    if (plain_name(csv.headings()[column]) == plain_name(clock))
+      check_zones(times.front(), {{boost::trim_copy_if(csv.units()[column], is_bracket)}}, calendar, doubt);
   }
-  for (std::size_t column = 0; column < csv.headings().size(); ++column) {
-    if (!csv.units().empty() && plain_name(csv.headings()[column]) == plain_name(clock))
-      check_zone(times.front(), boost::trim_copy_if(csv.units()[column], is_bracket), calendar, doubt);
-    if (std::ranges::count(kZones, plain_name(csv.headings()[column])) == 0) continue;
-    for (std::size_t row = 0; row < csv.rows(); ++row) check_zone(times[row], csv.values(row)[column], calendar, doubt);
-  }
+  for (std::size_t row = 0; row < csv.rows(); ++row) check_zones(times[row], zones[row], calendar, doubt);
 }
 
 /// A period such as 08:00-09:00 reads as a time and its zone, but no place has more than two zones.
@@ -189,6 +282,17 @@ bool are_periods(const std::vector<std::string>& times) {
     if (const auto dash = time.find('-', time.find(':')); dash != std::string::npos) ends.insert(time.substr(dash, 3));
   }
   return ends.size() > 2;
+}
+
+/// With only one or two different ends, periods show by how they follow each other.
+bool are_periods(const std::vector<Moment>& moments, const Calendar& calendar) {
+  const auto begin = [](Moment one) { return one.time + one.offset; };
+  const auto end = [&](Moment one) { return std::chrono::floor<std::chrono::days>(begin(one)) - one.offset; };
+  if (moments.size() == 2 && end(moments[0]) == begin(moments[1]) && end(moments[1]) > begin(moments[1])) return true;
+  const auto overlap = [&](Moment one, Moment next) { return end(one) > begin(next); };
+  return std::ranges::all_of(moments, &Moment::looks_like_period) &&
+         std::ranges::any_of(moments, [&](Moment one) { return calendar.may_be_period(one); }) &&
+         std::ranges::adjacent_find(moments, overlap) == moments.end();
 }
 
 /// Dates that are wrong, or were read wrongly, would leave the last line to hold for the whole run.
@@ -203,16 +307,19 @@ void check_last_date(Moment last, Moment start, const Doubt& doubt) {
 }
 
 std::vector<double> read_dates_s(const Csv& csv, std::string_view clock, Calendar& calendar, const Doubt& doubt) {
-  if (are_periods(written_times(csv, clock)))
-    doubt("the times seem to be periods, such as 08:00-09:00; write only when each begins, and all in one zone");
+  const std::string periods = std::string("the times seem to be periods, such as 08:00-09:00; keep to one zone, and ") +
+                              Calendar::kPeriodOrZone;
+  if (are_periods(written_times(csv, clock))) doubt(periods);
   const std::vector<Moment> moments = read_moments(csv, clock, calendar);
-  check_zones_beside(csv, clock, calendar, doubt);
+  const bool follow_as_periods = are_periods(moments, calendar);
+  check_zones_beside(csv, clock, moments.front(), calendar, doubt);
   const Moment start = calendar.start_by_default(moments.front());
   std::vector<double> times_s;
   for (const Moment moment : moments) {
     if (const auto mend = calendar.doubt_about_zone(moment)) doubt(csv.place(times_s.size(), clock) + " " + *mend);
     times_s.push_back(double((moment.time - start.time).count()));
   }
+  if (follow_as_periods) doubt(periods);
   check_last_date(moments.back(), start, doubt);
   return times_s;
 }

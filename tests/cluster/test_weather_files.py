@@ -180,6 +180,81 @@ def test_a_period_is_not_taken_for_a_time_and_its_zone(tmp_path):
     )
 
 
+@pytest.mark.parametrize(
+    "times", [[" 08:00-09:00"], [" 8:00-9:00", " 10:00-11:00"], ["T08:00-09:00", "T09:00-10:00"]], ids=str
+)
+def test_one_or_two_periods_of_whole_hours_are_not_taken_for_zones(tmp_path, times):
+    assert "seem to be periods" in refusal(tmp_path, table("time", [f"2024-08-01{time}" for time in times]))
+
+
+def test_early_times_with_a_western_zone_are_not_taken_for_periods(tmp_path):
+    hours = table("time", [f"2024-08-01 0{hour}:00-07:00" for hour in (4, 5, 6)])
+    assert fire(tmp_path, hours) == fire(tmp_path, PLAIN)
+    steady = fire(tmp_path, table("time", ["2024-08-01 06:00"]))
+    for time, more in [("T06:00", {}), (" 06:00:00", {}), (" 06:00", dict(start="2024-08-01T06:00-07:00"))]:
+        assert fire(tmp_path, table("time", [f"2024-08-01{time}-07:00"]), **more) == steady
+
+
+@pytest.mark.parametrize("more", [dict(time_zone="UTC"), dict(start="2024-08-01T09:00")], ids=str)
+@pytest.mark.parametrize(
+    "weather",
+    [
+        hourly("2024-08-01 {:02}:00,America/Los_Angeles", "time,zone"),
+        hourly("2024-08-01 {:02}:00,US/Pacific", "time,tz_name"),
+        hourly("2024-08-01 {:02}:00,CST", "time,Time zone"),
+        "# All times are Pacific Time\n" + PLAIN,
+    ],
+    ids=["zone", "another heading", "a name of several zones", "title"],
+)
+def test_a_zone_whose_offset_is_not_known_is_not_ignored(tmp_path, weather, more):
+    assert "its offset is not known" in refusal(tmp_path, weather, **more)
+
+
+def test_a_zone_that_cannot_change_the_times_is_no_reason_to_refuse(tmp_path):
+    right, pacific = fire(tmp_path, PLAIN), dict(time_zone="-07:00", start="2024-08-01T15:00Z")
+    assert fire(tmp_path, hourly("2024-08-01 {:02}:00,America/Los_Angeles", "time,tz")) == right
+    for weather in [
+        hourly("2024-08-01T{:02}:00-07:00,America/Los_Angeles", "time,tz"),
+        hourly("2024-08-01 {:02}:00,America/Los_Angeles,-07:00", "time,tz,utc_offset"),
+        hourly("2024-08-01 {:02}:00,CAZ548,local", "time,zone,tz"),
+        "# All times are Pacific Daylight Time\n" + PLAIN,
+    ]:
+        assert fire(tmp_path, weather, **pacific) == right
+
+
+def test_a_column_whose_zone_changes_is_not_ignored(tmp_path):
+    assert "stands apart" in refusal(tmp_path, table("time,tz", ["2024-03-10 01:00,PST", "2024-03-10 03:00,PDT"]))
+
+
+@pytest.mark.parametrize(
+    "weather",
+    [
+        table("hour", [0, 1 / 24, 2 / 24]),
+        table("hour", [0, 0.04, 0.08]),
+        table("hour", [0, 0.0069, 0.0139]),
+        table("hour", [0, 0.125, 0.25]),
+        table("valid,hour", [f"2024-08-01 {6 * n}:00,{n / 4}" for n in range(3)]),
+    ],
+    ids=["hourly", "rounded", "ten minutes", "three hours", "six hours, beside dates"],
+)
+def test_fractions_of_a_day_are_not_taken_for_hours(tmp_path, weather):
+    assert "fractions of a day" in refusal(tmp_path, weather)
+    assert fire(tmp_path, weather.replace("hour", "hours_since_start"))
+
+
+@pytest.mark.parametrize("hours", [[0, 0.25, 0.5], [0, 0.17, 0.33], [0, 0.0833, 0.1667], [0, 0.01, 0.02]], ids=str)
+def test_fractions_of_an_hour_are_read(tmp_path, hours):
+    assert fire(tmp_path, table("hour", hours)) == fire(tmp_path, table("hours_since_start", hours))
+
+
+def test_an_ignitions_period_is_not_taken_for_a_time_and_its_zone(tmp_path):
+    def lit(time):
+        return dict(start="2024-08-01T05:00-07:00", ignitions=[dict(x=10, y=50, time=f"2024-08-01 {time}")])
+
+    assert "may be a period" in refusal(tmp_path, CALM, **lit("05:00-08:00"))
+    assert fire(tmp_path, CALM, **lit("06:00-07:00")) == fire(tmp_path, CALM, **lit("05:00:00-08:00"))
+
+
 @pytest.mark.parametrize("form", ["2023-08-01 {}:00", "08.01.2024 {}:00"])
 def test_weather_that_ends_long_before_the_start_is_refused(tmp_path, form):
     start = "2024-08-01T08:00"
