@@ -18,6 +18,11 @@ def unit_of_trees(layer: Layer, values: Array, options: Options) -> str:
     if layer.vertical_unit and unit in ("m", "ft") and tallest > 60:
         layer.refuse(f'may have "{unit}" only from its vertical coordinate system; set canopy_height_unit')
     import_values.check_trees(values * METRES[unit or "dm"], unit or "dm", layer.refuse)
+    if not unit:
+        note(
+            f"{layer.path} names no unit for its trees, so they are taken to be in decimetres, and the tallest is "
+            f"{tallest * METRES['dm']:.1f} m; set canopy_height_unit if they are in feet or metres"
+        )
     return unit or "dm"
 
 

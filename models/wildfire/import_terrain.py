@@ -56,7 +56,12 @@ def rises_on_another_grid(layer: Layer, grid: Grid) -> Iterator[Array]:
 
 def read_elevation(layer: Layer, grid: Grid, fuel: Array, options: Options) -> tuple[Array, tuple[Array, Array]]:
     """The heights in metres, and the slope and the aspect that they make."""
-    metres = METRES[unit_of_heights(layer, options, "ELEVATION_UNIT_NAME") or "m"]
+    if not (unit := unit_of_heights(layer, options, "ELEVATION_UNIT_NAME")):
+        note(
+            f"{layer.path} names no unit for its elevations, so they are taken to be in metres; "
+            "set elevation_unit if they are in feet"
+        )
+    metres = METRES[unit or "m"]
     if metres < METRES["ft"]:
         # A hill passes 32,767 cm.
         layer.unbelievable = (-1000 / metres, 9000 / metres)

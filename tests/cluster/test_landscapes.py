@@ -237,3 +237,13 @@ def test_spread_rates_in_worcester_are_flammaps(land):
     along_ground_m = 30 / np.cos(np.radians(np.rint(np.degrees(np.arctan(slopes_pct / 100)))))
     chains_an_hour = along_ground_m / arrival_s * 3600 / 20.1168
     np.testing.assert_allclose(chains_an_hour[lane_of_cell], worcester("flammap/ROS_ch_hr")[surface], rtol=0.01)
+
+
+def test_the_import_names_each_unit_that_it_assumes(tmp_path):
+    land = Landscape(tmp_path)
+    layers = land.layers()
+    said = tickgrid("reference", land.scenario(layers, ticks=1)).stderr
+    assert "elevations, so they are taken to be in metres" in said
+    assert "trees, so they are taken to be in decimetres, and the tallest is 15.0 m" in said
+    told = tickgrid("reference", land.scenario(layers | dict(elevation_unit="m", canopy_height_unit="dm"), ticks=1))
+    assert told.returncode == 0 and "names no unit" not in told.stderr
