@@ -155,6 +155,17 @@ def check_collection(document: Table, features: list[Table]) -> None:
                 )
 
 
+def cut_off_of(feature: Table, lit_s: float | None) -> Table | None:
+    """When an exported fire had reached its landscape's edge: `time_s` in this run, a `time`, or neither if unknown."""
+    facts = {key: value for key, value in (feature.get("properties") or {}).items() if not is_empty(value)}
+    if facts.get("cut_off") != "yes":
+        return None
+    if lit_s is not None and facts.keys() >= {"time_s", "reached_edge_s"}:
+        earlier_s = number_of(facts["time_s"], "time_s") - number_of(facts["reached_edge_s"], "reached_edge_s")
+        return {"time_s": lit_s - earlier_s}
+    return {"time": time_of(facts["reached_edge_at"], None)} if "reached_edge_at" in facts else {}
+
+
 def load(path: str) -> Any:
     try:
         return json.loads(Path(path).read_bytes())
@@ -168,10 +179,14 @@ def load(path: str) -> Any:
 
 def read(
     path: str, time_s: float | None, place: Callable[[Points, str | None], Points], note: Callable[[str], None]
-) -> list[Table]:
-    """`time_s` replaces every feature's own time. `place` makes plots of points in the CRS that the file names."""
+) -> Table:
+    """The import's facts `ignitions` and, if any of them was cut off, `earlier_cut_offs`.
+
+    `time_s` replaces every feature's own time. `place` makes plots of points in the CRS that the file names.
+    """
     document, where = load(path), path
     ignitions: list[Table] = []
+    cut_offs: list[Table] = []
     empty = []
     try:
         crs = crs_of(document)
@@ -181,11 +196,14 @@ def read(
             if shapes := shapes_of(feature.get("geometry", feature), lambda points: place(points, crs)):
                 settings = settings_of(feature, time_s)
                 ignitions += [shape | settings for shape in shapes]
+                cut_off = cut_off_of(feature, None if "time" in settings else settings.get("time_s"))
+                if cut_off is not None and cut_off not in cut_offs:
+                    cut_offs.append(cut_off)
             else:
                 empty.append(number)
         where = path
         check_collection(document, ignitions)
-        if any((feature.get("properties") or {}).get("cut_off") == "yes" for feature in features):
+        if cut_offs:
             note(f"{path} is of a fire that the landscape's edge had cut off, so it lacks whatever burnt beyond that")
     except Refusal as refusal:
         raise Refusal(f"{where}: {refusal}")
@@ -195,4 +213,4 @@ def read(
     if empty:
         count = f"{len(empty)} of its {len(features)} features"
         note(f"{path} has no geometry in {count}, which light nothing; the first is number {empty[0]}")
-    return ignitions
+    return {"ignitions": ignitions} | ({"earlier_cut_offs": cut_offs} if cut_offs else {})

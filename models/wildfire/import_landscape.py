@@ -213,13 +213,13 @@ def contents(options):
     if "made_up_plots" in options:
         plots = int(options["made_up_plots"])
         grid = Grid(parse_crs("EPSG:3857", "landscape"), 0, 0, 30, plots, plots)
-        yield from (json.dumps({"ignitions": read_ignitions(options, grid)}).encode(), b"")
+        yield from (json.dumps(read_ignitions(options, grid)).encode(), b"")
         return
     grid, ground, elevation, margin = read_landscape_twice(options)
-    ignitions = read_ignitions(options, grid) if "ignitions" in options else []
-    warn_of_barren_ignitions(ignitions, ground["fuel"])
+    lit = read_ignitions(options, grid) if "ignitions" in options else {"ignitions": []}
+    warn_of_barren_ignitions(lit["ignitions"], ground["fuel"])
     overview_facts, overview = overview_of(ground, elevation)
-    facts = facts_of(grid) | overview_facts | {"ignitions": ignitions, "steepest": steepest_of(ground)}
+    facts = facts_of(grid) | overview_facts | lit | {"steepest": steepest_of(ground)}
     # The facts are part of a run's identity, which a landscape that is all mapped keeps from earlier releases.
     facts |= {} if ground["fuel"].all() else {"margin": margin}
     yield from (json.dumps(facts).encode(), overview)

@@ -78,6 +78,7 @@ class Export:
         self.outlined = next((layer for layer in model["layers"] if layer["outlined"]), None)
         self.outlined_blocks = set()
         self.edge = Edge(model["edge"]) if model.get("edge") and self.outlined and self.tick_s else None
+        self.earlier_cut_offs = model.get("earlier_cut_offs", [])
         self.checksums = {name: {} for name in self.fields}
 
     def moment_of(self, name):
@@ -97,13 +98,26 @@ class Export:
         by_now = self.drawn(reached_s) & (reached_s <= self.moment_of(self.outlined["field"])["time_s"])
         self.edge.look_at(rows["x"][by_now], rows["y"][by_now], reached_s[by_now].astype("f8"))
 
+    def seconds_until(self, moment: dict) -> float | None:
+        """None unless it has a `time_s`, or a `time` that can be compared with the start."""
+        with suppress(KeyError, TypeError, ValueError):
+            then, start = (datetime.fromisoformat(re.sub("Z$", "+00:00", at)) for at in (moment["time"], self.start))
+            return (then - start).total_seconds()
+        return moment.get("time_s")
+
     def edge_facts(self):
+        """A fire that goes on from one that was cut off is cut off too, since that one reached its edge."""
         if not self.edge:
             return {}
-        if self.edge.reached_s == math.inf:
+        reached_s = self.edge.reached_s
+        for earlier in self.earlier_cut_offs:
+            if (earlier_s := self.seconds_until(earlier)) is None:
+                return {"cut_off": "yes"} | ({"reached_edge_at": earlier["time"]} if "time" in earlier else {})
+            reached_s = min(reached_s, earlier_s)
+        if reached_s == math.inf:
             return {"cut_off": "no"}
-        facts = {"cut_off": "yes", "reached_edge_s": round(self.edge.reached_s, 3)}
-        return facts | ({"reached_edge_at": self.date_at(round(self.edge.reached_s))} if self.start else {})
+        facts = {"cut_off": "yes", "reached_edge_s": round(reached_s, 3)}
+        return facts | ({"reached_edge_at": self.date_at(round(reached_s))} if self.start else {})
 
     def create_raster(self, field, title):
         # GDAL has no signed bytes before version 3.7.
@@ -300,7 +314,12 @@ def main(tick, step):
     # Not every file system can sync a folder, and one that cannot has kept either the old files or the new.
     with suppress(OSError):
         sync(".")
-    if "reached_edge_s" in (facts := export.edge_facts()):
+    if export.earlier_cut_offs:
+        print(
+            "the perimeter is cut off: this run goes on from one that had reached the edge of its data; "
+            "run that one again on wider data"
+        )
+    elif "reached_edge_s" in (facts := export.edge_facts()):
         date = f" ({facts['reached_edge_at']})" if "reached_edge_at" in facts else ""
         print(
             f"the perimeter is cut off: it reached the edge of the data {facts['reached_edge_s']:.0f} s after the "

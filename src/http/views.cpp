@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/json/parse.hpp>
+
 #include "http/cells_format.hpp"
 #include "http/json.hpp"
 #include "os/build.hpp"
@@ -17,6 +19,17 @@ json::array array_of(const auto& elements, auto&& convert) {
 
 /// The Morton key of the tile's first cell.
 std::string key_text(TileKey key) { return fmt::format("{:016x}", key << grid::kCellBits); }
+
+/// The import's fact of that name. Facts can be large, and few have it.
+json::value earlier_cut_offs_of(const Scenario& scenario) {
+  constexpr std::string_view kName = "earlier_cut_offs";
+  const auto& imported = scenario.kernel->imported;
+  if (!imported || imported->facts().find(kName) == std::string_view::npos) return json::array();
+  json::error_code error;
+  const json::value facts = json::parse(imported->facts(), error);
+  const json::value* listed = facts.is_object() ? facts.get_object().if_contains(kName) : nullptr;
+  return listed != nullptr ? *listed : json::array();
+}
 
 json::array workers_of(const gateway::Overview& run) {
   std::map<protocol::WorkerId, protocol::WorkerTick> ticks;
@@ -255,6 +268,7 @@ std::string model_json(const Scenario& scenario, const Description& description,
                     {"backdrop", description.backdrop ? backdrop_of(*description.backdrop) : json::value()},
                     {"layers", array_of(description.layers, layer_of)},
                     {"edge", array_of(description.edge, box_of)},
+                    {"earlier_cut_offs", earlier_cut_offs_of(scenario)},
                     {"winds", array_of(description.winds, wind_of)},
                     {"inputs", json::array(description.inputs.begin(), description.inputs.end())}});
 }

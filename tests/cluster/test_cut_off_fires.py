@@ -46,6 +46,26 @@ def test_an_export_says_when_the_fire_first_reached_the_edge(tmp_path, beyond, c
     assert f"reached the edge of the data {first_s:.0f} s after the start" in said
 
 
+def test_a_fire_that_goes_on_from_one_that_was_cut_off_is_cut_off_since_then(up, tmp_path):
+    first = exported(tmp_path, "--scenario", scenario(tmp_path, np.full((130, 46), 102)))
+    first_s, first_at = reached_edge_s(first), first["fire"].GetMetadataItem("reached_edge_at")
+
+    def going_on(files, **more):
+        land = Landscape(tmp_path)
+        wider = {"fuel": land.write("wider.tif", np.full((130, 150), 102))}
+        return land.scenario(wider, ticks=5, ignitions=str(files["folder"] / "perimeter.geojson"), **more)
+
+    cluster = up(going_on(first, start="2024-08-01T12:13:20Z"), 2, tick_ms=0, stay=True)
+    cluster.await_state("finished")
+    live = exported(tmp_path, "--url", cluster.gateway.url)
+    cluster.stop()
+    for second in (live, exported(tmp_path, "--dir", cluster.run_dir)):
+        assert reached_edge_s(second) == pytest.approx(first_s - 800, abs=0.5)
+        assert second["fire"].GetMetadataItem("reached_edge_at") == first_at
+    undated = exported(tmp_path, "--scenario", going_on(live, ignitions_time_s=20))
+    assert reached_edge_s(undated) == pytest.approx(first_s - 800 - 100 + 20, abs=0.5)
+
+
 def test_a_fire_that_meets_only_water_unknown_fuel_and_a_small_gap_is_whole(tmp_path):
     fuel = np.full((130, 60), 102)
     fuel[:65, 46:], fuel[65:, 46:], fuel[:, 48:], fuel[65, 43] = 98, 256, -9999, -9999
