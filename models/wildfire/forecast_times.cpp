@@ -92,9 +92,9 @@ bool are_round_only_as_days(const std::vector<double>& numbers) {
                                [&](double one) { return std::abs(std::remainder(one, 1 / parts)) < rounding; });
   };
   const double rounding = are_whole(100, 1e-9) ? 0.00501 : are_whole(1000, 1e-9) ? 0.000501 : 0.0001;
-  // If the rounding is much of a part, any number would pass for whole.
+  // If the rounding is much of a part, any number would pass for whole. So might one number by chance.
   const auto divide_a_day = [&](double parts) { return parts * rounding < 0.15 && are_whole(parts, rounding); };
-  return !are_whole(60, rounding) && std::ranges::any_of(std::array{24.0, 24.0 * 12}, divide_a_day);
+  return !are_whole(60, rounding) && (divide_a_day(24) || (numbers.size() > 2 && divide_a_day(24 * 12)));
 }
 
 /// Whether a column of dates and times moves on by so many days from the first row to the last.

@@ -242,7 +242,9 @@ def test_fractions_of_a_day_are_not_taken_for_hours(tmp_path, weather):
     assert fire(tmp_path, weather.replace("hour", "hours_since_start"))
 
 
-@pytest.mark.parametrize("hours", [[0, 0.25, 0.5], [0, 0.17, 0.33], [0, 0.0833, 0.1667], [0, 0.01, 0.02]], ids=str)
+@pytest.mark.parametrize(
+    "hours", [[0, 0.25, 0.5], [0, 0.17, 0.33], [0, 0.0833, 0.1667], [0, 0.01, 0.02], [0, 0.003]], ids=str
+)
 def test_fractions_of_an_hour_are_read(tmp_path, hours):
     assert fire(tmp_path, table("hour", hours)) == fire(tmp_path, table("hours_since_start", hours))
 
