@@ -534,3 +534,18 @@ This reader is a model that wrote none of them. It read the diffs from 014adf29 
 | `many_stores_test.cpp` hears a leaving store for 3 s. | Sound, since a store counts as leaving after 2 s. The assertions are the same. It no longer says anything of those 2 s. |
 | The planted bug `survivor-stays-on-its-side` must be caught by `healthy`, among seeds with two replicas. | Sound: the seed must still pass without the bug. It no longer shows that the mixed sweep finds it within as many seeds. |
 | The fault trials' folders are on a tmpfs. | No limit changed, but it is **an easier setting**: their syncs cost nothing, so only the trials that slow a disk on purpose meet a slow one. |
+
+## A second reader, on the changes that came with snapshots
+
+This reader is a model that wrote none of them. It read d73cd28d, e311c5c2 and 0fb0de7a, and ran none of these tests for its verdicts.
+
+| change | verdict |
+| --- | --- |
+| The tests of an export's pause are gone: `test_ended_export.py`, `test_killed_export.py`, two of `test_brief_outages.py` and one of `test_commands.py`. | Sound for the pause, which no longer exists. The new test polls the intent during a large export, of a running run and of a paused one, so it also covers the operator's pause. A holder's pause keeps a test of its own. **Narrower in two ways**: nothing replaces the check that Ctrl-C ends an export whose gateway is stuck, or the large export with only the read token, which now has code of its own. |
+| `test_fault_salvage.py` allows a missing chunk after `restore_most_disks`. | The first form was never committed, so only its author's account could be checked. By that it was wrong: a chunk is on two or three of four stores, so the one new disk need not have it, and three old disks of four are beyond the promise. The replacement is as strict as can be demanded. The exception is for that loss alone, the command must name the chunk, and the inputs, the saved tick and every digest are still checked. **It does not show that the named path is one that a store would have**, so a misspelt name would pass for a missing chunk. Chance decides whether `--tick` is tried at all. |
+| `recording` is split, so that a trial can use `clients_of` alone. | As strict for the existing trials: the same clients, and the same judge. The salvage trials do not call that judge, so **their windows and the order of their answers are not checked**. |
+| `test_http.py` asks for `/readyz` first, and expects 404 of `/chunk`. | As strict for the old routes. The order is sound, since the walk itself disturbs the run. A chunk that exists is fetched only in `test_snapshots.py`, so its answer is not held against the OpenAPI document. |
+| `test_slurm.py` expects a preempted job to take other nodes. | Sound, since that is the new behaviour. The bound on the tick is the same, and the wait for its own nodes is still tried, without a final snapshot. `verify` now reads only the last run's disks, and the digest is still the reference's. |
+| The stand-ins of `test_slurm_disk.py` follow the script's new arguments. | As strict. No assertion changed. |
+| `leader-stays` counts from a run's first tick, and an answer from before that tick has no epoch to check. | The same for a run from tick 0. A branch is excused only until its own first tick, as a new run is, and the cells of such an answer are still compared. |
+| `saved` covers the kept checkpoints, and `test_salvage.py` also runs with two replicas. | Stricter. |
