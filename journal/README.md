@@ -78,7 +78,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 
 ## Bugs
 
-Each file says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The README lists [those that are still open](../README.md#known-issues).
+Each file says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. [The known issues](../docs/known-issues.md) are those that are still open.
 
 **Lost data**
 

@@ -1,4 +1,4 @@
-"""Each test here shows a bug that is still open, and is marked as expected to fail. The README describes them.
+"""Each test here shows a bug that is still open, and is marked as expected to fail. See docs/known-issues.md.
 
 The marks are not strict, because many of the bugs depend on timing. Once a bug is fixed, move its test to the others.
 """
