@@ -72,3 +72,9 @@ should tune them, and since whatever else only a large cluster does can then joi
 **The first version had eight late gaps in 260 ticks, where direct frames had none.** A stalled path was no longer hidden. A relay had to be a neighbour of both ends,
 and two members of a group may have no neighbour in common. Where there was one, it no longer sent to the target itself, so it could not notice that the
 target had stopped, and the simulator showed a frozen machine getting 160 needless copies. Relays are now members of the target's group, which fixed both.
+
+## Copies for a frozen forwarder
+
+A relay drops a copy if its own link to the target is stalled. With forwarding it may have sent the target nothing lately, so its link looks clear. In the simulator one sender
+tried eight relays in a second, and a frozen machine got 15 needless frames. A sender now tries three, and more only once the path counts as cut: 5 frames.
+The price is that a stall which takes in all three relays is not hidden for its first 2 s. That has not been measured on real machines. [The router](router.md) probes instead.

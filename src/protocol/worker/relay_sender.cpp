@@ -51,6 +51,9 @@ bool RelaySender::send_copies(Instant now, const PeerLink& link, u64 bytes) {
   if (copies.empty()) return false;
   const bool is_cut = now >= first_copy_at_ + kPathCutAfter || now < attempts.cut_until;
   if (!is_cut && link.second == Lane::tick && frames_.has_second_source(link.first)) return false;
+  // With forwarding, a relay may have sent the peer nothing lately, and then cannot tell that the peer has stopped.
+  const bool relays_are_blind = link.second == Lane::tick && !neighbours_.forwarding.group.empty();
+  if (!is_cut && relays_are_blind && attempts.count >= kAttemptsPerDoubling) return false;
   if (is_cut) attempts.cut_until = now + kPathStaysCutFor;
   const std::vector<const Member*> relays = relays_for(link, is_cut);
   const u64 turn = hash_pair(raw(context_.id()), hash_text(link.first)) + attempts.count++;
