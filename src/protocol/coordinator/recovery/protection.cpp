@@ -12,8 +12,8 @@ namespace {
 /// A stall inflates the forecast and delays heartbeats, and a spare that joined alone meanwhile would be unprotected.
 /// See journal/bug-pairs-given-up-in-a-stall.md for this and the next two.
 constexpr Duration kLongestDoubt = 10s;
-/// About half a minute. Other programs may soon give the processors back, but split pairs stay so for over a minute.
-constexpr u32 kStarvedWindowsToGiveUp = 40;
+/// Other programs may soon give the processors back, but split pairs stay so for over a minute.
+constexpr Duration kLongestStarvation = 30s;
 /// A worker that has just been drained needs a moment before it can join again.
 constexpr Duration kLongestWaitForPair = 5s;
 
@@ -67,10 +67,10 @@ Roster Protection::free_workers(const Layout& layout) const {
 }
 
 void Protection::observe(Instant now, const ClusterHealth& health) {
-  if (!health.too_small && windows_behind_ > 0) --windows_behind_;
+  const Duration passed = now - std::exchange(observed_at_, now).value_or(now);
+  time_behind_ = std::clamp(time_behind_ + (health.too_small ? passed : -passed), Duration{}, kLongestStarvation);
   if (context_.options.replicas == 1 || !health.too_small) return;
-  windows_behind_ = std::min(windows_behind_ + 1, kStarvedWindowsToGiveUp);
-  if (wants_pairs_ && health.is_starved && windows_behind_ < kStarvedWindowsToGiveUp) return;
+  if (wants_pairs_ && health.is_starved && time_behind_ < kLongestStarvation) return;
   next_attempt_ = now + kRetryPairsAfter;
   const std::size_t workers = context_.schedule().newest().roster->size();
   const double excess = 1 - double(health.threads) / health.threads_needed;

@@ -56,8 +56,9 @@ class Protection {
   Instant next_attempt_ = Instant::min();
   /// Since when pairs that are still wanted have seemed not to fit. Meanwhile no shard is drained for their sake.
   std::optional<Instant> in_doubt_since_;
-  /// It rises with each window in which the cluster is too small, and falls with any other.
-  u32 windows_behind_ = 0;
+  /// It rises while the cluster is too small, and falls while it is not.
+  Duration time_behind_{};
+  std::optional<Instant> observed_at_;
   /// Since when two free workers could have made a pair, and whether they may still be about to join.
   std::optional<Instant> free_pair_since_;
   bool awaits_pair_ = false;
