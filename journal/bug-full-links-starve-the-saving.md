@@ -25,3 +25,25 @@ it saved 18 checkpoints, at most 41 s apart. The saved tick was up to 65 s old, 
 
 **Cost.** On full links the run falls far behind, since the checkpoints' bytes are now really sent, one checkpoint after another. That run took 486 s where its pace
 allows 87, with gaps of up to 3 s. A longer `--checkpoint-every` leaves more of the links to the ticks. A report is a few bytes longer.
+
+## The order waits while ticks are slow
+
+`FullLinks.DoNotStarveTheSaving` failed again after replicas were merged. It caps the links at 8 s, and wants a tick beyond 90 saved by 68 s. Only one save fits
+into that time, so what counts is its tick, which is the last one sealed when it is ordered. Commit 897f3e2 always sealed five ticks ahead. The lookahead now shrinks
+to four while ticks are slow, and the checkpoint was of tick 90.
+
+The save took 37 s: 1 s to reach the tick, **7.5 s in which no byte was sent**, and 29 s of uploads. The manifest followed the last part within 15 ms.
+Nothing was sent because late ticks leave no time between them, and the parts were not overdue yet.
+
+| option | tick saved | at, in simulated time | verdict |
+| --- | --- | --- | --- |
+| no change | 90 | 47.4 s | fails; the next save, of tick 129, is at 85.9 s |
+| a lookahead of at least five ticks, as in 897f3e2 | 91 | 47.9 s | passes by one tick |
+| at least seven ticks | 93 | 48.4 s | delays moves and inputs by three slow ticks |
+| only the copies that a quorum needs press on the links | 90 | 45.9 s | fails; the next save is at 87.6 s |
+| **the order waits for those 7.5 s, and has no spread** | 114 | 48.1 s | chosen |
+
+The order waits while ticks take over one and a half periods. An urgent one does not wait, nor does a leader's first, or leaders that keep changing would never save.
+
+**Cost.** The uploads are no faster, and saves are rarer while ticks are slow: the next one above is of tick 135, at 93.5 s. Orders are then at least 12.5 s apart
+by default. If the ticks recover during the wait, the order has its usual spread, so that save is up to 7.5 s later.

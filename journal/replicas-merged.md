@@ -10,7 +10,7 @@ and what that found. All times are simulated.
 | seed 77 of `--spot-stores`: a save named tick 50 after the client had seen 57 | The gateway that had published tick 57 had restarted, and the run had rolled back before the tick was recorded. So no process remembered it. | After a rollback, and when it hears a new gateway, the leader takes every sealed tick for published. The next save can wait one lookahead longer. Transcript 232 fails without the second half. |
 | `FarTooSlowLink.IsDroppedIfItHoldsUpALoad` | One side ordered no checkpoint during a first replay. The other looks for a slow link only while a checkpoint is under way. | A replay puts the saving at most 5 s in arrears. |
 | `FarTooSlowLink.IsDroppedIfItTakesLongOverEachPartOfALoad` | The same, and two more. A leader that took over just before the rollback owed no save, and the 14 s for which the worker waited for its load order were not counted. | Both now count. With the first change alone the machine was dropped 59 s after its link was capped, and with all three after 42 s. The last two were not timed apart. |
-| `FullLinks.DoNotStarveTheSaving` | It wants a tick beyond 90 saved within 60 s, and one save takes 38 s on its links. The checkpoint was of tick 90, since the lookahead now shrinks while ticks are slow. | None of its own. With the quorum first, the checkpoint is of tick 91, and still takes 38 s. **So it passes by one tick.** |
+| `FullLinks.DoNotStarveTheSaving` | It wants a tick beyond 90 saved within 60 s, and one save takes 38 s on its links. The checkpoint was of tick 90, since the lookahead now shrinks while ticks are slow. | [The order waits while ticks are slow](bug-full-links-starve-the-saving.md#the-order-waits-while-ticks-are-slow), and the checkpoint is of tick 114. |
 | seeds 412315 and 413139 with two replicas: the alarm "a tile has two owners" | One replica had loaded a resting tick whose copies were failing, and saved it again. Its partner was still loading, and took the chunks of both checkpoints. | A worker that is told of a later checkpoint discards what it has loaded. Transcript 233 fails without that. |
 | two tests of `ManyStores` | Their fixture knew neither that stores keep the manifests, nor that a store counts as leaving only after 2 s. With that mended, one showed a real fault: a store that the spread list named twice began a needless third copyset. | Dealing ends when every store has been used. |
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/transfer/overdue.hpp"
 #include "protocol/worker/packed_chunk.hpp"
 
 namespace tickgrid::protocol {
@@ -9,9 +10,6 @@ namespace {
 
 /// Less than this crowds nobody, and leaves sooner in proportion.
 constexpr u64 kLeastSpreadBytes = 32 * MiB;
-/// In a paced run, a part is overdue once it has taken twice the time over which it was to be spread, or this much
-/// more.
-constexpr Duration kLongestGrace = 7500ms;
 constexpr u64 kOverdueWindowBytes = 512 * KiB;
 /// A machine that is still evicted after this long has nowhere to hand its tiles to.
 constexpr Duration kLongestHandOver = 40s;
@@ -53,7 +51,7 @@ void CheckpointWriter::begin_if_ordered(Instant now, grid::Shard& shard, Tick ti
   copyset_ = order.copyset_of(context_.options.self);
   spread_ = order.spread;
   spread_until_ = now + spread_;
-  deadline_ = now + spread_ + (context_.paced ? std::min(spread_, kLongestGrace) : 0s);
+  deadline_ = now + (context_.paced ? overdue_after(spread_) : spread_);
   pack_more();
 }
 

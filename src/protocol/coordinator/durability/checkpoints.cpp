@@ -5,6 +5,7 @@
 #include "base/hash.hpp"
 #include "protocol/coordinator/durability/copysets.hpp"
 #include "protocol/coordinator/durability/retention.hpp"
+#include "protocol/transfer/overdue.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -392,20 +393,24 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
   // save on its way, since faults that recur must not keep the run from ever saving. So does a replay that outlasts
   // its delay: only while a checkpoint is under way does PathWaits look for the machine that holds it up.
   const bool spares_replay = context_.metadata().failures.count == 1 && now - kLongestDelayForReplay < next_owed_at();
-  const bool is_time =
-      (every > Duration{} && now >= due_at_) || is_due_to_be_kept(context_.options, context_.metadata(), tick);
+  // After a failure the saved tick is already older than it should be.
+  const bool is_urgent = awaited || failures_ > 0 || is_in_arrears;
+  // Slow ticks leave no time between them, so a snapshot would only age until it is overdue. The order waits instead,
+  // and a later tick is saved just as soon. A leader's first does not, or leaders that keep changing would never save.
+  const bool waits = !is_urgent && owed_at_ != kNever && publisher_.is_far_slower_than(context_.options.period);
+  const Instant turn_at = waits ? std::max(due_at_, progressed_at_) + overdue_after(spread_of(every)) : due_at_;
+  const bool has_turn = every > Duration{} && now >= turn_at;
+  const bool is_time = has_turn || is_due_to_be_kept(context_.options, context_.metadata(), tick);
   const bool due = awaited || (is_time && !spares_replay);
   if (!due || current_ || find_change<Manifest>(entry.metadata) != nullptr) return;
   if (tick <= saved) owed_at_ = kNever;
   // The saved tick is saved again if it has lost its copies, and the writers still hold it.
   if (tick < saved || (tick == saved && !context_.saved_is_in_danger())) return;
 
-  // After a failure the saved tick is already older than it should be.
-  const bool is_urgent = awaited || failures_ > 0 || is_in_arrears;
   CheckpointOrder order{.id = successor(context_.state().position().index),
                         .tick = tick,
                         .copysets = choose_copysets(context_, failures_),
-                        .spread = is_urgent ? Duration{} : spread_of(every)};
+                        .spread = is_urgent || (waits && has_turn) ? Duration{} : spread_of(every)};
   for (const ReplicaSet& shard : *next.shards) order.writers.push_back(choose_writer(shard, order));
   std::ranges::sort(order.writers);
   if (tick == saved && !std::ranges::all_of(order.writers, [&](WorkerId writer) { return holds(writer, tick); }))

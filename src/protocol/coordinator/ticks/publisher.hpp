@@ -37,6 +37,7 @@ class Publisher {
   bool awaits(WorkerId worker) const;
   /// The recent time from one tick to the next.
   Duration interval() const { return interval_; }
+  bool is_far_slower_than(Duration period) const { return period > Duration{} && interval_ > period * 3 / 2; }
 
   /// When ticks are due. A new leader learns this from the workers.
   const TickClock& clock() const { return clock_; }

@@ -118,7 +118,7 @@ Tick Sealer::lookahead_ticks() const {
   // While ticks are very slow, fewer sealed ticks are enough to outlast a takeover, and the moves that would speed them
   // up then take effect sooner.
   const Duration tick =
-      publisher_.interval() > context_.options.period * 3 / 2 ? publisher_.interval() : context_.options.period;
+      publisher_.is_far_slower_than(context_.options.period) ? publisher_.interval() : context_.options.period;
   // A replay is unpaced, but its longer lookahead must not reach into the new ticks, where it would delay inputs.
   return std::max(ticks_covering(lookahead, tick), std::min(unpaced, publisher_.ticks_to_replay()));
 }
