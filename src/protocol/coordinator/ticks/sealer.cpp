@@ -14,6 +14,8 @@ namespace {
 /// sooner.
 constexpr Duration kUnpacedLookahead = 80ms;
 constexpr Tick kLeastLookaheadTicks = 4;
+/// Slow ticks shorten a paced run's lookahead no further (journal/bug-full-links-starve-the-saving.md).
+constexpr Tick kLeastShortenedLookaheadTicks = 5;
 constexpr Tick kMostLookaheadTicks = 64;
 
 constexpr Duration kSampleEvery = 40ms;
@@ -119,8 +121,9 @@ Tick Sealer::lookahead_ticks() const {
   // up then take effect sooner.
   const Duration tick =
       publisher_.interval() > context_.options.period * 3 / 2 ? publisher_.interval() : context_.options.period;
+  const Tick least = std::min(kLeastShortenedLookaheadTicks, ticks_covering(lookahead, context_.options.period));
   // A replay is unpaced, but its longer lookahead must not reach into the new ticks, where it would delay inputs.
-  return std::max(ticks_covering(lookahead, tick), std::min(unpaced, publisher_.ticks_to_replay()));
+  return std::max({least, ticks_covering(lookahead, tick), std::min(unpaced, publisher_.ticks_to_replay())});
 }
 
 Tick Sealer::sample_every() const {
