@@ -51,9 +51,12 @@ def test_the_status_names_whom_the_cluster_lacks_and_browsers_get_the_public_cer
 
     absent = machine_name(2)
     cluster.kill(2)
-    cluster.await_status("the loss", lambda now: now["missing_etcd_members"] and now["stores"][2]["state"] == "silent")
+    member = f"{absent}:{BASE_PORT + 4}"
+    cluster.await_status(
+        "the loss", lambda now: member in now["missing_etcd_members"] and now["stores"][2]["state"] == "silent"
+    )
     printed = cluster.order("status")
-    assert f"2 on {absent} is silent" in printed and f"{absent}:{BASE_PORT + 4} is missing" in printed
+    assert f"2 on {absent} is silent" in printed and f"{member} is missing" in printed
 
     cluster.crash()
     cluster.start(0, 1)
