@@ -67,7 +67,7 @@ def parse(words):
     for action, subject in {"kill": "ROLE", "scale": "WORKERS", "drain": "WORKER"}.items():
         add(f"--{action}", dest="events", action="append", default=[], type=event(action), metavar=f"{subject}@TICK")
     add("--fault", dest="faults", action="append", default=[], type=fault, metavar="KIND:VICTIM@TICK[+SECONDS]")
-    add("--timeout", type=float, default=120, metavar="SECONDS", help="give up after this long without a tick")
+    add("--patience", type=float, default=120, metavar="SECONDS", help="give up after this long without a tick")
     add("--scratch", metavar="FOLDER", help="where the run's temporary folder goes")
     add("--out", metavar="FILE", help="write the figures and every tick's record as JSON")
     options, options.for_up = parser.parse_known_args(words)
@@ -124,7 +124,7 @@ def observe(options):
     with ExitStack() as stack:
         cluster = open_cluster(options, stack)
         stack.callback(cluster.stop)
-        cluster.gateway.timeout_s = options.timeout
+        cluster.gateway.timeout_s = options.patience
         site = stack.enter_context(closing(LocalSite(cluster)))
         gateways = all_gateways(cluster)
         if options.forecasters:
