@@ -289,6 +289,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A store on a slow link was over a minute late with its copy of the saved tick](bug-slow-repair-on-a-slow-link.md)
 - [Spares that joined for a moment's load never left](bug-spares-stay-in-use.md)
 - [A stall on the links was taken for work, and called in every spare](bug-stalls-call-in-spares.md)
+- [The trial of bad memory flipped bits in the heap](bug-bits-flipped-in-the-heap.md)
 - [Pairs were given up in a passing stall](bug-pairs-given-up-in-a-stall.md)
 - [`up --json` waited for ever for a reader that had stalled](bug-stalled-reader.md)
 - [A terminal that took no output stopped the supervisor](bug-stalled-terminal.md)
