@@ -17,6 +17,8 @@ class AllLinksFull : public testing::Test {
     }
     run_->watch_sends([this](const Process&, const Send& send) {
       if (const auto* update = std::get_if<LogUpdate>(&send.message)) status = update->status;
+      if (!age_at_first_warning && status.reason.text.ends_with("saving is far behind the ticks"))
+        age_at_first_warning = saved_tick_age();
       if (const auto* tick = std::get_if<Published>(&send.message)) {
         all_cells = tick->record.summary.cells;
         most_cells = std::ranges::max(tick->workers, {}, &WorkerTick::cells).cells;
@@ -30,6 +32,7 @@ class AllLinksFull : public testing::Test {
   }
 
   Status status;
+  std::optional<Duration> age_at_first_warning;  ///< when the leader sent it
   u64 all_cells = 0;
   u64 most_cells = 0;  ///< of any worker
 
@@ -43,15 +46,12 @@ TEST_F(AllLinksFull, ARunThatIsBehindAndKeepsMovingTilesGoesOnSavingAndSaysWhenT
   WatchedRun& run = start(plan, 2.5e6);
   run.run_ticks(1);
   Duration saved_at = run.now();
-  std::optional<Duration> age_at_first_warning;
   while (run.now() < 75s) {
     const Tick saved_tick = run.ticks.back().saved_tick;
     run.run_ticks(1);
     if (run.ticks.back().saved_tick > saved_tick) saved_at = run.now();
     ASSERT_LT(in_ms(run.now() - saved_at), 40'000) << "the saved tick stands still";
     ASSERT_THAT(status.slow_machines, testing::IsEmpty());
-    if (!age_at_first_warning && status.reason.text.ends_with("saving is far behind the ticks"))
-      age_at_first_warning = saved_tick_age();
   }
   EXPECT_NEAR(in_ms(age_at_first_warning.value_or(0s)), 30'000, 2000);
   EXPECT_GT(in_ms(run.ticks.back().lag), 1000) << "the links have room to spare";
