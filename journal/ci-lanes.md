@@ -15,17 +15,25 @@ cluster test 0.7.
   ctest but the tests labelled `real_time`. A test's thread takes the core from them as soon as it wakes.
 - **All stages stay in one session.** With autogroups, Linux first shares the processors among sessions, so an idle compiler in
   another session would get as much as all the tests together.
-- **All runs of pytest share one set of slots**, three for four cores. A sanitized test takes two. So the load is the same whichever
+- **All runs of pytest share one set of slots**, two for three cores. A sanitized test takes two. So the load is the same whichever
   stages are running, and the last tests of one stage leave no slot empty.
 - **The fault tests' folders are on a tmpfs.** With over twenty clusters on one disk, a sync took 0.1 to 0.5 s. These tests never
   cut the power, so they could not tell a disk from memory. The cluster tests stay on the disk.
 - **A test that passes has its folder emptied at once.** Otherwise one run of pytest left 22 GB.
 - **Fault tests are dealt out one by one.** Cluster tests are still dealt in batches, since neighbours share a cached reference run.
-  They are mostly short, so they come last.
 - **Fuzzers run at normal priority.** They run for a fixed time, and would otherwise try fewer inputs.
 
 Separate cores for the two kinds of work were not tried. The tests' cores would be idle for much of the time, and the largest
 golden test is skipped with fewer than 16.
+
+## What it takes
+
+With every fault case and 24 slots, the real processes alone filled the machine, and the 500 cases outside `restless` were on course for 35 minutes.
+So CI runs 400 of the 700: every case that it ran before, the new ones in `restless`, and a sample in `replicas` and `indirect`. The parts of `make test` run side by side.
+
+On 32 cores, with a warm cache for the release build alone and a few cores of other work, the cluster tests then ended after 17 minutes, `restless` after 19, and the other
+fault tests after 25. The idle lane got little until then: asan's build ended after 19 minutes, and tsan's after 26. **So the target of 25 minutes is missed from a cold cache.**
+The fault tests' processor time is what is left to cut; in one sample etcd took over a quarter of it.
 
 ## What did not make compiling cheaper
 
