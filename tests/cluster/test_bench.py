@@ -10,7 +10,7 @@ from harness.golden import golden_file
 
 def measure(folder, *options):
     out = folder / "figures.json"
-    command = [sys.executable, ROOT / "bench/measure.py", TINY, "--out", out, "--timeout", TIMEOUT_S, *options]
+    command = [sys.executable, ROOT / "bench/measure.py", TINY, "--out", out, "--patience", TIMEOUT_S, *options]
     status = subprocess.run([str(word) for word in command]).returncode
     return status, json.loads(out.read_text())["figures"]
 

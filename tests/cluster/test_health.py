@@ -10,6 +10,7 @@ from harness.local import frozen
 from hotspot import steady_fire
 from machines import BASE_PORT, machine_name
 from snapshots import ENDLESS
+from test_etcd_votes import await_seated
 
 
 def test_a_gateway_is_ready_only_while_it_can_answer(up, tmp_path):
@@ -50,10 +51,11 @@ def test_the_status_names_whom_the_cluster_lacks_and_browsers_get_the_public_cer
         ssl.create_default_context(cafile=public).wrap_socket(plain, server_hostname="fire.example.org").close()
 
     absent = machine_name(2)
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
     cluster.kill(2)
     member = f"{absent}:{BASE_PORT + 4}"
     cluster.await_status(
-        "the loss", lambda now: member in now["missing_etcd_members"] and now["stores"][2]["state"] == "silent"
+        "the loss", lambda now: now["missing_etcd_members"] == [member] and now["stores"][2]["state"] == "silent"
     )
     printed = cluster.order("status")
     assert f"2 on {absent} is silent" in printed and f"{member} is missing" in printed
