@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kLongestDoubt = 10s;
 /// Other programs may soon give the processors back, but split pairs stay so for over a minute.
 constexpr Duration kLongestStarvation = 30s;
+/// A longer time between two observations is a pause or a halt, which says nothing of the processors.
+constexpr Duration kLongestWindow = 5s;
 /// A worker that has just been drained needs a moment before it can join again.
 constexpr Duration kLongestWaitForPair = 5s;
 
@@ -67,7 +69,7 @@ Roster Protection::free_workers(const Layout& layout) const {
 }
 
 void Protection::observe(Instant now, const ClusterHealth& health) {
-  const Duration passed = now - std::exchange(observed_at_, now).value_or(now);
+  const Duration passed = std::min<Duration>(now - std::exchange(observed_at_, now).value_or(now), kLongestWindow);
   time_behind_ = std::clamp(time_behind_ + (health.too_small ? passed : -passed), Duration{}, kLongestStarvation);
   if (context_.options.replicas == 1 || !health.too_small) return;
   if (wants_pairs_ && health.is_starved && time_behind_ < kLongestStarvation) return;
