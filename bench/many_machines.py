@@ -14,6 +14,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
@@ -97,6 +98,31 @@ def sockets_of(pid: int) -> int:
         with suppress(FileNotFoundError):
             count += os.readlink(descriptor).startswith("socket:")
     return count
+
+
+def linked_machines(cluster: LoopbackCluster) -> dict[str, set[str]]:
+    """For each machine, the others with which any of its processes has a connection, in either direction."""
+    owners = {}
+    for machine, pids in cluster.pids().items():
+        for descriptor in (each for pid in pids for each in Path(f"/proc/{pid}/fd").iterdir()):
+            with suppress(FileNotFoundError):
+                owners[os.readlink(descriptor)] = machine
+    # Every connection on loopback comes from 127.0.0.1, so its ends are told by who has them open.
+    rows = [line.split() for line in Path("/proc/thread-self/net/tcp").read_text().splitlines()[1:]]
+    ends = {(row[1], row[2]): owners.get(f"socket:[{row[9]}]") for row in rows}
+    linked = defaultdict(set)
+    for (local, remote), name in ends.items():
+        if name and (other := ends.get((remote, local))) and other != name:
+            linked[name].add(other)
+    return linked
+
+
+def count_links(cluster: LoopbackCluster) -> None:
+    linked = linked_machines(cluster)
+    heads = [len(linked.pop(name, ())) for name in cluster.heads]
+    counts = sorted(map(len, linked.values()))
+    middle, most = counts[len(counts) // 2], counts[-1]
+    print(f"a worker's machine has links to {middle} others, or {most} at most; the heads to {heads}", flush=True)
 
 
 def counters_of(process: Document) -> dict[str, float]:
@@ -187,8 +213,10 @@ def exercise(cluster: LoopbackCluster, options: argparse.Namespace) -> list[Docu
     stages.wait_for("a checkpoint", lambda record: (record["saved_tick"] or 0) > tick)
     time.sleep(options.settle)
     measure(cluster, stages, options.measure)
+    count_links(cluster)
     lose_the_leader(cluster, stages)
     lose_a_shard(cluster, stages)
+    count_links(cluster)
     return list(stages.records)
 
 

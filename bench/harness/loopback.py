@@ -35,7 +35,8 @@ class LoopbackCluster:
         self._folder = Path(folder)
         self._names = [f"127.1.{number // 250}.{1 + number % 250}" for number in range(HEADS + machines)]
         self._nodes: dict[str, subprocess.Popen[bytes]] = {}
-        heads = ",".join(self._names[:HEADS])
+        self.heads = self._names[:HEADS]
+        heads = ",".join(self.heads)
         layout = ["--machines", ",".join(self._names), "--no-workers", heads, "--no-store", heads]
         command = [program, "init", scenario, "--dir", self._folder / "cluster", *layout, *options]
         subprocess.run([str(word) for word in command], check=True, stdout=subprocess.DEVNULL)
@@ -70,6 +71,13 @@ class LoopbackCluster:
 
     def processes(self, role: str) -> list[Document]:
         return [process for name in self._nodes for process in listed_processes(self._folder / name, role)]
+
+    def pids(self) -> dict[str, list[int]]:
+        """Of each machine's node and roles."""
+        return {
+            name: [node.pid, *(process["pid"] for process in listed_processes(self._folder / name))]
+            for name, node in self._nodes.items()
+        }
 
     def destroy(self, names: list[str]) -> None:
         """Kills the machines' processes. All are frozen first, so that none reacts to the loss of the others."""

@@ -65,12 +65,12 @@ class Node {
       if (signals_.wait(500ms)) return 0;
     }
     while (!signals_.wait(kPollEvery)) {
-      const bool answered = poll_status();
+      const bool answered = roles_.may_poll_gateways() && poll_status();
       // Its roles' questions also carry its refusal to let a new run begin.
       const bool goes_on = answered && status_.leader && status_.intent != "stop";
       cluster::excuse_from_asking(roles_.data().ending(), goes_on && (status_.generation > 0 || !remembered_run_));
       const protocol::Ending ending = ending_by(answered);
-      if (status_.generation > 0 || ending.saved_tick != kNoTick) note_that_run_has_begun();
+      if (status_.generation > 0 || ending.has_begun || ending.saved_tick != kNoTick) note_that_run_has_begun();
       if (!ends_this_launch(ending)) {
         if (status_.goes_on()) snapshots_.note_that_run_goes_on();
         if (ending.kind == protocol::Ending::Kind::finished && !leave_snapshot(ending.saved_tick)) return exit_status();
@@ -139,7 +139,7 @@ class Node {
     say_it_stops(ending.saved_tick);
     const bool may_stay =
         leave_snapshot(ending.saved_tick) && !signals_.wait(kLinger) && ending.kind == protocol::Ending::Kind::stopped;
-    const bool is_led = may_stay && poll_status() && status_.leader;
+    const bool is_led = may_stay && roles_.may_poll_gateways() && poll_status() && status_.leader;
     if (is_led ? status_.intent != "stop" : may_stay && cluster::is_lifted(roles_.data().ending(), ending.stop)) {
       display_.notify("the run has been resumed, so this machine goes on");
       return false;

@@ -31,6 +31,8 @@ void add_role(CLI::App& command, cluster::RoleArguments& role) {
   command.add_option("--ending-file", role.ending_file, "Say in this file when the leader finds the run over");
   command.add_option("--begun-mark", role.begun_marks, "If this file is there, begin no new run on an empty etcd")
       ->allow_extra_args(false);
+  auto* file = command.add_option("--cluster-file", role.cluster_file, "Route through its machines, if they are many");
+  command.add_option("--seat", role.seat, "This machine's number")->transform(whole_number(0, kMostId))->needs(file);
 }
 
 CLI::Option* add_coordinators(CLI::App& command, cluster::RoleArguments& role, const char* summary) {

@@ -20,10 +20,11 @@ Path excuse_beside(const Path& file) { return Path(file) += "-not-needed"; }
 
 std::string text_of(const protocol::Ending& ending) {
   constexpr std::array kWords{"resumed", "stopped", "finished"};
-  if (ending.kind == protocol::Ending::Kind::goes_on && ending.stop == 0 &&
+  if (ending.kind == protocol::Ending::Kind::goes_on && ending.stop == 0 && !ending.has_begun &&
       ending.leavers == protocol::Ending::Leavers::none)
     return {};
-  return fmt::format("{} {} {} {}\n", kWords.at(raw(ending.kind)), ending.saved_tick, ending.stop, raw(ending.leavers));
+  return fmt::format("{} {} {} {}{}\n", kWords.at(raw(ending.kind)), ending.saved_tick, ending.stop,
+                     raw(ending.leavers), ending.has_begun ? " begun" : "");
 }
 
 }  // namespace
@@ -34,6 +35,7 @@ protocol::Ending read_ending(const Path& file) {
   protocol::Ending ending;
   if (!(words >> kind >> ending.saved_tick >> ending.stop)) return {};
   if (int leavers = 0; words >> leavers) ending.leavers = protocol::Ending::Leavers(leavers);
+  if (std::string word; words >> word) ending.has_begun = word == "begun";
   if (kind == "finished") ending.kind = protocol::Ending::Kind::finished;
   if (kind == "stopped") ending.kind = protocol::Ending::Kind::stopped;
   return ending;
@@ -68,6 +70,7 @@ std::optional<protocol::AskEnding> ending_question(const Path& file, std::span<c
 }
 
 void EndingWriter::operator()(protocol::Ending ending) try {
+  ending.has_begun &= tells_of_beginning_;
   term_ = std::max(term_, ending.term);
   if (ending.kind == protocol::Ending::Kind::goes_on) ending.stop = written_.stop;
   if (ending.term < term_ || text_of(ending) == text_of(written_)) return;

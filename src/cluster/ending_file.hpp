@@ -22,12 +22,15 @@ std::optional<protocol::AskEnding> ending_question(const Path& file, std::span<c
 /// Keeps the file up to date with the latest leader's word, and writes only when that changes.
 class EndingWriter {
  public:
-  explicit EndingWriter(Path file) : file_(std::move(file)), written_(read_ending(file_)) {}
+  explicit EndingWriter(Path file, bool tells_of_beginning = false)
+      : file_(std::move(file)), tells_of_beginning_(tells_of_beginning), written_(read_ending(file_)) {}
 
   void operator()(protocol::Ending ending);
 
  private:
   Path file_;
+  /// For a node that polls no gateway.
+  bool tells_of_beginning_;
   protocol::Ending written_;
   protocol::Term term_{};
 };

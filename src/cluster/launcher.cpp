@@ -75,6 +75,8 @@ void Launcher::start(supervisor::ProcessInfo info, const RoleArguments& role, st
   add("credentials", role.credentials);
   add("ending-file", role.ending_file);
   for (const Path& mark : role.begun_marks) add("begun-mark", mark);
+  add("cluster-file", role.cluster_file);
+  if (!role.cluster_file.empty()) add("seat", std::to_string(role.seat));
   add("coordinators", fmt::to_string(fmt::join(role.coordinators, ",")));
   if (info.role != "coordinator") {
     add("machine", role.machine);

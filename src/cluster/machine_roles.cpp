@@ -6,6 +6,7 @@
 #include "cluster/ending_file.hpp"
 #include "cluster/etcd_guard.hpp"
 #include "cluster/namesake.hpp"
+#include "cluster/seats.hpp"
 #include "cluster/store_folder.hpp"
 #include "etcd/executable.hpp"
 #include "net/tls_context.hpp"
@@ -21,8 +22,7 @@ constexpr Duration kEtcdTimeout = 4s;
 /// A machine keeps its name while one of its roles is being started again.
 constexpr Duration kNameIsKeptFor = 10s;
 
-/// Worker 17003 is the fourth on machine 17.
-constexpr u32 kWorkerIdsPerMachine = 1000;
+using partition::kWorkerIdsPerMachine;
 static_assert(kMostWorkersOnAMachine <= kWorkerIdsPerMachine);
 static_assert(raw(Port::first_worker) + kMostWorkersOnAMachine <= kMetricsOffset);
 
@@ -143,6 +143,8 @@ bool MachineRoles::start() {
   if (is_name_taken()) return false;
   const auto machine = number();
   if (!machine) return false;
+  seat_ = *machine;
+  shared_cluster_file_ = share_with_roles(cluster_);
   const std::optional<u32> etcd_index = place_of(name_, cluster_.etcd);
   // The roles would refuse these folders themselves. But they would then be restarted for ever, and the store would
   // give the reason only in its log. A folder that names nobody may be one damaged disk. It is left to its role, so
@@ -229,6 +231,11 @@ bool MachineRoles::is_name_taken() {
 
 bool MachineRoles::has_store() const { return !place_of(name_, cluster_.no_store); }
 
+bool MachineRoles::may_poll_gateways() const {
+  return seat_ < seat_plan(cluster_.run.as_large).most_fully_linked || place_of(name_, cluster_.etcd) ||
+         place_of(name_, cluster_.coordinators) || place_of(name_, cluster_.gateways);
+}
+
 // Workers can be drained, and etcd hears nothing from the leader.
 bool MachineRoles::has_lasting_role() const {
   return has_store() || place_of(name_, cluster_.coordinators) || place_of(name_, cluster_.gateways);
@@ -248,9 +255,10 @@ void MachineRoles::watch_for_ending() {
                         .cluster = cluster_.name,
                         .scenario_fingerprint = scenario_fingerprint_,
                         .credentials = tls_from(cluster_.credentials()),
-                        .on_ending = EndingWriter(data_.ending()),
+                        .on_ending = EndingWriter(data_.ending(), !may_poll_gateways()),
                         .ending_question = [this] { return ending_question(data_.ending(), begun_marks()); },
-                        .coordinators = cluster_.addresses(cluster_.coordinators, Port::coordinator)});
+                        .coordinators = cluster_.addresses(cluster_.coordinators, Port::coordinator),
+                        .routing = routing_for(cluster_, seat_, protocol::Seated::Kind::other)});
 }
 
 // Debian resolves a machine's own name to loopback, so listening on the name would shut the others out.
@@ -287,7 +295,9 @@ RoleArguments MachineRoles::role(u32 id, Port port, u32 offset) const {
           .insecure = cluster_.insecure,
           .ports_are_kept = true,
           .ending_file = asks_for_ending ? data_.ending() : Path(),
-          .begun_marks = begun_marks()};
+          .begun_marks = begun_marks(),
+          .cluster_file = shared_cluster_file_,
+          .seat = seat_};
 }
 
 void MachineRoles::start_etcd(u32 etcd_index) {

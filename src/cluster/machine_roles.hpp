@@ -46,6 +46,8 @@ class MachineRoles {
   bool any_worker_runs() const { return supervisor_.any_worker_runs(); }
   bool coordinates() const { return place_of(name_, cluster_.coordinators).has_value(); }
   bool has_store() const;
+  /// A gateway cannot have links to all of a large cluster. The others learn of the run's end through their roles.
+  bool may_poll_gateways() const;
   bool is_lasting() const { return cluster_.is_lasting(name_); }
   std::vector<Path> begun_marks() const { return {begun_mark_in(cluster_.folder), begun_mark_in(data_.path)}; }
   /// Returns whether the store has gone, with its chunks safe elsewhere. It must be called until then.
@@ -74,6 +76,8 @@ class MachineRoles {
   supervisor::Notify notify_;
   std::string name_;
   std::string zone_;
+  u32 seat_ = 0;
+  Path shared_cluster_file_;
   WorkerLayout workers_;
   Path etcd_program_;
   bool trusts_etcd_disk_;

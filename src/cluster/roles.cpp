@@ -14,6 +14,7 @@
 #include "cluster/begun_mark.hpp"
 #include "cluster/credentials_folder.hpp"
 #include "cluster/ending_file.hpp"
+#include "cluster/seats.hpp"
 #include "cluster/store_folder.hpp"
 #include "cluster/worker_layout.hpp"
 #include "host/host.hpp"
@@ -53,7 +54,9 @@ void refuse_unprotected(const Address& address, const Path& credentials, std::st
   throw UserError(fmt::format("{} is not on loopback; give {}, or --insecure to do without TLS", address, option));
 }
 
-host::HostOptions host_options(const RoleArguments& role, const Scenario& scenario) {
+using Kind = protocol::Seated::Kind;
+
+host::HostOptions host_options(const RoleArguments& role, const Scenario& scenario, Kind kind) {
   refuse_unprotected(role.listen, role.credentials, "--credentials", role.insecure);
   host::HostOptions options{.listen = role.listen,
                             .advertised_host = role.advertise,
@@ -69,14 +72,19 @@ host::HostOptions host_options(const RoleArguments& role, const Scenario& scenar
     options.ending_question = [role] { return ending_question(role.ending_file, role.begun_marks); };
     options.coordinators = role.coordinators;
   }
+  if (!role.cluster_file.empty()) options.routing = routing_for(ClusterFile::load(role.cluster_file), role.seat, kind);
+  // These machines poll no gateway, so they always ask. They are many, so they ask through their aggregators.
+  if (options.routing && kind != Kind::central && role.seat >= options.routing->plan.most_fully_linked) {
+    options.coordinators.clear();
+    if (options.on_ending) options.on_ending = EndingWriter(role.ending_file, true);
+  }
+  // Every worker dials these, and all of them at the same moment after one has started or taken over.
+  if (kind == Kind::central || kind == Kind::store) options.most_handshakes = 2048;
   return options;
 }
 
-/// For a role that every worker dials, and all of them at the same moment after it has started or taken over.
-host::HostOptions crowded_host_options(const RoleArguments& role, const Scenario& scenario) {
-  host::HostOptions options = host_options(role, scenario);
-  options.most_handshakes = 2048;
-  return options;
+std::function<std::optional<protocol::AskEnding>()> question_left_to_role(const host::HostOptions& options) {
+  return options.on_ending && options.coordinators.empty() ? options.ending_question : nullptr;
 }
 
 std::string machine_of(const RoleArguments& role) { return role.machine.empty() ? os::host_name() : role.machine; }
@@ -96,7 +104,8 @@ void use_supervisors_memory(protocol::StoreOptions& store) {
 int run(const WorkerArguments& worker, scenario::Models models) {
   const RoleArguments& role = worker.role;
   const Scenario scenario = set_up_process("worker", role, models);
-  host::HostOptions hosting = host_options(role, scenario);
+  host::HostOptions hosting =
+      host_options(role, scenario, role.id % partition::kWorkerIdsPerMachine == 0 ? Kind::first_worker : Kind::other);
   const u64 memory_bytes = worker.memory_bytes != 0 ? worker.memory_bytes : default_worker_memory(worker.sharers);
   require_room_for_threads(memory_bytes, worker.threads);
   hosting.threads = worker.threads;
@@ -116,7 +125,9 @@ int run(const WorkerArguments& worker, scenario::Models models) {
                                   .stopwatch = [] { return std::chrono::steady_clock::now(); },
                                   .time_not_running = os::time_not_running,
                                   .resident_bytes = os::resident_bytes,
-                                  .expect_memory = [&](u64 bytes) { spare.expect(bytes); }};
+                                  .expect_memory = [&](u64 bytes) { spare.expect(bytes); },
+                                  .router = host.router(),
+                                  .ending_question = question_left_to_role(hosting)};
   if (worker.as_large) behave_as_large(options);
   return host.run(*protocol::make_worker(scenario, std::move(options)));
 }
@@ -130,7 +141,7 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
   for (const Address& endpoint : coordinator.etcd) {
     refuse_unprotected(endpoint, coordinator.etcd_credentials, "--etcd-credentials", role.insecure);
   }
-  host::HostOptions hosting = crowded_host_options(role, scenario);
+  host::HostOptions hosting = host_options(role, scenario, Kind::central);
   hosting.threads = protocol::kCoordinatorThreads;
   hosting.etcd = {coordinator.etcd, coordinator.etcd_prefix, tls_from(coordinator.etcd_credentials),
                   coordinator.etcd_sockets};
@@ -141,6 +152,7 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
   options.incarnation = new_incarnation();
   options.address = host.address();
   options.run_name = supervisor::RunIdentity::of_cluster(role.cluster, scenario.fingerprint).name;
+  options.router = host.router();
   options.build = os::build_id();
   options.etcd_members = coordinator.etcd;
   options.expected_workers = coordinator.workers;
@@ -159,7 +171,7 @@ int run(const StoreArguments& store, scenario::Models models) {
   std::signal(SIGUSR1, SIG_IGN);
   const RoleArguments& role = store.role;
   const Scenario scenario = set_up_process("store", role, models);
-  host::HostOptions hosting = crowded_host_options(role, scenario);
+  host::HostOptions hosting = host_options(role, scenario, Kind::store);
   const supervisor::FolderOwner owner =
       store_owner(role.id, supervisor::RunIdentity::of_cluster(role.cluster, scenario.fingerprint));
   check_store_folder(store.data, owner);
@@ -181,7 +193,8 @@ int run(const StoreArguments& store, scenario::Models models) {
       .self = {protocol::StoreId{role.id}, host.address(), machine_of(role), store.is_lasting, role.zone},
       .incarnation = new_incarnation(),
       .coordinators = role.coordinators,
-      .files = host.files()};
+      .files = host.files(),
+      .ending_question = question_left_to_role(hosting)};
   if (store.is_supervised) use_supervisors_memory(options);
   bool is_dismissed = false;
   options.on_dismissal = [&] { is_dismissed = true; };
@@ -210,7 +223,7 @@ int run(const GatewayArguments& gateway, scenario::Models models) {
     http.read_token = read_token(secrets.read_token());
     http.operator_token = read_token(secrets.operator_token());
   }
-  host::Host host(crowded_host_options(role, scenario));
+  host::Host host(host_options(role, scenario, Kind::central));
   return http::run_gateway(
       host, scenario,
       {.incarnation = new_incarnation(), .coordinators = role.coordinators, .machine = machine_of(role)}, http);

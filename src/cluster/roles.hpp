@@ -31,6 +31,9 @@ struct RoleArguments {
   Path ending_file;
   /// If one of these files is there, no new run begins. Any role tells the coordinators so when it asks for the ending.
   std::vector<Path> begun_marks;
+  /// The cluster file, if there is one, and the number of this machine. Its router needs both.
+  Path cluster_file;
+  u32 seat = 0;
 };
 
 struct WorkerArguments {

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "net/links/links.hpp"
+#include "host/routed_links.hpp"
 #include "os/log.hpp"
 
 namespace tickgrid::host {
@@ -26,6 +26,7 @@ class EndingWatcher::Running {
   }
 
   void listen() {
+    links_.flush();
     for (const protocol::Event& event : std::exchange(events_, {})) {
       if (const protocol::Ending* ending = ending_in(event)) options_.on_ending(*ending);
     }
@@ -34,7 +35,7 @@ class EndingWatcher::Running {
   const HostOptions options_;
   asio::io_context context_{1};
   std::vector<protocol::Event> events_;
-  net::Links links_{context_, events_, options_.for_links()};
+  RoutedLinks links_{context_, events_, options_};
   std::jthread thread_;
 };
 

@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "etcd/client.hpp"
-#include "net/links/links.hpp"
+#include "host/routed_links.hpp"
 #include "net/metrics_server.hpp"
 #include "os/build.hpp"
 #include "os/failpoint.hpp"
@@ -61,7 +61,7 @@ const protocol::Ending* ending_in(const protocol::Event& event) {
 class Host::Loop {
  public:
   explicit Loop(const HostOptions& options)
-      : links_(context_, events_, options.for_links()),
+      : links_(context_, events_, options),
         pool_may_poll_(options.cores >= options.threads),
         loop_may_poll_(options.cores > options.threads),
         shed_memory_(options.shed_memory),
@@ -95,7 +95,7 @@ class Host::Loop {
   std::string metrics() const {
     os::MetricsPage page;
     os::add_process_metrics(page);
-    links_.add_metrics(page);
+    links_.links().add_metrics(page);
     if (etcd_) etcd_->add_metrics(page);
     if (disk_) disk_->add_metrics(page);
     page.histogram("tickgrid_turn_seconds", "How long the loop went without looking at its sockets.", turns_);
@@ -103,8 +103,10 @@ class Host::Loop {
       page.counter("tickgrid_notes_total", "Steps of the protocol.", static_cast<double>(count),
                    os::label("event", event));
     }
-    for (const auto& [name, help, value, labels] :
-         machine_ != nullptr ? machine_->metrics() : std::vector<protocol::Metric>{}) {
+    std::vector<protocol::Metric> own = machine_ != nullptr ? machine_->metrics() : std::vector<protocol::Metric>{};
+    if (links_.router() != nullptr)
+      std::ranges::move(links_.router()->metrics(net::clock_now()), std::back_inserter(own));
+    for (const auto& [name, help, value, labels] : own) {
       name.ends_with("_total") ? page.counter(name, help, value, labels) : page.gauge(name, help, value, labels);
     }
     return page.text();
@@ -149,6 +151,7 @@ class Host::Loop {
       due_ = machine_->advance(now);
       carry_out(machine_->take_effects());
     }
+    links_.flush();
     if (shed_memory_) shed_memory_();
     turns_.observe(net::clock_now() - began);
   }
@@ -177,6 +180,7 @@ class Host::Loop {
   }
 
   void deliver_events() {
+    links_.route();
     if (events_.empty()) return;
     const Instant now = net::clock_now();
     for (protocol::Event& event : events_) {
@@ -199,6 +203,7 @@ class Host::Loop {
     if (!effects.sends.empty()) links_.send(std::move(effects.sends));
     for (const protocol::Transaction& transaction : effects.transactions) etcd_.value().submit(transaction);
     for (protocol::DiskRequest& request : effects.disk_requests) disk_.value().submit(std::move(request));
+    if (effects.ending && on_ending_) on_ending_(*effects.ending);
     bool hit_failpoint = false;
     for (const protocol::LogEvent& line : effects.log_events) {
       os::write_log(line.level, line.event, line.text);
@@ -221,7 +226,7 @@ class Host::Loop {
   void linger() {
     const Instant deadline = net::clock_now() + kLinger;
     while (net::clock_now() < deadline &&
-           (context_.poll_one() > 0 || (links_.sending() && context_.run_one_until(deadline) > 0))) {
+           (context_.poll_one() > 0 || (links_.links().sending() && context_.run_one_until(deadline) > 0))) {
     }
   }
 
@@ -252,7 +257,7 @@ class Host::Loop {
 
   asio::io_context context_{1};
   std::vector<protocol::Event> events_;
-  net::Links links_;
+  RoutedLinks links_;
   const bool pool_may_poll_;
   const bool loop_may_poll_;
   const std::function<void()> shed_memory_;
@@ -283,7 +288,9 @@ Host::Host(HostOptions options) {
 
 Host::~Host() = default;
 
-const Address& Host::address() const { return loop_->links_.address(); }
+const Address& Host::address() const { return loop_->links_.links().address(); }
+
+const protocol::routing::Router* Host::router() const { return loop_->links_.router(); }
 
 std::optional<Address> Host::metrics_address() const {
   if (!loop_->metrics_server_) return std::nullopt;

@@ -21,6 +21,11 @@ namespace tickgrid::net {
 struct LinkOptions;
 }
 
+namespace tickgrid::protocol::routing {
+class Router;
+struct RouterOptions;
+}  // namespace tickgrid::protocol::routing
+
 namespace tickgrid::host {
 
 struct HostOptions {
@@ -53,15 +58,17 @@ struct HostOptions {
   /// to the member of that name.
   std::vector<Address> aliases;
   /// If set, it is given the leader's Ending, for which `coordinators` are asked every second while
-  /// there is an `ending_question`.
+  /// there is an `ending_question`. A state machine that asks for itself needs none here.
   std::function<void(const protocol::Ending&)> on_ending;
   std::function<std::optional<protocol::AskEnding>()> ending_question = [] { return protocol::AskEnding{}; };
   std::vector<Address> coordinators;
+  /// Without these, every message goes straight to its receiver. The host fills in its own address.
+  std::shared_ptr<const protocol::routing::RouterOptions> routing;
 
   net::LinkOptions for_links() const;
 };
 
-inline constexpr Duration kAskForEndingEvery = std::chrono::seconds(1);
+using protocol::kAskForEndingEvery;
 /// What to send in this second.
 std::vector<protocol::Send> questions_for_ending(const HostOptions& options);
 /// Null unless the event brings one.
@@ -77,6 +84,8 @@ class Host {
   /// Where others reach it.
   const Address& address() const;
   std::optional<Address> metrics_address() const;
+  /// Null if it has none.
+  const protocol::routing::Router* router() const;
   /// The files in its folder.
   std::vector<std::string> files() const;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "partition/load.hpp"
 #include "partition/neighbours.hpp"
@@ -42,20 +43,35 @@ bool is_crowded(const Table& table, std::span<const ShardId> shards, u32 reach, 
   return crowded > kSamples / 2;
 }
 
-/// Cuts a list of shards into groups whose sizes differ by at most one.
+/// Whether the shards are in a cluster whose machines are not all linked.
+bool go_by_seats(std::span<const ShardId> shards, const ForwardingOptions& options) {
+  return !shards.empty() && raw(std::ranges::max(shards)) / options.ids_per_machine >= options.seats.most_fully_linked;
+}
+
 class Groups {
  public:
-  Groups(std::vector<ShardId> shards, u32 most_members)
-      : shards_(std::move(shards)), count_((shards_.size() + most_members - 1) / most_members) {
-    for (std::size_t group = 0; group < count_; ++group) {
-      for (std::size_t rank = 0; rank < members(group).size(); ++rank) places_[members(group)[rank]] = {group, rank};
+  Groups(std::span<const ShardId> shards, const ForwardingOptions& options) {
+    if (go_by_seats(shards, options)) {
+      std::map<std::pair<u32, u32>, u32> numbers;
+      for (const ShardId shard : shards) {
+        // The first workers of a group's machines are one group, their second workers another.
+        const u32 seat = raw(shard) / options.ids_per_machine;
+        const std::pair group(options.seats.group_of(seat), raw(shard) % options.ids_per_machine);
+        add(shard, {numbers.try_emplace(group, numbers.size()).first->second, options.seats.place_of(seat)});
+      }
+      return;
+    }
+    // The sizes differ by at most one.
+    const std::size_t count = (shards.size() + options.group_size - 1) / options.group_size;
+    for (u32 group = 0, at = 0; group < count; ++group) {
+      for (u32 rank = 0; at < (group + 1) * shards.size() / count; ++rank) add(shards[at++], {group, rank});
     }
   }
 
   /// Nothing for a shard that is in no group.
   std::span<const ShardId> group_of(ShardId shard) const {
     const auto place = places_.find(shard);
-    return place != places_.end() ? members(place->second.group) : std::span<const ShardId>{};
+    return place != places_.end() ? members_.at(place->second.group) : std::span<const ShardId>{};
   }
 
   /// The member of the receiver's group that has the same rank as the sender has in its own. Nothing unless the two are
@@ -64,26 +80,28 @@ class Groups {
     const auto from = places_.find(sender);
     const auto to = places_.find(receiver);
     if (from == places_.end() || to == places_.end() || from->second.group == to->second.group) return std::nullopt;
-    const std::span<const ShardId> group = members(to->second.group);
+    const auto same_rank = shards_.find({to->second.group, from->second.rank});
+    if (same_rank != shards_.end()) return same_rank->second;
     // A rank that this group lacks goes to a different member for each sending group.
-    const auto [sending_group, rank] = from->second;
-    return group[rank < group.size() ? rank : sending_group % group.size()];
+    const std::vector<ShardId>& group = members_.at(to->second.group);
+    return group[(from->second.group + from->second.rank) % group.size()];
   }
 
  private:
   struct Place {
-    std::size_t group = 0;
-    std::size_t rank = 0;
+    u32 group = 0;
+    u32 rank = 0;
   };
 
-  std::span<const ShardId> members(std::size_t group) const {
-    const auto first = [&](std::size_t one) { return shards_.data() + one * shards_.size() / count_; };
-    return {first(group), first(group + 1)};
+  void add(ShardId shard, Place place) {
+    places_[shard] = place;
+    shards_[{place.group, place.rank}] = shard;
+    members_[place.group].push_back(shard);
   }
 
-  std::vector<ShardId> shards_;
-  std::size_t count_;
   boost::unordered_flat_map<ShardId, Place> places_;
+  boost::unordered_flat_map<std::pair<u32, u32>, ShardId> shards_;
+  boost::unordered_flat_map<u32, std::vector<ShardId>> members_;
 };
 
 /// `shards` are in ascending order.
@@ -118,9 +136,11 @@ std::vector<ShardId> Forwarding::grouped_with(ShardId shard) const {
 
 Forwarding find_forwarding(const Table& now, const Table& next, u32 reach, ShardId self,
                            std::span<const ShardId> receivers, const ForwardingOptions& options) {
-  std::vector<ShardId> shards = along_the_curve(now, next);
-  if (!is_crowded(now, shards, reach, options.most_direct_neighbours)) return {};
-  const Groups groups(std::move(shards), options.group_size);
+  const std::vector<ShardId> shards = along_the_curve(now, next);
+  // A frame that goes through a hub costs two packets and two acknowledgements.
+  const u32 most_neighbours = options.most_direct_neighbours / (go_by_seats(shards, options) ? 4 : 1);
+  if (!is_crowded(now, shards, reach, most_neighbours)) return {};
+  const Groups groups(shards, options);
   const std::span<const ShardId> own_group = groups.group_of(self);
 
   Forwarding forwarding{.group = {own_group.begin(), own_group.end()}};

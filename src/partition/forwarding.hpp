@@ -8,6 +8,7 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "partition/seats.hpp"
 #include "partition/table.hpp"
 
 namespace tickgrid::partition {
@@ -17,6 +18,10 @@ struct ForwardingOptions {
   /// Nothing is forwarded unless a typical shard has more neighbours than this.
   u32 most_direct_neighbours = 40;
   u32 group_size = 12;
+  /// Where machines are not all linked, the groups are those of their seats, so that both hops follow links. A shard is
+  /// named after its first worker, whose id tells its seat.
+  SeatPlan seats;
+  u32 ids_per_machine = kWorkerIdsPerMachine;
 };
 
 /// One shard's role in the forwarding of one tick. It is empty if the shard sends and receives everything directly.

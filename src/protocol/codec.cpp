@@ -192,6 +192,7 @@ Bytes* body_of(Message& message) {
   if (auto* probe = std::get_if<Probe>(&message)) return &probe->padding;
   if (auto* reply = std::get_if<PageReply>(&message)) return &reply->packed;
   if (auto* piece = std::get_if<PieceReply>(&message)) return &piece->bytes;
+  if (auto* parcel = std::get_if<Parcel>(&message)) return &parcel->body;
   return nullptr;
 }
 

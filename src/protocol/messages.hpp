@@ -10,11 +10,9 @@
 #include "grid/window.hpp"
 #include "protocol/halt_reason.hpp"
 #include "protocol/log/log.hpp"
+#include "protocol/routing/messages.hpp"
 
 namespace tickgrid::protocol {
-
-/// Each lane to a peer is a link of its own, so that small urgent messages never queue behind large ones.
-enum class Lane : u8 { control, tick, bulk };
 
 // ---- Worker to worker ----
 
@@ -818,6 +816,8 @@ struct Ending {
   u64 stop = 0;
   /// With `goes_on`. `saved_tick` is then set only from `all_and_saved` on.
   Leavers leavers = Leavers::none;
+  /// The run has had a first generation.
+  bool has_begun = false;
 };
 
 using Message = std::variant<Frame, Receipt, Report, ScheduleUpdate, WorkerHeartbeat, LoadOrder, ProfileReport,
@@ -825,6 +825,6 @@ using Message = std::variant<Frame, Receipt, Report, ScheduleUpdate, WorkerHeart
                              ChunkRequest, ChunkMissing, GatewayHeartbeat, LogUpdate, Published, Command, CommandReply,
                              Query, QueryPart, Ping, Relay, Probe, PageRequest, PageReply, CannotLead, AskEnding,
                              Ending, RollCall, TickFinished, FrameRequest, ToAggregator, HeartbeatBatch, BatchReply,
-                             FromAggregator, PartRequest, HeartbeatRequest, PieceRequest, PieceReply>;
+                             FromAggregator, PartRequest, HeartbeatRequest, PieceRequest, PieceReply, Greeting, Parcel>;
 
 }  // namespace tickgrid::protocol

@@ -11,6 +11,10 @@
 
 namespace tickgrid::protocol {
 
+namespace routing {
+class Router;
+}
+
 struct WorkerOptions {
   /// Its jobs must run on `self.threads` threads.
   Member self;
@@ -29,6 +33,10 @@ struct WorkerOptions {
   std::function<u64()> resident_bytes;
   /// If set, it is told how much memory will soon be needed, so that the pages can be touched ahead of time.
   std::function<void(u64 bytes)> expect_memory;
+  /// The one beneath it, if there is one.
+  const routing::Router* router = nullptr;
+  /// If set, it asks the coordinators this every second. See Effects::ending.
+  std::function<std::optional<AskEnding>()> ending_question;
 };
 
 std::unique_ptr<StateMachine> make_worker(const Scenario& scenario, WorkerOptions options);
@@ -86,6 +94,8 @@ struct CoordinatorOptions {
   u64 keep_bytes = 16 * 1024 * MiB;
   /// Those of the cluster file that run a worker or a store.
   std::vector<std::string> machines;
+  /// The one beneath it, if there is one.
+  const routing::Router* router = nullptr;
 };
 
 /// One each for vetting inputs, finding activations and planning, so that none of these waits for another.

@@ -78,6 +78,8 @@ struct Effects {
   std::vector<JobRequest> jobs;
   std::vector<JobId> cancelled_jobs;
   std::vector<LogEvent> log_events;
+  /// The leader's answer to an AskEnding, for the process's supervisor.
+  std::optional<Ending> ending;
   /// The process has finished its work, and should exit with status 0.
   bool exit = false;
   /// This is carried over from one set of effects to the next, so that no id is used twice.

@@ -45,6 +45,7 @@ static_assert(kPathCutAfter < kLinkSilenceTimeout && kLinkSilenceTimeout < kPath
 // ---- Failure detection ----
 
 inline constexpr Duration kHeartbeatInterval = 250ms;
+inline constexpr Duration kAskForEndingEvery = 4 * kHeartbeatInterval;
 /// Coordinators compare how many processes they have heard within this time.
 inline constexpr Duration kHeardLately = 3 * kHeartbeatInterval;
 /// A standby takes over from a leader that has heard fewer processes than it has for this long.

@@ -24,6 +24,13 @@ void Uplink::send_heartbeat(Instant now, const Message& heartbeat, Effects& effe
   }
 }
 
+void Uplink::ask_for_ending(const std::function<std::optional<AskEnding>()>& question, Effects& effects) {
+  if (!question || ++intervals_ % (kAskForEndingEvery / kHeartbeatInterval) != 0) return;
+  const std::optional<AskEnding> asked = question();
+  if (!asked) return;
+  for (const Address& coordinator : coordinators_) send(coordinator, *asked, Urgency::with_heartbeats, effects);
+}
+
 void Uplink::send(const Address& coordinator, Message message, Urgency urgency, Effects& effects) const {
   if (!reaches(coordinator)) return effects.send(coordinator, Lane::control, std::move(message));
   effects.send(aggregator_, Lane::control,

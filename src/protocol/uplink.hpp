@@ -16,6 +16,9 @@ class Uplink {
 
   /// To every coordinator. Call it once in each heartbeat interval.
   void send_heartbeat(Instant now, const Message& heartbeat, Effects& effects);
+  /// Asks every coordinator whether the run is over, about once a second, if `question` is set and gives one. Call it
+  /// once in each heartbeat interval.
+  void ask_for_ending(const std::function<std::optional<AskEnding>()>& question, Effects& effects);
   /// Like any message it may be lost, but through an aggregator no LinkBroken tells of that.
   void send(const Address& coordinator, Message message, Urgency urgency, Effects& effects) const;
 
@@ -34,6 +37,7 @@ class Uplink {
   /// The coordinators that the aggregator reaches, and when it last said so.
   std::vector<Address> reached_;
   Instant confirmed_at_;
+  i64 intervals_ = 0;
   std::map<Address, Instant> sent_directly_at_;
 };
 

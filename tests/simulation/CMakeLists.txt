@@ -24,6 +24,7 @@ else()
     set(sweep simulate --first ${replicas}0001 --seeds 100 --only-replicas ${replicas})
     add_test(NAME simulation_with_replicas_${replicas} COMMAND ${sweep})
     add_test(NAME simulation_with_replicas_${replicas}_indirect COMMAND ${sweep} --indirect)
+    add_test(NAME simulation_with_replicas_${replicas}_routed COMMAND ${sweep} --routed)
   endforeach()
   foreach(seed 219 342 495)
     add_test(NAME simulation_with_large_inputs_${seed} COMMAND simulate --first ${seed} --seeds 1 --large-inputs)
@@ -49,7 +50,8 @@ endif()
 add_executable(scenario_tests scenarios/blame_test.cpp scenarios/busy_cluster_test.cpp scenarios/finished_run_test.cpp
                               scenarios/one_core_test.cpp scenarios/refusals_test.cpp scenarios/slow_links_test.cpp
                               scenarios/late_worker_test.cpp scenarios/stall_test.cpp scenarios/full_links_test.cpp
-                              scenarios/replica_test.cpp scenarios/large_cluster_test.cpp scenarios/takeover_test.cpp)
+                              scenarios/replica_test.cpp scenarios/large_cluster_test.cpp scenarios/takeover_test.cpp
+                              scenarios/cold_network_test.cpp)
 target_link_libraries(scenario_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 if(NOT TICKGRID_SANITIZE)
   gtest_discover_tests(scenario_tests TEST_FILTER "-KnownIssue.*:AThousandMachines.*" DISCOVERY_MODE PRE_TEST

@@ -28,6 +28,29 @@ Cluster::Cluster(World& world, const Plan& plan) : world_(world), plan_(plan) {
   for (u32 id = 0; id < plan.stores; ++id) stores_.push_back(&add(Role::store, id, id / plan.stores_per_node));
   for (u32 id = 0; id < plan.gateways; ++id) add(Role::gateway, id, kFirstGatewayNode + id);
   while (workers_.size() < plan.workers) add_worker(false);
+  listed_ = std::make_shared<routing::SeatList>([this](const Address& address) { return machines_[address]; });
+  for (const Post& post : posts_) listed_->add(seated(post));
+}
+
+bool Cluster::is_central(NodeId node) { return node >= kFirstCoordinatorNode; }
+
+/// The central machines have the first groups to themselves, so that a worker's id still tells its group.
+Seated Cluster::seated(const Post& post) const {
+  using enum Seated::Kind;
+  const Address& address = post.process.name();
+  if (post.role == Role::coordinator) return {address, post.id, central};
+  if (post.role == Role::gateway) return {address, plan_.coordinators + post.id, central};
+  const u32 group_size = plan_.forwarding.seats.group_size;
+  const u32 seat =
+      (plan_.coordinators + plan_.gateways + group_size - 1) / group_size * group_size + post.process.node();
+  if (post.role == Role::store) return {address, seat, store};
+  return {address, seat, post.id % plan_.workers_per_node == 0 ? first_worker : other};
+}
+
+std::unique_ptr<routing::Router> Cluster::make_router(const Post& post) {
+  if (listed_->machines() <= plan_.forwarding.seats.most_fully_linked) return nullptr;
+  return std::make_unique<routing::Router>(routing::RouterOptions{seated(post), Incarnation{world_.random.next()},
+                                                                  listed_, coordinators_, plan_.forwarding.seats});
 }
 
 void Cluster::add_worker(bool ample_memory) {
@@ -73,6 +96,7 @@ std::vector<LogPosition> Cluster::witnessed_beyond(LogIndex index) {
 
 Post& Cluster::add(Role role, u32 id, NodeId node) {
   Post& post = posts_.emplace_back(world_, role, id, node);
+  machines_[post.process.name()] = fmt::format("node{}", node);
   post.process.slowest_step = world_.random.between(plan_.slowest_step / 2, plan_.slowest_step);
   if (role == Role::coordinator)
     post.process.threads = {kCoordinatorThreads,
@@ -88,14 +112,18 @@ Post& Cluster::add(Role role, u32 id, NodeId node) {
 
 void Cluster::start(Post& post) {
   if (post.retired) return;
-  // Only coordinators must come back at the same port. For the other roles, the same port and a new port are both worth
-  // testing.
-  if (post.role != Role::coordinator && world_.random.one_in(2)) ++post.port;
+  std::unique_ptr<routing::Router> router = make_router(post);
+  // Only coordinators and seated processes must come back at the same port. For the other roles, the same port and a
+  // new port are both worth testing.
+  if (post.role != Role::coordinator && !router && world_.random.one_in(2)) ++post.port;
   const Address address = post.process.name() + (post.port > 0 ? fmt::format(":{}", post.port) : "");
-  post.process.start(address, make_machine(post, address));
+  std::unique_ptr<StateMachine> machine = make_machine(post, address, router.get());
+  post.process.start(address, std::move(machine), std::move(router));
 }
 
-std::unique_ptr<StateMachine> Cluster::make_machine(Post& post, const Address& address) {
+std::unique_ptr<StateMachine> Cluster::make_machine(Post& post, const Address& address, const routing::Router* router) {
+  partition::ForwardingOptions forwarding = plan_.forwarding;
+  forwarding.ids_per_machine = plan_.workers_per_node;
   const Incarnation incarnation{world_.random.next()};
   const std::string node = fmt::format("node{}", post.process.node());
   const std::string zone = plan_.zones > 0 ? fmt::format("zone{}", post.process.node() % plan_.zones) : "";
@@ -106,15 +134,17 @@ std::unique_ptr<StateMachine> Cluster::make_machine(Post& post, const Address& a
                           .coordinators = coordinators_,
                           .memory_bytes = post.memory_bytes,
                           .bulk_sharers = plan_.workers_per_node,
-                          .forwarding = plan_.forwarding,
+                          .forwarding = forwarding,
                           .stopwatch = [&post] { return post.process.stopwatch(); },
                           .time_not_running = [&post] { return post.process.stolen_time(); },
-                          .resident_bytes = [] { return worker_headroom_bytes(1); }});
+                          .resident_bytes = [] { return worker_headroom_bytes(1); },
+                          .router = router});
     case Role::coordinator: {
       CoordinatorOptions options = plan_.run;
       options.id = CoordinatorId{post.id};
       options.incarnation = incarnation;
       options.address = address;
+      options.router = router;
       options.etcd_members.clear();
       for (u32 id = 0; id < plan_.etcd_members; ++id) options.etcd_members.push_back(fmt::format("etcd{}", id));
       Scenario scenario = plan_.scenario;

@@ -39,6 +39,9 @@ class Cluster {
   /// Starts each store that was gone for good again, under its old id and with an empty disk.
   void replace_lost_stores();
 
+  /// Whether it is the node of a coordinator or a gateway.
+  static bool is_central(NodeId node);
+
   std::deque<Post>& posts() { return posts_; }
   /// The posts of this role that are not retired.
   std::vector<Post*> posts_of(Role role);
@@ -56,7 +59,9 @@ class Cluster {
 
  private:
   Post& add(Role role, u32 id, NodeId node);
-  std::unique_ptr<StateMachine> make_machine(Post& post, const Address& address);
+  std::unique_ptr<StateMachine> make_machine(Post& post, const Address& address, const routing::Router* router);
+  Seated seated(const Post& post) const;
+  std::unique_ptr<routing::Router> make_router(const Post& post);
 
   World& world_;
   const Plan& plan_;
@@ -64,6 +69,9 @@ class Cluster {
   std::vector<Post*> stores_;
   std::vector<Address> coordinators_;
   std::vector<Post*> workers_;
+  /// The machines of all posts, by their names; and the posts that there were at first, as in a cluster file.
+  std::unordered_map<Address, std::string> machines_;
+  std::shared_ptr<routing::SeatList> listed_;
 };
 
 }  // namespace tickgrid::sim

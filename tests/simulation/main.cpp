@@ -30,6 +30,7 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(1, 2));
   app.add_flag("--indirect", sweep.theme.indirect, "Give every seed aggregators and forwarding");
   app.add_flag("--many-stores", sweep.theme.many_stores, "Give every seed twenty stores or more");
+  app.add_flag("--routed", sweep.theme.routed, "Route messages through hubs in every seed");
   app.add_flag("--spot-stores", sweep.theme.spot_stores, "Give every seed stores that are not lasting");
   app.add_flag("--branches", sweep.theme.branches,
                "Start every seed from a snapshot or with inputs, and copy its checkpoints");

@@ -90,7 +90,8 @@ void force_aggregators(Plan& plan) {
 }
 
 void force_forwarding(Plan& plan) {
-  plan.forwarding = {.most_direct_neighbours = 1, .group_size = plan.workers < 6 ? 2u : 3u};
+  plan.forwarding.most_direct_neighbours = 1;
+  plan.forwarding.group_size = plan.workers < 6 ? 2 : 3;
 }
 
 void draw_run(Random& random, Plan& plan) {
@@ -183,6 +184,7 @@ Plan draw_plan(Random& random, Theme theme) {
   }
   if (theme.branches) make_branch(random, plan);
   if (theme.replicas > 0) plan.run.replicas = theme.replicas;
+  if (theme.routed) plan.forwarding.seats = {.most_fully_linked = 0, .group_size = plan.workers < 20 ? 2u : 4u};
   if (theme.indirect) {
     force_aggregators(plan);
     force_forwarding(plan);

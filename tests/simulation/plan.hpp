@@ -67,6 +67,8 @@ struct Theme {
   u32 replicas = 0;
   /// Each has aggregators and forwarding, however few its workers are.
   bool indirect = false;
+  /// Each routes its messages through hubs, however few its machines are.
+  bool routed = false;
   /// Each has further stores that are not lasting, and that vanish together.
   bool spot_stores = false;
   /// Each has so many stores that a quorum is more than a majority, and a cold start does without some.

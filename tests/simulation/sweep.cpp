@@ -104,10 +104,11 @@ bool run_sweep(const Sweep& sweep, std::string_view program) {
     std::istringstream report(read_report(child, status));
     std::string line;
     if (std::getline(report, line); !line.empty()) {
-      fmt::print("seed {0} FAILED: {1}\n  replay: {2} --replay {0}{3}{4}{5}{6}{7}{8}{9}\n", child.seed, line, program,
-                 sweep.theme.log_loss ? " --log-loss" : "", sweep.theme.large_inputs ? " --large-inputs" : "",
+      fmt::print("seed {0} FAILED: {1}\n  replay: {2} --replay {0}{3}{4}{5}{6}{7}{8}{9}{10}\n", child.seed, line,
+                 program, sweep.theme.log_loss ? " --log-loss" : "", sweep.theme.large_inputs ? " --large-inputs" : "",
                  sweep.theme.indirect ? " --indirect" : "", sweep.theme.spot_stores ? " --spot-stores" : "",
                  sweep.theme.many_stores ? " --many-stores" : "", sweep.theme.branches ? " --branches" : "",
+                 sweep.theme.routed ? " --routed" : "",
                  sweep.theme.replicas > 0 ? fmt::format(" --only-replicas {}", sweep.theme.replicas) : "");
       ++failures;
     }

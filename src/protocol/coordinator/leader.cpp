@@ -78,7 +78,10 @@ void Leader::handle(Instant now, Received received) {
                  },
                  [&](Command& command) { accept(now, received.from, command); },
                  [&](AskEnding&) {
-                   if (const auto answer = ending(now)) context_.effects.send(received.from, Lane::control, *answer);
+                   std::optional<Ending> answer = ending(now);
+                   if (!answer) return;
+                   answer->has_begun = context_.begun();
+                   context_.downlink.send(received.from, *answer);
                  },
                  [](auto&) {},
              },

@@ -46,6 +46,7 @@ class Store final : public StateMachine {
       chunks_.scrub(now);
       essentials_.scrub(now);
       if (witnessed_) uplink_.send_heartbeat(now, next_heartbeat(), effects_);
+      uplink_.ask_for_ending(options_.ending_question, effects_);
     }
     essentials_.advance(now);
     write_witness(now);
@@ -74,6 +75,7 @@ class Store final : public StateMachine {
                           [&](ChunkAssignment& assignment) {
                             if (assignment.run == checked_by_) repairer_.follow(now, std::move(assignment));
                           },
+                          [&](const Ending& ending) { effects_.ending = ending; },
                           [&](const ToAggregator& upward) { aggregator_.handle(now, from, upward); },
                           [&](BatchReply& reply) { aggregator_.handle(now, from, std::move(reply)); },
                           [&](const FromAggregator& news) {

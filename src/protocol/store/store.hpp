@@ -19,6 +19,8 @@ struct StoreOptions {
   std::function<void(LogIndex)> remember = [](LogIndex) {};
   /// Called before it exits, if that is because the run no longer needs it.
   std::function<void()> on_dismissal = [] {};
+  /// If set, it asks the coordinators this every second. See Effects::ending.
+  std::function<std::optional<AskEnding>()> ending_question;
 };
 
 std::unique_ptr<StateMachine> make_store(StoreOptions options);

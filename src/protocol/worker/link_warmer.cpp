@@ -5,6 +5,7 @@
 
 #include "base/hash.hpp"
 #include "partition/neighbours.hpp"
+#include "protocol/routing/router.hpp"
 #include "protocol/tree.hpp"
 
 namespace tickgrid::protocol {
@@ -17,6 +18,7 @@ constexpr Duration kReviewEvery = kHeartbeatInterval;
 }  // namespace
 
 void LinkWarmer::schedule_changed(Instant now) {
+  if (context_.options.router != nullptr && context_.options.router->is_routing()) return counterparts_.clear();
   const Layout* before = nullptr;
   for (const Layout& layout : context_.schedule.layouts()) {
     if (layout.epoch > examined_) want_links_of(now, layout, before);

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "protocol/routing/copy_credit.hpp"
 #include "protocol/worker/frame_sender.hpp"
-#include "protocol/worker/relay_credit.hpp"
 #include "protocol/worker/reporter.hpp"
 
 namespace tickgrid::protocol {
@@ -47,7 +47,7 @@ class RelaySender {
   /// When the first copy of that tick is worth sending.
   Instant first_copy_at_;
   std::map<PeerLink, Attempts> attempts_;
-  RelayCredit credit_;
+  CopyCredit credit_;
 };
 
 }  // namespace tickgrid::protocol

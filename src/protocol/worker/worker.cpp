@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "protocol/codec.hpp"
+#include "protocol/routing/router.hpp"
 #include "protocol/worker/link_warmer.hpp"
 #include "protocol/worker/page_mirror.hpp"
 #include "protocol/worker/tick_loop.hpp"
@@ -83,8 +84,7 @@ class Worker final : public StateMachine {
     });
     if (now >= next_heartbeat_) {
       next_heartbeat_ = now + kHeartbeatInterval;
-      budget_.set_aside_for_connections(link_warmer_.connections() * context_.options.connection_bytes);
-      context_.uplink.send_heartbeat(now, next_heartbeat(now), effects_);
+      beat(now);
     } else if (news_ && !context_.leader.empty()) {
       context_.uplink.send(context_.leader, next_heartbeat(now), Uplink::Urgency::at_once, effects_);
     }
@@ -120,6 +120,17 @@ class Worker final : public StateMachine {
     }
   }
 
+  /// The leader gives work to whoever it hears, so a worker keeps silent until enough of its links are up.
+  void beat(Instant now) {
+    const WorkerOptions& options = context_.options;
+    const u64 router_bytes =
+        options.router != nullptr ? options.router->most_memory_bytes(options.connection_bytes) : 0;
+    budget_.set_aside_for_connections(link_warmer_.connections() * options.connection_bytes + router_bytes);
+    if (options.router == nullptr || options.router->has_settled())
+      context_.uplink.send_heartbeat(now, next_heartbeat(now), effects_);
+    context_.uplink.ask_for_ending(options.ending_question, effects_);
+  }
+
   void abandon_work() {
     loop_.reset();
     checkpoint_.abandon();
@@ -136,6 +147,10 @@ class Worker final : public StateMachine {
     if (const auto* ack = std::get_if<ChunkAck>(&received.message)) return checkpoint_.handle(now, *ack);
     if (std::holds_alternative<PartRequest>(received.message)) return checkpoint_.resend();
     if (auto* relay = std::get_if<Relay>(&received.message)) return pass_on(std::move(*relay));
+    if (const auto* ending = std::get_if<Ending>(&received.message)) {
+      effects_.ending = *ending;
+      return;
+    }
     if (const auto* news = std::get_if<FromAggregator>(&received.message)) {
       for (Received& each : context_.uplink.handle(now, received.from, *news)) receive(now, std::move(each));
       return;

@@ -8,6 +8,7 @@ namespace tickgrid::sim {
 
 Checker::Checker(World& world, Cluster& cluster, const Plan& plan)
     : ticks_may_be_late(plan.severity != Severity::calm || plan.run.period == 0ms),
+      links(world.network.paths()),
       world_(world),
       plan_(plan),
       truth_(plan.scenario),

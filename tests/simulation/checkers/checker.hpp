@@ -3,6 +3,7 @@
 #include "checkers/balance.hpp"
 #include "checkers/copies.hpp"
 #include "checkers/late_worker.hpp"
+#include "checkers/links.hpp"
 #include "checkers/log.hpp"
 #include "checkers/repeats.hpp"
 #include "checkers/truth.hpp"
@@ -52,6 +53,7 @@ class Checker {
   bool worker_lost = false;
   /// The nodes that a fault has made slow, and that may therefore be evicted.
   std::set<NodeId> slow_nodes;
+  LinksChecker links;
 
  private:
   void see_send(const Process& from, const Send& send);

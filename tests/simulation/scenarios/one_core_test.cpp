@@ -70,7 +70,9 @@ TEST(OneCoreMachines, HideStallsOfSinglePaths) {
 
 /// The checker excuses a copy of a frame if its link has stalled, and all the links to a frozen machine have.
 TEST(OneCoreMachines, AFrozenMachineReceivesLittleThatItDoesNotNeed) {
-  WatchedRun run(one_core_plan(kMachines / 2, kNeighbours));
+  Plan plan = one_core_plan(kMachines / 2, kNeighbours);
+  plan.forwarding.seats.most_fully_linked = kMachines;
+  WatchedRun run(plan);
   run.run_ticks(15);
   Process& victim = any_worker(run);
   const u64& received = victim.endpoint().received[raw(Lane::tick)].messages;
@@ -94,6 +96,26 @@ TEST(OneCoreMachines, AFrozenMachineReceivesLittleThatItDoesNotNeed) {
   EXPECT_LT(needless, std::ssize(neighbours) / 4);
 }
 
+/// Routers also send it probes and acknowledgements, which have no contents.
+TEST(OneCoreMachines, AFrozenMachineGetsNoCopiesFromRouters) {
+  WatchedRun run(one_core_plan(kMachines / 2, kNeighbours));
+  run.run_ticks(15);
+  Process& victim = any_worker(run);
+  std::set<std::pair<u64, u64>> pieces;
+  std::set<Address> neighbours;
+  i64 copies = 0;
+  run.world().network.on_queued = [&](const Endpoint&, const Send& send, Network::Place) {
+    const auto* parcel = std::get_if<Parcel>(&send.message);
+    if (parcel == nullptr || parcel->kind != Parcel::Kind::piece || send.lane != Lane::tick) return;
+    if (send.to != victim.endpoint().address || parcel->to != send.to) return;
+    neighbours.insert(parcel->from);
+    copies += pieces.emplace(parcel->flow, parcel->number).second ? 0 : 1;
+  };
+  freeze(run, victim.node(), 4 * kStall);
+  run.run_ticks(10);
+  EXPECT_LT(copies, std::ssize(neighbours) / 4);
+}
+
 /// Fails the test if a frame has to wait for its link to come up. Only the first tick's may, since the pace starts
 /// later.
 class WarmLinks : public testing::Test {
@@ -103,6 +125,9 @@ class WarmLinks : public testing::Test {
     run_->world().network.on_wait_for_dial = [this](const Endpoint& from, const Send& send) {
       if (const auto* frame = std::get_if<Frame>(&send.message); frame != nullptr && frame->last && frame->tick > 0)
         waited_.push_back(fmt::format("{} to {} in tick {}", from.address, send.to, frame->tick));
+      const auto* parcel = std::get_if<Parcel>(&send.message);
+      if (parcel != nullptr && parcel->kind == Parcel::Kind::piece && parcel->lane == Lane::tick)
+        waited_.push_back(fmt::format("{} to {}, for {}", from.address, send.to, parcel->to));
     };
     run_->watch_sends([this](const Process& sender, const Send& send) {
       if (std::holds_alternative<Frame>(send.message)) pairs_.emplace(sender.node(), send.to);

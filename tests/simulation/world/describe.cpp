@@ -66,6 +66,13 @@ std::string describe(const Message& message) {
   const auto* update = std::get_if<ScheduleUpdate>(&message);
   return show(message) + (update != nullptr ? " " + show(decode_delta(update->delta)) : "");
 }
+
+std::string describe_routing(Message message) {
+  auto* parcel = std::get_if<Parcel>(&message);
+  if (parcel != nullptr) parcel->head.clear();
+  return parcel != nullptr || std::holds_alternative<Greeting>(message) ? show(message) : "";
+}
+
 std::string describe(const Entry& entry) { return show(entry); }
 
 }  // namespace tickgrid::sim

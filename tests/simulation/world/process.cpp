@@ -10,10 +10,15 @@ constexpr Duration kTurn = 10us;
 
 }  // namespace
 
-void Process::start(Address address, std::unique_ptr<StateMachine> machine) {
+void Process::start(Address address, std::unique_ptr<StateMachine> machine, std::unique_ptr<routing::Router> router) {
   world_.timeline.trace(name_, "starts at {}", address);
   machine_ = std::move(machine);
-  endpoint_ = world_.network.open(std::move(address), node_, [this](Event event) { deliver(std::move(event)); });
+  router_ = std::move(router);
+  endpoint_ = world_.network.open(std::move(address), node_, [this](Event event) {
+    if (!router_) return deliver(std::move(event));
+    unrouted_.push_back(std::move(event));
+    wake_at(world_.timeline.now());
+  });
   threads_ = std::make_shared<Threads>(world_.timeline, world_.random, core_, threads,
                                        [this](Event event) { deliver(std::move(event)); });
   origin_ = Instant(world_.random.scale(1ms, 24h * 400) - world_.timeline.now());
@@ -90,6 +95,7 @@ void Process::run() {
   const Instant now = clock_at(time);
   Instant next;
   try {
+    if (router_) route(now);
     for (auto& item : std::exchange(inbox_, {}))
       std::visit(Overloaded{[&](Event& event) { machine_->handle(now, std::move(event)); },
                             [&](std::function<void(Instant)>& call) { call(now); }},
@@ -105,9 +111,34 @@ void Process::run() {
   carry_out(std::move(effects));
   if (!life->open) return;
   after_advance();
+  wake_when(next);
+}
+
+void Process::route(Instant now) {
+  for (Event& event : std::exchange(unrouted_, {})) router_->handle(now, std::move(event));
+  for (Event& event : router_->take_events()) {
+    world_.on_event(*this, event);
+    inbox_.emplace_back(std::move(event));
+  }
+}
+
+void Process::flush_router() {
+  wake_when(router_->advance(clock()));
+  for (Send& send : router_->take_sends()) {
+    if (world_.timeline.traces(Timeline::Detail::messages)) {
+      if (const std::string text = describe_routing(send.message); !text.empty())
+        world_.timeline.trace(name_, "    => {} {}", send.to, text);
+    }
+    world_.network.send(endpoint_, std::move(send));
+  }
+  for (Event& event : router_->take_events()) deliver(std::move(event));
+}
+
+void Process::wake_when(Instant next) {
   if (next == kNever) return;
+  const Instant now = clock();
   const Duration wait = next <= now ? 0ns : std::min<Duration>(next - now, 1h);
-  wake_at(time + Duration(static_cast<i64>(static_cast<double>(wait.count()) / rate_)) + 1us);
+  wake_at(world_.timeline.now() + Duration(static_cast<i64>(static_cast<double>(wait.count()) / rate_)) + 1us);
 }
 
 void Process::carry_out(Effects effects) {
@@ -124,8 +155,10 @@ void Process::carry_out(Effects effects) {
     if (world_.timeline.traces(Timeline::Detail::messages))
       world_.timeline.trace(name_, "  -> {} {}", send.to, describe(send.message));
     world_.on_send(*this, send);
-    world_.network.send(life, std::move(send));
+    if (world_.network.should_drop && world_.network.should_drop(*life, send)) continue;
+    router_ ? router_->send(clock(), std::move(send)) : world_.network.send(life, std::move(send));
   }
+  if (router_) flush_router();
   for (Transaction& transaction : effects.transactions) world_.etcd.submit(life, std::move(transaction), reply);
   for (DiskRequest& request : effects.disk_requests) drive_->submit(std::move(request), reply);
   for (JobRequest& request : effects.jobs) threads_->submit(std::move(request));
@@ -136,6 +169,8 @@ void Process::carry_out(Effects effects) {
 void Process::end(bool reset, bool finished) {
   world_.timeline.trace(name_, "{}", finished ? "exits" : "dies");
   machine_.reset();
+  router_.reset();
+  unrouted_.clear();
   threads_.reset();
   inbox_.clear();
   wake_at_ = Duration::max();

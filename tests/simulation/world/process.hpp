@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/routing/router.hpp"
 #include "world/drive.hpp"
 #include "world/etcd.hpp"
 #include "world/threads.hpp"
@@ -34,7 +35,7 @@ class Process {
   Process(World& world, std::string name, NodeId node, Drive* drive = nullptr)
       : world_(world), name_(std::move(name)), node_(node), drive_(drive), core_(world.network.core_of(node)) {}
 
-  void start(Address address, std::unique_ptr<StateMachine> machine);
+  void start(Address address, std::unique_ptr<StateMachine> machine, std::unique_ptr<routing::Router> router = nullptr);
   /// With `reset`, its peers hear that their links are closed.
   void kill(bool reset = true);
   void pause(Duration length);
@@ -58,6 +59,7 @@ class Process {
   const std::string& name() const { return name_; }
   NodeId node() const { return node_; }
   bool alive() const { return machine_ != nullptr; }
+  const routing::Router* router() const { return router_.get(); }
   /// The endpoint of the current incarnation, or of the last.
   Endpoint& endpoint() const { return *endpoint_; }
 
@@ -75,6 +77,10 @@ class Process {
   Instant clock_at(Duration time) const;
   void wake_at(Duration when);
   void run();
+  /// Gives the router what the links have brought, and the state machine what comes of that.
+  void route(Instant now);
+  void flush_router();
+  void wake_when(Instant next);
   void end(bool reset, bool finished);
 
   World& world_;
@@ -84,6 +90,8 @@ class Process {
   /// Null unless its machine has only one core.
   Core* core_;
 
+  std::unique_ptr<routing::Router> router_;
+  std::vector<Event> unrouted_;
   std::unique_ptr<StateMachine> machine_;
   std::shared_ptr<Endpoint> endpoint_;
   std::shared_ptr<Threads> threads_;

@@ -4,6 +4,8 @@
 #include <ranges>
 #include "protocol/memory/margins.hpp"
 
+#include "protocol/routing/router.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 
@@ -93,6 +95,8 @@ void WorkerDemand::review(const Roster& roster, std::size_t helpful) {
 }
 
 void propose_spares(const LeaderContext& context, Entry& entry) {
+  // They are listed only so that the workers can dial them beforehand.
+  if (context.options.router != nullptr && context.options.router->is_routing()) return;
   const auto is_in = [](const Roster& roster, const Member& worker) {
     const Member* member = find_member(roster, worker.id);
     return member != nullptr && member->address == worker.address;
@@ -111,7 +115,13 @@ std::vector<const Member*> in_turn(const Roster& candidates, const Roster& servi
   std::map<std::string_view, u32> on_machine;
   for (const Member& member : serving) ++on_machine[member.machine];
   std::multimap<u32, const Member*> by_turn;
-  for (const Member& candidate : candidates) by_turn.emplace(on_machine[candidate.machine]++, &candidate);
+  // In a large cluster the last seats come first. Even a small table then shows that its groups must follow the seats.
+  const bool is_large = !candidates.empty() && raw(candidates.back().id) / partition::kWorkerIdsPerMachine >=
+                                                   partition::SeatPlan{}.most_fully_linked;
+  for (const Member& candidate : candidates) {
+    const u32 turn = on_machine[candidate.machine]++;
+    by_turn.emplace_hint(is_large ? by_turn.lower_bound(turn) : by_turn.upper_bound(turn), turn, &candidate);
+  }
   const auto members = by_turn | std::views::values;
   return {members.begin(), members.end()};
 }

@@ -2,6 +2,7 @@
 
 #include "base/hash.hpp"
 #include "protocol/codec.hpp"
+#include "protocol/routing/router.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -47,18 +48,24 @@ void Downlink::join(Route& route, const Address& aggregator) {
   route.group = aggregator;
 }
 
-/// A group that has room, or else a new one, or else the smallest. A sender that cannot reach one is offered another.
+/// One that is close to the sender; of those, a group that has room, or else a new one, or else the smallest. A sender
+/// that cannot reach one is offered another.
 Address Downlink::choose_aggregator(Instant now, const Address& sender) {
   const Address& current = routes_.at(sender).group;
   ++offers_;
+  const bool is_routed = options_.router != nullptr && options_.router->is_routing();
+  const u32 most_members =
+      is_routed && !groups_.contains(sender) ? options_.aggregator_group * 3 / 2 : options_.aggregator_group;
   Address best;
-  std::tuple<bool, u32, bool, u64> best_rank;
+  std::tuple<bool, bool, u32, bool, u64> best_rank;
   for (const auto& [id, heard] : detector_.stores()) {
     const Address& store = heard.heartbeat.location.address;
     if (store == sender || heard.heartbeat.leaving || now - heard.at >= kHeardLately) continue;
     const auto group = groups_.find(store);
     const u32 size = group != groups_.end() ? group->second.size : 0;
-    const std::tuple rank(store == current, size >= options_.aggregator_group ? size : 0, size == 0,
+    // An aggregator joins a distant group, since a close one would be opened for it alone.
+    const bool is_far = is_routed && !groups_.contains(sender) && !options_.router->are_close(sender, store);
+    const std::tuple rank(store == current, is_far, size >= most_members ? size : 0, size == 0,
                           hash_pair(offers_, raw(id)));
     if (best.empty() || rank < best_rank) std::tie(best, best_rank) = std::tie(store, rank);
   }

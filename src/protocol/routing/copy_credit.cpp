@@ -1,4 +1,4 @@
-#include "protocol/worker/relay_credit.hpp"
+#include "protocol/routing/copy_credit.hpp"
 
 #include <cmath>
 #include <utility>
@@ -15,7 +15,7 @@ constexpr double kShareKeptForSilentPaths = 7.0 / 8;
 
 }  // namespace
 
-void RelayCredit::earn(Instant now, u64 sent_bytes) {
+void CopyCredit::earn(Instant now, u64 sent_bytes) {
   const u64 new_bytes = sent_bytes - std::exchange(sent_bytes_, sent_bytes);
   const Duration elapsed = std::clamp(now - std::exchange(earned_at_, now), 0ns, kSavingTime);
   const double earned_bytes = kRelayedShare * double(new_bytes) + kFreeBytesPerMs * in_ms(elapsed);
@@ -23,7 +23,7 @@ void RelayCredit::earn(Instant now, u64 sent_bytes) {
   bytes_ = std::min(bytes_ + earned_bytes, most_bytes_);
 }
 
-bool RelayCredit::allows_copy(bool path_is_moving) const {
+bool CopyCredit::allows_copy(bool path_is_moving) const {
   return bytes_ > (path_is_moving ? kShareKeptForSilentPaths * most_bytes_ : 0);
 }
 

@@ -6,7 +6,7 @@ namespace tickgrid::protocol {
 
 /// A token bucket for relayed copies of frames. Behind a deep queue every link looks stalled, and unlimited copies
 /// would take all of its capacity. So they are paid for with credit, which time and ordinary frames earn.
-class RelayCredit {
+class CopyCredit {
  public:
   /// `sent_bytes` counts all the ordinary frames so far.
   void earn(Instant now, u64 sent_bytes);

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/routing/seating.hpp"
+#include "protocol/state_machine.hpp"
+
+namespace tickgrid::protocol::routing {
+
+/// A worker's machine has links to no more than this many others, over all its processes and both directions.
+inline constexpr u32 kMostLinkedMachines = 128;
+
+/// The processes to which this one has links, and which of those links are up. It makes them in the background, one
+/// after another, and keeps them from going cold.
+class Contacts {
+ public:
+  /// What a parcel needs of its next hub.
+  struct Need {
+    Machine target;
+    Lane lane = Lane::control;
+    /// No hub on these seats will do.
+    std::vector<u32> avoided_seats;
+    /// Chooses among hubs that are equally good.
+    u64 salt = 0;
+    /// A longer way is as good as the shortest.
+    bool any_distance = false;
+  };
+
+  /// A guest learns of the other guests from `introducers`, for as long as it has no hub.
+  Contacts(Seating& seating, std::vector<Address> introducers, std::vector<Send>& sends);
+
+  void handle(Instant now, Greeting greeting);
+  /// The link is not used until it has answered a greeting.
+  void doubt(Instant now, const Address& peer);
+  /// Returns when to be called next.
+  Instant advance(Instant now);
+
+  /// Sets a link aside for a peer that has none by its seat, and returns whether there is room for it. The end that
+  /// agrees second dials.
+  bool allow_shortcut(Instant now, const Address& peer, bool dials);
+
+  /// For a peer to which no way has been found. If most seats are empty there may be none, and it is then dialled.
+  void reach_out(Instant now, const Address& peer);
+
+  /// Whether a message can go straight to it, without waiting for a first contact between the machines.
+  bool reaches(Instant now, const Address& peer) const;
+  /// The best hub to which the link is up. Empty if there is none.
+  Address choose_hub(Instant now, const Need& need) const;
+
+  /// Whether so many of its links have come up that others will find a way to it. Once true, it stays so.
+  bool has_settled() const { return has_settled_; }
+  /// When it last learnt of a guest.
+  Instant learnt_at() const { return learnt_at_; }
+  std::size_t size() const { return contacts_.size(); }
+  std::vector<u32> missing_seats(Instant now) const;
+
+ private:
+  struct Contact {
+    Machine machine;
+    Seated::Kind kind = Seated::Kind::other;
+    /// This end greets it until then, and forgets it at the later time.
+    Instant wanted_until = Instant::min();
+    Instant kept_until = Instant::min();
+    Instant up_until = Instant::min();
+    Instant greet_at = Instant::min();
+    u32 unanswered = 0;
+    std::vector<u32> missing_seats;
+  };
+
+  bool learn(Instant now, const Seated& process);
+  void want_links();
+  void spread_news(Instant now);
+  bool is_shortcut(const Contact& contact) const { return seating_.hops_to(contact.machine) > 1; }
+  bool add_shortcut(Instant now, const Address& peer, bool dials, u32 most_shortcuts);
+  void note(Instant now, Greeting& greeting);
+  void greet(Instant now, const Address& peer, Contact& contact);
+  void send(Instant now, const Address& peer, Greeting greeting);
+  Instant ask_introducers(Instant now);
+  void settle(Instant now);
+  bool can_get_closer(const Contact& hub, const Need& need) const;
+  u32 cost_of(const Contact& hub, const Need& need) const;
+
+  Seating& seating_;
+  std::vector<Address> introducers_;
+  std::vector<Send>& sends_;
+  std::map<Address, Contact> contacts_;
+  std::size_t wanted_machines_ = 0;
+  std::optional<Instant> began_at_;
+  Instant last_came_up_at_ = Instant::min();
+  Instant learnt_at_ = Instant::min();
+  Instant next_at_ = Instant::min();
+  Instant next_greeting_at_ = Instant::min();
+  Instant next_list_at_ = Instant::min();
+  Instant introduce_at_ = Instant::min();
+  bool has_settled_ = false;
+};
+
+}  // namespace tickgrid::protocol::routing

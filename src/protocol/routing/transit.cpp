@@ -1,0 +1,61 @@
+#include "protocol/routing/transit.hpp"
+
+namespace tickgrid::protocol::routing {
+namespace {
+
+/// One is the rule. The others are for empty seats and missing links.
+constexpr std::size_t kMostHubs = 4;
+
+}  // namespace
+
+Address step_back(Parcel& acks) {
+  if (acks.hubs.empty()) return acks.to;
+  Address hub = std::move(acks.hubs.back());
+  acks.hubs.pop_back();
+  return hub;
+}
+
+void Transit::pass_on(Instant now, Parcel parcel) {
+  const Lane lane = parcel.lane;
+  const bool has_room = *held_bytes_ < (lane == Lane::bulk ? kMostTransitBytes / 2 : kMostTransitBytes);
+  Address next = has_room ? next_hop(now, parcel) : Address();
+  // If the link from here is stalled too, the fault is at the far end, and a probe would only add to its backlog.
+  const auto stalled = parcel.kind == Parcel::Kind::probe ? stalled_until_.find(next) : stalled_until_.end();
+  if (next.empty() || (stalled != stalled_until_.end() && now < stalled->second)) {
+    ++dropped_;
+    return;
+  }
+  const u64 bytes = parcel.head.size() + parcel.body.size();
+  passed_bytes_ += bytes;
+  parcel.body = count_while_held(parcel.body, sizeof parcel + bytes);
+  sends_.push_back({std::move(next), lane, std::move(parcel)});
+}
+
+void Transit::handle(Instant now, const LinkStalled& stalled) {
+  if (!stalled.is_moving) stalled_until_[stalled.peer] = now + kBackloggedAfter;
+}
+
+Address Transit::next_hop(Instant now, Parcel& parcel) const {
+  if (parcel.kind == Parcel::Kind::acks_only) return step_back(parcel);
+  parcel.hubs.push_back(seating_.self().address);
+  if (contacts_.reaches(now, parcel.to)) return parcel.to;
+  const Machine* target = seating_.find(parcel.to);
+  if (target == nullptr || parcel.hubs.size() >= kMostHubs) return {};
+  // All the pieces of a flow take the same way, so that they stay in order.
+  Contacts::Need need{.target = *target, .lane = parcel.lane, .salt = parcel.flow};
+  const auto avoid = [&](const Address& passed) {
+    if (const Machine* machine = seating_.find(passed)) need.avoided_seats.push_back(machine->seat);
+  };
+  avoid(parcel.from);
+  std::ranges::for_each(parcel.hubs, avoid);
+  return contacts_.choose_hub(now, need);
+}
+
+/// A link holds a parcel's body, even an empty one, for as long as it holds the rest.
+Bytes Transit::count_while_held(const Bytes& body, u64 bytes) {
+  *held_bytes_ += bytes;
+  const auto release = [body, bytes, held = held_bytes_](const void*) { *held -= bytes; };
+  return {std::shared_ptr<const void>(body.data(), release), body.span()};
+}
+
+}  // namespace tickgrid::protocol::routing

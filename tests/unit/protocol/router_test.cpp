@@ -1,0 +1,206 @@
+// Routers alone, on links that deliver in a millisecond unless a test holds them up.
+#include "protocol/routing/router.hpp"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <set>
+
+namespace tickgrid::protocol::routing {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// Each machine has one store, whose address is its seat. A group has four seats.
+class Routers : public testing::Test {
+ protected:
+  using Link = std::pair<u32, u32>;
+
+  void list(u32 machines) {
+    for (u32 seat = 0; seat < machines; ++seat) listed_->add(seated(seat));
+  }
+
+  void start(u32 seat) {
+    routers[seat] = std::make_unique<Router>(
+        RouterOptions{seated(seat), Incarnation{++starts_}, listed_, {"0"}, {.most_fully_linked = 6, .group_size = 4}});
+  }
+
+  void start_all(u32 machines) {
+    list(machines);
+    for (u32 seat = 0; seat < machines; ++seat) start(seat);
+    pass(3s);
+  }
+
+  void send(u32 from, u32 to, u64 id, std::size_t bytes = 0, Lane lane = Lane::control) {
+    routers.at(from)->send(now_, {fmt::to_string(to), lane, Probe{id, Bytes::copy_of(padding(bytes))}});
+  }
+
+  void pass(Duration length) {
+    for (const Instant end = now_ + length; now_ < end; now_ += 1ms) {
+      for (auto& [seat, router] : routers) take_turn(seat, *router);
+      for (auto& [link, queue] : queues) {
+        if (is_held(link)) continue;
+        for (Message& message : std::exchange(queue, {})) {
+          if (routers.contains(link.second))
+            routers.at(link.second)->handle(now_, Received{fmt::to_string(link.first), std::move(message)});
+        }
+      }
+    }
+  }
+
+  std::map<u32, std::unique_ptr<Router>> routers;
+  std::map<Link, std::vector<Message>> queues;
+  std::function<bool(Link)> is_held = [](Link) { return false; };
+  /// What the roles have been given, by sender and receiver.
+  std::map<Link, std::vector<u64>> arrived;
+  std::vector<Link> broken;
+
+ private:
+  static Seated seated(u32 seat) { return {fmt::to_string(seat), seat, Seated::Kind::store}; }
+
+  static std::string padding(std::size_t bytes) {
+    std::string text(bytes, 0);
+    for (std::size_t at = 0; at < bytes; ++at) text[at] = char((at + bytes) % 251);
+    return text;
+  }
+
+  void take_turn(u32 seat, Router& router) {
+    router.advance(now_);
+    for (Send& send : router.take_sends()) queues[{seat, std::stoul(send.to)}].push_back(std::move(send.message));
+    for (const Event& event : router.take_events()) {
+      if (const auto* link = std::get_if<LinkBroken>(&event)) broken.emplace_back(seat, std::stoul(link->peer));
+      if (const auto* received = std::get_if<Received>(&event)) {
+        const auto& probe = std::get<Probe>(received->message);
+        EXPECT_TRUE(probe.padding.text() == padding(probe.padding.size()));
+        arrived[{std::stoul(received->from), seat}].push_back(probe.id);
+      }
+    }
+  }
+
+  std::shared_ptr<SeatList> listed_ = std::make_shared<SeatList>([](const Address& address) { return address; });
+  Instant now_ = Instant(1h);
+  u64 starts_ = 0;
+};
+
+TEST_F(Routers, AddNothingInASmallCluster) {
+  start_all(6);
+  EXPECT_THAT(queues, IsEmpty());
+  send(0, 5, 1);
+  EXPECT_TRUE(std::holds_alternative<Probe>(routers[0]->take_sends().at(0).message));
+}
+
+TEST_F(Routers, CarryMessagesOfAnySizeInOrderOverLinksThatAreUp) {
+  start_all(16);
+  is_held = [](Link link) { return link == Link(0, 5) || link == Link(5, 0); };
+  send(0, 5, 1);
+  send(0, 5, 2, 5 * MiB + 3);
+  send(0, 5, 3, 10);
+  pass(50ms);
+  EXPECT_THAT((arrived[{0, 5}]), ElementsAre(1, 2, 3));
+}
+
+TEST_F(Routers, GoRoundAStalledSecondHopAndDeliverOnce) {
+  start_all(16);
+  is_held = [](Link link) { return link == Link(4, 5); };
+  send(0, 5, 1);
+  send(0, 5, 2);
+  pass(30ms);
+  EXPECT_THAT(arrived, IsEmpty());
+  pass(50ms);
+  send(0, 5, 3);
+  pass(5ms);
+  EXPECT_THAT((arrived[{0, 5}]), ElementsAre(1, 2, 3));
+  is_held = [](Link) { return false; };
+  pass(5s);
+  EXPECT_THAT((arrived[{0, 5}]), ElementsAre(1, 2, 3));
+  EXPECT_THAT(broken, IsEmpty());
+}
+
+TEST_F(Routers, TakeThreeHopsAtOnceIfBothShortWaysHaveEmptySeats) {
+  list(16);
+  for (const u32 seat : {0, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}) start(seat);
+  pass(3s);
+  send(0, 5, 1);
+  pass(5ms);
+  EXPECT_THAT((arrived[{0, 5}]), ElementsAre(1));
+  EXPECT_FALSE(queues.contains({0, 5}));
+}
+
+TEST_F(Routers, SendNoCopiesToAFrozenPeerAndReportItsSilence) {
+  start_all(16);
+  is_held = [](Link link) { return link.second == 5; };
+  send(0, 5, 1, 1000);
+  pass(kLinkSilenceTimeout + 1s);
+  u64 bytes = 0;
+  for (const auto& [link, queue] : queues) {
+    for (const Message& message : queue) {
+      if (const auto* parcel = std::get_if<Parcel>(&message)) bytes += parcel->body.size();
+    }
+  }
+  EXPECT_EQ(bytes, 1000);
+  EXPECT_THAT(broken, ElementsAre(Link(0, 5)));
+}
+
+TEST_F(Routers, ReportABreakWhenThePeerHasRestarted) {
+  start_all(16);
+  send(0, 5, 1);
+  pass(100ms);
+  start(5);
+  send(0, 5, 2);
+  pass(10ms);
+  EXPECT_THAT(broken, ElementsAre(Link(0, 5)));
+  send(0, 5, 3);
+  pass(10ms);
+  EXPECT_THAT((arrived[{0, 5}]), ElementsAre(1, 3));
+}
+
+TEST_F(Routers, HoldBoundedBulkBytesForOthersAndLoseNothing) {
+  start_all(40);
+  is_held = [](Link link) { return link.second == 1; };
+  for (u32 sender = 4; sender < 40; sender += 4) send(sender, 1, 1, 3 * MiB, Lane::bulk);
+  pass(100ms);
+  EXPECT_LE((queues[{0, 1}].size()) * kWindowBytes / 8, kMostTransitBytes / 2 + kWindowBytes / 4);
+  EXPECT_GE((queues[{0, 1}].size()) * kWindowBytes / 8, kMostTransitBytes / 2);
+  is_held = [](Link) { return false; };
+  pass(2s);
+  for (u32 sender = 4; sender < 40; sender += 4) EXPECT_THAT((arrived[{sender, 1}]), ElementsAre(1));
+  EXPECT_THAT(broken, IsEmpty());
+}
+
+TEST_F(Routers, BeginToRouteWhenGuestsMakeTheClusterLarge) {
+  start_all(3);
+  for (u32 guest = 3; guest < 16; ++guest) {
+    start(guest);
+    pass(200ms);
+  }
+  pass(15s);
+  for (const auto& [seat, router] : routers) EXPECT_TRUE(router->is_routing() && router->has_settled()) << seat;
+  send(1, 14, 1);
+  send(14, 1, 2);
+  pass(5ms);
+  EXPECT_EQ(arrived.size(), 2);
+  EXPECT_FALSE(queues.contains({1, 14}) || queues.contains({14, 1}));
+}
+
+TEST_F(Routers, DialEachOtherWhenTooFewAreLeftForAnyWay) {
+  list(16);
+  for (const u32 seat : {0, 5}) start(seat);
+  pass(5s);
+  send(0, 5, 1);
+  pass(2s);
+  EXPECT_THAT((arrived[{0, 5}]), ElementsAre(1));
+}
+
+TEST(Seats, LeaveRoomWithinTheLimitAtAnyLikelySize) {
+  const partition::SeatPlan plan;
+  for (const u32 machines : {300, 1000, 1024, 1025, 30'000}) {
+    u32 links = 0;
+    for (u32 seat = 0; seat < machines; ++seat) links += plan.hops_between(0, seat) == 1 ? 1 : 0;
+    EXPECT_EQ(links, plan.most_links(machines - 1));
+    EXPECT_LT(links, kMostLinkedMachines - 16);
+  }
+}
+
+}  // namespace
+}  // namespace tickgrid::protocol::routing
