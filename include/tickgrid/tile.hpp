@@ -1,6 +1,8 @@
 // A model's view of the tile that it is stepping.
 #pragma once
 
+#include <algorithm>
+#include <concepts>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -11,6 +13,8 @@
 
 #include "tickgrid/kernel.hpp"
 #include "tickgrid/random.hpp"
+#include "tickgrid/simd.hpp"
+#include "tickgrid/sweep.hpp"
 
 namespace tickgrid {
 
@@ -103,17 +107,20 @@ class Tile {
   /// Makes active exactly the cells in which `plane` is not zero.
   template <class T>
   void activate_where(const Plane<T>& plane) {
-    for (int r = 0; r < kTileSide; ++r) {
-      std::uint64_t row = 0;
-      for (int c = 0; c < kTileSide; ++c) row |= std::uint64_t{plane[r][c] != T{}} << c;
-      active()[r] = row;
-    }
+    Mask& cells = active();
+    for (int r = 0; r < kTileSide; ++r) cells[r] = simd::not_zero(plane[r].data());
   }
 
   /// A copy of a near field and its rim. Take it before changing the field.
   template <class T>
   Before<T> before(Plane<T> Cells::*plane) {
     return {cells().*plane, step_, Model::neighbourhood, near_bytes_before(plane)};
+  }
+
+  /// The same values as vectors, with no copy. Pass on the second argument of step().
+  template <class T, class Simd>
+  auto sweep(Plane<T> Cells::*plane, Simd /*vectors*/) {
+    return Sweep<T, Simd, Model::neighbourhood>(cells().*plane, step_, near_bytes_before(plane));
   }
 
   /// The cells with a neighbour that sent a near message. Take it before changing active().
@@ -151,13 +158,20 @@ class Tile {
     requires std::is_same_v<Far, typename Model::Far>
   void send(Point to, const Far& message) {
     constexpr std::size_t kWords = 2 + sizeof(Far) / 4;
-    if (step_.sent_words + kWords > step_.sent_messages.size()) [[unlikely]]
-      grow();
-    std::uint32_t* words = step_.sent_messages.data() + step_.sent_words;
+    std::uint32_t* words = extend_sent(kWords, kWords);
     words[0] = to.x;
     words[1] = to.y;
     std::memcpy(words + 2, &message, sizeof message);
-    step_.sent_words += kWords;
+  }
+
+  /// Sends a far message for each of the first `count` lanes. There is a vector for each 32-bit word of the message.
+  template <class Lanes, std::same_as<Lanes>... Words>
+  void send_lanes(int count, const Lanes& x, const Lanes& y, const Words&... message) {
+    static_assert(sizeof(x[0]) == 4 && sizeof...(Words) == sizeof(typename Model::Far) / 4,
+                  "send_lanes() takes vectors of 32-bit lanes: x, y, and one for each 4 bytes of the model's Far");
+    constexpr int kLanes = sizeof(Lanes) / 4;
+    constexpr std::size_t kWords = 2 + sizeof...(Words);
+    simd::store_interleaved(extend_sent(std::clamp(count, 0, kLanes) * kWords, kLanes * kWords), x, y, message...);
   }
 
   /// Adds to the total at this index of the model's `totals`.
@@ -207,16 +221,25 @@ class Tile {
   void expect_cost(double times) { step_.coming_cost = times; }
 
   /// Optional. Called for each row while computing, this fetches the next tile from memory at no cost in time, or only
-  /// its first bytes.
-  template <std::size_t Bytes = sizeof(Cells)>
-  void look_ahead(int row) const {
-    constexpr std::size_t kShare = Bytes / kTileSide;
+  /// its first bytes. A model that calls it for more and smaller parts than rows says how many there are.
+  template <std::size_t Bytes = sizeof(Cells), int Parts = kTileSide>
+  void look_ahead(int part) const {
+    constexpr std::size_t kShare = Bytes / Parts;
 #pragma GCC unroll 16
     for (std::size_t line = 0; line < kShare; line += 64)
-      __builtin_prefetch(step_.next_cells + row * kShare + line, 0, 2);
+      __builtin_prefetch(step_.next_cells + part * kShare + line, 0, 2);
   }
 
  private:
+  /// Adds so many words to the sent messages. Returns the first, from which `room` words may be written.
+  std::uint32_t* extend_sent(std::size_t words, std::size_t room) {
+    const std::size_t first = step_.sent_words;
+    if (first + room > step_.sent_messages.size()) [[unlikely]]
+      grow();
+    step_.sent_words = first + words;
+    return step_.sent_messages.data() + first;
+  }
+
   [[gnu::noinline]] void grow() { step_.sent_messages.resize(2 * step_.sent_messages.size() + 1024); }
 
   [[gnu::noinline]] void grow_memo(std::size_t bytes) {
@@ -242,7 +265,7 @@ class Tile {
       return false;
     };
     if (!std::apply([&](const auto&... field) { return (is_wanted(field) || ...); }, Model::fields)) {
-      throw std::logic_error("before() takes a field that is declared with Visibility::near");
+      throw std::logic_error("before() and sweep() take a field that is declared with Visibility::near");
     }
     return bytes;
   }
