@@ -1,5 +1,7 @@
 // The synthetic stand-in for a wildfire, to the bit as in docs/hotspot-model.md, whose numbered rules are cited below.
 #include <algorithm>
+#include <numeric>
+#include <optional>
 #include <ranges>
 #include <utility>
 
@@ -26,6 +28,28 @@ void mix(T& v) {
 u32 mixed(u32 v) {
   mix(v);
   return v;
+}
+
+std::array<u32, kTileSide> columns_from(u32 x) {
+  std::array<u32, kTileSide> columns;
+  std::iota(columns.begin(), columns.end(), x);
+  return columns;
+}
+
+/// Writes row * 64 + column for each cell of a mask, and may overwrite four numbers more. Returns how many cells it
+/// has.
+int list_cells(const Mask& mask, u32* cells) {
+  int size = 0;
+  for (u32 r = 0; r < kTileSide; ++r) {
+    u32* to = cells + size;
+    u64 row = mask[r];
+    size += std::popcount(row);
+    do {
+#pragma GCC unroll 4
+      for (int i = 0; i < 4; ++i, row &= row - 1) *to++ = r * kTileSide + __builtin_ctzll(row | u64{1} << 63);
+    } while (row != 0);
+  }
+  return size;
 }
 
 class Hotspot {
@@ -67,18 +91,18 @@ class Hotspot {
 
   template <class Simd>
   void step(Tile<Hotspot>& tile, Simd /*vectors*/) {
-    list_fuel(tile);
-    const bool solid = fuel_.size() == 1 && is_full(fuel_.front().cells) && is_full(tile.active());
-    const Before<u32> heard = tile.before(&Cells::heat);
-    if (!solid) change_active(tile);
+    const std::optional<int> rounds = solid_rounds(tile);
+    if (!rounds) change_active(tile);
+    Plane<u32>& traces = tile.cells().trace;
     for (const Arrival<Far>& ember : tile.arrivals()) {  // rule 4
-      u32& trace = tile.cells().trace[ember.row()][ember.column()];
+      u32& trace = traces[ember.row()][ember.column()];
       trace = mixed(trace + ember.message());
     }
-    const Mask throwing = solid ? Sweep<Simd, true>{tile, heard, fuel_, ember_rate_}.run()
-                                : Sweep<Simd, false>{tile, heard, fuel_, ember_rate_}.run();
-    tile.add(kCells, count(tile.active()));
-    tile.add(kEmbers, throw_embers(tile, throwing));
+    Mask throwing;
+    Burning<Simd> burning{tile, throwing, ember_rate_};
+    rounds ? burning.run_solid(*rounds) : burning.run_ragged(fuel_, [&] { heat_newborn(tile); });
+    tile.add(kCells, rounds ? kTileSide * kTileSide : count(tile.active()));
+    tile.add(kEmbers, throw_embers<Simd>(tile, throwing));
   }
 
  private:
@@ -88,98 +112,158 @@ class Hotspot {
     Mask cells;
   };
 
-  /// Rules 5 to 7, and the checksum. A round of mix() is one long chain of dependent instructions, so a batch of
-  /// vectors, one above the other, goes through the rounds side by side to keep the processor's multipliers busy.
-  /// In a solid tile all cells are active and take the same rounds, so that no lanes need be masked.
-  template <class Simd, bool kSolid>
-  struct Sweep {
+  /// Rules 5 to 7, the checksum, and which cells throw an ember. A round of mix() is one long chain of dependent
+  /// instructions, so a batch of vectors goes through the rounds side by side to keep the processor's multipliers busy.
+  template <class Simd>
+  struct Burning {
     using Lanes = typename Simd::Lanes;
-    static constexpr int kBatch = 8;
-    using Batch = std::array<Lanes, kBatch>;
+    using WideLanes = typename Simd::WideLanes;
+    static constexpr int kLanes = Simd::kLanes;
+    static constexpr int kPerRow = kTileSide / kLanes;
+    static constexpr int kVectors = kTileSide * kPerRow;
+    /// Whole rows, which with AVX2 and AVX-512 take half of the registers.
+    static constexpr int kBatch = kLanes == 8 ? 8 : 16;
+    using Batch = Lanes[kBatch];
 
     Tile<Hotspot>& tile;
-    const Before<u32>& heard;
-    const std::vector<Fuel>& fuel;
-    u32 ember_rate;
+    Mask& throwing;
+    const u32 ember_rate;
+    Cells& cells = tile.cells();
+    const Point origin = tile.origin();
+    const u32 tick = u32(tile.tick());
+    alignas(64) const std::array<u32, kTileSide> xs = columns_from(origin.x);
 
-    /// Returns the cells that throw an ember.
-    Mask run() {
-      Mask throwing = {};
-      typename Simd::WideLanes checksum{};
-      for (int top = 0; top < kTileSide; top += kBatch) {
-        for (int c = 0; c < kTileSide; c += Simd::kLanes) {
-          for (int lane = 0; lane < Simd::kLanes; lane += kBatch) tile.look_ahead(top + (c + lane) / kBatch);
-          Batch heat;
-          gather(top, c, heat);
-          burn(top, c, heat);
-          settle(top, c, heat, checksum, throwing);
+    /// All cells are active and take the same rounds, so each is read and written once, and no lanes are masked.
+    void run_solid(int rounds) {
+      auto sweep = tile.sweep(&Cells::heat, Simd{});
+      WideLanes checksum{};
+      for (int top = 0; top < kTileSide; top += kBatch / kPerRow) {
+        Batch heat;
+        repeat<kBatch / kPerRow>([&](int n) {
+          sweep.next_row([&](int c, const auto& was) { gather(top + n, c, was, heat[n * kPerRow + c / kLanes]); });
+        });
+        // A burst of prefetches would hold up the loads, so they are spread over the rounds.
+        const auto look_ahead = [&](int n) { tile.look_ahead<sizeof(Cells), kVectors>(top * kPerRow + n); };
+        for (int round = 0; round < rounds; ++round) {
+          if (round < kBatch) look_ahead(round);
+          mix_all(heat, 1);
         }
+        for (int n = rounds; n < kBatch; ++n) look_ahead(n);
+        repeat<kBatch / kPerRow>([&](int n) { settle<true>(top + n, heat + n * kPerRow, checksum); });
       }
-      for (int lane = 0; lane < Simd::kLanes / 2; ++lane) tile.add(kChecksum, checksum[lane]);
-      return throwing;
+      add(checksum);
     }
 
-    /// Calls visit(index, row) for each vector of a batch.
-    static void for_each_row(int top, auto&& visit) {
-#pragma GCC unroll 8
-      for (int i = 0; i < kBatch; ++i) visit(i, top + i);
+    /// Takes one rule at a time, so that only the vectors that have a fuel go through its rounds.
+    void run_ragged(const std::vector<Fuel>& fuel, auto&& heat_newborn) {
+      auto sweep = tile.sweep(&Cells::heat, Simd{});
+      for (int r = 0; r < kTileSide; ++r) {
+        tile.look_ahead(r);
+        sweep.next_row([&](int c, const auto& was) {
+          Lanes heat;
+          gather(r, c, was, heat);
+          simd::store(heat, &cells.heat[r][c]);
+        });
+      }
+      heat_newborn();
+      int done = 0;
+      for (const Fuel& level : fuel | std::views::reverse)
+        burn(level.cells, level.rounds - std::exchange(done, level.rounds));
+      WideLanes checksum{};
+      for (int r = 0; r < kTileSide; ++r) {
+        Lanes heat[kPerRow];
+        repeat<kPerRow>([&](int i) { simd::load(&cells.heat[r][i * kLanes], heat[i]); });
+        settle<false>(r, heat, checksum);
+      }
+      add(checksum);
     }
 
-    void gather(int top, int c, Batch& heat) const {
-      const Cells& cells = tile.cells();
-      const auto tick = u32(tile.tick());
-      for_each_row(top, [&](int i, int r) {
-        Lanes own, trace, west, east, north, south;
-        simd::load(&cells.heat[r][c], own);
-        simd::load(&cells.trace[r][c], trace);
-        simd::load(heard[r] + c - 1, west);
-        simd::load(heard[r] + c + 1, east);
-        simd::load(heard[r - 1] + c, north);
-        simd::load(heard[r + 1] + c, south);
-        heat[i] = own + trace + tick + 3 * west + 5 * east + 7 * north + 11 * south;
-      });
+    template <int kTimes>
+    static void repeat(auto&& visit) {
+#pragma GCC unroll 16
+      for (int i = 0; i < kTimes; ++i) visit(i);
+    }
+
+    void gather(int r, int c, const auto& was, Lanes& heat) const {
+      Lanes trace, ticks;
+      simd::load(&cells.trace[r][c], trace);
+      Simd::fill(tick, ticks);
+      // 3 west + 5 east + 7 north + 11 south, in fewer instructions.
+      const Lanes west_south = was.west + was.south;
+      heat = was.own + trace + ticks + 8 * (was.north + was.south) + 4 * (west_south + was.east) +
+             (was.east - west_south - was.north);
     }
 
     static void mix_all(Batch& heat, int rounds) {
-      for (int round = 0; round < rounds; ++round) for_each_row(0, [&](int i, int) { mix(heat[i]); });
+      for (int round = 0; round < rounds; ++round) repeat<kBatch>([&](int i) { mix(heat[i]); });
     }
 
-    void burn(int top, int c, Batch& heat) const {
-      if (kSolid) return mix_all(heat, fuel.front().rounds);
-      int done = 0;
-      for (const Fuel& level : fuel | std::views::reverse) {
-        u64 any = 0;
-        for_each_row(top, [&](int, int r) { any |= level.cells[r] & tile.active()[r]; });
-        if (any >> c << (kTileSide - Simd::kLanes) == 0) return;
-        Batch burnt = heat;
-        mix_all(burnt, level.rounds - std::exchange(done, level.rounds));
-        for_each_row(top, [&](int i, int r) { Simd::copy_where(level.cells[r] >> c, burnt[i], heat[i]); });
+    /// Takes those of these cells that are active through some more rounds.
+    void burn(const Mask& fuelled, int rounds) {
+      std::array<std::uint16_t, kVectors + kBatch> vectors;  // each by its first cell
+      int size = 0;
+      for (int r = 0; r < kTileSide; ++r) {
+        const u64 burning = fuelled[r] & tile.active()[r];
+        repeat<kPerRow>([&](int i) {
+          vectors[size] = r * kTileSide + i * kLanes;
+          size += burning >> i * kLanes << (kTileSide - kLanes) != 0 ? 1 : 0;
+        });
+      }
+      // The last batch is filled with repeats, which all write the same values.
+      if (size > 0) std::fill_n(&vectors[size], kBatch, vectors[size - 1]);
+      const auto heat_at = [&](unsigned cell) { return &cells.heat[cell / kTileSide][cell % kTileSide]; };
+      for (int first = 0; first < size; first += kBatch) {
+        Batch heat;
+        repeat<kBatch>([&](int i) { simd::load(heat_at(vectors[first + i]), heat[i]); });
+        mix_all(heat, rounds);
+        repeat<kBatch>([&](int i) {
+          const unsigned cell = vectors[first + i];
+          Lanes blend;
+          simd::load(heat_at(cell), blend);
+          Simd::copy_where(fuelled[cell / kTileSide] >> cell % kTileSide, heat[i], blend);
+          simd::store(blend, heat_at(cell));
+        });
       }
     }
 
-    void settle(int top, int c, const Batch& burnt, typename Simd::WideLanes& checksum, Mask& throwing) {
-      Cells& cells = tile.cells();
-      const Mask& active = tile.active();
-      const Point origin = tile.origin();
-      Lanes x;
-      for (int lane = 0; lane < Simd::kLanes; ++lane) x[lane] = lane;
-      x += origin.x + c;
-      Lanes y = Lanes{} + (origin.y + top);
-      for_each_row(top, [&](int i, int r) {
-        const u64 alive = kSolid ? ~u64{0} : active[r] >> c;
-        Lanes kept = ~Lanes{}, trace;
-        if (!kSolid) Simd::copy_where(~alive, Lanes{}, kept);
+    /// Writes one row, from the vectors that have been through their rounds.
+    template <bool kSolid>
+    void settle(int r, const Lanes* burnt, WideLanes& checksum) {
+      const u64 alive = kSolid ? ~u64{0} : tile.active()[r];
+      Lanes y;
+      Simd::fill(origin.y + r, y);
+      u64 throws = 0;
+      repeat<kPerRow>([&](int i) {
+        const int c = i * kLanes;
+        Lanes kept = ~Lanes{}, trace, x;
+        simd::load(&xs[c], x);
+        if (!kSolid) Simd::copy_where(~alive >> c, Lanes{}, kept);
         const Lanes heat = burnt[i] & kept;
         simd::load(&cells.trace[r][c], trace);
         trace = ((trace << 5 | trace >> 27) + heat) & kept;
         simd::store(heat, &cells.heat[r][c]);
         simd::store(trace, &cells.trace[r][c]);
         Simd::add_products((heat + x) & kept, trace + y, checksum);
-        throwing[r] |= (Simd::below(trace >> 16, ember_rate) & alive) << c;
-        y += 1;
+        throws |= Simd::below(trace >> 16, ember_rate) << c;
       });
+      throwing[r] = throws & alive;
+    }
+
+    void add(const WideLanes& checksum) {
+      u64 sum = 0;
+      repeat<kLanes / 2>([&](int lane) { sum += checksum[lane]; });
+      tile.add(kChecksum, sum);
     }
   };
+
+  /// The rounds of a tile's cells, if all are active, stay so, and take the same number.
+  std::optional<int> solid_rounds(const Tile<Hotspot>& tile) {
+    for (const Ring& ring : spots_.near(tile.square(), tile.tick())) {
+      if (!ring.touches(tile.square())) continue;
+      return ring.covers_all(tile.square()) && is_full(tile.active()) ? std::optional(ring.rounds) : std::nullopt;
+    }
+    return std::nullopt;
+  }
 
   /// Costliest first. Each level includes those before it.
   void list_fuel(const Tile<Hotspot>& tile) {
@@ -194,8 +278,9 @@ class Hotspot {
     }
   }
 
-  /// Rules 1 to 3. A new cell's trace is zero already, like every field of a cell that is not active.
+  /// Rules 1 and 2.
   void change_active(Tile<Hotspot>& tile) {
+    list_fuel(tile);
     Mask touched = tile.reached();
     for (const Arrival<Far>& ember : tile.arrivals()) touched[ember.row()] |= u64{1} << ember.column();
     for (const Ring& ring : spots_.near(tile.square(), tile.tick())) {
@@ -203,34 +288,59 @@ class Hotspot {
       const Mask lit = ring.cells_in(tile.square());
       for (int r = 0; r < kTileSide; ++r) touched[r] |= lit[r];
     }
-    const Point origin = tile.origin();
     for (int r = 0; r < kTileSide; ++r) {
       const u64 covered = fuel_.empty() ? 0 : fuel_.back().cells[r];
-      const u64 born = touched[r] & covered & ~tile.active()[r];
-      tile.active()[r] = (tile.active()[r] & covered) | born;
-      if (born == 0) continue;
-      const u32 row_seed = mixed(origin.y + r + seed_);
-      for_each_column(born, [&](int c) { tile.cells().heat[r][c] = mixed(origin.x + c + row_seed); });
+      born_[r] = touched[r] & covered & ~tile.active()[r];
+      tile.active()[r] = (tile.active()[r] & covered) | born_[r];
     }
   }
 
-  int throw_embers(Tile<Hotspot>& tile, const Mask& throwing) const {
-    const u32 span = 2 * ember_reach_ + 1;
-    const Point corner{tile.origin().x - ember_reach_, tile.origin().y - ember_reach_};
-    const CellList cells(throwing);
-    for (const auto [r, c] : cells) {
-      const u32 heat = tile.cells().heat[r][c];
-      const u32 random = mixed(tile.cells().trace[r][c] ^ heat);
-      tile.send({corner.x + c + ((random & 0xffff) * span >> 16), corner.y + r + ((random >> 16) * span >> 16)}, heat);
+  /// Rule 3. A new cell's fields were zero, and its neighbours must read them so. Its heat is therefore added to the
+  /// sum of rule 5 afterwards.
+  void heat_newborn(Tile<Hotspot>& tile) const {
+    const Point origin = tile.origin();
+    for (int r = 0; r < kTileSide; ++r) {
+      if (born_[r] == 0) continue;
+      const u32 row_seed = mixed(origin.y + r + seed_);
+      for_each_column(born_[r], [&](int c) { tile.cells().heat[r][c] += mixed(origin.x + c + row_seed); });
     }
-    return cells.size();
+  }
+
+  template <class Simd>
+  int throw_embers(Tile<Hotspot>& tile, const Mask& throwing) const {
+    using Lanes = typename Simd::Lanes;
+    const Cells& cells = tile.cells();
+    alignas(64) std::array<u32, kTileSide * kTileSide + Simd::kLanes> places, heats, traces;
+    const int size = list_cells(throwing, places.data());
+    for (int n = 0; n < size; ++n) {
+      heats[n] = cells.heat[places[n] / kTileSide][places[n] % kTileSide];
+      traces[n] = cells.trace[places[n] / kTileSide][places[n] % kTileSide];
+    }
+    for (auto* list : {&places, &heats, &traces}) simd::store(Lanes{}, &(*list)[size]);
+    Lanes span, west, north;
+    Simd::fill(2 * ember_reach_ + 1, span);
+    Simd::fill(tile.origin().x - ember_reach_, west);
+    Simd::fill(tile.origin().y - ember_reach_, north);
+    for (int first = 0; first < size; first += Simd::kLanes) {
+      Lanes place, heat, random;
+      simd::load(&places[first], place);
+      simd::load(&heats[first], heat);
+      simd::load(&traces[first], random);
+      mix(random ^= heat);
+      const Lanes x = west + place % kTileSide + ((random & 0xffff) * span >> 16);
+      const Lanes y = north + place / kTileSide + ((random >> 16) * span >> 16);
+      tile.send_lanes(size - first, x, y, heat);
+    }
+    return size;
   }
 
   u32 seed_;
   u32 ember_rate_;
   u32 ember_reach_;
   Spots spots_;
+  // Of the last tile that was not solid.
   std::vector<Fuel> fuel_;
+  Mask born_ = {};
 };
 
 }  // namespace

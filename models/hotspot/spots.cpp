@@ -49,12 +49,13 @@ bool Ring::covers_all(Square square) const {
 Mask Ring::cells_in(Square tile) const {
   Mask cells;
   cells.fill(~std::uint64_t{0});
-  if (covers_all(tile)) return cells;
-  for (int r = 0; r < kTileSide; ++r) {
+  const auto nearer = [&](i64 distance, int r) {
     const i64 dy = tile.y + r - y;
-    cells[r] =
-        columns_nearer(x - tile.x, radius * radius - dy * dy) & ~columns_nearer(x - tile.x, hole * hole - dy * dy);
-  }
+    return columns_nearer(x - tile.x, distance * distance - dy * dy);
+  };
+  const auto [least, most] = distances(x, y, tile);
+  for (int r = 0; r < kTileSide && most >= radius * radius; ++r) cells[r] = nearer(radius, r);
+  for (int r = 0; r < kTileSide && least < hole * hole; ++r) cells[r] &= ~nearer(hole, r);
   return cells;
 }
 
