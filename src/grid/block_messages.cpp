@@ -3,6 +3,8 @@
 #include <numeric>
 #include <utility>
 
+#include "tickgrid/simd.hpp"
+
 namespace tickgrid::grid {
 namespace {
 
@@ -55,6 +57,57 @@ void sort_by_cell(std::span<Item> messages, std::span<Item> scratch) {
   sizes_to_starts(rows);
   for (const Item& message : messages) scratch[columns[message.place % kTileSide]++] = message;
   for (const Item& message : scratch) messages[rows[message.place / kTileSide % kTileSide]++] = message;
+}
+
+/// Where few cells get two messages, a message's position is the number of addressed cells before its own, and the
+/// repeats are inserted afterwards. Returns false if there are too many of those. Either way it reorders `messages`.
+template <class Item>
+[[TICKGRID_AVX2, gnu::flatten]] bool sort_by_rank(std::span<Item> messages, std::span<Item> sorted) {
+  const auto row_of = [](const Item& message) { return message.place / kTileSide % kTileSide; };
+  const auto bit_of = [](const Item& message) { return u64{1} << message.place % kTileSide; };
+  Mask addressed = {};
+  std::size_t firsts = messages.size();
+  for (std::size_t n = 0; n < firsts;) {
+    u64& row = addressed[row_of(messages[n])];
+    if ((row & bit_of(messages[n])) == 0) [[likely]] {
+      row |= bit_of(messages[n++]);
+    } else if (messages.size() - firsts < kFewMessages) {
+      std::swap(messages[n], messages[--firsts]);
+    } else {
+      return false;
+    }
+  }
+  std::array<u32, kTileSide> before;
+#pragma GCC unroll 8
+  for (u32 r = 0, sum = 0; r < kTileSide; ++r) before[r] = std::exchange(sum, sum + std::popcount(addressed[r]));
+  const auto rank_of = [&](const Item& message) {
+    return before[row_of(message)] + std::popcount(addressed[row_of(message)] & (bit_of(message) - 1));
+  };
+  for (const Item& message : messages.first(firsts)) sorted[rank_of(message)] = message;
+  for (std::size_t size = firsts; size < messages.size(); ++size) {
+    std::size_t at = rank_of(messages[size]);
+    while (at < size && precedes(sorted[at], messages[size])) ++at;
+    std::memmove(sorted.data() + at + 1, sorted.data() + at, (size - at) * sizeof(Item));
+    sorted[at] = messages[size];
+  }
+  return true;
+}
+
+/// Returns the sorted messages, which lie in one span or the other.
+template <class Item>
+std::span<const Item> sort_messages(std::span<Item> messages, std::span<Item> scratch) {
+  static const bool counts_bits = simd::level() >= simd::Level::avx2;
+  if (messages.size() <= kFewMessages) {
+    sort_by_comparing(messages);
+    return messages;
+  }
+  if (counts_bits && sort_by_rank(messages, scratch)) return scratch;
+  sort_by_cell(messages, scratch);
+  for (std::size_t first = 0, end = 1; end < messages.size(); first = end++) {
+    while (end < messages.size() && messages[end].place == messages[first].place) ++end;
+    if (end > first + 1) sort_by_comparing(messages.subspan(first, end - first));
+  }
+  return messages;
 }
 
 u32 tile_of(const auto& message) { return (message.place >> kCellBits) % kBlockTiles; }
@@ -150,16 +203,13 @@ void BlockMessages::trim() {
 }
 
 template <class Item>
-void BlockMessages::sort_cell_messages(u32 n) {
+std::span<const u32> BlockMessages::sorted_cell_messages(u32 n) {
+  if (!is_copied(n)) copy_far_messages<Item>(n);
   const u32 skipped = first_message_[copied_from_];
   const std::span<Item> messages =
       messages_in<Item>(message_words_, first_message_[n + 1] - skipped).subspan(first_message_[n] - skipped);
-  if (messages.size() <= kFewMessages) return sort_by_comparing(messages);
-  sort_by_cell(messages, messages_in<Item>(scratch_words_, messages.size()));
-  for (std::size_t first = 0, end = 1; end < messages.size(); first = end++) {
-    while (end < messages.size() && messages[end].place == messages[first].place) ++end;
-    if (end > first + 1) sort_by_comparing(messages.subspan(first, end - first));
-  }
+  const std::span<const Item> sorted = sort_messages(messages, messages_in<Item>(scratch_words_, messages.size()));
+  return {&sorted.front().place, sorted.size_bytes() / sizeof(u32)};
 }
 
 void BlockMessages::prefetch_tile(u32 n) const {
@@ -186,11 +236,10 @@ Ledger BlockMessages::deliver(u32 n, TileStep& step) {
     if (strip == nullptr) strip = no_strip_.data();
     step.strips[from] = {read_value<HaloStripHeader>(strip).active, strip + sizeof(HaloStripHeader)};
   }
-  if (!is_copied(n) && first_message_[n + 1] > first_message_[n])
-    with_cell_message_type(format_.schema(), [&]<class Item>(Item) { copy_far_messages<Item>(n); });
-  step.received_messages = cell_messages_for(n);
-  if (step.received_messages.empty()) return ledger;
-  with_cell_message_type(format_.schema(), [&]<class Item>(Item) { sort_cell_messages<Item>(n); });
+  step.received_messages = {};
+  if (first_message_[n + 1] == first_message_[n]) return ledger;
+  step.received_messages =
+      with_cell_message_type(format_.schema(), [&]<class Item>(Item) { return sorted_cell_messages<Item>(n); });
   return ledger += format_.ledger_of({block_, Contents::cell_messages, std::as_bytes(step.received_messages)});
 }
 

@@ -36,7 +36,7 @@ class BlockMessages {
   void copy_far_messages(u32 n);
   bool is_copied(u32 n) const { return copied_from_ <= n && n < copied_end_; }
   template <class Item>
-  void sort_cell_messages(u32 n);
+  std::span<const u32> sorted_cell_messages(u32 n);
 
   const BatchFormat& format_;
   std::vector<Batch> batches_;

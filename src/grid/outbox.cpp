@@ -67,6 +67,8 @@ void copy_edge(const std::byte* plane, std::size_t value_bytes, const Edge& edge
 }
 
 std::array<u64, kDirections> active_edges(const Mask& active) {
+  constexpr u64 kAll = ~u64{0};
+  if (is_full(active)) return {kAll, kAll, kAll, kAll, 1, 1, 1, 1};
   u64 west = 0;
   u64 east = 0;
   for (int r = kLast; r >= 0; --r) {
@@ -167,21 +169,29 @@ void Outbox::post_cell_messages_as(const TileStep& step, std::span<const u32> se
   Item* const messages = reinterpret_cast<Item*>(queue.items.extend(most * sizeof(Item)));
   u32* const bucket_of_each = reinterpret_cast<u32*>(queue.bucket_of_each.extend(most * sizeof(u32)));
 
+  // These move when a block is first met. They are copied, since the compiler must assume that any store moves them.
+  u32* counts = queue.counts.data();
+  const auto* splits = splits_.data();
   Ledger sent;
   for (const u32 *words = sent_words.data(), *end = words + sent_words.size(); words < end; words += kWords) {
     const Point target{words[0], words[1]};
     if (std::max(target.x - corner.x, target.y - corner.y) >= span) [[unlikely]]
       refuse_beyond_reach(step, target, reach);
-    if (!on_map(target)) [[unlikely]]
-      continue;
-    Item& message = messages[sent.count];
-    const u32 place = message.place = place_of(target);
+    const Shortcut& shortcut = shortcut_for(target);
+    if (shortcut.corner != corner_of(target)) [[unlikely]] {
+      if (!on_map(target)) continue;
+      buckets_at(target);
+      counts = queue.counts.data();
+      splits = splits_.data();
+    }
+    // It is hashed before it is stored: reading back two stores as one word would stall the processor.
+    Item message{place_of(target)};
     std::memcpy(message.payload.data(), words + 2, sizeof message.payload);
-    const BlockBuckets& buckets = buckets_at(target);
-    const u32 bucket = buckets.first + splits_[buckets.split][place >> kCellBits];
-    bucket_of_each[sent.count] = bucket;
-    ++queue.counts[bucket];
-    sent += {1, message.hash(buckets.block)};
+    const u32 bucket = shortcut.buckets.first + splits[shortcut.buckets.split][message.place >> kCellBits];
+    sent.hash += message.hash(shortcut.buckets.block);
+    messages[sent.count] = message;
+    bucket_of_each[sent.count++] = bucket;
+    ++counts[bucket];
   }
   queue.items.truncate(queue.items.size() - (most - sent.count) * sizeof(Item));
   queue.bucket_of_each.truncate(queue.bucket_of_each.size() - (most - sent.count) * sizeof(u32));

@@ -47,7 +47,7 @@ class Outbox {
     u32 split = 0;  ///< an index into splits_
   };
   struct Shortcut {
-    u64 position = ~u64{0};
+    u64 corner = ~u64{0};  ///< corner_of() a block on the map, or of none
     BlockBuckets buckets;
   };
   /// The items of one kind, in the order of posting.
@@ -57,13 +57,17 @@ class Outbox {
     std::vector<u32> counts;  ///< by bucket
   };
 
+  /// The first cell of the target's block, as one word.
+  static u64 corner_of(Point target) {
+    return std::bit_cast<u64>(target) & ~std::bit_cast<u64>(Point{kBlockSide - 1, kBlockSide - 1});
+  }
+  Shortcut& shortcut_for(Point target) {
+    return shortcuts_[target.y / kBlockSide % kShortcutSide * kShortcutSide + target.x / kBlockSide % kShortcutSide];
+  }
   const BlockBuckets& buckets_at(Point target) {
-    const u32 x = target.x / kBlockSide;
-    const u32 y = target.y / kBlockSide;
-    const u64 position = u64{y} << 32 | x;
-    Shortcut& shortcut = shortcuts_[y % kShortcutSide * kShortcutSide + x % kShortcutSide];
-    if (shortcut.position != position) [[unlikely]]
-      shortcut = {position, find_buckets(block_of(key_of(target)))};
+    Shortcut& shortcut = shortcut_for(target);
+    if (shortcut.corner != corner_of(target)) [[unlikely]]
+      shortcut = {corner_of(target), find_buckets(block_of(key_of(target)))};
     return shortcut.buckets;
   }
   BlockBuckets find_buckets(TileKey block);

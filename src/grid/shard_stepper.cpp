@@ -13,23 +13,22 @@ TileSet task_starts(const BlockWork& work) {
   return tiles != 0 ? tiles : 1;
 }
 
-TileSet slots_before(TileSet bits) { return (bits - 1) & ~bits; }
-
 }  // namespace
 
 void ShardStepper::TaskList::add(const BlockWork& work) {
-  ends_.push_back(size() + std::popcount(task_starts(work)));
+  const std::size_t first = size();
+  for_each_column(task_starts(work), [&](int slot) { first_slots_.push_back(u8(slot)); });
+  first_slots_[first] = 0;
+  ends_.push_back(size());
   blocks_.push_back(work);
 }
 
 std::pair<const BlockWork&, TileSet> ShardStepper::TaskList::at(std::size_t task, bool backwards) const {
   const std::size_t index = std::ranges::upper_bound(ends_, task) - ends_.begin();
-  const std::size_t place = backwards ? ends_[index] - 1 - task : task - (index > 0 ? ends_[index - 1] : 0);
+  if (backwards) task = (index > 0 ? ends_[index - 1] : 0) + (ends_[index] - 1 - task);
+  const auto slots_from = [&](std::size_t one) { return one < ends_[index] ? ~TileSet{0} << first_slots_[one] : 0; };
   const BlockWork& work = blocks_[index];
-  TileSet starts = task_starts(work);
-  for (std::size_t skipped = 0; skipped < place; ++skipped) starts &= starts - 1;
-  const TileSet earlier = place > 0 ? slots_before(starts) : 0;
-  return {work, slots_before(starts & (starts - 1)) & ~earlier & work.slots};
+  return {work, slots_from(task) & ~slots_from(task + 1) & work.slots};
 }
 
 std::shared_ptr<ShardStepper> ShardStepper::create(std::shared_ptr<Shard> shard, Stopwatch stopwatch) {

@@ -27,13 +27,14 @@ class ShardStepper : public std::enable_shared_from_this<ShardStepper> {
   class TaskList {
    public:
     void add(const BlockWork& work);
-    std::size_t size() const { return ends_.empty() ? 0 : ends_.back(); }
+    std::size_t size() const { return first_slots_.size(); }
     /// A thread that goes backwards through the blocks still goes forwards through the tiles of each.
     std::pair<const BlockWork&, TileSet> at(std::size_t task, bool backwards) const;
 
    private:
     std::vector<BlockWork> blocks_;
     std::vector<std::size_t> ends_;  ///< of each block's tasks
+    std::vector<u8> first_slots_;    ///< of each task
   };
 
   ShardStepper(std::shared_ptr<Shard> shard, Stopwatch stopwatch);
