@@ -549,3 +549,9 @@ This reader is a model that wrote none of them. It read d73cd28d, e311c5c2 and 0
 | The stand-ins of `test_slurm_disk.py` follow the script's new arguments. | As strict. No assertion changed. |
 | `leader-stays` counts from a run's first tick, and an answer from before that tick has no epoch to check. | The same for a run from tick 0. A branch is excused only until its own first tick, as a new run is, and the cells of such an answer are still compared. |
 | `saved` covers the kept checkpoints, and `test_salvage.py` also runs with two replicas. | Stricter. |
+
+## Handing etcd's lead to a slow member
+
+`test_etcd_slow_disk.py` first gives the lead to a member whose syncs take 100 ms. Raft abandons a handover after one election timeout, which fell from 300 to 150 ms with the replicas,
+and that member needs up to three syncs to take the lead. So the test often never reached what it checks: it failed once in CI, and seven times in seven on another host.
+Its members now have an election timeout of 1 s, and it passed four times in four. The disks, the assertions and the limits are the same. It is stricter in that no election can take the lead away in the supervisor's place.
