@@ -18,7 +18,8 @@ if(EXISTS /usr/share/common-licenses)
 endif()
 
 # These are bundled into the map page. tests/cluster/test_deploy.py compares the list with what the bundler used.
-foreach(notice IN ITEMS ol/LICENSE.md quickselect/LICENSE rbush/LICENSE uplot/LICENSE @fontsource-variable/inter/LICENSE)
+foreach(notice IN ITEMS d3-array/LICENSE d3-contour/LICENSE ol/LICENSE.md quickselect/LICENSE rbush/LICENSE uplot/LICENSE
+                        @fontsource-variable/inter/LICENSE)
   cmake_path(GET notice PARENT_PATH package)
   cmake_path(GET package FILENAME name)
   install(FILES ${PROJECT_BINARY_DIR}/web/node_modules/${notice} DESTINATION ${licences} RENAME npm-${name})

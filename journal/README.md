@@ -75,6 +75,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [A top speed of influence](top-speed.md) makes arrivals the same at any tick length
 - [The wildfire keeps its state with its tiles, and paints smoke when it is read](wildfire-cost.md)
 - [Weather files, dates and times](weather-files-and-times.md)
+- [The map as a forecaster's view](forecasters-map.md)
 - [Landscapes are fetched in pages](landscape-pages.md)
 - [Checkpoints drop their runs of zeros](sparse-checkpoints.md), and [ticks pass over blank planes](blank-planes.md)
 

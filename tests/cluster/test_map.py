@@ -1,16 +1,19 @@
 """The map page, in a real browser."""
 
 import io
+import json
 import math
 import os
+import re
 import subprocess
 from pathlib import Path
 
 import pytest
+from osgeo import ogr
 from PIL import Image
 
 from cluster import TIMEOUT_S, tickgrid
-from fires import CALM, write_scenario
+from fires import CALM, Landscape, exported, write_scenario
 from harness import golden
 from harness.gateway import Gateway
 from harness.local import ROOT, TICKGRID, frozen
@@ -21,7 +24,7 @@ WILDFIRE = ROOT / "examples/wildfire.toml"
 
 def visit(cluster, script="visit.cjs", *words, state="running"):
     modules = Path(TICKGRID).parents[1] / "web/node_modules"
-    cluster.await_state(state)
+    cluster.await_status(f"the state {state}", lambda status: status["state"] == state)
     command = ["node", ROOT / "web/test" / script, cluster.gateway.url, *map(str, words)]
     subprocess.run(command, env={**os.environ, "NODE_PATH": str(modules)}, check=True, timeout=2 * TIMEOUT_S)
 
@@ -36,6 +39,42 @@ def test_the_page_sends_a_wildfire_its_inputs(up):
     inputs = [line["input"] for line in golden.parse_lines(cluster.gateway.get("/v1/inputs").body.decode())]
     assert [one["kind"] for one in inputs] == ["ignite", "firebreak", "wind"]
     assert (len(inputs[1]["line"]), inputs[2]["from_deg"]) == (3, 200)
+
+
+def outline_in(path):
+    """The properties of its first feature, and all of its features as one shape."""
+    features = json.loads(path.read_text())["features"]
+    shapes = ogr.Geometry(ogr.wkbGeometryCollection)
+    for feature in features:
+        shapes.AddGeometry(ogr.CreateGeometryFromJson(json.dumps(feature["geometry"])))
+    area_ha = sum(feature["properties"]["area_ha"] for feature in features)
+    return features[0]["properties"] | {"area_ha": round(area_ha, 2)}, shapes.Buffer(0)
+
+
+def test_the_figures_and_downloads_of_any_time_agree_with_the_exports(up, tmp_path, own_cache):
+    land = Landscape(tmp_path)
+    scenario = land.scenario(land.layers(), ticks=90, start="2024-08-01T14:00-07:00")
+    visit(up(scenario, 2, tick_ms=0, stay=True), "forecaster.cjs", 29, tmp_path, state="finished")
+    for name, ticks, time in [("earlier", 30, "14:10"), ("last", 90, "14:30")]:
+        folder = exported(tmp_path, "--scenario", scenario, f"--ticks={ticks}")["folder"]
+        (facts, shape), (true_facts, true_shape) = map(
+            outline_in, [tmp_path / f"{name}.geojson", folder / "perimeter.geojson"]
+        )
+        for key in ("tick", "time_s", "time", "start", "cut_off", "area_ha"):
+            assert facts[key] == true_facts[key]
+        # The page's outline cuts the corners of the cells.
+        assert shape.SymDifference(true_shape).Area() < 0.05 * true_shape.Area()
+        headline = (tmp_path / f"{name}.txt").read_text()
+        assert f"1 Aug 2024, {time} GMT-7" in headline and "9.0 m/s from W" in headline
+        hectares = float(re.search(r"([\d,.]+) ha", headline)[1].replace(",", ""))
+        assert hectares == pytest.approx(true_facts["area_ha"], rel=0.005, abs=0.051)
+    assert len(Image.open(tmp_path / "map.png").getcolors(1 << 24)) > 1000
+
+
+def test_the_page_takes_tokens_over_https(machines, tmp_path):
+    cluster = machines(steady_fire(ticks=1_000_000).write(tmp_path), 3)
+    cluster.start(0, 1, 2)
+    visit(cluster, "tokens.cjs", cluster.token("read"), cluster.token("operator"))
 
 
 @pytest.mark.parametrize(

@@ -51,7 +51,7 @@ export function showCharts(model) {
   const charts = [createChart("tick-time", 160, times, " ms"), createChart("unsaved", 100, [unsaved], "")];
 
   const records = [];
-  repeat(REDRAW_MS, () => charts.forEach((show) => show(records)));
+  repeat(REDRAW_MS, () => byId("tick-time").clientWidth && charts.forEach((show) => show(records)));
   return (record) => {
     if (records.push(record) > TICKS_SHOWN) records.shift();
   };

@@ -26,6 +26,13 @@ export function warn(text) {
   const shown = notice(`${text} `, element("button", { onclick: () => shown.remove() }, "OK"));
 }
 
+/** Each figure is its name and then its value's parts, under a key that becomes part of its id. */
+export function showFigures(list, figures) {
+  const figure = ([key, [name, ...value]]) =>
+    element("div", { id: `figure-${key}` }, element("dt", {}, name), element("dd", {}, ...value));
+  list.replaceChildren(...Object.entries(figures).map(figure));
+}
+
 export const whole = new Intl.NumberFormat("en").format;
 export const brief = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
 export const mebibytes = (bytes) => `${(bytes / 2 ** 20).toFixed(1)} MiB`;

@@ -1,5 +1,5 @@
 // Finds the active cells on a map two billion cells wide, by zooming in on the occupied patches of coarse queries.
-import { byId } from "./dom.js";
+import { boundsOfFire, isFire } from "./fire.js";
 import { getCells } from "./gateway.js";
 import { extentOf, worldOf } from "./grid.js";
 
@@ -7,7 +7,7 @@ const PATCHES_ACROSS = 128;
 /** With fewer occupied patches than this, what is in view would look like a few specks. */
 const WELL_FILLED = 40;
 const MOST_REGIONS = 6;
-const SMALLEST_VIEW_CELLS = 200;
+const SMALLEST_VIEW = { cells: 200, m: 6000 };
 
 function boundsOf(patches, step, within) {
   const span = (starts, end) => [Math.min(...starts), Math.min(Math.max(...starts) + step, end) - Math.min(...starts)];
@@ -46,18 +46,28 @@ async function regionsIn(box) {
   return (await Promise.all(groups.map((group) => regionsIn(boundsOf(group, step, box))))).flat();
 }
 
-/** Returns a function that zooms to each area of activity in turn, largest first, and says whether there was any. */
+/** One box around all that has burnt. Smoke is active too, and reaches much further. */
+async function fireIn(box) {
+  const step = Math.ceil(Math.max(box.width, box.height) / PATCHES_ACROSS);
+  const bounds = boundsOfFire(await getCells({ ...box, step }));
+  return bounds ? [bounds] : [];
+}
+
+/**
+ * Returns a function that zooms to each area of activity in turn, largest first, and says whether there was any.
+ * It leaves the map alone if `isWanted` says so once the search is over.
+ */
 export function createFinder(map, model) {
   let turn = 0;
-  return async (animated) => {
-    const regions = (await regionsIn(worldOf(model))).sort((a, b) => b.cells - a.cells);
-    if (regions.length === 0) return false;
+  return async (animated, isWanted = () => true) => {
+    const regions = (await (isFire(model) ? fireIn : regionsIn)(worldOf(model))).sort((a, b) => b.cells - a.cells);
+    if (regions.length === 0 || !isWanted()) return false;
     const region = regions[turn++ % regions.length];
     const side = Math.max(region.width, region.height);
-    const least = model.place ? Math.min(model.place.width, model.place.height) / 2 : SMALLEST_VIEW_CELLS;
-    const margin = Math.max(side / 5, (least - side) / 2);
+    const least = model.place ? SMALLEST_VIEW.m / model.place.cell_m : SMALLEST_VIEW.cells;
+    const margin = Math.max(side / 3, (least - side) / 2);
     const extent = extentOf(region).map((edge, index) => edge + (index < 2 ? -margin : margin));
-    map.getView().fit(extent, { duration: animated ? 400 : 0, padding: [0, 0, 0, byId("layers").offsetWidth / 2] });
+    map.getView().fit(extent, { duration: animated ? 400 : 0 });
     return true;
   };
 }

@@ -1,6 +1,6 @@
 // The gateway's HTTP interface, as docs/http.md describes it.
-import { byId } from "./dom.js";
 import { parseNpy } from "./npy.js";
+import { currentToken, noteRefusal } from "./token.js";
 
 const RETRY_MS = 1000;
 /** A gateway holds a request for at most two minutes. */
@@ -30,24 +30,18 @@ export class Problem extends Error {
   }
 }
 
-export function askForToken() {
-  const dialog = byId("token");
-  dialog.querySelector("form").onsubmit = ({ target }) => sessionStorage.setItem("token", target.token.value.trim());
-  if (!dialog.open) dialog.showModal();
-}
-
 /** The first run that answered. An order names it, so that a run which has taken its address refuses the order. */
 let run = null;
 
 async function requestFrom(gateway, path, { headers, ...options } = {}) {
-  const token = sessionStorage.getItem("token");
+  const token = currentToken();
   const credentials = token ? { Authorization: `Bearer ${token}` } : {};
   const meantFor = run && options.method === "POST" ? { "Tickgrid-Run": run } : {};
   const response = await fetch(gateway + path, { ...options, headers: { ...headers, ...credentials, ...meantFor } });
   run ??= response.headers.get("Tickgrid-Run");
   if (response.ok) return response;
   const refusedToken = response.status === 401 || (response.status === 403 && token);
-  if (refusedToken && token === sessionStorage.getItem("token")) askForToken();
+  if (refusedToken && token === currentToken()) noteRefusal(options.method === "POST");
   throw new Problem(response.status, (await response.json()).detail);
 }
 
@@ -119,7 +113,7 @@ export async function discoverGateways() {
 export const forgetTicksAfter = (tick) => (minTick = Math.min(minTick, tick));
 
 export async function getCells(window) {
-  const query = new URLSearchParams({ ...window, reduce: "max", format: "npy", min_tick: minTick });
+  const query = new URLSearchParams({ reduce: "max", ...window, format: "npy", min_tick: minTick });
   const response = await request(`v1/cells?${query}`);
   const [tick, epoch] = ["Tick", "Epoch"].map((name) => Number(response.headers.get(`Tickgrid-${name}`)));
   minTick = Math.max(minTick, tick);
@@ -166,6 +160,13 @@ async function readTicks(gateway, from, stream, onRecord) {
     unfinished = lines.pop();
     for (const line of lines.filter((one) => one.startsWith("data:"))) onRecord(JSON.parse(line.slice("data:".length)));
   }
+}
+
+/** The record of a published tick, or the first one after it that the run has. */
+export function getRecord(tick) {
+  const stream = new AbortController();
+  const first = new Promise((resolve, reject) => readTicks(gateways[0], tick, stream, resolve).then(reject, reject));
+  return first.finally(() => stream.abort());
 }
 
 /**

@@ -5,6 +5,8 @@ import { defaults as usualInteractions } from "ol/interaction.js";
 import { Layer } from "ol/layer.js";
 import { Projection } from "ol/proj.js";
 
+import { recallNumbers, remember } from "./address.js";
+
 export const MAP_SIDE = 2 ** 31;
 
 export const cellAt = ([x, y]) => [x, -y];
@@ -18,6 +20,11 @@ export const worldOf = ({ place }) => ({
   width: place?.width ?? MAP_SIDE,
   height: place?.height ?? MAP_SIDE,
 });
+
+export function isInWorld(model, [x, y]) {
+  const { width, height } = worldOf(model);
+  return x >= 0 && y >= 0 && x < width && y < height;
+}
 
 const wrapped = (degrees) => degrees - 360 * Math.round(degrees / 360);
 
@@ -56,6 +63,26 @@ export function createMap(model) {
   });
   view.fit(extentOf(world));
   return map;
+}
+
+/** The address has the middle of the view and its shorter side, in cells, so that it suits a screen of any size. */
+export function rememberView(map) {
+  const view = map.getView();
+  const write = () => {
+    const side = view.getResolution() * Math.min(...map.getSize());
+    remember("view", String([...cellAt(view.getCenter()), side].map((cells) => Math.round(cells * 10) / 10)));
+  };
+  map.on("moveend", write);
+  write();
+}
+
+/** Returns whether the address has a view. */
+export function recallView(map) {
+  const [x, y, side] = recallNumbers("view", 3) ?? [];
+  if (!(side > 0)) return false;
+  map.getView().setResolution(side / Math.min(...map.getSize()));
+  map.getView().setCenter(coordinateOf([x, y]));
+  return true;
 }
 
 /** The part of the grid on the screen: its corner in cells, its size in pixels, and the cells per pixel. */

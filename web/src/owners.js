@@ -1,5 +1,5 @@
 // Which shard owns what in the frame's epoch, which shards lack a replica, and the ranges that are being moved.
-import { byId, isPressed, press } from "./dom.js";
+import { byId, isPressed } from "./dom.js";
 import { patchAt } from "./frames.js";
 import { getJson } from "./gateway.js";
 import { MAP_SIDE, canvasLayer, canvasOf, worldOf } from "./grid.js";
@@ -117,11 +117,10 @@ export function showOwners(map, model, run) {
     draw(context, viewport, frame, rasterize(ranges, keyed, viewport, worldOf(model)), run.unprotected);
   });
   map.addLayer(layer);
-  const button = byId("owners");
-  button.onclick = () => {
-    press(button, !isPressed(button));
-    layer.setVisible(isPressed(button));
-  };
+  const toggle = () => layer.setVisible(byId("owners").checked && isPressed(byId("cluster")));
+  byId("owners").onchange = toggle;
+  byId("cluster").addEventListener("click", toggle);
+  toggle();
   return async (next) => {
     if (next.epoch !== frame?.epoch) {
       const rows = (await getJson(`v1/table?epoch=${next.epoch}`)).ranges;

@@ -1,7 +1,10 @@
 // The run's state, its workers and moves, and the operator's buttons.
-import { brief, byId, clock, element, mebibytes, toast, whole } from "./dom.js";
-import { askForToken, forgetTicksAfter, getJson, post, repeat } from "./gateway.js";
+import { recall, reloadAfresh, remember } from "./address.js";
+import { ask } from "./confirm.js";
+import { brief, byId, element, isPressed, mebibytes, press, showFigures, toast, whole } from "./dom.js";
+import { forgetTicksAfter, getJson, post, repeat } from "./gateway.js";
 import { colourOf } from "./owners.js";
+import { markOld, showState, showUnreachable } from "./state.js";
 
 const POLL_MS = 400;
 const OLD_STATUS_MS = 5000;
@@ -15,38 +18,32 @@ const LABEL_CHARACTERS = 48;
 
 const meanOf = (numbers) => numbers.reduce((sum, number) => sum + number, 0) / numbers.length;
 
-export function showState(state, reason) {
-  Object.assign(byId("state"), { textContent: state, className: state });
-  Object.assign(byId("banner"), { textContent: `${state}: ${reason}`, className: state, hidden: !reason });
-}
-
-const markOld = (isOld) => byId("figures").classList.toggle("old", isOld);
-
-/** In UTC, or by the scenario's own clock if its times have no zone. */
-function dateAfter(start, seconds) {
-  const moment = new Date(Date.parse(`${start.replace("Z", "")}Z`) + seconds * 1000);
-  return moment.toISOString().slice(0, 16).replace("T", " ") + (start.endsWith("Z") ? " UTC" : "");
-}
-
 /** `status.tick` may be newer than the rest, since it comes from the tick streams too. */
-function showFigures(model, status) {
-  const ifKnown = (value) => (status.tick === null ? "–" : value);
+function showRun(status) {
   const tick = (number) => (number === null ? "–" : whole(number));
-  const simulated_s = ((status.tick ?? -1) + 1) * model.tick_s;
   const figures = {
     tick: `${tick(status.tick)} of ${tick(status.last_tick)}`,
-    ...(model.tick_s && { simulated: ifKnown(clock(simulated_s)) }),
-    ...(model.start && { date: ifKnown(dateAfter(model.start, simulated_s)) }),
-    cells: ifKnown(brief(status.cells)),
-    workers: status.workers.length,
-    ...(status.replicas > 1 && { unprotected: status.unprotected_shards }),
-    epoch: whole(status.epoch),
     saved: tick(status.saved_tick),
+    cells: status.tick === null ? "–" : brief(status.cells),
+    workers: status.workers.length,
+    epoch: whole(status.epoch),
+    ...(status.replicas > 1 && { unprotected: status.unprotected_shards }),
   };
-  const figure = ([name, value]) =>
-    element("div", { id: `figure-${name}` }, element("dt", {}, name), element("dd", {}, value));
-  byId("figures").replaceChildren(...Object.entries(figures).map(figure));
-  byId("figure-unprotected")?.classList.toggle("warning", status.unprotected_shards > 0);
+  showFigures(byId("figures"), Object.fromEntries(Object.entries(figures).map((figure) => [figure[0], figure])));
+  for (const id of ["figure-unprotected", "cluster"]) byId(id)?.classList.toggle("warning", status.unprotected_shards > 0);
+}
+
+/** The panel is beside the map, or under it. Unless the address says, it starts as `isUsual` does. */
+export function offerPanel(isUsual) {
+  const show = (isOpen) => {
+    press(byId("cluster"), isOpen);
+    document.querySelector("aside").hidden = !isOpen;
+  };
+  byId("cluster").onclick = () => {
+    show(!isPressed(byId("cluster")));
+    remember("cluster", Number(isPressed(byId("cluster"))));
+  };
+  show(recall("cluster") === null ? isUsual : recall("cluster") === "1");
 }
 
 /** The shards that have fewer replicas than they should. */
@@ -94,8 +91,7 @@ function showLoad(workers, { slow_machines: slowMachines, replicas }, unprotecte
     const column = load.children[index];
     const role = replicas > 1 && !spare ? `, ${unprotected.has(shard) ? "the only" : "a"} replica of shard ${shard}` : "";
     column.title = `Worker ${id}${role}: ${busy_ms.toFixed(1)} ms, ${brief(cells)} cells, ${mebibytes(memory_bytes)}. ${slow ? describeSlow(slow) : ""}Click to drain.`;
-    column.onclick = () =>
-      confirm(`Drain worker ${id}?`) && operate(`workers/${id}/drain`, () => `Worker ${id} is leaving`);
+    column.onclick = () => drain(id);
     column.className = slow ? "slow" : leaving || spare ? "idle" : "";
     column.classList.toggle("unprotected", unprotected.has(shard));
     const height = `${(80 * busy_ms) / (busiest || 1)}%`;
@@ -134,6 +130,11 @@ function operate(command, describe) {
   );
 }
 
+async function drain(id) {
+  if (await ask(`Drain worker ${id}?`, "It hands its cells to the others, and leaves the run.", "Drain it"))
+    operate(`workers/${id}/drain`, () => `Worker ${id} is leaving`);
+}
+
 /** A finished run takes these orders too, but they would only act on a later, longer launch. */
 async function setIntent(command, describe) {
   const hasFinished = async () => (await getJson("v1/status?workers=false")).state === "finished";
@@ -158,12 +159,11 @@ export function showPanel(model, run) {
   byId("pause").onclick = () => (isPaused ? setIntent("resume", () => "Resumed") : setIntent("pause", describePause));
   byId("save").onclick = () => operate("save", (tick) => `Tick ${tick} is saved`);
   byId("repartition").onclick = () => operate("repartition", () => "Repartitioning");
-  byId("sign-in").onclick = askForToken;
   // Gateways may be a tick apart, so the tick that is shown goes back only if the run has.
   let latest = null;
   const showTick = (tick) => {
-    if (tick !== null) run.tick = latest = Math.max(run.tick, tick);
-    if (statuses.length) showFigures(model, { ...statuses.at(-1), tick: latest });
+    if (tick !== null) Object.assign(run, { tick: (latest = Math.max(run.tick, tick)), hasTick: true });
+    if (statuses.length) showRun({ ...statuses.at(-1), tick: latest });
   };
   const poll = async () => {
     const [options, tickWhenAsked] = [{ timeoutMs: 2 * OLD_STATUS_MS }, run.tick];
@@ -171,20 +171,22 @@ export function showPanel(model, run) {
     const answers = Promise.all([getJson("v1/status", options), getJson("v1/moves", options)]);
     const [status, { moves }] = await answers.finally(() => (run.askedAt = Infinity));
     run.id ??= status.run;
-    if ((status.run ?? run.id) !== run.id) return location.reload();
+    if ((status.run ?? run.id) !== run.id) return reloadAfresh();
     run.heardAt = performance.now();
     // A gateway that has just started knows less than the page.
     const knowsLess = status.run === null || (status.tick === null && statuses.some(({ tick }) => tick !== null));
     markOld(knowsLess || status.leader === null);
     if (knowsLess) return showState(status.run === null ? "connecting" : status.state, status.reason);
     if ((status.tick ?? Infinity) < tickWhenAsked - USUAL_LAG_TICKS) forgetTicksAfter((run.tick = status.tick));
-    Object.assign(run, { moves, unprotected: unprotectedIn(status) });
+    Object.assign(run, { moves, unprotected: unprotectedIn(status), lastTick: status.last_tick });
+    Object.assign(run, { isAtRest: status.at_rest, hasFinished: status.state === "finished" });
     isPaused = status.intent !== "run";
     byId("pause").textContent = isPaused ? "Resume" : "Pause";
     if (["running", "finished"].includes(status.state) && isPictureOld(run)) {
       showState("stale", `the picture is still that of tick ${whole(run.pictured.tick)}`);
     } else {
-      showState(status.state, status.reason);
+      const isByChoice = status.intent === "pause" && status.reason_kind === "requested";
+      showState(isByChoice ? "paused" : status.state, status.reason, status.reason_kind);
     }
     if (statuses.push(status) > POLLS_AVERAGED) statuses.shift();
     showTick(status.tick);
@@ -199,9 +201,4 @@ export function showPanel(model, run) {
   );
   setInterval(() => performance.now() - run.heardAt > OLD_STATUS_MS && showUnreachable(failure), POLL_MS);
   return showTick;
-}
-
-export function showUnreachable(error) {
-  markOld(true);
-  showState("offline", error.status ? error.message : "no gateway answers");
 }

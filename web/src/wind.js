@@ -1,10 +1,24 @@
 // The wind in force: the forecast's, until a live input replaces it.
 import { byId, whole } from "./dom.js";
 
-const inWords = ({ speed_m_s, from_deg }) => (speed_m_s ? `${speed_m_s} m/s from ${from_deg}°` : "calm");
+/** A colleague's input shows in the log only when that is read again. A log that is older says nothing of later ticks. */
+const FRESH_LOG_MS = 10_000;
+const POINTS = "N NNE NE ENE E ESE SE SSE S SSW SW WSW W WNW NW NNW".split(" ");
 
-/** Returns the function to call with the input log, and a tick that had been published before that was asked for. */
-export function showWind(model) {
+export const compassPoint = (degrees) => POINTS[Math.round(degrees / 22.5) % POINTS.length];
+export const windInWords = ({ speed_m_s, from_deg }) => (speed_m_s ? `${speed_m_s} m/s from ${from_deg}°` : "calm");
+
+/** Null if it is not known. */
+export function windIn(model, log, tick) {
+  if (!log || (tick > log.tick && performance.now() - log.readAt > FRESH_LOG_MS)) return null;
+  const live = log.entries.findLast((entry) => entry.input.kind === "wind" && entry.tick <= tick)?.input;
+  if (live) return { ...live, source: "set by hand" };
+  const forecast = model.winds.findLast(({ from_s }) => from_s <= tick * model.tick_s);
+  return forecast ? { ...forecast, source: "as forecast" } : null;
+}
+
+/** Returns the function to call whenever the log has been read. */
+export function showWindTool(model, run) {
   const form = byId("wind-options");
   const turnVane = () => {
     byId("vane").hidden = !form.checkValidity() || Number(form.speed_m_s.value) === 0;
@@ -15,14 +29,15 @@ export function showWind(model) {
     form.reset();
     turnVane();
   });
-  return (log, tick) => {
-    const turns = log.filter(({ input }) => input.kind === "wind");
-    const live = turns.findLast((turn) => turn.tick <= tick)?.input;
-    const wind = live ?? model.winds.findLast(({ from_s }) => from_s <= tick * model.tick_s);
-    if (!wind) return;
-    byId("wind-now").textContent = `In tick ${whole(tick)}: ${inWords(wind)}, ${live ? "set by hand" : "as forecast"}.`;
+  return () => {
+    const { tick, entries } = run.log;
+    const wind = windIn(model, run.log, tick);
+    byId("wind-now").textContent = wind
+      ? `In tick ${whole(tick)}: ${windInWords(wind)}, ${wind.source}.`
+      : "The wind is not known.";
     // A field follows its default until it is edited.
-    for (const name of ["from_deg", "speed_m_s"]) form[name].defaultValue = (turns.at(-1)?.input ?? wind)[name];
+    const coming = windIn(model, run.log, Math.max(tick, entries.at(-1)?.tick ?? 0));
+    for (const name of ["from_deg", "speed_m_s"]) form[name].defaultValue = coming?.[name] ?? "";
     turnVane();
   };
 }

@@ -26,7 +26,7 @@ async function firebreaks(page) {
   await page.route("**/v1/inputs", (route) => route.fulfill({ json: { input: { kind: "firebreak", line } } }));
   await open(page);
   await page.waitForFunction(hasSharpFirebreak);
-  await page.click("#owners");
+  await page.click("#cluster");
   await nextPaint(page);
   assert.ok(await page.evaluate(hasSharpFirebreak), "the firebreak is blurred");
 }
@@ -45,6 +45,7 @@ async function longIds(page) {
   await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, workers } }));
   await page.route("**/v1/moves", (route) => route.fulfill({ json: { moves } }));
   await open(page);
+  await page.click("#cluster");
   await page.locator("#moves", { hasText: "requested" }).waitFor();
 
   const colours = await page.$$eval("#load i", (bars) => bars.map(({ style }) => style.background.match(/\d+/g)));
@@ -57,10 +58,19 @@ async function longIds(page) {
 }
 
 async function phone(page) {
-  await page.setViewportSize({ width: 360, height: 740 });
+  for (const [width, height] of [[360, 740], [740, 360]]) await fitsScreen(page, { width, height });
+}
+
+async function fitsScreen(page, size) {
+  await page.setViewportSize(size);
   await open(page);
+  await page.locator("#figure-wind", { hasText: "m/s" }).waitFor();
+  const pageSize = ({ scrollWidth: width, scrollHeight: height }) => ({ width, height });
+  assert.deepEqual(await page.$eval("html", pageSize), size);
+  assert.equal(await page.isVisible("#layers"), false);
   await page.click("#wind");
-  const unreachable = await page.$$eval(".ol-zoom button, #tools button, #wind-options :is(input, button)", (all) =>
+  const controls = ":is(header, .ol-zoom, #tools, #wind-options, #timeline) :is(input, button), summary";
+  const unreachable = await page.$$eval(controls, (all) =>
     all
       .filter((control) => {
         const { x, y, width, height } = control.getBoundingClientRect();

@@ -21,6 +21,9 @@ exports.expectToast = async (page, prefix, action) => {
   assert.ok(text.startsWith(prefix), `the page says "${text}", not "${prefix}"`);
 };
 
+/** Says yes to the question that comes before an input. */
+exports.agree = (page) => page.click("#confirm[open] #confirm-yes");
+
 /** The banner need not disappear after this: it also warns of a slow machine, as a busy one is. */
 exports.resume = async (page) => {
   await exports.expectToast(page, "Resumed", () => page.click("#pause:has-text('Resume')"));
@@ -29,10 +32,10 @@ exports.resume = async (page) => {
 };
 
 /** Calls `use` with an empty page in Chromium. */
-exports.withPage = async (use) => {
+exports.withPage = async (use, options) => {
   const browser = await chromium.launch({ executablePath: "/usr/bin/chromium" });
   try {
-    const page = await browser.newPage({ viewport: { width: 1440, height: 860 } });
+    const page = await browser.newPage({ viewport: { width: 1440, height: 860 }, timezoneId: "America/Los_Angeles", ...options });
     page.setDefaultTimeout(TIMEOUT_MS);
     await page.addInitScript(recordToasts);
     await use(page);

@@ -1,6 +1,6 @@
 // Loses the gateway that served the map page: node failover.cjs URL PID SIGNAL. tests/cluster/test_map.py runs it.
 const assert = require("node:assert/strict");
-const { expectToast, resume, withPage } = require("./browser.cjs");
+const { agree, expectToast, resume, withPage } = require("./browser.cjs");
 
 const [url, pid, signal] = process.argv.slice(2);
 
@@ -31,7 +31,8 @@ withPage(async (page) => {
   await awaitTicks(page, "#frame", 30);
   assert.ok(windows.every((minTick) => minTick >= shown));
   await page.click("#wind");
-  await expectToast(page, "Wind: takes effect in tick", () => page.click("text=Turn the wind"));
+  await expectToast(page, "Wind: takes effect in tick", () => page.click("text=Turn the wind").then(() => agree(page)));
+  await page.click("#cluster");
   await expectToast(page, "Pausing", () => page.click("#pause"));
   await page.locator("#banner", { hasText: "paused" }).waitFor();
   await resume(page);

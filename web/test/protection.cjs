@@ -6,6 +6,7 @@ const [url, screenshot] = process.argv.slice(2);
 
 withPage(async (page) => {
   await page.goto(url);
+  await page.click("#cluster.warning");
   await page.locator("#figures .warning", { hasText: "unprotected1" }).waitFor();
   assert.match(await page.getAttribute("#load .unprotected", "title"), /the only replica of shard/);
   assert.equal(await page.locator("#load .unprotected").count(), 1);

@@ -1,6 +1,7 @@
 // Checks that the map page states only what it knows: node statements.cjs URL CASE [PID]. See test_map_statements.py.
 const assert = require("node:assert/strict");
 const { chromium } = require("playwright-core");
+const { agree } = require("./browser.cjs");
 
 const [url, name, gatewayPid] = process.argv.slice(2);
 const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 180_000);
@@ -47,14 +48,17 @@ const CASES = {
     await page.fill("[name=from_deg]", "330");
     await page.fill("[name=speed_m_s]", "5");
     await page.click("text=Turn the wind");
+    await agree(page);
     await says(page, "#toast", "Wind: takes effect");
     await open(page);
     await expectWind(page, "5 m/s from 330°, set by hand", "330", "5");
+    await says(page, "#figure-wind", /set by hand.*5\.0 m\/s from NNW/);
 
     await page.route("**/v1/inputs", (route) => route.abort());
     await open(page);
     await page.click("#wind");
     await says(page, "#wind-options", "not known");
+    await says(page, "#figure-wind", "not known");
     assert.deepEqual([await page.inputValue("[name=from_deg]"), await page.isVisible("#vane")], ["", false]);
   },
 
@@ -62,6 +66,7 @@ const CASES = {
     await open(page);
     await page.click("#ignite");
     await page.mouse.click(400, 300);
+    await agree(page);
     await says(page, "#notices", "nothing caught fire");
     await page.keyboard.press("Escape");
     await page.waitForFunction(hasMarks, false, { polling: 200 });
@@ -75,10 +80,13 @@ const CASES = {
     await page.click("#ignite");
     await page.fill("[name=radius_m]", "900");
     await page.mouse.click(400, 300);
+    await agree(page);
     await says(page, "#toast", "Ignite: takes effect");
     const first = await page.textContent("#toast");
+    await page.click("#ignite");
     await page.fill("[name=radius_m]", "30");
     await page.mouse.click(410, 300);
+    await agree(page);
     await page.locator("#toast", { hasNotText: first }).waitFor({ state: "attached" });
     const [when] = (await page.textContent("#toast")).match(/in tick [\d,]*\d/);
     await says(page, "#notices", `nothing caught fire ${when}.`);
@@ -96,9 +104,11 @@ const CASES = {
     await page.context().setOffline(true);
     await page.click("#firebreak");
     await drawBreak(page);
+    await agree(page);
     await says(page, "#notices", "Firebreak: not confirmed yet");
     await page.click("#ignite");
     await page.mouse.click(400, 250);
+    await agree(page);
     await page.waitForEvent("requestfailed", () => keys.length > 4);
     await page.context().setOffline(false);
     await says(page, "#toast", "Ignite: takes effect");
@@ -112,12 +122,15 @@ const CASES = {
 
   async killed_gateway(page) {
     await open(page);
+    await page.click("#cluster");
     await says(page, "#figures", /cells\d/);
+    await says(page, "#headline", /\d ha/);
     await page.evaluate(() => {
-      const figures = document.querySelector("#figures");
+      const lists = [...document.querySelectorAll(".figures")];
       window.seen = [];
-      const record = () => window.seen.push(`${getComputedStyle(figures, "::before").content} ${figures.textContent}`);
-      new MutationObserver(record).observe(figures, { childList: true, attributes: true });
+      const textOf = (list) => `${getComputedStyle(list, "::before").content} ${list.textContent}`;
+      const observer = new MutationObserver(() => window.seen.push(lists.map(textOf).join()));
+      for (const list of lists) observer.observe(list, { childList: true, attributes: true });
     });
     // A new gateway is ignorant only for a moment, which a poll may miss. So its first answer is given for longer.
     const status = await (await page.request.get(`${url}/v1/status`)).json();
@@ -128,7 +141,7 @@ const CASES = {
     await says(page, "#banner", json.reason);
     const seen = await page.evaluate(() => window.seen);
     for (const figures of seen) assert.doesNotMatch(figures, /0:00:00|cells[0–]|workers0/);
-    assert.match(seen.at(-1), /last known/);
+    assert.match(seen.at(-1), /last known.*last known/);
     await page.unroute("**/v1/status");
     await page.locator("#figures:not(.old)").waitFor();
     await page.context().setOffline(true);
@@ -150,6 +163,7 @@ const CASES = {
 
   async finished(page) {
     await open(page);
+    await page.click("#cluster");
     for (const button of ["Pause", "Resume"]) {
       await page.evaluate(() => (document.querySelector("#toast").textContent = ""));
       await page.click(`#pause:has-text("${button}")`);

@@ -1,6 +1,7 @@
 // Checks that the map page shows what is so: node truthful.cjs URL CASE. tests/cluster/test_map.py runs it.
 const assert = require("node:assert/strict");
 const { chromium } = require("playwright-core");
+const { agree } = require("./browser.cjs");
 
 const [url, name] = process.argv.slice(2);
 const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 180_000);
@@ -21,6 +22,13 @@ async function open(context, prepare = never) {
 async function chooseWind(page) {
   await page.click("#wind");
   await shows(page, "#wind-now", "In tick");
+}
+
+async function turnWind(page, fields = {}) {
+  await chooseWind(page);
+  for (const [field, value] of Object.entries(fields)) await page.fill(`[name=${field}]`, value);
+  await page.locator("text=Turn the wind").press("Enter");
+  await page.locator("#confirm[open] #confirm-yes").press("Enter");
 }
 
 /** Changes the JSON that the page gets from a route. */
@@ -48,8 +56,8 @@ const CASES = {
     const page = await open(context, holdStill);
     await page.click("#ignite");
     await page.mouse.click(400, 300);
+    await agree(page);
     await shows(page, "#toast", "Ignite: takes effect");
-    await page.keyboard.press("Escape");
     await page.locator("#ignite-options").waitFor({ state: "hidden" });
     await page.evaluate(() => new Promise((drawn) => requestAnimationFrame(() => requestAnimationFrame(drawn))));
     await page.waitForFunction(isMarked, [400, 300], { polling: 200 });
@@ -60,17 +68,24 @@ const CASES = {
     const sent = [];
     page.on("request", (request) => request.method() === "POST" && sent.push(request.postDataJSON().kind));
     await page.click("#ignite");
+    await page.mouse.click(400, 300);
+    await page.click("#confirm[open] #confirm-no");
     await page.mouse.dblclick(400, 300);
+    await page.locator("#confirm").waitFor();
+    assert.deepEqual(sent, []);
+    await agree(page);
     await shows(page, "#toast", "Ignite: takes effect");
+    assert.equal(await page.getAttribute("#ignite", "aria-pressed"), "false");
     await chooseWind(page);
     await page.dblclick("text=Turn the wind");
+    await shows(page, "#confirm", "replaces the forecast");
+    await page.dblclick("#confirm-yes");
     await shows(page, "#toast", "Wind: takes effect");
     assert.deepEqual(sent, ["ignite", "wind"]);
   },
 
   async keys(context) {
     const page = await open(context);
-    await chooseWind(page);
     const keys = [];
     /** Sends the same wind, whose attempts get these answers. */
     const send = async (statuses, words) => {
@@ -84,7 +99,7 @@ const CASES = {
       );
       // A toast soon fades, so its text is read whether or not it shows.
       await page.evaluate(() => (document.querySelector("#toast").textContent = ""));
-      await page.locator("text=Turn the wind").press("Enter");
+      await turnWind(page);
       await page.locator("#toast, #notices", { hasText: words }).waitFor({ state: "attached" });
     };
     await send([503, 503, 503, 200], /takes effect in tick 7/);
@@ -98,10 +113,7 @@ const CASES = {
 
   async wind_turned_back(context) {
     const page = await open(context);
-    await chooseWind(page);
-    await page.fill("[name=from_deg]", "270");
-    await page.fill("[name=speed_m_s]", "8");
-    const turn = () => page.locator("text=Turn the wind").press("Enter");
+    const turn = () => turnWind(page, { from_deg: "270", speed_m_s: "8" });
     const inputs = new URL("v1/inputs", page.url()).href;
     let losesAnswers = true;
     await page.route(inputs, async (route) => {

@@ -1,6 +1,6 @@
 // Uses the map page in Chromium as a person would: node visit.cjs URL [SCREENSHOT]. tests/cluster/test_map.py runs it.
 const assert = require("node:assert/strict");
-const { expectToast, resume, withPage } = require("./browser.cjs");
+const { agree, expectToast, resume, withPage } = require("./browser.cjs");
 
 const [url, screenshot] = process.argv.slice(2);
 const MOST_PROBES = 20;
@@ -31,9 +31,9 @@ async function probeACell(page, model) {
     await page.mouse.click(...(await drawn.jsonValue()));
     await page.locator("#probe").waitFor();
     answers.push(await page.textContent("#probe"));
-    await page.click("#probe", { trial: true });
+    await page.click("#probe button", { trial: true });
     // OpenLayers would take a real click here and the next one on the map for a double-click, which shows no card.
-    await page.dispatchEvent("#probe", "click");
+    await page.dispatchEvent("#probe button", "click");
     await page.locator("#probe").waitFor({ state: "hidden" });
     if (titles.every((title) => answers.at(-1).includes(title))) return;
   }
@@ -41,7 +41,7 @@ async function probeACell(page, model) {
 }
 
 async function sendInputs(page) {
-  const send = (tool, action) => expectToast(page, `${tool}: takes effect in tick`, action);
+  const send = (tool, action) => expectToast(page, `${tool}: takes effect in tick`, () => action().then(() => agree(page)));
   await page.click("#ignite");
   await send("Ignite", () => page.mouse.click(500, 300));
   await page.click("#firebreak");
@@ -84,11 +84,15 @@ async function visit(page) {
   await page.locator("#state", { hasText: "running" }).waitFor();
   await page.locator("#frame", { hasText: "tick" }).waitFor();
 
+  // Only a fire opens on a forecaster's view.
+  assert.equal(await page.isVisible("aside"), !model.place);
+  if (model.place) await page.click("#cluster");
   await expectToast(page, "Repartitioning", () => page.click("#repartition"));
   await page.locator("#moves", { hasText: "requested" }).waitFor();
 
   await expectToast(page, "Pausing", () => page.click("#pause"));
   await page.locator("#banner", { hasText: "paused" }).waitFor();
+  await page.locator("#state", { hasText: "paused" }).waitFor();
   await probeACell(page, model);
   await resume(page);
   await expectNoBannerWithoutReason(page);

@@ -1,0 +1,24 @@
+# The map as a forecaster's view
+
+**Problem.** Tried as a forecaster would, the map showed ticks, cells and epochs, but no area, weather or earlier time. One click lit a fire
+for good, the legend hid a phone's whole screen, and nothing could be kept or sent to a colleague.
+
+**Earlier times.** Workers keep no past ticks.
+
+| option | cost of a move of the slider | why not |
+| --- | --- | --- |
+| replay from a checkpoint, as `export --tick` does | seconds to minutes of a core, on a gateway | a reader could starve the run; needs `--keep-every` |
+| keep frames in the browser | nothing | only what this tab saw, at the zoom that it saw it |
+| **mask the latest frame by `arrival_s`** | one repaint, and one tick record for the area | chosen. It has no smoke, and the page says so |
+
+The first two were not built. The area comes from the tick's own record, so it is exact at any zoom. A patch holds its latest arrival,
+so a distant view of an earlier time is up to one patch too small.
+
+**The perimeter is traced in the browser,** with d3-contour, since a gateway has no GDAL. On the test's fire its area, time and `cut_off` equal the
+export's, and the shapes differ by under 5% of the area, in cut corners. Five fires in the Santa Ana Mountains took 0.5 s. Wrong guess: tracing the maxima of 2 x 2 cells
+would do for a large fire. It gave 1,657 ha for 1,705, and sampling gives 1,699. GeoTIFFs are left to `tickgrid export`: a browser's writer cannot encode a CRS that is given as WKT.
+
+**The question before an input** opens while the pointer is still busy. So it ignores the second click of a double click, a held key, and the click
+that ends a tap.
+
+**Not done.** The weather shown is the wind alone. `Description` has no fuel moisture.

@@ -1,0 +1,49 @@
+// The fire's outline as GeoJSON, with the properties of `tickgrid export`, so that a later run can be lit from it.
+import { contours } from "d3-contour";
+
+import { boundsOfFire, burntPatches, hectaresOf, touchesEdge } from "./fire.js";
+import { fetchFrame } from "./frames.js";
+import { lonLatOf, worldOf } from "./grid.js";
+import { isoDate, secondsAfter } from "./times.js";
+
+const SURVEY_PATCHES = 250_000;
+const MOST_PATCHES = 2_000_000;
+const DECIMALS = 7;
+
+function withStep(box, mostPatches) {
+  let step = 1;
+  while (Math.ceil(box.width / step) * Math.ceil(box.height / step) > mostPatches) step++;
+  return { ...box, step };
+}
+
+/** Of that tick, or of the latest if it is null. Resolves to null if nothing has burnt. */
+export async function fetchPerimeter(model, chosen) {
+  const survey = await fetchFrame(withStep(worldOf(model), SURVEY_PATCHES));
+  const box = boundsOfFire(survey);
+  if (!box) return null;
+  // The fire may have left the box by the next answer, so that is taken back to the survey's tick.
+  const tick = Math.min(chosen ?? Infinity, survey.tick);
+  const frame = await fetchFrame({ ...withStep(box, MOST_PATCHES), reduce: "sample" });
+  const isBurnt = burntPatches(model, frame, tick);
+  const patches = isBurnt.reduce((sum, one) => sum + one, 0);
+  if (patches === 0) return null;
+
+  const { x, y, step } = frame.window;
+  const onEarth = ([east, south]) =>
+    lonLatOf(model.place, [x + east * step, y + south * step]).map((degrees) => Number(degrees.toFixed(DECIMALS)));
+  const { coordinates } = contours().size([frame.across, frame.down]).smooth(false).contour(isBurnt, 0.5);
+  const geometry = { type: "MultiPolygon", coordinates: coordinates.map((rings) => rings.map((r) => r.map(onEarth))) };
+  const time_s = secondsAfter(model, tick);
+  const isCutOff = model.earlier_cut_offs.length > 0 || touchesEdge(model, frame, isBurnt);
+  // Samples can miss the cells at the edge.
+  const mayBeCutOff = step > 1 && touchesEdge(model, survey, burntPatches(model, survey, survey.tick));
+  const properties = {
+    tick,
+    time_s,
+    ...(model.start && { time: isoDate(model, time_s), start: model.start }),
+    cut_off: isCutOff ? "yes" : mayBeCutOff ? "unknown" : "no",
+    area_ha: hectaresOf(model, patches * step ** 2),
+    resolution_m: step * model.place.cell_m,
+  };
+  return { type: "FeatureCollection", features: [{ type: "Feature", properties, geometry }] };
+}
