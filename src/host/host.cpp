@@ -11,6 +11,7 @@
 
 #include "etcd/client.hpp"
 #include "host/routed_links.hpp"
+#include "host/tick_tracer.hpp"
 #include "net/metrics_server.hpp"
 #include "os/build.hpp"
 #include "os/failpoint.hpp"
@@ -72,6 +73,7 @@ class Host::Loop {
     if (options.metrics_listen)
       metrics_server_.emplace(
           context_, *options.metrics_listen, [this] { return metrics(); }, options.ports_are_kept);
+    if (TickTracer::is_wanted()) tracer_.emplace();
     await_signal();
     release_memory_now_and_then();
     if (on_ending_) ask_for_ending_now_and_then(options);
@@ -184,6 +186,7 @@ class Host::Loop {
     if (events_.empty()) return;
     const Instant now = net::clock_now();
     for (protocol::Event& event : events_) {
+      if (tracer_) tracer_->note_arrival(now, event);
       if (const protocol::Ending* ending = ending_in(event); ending != nullptr && on_ending_) {
         on_ending_(*ending);
       } else {
@@ -197,10 +200,12 @@ class Host::Loop {
   void wake() { due_ = Instant::min(); }
 
   void carry_out(protocol::Effects effects) {
+    if (tracer_) tracer_->note_effects(net::clock_now(), effects);
     if (pool_ && pool_may_poll_) pool_->busy_poll_until(machine_->busy_poll_until());
     for (protocol::JobRequest& request : effects.jobs) pool_.value().submit(request.id, std::move(request.job));
     for (const JobId job : effects.cancelled_jobs) pool_.value().cancel(job);
     if (!effects.sends.empty()) links_.send(std::move(effects.sends));
+    if (tracer_) tracer_->note_written();
     for (const protocol::Transaction& transaction : effects.transactions) etcd_.value().submit(transaction);
     for (protocol::DiskRequest& request : effects.disk_requests) disk_.value().submit(std::move(request));
     if (effects.ending && on_ending_) on_ending_(*effects.ending);
@@ -279,6 +284,7 @@ class Host::Loop {
   std::optional<os::Failpoint> failpoint_ = os::failpoint_from_environment();
   std::map<std::string, u64> event_counts_;
   os::Histogram turns_;
+  std::optional<TickTracer> tracer_;
 };
 
 Host::Host(HostOptions options) {

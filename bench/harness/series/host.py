@@ -15,6 +15,7 @@ from ..gateway import UNREACHABLE
 from ..local import kill_with_children, listed_processes
 from .barrier import LOST, Connection
 from .children import adopt_orphans, die_with_parent
+from .critical_path import traced_ticks
 from .impose import CannotImpose, Victim
 from .meter import Meter, interface_towards
 from .plan import PORTS_USED, write_result
@@ -93,6 +94,7 @@ class NodePart:
         scratch = self._scratch
         end_node(self._node, self._plan.cluster_folder(self._number), self._plan.hosts[self._index], scratch)
         self.kept["logs"] = {log.name: kept_of(log) for log in [scratch / "node.log", *scratch.glob("data/logs/*.log")]}
+        self.kept["traced_ticks"] = traced_ticks(scratch / "data/logs")
 
 
 class ForecastersPart:

@@ -5,19 +5,21 @@ import os
 import socket
 import sys
 import time
+from collections import Counter
 from contextlib import closing, suppress
 from pathlib import Path
 
 from ..gateway import UNREACHABLE
 from ..local import listed_processes
-from ..usage import Usage
+from ..usage import Usage, cpu_seconds
 
 SAMPLE_EVERY_S = 1
 SAMPLES_PER_SCRAPE = 10
+MOST_PROGRAMS = 6
 # Multiples of this, modulo 1, are spread evenly however many machines there are.
 GOLDEN_RATIO = 0.6180339887
 NEIGHBOURS = "tickgrid_worker_neighbours"
-KEPT_METRICS = ("tickgrid_notes_total", "tickgrid_link", "tickgrid_worker_")
+KEPT_METRICS = ("tickgrid_notes_total", "tickgrid_link", "tickgrid_worker_", "tickgrid_router_")
 
 
 def interface_towards(host):
@@ -50,6 +52,16 @@ def processor_seconds():
     return {"user_s": round(user + nice, 2), "kernel_s": round(system + irq + softirq, 2), "stolen_s": steal}
 
 
+def seconds_by_program() -> dict[tuple[str, str], float]:
+    """The processor time of all the machine's processes, by id and name. A network's tunnel may be among them."""
+    seconds = {}
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with suppress(OSError):
+            name = stat.read_text().partition("(")[2].rpartition(")")[0]
+            seconds[stat.parent.name, name] = cpu_seconds(stat.parent.name)
+    return seconds
+
+
 def scrape(address, timeout_s):
     """The values of KEPT_METRICS, by their names with labels. It is empty if the process does not answer."""
     with suppress(*UNREACHABLE), closing(http.client.HTTPConnection(address, timeout=timeout_s)) as connection:
@@ -76,6 +88,7 @@ class Meter:
         self._usage = Usage()
         self._samples = []
         self._metrics = {}
+        self._programs_before, self._programs_s = seconds_by_program(), Counter()
         # Each machine samples and scrapes at other moments, so that no tick meets the meters of all of them.
         self._phase_s = index * GOLDEN_RATIO % 1 * SAMPLE_EVERY_S
         self._scrape_turn = index % SAMPLES_PER_SCRAPE
@@ -91,11 +104,14 @@ class Meter:
 
     def finish(self):
         """A slow process may hold this up, since nothing is timed any more."""
+        for (pid, name), seconds in seconds_by_program().items():
+            self._programs_s[name] += seconds - self._programs_before.get((pid, name), 0)
         self._metrics = self._scrape([each for each in self._sample() if each["role"] != "etcd"], 5)
 
     def result(self):
         own_s = round(time.process_time() - self._began_processor_s, 3)
-        return {"samples": self._samples, "usage": self._usage.by_role(), "metrics": self._metrics, "meter_s": own_s}
+        times = {"meter_s": own_s, "programs_s": dict(self._programs_s.most_common(MOST_PROGRAMS))}
+        return {"samples": self._samples, "usage": self._usage.by_role(), "metrics": self._metrics, **times}
 
     def _sample(self):
         processes = listed_processes(self._folder)

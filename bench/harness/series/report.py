@@ -10,7 +10,7 @@ from statistics import mean, median
 from ..aftermath import LONG_GAP_MS, describe_gap, describe_protection
 from ..query_phases import PHASES, query_phases
 from ..usage import MIB
-from . import pace
+from . import critical_path, pace
 from .client import counts
 from .meter import NEIGHBOURS
 from .neighbours import neighbours
@@ -108,6 +108,7 @@ def run_figures(client, hosts, options):
     found["remarks"] += [f"{found['inputs_unseen']} inputs NEVER SHOWED"] * bool(found["inputs_unseen"])
     found["query_phases"] = query_phases([host["gateway_metrics"] for host in hosts if "gateway_metrics" in host])
     found["late"] = list(pace.late_gaps(client))
+    found["critical_path"] = critical_path.critical_path(client, hosts)
     first, last = options.window or run["window"] or found["timed_ticks"]
     if len(inside := ticks[first : last + 1]) < 2:
         return found
@@ -245,6 +246,8 @@ def medians_table(runs):
 def print_pace(runs, options):
     if paced := [run for run in runs if run["run"]["tick_ms"]]:
         print(f"\nPaced runs:\n\n{figures_table(paced, PACE_COLUMNS)}")
+    if traced := [run for run in runs if run.get("critical_path")]:
+        print(f"\nThe critical path of late ticks, mean ms:\n\n{figures_table(traced, critical_path.COLUMNS)}")
     if queried := [run for run in runs if run.get("queries")]:
         print(f"\nQueries, with p50 / p99 in ms for each kind:\n\n{queries_table(queried)}")
         print(f"\nTheir phases at the gateways, with bounds on p90 / p99 in ms:\n\n{query_phases_table(queried)}")
