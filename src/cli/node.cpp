@@ -72,7 +72,7 @@ class Node {
       const protocol::Ending ending = ending_by(answered);
       if (status_.generation > 0 || ending.has_begun || ending.saved_tick != kNoTick) note_that_run_has_begun();
       if (!ends_this_launch(ending)) {
-        if (status_.goes_on()) snapshots_.note_that_run_goes_on();
+        if (status_.goes_on() || goes_on_by_its_roles(ending)) snapshots_.note_that_run_goes_on();
         if (ending.kind == protocol::Ending::Kind::finished && !leave_snapshot(ending.saved_tick)) return exit_status();
         if (ending.kind == protocol::Ending::Kind::stopped) lift(ending.stop);
       } else if (linger_unless_resumed(ending)) {
@@ -118,6 +118,10 @@ class Node {
       return {{}, protocol::Ending::Kind::stopped, status_.saved_tick, status_.stop_id};
     if (gateway_answered && status_.finished()) return {{}, protocol::Ending::Kind::finished, status_.saved_tick};
     return gateway_answered && status_.leader ? protocol::Ending{} : cluster::read_ending(roles_.data().ending());
+  }
+
+  bool goes_on_by_its_roles(const protocol::Ending& ending) const {
+    return !roles_.may_poll_gateways() && ending.kind == protocol::Ending::Kind::goes_on && ending.has_begun;
   }
 
   bool ends_this_launch(const protocol::Ending& ending) const {
