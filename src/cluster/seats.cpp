@@ -8,7 +8,7 @@
 namespace tickgrid::cluster {
 
 partition::SeatPlan seat_plan(bool as_large) {
-  return as_large ? partition::SeatPlan{.most_fully_linked = 3, .group_size = 2} : partition::SeatPlan{};
+  return as_large ? partition::SeatPlan{.most_fully_linked = 2, .group_size = 2} : partition::SeatPlan{};
 }
 
 Path share_with_roles(const ClusterFile& cluster) {

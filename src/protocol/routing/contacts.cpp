@@ -14,6 +14,7 @@ constexpr Duration kBetweenGreetings = 6ms;
 /// Some networks forget a pair of machines that has been silent for half a minute.
 constexpr Duration kGreetEvery = 12s;
 constexpr Duration kStaysUpFor = 25s;
+constexpr Duration kInUseFor = kLinkSilenceTimeout;
 constexpr Duration kFirstRetry = 100ms;
 constexpr Duration kIntroduceEvery = 2s;
 /// The pause after sending the list of guests, for each guest in it.
@@ -56,11 +57,19 @@ void Contacts::want_links() {
   next_at_ = Instant::min();
 }
 
-/// The next few greetings are brought forward. They show that the lists of guests differ, and the lists follow.
+/// The greetings for its own group, and the next few others, are brought forward. They show that the lists of guests
+/// differ, and the lists follow. Gossip alone would miss a process now and then, but it does not miss a whole group.
 void Contacts::spread_news(Instant now) {
+  const partition::SeatPlan& plan = seating_.plan();
   std::vector<Contact*> up;
   for (auto& [peer, contact] : contacts_) {
-    if (now < contact.up_until && contact.wanted_until == kNever) up.push_back(&contact);
+    if (now >= contact.up_until || contact.wanted_until != kNever) continue;
+    const bool is_close = plan.group_of(contact.machine.seat) == plan.group_of(seating_.self().seat);
+    if (is_close && contact.kind == seating_.self().kind) {
+      contact.greet_at = std::min(contact.greet_at, now);
+    } else {
+      up.push_back(&contact);
+    }
   }
   std::ranges::stable_sort(up, {}, &Contact::greet_at);
   up.resize(std::min(up.size(), kToldOfNews));
@@ -100,6 +109,7 @@ void Contacts::note(Instant now, Greeting& greeting) {
   const Machine& machine = *seating_.find(peer);
   if (seating_.hops_to(machine) == 0) return;
   Contact& contact = contacts_.try_emplace(peer, Contact{machine}).first->second;
+  contact.guests_hash = greeting.guests_hash;
   contact.missing_seats = std::move(greeting.missing_seats);
   contact.kept_until = std::max(contact.kept_until, now + kStaysUpFor);
   if (!greeting.hears_you) return;
@@ -113,6 +123,13 @@ void Contacts::note(Instant now, Greeting& greeting) {
   contact.greet_at = now + interval * i64(share) / 256;
   next_at_ = std::min(next_at_, contact.greet_at);
   settle(now);
+}
+
+void Contacts::note_round_trip(Instant now, const Address& peer) {
+  const auto found = contacts_.find(peer);
+  if (found == contacts_.end() || found->second.wanted_until != kNever || now >= found->second.up_until) return;
+  found->second.round_trip_at = now;
+  found->second.up_until = now + kStaysUpFor;
 }
 
 void Contacts::doubt(Instant now, const Address& peer) {
@@ -129,10 +146,20 @@ void Contacts::doubt(Instant now, const Address& peer) {
   next_at_ = std::min(next_at_, std::max(contact.greet_at, next_greeting_at_));
 }
 
+void Contacts::handle(Instant now, const LinkStalled& stalled) {
+  if (!stalled.is_moving) stalled_until_[{stalled.peer, stalled.lane}] = now + kBackloggedAfter;
+}
+
+bool Contacts::is_stalled(Instant now, const Address& peer, Lane lane) const {
+  const auto stalled = stalled_until_.find({peer, lane});
+  return stalled != stalled_until_.end() && now < stalled->second;
+}
+
 Instant Contacts::advance(Instant now) {
   if (now < next_at_) return next_at_;
   began_at_ = began_at_.value_or(now);
   std::erase_if(contacts_, [&](const auto& contact) { return now >= contact.second.kept_until; });
+  std::erase_if(stalled_until_, [&](const auto& link) { return now >= link.second; });
   next_at_ = ask_introducers(now);
   // Each machine begins with the seats after its own, so that none is dialled by all at once.
   const auto turn = [&](const Contact& one) {
@@ -153,15 +180,31 @@ Instant Contacts::advance(Instant now) {
 
 void Contacts::greet(Instant now, const Address& peer, Contact& contact) {
   const bool is_up = now < contact.up_until;
-  const bool carries_frames = contact.kind == Kind::first_worker && seating_.self().kind == Kind::first_worker;
-  send(now, peer, {.lane = carries_frames ? Lane::tick : Lane::control, .wants_answer = true, .hears_you = is_up});
+  const Lane lane = carries_frames(peer) ? Lane::tick : Lane::control;
+  const bool is_in_use = is_up && now - kInUseFor < contact.round_trip_at;
+  if (is_in_use && contact.told == news(now) && contact.guests_hash == seating_.guests().hash()) {
+    contact.greet_at = now + kInUseFor;
+    return;
+  }
+  if (is_stalled(now, peer, lane)) {
+    contact.greet_at = now + kFirstRetry;
+    return;
+  }
+  send(now, peer, {.lane = lane, .wants_answer = true, .hears_you = is_up});
   const Duration retry = kFirstRetry * (1 << std::min(contact.unanswered++, 5U));
   contact.up_until = std::min(contact.up_until, now + kLinkSilenceTimeout);
   contact.greet_at = is_up ? contact.up_until : now + retry;
   next_greeting_at_ = now + kBetweenGreetings;
 }
 
+u64 Contacts::news(Instant now) const {
+  u64 hash = seating_.guests().hash();
+  for (const u32 seat : missing_seats(now)) hash = hash_pair(hash, seat);
+  return hash;
+}
+
 void Contacts::send(Instant now, const Address& peer, Greeting greeting) {
+  if (const auto contact = contacts_.find(peer); contact != contacts_.end()) contact->second.told = news(now);
   greeting.sender = seating_.self();
   greeting.guests_hash = seating_.guests().hash();
   if (greeting.sender.is_hub()) greeting.missing_seats = missing_seats(now);
@@ -231,6 +274,12 @@ bool Contacts::reaches(Instant now, const Address& peer) const {
   return seating_.hops_to(*machine) == 0 || std::ranges::any_of(contacts_, [&](const auto& other) {
            return other.second.machine.seat == machine->seat && now < other.second.up_until;
          });
+}
+
+bool Contacts::carries_frames(const Address& peer) const {
+  const auto contact = contacts_.find(peer);
+  return contact != contacts_.end() && contact->second.kind == Kind::first_worker &&
+         seating_.self().kind == Kind::first_worker;
 }
 
 bool Contacts::can_get_closer(const Contact& hub, const Need& need) const {

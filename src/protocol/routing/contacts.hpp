@@ -30,8 +30,11 @@ class Contacts {
   Contacts(Seating& seating, std::vector<Address> introducers, std::vector<Send>& sends);
 
   void handle(Instant now, Greeting greeting);
+  /// The peer has acknowledged a piece, straight there and back. That does a greeting's work, unless there is news.
+  void note_round_trip(Instant now, const Address& peer);
   /// The link is not used until it has answered a greeting.
   void doubt(Instant now, const Address& peer);
+  void handle(Instant now, const LinkStalled& stalled);
   /// Returns when to be called next.
   Instant advance(Instant now);
 
@@ -44,6 +47,10 @@ class Contacts {
 
   /// Whether a message can go straight to it, without waiting for a first contact between the machines.
   bool reaches(Instant now, const Address& peer) const;
+  /// Whether that machine's kernel has stopped acknowledging. Whatever is sent now would only wait behind the rest.
+  bool is_stalled(Instant now, const Address& peer, Lane lane) const;
+  /// Whether it keeps the tick lane to that peer dialled.
+  bool carries_frames(const Address& peer) const;
   /// The best hub to which the link is up. Empty if there is none.
   Address choose_hub(Instant now, const Need& need) const;
 
@@ -63,7 +70,11 @@ class Contacts {
     Instant kept_until = Instant::min();
     Instant up_until = Instant::min();
     Instant greet_at = Instant::min();
+    Instant round_trip_at = Instant::min();
     u32 unanswered = 0;
+    /// The news in the last greeting that it was sent.
+    u64 told = 0;
+    u64 guests_hash = 0;
     std::vector<u32> missing_seats;
   };
 
@@ -74,6 +85,8 @@ class Contacts {
   bool add_shortcut(Instant now, const Address& peer, bool dials, u32 most_shortcuts);
   void note(Instant now, Greeting& greeting);
   void greet(Instant now, const Address& peer, Contact& contact);
+  /// Changes whenever its greetings do.
+  u64 news(Instant now) const;
   void send(Instant now, const Address& peer, Greeting greeting);
   Instant ask_introducers(Instant now);
   void settle(Instant now);
@@ -84,6 +97,7 @@ class Contacts {
   std::vector<Address> introducers_;
   std::vector<Send>& sends_;
   std::map<Address, Contact> contacts_;
+  std::map<std::pair<Address, Lane>, Instant> stalled_until_;
   std::size_t wanted_machines_ = 0;
   std::optional<Instant> began_at_;
   Instant last_came_up_at_ = Instant::min();

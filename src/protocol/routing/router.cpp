@@ -8,7 +8,7 @@ namespace {
 /// An acknowledgement waits for a parcel that it can travel with. On a direct link it can wait for long, since the
 /// sender's kernel notices a stall.
 constexpr Duration kDirectAckDelay = 300ms;
-constexpr Duration kDirectPatience = 500ms;
+constexpr Duration kDirectPatience = 1500ms;
 constexpr Duration kAckDelay = 20ms;
 constexpr Duration kLeastPatience = kAckDelay + kStalledAfter;
 constexpr Duration kLeastBulkPatience = 250ms;
@@ -35,6 +35,8 @@ constexpr u64 kConnectionsPerContact = 4;
 bool can_wait(const Message& message) {
   return std::holds_alternative<HeartbeatBatch>(message) || std::holds_alternative<BatchReply>(message);
 }
+
+Lane lane_of_acks(Lane lane) { return lane == Lane::tick ? Lane::tick : Lane::control; }
 
 }  // namespace
 
@@ -66,7 +68,7 @@ void Router::send(Instant now, Send send) {
   if (!peer.sending.contains(send.lane)) peer.sending.emplace(send.lane, Sending{Outflow(++last_flow_), send.lane});
   Sending& sending = peer.sending.at(send.lane);
   if (sending.flow.is_idle()) sending.heard_at = now;
-  if (can_wait(send.message)) sending.usual_wait = kDirectPatience / 2;
+  if (can_wait(send.message)) sending.usual_wait = kDirectAckDelay;
   sending.flow.push(std::move(send.message));
   pump(now, peer, sending);
 }
@@ -144,7 +146,9 @@ void Router::probe(Instant now, Peer& peer, Sending& sending) {
   const bool stays = hub.empty() || attempt % 4 == 2;
   const bool goes_straight =
       sending.probes % 4 == 0 && sending.first_hop != peer.address && contacts_.reaches(now, peer.address);
-  dispatch(peer, goes_straight ? peer.address : stays ? sending.first_hop : hub, sending.lane, sending.flow.probe());
+  const Address& first_hop = goes_straight ? peer.address : stays ? sending.first_hop : hub;
+  if (!contacts_.is_stalled(now, first_hop, sending.lane))
+    dispatch(peer, first_hop, sending.lane, sending.flow.probe());
   sending.probe_at = now + kFirstProbePause * (1 << std::min(sending.probes++ / kProbesPerDoubling, kMostDoublings));
 }
 
@@ -157,6 +161,7 @@ void Router::note_ack(Instant now, Peer& peer, const Parcel::Ack& ack, const Add
   const bool was_overtaken = sending.flow.was_overtaken(ack);
   if (sending.flow.acknowledge(ack.next)) {
     if (sending.first_hop != peer.address) sending.usual_wait += (now - sending.progressed_at - sending.usual_wait) / 8;
+    if (sending.first_hop == peer.address && last_hop == peer.address) contacts_.note_round_trip(now, peer.address);
     await_ack(now, peer, sending);
     // The way is either slow or has only just stalled, and another probe will tell which.
     if (was_overtaken) review_by(sending.probe_at = now + kPollLinksEvery);
@@ -202,9 +207,15 @@ void Router::note_break(Instant now, LinkBroken broken) {
 
 void Router::note_stall(Instant now, LinkStalled stalled) {
   if (!is_routed(stalled.peer)) return events_.push_back(std::move(stalled));
-  transit_.handle(now, stalled);
+  contacts_.handle(now, stalled);
   const auto peer = peers_.find(stalled.peer);
-  if (peer == peers_.end() || !peer->second.sending.contains(stalled.lane)) return;
+  if (peer == peers_.end()) return;
+  for (Receiving& receiving : peer->second.receiving) {
+    const bool would_queue =
+        !stalled.is_moving && receiving.hubs.empty() && lane_of_acks(receiving.lane) == stalled.lane;
+    if (would_queue) receiving.ack_at = std::max(receiving.ack_at, now + kDirectAckDelay);
+  }
+  if (!peer->second.sending.contains(stalled.lane)) return;
   Sending& sending = peer->second.sending.at(stalled.lane);
   if (sending.first_hop == stalled.peer && sending.probes == 0) review_by(sending.probe_at = now);
 }
@@ -265,7 +276,7 @@ void Router::accept(Instant now, Peer& peer, Parcel parcel) {
 void Router::acknowledge(Peer& peer, const Receiving& receiving) {
   Parcel acks{.kind = Parcel::Kind::acks_only, .to = peer.address, .hubs = receiving.hubs};
   Address first_hop = step_back(acks);
-  dispatch(peer, std::move(first_hop), receiving.lane == Lane::tick ? Lane::tick : Lane::control, std::move(acks));
+  dispatch(peer, std::move(first_hop), lane_of_acks(receiving.lane), std::move(acks));
 }
 
 // ---- Timers ----
@@ -317,6 +328,7 @@ std::vector<Metric> Router::metrics(Instant now) const {
   return {
       {"tickgrid_router_missing_links", "Machines to which it should have a link, and has none.",
        double(contacts_.missing_seats(now).size())},
+      {"tickgrid_router_sent_bytes_total", "Bytes of its own that it has routed.", double(sent_bytes_)},
       {"tickgrid_router_probes_total", "Probes sent for messages that were not acknowledged in time.", double(probes_)},
       {"tickgrid_router_detours_total", "Times that messages were sent again by another way.", double(detours_)},
       {"tickgrid_router_passed_bytes_total", "Bytes passed on for others.", double(transit_.passed_bytes())},

@@ -37,6 +37,9 @@ class Router {
 
   /// Whether the cluster is too large for all its machines to be linked.
   bool is_routing() const { return seating_.is_large(); }
+  /// Whether the cluster file alone makes it so, and every process has therefore known it from the start.
+  bool has_always_routed() const { return seating_.was_listed_large(); }
+  const partition::SeatPlan& plan() const { return seating_.plan(); }
   /// Whether enough of its links are up for its process to be given work.
   bool has_settled() const { return contacts_.has_settled(); }
   /// Whether the two processes are in one group of seats. In a small cluster all are.

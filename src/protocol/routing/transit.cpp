@@ -20,19 +20,17 @@ void Transit::pass_on(Instant now, Parcel parcel) {
   const bool has_room = *held_bytes_ < (lane == Lane::bulk ? kMostTransitBytes / 2 : kMostTransitBytes);
   Address next = has_room ? next_hop(now, parcel) : Address();
   // If the link from here is stalled too, the fault is at the far end, and a probe would only add to its backlog.
-  const auto stalled = parcel.kind == Parcel::Kind::probe ? stalled_until_.find(next) : stalled_until_.end();
-  if (next.empty() || (stalled != stalled_until_.end() && now < stalled->second)) {
+  if (next.empty() || (parcel.kind == Parcel::Kind::probe && contacts_.is_stalled(now, next, lane))) {
     ++dropped_;
     return;
   }
   const u64 bytes = parcel.head.size() + parcel.body.size();
   passed_bytes_ += bytes;
   parcel.body = count_while_held(parcel.body, sizeof parcel + bytes);
-  sends_.push_back({std::move(next), lane, std::move(parcel)});
-}
-
-void Transit::handle(Instant now, const LinkStalled& stalled) {
-  if (!stalled.is_moving) stalled_until_[stalled.peer] = now + kBackloggedAfter;
+  // Frames to that machine left here at about the same time as the prober's, so a stall may not have been reported yet.
+  const bool needs_clear_link =
+      parcel.kind == Parcel::Kind::probe && lane == Lane::tick && contacts_.carries_frames(next);
+  sends_.push_back({std::move(next), lane, std::move(parcel), needs_clear_link});
 }
 
 Address Transit::next_hop(Instant now, Parcel& parcel) const {

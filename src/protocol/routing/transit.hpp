@@ -16,7 +16,6 @@ class Transit {
       : seating_(seating), contacts_(contacts), sends_(sends) {}
 
   void pass_on(Instant now, Parcel parcel);
-  void handle(Instant now, const LinkStalled& stalled);
 
   u64 passed_bytes() const { return passed_bytes_; }
   u64 dropped() const { return dropped_; }
@@ -29,7 +28,6 @@ class Transit {
   const Contacts& contacts_;
   std::vector<Send>& sends_;
   std::shared_ptr<std::atomic<u64>> held_bytes_ = std::make_shared<std::atomic<u64>>(0);
-  std::map<Address, Instant> stalled_until_;
   u64 passed_bytes_ = 0;
   u64 dropped_ = 0;
 };

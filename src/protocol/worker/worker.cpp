@@ -41,7 +41,14 @@ class Worker final : public StateMachine {
   Worker(const Scenario& scenario, WorkerOptions options)
       : context_{.options = std::move(options), .kernel = scenario.kernel},
         budget_(context_.options.memory_bytes - context_.page_bytes(), context_.threads()),
-        model_(scenario.kernel, context_.schedule, effects_) {}
+        model_(scenario.kernel, context_.schedule, effects_) {
+    // Otherwise only a table with a high seat in it tells all the workers alike that their groups must follow the
+    // seats.
+    if (const routing::Router* router = context_.options.router; router != nullptr && router->has_always_routed()) {
+      context_.options.forwarding.seats = router->plan();
+      context_.options.forwarding.seats.most_fully_linked = 0;
+    }
+  }
 
   void handle(Instant now, Event event) override {
     guarded([&] {

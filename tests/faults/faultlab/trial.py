@@ -193,7 +193,7 @@ class Trial:
             self.wait_for("it runs", lambda now: now["state"] == "running" and (now["tick"] or 0) >= tick, gateway)
 
     def behaves_as_large(self):
-        """Waits until heartbeats go through aggregators, and frames through forwarders, which takes three shards."""
+        """Waits until aggregators, routers and forwarders are in use, which takes three machines and three shards."""
 
         def shown(name):
             wait_until(
@@ -201,6 +201,8 @@ class Trial:
             )
 
         shown("tickgrid_worker_has_aggregator")
+        if len(self.machines) >= 3:
+            shown("tickgrid_router_sent_bytes_total")
         if self.workers() >= 3 * self.replicas:
             shown("tickgrid_worker_forwarders")
 

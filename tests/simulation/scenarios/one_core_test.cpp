@@ -68,10 +68,15 @@ TEST(OneCoreMachines, HideStallsOfSinglePaths) {
   EXPECT_LT(in_ms(run.ticks.back().lag), kPeriodMs);
 }
 
-/// The checker excuses a copy of a frame if its link has stalled, and all the links to a frozen machine have.
-TEST(OneCoreMachines, AFrozenMachineReceivesLittleThatItDoesNotNeed) {
-  Plan plan = one_core_plan(kMachines / 2, kNeighbours);
-  plan.forwarding.seats.most_fully_linked = kMachines;
+struct Intake {
+  /// Messages on the tick lane, beyond one of each frame and the receipts.
+  i64 extra = 0;
+  i64 neighbours = 0;
+  Duration took{};
+};
+
+/// What one worker gets in so many ticks, at whose start its machine may be frozen.
+Intake intake_of_a_worker(const Plan& plan, bool is_frozen, std::size_t ticks = 10) {
   WatchedRun run(plan);
   run.run_ticks(15);
   Process& victim = any_worker(run);
@@ -90,30 +95,26 @@ TEST(OneCoreMachines, AFrozenMachineReceivesLittleThatItDoesNotNeed) {
       frames.emplace(frame->sender, frame->tick, frame->sequence);
     }
   };
-  freeze(run, victim.node(), 4 * kStall);
-  run.run_ticks(10);
-  const i64 needless = i64(received - received_before) - i64(frames.size() + receipts);
-  EXPECT_LT(needless, std::ssize(neighbours) / 4);
+  if (is_frozen) freeze(run, victim.node(), 4 * kStall);
+  const Duration began = run.now();
+  run.run_ticks(ticks);
+  return {i64(received - received_before) - i64(frames.size() + receipts), std::ssize(neighbours), run.now() - began};
 }
 
-/// Routers also send it probes and acknowledgements, which have no contents.
-TEST(OneCoreMachines, AFrozenMachineGetsNoCopiesFromRouters) {
-  WatchedRun run(one_core_plan(kMachines / 2, kNeighbours));
-  run.run_ticks(15);
-  Process& victim = any_worker(run);
-  std::set<std::pair<u64, u64>> pieces;
-  std::set<Address> neighbours;
-  i64 copies = 0;
-  run.world().network.on_queued = [&](const Endpoint&, const Send& send, Network::Place) {
-    const auto* parcel = std::get_if<Parcel>(&send.message);
-    if (parcel == nullptr || parcel->kind != Parcel::Kind::piece || send.lane != Lane::tick) return;
-    if (send.to != victim.endpoint().address || parcel->to != send.to) return;
-    neighbours.insert(parcel->from);
-    copies += pieces.emplace(parcel->flow, parcel->number).second ? 0 : 1;
-  };
-  freeze(run, victim.node(), 4 * kStall);
-  run.run_ticks(10);
-  EXPECT_LT(copies, std::ssize(neighbours) / 4);
+/// The checker excuses a copy of a frame if its link has stalled, and all the links to a frozen machine have.
+TEST(OneCoreMachines, AFrozenMachineReceivesLittleThatItDoesNotNeed) {
+  Plan plan = one_core_plan(kMachines / 2, kNeighbours);
+  plan.forwarding.seats.most_fully_linked = kMachines;
+  const Intake frozen = intake_of_a_worker(plan, true);
+  EXPECT_LT(frozen.extra, frozen.neighbours / 4);
+}
+
+/// Routers greet each other, and pass on the parcels of others, whether or not it is frozen.
+TEST(OneCoreMachines, ARoutedMachineReceivesLittleMoreForBeingFrozen) {
+  const Intake frozen = intake_of_a_worker(one_core_plan(kMachines / 2, kNeighbours), true);
+  const Intake usual = intake_of_a_worker(one_core_plan(kMachines / 2, kNeighbours), false, frozen.took / kUsualPeriod);
+  EXPECT_LT(frozen.extra - usual.extra, frozen.neighbours / 4);
+  EXPECT_LE(usual.extra, 2 * frozen.neighbours) << "a greeting and its answer on each link";
 }
 
 /// Fails the test if a frame has to wait for its link to come up. Only the first tick's may, since the pace starts
