@@ -1,9 +1,5 @@
 # A router, so that a machine talks to a bounded set of others
 
-**The router is in the history, and not in this tree.** `git diff b34d0800^2 f52b5a8d` is the whole of it, and the rest of this page describes that code.
-It bounds the links, and cold ones stop nobody. But 300 one-core machines did not keep the pace of `storm-600m` with it, and it has replaced no mechanism in small clusters.
-It has not been through the whole test suite or an independent trial, and it exempts routed clusters from `AFrozenMachineReceivesLittleThatItDoesNotNeed`.
-
 ## The problem
 
 On 995 one-core machines, dialling every machine gave 23 ticks in 150 s. Dialling on demand left ticks waiting up to a minute for a first contact.
@@ -96,3 +92,8 @@ Next to try: keep a group's shards together on the map, choose copysets along li
 - With two replicas, only a shard's first worker is sure to forward along links.
 - A machine that is draining polls a gateway whatever its seat, so stopping all at once can exceed a gateway's 256 links.
 - A machine that the cluster file does not list dials etcd and the coordinators when it starts.
+
+## The critical path
+
+The question: which step, wait or hop makes a tick late on 300 one-core machines, and is it processor time or preemption? One machine has no tunnels, no cold links and no
+slow hosts. Links go cold only above 256 machines, so 300 it is again, with runs cut to 480 ticks.
