@@ -13,7 +13,7 @@ set(runtime lib/tickgrid)
 install(DIRECTORY include/tickgrid TYPE INCLUDE)
 install(TARGETS ${tickgrid_layers} ARCHIVE DESTINATION ${runtime})
 install(FILES $<TARGET_FILE:Boost::json> $<TARGET_FILE:Boost::url> $<TARGET_FILE:Boost::container>
-              $<TARGET_FILE:OpenSSL::SSL> $<TARGET_FILE:OpenSSL::Crypto> ${LZ4} ${MSGPUCK}
+              $<TARGET_FILE:OpenSSL::SSL> $<TARGET_FILE:OpenSSL::Crypto> ${IPSEC_MB} ${LZ4} ${MSGPUCK}
         DESTINATION ${runtime})
 
 include(CMakePackageConfigHelpers)

@@ -7,12 +7,13 @@
 #include <cstring>
 
 #include "base/basics.hpp"
+#include "net/fast_cipher.hpp"
 #include "tickgrid/settings.hpp"
 
 namespace tickgrid::net {
 
 TlsContext load_credentials(const Credentials& credentials) {
-  TlsContext context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  TlsContext context(SSL_CTX_new_ex(fast_cipher_library(), nullptr, TLS_method()), SSL_CTX_free);
   ensure(context != nullptr, "OpenSSL cannot make a context");
   SSL_CTX* const tls = context.get();
   const auto require = [](int status, const std::filesystem::path& file, std::string_view fix) {
