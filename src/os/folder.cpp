@@ -4,6 +4,9 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <utility>
 
 #include "tickgrid/settings.hpp"
 
@@ -16,6 +19,9 @@ constexpr std::string_view kTemporaryPrefix = ".partial-";
 constexpr std::size_t kBlockBytes = 4 * KiB;
 /// The most that one thread has queued at the disk, and so the most that etcd's fsync can find ahead of it.
 constexpr std::size_t kStrideBytes = 1 * MiB;
+/// Each write costs the processor much the same whatever its size, so a disk that is this fast gets larger ones.
+constexpr std::size_t kFastStrideBytes = 4 * MiB;
+constexpr Duration kFastStrideTakes = 6ms;
 
 /// Passes on a system call's result, or throws its error.
 template <class Result>
@@ -56,41 +62,60 @@ void write_all(const UniqueFd& file, std::span<const std::byte> bytes) {
   while (!bytes.empty()) bytes = bytes.subspan(or_throw(::write(file.get(), bytes.data(), bytes.size()), "write"));
 }
 
-/// A transfer past the page cache takes whole blocks, in aligned memory.
+/// A transfer past the page cache takes whole blocks, in aligned memory. What is not aligned passes through this.
 std::byte* aligned_stride() {
   struct alignas(kBlockBytes) Stride : std::array<std::byte, kStrideBytes> {};
-  thread_local const auto stride = std::make_unique<Stride>();
+  // Left as it is, so that only the pages that are used become resident.
+  thread_local const auto stride = std::make_unique_for_overwrite<Stride>();
   return stride->data();
 }
 
-/// Past the page cache where the file system allows it.
-void write_contents(const UniqueFd& file, std::span<const std::byte> bytes) {
-  if (bytes.size() < kBlockBytes || ::fcntl(file.get(), F_SETFL, O_DIRECT) != 0) return write_all(file, bytes);
+bool is_aligned(const std::byte* memory) { return reinterpret_cast<std::uintptr_t>(memory) % kBlockBytes == 0; }
 
+/// Writes the first of the bytes with one call, padded to whole blocks, and returns how many.
+std::size_t write_stride(const UniqueFd& file, std::span<const std::byte> bytes) {
+  thread_local bool disk_is_fast = false;
+  const bool in_place = is_aligned(bytes.data());
+  bytes = bytes.first(std::min(bytes.size(), in_place && disk_is_fast ? kFastStrideBytes : kStrideBytes));
+  const std::size_t direct = in_place ? bytes.size() - bytes.size() % kBlockBytes : 0;
+  const std::size_t padding = -bytes.size() % kBlockBytes;
   std::byte* const stride = aligned_stride();
-  for (std::size_t done = 0; done < bytes.size(); done += kStrideBytes) {
-    const std::size_t size = std::min(kStrideBytes, bytes.size() - done);
-    const std::size_t padding = -size % kBlockBytes;
-    std::memcpy(stride, &bytes[done], size);
-    std::memset(stride + size, 0, padding);
-    write_all(file, {stride, size + padding});
-  }
-  or_throw(::ftruncate(file.get(), static_cast<off_t>(bytes.size())), "ftruncate");
+  std::fill_n(std::ranges::copy(bytes.subspan(direct), stride).out, padding, std::byte{});
+
+  const std::array pieces{iovec{const_cast<std::byte*>(bytes.data()), direct},
+                          iovec{stride, bytes.size() - direct + padding}};
+  // Even an empty piece must be aligned.
+  const std::span wanted = std::span(pieces).subspan(in_place ? 0 : 1);
+  const auto began = std::chrono::steady_clock::now();
+  const std::size_t written = or_throw(::writev(file.get(), wanted.data(), int(wanted.size())), "write");
+  if (written >= kStrideBytes)
+    disk_is_fast = (std::chrono::steady_clock::now() - began) * kFastStrideBytes < kFastStrideTakes * written;
+  return std::min(written, bytes.size());
 }
 
 }  // namespace
+
+void write_to_disk(const UniqueFd& file, std::span<const std::byte> bytes) {
+  if (bytes.size() < kBlockBytes || ::fcntl(file.get(), F_SETFL, O_DIRECT) != 0) return write_all(file, bytes);
+  for (std::size_t done = 0; done < bytes.size();) done += write_stride(file, bytes.subspan(done));
+  or_throw(::ftruncate(file.get(), static_cast<off_t>(bytes.size())), "ftruncate");
+}
 
 Bytes read_from_disk(const UniqueFd& file) {
   struct stat status {};
   or_throw(::fstat(file.get(), &status), "fstat");
   if (::fcntl(file.get(), F_SETFL, O_DIRECT) != 0) ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
-  std::byte* const stride = aligned_stride();
   Buffer buffer(status.st_size);
-  for (off_t done = 0; done < status.st_size;) {
-    const ssize_t count = or_throw(::pread(file.get(), stride, kStrideBytes, done), "read");
+  while (std::cmp_less(buffer.size(), status.st_size)) {
+    std::byte* const end = buffer.data() + buffer.size();
+    const bool in_place = is_aligned(end) && buffer.capacity() - buffer.size() >= kStrideBytes;
+    std::byte* const space = in_place ? end : aligned_stride();
+    const std::size_t count = or_throw(::pread(file.get(), space, kStrideBytes, off_t(buffer.size())), "read");
     if (count == 0) throw std::system_error(EIO, std::generic_category(), "read");
-    buffer.append(std::span<const std::byte>(stride, count));
-    done += count;
+    if (in_place)
+      buffer.extend(count);
+    else
+      buffer.append({space, count});
   }
   return buffer.share();
 }
@@ -117,7 +142,7 @@ void Folder::write(const std::string& file, std::span<const std::byte> bytes) {
   const fs::path temporary = path_ / fmt::format("{}{}", kTemporaryPrefix, next_temporary_++);
   try {
     const UniqueFd contents = open_file(temporary, O_WRONLY | O_CREAT);
-    write_contents(contents, bytes);
+    write_to_disk(contents, bytes);
     sync_file(contents);
     or_throw(::rename(temporary.c_str(), target.c_str()), "rename");
   } catch (const std::system_error&) {

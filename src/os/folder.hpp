@@ -10,6 +10,9 @@
 
 namespace tickgrid::os {
 
+/// Fills a new file, past the page cache where the file system allows that, and does not sync it. Bytes that start on a
+/// page, as those of a large Buffer do, are not copied. Throws std::system_error.
+void write_to_disk(const UniqueFd& file, std::span<const std::byte> bytes);
 /// All of an open file as the disk has it, and not as the page cache does, where the file system allows that. Throws
 /// std::system_error.
 Bytes read_from_disk(const UniqueFd& file);

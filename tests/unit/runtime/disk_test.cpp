@@ -28,6 +28,17 @@ TEST(Disk, FilesOfEverySizeComeBackAsTheyWereWritten) {
   EXPECT_EQ(ask(store, Kind::remove, "file").error, "");
 }
 
+TEST(Disk, BytesThatStartOnAPageComeBackAsTheyWereWritten) {
+  const TemporaryFolder folder;
+  TestHost store({.folder = folder.path()});
+  const Bytes pages = Bytes::copy_of(patterned(10 * MiB, 1).span());
+  ASSERT_EQ(reinterpret_cast<std::uintptr_t>(pages.data()) % kHugePageBytes, 0);
+  for (const std::size_t size : {10 * MiB, 10 * MiB - 1, 4 * MiB + 1, 4 * MiB - 4 * KiB, MiB + 48, 4 * KiB + 1}) {
+    EXPECT_EQ(ask(store, Kind::write, "file", pages.slice(0, size)).error, "");
+    EXPECT_TRUE(ask(store, Kind::read, "file").bytes.text() == pages.slice(0, size).text()) << size;
+  }
+}
+
 TEST(Disk, EveryReadGoesToTheDisk) {
   const TemporaryFolder folder;
   TestHost store({.folder = folder.path()});
