@@ -47,6 +47,9 @@ u64 checksum_of(const Envelope& envelope) {
   return hash_bytes(std::as_bytes(std::span(&envelope, 1)).first(offsetof(Envelope, own_checksum)));
 }
 
+/// Whoever puts a chunk together checks it against the hash in the head of its parts.
+bool has_own_hash(const protocol::Message& message) { return std::holds_alternative<protocol::ChunkPart>(message); }
+
 void require_intact(bool holds) {
   if (!holds) throw Refusal("a message was damaged on its way");
 }
@@ -117,19 +120,22 @@ protocol::Message MessageReader::finish() {
   const std::size_t body_at = contents.size() - envelope_.body_bytes;
   const std::string_view head = contents.text().substr(body_at - envelope_.head_bytes, envelope_.head_bytes);
   const Bytes body = envelope_.body_bytes == 0 ? Bytes{} : contents.slice(body_at, envelope_.body_bytes);
-  require_intact(envelope_.contents_checksum == checksum_of(head, body.text()));
+  const bool omits_body = !body.empty() && envelope_.contents_checksum == checksum_of(head, {});
+  require_intact(omits_body || envelope_.contents_checksum == checksum_of(head, body.text()));
   std::optional<protocol::Message> message = protocol::decode_message(head, body);
-  if (!message) throw Refusal("it sent a malformed message");
+  if (!message || (omits_body && !has_own_hash(*message))) throw Refusal("it sent a malformed message");
   return std::move(*message);
 }
 
 protocol::EncodedMessage put_in_envelope(protocol::Message message) {
-  return put_in_envelope(encode_message(std::move(message)));
+  const bool omits_body = has_own_hash(message);
+  return put_in_envelope(encode_message(std::move(message)), omits_body);
 }
 
-protocol::EncodedMessage put_in_envelope(protocol::EncodedMessage item) {
+protocol::EncodedMessage put_in_envelope(protocol::EncodedMessage item, bool checksum_omits_body) {
   ensure(item.head.size() <= kMaxPartBytes && item.body.size() <= kMaxPartBytes, "a message is too large for a link");
-  Envelope envelope{u32(item.head.size()), u32(item.body.size()), checksum_of(item.head, item.body.text())};
+  Envelope envelope{u32(item.head.size()), u32(item.body.size()),
+                    checksum_of(item.head, checksum_omits_body ? "" : item.body.text())};
   envelope.own_checksum = checksum_of(envelope);
   item.head.insert(0, reinterpret_cast<const char*>(&envelope), sizeof envelope);
   return item;

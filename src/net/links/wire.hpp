@@ -85,7 +85,7 @@ class MessageReader {
 };
 
 /// The head then begins with the Envelope.
-protocol::EncodedMessage put_in_envelope(protocol::EncodedMessage item);
+protocol::EncodedMessage put_in_envelope(protocol::EncodedMessage item, bool checksum_omits_body = false);
 protocol::EncodedMessage put_in_envelope(protocol::Message message);
 
 /// The messages that are waiting to be written. Their bodies are not copied.

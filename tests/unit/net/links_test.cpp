@@ -247,6 +247,24 @@ TEST(Links, NoChangedBitOfAMessageIsPassedOnOrWaitedFor) {
   }
 }
 
+TEST(Links, OnlyTheBytesOfAChunkAreLeftToTheirOwnHash) {
+  const auto read = [](const protocol::EncodedMessage& sent, std::size_t changed_at) {
+    std::string bytes = sent.head + std::string(sent.body.text());
+    bytes.at(changed_at) ^= 1;
+    net::MessageReader reader;
+    for (const char byte : bytes) {
+      reader.space().front() = std::byte(byte);
+      reader.filled(1);
+    }
+  };
+  const protocol::EncodedMessage part = net::put_in_envelope(protocol::ChunkPart{.bytes = patterned(40)});
+  for (std::size_t at = 0; at < part.head.size(); ++at) EXPECT_THROW(read(part, at), net::Refusal) << at;
+  EXPECT_NO_THROW(read(part, part.head.size()));
+  const protocol::EncodedMessage other =
+      net::put_in_envelope(protocol::encode_message(protocol::QueryPart{.rows = patterned(40)}), true);
+  EXPECT_THROW(read(other, other.head.size()), net::Refusal);
+}
+
 TEST(Links, NoChangedBitOfAHelloGivesAMemberAnotherAddressOrLane) {
   const net::Hello ours{.build = "0123abcd", .cluster = 1, .scenario = 2, .address = "10.0.0.2:8710"};
   const std::string intact = net::hello_line(ours);
