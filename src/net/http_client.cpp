@@ -129,6 +129,8 @@ class HttpClient::Connection {
   void connect() {
     const auto endpoints = asio::ip::tcp::resolver(context_).resolve(host_, port_);
     buffer_.clear();
+    // Beast reads no more than the buffer has room for, which is 512 bytes if left to itself.
+    buffer_.reserve(64 * KiB);
     stream_.emplace(context_, tls_);
     error_code is_name;
     asio::ip::make_address(host_, is_name);
