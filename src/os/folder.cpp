@@ -80,7 +80,8 @@ std::size_t write_stride(const UniqueFd& file, std::span<const std::byte> bytes)
   const std::size_t direct = in_place ? bytes.size() - bytes.size() % kBlockBytes : 0;
   const std::size_t padding = -bytes.size() % kBlockBytes;
   std::byte* const stride = aligned_stride();
-  std::fill_n(std::ranges::copy(bytes.subspan(direct), stride).out, padding, std::byte{});
+  std::memcpy(stride, bytes.data() + direct, bytes.size() - direct);
+  std::memset(stride + bytes.size() - direct, 0, padding);
 
   const std::array pieces{iovec{const_cast<std::byte*>(bytes.data()), direct},
                           iovec{stride, bytes.size() - direct + padding}};
