@@ -23,6 +23,8 @@ constexpr Duration kStatusTimeout = 1s;
 constexpr Duration kLinger = 2 * kPollEvery + kStatusTimeout;
 /// When a scheduler stops every machine, their signals come within about this time of each other.
 constexpr Duration kSignalSpread = 2s;
+/// The rest of the signals, and then a question to the leader through an aggregator.
+constexpr Duration kTimeToHearOfLeavers = 2 * kSignalSpread;
 /// By then every node that has heard of a stop has lingered and gone.
 constexpr Duration kTimeToObey = 2 * kLinger;
 /// Several times what an election in etcd and a takeover need.
@@ -184,7 +186,7 @@ class Node {
     if (is_over()) return exit_status();
     display_.notify("draining this machine's workers");
     cluster::excuse_from_asking(roles_.data().ending(), false);
-    if (poll_status()) note_tick_to_save();
+    if (roles_.may_poll_gateways() && poll_status()) note_tick_to_save();
     if (status_.generation > 0) note_that_run_has_begun();
     roles_.drain_store();
     roles_.drain_workers();
@@ -195,7 +197,10 @@ class Node {
     bool is_saved = false;
     while (waited() < grace && waited() < last_answer + 2 * kLinger && !signals_.wait(500ms)) {
       const bool store_has_left = roles_.drain_store();
-      const bool answered = poll_status();
+      // When all the machines of a large cluster are stopped at once, a gateway could not have links to them all.
+      const bool is_quiet =
+          !roles_.may_poll_gateways() && (waited() < kTimeToHearOfLeavers || has_heard_that_all_leave());
+      const bool answered = !is_quiet && poll_status();
       if (answered) note_tick_to_save();
       // A store has nothing to wait for while nobody leads.
       if (answered && (status_.leader || roles_.any_worker_runs())) last_answer = waited();
@@ -210,7 +215,7 @@ class Node {
         return linger_after_save(ending.saved_tick);
       const protocol::Ending::Leavers leavers = answered ? protocol::Ending::Leavers::none : ending.leavers;
       if (leavers != protocol::Ending::Leavers::none) last_answer = waited();
-      if (leavers >= protocol::Ending::Leavers::all) continue;
+      if (leavers >= protocol::Ending::Leavers::all || is_quiet) continue;
       if (is_saved || (answered && all_are_leaving())) {
         is_saved = is_saved || save();
         if (is_saved && (store_is_done || have_chunks_nowhere_to_go())) return linger_after_save(status_.saved_tick);
@@ -240,6 +245,10 @@ class Node {
   }
 
   bool is_disk_needed() { return roles_.is_lasting() && !roles_.drain_store(); }
+
+  bool has_heard_that_all_leave() const {
+    return cluster::read_ending(roles_.data().ending()).leavers >= protocol::Ending::Leavers::all;
+  }
 
   bool have_chunks_nowhere_to_go() const {
     return status_.everyone_is_leaving ||

@@ -164,6 +164,23 @@ def test_machines_leave_a_final_snapshot(machines, tmp_path, ending):
     assert_true_snapshot(shared / "final", scenario)
 
 
+def test_machines_that_poll_no_gateway_withdraw_a_final_snapshot_and_stay_for_the_next(machines, tmp_path):
+    scenario, shared = steady_fire(ENDLESS, radius=40).write(tmp_path), tmp_path / "shared"
+    cluster = machines(scenario, 5, tick_ms=20, threads=1, snapshots=shared, as_large=True)
+    cluster.start(0, 1, 2, 3)
+    cluster.await_tick(0)
+    eventually("the first machines to see it run", lambda: all((cluster.data(n) / "begun").exists() for n in range(4)))
+    shared.mkdir(mode=0o700, exist_ok=True)
+    (shared / "final").symlink_to("earlier")
+    cluster.start(4)
+    eventually("the last machine to withdraw it", lambda: not (shared / "final").is_symlink())
+    seen = cluster.await_tick(0)["tick"]
+    for node in cluster.nodes.values():
+        node.terminate()
+    cluster.await_exit()
+    assert index_of(shared / "final")["tick"] >= seen
+
+
 def test_a_snapshot_is_not_final_if_an_input_has_come_since(machines, tmp_path):
     shared = tmp_path / "shared"
     scenario = steady_fire(ENDLESS, radius=40).write(tmp_path)
