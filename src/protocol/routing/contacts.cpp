@@ -49,6 +49,7 @@ void Contacts::want_links() {
       if (process.kind == Kind::other || seating_.hops_to({process.seat, is_central}) != 1) continue;
       Contact& contact = contacts_.try_emplace(process.address, Contact{*list->find(process.address)}).first->second;
       contact.kind = process.kind;
+      contact.carries_frames = process.kind == Kind::first_worker && seating_.self().kind == Kind::first_worker;
       contact.wanted_until = contact.kept_until = kNever;
       seats.insert(process.seat);
     }
@@ -240,11 +241,13 @@ std::vector<u32> Contacts::missing_seats(Instant now) const {
   return seats;
 }
 
-bool Contacts::allow_shortcut(Instant now, const Address& peer, bool dials) {
+bool Contacts::allow_shortcut(Instant now, const Address& peer, Lane lane, bool dials) {
   // A machine's two hubs share the links that its seat leaves over. Its worker has far more peers than its store.
   const u32 left_over = kMostLinkedMachines - std::min(seating_.most_links() + kSpareLinks, kMostLinkedMachines);
   const u32 share = seating_.self().kind == Kind::store ? left_over / 4 : left_over * 3 / 4;
-  return seating_.self().is_hub() && add_shortcut(now, peer, dials, share);
+  if (!seating_.self().is_hub() || !add_shortcut(now, peer, dials, share)) return false;
+  contacts_.at(peer).carries_frames |= lane == Lane::tick;
+  return true;
 }
 
 void Contacts::reach_out(Instant now, const Address& peer) {
@@ -278,8 +281,7 @@ bool Contacts::reaches(Instant now, const Address& peer) const {
 
 bool Contacts::carries_frames(const Address& peer) const {
   const auto contact = contacts_.find(peer);
-  return contact != contacts_.end() && contact->second.kind == Kind::first_worker &&
-         seating_.self().kind == Kind::first_worker;
+  return contact != contacts_.end() && contact->second.carries_frames;
 }
 
 bool Contacts::can_get_closer(const Contact& hub, const Need& need) const {

@@ -40,7 +40,7 @@ class Contacts {
 
   /// Sets a link aside for a peer that has none by its seat, and returns whether there is room for it. The end that
   /// agrees second dials.
-  bool allow_shortcut(Instant now, const Address& peer, bool dials);
+  bool allow_shortcut(Instant now, const Address& peer, Lane lane, bool dials);
 
   /// For a peer to which no way has been found. If most seats are empty there may be none, and it is then dialled.
   void reach_out(Instant now, const Address& peer);
@@ -65,6 +65,8 @@ class Contacts {
   struct Contact {
     Machine machine;
     Seated::Kind kind = Seated::Kind::other;
+    /// Its greetings travel on the tick lane, which is therefore dialled.
+    bool carries_frames = false;
     /// This end greets it until then, and forgets it at the later time.
     Instant wanted_until = Instant::min();
     Instant kept_until = Instant::min();

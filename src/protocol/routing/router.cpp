@@ -60,11 +60,12 @@ Router::Peer& Router::peer_at(const Address& address) {
 
 void Router::send(Instant now, Send send) {
   if (!is_routed(send.to)) return sends_.push_back(std::move(send));
-  if (std::holds_alternative<Ping>(send.message)) {
-    if (contacts_.reaches(now, send.to)) sends_.push_back(std::move(send));
-    return;
-  }
+  // A ping asks for a link ahead of need. Only frames are worth a shortcut for that.
+  const bool is_ping = std::holds_alternative<Ping>(send.message);
+  if (is_ping && contacts_.reaches(now, send.to)) return sends_.push_back(std::move(send));
+  if (is_ping && !(send.lane == Lane::tick && contacts_.allow_shortcut(now, send.to, send.lane, false))) return;
   Peer& peer = peer_at(send.to);
+  peer.expects_much |= is_ping;
   if (!peer.sending.contains(send.lane)) peer.sending.emplace(send.lane, Sending{Outflow(++last_flow_), send.lane});
   Sending& sending = peer.sending.at(send.lane);
   if (sending.flow.is_idle()) sending.heard_at = now;
@@ -74,6 +75,10 @@ void Router::send(Instant now, Send send) {
 }
 
 void Router::choose_way(Instant now, const Peer& peer, Sending& sending) {
+  if (now >= sending.avoids_peer_until && contacts_.reaches(now, peer.address)) {
+    sending.first_hop = peer.address;
+    return;
+  }
   if (now < sending.keeps_way_until && !sending.first_hop.empty() && contacts_.reaches(now, sending.first_hop)) return;
   const Contacts::Need need{.target = *seating_.find(peer.address), .lane = sending.lane, .salt = seating_.self().seat};
   sending.first_hop = contacts_.reaches(now, peer.address) ? peer.address : contacts_.choose_hub(now, need);
@@ -92,20 +97,20 @@ void Router::pump(Instant now, Peer& peer, Sending& sending) {
   while (std::optional<Parcel> piece = sending.flow.next_piece(window_bytes)) {
     const u64 bytes = piece->head.size() + piece->body.size();
     sent_bytes_ += bytes;
-    piece->wants_shortcut = wants_shortcut(now, peer, bytes);
+    piece->wants_shortcut = wants_shortcut(now, peer, sending.lane, bytes);
     dispatch(peer, sending.first_hop, sending.lane, *std::move(piece));
   }
 }
 
-bool Router::wants_shortcut(Instant now, Peer& peer, u64 bytes) {
+bool Router::wants_shortcut(Instant now, Peer& peer, Lane lane, u64 bytes) {
   if (peer.recent_bytes == 0 || now - peer.counted_from > kHeavyWithin) {
     peer.counted_from = now;
     peer.recent_bytes = 0;
   }
   peer.recent_bytes += bytes;
-  if (peer.recent_bytes < kHeavyBytes) return false;
+  if (!std::exchange(peer.expects_much, false) && peer.recent_bytes < kHeavyBytes) return false;
   peer.recent_bytes = 0;
-  return contacts_.allow_shortcut(now, peer.address, false);
+  return contacts_.allow_shortcut(now, peer.address, lane, false);
 }
 
 void Router::await_ack(Instant now, const Peer& peer, Sending& sending) {
@@ -184,6 +189,7 @@ void Router::go_round(Instant now, const Peer& peer, Sending& sending, const Add
   if (first_hop != sending.first_hop) contacts_.doubt(now, sending.first_hop);
   const bool was_direct = std::exchange(sending.first_hop, first_hop) == peer.address;
   sending.keeps_way_until = now + (was_direct ? kKeepWayFor : kKeepOtherHubFor);
+  if (was_direct) sending.avoids_peer_until = sending.keeps_way_until;
   sending.flow.rewind();
 }
 
@@ -244,7 +250,7 @@ void Router::receive(Instant now, const Address& last_hop, Parcel parcel) {
   }
   Peer& peer = peer_at(parcel.from);
   for (const Parcel::Ack& ack : parcel.acks) note_ack(now, peer, ack, last_hop);
-  if (parcel.wants_shortcut) contacts_.allow_shortcut(now, parcel.from, true);
+  if (parcel.wants_shortcut) contacts_.allow_shortcut(now, parcel.from, parcel.lane, true);
   if (parcel.kind != Parcel::Kind::acks_only) accept(now, peer, std::move(parcel));
 }
 

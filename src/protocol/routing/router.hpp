@@ -56,6 +56,8 @@ class Router {
     Address first_hop;
     /// From then on it looks for the best way again.
     Instant keeps_way_until = Instant::min();
+    /// Until then it does not return to a direct link that it has gone round.
+    Instant avoids_peer_until = Instant::min();
     /// When the peer last answered, and when it last acknowledged a piece. Neither is before the flow was last idle.
     Instant heard_at;
     Instant progressed_at;
@@ -82,6 +84,7 @@ class Router {
     /// What it has been sent since then.
     u64 recent_bytes = 0;
     Instant counted_from;
+    bool expects_much = false;
   };
 
   /// Messages go as they are within a machine, in a small cluster, and to processes that have no seat.
@@ -100,7 +103,7 @@ class Router {
   void probe(Instant now, Peer& peer, Sending& sending);
   void go_round(Instant now, const Peer& peer, Sending& sending, const Address& first_hop);
   void give_up(Peer& peer, Lane lane);
-  bool wants_shortcut(Instant now, Peer& peer, u64 bytes);
+  bool wants_shortcut(Instant now, Peer& peer, Lane lane, u64 bytes);
   void acknowledge(Peer& peer, const Receiving& receiving);
   void dispatch(Peer& peer, Address first_hop, Lane lane, Parcel parcel);
   void review(Instant now, Peer& peer);

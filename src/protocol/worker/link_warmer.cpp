@@ -18,13 +18,15 @@ constexpr Duration kReviewEvery = kHeartbeatInterval;
 }  // namespace
 
 void LinkWarmer::schedule_changed(Instant now) {
-  if (context_.options.router != nullptr && context_.options.router->is_routing()) return counterparts_.clear();
+  const bool is_routed = context_.options.router != nullptr && context_.options.router->is_routing();
   const Layout* before = nullptr;
   for (const Layout& layout : context_.schedule.layouts()) {
-    if (layout.epoch > examined_) want_links_of(now, layout, before);
+    if (layout.epoch > examined_)
+      is_routed ? ping_targets_of_moves(layout, before) : want_links_of(now, layout, before);
     examined_ = std::max(examined_, layout.epoch);
     before = &layout;
   }
+  if (is_routed) return counterparts_.clear();
   if (before == nullptr || (roster_ == before->roster && std::ranges::equal(spares_, context_.schedule.spares(), {},
                                                                             &Member::address, &Member::address)))
     return;
@@ -34,6 +36,16 @@ void LinkWarmer::schedule_changed(Instant now) {
   const boost::unordered_flat_set<std::string_view> covered(counterparts_.begin(), counterparts_.end());
   covers_roster_ = std::ranges::all_of(
       *roster_, [&](const Member& member) { return member.id == context_.id() || covered.contains(member.address); });
+}
+
+/// A slice that goes through a hub takes several times as long, and the whole cluster waits for it.
+void LinkWarmer::ping_targets_of_moves(const Layout& layout, const Layout* before) {
+  const Member* self = before != nullptr ? context_.member_in(*before) : nullptr;
+  if (self == nullptr) return;
+  for (const ShardId target : partition::owners_within_reach(layout.table, before->table.ranges_of(self->shard), 0)) {
+    if (target != self->shard)
+      effects_.send(layout.replicas_of(target).on_side(self->side).address, Lane::tick, Ping{});
+  }
 }
 
 void LinkWarmer::want_links_of(Instant now, const Layout& layout, const Layout* before) {

@@ -10,7 +10,7 @@ namespace tickgrid::protocol {
 /// Dials links before a tick needs them. While a fire grows, most pairs of machines become neighbours at some time, and
 /// the first packet between two machines can take longer than the lookahead. So a worker keeps a link to one worker on
 /// every other machine, spares included, and dials the rest of its neighbours when their epoch is sealed. See
-/// journal/warm-links.md.
+/// journal/warm-links.md. Under a router it only asks for links to the targets of its moves.
 class LinkWarmer {
  public:
   LinkWarmer(const WorkerContext& context, Effects& effects) : context_(context), effects_(effects) {}
@@ -24,6 +24,7 @@ class LinkWarmer {
   std::size_t connections() const { return 2 * pinged_at_.size(); }
 
  private:
+  void ping_targets_of_moves(const Layout& layout, const Layout* before);
   void want_links_of(Instant now, const Layout& layout, const Layout* before);
   /// The shards to which `self` may send in the layout's ticks, or in the tick before them.
   std::vector<ShardId> receivers_of(ShardId self, const Layout& layout, const Layout* before) const;

@@ -36,6 +36,8 @@ class Routers : public testing::Test {
     routers.at(from)->send(now_, {fmt::to_string(to), lane, Probe{id, Bytes::copy_of(padding(bytes))}});
   }
 
+  void ping(u32 from, u32 to) { routers.at(from)->send(now_, {fmt::to_string(to), Lane::tick, Ping{}}); }
+
   void pass(Duration length) {
     for (const Instant end = now_ + length; now_ < end; now_ += 1ms) {
       for (auto& [seat, router] : routers) take_turn(seat, *router);
@@ -71,6 +73,7 @@ class Routers : public testing::Test {
     for (const Event& event : router.take_events()) {
       if (const auto* link = std::get_if<LinkBroken>(&event)) broken.emplace_back(seat, std::stoul(link->peer));
       if (const auto* received = std::get_if<Received>(&event)) {
+        if (std::holds_alternative<Ping>(received->message)) continue;
         const auto& probe = std::get<Probe>(received->message);
         EXPECT_TRUE(probe.padding.text() == padding(probe.padding.size()));
         arrived[{std::stoul(received->from), seat}].push_back(probe.id);
@@ -98,6 +101,17 @@ TEST_F(Routers, CarryMessagesOfAnySizeInOrderOverLinksThatAreUp) {
   send(0, 5, 3, 10);
   pass(50ms);
   EXPECT_THAT((arrived[{0, 5}]), ElementsAre(1, 2, 3));
+}
+
+TEST_F(Routers, LinkTwoMachinesAheadOfNeedAndUseTheLinkAtOnce) {
+  start_all(16);
+  send(0, 5, 1, 0, Lane::tick);
+  ping(0, 5);
+  pass(100ms);
+  is_held = [](Link link) { return link != Link(0, 5); };
+  send(0, 5, 2, 0, Lane::tick);
+  pass(5ms);
+  EXPECT_THAT((arrived[{0, 5}]), ElementsAre(1, 2));
 }
 
 TEST_F(Routers, GoRoundAStalledSecondHopAndDeliverOnce) {
