@@ -12,6 +12,9 @@ namespace {
 
 /// How many shards are asked for their neighbours, to judge a whole table.
 constexpr std::size_t kSamples = 5;
+constexpr u64 kMostSubframeBytes = 16 * KiB;
+/// Without a link to its receiver, a frame of its own would be carried twice as well.
+constexpr u64 kMostRoutedSubframeBytes = 128 * KiB;
 
 /// The shards that own keys in both tables, ordered along the curve by their middle rows. The balancer keeps most of a
 /// shard's rows in one region, so shards that are close in this order are close on the map.
@@ -137,13 +140,15 @@ std::vector<ShardId> Forwarding::grouped_with(ShardId shard) const {
 Forwarding find_forwarding(const Table& now, const Table& next, u32 reach, ShardId self,
                            std::span<const ShardId> receivers, const ForwardingOptions& options) {
   const std::vector<ShardId> shards = along_the_curve(now, next);
+  const bool by_seats = go_by_seats(shards, options);
   // A frame that goes through a hub costs two packets and two acknowledgements.
-  const u32 most_neighbours = options.most_direct_neighbours / (go_by_seats(shards, options) ? 4 : 1);
+  const u32 most_neighbours = options.most_direct_neighbours / (by_seats ? 4 : 1);
   if (!is_crowded(now, shards, reach, most_neighbours)) return {};
   const Groups groups(shards, options);
   const std::span<const ShardId> own_group = groups.group_of(self);
 
-  Forwarding forwarding{.group = {own_group.begin(), own_group.end()}};
+  Forwarding forwarding{.most_subframe_bytes = by_seats ? kMostRoutedSubframeBytes : kMostSubframeBytes,
+                        .group = {own_group.begin(), own_group.end()}};
   std::ranges::sort(forwarding.group);
   forwarding.feeders = owners_within_reach(now, ranges_of_all(next, forwarding.group), reach);
   std::erase_if(forwarding.feeders, [&](ShardId sender) { return groups.forwarder(sender, self) != self; });

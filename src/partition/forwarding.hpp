@@ -26,6 +26,9 @@ struct ForwardingOptions {
 
 /// One shard's role in the forwarding of one tick. It is empty if the shard sends and receives everything directly.
 struct Forwarding {
+  /// More than this for one receiver goes directly, since carrying it twice would cost more than the packet that it
+  /// saves.
+  u64 most_subframe_bytes = 0;
   /// The other members of its group, in ascending order.
   std::vector<ShardId> group;
   /// The shards for which it forwards, in ascending order. None is in its group.

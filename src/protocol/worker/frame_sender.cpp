@@ -10,8 +10,6 @@ namespace {
 /// Sending a packet costs as much processor time as many kilobytes of payload. So fewer bytes of messages than this are
 /// held until there are more, or until the marker.
 constexpr u64 kWorthSendingBytes = 48 * KiB;
-/// More than this goes directly, since carrying it twice would cost more than the packet that it saves.
-constexpr u64 kMostSubframeBytes = 16 * KiB;
 /// A FrameRequest also covers this many more ticks, so that a path which stays bad does not cost its receiver every
 /// tick.
 constexpr Tick kRequestLasts = 8;
@@ -48,8 +46,8 @@ bool FrameSender::add_to_subframe(const grid::SendBuffer& buffer) {
   const auto open = open_subframes_.find(ShardId{buffer.destination});
   if (open == open_subframes_.end()) return false;
   auto& [to, subframe] = *open;
-  if (buffer.tile_bytes == 0 &&
-      (subframe.item_bytes += grid::item_bytes_in(buffer.batches.span())) <= kMostSubframeBytes) {
+  if (buffer.tile_bytes == 0 && (subframe.item_bytes += grid::item_bytes_in(buffer.batches.span())) <=
+                                    neighbours_.forwarding.most_subframe_bytes) {
     subframe.batches.push_back(buffer.batches);
     return true;
   }
