@@ -89,6 +89,19 @@ TEST(ColdNetwork, AFrozenHubDelaysNoTick) {
   }
 }
 
+TEST(ColdNetwork, CopysetsFollowTheLinks) {
+  Plan plan = one_core_plan(36, 9);
+  plan.forwarding.seats = {.most_fully_linked = 8, .group_size = 4};
+  WatchedRun run(plan);
+  const auto& order = [&]() -> const auto& { return run.checker().state().schedule().checkpoint(); };
+  run.run_ticks(1);
+  ASSERT_TRUE(run.world().timeline.run_until(run.now() + 20s, [&] { return order().has_value(); }));
+  EXPECT_EQ(order()->copysets.size(), 12);
+  for (const Copyset& stores : order()->copysets) {
+    for (const StoreLocation& store : stores) EXPECT_EQ(raw(store.id) % 4, raw(stores.front().id) % 4);
+  }
+}
+
 TEST(AThousandMachines, KeepThePaceOnAColdNetwork) {
   ColdRun run(cold_plan(1000, 90));
   for (int stretch = 0; stretch < 3; ++stretch) run.expect_pace(50);

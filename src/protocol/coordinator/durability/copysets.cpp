@@ -1,8 +1,10 @@
 #include "protocol/coordinator/durability/copysets.hpp"
 
 #include <list>
+#include <map>
 
 #include "base/hash.hpp"
+#include "protocol/routing/router.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -109,6 +111,21 @@ std::vector<Copyset> deal(const std::vector<StoreLocation>& stores, const Paired
   return copysets;
 }
 
+/// The machines at one place in all the groups of seats are linked to each other, and are spread over the list. So
+/// copysets are made within these sets, if each is large enough, and no hub has to carry a checkpoint.
+std::vector<std::vector<StoreLocation>> linked_sets(const routing::Router* router, std::vector<StoreLocation> stores) {
+  if (router == nullptr || !router->is_routing()) return {std::move(stores)};
+  std::map<u32, std::vector<StoreLocation>> places;
+  for (const StoreLocation& store : stores) places[router->plan().place_of(raw(store.id))].push_back(store);
+  std::vector<std::vector<StoreLocation>> sets;
+  for (auto& [place, set] : places) {
+    const std::size_t lasting = std::ranges::count_if(set, &StoreLocation::is_lasting);
+    if (lasting < 2 * kCopies) return {std::move(stores)};
+    sets.push_back(std::move(set));
+  }
+  return sets;
+}
+
 }  // namespace
 
 std::vector<Copyset> choose_copysets(const LeaderContext& context, u32 rotation) {
@@ -118,8 +135,10 @@ std::vector<Copyset> choose_copysets(const LeaderContext& context, u32 rotation)
     std::ranges::rotate(stores, stores.begin() + rotation % std::ssize(stores));
   } else {
     // Dealing keeps these copysets, unless zones or pairs stand against them.
-    for (const Copyset& spread : spread_copysets(std::exchange(stores, {}), rotation))
-      stores.insert(stores.end(), spread.begin(), spread.end());
+    for (std::vector<StoreLocation>& set : linked_sets(context.options.router, std::exchange(stores, {}))) {
+      for (const Copyset& spread : spread_copysets(std::move(set), rotation))
+        stores.insert(stores.end(), spread.begin(), spread.end());
+    }
   }
   std::vector<Copyset> copysets =
       deal(stores, context.begun() ? paired_machines(context.schedule().newest()) : PairedMachines{});
