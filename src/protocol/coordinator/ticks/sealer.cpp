@@ -1,4 +1,5 @@
 #include "protocol/coordinator/ticks/sealer.hpp"
+#include "protocol/routing/router.hpp"
 
 #include <fmt/format.h>
 
@@ -10,6 +11,9 @@
 namespace tickgrid::protocol {
 namespace {
 
+/// For each thread. In a large cluster every tick waits for the slowest of dozens of shipments, whose ends share their
+/// cores with the network. See journal/router.md.
+constexpr u64 kMostRoutedSliceBytes = 768 * KiB;
 /// The lookahead of an unpaced run is short, because a stall of etcd only pauses it briefly, and moves take effect
 /// sooner.
 constexpr Duration kUnpacedLookahead = 80ms;
@@ -267,11 +271,13 @@ Roster Sealer::choose_joiners(const Roster& spares, std::size_t worth) const {
 }
 
 std::vector<partition::WorkerCapacity> Sealer::capacities_for(const Layout& layout) const {
+  const bool is_routed = context_.options.router != nullptr && context_.options.router->is_routing();
   std::vector<partition::WorkerCapacity> capacities = capacities_of(*layout.shards, context_.detector);
   for (partition::WorkerCapacity& shard : capacities) {
     const auto& replicas = layout.replicas_of(shard.id).members;
     for (const Member* replica : replicas) shard.slice_bytes = std::min(shard.slice_bytes, budgets_.of(*replica));
     for (const Member* replica : replicas) {
+      if (is_routed) shard.slice_bytes = std::min(shard.slice_bytes, kMostRoutedSliceBytes * replica->threads);
       shard.leaving |= demand_.is_surplus(replica->id);
       context_.quarantine.restrict(*replica, shard);
     }
