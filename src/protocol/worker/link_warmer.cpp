@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
+#include <set>
 
 #include "base/hash.hpp"
 #include "partition/neighbours.hpp"
@@ -42,10 +43,15 @@ void LinkWarmer::schedule_changed(Instant now) {
 void LinkWarmer::ping_targets_of_moves(const Layout& layout, const Layout* before) {
   const Member* self = before != nullptr ? context_.member_in(*before) : nullptr;
   if (self == nullptr) return;
-  for (const ShardId target : partition::owners_within_reach(layout.table, before->table.ranges_of(self->shard), 0)) {
-    if (target != self->shard)
-      effects_.send(layout.replicas_of(target).on_side(self->side).address, Lane::tick, Ping{});
+  const partition::Table& table = layout.table;
+  std::set<ShardId> targets;
+  for (const Range range : before->table.ranges_of(self->shard)) {
+    for (std::size_t row = table.row_at(range.from); row <= table.row_at(range.end - 1); ++row)
+      targets.insert(table.rows[row].worker);
   }
+  targets.erase(self->shard);
+  for (const ShardId target : targets)
+    effects_.send(layout.replicas_of(target).on_side(self->side).address, Lane::tick, Ping{});
 }
 
 void LinkWarmer::want_links_of(Instant now, const Layout& layout, const Layout* before) {

@@ -1,5 +1,4 @@
 #include "protocol/coordinator/ticks/sealer.hpp"
-#include "protocol/routing/router.hpp"
 
 #include <fmt/format.h>
 
@@ -7,6 +6,7 @@
 
 #include "protocol/coordinator/recovery/pairing.hpp"
 #include "protocol/memory/margins.hpp"
+#include "protocol/routing/router.hpp"
 
 namespace tickgrid::protocol {
 namespace {
