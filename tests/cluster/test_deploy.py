@@ -35,20 +35,30 @@ def scratch(tmp_path):
     shutil.rmtree(tmp_path)
 
 
-def pack(generator, folder, pattern):
-    run("cpack", "--config", BUILD / "CPackConfig.cmake", "-G", generator, "-B", folder)
-    return next(folder.glob(pattern))
+def pack(generator, folder, component="program"):
+    out = folder / f"{component}-package"
+    only = f"CPACK_COMPONENTS_ALL={component}"
+    run("cpack", "--config", BUILD / "CPackConfig.cmake", "-G", generator, "-B", out, "-D", only)
+    (package,) = out.glob("tickgrid*")
+    return package
+
+
+def unpack(folder, component="program"):
+    run("tar", "xf", pack("TGZ", folder, component), cwd=folder)
+    (prefix,) = folder.glob("tickgrid-*")
+    return prefix
 
 
 def test_the_tarball_needs_nothing_installed_and_builds_an_outside_model(scratch, reference):
-    run("tar", "xf", pack("TGZ", scratch, "*.tar.gz"), "--one-top-level=prefix", "--strip-components=1", cwd=scratch)
-    prefix = scratch / "prefix"
+    prefix = unpack(scratch)
+    assert not list(prefix.rglob("*.a"))
     for program in ("bin/tickgrid", "libexec/tickgrid/etcd"):
         needed = re.findall(r"NEEDED\s+(\S+)", run("objdump", "-p", prefix / program).stdout)
         assert set(needed) <= {"libc.so.6", "libm.so.6", "ld-linux-x86-64.so.2"}
     records = run_a_cluster(prefix / "bin/tickgrid", TINY, scratch / "bare", env={"PATH": "/nowhere"})
     assert_undisturbed(records, reference(TINY)[:60])
 
+    assert unpack(scratch, "dev") == prefix
     example, build = prefix / "share/tickgrid/examples/blight", scratch / "blight"
     run("cmake", "-S", example, "-B", build, "-GNinja", f"-DCMAKE_PREFIX_PATH={prefix}", "-DCMAKE_BUILD_TYPE=Release")
     run("cmake", "--build", build)
@@ -69,9 +79,13 @@ def test_the_tarball_needs_nothing_installed_and_builds_an_outside_model(scratch
         assert "beyond the model's reach of 1" in result.stdout + result.stderr
 
 
-def test_the_tarball_has_the_licence_notices_of_what_it_contains(scratch):
-    run("tar", "xf", pack("TGZ", scratch, "*.tar.gz"), "--strip-components=1", "--wildcards", "*/licences", cwd=scratch)
-    notices = scratch / "share/doc/tickgrid/licences"
+def test_the_tarball_has_documents_whose_links_work_and_the_licence_notices_of_what_it_contains(scratch):
+    documents = unpack(scratch) / "share/doc/tickgrid"
+    pages = [documents / "README.md", *documents.glob("docs/*.md")]
+    links = [page.parent / link for page in pages for link in re.findall(r"\]\(([^):#]+)[)#]", page.read_text())]
+    assert len(links) > 100 and [link for link in links if not link.exists()] == []
+
+    notices = documents / "licences"
     names = {notice.name for notice in notices.iterdir()}
     assert names >= {"etcd-server", "libssl-dev", "libboost1.81-dev", "libstdc++-12-dev", "npm-inter"}
     assert "Apache License" in (notices / "common-licenses/Apache-2.0").read_text()
@@ -88,7 +102,7 @@ def test_the_tarball_has_the_licence_notices_of_what_it_contains(scratch):
 
 
 def test_the_debian_package_and_its_units(scratch):
-    package, root = pack("DEB", scratch, "*.deb"), scratch / "root"
+    package, root = pack("DEB", scratch), scratch / "root"
     assert run("dpkg-deb", "--field", package, "Depends").stdout.startswith("libc6")
     run("dpkg-deb", "--extract", package, root)
     units = sorted((root / "usr/lib/systemd/system").iterdir())
