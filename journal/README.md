@@ -62,6 +62,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Simulating machines that have one core](one-core-simulation.md), and the checkers for late workers and for balance
 - [Transcripts that survive changes to the protocol](transcripts.md)
 - [Checking and measuring from outside](outside-checks.md)
+- [What the Python client costs](python-client-cost.md)
 - [The checks run side by side](ci-lanes.md)
 - [Tests that were replaced or narrowed](replaced-tests.md), and who was right
 

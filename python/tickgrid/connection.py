@@ -10,6 +10,8 @@ import time
 import urllib.error
 import urllib.request
 
+from .keep_alive import KeepAlive
+
 BROKEN = (OSError, http.client.HTTPException)
 # A gateway holds a query for at most two minutes, and sends something on a quiet stream far more often.
 SILENCE_S = 130
@@ -86,8 +88,8 @@ class Connection:
         self._token = checked_token(token or "")
         # Names the first run that answers, so that one which takes its address refuses what is meant for this.
         self._meant_for = {}
-        tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=authority))
-        self._opener = urllib.request.build_opener(tls, NoRedirects)
+        transport = KeepAlive(context=ssl.create_default_context(cafile=authority))
+        self._opener = urllib.request.build_opener(transport, NoRedirects)
 
     def request(self, path, body=None, headers=None, patience=None):
         """The headers and the body of the answer. It is a POST if there is a `body`, and must be safe to repeat.
@@ -145,7 +147,7 @@ class Connection:
         """
         try:
             # If it is silent, there must be time left to ask why.
-            with self._open(url, path, most_s=self.patience_s / 2) as stream:
+            with self._open(url, path, None, {"Accept": "text/event-stream"}, self.patience_s / 2) as stream:
                 for line in stream:
                     if line.startswith(b"data:") and line.endswith(b"\n"):
                         yield json.loads(line[5:])

@@ -27,6 +27,14 @@ def why_no_tick(status, tick):
     return None
 
 
+def array_in(npy):
+    """np.load would copy a field at a time."""
+    file = io.BytesIO(npy)
+    np.lib.format.read_magic(file)
+    (rows,), _, row_type = np.lib.format.read_array_header_1_0(file)
+    return np.frombuffer(bytearray(npy), row_type, rows, file.tell())
+
+
 class Run:
     """A run, reached through a list of gateways, or through one gateway and the others that it names.
 
@@ -38,6 +46,7 @@ class Run:
     def __init__(self, urls="http://127.0.0.1:8700", token=None, authority=None, patience_s=60):
         self._connection = Connection(urls, token, authority, patience_s)
         self.min_tick = 0
+        self._known_model = None
 
     def _get(self, path):
         return json.loads(self._connection.request(path)[1])
@@ -50,6 +59,13 @@ class Run:
     def model(self):
         """The model's fields, their units, and where its grid lies."""
         return self._get("/v1/model")
+
+    def _described(self, fields=None):
+        """The model, for what stays the same in a run. Only an upgrade changes its fields."""
+        model = self._known_model
+        if not model or (fields and fields != tuple(field["name"] for field in model["fields"])):
+            model = self._known_model = self.model
+        return model
 
     def status(self):
         """From a gateway that hears a leader, if there is one."""
@@ -120,32 +136,34 @@ class Run:
 
     def cells(self, x, y, width, height, step=1, min_tick=0):
         """The tick, and a numpy record array of the window's active cells in it."""
+        x, y, width, height = map(math.floor, (x, y, width, height))
         query = dict(x=x, y=y, width=width, height=height, step=step, min_tick=max(min_tick, self.min_tick))
         headers, body = self._connection.request(f"/v1/cells?format=npy&{urlencode(query)}")
-        return self._saw(int(headers["Tickgrid-Tick"])), np.load(io.BytesIO(body))
+        return self._saw(int(headers["Tickgrid-Tick"])), array_in(body)
 
     def window(self, x=0, y=0, width=None, height=None, step=1, min_tick=0):
         """One tick of a window, by default the whole landscape, as an xarray Dataset. Inactive cells are zero.
 
-        The arguments are in cells. If the model is georeferenced, the coordinates x and y are in metres in the system
-        of the attribute `crs`, with `column` and `row` beside them.
+        The arguments are in cells, and are rounded down. If the model is georeferenced, the coordinates x and y are in
+        metres in the system of the attribute `crs`, with `column` and `row` beside them.
         """
         import xarray  # Slow to load, and needed only here.
 
-        model = self.model
-        place = model["place"]
+        place = self._described()["place"]
         if not place and None in (width, height):
             raise ValueError("this model's grid has no edge, so a window needs a width and a height")
-        width, height = width or place["width"] - x, height or place["height"] - y
+        x, y = math.floor(x), math.floor(y)
+        width, height = math.floor(width or place["width"] - x), math.floor(height or place["height"] - y)
         tick, cells = self.cells(x, y, width, height, step, min_tick)
+        model = self._described(cells.dtype.names[2:])
         columns, rows = np.arange(x, x + width, step), np.arange(y, y + height, step)
 
         variables = {"active": (("y", "x"), np.zeros((len(rows), len(columns)), bool))}
-        where = (cells["y"] - y) // step, (cells["x"] - x) // step
-        variables["active"][1][where] = True
+        where = ((cells["y"] - y) // step).astype(np.intp) * len(columns) + (cells["x"] - x) // step
+        variables["active"][1].ravel()[where] = True
         for field in model["fields"]:
             values = np.zeros((len(rows), len(columns)), field["type"])
-            values[where] = cells[field["name"]]
+            values.ravel()[where] = cells[field["name"]]
             variables[field["name"]] = (("y", "x"), values, {"units": field["unit"]} if field["unit"] else {})
         for layer in model["layers"]:
             if layer.get("at_tick_start"):
@@ -172,12 +190,12 @@ class Run:
 
     def cell_at(self, easting, northing):
         """The x and y of a point that is given in the landscape's own coordinate system."""
-        place = self.model["place"]
+        place = self._described()["place"]
         return (easting - place["west_m"]) / place["cell_m"], (place["north_m"] - northing) / place["cell_m"]
 
     def cell_at_lon_lat(self, longitude, latitude):
         """The x and y of a point that is given in degrees."""
-        return cell_at_lon_lat(self.model["place"], longitude, latitude)
+        return cell_at_lon_lat(self._described()["place"], longitude, latitude)
 
     def send(self, document, key=None):
         """Adds a live input exactly once, however often it has to be repeated, and returns its tick.

@@ -1,11 +1,13 @@
 """The Python client, against scripted gateways where a real one would be hard to bring into the state."""
 
 import json
+import socket
 import threading
 import traceback
 from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
+from unittest.mock import patch
 from urllib.parse import parse_qs, urlsplit
 
 import numpy as np
@@ -99,6 +101,26 @@ def test_a_token_is_taken_as_its_file_has_it(gateway):
     one = gateway()
     client.Run(one.url, token=TOKEN + "\n").status()
     assert one.tokens == [f"Bearer {TOKEN}"]
+
+
+def test_a_connection_is_kept_until_the_gateway_closes_it_and_is_not_shared_with_a_child(gateway, monkeypatch):
+    class Lasting(Handler):
+        protocol_version = "HTTP/1.1"
+
+        def do_GET(self):
+            peers.append(self.connection)
+            self.answer(200, document := {"leader": 0}, **{"Content-Length": len(json.dumps(document))})
+
+    one, peers = gateway(), []
+    one.RequestHandlerClass = Lasting
+    monkeypatch.setattr(client.keep_alive, "LONGEST_IDLE_S", TIMEOUT_S)
+    run = client.Run(one.url, patience_s=TIMEOUT_S)
+    run.status(), run.status()
+    peers[0].shutdown(socket.SHUT_RDWR)
+    run.status(), run.status()
+    with patch("os.getpid", return_value=0):
+        run.status()
+    assert [peers.index(peer) for peer in peers] == [0, 0, 2, 2, 4]
 
 
 def test_no_error_holds_the_token(gateway):
@@ -238,6 +260,9 @@ def test_a_longitude_and_latitude_is_placed_on_the_largest_made_up_landscape(up,
     point = osr.CoordinateTransformation(land.crs("EPSG:3857"), land.crs("EPSG:4326")).TransformPoint(3e5, -3e5)
     run = client.Run(cluster.gateway.url, patience_s=TIMEOUT_S)
     assert run.cell_at_lon_lat(*point[:2]) == pytest.approx((10_000, 10_000), abs=0.01)
+    x, y = run.cell_at_lon_lat(0.1, -0.2)
+    window = run.window(x, y, 3, 2)
+    assert (list(window.column), list(window.row)) == ([371, 372, 373], [742, 743])
 
 
 @pytest.mark.parametrize("place", range(4))
