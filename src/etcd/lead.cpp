@@ -4,6 +4,8 @@
 #include <thread>
 #include <utility>
 
+#include "base/backoff.hpp"
+
 namespace tickgrid::etcd {
 namespace {
 
@@ -19,8 +21,7 @@ constexpr int kLeastGain = 3;
 constexpr Duration kLookEvery = 250ms;
 /// This doubles each time, since it may be the others that are slow, and an entry must be able to reach them in the
 /// end.
-constexpr Duration kStuckAfter = 2s;
-constexpr u32 kMostDoublings = 6;
+constexpr Backoff kStuckAfter{.first = 2s, .most_doublings = 6};
 constexpr Duration kForgetAfter = 10min;
 
 }  // namespace
@@ -52,7 +53,7 @@ bool EtcdLead::is_stuck_at(u64 committed) {
   const EtcdAdmin own = admin_of(member_);
   const Instant began = std::chrono::steady_clock::now();
   if (began > stuck_at_ + kForgetAfter) times_stuck_ = 0;
-  while (std::chrono::steady_clock::now() < began + kStuckAfter * (1 << times_stuck_)) {
+  while (std::chrono::steady_clock::now() < began + kStuckAfter.after(times_stuck_)) {
     std::this_thread::sleep_for(kLookEvery);
     const std::optional<EtcdStatus> status = own.status(0);
     if (!status || !status->leads || (status->committed != committed && reaches_a_majority())) return false;
@@ -60,7 +61,7 @@ bool EtcdLead::is_stuck_at(u64 committed) {
   // Nobody may have asked for a write meanwhile.
   if ((own.healthy() && reaches_a_majority()) || !own.status(0).value_or(EtcdStatus()).leads) return false;
   if (!can_be_replaced()) return false;
-  times_stuck_ = std::min(times_stuck_ + 1, kMostDoublings);
+  ++times_stuck_;
   stuck_at_ = began;
   return true;
 }

@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "base/backoff.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 
-constexpr u32 kMostDoublings = 7;
+constexpr Backoff kHalts{.first = kFirstRollbackBackoff, .most_doublings = 7};
 
 }  // namespace
 
@@ -46,9 +48,7 @@ bool RollbackLimit::halts(Instant now) const {
   return failures_.count >= kMostAttempts && now < failed_at_ + halt_length();
 }
 
-Duration RollbackLimit::halt_length() const {
-  return kFirstRollbackBackoff * (1 << std::min(failures_.count - kMostAttempts, kMostDoublings));
-}
+Duration RollbackLimit::halt_length() const { return kHalts.after(failures_.count - kMostAttempts); }
 
 std::string RollbackLimit::describe() const {
   return fmt::format(
