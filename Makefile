@@ -2,7 +2,8 @@
 
 # They bundle the map page. Debian's npm would displace a Node.js from elsewhere.
 NODE_PACKAGES := $(if $(shell command -v npm),,nodejs npm)
-BUILD_PACKAGES := g++ cmake ninja-build ccache etcd-server libboost1.81-dev libboost-json1.81-dev \
+BUILD_PACKAGES := g++ cmake ninja-build ccache etcd-server libprotozero-dev libutfcpp-dev \
+  libboost1.81-dev libboost-json1.81-dev \
   libboost-url1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libssl-dev libtomlplusplus-dev libxxhash-dev \
   libhowardhinnant-date-dev liblz4-dev libstb-dev python3-gdal curl $(NODE_PACKAGES)
 TEST_PACKAGES := libgmock-dev libgtest-dev librapidcheck-dev python3-numpy python3-pytest python3-pytest-xdist \

@@ -10,6 +10,8 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
+#include <boost/beast/http/empty_body.hpp>
+#include <boost/beast/http/parser.hpp>
 #include <future>
 
 #include "net/local_user.hpp"
@@ -27,7 +29,6 @@ constexpr int kKeepAliveSeconds = 30;
 /// A second for the name server, and about as long as etcd gives a dial of its own. It tries again at once.
 constexpr Duration kDialTimeout = 2s;
 constexpr Duration kAskGuardEvery = 10ms;
-constexpr std::string_view kConnect = "CONNECT ";
 constexpr std::string_view kConnected = "HTTP/1.1 200 OK\r\n\r\n";
 /// SOCKS 5, as in RFC 1928, with no authentication. A request goes on with a name's length, the name and a port.
 constexpr std::string_view kSocksHello = "\5\1\0"sv;
@@ -122,8 +123,12 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
   }
 
   void read_http_target() {
-    if (!request_.starts_with(kConnect)) return close();
-    look_up(request_.substr(kConnect.size(), request_.find(' ', kConnect.size()) - kConnect.size()), kConnected);
+    namespace http = boost::beast::http;
+    http::request_parser<http::empty_body> parser;
+    net::ErrorCode error;
+    parser.put(asio::buffer(request_), error);
+    if (error || parser.get().method() != http::verb::connect) return close();
+    look_up(Address(parser.get().target()), kConnected);
   }
 
   void read_socks_target(std::uint16_t port) {

@@ -9,6 +9,8 @@
 
 #include <algorithm>
 #include <array>
+#include <protozero/pbf_reader.hpp>
+#include <protozero/pbf_writer.hpp>
 #include <utility>
 
 #include "tickgrid/settings.hpp"
@@ -22,10 +24,10 @@ constexpr std::array<std::string_view, 2> kKnownVersions{"3.4", "3.5"};
 
 enum class RecordType : u64 { metadata = 1, entry = 2, hard_state = 3, checksum_seed = 4, snapshot = 5 };
 
-/// The tags of a record's three fields.
-constexpr u64 kTypeTag = 0x08;
-constexpr u64 kChecksumTag = 0x10;
-constexpr u64 kDataTag = 0x1a;
+/// The numbers of a record's three fields.
+constexpr u32 kTypeField = 1;
+constexpr u32 kChecksumField = 2;
+constexpr u32 kDataField = 3;
 
 constexpr u64 kSectorBytes = 512;
 constexpr u64 kSizeMask = UINT64_MAX >> 8;
@@ -59,39 +61,26 @@ u32 extend_crc32c(u32 crc, std::string_view bytes) {
   return ~state;
 }
 
-u64 take_varint(std::string_view& bytes) {
-  u64 value = 0;
-  for (u32 shift = 0; !bytes.empty() && shift < 64; shift += 7) {
-    const auto byte = u8(bytes.front());
-    bytes.remove_prefix(1);
-    value |= u64(byte & 0x7f) << shift;
-    if (byte < 0x80) break;
-  }
-  return value;
-}
-
-std::string varints(std::initializer_list<u64> values) {
-  std::string bytes;
-  for (u64 value : values) {
-    for (; value >= 0x80; value >>= 7) bytes += char(value | 0x80);
-    bytes += char(value);
-  }
-  return bytes;
-}
-
 u64 padding_after(u64 size) { return -size % 8; }
 
 /// Above the size is a flag that says whether there is padding, and how much.
 u64 length_word_for(u64 size) { return padding_after(size) == 0 ? size : size | (0x80 | padding_after(size)) << 56; }
 
+/// Moves on to the next field, but only if it is that one.
+bool next_is(protozero::pbf_reader& fields, u32 number,
+             protozero::pbf_wire_type type = protozero::pbf_wire_type::varint) {
+  protozero::pbf_reader ahead = fields;
+  if (!ahead.next() || ahead.tag() != number || ahead.wire_type() != type) return false;
+  fields = ahead;
+  return true;
+}
+
 /// Every type's data is a protocol buffer that begins with two or three integers, numbered from 1.
 struct Payload {
   explicit Payload(std::string_view data) {
-    for (; count < integers.size() && !data.empty() && u8(data.front()) == (count + 1) * 8; ++count) {
-      data.remove_prefix(1);
-      integers[count] = take_varint(data);
-    }
-    has_more = !data.empty();
+    protozero::pbf_reader fields(data.data(), data.size());
+    for (; count < integers.size() && next_is(fields, count + 1); ++count) integers[count] = fields.get_uint64();
+    has_more = fields.length() > 0;
   }
 
   bool fits(RecordType type) const {
@@ -111,7 +100,7 @@ struct Payload {
   }
 
   std::array<u64, 3> integers{};
-  std::size_t count = 0;
+  u32 count = 0;
   bool has_more = false;
 };
 
@@ -184,27 +173,31 @@ struct Record {
 
 /// Nothing unless the record is whole and its checksum is right. It goes by the record's own lengths, not the frame's.
 /// Without the checksum before it, only its form is checked.
-std::optional<Record> read_record(FileWindow& file, u64 offset, std::optional<u32> checksum_before) {
+std::optional<Record> read_record(FileWindow& file, u64 offset, std::optional<u32> checksum_before) try {
   constexpr u64 kMostHeaderBytes = 24;
-  std::string_view header = file.read(offset, kMostHeaderBytes);
-  const u64 available = header.size();
-  if (take_varint(header) != kTypeTag) return std::nullopt;
-  const auto type = RecordType{take_varint(header)};
-  if (take_varint(header) != kChecksumTag) return std::nullopt;
-  const auto checksum = u32(take_varint(header));
+  const std::string_view header = file.read(offset, kMostHeaderBytes);
+  protozero::pbf_reader fields(header.data(), header.size());
+  if (!next_is(fields, kTypeField)) return std::nullopt;
+  const auto type = RecordType{fields.get_uint64()};
+  if (!next_is(fields, kChecksumField)) return std::nullopt;
+  const u32 checksum = fields.get_uint32();
   // A file's first record has no data. It carries on the checksum of the file before.
   if (offset == sizeof(u64) && type == RecordType::checksum_seed)
-    return Record{type, checksum, Payload(""), available - header.size()};
+    return Record{type, checksum, Payload(""), header.size() - fields.length()};
 
-  if (take_varint(header) != kDataTag) return std::nullopt;
-  const u64 data_size = take_varint(header);
-  const u64 header_size = available - header.size();
+  if (!next_is(fields, kDataField, protozero::pbf_wire_type::length_delimited)) return std::nullopt;
+  // The reader would give the length only along with the data, which is not in the window yet.
+  const char* end = fields.data().data();
+  const u64 data_size = protozero::decode_varint(&end, header.data() + header.size());
+  const auto header_size = u64(end - header.data());
   const std::string_view data = file.read(offset + header_size, data_size);
   if (data.size() != data_size) return std::nullopt;
   if (checksum_before && extend_crc32c(*checksum_before, data) != checksum) return std::nullopt;
   const Payload payload(data);
   if (!payload.fits(type)) return std::nullopt;
   return Record{type, checksum, payload, header_size + data_size, data};
+} catch (const protozero::exception&) {
+  return std::nullopt;
 }
 
 /// This is etcd's own test for a write that was cut short: the frame goes past the end of the file, or its part of some
@@ -320,8 +313,11 @@ class WalWriter {
 
   void add(RecordType type, const std::string& data) {
     end_.checksum = extend_crc32c(end_.checksum, data);
-    const std::string record =
-        varints({kTypeTag, u64(type), kChecksumTag, end_.checksum, kDataTag, data.size()}) + data;
+    std::string record;
+    protozero::pbf_writer fields(record);
+    fields.add_uint64(kTypeField, u64(type));
+    fields.add_uint32(kChecksumField, end_.checksum);
+    fields.add_bytes(kDataField, data);
     const u64 length_word = length_word_for(record.size());
     frames_.append(reinterpret_cast<const char*>(&length_word), sizeof length_word);
     frames_.append(record).append(padding_after(record.size()), '\0');
@@ -329,7 +325,12 @@ class WalWriter {
 
   /// Its fields are the term, the vote and the commit index.
   void begin_term(u64 term, u64 commit_index) {
-    add(RecordType::hard_state, varints({0x08, term, 0x10, 0, 0x18, commit_index}));
+    std::string state;
+    protozero::pbf_writer fields(state);
+    fields.add_uint64(1, term);
+    fields.add_uint64(2, 0);
+    fields.add_uint64(3, commit_index);
+    add(RecordType::hard_state, state);
   }
 
   void write() const {

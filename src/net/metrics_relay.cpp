@@ -1,7 +1,7 @@
 #include "net/metrics_relay.hpp"
 
-#include <boost/asio/read.hpp>
-#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
 #include <thread>
 
 #include "net/metrics_server.hpp"
@@ -12,20 +12,20 @@ namespace {
 
 constexpr Duration kPatience = 2s;
 
-/// Empty unless all of it came in time. In HTTP/1.0 the page is all that follows the head.
+/// Empty unless all of it came in time.
 std::string fetch_page(const os::Path& target) try {
+  namespace http = boost::beast::http;
   asio::io_context context(1);
   Tcp::socket socket = connect_to_socket_file(context.get_executor(), target);
-  ErrorCode error;
-  asio::write(socket, asio::buffer(std::string_view("GET /metrics HTTP/1.0\r\n\r\n")), error);
-  std::string answer;
-  asio::async_read(socket, asio::dynamic_buffer(answer), [&](ErrorCode end, std::size_t) { error = end; });
+  http::write(socket, http::request<http::empty_body>(http::verb::get, "/metrics", 10));
+  boost::beast::flat_buffer buffer;
+  http::response<http::string_body> answer;
+  ErrorCode error = asio::error::timed_out;
+  http::async_read(socket, buffer, answer, [&](ErrorCode end, std::size_t) { error = end; });
   context.run_for(kPatience);
-  const std::size_t head_end = answer.find("\r\n\r\n");
-  if (error != asio::error::eof || !answer.starts_with("HTTP/1.0 200") || head_end == std::string::npos) return "";
-  return answer.substr(head_end + 4);
+  return !error && answer.result() == http::status::ok ? std::move(answer.body()) : "";
 } catch (const std::exception&) {
-  return "";  // The supervisor is short of descriptors, and must outlive that.
+  return "";  // The target has hung up, or the supervisor is short of descriptors, and must outlive that.
 }
 
 }  // namespace
