@@ -18,7 +18,7 @@ const QUESTIONS = {
   firebreak: ({ width_m }) => [`Cut this firebreak, ${whole(width_m)} m wide?`, FOR_GOOD, "Cut it"],
   wind: (wind) => [
     `Set the wind to ${windInWords(wind)}?`,
-    "It replaces the forecast’s wind for the rest of the run, everywhere and for everybody.",
+    "It replaces the forecast’s wind from now on, everywhere and for everybody.",
     "Set it",
   ],
 };
@@ -49,6 +49,16 @@ async function send(model, input, onSent) {
   } catch (error) {
     warn(`${name}: refused. ${error.message}`);
   }
+}
+
+/** A finger cannot be relied on for the double click that ends a line. */
+function offerEnding(pen) {
+  let sketch;
+  pen.on("drawstart", ({ feature }) => void (sketch = feature));
+  pen.on(["drawend", "drawabort"], () => void (sketch = null));
+  // The sketch's last point is the one that follows the pointer.
+  byId("end-line").onclick = () =>
+    sketch?.getGeometry().getCoordinates().length > 2 ? pen.finishDrawing() : toast("A line needs two points");
 }
 
 /** Returns a function that says whether clicks on the map belong to a tool. */
@@ -91,12 +101,13 @@ export function offerInputs(map, model, run) {
     if (pens[kind]) map.addInteraction(pens[kind]);
     pens[kind]?.on("drawend", ({ feature }) => propose(kind, feature));
   }
-  let sketch;
-  pens.firebreak.on("drawstart", ({ feature }) => (sketch = feature));
-  pens.firebreak.on(["drawend", "drawabort"], () => void (sketch = null));
-  // The sketch's last point is the one that follows the pointer.
-  byId("end-line").onclick = () =>
-    sketch?.getGeometry().getCoordinates().length > 2 ? pens.firebreak.finishDrawing() : toast("A line needs two points");
+  byId("lift_wind").hidden = !model.inputs.includes("lift_wind");
+  byId("lift_wind").onclick = async () => {
+    if (!(await ask("Let the forecast’s wind blow again?", "This ends any wind that was set by hand.", "Go back"))) return;
+    choose(null);
+    send(model, { kind: "lift_wind" }, onSent);
+  };
+  offerEnding(pens.firebreak);
   document.addEventListener("keydown", ({ key }) => key === "Escape" && !byId("confirm").open && choose(null));
   choose(null);
   return () => kinds.some((kind) => pens[kind] && isPressed(byId(kind)));

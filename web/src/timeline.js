@@ -8,6 +8,12 @@ const REPLAY_MS = 12_000;
 const KEY_STEPS = 100;
 const DIRECTIONS = { ArrowLeft: -1, ArrowDown: -1, ArrowRight: 1, ArrowUp: 1 };
 
+/** An observed perimeter erases the fire beyond it, and with it the times at which that came. */
+function noteOn({ log, chosen }) {
+  const isCorrected = log?.entries.some(({ tick, input }) => input.kind === "observed" && tick > chosen);
+  return isCorrected ? "Drawn as a later observation has corrected it" : "From arrival times, without smoke";
+}
+
 export function showTimeline(model, run) {
   const [slider, replay] = [byId("time"), byId("replay")];
   const shown = () => Math.min(run.chosen ?? Infinity, run.tick);
@@ -18,7 +24,7 @@ export function showTimeline(model, run) {
     slider.style.setProperty("--shown", shown() / (last || 1));
     slider.style.setProperty("--computed", run.tick / (last || 1));
     byId("time-last").textContent = dayAndTime(model, secondsAfter(model, last));
-    byId("time-note").textContent = run.chosen === null ? "" : "From arrival times, without smoke";
+    byId("time-note").textContent = run.chosen === null ? "" : noteOn(run);
     press(byId("latest"), run.chosen === null);
   };
   const choose = (tick) => {

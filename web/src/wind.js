@@ -11,8 +11,11 @@ export const windInWords = ({ speed_m_s, from_deg }) => (speed_m_s ? `${speed_m_
 /** Null if it is not known. */
 export function windIn(model, log, tick) {
   if (!log || (tick > log.tick && performance.now() - log.readAt > FRESH_LOG_MS)) return null;
-  const live = log.entries.findLast((entry) => entry.input.kind === "wind" && entry.tick <= tick)?.input;
-  if (live) return { ...live, source: "set by hand" };
+  const latest = (...kinds) => log.entries.findLast((one) => kinds.includes(one.input.kind) && one.tick <= tick)?.input;
+  const live = latest("wind", "lift_wind");
+  if (live?.kind === "wind") return { ...live, source: "set by hand" };
+  // `winds` are the scenario's. Only the model can read a forecast that has come since.
+  if (latest("forecast")) return null;
   const forecast = model.winds.findLast(({ from_s }) => from_s <= tick * model.tick_s);
   return forecast ? { ...forecast, source: "as forecast" } : null;
 }
