@@ -69,7 +69,7 @@ async function fitsScreen(page, size) {
   assert.deepEqual(await page.$eval("html", pageSize), size);
   assert.equal(await page.isVisible("#layers"), false);
   await page.click("#wind");
-  const controls = ":is(header, .ol-zoom, #tools, #wind-options, #timeline) :is(input, button), summary";
+  const controls = ":is(header, .ol-zoom, #tools, #wind-options, #timeline) :is(input, button):not([hidden]), summary";
   const unreachable = await page.$$eval(controls, (all) =>
     all
       .filter((control) => {
