@@ -23,7 +23,7 @@ void LinkWarmer::schedule_changed(Instant now) {
   const Layout* before = nullptr;
   for (const Layout& layout : context_.schedule.layouts()) {
     if (layout.epoch > examined_)
-      is_routed ? ping_targets_of_moves(layout, before) : want_links_of(now, layout, before);
+      is_routed ? want_targets_of_moves(now, layout, before) : want_links_of(now, layout, before);
     examined_ = std::max(examined_, layout.epoch);
     before = &layout;
   }
@@ -40,7 +40,7 @@ void LinkWarmer::schedule_changed(Instant now) {
 }
 
 /// A slice that goes through a hub takes several times as long, and the whole cluster waits for it.
-void LinkWarmer::ping_targets_of_moves(const Layout& layout, const Layout* before) {
+void LinkWarmer::want_targets_of_moves(Instant now, const Layout& layout, const Layout* before) {
   const Member* self = before != nullptr ? context_.member_in(*before) : nullptr;
   if (self == nullptr) return;
   const partition::Table& table = layout.table;
@@ -50,8 +50,10 @@ void LinkWarmer::ping_targets_of_moves(const Layout& layout, const Layout* befor
       targets.insert(table.rows[row].worker);
   }
   targets.erase(self->shard);
-  for (const ShardId target : targets)
-    effects_.send(layout.replicas_of(target).on_side(self->side).address, Lane::tick, Ping{});
+  for (const ShardId target : targets) {
+    const PeerLink link{layout.replicas_of(target).on_side(self->side).address, Lane::tick};
+    if (want(now, link)) to_ping_.push_back(link);
+  }
 }
 
 void LinkWarmer::want_links_of(Instant now, const Layout& layout, const Layout* before) {

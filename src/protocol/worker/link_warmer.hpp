@@ -24,7 +24,7 @@ class LinkWarmer {
   std::size_t connections() const { return 2 * pinged_at_.size(); }
 
  private:
-  void ping_targets_of_moves(const Layout& layout, const Layout* before);
+  void want_targets_of_moves(Instant now, const Layout& layout, const Layout* before);
   void want_links_of(Instant now, const Layout& layout, const Layout* before);
   /// The shards to which `self` may send in the layout's ticks, or in the tick before them.
   std::vector<ShardId> receivers_of(ShardId self, const Layout& layout, const Layout* before) const;
