@@ -109,6 +109,13 @@ void add_run_options(CLI::App& command, cluster::RunOptions& run) {
       ->type_name("1|2")
       ->transform(whole_number(1, cluster::RunOptions::kMostReplicas))
       ->capture_default_str();
+  command
+      .add_option_function<std::string>(
+          "--recovery", [&](const std::string& name) { run.recovery = cluster::recovery_modes().at(name); },
+          "With one replica: whether a lost worker's shard is rebuilt, or all workers roll back")
+      ->type_name("MODE")
+      ->check(CLI::IsMember(cluster::recovery_modes()))
+      ->default_str(cluster::name_of(run.recovery));
   add_time("--tick-ms", "MS", run.tick_ms, cluster::RunOptions::kMostMs, "A tick's period; 0 is as fast as possible");
   command
       .add_option_function<std::string>(

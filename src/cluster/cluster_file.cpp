@@ -105,6 +105,10 @@ void read_run(const Settings& table, ClusterFile& cluster) {
   RunOptions& run = cluster.run;
   if (const auto ticks = table.find("ticks")) run.ticks = ticks->integer(1, std::numeric_limits<std::int32_t>::max());
   if (const auto replicas = table.find("replicas")) run.replicas = replicas->integer(1, RunOptions::kMostReplicas);
+  if (const auto recovery = table.find("recovery")) {
+    if (!recovery_modes().contains(recovery->text())) recovery->refuse("use \"rebuild\" or \"rollback\"");
+    run.recovery = recovery_modes().at(recovery->text());
+  }
   run.tick_ms = table["tick_ms"].number(0, RunOptions::kMostMs);
   const auto mode = cutover_modes().find(table["cutover"].text());
   if (mode == cutover_modes().end()) table["cutover"].refuse("use one of the modes that `up --help` lists");
@@ -187,6 +191,8 @@ std::string ClusterFile::text() const {
       fmt::format("use_all_workers = {}  # true: keep no worker as a spare for lack of load\n", run.use_all_workers);
   text +=
       fmt::format("replicas = {}  # 2: two workers step each shard, so that losing one costs no tick\n", run.replicas);
+  text += fmt::format("recovery = \"{}\"  # with one replica: \"rebuild\" a lost worker's shard, or \"rollback\"\n",
+                      name_of(run.recovery));
   if (run.as_large) text += "as_large = true  # for testing; it must be the same on every machine\n";
   text += line(run.ticks.has_value(), "ticks", run.ticks.value_or(1000));
   text += line(workers_per_machine.has_value(), "workers_per_machine", workers_per_machine.value_or(1));

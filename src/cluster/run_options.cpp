@@ -13,6 +13,7 @@ Duration from_seconds(double seconds) { return std::chrono::round<Duration>(std:
 
 std::vector<std::string> RunOptions::arguments() const {
   std::vector<std::string> words{fmt::format("--replicas={}", replicas),
+                                 "--recovery=" + name_of(recovery),
                                  fmt::format("--tick-ms={}", tick_ms),
                                  "--cutover=" + name_of(cutover),
                                  fmt::format("--balance={}", balance ? "on" : "off"),
@@ -28,6 +29,7 @@ std::vector<std::string> RunOptions::arguments() const {
 
 protocol::CoordinatorOptions RunOptions::for_coordinator(const Scenario& scenario) const {
   return {.replicas = replicas,
+          .recovery = recovery,
           .ticks = ticks_to_run(scenario, ticks),
           .period = from_seconds(tick_ms / 1000),
           .cutover = cutover,
@@ -56,6 +58,16 @@ const std::map<std::string, protocol::CutoverMode>& cutover_modes() {
 
 std::string name_of(protocol::CutoverMode mode) {
   return std::ranges::find_if(cutover_modes(), [&](const auto& named) { return named.second == mode; })->first;
+}
+
+const std::map<std::string, protocol::RecoveryMode>& recovery_modes() {
+  static const std::map<std::string, protocol::RecoveryMode> modes{{"rebuild", protocol::RecoveryMode::rebuild},
+                                                                   {"rollback", protocol::RecoveryMode::rollback}};
+  return modes;
+}
+
+std::string name_of(protocol::RecoveryMode mode) {
+  return std::ranges::find_if(recovery_modes(), [&](const auto& named) { return named.second == mode; })->first;
 }
 
 Tick ticks_to_run(const Scenario& scenario, std::optional<Tick> asked) {

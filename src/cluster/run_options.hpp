@@ -14,6 +14,7 @@ namespace tickgrid::cluster {
 struct RunOptions {
   std::optional<Tick> ticks;
   u32 replicas = 1;
+  protocol::RecoveryMode recovery = protocol::CoordinatorOptions().recovery;
   double tick_ms = in_ms(protocol::CoordinatorOptions().period);
   /// `pause` gains quicker drains: 2.0 s against 4.6 on 24 workers with capped links, in one run each of two different
   /// builds. It is off, since the worst gap was then 1,314 ms against 120. Turn it on if a move must end soon and ticks
@@ -61,6 +62,8 @@ Duration from_seconds(double seconds);
 
 const std::map<std::string, protocol::CutoverMode>& cutover_modes();
 std::string name_of(protocol::CutoverMode mode);
+const std::map<std::string, protocol::RecoveryMode>& recovery_modes();
+std::string name_of(protocol::RecoveryMode mode);
 
 /// How many ticks to run. Throws a UserError if more are asked for than the scenario has.
 Tick ticks_to_run(const Scenario& scenario, std::optional<Tick> asked);

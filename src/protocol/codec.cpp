@@ -188,6 +188,7 @@ Bytes* body_of(Message& message) {
   if (auto* frame = std::get_if<Frame>(&message)) return &frame->batches;
   if (auto* update = std::get_if<ScheduleUpdate>(&message)) return &update->delta;
   if (auto* part = std::get_if<ChunkPart>(&message)) return &part->bytes;
+  if (auto* part = std::get_if<ReplayPart>(&message)) return &part->batches;
   if (auto* part = std::get_if<QueryPart>(&message)) return &part->rows;
   if (auto* probe = std::get_if<Probe>(&message)) return &probe->padding;
   if (auto* reply = std::get_if<PageReply>(&message)) return &reply->packed;

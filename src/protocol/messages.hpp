@@ -50,6 +50,9 @@ struct Frame {
   /// Set only in a marker. A subframe whose `from` is this marker's `shard` is on its first hop, and the receiver must
   /// forward it. Any other is on its second hop, and is for the receiver itself.
   std::vector<Subframe> subframes;
+  Tick rebuilt_at = kNoTick;  ///< the sender's
+  /// The process at a lost worker's address may have inherited another shard before all senders have heard of that.
+  ShardId to{};
 
   u64 payload_bytes() const {
     u64 bytes = batches.size();
@@ -130,6 +133,10 @@ struct WorkerTick {
   Duration work{};
   LinkUse link;
   ShardId shard{};
+  Tick rebuilt_at = kNoTick;
+
+  bool is_by(const Member& member) const { return worker == member.id && rebuilt_at == member.rebuilt_at; }
+  bool is_by_same(const WorkerTick& other) const { return worker == other.worker && rebuilt_at == other.rebuilt_at; }
 };
 
 /// What a worker holds, for a gateway that has no WorkerTick to tell it.
@@ -232,6 +239,8 @@ struct ScheduleUpdate {
   bool pass_down = false;
   /// The machines that are evicted because their links are full. The hand-over needs all that such a link can carry.
   std::vector<std::string> slow_links;
+  /// Set if lost shards are rebuilt. Workers then keep what they have sent since this tick.
+  std::optional<Tick> saved_tick;
   /// The gateways to which workers send their reports, so that ticks can be published while there is no leader.
   /// It is empty in an unpaced run.
   std::vector<Address> gateways;
@@ -263,6 +272,15 @@ struct Activity {
   bool has_sent_to(const Activity& waiter) const {
     return (waiter.awaits_forwarder ? forwarded : stepped) >= waiter.stepped;
   }
+};
+
+/// What a worker could give to the rebuilding of another's shard.
+struct RebuildMeans {
+  /// Its log has all that it has sent after this tick.
+  Tick log_lacks_through = std::numeric_limits<Tick>::max();
+  /// The first tick that it has stepped. It knows no earlier tables.
+  Tick first_tick = 0;
+  u64 room_bytes = 0;
 };
 
 /// To every coordinator, four times a second, and to the leader at once when there is news.
@@ -313,6 +331,9 @@ struct WorkerHeartbeat {
   bool waits_for_replicas = false;
   /// Its part of `latest_order` is stored, and it has said so.
   bool part_stored = false;
+  RebuildMeans rebuild_means;
+  /// The log names an heir that can never go on, because this worker lacks its state or its frames.
+  bool fails_heir = false;
   /// Numbers its heartbeats, since those that go through an aggregator can arrive out of order.
   u64 sequence = 0;
   /// The first tick that it will then never report. It has reported one that it has stepped, but cannot hold whole.
@@ -323,7 +344,10 @@ struct WorkerHeartbeat {
 };
 
 /// Asks a worker for a heartbeat at once. A rollback waits until it knows which workers are alive.
-struct HeartbeatRequest {};
+struct HeartbeatRequest {
+  /// The answer must not take an aggregator, whose silence would pass for the worker's.
+  bool is_direct = false;
+};
 
 struct LoadOrder {
   Generation generation{};
@@ -371,6 +395,96 @@ struct PageRequest {
 struct PageReply {
   PageNumber number = 0;
   Bytes packed;  ///< empty if that machine lacks the pages
+};
+
+// ---- Rebuilding a shard ----
+
+/// One attempt. A later one puts an end to all before it.
+struct RebuildId {
+  Term term{};
+  u64 number = 0;
+
+  friend auto operator<=>(RebuildId, RebuildId) = default;
+};
+
+/// Replays what lies from this key up to the next member's.
+struct CrewMember {
+  WorkerId id{};
+  Address address;
+  TileKey from = 0;
+};
+
+/// From the leader to all that take part, and again to each until it is done. The crew loads what the `replayed` shards
+/// held after `saved_tick`, steps that through `last_tick` with what all other shards had sent them, and gives each
+/// heir its shard. None of this touches the live ticks.
+struct RebuildOrder {
+  RebuildId id;
+  Generation generation{};
+  Tick saved_tick = kNoTick;
+  Tick last_tick = kNoTick;
+  /// Ascending: the heirs' shards, and any others whose logs are missing.
+  std::vector<ShardId> replayed;
+  /// By ascending key, from 0. An order without a crew only ends the attempts before it.
+  std::vector<CrewMember> crew;
+  Roster heirs;
+  /// About the most that an heir will hold.
+  u64 heir_bytes = 0;
+
+  bool replays(ShardId shard) const { return std::ranges::binary_search(replayed, shard); }
+  /// Whether the worker is in the crew or an heir. The rest only send their logs.
+  bool gives_work_to(WorkerId worker) const {
+    return std::ranges::count(crew, worker, &CrewMember::id) + std::ranges::count(heirs, worker, &Member::id) > 0;
+  }
+  std::size_t member_at(TileKey key) const {
+    return std::ranges::upper_bound(crew, key, {}, &CrewMember::from) - crew.begin() - 1;
+  }
+  Range window_of(std::size_t member) const {
+    return {crew[member].from, member + 1 < crew.size() ? crew[member + 1].from : grid::kEndKey};
+  }
+};
+
+/// To the leader, in answer to each order, and whenever there is news.
+struct RebuildProgress {
+  RebuildId id;
+  Incarnation worker{};
+  /// It rises for as long as the worker is getting anywhere.
+  u64 steps = 0;
+  /// It needs a ReplayChunks for these.
+  Ranges unloaded;
+  /// Set when it has done all its part: what it has logged and replayed of the order's last tick, added up.
+  std::optional<grid::TickSummary> summary;
+  /// Completes "worker 3 ...".
+  std::string failure;
+  bool may_try_again = false;
+};
+
+struct ReplayChunks {
+  RebuildId id;
+  LoadOrder order;
+};
+
+/// The next part of a stream. Nothing is sent twice: if a link breaks, the attempt fails.
+struct ReplayPart {
+  enum class Stream : u8 {
+    log,       ///< from a shard to a member of the crew
+    exchange,  ///< between members
+    bequest,   ///< from a member to an heir
+  };
+  /// Some batches that were sent in this tick.
+  struct Piece {
+    Tick tick = 0;
+    u64 offset = 0;
+    u64 bytes = 0;
+  };
+
+  RebuildId id;
+  Stream stream{};
+  u32 sender = 0;  ///< the shard, or the place in the crew
+  u64 sequence = 0;
+  /// The stream has now brought all that it has for the ticks through this one, even if that is nothing.
+  Tick through = std::numeric_limits<Tick>::min();
+  std::vector<Piece> pieces;
+  Bytes batches;
 };
 
 // ---- Stores ----
@@ -820,11 +934,12 @@ struct Ending {
   Leavers leavers = Leavers::none;
 };
 
-using Message = std::variant<Frame, Receipt, Report, ScheduleUpdate, WorkerHeartbeat, LoadOrder, ProfileReport,
-                             PartStored, Leave, StoreHeartbeat, Witness, ChunkAssignment, ChunkPart, ChunkAck,
-                             ChunkRequest, ChunkMissing, GatewayHeartbeat, LogUpdate, Published, Command, CommandReply,
-                             Query, QueryPart, Ping, Relay, Probe, PageRequest, PageReply, CannotLead, AskEnding,
-                             Ending, RollCall, TickFinished, FrameRequest, ToAggregator, HeartbeatBatch, BatchReply,
-                             FromAggregator, PartRequest, HeartbeatRequest, PieceRequest, PieceReply>;
+using Message =
+    std::variant<Frame, Receipt, Report, ScheduleUpdate, WorkerHeartbeat, LoadOrder, ProfileReport, PartStored, Leave,
+                 StoreHeartbeat, Witness, ChunkAssignment, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing,
+                 GatewayHeartbeat, LogUpdate, Published, Command, CommandReply, RebuildOrder, RebuildProgress,
+                 ReplayChunks, ReplayPart, Query, QueryPart, Ping, Relay, Probe, PageRequest, PageReply, CannotLead,
+                 AskEnding, Ending, RollCall, TickFinished, FrameRequest, ToAggregator, HeartbeatBatch, BatchReply,
+                 FromAggregator, PartRequest, HeartbeatRequest, PieceRequest, PieceReply>;
 
 }  // namespace tickgrid::protocol

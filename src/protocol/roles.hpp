@@ -35,6 +35,9 @@ std::unique_ptr<StateMachine> make_worker(const Scenario& scenario, WorkerOption
 
 enum class CutoverMode : u8 { pause, slices };
 
+/// What is tried first when a run with one replica loses a worker.
+enum class RecoveryMode : u8 { rollback, rebuild };
+
 /// What a run starts from, if that is more than its scenario.
 struct Beginning {
   Founding founding;
@@ -56,6 +59,7 @@ struct CoordinatorOptions {
   u32 expected_workers = 1;
   /// How many workers step each shard: 1 or 2.
   u32 replicas = 1;
+  RecoveryMode recovery = RecoveryMode::rollback;
   Tick ticks = 0;
   Duration period = 100ms;  ///< 0: as fast as possible
   CutoverMode cutover = CutoverMode::slices;
@@ -86,6 +90,8 @@ struct CoordinatorOptions {
   u64 keep_bytes = 16 * 1024 * MiB;
   /// Those of the cluster file that run a worker or a store.
   std::vector<std::string> machines;
+
+  bool rebuilds() const { return replicas == 1 && recovery == RecoveryMode::rebuild; }
 };
 
 /// One each for vetting inputs, finding activations and planning, so that none of these waits for another.

@@ -46,7 +46,12 @@ void TickAssembler::add(Report report) {
     auto& known = reports.by_shard[replica.timing.shard];
     if (!known.empty()) {
       const ReplicaReport& first = reports.all[known.front()];
-      if (known.size() == kMostReplicas || first.timing.worker == replica.timing.worker) continue;
+      if (first.timing.is_by_same(replica.timing)) continue;
+      if (known.size() == kMostReplicas) {
+        // The report of a shard's latest heir is needed, however many of its predecessors have reported the tick.
+        if (replica.timing.rebuilt_at <= reports.all[known.back()].timing.rebuilt_at) continue;
+        known.pop_back();
+      }
       if (second_reports_.size() < kMostSecondReports) second_reports_.push_back(replica.timing);
       if (first.result != replica.result && reports.difference.empty()) {
         const auto [one, other] = std::minmax(first.timing.worker, replica.timing.worker);
@@ -134,7 +139,7 @@ std::vector<const Member*> TickAssembler::missing_replicas(Tick tick) const {
   const auto has_reported = [&](const Member& member) {
     if (reports == nullptr) return false;
     const auto known = reports->by_shard.find(member.shard);
-    const auto is_its = [&](std::size_t at) { return reports->all[at].timing.worker == member.id; };
+    const auto is_its = [&](std::size_t at) { return reports->all[at].timing.is_by(member); };
     return known != reports->by_shard.end() && std::ranges::any_of(known->second, is_its);
   };
   std::vector<const Member*> missing;

@@ -99,6 +99,22 @@ static_assert(kLeastWaitToCover < kMostWaitToCover && kMostWaitToCover + kTimeTo
 static_assert(kMostWaitToCover <= kRequestFramesAfter && kRequestFramesAfter < kRequestFramesBothLackAfter);
 static_assert(kRequestFramesBothLackAfter < kDropBlockingLaggardAfter && kDropBlockingLaggardAfter < kDropLaggardAfter);
 
+// ---- Rebuilding a shard ----
+
+/// When a tick is this much overdue, the leader asks those for whom it waits whether they are there. A worker's event
+/// loop runs no model code, so one that is only slow answers at once.
+inline constexpr Duration kAskOverdueAfter = 80ms;
+/// A wrong suspicion costs only some work, so it needs no more silence than this.
+inline constexpr Duration kSuspectAfter = 80ms;
+inline constexpr Duration kRepeatRebuildOrderEvery = kHeartbeatInterval;
+/// A rebuild fails if nobody has got any further for the first of these, or if it has taken the second in all.
+inline constexpr Duration kRebuildStallsAfter = kDeadAfter + 2 * kHeartbeatInterval;
+inline constexpr Duration kLongestRebuild = 20s;
+
+static_assert(kAskOverdueAfter + kSuspectAfter < kDeadAfter && kRepeatRebuildOrderEvery < kRebuildStallsAfter);
+static_assert(kDeadAfter < kRebuildStallsAfter, "a second death must be noticed, and be rebuilt with the first");
+static_assert(kRebuildStallsAfter < kLongestRebuild);
+
 // ---- Aggregation ----
 
 /// An aggregator holds a heartbeat for at most this long. It holds anything urgent only so that similar messages can

@@ -85,6 +85,7 @@ FaultInjector::FaultInjector(World& world, Cluster& cluster, Checker& checker, c
 void FaultInjector::inject_next() {
   world_.timeline.after(random_.between(0s, 2 * plan_.mean_fault_gap), [this] {
     if (!is_active()) return;
+    if (plan_.loses_many_workers && plan_.severity >= Severity::rough && random_.one_in(3)) fail_stepping_worker();
     const Kind& kind = random_.pick_from(chosen_);
     world_.timeline.trace("FAULT", "{}", kind.name);
     if ((this->*kind.inject)()) count(kind.inject);
@@ -247,6 +248,15 @@ bool FaultInjector::fail_replica() {
   else
     worker.process.kill(random_.one_in(2));
   return true;
+}
+
+void FaultInjector::fail_stepping_worker() {
+  const Schedule& schedule = checker_.state().schedule();
+  if (schedule.layouts().empty()) return;
+  Post& worker = cluster_.worker(random_.pick_from(*schedule.layouts().front().roster).id);
+  world_.timeline.trace("FAULT", "{} fails", worker.process.name());
+  if (random_.one_in(3)) return worker.process.pause(any_length());
+  worker.process.kill(!random_.one_in(3));
 }
 
 bool FaultInjector::destroy_worker() {

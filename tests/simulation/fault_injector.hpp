@@ -60,6 +60,7 @@ class FaultInjector {
   bool lose_all_power();
   bool terminate_worker();
   bool fail_replica();
+  void fail_stepping_worker();
   bool destroy_worker();
   bool bar_worker();
 

@@ -162,12 +162,25 @@ Plan draw_any_plan(Random& random, bool always_log_loss) {
   plan.slowest_model_call = random.pick<Duration>({1ms, 300ms, 12s, 12s});
   plan.run.replicas = random.pick({1u, 2u});
   plan.zones = random.pick({0u, 0u, 2u, 3u});
+  if (plan.run.ticks % 11 < 6) plan.run.recovery = RecoveryMode::rebuild;
+  return plan;
+}
+
+Plan draw_plan_with_rebuilds(Random& random, Theme others) {
+  others.replicas = 1;
+  Plan plan = draw_plan(random, others);
+  while (plan.severity == Severity::calm || plan.workers < 3) plan = draw_plan(random, others);
+  plan.run.recovery = RecoveryMode::rebuild;
+  plan.run.use_all_workers = random.one_in(3);
+  plan.run.always_used_workers = random.between(2u, plan.workers);
+  plan.loses_many_workers = true;
   return plan;
 }
 
 }  // namespace
 
 Plan draw_plan(Random& random, Theme theme) {
+  if (std::exchange(theme.rebuilds, false)) return draw_plan_with_rebuilds(random, theme);
   Plan plan = draw_any_plan(random, theme.log_loss);
   if (theme.large_inputs) {
     while (plan.severity == Severity::calm || plan.scenario.model == "life" || plan.scarce_memory_bytes > 0)
@@ -258,11 +271,11 @@ std::string describe(const Plan& plan) {
   return fmt::format(
       "{} faults for {:.0f} ms; {} workers of up to {} threads, {} stores, {} coordinators, {} gateways, {} etcd "
       "members; {} ticks of {} at {} ms, cutover {}, balance {}, repartition every {} ms, checkpoint every {} ms, "
-      "scarce memory {}, {} replicas, {} zones",
+      "scarce memory {}, {} replicas, rebuilds {}, {} zones",
       kSeverities[raw(plan.severity)], in_ms(plan.fault_period), plan.workers, plan.most_threads, plan.stores,
       plan.coordinators, plan.gateways, plan.etcd_members, run.ticks, plan.scenario.model, in_ms(run.period),
       run.cutover == CutoverMode::pause ? "pause" : "slices", run.balance, in_ms(run.repartition_every),
-      in_ms(run.checkpoint_every), plan.scarce_memory_bytes, run.replicas, plan.zones);
+      in_ms(run.checkpoint_every), plan.scarce_memory_bytes, run.replicas, run.rebuilds(), plan.zones);
 }
 
 std::optional<std::string> draw_input(Random& random, const Plan& plan) {

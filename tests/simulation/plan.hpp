@@ -45,6 +45,8 @@ struct Plan {
   /// Faults are injected for this long.
   Duration fault_period{};
   Duration mean_fault_gap = 1s;
+  /// If the faults are rough, a third of them are aimed at workers that step.
+  bool loses_many_workers = false;
   bool clients = true;
   /// The clients send inputs of up to the largest size, until the log has several MiB.
   bool large_inputs = false;
@@ -65,6 +67,8 @@ struct Theme {
   bool large_inputs = false;
   /// If not 0, each has this many replicas.
   u32 replicas = 0;
+  /// Each has one replica, rebuilds lost shards, and has enough workers for that.
+  bool rebuilds = false;
   /// Each has aggregators and forwarding, however few its workers are.
   bool indirect = false;
   /// Each has further stores that are not lasting, and that vanish together.

@@ -92,7 +92,7 @@ bool run_sweep(const Sweep& sweep, std::string_view program) {
   Reaches events;
   Reaches faults;
   for (const std::string_view name : FaultInjector::fault_names()) faults.emplace(name, Reach{});
-  if (sweep.theme.replicas == 1) faults.erase("fail a replica");
+  if (sweep.theme.replicas == 1 || sweep.theme.rebuilds) faults.erase("fail a replica");
   u64 begun = 0;
   u64 failures = 0;
   while (true) {
@@ -104,10 +104,11 @@ bool run_sweep(const Sweep& sweep, std::string_view program) {
     std::istringstream report(read_report(child, status));
     std::string line;
     if (std::getline(report, line); !line.empty()) {
-      fmt::print("seed {0} FAILED: {1}\n  replay: {2} --replay {0}{3}{4}{5}{6}{7}{8}{9}\n", child.seed, line, program,
-                 sweep.theme.log_loss ? " --log-loss" : "", sweep.theme.large_inputs ? " --large-inputs" : "",
+      fmt::print("seed {0} FAILED: {1}\n  replay: {2} --replay {0}{3}{4}{5}{6}{7}{8}{9}{10}\n", child.seed, line,
+                 program, sweep.theme.log_loss ? " --log-loss" : "", sweep.theme.large_inputs ? " --large-inputs" : "",
                  sweep.theme.indirect ? " --indirect" : "", sweep.theme.spot_stores ? " --spot-stores" : "",
                  sweep.theme.many_stores ? " --many-stores" : "", sweep.theme.branches ? " --branches" : "",
+                 sweep.theme.rebuilds ? " --rebuilds" : "",
                  sweep.theme.replicas > 0 ? fmt::format(" --only-replicas {}", sweep.theme.replicas) : "");
       ++failures;
     }

@@ -15,7 +15,7 @@ Leader::Leader(LeaderContext context, Instant now)
       inputs_(context_, loss_guard_, model_),
       replica_monitor_(context_, context_.quarantine, publisher_, now),
       sealer_(context_, publisher_, model_, protection_, now),
-      recovery_(context_, context_.quarantine, publisher_, model_, cutter_),
+      recovery_(context_, context_.quarantine, publisher_, model_, cutter_, rebuilds_),
       rollback_limit_(context_, now),
       checkpoints_(context_, context_.quarantine, publisher_, now),
       archiver_(context_),
@@ -46,6 +46,7 @@ void Leader::handle(Instant now, Received received) {
                  },
                  [&](WorkerHeartbeat& heartbeat) { hear(now, heartbeat); },
                  [&](ProfileReport& report) { sealer_.observe(now, std::move(report)); },
+                 [&](RebuildProgress& progress) { rebuilds_.handle(now, progress); },
                  [&](PartStored& part) { checkpoints_.add(std::move(part)); },
                  [&](StoreHeartbeat& heartbeat) {
                    cross_check(heartbeat);
@@ -234,6 +235,8 @@ Instant Leader::advance(Instant now) {
     context_.quarantine.review(now, context_.detector, context_.schedule(), sealer_.is_short_of_memory());
     if (const std::optional<PathWaits::Verdict> verdict = path_waits_.judge(now)) recovery_.do_without(now, *verdict);
     recovery_.examine(now, sealer_.has_gained_memory(), protection_.needs_restart());
+    for (const Member& heir : rebuilds_.take_new_heirs()) broadcaster_.bring_up_to_date(now, heir);
+    if (rebuilds_.next_review() > now) next_review_ = std::min(next_review_, rebuilds_.next_review());
     // Otherwise a slow etcd would be given one touch after another, each of which ends in a lapse.
     if (!loss_guard_.awaits_answers(now)) {
       serve_requests(now);
@@ -293,7 +296,7 @@ bool Leader::may_compute(const Phase& phase) {
 }
 
 void Leader::draft(Instant now, Entry& entry) {
-  publisher_.record(entry);
+  publisher_.record(entry, rebuilds_.last_tick_to_record());
   save_if_all_workers_leave();
   try {
     if (!alarmed()) checkpoints_.save(now, entry);
@@ -303,7 +306,7 @@ void Leader::draft(Instant now, Entry& entry) {
   if (const auto basis = std::exchange(takes_charge_, std::nullopt))
     entry.metadata.emplace_back(Build{context_.options.build, context_.state().saved_tick() + 1, *basis});
   founder_.propose(entry);
-  rollback_limit_.count(now, entry);
+  if (!rebuilds_.is_under_way()) rollback_limit_.count(now, entry);
   const Phase current = phase(now);
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
   const bool may_restart = std::holds_alternative<Restarting>(current) && !context_.awaits_founding() &&
@@ -342,7 +345,7 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
   Seal seal{schedule.horizon(), publisher_.recorded()};
   const Tick limit = furthest_horizon();
   const bool is_sound = !alarmed() && !recovery_.cause();
-  if (is_sound) {
+  if (is_sound && !rebuilds_.propose(entry)) {
     if (!replica_monitor_.propose(now, entry) && !recovery_.propose_drops(entry)) protection_.propose(now, entry);
     propose_spares(context_, entry);
     inputs_.propose(entry);
@@ -355,7 +358,9 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
     const bool comes_to_rest = seal.horizon >= limit || sealer_.workers_needed() > 0;
     // Until this entry reaches them, workers can step no further than rest_tick(), so none can miss an order for it.
     const Tick tick = comes_to_rest ? seal.horizon - 1 : context_.rest_tick();
-    checkpoints_.order(now, tick, comes_to_rest ? sealer_.layout() : schedule.newest(), comes_to_rest, entry);
+    // An order would name the lost workers as writers.
+    if (!rebuilds_.describe())
+      checkpoints_.order(now, tick, comes_to_rest ? sealer_.layout() : schedule.newest(), comes_to_rest, entry);
   }
   const Duration tick = std::max(context_.options.period, publisher_.interval());
   loss_guard_.move_seal_limit(seal.horizon, alarmed() || sealer_.workers_needed() > 0 ? seal.horizon : limit, tick,
@@ -415,6 +420,11 @@ void Leader::committed(Instant now, const Entry& entry) {
   broadcaster_.announce(now);
   placement_.committed(entry);
   loss_guard_.committed(entry);
+  if (find_change<Rebuild>(entry.schedule) != nullptr) {
+    rebuilds_.committed();
+    checkpoints_.note_rebuild(now);
+    recovery_.note_drop();
+  }
   if (find_change<Drop>(entry.schedule) == nullptr) return;
   recovery_.note_drop();
   // Publishing may have been waiting for the report of the replica that has now been dropped.

@@ -176,6 +176,7 @@ class Leader {
   Protection protection_{context_};
   Sealer sealer_;
   TableCutter cutter_{context_.effects};
+  Rebuilds rebuilds_{context_, publisher_, sealer_};
   Recovery recovery_;
   RollbackLimit rollback_limit_;
   Checkpoints checkpoints_;

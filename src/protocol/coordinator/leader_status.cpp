@@ -325,6 +325,7 @@ Leader::Diagnosis Leader::diagnose(Instant now, InGeneration generation) const {
   const Schedule& schedule = context_.schedule();
   const Tick saved = context_.metadata().witnessed.saved_tick;
   if (HaltReason rest = explain_rest(now)) return {halted, std::move(rest)};
+  if (HaltReason rebuild = rebuilds_.describe()) return {recovering, std::move(rebuild)};
   const std::optional<Stall> stall = find_stall(now, context_, publisher_, loss_guard_, checkpoints_, model_, sealer_);
   const bool is_stuck = stall && stall->is_unusual;
   if (is_stuck && stall->is_blocked) return {halted, stall->reason};

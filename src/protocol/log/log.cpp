@@ -64,6 +64,9 @@ void RunState::apply(const Entry& entry) {
   for (const ScheduleChange& change : entry.schedule) {
     if (const auto* input = std::get_if<Input>(&change); input != nullptr && is_planned(*input)) ++planned;
     if (std::holds_alternative<Restart>(change)) note_restart();
+    if (const auto* cutover = std::get_if<Cutover>(&change)) {
+      for (const ShardId shard : cutover->leaving) metadata_.departures.push_back({shard, cutover->first_tick - 1});
+    }
     schedule_.apply(change);
   }
   ensure(planned <= std::ssize(metadata_.planned_inputs), "a planned input is scheduled twice");
@@ -162,6 +165,7 @@ void RunState::save(const Manifest& manifest) {
     metadata_.saved->chunks = std::move(staged);
   }
   std::erase_if(metadata_.reservations, [&](const Reservation& one) { return one.tick <= manifest.tick; });
+  std::erase_if(metadata_.departures, [&](const Departure& one) { return one.last_tick <= manifest.tick; });
   const Tick oldest_needed = metadata_.previous ? metadata_.previous->tick : kNoTick;
   const Tick needed = std::min<Tick>(metadata_.highest_recorded - oldest_needed, std::ssize(metadata_.originals));
   metadata_.originals.erase(metadata_.originals.begin(), metadata_.originals.end() - needed);
@@ -220,6 +224,7 @@ void RunState::note_overflowed_tick(OverflowedTick overflowed_tick) {
 void RunState::note_restart() {
   metadata_.replay_through = highest_runnable();
   metadata_.overflowed_tick = {};
+  metadata_.departures.clear();
   // Nothing runs until a new seal limit is witnessed. So if etcd loses this entry and the generation's number is used
   // again, no tick has been published under it.
   metadata_.seal_limit = kNoTick;

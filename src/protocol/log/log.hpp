@@ -251,6 +251,12 @@ struct Tenure {
   Author author{};
 };
 
+/// A shard has left the roster after stepping this tick, and its log of what it sent has gone with it.
+struct Departure {
+  ShardId shard{};
+  Tick last_tick = 0;
+};
+
 /// What the leader and the gateways know beyond the schedule.
 struct RunMetadata {
   std::optional<Manifest> saved;
@@ -294,6 +300,8 @@ struct RunMetadata {
   std::vector<Input> planned_inputs;
   /// Oldest first. The newest may also be the saved one or the previous one.
   std::vector<Manifest> kept;
+  /// Those after the saved tick, in this generation.
+  std::vector<Departure> departures;
 
   /// All that the stores must hold, each once, newest first.
   std::vector<const Manifest*> checkpoints() const;

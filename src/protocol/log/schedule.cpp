@@ -119,14 +119,31 @@ void Schedule::apply(const ScheduleChange& change) {
     }
   };
   std::visit(Overloaded{restart, cut_over, add_input, seal, [&](const CheckpointOrder& order) { checkpoint_ = order; },
-                        [&](const Spares& spares) { spares_ = spares; }, [&](Drop dropped) { drop(dropped.worker); }},
+                        [&](const Spares& spares) { spares_ = spares; }, [&](Drop dropped) { drop(dropped.worker); },
+                        [&](const Rebuild& rebuilt) { rebuild(rebuilt); }},
              change);
 }
 
 void Schedule::drop(WorkerId worker) {
   const ReplicaSet* replicas = replicas_with(worker);
   ensure(replicas != nullptr && replicas->is_pair(), "a shard's last replica is dropped");
-  const auto is_dropped = [&](const Member& member) { return member.id == worker; };
+  edit_members([&](Roster& members) { std::erase_if(members, [&](const Member& one) { return one.id == worker; }); });
+}
+
+void Schedule::rebuild(const Rebuild& rebuild) {
+  const ReplicaSet* replicas = replicas_with(rebuild.lost);
+  ensure(replicas != nullptr && !replicas->is_pair() && replicas->shard == rebuild.heir.shard,
+         "an heir replaces a worker that is not its shard's only one");
+  ensure(rebuild.heir.rebuilt_at >= recorded() && rebuild.heir.rebuilt_at > replicas->members.front()->rebuilt_at,
+         "an heir begins too early");
+  edit_members([&](Roster& members) {
+    std::ranges::replace_if(
+        members, [&](const Member& one) { return one.id == rebuild.lost; }, rebuild.heir);
+  });
+  checkpoint_.reset();
+}
+
+void Schedule::edit_members(const std::function<void(Roster&)>& edit) {
   std::shared_ptr<const Roster> replaced;
   const Layout* before = nullptr;
   for (Layout& layout : layouts_) {
@@ -134,12 +151,12 @@ void Schedule::drop(WorkerId worker) {
       std::tie(layout.roster, layout.shards) = std::tie(before->roster, before->shards);
     } else {
       Roster members = *layout.roster;
-      std::erase_if(members, is_dropped);
+      edit(members);
       layout.set_roster(std::move(members));
     }
     before = &layout;
   }
-  for (Cutover& cutover : cutovers_) std::erase_if(cutover.joining, is_dropped);
+  for (Cutover& cutover : cutovers_) edit(cutover.joining);
 }
 
 const ReplicaSet* Schedule::replicas_with(WorkerId worker) const {

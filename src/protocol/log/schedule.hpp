@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <variant>
@@ -37,6 +38,14 @@ struct Cutover {
 /// because its partner computes the same. It is never a shard's last replica.
 struct Drop {
   WorkerId worker{};
+};
+
+/// An heir takes the place of a shard's only worker. It holds the state after the tick before its `rebuilt_at`, which
+/// is no earlier than the recorded tick, so the others still keep all that it needs. Like a Drop, this applies to ticks
+/// that are sealed already. The checkpoint that was ordered is void.
+struct Rebuild {
+  WorkerId lost{};
+  Member heir;
 };
 
 /// A live input. It keeps its tick for ever.
@@ -75,7 +84,7 @@ struct Spares {
   Roster workers;
 };
 
-using ScheduleChange = std::variant<Restart, Cutover, Input, CheckpointOrder, Seal, Spares, Drop>;
+using ScheduleChange = std::variant<Restart, Cutover, Input, CheckpointOrder, Seal, Spares, Drop, Rebuild>;
 
 /// One epoch's table and roster.
 struct Layout {
@@ -142,6 +151,9 @@ class Schedule {
 
  private:
   void drop(WorkerId worker);
+  void rebuild(const Rebuild& rebuild);
+  /// Changes every list of members: the rosters, and those who join.
+  void edit_members(const std::function<void(Roster&)>& edit);
   void count_bytes(const Input& input);
 
   Generation generation_{};

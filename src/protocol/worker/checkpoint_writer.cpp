@@ -134,7 +134,7 @@ void CheckpointWriter::handle(Instant now, const ChunkAck& ack) {
 Instant CheckpointWriter::advance(Instant now, bool may_send) {
   if (part_.order == LogIndex{}) return kNever;
   const std::optional<CheckpointOrder>& order = context_.schedule.checkpoint();
-  if (!stored_ && order && order->id != part_.order) abandon();
+  if (!stored_ && (!order || order->id != part_.order)) abandon();
   // The leader gives an order again, without its spread, once somebody is waiting for it.
   if (order && order->id == part_.order && order->spread < spread_) {
     spread_ = order->spread;

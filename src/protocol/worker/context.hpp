@@ -29,6 +29,8 @@ struct WorkerContext {
   TickClock clock;
   Tick sample_every = 1;
   std::vector<std::string> slow_links;  ///< see Bulletin
+  /// Set if it is to keep what a lost shard could be rebuilt from.
+  std::optional<Tick> saved_tick;
 
   WorkerId id() const { return options.self.id; }
   ShardId shard() const { return replica.shard; }

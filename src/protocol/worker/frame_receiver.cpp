@@ -15,7 +15,7 @@ bool FrameReceiver::add(Frame frame) {
   if (received.complete.contains(frame.shard)) return false;
   if (frame.tick == awaited_tick_) last_sender_ = frame.sender;
   const ShardId shard = frame.shard;
-  FromReplica& from = received.incomplete[shard].replicas[frame.sender];
+  FromReplica& from = received.incomplete[shard].replicas[{frame.sender, frame.rebuilt_at}];
   if (from.frames.contains(frame.sequence)) return false;
   frame.batches = admit(frame);
   from.frames.emplace(frame.sequence, std::move(frame));
@@ -80,7 +80,8 @@ Bytes FrameReceiver::admit(const Frame& frame) {
   if (grid::starts_with_tile(batches.span())) return batches;
   Received& received = ticks_[frame.tick];
   FromShard& shard = received.incomplete[frame.shard];
-  const u64 from_replica = shard.replicas[frame.sender].message_bytes += grid::weight_of(batches.span());
+  const u64 from_replica = shard.replicas[{frame.sender, frame.rebuilt_at}].message_bytes +=
+      grid::weight_of(batches.span());
   const u64 before = std::exchange(shard.message_bytes, std::max(shard.message_bytes, from_replica));
   if (count_messages(received, shard.message_bytes - before)) return batches;
   received.dropped = partition::summarise(

@@ -52,7 +52,8 @@ class FrameReceiver {
     bool is_complete() const { return frames.rbegin()->second.last && frames.rbegin()->first + 1 == frames.size(); }
   };
   struct FromShard {
-    std::map<WorkerId, FromReplica> replicas;
+    /// By their ids and their Member::rebuilt_at.
+    std::map<std::pair<WorkerId, Tick>, FromReplica> replicas;
     /// The most that any one replica has sent.
     u64 message_bytes = 0;
   };

@@ -31,13 +31,14 @@ void FrameSender::begin(Tick tick) {
 }
 
 FrameSender::Kept& FrameSender::kept_for(ShardId to) {
-  const auto [kept, is_new] = kept_.try_emplace({to, tick_});
+  const auto [kept, is_new] = kept_.try_emplace({to, tick_}, Kept{to});
   if (!is_new) return kept->second;
   kept->second.hop = neighbours_.is_in_group(to) ? Hop::second : Hop::first;
   for (const Member* member : context_.schedule.layout_at(tick_ + 1).replicas_of(to).members) {
     const bool is_served =
         !has_partner_ || member->side == context_.replica.side || requested_through_.contains(member->id);
     kept->second.recipients.push_back({member->id, member->address, is_served});
+    kept->second.rebuilt_at = member->rebuilt_at;
   }
   return kept->second;
 }
@@ -119,6 +120,8 @@ void FrameSender::send(Kept& kept, Frame frame) {
   frame.tick = tick_;
   frame.sender = context_.id();
   frame.shard = context_.shard();
+  frame.rebuilt_at = context_.replica.rebuilt_at;
+  frame.to = kept.to;
   frame.sequence = kept.frames.size();
   for (u64* bytes : {&kept.bytes, &kept.held_bytes, &sent_bytes_}) *bytes += frame.payload_bytes();
   const bool goes_now = frame.last || frame.ships_tiles || kept.held_bytes >= kWorthSendingBytes;
@@ -202,9 +205,26 @@ void FrameSender::heard_from(const Frame& frame) {
   // A worker that is behind may still be making frames which its partner has already delivered.
   const std::pair end{frame.shard, std::min(frame.tick, closed_tick_ + 1)};
   for (auto at = kept_.lower_bound({frame.shard, kNoTick}); at != kept_.end() && at->first < end;) {
+    if (at->second.rebuilt_at != frame.rebuilt_at) return;
     erase_recipients(at->second.recipients, [&](const Recipient& recipient) { return recipient.id == frame.sender; });
-    at = at->second.recipients.empty() ? kept_.erase(at) : std::next(at);
+    at = at->second.recipients.empty() && !context_.saved_tick ? kept_.erase(at) : std::next(at);
   }
+}
+
+void FrameSender::forget_delivered() {
+  for (auto& [key, kept] : kept_) {
+    if (kept.recipients.empty() && key.second <= closed_tick_ && context_.saved_tick)
+      kept = {.to = kept.to, .rebuilt_at = kept.rebuilt_at, .is_forgotten = true};
+  }
+}
+
+void FrameSender::readdress(Tick tick, Kept& kept, const Member& heir) {
+  for (const Recipient& lost : std::exchange(kept.recipients, {})) shipments_.erase({tick, lost.id});
+  kept.rebuilt_at = heir.rebuilt_at;
+  if (tick < heir.rebuilt_at) return;
+  fails_heir_ |= kept.is_forgotten;
+  kept.recipients.push_back({heir.id, heir.address, true});
+  release(kept, kept.recipients.back());
 }
 
 void FrameSender::schedule_changed() {
@@ -214,7 +234,10 @@ void FrameSender::schedule_changed() {
   std::erase_if(kept_, [&](const auto& entry) { return entry.first.second < needed_from; });
   shipments_.erase(shipments_.begin(), shipments_.lower_bound({needed_from - 1, {}}));
   for (auto& [key, kept] : kept_) {
-    const Roster& roster = *schedule.layout_at(key.second + 1).roster;
+    const Layout& next = schedule.layout_at(key.second + 1);
+    const Member& receiver = *next.replicas_of(key.first).members.front();
+    if (receiver.rebuilt_at != kept.rebuilt_at) readdress(key.second, kept, receiver);
+    const Roster& roster = *next.roster;
     erase_recipients(kept.recipients, [&](const Recipient& one) { return find_member(roster, one.id) == nullptr; });
   }
   if (has_partner_ && context_.partner() == nullptr) {

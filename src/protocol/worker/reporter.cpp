@@ -3,7 +3,7 @@
 namespace tickgrid::protocol {
 
 bool Reporter::Node::has(const Member& replica) const {
-  return std::ranges::any_of(reports, [&](const ReplicaReport& one) { return one.timing.worker == replica.id; });
+  return std::ranges::any_of(reports, [&](const ReplicaReport& one) { return one.timing.is_by(replica); });
 }
 
 bool Reporter::Node::has(ShardId shard) const {
@@ -14,7 +14,8 @@ void Reporter::add(Report report) {
   if (report.tick <= context_.schedule.recorded()) return;
   Node& node = ticks_[report.tick];
   for (ReplicaReport& replica : report.replicas) {
-    if (!node.has(Member{.id = replica.timing.worker})) node.reports.push_back(std::move(replica));
+    const Member sender{.id = replica.timing.worker, .rebuilt_at = replica.timing.rebuilt_at};
+    if (!node.has(sender)) node.reports.push_back(std::move(replica));
   }
   pass_up(report.tick, node);
 }
@@ -32,6 +33,8 @@ void Reporter::pass_up(Tick tick, Node& node) {
   const Layout& layout = context_.schedule.layout_at(tick);
   const ReplicaSet& own = layout.replicas_of(context_.shard());
   const TreePlace place = place_in_tree(*layout.shards, own.shard);
+  const Tick parent_rebuilt_at = place.parent != nullptr ? place.parent->members.front()->rebuilt_at : kNoTick;
+  if (std::exchange(node.parent_rebuilt_at, parent_rebuilt_at) != parent_rebuilt_at) node.sent.clear();
   bool has_all = true;
   for (const ReplicaSet* child : place.children) {
     const auto has_reported = [&](const Member* replica) { return node.has(*replica); };

@@ -37,6 +37,8 @@ class Reporter {
     bool covers = false;
     /// How many of the reports each recipient has been sent.
     std::map<Address, std::size_t> sent;
+    /// Of the parent. An heir has been sent nothing, though it may have its predecessor's address.
+    Tick parent_rebuilt_at = kNoTick;
 
     bool has(const Member& replica) const;
     bool has(ShardId shard) const;

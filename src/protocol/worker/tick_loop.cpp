@@ -38,13 +38,14 @@ std::vector<Address> page_holders(const WorkerContext& context) {
 }  // namespace
 
 TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryBudget& budget, grid::PageCache& pages,
-                   CheckpointWriter& checkpoint, Effects& effects, const Layout& first, Instant now)
+                   CheckpointWriter& checkpoint, Effects& effects, const Layout& first, Instant now,
+                   std::shared_ptr<grid::Shard> inherited)
     : context_(context),
       model_(model),
       budget_(budget),
       effects_(effects),
-      tick_(first.first_tick - 1),
-      shard_(grid::Shard::create(context.kernel->schema(), context.threads())),
+      tick_((inherited ? context.replica.rebuilt_at : first.first_tick) - 1),
+      shard_(inherited ? inherited : grid::Shard::create(context.kernel->schema(), context.threads())),
       stepper_(grid::ShardStepper::create(shard_, context.options.stopwatch)),
       shard_job_(effects),
       profile_job_(effects),
@@ -53,14 +54,22 @@ TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryB
                     [&context](PageNumber page) {
                       return mirrors_of(page, *context.schedule.layouts().front().roster, context.id());
                     }),
-      receiver_(format_, first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
+      receiver_(format_, inherited || first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
       sender_(context, neighbours_, effects),
+      sent_log_(tick_ + 1, inherited ? tick_ : kNoTick),
       reporter_(context, effects),
       checkpoint_(checkpoint),
       queries_(context, effects, tick_),
       began_at_(now),
       finished_at_(now) {
   limit_received(0);
+  if (inherited) {
+    neighbours_.owned_next = context.schedule.layout_at(tick_ + 1).table.ranges_of(context.shard());
+    last_outcome_.summary.cells = shard_->tiles().sum().cells;
+    reach_boundary();
+    news_ = true;
+    return;
+  }
   if (first.first_tick > context.schedule.generation_first_tick()) {
     // It joins in mid-run, and starts by waiting for its first tiles from its neighbours.
     neighbours_.find(context, tick_);
@@ -100,6 +109,7 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
 }
 
 void TickLoop::receive(Instant now, Frame frame, const Address& from) {
+  if (frame.to != context_.shard()) return;
   link_meter_.count_received(now, from, frame);
   if (frame.ships_tiles) effects_.send(from, Lane::tick, Receipt{frame.generation, frame.tick, context_.id()});
   sender_.heard_from(frame);
@@ -147,6 +157,7 @@ void TickLoop::handle(Instant now, JobOutput& output) {
     limit_received(progress->sent_bytes);
     for (grid::SendBuffer& buffer : progress->buffers) {
       link_meter_.count_sent(buffer, context_.schedule.layout_at(tick_ + 1));
+      sent_log_.add(buffer);
       sender_.send(std::move(buffer));
     }
   } else if (const auto* needed = shard_job_.output<grid::PagesNeeded>(output)) {
@@ -168,7 +179,9 @@ void TickLoop::handle(const JobDone& done) {
 }
 
 void TickLoop::schedule_changed() {
+  sent_log_.forget_through(context_.saved_tick.value_or(kNoTick));
   sender_.schedule_changed();
+  news_ |= sender_.fails_heir();
   reporter_.schedule_changed();
 }
 
@@ -252,6 +265,7 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
     timing_.waited_for = Wait::inputs;
     return kNever;
   }
+  if (context_.saved_tick && waits_for_replicas()) sender_.forget_delivered();
   if (waits_for_replicas()) {
     news_ |= std::exchange(timing_.waited_for, Wait::replica) != Wait::replica;
     return kNever;
@@ -321,7 +335,12 @@ void TickLoop::start_profile() {
 void TickLoop::begin_tick(Instant now, Instant due) {
   queries_.leave(tick_++);
   news_ |= short_of_lookahead();
+  // The last tick's next table is this one's.
+  std::shared_ptr<const partition::Table> table = neighbours_.next_table;
   neighbours_.find(context_, tick_);
+  if (!context_.saved_tick) sent_log_.forget_through(tick_);
+  if (!table) table = std::make_shared<const partition::Table>(context_.schedule.layout_at(tick_).table);
+  sent_log_.begin(tick_, std::move(table), neighbours_.receivers);
   due_at_ = due;
   began_at_ = now;
   sender_.begin(tick_);
@@ -359,6 +378,7 @@ Instant TickLoop::advance(Instant /*now*/, AwaitingPages& /*awaiting*/) {
 void TickLoop::limit_received(u64 sent_bytes) {
   receiver_.limit_messages(budget_.most_received_bytes(shard_->tiles().weight(), sent_bytes));
   receiver_.limit_backlog(backlog_budget_bytes());
+  sent_log_.fit_into(backlog_budget_bytes());
 }
 
 void TickLoop::finish_tick(Instant now, grid::TickOutcome outcome) {
@@ -369,6 +389,7 @@ void TickLoop::finish_tick(Instant now, grid::TickOutcome outcome) {
   if (last_outcome_.overflowed) return overflow({});
 
   sender_.finish([&](WorkerId to) { return link_meter_.stamp(now, to); });
+  sent_log_.finish(last_outcome_.summary);
   report(last_outcome_);
   partner_.finish(now, tick_, Hop::first, next_tick_due());
   limit_received(last_outcome_.sent_bytes);
@@ -388,6 +409,7 @@ void TickLoop::report(const grid::TickOutcome& outcome) {
   stepping_ += outcome.stepping;
   timing_.worker = context_.id();
   timing_.shard = context_.shard();
+  timing_.rebuilt_at = context_.replica.rebuilt_at;
   timing_.cells = outcome.summary.cells;
   timing_.memory_bytes = context_.options.resident_bytes();
   timing_.busy = outcome.elapsed;
@@ -490,6 +512,8 @@ void TickLoop::describe(WorkerHeartbeat& heartbeat) const {
     heartbeat.chunk_lost = !loading->fetcher->lost().empty();
   }
   heartbeat.waits_for_replicas = timing_.waited_for == Wait::replica && waits_for_replicas();
+  heartbeat.rebuild_means = {sent_log_.lacks_through(), sent_log_.first_tick(), backlog_budget_bytes()};
+  heartbeat.fails_heir |= sender_.fails_heir();
   heartbeat.activity = activity();
   heartbeat.activity.received = received_;
   if (sender_.must_forward()) heartbeat.activity.forwarded = tick_ - 1;
@@ -553,6 +577,8 @@ void TickLoop::add_metrics(std::vector<Metric>& metrics) const {
   metrics.push_back(
       {"tickgrid_worker_tick", "The last tick that it has held whole.", double(whole_tick_.value_or(kNoTick))});
   metrics.push_back({"tickgrid_worker_tile_bytes", "The tiles that it holds.", double(shard_->tiles().bytes())});
+  metrics.push_back({"tickgrid_worker_sent_log_bytes",
+                     "What it has sent since the saved tick, and keeps for a rebuild.", double(sent_log_.bytes())});
   metrics.push_back({"tickgrid_worker_stepping_seconds_total",
                      "The time that its threads have spent on tiles in this generation, added up.",
                      in_ms(stepping_) / 1000});

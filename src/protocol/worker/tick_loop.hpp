@@ -17,14 +17,17 @@
 #include "protocol/worker/partner_watch.hpp"
 #include "protocol/worker/pending_queries.hpp"
 #include "protocol/worker/relay_sender.hpp"
+#include "protocol/worker/sent_log.hpp"
 
 namespace tickgrid::protocol {
 
 class TickLoop {
  public:
-  /// `first` is the first of the generation's layouts that has this worker.
+  /// `first` is the first of the generation's layouts that has this worker. An heir brings the shard that it has
+  /// inherited, unless its predecessor had yet to join.
   TickLoop(const WorkerContext& context, const LiveModel& model, MemoryBudget& budget, grid::PageCache& pages,
-           CheckpointWriter& checkpoint, Effects& effects, const Layout& first, Instant now);
+           CheckpointWriter& checkpoint, Effects& effects, const Layout& first, Instant now,
+           std::shared_ptr<grid::Shard> inherited = nullptr);
 
   void handle(Instant now, const Address& from, Message message);
   void handle(Instant now, const LinkBroken& broken);
@@ -40,6 +43,10 @@ class TickLoop {
   bool may_upload(Instant now) const;
   /// How much it may hold of the frames that it passes on for others.
   u64 relay_room_bytes() const;
+  /// The memory for frames that are kept for replicas which are behind, and likewise for those that come early. With
+  /// one replica, the sent log has the first of these rooms, and the rebuilding of another's shard has the second.
+  u64 backlog_budget_bytes() const;
+  const SentLog& sent_log() const { return sent_log_; }
 
   /// Whether it has handed over its ranges and stepped its last tick.
   bool is_retired() const { return std::holds_alternative<Retired>(phase_); }
@@ -90,8 +97,6 @@ class TickLoop {
   /// Since when it has had reason to expect the frames of tick_.
   Instant waiting_since() const;
   bool short_of_lookahead() const;
-  /// The memory for frames that are kept for replicas which are behind, and likewise for those that come early.
-  u64 backlog_budget_bytes() const;
   bool waits_for_replicas() const;
   void reach_boundary();
   PendingQueries::Budget query_budget(Duration until_next_tick) const;
@@ -137,6 +142,7 @@ class TickLoop {
   Neighbours neighbours_;
   FrameReceiver receiver_;
   FrameSender sender_;
+  SentLog sent_log_;
   LinkMeter link_meter_{context_};
   Reporter reporter_;
   RelaySender relay_{context_, neighbours_, sender_, reporter_, effects_};

@@ -6,6 +6,7 @@
 #include "protocol/codec.hpp"
 #include "protocol/worker/link_warmer.hpp"
 #include "protocol/worker/page_mirror.hpp"
+#include "protocol/worker/rebuilder.hpp"
 #include "protocol/worker/tick_loop.hpp"
 
 namespace tickgrid::protocol {
@@ -44,6 +45,7 @@ class Worker final : public StateMachine {
 
   void handle(Instant now, Event event) override {
     guarded([&] {
+      rebuilder_.handle(now, event);
       std::visit(Overloaded{
                      [&](Received& received) { receive(now, std::move(received)); },
                      [&](LinkBroken& broken) {
@@ -80,6 +82,7 @@ class Worker final : public StateMachine {
         news_ |= loop_->take_news();
       }
       next = std::min(next, checkpoint_.advance(now, !loop_ || loop_->may_upload(now)));
+      next = std::min(next, rebuilder_.advance(now, rebuild_room_bytes()));
     });
     if (now >= next_heartbeat_) {
       next_heartbeat_ = now + kHeartbeatInterval;
@@ -92,7 +95,9 @@ class Worker final : public StateMachine {
     return std::min({next, link_warmer_.advance(now), next_heartbeat_});
   }
 
-  Instant busy_poll_until() const override { return loop_ ? loop_->busy_poll_until() : Instant::min(); }
+  Instant busy_poll_until() const override {
+    return std::max(loop_ ? loop_->busy_poll_until() : Instant::min(), rebuilder_.busy_poll_until());
+  }
 
   std::vector<Metric> metrics() const override {
     std::vector<Metric> metrics{
@@ -125,8 +130,13 @@ class Worker final : public StateMachine {
     checkpoint_.abandon();
   }
 
+  u64 rebuild_room_bytes() const { return loop_ ? loop_->backlog_budget_bytes() : budget_.most_tile_bytes(); }
+
   void receive(Instant now, Received received) {
+    if (const auto* request = std::get_if<HeartbeatRequest>(&received.message); request && request->is_direct)
+      return effects_.send(received.from, Lane::control, next_heartbeat(now));
     news_ |= std::holds_alternative<HeartbeatRequest>(received.message);
+    if (rebuilder_.take(now, received, loop_ ? &loop_->sent_log() : nullptr, rebuild_room_bytes())) return;
     if (const auto* update = std::get_if<ScheduleUpdate>(&received.message)) return follow(now, *update);
     if (const auto* leave = std::get_if<Leave>(&received.message)) return obey(*leave);
     if (auto* probe = std::get_if<Probe>(&received.message)) return effects_.send(received.from, Lane::tick, *probe);
@@ -194,6 +204,7 @@ class Worker final : public StateMachine {
     context_.gateways = update.gateways;
     context_.paced = update.paced;
     context_.slow_links = update.slow_links;
+    context_.saved_tick = update.saved_tick;
     context_.sample_every = std::max<Tick>(update.sample_every, 1);
     if (update.message_share) budget_.assume_message_share(*update.message_share);
     if (update.pace) context_.clock.follow(now, *update.pace);
@@ -229,6 +240,7 @@ class Worker final : public StateMachine {
     if (context_.schedule.generation() != generation) {
       abandon_work();
       alarm_.clear();
+      lacks_inheritance_ = false;
     }
     return context_.position.index > before;
   }
@@ -260,7 +272,8 @@ class Worker final : public StateMachine {
         std::ranges::find_if(schedule.layouts(), [&](const Layout& layout) { return context_.member_in(layout); });
     const Member* replica = first != schedule.layouts().end() ? context_.member_in(*first) : nullptr;
     // A worker that has been dropped, or has handed over its ranges, is a spare again. It may even have rejoined.
-    if (loop_ && (replica == nullptr || replica->joined != context_.replica.joined)) {
+    if (loop_ && (replica == nullptr || replica->joined != context_.replica.joined ||
+                  replica->rebuilt_at != context_.replica.rebuilt_at)) {
       if (!loop_->is_retired()) {
         effects_.warn("replica_dropped", "the run goes on without this replica");
         checkpoint_.abandon();
@@ -269,15 +282,25 @@ class Worker final : public StateMachine {
       news_ = true;
     }
     if (loop_) return loop_->schedule_changed();
-    if (replica != nullptr && alarm_.empty()) {
-      context_.replica = *replica;
-      effects_.info("tick_loop_begun",
-                    fmt::format("generation {}, tick {}", raw(schedule.generation()), first->first_tick));
-      loop_ = std::make_unique<TickLoop>(context_, model_, budget_, pages_, checkpoint_, effects_, *first, now);
-    }
+    if (replica != nullptr && alarm_.empty()) begin_loop(now, *replica, *first);
     std::erase_if(early_, [&](const Received& early) { return is_outdated(early.message, schedule); });
     if (!loop_) return;
     for (Received& early : std::exchange(early_, {})) receive(now, std::move(early));
+  }
+
+  void begin_loop(Instant now, const Member& replica, const Layout& first) {
+    std::shared_ptr<grid::Shard> inherited = rebuilder_.take_inheritance(replica);
+    if (replica.rebuilt_at < first.first_tick) {
+      inherited.reset();
+    } else if (!inherited) {
+      news_ |= !std::exchange(lacks_inheritance_, true);
+      return;
+    }
+    context_.replica = replica;
+    effects_.info("tick_loop_begun", fmt::format("generation {}, tick {}", raw(context_.schedule.generation()),
+                                                 std::max(first.first_tick, replica.rebuilt_at)));
+    loop_ = std::make_unique<TickLoop>(context_, model_, budget_, pages_, checkpoint_, effects_, first, now,
+                                       std::move(inherited));
   }
 
   WorkerHeartbeat next_heartbeat(Instant now) {
@@ -297,6 +320,7 @@ class Worker final : public StateMachine {
     for (const auto& [lane, until] : receiving_until_) {
       if (now < until) heartbeat.receiving_lanes.push_back(lane);
     }
+    heartbeat.fails_heir = lacks_inheritance_;
     checkpoint_.describe(heartbeat);
     if (loop_) loop_->describe(heartbeat);
     return heartbeat;
@@ -310,6 +334,7 @@ class Worker final : public StateMachine {
   PageMirror page_mirror_{context_.kernel->imported, context_.page_bytes() / kMirrorDivisor, effects_};
   LinkWarmer link_warmer_{context_, effects_};
   CheckpointWriter checkpoint_{context_, budget_, effects_};
+  Rebuilder rebuilder_{context_, model_, effects_};
   std::unique_ptr<TickLoop> loop_;
   /// Messages for a tick loop that has not begun yet.
   std::vector<Received> early_;
@@ -319,6 +344,7 @@ class Worker final : public StateMachine {
   std::string alarm_;
   u64 heartbeats_ = 0;
   bool leaving_ = false;
+  bool lacks_inheritance_ = false;
   bool news_ = false;
   bool missed_update_ = false;
   Instant next_heartbeat_ = Instant::min();

@@ -156,6 +156,8 @@ void Checker::see_entry(const Entry& entry, bool writer_lives) {
                change);
   }
   for (const ScheduleChange& change : entry.schedule) {
+    if (const auto* rebuild = std::get_if<Rebuild>(&change))
+      late_worker_.see_heir(rebuild->heir.address, state().schedule().generation(), state().schedule().horizon());
     if (const auto* input = std::get_if<Input>(&change))
       logged_[input->key] = {entry.index, count_witnesses(state().metadata())};
   }

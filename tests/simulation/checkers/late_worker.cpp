@@ -23,24 +23,24 @@ void LateWorkerChecker::see_send(Duration now, const Address& from, const Send& 
   if (const auto* report = std::get_if<Report>(&send.message); report && report->sender == workers_[from].id)
     workers_[from].reported = std::max(workers_[from].reported, {report->generation, report->tick});
   if (send.lane != Lane::tick) return;
-  std::visit(
-      Overloaded{[&](const Frame& frame) { see_frame(from, send.to, frame, false); },
-                 [&](const Relay& relay) {
-                   if (const auto* frame = std::get_if<Frame>(&relay.message))
-                     return see_frame(from, relay.to, *frame, true);
-                   if (const auto* report = std::get_if<Report>(&relay.message))
-                     return see_relayed(from, relay.to, *report);
-                   forbid_if_late(from, relay.to, describe(send.message));
-                 },
-                 [&](const Report& report) {
-                   // What a relay passes on was judged when it was sent to the relay.
-                   if (report.sender == workers_[from].id) forbid_if_late(from, send.to, describe(send.message));
-                 },
-                 [&](const TickFinished& finished) { see_finished(from, send.to, finished); },
-                 [&](const FrameRequest&) { see_request(now, from, send.to); },
-                 [&](const Ping&) { see_ping(now, from, send.to); }, [](const Receipt&) {}, [](const PageRequest&) {},
-                 [](const PageReply&) {}, [&](const auto&) { forbid_if_late(from, send.to, describe(send.message)); }},
-      send.message);
+  std::visit(Overloaded{[&](const Frame& frame) { see_frame(from, send.to, frame, false); },
+                        [&](const Relay& relay) {
+                          if (const auto* frame = std::get_if<Frame>(&relay.message))
+                            return see_frame(from, relay.to, *frame, true);
+                          if (const auto* report = std::get_if<Report>(&relay.message))
+                            return see_relayed(from, relay.to, *report);
+                          forbid_if_late(from, relay.to, describe(send.message));
+                        },
+                        [&](const Report& report) {
+                          // What a relay passes on was judged when it was sent to the relay.
+                          if (report.sender == workers_[from].id) forbid_if_late(from, send.to, describe(send.message));
+                        },
+                        [&](const TickFinished& finished) { see_finished(from, send.to, finished); },
+                        [&](const FrameRequest&) { see_request(now, from, send.to); },
+                        [&](const Ping&) { see_ping(now, from, send.to); }, [](const Receipt&) {},
+                        [](const ReplayPart&) {}, [](const PageRequest&) {}, [](const PageReply&) {},
+                        [&](const auto&) { forbid_if_late(from, send.to, describe(send.message)); }},
+             send.message);
 }
 
 void LateWorkerChecker::see_link_problem(const Address& from, const Address& to) {
@@ -65,7 +65,8 @@ void LateWorkerChecker::see_frame(const Address& from, const Address& to, const 
     if (finished->first == latest.first) latest.second = std::min(latest.second, finished->second + 1);
     link.repeats_excused_through = {latest.first, latest.second + 1};
   }
-  if (!is_new && moment > link.repeats_excused_through)
+  const auto inherits = [&](const Address& end) { return heirs_.contains(end) && moment < heirs_.at(end); };
+  if (!is_new && moment > link.repeats_excused_through && !inherits(from) && !inherits(to))
     forbid_if_late(from, to, fmt::format("a frame of tick {} again, though their link has not failed", frame.tick));
 }
 

@@ -24,6 +24,8 @@ class LateWorkerChecker {
   void see_link_problem(const Address& from, const Address& to);
   /// Likewise for the link that carries reports. It excuses copies of them through the tick that `from` is stepping.
   void see_control_stall(const Address& from, const Address& to);
+  /// The log has named an heir. It may be sent again, and send again, the frames of the ticks that were sealed by then.
+  void see_heir(const Address& heir, Generation generation, Tick horizon) { heirs_[heir] = {generation, horizon}; }
 
  private:
   /// Ticks recur after a rollback, so the generation comes first.
@@ -64,6 +66,7 @@ class LateWorkerChecker {
   bool has_replicas_;
   u32 most_direct_neighbours_;
   std::unordered_map<Address, Worker> workers_;
+  std::unordered_map<Address, Moment> heirs_;
 };
 
 }  // namespace tickgrid::sim

@@ -27,6 +27,7 @@ void LogChecker::apply(const Entry& entry) {
   const LogPosition end = state_.position();
   demand(entry.index == successor(end.index) && entry.previous_hash == end.hash, "fencing",
          "entry {} is written to a log that ends at {}", raw(entry.index), raw(end.index));
+  const Epoch before = state_.schedule().layouts().empty() ? Epoch{} : state_.schedule().layouts().front().epoch;
   state_.apply(entry);
   const Schedule& schedule = state_.schedule();
   horizons_[schedule.generation()] = schedule.horizon();
@@ -35,6 +36,12 @@ void LogChecker::apply(const Entry& entry) {
     if (!epochs_.contains(layout.epoch)) epochs_[layout.epoch] = {schedule.generation(), layout};
 
   for (const ScheduleChange& change : entry.schedule) {
+    if (const auto* rebuild = std::get_if<Rebuild>(&change)) {
+      for (auto& [epoch, logged] : epochs_) {
+        const bool is_current = epoch >= before && find_shard(*logged.layout.shards, rebuild->heir.shard) != nullptr;
+        if (is_current) logged.heirs.insert(rebuild->heir.address);
+      }
+    }
     const auto* restart = std::get_if<Restart>(&change);
     if (restart == nullptr) continue;
     demand(restart->first_tick == state_.saved_tick() + 1, "saved", "the run resumes at tick {} with tick {} saved",
@@ -55,8 +62,8 @@ void LogChecker::check_frame(const Frame& frame, const Address& to) const {
   check_epoch(frame.epoch, frame.tick + 1);
   const EpochRecord& logged = epochs_.at(frame.epoch);
   const bool to_member = std::ranges::find(*logged.layout.roster, to, &Member::address) != logged.layout.roster->end();
-  demand(logged.generation == frame.generation && to_member, "ownership", "a frame goes to {}, which epoch {} lacks",
-         to, raw(frame.epoch));
+  demand(logged.generation == frame.generation && (to_member || logged.heirs.contains(to)), "ownership",
+         "a frame goes to {}, which epoch {} lacks", to, raw(frame.epoch));
 }
 
 void LogChecker::check_record(const TickRecord& record) const {

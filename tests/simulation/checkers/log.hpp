@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/state_machine.hpp"
 
 namespace tickgrid::sim {
@@ -27,6 +29,8 @@ class LogChecker {
   struct EpochRecord {
     Generation generation{};
     Layout layout;
+    /// Those who have since taken the place of one in its roster.
+    std::set<Address> heirs;
   };
 
   void apply(const Entry& entry);

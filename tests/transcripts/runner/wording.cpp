@@ -163,6 +163,7 @@ class Writer {
     say(list("leaving", cutover.leaving), !cutover.leaving.empty());
   }
   void add(const Drop& drop) { say(name_of(drop.worker)); }
+  void add(const Rebuild& rebuild) { say(name_of(rebuild.lost) + ">" + name_of(rebuild.heir.id)); }
   void add(const Seal& seal) {
     detail(tick_word("horizon", seal.horizon));
     detail(tick_word("recorded", seal.recorded));

@@ -60,7 +60,7 @@ void SampleCollector::stand_in_for_laggards(PartialSample& partial) const {
         known_speeds_.contains(set.shard) ? known_speeds_.at(set.shard) : partition::Profile{set.shard};
   }
   const partition::Table& table = partial.layout.table;
-  for (RangeLoad piece : known_load_ ? std::span(*known_load_) : std::span<const RangeLoad>()) {
+  for (RangeLoad piece : known_load()) {
     const std::size_t row = table.row_at(piece.range.from);
     const auto laggard = laggards.find(table.rows[row].worker);
     if (laggard == laggards.end()) continue;

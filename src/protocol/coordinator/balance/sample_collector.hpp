@@ -18,6 +18,8 @@ class SampleCollector {
   /// The newest sample that is ready, if any is. Older ones are then given up.
   std::optional<partition::LoadSample> take(Instant now, Tick published);
   u64 taken() const { return taken_; }
+  /// The pieces of the last sample, in no order.
+  std::span<const RangeLoad> known_load() const { return known_load_ ? *known_load_ : std::span<const RangeLoad>(); }
 
  private:
   struct PartialSample {

@@ -22,8 +22,14 @@ class WorkerDemand {
   /// How many such workers the load would keep busy for the whole period. It is 0 in an unpaced run.
   double workers_kept_busy(RangeLoad load, std::span<const partition::WorkerCapacity> workers) const;
 
-  /// Once the roster has long been over twice the size that helps, chooses the workers that should leave it.
-  void review(const Roster& roster, std::size_t helpful);
+  /// How many of so many `usable` workers may step, so that some are left to inherit the shard of one that never
+  /// returns. None are left if the load needs them.
+  std::size_t workers_beside_heirs(std::size_t usable, RangeLoad load,
+                                   std::span<const partition::WorkerCapacity> workers) const;
+
+  /// Once the roster has long been over twice the size that helps, or over `most`, chooses the workers that should
+  /// leave.
+  void review(const Roster& roster, std::size_t helpful, std::size_t most = SIZE_MAX);
   bool is_surplus(WorkerId worker) const { return surplus_.contains(worker); }
 
  private:

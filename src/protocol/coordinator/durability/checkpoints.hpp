@@ -18,6 +18,11 @@ class Checkpoints {
   Checkpoints(const LeaderContext& context, Quarantine& quarantine, const Publisher& publisher, Instant now);
 
   void restart(Instant now);
+  /// A Rebuild has made the order void. Until the next save, its heir has no log for another.
+  void note_rebuild(Instant now) {
+    current_.reset();
+    due_at_ = std::min(due_at_, now);
+  }
   void observe(const TickRecord& record);
   void add(PartStored part);
   void handle(Instant now, const ChunkAck& ack);

@@ -6,6 +6,7 @@
 
 #include "protocol/coordinator/balance/spares.hpp"
 #include "protocol/coordinator/health/replica_monitor.hpp"
+#include "protocol/coordinator/recovery/load_order.hpp"
 #include "protocol/coordinator/recovery/pairing.hpp"
 #include "protocol/memory/budget.hpp"
 #include "protocol/memory/margins.hpp"
@@ -33,7 +34,7 @@ void Recovery::restart() {
   blocked_workers_.restart(rounds_);
   blockers_.clear();
   obstacle_ = {};
-  chunk_lost_ = false;
+  chunk_lost_ = heir_failed_ = false;
   cutter_.clear();
   overflowed_.clear();
   overflowed_tick_ = {};
@@ -50,6 +51,7 @@ void Recovery::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   if (heartbeat.generation != generation) return;
   if (heartbeat.needs_load_order) send_load_order(heartbeat.member);
   chunk_lost_ |= heartbeat.chunk_lost;
+  heir_failed_ |= heartbeat.fails_heir;
   if (!heartbeat.overflow || context_.has_sound_partner(heartbeat.member)) return;
 
   overflowed_tick_.tick = std::min(overflowed_tick_.tick, heartbeat.overflowed_tick.tick);
@@ -80,24 +82,7 @@ void Recovery::send_load_order(const Member& member) const {
   // Nobody steps the generation's first tick before it has loaded, so the first layout and the manifest still stand.
   if (!saved || schedule.recorded() >= schedule.generation_first_tick()) return;
   const Ranges ranges = schedule.layouts().front().table.ranges_of(schedule.replicas_with(member.id)->shard);
-  LoadOrder order{.generation = schedule.generation()};
-  std::set<StoreId> stores;
-  // Both are ascending.
-  auto chunk = saved->chunks.begin();
-  for (const Range range : ranges) {
-    chunk = std::partition_point(chunk, saved->chunks.end(),
-                                 [&](const CheckpointChunk& one) { return one.range.end <= range.from; });
-    for (; chunk != saved->chunks.end() && chunk->range.from < range.end; ++chunk) {
-      if (chunk->ref.size == 0) continue;
-      order.chunks.push_back(chunk->ref);
-      stores.insert(chunk->ref.stores.begin(), chunk->ref.stores.end());
-    }
-  }
-  std::ranges::copy_if(context_.metadata().stores, std::back_inserter(order.stores),
-                       [&](const StoreLocation& store) { return stores.contains(store.id); });
-  std::ranges::copy_if(stores, std::back_inserter(order.silent_stores),
-                       [&](StoreId store) { return !context_.detector.was_heard_lately(store); });
-  context_.downlink.send(member.address, std::move(order));
+  context_.downlink.send(member.address, load_order_for(context_, ranges));
 }
 
 void Recovery::propose_impasse(Entry& entry) const {
@@ -123,7 +108,9 @@ void Recovery::examine(Instant now, bool outgrown, bool unpaired) {
   }
   if (!cause_ && blockers_.empty()) evict_blockers(now);
   std::erase_if(blockers_, [&](const Member& blocker) { return !context_.is_needed(blocker); });
+  if (!cause_) rebuilds_.review(now, blockers_);
   HaltReason cause = find_cause();
+  if (cause) rebuilds_.abandon(cause.text);
   if (!cause) obstacle_ = {};
   if (cause && !cause_) {
     cause_since_ = now;
@@ -194,6 +181,7 @@ bool Recovery::can_drop(const Roster& workers) const {
 }
 
 bool Recovery::propose_drops(Entry& entry) const {
+  if (rebuilds_.is_under_way()) return false;
   for (const Member& blocker : blockers_) {
     const ReplicaSet& shard = *context_.schedule().replicas_with(blocker.id);
     drop_replica(**std::ranges::find(shard.members, blocker.id, &Member::id), "holds up the run", entry,
@@ -207,16 +195,18 @@ HaltReason Recovery::find_cause() const {
   const Schedule& schedule = context_.schedule();
   for (const Roster* roster : schedule.rosters()) {
     for (const Member& member : *roster) {
-      if (context_.detector.is_dead(member) && !context_.has_sound_partner(member))
+      if (context_.detector.is_dead(member) && !context_.has_sound_partner(member) && !rebuilds_.covers(member))
         return {Kind::worker_lost, fmt::format("worker {} is gone", raw(member.id))};
     }
   }
+  if (heir_failed_) return {Kind::worker_lost, "a shard that has been rebuilt lacks what it needs to go on"};
   if (chunk_lost_) return {Kind::chunk_lost, "a chunk of the saved tick is gone from all its stores"};
   if (overflow_ && overflow_->generation == schedule.generation()) {
     return {Kind::out_of_memory, fmt::format("tick {} does not fit in a worker's memory", overflow_->tick)};
   }
 
-  if (!can_drop(blockers_)) return {Kind::worker_blocked, blocked_by_};
+  const auto is_rebuilt = [&](const Member& blocker) { return rebuilds_.covers(blocker); };
+  if (!can_drop(blockers_) && !std::ranges::all_of(blockers_, is_rebuilt)) return {Kind::worker_blocked, blocked_by_};
 
   // When the run is at rest on a saved tick, a new generation replays nothing. That is how tiles are moved when no tick
   // can run.
@@ -398,7 +388,9 @@ std::optional<Recovery::NextGeneration> Recovery::plan_generation(Leavers leaver
 
   // A generation that is started for lack of memory keeps no spares.
   if (outgrown_ || overflow_ || leavers == Leavers::included) return all;
-  const std::size_t worth = WorkerDemand(context_.options).workers_worth_using(all.load->total, all.capacities);
+  const WorkerDemand demand(context_.options);
+  const std::size_t worth = std::min(demand.workers_worth_using(all.load->total, all.capacities),
+                                     demand.workers_beside_heirs(available.size(), all.load->total, all.capacities));
   NextGeneration fewer = on_workers(next, available, in_pairs, worth);
   // The workers that are chosen may be smaller than the rest.
   return is_crowded(fewer.fit()) ? all : fewer;

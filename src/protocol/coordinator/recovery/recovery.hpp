@@ -4,11 +4,12 @@
 #include "protocol/coordinator/health/blocked_workers.hpp"
 #include "protocol/coordinator/health/path_waits.hpp"
 #include "protocol/coordinator/leader_model.hpp"
+#include "protocol/coordinator/recovery/rebuilds.hpp"
 #include "protocol/coordinator/recovery/table_cutter.hpp"
 
 namespace tickgrid::protocol {
 
-/// Decides when a generation must end, and lays out the next from the saved tick.
+/// Decides when a generation must end, because no drop or rebuild will do, and lays out the next from the saved tick.
 class Recovery {
  public:
   /// Why no generation can start just now.
@@ -19,11 +20,12 @@ class Recovery {
   };
 
   Recovery(const LeaderContext& context, Quarantine& quarantine, const Publisher& publisher, LeaderModel& model,
-           TableCutter& cutter)
+           TableCutter& cutter, Rebuilds& rebuilds)
       : context_(context),
         quarantine_(quarantine),
         model_(model),
         cutter_(cutter),
+        rebuilds_(rebuilds),
         blocked_workers_(context, publisher) {}
 
   void restart();
@@ -129,6 +131,7 @@ class Recovery {
   Quarantine& quarantine_;
   LeaderModel& model_;
   TableCutter& cutter_;
+  Rebuilds& rebuilds_;
   BlockedWorkers blocked_workers_;
   /// The workers that have been found to block this generation and are still in it, and how they do.
   Roster blockers_;
@@ -142,6 +145,7 @@ class Recovery {
   Instant next_attempt_ = Instant::min();
   Obstacle obstacle_;
   bool chunk_lost_ = false;
+  bool heir_failed_ = false;
   bool outgrown_ = false;
   bool unpaired_ = false;
   std::shared_ptr<const StartingLoad> load_of_cut_;

@@ -34,6 +34,7 @@ ScheduleUpdate LogBroadcaster::update_after(Instant now, LogIndex known) {
                         .message_share = context_.detector.message_share(),
                         .pass_down = true,
                         .slow_links = context_.quarantine.slow_links()};
+  if (context_.options.rebuilds()) update.saved_tick = context_.state().saved_tick();
   // An unpaced run has no tick to miss while a standby takes over.
   for (const auto& [gateway, heard] : context_.detector.gateways()) {
     if (update.paced) update.gateways.push_back(gateway);
@@ -133,6 +134,7 @@ void LogBroadcaster::announce(Instant now) {
     if (const auto* drop = std::get_if<Drop>(&change); drop && context_.detector.workers().contains(drop->worker))
       context_.effects.send(context_.detector.workers().at(drop->worker).heartbeat.member.address, Lane::control,
                             update);
+    if (const auto* rebuild = std::get_if<Rebuild>(&change)) announce(now, *rebuild, update);
     const auto* cutover = std::get_if<Cutover>(&change);
     if (cutover == nullptr) continue;
     for (const Member& joiner : cutover->joining) tell(now, joiner, position_of(joiner), true);
@@ -154,6 +156,14 @@ void LogBroadcaster::announce(Instant now) {
     }
   }
   for (const Address& leaver : leavers) context_.effects.send(leaver, Lane::control, update);
+}
+
+/// The lost worker's branch of the tree has heard nothing for a while, and that worker may be there to hear this.
+void LogBroadcaster::announce(Instant now, const Rebuild& rebuild, const ScheduleUpdate& update) {
+  tell(now, rebuild.heir, position_of(rebuild.heir), true);
+  const auto lost = context_.detector.workers().find(rebuild.lost);
+  if (lost != context_.detector.workers().end() && rebuild.lost != rebuild.heir.id)
+    context_.effects.send(lost->second.heartbeat.member.address, Lane::control, update);
 }
 
 /// Beats that were held up arrive together, and the first may be from before the base, though the worker lacks nothing.

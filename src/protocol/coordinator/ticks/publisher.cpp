@@ -30,9 +30,9 @@ bool Publisher::awaits(WorkerId worker) const {
          std::ranges::count(assembler_.missing_replicas(tick() + 1), worker, &Member::id) > 0;
 }
 
-void Publisher::record(Entry& entry) {
+void Publisher::record(Entry& entry, Tick limit) {
   Records agreed;
-  for (const Tick last = assembler_.agreed(); recorded() < last; unrecorded_.pop_front())
+  for (const Tick last = std::min(assembler_.agreed(), limit); recorded() < last; unrecorded_.pop_front())
     agreed.records.push_back(unrecorded_.front());
   if (!agreed.records.empty()) entry.metadata.emplace_back(std::move(agreed));
 }

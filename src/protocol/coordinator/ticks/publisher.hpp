@@ -22,8 +22,8 @@ class Publisher {
   void add(Report report) { assembler_.add(std::move(report)); }
   /// The next tick, if it is whole. Throws a Violation if replicas differ, or if a tick does not add up.
   std::optional<Published> take_next(Instant now);
-  /// Adds the ticks that have been agreed since the last entry.
-  void record(Entry& entry);
+  /// Adds the ticks that have been agreed since the last entry, but none beyond `limit`.
+  void record(Entry& entry, Tick limit);
 
   /// The last tick published in this generation, or the one that it started from.
   Tick tick() const { return assembler_.tick(); }

@@ -35,6 +35,16 @@ Roster one_of_each(const ReplicaSets& shards) {
   return members;
 }
 
+std::size_t most_workers(const LeaderContext& context, const WorkerDemand& demand, RangeLoad load,
+                         std::span<const partition::WorkerCapacity> workers) {
+  if (!context.options.rebuilds()) return SIZE_MAX;
+  const auto is_usable = [&](const auto& heard) {
+    const WorkerHeartbeat& one = heard.second.heartbeat;
+    return !one.leaving && context.can_hold_inputs(one) && !context.quarantine.is_evicted(one.member);
+  };
+  return demand.workers_beside_heirs(std::ranges::count_if(context.detector.workers(), is_usable), load, workers);
+}
+
 }  // namespace
 
 Sealer::Sealer(const LeaderContext& context, const Publisher& publisher, LeaderModel& model, Protection& protection,
@@ -284,9 +294,10 @@ Roster Sealer::choose_workers(Instant now, Tick tick) {
   const partition::MovePlan& plan = balancer_->plan();
   workers_ = capacities_for(layout_);
   const RangeLoad load = plan.expected_load(tick);
-  const std::size_t worth = demand_.workers_worth_using(load, workers_);
+  const std::size_t most = is_short_of_memory() ? SIZE_MAX : most_workers(context_, demand_, load, workers_);
+  const std::size_t worth = std::min(demand_.workers_worth_using(load, workers_), most);
   const std::size_t helpful = demand_.workers_that_help(load, workers_);
-  demand_.review(one_of_each(*layout_.shards), plan.measured() && !is_short_of_memory() ? helpful : SIZE_MAX);
+  demand_.review(one_of_each(*layout_.shards), plan.measured() && !is_short_of_memory() ? helpful : SIZE_MAX, most);
 
   std::vector<partition::WorkerCapacity> all = workers_;
   for (partition::WorkerCapacity& shard : all) shard.leaving = false;

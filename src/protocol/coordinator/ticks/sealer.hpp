@@ -36,6 +36,7 @@ class Sealer {
   /// Whether the next tick cannot be sealed until a plan has been made.
   bool awaits_plan() const { return awaits_plan_; }
   Tick sample_every() const;
+  std::span<const RangeLoad> known_load() const { return samples_->known_load(); }
   /// If not 0, the grid is about to outgrow the workers, and needs this many.
   u32 workers_needed() const { return workers_needed_; }
   /// Whether the run has been short of workers by the forecast for so long that it should see for itself.

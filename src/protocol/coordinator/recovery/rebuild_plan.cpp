@@ -1,0 +1,158 @@
+#include "protocol/coordinator/recovery/rebuild_plan.hpp"
+
+#include <ranges>
+
+namespace tickgrid::protocol {
+namespace {
+
+/// Every member waits for all the others in each tick, so more would add as much to the exchange as they save.
+constexpr std::size_t kMostCrew = 16;
+/// A member holds its tiles twice at the end, and before that the logs.
+constexpr u64 kCopiesInCrew = 3;
+/// Windows are cut mainly by cost, but tiles that cost nothing must be loaded and handed over too.
+constexpr double kWeightOfBytes = 0.15;
+
+bool has(const Roster& workers, const Member& worker) {
+  return std::ranges::count(workers, worker.incarnation, &Member::incarnation) > 0;
+}
+
+/// The pieces, ascending, that begin in the ranges of the chosen shards.
+std::vector<RangeLoad> load_of(std::span<const RangeLoad> load, const partition::Table& table, auto&& is_chosen) {
+  std::vector<RangeLoad> pieces;
+  std::ranges::copy_if(load, std::back_inserter(pieces),
+                       [&](const RangeLoad& piece) { return is_chosen(table.owner_of(piece.range.from)); });
+  std::ranges::sort(pieces, {}, &RangeLoad::range);
+  return pieces;
+}
+
+/// A spare has its links and its model already, so it is better than the lost worker's successor, unless it may have
+/// been lost together with that worker.
+const Member* choose_heir(const LeaderContext& context, const Member& lost, u64 bytes, const Roster& taken) {
+  const auto drawbacks = [&](const WorkerHeartbeat& one) {
+    return std::tuple(one.member.machine == lost.machine && one.member.id != lost.id, !one.links_ready,
+                      context.quarantine.share_of(one.member) < 1, -i64{one.member.threads});
+  };
+  const WorkerHeartbeat* best = nullptr;
+  for (const auto& [id, heard] : context.detector.workers()) {
+    const WorkerHeartbeat& one = heard.heartbeat;
+    if (one.phase != WorkerHeartbeat::Phase::idle || one.leaving || !one.alarm.empty()) continue;
+    const bool is_free =
+        id == lost.id ? one.member.incarnation != lost.incarnation : context.schedule().replicas_with(id) == nullptr;
+    const bool is_able = one.capacity_bytes >= bytes && context.can_hold_inputs(one) &&
+                         context.detector.was_heard_lately(one.member) && !context.quarantine.is_evicted(one.member);
+    if (!is_free || !is_able || has(taken, one.member) || context.log.is_enlisting(id)) continue;
+    if (best == nullptr || drawbacks(one) < drawbacks(*best)) best = &one;
+  }
+  return best != nullptr ? &best->member : nullptr;
+}
+
+bool choose_heirs(const LeaderContext& context, std::span<const RangeLoad> load, RebuildPlan& plan) {
+  RebuildOrder& order = plan.order;
+  const Tick first_tick = order.last_tick + 1;
+  const Layout& layout = context.schedule().layout_at(first_tick);
+  for (const Member& lost : plan.lost) {
+    const auto still_steps = [&](const Layout& one) {
+      return one.epoch >= layout.epoch && find_member(*one.roster, lost.id) != nullptr;
+    };
+    // If an heir is lost before it has got anywhere, the model may be crashing. Rollbacks have a limit for that.
+    if (lost.rebuilt_at >= first_tick || std::ranges::none_of(context.schedule().layouts(), still_steps)) return false;
+    const u64 bytes =
+        partition::total_of(load_of(load, layout.table, [&](ShardId shard) { return shard == lost.shard; })).bytes;
+    const Member* chosen = choose_heir(context, lost, bytes, order.heirs);
+    if (chosen == nullptr) return false;
+    Member& heir = order.heirs.emplace_back(*chosen);
+    std::tie(heir.shard, heir.joined, heir.rebuilt_at) = std::tie(lost.shard, lost.joined, first_tick);
+    order.heir_bytes = std::max(order.heir_bytes, bytes);
+  }
+  return true;
+}
+
+/// A shard whose log is missing is replayed too, which makes again what it had sent. Returns the workers of the rest.
+std::vector<const WorkerHeartbeat*> choose_replayed(const LeaderContext& context, RebuildPlan& plan) {
+  RebuildOrder& order = plan.order;
+  std::set<ShardId> replayed;
+  for (const Member& lost : plan.lost) replayed.insert(lost.shard);
+  for (const Departure& departure : context.metadata().departures) {
+    if (departure.last_tick <= order.last_tick) replayed.insert(departure.shard);
+  }
+  std::vector<const WorkerHeartbeat*> sources;
+  for (const Member& member : *context.schedule().layout_at(order.last_tick + 1).roster) {
+    const WorkerHeartbeat* heartbeat = context.current_heartbeat(member);
+    if (heartbeat == nullptr || heartbeat->rebuild_means.log_lacks_through > order.saved_tick)
+      replayed.insert(member.shard);
+    if (!replayed.contains(member.shard)) sources.push_back(heartbeat);
+  }
+  order.replayed = {replayed.begin(), replayed.end()};
+  return sources;
+}
+
+std::vector<const WorkerHeartbeat*> choose_crew(const LeaderContext& context, std::vector<const WorkerHeartbeat*> crew,
+                                                Tick saved_tick) {
+  std::erase_if(crew, [&](const WorkerHeartbeat* one) {
+    return one->rebuild_means.first_tick > saved_tick + 1 || !context.detector.was_heard_lately(one->member) ||
+           context.quarantine.is_evicted(one->member) || context.quarantine.share_of(one->member) < 1;
+  });
+  std::ranges::stable_sort(crew, std::greater{}, [](const WorkerHeartbeat* one) {
+    return std::pair(one->member.threads, one->rebuild_means.room_bytes);
+  });
+  crew.resize(std::min(crew.size(), kMostCrew));
+  return crew;
+}
+
+/// Shares the pieces in proportion to the members' threads. A member whose window would be empty is left out.
+std::vector<CrewMember> cut_windows(std::span<const WorkerHeartbeat* const> workers,
+                                    std::span<const RangeLoad> pieces) {
+  const RangeLoad total = partition::total_of(pieces);
+  const auto weight_of = [&](const RangeLoad& piece) {
+    return double(piece.cost_ns) / double(total.cost_ns + 1) +
+           kWeightOfBytes * double(piece.bytes) / double(total.bytes + 1);
+  };
+  double threads = 0;
+  for (const WorkerHeartbeat* worker : workers) threads += worker->member.threads;
+
+  std::vector<CrewMember> crew;
+  double due = 0;
+  auto piece = pieces.begin();
+  for (const WorkerHeartbeat* worker : workers) {
+    for (; piece != pieces.end() && weight_of(*piece) <= due; ++piece) due -= weight_of(*piece);
+    if (piece == pieces.end() && !crew.empty()) break;
+    const TileKey from =
+        crew.empty() ? 0 : piece->range.from + TileKey(due / weight_of(*piece) * double(piece->range.width()));
+    if (crew.empty() || (from > crew.back().from && from < grid::kEndKey))
+      crew.push_back({worker->member.id, worker->member.address, from});
+    due += weight_of(total) * worker->member.threads / threads;
+  }
+  return crew;
+}
+
+}  // namespace
+
+std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster lost, Tick agreed,
+                                        std::span<const RangeLoad> load) {
+  const Tick saved = context.state().saved_tick();
+  // A rollback undoes nothing in these cases.
+  if (agreed < context.schedule().generation_first_tick() || saved >= context.rest_tick()) return std::nullopt;
+  // A lost worker may have reported a tick whose frames it never sent, so its heir steps that one again.
+  RebuildPlan plan{.order = {.generation = context.schedule().generation(),
+                             .saved_tick = saved,
+                             .last_tick = std::max(saved, agreed - 1)},
+                   .lost = std::move(lost)};
+  RebuildOrder& order = plan.order;
+  if (!choose_heirs(context, load, plan)) return std::nullopt;
+  const std::vector<const WorkerHeartbeat*> sources = choose_replayed(context, plan);
+  const std::vector<const WorkerHeartbeat*> crew = choose_crew(context, sources, saved);
+
+  const std::vector<RangeLoad> pieces = load_of(load, context.schedule().layout_at(order.last_tick + 1).table,
+                                                [&](ShardId shard) { return order.replays(shard); });
+  u64 room_bytes = 0;
+  for (const WorkerHeartbeat* member : crew) room_bytes += member->rebuild_means.room_bytes;
+  // In a rollback each worker replays one shard.
+  if (crew.size() < order.replayed.size() || room_bytes < kCopiesInCrew * partition::total_of(pieces).bytes)
+    return std::nullopt;
+  order.crew = cut_windows(crew, pieces);
+  plan.helpers = order.heirs;
+  for (const WorkerHeartbeat* source : sources) plan.helpers.push_back(source->member);
+  return plan;
+}
+
+}  // namespace tickgrid::protocol

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "protocol/coordinator/context.hpp"
+
+namespace tickgrid::protocol {
+
+struct RebuildPlan {
+  /// It has no id yet.
+  RebuildOrder order;
+  /// Each is replaced by the order's heir at the same place.
+  Roster lost;
+  /// All who are sent the order.
+  Roster helpers;
+};
+
+/// Who could rebuild these workers' shards, and how. There is no plan if they lack heirs, logs or memory, or if a
+/// rollback would be as good. Every worker has reported `agreed`, and `load` is what the grid is thought to hold.
+std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster lost, Tick agreed,
+                                        std::span<const RangeLoad> load);
+
+}  // namespace tickgrid::protocol

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "protocol/worker/log_feed.hpp"
+#include "protocol/worker/replayer.hpp"
+
+namespace tickgrid::protocol {
+
+/// A worker's part in rebuilding other workers' shards. It feeds the crew from its log, and may be a member of the
+/// crew too, or else it is an heir. Whatever goes wrong here fails only the attempt. See docs/architecture.md.
+class Rebuilder {
+ public:
+  Rebuilder(const WorkerContext& context, const LiveModel& model, Effects& effects)
+      : context_(context), model_(model), effects_(effects) {}
+
+  /// Returns whether the message was for it alone. The log is null if the worker has no shard.
+  bool take(Instant now, const Received& received, const SentLog* log, u64 room_bytes);
+  /// Looks for its jobs and its links in any other event.
+  void handle(Instant now, Event& event);
+  /// Returns when to be called next.
+  Instant advance(Instant now, u64 room_bytes);
+  /// A replayed tick takes a few milliseconds, so the time to wake a thread matters.
+  Instant busy_poll_until() const { return busy_poll_until_; }
+
+  /// The state that this member of a roster begins with, if it has that. Any other state is given up.
+  std::shared_ptr<grid::Shard> take_inheritance(const Member& heir);
+
+ private:
+  struct Inheritance {
+    Generation generation{};
+    ShardId shard{};
+    Tick first_tick = 0;
+    std::shared_ptr<grid::Shard> state;
+  };
+
+  /// Parts may come before the order.
+  struct Attempt {
+    Attempt(RebuildId id, const WorkerContext& context, Effects& effects);
+
+    RebuildProgress progress;
+    ReplayStreams streams;
+    Instant ordered_at;
+    std::shared_ptr<const RebuildOrder> order;
+    Address leader;
+    /// What is added up for RebuildProgress::summary.
+    grid::TickSummary summary;
+    /// Each is empty once that part is done.
+    std::optional<LogFeed> feed;
+    std::optional<Replayer> replayer;
+    std::optional<Inheritance> arriving;
+    JobHandle loading;
+    bool has_news = false;
+
+    bool is_over() const { return progress.summary || !progress.failure.empty(); }
+  };
+
+  /// Null if a later attempt is known.
+  Attempt* attempt_with(Instant now, RebuildId id);
+  void obey(Instant now, const Address& leader, const RebuildOrder& order, const SentLog* log, u64 room_bytes);
+  void begin(const SentLog* log, u64 room_bytes);
+  void begin_from_log(const SentLog& log, u64 room_bytes);
+  void add(Instant now, const ReplayPart& part);
+  Instant work(Instant now, u64 room_bytes);
+  void inherit(u64 room_bytes);
+  /// Runs `work` if an attempt is under way, which fails if that throws.
+  void guarded(auto&& work);
+  void fail(std::string why, bool may_try_again);
+  /// Whether the run has gone on, so that nobody can begin with this tick any more.
+  bool is_outdated(Generation generation, Tick first_tick) const;
+
+  const WorkerContext& context_;
+  const LiveModel& model_;
+  Effects& effects_;
+  std::optional<Attempt> attempt_;
+  /// It outlives its attempt, since the entry that names this worker may be on its way.
+  std::optional<Inheritance> inheritance_;
+  Instant busy_poll_until_ = Instant::min();
+};
+
+}  // namespace tickgrid::protocol

@@ -1,0 +1,56 @@
+#include "protocol/worker/replay_streams.hpp"
+
+namespace tickgrid::protocol {
+
+void ReplayStreams::send(const Address& to, ReplayPart part) {
+  part.id = id_;
+  part.sequence = sent_parts_[{to, part.stream}]++;
+  if (to == self_) {
+    add(part);
+    return;
+  }
+  if (!part.batches.empty()) {
+    *unsent_bytes_ += part.batches.size();
+    const auto release = [batches = part.batches, unsent = unsent_bytes_](const void*) { *unsent -= batches.size(); };
+    part.batches = {std::shared_ptr<const void>(part.batches.data(), release), part.batches.span()};
+  }
+  // Each replayed tick waits for the exchange, so that must not queue behind the logs of later ticks.
+  const Lane lane = part.stream == Stream::exchange ? Lane::tick : Lane::bulk;
+  links_.emplace(to, lane);
+  effects_.send(to, lane, std::move(part));
+}
+
+void ReplayStreams::send(const Address& to, Stream stream, u32 sender, Tick tick, Bytes batches) {
+  const ReplayPart::Piece piece{tick, 0, batches.size()};
+  send(to, {.stream = stream, .sender = sender, .pieces = {piece}, .batches = std::move(batches)});
+}
+
+bool ReplayStreams::add(const ReplayPart& part) {
+  Incoming& incoming = incoming_[{part.stream, part.sender}];
+  if (part.sequence != incoming.parts) return part.sequence < incoming.parts;
+  incoming = {incoming.parts + 1, std::max(incoming.through, part.through)};
+  for (const ReplayPart::Piece& piece : part.pieces) {
+    held_[piece.tick].push_back(part.batches.slice(piece.offset, piece.bytes));
+    held_bytes_ += piece.bytes;
+  }
+  return true;
+}
+
+bool ReplayStreams::has(Stream stream, u32 sender, Tick tick) const {
+  const auto incoming = incoming_.find({stream, sender});
+  return incoming != incoming_.end() && incoming->second.through >= tick;
+}
+
+std::vector<Bytes> ReplayStreams::take(Tick tick) {
+  auto held = held_.extract(tick);
+  if (!held) return {};
+  for (const Bytes& batches : held.mapped()) held_bytes_ -= batches.size();
+  return std::move(held.mapped());
+}
+
+void ReplayStreams::discard_held() {
+  held_.clear();
+  held_bytes_ = 0;
+}
+
+}  // namespace tickgrid::protocol

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <set>
+
+#include "protocol/worker/context.hpp"
+
+namespace tickgrid::protocol {
+
+/// Both ends of a worker's streams in one attempt at a rebuild.
+class ReplayStreams {
+ public:
+  using Stream = ReplayPart::Stream;
+
+  ReplayStreams(RebuildId id, Address self, Effects& effects) : id_(id), self_(std::move(self)), effects_(effects) {}
+
+  /// Numbers the part and sends it, or takes it in at once if it is for this worker.
+  void send(const Address& to, ReplayPart part);
+  /// The same, for a part that has only these batches.
+  void send(const Address& to, Stream stream, u32 sender, Tick tick, Bytes batches);
+  bool has_used(const LinkBroken& link) const { return links_.contains({link.peer, link.lane}); }
+  /// Of the parts that its links still hold.
+  u64 unsent_bytes() const { return *unsent_bytes_; }
+
+  /// Returns false if a part before this one has been lost.
+  bool add(const ReplayPart& part);
+  /// Whether the stream has brought all that it has for the tick.
+  bool has(Stream stream, u32 sender, Tick tick) const;
+  /// What has come for the tick since the last call.
+  std::vector<Bytes> take(Tick tick);
+  u64 held_bytes() const { return held_bytes_; }
+  void discard_held();
+
+ private:
+  struct Incoming {
+    u64 parts = 0;
+    Tick through = std::numeric_limits<Tick>::min();
+  };
+
+  RebuildId id_;
+  Address self_;
+  Effects& effects_;
+  std::map<std::pair<Address, Stream>, u64> sent_parts_;
+  std::set<PeerLink> links_;
+  std::shared_ptr<std::atomic<u64>> unsent_bytes_ = std::make_shared<std::atomic<u64>>(0);
+  std::map<std::pair<Stream, u32>, Incoming> incoming_;
+  std::map<Tick, std::vector<Bytes>> held_;
+  u64 held_bytes_ = 0;
+};
+
+}  // namespace tickgrid::protocol
