@@ -18,6 +18,7 @@ SIZES = {
         "TICKS=2 FAULTS=2",
         "TICKS=3 FAULTS=1",
     ],
+    "rebuild": ["TICKS=4"],
     "replica_agreement": [
         "ROLLBACKS=0 GATEWAY_RESTARTS=1",
         "PAIRS=1 TICKS=3 ROLLBACKS=0",
@@ -56,6 +57,14 @@ MISTAKES = {
         "BUG_DISCARD_WHEN_NEIGHBOUR_HAS_THEM FAULTS=1": "needed_frames_are_kept",
         "BUG_RECORD_ON_FIRST_REPORTS FAULTS=1": "needed_frames_are_kept",
         "CLAIM_NO_TICK_WAITS_FOR_A_DROP": "without_leader",
+    },
+    "rebuild": {
+        "BUG_DELIVERED_FRAMES_ARE_DISCARDED": "goes_on_with_heir",
+        "BUG_FRAMES_OF_HEIR_AND_SUSPECT_MIX": "is_from_one_worker",
+        "BUG_SUSPECT_REPORTS_FOR_ITS_HEIR": "goes_on_with_heir",
+        "BUG_RECORDING_GOES_ON": "goes_on_with_heir",
+        "BUG_HEIR_SKIPS_THE_AGREED_TICK": "goes_on_with_heir",
+        "BUG_MISSING_LOG_PASSES_FOR_EMPTY TICKS=3": "is_right",
     },
     "replica_agreement": {
         "BUG_RECORD_ON_FIRST_REPORTS ROLLBACKS=0": "record_is_right",

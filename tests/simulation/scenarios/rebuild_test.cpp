@@ -1,0 +1,289 @@
+// Whole simulated clusters with one replica that rebuild lost shards. All times are simulated. The runs are calm as far
+// as the checkers know, so a rollback fails them unless the test allows it.
+#include <gmock/gmock.h>
+
+#include "scenarios/watched_run.hpp"
+
+namespace tickgrid::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr Duration kForGood = 1h;
+
+/// The last of the workers is kept to be an heir.
+Plan rebuilding(Plan plan) {
+  plan.run.recovery = RecoveryMode::rebuild;
+  plan.run.use_all_workers = false;
+  plan.run.always_used_workers = plan.workers;
+  plan.etcd_members = 3;
+  return plan;
+}
+
+class RebuildingRun : public WatchedRun {
+ public:
+  explicit RebuildingRun(Plan plan, std::size_t first_ticks = 20) : WatchedRun(std::move(plan)) {
+    world().on_log_event = [this, others = world().on_log_event](Process& process, const LogEvent& logged) {
+      others(process, logged);
+      events[logged.event].push_back(logged.text);
+      if (logged.event == "leading") leader = &process;
+    };
+    run_ticks(first_ticks);
+  }
+
+  const Schedule& schedule() { return checker().state().schedule(); }
+  const Roster& roster() { return *schedule().newest().roster; }
+  Post& stepping(std::size_t place) { return cluster().worker(roster().at(place).id); }
+  std::size_t rebuilds() { return events["shard_rebuilt"].size(); }
+  void pass(Duration length) { world().timeline.run_until(now() + length, [] { return false; }); }
+  void run_until(const std::function<bool()>& is_done) {
+    ensure(world().timeline.run_until(now() + 60s, is_done), "the run is stuck");
+  }
+  void run_until_saved() {
+    const Tick sealed = schedule().horizon();
+    run_until([&] { return checker().state().saved_tick() > sealed; });
+  }
+  /// Its processes stop, and its kernel answers nothing.
+  void silence(NodeId node, Duration length = kForGood) {
+    world().network.stall_node(node, length);
+    for (Post& post : cluster().posts())
+      if (post.process.node() == node) post.process.pause(length);
+  }
+  /// Compares every tick with the reference's.
+  void expect_right_ticks_without_rollback() {
+    EXPECT_EQ(schedule().generation(), Generation{1});
+    checker().conclude();
+  }
+
+  std::map<std::string_view, std::vector<std::string>> events;
+  Process* leader = nullptr;
+};
+
+TEST(Rebuild, AKilledWorkerCostsUnderASecondJustBeforeASaveAtAnyPointOfATick) {
+  Plan plan = rebuilding(steady_plan(9, 24));
+  plan.run.repartition_every = 700ms;
+  RebuildingRun run(plan);
+  ASSERT_EQ(run.roster().size(), 8);
+  for (std::size_t round = 0; round < 6; ++round) {
+    SCOPED_TRACE(round);
+    run.run_until_saved();
+    run.run_until([&] { return run.schedule().recorded() >= run.checker().state().saved_tick() + 48; });
+    run.pass(17ms * round);
+    run.stepping(round).process.kill();
+    EXPECT_LT(run.run_ticks(10), 1000);
+    EXPECT_EQ(run.rebuilds(), round + 1);
+  }
+  run.expect_right_ticks_without_rollback();
+}
+
+TEST(Rebuild, ARestartedWorkerIsItsOwnHeir) {
+  Plan plan = rebuilding(steady_plan(3, 12));
+  plan.run.checkpoint_every = 1s;
+  RebuildingRun run(plan);
+  for (std::size_t round = 0; round < 12; ++round) {
+    run.pass(9ms * round);
+    run.stepping(round % 3).process.kill();
+    run.run_until_saved();
+  }
+  EXPECT_EQ(run.rebuilds(), 12);
+  run.expect_right_ticks_without_rollback();
+}
+
+TEST(Rebuild, AFrozenMachineIsReplacedLongBeforeItIsDeadAndThenIsTheNextHeir) {
+  RebuildingRun run(rebuilding(steady_plan(9, 24)), 70);
+  for (std::size_t round = 0; round < 3; ++round) {
+    run.silence(run.stepping(round + 1).process.node(), 5s);
+    EXPECT_LT(run.run_ticks(100), 1300);
+    EXPECT_EQ(run.rebuilds(), round + 1);
+  }
+  run.expect_right_ticks_without_rollback();
+}
+
+TEST(Rebuild, AnotherWorkerIsDrainedToBeTheNextHeir) {
+  RebuildingRun run(rebuilding(steady_plan(9, 12)));
+  run.silence(3);
+  run.run_until([&] { return run.roster().size() == 7; });
+  run.run_until_saved();
+  run.silence(run.stepping(0).process.node());
+  EXPECT_LT(run.run_ticks(10), 1300);
+  EXPECT_EQ(run.rebuilds(), 2);
+  run.expect_right_ticks_without_rollback();
+}
+
+/// Every third shard heads a branch of the tree, and every shard forwards.
+TEST(Rebuild, FindsAndReplacesAnyNodeOfTheTreeAmongForwardersAndAggregators) {
+  Plan plan = rebuilding(one_core_plan(61, 40));
+  plan.forwarding = {.most_direct_neighbours = 8, .group_size = 6};
+  plan.run.most_direct_senders = 32;
+  plan.run.checkpoint_every = 2s;
+  RebuildingRun run(plan);
+  for (std::size_t place = 30; place < 34; ++place) {
+    SCOPED_TRACE(place);
+    run.run_until_saved();
+    run.pass(23ms * (place % 4));
+    run.stepping(place).process.pause(2s);
+    EXPECT_LT(run.run_ticks(40), 1300);
+  }
+  EXPECT_EQ(run.rebuilds(), 4);
+  run.expect_right_ticks_without_rollback();
+}
+
+TEST(Rebuild, ReplaysTheShardsWhoseLogsAreMissingToo) {
+  Plan plan = rebuilding(steady_plan(12, 12));
+  plan.run.checkpoint_every = 0s;
+  RebuildingRun run(plan);
+  run.stepping(4).process.deliver(Terminate{});
+  run.run_until([&] { return !run.events["dismissed"].empty(); });
+  run.stepping(3).process.kill();
+  run.run_ticks(10);
+  run.stepping(4).process.kill();
+  run.stepping(5).process.kill();
+  run.run_ticks(20);
+  EXPECT_EQ(run.checker().state().saved_tick(), kNoTick);
+  run.expect_right_ticks_without_rollback();
+}
+
+TEST(Rebuild, AWrongSuspicionCostsNoTickAndSavingGoesOn) {
+  RebuildingRun run(rebuilding(steady_plan(9, 24)), 48);
+  constexpr Duration kStall = 300ms;
+  const Tick saved = run.checker().state().saved_tick();
+  for (std::size_t round = 0; round < 40; ++round) {
+    run.stepping(round % 8).process.pause(kStall);
+    EXPECT_LT(run.run_ticks(4), in_ms(kStall + kUsualPeriod));
+  }
+  EXPECT_GE(run.events["rebuild_begun"].size(), 20);
+  EXPECT_GT(run.checker().state().saved_tick(), saved + 100);
+  run.expect_right_ticks_without_rollback();
+}
+
+TEST(Rebuild, AReplayThatDiffersEndsInARollbackWithoutAnAlarm) {
+  RebuildingRun run(rebuilding(steady_plan(5, 12)));
+  run.world().on_effects = [](Process&, Effects& effects) {
+    for (Send& send : effects.sends) {
+      auto* part = std::get_if<ReplayPart>(&send.message);
+      if (part == nullptr || part->stream != ReplayPart::Stream::log) continue;
+      std::erase_if(part->pieces, [](const ReplayPart::Piece& piece) { return piece.tick == 10; });
+    }
+  };
+  run.checker().worker_lost = true;
+  run.stepping(1).process.kill();
+  run.run_until_saved();
+  EXPECT_THAT(run.events["rebuild_failed"], Contains(HasSubstr("differs from the original")));
+  EXPECT_EQ(run.rebuilds(), 0);
+  EXPECT_EQ(run.schedule().generation(), Generation{2});
+  run.checker().conclude();
+}
+
+TEST(Rebuild, ALogThatHasGivenWayEndsInARollback) {
+  Plan plan = rebuilding(steady_plan(4, 24, 30'000));
+  plan.run.checkpoint_every = 0s;
+  plan.scarce_memory_bytes = 8 * MiB;
+  RebuildingRun run(plan);
+  std::set<WorkerId> have_given_way;
+  run.watch_sends([&](const Process&, const Send& send) {
+    const auto* heartbeat = std::get_if<WorkerHeartbeat>(&send.message);
+    if (heartbeat != nullptr && heartbeat->whole_tick && heartbeat->rebuild_means.log_lacks_through > kNoTick)
+      have_given_way.insert(heartbeat->member.id);
+  });
+  run.run_until([&] { return have_given_way.size() == run.roster().size(); });
+  EXPECT_LT(run.run_ticks(10), 200);
+  run.checker().worker_lost = true;
+  run.stepping(1).process.kill();
+  run.run_until([&] { return run.schedule().generation() == Generation{2}; });
+  EXPECT_THAT(run.events["rebuild_begun"], IsEmpty());
+}
+
+TEST(Rebuild, AnHeirThatDiesAsItsPredecessorDidIsLeftToTheLimitOnRollbacks) {
+  RebuildingRun run(rebuilding(steady_plan(5, 12)));
+  run.checker().worker_lost = true;
+  const Tick fatal = run.schedule().recorded() + 5;
+  const ShardId shard = run.roster().front().shard;
+  run.world().on_effects = [&](Process& process, Effects& effects) {
+    const auto is_fatal = [&](const Send& send) {
+      const auto* frame = std::get_if<Frame>(&send.message);
+      return frame != nullptr && frame->tick == fatal && frame->shard == shard;
+    };
+    if (std::ranges::none_of(effects.sends, is_fatal)) return;
+    effects.sends.clear();
+    run.world().timeline.after(0s, [&process] { process.kill(); });
+  };
+  run.run_until([&] { return !run.events["rollback_limit_reached"].empty(); });
+  EXPECT_EQ(run.rebuilds(), 1);
+}
+
+/// As when a process has restarted at its old address, and has inherited another's shard.
+TEST(Rebuild, FramesForAnotherShardAreIgnored) {
+  RebuildingRun run(rebuilding(steady_plan(5, 12)));
+  Process& bystander = run.stepping(0).process;
+  run.watch_sends([&](const Process& sender, const Send& send) {
+    if (!std::holds_alternative<Frame>(send.message) || send.to == bystander.endpoint().address) return;
+    run.world().timeline.after(0s, [&bystander, copy = Received{sender.name(), send.message}] { bystander.deliver(copy); });
+  });
+  run.run_ticks(20);
+  run.expect_right_ticks_without_rollback();
+}
+
+TEST(Rebuild, AMachineWithAHopelessLinkHandsOverNothing) {
+  RebuildingRun run(rebuilding(steady_plan(12, 100)), 60);
+  run.checker().slow_nodes.insert(5);
+  run.world().network.impair(5, {.bytes_per_s = 200e3});
+  run.run_until([&] { return find_member(run.roster(), WorkerId{5}) == nullptr; });
+  EXPECT_EQ(run.rebuilds(), 1);
+  run.run_until_saved();
+  EXPECT_LT(run.run_ticks(50), 200);
+  run.expect_right_ticks_without_rollback();
+}
+
+enum class Victim : u8 { heir, neighbour, leader };
+
+bool is_step_of_rebuild(const Message& message) {
+  // The members of the crew exchange much the same in every tick.
+  if (const auto* part = std::get_if<ReplayPart>(&message))
+    return part->stream != ReplayPart::Stream::exchange || (part->sender == 0 && part->pieces.empty());
+  const auto* frame = std::get_if<Frame>(&message);
+  return std::holds_alternative<RebuildOrder>(message) || std::holds_alternative<RebuildProgress>(message) ||
+         std::holds_alternative<ReplayChunks>(message) || std::holds_alternative<ChunkRequest>(message) ||
+         (frame != nullptr && frame->rebuilt_at != kNoTick && frame->tick <= frame->rebuilt_at + 1);
+}
+
+/// Kills a worker, and then the victim as well at that step of its rebuild. Returns false if there is no such step.
+bool lose_victim_at(Victim victim, std::size_t step) {
+  Plan plan = rebuilding(steady_plan(6, 4));
+  plan.run.checkpoint_every = 1s;
+  plan.run.repartition_every = 300ms;
+  RebuildingRun run(plan, 24);
+  Process* const victims[] = {&run.cluster().worker(WorkerId{5}).process, &run.stepping(2).process, run.leader};
+  std::size_t steps = 0;
+  bool has_heir_begun = false;
+  run.watch_sends([&](const Process&, const Send& send) {
+    if (!is_step_of_rebuild(send.message) || steps++ != step) return;
+    has_heir_begun = !run.events["inherited"].empty();
+    run.world().timeline.after(0s, [&] { victims[raw(victim)]->kill(step % 2 == 0); });
+  });
+  run.checker().worker_lost = true;
+  run.stepping(1).process.kill();
+  run.run_until_saved();
+  run.checker().conclude();
+  // Only an heir that is lost just as it takes over costs a rollback, since the model may be what kills it.
+  EXPECT_TRUE(run.schedule().generation() == Generation{1} || (victim == Victim::heir && has_heir_begun));
+  return steps > step;
+}
+
+class SecondLoss : public testing::TestWithParam<Victim> {};
+
+TEST_P(SecondLoss, AtEveryStepOfARebuildCostsNoWrongTick) {
+  std::size_t step = 0;
+  for (; !HasFailure(); ++step) {
+    SCOPED_TRACE(step);
+    if (!lose_victim_at(GetParam(), step)) break;
+  }
+  EXPECT_GT(step, 50);
+}
+
+INSTANTIATE_TEST_SUITE_P(Rebuild, SecondLoss, testing::Values(Victim::heir, Victim::neighbour, Victim::leader),
+                         [](const auto& each) { return std::array{"Heir", "Neighbour", "Leader"}[raw(each.param)]; });
+
+}  // namespace
+}  // namespace tickgrid::sim
