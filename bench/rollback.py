@@ -6,6 +6,7 @@ Options that are not listed here go to `tickgrid up`. The exit status is 1 if an
 """
 
 import argparse
+import json
 import os
 import signal
 import statistics
@@ -23,6 +24,7 @@ from harness.usage import MIB, cpu_seconds, status_bytes
 TICKS_BEFORE_A_SAVE = 3
 # For so many ticks after the fault, any gap is put down to it.
 TICKS_AFTER_THE_FAULT = 60
+REBUILD_STEPS = "rebuild_begun", "replay_loaded", "replayed", "inherited", "shard_rebuilt", "rebuild_abandoned"
 
 
 def parse(words: list[str]) -> argparse.Namespace:
@@ -82,6 +84,16 @@ def follow(cluster: LocalCluster, options: argparse.Namespace, stack: ExitStack)
     sys.exit("The run ended before it had recovered.")
 
 
+def describe_rebuild(cluster: LocalCluster) -> list[str]:
+    """When each step was logged, first and last."""
+    lines = [line for log in (cluster.run_dir / "logs").glob("*.log") for line in log.read_text().splitlines()]
+    events = [json.loads(line) for line in lines if any(f'"event":"{step}"' in line for step in REBUILD_STEPS)]
+    by_step = [sorted((one["time"], one["text"]) for one in events if one["event"] == step) for step in REBUILD_STEPS]
+    return [
+        f"{step} {seen[0][0]} to {seen[-1][0]}: {seen[-1][1]}" for step, seen in zip(REBUILD_STEPS, by_step) if seen
+    ]
+
+
 def describe_calm(started_s: float, before: list[Document]) -> str:
     gaps_ms = [1000 * (second["at_s"] - first["at_s"]) for first, second in zip(before, before[1:])]
     saves_ms = [
@@ -133,7 +145,7 @@ def main() -> int:
         started_s = time.monotonic()
         cluster = start("--stay")
         records, struck_at = follow(cluster, options, stack)
-        steps = [line for line in cluster.complaints().splitlines() if "rebuil" in line]
+        steps = describe_rebuild(cluster)
     golden_file = golden.golden_file(options.scenario)
     checked, wrong = golden.compare(records, golden.read(golden_file)) if golden_file.exists() else (0, [])
     print(describe_calm(started_s, records[:struck_at]), *steps, sep="\n")

@@ -208,7 +208,7 @@ void Rebuilder::inherit(u64 room_bytes) {
   for (u32 member = 0; member < order.crew.size(); ++member) {
     if (!attempt.streams.has(ReplayPart::Stream::bequest, member, order.last_tick)) return;
   }
-  effects_.debug("inherited", fmt::format("tick {}, {} cells", order.last_tick, state.tiles().sum().cells));
+  effects_.info("inherited", fmt::format("tick {}, {} cells", order.last_tick, state.tiles().sum().cells));
   inheritance_ = std::exchange(attempt.arriving, std::nullopt);
 }
 

@@ -126,7 +126,7 @@ void Replayer::load() {
   }
   if (!chunks.empty()) return job_.start(shard_->load(std::move(chunks), owned_next_));
   if (!knows_chunks_ || fetcher_.busy()) return;
-  effects_.debug("replay_loaded", fmt::format("tick {}, {} bytes", tick_, shard_->tiles().bytes()));
+  effects_.info("replay_loaded", fmt::format("tick {}, {} bytes", tick_, shard_->tiles().bytes()));
   phase_ = Phase::at_boundary;
 }
 
@@ -180,7 +180,7 @@ void Replayer::gather() {
 }
 
 void Replayer::bequeath() {
-  effects_.debug("replayed", fmt::format("through tick {}, {} bytes", tick_, shard_->tiles().bytes()));
+  effects_.info("replayed", fmt::format("through tick {}, {} bytes", tick_, shard_->tiles().bytes()));
   Job job{"bequeath"};
   for (const Member& heir : order_->heirs) {
     Ranges ranges = ranges_in(tick_ + 1, [&](ShardId shard) { return shard == heir.shard; });

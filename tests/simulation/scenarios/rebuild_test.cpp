@@ -37,7 +37,9 @@ class RebuildingRun : public WatchedRun {
   const Roster& roster() { return *schedule().newest().roster; }
   Post& stepping(std::size_t place) { return cluster().worker(roster().at(place).id); }
   std::size_t rebuilds() { return events["shard_rebuilt"].size(); }
-  void pass(Duration length) { world().timeline.run_until(now() + length, [] { return false; }); }
+  void pass(Duration length) {
+    world().timeline.run_until(now() + length, [] { return false; });
+  }
   void run_until(const std::function<bool()>& is_done) {
     ensure(world().timeline.run_until(now() + 60s, is_done), "the run is stuck");
   }
@@ -219,7 +221,8 @@ TEST(Rebuild, FramesForAnotherShardAreIgnored) {
   Process& bystander = run.stepping(0).process;
   run.watch_sends([&](const Process& sender, const Send& send) {
     if (!std::holds_alternative<Frame>(send.message) || send.to == bystander.endpoint().address) return;
-    run.world().timeline.after(0s, [&bystander, copy = Received{sender.name(), send.message}] { bystander.deliver(copy); });
+    run.world().timeline.after(0s,
+                               [&bystander, copy = Received{sender.name(), send.message}] { bystander.deliver(copy); });
   });
   run.run_ticks(20);
   run.expect_right_ticks_without_rollback();
@@ -282,8 +285,12 @@ TEST_P(SecondLoss, AtEveryStepOfARebuildCostsNoWrongTick) {
   EXPECT_GT(step, 50);
 }
 
+std::string name_of(const testing::TestParamInfo<Victim>& each) {
+  return std::array{"Heir", "Neighbour", "Leader"}.at(raw(each.param));
+}
+
 INSTANTIATE_TEST_SUITE_P(Rebuild, SecondLoss, testing::Values(Victim::heir, Victim::neighbour, Victim::leader),
-                         [](const auto& each) { return std::array{"Heir", "Neighbour", "Leader"}[raw(each.param)]; });
+                         name_of);
 
 }  // namespace
 }  // namespace tickgrid::sim
