@@ -18,7 +18,7 @@ pytestmark = pytest.mark.not_in("defaults", "replicas")
 
 def busiest(trial):
     """Once there is a spare to inherit from it."""
-    status = trial.wait_for("a worker is kept spare", lambda status: spares(status) and len(in_use(status)) == 6)
+    status = trial.wait_for("a worker is kept spare", spares)
     return trial.machine_of(max(in_use(status), key=lambda worker: worker["cells"]))
 
 

@@ -64,7 +64,7 @@ class RebuildingRun : public WatchedRun {
 };
 
 TEST(Rebuild, AKilledWorkerCostsUnderASecondJustBeforeASaveAtAnyPointOfATick) {
-  Plan plan = rebuilding(steady_plan(9, 24));
+  Plan plan = rebuilding(steady_plan(9, 12));
   plan.run.repartition_every = 700ms;
   RebuildingRun run(plan);
   ASSERT_EQ(run.roster().size(), 8);
@@ -94,7 +94,7 @@ TEST(Rebuild, ARestartedWorkerIsItsOwnHeir) {
 }
 
 TEST(Rebuild, AFrozenMachineIsReplacedLongBeforeItIsDeadAndThenIsTheNextHeir) {
-  RebuildingRun run(rebuilding(steady_plan(9, 24)), 70);
+  RebuildingRun run(rebuilding(steady_plan(9, 12)), 70);
   for (std::size_t round = 0; round < 3; ++round) {
     run.silence(run.stepping(round + 1).process.node(), 5s);
     EXPECT_LT(run.run_ticks(100), 1300);
@@ -148,7 +148,7 @@ TEST(Rebuild, ReplaysTheShardsWhoseLogsAreMissingToo) {
 }
 
 TEST(Rebuild, AWrongSuspicionCostsNoTickAndSavingGoesOn) {
-  RebuildingRun run(rebuilding(steady_plan(9, 24)), 48);
+  RebuildingRun run(rebuilding(steady_plan(9, 12)), 48);
   constexpr Duration kStall = 300ms;
   const Tick saved = run.checker().state().saved_tick();
   for (std::size_t round = 0; round < 40; ++round) {
@@ -232,7 +232,8 @@ TEST(Rebuild, AMachineWithAHopelessLinkHandsOverNothing) {
   RebuildingRun run(rebuilding(steady_plan(12, 100)), 60);
   run.checker().slow_nodes.insert(5);
   run.world().network.impair(5, {.bytes_per_s = 200e3});
-  run.run_until([&] { return find_member(run.roster(), WorkerId{5}) == nullptr; });
+  run.pass(5s);
+  EXPECT_EQ(find_member(run.roster(), WorkerId{5}), nullptr);
   EXPECT_EQ(run.rebuilds(), 1);
   run.run_until_saved();
   EXPECT_LT(run.run_ticks(50), 200);

@@ -25,6 +25,7 @@ ClusterFile example() {
           .worker_memory_bytes = 300 * MiB,
           .run = {.ticks = 12,
                   .replicas = 2,
+                  .recovery = protocol::RecoveryMode::rebuild,
                   .tick_ms = 2.5,
                   .cutover = protocol::CutoverMode::pause,
                   .balance = false,
@@ -37,6 +38,7 @@ TEST(ClusterFile, ReadsWhatItWrites) {
   EXPECT_EQ(read.run.arguments(), example().run.arguments());
   EXPECT_THAT(read.run.arguments(), testing::Contains("--use-all-workers"));
   EXPECT_THAT(read.run.arguments(), testing::Contains("--replicas=2"));
+  EXPECT_THAT(read.run.arguments(), testing::Contains("--recovery=rebuild"));
   EXPECT_EQ(read.zone_of("fd00::1"), "west");
   EXPECT_THAT(read.addresses(read.coordinators, Port::coordinator), ElementsAre("b:9002", "[fd00::1]:9002"));
   EXPECT_EQ(read.etcd_credentials(), "/etc/tickgrid/odd \"folder\"");

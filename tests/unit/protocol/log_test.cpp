@@ -32,6 +32,19 @@ TEST(Schedule, NothingChangesASealedTick) {
   EXPECT_THROW(schedule.layout_at(6), Violation);
 }
 
+TEST(Schedule, AnHeirTakesItsPlaceInEveryLayoutButNotBeforeTheRecordedTick) {
+  Schedule schedule;
+  schedule.apply(restart(1, 1, 0));
+  schedule.apply(cutover(2, 4));
+  schedule.apply(CheckpointOrder{.tick = 8});
+  schedule.apply(Seal{9, 3});
+  EXPECT_THROW(schedule.apply(Rebuild{WorkerId{1}, {.id = WorkerId{7}, .shard = kA, .rebuilt_at = 2}}), Violation);
+  schedule.apply(Rebuild{WorkerId{1}, {.id = WorkerId{7}, .shard = kA, .rebuilt_at = 3}});
+  const Schedule copy(schedule.image());
+  for (const Tick tick : {3, 9}) EXPECT_EQ(copy.layout_at(tick).replicas_of(kA).members.front()->id, WorkerId{7});
+  EXPECT_FALSE(copy.checkpoint());
+}
+
 TEST(Schedule, KeepsATableUntilATickOfTheNextIsRecorded) {
   Schedule schedule;
   schedule.apply(restart(1, 1, 0));

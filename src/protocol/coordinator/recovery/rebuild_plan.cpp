@@ -25,6 +25,12 @@ std::vector<RangeLoad> load_of(std::span<const RangeLoad> load, const partition:
   return pieces;
 }
 
+/// One that is evicted only for its processor is better than a rollback, and is drained afterwards.
+bool has_bad_links(const Quarantine& quarantine, const Member& worker) {
+  return quarantine.is_unable_to_save(worker) ||
+         (quarantine.is_evicted(worker) && quarantine.doubts_link_of(worker.machine));
+}
+
 /// A spare has its links and its model already, so it is better than the lost worker's successor, unless it may have
 /// been lost together with that worker.
 const Member* choose_heir(const LeaderContext& context, const Member& lost, u64 bytes, const Roster& taken) {
@@ -39,7 +45,8 @@ const Member* choose_heir(const LeaderContext& context, const Member& lost, u64 
     const bool is_free =
         id == lost.id ? one.member.incarnation != lost.incarnation : context.schedule().replicas_with(id) == nullptr;
     const bool is_able = one.capacity_bytes >= bytes && context.can_hold_inputs(one) &&
-                         context.detector.was_heard_lately(one.member) && !context.quarantine.is_evicted(one.member);
+                         context.detector.was_heard_lately(one.member) &&
+                         !has_bad_links(context.quarantine, one.member);
     if (!is_free || !is_able || has(taken, one.member) || context.log.is_enlisting(id)) continue;
     if (best == nullptr || drawbacks(one) < drawbacks(*best)) best = &one;
   }
@@ -86,12 +93,14 @@ std::vector<const WorkerHeartbeat*> choose_replayed(const LeaderContext& context
   return sources;
 }
 
+/// Every replayed tick waits for the slowest member, so machines in quarantine only make up the number.
 std::vector<const WorkerHeartbeat*> choose_crew(const LeaderContext& context, std::vector<const WorkerHeartbeat*> crew,
-                                                Tick saved_tick) {
-  std::erase_if(crew, [&](const WorkerHeartbeat* one) {
-    return one->rebuild_means.first_tick > saved_tick + 1 || !context.detector.was_heard_lately(one->member) ||
-           context.quarantine.is_evicted(one->member) || context.quarantine.share_of(one->member) < 1;
-  });
+                                                const RebuildOrder& order) {
+  std::erase_if(crew, [&](const WorkerHeartbeat* one) { return one->rebuild_means.first_tick > order.saved_tick + 1; });
+  const auto is_doubtful = [&](const WorkerHeartbeat* one) {
+    return !context.detector.was_heard_lately(one->member) || context.quarantine.share_of(one->member) < 1;
+  };
+  if (crew.size() - std::ranges::count_if(crew, is_doubtful) >= order.replayed.size()) std::erase_if(crew, is_doubtful);
   std::ranges::stable_sort(crew, std::greater{}, [](const WorkerHeartbeat* one) {
     return std::pair(one->member.threads, one->rebuild_means.room_bytes);
   });
@@ -140,7 +149,7 @@ std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster los
   RebuildOrder& order = plan.order;
   if (!choose_heirs(context, load, plan)) return std::nullopt;
   const std::vector<const WorkerHeartbeat*> sources = choose_replayed(context, plan);
-  const std::vector<const WorkerHeartbeat*> crew = choose_crew(context, sources, saved);
+  const std::vector<const WorkerHeartbeat*> crew = choose_crew(context, sources, order);
 
   const std::vector<RangeLoad> pieces = load_of(load, context.schedule().layout_at(order.last_tick + 1).table,
                                                 [&](ShardId shard) { return order.replays(shard); });

@@ -30,7 +30,9 @@ std::string name(const Roster& workers) {
 
 }  // namespace
 
-bool Rebuilds::covers(const Member& worker) const { return attempt_ && has(attempt_->lost, worker); }
+bool Rebuilds::covers(const Member& worker) const {
+  return attempt_ ? has(attempt_->lost, worker) : awaits_heartbeats_;
+}
 
 Tick Rebuilds::last_tick_to_record() const {
   return attempt_ ? attempt_->order.last_tick + 1 : std::numeric_limits<Tick>::max();
@@ -61,6 +63,7 @@ Rebuilds::Losses Rebuilds::find_losses(const Roster& blockers) const {
 
 void Rebuilds::review(Instant now, const Roster& blockers) {
   next_review_ = kNever;
+  awaits_heartbeats_ = false;
   if (!context_.options.rebuilds() || !context_.begun() || is_being_logged_) return;
   next_review_ = suspicion_.review(now);
   const Losses losses = find_losses(blockers);
@@ -68,7 +71,12 @@ void Rebuilds::review(Instant now, const Roster& blockers) {
   if (std::exchange(failed_at_, at) != at) failures_ = 0;
   if (attempt_) supervise(now, losses);
   // After a rollback, deaths count towards its limit until there is a new tick.
-  if (!attempt_ && failures_ < kMostFailures && context_.metadata().failures.count == 0) begin(now, losses);
+  if (attempt_ || failures_ >= kMostFailures || context_.metadata().failures.count > 0) return;
+  begin(now, losses);
+  // If most are lost, the whole cluster may be starting.
+  const bool are_few =
+      !losses.certain.empty() && 2 * losses.certain.size() < context_.schedule().newest().roster->size();
+  awaits_heartbeats_ = !attempt_ && are_few && context_.detector.uptime() < kHeardLately;
 }
 
 std::optional<RebuildPlan> Rebuilds::plan_for(const Roster& lost) const {
@@ -201,6 +209,7 @@ void Rebuilds::fail(Instant now, const std::string& why, bool may_try_again) {
 }
 
 void Rebuilds::abandon(std::string_view why) {
+  awaits_heartbeats_ = false;
   if (!attempt_ || is_being_logged_) return;
   context_.effects.info("rebuild_abandoned", std::string(why));
   const RebuildOrder end{.id = {context_.log.term(), ++orders_}};

@@ -23,7 +23,7 @@ class Rebuilds {
   void handle(Instant now, const RebuildProgress& progress);
   void abandon(std::string_view why);
 
-  bool is_under_way() const { return attempt_.has_value(); }
+  bool is_under_way() const { return attempt_ || awaits_heartbeats_; }
   bool covers(const Member& worker) const;
   /// The heirs of an attempt that has begun since the last call. They need the schedule.
   Roster take_new_heirs() { return std::exchange(new_heirs_, {}); }
@@ -85,6 +85,8 @@ class Rebuilds {
   std::optional<Attempt> attempt_;
   u64 orders_ = 0;
   bool is_being_logged_ = false;
+  /// Workers are lost, and this process has started so lately that it may not have heard their heirs and the crew.
+  bool awaits_heartbeats_ = false;
   Roster new_heirs_;
   Instant next_review_ = kNever;
   /// How many attempts have failed while this was the published tick.
