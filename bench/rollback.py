@@ -108,7 +108,8 @@ def describe_calm(started_s: float, before: list[Document]) -> str:
 
 
 def describe_recovery(last: Document, after: list[Document]) -> str:
-    new, replayed = [last], []
+    new = [last]
+    replayed: list[Document] = []
     for record in after:
         (new if record["tick"] > new[-1]["tick"] else replayed).append(record)
     gaps_s = sorted(second["at_s"] - first["at_s"] for first, second in zip(new, new[1:]))

@@ -14,8 +14,9 @@ namespace tickgrid::cluster {
 struct RunOptions {
   std::optional<Tick> ticks;
   u32 replicas = 1;
-  /// `rebuild` gains a shorter gap when a worker is lost: GAIN. It is off, since it keeps a worker spare, takes memory,
-  /// and has not run on separate machines. Turn it on if somebody is waiting for the ticks (journal/rebuild.md).
+  /// `rebuild` gains a shorter gap when a worker is lost (docs/performance.md). It is off, since it keeps a worker
+  /// spare, takes memory, and has not run on separate machines. Turn it on if somebody is waiting for the ticks
+  /// (journal/rebuild.md).
   protocol::RecoveryMode recovery = protocol::CoordinatorOptions().recovery;
   double tick_ms = in_ms(protocol::CoordinatorOptions().period);
   /// `pause` gains quicker drains: 2.0 s against 4.6 on 24 workers with capped links, in one run each of two different

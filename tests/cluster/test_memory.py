@@ -38,6 +38,16 @@ def test_a_first_ignition_is_not_taken_for_growth(up, reference, tmp_path):
     assert_undisturbed(cluster.stream(29), reference(scenario))
 
 
+def test_the_sent_log_gives_way_to_tiles(up, tmp_path):
+    """The workers send each other far more than they can hold, nothing is saved, and then the fire fills them."""
+    keys = [(0, CENTRE, CENTRE, 600, 0), (300, CENTRE, CENTRE, 600, 0), (330, CENTRE, CENTRE, 1000, 0)]
+    scenario = Hotspot([spot(*keys, (350, *keys[-1][1:]))], 350, ember_rate=16000, ember_reach=600).write(tmp_path)
+    cluster = up(scenario, 2, worker_memory="96MiB", recovery="rebuild", checkpoint_every=0, tick_ms=0, stay=True)
+    status = await_end(cluster)
+    assert (status["state"], status["generation"]) == ("finished", 1)
+    assert_within(cluster, 96)
+
+
 def test_many_huge_queries_at_once(up, tmp_path):
     cluster = up(disc(tmp_path, 1000, ticks=1_000_000), 2, worker_memory="96MiB", checkpoint_every=0.3)
     cluster.await_tick(5)

@@ -147,17 +147,31 @@ TEST(Rebuild, ReplaysTheShardsWhoseLogsAreMissingToo) {
   run.expect_right_ticks_without_rollback();
 }
 
-TEST(Rebuild, AWrongSuspicionCostsNoTickAndSavingGoesOn) {
-  RebuildingRun run(rebuilding(steady_plan(9, 12)), 48);
-  constexpr Duration kStall = 300ms;
-  const Tick saved = run.checker().state().saved_tick();
-  for (std::size_t round = 0; round < 40; ++round) {
-    run.stepping(round % 8).process.pause(kStall);
-    EXPECT_LT(run.run_ticks(4), in_ms(kStall + kUsualPeriod));
+/// Returns the longest gap. The workers are always behind, so the checkpoints are uploaded only once they are overdue.
+double stall_one_worker_after_another(RebuildingRun& run) {
+  double worst_gap_ms = 0;
+  for (std::size_t round = 0; round < 60; ++round) {
+    run.stepping(round % 8).process.pause(300ms);
+    worst_gap_ms = std::max(worst_gap_ms, run.run_ticks(4));
   }
-  EXPECT_GE(run.events["rebuild_begun"].size(), 20);
-  EXPECT_GT(run.checker().state().saved_tick(), saved + 100);
-  run.expect_right_ticks_without_rollback();
+  return worst_gap_ms;
+}
+
+/// Its greatest age, in ticks.
+Tick oldest_saved_tick(const RebuildingRun& run) {
+  Tick age = 0;
+  for (Tick tick = 0; tick < std::ssize(run.ticks); ++tick) age = std::max(age, tick - run.ticks[tick].saved_tick);
+  return age;
+}
+
+TEST(Rebuild, ConstantWrongSuspicionCostsNoTickAndNoSave) {
+  RebuildingRun suspicious(rebuilding(steady_plan(9, 12)), 48);
+  RebuildingRun trusting(steady_plan(8, 12), 48);
+  EXPECT_LT(stall_one_worker_after_another(suspicious), stall_one_worker_after_another(trusting) + 50);
+  EXPECT_GE(suspicious.events["rebuild_begun"].size(), 30);
+  EXPECT_LE(oldest_saved_tick(suspicious), oldest_saved_tick(trusting) + 10);
+  EXPECT_GE(suspicious.events["saved"].size(), 2);
+  suspicious.expect_right_ticks_without_rollback();
 }
 
 TEST(Rebuild, AReplayThatDiffersEndsInARollbackWithoutAnAlarm) {

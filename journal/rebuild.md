@@ -1,0 +1,56 @@
+# A lost shard is rebuilt by a crew, outside the log
+
+## The problem
+
+With one replica, a lost worker sent everybody back to the saved tick. [A rollback's time](recovery.md) is mostly the replay of the whole grid, and just before a save that is
+about 70 ticks. [Two replicas](replicas.md) hide the loss, for twice the cores. [docs/architecture.md](../docs/architecture.md#one-rebuild) describes what was built.
+
+## The options
+
+| option | judgement |
+| --- | --- |
+| An heir replays the shard alone, from the checkpoint and its neighbours' logs | It steps one shard through the same ticks as each worker does in a rollback, so it takes as long. It saves only the others' cores, which are idle meanwhile. Not built. |
+| The heir uses more threads | That helps only where a machine has several workers. |
+| A shorter time between checkpoints | A save of `storm-120m` already takes two of the five seconds, and it costs every run, with faults or without. |
+| The heir joins as a second replica, and the suspect is then dropped | This was the plan. A restarted process has its predecessor's id, so the two cannot be in one roster. Sides, covering and the monitor of laggards would each need an exception, and a wrong suspicion would take two entries to undo. |
+| **A crew of survivors replays it, and the log hears only of the result** | Chosen. |
+
+The replay is a pure function of the saved tick, the logs and the sealed tables, so it needs no agreement. That settled most of the hard cases at once.
+
+- **A wrong suspicion** is an attempt that is given up. Nothing was logged, and checkpoints go on meanwhile.
+- **A new leader** begins again. It loses at most the attempt's time.
+- **The old tables** stay out of etcd, since every survivor has stepped by them, and keeps them in its log. The price is that an heir cannot be in its own crew.
+- **A missing log** needs no waiting and no second protocol: that shard is replayed too, and makes again what it had sent. That covers a worker that has been drained and has exited,
+  an earlier heir, a log that gave way, and several losses at once. The limit is one replayed shard for each member of the crew, beyond which a rollback is as quick.
+- **A wrong replay** is found before anybody uses it. The crew's summary of the last replayed tick and the survivors' logged ones must add up to the recorded fingerprint.
+  We first meant to leave this to the ledger of the next tick, but by then an heir could have answered a query.
+
+## What the heir needs
+
+Every worker has reported the recorded tick R, but the lost one may have died with the frames of R still queued. So the heir is given tick R-1, and steps R again.
+Its neighbours keep their frames from R on even when they were delivered, and the leader records nothing beyond R until the heir has reported it.
+`tests/spec/rebuild.pml` finds a stuck run or a mixed tick if any of these is left out.
+
+## Suspicion
+
+Heartbeats come too seldom, and a dead aggregator silences 32 sound processes. The plan had each parent in the tree probe its children. The leader can do it alone, since heartbeats already say whom a worker
+is waiting for: it asks the heads whose reports are missing, and then whomever those name. That takes one round trip for each level, and no new message.
+
+## The spare
+
+A frozen or destroyed machine has no successor, and a worker steps only one shard, so somebody must be idle. A survivor as heir would need two tick loops in one process, or a change to sealed tables.
+So a paced run keeps one worker in a hundred as a spare while the load allows it. With 8 workers that makes each shard an eighth larger and the crew a seventh smaller.
+
+## What the simulator found
+
+- **An heir took frames that were meant for another shard.** A worker restarted at its old address, its own shard went to a spare, and it inherited a second lost shard.
+  Frames for its predecessor had been waiting in it. A frame now names the shard that it is for.
+- **Retries were used up in milliseconds.** A link nearly always breaks because a second worker has died, and three attempts went to that worker before its death was known. Attempts now pause.
+- **A leader that had just started rolled back,** since it had heard of the death before it had heard enough workers for a crew.
+
+## Not done
+
+- **One rule of blame.** `HealthMonitor`, `BlockedWorkers` and `PathWaits` still give their own verdicts, with their own delays. Only what follows has changed: a rebuild is tried before a rollback or urgent draining.
+  A worker that the leader hears, but that is cut off from its neighbours, therefore still costs 25 s.
+- **It has not run on separate machines.** There the hand-over goes through one link, which the estimates put at 0.9 s for 200 MB. The crew's exchange, with 15 markers in each tick, is the least certain figure.
+- **It is not the default.** Most tests on real processes that lose a worker wait for a new generation, and others count the workers in use. They must select `--recovery rollback` first.
