@@ -30,7 +30,7 @@ struct FieldLayout {
   std::size_t value_bytes = 0;
   std::size_t offset = 0;  ///< of its plane, in a tile's cells
   Visibility visibility = Visibility::own;
-  /// Empty unless the field is derived.
+  /// Empty unless it is derived, or computed. Then its offset is the end of the cells, and it gets those as `memo`.
   std::function<void(std::span<const std::byte> memo, Selection cells, std::byte* plane)> paint = {};
 };
 

@@ -60,16 +60,29 @@ concept Model = std::copy_constructible<M> && std::constructible_from<M, const S
 
 namespace detail {
 
-template <class Cells, class T>
-FieldLayout layout_of(const Field<Cells, T>& field) {
+template <class T>
+FieldLayout layout_of(std::string_view name, std::string_view unit, std::size_t offset, Visibility visibility) {
   static_assert(std::is_arithmetic_v<T> && !std::is_same_v<T, bool> && sizeof(T) <= 8);
-  const auto cells = std::make_unique<Cells>();
-  const auto offset = reinterpret_cast<std::byte*>(&(*cells.*field.plane)) - reinterpret_cast<std::byte*>(cells.get());
   const Number number = std::is_floating_point_v<T> ? Number::floating
                         : std::is_signed_v<T>       ? Number::signed_integer
                                                     : Number::unsigned_integer;
-  FieldLayout layout{std::string(field.name), std::string(field.unit), number, sizeof(T),
-                     std::size_t(offset),     field.visibility};
+  return {std::string(name), std::string(unit), number, sizeof(T), offset, visibility};
+}
+
+template <class Cells, class T>
+FieldLayout layout_of(const ComputedField<Cells, T>& field) {
+  FieldLayout layout = layout_of<T>(field.name, field.unit, sizeof(Cells), Visibility::own);
+  layout.paint = [compute = field.compute](std::span<const std::byte> cells, Selection selection, std::byte* plane) {
+    compute(*reinterpret_cast<const Cells*>(cells.data()), selection, *reinterpret_cast<Plane<T>*>(plane));
+  };
+  return layout;
+}
+
+template <class Cells, class T>
+FieldLayout layout_of(const Field<Cells, T>& field) {
+  const auto cells = std::make_unique<Cells>();
+  const auto offset = reinterpret_cast<std::byte*>(&(*cells.*field.plane)) - reinterpret_cast<std::byte*>(cells.get());
+  FieldLayout layout = layout_of<T>(field.name, field.unit, std::size_t(offset), field.visibility);
   if (field.paint == nullptr) return layout;
   layout.paint = [paint = field.paint](std::span<const std::byte> memo, Selection selection, std::byte* plane) {
     paint(memo, selection, *reinterpret_cast<Plane<T>*>(plane));
@@ -80,7 +93,8 @@ FieldLayout layout_of(const Field<Cells, T>& field) {
 template <Model M>
 Schema schema_of(const M& model) {
   Schema schema{
-      .fields = std::apply([](const auto&... field) { return std::vector{layout_of(field)...}; }, M::fields),
+      .fields = std::apply([](const auto&... field) { return std::vector{layout_of(field)...}; },
+                           std::tuple_cat(M::fields, computed_fields_of<M>())),
       .totals = {M::totals.begin(), M::totals.end()},
       .cells_bytes = sizeof(typename M::Cells),
       .neighbourhood = M::neighbourhood,

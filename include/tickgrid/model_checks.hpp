@@ -7,6 +7,7 @@
 #include <tuple>
 #include <type_traits>
 
+#include "tickgrid/computed_field.hpp"
 #include "tickgrid/kernel.hpp"
 #include "tickgrid/misspellings.hpp"
 #include "tickgrid/tile.hpp"
@@ -94,8 +95,9 @@ template <class M>
 constexpr void check_declarations() {
   static_assert(cover_every_plane(M::fields),
                 "a member of Cells is missing from `fields`, or is listed twice; list each plane exactly once");
-  static_assert(have_distinct_names(M::fields, "x", "y", "column", "row", "active"),
-                "each field needs a name of its own, but clients use x, y, column, row and active");
+  static_assert(
+      have_distinct_names(std::tuple_cat(M::fields, computed_fields_of<M>()), "x", "y", "column", "row", "active"),
+      "each field needs a name of its own, but clients use x, y, column, row and active");
   static_assert(have_distinct_names(M::totals), "each total needs a name of its own");
   static_assert(
       std::apply(

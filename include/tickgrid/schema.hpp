@@ -38,8 +38,8 @@ struct Field {
   Plane<T> Cells::*plane;
   Visibility visibility = Visibility::own;
   std::string_view unit = {};
-  /// Makes the field derived: whoever reads it from a tile that has a memo gets what this paints, and step() leaves the
-  /// plane zero. It must write at least the selected cells, and is called from any thread.
+  /// Makes the field derived: whoever reads it from a tile that has a memo gets what this paints, whatever step() has
+  /// left in the plane. It must write at least the selected cells, and is called from any thread.
   void (*paint)(std::span<const std::byte> memo, Selection cells, Plane<T>& values) = nullptr;
 };
 

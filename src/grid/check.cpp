@@ -177,7 +177,9 @@ class CheckedKernel final : public Kernel {
     PlaneRoom room;
     for (const FieldLayout& field : schema().fields) {
       const bool is_painted = field.paint && !memo.empty();
-      if (is_painted) field.paint(memo, {}, room.bytes.data());
+      const bool is_computed = field.offset == schema().cells_bytes;
+      if (is_computed && (!is_painted || step.blank_after > 0)) continue;
+      if (is_painted) field.paint(is_computed ? std::span(step.cells, field.offset) : memo, {}, room.bytes.data());
       const std::byte* plane = is_painted ? room.bytes.data() : step.cells + field.offset;
       if (field.number == Number::floating) refuse_nans(step, field, plane);
       refuse_leftovers(step, field, plane);
