@@ -1,4 +1,4 @@
-"""Writes one tick's cells as a GeoTIFF for each field and a GeoJSON perimeter. See raster_writer.hpp."""
+"""Writes one tick's cells as a GeoTIFF for each field and GeoJSON perimeters. See raster_writer.hpp."""
 
 import fcntl
 import json
@@ -10,6 +10,7 @@ import sys
 import tempfile
 import time
 import zlib
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import datetime, timedelta
@@ -30,7 +31,8 @@ BLOCK = 256
 TURN_PATIENCE_S = 30
 EDGE_FOLLOWS, SQUARE_FOLLOWS = b"edge", b"square"  # They are shorter than any row.
 CORES = len(os.sched_getaffinity(0))
-IN_MEMORY = "/vsimem/perimeter.geojson"
+HOUR_S = 3600
+MOST_PERIMETERS = 240
 OPTIONS = ["TILED=YES", "SPARSE_OK=YES", "COMPRESS=DEFLATE", "ZLEVEL=1", "BIGTIFF=IF_SAFER", f"NUM_THREADS={CORES}"]
 
 
@@ -76,7 +78,7 @@ class Export:
         titles = {layer["field"]: layer["title"] for layer in model["layers"]}
         self.rasters = {name: self.create_raster(f, titles.get(name) or name) for name, f in self.fields.items()}
         self.outlined = next((layer for layer in model["layers"] if layer["outlined"]), None)
-        self.outlined_blocks = set()
+        self.first_in_block = {}  # The least value that is outlined, by the block's corner.
         self.edge = Edge(model["edge"]) if model.get("edge") and self.outlined and self.tick_s else None
         self.earlier_cut_offs = model.get("earlier_cut_offs", [])
         self.checksums = {name: {} for name in self.fields}
@@ -151,10 +153,13 @@ class Export:
                 block = self.read_block(raster, west, north)
                 block[y - north, x - west] = rows[name]
                 self.write_block(name, block, west, north)
-        if self.outlined and self.drawn(rows[self.outlined["field"]]).any():
-            self.outlined_blocks.add((west, north))
-            if self.edge:
-                self.add_edge(rows)
+        if self.outlined and self.note_outlined(rows[self.outlined["field"]], west, north) and self.edge:
+            self.add_edge(rows)
+
+    def note_outlined(self, values: np.ndarray, west: int, north: int) -> bool:
+        if len(drawn := values[self.drawn(values)]):
+            self.first_in_block[west, north] = min(drawn.min(), self.first_in_block.get((west, north), math.inf))
+        return len(drawn) > 0
 
     def add_square(self, field: int, west: int, north: int, record: bytes) -> None:
         name = list(self.fields)[field]
@@ -166,8 +171,7 @@ class Export:
         if (west, north) in self.checksums[name]:
             block.view("u1")[:] |= self.read_block(self.rasters[name], west, north).view("u1")
         self.write_block(name, block, west, north)
-        if self.outlined and name == self.outlined["field"] and self.drawn(values).any():
-            self.outlined_blocks.add((west, north))
+        if self.outlined and name == self.outlined["field"] and self.note_outlined(values, west, north):
             if self.edge:
                 y, x = np.nonzero(self.drawn(values))
                 self.add_edge({"x": x + west, "y": y + north, name: values[y, x]})
@@ -182,17 +186,18 @@ class Export:
     def drawn(self, values):
         return values >= self.outlined["stops"][0]["value"]
 
-    def outlines(self):
-        """A layer with a polygon around each patch."""
+    def outlines(self, until: float) -> list[ogr.Geometry]:
+        """A polygon around each patch of the outlined values that are no higher. Any thread may call it."""
         # GDAL 3.11 has renamed the driver.
         source = ogr.GetDriverByName("MEM" if int(gdal.VersionInfo()) >= 3_11_00_00 else "Memory").CreateDataSource("")
-        layer = source.CreateLayer("patches", self.crs, ogr.wkbPolygon)
-        for blocks in groups_that_touch(self.outlined_blocks):
-            mask = self.mask_of(blocks)
+        layer = source.CreateLayer("patches", None, ogr.wkbPolygon)
+        raster = gdal.Open(os.path.join(self.folder, self.outlined["field"] + ".tif"))
+        for blocks in groups_that_touch({corner for corner, first in self.first_in_block.items() if first <= until}):
+            mask = self.mask_of(raster, blocks, until)
             gdal.Polygonize(mask.GetRasterBand(1), mask.GetRasterBand(1), layer, -1)
-        return source, layer
+        return [patch.geometry().Clone() for patch in layer]
 
-    def mask_of(self, blocks: list[tuple[int, int]]) -> gdal.Dataset:
+    def mask_of(self, raster: gdal.Dataset, blocks: list[tuple[int, int]], until: float) -> gdal.Dataset:
         """The smallest raster that holds these blocks, with 1 where they are outlined."""
         xs, ys = zip(*blocks)
         west, north = min(xs), min(ys)
@@ -200,28 +205,50 @@ class Export:
         west_m, side_m, _, north_m, *_ = self.geotransform
         mask.SetGeoTransform((west_m + west * side_m, side_m, 0, north_m - north * side_m, 0, -side_m))
         for x, y in blocks:
-            values = self.read_block(self.rasters[self.outlined["field"]], x, y)
-            mask.GetRasterBand(1).WriteArray(self.drawn(values).astype("u1"), x - west, y - north)
+            values = self.read_block(raster, x, y)
+            mask.GetRasterBand(1).WriteArray((self.drawn(values) & (values <= until)).astype("u1"), x - west, y - north)
         return mask
 
-    def write_perimeter(self):
-        _source, patches = self.outlines()
+    def write_features(self, name: str, fields: dict, features: Iterable[tuple[ogr.Geometry, dict]]) -> None:
+        """`fields` has a value of each one's type."""
         # The driver ignores a write that fails, so it is given memory to write to.
-        target = ogr.GetDriverByName("GeoJSON").CreateDataSource(IN_MEMORY)
-        layer = target.CreateLayer("perimeter", self.crs, ogr.wkbPolygon, ["RFC7946=YES", "COORDINATE_PRECISION=8"])
-        facts = self.moment_of(self.outlined["field"]) | self.edge_facts()
-        types = {"tick": ogr.OFTInteger64} | {name: ogr.OFTString for name in facts if isinstance(facts[name], str)}
-        for name in [*facts, "area_ha"]:
-            layer.CreateField(ogr.FieldDefn(name, types.get(name, ogr.OFTReal)))
-        for patch in patches:
+        target = ogr.GetDriverByName("GeoJSON").CreateDataSource(in_memory := f"/vsimem/{name}.geojson")
+        layer = target.CreateLayer(name, self.crs, ogr.wkbUnknown, ["RFC7946=YES", "COORDINATE_PRECISION=8"])
+        types = {"tick": ogr.OFTInteger64} | {key: ogr.OFTString for key in fields if isinstance(fields[key], str)}
+        for key in [*fields, "area_ha"]:
+            layer.CreateField(ogr.FieldDefn(key, types.get(key, ogr.OFTReal)))
+        for geometry, facts in features:
             feature = ogr.Feature(layer.GetLayerDefn())
-            feature.SetGeometry(patch.geometry())
-            for name, value in (facts | {"area_ha": patch.geometry().Area() / 1e4}).items():
-                feature.SetField(name, value)
+            feature.SetGeometry(geometry)
+            for key, value in (facts | {"area_ha": geometry.Area() / 1e4}).items():
+                feature.SetField(key, value)
             layer.CreateFeature(feature)
         del layer, target
-        with open(os.path.join(self.folder, "perimeter.geojson"), "wb") as file:
-            file.write(gdal.VSIGetMemFileBuffer_unsafe(IN_MEMORY))
+        with open(os.path.join(self.folder, f"{name}.geojson"), "wb") as file:
+            file.write(gdal.VSIGetMemFileBuffer_unsafe(in_memory))
+        sync(file.name)
+
+    def hours_s(self) -> range:
+        """The whole hours since the start that have passed, or every few of them in a long run."""
+        hours = int(self.moment_of(self.outlined["field"])["time_s"] // HOUR_S)
+        every_s = HOUR_S * max(1, math.ceil(hours / MOST_PERIMETERS))
+        return range(every_s, hours * HOUR_S + 1, every_s)
+
+    def facts_at(self, time_s: int) -> dict:
+        facts = {"tick": self.tick, "time_s": time_s} | ({"time": self.date_at(time_s)} if self.start else {})
+        now = self.edge_facts()
+        return facts | {"cut_off": now["cut_off"] if now.get("reached_edge_s", 0) <= time_s else "no"}
+
+    def write_perimeters(self) -> None:
+        """A model that has an edge outlines the times at which its cells were reached, so it has hourly ones too."""
+        hours_s = self.hours_s() if self.edge else []
+        with ThreadPoolExecutor(CORES) as pool:
+            outlines = pool.map(self.outlines, [math.inf, *hours_s])
+            facts = self.moment_of(self.outlined["field"]) | self.edge_facts()
+            self.write_features("perimeter", facts, ((patch, facts) for patch in next(outlines)))
+            hourly = ((united(patches), self.facts_at(at_s)) for at_s, patches in zip(hours_s, outlines) if patches)
+            if self.edge:
+                self.write_features("hourly_perimeters", self.facts_at(0), hourly)
 
     def finish(self):
         # A raster is written to its end only when its last reference goes, so no variable may keep one.
@@ -229,13 +256,12 @@ class Export:
             for key, value in self.edge_facts().items():
                 self.rasters[name].SetMetadataItem(key, str(value))
             self.rasters[name].FlushCache()
-        if self.outlined:
-            self.write_perimeter()
         self.rasters.clear()
-        for name in os.listdir(self.folder):
-            sync(os.path.join(self.folder, name))
         for name in self.fields:
+            sync(os.path.join(self.folder, name + ".tif"))
             self.read_back(name)
+        if self.outlined:
+            self.write_perimeters()
 
     def read_back(self, name):
         """GDAL tells nobody of a write that fails while it closes a file, and a block that is missing reads as empty."""
@@ -251,6 +277,13 @@ class Export:
             is_whole = all(pool.map(holds, range(parts)))
         if not is_whole:
             raise OSError(f"{name}.tif does not hold what was written to it")
+
+
+def united(patches: list[ogr.Geometry]) -> ogr.Geometry:
+    whole = ogr.Geometry(ogr.wkbMultiPolygon)
+    for patch in patches:
+        whole.AddGeometry(patch)
+    return whole
 
 
 def groups_that_touch(blocks: set[tuple[int, int]]) -> list[list[tuple[int, int]]]:
