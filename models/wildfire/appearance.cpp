@@ -61,6 +61,14 @@ std::vector<Layer> layers(double duration_s) {
        .title = "Fireline intensity",
        .stops = {{1, 0xfeebe2e6}, {350, 0xfbb4b9e6}, {1700, 0xf768a1e6}, {3500, 0xc51b8ae6}, {20'000, 0x49006ae6}},
        .shown = false},
+      {.field = "spread_m_min",
+       .title = "Spread rate",
+       .stops = {{0.001, 0xf7fcf0e6}, {2, 0xa8ddb5e6}, {10, 0x4eb3d3e6}, {30, 0x0868ace6}, {100, 0x081d58e6}},
+       .shown = false},
+      {.field = "fire_type",
+       .title = "Fire type",
+       .stops = {{1, 0xfee08be6, "surface"}, {2, 0xf46d43e6, "passive crown"}, {3, 0x9e0142e6, "active crown"}},
+       .shown = false},
   };
 }
 

@@ -32,16 +32,27 @@ struct Axis {
   double next_border = HUGE_VAL;
 };
 
-std::uint64_t bits_of(Ground ground) {
-  const auto parts = std::bit_cast<std::array<std::uint16_t, 3>>(ground);
-  return parts[0] | std::uint64_t{parts[1]} << 16 | std::uint64_t{parts[2]} << 32;
-}
+std::uint64_t bits_of(Ground ground) { return std::bit_cast<std::uint64_t>(ground); }
 
 std::size_t hash_of(std::uint64_t key, int bits) { return key * 0x9e3779b97f4a7c15 >> (64 - bits); }
 
 bool burns(Ground ground) { return find_fuel_model(ground.fuel) != nullptr; }
 
 double heat_kj_m2(const FuelBed& bed) { return bed.reaction_btu_ft2_min() * bed.residence_min() * kKjM2InOneBtuFt2; }
+
+/// The lie of a plot.
+struct Slope {
+  explicit Slope(Ground ground) : uphill(heading_of<360>(ground.aspect_deg + 180)), sideways{-uphill.y, uphill.x} {
+    const Vector tilt = heading_of<360>(ground.slope_deg);
+    stretch = -1 / tilt.y;
+    rise = tilt.x * stretch;
+  }
+
+  Vector uphill;
+  Vector sideways;
+  double stretch = 1;  ///< the length along the ground of a unit on the map
+  double rise = 0;
+};
 
 /// One coordinate of a ray, in plots.
 struct RayAxis {
@@ -74,6 +85,10 @@ double midflame_ft_min(const Options& options, Ground ground) {
   return shelter * 60 / kFoot_m;
 }
 
+double in_crowns_ft_min(const Options& options) {
+  return (options.wind_is_midflame ? 1 : Crowns::kWindShare * options.wind_to_20ft) * 60 / kFoot_m;
+}
+
 Behaviour::Behaviour(Landscape landscape, const Options& options)
     : landscape_(std::move(landscape)),
       options_(options),
@@ -100,10 +115,11 @@ void Behaviour::forget() {
   fuel_beds_.clear();
 }
 
-[[gnu::always_inline]] inline const Behaviour::Known& Behaviour::known(Ground ground, const Period& period) {
-  Known& found = ellipses_[hash_of(bits_of(ground) + (std::uint64_t{period.start_ms} << 29), kEllipseBits)];
-  if (found.ground != bits_of(ground) || found.period_ms != period.start_ms) [[unlikely]]
-    found = work_out(ground, period);
+[[gnu::always_inline]] inline const Behaviour::Known& Behaviour::known(Plot plot, const Period& period) {
+  const std::uint64_t ground = bits_of(plot.ground);
+  Known& found = ellipses_[hash_of(ground + (std::uint64_t{period.start_ms} << 29) + plot.zone, kEllipseBits)];
+  if (found.ground != ground || found.period_ms != period.start_ms || found.zone != plot.zone) [[unlikely]]
+    found = work_out(plot, period);
   return found;
 }
 
@@ -136,15 +152,15 @@ std::optional<Timing> Behaviour::walk(const Segment& line, double at_ms, double 
   Timing timing{at_ms, progress};
   for (double done = 0;;) {
     const double until = std::min(std::min(x.next_border, y.next_border), 1.0);
-    const Ground ground = landscape_.at(x.plot, y.plot);
-    if (!burns(ground)) return std::nullopt;
+    const Plot plot = plot_at(x.plot, y.plot);
+    if (!burns(plot.ground)) return std::nullopt;
     if (const double from = std::max(done, progress); until > from) {
       const Vector run = (line.to - line.from) * (until - from);
       if (timing.due_ms >= present_.start_ms) {
-        timing.due_ms += crossing_ms(known(ground, present_).ellipse, run);
+        timing.due_ms += crossing_ms(known(plot, present_).ellipse, run);
       } else {
-        const Timing plot = cross(ground, run, timing.due_ms, crossing_ms);
-        timing = {plot.due_ms, timing.progress + plot.progress * (until - from)};
+        const Timing crossed = cross(plot, run, timing.due_ms, crossing_ms);
+        timing = {crossed.due_ms, timing.progress + crossed.progress * (until - from)};
       }
     }
     if (until == 1) return timing;
@@ -162,13 +178,13 @@ std::optional<Timing> Behaviour::walk(const Segment& line, double at_ms, double 
   }
 }
 
-Timing Behaviour::cross(Ground ground, Vector run, double left_ms, const auto& crossing_ms) {
+Timing Behaviour::cross(Plot plot, Vector run, double left_ms, const auto& crossing_ms) {
   double time_ms = left_ms;
   double share_left = 1;
   bool arrives = false;
   const auto stops_in = [&](const Period& period, double end_ms) {
     ++periods_read_;
-    const double needed_ms = crossing_ms(known(ground, period).ellipse, run);
+    const double needed_ms = crossing_ms(known(plot, period).ellipse, run);
     // No wind moves a fire in wet fuel, so the readings of a whole night can be passed over.
     if (needed_ms == HUGE_VAL && period.moisture_ends_ms > end_ms) {
       time_ms = std::min(period.moisture_ends_ms, present_.start_ms);
@@ -186,7 +202,7 @@ Timing Behaviour::cross(Ground ground, Vector run, double left_ms, const auto& c
   };
   while (!arrives && time_ms < present_.start_ms) read_past(Milliseconds(time_ms), stops_in);
   if (arrives) return {time_ms, 1};
-  return {time_ms + crossing_ms(known(ground, present_).ellipse, run), 1 - share_left};
+  return {time_ms + crossing_ms(known(plot, present_).ellipse, run), 1 - share_left};
 }
 
 std::optional<Timing> Behaviour::time_along(const Segment& line, double at_ms) {
@@ -243,9 +259,9 @@ Ray Behaviour::follow(Vector from, double left_ms, Vector normal, double distanc
   const auto stops_in = [&](const Period& period, double end_ms) {
     ++periods_read_;
     while (!stopped && ray.time_ms < end_ms) {
-      const Ground ground = landscape_.at(x.plot, y.plot);
-      if (!burns(ground)) return stopped = true;
-      const Ellipse& shape = known(ground, period).ellipse;
+      const Plot plot = plot_at(x.plot, y.plot);
+      if (!burns(plot.ground)) return stopped = true;
+      const Ellipse& shape = known(plot, period).ellipse;
       if (shape.is_too_wet()) {
         ray.time_ms = std::max<double>(end_ms, std::min(period.moisture_ends_ms, present_.start_ms));
         return ray.time_ms > end_ms;
@@ -260,64 +276,102 @@ Ray Behaviour::follow(Vector from, double left_ms, Vector normal, double distanc
   return ray;
 }
 
-const Behaviour::Known& Behaviour::known_at(Ground ground, Milliseconds at_ms) {
-  if (at_ms >= present_.start_ms) return known(ground, present_);
-  if (!recall(at_ms)) return known(ground, weather_->at(at_ms));
-  return known(ground, *std::ranges::find_if(recent_, [&](const Period& period) { return period.start_ms <= at_ms; }));
+Period Behaviour::period_at(Milliseconds at_ms) {
+  if (at_ms >= present_.start_ms) return present_;
+  if (!recall(at_ms)) return weather_->at(at_ms);
+  return *std::ranges::find_if(recent_, [&](const Period& period) { return period.start_ms <= at_ms; });
 }
 
-const Ellipse& Behaviour::ellipse_at(Vector at, Milliseconds at_ms) { return known_at(ground(at), at_ms).ellipse; }
-
-double Behaviour::intensity_kw_m(Vector at, Vector direction, Milliseconds at_ms) {
-  const Ground here = ground(at);
-  if (!burns(here)) return 0;
-  const Known& fire = known_at(here, at_ms);
-  if (direction == Vector{}) return double{fire.heat_kj_m2} * fire.head_m_s;
-  return fire.heat_kj_m2 * options_.cell_m * 1000 / fire.ellipse.front_crossing_ms(direction);
+const Behaviour::Known& Behaviour::known_at(Plot plot, Milliseconds at_ms) {
+  return at_ms >= present_.start_ms ? known(plot, present_) : known(plot, period_at(at_ms));
 }
 
-double Behaviour::front_m_s(std::uint8_t fuel, double intensity_kw_m, Milliseconds at_ms) {
-  Heat& heat = heats_[fuel];
-  if (at_ms < heat.from_ms || at_ms >= heat.until_ms) {
-    const Period period = weather_->at(at_ms);
-    heat = {period.start_ms, period.moisture_ends_ms, heat_kj_m2(fuel_bed(fuel, period))};
+const Ellipse& Behaviour::ellipse_at(Vector at, Milliseconds at_ms) { return known_at(plot_at(at), at_ms).ellipse; }
+
+bool Behaviour::can_burn(Vector at, Milliseconds at_ms) {
+  const Plot plot = plot_at(at);
+  return burns(plot.ground) && !known_at(plot, at_ms).ellipse.is_too_wet();
+}
+
+Flames Behaviour::flames(Vector at, Vector direction, Milliseconds at_ms) {
+  const Plot plot = plot_at(at);
+  if (!burns(plot.ground)) return {};
+  const Known& fire = known_at(plot, at_ms);
+  if (fire.ellipse.is_too_wet()) return {};
+  const auto head = [&] { return head_of(plot, period_at(at_ms)); };
+  const double front_m_s = direction == Vector{} ? head().spread.head_m_s()
+                                                 : options_.cell_m * 1000 / fire.ellipse.front_crossing_ms(direction);
+  if (plot.ground.has_crowns()) {
+    const Crowns crowns(plot.ground, options_.foliar_moisture_pct, fire.heat_kj_m2);
+    if (crowns.catch_from(front_m_s)) return crowns.flames(front_m_s, head().surface_m_s);
   }
-  return heat.kj_m2 > 0 ? intensity_kw_m / heat.kj_m2 : 0;
+  return {front_m_s, fire.heat_kj_m2 * front_m_s, FireType::surface};
 }
 
-const FuelBed& Behaviour::fuel_bed(std::uint8_t fuel, const Period& period) {
+double Behaviour::front_m_s(Vector at, double intensity_kw_m, Milliseconds at_ms) {
+  const double heat_kj_m2 = known_at(plot_at(at), at_ms).heat_kj_m2;
+  return heat_kj_m2 > 0 ? intensity_kw_m / heat_kj_m2 : 0;
+}
+
+Conditions Behaviour::weather_in(std::uint32_t zone, const Period& period) const {
+  Conditions here{period.wind_m_s, period.moisture_pct};
+  if (period.band == 0) return here;
+  const LocalWeather local = landscape_.weather_in(zone, period.band);
+  if (!period.wind_is_live) here.wind_m_s = heading_of<3600>(local.wind_to_tenths_deg) * (local.wind_cm_s / 100.0);
+  for (const FuelClass dead : {kDead1h, kDead10h, kDead100h})
+    here.moisture_pct[dead] = local.dead_moisture_tenths_pct[dead] / 10.0;
+  return here;
+}
+
+/// The live fuels of all bands are alike.
+const FuelBed& Behaviour::fuel_bed(std::uint8_t fuel, const ByClass& moisture_pct, const Period& period) {
   if (fuel_beds_.size() > kMostFuelBeds) fuel_beds_.clear();
-  const std::uint64_t key = std::uint64_t{period.moisture_ends_ms} << 8 | fuel;
-  return fuel_beds_.try_emplace(key, *find_fuel_model(fuel), period.moisture_pct).first->second;
+  const auto tenths = [&](FuelClass dead) { return std::uint64_t(nearest_to(moisture_pct[dead] * 10)); };
+  const std::uint64_t moisture =
+      period.band == 0 ? period.moisture_ends_ms : tenths(kDead1h) << 32 | tenths(kDead10h) << 16 | tenths(kDead100h);
+  return fuel_beds_.try_emplace(moisture << 8 | fuel, *find_fuel_model(fuel), moisture_pct).first->second;
 }
 
-const Behaviour::Stand& Behaviour::stand(Ground ground, const Period& period) {
+const Behaviour::Stand& Behaviour::stand(Plot plot, bool is_of_crowns, const Period& period) {
+  const Ground ground = is_of_crowns ? Ground{.fuel = Crowns::kFuel, .canopy_cover_pct = UINT8_MAX} : plot.ground;
   const std::uint64_t key =
       std::uint64_t{period.start_ms} << 24 | ground.fuel << 16 | ground.canopy_cover_pct << 8 | ground.canopy_height_m;
-  Stand& found = stands_[hash_of(key, kStandBits)];
-  if (found.key == key) return found;
-  const FuelBed& bed = fuel_bed(ground.fuel, period);
-  const Vector wind_ft_min = period.wind_m_s * midflame_ft_min(options_, ground);
-  return found = {key, bed, wind_ft_min, bed.wind_factor(length(wind_ft_min))};
+  Stand& found = stands_[hash_of(key + (std::uint64_t{plot.zone} << 32), kStandBits)];
+  if (found.key == key && found.zone == plot.zone) return found;
+  const Conditions weather = weather_in(plot.zone, period);
+  const FuelBed& bed = fuel_bed(ground.fuel, weather.moisture_pct, period);
+  const Vector wind_ft_min =
+      weather.wind_m_s * (is_of_crowns ? in_crowns_ft_min(options_) : midflame_ft_min(options_, ground));
+  return found = {key, plot.zone, bed, wind_ft_min, bed.wind_factor(length(wind_ft_min))};
 }
 
-[[gnu::noinline]] Behaviour::Known Behaviour::work_out(Ground ground, const Period& period) {
-  const Stand& level = stand(ground, period);
-  const FuelBed& bed = level.bed.value();
-  const Vector uphill = heading_of<360>(ground.aspect_deg + 180);
-  const Vector sideways{-uphill.y, uphill.x};
-  const Vector tilt = heading_of<360>(ground.slope_deg);
-  const double stretch = -1 / tilt.y;
-  const double slope = tilt.x * stretch;
-  const Vector wind_ft_min{dot(level.wind_ft_min, uphill), dot(level.wind_ft_min, sideways)};
-  const Spread spread = bed.spread({wind_ft_min, slope, options_.wind_limit}, level.wind_factor);
+Spread Behaviour::spread_in(const Stand& level, Ground ground) const {
+  const Slope slope(ground);
+  const Vector wind_ft_min{dot(level.wind_ft_min, slope.uphill), dot(level.wind_ft_min, slope.sideways)};
+  return level.bed.value().spread({wind_ft_min, slope.rise, options_.wind_limit}, level.wind_factor);
+}
 
-  const double head_m_s = spread.head_ft_min * kFoot_m / 60;
+Behaviour::Head Behaviour::head_of(Plot plot, const Period& period) {
+  const Stand& level = stand(plot, false, period);
+  const Spread surface = spread_in(level, plot.ground);
+  Head head{surface, surface.head_m_s(), heat_kj_m2(level.bed.value())};
+  if (!plot.ground.has_crowns()) return head;
+  const Crowns crowns(plot.ground, options_.foliar_moisture_pct, head.heat_kj_m2);
+  if (crowns.catch_from(head.surface_m_s))
+    head.spread = crowns.spread(surface, spread_in(stand(plot, true, period), plot.ground));
+  return head;
+}
+
+[[gnu::noinline]] Behaviour::Known Behaviour::work_out(Plot plot, const Period& period) {
+  const auto [spread, surface_m_s, heat] = head_of(plot, period);
+  const Slope slope(plot.ground);
+  const double head_m_s = spread.head_m_s();
   const double eccentricity = spread.eccentricity();
-  const Vector lead = (uphill * (spread.direction.x * stretch) + sideways * spread.direction.y) * eccentricity;
+  const Vector lead =
+      (slope.uphill * (spread.direction.x * slope.stretch) + slope.sideways * spread.direction.y) * eccentricity;
   const double pace_ms = head_m_s > 0 ? 1000 * options_.cell_m / (head_m_s * (1 - eccentricity)) : HUGE_VAL;
-  return {bits_of(ground), period.start_ms, float(head_m_s), float(heat_kj_m2(bed)),
-          Ellipse(uphill * slope, lead, pace_ms < kSlowestPace_ms ? pace_ms : HUGE_VAL)};
+  return {bits_of(plot.ground), period.start_ms, plot.zone, float(heat),
+          Ellipse(slope.uphill * slope.rise, lead, pace_ms < kSlowestPace_ms ? pace_ms : HUGE_VAL)};
 }
 
 }  // namespace tickgrid::models::fire

@@ -1,11 +1,12 @@
 // How fire behaves at each place and time: Rothermel's equations laid on the map, and worked out once for each kind of
-// ground in each period of weather.
+// ground in each period and zone of weather.
 #pragma once
 
 #include <functional>
 #include <optional>
 #include <unordered_map>
 
+#include "wildfire/crowns.hpp"
 #include "wildfire/ellipse.hpp"
 #include "wildfire/landscape.hpp"
 #include "wildfire/polyline.hpp"
@@ -16,6 +17,7 @@ namespace tickgrid::models::fire {
 
 /// The wind at the flames, for each metre a second that the weather has. The ground must be able to burn.
 double midflame_ft_min(const Options& options, Ground ground);
+double in_crowns_ft_min(const Options& options);
 
 /// How fire runs along a line.
 struct Timing {
@@ -70,52 +72,63 @@ class Behaviour {
   /// The ground there must be able to burn.
   const Ellipse& ellipse_at(Vector at, Milliseconds at_ms);
 
-  /// Byram's intensity, from the front's own speed, where a fire runs in this direction, or at its head if that is
-  /// zero. Zero if it cannot burn.
-  double intensity_kw_m(Vector at, Vector direction, Milliseconds at_ms);
-
-  /// The speed of the front that had this intensity at that time. The fuel must be able to burn.
-  double front_m_s(std::uint8_t fuel, double intensity_kw_m, Milliseconds at_ms);
+  /// Where a fire runs in this direction, or at its head if that is zero. There are none if it cannot burn.
+  Flames flames(Vector at, Vector direction, Milliseconds at_ms);
+  bool can_burn(Vector at, Milliseconds at_ms);
+  /// The speed of the surface fire that had this intensity at that time. The ground there must be able to burn.
+  double front_m_s(Vector at, double intensity_kw_m, Milliseconds at_ms);
+  Conditions weather_now(Vector at) { return weather_in(plot_at(at).zone, present_); }
 
   /// How many past periods of weather the timing of paths has looked at, which is what it costs.
   std::uint64_t periods_read() const { return periods_read_; }
 
  private:
+  struct Plot {
+    Ground ground;
+    std::uint32_t zone = 0;
+  };
+
   struct alignas(64) Known {
     std::uint64_t ground = 0;  ///< its bits
     Milliseconds period_ms = kNeverMs;
-    float head_m_s = 0;
-    float heat_kj_m2 = 0;
+    std::uint32_t zone = 0;
+    float heat_kj_m2 = 0;  ///< of the surface fire
     Ellipse ellipse;
   };
 
-  /// What one fuel under one canopy has in a period, whatever the slope.
+  /// What one fuel in one shelter has in a period and a zone, whatever the slope.
   struct Stand {
     std::uint64_t key = 0;
+    std::uint32_t zone = 0;
     std::optional<FuelBed> bed;
     Vector wind_ft_min;
     double wind_factor = 0;
   };
 
-  /// What a fuel's front gives off while the moisture holds.
-  struct Heat {
-    Milliseconds from_ms = 0;
-    Milliseconds until_ms = 0;
-    double kj_m2 = 0;
+  struct Head {
+    Spread spread;
+    double surface_m_s = 0;  ///< if the crowns did not carry it
+    double heat_kj_m2 = 0;
   };
 
   /// Nudged, so that a cell whose centre is on the border of a plot lies clearly inside it.
   double in_plots(double cells) const { return cells * plots_per_cell_ + 1e-6; }
   std::int64_t plot_of(double cells) const { return floor_of(in_plots(cells)); }
+  Plot plot_at(std::int64_t x, std::int64_t y) { return {landscape_.at(x, y), landscape_.zone_of(x, y)}; }
+  Plot plot_at(Vector at) { return plot_at(plot_of(at.x), plot_of(at.y)); }
   std::optional<Timing> walk(const Segment& line, double at_ms, double progress, const auto& crossing_ms);
-  Timing cross(Ground ground, Vector run, double left_ms, const auto& crossing_ms);
+  Timing cross(Plot plot, Vector run, double left_ms, const auto& crossing_ms);
   void read_past(Milliseconds from_ms, const auto& stops_in);
   bool recall(Milliseconds from_ms);
-  const Known& known(Ground ground, const Period& period);
-  const Known& known_at(Ground ground, Milliseconds at_ms);
-  const Stand& stand(Ground ground, const Period& period);
-  const FuelBed& fuel_bed(std::uint8_t fuel, const Period& period);
-  Known work_out(Ground ground, const Period& period);
+  Period period_at(Milliseconds at_ms);
+  const Known& known(Plot plot, const Period& period);
+  const Known& known_at(Plot plot, Milliseconds at_ms);
+  Conditions weather_in(std::uint32_t zone, const Period& period) const;
+  const Stand& stand(Plot plot, bool is_of_crowns, const Period& period);
+  const FuelBed& fuel_bed(std::uint8_t fuel, const ByClass& moisture_pct, const Period& period);
+  Spread spread_in(const Stand& level, Ground ground) const;
+  Head head_of(Plot plot, const Period& period);
+  Known work_out(Plot plot, const Period& period);
 
   Landscape landscape_;
   Options options_;
@@ -130,7 +143,6 @@ class Behaviour {
   std::vector<Known> ellipses_;
   std::vector<Stand> stands_;
   std::unordered_map<std::uint64_t, FuelBed> fuel_beds_;
-  std::array<Heat, UINT8_MAX + 1> heats_;  ///< the last that was needed for each fuel
 };
 
 }  // namespace tickgrid::models::fire

@@ -21,20 +21,6 @@ bool is_skipped(const std::string& line) {
   return line.starts_with('#') || std::ranges::none_of(line, is_letter_or_digit);
 }
 
-std::vector<std::string> lines_of(std::string_view bytes) {
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  if (bytes.starts_with(kByteOrderMark)) bytes.remove_prefix(kByteOrderMark.size());
-  if (std::ranges::count(bytes.substr(0, 16), '\0') > 1)
-    throw UserError("is not UTF-8 text, but perhaps UTF-16, a workbook or a raster; save a table as CSV in UTF-8");
-  std::string text(bytes);
-  boost::replace_all(text, "\u00a0", " ");
-  std::vector<std::string> lines;
-  // Where line feeds end the lines, a carriage return is only a space. Adding a column to Windows' lines leaves one.
-  const char end = text.find('\n') < text.find_last_not_of("\r\n") ? '\n' : '\r';
-  boost::split(lines, text, [end](char letter) { return letter == end; });
-  return lines;
-}
-
 std::vector<std::string> values_of(const std::string& record, char separator) {
   using Rules = boost::escaped_list_separator<char>;
   std::vector<std::string> values;
@@ -50,6 +36,20 @@ std::vector<std::string> plain_names(const auto& names) {
 }
 
 }  // namespace
+
+std::vector<std::string> lines_of(std::string_view bytes) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  if (bytes.starts_with(kByteOrderMark)) bytes.remove_prefix(kByteOrderMark.size());
+  if (std::ranges::count(bytes.substr(0, 16), '\0') > 1)
+    throw UserError("is not UTF-8 text, but perhaps UTF-16, a workbook or a raster; save a table as CSV in UTF-8");
+  std::string text(bytes);
+  boost::replace_all(text, "\u00a0", " ");
+  std::vector<std::string> lines;
+  // Where line feeds end the lines, a carriage return is only a space. Adding a column to Windows' lines leaves one.
+  const char end = text.find('\n') < text.find_last_not_of("\r\n") ? '\n' : '\r';
+  boost::split(lines, text, [end](char letter) { return letter == end; });
+  return lines;
+}
 
 std::string plain_name(std::string_view name) {
   using Spelling = std::pair<std::string_view, std::string_view>;
@@ -137,6 +137,20 @@ std::optional<std::string_view> Csv::first_of(std::span<const std::string_view> 
   auto found = std::ranges::find_first_of(headings, headings_);
   if (found == headings.end()) found = std::ranges::find_if(headings, [&](std::string_view one) { return has(one); });
   return found == headings.end() ? std::nullopt : std::optional(*found);
+}
+
+void Csv::rename(const std::string& heading, std::string_view name) {
+  *std::ranges::find(headings_, heading) = name;
+  plain_headings_ = plain_names(headings_);
+}
+
+bool Csv::first_row_has_no_number() const {
+  const auto is_number = [](const std::string& value) { return value.find_first_of("0123456789") == 0; };
+  return rows() > 0 && std::ranges::none_of(values(0), is_number);
+}
+
+const std::string& Csv::unit(const std::string& heading) const {
+  return units_.at(std::ranges::find(headings_, heading) - headings_.begin());
 }
 
 const std::string& Csv::text(std::size_t row, std::string_view heading) const {

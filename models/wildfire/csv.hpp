@@ -9,6 +9,9 @@
 
 namespace tickgrid::models::fire {
 
+/// Throws a UserError unless it is text.
+std::vector<std::string> lines_of(std::string_view bytes);
+
 /// Its letters and digits, in lower case, with one spelling for each unit: "Wind (km/h)" and "wind_kph" are alike.
 std::string plain_name(std::string_view name);
 
@@ -28,11 +31,14 @@ class Csv {
   bool has(std::string_view heading) const;
   /// The first that is a heading to the letter, or else the first whose plain name is a heading's.
   std::optional<std::string_view> first_of(std::span<const std::string_view> headings) const;
+  void rename(const std::string& heading, std::string_view name);
+  bool first_row_has_no_number() const;
   void take_first_row_as_units() {
     units_ = values(0);
     lines_.erase(lines_.begin());
   }
   const std::vector<std::string>& units() const { return units_; }
+  const std::string& unit(const std::string& heading) const;
   const std::vector<std::string>& values(std::size_t row) const { return lines_.at(row).values; }
 
   /// These throw a UserError that names the line and the column.

@@ -37,12 +37,18 @@ bool encloses(const std::vector<Vector>& ring, Vector point) {
 }
 
 /// Whether a part of the perimeter might take no cell. A hole in its first ring, however small, is no such part.
-bool may_miss_every_cell(const std::vector<std::vector<Vector>>& rings) {
+bool may_miss_every_cell(const Rings& rings) {
   const auto is_sliver_beside = [&](const std::vector<Vector>& ring) {
     // A hole may touch the outer ring, but then with only one of its corners.
     return is_sliver(ring) && !encloses(rings[0], ring[0]) && !encloses(rings[0], ring[1]);
   };
   return is_sliver(rings[0]) || std::any_of(rings.begin() + 1, rings.end(), is_sliver_beside);
+}
+
+Shape polygon_of(Rings rings, double radius) {
+  for (std::vector<Vector>& ring : rings) ring.push_back(ring.front());
+  const double least = may_miss_every_cell(rings) ? kThinnestHalfWidth : kHalfWidthOfRim;
+  return {Polyline(rings), true, std::max(radius, least)};
 }
 
 std::vector<Settings> pair_in(const Settings& point) {
@@ -99,21 +105,19 @@ std::vector<Vector> Events::read_points(const Settings& points, double cells_per
   return corners;
 }
 
+Rings Events::read_rings(const Settings& rings, double cells_per_unit) const {
+  Rings chains;
+  for (const Settings& ring : rings.list()) chains.push_back(read_points(ring, cells_per_unit));
+  if (chains.empty()) rings.refuse("must have at least one ring of points");
+  return chains;
+}
+
 Shape Events::read_shape(const Settings& table, double cells_per_unit) const {
   const double radius = number_or(table, "radius_m", 0, 0, kWidest_m) / grid_.cell_m;
   if (const auto line = table.find("line")) {
     return {Polyline({read_points(*line, cells_per_unit)}), false, std::max(radius, kThinnestHalfWidth)};
   }
-  if (const auto rings = table.find("perimeter")) {
-    std::vector<std::vector<Vector>> chains;
-    for (const Settings& ring : rings->list()) {
-      chains.push_back(read_points(ring, cells_per_unit));
-      chains.back().push_back(chains.back().front());
-    }
-    if (chains.empty()) rings->refuse("must have at least one ring of points");
-    const double least = may_miss_every_cell(chains) ? kThinnestHalfWidth : kHalfWidthOfRim;
-    return {Polyline(chains), true, std::max(radius, least)};
-  }
+  if (const auto rings = table.find("perimeter")) return polygon_of(read_rings(*rings, cells_per_unit), radius);
   const auto cell = [&](std::string_view key, std::int64_t cells) {
     const double at = table[key].number(0, double(cells) / cells_per_unit) * cells_per_unit;
     return std::uint32_t(std::min(at, double(cells - 1)));
@@ -137,6 +141,31 @@ IgnitionSite Events::ignite(const Settings& input, Tick tick) {
   return add_ignition(read_shape(input, 1), tick, Milliseconds(tick) * tick_ms_);
 }
 
+IgnitionSite Events::observe(const Settings& input, Tick tick) {
+  const Settings perimeter = input["perimeter"];
+  if (perimeter.is_list()) require_cells(perimeter, perimeter.list(), 0);
+  std::vector<Shape> shapes;
+  for (const Rings& rings :
+       perimeter.is_list() ? std::vector(1, read_rings(perimeter, 1)) : read_polygons(perimeter, grid_))
+    shapes.push_back(polygon_of(rings, 0));
+  const Bounds everywhere{0, 0, grid_.width - 1, grid_.height - 1};
+  if (std::ranges::none_of(shapes, [&](const Shape& shape) { return shape.bounds().overlaps(everywhere); }))
+    perimeter.refuse("has no polygon on the landscape, and would put out the whole fire; send that fire's perimeter");
+  for (Shape& shape : shapes) add_ignition(std::move(shape), tick, Milliseconds(tick) * tick_ms_);
+  observations_.replace({.first = tick, .last = tick}, tick);
+  return {tick, everywhere};
+}
+
+Mask Events::enclosed(Point origin, Tick tick) const {
+  Mask inside{};
+  for (const Ignition* ignition : ignitions({origin.x, origin.y, kTileSide}, tick)) {
+    if (ignition->at_ms != tick * tick_ms_) continue;
+    const Shape::Cover cover = ignition->shape.cover(origin);
+    for (int r = 0; r < kTileSide; ++r) inside[r] |= cover.all[r] & ~cover.rim[r];
+  }
+  return inside;
+}
+
 IgnitionSite Events::add_ignition(Shape shape, Tick tick, Milliseconds at_ms) {
   const Bounds bounds = shape.bounds();
   ignitions_.add({bounds, tick, tick}, {std::move(shape), at_ms, ignitions_added_++});
@@ -148,12 +177,6 @@ bool Events::ignites(Square square, Tick tick) const {
                            [&](const Ignition& ignition) { return ignition.shape.may_touch(square); });
 }
 
-bool Events::ignites_between(Square square, Milliseconds from_ms, Milliseconds to_ms) const {
-  return ignitions_.any_of({surroundings(square, 0), from_ms / tick_ms_, to_ms / tick_ms_}, [&](const Ignition& one) {
-    return one.at_ms >= from_ms && one.at_ms <= to_ms && one.shape.may_touch(square);
-  });
-}
-
 std::vector<const Ignition*> Events::ignitions(Square square, Tick tick) const {
   std::vector<const Ignition*> found;
   ignitions_.for_each({surroundings(square, 0), tick, tick}, [&](const Ignition& ignition) {
@@ -163,11 +186,20 @@ std::vector<const Ignition*> Events::ignitions(Square square, Tick tick) const {
   return found;
 }
 
+double Events::half_width_of(const Settings& firebreak) const {
+  return number_or(firebreak, "width_m", kUsualFirebreak_m, 0, kWidest_m) / grid_.cell_m / 2;
+}
+
 void Events::cut_firebreak(const Settings& input, Tick tick) {
-  const double half_width = number_or(input, "width_m", kUsualFirebreak_m, 0, kWidest_m) / grid_.cell_m / 2;
+  const double half_width = half_width_of(input);
   require_cells(input["line"], {input["line"]}, half_width);
   firebreaks_.add(Polyline::grouped_by_place(read_points(input["line"], 1)), std::max(half_width, kThinnestHalfWidth),
                   tick);
+}
+
+void Events::add_barrier(const Settings& table, double cells_per_unit) {
+  firebreaks_.add(Polyline::grouped_by_place(read_points(table["line"], cells_per_unit)),
+                  std::max(half_width_of(table), kThinnestHalfWidth), 0);
 }
 
 }  // namespace tickgrid::models::fire

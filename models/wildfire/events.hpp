@@ -5,6 +5,7 @@
 #include "tickgrid/kernel.hpp"
 #include "wildfire/calendar.hpp"
 #include "wildfire/firebreaks.hpp"
+#include "wildfire/geojson.hpp"
 #include "wildfire/options.hpp"
 #include "wildfire/shape.hpp"
 
@@ -25,26 +26,37 @@ class Events {
   /// One of the scenario's, whose positions are in units of `cells_per_unit` cells.
   Ignition schedule_ignition(const Settings& table, double cells_per_unit);
   IgnitionSite ignite(const Settings& input, Tick tick);
+  /// Lights an observed perimeter, and puts out all that is beyond it.
+  IgnitionSite observe(const Settings& input, Tick tick);
   void cut_firebreak(const Settings& input, Tick tick);
+  /// One of the scenario's, which stands from the start.
+  void add_barrier(const Settings& table, double cells_per_unit);
 
   bool ignites(Square square, Tick tick) const;
   /// Those of the tick that may touch the square, in the order in which they were added.
   std::vector<const Ignition*> ignitions(Square square, Tick tick) const;
-  /// Whether one may touch the square between these times, which are inclusive.
-  bool ignites_between(Square square, Milliseconds from_ms, Milliseconds to_ms) const;
+  bool observes(Tick tick) const {
+    const Tick* last = observations_.latest_by(tick);
+    return last != nullptr && *last == tick;
+  }
+  /// The cells of a tile that lie inside the rims of the tick's ignitions, which an observation leaves as they are.
+  Mask enclosed(Point origin, Tick tick) const;
   const Firebreaks& firebreaks() const { return firebreaks_; }
 
  private:
   void require_cells(const Settings& shape, const std::vector<Settings>& chains, double radius) const;
   Vector read_position(const Settings& x, const Settings& y, double cells_per_unit) const;
   std::vector<Vector> read_points(const Settings& points, double cells_per_unit) const;
+  Rings read_rings(const Settings& rings, double cells_per_unit) const;
   Shape read_shape(const Settings& table, double cells_per_unit) const;
+  double half_width_of(const Settings& firebreak) const;
   IgnitionSite add_ignition(Shape shape, Tick tick, Milliseconds at_ms);
 
   Georeference grid_;
   Milliseconds tick_ms_;
   Calendar calendar_;
   InputIndex<Ignition> ignitions_;
+  InputIndex<Tick> observations_;
   std::size_t ignitions_added_ = 0;
   Firebreaks firebreaks_;
 };

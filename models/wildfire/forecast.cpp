@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "wildfire/forecast_times.hpp"
+#include "wildfire/station.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
@@ -102,20 +103,20 @@ std::vector<std::string_view> keys_with(std::span<const std::string_view> speed_
 
 std::string_view find_speed_key(const Csv& csv) {
   if (const auto key = csv.first_of(kSpeedKeys)) return *key;
-  if (!csv.first_of(kMoistureKeys)) {
+  if (csv.headings().empty()) {
     throw UserError(
-        "no line has the headings of the fuel moistures, m1_pct, m10_pct, m100_pct, mherb_pct and mwoody_pct; write a "
-        "table with those, time, wind_mph and wind_from_deg, parted by commas, semicolons or tabs. Moistures are not "
-        "worked out from the humidity, so a FARSITE .wxs or a station's own file will not do");
+        "no line has the headings of the fuel moistures, m1_pct, m10_pct, m100_pct, mherb_pct and mwoody_pct, or of a "
+        "station's readings; write a table with those, time, wind_mph and wind_from_deg, parted by commas, semicolons "
+        "or tabs");
   }
   throw UserError("there is no column wind_mph, wind_km_h or wind_m_s; give the wind's speed the one with its unit");
 }
 
 /// A first row with no number holds the units, which must be the headings' own.
 void drop_row_of_units(Csv& csv, const std::vector<std::string_view>& keys) {
-  const auto is_number = [](const std::string& value) { return value.find_first_of("0123456789") == 0; };
-  if (csv.rows() == 0 || std::ranges::any_of(csv.values(0), is_number)) return;
+  if (!csv.first_row_has_no_number()) return;
   for (const std::string_view key : keys) {
+    if (!csv.has(key)) continue;
     if (const std::string unit = plain_name(csv.text(0, key)); !unit.empty() && unit != unit_of(key))
       csv.refuse(0, key, "has the unit " + csv.quoted(0, key) + " below it; make the heading and the unit agree");
   }
@@ -128,8 +129,43 @@ bool may_be_radians(const std::vector<double>& directions) {
 }
 constexpr const char* kRadians = "seems to be in radians; write degrees, and round them if they are so already";
 
-std::map<Milliseconds, Reading> read_file(const std::string& text, Calendar& calendar, double expected_m_s,
-                                          const Doubt& doubt) {
+/// A file of weather, and how it is to be read.
+struct File {
+  std::string text;
+  /// A table that may hold the moistures which the file lacks.
+  std::optional<Settings> beside;
+  double expected_m_s = 0;
+  bool has_wind_height = false;  ///< in the scenario
+  bool is_news = false;
+};
+
+/// Those that have no column: for each row, by key.
+using OtherMoistures = std::map<std::string_view, std::vector<double>>;
+
+OtherMoistures other_moistures(const File& file, const Csv& csv, const std::vector<double>& times_s) {
+  OtherMoistures others;
+  for (std::size_t kind = 0; kind < kMoistureKeys.size(); ++kind) {
+    const std::string_view key = kMoistureKeys[kind];
+    const auto given = file.beside ? file.beside->find(key) : std::nullopt;
+    if (given && csv.has(key))
+      throw UserError(sentence("has a column ", key, ", which is given beside it too; remove one"));
+    if (csv.has(key)) continue;
+    if (given) {
+      others[key].assign(csv.rows(), given->number(0, 400));
+    } else if (const auto air = kind <= kDead100h ? read_air(csv, times_s) : std::vector<Air>(); !air.empty()) {
+      for (const auto& dead_pct : dead_moistures_pct(air)) others[key].push_back(dead_pct[kind]);
+    } else {
+      const char* const example = file.is_news ? R"("mherb_pct": 60)" : "weather = { file = ..., mherb_pct = 60, ... }";
+      throw UserError(sentence("there is no column ", key, "; add it",
+                               kind <= kDead100h ? ", or temp_c and rh_pct" : "",
+                               ", or give that fuel's moisture beside the file, as in ", example));
+    }
+  }
+  return others;
+}
+
+std::map<Milliseconds, Reading> read_file(const File& file, Calendar& calendar, const Doubt& doubt) {
+  const std::string& text = file.text;
   if (text.empty()) throw UserError("is empty; save it again");
   // Such a line would pass for a comment.
   for (const char* error : {"#N/A", "#VALUE!", "#REF!", "#NUM!", "#NAME?", "#DIV/0!"}) {
@@ -137,17 +173,22 @@ std::map<Milliseconds, Reading> read_file(const std::string& text, Calendar& cal
       doubt(sentence("a line begins with a spreadsheet's error, ", error, "; correct it, or remove the line"));
   }
   Csv csv(text, keys_with(kSpeedKeys));
+  if (!csv.has(kMoistureKeys[kDead1h])) csv = read_station(text, file.has_wind_height);
   const std::string_view speed_key = find_speed_key(csv);
+  if (!csv.has(kDirectionKey)) throw UserError(sentence("there is no column ", kDirectionKey, "; add it"));
   drop_row_of_units(csv, keys_with(std::array{speed_key}));
   if (csv.rows() == 0) throw UserError("there is no line of weather below the headings; add one");
-  const std::vector<double> times_s = read_times_s(csv, calendar, doubt);
+  const std::vector<double> times_s = read_times_s(csv, calendar, doubt, file.is_news);
+  const OtherMoistures others = other_moistures(file, csv, times_s);
   std::map<Milliseconds, Reading> readings;
   std::vector<double> directions;
   for (std::size_t row = 0; row < csv.rows(); ++row) {
-    const Source line{[&](std::string_view key) { return number_in(csv, row, key, speed_key); },
-                      [&](std::string_view key, const std::string& mend) { csv.refuse(row, key, mend); },
+    const auto number = [&](std::string_view key) {
+      return others.contains(key) ? others.at(key)[row] : number_in(csv, row, key, speed_key);
+    };
+    const Source line{number, [&](std::string_view key, const std::string& mend) { csv.refuse(row, key, mend); },
                       [&](std::string_view key, const std::string& mend) { doubt(csv.place(row, key) + " " + mend); }};
-    const Reading reading = read_reading(line, speed_key, expected_m_s);
+    const Reading reading = read_reading(line, speed_key, file.expected_m_s);
     directions.push_back(reading.wind.from_deg);
     const double start_ms = std::max(0.0, std::floor(times_s[row] * 1000 + 0.5));
     if (start_ms < kNeverMs) readings[Milliseconds(start_ms)] = reading;
@@ -156,12 +197,33 @@ std::map<Milliseconds, Reading> read_file(const std::string& text, Calendar& cal
   return readings;
 }
 
+/// A refusal is of `setting`, and begins with `name`.
+std::map<Milliseconds, Reading> read_or_refuse(const File& file, Calendar& calendar, const Settings& setting,
+                                               const std::string& name) {
+  // A doubt comes before an error, of which it may be the cause.
+  std::optional<std::string> doubt;
+  std::optional<std::string> fault;
+  std::map<Milliseconds, Reading> readings;
+  try {
+    readings = read_file(file, calendar, [&](const std::string& mend) { doubt = doubt.value_or(mend); });
+  } catch (const UserError& error) {
+    fault = error.what();
+  }
+  if (doubt) setting.refuse_if_new(name + *doubt);
+  if (fault) setting.refuse(name + *fault);
+  return readings;
+}
+
+Source source_of(const Settings& table) {
+  return {[table](std::string_view key) { return table[key].number(0, 400); },
+          [table](std::string_view key, const std::string& mend) { table[key].refuse(mend); },
+          [table](std::string_view key, const std::string& mend) { table[key].refuse_if_new(mend); }};
+}
+
 Reading read_table(const Settings& table, double expected_m_s) {
   const auto* key = std::ranges::find_if(kSpeedKeys, [&](std::string_view one) { return table.find(one).has_value(); });
   if (key == kSpeedKeys.end()) table.refuse("has no wind_mph, wind_km_h or wind_m_s; add one");
-  const Source source{[&](std::string_view one) { return table[one].number(0, 400); },
-                      [&](std::string_view one, const std::string& mend) { table[one].refuse(mend); },
-                      [&](std::string_view one, const std::string& mend) { table[one].refuse_if_new(mend); }};
+  const Source source = source_of(table);
   const Reading reading = read_reading(source, *key, expected_m_s);
   if (may_be_radians({reading.wind.from_deg})) source.doubt(kDirectionKey, kRadians);
   return reading;
@@ -169,21 +231,36 @@ Reading read_table(const Settings& table, double expected_m_s) {
 
 }  // namespace
 
+ByClass with_live_moistures(const Settings& dead_pct, const Settings& table) {
+  Source source = source_of(table);
+  source.number = [&, live = source.number](std::string_view key) {
+    const auto n = std::size_t(std::ranges::find(kMoistureKeys, key) - kMoistureKeys.begin());
+    return n <= kDead100h ? dead_pct.list().at(n).number(0, 400) : live(key);
+  };
+  return read_moistures(source);
+}
+
 std::map<Milliseconds, Reading> read_forecast(const Setup& setup, Calendar& calendar, double expected_m_s) {
   const Settings weather = setup.settings["weather"];
-  if (!weather.is_text()) return {{0, read_table(weather, expected_m_s)}};
-  const std::string text = setup.read_file(weather);
-  // A doubt comes before an error, of which it may be the cause.
-  std::optional<std::string> doubt;
-  std::optional<std::string> fault;
-  std::map<Milliseconds, Reading> readings;
-  try {
-    readings = read_file(text, calendar, expected_m_s, [&](const std::string& mend) { doubt = doubt.value_or(mend); });
-  } catch (const UserError& error) {
-    fault = error.what();
+  const std::optional<Settings> path = weather.is_text() ? weather : weather.find("file");
+  if (!path) return {{0, read_table(weather, expected_m_s)}};
+  const File file{setup.read_file(*path), weather.is_text() ? std::nullopt : std::optional(weather), expected_m_s,
+                  setup.settings.find("wind_height").has_value()};
+  return read_or_refuse(file, calendar, *path, path->text() + ", ");
+}
+
+std::map<Milliseconds, Reading> read_news(const Settings& input, const Calendar& calendar, double strongest_m_s,
+                                          bool has_wind_height) {
+  const Settings text = input["text"];
+  Calendar dated = calendar;
+  auto readings = read_or_refuse({text.text(), input, kHurricane_m_s, has_wind_height, true}, dated, text, "");
+  if (dated.start() != calendar.start()) text.refuse("has dates, but the run has none; give hours_since_start");
+  if (readings.empty()) text.refuse("begins over 49 days after the run's start; correct its times");
+  for (const auto& [start_ms, reading] : readings) {
+    if (reading.wind.speed_m_s <= strongest_m_s) continue;
+    text.refuse(sentence("has a wind of ", reading.wind.speed_m_s, " m/s, but the run allows ", strongest_m_s,
+                         "; check its unit, or start a run with a higher strongest_wind_m_s"));
   }
-  if (doubt) weather.refuse_if_new(weather.text() + ", " + *doubt);
-  if (fault) weather.refuse(weather.text() + ", " + *fault);
   return readings;
 }
 

@@ -326,7 +326,7 @@ std::vector<double> read_dates_s(const Csv& csv, std::string_view clock, Calenda
 
 }  // namespace
 
-std::vector<double> read_times_s(const Csv& csv, Calendar& calendar, const Doubt& doubt) {
+std::vector<double> read_times_s(const Csv& csv, Calendar& calendar, const Doubt& doubt, bool is_news) {
   auto clock = csv.first_of(kClocks);
   if (!clock) clock = csv.first_of(kOtherClocks);
   if (!clock)
@@ -338,7 +338,8 @@ std::vector<double> read_times_s(const Csv& csv, Calendar& calendar, const Doubt
     if (times_s[row] <= times_s[row - 1])
       csv.refuse(row, *clock, "must be later than the line before; sort the lines, and keep one for each time" + hint);
   }
-  if (times_s.front() > 0) csv.refuse(0, *clock, "is after the start of the run; add the weather at the start" + hint);
+  if (times_s.front() > 0 && !is_news)
+    csv.refuse(0, *clock, "is after the start of the run; add the weather at the start" + hint);
   return times_s;
 }
 

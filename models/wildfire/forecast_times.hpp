@@ -12,6 +12,7 @@ namespace tickgrid::models::fire {
 using Doubt = std::function<void(const std::string&)>;
 
 /// The seconds from the run's start to each row, which rise. The first date becomes the start if there is none.
-std::vector<double> read_times_s(const Csv& csv, Calendar& calendar, const Doubt& doubt);
+/// Unless the file is `news` for a run that is under way, it must have the weather at the start.
+std::vector<double> read_times_s(const Csv& csv, Calendar& calendar, const Doubt& doubt, bool is_news);
 
 }  // namespace tickgrid::models::fire

@@ -5,11 +5,10 @@
 #include <utility>
 
 #include "tickgrid/random.hpp"
+#include "wildfire/embers.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
-
-constexpr double kKwMInOneBtuFtS = 3.461469;
 
 Vector start_of(const Letter& letter) {
   return centre_of(letter.to) +
@@ -35,8 +34,6 @@ Milliseconds rounded(double time_ms) { return time_ms < kNeverMs - 1 ? Milliseco
 
 double on_step(double cells) { return double(nearest_to(cells * Path::kStepsInCell)) / Path::kStepsInCell; }
 
-float flame_m_of(double intensity_kw_m) { return float(flame_length_ft(intensity_kw_m / kKwMInOneBtuFtS) * kFoot_m); }
-
 /// Of the runs from a cell to another a few cells ahead, the one that keeps closest to this direction.
 Vector nearest_leap(Vector direction) {
   const Vector step = direction * (1 / std::max(std::abs(direction.x), std::abs(direction.y)));
@@ -50,13 +47,6 @@ Vector nearest_leap(Vector direction) {
     least_miss = std::min(miss, least_miss);
   }
   return {double(nearest_to(step.x * best)), double(nearest_to(step.y * best))};
-}
-
-/// The chance that an ember lights fine dead fuel: Schroeder (1969), for fuel at 30 C.
-double chance_of_ignition(double moisture_pct) {
-  const double moisture = moisture_pct / 100;
-  const double heat_needed = 136.29 - 30 * moisture + 18.54 * (1 - maths::exp(-15.1 * moisture)) + 640 * moisture;
-  return std::min(1.0, 0.000048 * maths::pow((400 - heat_needed) / 10, 4.3) / 50);
 }
 
 }  // namespace
@@ -99,8 +89,8 @@ void Front::enter_period(Milliseconds from_ms) {
   now_ms_ = start_ms_ = from_ms;
   end_ms_ = std::min(weather_.next_line_ms(from_ms), tick_ends_ms_);
   progress_ms_ = before.start_ms;
-  step_before_ms_ = limit_.step_ms(before);
-  step_ms_ = limit_.step_ms(present_);
+  step_before_ms_ = limit_.step_ms(weather_, before);
+  step_ms_ = limit_.step_ms(weather_, present_);
   dither_ = Random(0, {}, present_.start_ms).uniform();
   behaviour_.begin_period(present_);
 }
@@ -112,7 +102,7 @@ void Front::receive(std::span<const Waiting> paths) {
     __builtin_prefetch(reinterpret_cast<const char*>(&waiting) + 2048);
     const Point cell{origin_.x + waiting.column, origin_.y + waiting.row};
     if (!awaits_fire(cell)) continue;
-    const bool stays = waiting.path.due_ms >= tick_ends_ms_ && !weather_changes_ && !waiting.path.is_ember();
+    const bool stays = waiting.path.due_ms >= tick_ends_ms_ && (!weather_changes_ || waiting.path.is_ember());
     if (stays && !firebreak_is_new_) [[likely]] {
       waiting_.push_back(waiting);
       continue;
@@ -154,12 +144,10 @@ bool Front::is_near_new_firebreak(Point cell) const {
   return Firebreaks::Nearby(events_.firebreaks(), {cell.x, cell.y, 1}, kMargin, tick_).any_is_new();
 }
 
-/// An ember goes out on fuel that is too wet when it lands, or on none. All other fire waits for its fuel to dry.
+/// An ember goes out on fuel that is too wet when it is due, or on none. All other fire waits for its fuel to dry.
 void Front::land(Letter ember) {
-  const Milliseconds lands_ms = ember.path.left_ms;
-  ember.path = Path{.left_ms = lands_ms, .due_ms = std::max(lands_ms, ember.path.due_ms)};
-  const bool has_landed = is_near(ember.to) && lands_ms < end_ms_;
-  if (!has_landed || behaviour_.intensity_kw_m(centre_of(ember.to), {}, lands_ms) > 0) route(ember);
+  const bool is_due = is_near(ember.to) && ember.path.due_ms < end_ms_;
+  if (!is_due || behaviour_.can_burn(centre_of(ember.to), ember.path.left_ms)) route(ember);
 }
 
 bool Front::can_ever_burn(Point cell) {
@@ -178,7 +166,7 @@ void Front::light(const Ignition& ignition, Point origin) {
       if ((cover.rim[r] >> c & 1) != 0) {
         route({cell, Path{.left_ms = ignition.at_ms, .due_ms = ignition.at_ms}, !is_mine(cell)});
       } else {
-        record(cell, kBurnt, ignition.at_ms, 0);
+        record(cell, kBurnt, ignition.at_ms, {});
       }
     });
   }
@@ -225,7 +213,7 @@ void Front::follow_paths(Milliseconds until_ms) {
     now_ms_ = letter.path.due_ms;
     if (letter.is_copy ? !awaits_fire(letter.to) : has_burnt(letter.to)) continue;
     if (letter.path.hold() != Hold::none) {
-      letter.path.is_ember() ? land(letter) : release(letter);
+      release(letter);
     } else if (letter.path.course == Course::open) {
       settle(letter);
     } else if (awaits_fire(letter.to) && can_ever_burn(letter.to)) {
@@ -328,7 +316,7 @@ void Front::route(Letter letter, Queue queue) {
   queue == Queue::steps ? due_.add_step(letter) : due_.add(letter);
 }
 
-void Front::record(Point cell, Phase phase, Milliseconds at_ms, double intensity_kw_m) {
+void Front::record(Point cell, Phase phase, Milliseconds at_ms, const Flames& flames) {
   halo_.burn(cell);
   if (!is_mine(cell)) return;
   reported_.burn(cell);
@@ -337,17 +325,18 @@ void Front::record(Point cell, Phase phase, Milliseconds at_ms, double intensity
   cells_.phase[r][c] = phase;
   // Zero would mean that it has not burnt.
   cells_.arrival_s[r][c] = float(std::max(at_ms, Milliseconds{1}) / 1000.0);
-  cells_.flame_m[r][c] = flame_m_of(intensity_kw_m);
-  cells_.intensity_kw_m[r][c] = std::uint16_t(std::min<double>(intensity_kw_m + 0.5, UINT16_MAX));
+  cells_.flame_m[r][c] = float(flames.length_m());
+  cells_.intensity_kw_m[r][c] = std::uint16_t(std::min<double>(flames.intensity_kw_m + 0.5, UINT16_MAX));
+  cells_.motion[r][c] = Motion(flames.front_m_s, flames.type).bits();
 }
 
-double Front::intensity_of(const Letter& letter) {
+Flames Front::flames_of(const Letter& letter) {
   const Vector centre = centre_of(letter.to);
   Vector run = centre - start_of(letter);
-  if (letter.path.is_ember()) return behaviour_.intensity_kw_m(centre, {}, letter.path.left_ms);
+  if (letter.path.is_ember()) return behaviour_.flames(centre, {}, letter.path.left_ms);
   // A path that is due just as the weather changes has run in the weather before.
   Milliseconds burns_ms = std::max(now_ms_, 1U) - 1;
-  if (behaviour_.intensity_kw_m(centre, {}, burns_ms) == 0) {
+  if (!behaviour_.can_burn(centre, burns_ms)) {
     // It has been held since before the fuel got wet.
     const Timing unheld = behaviour_.time_along(line_of(letter), letter.path.left_ms).value();
     burns_ms = std::min(burns_ms, rounded(unheld.due_ms) - 1);
@@ -355,15 +344,20 @@ double Front::intensity_of(const Letter& letter) {
   if (letter.path.course == Course::tacking) {
     run = behaviour_.ellipse_at(centre, burns_ms).facing(normal_of(letter.path.bearing)).velocity;
   }
-  return behaviour_.intensity_kw_m(centre, run, burns_ms);
+  return behaviour_.flames(centre, run, burns_ms);
 }
 
+/// Embers are too slow to matter in this tick, so a halo throws none, and needs no flames.
 void Front::catch_fire(const Letter& letter) {
-  const double intensity_kw_m = intensity_of(letter);
-  record(letter.to, kFlaming, letter.path.due_ms, intensity_kw_m);
-  if (is_mine(letter.to)) caught_.cells[letter.to.y - origin_.y] |= std::uint64_t{1} << (letter.to.x - origin_.x);
+  if (is_mine(letter.to)) {
+    const Flames flames = flames_of(letter);
+    record(letter.to, kFlaming, letter.path.due_ms, flames);
+    caught_.cells[letter.to.y - origin_.y] |= std::uint64_t{1} << (letter.to.x - origin_.x);
+    throw_embers(letter.to, flames);
+  } else {
+    halo_.burn(letter.to);
+  }
   spread_from(letter);
-  throw_embers(letter.to, intensity_kw_m);
 }
 
 std::optional<Front::Trail> Front::trail_of(const Letter& letter) {
@@ -405,40 +399,24 @@ void Front::spread_from(const Letter& letter) {
   offer({std::uint32_t(ahead.x), std::uint32_t(ahead.y)}, trail->start, trail->left_ms, letter);
 }
 
-/// An ember rises in proportion to the flames, and is carried by the wind while it falls.
-void Front::throw_embers(Point cell, double intensity_kw_m) {
-  constexpr double kLoftInFlames = 12;
-  constexpr double kFall_m_s = 4;
-  constexpr double kScatter = 0.25;
+void Front::throw_embers(Point cell, const Flames& flames) {
   Random random(options_.seed, cell, 0);
   const double expected = options_.embers.per_hectare * options_.cell_m * options_.cell_m / 10'000;
   const int embers = int(expected + random.uniform());
-  const double flame_m = embers > 0 ? flame_m_of(intensity_kw_m) : 0;
-  if (flame_m < options_.embers.least_flame_m) return;
+  const double flame_m = embers > 0 ? flames.length_m() : 0;
+  if (flame_m == 0 || flame_m < options_.embers.least_flame_m) return;
+  const Conditions weather = behaviour_.weather_now(centre_of(cell));
+  if (length(weather.wind_m_s) == 0) return;
+  const Shower shower(options_, flames.intensity_kw_m, flame_m, weather);
+  const Milliseconds due_ms = rounded(now_ms_ + 1000 * shower.delay_s());
   for (int left = embers; left > 0; --left) {
-    const double flight_s = -maths::log(1 - random.uniform()) * kLoftInFlames * flame_m / kFall_m_s;
-    const Vector wind = present_.wind_m_s;
-    const Vector flight_m = (wind + Vector{-wind.y, wind.x} * (kScatter * (2 * random.uniform() - 1))) * flight_s;
-    const Vector landing = centre_of(cell) + flight_m * (1 / options_.cell_m);
-    const bool lights = random.uniform() < chance_of_ignition(present_.moisture_pct[kDead1h]);
-    if (!lights || length(flight_m) > options_.embers.farthest_m || std::min(landing.x, landing.y) < 0) continue;
-    if (is_mine(cell)) ++caught_.embers;
-    const Point target{std::uint32_t(landing.x), std::uint32_t(landing.y)};
-    const Path ember{.left_ms = rounded(now_ms_ + 1000 * flight_s),
-                     .due_ms = after_steps(steps_of_ember(cell, target)),
-                     .progress = std::uint32_t(Hold::plain)};
-    route({target, ember, !is_mine(cell)});
+    const std::optional<Vector> flight_m = shower.throw_one(random);
+    if (!flight_m) continue;
+    const Vector landing = centre_of(cell) + *flight_m * (1 / options_.cell_m);
+    if (std::min(landing.x, landing.y) < 0) continue;
+    ++caught_.embers;
+    route({{std::uint32_t(landing.x), std::uint32_t(landing.y)}, Path{.left_ms = due_ms, .due_ms = due_ms}});
   }
-}
-
-/// For how many steps of the top speed an ember is held. A halo's width of them lasts at least a tick.
-std::int64_t Front::steps_of_ember(Point from, Point to) const {
-  constexpr std::int64_t kMost = SpeedLimit::kMostSteps;
-  // In a fire's first two ticks a halo may burn a scar of storage version 9, which has not yet reported. Its embers
-  // must not land at once. When the run begins there are no scars.
-  const auto since_ms = Milliseconds(std::max<std::int64_t>(1, now_ms_ - kMost * step_ms_));
-  const bool is_new_fire = events_.ignites_between(widened({from.x, from.y, 1}, kMost), since_ms, now_ms_);
-  return std::clamp<std::int64_t>(steps_between(from, to), is_new_fire ? Halo::kWidth : 0, kMost);
 }
 
 }  // namespace tickgrid::models::fire

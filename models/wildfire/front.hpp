@@ -100,13 +100,12 @@ class Front {
   void settle(Letter letter);
   enum class Queue : std::uint8_t { any, steps };
   [[gnu::always_inline]] inline void route(Letter letter, Queue queue = Queue::any);
-  void record(Point cell, Phase phase, Milliseconds at_ms, double intensity_kw_m);
-  double intensity_of(const Letter& letter);
+  void record(Point cell, Phase phase, Milliseconds at_ms, const Flames& flames);
+  Flames flames_of(const Letter& letter);
   void catch_fire(const Letter& letter);
   std::optional<Trail> trail_of(const Letter& letter);
   void spread_from(const Letter& letter);
-  void throw_embers(Point cell, double intensity_kw_m);
-  std::int64_t steps_of_ember(Point from, Point to) const;
+  void throw_embers(Point cell, const Flames& flames);
 
   const Options& options_;
   Behaviour& behaviour_;

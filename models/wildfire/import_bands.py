@@ -14,11 +14,12 @@ LAYERS = {
     "fuel": "(fbfm|fm|(firebehaviou?r|surface)?fuels?(models?|codes?|types?)?)+",
     "canopy_cover": "t?cc|(forest|tree)?(canopy)?cover",
     "canopy_height": "chm?|(forest|tree)?(canopy|stand|tree)(height|ht)",
+    "canopy_base_height": "cbh|(forest)?(canopy|crown)?base(height|ht)",
+    "canopy_bulk_density": "cbd|(forest)?(canopy|crown)?bulkdensity",
 }
+CROWNS = ["canopy_base_height", "canopy_bulk_density"]
 # Layers that come in the same stacks, and that the model has no use for.
 OTHERS = {
-    "canopy base height": "cbh|(forest)?(canopy|crown)?base(height|ht)",
-    "canopy bulk density": "cbd|(forest)?(canopy|crown)?bulkdensity",
     "ground fuel": "duff|cwd|coarsewoody(debris)?",
     "kind of vegetation": "[ef]v[tch]|fccs|fdist|bps",
 }
@@ -106,6 +107,9 @@ def bands_of_stack(
             refuse(f"has the {key} in bands {listed(matching, names)}; choose one, as in {key} = {matching[0]}")
         bands |= {key: band for band in matching}
     unknown, missing = [band for band in free if not free[band]], [key for key in wanted if key not in bands]
+    missing = [key for key in missing if key not in CROWNS]
+    if any(key in wanted and key not in bands for key in CROWNS) and (alone := bands.keys() & CROWNS):
+        note(f"a crown fire needs both {' and '.join(CROWNS)}, so band {bands.pop(alone.pop())} is not used")
     if unknown and missing:
         refuse(
             f"has bands whose names are not known, {listed(unknown, names)}, and none for {', '.join(missing)}; "

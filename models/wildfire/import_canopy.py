@@ -1,10 +1,13 @@
-"""The cover and the height of the trees."""
-
+"""The cover, the height and the crowns of the trees."""
 
 import import_values
 import numpy as np
+from import_bands import CROWNS
 from import_layers import Array, Layer, METRES, burnable, check_cover, unit_of_heights, whole
 from import_messages import Options, choice, note
+
+KG_M3 = {"kg/m3": 1, "kg/m3 x 100": 0.01, "lb/ft3": 16.0185, "lb/ft3 x 1000": 0.0160185}
+DENSEST_KG_M3 = 2
 
 
 def unit_of_trees(layer: Layer, values: Array, options: Options) -> str:
@@ -42,16 +45,62 @@ def read_cover(layer: Layer, values: Array, fuel: Array, options: Options) -> Ar
     return whole(import_values.cover_in_percent(np.nan_to_num(values), unit), 100)
 
 
+def read_base_m(layer: Layer, values: Array, trees_m: Array, unit_of_height: str, options: Options) -> Array:
+    """For the plots that have trees."""
+    unit = unit_of_heights(layer, options, "CBH_UNIT_NAME")
+    if not unit and layer.scale != 1:
+        layer.refuse(f"has a scale of {layer.scale:g}; set canopy_base_height_unit to the unit that it then has")
+    if not unit:
+        unit = unit_of_height
+        note(f'{layer.path} names no unit, so it is taken to be in "{unit}"; set canopy_base_height_unit if it is not')
+    import_values.check_for_marks(values, layer.refuse)
+    base_m = values * METRES[unit]
+    import_values.check_range(base_m, 0, import_values.TALLEST_M, "base of a crown", layer.refuse)
+    # LANDFIRE gives 10 m to broadleaves of any height, so that their crowns do not catch.
+    if (share := (base_m > np.maximum(trees_m + 1, 10.5)).mean()) > 0.1:
+        layer.refuse(f'is above the tops of {share:.0%} of the trees if it is in "{unit}"; set canopy_base_height_unit')
+    return base_m
+
+
+def read_density_kg_m3(layer: Layer, values: Array, options: Options) -> Array:
+    """For the plots that have trees. Whole numbers are LANDFIRE's, unless something else is said."""
+    stated = layer.stated_unit("CBD_UNIT_NAME").replace("^", "").replace("\u00b3", "3")
+    unit = choice(options, "canopy_bulk_density_unit", KG_M3, stated)
+    if not unit:
+        unit = "kg/m3 x 100" if np.nanmax(values) > DENSEST_KG_M3 or not (np.nan_to_num(values) % 1).any() else "kg/m3"
+        note(f'{layer.path} names no unit, so it is taken to be in "{unit}"; set canopy_bulk_density_unit if it is not')
+    if unit not in KG_M3:
+        layer.refuse(f'is in "{unit}", which is not known; set canopy_bulk_density_unit to one of: ' + ", ".join(KG_M3))
+    most = DENSEST_KG_M3 / KG_M3[unit]
+    import_values.check_range(values, 0, most, "canopy", layer.refuse, "set canopy_bulk_density_unit or ")
+    return values * KG_M3[unit]
+
+
+def lay_crowns(ground: Array, layers: dict[str, Layer], values: Array, unit_of_height: str, options: Options) -> None:
+    """A plot that lacks either value has no crowns."""
+    trees = burnable(ground["fuel"]) & (ground["cover"] > 0)
+    for key in CROWNS:
+        check_cover(layers[key], values[key], trees)
+    base, density = (values[key][trees] for key in CROWNS)
+    if not np.nan_to_num(density).any():
+        return
+    base_m = read_base_m(layers["canopy_base_height"], base, ground["height"][trees], unit_of_height, options)
+    density_kg_m3 = read_density_kg_m3(layers["canopy_bulk_density"], density, options)
+    ground["base"][trees] = whole(base_m * 10, 255)
+    ground["density"][trees] = whole(density_kg_m3 * 100, 255) * ~np.isnan(base_m)
+
+
 def lay_canopy(ground: Array, layers: dict[str, Layer], values: Array, options: Options) -> None:
     if "canopy_cover" not in layers:
         return
     fuel = burnable(ground["fuel"])
     ground["cover"] = read_cover(layers["canopy_cover"], values["canopy_cover"], fuel, options)
+    unit = "dm"
     if "canopy_height" in layers:
         layer, heights = layers["canopy_height"], values["canopy_height"][fuel]
         check_cover(layer, values["canopy_height"], fuel & (ground["cover"] > 0))
         import_values.check_for_marks(heights, layer.refuse)
-        metres = METRES[unit_of_trees(layer, heights, options)]
+        metres = METRES[unit := unit_of_trees(layer, heights, options)]
         # Heights from lidar dip a little below the ground.
         least, most = -2 / metres, import_values.TALLEST_M / metres
         import_values.check_range(heights, least, most, "tree", layer.refuse, "set canopy_height_unit or ")
@@ -59,3 +108,5 @@ def lay_canopy(ground: Array, layers: dict[str, Layer], values: Array, options: 
     else:
         note("there is no canopy height, so trees are taken to be 15 m tall")
         ground["height"] = 15
+    if "canopy_bulk_density" in layers:
+        lay_crowns(ground, layers, values, unit, options)

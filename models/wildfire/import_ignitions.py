@@ -1,4 +1,4 @@
-"""Reads a GeoJSON file as the ignitions of a scenario. import_landscape.py places them, and events.cpp takes them."""
+"""Reads vector files as a scenario's ignitions and barriers. import_landscape.py places them, and events.cpp takes them."""
 
 import json
 import math
@@ -7,6 +7,8 @@ from collections.abc import Callable
 from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any
+
+from import_vectors import is_geojson, read_as_geojson
 
 Table = dict[str, Any]
 Points = list[list[float]]
@@ -168,6 +170,8 @@ def cut_off_of(feature: Table, lit_s: float | None) -> Table | None:
 
 def load(path: str) -> Any:
     try:
+        if not is_geojson(path):
+            return read_as_geojson(path)
         return json.loads(Path(path).read_bytes())
     except OSError as error:
         raise Refusal(f"cannot read {path}; paths are relative to the scenario ({error.strerror})")
@@ -175,6 +179,8 @@ def load(path: str) -> Any:
         raise Refusal(f"{path} is not Unicode text; save it as UTF-8, or convert it with ogr2ogr -f GeoJSON")
     except (ValueError, RecursionError) as error:
         raise Refusal(f"{path} is not JSON ({error}); correct it there, or convert it with ogr2ogr -f GeoJSON")
+    except RuntimeError as error:
+        raise Refusal(f"cannot read {path} as points, lines or polygons: {error}")
 
 
 def read(
@@ -189,10 +195,10 @@ def read(
     cut_offs: list[Table] = []
     empty = []
     try:
-        crs = crs_of(document)
+        usual_crs = crs_of(document)
         features = document.get("features", [document])
         for number, feature in enumerate(features, 1):
-            where = f"{path}, feature {number}"
+            where, crs = f"{path}, feature {number}", usual_crs or crs_of(feature)
             if shapes := shapes_of(feature.get("geometry", feature), lambda points: place(points, crs)):
                 settings = settings_of(feature, time_s)
                 ignitions += [shape | settings for shape in shapes]

@@ -1,4 +1,4 @@
-"""Turns a landscape's rasters and a GeoJSON file of ignitions into pages. See tickgrid/pages.hpp and landscape.cpp.
+"""Turns a landscape's rasters and its other files into pages. See tickgrid/pages.hpp and landscape.cpp.
 
 The arguments are KEY=VALUE, with the keys of the scenario's [wildfire.landscape] table.
 """
@@ -13,12 +13,16 @@ import zlib
 from import_messages import choice, note, refuse
 
 try:
+    import import_barriers
     import import_fuels
+    import import_ignitions
     import import_margins
     import numpy as np
     from import_canopy import lay_canopy
+    from import_ignitions import Refusal
     from import_layers import (
         CONTROL_POINTS,
+        PAGE_SIDE,
         Grid,
         burnable,
         choose_grid,
@@ -30,13 +34,14 @@ try:
     )
     from import_sources import require_readable, sources_of, versions_of
     from import_terrain import lay_terrain, read_elevation
-    from osgeo import gdal, osr
+    from import_weather import read_weather
+    from osgeo import gdal, ogr, osr
 except ImportError:
     refuse("landscape", "reading rasters and GeoJSON needs GDAL; install it with: apt install python3-gdal")
 
-PAGE_SIDE = 64
 OVERVIEW_SIDE = 800
-GROUND = np.dtype([("fuel", "u1"), ("slope", "u1"), ("aspect", "<u2"), ("cover", "u1"), ("height", "u1")])
+WITHOUT_CROWNS = [("fuel", "u1"), ("slope", "u1"), ("aspect", "<u2"), ("cover", "u1"), ("height", "u1")]
+GROUND = np.dtype([*WITHOUT_CROWNS, ("base", "u1"), ("density", "u1")])
 
 
 def join_barriers(fuel, layer, grid):
@@ -130,27 +135,47 @@ def read_landscape_twice(options):
     return landscape
 
 
-def read_ignitions(options, grid):
-    import import_ignitions
+def plots_of(points, named_crs, grid, key):
+    # GeoJSON is in longitude and latitude, unless it names another system or its numbers rule that out.
+    in_degrees = all(abs(point[0]) <= 180 and abs(point[1]) <= 90 for point in points)
+    return grid.plots(points, parse_crs(named_crs, key) if named_crs else lon_lat_crs() if in_degrees else grid.crs)
 
+
+def extent_of(grid):
+    (west, north), (east, south) = grid.lon_lat([(0, 0), (grid.columns, grid.rows)])
+    return f"longitude {west:.4f} to {east:.4f} and latitude {south:.4f} to {north:.4f}"
+
+
+def read_ignitions(options, grid):
     def place(points, named_crs):
-        # GeoJSON is in longitude and latitude, unless it names another system or its numbers rule that out.
-        in_degrees = all(abs(point[0]) <= 180 and abs(point[1]) <= 90 for point in points)
-        crs = parse_crs(named_crs, "ignitions") if named_crs else lon_lat_crs() if in_degrees else grid.crs
-        plots = grid.plots(points, crs)
-        xs, ys = zip(*plots)
+        xs, ys = zip(*(plots := plots_of(points, named_crs, grid, "ignitions")))
         if not (max(xs) >= 0 and min(xs) < grid.columns and max(ys) >= 0 and min(ys) < grid.rows):
-            (west, north), (east, south) = grid.lon_lat([(0, 0), (grid.columns, grid.rows)])
-            extent = f"longitude {west:.4f} to {east:.4f} and latitude {south:.4f} to {north:.4f}"
             mend = "write the longitude first, or remove the feature"
-            raise import_ignitions.Refusal(f"{points[0]} is outside the landscape, which spans about {extent}; {mend}")
+            raise Refusal(f"{points[0]} is outside the landscape, which spans about {extent_of(grid)}; {mend}")
         return plots
 
     time_s = float(options["ignitions_time_s"]) if "ignitions_time_s" in options else None
     try:
         return import_ignitions.read(options["ignitions"], time_s, place, note)
-    except import_ignitions.Refusal as refusal:
+    except Refusal as refusal:
         refuse("ignitions", str(refusal))
+
+
+def read_barriers(path, grid):
+    try:
+        barriers = import_barriers.read(
+            path, lambda *placed: plots_of(*placed, grid, "barriers"), grid.columns, grid.rows
+        )
+    except Refusal as refusal:
+        refuse("barriers", str(refusal))
+    if not barriers:
+        refuse("barriers", f"{path} has no line or outline on the landscape, which spans about {extent_of(grid)}")
+    return barriers
+
+
+def read_vectors(options, grid):
+    facts = read_ignitions(options, grid) if "ignitions" in options else {"ignitions": []}
+    return facts | ({"barriers": read_barriers(options["barriers"], grid)} if "barriers" in options else {})
 
 
 def warn_of_barren_ignitions(ignitions, fuel):
@@ -185,17 +210,24 @@ def overview_of(ground, elevation):
 
 
 def steepest_of(ground):
-    """[fuel, slope in degrees] for each fuel that burns. The model limits the length of a tick by them."""
+    """[fuel, slope in degrees] for each fuel that burns, and for the steepest plot that has crowns, with their density.
+
+    The model limits the length of a tick by them.
+    """
     codes = np.flatnonzero(np.bincount(ground["fuel"].ravel()))
-    return [[int(code), int(ground["slope"][ground["fuel"] == code].max())] for code in codes[burnable(codes)]]
+    steepest = [[int(code), int(ground["slope"][ground["fuel"] == code].max())] for code in codes[burnable(codes)]]
+    if len(crowned := ground[ground["density"] > 0]):
+        steepest.append([int(crowned[crowned["slope"].argmax()][key]) for key in ("fuel", "slope", "density")])
+    return steepest
 
 
 def pages_of(ground):
+    layout = GROUND if ground["density"].any() else np.dtype(WITHOUT_CROWNS)
     for row in range(0, ground.shape[0], PAGE_SIDE):
         for column in range(0, ground.shape[1], PAGE_SIDE):
             part = ground[row : row + PAGE_SIDE, column : column + PAGE_SIDE]
-            page = np.zeros((PAGE_SIDE, PAGE_SIDE), GROUND)
-            page[: part.shape[0], : part.shape[1]] = part
+            page = np.zeros((PAGE_SIDE, PAGE_SIDE), layout)
+            page[: part.shape[0], : part.shape[1]] = part[list(layout.names)]
             yield page.tobytes()
 
 
@@ -213,21 +245,24 @@ def contents(options):
     if "made_up_plots" in options:
         plots = int(options["made_up_plots"])
         grid = Grid(parse_crs("EPSG:3857", "landscape"), 0, 0, 30, plots, plots)
-        yield from (json.dumps(read_ignitions(options, grid)).encode(), b"")
+        yield from (json.dumps(read_vectors(options, grid)).encode(), b"")
         return
     grid, ground, elevation, margin = read_landscape_twice(options)
-    lit = read_ignitions(options, grid) if "ignitions" in options else {"ignitions": []}
+    lit = read_vectors(options, grid)
     warn_of_barren_ignitions(lit["ignitions"], ground["fuel"])
     overview_facts, overview = overview_of(ground, elevation)
     facts = facts_of(grid) | overview_facts | lit | {"steepest": steepest_of(ground)}
     # The facts are part of a run's identity, which a landscape that is all mapped keeps from earlier releases.
     facts |= {} if ground["fuel"].all() else {"margin": margin}
-    yield from (json.dumps(facts).encode(), overview)
+    weather_facts, weather_pages = read_weather(options, grid, burnable(ground["fuel"]))
+    yield from (json.dumps(facts | weather_facts).encode(), overview)
     yield from pages_of(ground)
+    yield from weather_pages
 
 
 if __name__ == "__main__":
     gdal.UseExceptions()
+    ogr.UseExceptions()
     osr.UseExceptions()
     gdal.PushErrorHandler("CPLQuietErrorHandler")
     with os.fdopen(3, "wb") as output:

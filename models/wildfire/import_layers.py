@@ -13,7 +13,7 @@ from typing import Any, NoReturn
 
 import import_bands
 import numpy as np
-from import_messages import Options, choice, note, refusal_of, refuse
+from import_messages import Options, choice, note, refusal_of, refuse, setting_of
 from import_sources import open_raster
 from numpy.typing import NDArray
 from osgeo import gdal, osr
@@ -21,6 +21,7 @@ from osgeo import gdal, osr
 Array = NDArray[Any]
 
 CONTROL_POINTS = 17
+PAGE_SIDE = 64
 EARTH_RADIUS_M = 6_371_000
 METRES = {"m": 1, "dm": 0.1, "cm": 0.01, "ft": 0.3048, "ft/10": 0.03048}
 # A US survey foot is two millionths longer than a foot.
@@ -101,7 +102,7 @@ class Layer:
     """One band of a raster."""
 
     def __init__(self, key: str, path: str, dataset: gdal.Dataset, band: int, has_alpha: bool) -> None:
-        self.key, self.path, self.band = f"landscape.{key}", path, band
+        self.key, self.path, self.band = setting_of(key), path, band
         if band > dataset.RasterCount:
             self.refuse(f"has no band {band}, only {dataset.RasterCount}")
         if dataset.GetGeoTransform(can_return_null=True) is None:
@@ -250,6 +251,11 @@ def open_layers(options: Options) -> dict[str, Layer]:
         refuse(
             "landscape.canopy_cover", "is missing; name it, or leave the height out, by unused_bands if it is a band"
         )
+    for key in ["canopy_cover", *import_bands.CROWNS] if layers.keys() & import_bands.CROWNS else []:
+        if key not in layers:
+            refuse(
+                f"landscape.{key}", "is missing; a crown fire needs the canopy's cover, base height and bulk density"
+            )
     for one, other in itertools.combinations(layers.values(), 2):
         if (one.path, one.band) == (other.path, other.band) and np.nanmax(one.read_own_pixels(), initial=0) > 0:
             other.refuse(f"gives {one.key} too, from the same band; give each layer its own")
@@ -312,7 +318,13 @@ def check_cover(layer: Layer, values: Array, needed: Array) -> None:
     """`needed` is true of the plots in which the layer should have a value."""
     missing = np.isnan(values[needed]).mean() if needed.any() else 0
     # Some maps of the canopy have no data wherever there are no trees.
-    if missing > {"landscape.canopy_cover": 1, "landscape.canopy_height": 0.5}.get(layer.key, 0.05) or missing == 1:
+    if (
+        missing
+        > {
+            "landscape.canopy_cover": 1,
+        }.get(layer.key, 0.5 if "canopy" in layer.key else 0.05)
+        or missing == 1
+    ):
         layer.refuse(f"has no values under {missing:.0%} of the fuel; check its extent and its coordinate system")
     if missing > 0.001:
         note(f"{layer.path} has no values under {missing:.1%} of the fuel, which is taken as level or open there")

@@ -27,8 +27,13 @@ def choice(options: Options, key: str, allowed: Collection[str], otherwise: str)
     return options.get(key, otherwise)
 
 
+def setting_of(key: str) -> str:
+    """A layer is the landscape's, unless its key says otherwise."""
+    return key if "." in key else f"landscape.{key}"
+
+
 def refusal_of(key: str, path: str) -> Callable[[str], NoReturn]:
     def refuse_file(mend: str) -> NoReturn:
-        refuse(f"landscape.{key}", f"{path} {mend}")
+        refuse(setting_of(key), f"{path} {mend}")
 
     return refuse_file

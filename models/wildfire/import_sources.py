@@ -11,7 +11,8 @@ from typing import Any
 from xml.etree import ElementTree
 
 import import_bands
-from import_messages import Options, refuse
+from import_messages import Options, refuse, setting_of
+from import_vectors import files_of_vectors
 from osgeo import gdal
 
 # Of these formats it is known which files they read. An import of any other is not cached.
@@ -71,13 +72,13 @@ def open_raster(key: str, path: str) -> gdal.Dataset:
     try:
         dataset = gdal.Open(path)
     except RuntimeError as error:
-        refuse(f"landscape.{key}", f"cannot read {path} as a raster; paths are relative to the scenario ({error})")
+        refuse(setting_of(key), f"cannot read {path} as a raster; paths are relative to the scenario ({error})")
     if dataset.RasterCount == 0:
         names = " or ".join(name for name, _ in dataset.GetSubDatasets()[:3])
-        refuse(f"landscape.{key}", f"{path} has no band of its own; name one of the rasters in it: {names}")
+        refuse(setting_of(key), f"{path} has no band of its own; name one of the rasters in it: {names}")
     for name in overviews_read_by(dataset):
         refuse(
-            f"landscape.{key}",
+            setting_of(key),
             f"{path} would be read from the overviews of {name}, which may be averaged or out of date; name that raster "
             "itself, or make each .vrt with -oo OVERVIEW_LEVEL=NONE, or with gdalwarp's -ovr NONE",
         )
@@ -174,9 +175,10 @@ def files_of_rasters(names: Iterable[str]) -> tuple[set[str], set[str]]:
 
 
 def sources_of(options: Options) -> tuple[list[str], set[str]]:
-    files, unreported = files_of_rasters(options[key] for key in ("file", *import_bands.LAYERS) if key in options)
-    if "ignitions" in options:
-        files.add(options["ignitions"])
+    rasters = [key for key in options if key in ("file", *import_bands.LAYERS) or key.startswith("weather.")]
+    files, unreported = files_of_rasters(options[key] for key in rasters)
+    for key in options.keys() & {"ignitions", "barriers"}:
+        files.update(map(file_on_disk, files_of_vectors(options[key])))
     if os.path.isfile(options.get("crs", "")):
         files.add(options["crs"])
     return sorted(files), unreported

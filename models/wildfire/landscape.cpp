@@ -19,23 +19,29 @@ constexpr const char* kImporter =
     "    with contextlib.suppress(ImportError):\n"
     "        exec(text, vars(module := types.ModuleType(name)))\n"
     "        sys.modules[name] = module\n"
+    "add_module('import_messages', r'''"
+#include "wildfire/import_messages.py.inc"
+    "''')\n"
     "add_module('import_bands', r'''"
 #include "wildfire/import_bands.py.inc"
     "''')\n"
     "add_module('import_fuels', r'''"
 #include "wildfire/import_fuels.py.inc"
     "''')\n"
+    "add_module('import_vectors', r'''"
+#include "wildfire/import_vectors.py.inc"
+    "''')\n"
     "add_module('import_ignitions', r'''"
 #include "wildfire/import_ignitions.py.inc"
+    "''')\n"
+    "add_module('import_barriers', r'''"
+#include "wildfire/import_barriers.py.inc"
     "''')\n"
     "add_module('import_margins', r'''"
 #include "wildfire/import_margins.py.inc"
     "''')\n"
     "add_module('import_values', r'''"
 #include "wildfire/import_values.py.inc"
-    "''')\n"
-    "add_module('import_messages', r'''"
-#include "wildfire/import_messages.py.inc"
     "''')\n"
     "add_module('import_sources', r'''"
 #include "wildfire/import_sources.py.inc"
@@ -49,11 +55,30 @@ constexpr const char* kImporter =
     "add_module('import_canopy', r'''"
 #include "wildfire/import_canopy.py.inc"
     "''')\n"
+    "add_module('import_weather', r'''"
+#include "wildfire/import_weather.py.inc"
+    "''')\n"
 #include "wildfire/import_landscape.py.inc"
     ;
 
 constexpr std::size_t kMostGeneratedPages = 128;
 constexpr std::int64_t kMostOverviewPixels = 1024;
+
+/// The wind and the dead fuels' moistures, if any of them is a raster.
+std::vector<std::string> arguments_for_weather(const Settings& weather) {
+  std::vector<std::string> arguments;
+  if (!weather.is_table()) return arguments;
+  bool has_rasters = false;
+  for (const std::string key :
+       {"wind_m_s", "wind_km_h", "wind_mph", "wind_from_deg", "m1_pct", "m10_pct", "m100_pct"}) {
+    const auto value = weather.find(key);
+    if (!value) continue;
+    has_rasters |= value->is_text();
+    arguments.push_back(value->is_text() ? "weather." + key + "=" + value->text()
+                                         : "weather_everywhere." + key + "=" + std::to_string(value->number(0, 400)));
+  }
+  return has_rasters ? arguments : std::vector<std::string>();
+}
 
 Import plan_import(const Settings& wildfire) {
   const Settings landscape = wildfire["landscape"];
@@ -66,17 +91,24 @@ Import plan_import(const Settings& wildfire) {
     if (const auto time_s = wildfire.find("ignitions_time_s"))
       import.arguments.push_back("ignitions_time_s=" + std::to_string(time_s->number(0, kNeverMs / 1000.0)));
   }
+  if (const auto barriers = wildfire.find("barriers")) add_file("barriers", *barriers);
+  for (const std::string& argument : arguments_for_weather(wildfire["weather"])) {
+    if (!landscape.is_text() && landscape.find("generate"))
+      wildfire["weather"].refuse("has rasters, which need a landscape of rasters; write numbers without quotes");
+    import.arguments.push_back(argument);
+  }
   if (landscape.is_text()) add_file("file", landscape);
   if (landscape.is_text() || landscape.find("generate")) return import;
 
   if (const auto file = landscape.find("file")) add_file("file", *file);
-  for (const std::string key : {"fuel", "elevation", "slope", "aspect", "canopy_cover", "canopy_height"}) {
+  for (const std::string key : {"fuel", "elevation", "slope", "aspect", "canopy_cover", "canopy_height",
+                                "canopy_base_height", "canopy_bulk_density"}) {
     const auto layer = landscape.find(key);
     if (layer && layer->is_text()) add_file(key, *layer);
     if (layer && !layer->is_text()) import.arguments.push_back(key + "_band=" + std::to_string(layer->integer(1, 999)));
   }
   for (const std::string key : {"crs", "slope_unit", "elevation_unit", "canopy_cover_unit", "canopy_height_unit",
-                                "fuel_codes", "unknown_fuel"}) {
+                                "canopy_base_height_unit", "canopy_bulk_density_unit", "fuel_codes", "unknown_fuel"}) {
     if (const auto value = landscape.find(key)) import.arguments.push_back(key + "=" + value->text());
   }
   if (const auto unused = landscape.find("unused_bands")) {
@@ -99,8 +131,18 @@ Ground read_uniform_ground(const Settings& table) {
   const auto whole = [&](std::string_view key, int most) {
     return table.find(key) ? read_whole(table[key], 0, most) : 0;
   };
-  return {fuel, std::uint8_t(whole("slope_deg", 80)), std::uint16_t(whole("aspect_deg", 360)),
-          std::uint8_t(whole("canopy_cover_pct", 100)), std::uint8_t(whole("canopy_height_m", 150))};
+  const auto in_parts = [&](std::string_view key, double parts, double most) {
+    return std::uint8_t(std::lround(number_or(table, key, 0, 0, most) * parts));
+  };
+  if (table.find("canopy_base_height_m").has_value() != table.find("canopy_bulk_density_kg_m3").has_value())
+    table.refuse("a crown fire needs both canopy_base_height_m and canopy_bulk_density_kg_m3; give both, or neither");
+  return {fuel,
+          std::uint8_t(whole("slope_deg", 80)),
+          std::uint16_t(whole("aspect_deg", 360)),
+          std::uint8_t(whole("canopy_cover_pct", 100)),
+          std::uint8_t(whole("canopy_height_m", 150)),
+          in_parts("canopy_base_height_m", 10, 25),
+          in_parts("canopy_bulk_density_kg_m3", 100, 2)};
 }
 
 /// A run keeps the import that it began with, and an earlier build's lists no slopes. Its fuels then count as level.
@@ -110,6 +152,7 @@ std::vector<Ground> read_steepest(const Settings& facts, const Overview& overvie
     for (const Settings& steepest : listed->list()) {
       const std::vector<Settings> pair = steepest.list();
       grounds.push_back({std::uint8_t(pair.at(0).integer(1, 255)), std::uint8_t(pair.at(1).integer(0, 80))});
+      if (pair.size() > 2) grounds.back().canopy_density_kg_100m3 = std::uint8_t(pair[2].integer(1, 255));
     }
   } else {
     for (const std::uint8_t fuel : std::set(overview.fuel.begin(), overview.fuel.end())) grounds.push_back({fuel});
@@ -175,12 +218,14 @@ Site read_site(const Setup& setup) {
   Import import = plan_import(setup.settings);
   if (table.is_text() || !table.find("generate")) {
     const Imported imported = setup.import(import);
-    return {Landscape(imported), imported.facts["ignitions"]};
+    const Settings& facts = imported.facts;
+    return {Landscape(imported), facts["ignitions"], facts.find("barriers"), facts.find("weather_bands")};
   }
   const Landscape made_up(table, setup.seed);
   if (import.arguments.empty()) return {made_up};
   import.arguments.push_back("made_up_plots=" + std::to_string(made_up.place().width));
-  return {made_up, setup.import(import).facts["ignitions"]};
+  const Settings facts = setup.import(import).facts;
+  return {made_up, facts["ignitions"], facts.find("barriers")};
 }
 
 Landscape::Landscape(const Settings& table, std::uint32_t seed) {
@@ -215,6 +260,12 @@ Landscape::Landscape(const Imported& imported) {
   std::memcpy(overview.elevation_m.data(), imported.attachment.data(), 2 * pixels);
   overview.fuel.assign(imported.attachment.end() - std::ptrdiff_t(pixels), imported.attachment.end());
   fastest_ = read_steepest(facts, overview);
+  plot_bytes_ = std::ranges::any_of(fastest_, &Ground::has_crowns) ? sizeof(Ground) : kBytesWithoutCrowns;
+  if (const auto bands = facts.find("weather_bands")) {
+    bands_ = int(bands->list().size());
+    zone_bits_ = int(facts["zone_bits"].integer(1, std::countr_zero(unsigned{kPageSide})));
+    bands_in_page_ = count("bands_in_page");
+  }
   const auto margin = facts.find("margin");
   margin_ = std::make_shared<const Boxes>(margin ? read_boxes(*margin) : margins_of(overview));
   source_ = std::make_shared<const Overview>(std::move(overview));
@@ -269,24 +320,44 @@ std::vector<PageNumber> Landscape::pages(std::int64_t west, std::int64_t north, 
   for (std::int64_t y = first(north); y * kPageSide <= std::min(south, place_.height - 1); ++y) {
     for (std::int64_t x = first(west); x * kPageSide <= std::min(east, place_.width - 1); ++x) {
       numbers.push_back(page_number(x, y));
+      for (int band = 1; band <= bands_; band += bands_in_page_)
+        numbers.push_back(weather_page(page_number(x, y), band));
     }
   }
   return numbers;
+}
+
+PageNumber Landscape::weather_page(PageNumber ground, int band) const {
+  const PageNumber first = page_number(0, (place_.height + kPageSide - 1) / kPageSide);
+  return first + ground * ((bands_ + bands_in_page_ - 1) / bands_in_page_) + (band - 1) / bands_in_page_;
+}
+
+LocalWeather Landscape::weather_in(std::uint32_t zone, int band) const {
+  const std::int64_t side = zones_across_page();
+  const std::int64_t x = zone & 0xffff;
+  const std::int64_t y = zone >> 16;
+  const auto bytes = pages_->page(weather_page(page_number(x / side, y / side), band));
+  const std::size_t at = (((band - 1) % bands_in_page_ * side + y % side) * side + x % side) * sizeof(LocalWeather);
+  if (at + sizeof(LocalWeather) > bytes.size()) throw std::logic_error("a page of the weather has the wrong size");
+  LocalWeather weather;
+  std::memcpy(&weather, bytes.data() + at, sizeof weather);
+  return weather;
 }
 
 void Landscape::open(PageNumber number) {
   open_number_ = number;
   if (std::holds_alternative<Rasters>(source_)) {
     const auto bytes = pages_->page(number);
-    if (bytes.size() != sizeof(GroundPage)) throw std::logic_error("a page of the landscape has the wrong size");
-    open_page_ = reinterpret_cast<const Ground*>(bytes.data());
+    if (std::ssize(bytes) != plot_bytes_ * kPageSide * kPageSide)
+      throw std::logic_error("a page of the landscape has the wrong size");
+    open_page_ = bytes.data();
     return;
   }
   if (!generated_pages_.contains(number)) {
     if (generated_pages_.size() == kMostGeneratedPages) generated_pages_.clear();
     generated_pages_[number] = generate(number);
   }
-  open_page_ = generated_pages_[number]->data();
+  open_page_ = std::as_bytes(std::span(*generated_pages_[number])).data();
 }
 
 std::shared_ptr<const GroundPage> Landscape::generate(PageNumber number) const {

@@ -1,6 +1,8 @@
 // The ground that a fire burns on: imported from rasters, generated, or the same everywhere.
 #pragma once
 
+#include <bit>
+#include <cstring>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -46,8 +48,21 @@ class Landscape {
     if (column < 0 || row < 0 || column >= place_.width || row >= place_.height) return {};
     const PageNumber number = page_number(column / kPageSide, row / kPageSide);
     if (open_page_ == nullptr || number != open_number_) open(number);
-    return open_page_[row % kPageSide * kPageSide + column % kPageSide];
+    const std::byte* plot = open_page_ + (row % kPageSide * kPageSide + column % kPageSide) * plot_bytes_;
+    std::uint32_t first = 0;
+    std::uint32_t last = 0;
+    std::memcpy(&first, plot, sizeof first);
+    std::memcpy(&last, plot + plot_bytes_ - sizeof last, sizeof last);
+    return std::bit_cast<Ground>(first | std::uint64_t{last >> 8 * (sizeof(Ground) - plot_bytes_)} << 32);
   }
+
+  /// The number of the square of plots that shares this one's weather. It is 0 everywhere if there are no rasters of
+  /// that.
+  std::uint32_t zone_of(std::int64_t column, std::int64_t row) const {
+    return std::uint32_t(row >> zone_bits_ << 16 | column >> zone_bits_);
+  }
+  /// Bands count from 1.
+  LocalWeather weather_in(std::uint32_t zone, int band) const;
 
  private:
   using Rasters = std::shared_ptr<const Overview>;
@@ -62,12 +77,20 @@ class Landscape {
   Ground generated(std::int64_t column, std::int64_t row) const;
   std::int64_t pages_across() const { return (place_.width + kPageSide - 1) / kPageSide; }
   PageNumber page_number(std::int64_t x, std::int64_t y) const { return PageNumber(y * pages_across() + x); }
+  std::int64_t zones_across_page() const { return kPageSide >> zone_bits_; }
+  PageNumber weather_page(PageNumber ground, int band) const;
   void open(PageNumber number);
   std::shared_ptr<const GroundPage> generate(PageNumber number) const;
 
   std::variant<Rasters, Valleys, Uniform> source_;
   Georeference place_;
   double true_north_deg_ = 0;
+  std::int64_t plot_bytes_ = sizeof(Ground);
+  /// A zone is 2 to this power plots wide. Each page of ground has pages of weather, which follow all of the ground's.
+  /// Each of those holds some bands, one after another.
+  int zone_bits_ = 62;
+  int bands_ = 0;
+  int bands_in_page_ = 1;
   std::vector<Ground> fastest_;
   std::shared_ptr<const Boxes> margin_ = std::make_shared<const Boxes>();  ///< its plots that touch fuel
   std::shared_ptr<SharedPages> shared_ = std::make_shared<SharedPages>();
@@ -75,15 +98,18 @@ class Landscape {
   const Pages* pages_ = nullptr;
   GeneratedPages generated_pages_;  ///< those that this copy uses, which it reads without the lock
   PageNumber open_number_ = 0;
-  const Ground* open_page_ = nullptr;
+  const std::byte* open_page_ = nullptr;
 };
 
 struct Site {
   Landscape landscape;
-  std::optional<Settings> ignitions;  ///< those of the scenario's GeoJSON file, with positions in plots
+  /// Those of the scenario's vector files, with positions in plots.
+  std::optional<Settings> ignitions = {};
+  std::optional<Settings> barriers = {};
+  std::optional<Settings> weather_bands = {};
 };
 
-/// Runs the import only if the scenario names rasters or GeoJSON.
+/// Runs the import only if the scenario names rasters or vector files.
 Site read_site(const Setup& setup);
 
 }  // namespace tickgrid::models::fire

@@ -10,13 +10,14 @@ void read_if_present(const Settings& table, std::string_view key, double& value,
   value = number_or(table, key, value, least, most);
 }
 
-void read_embers(const Settings& table, double tick_s, Options::Embers& embers) {
+void read_embers(const Settings& table, Options::Embers& embers) {
   read_if_present(table, "per_hectare", embers.per_hectare, 0, 1000);
   read_if_present(table, "least_flame_m", embers.least_flame_m, 0, 100);
+  read_if_present(table, "distance_m", embers.distance_m, 0.01, 100);
+  read_if_present(table, "crosswind_m", embers.crosswind_m, 0, 1000);
+  read_if_present(table, "decay_m", embers.decay_m, 1, 1e12);
   read_if_present(table, "farthest_m", embers.farthest_m, 0, 10'000);
-  read_if_present(table, "longest_delay_s", embers.longest_delay_s, 1, 7200);
-  if (embers.longest_delay_s < 2 * tick_s)
-    table["longest_delay_s"].refuse("must be at least twice tick_s; raise it, or lower tick_s");
+  read_if_present(table, "delay_s", embers.delay_s, 0, 7200);
 }
 
 void read_smoke(const Settings& table, Options::Smoke& smoke) {
@@ -44,6 +45,7 @@ Options::Options(const Setup& setup, double ground_m) : seed(setup.seed) {
     table["tick_s"].refuse("a run can simulate 49 days at most; lower tick_s or ticks");
   }
   if (const auto height = table.find("wind_height")) {
+    has_wind_height = true;
     wind_is_midflame = height->text() == "midflame";
     wind_to_20ft = height->text() == "10m" ? 1 / 1.15 : 1;
     if (!wind_is_midflame && height->text() != "10m" && height->text() != "20ft") {
@@ -51,7 +53,8 @@ Options::Options(const Setup& setup, double ground_m) : seed(setup.seed) {
     }
   }
   if (const auto limit = table.find("wind_limit")) wind_limit = limit->flag();
-  if (const auto found = table.find("embers")) read_embers(*found, tick_s(), embers);
+  read_if_present(table, "foliar_moisture_pct", foliar_moisture_pct, 30, 300);
+  if (const auto found = table.find("embers")) read_embers(*found, embers);
   if (const auto found = table.find("smoke")) read_smoke(*found, smoke);
 }
 

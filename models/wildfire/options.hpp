@@ -31,6 +31,7 @@ struct Options {
   std::uint32_t seed = 0;
   double cell_m = 0;
   Milliseconds tick_ms = 0;
+  bool has_wind_height = false;
   bool wind_is_midflame = false;
   double wind_to_20ft = 1;
   /// Gains agreement with tools that apply Rothermel's cap on the wind; what it changes in a whole fire was not
@@ -38,13 +39,17 @@ struct Options {
   /// journal entry of its own; journal/fire-spread.md has the model.
   bool wind_limit = false;
 
+  double foliar_moisture_pct = 100;
+
+  /// journal/spotting.md says where each comes from.
   struct Embers {
-    double per_hectare = 0.5;
+    double per_hectare = 50;
     double least_flame_m = 2;
-    double farthest_m = 500;
-    /// A lower one raises the top speed, so that spot fires start sooner. This one allows every tick. Lower it, to as
-    /// little as two ticks, for a fire that embers drive on coarse cells (journal/top-speed.md).
-    double longest_delay_s = 7200;
+    double distance_m = 10;  ///< the mean, at 1 kW/m and 1 m/s
+    double crosswind_m = 100;
+    double decay_m = 700;
+    double farthest_m = 3000;
+    double delay_s = 1200;
   } embers;
 
   struct Smoke {

@@ -23,6 +23,7 @@ struct Spread {
   Vector direction{1, 0};  ///< of the head, with x up the slope
   double length_to_width = 1;
 
+  double head_m_s() const { return head_ft_min * kFoot_m / 60; }
   double eccentricity() const { return std::sqrt(length_to_width * length_to_width - 1) / length_to_width; }
 };
 

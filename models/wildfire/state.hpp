@@ -2,22 +2,55 @@
 // (memo.hpp).
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstdint>
 
 #include "tickgrid/geometry.hpp"
+#include "wildfire/crowns.hpp"
 #include "wildfire/options.hpp"
 
 namespace tickgrid::models::fire {
 
 enum Phase : std::uint8_t { kUnburnt, kBurnt, kSmouldering, kFlaming };
 
+/// How the front passed a cell. Its speed keeps 5 bits of a float's exponent and 9 of its fraction.
+class Motion {
+ public:
+  explicit Motion(std::uint16_t bits) : bits_(bits) {}
+  Motion(double front_m_s, FireType type) {
+    const auto speed = std::bit_cast<std::uint32_t>(float(std::clamp(front_m_s, kSlowest_m_s, kFastest_m_s)));
+    bits_ = std::uint16_t((speed - kSlowestBits + (1U << (kDropped - 1))) >> kDropped << 2 | std::uint32_t(type));
+  }
+
+  std::uint16_t bits() const { return bits_; }
+  FireType type() const { return FireType(bits_ & 3); }
+  float front_m_s() const {
+    return type() == FireType::none ? 0 : std::bit_cast<float>((std::uint32_t{bits_} >> 2 << kDropped) + kSlowestBits);
+  }
+
+ private:
+  static constexpr double kSlowest_m_s = 0x1p-22;
+  static constexpr double kFastest_m_s = 1000;
+  static constexpr auto kSlowestBits = std::bit_cast<std::uint32_t>(float(kSlowest_m_s));
+  static constexpr int kDropped = 14;
+
+  std::uint16_t bits_;
+};
+
 /// Most tiles hold only smoke, and leave all of these blank.
 struct Cells {
-  Plane<std::uint16_t> pm25_ug_m3;  ///< derived, and so zero, except in a tile of storage version 9
+  /// Each is a Motion. A tile of storage version 9 has its PM2.5 here, which is otherwise derived from the memo.
+  Plane<std::uint16_t> motion;
   Plane<std::uint8_t> phase;
   Plane<std::uint16_t> intensity_kw_m;
   Plane<float> arrival_s;
   Plane<float> flame_m;
+
+  void erase(int r, int c) {
+    motion[r][c] = intensity_kw_m[r][c] = phase[r][c] = 0;
+    arrival_s[r][c] = flame_m[r][c] = 0;
+  }
 };
 
 /// A path has only one bit to spare for this, so the others are odd. They take a byte.

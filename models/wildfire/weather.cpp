@@ -9,19 +9,51 @@ constexpr double kUsualStrongestWind_m_s = 30;
 
 }  // namespace
 
-Weather::Weather(const Setup& setup, double true_north_deg)
+Weather::Weather(const Setup& setup, double true_north_deg, const std::optional<Settings>& bands)
     : true_north_deg_(true_north_deg),
       strongest_wind_m_s_(number_or(setup.settings, "strongest_wind_m_s", kUsualStrongestWind_m_s, 0, kHurricane_m_s)),
       calendar_(setup.settings) {
+  if (bands) {
+    adopt(read_bands(setup.settings["weather"], *bands));
+    return;
+  }
   Forecast forecast;
   for (const auto& [start_ms, row] : read_forecast(setup, calendar_, strongest_wind_m_s_)) {
     strongest_wind_m_s_ = std::max(strongest_wind_m_s_, row.wind.speed_m_s);
     forecast.push_back({start_ms, on_map(row.wind), row.moisture_pct});
   }
+  adopt(std::move(forecast));
+}
+
+Weather::Forecast Weather::read_bands(const Settings& table, const Settings& bands) {
+  const std::vector<Settings> listed = bands.list();
+  const double band_s = listed.size() > 1 || table.find("band_s") ? table["band_s"].number(1, 1e7) : 0;
+  Forecast forecast;
+  std::vector<Extremes> extremes;
+  for (const Settings& band : listed) {
+    const double start_ms = std::floor(double(forecast.size()) * band_s * 1000 + 0.5);
+    if (start_ms >= kNeverMs) break;
+    const auto moistures = [&](std::string_view key) { return with_live_moistures(band[key], table); };
+    const auto speed = [&](std::string_view key) { return band[key].number(-kHurricane_m_s, kHurricane_m_s); };
+    forecast.push_back({.start_ms = Milliseconds(start_ms),
+                        .wind_m_s = {speed("east_m_s"), speed("south_m_s")},
+                        .moisture_pct = moistures("mean_pct"),
+                        .band = std::uint16_t(forecast.size() + 1)});
+    extremes.push_back({moistures("driest_pct"), speed("strongest_m_s")});
+    strongest_wind_m_s_ = std::max(strongest_wind_m_s_, extremes.back().wind_m_s);
+  }
+  if (forecast.empty()) bands.refuse("has no band");
+  extremes_ = std::make_shared<const std::vector<Extremes>>(std::move(extremes));
+  return forecast;
+}
+
+void Weather::adopt(Forecast forecast) {
+  forecast.back().moisture_ends_ms = kNeverMs;
   for (std::size_t n = forecast.size() - 1; n > 0; --n) {
     const Period& next = forecast[n];
     Period& period = forecast[n - 1];
-    period.moisture_ends_ms = next.moisture_pct == period.moisture_pct ? next.moisture_ends_ms : next.start_ms;
+    const bool holds = next.moisture_pct == period.moisture_pct && next.band == period.band;
+    period.moisture_ends_ms = holds ? next.moisture_ends_ms : next.start_ms;
   }
   forecast_ = std::make_shared<const Forecast>(std::move(forecast));
 }
@@ -31,10 +63,43 @@ void Weather::turn_wind(const Settings& input, Milliseconds from_ms) {
   live_winds_.replace({.first = from_ms, .last = from_ms}, {from_ms, on_map(wind)});
 }
 
+void Weather::revise(const std::map<Milliseconds, Reading>& news, Milliseconds issued_ms) {
+  const Milliseconds from_ms = std::max(issued_ms, news.begin()->first);
+  Milliseconds until_ms = kNeverMs;
+  revisions_.for_each({.first = Tick{issued_ms} + 1},
+                      [&](Milliseconds later) { until_ms = std::min(until_ms, later); });
+  revisions_.add({.first = issued_ms, .last = issued_ms}, from_ms);
+  if (from_ms >= until_ms) return;
+
+  const auto first_from = [&](Milliseconds ms) {
+    return std::ranges::lower_bound(*forecast_, ms, {}, &Period::start_ms);
+  };
+  Forecast revised(forecast_->begin(), first_from(from_ms));
+  for (auto row = std::prev(news.upper_bound(from_ms)); row != news.lower_bound(until_ms); ++row)
+    revised.push_back({std::max(row->first, from_ms), on_map(row->second.wind), row->second.moisture_pct});
+  revised.insert(revised.end(), first_from(until_ms), forecast_->end());
+  adopt(std::move(revised));
+}
+
+double Weather::strongest_live_wind_m_s(Milliseconds from_ms) const {
+  const LiveWind* blowing = live_winds_.latest_by(from_ms);
+  double most_m_s = 0;
+  live_winds_.for_each({.first = blowing != nullptr ? blowing->start_ms : from_ms}, [&](const LiveWind& live) {
+    most_m_s = std::max(most_m_s, length(live.wind_m_s.value_or(Vector{})));
+  });
+  return most_m_s;
+}
+
 Period Weather::at(Milliseconds time_ms) const {
   const Period& forecast = *std::prev(forecast_after(time_ms));
   const LiveWind* live = live_winds_.latest_by(time_ms);
-  return live != nullptr ? forecast.with_wind(live->wind_m_s, live->start_ms) : forecast;
+  return live != nullptr ? live->over(forecast) : forecast;
+}
+
+Extremes Weather::extremes(const Period& period) const {
+  if (period.band == 0) return {period.moisture_pct, length(period.wind_m_s)};
+  const Extremes& band = extremes_->at(period.band - 1);
+  return {band.moisture_pct, period.wind_is_live ? length(period.wind_m_s) : band.wind_m_s};
 }
 
 Milliseconds Weather::next_line_ms(Milliseconds time_ms) const {

@@ -1,4 +1,4 @@
-// A surface fire and its smoke on a real landscape. docs/wildfire.md says what is modelled and what is not.
+// A fire and its smoke on a real landscape. docs/wildfire.md says what is modelled and what is not.
 #include "bundled.hpp"
 #include "tickgrid/model.hpp"
 #include "wildfire/appearance.hpp"
@@ -27,6 +27,18 @@ void paint_pm25(std::span<const std::byte> memo, Selection cells, Plane<std::uin
   });
 }
 
+void compute_spread(const Cells& cells, Selection selection, Plane<float>& m_min) {
+  for_each_column(selection.rows, [&](int r) {
+    for (int c = 0; c < kTileSide; ++c) m_min[r][c] = 60 * Motion(cells.motion[r][c]).front_m_s();
+  });
+}
+
+void compute_fire_type(const Cells& cells, Selection selection, Plane<std::uint8_t>& types) {
+  for_each_column(selection.rows, [&](int r) {
+    for (int c = 0; c < kTileSide; ++c) types[r][c] = std::uint8_t(Motion(cells.motion[r][c]).type());
+  });
+}
+
 class Wildfire {
  public:
   static constexpr std::string_view name = "wildfire";
@@ -38,7 +50,11 @@ class Wildfire {
       Field{"arrival_s", &Cells::arrival_s, Visibility::own, "s"},
       Field{"flame_m", &Cells::flame_m, Visibility::own, "m"},
       Field{"intensity_kw_m", &Cells::intensity_kw_m, Visibility::own, "kW/m"},
-      Field{"pm25", &Cells::pm25_ug_m3, Visibility::own, "µg/m³", &paint_pm25},
+      Field{"pm25", &Cells::motion, Visibility::own, "µg/m³", &paint_pm25},
+  };
+  static constexpr std::tuple computed_fields{
+      ComputedField<Cells, float>{"spread_m_min", &compute_spread, "m/min"},
+      ComputedField<Cells, std::uint8_t>{"fire_type", &compute_fire_type},
   };
   static constexpr Neighbourhood neighbourhood = Neighbourhood::eight;
   static constexpr TileSize tile_size = TileSize::varying;
@@ -63,10 +79,9 @@ class Wildfire {
            kTileSide;
   }
 
-  /// Also wherever the new fire can get within the tick.
+  /// An observation wakes every tile, since any may have burnt.
   bool ignites(Square square, Tick tick) {
-    if (!habitable(square, tick) || !events_.ignites(widened(square, Halo::kWidth), tick)) return false;
-    return events_.ignites(widened(square, options_.tick_ms / speed_limit_.least_step_ms(weather_, tick)), tick);
+    return habitable(square, tick) && (events_.observes(tick) || is_lit(square, tick));
   }
 
   bool habitable(Square square, Tick /*tick*/) const { return square.x < grid_.width && square.y < grid_.height; }
@@ -76,12 +91,20 @@ class Wildfire {
   std::optional<IgnitionSite> add_input(const Settings& input, Tick tick) {
     const std::string kind = input["kind"].text();
     if (kind == "ignite") return events_.ignite(input, tick);
+    if (kind == "observed") return events_.observe(input, tick);
     if (kind == "firebreak") {
       events_.cut_firebreak(input, tick);
     } else if (kind == "wind") {
-      turn_wind(input, tick);
+      speed_limit_.check_live_wind(input["speed_m_s"], weather_);
+      change_weather(tick, [&](Milliseconds from_ms) { weather_.turn_wind(input, from_ms); });
+    } else if (kind == "lift_wind") {
+      change_weather(tick, [&](Milliseconds from_ms) { weather_.lift_wind(from_ms); });
+    } else if (kind == "forecast") {
+      const auto news = read_news(input, weather_.calendar(), weather_.strongest_wind_m_s(), options_.has_wind_height);
+      speed_limit_.admit_news(news, weather_.strongest_live_wind_m_s(options_.start_of(tick)), input["text"]);
+      change_weather(tick, [&](Milliseconds from_ms) { weather_.revise(news, from_ms); });
     } else {
-      input["kind"].refuse(R"(must be "ignite", "firebreak" or "wind")");
+      input["kind"].refuse(R"(must be "ignite", "firebreak", "wind", "lift_wind", "forecast" or "observed")");
     }
     return std::nullopt;
   }
@@ -93,7 +116,7 @@ class Wildfire {
             .tick_s = options_.tick_s(),
             .layers = layers(double(ticks_) * options_.tick_s()),
             .backdrop = shaded_relief(landscape.overview(), landscape.place().cell_m, options_.cell_m),
-            .inputs = {"ignite", "firebreak", "wind"},
+            .inputs = {"ignite", "firebreak", "wind", "lift_wind", "forecast", "observed"},
             .winds = weather_.describe_winds(),
             .start = start ? std::optional(start->text()) : std::nullopt,
             .edge = landscape.edge(grid_)};
@@ -102,9 +125,12 @@ class Wildfire {
   void step(Tile<Wildfire>& tile, auto vectors) {
     Memo memo = Memo::read(tile.memo());
     smoke_.begin(tile.origin(), options_.start_of(tile.tick()), weather_, memo.air_ug);
-    const bool hears_of_fire = take_in_smoke(tile) || ignites(tile.square(), tile.tick());
-    const bool is_of_version_9 = tile.memo().empty() && !tile.was_blank_from(&Cells::pm25_ug_m3);
+    const bool hears_of_fire = take_in_smoke(tile) || is_lit(tile.square(), tile.tick());
+    const bool is_of_version_9 = tile.memo().empty() && !tile.was_blank_from(&Cells::motion);
+    const bool is_observed = events_.observes(tile.tick());
+    if (is_observed) put_out_beyond_perimeter(tile, memo);
     if (is_of_version_9) take_over(tile, memo);
+    if (is_observed || is_of_version_9) report_anew(tile, memo);
 
     const std::uint32_t burnt_before = memo.burnt_cells;
     burning_.begin(memo.alight);
@@ -120,8 +146,9 @@ class Wildfire {
     tile.add(kBurningCells, memo.alight.size());
     tile.add(kEmbers, embers);
     memo.keep_with(tile);
-    if (!is_of_version_9 && !has_aged && memo.burnt_cells == burnt_before) tile.leave_planes_unchanged();
-    if (memo.burnt_cells == 0) tile.leave_blank_from(&Cells::pm25_ug_m3);
+    if (!is_of_version_9 && !is_observed && !has_aged && memo.burnt_cells == burnt_before)
+      tile.leave_planes_unchanged();
+    if (memo.burnt_cells == 0) tile.leave_blank_from(&Cells::motion);
     const bool has_smoke = !memo.haze.ug_m3.empty() || smoke_.account() != SmokeAccount{};
     if (!has_smoke && memo.alight.empty() && memo.waiting.empty() && embers == 0) tile.sleep();
   }
@@ -133,12 +160,14 @@ class Wildfire {
       : ticks_(setup.ticks),
         options_(setup, site.landscape.place().cell_m),
         grid_(divided_into_cells(site.landscape.place(), options_.cell_m)),
-        weather_(setup, site.landscape.true_north_deg()),
+        weather_(setup, site.landscape.true_north_deg(), site.weather_bands),
         events_(grid_, options_.tick_ms, weather_.calendar()),
         behaviour_(site.landscape, options_),
         speed_limit_(setup, options_, site.landscape, weather_),
         smoke_(options_, grid_, setup.settings["tick_s"]),
         burning_(options_) {
+    for (const Settings& barrier : site.barriers ? site.barriers->list() : std::vector<Settings>())
+      events_.add_barrier(barrier, site.landscape.place().cell_m / options_.cell_m);
     const auto ignitions = setup.settings.find("ignitions");
     if (!ignitions) return;
     if (ignitions->is_text()) {
@@ -163,12 +192,17 @@ class Wildfire {
     throw UserError(std::string(error.what()) + " (that ignition is in " + path.text() + ")");
   }
 
-  void turn_wind(const Settings& input, Tick tick) {
-    speed_limit_.check_live_wind(input["speed_m_s"], weather_);
+  void change_weather(Tick tick, auto&& change) {
     smoke_.expect_wind(options_.start_of(tick), weather_);
-    weather_.turn_wind(input, options_.start_of(tick));
+    change(options_.start_of(tick));
     behaviour_.forget();
     speed_limit_.forget();
+  }
+
+  /// Also wherever the new fire can get within the tick.
+  bool is_lit(Square square, Tick tick) {
+    if (!habitable(square, tick) || !events_.ignites(widened(square, Halo::kWidth), tick)) return false;
+    return events_.ignites(widened(square, options_.tick_ms / speed_limit_.least_step_ms(weather_, tick)), tick);
   }
 
   void warn_if_idle(const Ignition& ignition, const Setup& setup) const {
@@ -239,20 +273,44 @@ class Wildfire {
   /// A tile of storage version 9 has no memo, and its neighbours remember nothing of it. Its planes say all.
   [[gnu::noinline]] void take_over(Tile<Wildfire>& tile, Memo& memo) {
     Cells& cells = tile.cells();
-    cells.pm25_ug_m3 = {};
+    cells.motion = {};
     if (tile.was_blank_from(&Cells::phase)) return;
     begin_fire(tile, memo);
     Mask alight{};
     for (int r = 0; r < kTileSide; ++r) {
       for (int c = 0; c < kTileSide; ++c) {
-        if (cells.phase[r][c] != kUnburnt) halo_.burn({tile.origin().x + c, tile.origin().y + r});
         alight[r] |= std::uint64_t{cells.phase[r][c] >= kSmouldering} << c;
       }
     }
     burning_.begin({});
-    set_alight(tile, alight);
-    taken_over_.assign(burning_.cells().begin(), burning_.cells().end());
-    memo.alight = taken_over_;
+    set_alight(tile, alight, [&](Vector at, int r, int c) {
+      const double arrival_ms = std::min<double>(cells.arrival_s[r][c] * 1000.0, options_.start_of(tile.tick()));
+      return behaviour_.front_m_s(at, cells.intensity_kw_m[r][c], Milliseconds(arrival_ms));
+    });
+    still_alight_.assign(burning_.cells().begin(), burning_.cells().end());
+    memo.alight = still_alight_;
+  }
+
+  /// Its rim is put out too, and then lit like any other. No path is left, so no fire comes but from there.
+  [[gnu::noinline]] void put_out_beyond_perimeter(Tile<Wildfire>& tile, Memo& memo) {
+    memo.waiting = {};
+    if (tile.was_blank_from(&Cells::phase)) return;
+    Cells& cells = tile.cells();
+    const Mask kept = events_.enclosed(tile.origin(), tile.tick());
+    for (int r = 0; r < kTileSide; ++r) for_each_column(~kept[r], [&](int c) { cells.erase(r, c); });
+    still_alight_.assign(memo.alight.begin(), memo.alight.end());
+    std::erase_if(still_alight_, [&](const Alight& cell) { return cells.phase[cell.row][cell.column] == kUnburnt; });
+    memo.alight = still_alight_;
+  }
+
+  /// Forgets what has burnt around the tile, and tells the tiles there of all that has burnt in it.
+  [[gnu::noinline]] void report_anew(Tile<Wildfire>& tile, Memo& memo) {
+    halo_.begin(tile.origin(), {});
+    for (int r = 0; r < kTileSide && !tile.was_blank_from(&Cells::phase); ++r) {
+      for (int c = 0; c < kTileSide; ++c) {
+        if (tile.cells().phase[r][c] != kUnburnt) halo_.burn({tile.origin().x + c, tile.origin().y + r});
+      }
+    }
     note_burnt(tile, {}, memo);
   }
 
@@ -286,12 +344,15 @@ class Wildfire {
   std::uint64_t spread(Tile<Wildfire>& tile, Memo& memo) {
     const Point origin = tile.origin();
     begin_fire(tile, memo);
-    for_each_arrival<Report>(tile, Kind::report, [&](Point cell, Report heard) { halo_.receive(cell, heard); });
     const Mask burnt_before = Halo::burnt_cells(halo_.rows());
     arrived_.clear();
-    for_each_arrival<Path>(tile, Kind::path, [&](Point cell, Path path) {
-      arrived_.push_back({path, std::int16_t(cell.x - origin.x), std::int16_t(cell.y - origin.y)});
-    });
+    // What was sent before an observation is of a fire that has been put out.
+    if (!events_.observes(tile.tick())) {
+      for_each_arrival<Report>(tile, Kind::report, [&](Point cell, Report heard) { halo_.receive(cell, heard); });
+      for_each_arrival<Path>(tile, Kind::path, [&](Point cell, Path path) {
+        arrived_.push_back({path, std::int16_t(cell.x - origin.x), std::int16_t(cell.y - origin.y)});
+      });
+    }
 
     Front front(options_, behaviour_, speed_limit_, events_, weather_, tile.tick(), origin, tile.cells(), halo_,
                 paths_);
@@ -308,7 +369,8 @@ class Wildfire {
     if (weather_will_change(tile.tick())) tile.expect_cost(front.cost_of_new_weather());
     memo.waiting = paths_.waiting;
     note_burnt(tile, burnt_before, memo);
-    set_alight(tile, front.caught().cells);
+    set_alight(tile, front.caught().cells,
+               [&](Vector /*at*/, int r, int c) { return Motion(tile.cells().motion[r][c]).front_m_s(); });
     return front.caught().embers;
   }
 
@@ -352,16 +414,13 @@ class Wildfire {
     }
   }
 
-  void set_alight(Tile<Wildfire>& tile, const Mask& alight) {
+  void set_alight(Tile<Wildfire>& tile, const Mask& alight, auto&& front_m_s) {
     const Cells& cells = tile.cells();
     for (int r = 0; r < kTileSide; ++r) {
       for_each_column(alight[r], [&](int c) {
-        const Ground ground = behaviour_.ground(centre_of({tile.origin().x + c, tile.origin().y + r}));
-        const auto arrival_ms =
-            Milliseconds(std::min<double>(cells.arrival_s[r][c] * 1000.0, options_.start_of(tile.tick() + 1)));
-        const double front_m_s = behaviour_.front_m_s(ground.fuel, cells.intensity_kw_m[r][c], arrival_ms);
-        burning_.add({cells.arrival_s[r][c], burning_.crossing_s(front_m_s), std::uint8_t(r), std::uint8_t(c),
-                      ground.fuel, cells.phase[r][c]});
+        const Vector at = centre_of({tile.origin().x + c, tile.origin().y + r});
+        burning_.add({cells.arrival_s[r][c], burning_.crossing_s(front_m_s(at, r, c)), std::uint8_t(r), std::uint8_t(c),
+                      behaviour_.ground(at).fuel, cells.phase[r][c]});
       });
     }
   }
@@ -401,7 +460,7 @@ class Wildfire {
   Halo halo_;
   Front::Lists paths_;
   std::vector<Waiting> arrived_;
-  std::vector<Alight> taken_over_;
+  std::vector<Alight> still_alight_;
 };
 
 }  // namespace

@@ -35,7 +35,7 @@ def test_every_form_of_one_landscape_gives_the_same_fire(land):
     assert usual["totals"]["burnt_cells"] > 5000
     landfire = ["US_ELEV2020", "US_SLPD2020", "US_ASP2020", "US_220F40_22", "US_220CC_22", "US_220CH_22"]
     lcp = land.folder / "land.lcp"
-    land.stack("eight.tif", [*land.values, "canopy_height", "canopy_cover"])
+    land.write("eight.tif", np.array([*land.values.values(), *np.zeros((2, 130, 150))], "i2"))
     gdal.Translate(str(lcp), str(land.folder / "eight.tif"), format="LCP", creationOptions=["LINEAR_UNIT=METER"])
     percent = np.tan(np.radians(land.values["slope"])) * 100
     doubled = np.kron(land.values["aspect"], np.ones((2, 2)))
@@ -70,7 +70,9 @@ def test_other_coordinate_systems_give_nearly_the_same_fire(land, crs):
     cell_m = 6 if crs == "ESRI:54008" else 10
 
     def burnt(layers):
-        raster = exported(land.folder, "--scenario", land.scenario(layers, cell_m=cell_m))["arrival_s"]
+        # Another grid would draw other embers.
+        scenario = land.scenario(layers, cell_m=cell_m, embers={"per_hectare": 0})
+        raster = exported(land.folder, "--scenario", scenario)["arrival_s"]
         rows, columns = np.nonzero(raster.ReadAsArray())
         middle = gdal.ApplyGeoTransform(raster.GetGeoTransform(), columns.mean(), rows.mean())
         return len(rows), osr.CoordinateTransformation(raster.GetSpatialRef(), land.crs()).TransformPoint(*middle)

@@ -100,6 +100,24 @@ def test_a_header_that_the_values_contradict_is_refused(land):
         assert land.is_right(land.lcp(header, **values) | {setting: unit}), header
 
 
+def test_crowns_are_read_in_each_unit_or_refused(land):
+    trees = land.values["canopy_cover"] > 0
+    usual = land.but(canopy_base_height=trees * 12, canopy_bulk_density=trees * 16)
+    ground = land.ground(usual)
+    assert (ground["base"].max(), ground["density"].max()) == (12, 16)
+    metric = land.but(canopy_base_height=trees * 1.2, canopy_bulk_density=trees * 0.16)
+    assert (land.ground(metric | {"canopy_base_height_unit": "m"}) == ground).all()
+    stack = land.named((), trees * 12, trees * 16)
+    assert (land.ground(stack) == ground).all()
+    gdal.Translate("land.lcp", stack["file"], format="LCP", creationOptions=["LINEAR_UNIT=METER"])
+    assert (land.ground({"file": "land.lcp"}) == ground).all()
+    assert land.is_right(stack | {"unused_bands": "7 8"})
+    assert "canopy_bulk_density: is missing" in land.refusal(land.but(canopy_base_height=trees * 12))
+    too_high = land.but(canopy_base_height=trees * 40, canopy_bulk_density=trees * 16)
+    assert "above the tops" in land.refusal(too_high | {"canopy_base_height_unit": "m"})
+    assert "set canopy_bulk_density_unit" in land.refusal(too_high | {"canopy_bulk_density_unit": "kg/m3"})
+
+
 def test_classes_of_cover_are_not_taken_for_percent(land):
     classes = land.values["canopy_cover"] / 20
     for form in (land.lcp(canopy_cover=classes), land.but(canopy_cover=classes)):

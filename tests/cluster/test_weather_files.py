@@ -107,7 +107,7 @@ FAULTS = {
     "line 2: time has a zone that no place has": table("time", ["2024-08-01 8:00-8:30", "2024-08-01 8:30-9:00"]),
     "as a spreadsheet dates a bare time": hourly("2024-08-01,1899-12-30 {}:00", "date,time"),
     "not UTF-8": PLAIN.encode("utf-16"),
-    "headings of the fuel moistures": "RAWS_UNITS: English\nYear Mth Day Time Temp RH\n2024 8 1 1400 91 14\n",
+    "headings of the fuel moistures": "Year,Month,Day\n2024,8,1\n",
     "mherb_pct is 1%, drier than any living fuel": PLAIN.replace(",40,", ",1.0,"),
     "mwoody_pct: is 1.2%, drier than any living fuel": CALM | dict(mwoody_pct=1.2),
     "wetter than any dead fuel": PLAIN.replace(",5,", ",300,"),

@@ -32,7 +32,7 @@ def logged_inputs(cluster):
 
 
 def assert_same_rasters(ours, theirs):
-    for field in ("fire", "arrival_s", "flame_m", "intensity_kw_m", "pm25"):
+    for field in ("fire", "arrival_s", "flame_m", "intensity_kw_m", "pm25", "spread_m_min", "fire_type"):
         assert ours[field].GetMetadata() == theirs[field].GetMetadata()
         assert np.array_equal(ours[field].ReadAsArray(), theirs[field].ReadAsArray()), field
 
@@ -65,6 +65,24 @@ def test_inputs_moves_and_deaths_change_nothing(up, land):
     assert records[-1]["generation"] > records[0]["generation"]
     ticks = max(record["tick"] for record in records) + 1
     assert_published(records, golden.reference(scenario, "--ticks", ticks, "--inputs", logged_inputs(cluster)))
+
+
+def test_the_days_news_replays_exactly_through_moves_and_a_death(up, land):
+    trees = land.values["canopy_cover"] > 0
+    land.values |= dict(canopy_base_height=trees * 5, canopy_bulk_density=trees * 25)
+    winds = land.write("winds.tif", 6 + np.indices((3, 13, 15)).sum(axis=0) % 5, plot_m=300)
+    weather = CALM | dict(wind_m_s=winds, wind_from_deg=290, band_s=200)
+    scenario = land.scenario(land.layers(), ticks=ENDLESS, weather=weather, tick_s=4, embers=dict(delay_s=60))
+    cluster = up(scenario, 3, tick_ms=10, repartition_every=0.3, checkpoint_every=0.5)
+    run = client.Run(cluster.gateway.url, patience_s=240)
+    cluster.await_tick(run.wind(12, 20) + 60)
+    ring = [land.lon_lat(*plot) for plot in [(38, 63), (44, 63), (44, 68), (38, 68), (38, 63)]]
+    observed = run.send({"kind": "observed", "perimeter": {"type": "Polygon", "coordinates": [ring]}})
+    os.kill(victim(cluster, "worker")["pid"], signal.SIGKILL)
+    run.send({"kind": "forecast", "text": f"hour,{','.join(CALM)}\n0,8,330,3,4,5,30,60\n"})
+    records = cluster.stream(run.send({"kind": "lift_wind"}) + 60)
+    assert records[observed]["totals"]["burnt_cells"] == 18 * 15 < records[observed - 1]["totals"]["burnt_cells"]
+    assert_published(records, golden.reference(scenario, "--ticks", len(records), "--inputs", logged_inputs(cluster)))
 
 
 def test_workers_need_neither_the_rasters_nor_gdal_nor_the_pages(up, land):

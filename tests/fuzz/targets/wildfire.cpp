@@ -23,7 +23,7 @@ weather = "weather.csv"
 wind_height = "10m"
 wind_limit = true
 strongest_wind_m_s = 0
-embers = { per_hectare = 50, least_flame_m = 0, farthest_m = 90 }
+embers = { per_hectare = 50, least_flame_m = 0, farthest_m = 90, delay_s = 40 }
 smoke = { g_per_kg = 13, mixing_height_m = 10, diffusivity_m2_s = 50, half_life_s = 60, threshold_ug_m3 = 1 }
 )";
 constexpr std::string_view kImported = "landscape = { fuel = \"fuel.tif\", slope = 2 }\nignitions = \"lit.geojson\"\n";
@@ -42,14 +42,15 @@ models::fire::GroundPage ground_of(const std::string& pattern) {
   std::size_t at = 0;
   const auto next = [&] { return u8(pattern[at++ % (pattern.size() + 1)]); };
   for (auto& plot : page)
-    plot = {next(), u8(next() % 81), std::uint16_t(next() * 7 % 360), u8(next() % 101), u8(next() % 151)};
+    plot = {next(), u8(next() % 81), std::uint16_t(next() * 7 % 360), u8(next() % 101), u8(next() % 151),
+            next(), next()};
   return page;
 }
 
 grid::ImportFiles import_of(const std::string& ignitions, const std::string& ground) {
   const std::string facts = fmt::format(
       R"({{"crs": "EPSG:32611", "west_m": 0, "north_m": 0, "plot_m": 30, "columns": 30, "rows": 30, "true_north_deg": 2,
-      "steepest": [[4, 80]],
+      "steepest": [[4, 80, 1]],
       "lon_lat": [], "plots_per_pixel": 30, "overview_width": 1, "overview_height": 1, "ignitions": {}}})",
       ignitions);
   const models::fire::GroundPage page = ground_of(ground);

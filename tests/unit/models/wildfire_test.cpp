@@ -44,6 +44,7 @@ struct Plan {
   Tick ticks = 5000;
   int fuel = kChaparral;
   Acceptance acceptance = Acceptance::offered;
+  std::string canopy = {};  ///< more of the landscape's keys, each after a comma
 
   Scenario scenario(const Warner& warn = {}) const {
     const std::string weather = weather_csv.empty() ? fmt::format("{{ wind_m_s = {}, wind_from_deg = {}, {} }}",
@@ -51,9 +52,9 @@ struct Plan {
                                                     : "'weather.csv'";
     const std::string text = fmt::format(
         "model = 'wildfire'\nseed = 1\nticks = {}\n[wildfire]\ncell_m = 10\ntick_s = {}\nwind_height = 'midflame'\n"
-        "landscape = {{ generate = 'uniform', side_m = 20000, fuel = {}, slope_deg = {}, aspect_deg = {} }}\n"
+        "landscape = {{ generate = 'uniform', side_m = 20000, fuel = {}, slope_deg = {}, aspect_deg = {}{} }}\n"
         "weather = {}\nignitions = [{{ {} }}]\n{}",
-        ticks, tick_s, fuel, slope_deg, aspect_deg, weather, ignition, more);
+        ticks, tick_s, fuel, slope_deg, aspect_deg, canopy, weather, ignition, more);
     return read_scenario(
         "fire.toml", text, bundled(), [&](const std::string&) { return weather_csv; }, {}, warn, acceptance);
   }
@@ -261,7 +262,7 @@ std::map<Place, float> arrivals_s(Plan plan, int tick_s) {
   return times;
 }
 
-constexpr const char* kNearEmbers = "smoke.g_per_kg = 0\nembers = { per_hectare = 1, farthest_m = 200 }";
+constexpr const char* kNearEmbers = "smoke.g_per_kg = 0\nembers = { per_hectare = 5, farthest_m = 500, delay_s = 200 }";
 
 TEST(Wildfire, ArrivalTimesDoNotDependOnTheTick) {
   for (const Plan& plan : {Plan{3, 250}, Plan{.wind_m_s = 3, .from_deg = 250, .more = kNearEmbers}})
@@ -294,7 +295,7 @@ std::map<Place, float> arrivals_of_eventful_fire_s(std::uint32_t seed, int tick_
   const auto place = [&] { return Vector{draw(950, 1100), draw(950, 1100)}; };
   const auto wind = [&] { return Wind{std::min(draw(0, 14), 7.4), draw(200, 300)}; };
   Plan plan{.tick_s = double(tick_s),
-            .more = "smoke.g_per_kg = 0\nembers = { per_hectare = 3, farthest_m = 2000 }",
+            .more = "smoke.g_per_kg = 0\nembers = { per_hectare = 3, farthest_m = 2000, delay_s = 120 }",
             .weather_csv = kCsvHeadings};
   for (int at_s = 0; at_s < 480; at_s += int(draw(1, seed % 2 == 0 ? 30 : 200))) {
     const auto [speed_m_s, from_deg] = wind();
@@ -312,13 +313,18 @@ std::map<Place, float> arrivals_of_eventful_fire_s(std::uint32_t seed, int tick_
     if (draw(0, 1) < 0.4)
       fire.input(fmt::format(R"({{"kind":"firebreak","line":[[{},{}],[{},{}]]}})", b.x, b.y, c.x, c.y));
     if (minute > 4 && draw(0, 1) < 0.7) fire.input(wind_input(speed_m_s, from_deg));
+    if (seed >= 4 && minute % 3 == 1) fire.input(R"({"kind":"lift_wind"})");
+    if (seed >= 4 && minute == 3) {
+      fire.input(fmt::format(R"({{"kind":"observed","perimeter":[[[{},{}],[{},{}],[{},{}]]]}})", a.x, a.y, b.x, b.y,
+                             c.x, c.y));
+    }
     fire.run(60 / tick_s);
   }
   return fire.arrivals_s();
 }
 
 TEST(Wildfire, NoMixtureOfWeatherEmbersAndInputsMakesArrivalsDependOnTheTick) {
-  for (std::uint32_t seed = 0; seed < 4; ++seed) {
+  for (std::uint32_t seed = 0; seed < 6; ++seed) {
     const auto expected = arrivals_of_eventful_fire_s(seed, 4);
     EXPECT_GT(expected.size(), 100) << seed;
     EXPECT_TRUE(arrivals_of_eventful_fire_s(seed, 60) == expected) << seed;
@@ -331,9 +337,9 @@ TEST(Wildfire, ALateFireAtTheCornerOfATileDoesNotDependOnTheTick) {
       Fire fire({.wind_m_s = 7,
                  .from_deg = 262,
                  .tick_s = double(tick_s),
-                 .more = fmt::format("smoke.g_per_kg = 0\nembers.per_hectare = {}", per_hectare),
+                 .more = fmt::format("smoke.g_per_kg = 0\nembers = {{ per_hectare = {}, delay_s = 120 }}", per_hectare),
                  .ignition = "x = 1021, y = 1024, time_s = 181"});
-      return fire.run(360 / tick_s).arrivals_s();
+      return fire.run(480 / tick_s).arrivals_s();
     };
     EXPECT_GT(cells(60).size(), 100);
     EXPECT_TRUE(cells(60) == cells(3)) << per_hectare;
@@ -341,7 +347,11 @@ TEST(Wildfire, ALateFireAtTheCornerOfATileDoesNotDependOnTheTick) {
 }
 
 TEST(Wildfire, EveryArrivalLiesInTheTickThatFirstShowsIt) {
-  Fire fire({.wind_m_s = 9, .from_deg = 247, .tick_s = 2, .more = kNearEmbers, .ignition = "x = 1010, y = 1030"});
+  Fire fire({.wind_m_s = 9,
+             .from_deg = 247,
+             .tick_s = 2,
+             .more = "smoke.g_per_kg = 0\nembers.delay_s = 4",
+             .ignition = "x = 1010, y = 1030"});
   std::map<Place, float> shown;
   for (int tick = 0; tick < 120; ++tick) {
     if (tick % 10 == 9) fire.input(wind_input(3 + tick % 7, 200 + tick * 37 % 100));
@@ -354,7 +364,7 @@ TEST(Wildfire, EveryArrivalLiesInTheTickThatFirstShowsIt) {
 }
 
 TEST(Wildfire, AScarThatIsLitAgainThrowsNoEmbersIntoTheNextTile) {
-  Fire fire({.tick_s = 100, .more = "smoke.g_per_kg = 0\nembers.per_hectare = 100"});
+  Fire fire({.tick_s = 100, .more = "smoke.g_per_kg = 0\nembers = { per_hectare = 100, delay_s = 200 }"});
   fire.input(R"({"kind":"firebreak","width_m":0,"line":[[970,990],[1020,990],[1020,1010],[970,1010],[970,990]]})");
   EXPECT_EQ(fire.run(200).tally().sent.count, 0);
   const u64 scar = fire.total("burnt_cells");
@@ -367,7 +377,7 @@ TEST(Wildfire, AScarThatIsLitAgainThrowsNoEmbersIntoTheNextTile) {
 
 TEST(Wildfire, ASleepingScarDoesNotBurnAgainInTheHaloOfTheNextTile) {
   const auto digest = [](bool lit_again) {
-    Fire fire({.tick_s = 100, .more = "smoke.g_per_kg = 0\nembers.per_hectare = 100"});
+    Fire fire({.tick_s = 100, .more = "smoke.g_per_kg = 0\nembers = { per_hectare = 100, delay_s = 200 }"});
     fire.input(R"({"kind":"firebreak","width_m":0,"line":[[995,990],[1020,990],[1020,1010],[995,1010],[995,990]]})");
     EXPECT_EQ(fire.run(180).tally().sent.count, 0);
     fire.input(wind_input(5, 270));
@@ -592,20 +602,194 @@ TEST(Wildfire, AnEnclosedFireBurnsOutSleepsAndCannotBeLitAgain) {
 
 TEST(Wildfire, OnlyEmbersCrossAFirebreak) {
   for (const int per_hectare : {0, 1}) {
-    Fire fire({.wind_m_s = 5, .more = fmt::format("smoke.g_per_kg = 0\nembers.per_hectare = {}", per_hectare)});
+    Fire fire({.wind_m_s = 5,
+               .more = fmt::format("smoke.g_per_kg = 0\nembers = {{ per_hectare = {}, delay_s = 60 }}", per_hectare)});
     fire.run(10).input(R"({"kind":"firebreak","width_m":30,"line":[[1060,0],[1060,1999]]})");
     EXPECT_EQ(fire.run(90).extent({1, 0}) > 60, per_hectare > 0);
   }
 }
 
-TEST(Wildfire, EmbersOutrunTheTopSpeedOnlyIfTheirDelayIsCut) {
-  Plan plan{.wind_m_s = 3, .more = "smoke.g_per_kg = 0\nembers.per_hectare = 300"};
-  const double top_run = 1.5 * plan.head_cells_s() * 100;
-  EXPECT_LE(Fire(plan).run(10).extent({1, 0}), top_run);
-  plan.more += "\nembers.longest_delay_s = 20";
-  EXPECT_GT(Fire(plan).run(10).extent({1, 0}), 1.5 * top_run);
-  plan.tick_s = 11;
-  EXPECT_THAT([&] { plan.scenario(); }, ThrowsMessage<UserError>(HasSubstr("at least twice tick_s")));
+/// Only the first cell burns, as it is fenced in. The spot fires are seen before they have spread.
+TEST(Wildfire, SpotFiresStartWhereAndWhenThePublishedModelSays) {
+  const std::string embers = "per_hectare = 1000, distance_m = 5, crosswind_m = 60, decay_m = 1e12, farthest_m = 9000";
+  Plan plan{.wind_m_s = 5, .tick_s = 1, .more = "smoke.g_per_kg = 0\nembers = { " + embers + " }"};
+  std::vector<Cell> spots;
+  double intensity_kw_m = 0;
+  for (int n = 0; n < 60; ++n) {
+    const int y = 500 + n;
+    plan.ignition = fmt::format("x = 1000, y = {}", y);
+    Fire fire(plan);
+    fire.input(fmt::format(R"({{"kind":"firebreak","width_m":0,"line":[[999.5,{0}],[1001.5,{0}],[1001.5,{1}],)"
+                           R"([999.5,{1}],[999.5,{0}]]}})",
+                           y - 0.5, y + 1.5));
+    ASSERT_EQ(fire.run(1200).total("burnt_cells"), 1);
+    intensity_kw_m = fire.cells().front().intensity_kw_m;
+    while (fire.run(1).total("burnt_cells") == 1) ASSERT_GT(fire.tally().cells, 0);
+    for (Cell cell : fire.cells()) {
+      cell.at.y -= y - kMiddle;
+      if (cell.at != Vector{}) spots.push_back(cell);
+    }
+  }
+  const auto mean = [&](auto&& of) {
+    double sum = 0;
+    for (const Cell& spot : spots) sum += of(spot);
+    return sum / double(spots.size());
+  };
+  // Schroeder's table has 70 to 80% for fuel at 30 C with 4% of moisture.
+  EXPECT_NEAR(double(spots.size()) / 600, 0.75, 0.07);
+  const double mean_m = 5 * std::pow(intensity_kw_m, 0.3) * std::pow(5, 0.55);
+  EXPECT_NEAR(mean([](const Cell& spot) { return 10 * spot.at.x; }), mean_m, 0.15 * mean_m);
+  EXPECT_NEAR(mean([](const Cell& spot) { return std::pow(10 * spot.at.y, 2); }), 60 * 60, 0.2 * 60 * 60);
+  // However far it flew, each starts 20 minutes and its flight later. The top speed holds none back.
+  for (const Cell& spot : spots) ASSERT_EQ(spot.arrival_s, spots.front().arrival_s);
+  EXPECT_NEAR(spots.front().arrival_s, 1245, 30);
+}
+
+TEST(Wildfire, ATickIsRefusedIfASpotFireCouldStartWithinTwo) {
+  Plan plan{.wind_m_s = 1, .tick_s = 11, .more = "embers.delay_s = 20"};
+  EXPECT_THAT([&] { plan.scenario(); }, ThrowsMessage<UserError>(HasSubstr("lower tick_s to 10 or less")));
+  plan.wind_m_s = 0;
+  EXPECT_THAT([&] { Fire(plan).input(wind_input(1, 0)); }, ThrowsMessage<UserError>(HasSubstr("send 0 or less")));
+}
+
+constexpr const char* kForest =
+    ", canopy_cover_pct = 60, canopy_height_m = 20, canopy_base_height_m = 1, canopy_bulk_density_kg_m3 = 0.2";
+constexpr std::uint8_t kTimber = 165;
+
+/// The surface fire is fast enough to burn all of the crowns, so the head has Rothermel's (1991) speed.
+TEST(Wildfire, AnActiveCrownFireIsAnEllipseAtItsOwnSpeed) {
+  constexpr double kWind_m_s = 5;
+  const Spread crown = FuelBed(*find_fuel_model(10), kMoisture).spread({{kWind_m_s * 60 / kFoot_m, 0}});
+  const double run = 3.34 * crown.head_m_s() * 2000 / 10;
+  const double half_length = run / (1 + crown.eccentricity());
+  Plan plan{.wind_m_s = kWind_m_s, .from_deg = 200, .fuel = 13};
+  plan.canopy = ", canopy_height_m = 20, canopy_base_height_m = 1, canopy_bulk_density_kg_m3 = 0.9";
+  Fire fire(plan);
+  EXPECT_NEAR(fire.run(200).extent(heading(20)) / run, 1, 0.03);
+  const double area = std::numbers::pi * half_length * half_length / crown.length_to_width;
+  EXPECT_NEAR(double(fire.total("burnt_cells")) / area, 1, 0.03);
+  plan.tick_s = 1.1 * kLongestRun / (run / 2000);
+  EXPECT_THAT([&] { plan.scenario(); }, ThrowsMessage<UserError>(HasSubstr("and the crowns above it")));
+}
+
+TEST(Wildfire, APassiveCrownFireBurnsHotterButNoFaster) {
+  Plan plan{.wind_m_s = 1, .tick_s = 60, .fuel = kTimber};
+  Fire surface(plan);
+  plan.canopy = kForest;
+  Fire torching(plan);
+  EXPECT_TRUE(torching.run(200).arrivals_s() == surface.run(200).arrivals_s());
+  const auto hottest = [](const Fire& fire) {
+    return std::ranges::max(fire.cells(), {}, &Cell::intensity_kw_m).intensity_kw_m;
+  };
+  EXPECT_GT(hottest(torching), 1.5 * hottest(surface));
+}
+
+TEST(Wildfire, ACrownFireDoesNotDependOnTheTick) {
+  Plan plan{.more = kNearEmbers, .weather_csv = kCsvHeadings, .fuel = kTimber, .canopy = kForest};
+  plan.weather_csv += "0,6,250,4,5,6,30,60\n0.09,1,290,4,5,6,30,60\n0.11,7,200,4,5,6,30,60\n";
+  EXPECT_TRUE(arrivals_s(plan, 100) == arrivals_s(plan, 2));
+}
+
+std::string forecast_input(std::string lines) {
+  lines = kCsvHeadings + lines;
+  for (auto at = lines.find('\n'); at != std::string::npos; at = lines.find('\n')) lines.replace(at, 1, "\\n");
+  return R"({"kind":"forecast","text":")" + lines + "\"}";
+}
+
+/// The fire and the smoke after 20 minutes, of a forecast and of inputs at their ticks.
+auto after_news(const std::string& lines, const std::vector<std::pair<Tick, std::string>>& inputs) {
+  Fire fire({.tick_s = 18,
+             .more = kNearEmbers + std::string_view(kNearEmbers).find('\n'),
+             .weather_csv = kCsvHeadings + lines});
+  for (const auto& [tick, input] : inputs) fire.input(input, tick);
+  fire.run(67);
+  return std::tuple(fire.arrivals_s(), fire.total("smoke_airborne_ug"), fire.total("cells"));
+}
+
+TEST(Wildfire, ANewForecastActsAsIfItHadBeenKnownFromTheStart) {
+  const std::string first = "0,3,270,4,5,6,30,60\n";
+  const std::string old = first + "0.25,1,0,9,9,9,90,90\n";
+  const std::string drier = "0.1,4,200,3,4,5,30,60\n";
+  const std::string later = "0.213,2,300,6,7,8,30,60\n";
+  const auto expected = after_news(first + drier + later, {});
+  EXPECT_FALSE(after_news(old, {}) == expected);
+  EXPECT_TRUE(after_news(old, {{5, forecast_input(drier + later)}}) == expected);
+  // What it says of the past is ignored.
+  EXPECT_TRUE(after_news(old, {{20, forecast_input("0,4,200,3,4,5,30,60\n" + later)}}) == expected);
+  // The later news wins, in whichever order the two were added.
+  EXPECT_TRUE(after_news(old, {{30, forecast_input(later)}, {5, forecast_input(drier + "0.3,0,0,9,9,9,90,90\n")}}) ==
+              expected);
+}
+
+TEST(Wildfire, ALiftedWindGivesWayToTheForecast) {
+  const std::string first = "0,3,270,4,5,6,30,60\n";
+  const auto expected =
+      after_news(first + "0.1,4,180,4,5,6,30,60\n0.15,4,180,6,7,8,30,60\n0.2,2,300,6,7,8,30,60\n", {});
+  EXPECT_TRUE(after_news(first + "0.15,2,300,6,7,8,30,60\n",
+                         {{20, wind_input(4, 180)}, {40, R"({"kind":"lift_wind"})"}}) == expected);
+}
+
+TEST(Wildfire, AForecastThatTheRunCannotFollowIsRefused) {
+  Fire fire({.tick_s = 21.25 / Plan{7}.head_cells_s()});
+  const auto expect_refusal = [&](const std::string& input, const char* words) {
+    EXPECT_THAT([&] { fire.input(input); }, ThrowsMessage<UserError>(HasSubstr(words)));
+  };
+  expect_refusal(forecast_input("0,8,0,4,5,6,30,60"), "further in a tick");
+  expect_refusal(forecast_input("0,31,0,60,60,60,200,200"), "strongest_wind_m_s");
+  expect_refusal(forecast_input("0,west,0,4,5,6,30,60"), "line 2: wind_m_s must be");
+  fire.input(wind_input(7, 0));
+  expect_refusal(forecast_input("0,1,0,2,3,4,30,40"), "lift the live wind");
+  fire.run(1).input(R"({"kind":"lift_wind"})");
+  fire.input(forecast_input("0,1,0,2,3,4,30,40"));
+  expect_refusal(wind_input(7, 0), "or less");
+}
+
+/// It lies across the scar's western end, and holds some land that has not burnt.
+constexpr const char* kObserved = "[[[960, 980], [1040, 980], [1040, 1030], [960, 1030]]]";
+
+TEST(Wildfire, AfterAnObservationTheFireIsThatOfThePerimeterAlone) {
+  for (const int tick_s : {5, 50}) {
+    Plan plan{.wind_m_s = 5, .tick_s = double(tick_s), .more = "embers = { per_hectare = 3, delay_s = 100 }"};
+    Fire fire(plan);
+    EXPECT_GT(fire.run(1500 / tick_s).total("burnt_cells"), 20'000);
+    const auto before = fire.arrivals_s();
+    fire.input(fmt::format(R"({{"kind":"observed","perimeter":{}}})", kObserved));
+    auto airborne = fire.total("smoke_airborne_ug");
+    for (int tick = 0; tick < 500 / tick_s; ++tick) {
+      fire.run(1);
+      airborne += fire.total("smoke_emitted_ug") - fire.total("smoke_settled_ug") - fire.total("smoke_dropped_ug");
+      ASSERT_EQ(fire.total("smoke_airborne_ug"), airborne);
+    }
+    plan.tick_s = 10;
+    plan.ignition = fmt::format("time_s = 1500, perimeter = {}", kObserved);
+    auto expected = Fire(plan).run(200).arrivals_s();
+    for (const auto& [place, arrival_s] : before) {
+      if (place.first > -40 && place.first < 39 && place.second > -20 && place.second < 29)
+        expected.at(place) = arrival_s;
+    }
+    EXPECT_TRUE(fire.arrivals_s() == expected) << tick_s;
+    EXPECT_EQ(fire.total("burnt_cells"), expected.size());
+  }
+}
+
+TEST(Wildfire, AnObservationPutsOutAScarThatSleeps) {
+  Fire fire({.tick_s = 100, .ignition = "x = 300, y = 300"});
+  fire.input(R"({"kind":"firebreak","width_m":0,"line":[[290,290],[330,290],[330,310],[290,310],[290,290]]})");
+  EXPECT_EQ(fire.run(300).tally().sent.count, 0);
+  // A hundredth of a degree is 111.3 cells there.
+  fire.input(R"({"kind":"observed","perimeter":{"type":"Feature","properties":{"name":"x"},"geometry":{)"
+             R"("type":"Polygon","coordinates":[[[0.1,-0.1],[0.11,-0.1],[0.11,-0.11],[0.1,-0.11],[0.1,-0.1]]]}}})");
+  std::vector<Place> places;
+  for (const auto& [place, arrival_s] : fire.run(1).arrivals_s()) places.push_back(place);
+  EXPECT_EQ(places.front(), Place(113, 113));
+  EXPECT_EQ(places.back(), Place(224, 224));
+  const auto expect_refusal = [&](const char* perimeter, const char* words) {
+    EXPECT_THAT([&] { fire.input(fmt::format(R"({{"kind":"observed","perimeter":{}}})", perimeter)); },
+                ThrowsMessage<UserError>(HasSubstr(words)));
+  };
+  expect_refusal(R"({"type":"FeatureCollection","features":[]})", "would put out the whole fire");
+  expect_refusal(R"({"type":"Point","coordinates":[0.1,-0.1]})", "must be a Polygon");
+  expect_refusal(R"({"type":"Polygon","coordinates":[[[9,9],[9,8],[8,9]]]})", "far from the landscape");
 }
 
 TEST(Wildfire, FirebreaksThatOverlapLeaveNoGap) {

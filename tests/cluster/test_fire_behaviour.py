@@ -1,0 +1,151 @@
+"""Crown fire, weather from rasters and stations, and barriers: from a forecaster's files to the exported fire."""
+
+import json
+import math
+
+import numpy as np
+import pytest
+from fires import CALM, Landscape, data_folder, exported, write_scenario
+from osgeo import gdal, ogr
+from test_landscapes import FLAMMAPS_WEATHER, last_record, refusal, worcester
+
+pytestmark = pytest.mark.usefixtures("own_cache")
+
+QUIET = dict(embers=dict(per_hectare=0), smoke=dict(g_per_kg=0))
+LIVE = dict(mherb_pct=30, mwoody_pct=60)
+
+
+def arrivals(scenario):
+    return exported(scenario.parent, "--scenario", scenario)["arrival_s"].ReadAsArray()
+
+
+def test_crown_fire_in_worcester_is_flammaps(tmp_path):
+    """A cell that is lit directly burns as a head fire, so every row is lit."""
+    names = dict(fuel="LC22_F40_230", elevation="LC20_Elev_220", slope="LC20_SlpP_220", aspect="LC20_Asp_220")
+    names |= dict(canopy_cover="LC22_CC_230", canopy_height="LC22_CH_230")
+    names |= dict(canopy_base_height="LC22_CBH_230", canopy_bulk_density="LC22_CBD_230")
+    layers = {key: str(data_folder() / "worcester_vt" / f"{name}.tif") for key, name in names.items()}
+    rows = [{"line": [[0, row + 0.5], [549, row + 0.5]]} for row in range(613)]
+    settings = dict(landscape=layers, weather=FLAMMAPS_WEATHER, foliar_moisture_pct=120, ignitions=rows, tick_s=1)
+    ours = exported(tmp_path, "--scenario", write_scenario(tmp_path, 1, **settings))
+    types = worcester("flammap/fire_type")
+    burns = (types >= 1) & (types <= 3)
+    assert np.bincount(types[burns].astype(int)).tolist() == [0, 220_846, 1518, 7]
+    np.testing.assert_array_equal(ours["fire_type"].ReadAsArray()[burns], types[burns])
+    for field, theirs, unit in [("spread_m_min", "ROS_ch_hr", 0.33528), ("flame_m", "FL_ft", 0.3048)]:
+        np.testing.assert_allclose(ours[field].ReadAsArray()[burns] / unit, worcester(f"flammap/{theirs}")[burns], 0.01)
+
+
+def test_rasters_give_each_place_and_time_its_own_weather(tmp_path):
+    """A river parts two fires. Each burns as it would if its own weather held everywhere."""
+    land = Landscape(tmp_path)
+    land.values["fuel"][56:72] = 98
+    land.values["canopy_cover"][:] = 0
+    keys = ["wind_m_s", "wind_from_deg", "m1_pct"]
+    north, south = [(6, 270, 4), (3, 200, 6.5), (8, 300, 3)], [(2, 90, 8), (7, 120, 4), (0, 0, 5)]
+
+    def fire(weather, tick_s=20):
+        ignitions = [dict(x=70, y=25), dict(x=70, y=100)]
+        settings = dict(landscape=land.layers(), weather=weather, ignitions=ignitions, tick_s=tick_s)
+        return write_scenario(tmp_path, 3000 // tick_s, **settings | QUIET)
+
+    def everywhere(lines):
+        rows = [f"{n / 4},{speed},{bearing},{m1},5,6,30,60\n" for n, (speed, bearing, m1) in enumerate(lines)]
+        (tmp_path / "weather.csv").write_text(f"hour,{','.join(CALM)}\n" + "".join(rows))
+        return arrivals(fire("weather.csv"))
+
+    pixels = np.where(np.arange(9)[:, None, None, None] < 4, north, south) * np.ones((1, 10, 1, 1))
+    rasters = {key: land.write(f"{key}.tif", pixels.transpose(3, 2, 0, 1)[n], plot_m=480) for n, key in enumerate(keys)}
+    weather = CALM | rasters | dict(band_s=900)
+    both = arrivals(fire(weather))
+    assert np.array_equal(both, arrivals(fire(weather, 100)))
+    for rows, lines in [(np.s_[:56], north), (np.s_[72:], south)]:
+        ours, expected = both[rows], everywhere(lines)[rows]
+        assert np.count_nonzero(expected) > 300
+        assert np.isclose(ours, expected, rtol=0.02)[(ours > 0) | (expected > 0)].mean() > 0.95
+
+    land.write("m1_pct.tif", np.full((3, 9, 10), 0.05), plot_m=480)
+    assert "write percentages" in refusal(fire(weather))
+    land.write("m1_pct.tif", np.full((2, 9, 10), 5), plot_m=480)
+    assert "has 2 bands, but another has 3" in refusal(fire(weather))
+    land.write("m1_pct.tif", np.full((4, 10), 5), plot_m=480)
+    assert "has no values over" in refusal(fire(weather))
+
+
+STREAM = """RAWS_UNITS: English
+RAWS_ELEVATION: 900
+Year  Mth  Day   Time    Temp     RH  HrlyPcp  WindSpd WindDir CloudCov
+2024   8   1    0      86     20     0.00   12   270   0
+2024   8   1    100    68     60     0.00    9   200   0
+2024   8   1    200    68     60     0.01    9   200   0
+"""
+# By hand. The equilibria are 4.16 and 10.67%, and the rain lasts for 12 minutes.
+WORKED_OUT = """time,wind_mph,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct
+2024-08-01 00:00,12,270,4.3,10.9,8.5,30,60
+2024-08-01 01:00,9,200,8.5,11.1,8.5,30,60
+2024-08-01 02:00,9,200,14.4,11.8,8.6,30,60
+"""
+STATION = """# STATION: PINE
+Station_ID,Date_Time,air_temp_set_1,relative_humidity_set_1,wind_speed_set_1,wind_direction_set_1,precip (mm)
+,,Celsius,%,Miles/hour,Degrees,
+PINE,2024-08-01T00:00:00Z,30,20,12,270,0
+PINE,2024-08-01T01:00:00Z,20,60,9,200,0
+PINE,2024-08-01T02:00:00Z,20,60,9,200,0.254
+"""
+
+
+def test_dead_fuel_moisture_is_worked_out_from_a_stream_or_a_station(tmp_path):
+    def scenario(text, **beside):
+        (tmp_path / "weather.txt").write_text(text)
+        settings = dict(landscape=dict(generate="uniform", fuel=4, side_m=3000), ignitions=[dict(x=10, y=50)])
+        return write_scenario(tmp_path, 150, weather=dict(file="weather.txt") | beside, tick_s=60, **settings | QUIET)
+
+    expected = last_record(scenario(WORKED_OUT))
+    for text in (STREAM, STREAM.replace("\n", "\r\n"), STREAM.replace("\n", "\r"), STATION):
+        assert last_record(scenario(text, **LIVE)) == expected
+    assert "no column mherb_pct; add it, or give that fuel's moisture" in refusal(scenario(STREAM))
+    assert "line 5: rh_pct must be from 1 to 100" in refusal(scenario(STREAM.replace("60", "0.6"), **LIVE))
+    assert "set wildfire.wind_height" in refusal(scenario(STREAM.replace("English", "Metric"), **LIVE))
+    assert "precip_accum is not understood" in refusal(scenario(STATION.replace(" (mm)", "_accum"), **LIVE))
+    assert "wind_speed_set_1 has no unit" in refusal(scenario(STATION.replace("Miles/hour", "knots"), **LIVE))
+
+
+def test_barriers_and_ignitions_come_from_any_vector_file(tmp_path):
+    land = Landscape(tmp_path)
+
+    def save(name, geometry, **properties):
+        feature = {"type": "Feature", "properties": properties, "geometry": geometry}
+        (tmp_path / f"{name}.json").write_text(json.dumps(feature))
+        for suffix, crs in [("shp", "EPSG:5070"), ("gpkg", land.CRS), ("shp.zip", "EPSG:3857")]:
+            gdal.VectorTranslate(str(tmp_path / f"{name}.{suffix}"), str(tmp_path / f"{name}.json"), dstSRS=crs)
+
+    def scenario(suffix, **more):
+        settings = dict(ignitions=f"lit.{suffix}", barriers=f"road.{suffix}", start="2024-08-01T12:00Z")
+        return land.scenario(land.layers(), **settings | QUIET | more)
+
+    save("lit", {"type": "Point", "coordinates": land.lon_lat(40.2, 30.2)}, time_s=60)
+    road = [land.lon_lat(55.1, row) for row in range(-900, 900, 50)]
+    save("road", {"type": "LineString", "coordinates": road}, width_m=60)
+    expected = arrivals(scenario("json"))
+    assert expected[90, 120] == 60 and np.nonzero(expected)[1].max() == 161
+    for suffix in ("shp", "gpkg", "shp.zip"):
+        assert np.array_equal(arrivals(scenario(suffix)), expected), suffix
+    assert "a point stops no fire" in refusal(scenario("shp", barriers="lit.shp"))
+    whole = (tmp_path / "road.shp").read_bytes()
+    (tmp_path / "road.shp").write_bytes(whole[:-40])
+    assert "road.shp" in refusal(scenario("shp"))
+
+
+def test_each_hour_has_a_perimeter_of_all_that_had_burnt(tmp_path):
+    land = Landscape(tmp_path)
+    scenario = land.scenario(land.layers(), ticks=400, weather=CALM | dict(wind_m_s=3), start="2024-08-01T12:00Z")
+    files = exported(tmp_path, "--scenario", scenario)
+    arrival_s = files["arrival_s"].ReadAsArray()
+    hours = json.loads((files["folder"] / "hourly_perimeters.geojson").read_text())["features"]
+    assert [hour["properties"]["time"] for hour in hours] == ["2024-08-01T13:00:00Z", "2024-08-01T14:00:00Z"]
+    for hour in hours:
+        cells = np.count_nonzero((arrival_s > 0) & (arrival_s <= hour["properties"]["time_s"]))
+        outline = ogr.CreateGeometryFromJson(json.dumps(hour["geometry"]))
+        outline.AssignSpatialReference(land.crs("EPSG:4326"))
+        outline.TransformTo(land.crs())
+        assert math.isclose(outline.Area(), 100 * cells, rel_tol=1e-3) and hour["properties"]["area_ha"] == cells / 100
