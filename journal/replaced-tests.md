@@ -550,6 +550,18 @@ This reader is a model that wrote none of them. It read d73cd28d, e311c5c2 and 0
 | `leader-stays` counts from a run's first tick, and an answer from before that tick has no epoch to check. | The same for a run from tick 0. A branch is excused only until its own first tick, as a new run is, and the cells of such an answer are still compared. |
 | `saved` covers the kept checkpoints, and `test_salvage.py` also runs with two replicas. | Stricter. |
 
+## The wildfire's new embers and crowns
+
+| change | why |
+| --- | --- |
+| `EmbersOutrunTheTopSpeedOnlyIfTheirDelayIsCut` is replaced by `SpotFiresStartWhereAndWhenThePublishedModelSays` and `ATickIsRefusedIfASpotFireCouldStartWithinTwo` | The hold that it checked is gone |
+| The unit tests that need embers set `embers.delay_s`. Those with `kNearEmbers` throw more, and the late fire at a corner runs for 480 s in place of 360 | They end before a spot fire would start by default |
+| `test_other_coordinate_systems_give_nearly_the_same_fire` has no embers | Each grid draws other embers, and they now move the fire by more than its limits, which are unchanged |
+| The `.lcp` of `test_every_form_of_one_landscape_gives_the_same_fire` has zeros in its last two bands | They were copies of other bands, and are now read as crowns |
+| "headings of the fuel moistures" is expected of a table with no weather, and not of a `.wxs` | That is now read |
+| `examples/wildfire.toml`, `valley.toml` and the benchmarks set `embers` | It keeps their fires within 7% of their size. With the defaults, embers cross the README's firebreak |
+| The wildfire's two known digests, and `santa-ana.jsonl` | Its rules changed |
+
 ## Handing etcd's lead to a slow member
 
 `test_etcd_slow_disk.py` first gives the lead to a member whose syncs take 100 ms. Raft abandons a handover after one election timeout, which fell from 300 to 150 ms with the replicas,

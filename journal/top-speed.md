@@ -1,5 +1,7 @@
 # A top speed makes arrivals the same at every tick
 
+Embers [no longer wait for it](spotting.md).
+
 **The problem.** At 897f3e2 a cell that one tick showed unburnt could later be given an arrival several ticks earlier. And 0.6% of the arrivals in chaparral at 5 m
 differed between ticks of 10 and 60 s, [halos](bug-arrivals-depend-on-the-tick.md) notwithstanding. Both had one cause: influence had no top speed. A path from a trail could be due before the
 cell that offered it had caught, and an ember went with the wind.
