@@ -15,6 +15,19 @@ struct ReferenceArguments {
   u32 threads = 1;
 };
 
+struct EnsembleArguments {
+  cluster::StartArguments start;
+  std::optional<Tick> ticks;
+  std::optional<u32> threads;
+  Path out;
+  u32 members = 100;
+  u32 seed = 1;
+  /// How far a member may differ from the forecast, either way.
+  double wind_percent = 20;
+  double wind_degrees = 20;
+  double moisture_percent = 20;
+};
+
 struct CheckArguments {
   Path scenario;
   std::optional<Tick> ticks;
@@ -123,6 +136,7 @@ struct ExportArguments {
 };
 
 int run(const ReferenceArguments& reference, scenario::Models models);
+int run(const EnsembleArguments& arguments, scenario::Models models);
 int run(const CheckArguments& check, scenario::Models models);
 int run(const VerifyArguments& verify, scenario::Models models);
 int run(const cluster::UpArguments& up, scenario::Models models);

@@ -57,6 +57,26 @@ void add_reference(CommandLine& line) {
   add_threads(command, reference.threads, "How many threads step the tiles")->capture_default_str();
 }
 
+void add_ensemble(CommandLine& line) {
+  auto [command, ensemble] = line.add<EnsembleArguments>(
+      kLocal, "ensemble", "Run a fire many times in other weather, and write its burn probability");
+  add_start(command, ensemble.start);
+  add_ticks(command, ensemble.ticks);
+  add_path(command, "--out", "DIR", ensemble.out, "The folder to write to")->required();
+  add_workers(command, "--members", ensemble.members, 1, 10'000, "How many times to run it")->capture_default_str();
+  const auto add_range = [&app = command](const char* name, double& range, double most, const char* summary) {
+    app.add_option(name, range, summary)->type_name("X")->transform(number(0, most))->capture_default_str();
+  };
+  add_range("--wind-percent", ensemble.wind_percent, 100, "How much stronger or weaker a member's wind may be");
+  add_range("--wind-degrees", ensemble.wind_degrees, 180, "How far it may be turned, either way");
+  add_range("--moisture-percent", ensemble.moisture_percent, 50, "How much of its moisture dead fuel may gain or lose");
+  command.add_option("--seed", ensemble.seed, "Another one draws other members")
+      ->type_name("N")
+      ->transform(whole_number(0, std::numeric_limits<u32>::max()))
+      ->capture_default_str();
+  add_threads(command, ensemble.threads, "How many threads run the members; by default one for each core");
+}
+
 void add_check(CommandLine& line) {
   auto [command, check] =
       line.add<CheckArguments>(kLocal, "check", "Find out whether a model is deterministic, and keeps to its reach");
@@ -256,6 +276,7 @@ void add_order(CommandLine& line, const char* name, const char* summary) {
 
 void add_user_commands(CommandLine& line) {
   add_reference(line);
+  add_ensemble(line);
   add_check(line);
   add_up(line);
   add_scale(line);
