@@ -77,6 +77,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [The wildfire keeps its state with its tiles, and paints smoke when it is read](wildfire-cost.md)
 - [Crown fire, and weather that varies over the land](crowns-and-local-weather.md); [spotting, and two real fires](spotting.md); [the day's news](days-news.md)
 - [Weather files, dates and times](weather-files-and-times.md)
+- [Ensembles](ensembles.md)
 - [The map as a forecaster's view](forecasters-map.md)
 - [Landscapes are fetched in pages](landscape-pages.md)
 - [Checkpoints drop their runs of zeros](sparse-checkpoints.md), and [ticks pass over blank planes](blank-planes.md)

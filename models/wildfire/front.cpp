@@ -400,7 +400,7 @@ void Front::spread_from(const Letter& letter) {
 }
 
 void Front::throw_embers(Point cell, const Flames& flames) {
-  Random random(options_.seed, cell, 0);
+  Random random(weather_.variation().seed_at(now_ms_), cell, 0);
   const double expected = options_.embers.per_hectare * options_.cell_m * options_.cell_m / 10'000;
   const int embers = int(expected + random.uniform());
   const double flame_m = embers > 0 ? flames.length_m() : 0;

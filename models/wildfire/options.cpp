@@ -37,10 +37,14 @@ std::string lower_tick_to(double longest_ms) {
   return mend.str();
 }
 
-Options::Options(const Setup& setup, double ground_m) : seed(setup.seed) {
+Milliseconds tick_ms_of(const Setup& setup) {
+  return Milliseconds(std::floor(setup.settings["tick_s"].number(0.01, 3600) * 1000 + 0.5));
+}
+
+Options::Options(const Setup& setup, double ground_m) {
   const Settings& table = setup.settings;
   cell_m = number_or(table, "cell_m", ground_m, 0.1, ground_m * 1.001);
-  tick_ms = Milliseconds(std::floor(table["tick_s"].number(0.01, 3600) * 1000 + 0.5));
+  tick_ms = tick_ms_of(setup);
   if (setup.ticks + 1 >= kNeverMs / tick_ms) {
     table["tick_s"].refuse("a run can simulate 49 days at most; lower tick_s or ticks");
   }

@@ -20,6 +20,8 @@ inline double number_or(const Settings& table, std::string_view key, double othe
 /// "lower tick_s to 12 or less", rounded down.
 std::string lower_tick_to(double longest_ms);
 
+Milliseconds tick_ms_of(const Setup& setup);
+
 struct Options {
   /// `ground_m` is the side of the landscape's own cells.
   Options(const Setup& setup, double ground_m);
@@ -28,7 +30,6 @@ struct Options {
   Milliseconds start_of(Tick tick) const { return Milliseconds(tick) * tick_ms; }
   double tick_s() const { return tick_ms / 1000.0; }
 
-  std::uint32_t seed = 0;
   double cell_m = 0;
   Milliseconds tick_ms = 0;
   bool has_wind_height = false;

@@ -1,6 +1,7 @@
 #include "wildfire/weather.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tickgrid::models::fire {
 namespace {
@@ -12,7 +13,8 @@ constexpr double kUsualStrongestWind_m_s = 30;
 Weather::Weather(const Setup& setup, double true_north_deg, const std::optional<Settings>& bands)
     : true_north_deg_(true_north_deg),
       strongest_wind_m_s_(number_or(setup.settings, "strongest_wind_m_s", kUsualStrongestWind_m_s, 0, kHurricane_m_s)),
-      calendar_(setup.settings) {
+      calendar_(setup.settings),
+      variation_(setup) {
   if (bands) {
     adopt(read_bands(setup.settings["weather"], *bands));
     return;
@@ -47,12 +49,28 @@ Weather::Forecast Weather::read_bands(const Settings& table, const Settings& ban
   return forecast;
 }
 
+/// Those of its periods that have not been varied yet.
+void Weather::vary(Forecast& forecast) const {
+  const Milliseconds from_ms = variation_.from_ms();
+  if (from_ms == kNeverMs) return;
+  auto period = std::ranges::lower_bound(forecast, from_ms, {}, &Period::start_ms);
+  if (period == forecast.end() || period->start_ms > from_ms)
+    period = forecast.insert(period, std::prev(period)->since(from_ms));
+  for (; period != forecast.end(); ++period) {
+    if (std::exchange(period->is_varied, true)) continue;
+    period->wind_m_s = variation_.wind_m_s(period->wind_m_s);
+    period->moisture_pct = variation_.moisture_pct(period->moisture_pct);
+  }
+}
+
 void Weather::adopt(Forecast forecast) {
+  vary(forecast);
   forecast.back().moisture_ends_ms = kNeverMs;
   for (std::size_t n = forecast.size() - 1; n > 0; --n) {
     const Period& next = forecast[n];
     Period& period = forecast[n - 1];
-    const bool holds = next.moisture_pct == period.moisture_pct && next.band == period.band;
+    const bool holds = next.moisture_pct == period.moisture_pct && next.band == period.band &&
+                       (period.band == 0 || next.is_varied == period.is_varied);
     period.moisture_ends_ms = holds ? next.moisture_ends_ms : next.start_ms;
   }
   forecast_ = std::make_shared<const Forecast>(std::move(forecast));
@@ -98,7 +116,8 @@ Period Weather::at(Milliseconds time_ms) const {
 
 Extremes Weather::extremes(const Period& period) const {
   if (period.band == 0) return {period.moisture_pct, length(period.wind_m_s)};
-  const Extremes& band = extremes_->at(period.band - 1);
+  Extremes band = extremes_->at(period.band - 1);
+  if (period.is_varied) band = {variation_.moisture_pct(band.moisture_pct), band.wind_m_s * variation_.wind_factor()};
   return {band.moisture_pct, period.wind_is_live ? length(period.wind_m_s) : band.wind_m_s};
 }
 

@@ -10,6 +10,7 @@
 #include "wildfire/forecast.hpp"
 #include "wildfire/fuel_models.hpp"
 #include "wildfire/options.hpp"
+#include "wildfire/variation.hpp"
 #include "wildfire/vector.hpp"
 
 namespace tickgrid::models::fire {
@@ -30,9 +31,11 @@ struct Period {
   /// From 1, the band of the rasters that hold the weather of each place. The values above are then its means.
   std::uint16_t band = 0;
   bool wind_is_live = false;
+  /// The values above have been varied, and those of its band must be.
+  bool is_varied = false;
 
   Period with_wind(Vector live_m_s, Milliseconds from_ms) const {
-    return {std::max(start_ms, from_ms), live_m_s, moisture_pct, moisture_ends_ms, band, true};
+    return {std::max(start_ms, from_ms), live_m_s, moisture_pct, moisture_ends_ms, band, true, is_varied};
   }
   Period since(Milliseconds from_ms) const {
     Period rest = *this;
@@ -77,7 +80,10 @@ class Weather {
   const std::vector<Period>& forecast() const { return *forecast_; }
   std::vector<ForecastWind> describe_winds() const;
   /// No wind in the run is stronger.
-  double strongest_wind_m_s() const { return strongest_wind_m_s_; }
+  double strongest_wind_m_s() const { return strongest_wind_m_s_ * std::max(1.0, variation_.wind_factor()); }
+  /// Nor any that is given, before it is varied.
+  double strongest_given_wind_m_s() const { return strongest_wind_m_s_; }
+  const Variation& variation() const { return variation_; }
   const Calendar& calendar() const { return calendar_; }
 
  private:
@@ -93,12 +99,14 @@ class Weather {
     return std::ranges::upper_bound(*forecast_, time_ms, {}, &Period::start_ms);
   }
   Forecast read_bands(const Settings& table, const Settings& bands);
+  void vary(Forecast& forecast) const;
   void adopt(Forecast forecast);
   Vector on_map(Wind wind) const { return heading(wind.from_deg + 180 + true_north_deg_) * wind.speed_m_s; }
 
   double true_north_deg_;
   double strongest_wind_m_s_ = 0;
   Calendar calendar_;
+  Variation variation_;
   std::shared_ptr<const Forecast> forecast_;
   std::shared_ptr<const std::vector<Extremes>> extremes_;  ///< by band
   InputIndex<Milliseconds> revisions_;                     ///< from when each holds, by the time at which it was issued

@@ -100,8 +100,10 @@ class Wildfire {
     } else if (kind == "lift_wind") {
       change_weather(tick, [&](Milliseconds from_ms) { weather_.lift_wind(from_ms); });
     } else if (kind == "forecast") {
-      const auto news = read_news(input, weather_.calendar(), weather_.strongest_wind_m_s(), options_.has_wind_height);
-      speed_limit_.admit_news(news, weather_.strongest_live_wind_m_s(options_.start_of(tick)), input["text"]);
+      const auto news =
+          read_news(input, weather_.calendar(), weather_.strongest_given_wind_m_s(), options_.has_wind_height);
+      speed_limit_.admit_news(weather_.variation().worst_of(news),
+                              weather_.strongest_live_wind_m_s(options_.start_of(tick)), input["text"]);
       change_weather(tick, [&](Milliseconds from_ms) { weather_.revise(news, from_ms); });
     } else {
       input["kind"].refuse(R"(must be "ignite", "firebreak", "wind", "lift_wind", "forecast" or "observed")");

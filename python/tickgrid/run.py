@@ -223,3 +223,14 @@ class Run:
 
     def wind(self, speed_m_s, from_deg, key=None):
         return self.send({"kind": "wind", "speed_m_s": speed_m_s, "from_deg": from_deg}, key)
+
+    def lift_wind(self, key=None):
+        return self.send({"kind": "lift_wind"}, key)
+
+    def forecast(self, text, key=None):
+        """`text` is that of a weather file."""
+        return self.send({"kind": "forecast", "text": text}, key)
+
+    def observe(self, perimeter, key=None):
+        """`perimeter` is GeoJSON, or a list of rings in cells."""
+        return self.send({"kind": "observed", "perimeter": perimeter}, key)

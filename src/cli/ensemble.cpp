@@ -113,7 +113,7 @@ int run(const EnsembleArguments& arguments, scenario::Models models) {
   in_parallel(arguments.members, at_once, [&](u32 n) {
     const std::unique_ptr<Kernel> model = varied(start.scenario, members[n], first, ticks, models).kernel->clone();
     for (const protocol::Input& input : beginning.founding.planned_inputs)
-      grid::add_input(*model, input.json, input.tick, input.tick < first ? Acceptance::accepted : Acceptance::offered);
+      grid::add_input(*model, input.json, input.tick, Acceptance::offered);
   });
   os::create_output_folder(arguments.out);
 

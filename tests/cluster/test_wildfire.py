@@ -77,10 +77,10 @@ def test_the_days_news_replays_exactly_through_moves_and_a_death(up, land):
     run = client.Run(cluster.gateway.url, patience_s=240)
     cluster.await_tick(run.wind(12, 20) + 60)
     ring = [land.lon_lat(*plot) for plot in [(38, 63), (44, 63), (44, 68), (38, 68), (38, 63)]]
-    observed = run.send({"kind": "observed", "perimeter": {"type": "Polygon", "coordinates": [ring]}})
+    observed = run.observe({"type": "Polygon", "coordinates": [ring]})
     os.kill(victim(cluster, "worker")["pid"], signal.SIGKILL)
-    run.send({"kind": "forecast", "text": f"hour,{','.join(CALM)}\n0,8,330,3,4,5,30,60\n"})
-    records = cluster.stream(run.send({"kind": "lift_wind"}) + 60)
+    run.forecast(f"hour,{','.join(CALM)}\n0,8,330,3,4,5,30,60\n")
+    records = cluster.stream(run.lift_wind() + 60)
     assert records[observed]["totals"]["burnt_cells"] == 18 * 15 < records[observed - 1]["totals"]["burnt_cells"]
     assert_published(records, golden.reference(scenario, "--ticks", len(records), "--inputs", logged_inputs(cluster)))
 

@@ -54,10 +54,12 @@ const CASES = {
     await expectWind(page, "5 m/s from 330°, set by hand", "330", "5");
     await says(page, "#figure-wind", /set by hand.*5\.0 m\/s from NNW/);
 
-    const logOf = (...kinds) => kinds.map((kind) => JSON.stringify({ tick: 0, input: { kind, speed_m_s: 1, from_deg: 0 } }));
-    await page.route("**/v1/inputs", (route) => route.fulfill({ body: logOf("wind", "lift_wind").join("\n") }));
+    await page.click("#lift_wind");
+    await agree(page);
     await says(page, "#figure-wind", /as forecast.*3\.5 m\/s from NE/);
-    await page.route("**/v1/inputs", (route) => route.fulfill({ body: logOf("forecast").join("\n") }));
+    assert.deepEqual((await inputLog(page)).at(-1), { kind: "lift_wind" });
+
+    await page.route("**/v1/inputs", (route) => route.fulfill({ json: { tick: 0, input: { kind: "forecast" } } }));
     await says(page, "#wind-now", "not known");
 
     await page.route("**/v1/inputs", (route) => route.abort());
