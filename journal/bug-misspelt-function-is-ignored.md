@@ -13,3 +13,5 @@ A name that was further off was still just another member, until [models had to 
 the four assertions that use `misspellings.hpp`, each of the four slips fails its test.
 
 **The cost.** The example takes about 0.1 s longer to compile. A helper with such a name and signature must be renamed or made private.
+
+**Since then** `misspellings.hpp` and its four test cases have been deleted. With `omits` it protected only an author who both misspells a function and lists it as omitted.
