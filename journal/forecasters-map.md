@@ -22,3 +22,6 @@ would do for a large fire. It gave 1,657 ha for 1,705, and sampling gives 1,699.
 that ends a tap.
 
 **Not done.** The weather shown is the wind alone. `Description` has no fuel moisture.
+
+**A query that changed gateways kept its old `min_tick`.** The failover test failed in 3 of 6 runs on a busy machine. The search for the fire began beside the first frame, with
+`min_tick=0`, and waited a tick for its turn, so the gateway was killed under it. Each attempt now carries the latest tick, and the search waits for the first frame. The test is unchanged.

@@ -58,14 +58,15 @@ async function untilSilent(gateway, signal) {
 /**
  * A valid answer may take minutes, so no timeout can tell a slow request from a dead gateway. While a request waits,
  * its gateway is therefore probed with a cheap one. If the request fails or a probe goes unanswered, the next gateway
- * gets the request as well, and the first whole answer counts.
+ * gets the request as well, and the first whole answer counts. A `path` that is a function is called for each gateway.
  */
 export async function request(path, { timeoutMs = LONGEST_ANSWER_MS, ...options } = {}) {
   const over = new AbortController();
   const { signal } = over;
   const timer = setTimeout(() => over.abort(new Error("no gateway has answered in time")), timeoutMs);
   const ask = async ([gateway, ...others]) => {
-    const own = requestFrom(gateway, path, { ...options, signal }).then(async (response) => {
+    const target = typeof path === "function" ? path() : path;
+    const own = requestFrom(gateway, target, { ...options, signal }).then(async (response) => {
       const whole = new Response(await response.blob(), response);
       gateways = [gateway, ...gateways.filter((other) => other !== gateway)];
       return whole;
@@ -113,8 +114,9 @@ export async function discoverGateways() {
 export const forgetTicksAfter = (tick) => (minTick = Math.min(minTick, tick));
 
 export async function getCells(window) {
-  const query = new URLSearchParams({ reduce: "max", ...window, format: "npy", min_tick: minTick });
-  const response = await request(`v1/cells?${query}`);
+  // Another window may show a later tick before this one goes to the next gateway.
+  const query = () => new URLSearchParams({ reduce: "max", ...window, format: "npy", min_tick: minTick });
+  const response = await request(() => `v1/cells?${query()}`);
   const [tick, epoch] = ["Tick", "Epoch"].map((name) => Number(response.headers.get(`Tickgrid-${name}`)));
   minTick = Math.max(minTick, tick);
   return { window, tick, epoch, ...parseNpy(await response.arrayBuffer()) };

@@ -53,7 +53,8 @@ function stretch(layer, frame) {
     if (Number.isFinite(value)) [least, most] = [Math.min(least, value), Math.max(most, value)];
   }
   if (least > most) return;
-  layer.stops = RAMP.map((rgba, index) => ({ rgba, value: least + ((most - least) * index) / (RAMP.length - 1) }));
+  const stops = RAMP.map((rgba, index) => ({ rgba, value: least + ((most - least) * index) / (RAMP.length - 1) }));
+  layer.stops = least < most ? stops : stops.slice(-1);
 }
 
 function paintLayer(pixels, frame, { field, stops }) {
@@ -104,7 +105,8 @@ function keyOf({ stops, unit }) {
     return stops.map(({ rgba, label }) => element("span", { className: "category" }, swatch(css(rgba)), label));
   }
   const marks = stops.map(({ value }) => element("span", {}, unit === "s" ? clock(value) : brief(value)));
-  const ramp = swatch(`linear-gradient(to right, ${stops.map(({ rgba }) => css(rgba))}), #6b7280`);
+  const colours = stops.map(({ rgba }) => css(rgba));
+  const ramp = swatch(`linear-gradient(to right, ${colours.length > 1 ? colours : [colours, colours]}), #6b7280`);
   return [element("div", { className: "ramp" }, ramp, element("div", {}, ...marks))];
 }
 

@@ -33,7 +33,7 @@ async function showBackdrop(map, { cells_per_pixel: step }) {
 }
 
 /** Goes to the activity as soon as there is any, unless the address has a view or the user has taken the map in hand. */
-async function chooseFirstView(map, find) {
+async function chooseFirstView(map, find, firstFrame) {
   let isWanted = true;
   const settle = () => {
     if (isWanted) rememberView(map);
@@ -42,6 +42,8 @@ async function chooseFirstView(map, find) {
   if (recallView(map)) settle();
   for (const event of ["pointerdown", "wheel", "keydown"])
     byId("map").addEventListener(event, settle, { capture: true, passive: true });
+  // Large queries of the same land take turns, so the search could hold up the first picture.
+  await firstFrame;
   while (isWanted && !(await retry(() => find(false, () => isWanted)))) await sleep(SEARCH_EVERY_MS);
   settle();
 }
@@ -57,7 +59,7 @@ offerPanel(false);
 // The status comes first, so that the model cannot be that of an earlier run.
 const status = await retry(discoverGateways, showUnreachable);
 const model = await retry(() => getJson("v1/model"), showUnreachable);
-/** It sends "time" when `chosen` changes, and "tool" when the user takes one. */
+/** It sends "time" when `chosen` changes, "tool" when the user takes one, and "frame" when one has come. */
 const run = Object.assign(new EventTarget(), {
   id: status.run,
   tick: status.tick ?? 0,
@@ -91,9 +93,11 @@ followTicks(firstWanted, isStarved, (record) => {
 
 const map = createMap(model);
 if (model.backdrop) showBackdrop(map, model.backdrop);
+const firstFrame = new Promise((resolve) => run.addEventListener("frame", resolve, { once: true }));
 showFrames(map, model, layersOf(model), run, async (frame) => {
   await updateOwners(frame);
   updateProbe();
+  run.dispatchEvent(new Event("frame"));
   if (isFire(model)) reportEdge(model, frame);
 });
 const updateOwners = showOwners(map, model, run);
@@ -106,4 +110,4 @@ byId("find").onclick = () =>
     (found) => found || toast(isFire(model) ? "Nothing has burnt yet" : "No cell is active"),
     (error) => toast(error.message),
   );
-chooseFirstView(map, find);
+chooseFirstView(map, find, firstFrame);
