@@ -48,6 +48,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [What live inputs cost, and who pays](live-inputs.md), and when repeated rollbacks halt a run
 - [Starting a new generation](recovery.md): where a rollback's time goes, the pace of a replay, which workers load the grid, and which deaths are counted
 - [Replicas and forwarding were set aside](replicas-set-aside.md) and [merged later](replicas-merged.md); [their runs](runs-with-replicas.md)
+- [A lost shard is rebuilt by a crew, outside the log](rebuild.md)
 - [Lasting machines](lasting-machines.md): where copies go, when machines leave together
 - [Stores keep the inputs](essentials.md), and [why etcd stays](keeping-etcd.md)
 - [One snapshot serves for backups, branches, history and salvage](snapshots.md)
@@ -75,7 +76,9 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [How a fire spreads](fire-spread.md), and [its smoke's coarser grid](smoke-grid.md)
 - [A top speed of influence](top-speed.md) makes arrivals the same at any tick length
 - [The wildfire keeps its state with its tiles, and paints smoke when it is read](wildfire-cost.md)
+- [Crown fire, and weather that varies over the land](crowns-and-local-weather.md); [spotting, and two real fires](spotting.md); [the day's news](days-news.md)
 - [Weather files, dates and times](weather-files-and-times.md)
+- [Ensembles](ensembles.md)
 - [The map as a forecaster's view](forecasters-map.md)
 - [Landscapes are fetched in pages](landscape-pages.md)
 - [Checkpoints drop their runs of zeros](sparse-checkpoints.md), and [ticks pass over blank planes](blank-planes.md)

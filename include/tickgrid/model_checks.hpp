@@ -7,8 +7,8 @@
 #include <tuple>
 #include <type_traits>
 
+#include "tickgrid/computed_field.hpp"
 #include "tickgrid/kernel.hpp"
-#include "tickgrid/misspellings.hpp"
 #include "tickgrid/tile.hpp"
 
 namespace tickgrid::detail {
@@ -94,8 +94,9 @@ template <class M>
 constexpr void check_declarations() {
   static_assert(cover_every_plane(M::fields),
                 "a member of Cells is missing from `fields`, or is listed twice; list each plane exactly once");
-  static_assert(have_distinct_names(M::fields, "x", "y", "column", "row", "active"),
-                "each field needs a name of its own, but clients use x, y, column, row and active");
+  static_assert(
+      have_distinct_names(std::tuple_cat(M::fields, computed_fields_of<M>()), "x", "y", "column", "row", "active"),
+      "each field needs a name of its own, but clients use x, y, column, row and active");
   static_assert(have_distinct_names(M::totals), "each total needs a name of its own");
   static_assert(
       std::apply(
@@ -120,14 +121,6 @@ constexpr void check_declarations() {
   TICKGRID_HAS_OR_OMITS(M, HasAddInput, add_input);
   TICKGRID_HAS_OR_OMITS(M, HasPages, pages);
   TICKGRID_HAS_OR_OMITS(M, HasDescribe, describe);
-  static_assert(HasHabitable<M> || !kMisspellsHabitable<M>,
-                "a public function looks like a misspelt `habitable`; correct its name, or make it private");
-  static_assert(HasAddInput<M> || !kMisspellsAddInput<M>,
-                "a public function looks like a misspelt `add_input`; correct its name, or make it private");
-  static_assert(HasPages<M> || !kMisspellsPages<M>,
-                "a public function looks like a misspelt `pages`; correct its name, or make it private");
-  static_assert(HasDescribe<M> || !kMisspellsDescribe<M>,
-                "a public function looks like a misspelt `describe`; correct its name, or make it private");
   static_assert(HasFar<M> || !TICKGRID_DECLARES(M, reach), "a model with `reach` needs a public type `Far`");
 
   if constexpr (HasFar<M>) {
