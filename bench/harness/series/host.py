@@ -153,7 +153,7 @@ def take_part(plan, index, start, connection, data, out, wait_s):
             connection.send("measuring")
             # No machine stops before all have measured, so the final counters show nothing of the cluster's end.
             answer = part.measure()
-            meter.finish()
+            meter.finish(plan.hosts)
             if ending["say"] == "measure":
                 connection.send("measured", notes=victim.notes, **answer)
                 ending = connection.receive(LONGEST_LAST_LOOK_S + wait_s) or LOST

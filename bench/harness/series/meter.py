@@ -16,6 +16,7 @@ from ..usage import Usage, cpu_seconds
 SAMPLE_EVERY_S = 1
 SAMPLES_PER_SCRAPE = 10
 MOST_PROGRAMS = 6
+ESTABLISHED = "01"
 # Multiples of this, modulo 1, are spread evenly however many machines there are.
 GOLDEN_RATIO = 0.6180339887
 NEIGHBOURS = "tickgrid_worker_neighbours"
@@ -43,6 +44,14 @@ def tcp():
     names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
     counters = dict(zip(names, values))
     return {"connections": int(counters["CurrEstab"]), "retransmits": int(counters["RetransSegs"])}
+
+
+def linked_machines(hosts: list[str]) -> int:
+    """With how many of the other hosts this machine has a connection. A network's tunnel may have more of its own."""
+    known = {f"{int.from_bytes(socket.inet_aton(socket.gethostbyname(host)), sys.byteorder):08X}" for host in hosts}
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    ends = [(local.partition(":")[0], remote.partition(":")[0], state) for _, local, remote, state, *_ in rows]
+    return len({remote for local, remote, state in ends if state == ESTABLISHED and remote != local} & known)
 
 
 def processor_seconds():
@@ -102,11 +111,12 @@ class Meter:
         if len(self._samples) % SAMPLES_PER_SCRAPE == self._scrape_turn:
             self._scrape([each for each in processes if each["role"] == "worker"], 0.5)
 
-    def finish(self):
+    def finish(self, hosts):
         """A slow process may hold this up, since nothing is timed any more."""
         for (pid, name), seconds in seconds_by_program().items():
             self._programs_s[name] += seconds - self._programs_before.get((pid, name), 0)
         self._metrics = self._scrape([each for each in self._sample() if each["role"] != "etcd"], 5)
+        self._samples[-1]["linked_machines"] = linked_machines(hosts)
 
     def result(self):
         own_s = round(time.process_time() - self._began_processor_s, 3)

@@ -43,6 +43,7 @@ def machine_figures(result, number, window, interface, by_table):
     found = {"host": result["host"], "connections": max(sample["connections"] for sample in around(samples))}
     for name in ("workers", "user", "kernel", "stolen"):
         found[f"{name}_cores"] = growth(lambda sample: sample[f"{name}_s"]) / seconds
+    found["linked_machines"] = samples[-1].get("linked_machines")
     found["retransmits"] = growth(lambda sample: sample["retransmits"])
     found["workers_peak_mib"] = result["usage"].get("worker", {}).get("peak_mib_all")
     found["others_peak_mib"] = sum(used["peak_mib_all"] for role, used in result["usage"].items() if role != "worker")
@@ -161,6 +162,7 @@ RUN_COLUMNS = {
 MACHINE_COLUMNS = {
     "neighbours of a worker": ("neighbours", ".1f"),
     "neighbour machines": ("neighbour_machines", ".1f"),
+    "linked machines": ("linked_machines", ".0f"),
     "connections": ("connections", ".0f"),
     "links of a worker": ("links", ".1f"),
     "links beyond 3 x neighbours": ("excess_links", ".0f"),
