@@ -13,7 +13,9 @@ Checker::Checker(World& world, Cluster& cluster, const Plan& plan)
       plan_(plan),
       truth_(plan.scenario),
       copies_(cluster, log_.state()),
-      late_worker_(plan.run.replicas, plan.forwarding.most_direct_neighbours),
+      // Routed workers begin to forward with a quarter of the neighbours.
+      late_worker_(plan.run.replicas,
+                   plan.forwarding.most_direct_neighbours / (plan.forwarding.seats.most_fully_linked == 0 ? 4 : 1)),
       balance_(cluster) {
   highest_published_ = plan.first_tick() - 1;
   world.on_send = [this](Process& process, const Send& send) { see_send(process, send); };
