@@ -182,7 +182,8 @@ Instant Contacts::advance(Instant now) {
 void Contacts::greet(Instant now, const Address& peer, Contact& contact) {
   const bool is_up = now < contact.up_until;
   const Lane lane = carries_frames(peer) ? Lane::tick : Lane::control;
-  const bool is_in_use = is_up && now - kInUseFor < contact.round_trip_at;
+  // Nobody greets a process that is neither a hub nor central, so its own greetings are all that its peers go by.
+  const bool is_in_use = seating_.self().kind != Kind::other && is_up && now - kInUseFor < contact.round_trip_at;
   if (is_in_use && contact.told == news(now) && contact.guests_hash == seating_.guests().hash()) {
     contact.greet_at = now + kInUseFor;
     return;

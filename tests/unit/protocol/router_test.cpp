@@ -57,9 +57,12 @@ class Routers : public testing::Test {
   /// What the roles have been given, by sender and receiver.
   std::map<Link, std::vector<u64>> arrived;
   std::vector<Link> broken;
+  std::optional<u32> seat_without_hub;
 
  private:
-  static Seated seated(u32 seat) { return {fmt::to_string(seat), seat, Seated::Kind::store}; }
+  Seated seated(u32 seat) const {
+    return {fmt::to_string(seat), seat, seat == seat_without_hub ? Seated::Kind::other : Seated::Kind::store};
+  }
 
   static std::string padding(std::size_t bytes) {
     std::string text(bytes, 0);
@@ -112,6 +115,19 @@ TEST_F(Routers, LinkTwoMachinesAheadOfNeedAndUseTheLinkAtOnce) {
   send(0, 5, 2, 0, Lane::tick);
   pass(5ms);
   EXPECT_THAT((arrived[{0, 5}]), ElementsAre(1, 2));
+}
+
+TEST_F(Routers, KeepABusyLinkToAProcessThatIsNoHub) {
+  seat_without_hub = 1;
+  list(16);
+  for (const u32 seat : {0, 1}) start(seat);
+  for (u64 second = 0; second < 40; ++second) {
+    pass(1s);
+    send(1, 0, second);
+  }
+  send(0, 1, 1);
+  pass(5ms);
+  EXPECT_THAT((arrived[{0, 1}]), ElementsAre(1));
 }
 
 TEST_F(Routers, GoRoundAStalledSecondHopAndDeliverOnce) {
