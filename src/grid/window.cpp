@@ -1,7 +1,5 @@
 #include "grid/window.hpp"
 
-#include <numeric>
-
 #include "grid/field_type.hpp"
 #include "grid/maxima.hpp"
 #include "grid/planes.hpp"
@@ -75,25 +73,6 @@ std::byte* copy_samples(const TileRecord& tile, Samples samples, const Schema& s
 /// A patch of one cell is its own maximum.
 bool takes_maxima(const Window& window) { return window.reduce == Reduce::max && window.step > 1; }
 
-struct PlacedRow {
-  u64 patch = 0;  ///< numbered densely, so that sorting needs few passes
-  const std::byte* bytes = nullptr;
-};
-
-/// A radix sort, from the lowest digit up.
-void sort_by_patch(std::vector<PlacedRow>& rows, u64 patches) {
-  constexpr int kDigitBits = 9;
-  constexpr u64 kDigits = u64{1} << kDigitBits;
-  std::vector<PlacedRow> sorted(rows.size());
-  for (int shift = 0; (patches - 1) >> shift != 0; shift += kDigitBits) {
-    std::array<u32, kDigits> next{};
-    for (const PlacedRow& row : rows) ++next[(row.patch >> shift) % kDigits];
-    std::exclusive_scan(next.begin(), next.end(), next.begin(), u32{0});
-    for (const PlacedRow& row : rows) sorted[next[(row.patch >> shift) % kDigits]++] = row;
-    rows.swap(sorted);
-  }
-}
-
 }  // namespace
 
 WindowCapture::WindowCapture(const Tiles& tiles, const Schema& schema, const Window& window)
@@ -144,33 +123,6 @@ Bytes capture(const Tiles& tiles, const Schema& schema, const Window& window) {
   Bytes rows = capture.allocate();
   for (std::size_t block = 0; block < capture.blocks(); ++block) capture.copy(block);
   return rows;
-}
-
-Bytes join_rows(std::span<const Bytes> parts, const Schema& schema, const Window& window) {
-  const std::size_t size = row_bytes(schema);
-  const auto step = u32(window.step);
-  const u64 columns = window.columns();
-  std::vector<PlacedRow> rows;
-  std::size_t bytes = 0;
-  for (const Bytes& part : parts) bytes += part.size();
-  rows.reserve(bytes / size);
-  for (const Bytes& part : parts) {
-    for (const std::byte* row = part.data(); row != part.data() + part.size(); row += size) {
-      const auto point = read_value<Point>(row);
-      rows.push_back({u32(point.y - window.box.y) / step * columns + u32(point.x - window.box.x) / step, row});
-    }
-  }
-  sort_by_patch(rows, window.patches());
-
-  Buffer joined(bytes);
-  for (std::size_t i = 0; i < rows.size(); ++i) {
-    if (i > 0 && rows[i].patch == rows[i - 1].patch) {
-      raise_row(joined.data() + joined.size() - size, rows[i].bytes, schema);
-    } else {
-      joined.append({rows[i].bytes, size});
-    }
-  }
-  return joined.share();
 }
 
 }  // namespace tickgrid::grid

@@ -29,11 +29,12 @@ Task<Response> query(Services& services, const Request& request, gateway::AskCel
   const gateway::Request cells_request = ask;
   const auto reply = co_await services.gateway.ask(cells_request, request.is_abandoned);
   const auto& cells = reply->get<gateway::Cells>();
-  u64 bytes = 0;
-  for (const Bytes& part : cells.parts) bytes += part.size();
+  const u64 bytes = cells.bytes();
 
   Response response;
-  if (bytes <= kSmallBytes && (format == "json" || format == "npy")) {
+  if (std::optional<Response> rendered = reply->find_rendered(format)) {
+    response = *std::move(rendered);
+  } else if (bytes <= kSmallBytes && (format == "json" || format == "npy")) {
     response = co_await render_shared(*reply, format, render);
   } else {
     const ResponseBudget::Reservation until_rendered(services.responses, request.source,

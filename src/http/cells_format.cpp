@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 
 #include "grid/field_type.hpp"
+#include "grid/join.hpp"
 #include "http/json.hpp"
 
 namespace tickgrid::http {
@@ -19,12 +20,13 @@ void append_value(fmt::memory_buffer& text, const FieldLayout& field, const std:
   });
 }
 
+/// Its size does not depend on the number of rows.
 std::string npy_header(const Schema& schema, std::size_t rows) {
   std::string header = "{'descr': [('x', '<u4'), ('y', '<u4')";
   for (const FieldLayout& field : schema.fields) {
     header += fmt::format(", ('{}', '<{}{}')", field.name, type_name(field).front(), field.value_bytes);
   }
-  header += fmt::format("], 'fortran_order': False, 'shape': ({},), }}", rows);
+  header += fmt::format("], 'fortran_order': False, 'shape': {:<26}", fmt::format("({},), }}", rows));
   constexpr std::string_view kMagic("\x93NUMPY\x01\x00", 8);
   constexpr std::size_t kAlignment = 64;
   header.append(kAlignment - (kMagic.size() + 2 + header.size() + 1) % kAlignment, ' ') += '\n';
@@ -61,11 +63,12 @@ Response cells_as_json(const Schema& schema, const grid::Window& window, const g
 }
 
 Response cells_as_npy(const Schema& schema, const grid::Window& window, const gateway::Cells& cells) {
-  const Bytes rows = grid::join_rows(cells.parts, schema, window);
-  const std::string header = npy_header(schema, rows.size() / grid::row_bytes(schema));
-  Buffer file(header.size() + rows.size());
-  file.append(std::as_bytes(std::span(header)));
-  file.append(rows.span());
+  const std::size_t header_bytes = npy_header(schema, 0).size();
+  Buffer file(header_bytes + cells.bytes());
+  file.extend(header_bytes);
+  grid::append_joined_rows(cells.parts, schema, window, file);
+  std::ranges::copy(npy_header(schema, (file.size() - header_bytes) / grid::row_bytes(schema)),
+                    reinterpret_cast<char*>(file.data()));
   return {.content_type = "application/x-npy", .body = file.share()};
 }
 

@@ -22,10 +22,26 @@ std::shared_ptr<const Reply> closing_reply() {
 
 }  // namespace
 
+Reply::Reply(gateway::Result result) : result_(std::move(result)) {
+  const auto* cells = std::get_if<gateway::Cells>(&result_);
+  std::any own;
+  std::any& shared = cells != nullptr && cells->renderings ? *cells->renderings : own;
+  if (!shared.has_value()) shared = std::make_shared<Renderings>();
+  renderings_ = std::any_cast<std::shared_ptr<Renderings>>(shared);
+}
+
 Response Reply::render_once(std::string_view format, const std::function<Response()>& render) const {
-  const std::scoped_lock lock(mutex_);
-  const auto found = rendered_.find(format);
-  return found != rendered_.end() ? found->second : rendered_.emplace(format, render()).first->second;
+  const std::scoped_lock lock(renderings_->mutex);
+  auto& rendered = renderings_->by_format;
+  const auto found = rendered.find(format);
+  return found != rendered.end() ? found->second : rendered.emplace(format, render()).first->second;
+}
+
+std::optional<Response> Reply::find_rendered(std::string_view format) const {
+  const std::unique_lock lock(renderings_->mutex, std::try_to_lock);
+  if (!lock) return std::nullopt;
+  const auto found = renderings_->by_format.find(format);
+  return found != renderings_->by_format.end() ? std::optional(found->second) : std::nullopt;
 }
 
 Problem Reply::problem_of(const gateway::Refusal& refusal) {

@@ -13,7 +13,8 @@ namespace tickgrid::http {
 /// An answer that is shared by all clients that made the same request. It is rendered only once for each format.
 class Reply {
  public:
-  explicit Reply(gateway::Result result) : result_(std::move(result)) {}
+  /// Only for the state machine's thread, if the result is Cells.
+  explicit Reply(gateway::Result result);
 
   /// Null unless it is one.
   const gateway::Refusal* refusal() const { return std::get_if<gateway::Refusal>(&result_); }
@@ -27,13 +28,19 @@ class Reply {
 
   /// Calls `render` unless another has done so for this format.
   Response render_once(std::string_view format, const std::function<Response()>& render) const;
+  /// The response, if it has been rendered already. This never waits.
+  std::optional<Response> find_rendered(std::string_view format) const;
 
   static Problem problem_of(const gateway::Refusal& refusal);
 
  private:
+  struct Renderings {
+    std::mutex mutex;
+    std::map<std::string, Response, std::less<>> by_format;
+  };
+
   gateway::Result result_;
-  mutable std::mutex mutex_;
-  mutable std::map<std::string, Response, std::less<>> rendered_;
+  std::shared_ptr<Renderings> renderings_;
 };
 
 /// Carries requests from HTTP's threads to the thread of the gateway's state machine, and the answers back.

@@ -1,6 +1,7 @@
 // The requests of a gateway's clients and their answers, independent of HTTP.
 #pragma once
 
+#include <any>
 #include <memory>
 #include <optional>
 #include <variant>
@@ -77,6 +78,15 @@ struct Cells {
   /// Each owner's rows, unsorted.
   std::vector<Bytes> parts;
   QueryTimes times;
+  /// Set if the same cells may be given out again. All their copies share it, and the server may keep in it what it has
+  /// made of them.
+  std::shared_ptr<std::any> renderings;
+
+  u64 bytes() const {
+    u64 sum = 0;
+    for (const Bytes& part : parts) sum += part.size();
+    return sum;
+  }
 };
 
 struct EpochTable {

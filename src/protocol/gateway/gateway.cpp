@@ -240,15 +240,18 @@ Instant Gateway::advance(Instant now) {
   news_.give_up(now, problem().text, answers_);
   // Until the log is up to date, the status is a placeholder. Queries would mistake its `last_tick` of 0 for the end of
   // the run.
-  const Instant queries =
-      leader_ ? queries_.advance(now, {state_, status_, ticks_, assembler_, *first_new_tick_}, effects_, answers_)
-              : kNever;
+  const Instant queries = leader_ ? queries_.advance(now, run_view(), effects_, answers_) : kNever;
   return std::min(
       {next_heartbeat_, queries, commands_.advance(now, leader_address_, state_, ticks_.highest(), effects_, answers_),
        archives_.advance(now, state_.metadata(), effects_, answers_), checkpoints_.advance(now, effects_, answers_)});
 }
 
 // ---- Serving clients ----
+
+RunView Gateway::run_view() const {
+  return {state_,     status_,          ticks_,
+          assembler_, *first_new_tick_, clock_.running() ? clock_.due(ticks_.current() + 1) : Instant::min()};
+}
 
 void Gateway::ask(Instant now, RequestId request, Request what) {
   if (is_contradicted()) {

@@ -78,6 +78,7 @@ class Gateway : public StateMachine {
   void beat_soon();
   bool lacks_figures() const;
 
+  RunView run_view() const;
   void ask_cells(Instant now, RequestId request, const AskCells& query);
   void ask_table(Instant now, RequestId request, std::optional<Epoch> epoch);
   void ask_news(Instant now, RequestId request);

@@ -38,6 +38,9 @@ bool must_take_turns(const grid::Window& a, const grid::Window& b) {
   return width > 0 && height > 0 && double(width) * double(height) > smaller / 4;
 }
 
+/// Whether its capture is short enough to begin at any time between two ticks. Others begin right after a step.
+bool is_quick(const grid::Window& window) { return window.most_cells_read() <= grid::kSmallWindowCells; }
+
 /// Either replica may fail before it answers, so both are asked. But one that is behind is given no more work, and a
 /// large window costs too much to be sent twice, unless the first replica has not answered.
 std::vector<const Member*> replicas_to_ask(const ReplicaSet& shard, const Query& query, bool is_repeat,
@@ -50,7 +53,7 @@ std::vector<const Member*> replicas_to_ask(const ReplicaSet& shard, const Query&
   return replicas;
 }
 
-void send(const Query& query, ShardId owner, std::set<Address>& asked, const RunView& run, Effects& effects) {
+void send_to(const Query& query, ShardId owner, std::set<Address>& asked, const RunView& run, Effects& effects) {
   const Schedule& schedule = run.state.schedule();
   // Once the tick's table has been dropped from the schedule, the owners can only answer that the query is late.
   if (query.tick + 1 >= schedule.layouts().front().first_tick) {
@@ -101,7 +104,7 @@ void Queries::cancel(RequestId request) {
   remove_waiters([request](const Waiter& waiter) { return waiter.request == request; });
 }
 
-std::optional<Tick> Queries::choose_tick(const Waiter& waiter, const RunView& run) const {
+std::optional<Tick> Queries::choose_tick(Instant now, const Waiter& waiter, const RunView& run) const {
   const Tick latest = std::min(run.state.schedule().horizon() - 1, run.status.last_tick);
   const Tick earliest = std::max({Tick{0}, waiter.query.min_tick, waiter.earliest, run.status.tick, run.ticks.highest(),
                                   run.state.metadata().replay_through, run.earliest});
@@ -110,7 +113,8 @@ std::optional<Tick> Queries::choose_tick(const Waiter& waiter, const RunView& ru
   // An owner that gets a query too late replies with its current tick. If that has happened twice, ticks pass faster
   // than the query travels, so the query is bound to a tick further ahead.
   const Tick head_start = (Tick{1} << std::clamp(waiter.times_outrun - 1, 0, 8)) - 1;
-  Tick tick = std::min(std::max(run.ticks.current() + 1, earliest) + head_start, latest);
+  const bool takes_published = now < run.next_tick_due && is_quick(waiter.query.window);
+  Tick tick = std::min(std::max(run.ticks.current() + (takes_published ? 0 : 1), earliest) + head_start, latest);
   if (ahead_.empty()) return tick;
   // Asking for a tick that one owner has left would make all the others capture their parts for nothing.
   for (const ShardId owner :
@@ -122,24 +126,35 @@ std::optional<Tick> Queries::choose_tick(const Waiter& waiter, const RunView& ru
 
 Queries::Room& Queries::room_for(u64 bytes) { return rooms_[bytes > kLargeBytes ? 1 : 0]; }
 
-void Queries::bind_all(Instant now, const RunView& run) {
+void Queries::bind_all(Instant now, const RunView& run, Effects& effects, Answers& answers) {
   std::ranges::stable_sort(unbound_, std::greater{}, [now](const Waiter& waiter) { return waiter.priority(now); });
   for (Room& room : rooms_) room.has_queue = false;
-  std::erase_if(unbound_, [&](const Waiter& waiter) { return bind(now, waiter, run); });
+  std::erase_if(unbound_, [&](const Waiter& waiter) {
+    const std::optional<Tick> tick = choose_tick(now, waiter, run);
+    return tick && (reuse_answer(now, waiter, *tick, answers) || bind(now, waiter, *tick, run, effects));
+  });
 }
 
-bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
-  const std::optional<Tick> tick = choose_tick(waiter, run);
-  if (!tick) return false;
+bool Queries::reuse_answer(Instant now, const Waiter& waiter, Tick tick, Answers& answers) {
+  const Cells* recent = recent_.find(tick, waiter.query.window);
+  if (recent == nullptr) return false;
+  Cells cells = *recent;
+  cells.times = {now, now, now};
+  answers.push_back({{waiter.request}, std::move(cells)});
+  forget(waiter);
+  return true;
+}
+
+bool Queries::bind(Instant now, const Waiter& waiter, Tick tick, const RunView& run, Effects& effects) {
   const grid::Window& window = waiter.query.window;
-  const FlightKey place{*tick, window, waiter.share_cells};
+  const FlightKey place{tick, window, waiter.share_cells};
   if (const auto shared = flights_.find(place); shared != flights_.end()) {
     shared->second.waiters.push_back(waiter);
     return true;
   }
   if (window.is_large() && now < large_windows_resume_) return false;
   const auto is_rival = [&](const auto& other) {
-    return other.first.tick == *tick && must_take_turns(window, other.first.window);
+    return other.first.tick == tick && must_take_turns(window, other.first.window);
   };
   if (window.reduce == grid::Reduce::max && std::ranges::any_of(flights_, is_rival)) return false;
   const u64 bytes = std::min(window.patches(), most_cells_) * row_bytes_;
@@ -147,23 +162,30 @@ bool Queries::bind(Instant now, const Waiter& waiter, const RunView& run) {
   room.has_queue = room.has_queue || room.reserved_bytes + bytes > kRoomBytes;
   if (room.has_queue) return false;
 
-  const Layout& layout = run.state.schedule().layout_at(*tick + 1);
-  Flight flight{.epoch = epoch_at(*tick, run),
+  const Layout& layout = run.state.schedule().layout_at(tick + 1);
+  Flight flight{.epoch = epoch_at(tick, run),
                 .next_epoch = layout.epoch,
                 .waiters = {waiter},
                 .reserved_bytes = bytes,
-                .next_send = now,
                 .send_every = kFirstQueryResend,
                 .bound = now,
-                .published_when_bound = published_};
+                .published_when_bound = published_,
+                .published = tick <= published_ ? std::optional(now) : std::nullopt};
   for (const ShardId owner : partition::owners_in(layout.table, window.box)) flight.awaited[owner] = {};
   const u64 share = std::max(waiter.share_cells, first_share(window, flight.awaited.size(), most_cells_));
-  flight.query = {next_number_++, generation_, *tick, window, std::min(share, most_cells_), waiter.priority(now)};
+  flight.query = {next_number_++, generation_, tick, window, std::min(share, most_cells_), waiter.priority(now)};
   flight_keys_[flight.query.request] = place;
-  flights_[place] = std::move(flight);
+  note_if_landed(flight);
+  send(now, flights_[place] = std::move(flight), run, effects);
   room.reserved_bytes += bytes;
-  next_send_ = now;
   return true;
+}
+
+void Queries::send(Instant now, Flight& flight, const RunView& run, Effects& effects) {
+  for (auto& [owner, asked] : flight.awaited) send_to(flight.query, owner, asked, run, effects);
+  flight.next_send = now + flight.send_every;
+  flight.send_every = std::min(2 * flight.send_every, kLongestQueryResend);
+  next_send_ = std::min(next_send_, flight.next_send);
 }
 
 std::vector<Queries::Waiter> Queries::end_flight(Flights::iterator flight) {
@@ -237,6 +259,8 @@ void Queries::handle(Instant now, const QueryPart& part, Answers& answers) {
     // flight.
     unbind(at, rebound_.counted,
            [share = 2 * std::bit_ceil(flight.largest_withheld)](Waiter& waiter) { waiter.share_cells = share; });
+  } else {
+    note_if_landed(flight);
   }
 }
 
@@ -269,12 +293,13 @@ void Queries::refuse_all(const std::string& why, Answers& answers) {
 
 Instant Queries::advance(Instant now, const RunView& run, Effects& effects, Answers& answers) {
   unbind_stranded(run);
-  published_ = run.ticks.current();
-  std::erase_if(ahead_, [&](const auto& owner) { return owner.second <= published_ + 1; });
+  note_published(now, run.ticks.current());
+  recent_.keep_only(now < run.next_tick_due ? published_ : kNoTick);
   release(now, answers);
   if (now >= next_expiry_) expire(now, run, answers);
-  bind_all(now, run);
+  bind_all(now, run, effects, answers);
   if (now >= next_send_) send_due(now, run, effects);
+  if (!landed_.empty()) return now;
   return waiting_ == 0 ? kNever : std::min(next_send_, next_expiry_);
 }
 
@@ -284,6 +309,7 @@ void Queries::unbind_stranded(const RunView& run) {
     generation_ = generation;
     while (!flights_.empty()) unbind(flights_.begin(), rebound_.stranded, as_it_is);
     ahead_.clear();
+    recent_.keep_only(kNoTick);
     for (Waiter& waiter : unbound_) waiter.earliest = waiter.times_outrun = 0;
   }
   while (run.status.at_rest && !flights_.empty() && flights_.rbegin()->second.query.tick > run.status.tick) {
@@ -291,14 +317,30 @@ void Queries::unbind_stranded(const RunView& run) {
   }
 }
 
+void Queries::note_published(Instant now, Tick tick) {
+  if (std::exchange(published_, tick) == tick) return;
+  std::erase_if(ahead_, [&](const auto& owner) { return owner.second <= published_; });
+  for (auto& [place, flight] : flights_) {
+    if (place.tick > published_) break;
+    if (flight.published) continue;
+    flight.published = now;
+    note_if_landed(flight);
+  }
+}
+
+void Queries::note_if_landed(const Flight& flight) {
+  if (flight.awaited.empty() && flight.published) landed_.push_back(flight.query.request);
+}
+
 void Queries::release(Instant now, Answers& answers) {
-  for (auto next = flights_.begin(); next != flights_.end() && next->second.query.tick <= published_;) {
-    const auto at = next++;
+  for (const u64 request : std::exchange(landed_, {})) {
+    const auto place = flight_keys_.find(request);
+    if (place == flight_keys_.end()) continue;
+    const auto at = flights_.find(place->second);
     Flight& flight = at->second;
-    if (!flight.published) flight.published = now;
-    if (!flight.awaited.empty()) continue;
-    const QueryTimes times{flight.bound, *flight.published, now};
-    answer(at, Cells{flight.query.tick, flight.epoch, std::move(flight.parts), times}, answers);
+    Cells cells{flight.query.tick, flight.epoch, std::move(flight.parts), {flight.bound, flight.published.value(), now}};
+    if (is_quick(flight.query.window)) recent_.offer(flight.query.window, cells);
+    answer(at, std::move(cells), answers);
   }
 }
 
@@ -318,11 +360,7 @@ void Queries::expire(Instant now, const RunView& run, Answers& answers) {
 void Queries::send_due(Instant now, const RunView& run, Effects& effects) {
   next_send_ = kNever;
   for (auto& [place, flight] : flights_) {
-    if (now >= flight.next_send) {
-      for (auto& [owner, asked] : flight.awaited) send(flight.query, owner, asked, run, effects);
-      flight.next_send = now + flight.send_every;
-      flight.send_every = std::min(2 * flight.send_every, kLongestQueryResend);
-    }
+    if (now >= flight.next_send) send(now, flight, run, effects);
     next_send_ = std::min(next_send_, flight.next_send);
   }
 }

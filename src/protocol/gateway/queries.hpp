@@ -1,5 +1,5 @@
 // Serves clients' queries. Each query is bound to a tick that its owners have not left yet, and its answer is released
-// once that tick is published in the same generation.
+// once that tick is published in the same generation. Between the ticks of a paced run that is the published tick itself.
 #pragma once
 
 #include <array>
@@ -7,6 +7,7 @@
 #include <set>
 
 #include "protocol/gateway/client.hpp"
+#include "protocol/gateway/recent_answers.hpp"
 #include "protocol/gateway/tick_log.hpp"
 #include "protocol/state_machine.hpp"
 #include "protocol/tick_assembler.hpp"
@@ -21,6 +22,9 @@ struct RunView {
   const TickAssembler& reports;
   /// An earlier process of this gateway may have answered for this tick, so no query is bound to one before it.
   Tick earliest = kNoTick;
+  /// When the tick after the published one is due. Until then the owners hold the published one, and no gateway can
+  /// have a later one.
+  Instant next_tick_due = Instant::min();
 };
 
 class Queries {
@@ -104,9 +108,11 @@ class Queries {
   };
 
   Room& room_for(u64 bytes);
-  std::optional<Tick> choose_tick(const Waiter& waiter, const RunView& run) const;
-  void bind_all(Instant now, const RunView& run);
-  bool bind(Instant now, const Waiter& waiter, const RunView& run);
+  std::optional<Tick> choose_tick(Instant now, const Waiter& waiter, const RunView& run) const;
+  void bind_all(Instant now, const RunView& run, Effects& effects, Answers& answers);
+  bool reuse_answer(Instant now, const Waiter& waiter, Tick tick, Answers& answers);
+  bool bind(Instant now, const Waiter& waiter, Tick tick, const RunView& run, Effects& effects);
+  void send(Instant now, Flight& flight, const RunView& run, Effects& effects);
   /// Ends a flight, and returns its waiters.
   std::vector<Waiter> end_flight(Flights::iterator flight);
   void unbind(Flights::iterator flight, u64& cause, auto&& amend);
@@ -118,6 +124,8 @@ class Queries {
   void remove_waiters(auto&& leaves);
 
   void unbind_stranded(const RunView& run);
+  void note_published(Instant now, Tick tick);
+  void note_if_landed(const Flight& flight);
   void release(Instant now, Answers& answers);
   void expire(Instant now, const RunView& run, Answers& answers);
   void send_due(Instant now, const RunView& run, Effects& effects);
@@ -129,10 +137,13 @@ class Queries {
   std::vector<Waiter> unbound_;
   Flights flights_;
   std::map<u64, FlightKey> flight_keys_;  ///< by Query::request
+  /// The flights, by Query::request, that have all their parts and whose tick is published.
+  std::vector<u64> landed_;
+  RecentAnswers recent_;
   std::size_t waiting_ = 0;
   Backlogs backlogs_;
   Tick published_ = kNoTick;
-  /// The earliest tick of each owner that has said that it is beyond the next tick to be published.
+  /// The earliest tick of each owner that has said that it is beyond the published tick.
   std::map<ShardId, Tick> ahead_;
   std::array<Room, 2> rooms_;
   Instant next_send_ = kNever;
