@@ -59,7 +59,9 @@ class Cluster:
             started = subprocess.Popen(node, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
             stack.callback(kill_with_children, started, folder / name)
         token = (self.credentials / "operator.token").read_text().strip()
-        self._gateway = Gateway(f"https://{self.name}:{options.base_port}", str(self.credentials / "authority.pem"), token)
+        self._gateway = Gateway(
+            f"https://{self.name}:{options.base_port}", str(self.credentials / "authority.pem"), token
+        )
         self.ticks: list[Document] = []
         self.follower = threading.Thread(target=self._follow, daemon=True)
         self.follower.start()
@@ -105,7 +107,9 @@ def main() -> int:
         ticks = cluster.ticks.copy()
     known = golden.golden_file(options.scenario)
     checked, wrong = golden.compare(ticks, golden.read(known) if known.exists() else [])
-    print(f"{checked} ticks checked, {len(wrong)} wrong; at tick {ticks[-1]['tick']}, {ticks[-1]['saved_tick']} was saved")
+    print(
+        f"{checked} ticks checked, {len(wrong)} wrong; at tick {ticks[-1]['tick']}, {ticks[-1]['saved_tick']} was saved"
+    )
     return int(bool(bad or wrong))
 
 

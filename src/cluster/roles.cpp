@@ -193,6 +193,7 @@ int run(const StoreArguments& store, scenario::Models models) {
 int run(const GatewayArguments& gateway, scenario::Models models) {
   const RoleArguments& role = gateway.role;
   const Scenario scenario = set_up_process("gateway", role, models);
+  os::keep_freed_memory();
   http::HttpOptions http{.listen = gateway.http,
                          .owner_only = gateway.owner_only,
                          .port_is_kept = role.ports_are_kept,

@@ -29,7 +29,7 @@ Task<Response> query(Services& services, const Request& request, gateway::AskCel
   const gateway::Request cells_request = ask;
   const auto reply = co_await services.gateway.ask(cells_request, request.is_abandoned);
   const auto& cells = reply->get<gateway::Cells>();
-  const u64 bytes = cells.bytes();
+  const u64 bytes = cells.bytes;
 
   Response response;
   if (std::optional<Response> rendered = reply->find_rendered(format)) {

@@ -3,7 +3,7 @@
 #include <fmt/compile.h>
 
 #include "grid/field_type.hpp"
-#include "grid/join.hpp"
+#include "grid/packed_rows.hpp"
 #include "http/json.hpp"
 
 namespace tickgrid::http {
@@ -64,7 +64,7 @@ Response cells_as_json(const Schema& schema, const grid::Window& window, const g
 
 Response cells_as_npy(const Schema& schema, const grid::Window& window, const gateway::Cells& cells) {
   const std::size_t header_bytes = npy_header(schema, 0).size();
-  Buffer file(header_bytes + cells.bytes());
+  Buffer file;
   file.extend(header_bytes);
   grid::append_joined_rows(cells.parts, schema, window, file);
   std::ranges::copy(npy_header(schema, (file.size() - header_bytes) / grid::row_bytes(schema)),

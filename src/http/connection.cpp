@@ -11,6 +11,7 @@
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
 
+#include "http/tls_records.hpp"
 #include "net/handshake_budget.hpp"
 
 namespace tickgrid::http {
@@ -208,10 +209,22 @@ class ConnectionOver final : public Connection {
   }
 
   Task<void> send(Duration timeout, std::string_view head, std::string_view body) {
+    if constexpr (kUsesTls) {
+      if (body.size() > TlsRecords::kRecordBytes) return send_in_bulk(timeout, head, body);
+    }
+    return send_to(stream_, timeout, head, body);
+  }
+
+  Task<void> send_in_bulk(Duration timeout, std::string_view head, std::string_view body) {
+    for (TlsRecords records(*stream_.native_handle(), head, body); !records.ended();)
+      co_await send_to(tolled(), timeout, records.next(), "");
+  }
+
+  Task<void> send_to(auto& stream, Duration timeout, std::string_view head, std::string_view body) {
     const std::array both{asio::buffer(head.data(), head.size()), asio::buffer(body.data(), body.size())};
     for (beast::buffers_suffix<std::decay_t<decltype(both)>> rest(both); beast::buffer_bytes(rest) > 0;) {
       const TimeLimit limit(deadline_, timeout);
-      rest.consume(co_await stream_.async_write_some(rest, use_awaitable));
+      rest.consume(co_await stream.async_write_some(rest, use_awaitable));
     }
   }
 

@@ -54,6 +54,8 @@ void tune_allocator() {
   ::mallopt(M_TRIM_THRESHOLD, kMostFreeHeapBytes);
 }
 
+void keep_freed_memory() { ::mallopt(M_TRIM_THRESHOLD, 8 * kMostFreeHeapBytes); }
+
 void release_idle_memory() {
   release_idle_pages();
   // By itself, malloc gives back only the end of its heap.

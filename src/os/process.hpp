@@ -18,6 +18,10 @@ u64 resident_bytes();
 /// thing in a role's process.
 void tune_allocator();
 
+/// For a process that frees tens of megabytes in each tick, and needs them again in the next. Call it after
+/// tune_allocator().
+void keep_freed_memory();
+
 /// Returns to the system the memory that has lain unused since the last call. A Host does it for itself.
 void release_idle_memory();
 

@@ -116,7 +116,12 @@ void Client::query() {
     window = {{land.x + random.between(-side, land.width), land.y + random.between(-side, land.height), side, side}, 1};
   }
   const Tick min_tick = random.one_in(5) ? std::min(highest_seen_ + random.between(1, 8), plan_.run.ticks - 1) : 0;
+  query(window, min_tick);
+}
 
+/// Soon after an answer it may ask for the same window again, which the gateway need not fetch again. It then passes on
+/// the latest tick of any gateway, as a client does that has turned to another.
+void Client::query(const grid::Window& window, Tick min_tick) {
   ask(AskCells{window, min_tick}, [this, window, floor = std::max(min_tick, highest_seen_)](const Result& result) {
     const auto* cells = std::get_if<Cells>(&result);
     if (cells == nullptr) return;
@@ -130,6 +135,10 @@ void Client::query() {
     checker_.truth().claim_cells(cells->tick, window, cells->parts);
     highest_seen_ = std::max(highest_seen_, cells->tick);
     highest_answered_ = std::max(highest_answered_, cells->tick);
+    if (winding_down_ || !world_.random.one_in(3)) return;
+    world_.timeline.after(world_.random.scale(1ms, 200ms), [this, window] {
+      query(window, world_.random.one_in(2) ? checker_.highest_published() : 0);
+    });
   });
 }
 

@@ -29,6 +29,7 @@ class Client {
   void see_publication(const gateway::Publication& publication);
   void catch_up();
   void query();
+  void query(const grid::Window& window, Tick min_tick);
   void look_at_run();
   void look_up_table();
   void draw_inputs(int count);

@@ -75,18 +75,13 @@ struct Rebindings {
 struct Cells {
   Tick tick = 0;
   Epoch epoch{};
-  /// Each owner's rows, unsorted.
+  /// Each owner's rows, packed and unsorted.
   std::vector<Bytes> parts;
+  u64 bytes = 0;  ///< of the rows, once they are unpacked
   QueryTimes times;
   /// Set if the same cells may be given out again. All their copies share it, and the server may keep in it what it has
   /// made of them.
   std::shared_ptr<std::any> renderings;
-
-  u64 bytes() const {
-    u64 sum = 0;
-    for (const Bytes& part : parts) sum += part.size();
-    return sum;
-  }
 };
 
 struct EpochTable {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "grid/packed_rows.hpp"
 #include "partition/neighbours.hpp"
 
 namespace tickgrid::protocol::gateway {
@@ -244,8 +245,9 @@ void Queries::handle(Instant now, const QueryPart& part, Answers& answers) {
     flight.cells += part.cells;
     flight.largest_withheld = std::max(flight.largest_withheld, part.cells);
   } else {
-    if (part.epoch != flight.next_epoch || part.rows.size() % row_bytes_ != 0) return;
-    flight.cells += part.rows.size() / row_bytes_;
+    const std::optional<u64> rows = grid::count_rows(part.rows.span(), row_bytes_);
+    if (part.epoch != flight.next_epoch || !rows) return;
+    flight.cells += *rows;
     flight.parts.push_back(part.rows);
   }
   flight.awaited.erase(part.shard);
@@ -338,7 +340,11 @@ void Queries::release(Instant now, Answers& answers) {
     if (place == flight_keys_.end()) continue;
     const auto at = flights_.find(place->second);
     Flight& flight = at->second;
-    Cells cells{flight.query.tick, flight.epoch, std::move(flight.parts), {flight.bound, flight.published.value(), now}};
+    Cells cells{flight.query.tick,
+                flight.epoch,
+                std::move(flight.parts),
+                flight.cells * row_bytes_,
+                {flight.bound, flight.published.value(), now}};
     if (is_quick(flight.query.window)) recent_.offer(flight.query.window, cells);
     answer(at, std::move(cells), answers);
   }

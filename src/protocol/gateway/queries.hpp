@@ -1,5 +1,6 @@
 // Serves clients' queries. Each query is bound to a tick that its owners have not left yet, and its answer is released
-// once that tick is published in the same generation. Between the ticks of a paced run that is the published tick itself.
+// once that tick is published in the same generation. Between the ticks of a paced run that is the published tick
+// itself.
 #pragma once
 
 #include <array>

@@ -15,8 +15,8 @@ void RecentAnswers::offer(const grid::Window& window, Cells& cells) {
   if (cells.tick != tick_ || kept_.contains(window)) return;
   cells.renderings = std::make_shared<std::any>();
   by_age_.push_back(kept_.emplace(window, cells).first);
-  for (bytes_ += cells.bytes() + kBytesToKeepTrack; bytes_ > kMostBytes; by_age_.pop_front()) {
-    bytes_ -= by_age_.front()->second.bytes() + kBytesToKeepTrack;
+  for (bytes_ += cells.bytes + kBytesToKeepTrack; bytes_ > kMostBytes; by_age_.pop_front()) {
+    bytes_ -= by_age_.front()->second.bytes + kBytesToKeepTrack;
     kept_.erase(by_age_.front());
   }
 }

@@ -1,5 +1,7 @@
 #include "protocol/worker/pending_queries.hpp"
 
+#include "grid/packed_rows.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr std::size_t kMostAnswered = 4096;
 /// A job starts no batch after this long, so that it does not hold up a tick that has become due.
 constexpr Duration kJobTime = 2ms;
 constexpr std::size_t kMostCapturesPerThread = 64;
+constexpr u64 kFewestRowsToPack = 64;
 
 /// Uploads keep their own queue short, so a long queue of answers would leave them almost none of the link.
 constexpr u64 kMostUnsentOnSharedLink = 1 * MiB;
@@ -29,6 +32,7 @@ struct Captured {
 
 /// What the threads of one job share. The job takes its queries in order, in batches. All threads count a batch's
 /// windows and then copy them, and each task is one block of one window, so that no window is left to a single thread.
+/// Then they pack the answers.
 class Captures {
  public:
   std::shared_ptr<const grid::Shard> shard;
@@ -71,17 +75,30 @@ class Captures {
   /// Allocates the batch's answers for as long as there is room, and returns the number of blocks to copy.
   std::size_t admit_batch() {
     tasks_.clear();
+    to_pack_.clear();
     for (; !stopped_ && admitted_ < windows_.size(); ++admitted_) {
       Capture& capture = result.captures[admitted_];
       capture.rows = windows_[admitted_].rows();
       capture.answer = answer(capture.query, windows_[admitted_]);
       stopped_ = !capture.answer;
-      if (capture.answer && !capture.answer->rows.empty()) add_tasks(admitted_);
+      if (!capture.answer || capture.answer->rows.empty()) continue;
+      add_tasks(admitted_);
+      if (kFewestRowsToPack <= capture.rows && capture.rows <= grid::kSmallWindowCells) to_pack_.push_back(&capture);
     }
     return tasks_.size();
   }
 
   void copy(std::size_t task) const { windows_[tasks_[task].window].copy(tasks_[task].block); }
+
+  /// Packing an answer is one task, so a very large one is left as it is.
+  std::size_t answers_to_pack() const { return to_pack_.size(); }
+
+  void pack(std::size_t task) const {
+    Bytes& rows = to_pack_[task]->answer->rows;
+    // Nothing outside this job has seen them yet.
+    const std::span own(const_cast<std::byte*>(rows.data()), rows.size());
+    rows = rows.slice(0, grid::pack_rows(own, grid::row_bytes(shard->format().schema()), to_pack_[task]->query.window));
+  }
 
   /// Reads the stopwatch, unless it has been read since the last batch.
   void end_batch() {
@@ -125,6 +142,7 @@ class Captures {
   std::size_t admitted_ = 0;
   std::optional<std::size_t> timed_;  ///< how many windows there were when the stopwatch was last read
   std::vector<Task> tasks_;
+  std::vector<Capture*> to_pack_;
   bool stopped_ = false;
 };
 
@@ -135,6 +153,8 @@ Job capture_job(const std::shared_ptr<Captures>& captures) {
                           [captures](const JobThread&, std::size_t task) { captures->count(task); }});
     job.stages.push_back({[captures](const JobThread&) { return captures->admit_batch(); },
                           [captures](const JobThread&, std::size_t task) { captures->copy(task); }});
+    job.stages.push_back({[captures](const JobThread&) { return captures->answers_to_pack(); },
+                          [captures](const JobThread&, std::size_t task) { captures->pack(task); }});
   }
   job.stages.push_back(serial_stage([captures](const JobThread& thread) {
     captures->end_batch();

@@ -2,6 +2,7 @@
 
 #include "base/hash.hpp"
 #include "checkers/promise.hpp"
+#include "grid/packed_rows.hpp"
 #include "grid/reference.hpp"
 
 namespace tickgrid::sim {
@@ -27,7 +28,11 @@ void TruthChecker::claim_summary(Tick tick, const grid::TickSummary& summary) {
 }
 
 void TruthChecker::claim_cells(Tick tick, const grid::Window& window, std::span<const Bytes> parts) {
-  claims_[tick].windows.emplace_back(window, sum_rows(parts));
+  const Schema& schema = scenario_.kernel->schema();
+  // The rows are counted before they are joined, which would hide one that came twice.
+  grid::Ledger rows{0, sum_rows(grid::join_rows(parts, schema, window)).hash};
+  for (const Bytes& part : parts) rows.count += grid::count_rows(part.span(), grid::row_bytes(schema)).value();
+  claims_[tick].windows.emplace_back(window, rows);
 }
 
 void TruthChecker::check(std::span<const Input> inputs) const {
@@ -46,7 +51,7 @@ void TruthChecker::check(std::span<const Input> inputs) const {
     for (const std::ptrdiff_t count : claims.input_counts)
       demand(count == count_through(inputs, tick), "snapshot", "a copy of tick {} has {} inputs", tick, count);
     for (const auto& [window, rows] : claims.windows) {
-      const grid::Ledger expected = sum_rows(std::array{reference.capture(window)});
+      const grid::Ledger expected = sum_rows(reference.capture(window));
       demand(rows == expected, "whole-answer", "an answer for tick {} has {} rows that are not the reference's {}",
              tick, rows.count, expected.count);
     }
@@ -65,12 +70,11 @@ void TruthChecker::check_inputs(std::span<const Input> inputs) const {
   }
 }
 
-grid::Ledger TruthChecker::sum_rows(std::span<const Bytes> parts) const {
+grid::Ledger TruthChecker::sum_rows(const Bytes& rows) const {
   const std::size_t length = grid::row_bytes(scenario_.kernel->schema());
-  grid::Ledger rows;
-  for (const Bytes& part : parts)
-    for (std::size_t at = 0; at < part.size(); at += length) rows += {1, hash_bytes(part.slice(at, length).span())};
-  return rows;
+  grid::Ledger sum;
+  for (std::size_t at = 0; at < rows.size(); at += length) sum += {1, hash_bytes(rows.slice(at, length).span())};
+  return sum;
 }
 
 }  // namespace tickgrid::sim

@@ -33,7 +33,7 @@ class TruthChecker {
     std::vector<std::ptrdiff_t> input_counts;
   };
 
-  grid::Ledger sum_rows(std::span<const Bytes> parts) const;
+  grid::Ledger sum_rows(const Bytes& rows) const;
   void check_inputs(std::span<const Input> inputs) const;
 
   const Scenario& scenario_;

@@ -4,10 +4,19 @@
 
 #include <random>
 
+#include "grid/packed_rows.hpp"
+
 #include "grid/tiles.hpp"
 
 namespace tickgrid::grid {
 namespace {
+
+Bytes pack(const Bytes& rows, std::size_t size, const Window& window) {
+  Buffer packed;
+  packed.append(rows.span());
+  packed.truncate(pack_rows({packed.data(), packed.size()}, size, window));
+  return packed.share();
+}
 
 /// Cells with one 16-bit field, scattered over the corner where four blocks meet, and a few far away.
 class Windows : public testing::Test {
@@ -66,6 +75,9 @@ class Windows : public testing::Test {
     if (window.reduce == Reduce::sample) {
       EXPECT_EQ(counted, expected.size());
     }
+    const Bytes packed = pack(captured, row_bytes(schema), window);
+    EXPECT_EQ(count_rows(packed.span(), row_bytes(schema)), counted);
+    EXPECT_TRUE(join_rows({&packed, 1}, schema, window).text() == rows.text());
   }
 
   static Schema one_field() {
@@ -100,6 +112,25 @@ TEST_F(Windows, MaximaTakeNoMemoryForEmptyPatches) {
   check({{511, 0, 2, kMapSide}, 2, Reduce::max});
   check({{0, 511, kMapSide, 2}, 2, Reduce::max});
   check({{0, 0, kMapSide, kMapSide}, 2, Reduce::max});
+}
+
+TEST(PackedRows, ALongLineKeepsLittleButItsFieldsWhateverTheirSize) {
+  constexpr u32 kRows = 70'000;
+  const Window window{{kMapSide - 3 * kRows, 5, 3 * kRows, 1}, 3};
+  for (const std::size_t field_bytes : {1, 2, 4, 8, 21}) {
+    const Schema schema{.fields = {{.value_bytes = field_bytes}}};
+    Buffer line;
+    for (u32 n = 0; n < kRows; ++n) {
+      line.append_value(Point{u32(window.box.x) + 3 * n, 5});
+      for (std::size_t byte = 0; byte < field_bytes; ++byte) line.append_value(u8(n + 7 * byte));
+    }
+    const Bytes rows = line.share();
+    const Bytes packed = pack(rows, row_bytes(schema), window);
+    EXPECT_EQ(packed.size(), kRows * field_bytes + 20);
+    EXPECT_TRUE(join_rows({&packed, 1}, schema, window).text() == rows.text());
+    for (const std::size_t cut : {std::size_t{5}, std::size_t{9}, packed.size() - 1})
+      EXPECT_EQ(count_rows(packed.span().first(cut), row_bytes(schema)), std::nullopt);
+  }
 }
 
 }  // namespace

@@ -55,6 +55,83 @@ TEST_F(GatewayQueries, EqualWindowsShareOneQuery) {
   EXPECT_EQ(gateway.take_answers().at(0).requests.size(), 2U);
 }
 
+/// Tick 4 is published, and tick 5 is due in 70 ms.
+class BetweenTicks : public GatewayQueries {
+ protected:
+  BetweenTicks() {
+    commit({}, {Seal{50, kNoTick}});
+    publish({0, 1, 2, 3, 4});
+    hear(LogUpdate{.gateway = kIncarnation,
+                   .term = term,
+                   .position = log.position(),
+                   .status = status,
+                   .pace = Pace{LogIndex{2}, 430ms, 100ms, 0}});
+  }
+
+  /// Asks for a window that has to be fetched, and returns the tick of its answer.
+  Tick fetch(const grid::Window& window = kBothOwners) {
+    ask(AskCells{window});
+    answer(take_query(), {kWest, kEast});
+    return take_answer<Cells>().tick;
+  }
+};
+
+TEST_F(BetweenTicks, ThePublishedTickIsAskedForUntilTheNextIsDue) {
+  EXPECT_EQ(fetch(), 4);
+  wait(69ms);
+  EXPECT_EQ(fetch({{1, 1, 100, 1}}), 4);
+  wait(1ms);
+  ask(AskCells{kBothOwners});
+  EXPECT_EQ(take_query().tick, 5);
+}
+
+TEST_F(BetweenTicks, AWindowThatTakesLongToCaptureWaitsForTheNextTick) {
+  ask(AskCells{{{0, 0, 4000, 4000}, 8, grid::Reduce::max}});
+  EXPECT_EQ(take_query().tick, 5);
+  EXPECT_EQ(fetch({{0, 0, kMapSide, kMapSide}, kMapSide / 256}), 4);
+}
+
+TEST_F(BetweenTicks, AnOwnerThatHasLeftThePublishedTickIsNotAskedForItAgain) {
+  ask(AskCells{kBothOwners});
+  say_late(take_query(), kEast, 5);
+  EXPECT_EQ(take_query().tick, 5);
+  ask(AskCells{{{1, 1, 100, 1}}});
+  EXPECT_EQ(take_query().tick, 5);
+}
+
+TEST_F(BetweenTicks, AnAnswerIsGivenAgainOnlyToThoseForWhomItsTickWillDo) {
+  fetch();
+  ask(AskCells{kBothOwners});
+  EXPECT_THAT(take_sent<Query>(), IsEmpty());
+  EXPECT_EQ(take_answer<Cells>().parts.size(), 2U);
+  ask(AskCells{kBothOwners, 5});
+  const Query later = take_query();
+  answer(later, {kWest, kEast});
+  publish({5});
+  EXPECT_EQ(take_answer<Cells>().tick, 5);
+  ask(AskCells{kBothOwners});
+  EXPECT_EQ(take_answer<Cells>().tick, 5);
+  publish({6});
+  EXPECT_EQ(fetch(), 6);
+}
+
+TEST_F(BetweenTicks, NoAnswerIsGivenAgainAfterARollback) {
+  fetch();
+  commit({}, {restart(2, 2, 5), Seal{50, kNoTick}});
+  ask(AskCells{kBothOwners});
+  EXPECT_THAT(gateway.take_answers(), IsEmpty());
+}
+
+TEST(RecentAnswers, TheOldestMakeRoom) {
+  RecentAnswers recent;
+  recent.keep_only(3);
+  for (i64 x = 0; x < 4; ++x) {
+    Cells cells{.tick = 3, .bytes = RecentAnswers::kMostBytes / 3};
+    recent.offer({{x, 0, 1, 1}}, cells);
+  }
+  for (i64 x = 0; x < 4; ++x) EXPECT_EQ(recent.find(3, {{x, 0, 1, 1}}) != nullptr, x >= 2);
+}
+
 TEST_F(GatewayQueries, TheOwnersAreThoseOfTheNextTickButTheEpochIsTheTicksOwn) {
   commit({}, {Cutover{Epoch{2}, 6, {{{0, 1}, kWest, kEast}}}});
   ask(AskCells{kBothOwners, 5});
