@@ -9,7 +9,7 @@
 namespace tickgrid::http {
 namespace {
 
-std::size_t threads_for_clients() { return std::clamp(std::thread::hardware_concurrency() / 2, 2U, 8U); }
+std::size_t threads_for_clients() { return std::clamp(std::thread::hardware_concurrency() / 2, 2U, 12U); }
 
 /// The gateway's state machine, extended to pass its answers and ticks to the HTTP threads after each step.
 class Server final : public gateway::Gateway {

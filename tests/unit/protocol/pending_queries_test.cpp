@@ -184,7 +184,7 @@ TEST_F(PendingQueriesTest, EachBlockOfAWindowIsATaskThatAnyThreadMayTake) {
       };
     }
     run_jobs(effects, queries);
-    EXPECT_THAT(tasks, ElementsAre(kBlocks, kBlocks, 0));
+    EXPECT_THAT(tasks, ElementsAre(kBlocks, kBlocks, 0, 0));
     EXPECT_EQ(serve(kNoNextTick).at(0).rows.size(), kBlocks * 4 * grid::row_bytes(context.kernel->schema()));
   }
 }
