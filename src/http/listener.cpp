@@ -11,6 +11,7 @@
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/url/authority_view.hpp>
 
+#include "net/fast_cipher.hpp"
 #include "net/handshake_budget.hpp"
 #include "net/tls_context.hpp"
 #include "os/log.hpp"
@@ -27,10 +28,10 @@ constexpr Duration kCheckDeadlinesEvery = 500ms;
 constexpr Duration kTimeToFinish = 1s;
 constexpr Duration kRestAfterError = 50ms;
 
-asio::ssl::context load_certificate(const std::string& certificate, const std::string& key) try {
-  asio::ssl::context context(asio::ssl::context::tls_server);
+asio::ssl::context load_certificate(const std::string& certificate, const std::string& key, OSSL_LIB_CTX* library) try {
+  asio::ssl::context context(SSL_CTX_new_ex(library, nullptr, TLS_server_method()));
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
-  SSL_CTX_set_options(context.native_handle(), SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_options(context.native_handle(), SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_COMPRESSION);
   // A stranger could fill a cache of sessions. Tickets serve the same purpose, and are kept by the client.
   SSL_CTX_set_session_cache_mode(context.native_handle(), SSL_SESS_CACHE_OFF);
   net::offer_cheap_groups(context.native_handle());
@@ -40,15 +41,6 @@ asio::ssl::context load_certificate(const std::string& certificate, const std::s
 } catch (const boost::system::system_error& failure) {
   throw UserError(
       fmt::format("{}, {}: not a certificate and its key in PEM: {}", certificate, key, failure.code().message()));
-}
-
-/// The cluster's own programs ask for no name, and so go on getting the certificate that they trust.
-int choose_certificate(SSL* connection, int* /*alert*/, void* public_context) {
-  auto* context = static_cast<SSL_CTX*>(public_context);
-  const char* name = SSL_get_servername(connection, TLSEXT_NAMETYPE_host_name);
-  if (name != nullptr && X509_check_host(SSL_CTX_get0_certificate(context), name, 0, 0, nullptr) == 1)
-    SSL_set_SSL_CTX(connection, context);
-  return SSL_TLSEXT_ERR_OK;
 }
 
 net::Tcp::acceptor listen_on(const Address& address, bool port_is_kept, const asio::any_io_executor& executor) try {
@@ -73,11 +65,29 @@ Listener::Listener(const HttpOptions& options, std::size_t threads)
       deadline_timer_(acceptor_.get_executor()),
       unauthenticated_(kMostUnauthenticated),
       authenticated_(kMostAuthenticated) {
-  if (!options.certificate_file.empty()) tls_ = load_certificate(options.certificate_file, options.key_file);
-  if (!tls_ || options.public_certificate_file.empty()) return;
-  public_tls_ = load_certificate(options.public_certificate_file, options.public_key_file);
-  SSL_CTX_set_tlsext_servername_arg(tls_->native_handle(), public_tls_->native_handle());
-  SSL_CTX_set_tlsext_servername_callback(tls_->native_handle(), choose_certificate);
+  if (options.certificate_file.empty()) return;
+  tls_.emplace(options.certificate_file, options.key_file);
+  if (!options.public_certificate_file.empty())
+    public_tls_.emplace(options.public_certificate_file, options.public_key_file);
+  SSL_CTX_set_tlsext_servername_arg(tls_->any_version.native_handle(), this);
+  SSL_CTX_set_tlsext_servername_callback(tls_->any_version.native_handle(), choose_context);
+}
+
+Listener::Certificate::Certificate(const std::string& file, const std::string& key_file)
+    : any_version(load_certificate(file, key_file, nullptr)),
+      fast(load_certificate(file, key_file, net::fast_cipher_library())) {}
+
+/// The cluster's own programs ask for no name, and so go on getting the certificate that they trust.
+int Listener::choose_context(SSL* connection, int* /*alert*/, void* listener) {
+  auto& self = *static_cast<Listener*>(listener);
+  const char* name = SSL_get_servername(connection, TLSEXT_NAMETYPE_host_name);
+  const bool is_public = name != nullptr && self.public_tls_ &&
+                         X509_check_host(SSL_CTX_get0_certificate(self.public_tls_->any_version.native_handle()), name,
+                                         0, 0, nullptr) == 1;
+  Certificate& chosen = is_public ? *self.public_tls_ : *self.tls_;
+  asio::ssl::context& context = SSL_version(connection) == TLS1_3_VERSION ? chosen.fast : chosen.any_version;
+  SSL_set_SSL_CTX(connection, context.native_handle());
+  return SSL_TLSEXT_ERR_OK;
 }
 
 void Listener::start(const Access& access, Answerer answerer) {
@@ -119,7 +129,8 @@ void Listener::admit(net::Tcp::socket socket) {
   const asio::any_io_executor thread = socket.get_executor();
   client->source = source;
   client->is_other_user = is_other_user;
-  client->connection = Connection::over(std::move(socket), tls_ ? &*tls_ : nullptr, client->handshake_budget);
+  client->connection =
+      Connection::over(std::move(socket), tls_ ? &tls_->any_version : nullptr, client->handshake_budget);
   clients_.splice(clients_.end(), arrived);
   asio::co_spawn(thread, serve(client), asio::detached);
 }

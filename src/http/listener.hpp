@@ -42,6 +42,15 @@ class Listener {
   };
   using Clients = std::list<Client>;
 
+  /// A connection begins in the first context, and moves to the second if it uses TLS 1.3.
+  struct Certificate {
+    Certificate(const std::string& file, const std::string& key_file);
+
+    asio::ssl::context any_version;
+    asio::ssl::context fast;
+  };
+
+  static int choose_context(SSL* connection, int* alert, void* listener);
   Task<void> accept();
   void admit(net::Tcp::socket socket);
   Task<void> enforce_deadlines();
@@ -52,8 +61,8 @@ class Listener {
 
   const Access* access_ = nullptr;
   Answerer answerer_;
-  std::optional<asio::ssl::context> tls_;
-  std::optional<asio::ssl::context> public_tls_;
+  std::optional<Certificate> tls_;
+  std::optional<Certificate> public_tls_;
   /// A connection stays on one thread. Built by clang 16, a coroutine that wanders among the threads of a pool goes on
   /// using the thread_local allocator of the first, and corrupts it.
   struct Thread : asio::thread_pool {

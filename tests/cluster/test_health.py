@@ -1,8 +1,11 @@
 """What a load balancer, a browser and an operator are told about a cluster."""
 
+import json
 import socket
 import ssl
 import subprocess
+from contextlib import closing
+from http.client import HTTPSConnection
 
 from cluster import eventually
 from harness.gateway import Gateway
@@ -33,6 +36,24 @@ def test_an_event_source_is_told_that_a_finished_run_has_no_more(up, tmp_path):
     cluster.await_state("finished")
     for last, code in (3, 200), (4, 204):
         assert cluster.gateway.request("GET", "/v1/ticks", headers={"Last-Event-ID": str(last)}).status == code
+
+
+def test_large_answers_are_whole_over_each_version_of_tls(machines, tmp_path):
+    cluster = machines(steady_fire(3, radius=200).write(tmp_path), 3, tick_ms=0, threads=1)
+    cluster.start(0, 1, 2, stay=True)
+    cells = cluster.await_status("the end", lambda now: now["state"] == "finished")["cells"]
+    target = f"/v1/cells?x={(1 << 20) - 300}&y={(1 << 20) - 300}&width=600&height=600"
+    bodies = set()
+    for version in ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3:
+        tls = cluster.gateway.tls()
+        tls.minimum_version = tls.maximum_version = version
+        with closing(HTTPSConnection(machine_name(0), BASE_PORT, timeout=60, context=tls)) as connection:
+            # Small responses take another way through TLS, so the two kinds alternate.
+            for asked in "/healthz", target, "/healthz", target:
+                connection.request("GET", asked, headers=cluster.gateway.credentials())
+                bodies.add(connection.getresponse().read())
+    _, large = sorted(bodies, key=len)
+    assert len(json.loads(large)["rows"]) == cells > 100_000
 
 
 def test_the_status_names_whom_the_cluster_lacks_and_browsers_get_the_public_certificate(machines, tmp_path):
