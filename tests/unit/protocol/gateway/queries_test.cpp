@@ -117,7 +117,7 @@ TEST_F(BetweenTicks, AnAnswerIsGivenAgainOnlyToThoseForWhomItsTickWillDo) {
 
 TEST_F(BetweenTicks, NoAnswerIsGivenAgainAfterARollback) {
   fetch();
-  commit({}, {restart(2, 2, 5), Seal{8, kNoTick}});
+  commit({}, {restart(2, 2, 5), Seal{8, 4}});
   ask(AskCells{kBothOwners});
   EXPECT_THAT(gateway.take_answers(), IsEmpty());
 }
