@@ -37,7 +37,8 @@ async function requestFrom(gateway, path, { headers, ...options } = {}) {
   const token = currentToken();
   const credentials = token ? { Authorization: `Bearer ${token}` } : {};
   const meantFor = run && options.method === "POST" ? { "Tickgrid-Run": run } : {};
-  const response = await fetch(gateway + path, { ...options, headers: { ...headers, ...credentials, ...meantFor } });
+  const url = gateway + (typeof path === "function" ? path() : path);
+  const response = await fetch(url, { ...options, headers: { ...headers, ...credentials, ...meantFor } });
   run ??= response.headers.get("Tickgrid-Run");
   if (response.ok) return response;
   const refusedToken = response.status === 401 || (response.status === 403 && token);
@@ -58,7 +59,7 @@ async function untilSilent(gateway, signal) {
 /**
  * A valid answer may take minutes, so no timeout can tell a slow request from a dead gateway. While a request waits,
  * its gateway is therefore probed with a cheap one. If the request fails or a probe goes unanswered, the next gateway
- * gets the request as well, and the first whole answer counts.
+ * gets the request as well, and the first whole answer counts. A `path` that is a function is called for each gateway.
  */
 export async function request(path, { timeoutMs = LONGEST_ANSWER_MS, ...options } = {}) {
   const over = new AbortController();
@@ -113,8 +114,8 @@ export async function discoverGateways() {
 export const forgetTicksAfter = (tick) => (minTick = Math.min(minTick, tick));
 
 export async function getCells(window) {
-  const query = new URLSearchParams({ reduce: "max", ...window, format: "npy", min_tick: minTick });
-  const response = await request(`v1/cells?${query}`);
+  const query = () => new URLSearchParams({ reduce: "max", ...window, format: "npy", min_tick: minTick });
+  const response = await request(() => `v1/cells?${query()}`);
   const [tick, epoch] = ["Tick", "Epoch"].map((name) => Number(response.headers.get(`Tickgrid-${name}`)));
   minTick = Math.max(minTick, tick);
   return { window, tick, epoch, ...parseNpy(await response.arrayBuffer()) };
