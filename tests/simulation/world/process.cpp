@@ -111,7 +111,8 @@ void Process::run() {
   carry_out(std::move(effects));
   if (!life->open) return;
   after_advance();
-  wake_when(next);
+  // A failpoint may have ended it in there too.
+  if (life->open) wake_when(next);
 }
 
 void Process::route(Instant now) {
