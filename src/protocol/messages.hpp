@@ -229,6 +229,8 @@ struct ScheduleUpdate {
   Tick sample_every = 1;
   /// The whole grid's MemoryBudget::message_share(), if it is known.
   std::optional<double> message_share;
+  /// What the run's inputs take in each worker, with those that are planned and not in the schedule yet.
+  u64 input_memory_bytes = 0;
   bool pass_down = false;
   /// The machines that are evicted because their links are full. The hand-over needs all that such a link can carry.
   std::vector<std::string> slow_links;

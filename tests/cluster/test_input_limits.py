@@ -12,6 +12,7 @@ from fires import CALM, write_scenario
 from harness.local import victim
 from harness.usage import MIB, status_bytes
 from hotspot import Hotspot, spot, steady_fire
+from snapshots import write_inputs
 from test_inputs import ENDLESS, reference_with_logged_inputs
 
 
@@ -92,6 +93,21 @@ def test_the_input_log_stays_within_the_workers_memory(up, tmp_path):
     cluster.crash()
     cluster = up(path, 2, worker_memory="48MiB")
     cluster.await_status("a halt", lambda status: status["state"] == "halted" and "inputs" in status["reason"])
+
+
+def test_inputs_that_are_bound_beforehand_are_weighed_from_the_start(up, tmp_path):
+    path = small_wildfire(tmp_path)
+    large = {"kind": "ignite", "perimeter": [[[n % 2, 1], [2, 2]] for n in range(4600)]}
+    planned = write_inputs(
+        tmp_path / "planned.jsonl", [{"tick": ENDLESS - n, "input": large} for n in range(30, 0, -1)]
+    )
+    cluster = up(path, 1, worker_memory="48MiB", inputs=planned)
+    status = cluster.await_status("a halt or a tick", lambda status: status["state"] == "halted" or status["tick"])
+    assert status["tick"] is None and "no worker has room for the run's inputs" in status["reason"]
+
+    cluster.crash()
+    cluster = up(path, 1, worker_memory="256MiB", inputs=planned)
+    cluster.await_tick(3)
 
 
 def test_an_ignition_must_fit_beside_the_grid_and_those_still_to_come(up, tmp_path):

@@ -6,6 +6,7 @@
 #include "protocol/coordinator/ticks/downlink.hpp"
 #include "protocol/log/etcd_quorum.hpp"
 #include "protocol/log/stored_log.hpp"
+#include "protocol/memory/inputs.hpp"
 #include "protocol/roles.hpp"
 
 namespace tickgrid::protocol {
@@ -24,6 +25,7 @@ struct LeaderContext {
   Tick inherited_seal_limit = metadata().seal_limit;
   Quarantine quarantine{effects};
   ChunkCopyCounts copy_counts{};
+  mutable PlannedInputScale planned_inputs{};
 
   const RunState& state() const { return log.state(); }
   const Schedule& schedule() const { return state().schedule(); }
@@ -79,9 +81,15 @@ struct LeaderContext {
     return partner != nullptr && can_go_on(*partner);
   }
 
+  /// Of all the run's inputs. Those that are planned count from the start, since they cannot be refused later.
+  InputWeight weight_of_inputs() const {
+    const InputWeight planned = planned_inputs.weigh(awaits_founding() ? options.beginning->founding.planned_inputs
+                                                                       : metadata().planned_inputs);
+    return {schedule().input_log_bytes() + planned.log_bytes, schedule().input_memory_bytes() + planned.memory_bytes};
+  }
   /// A worker that was started with too little memory for the run's inputs is not used.
   bool can_hold_inputs(const WorkerHeartbeat& heartbeat) const {
-    return heartbeat.most_input_bytes >= schedule().input_memory_bytes();
+    return heartbeat.most_input_bytes >= weight_of_inputs().memory_bytes;
   }
 
   /// Whether the process still has ticks to step, or frames or reports that may be needed.

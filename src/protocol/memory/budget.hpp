@@ -35,7 +35,10 @@ class MemoryBudget {
     for_connections_ = double(connection_bytes - std::min(connection_bytes, kConnectionBytesInHeadroom));
   }
 
-  void set_aside_for_inputs(u64 input_memory_bytes) { for_inputs_ = double(beyond_headroom(input_memory_bytes)); }
+  /// Inputs only grow, so a lower figure is an older one. A worker that has no room for them all is given none.
+  void set_aside_for_inputs(u64 input_memory_bytes) {
+    for_inputs_ = std::max(for_inputs_, double(beyond_headroom(std::min(input_memory_bytes, most_input_bytes()))));
+  }
   /// At least half of the memory beyond the headroom stays for the grid.
   u64 most_input_bytes() const { return kInputBytesInHeadroom + u64(unreserved_ * kMostSetAsideShare); }
 

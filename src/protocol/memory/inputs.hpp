@@ -2,6 +2,8 @@
 // alone, so the leader, which refuses an input, and the workers, which set memory aside for it, always agree on it.
 #pragma once
 
+#include <utility>
+
 #include "protocol/log/schedule.hpp"
 #include "protocol/memory/margins.hpp"
 #include "tickgrid/kernel.hpp"
@@ -20,6 +22,30 @@ inline u64 input_memory_bytes(const Input& input) {
   constexpr u64 kOverheadBytes = 128;
   return kScheduleCopies * (kOverheadBytes + logged_bytes(input)) + model_bytes_for_input(input.json.size());
 }
+
+struct InputWeight {
+  u64 log_bytes = 0;
+  u64 memory_bytes = 0;
+};
+
+/// For the planned inputs of one run, which only ever lose their first ones. They are weighed again only when they
+/// have.
+class PlannedInputScale {
+ public:
+  InputWeight weigh(std::span<const Input> inputs) {
+    if (std::exchange(count_, inputs.size()) == inputs.size()) return weight_;
+    weight_ = {};
+    for (const Input& input : inputs) {
+      weight_.log_bytes += logged_bytes(input);
+      weight_.memory_bytes += input_memory_bytes(input);
+    }
+    return weight_;
+  }
+
+ private:
+  std::size_t count_ = 0;
+  InputWeight weight_;
+};
 
 inline u64 beyond_headroom(u64 input_memory_bytes) {
   return input_memory_bytes - std::min(input_memory_bytes, kInputBytesInHeadroom);

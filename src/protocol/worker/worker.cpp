@@ -196,6 +196,7 @@ class Worker final : public StateMachine {
     context_.slow_links = update.slow_links;
     context_.sample_every = std::max<Tick>(update.sample_every, 1);
     if (update.message_share) budget_.assume_message_share(*update.message_share);
+    budget_.set_aside_for_inputs(update.input_memory_bytes);
     if (update.pace) context_.clock.follow(now, *update.pace);
 
     ScheduleDelta delta = decode_delta(update.delta);
@@ -253,7 +254,6 @@ class Worker final : public StateMachine {
 
   void take_up_schedule(Instant now) {
     const Schedule& schedule = context_.schedule;
-    budget_.set_aside_for_inputs(schedule.input_memory_bytes());
     link_warmer_.schedule_changed(now);
     if (alarm_.empty()) model_.add_sealed_inputs();
     const auto first =

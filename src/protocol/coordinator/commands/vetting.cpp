@@ -158,8 +158,9 @@ std::optional<InputBudget> find_input_budget(const LeaderContext& context) {
     held_tick = std::min(held_tick, heartbeat->whole_tick.value_or(held_tick));
   }
 
-  InputBudget room{.log_bytes = minus(kMostInputLogBytes, schedule.input_log_bytes()),
-                   .input_memory_bytes = schedule.input_memory_bytes(),
+  const InputWeight inputs = context.weight_of_inputs();
+  InputBudget room{.log_bytes = minus(kMostInputLogBytes, inputs.log_bytes),
+                   .input_memory_bytes = inputs.memory_bytes,
                    .most_input_memory_bytes = UINT64_MAX,
                    .message_share = context.detector.message_share().value_or(kUsualMessageShare),
                    .needed_through = context.scenario.ticks - 1};

@@ -299,7 +299,7 @@ bool Recovery::has_workers(Instant now) {
     obstacle_ = {
         {Kind::out_of_memory,
          fmt::format("no worker has room for the run's inputs, which take {} MiB in each; raise --worker-memory",
-                     context_.schedule().input_memory_bytes() / MiB + 1)},
+                     context_.weight_of_inputs().memory_bytes / MiB + 1)},
         true};
     return false;
   }

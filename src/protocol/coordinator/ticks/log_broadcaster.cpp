@@ -32,6 +32,7 @@ ScheduleUpdate LogBroadcaster::update_after(Instant now, LogIndex known) {
                         .pace = publisher_.clock().pace(now),
                         .sample_every = sealer_.sample_every(),
                         .message_share = context_.detector.message_share(),
+                        .input_memory_bytes = context_.weight_of_inputs().memory_bytes,
                         .pass_down = true,
                         .slow_links = context_.quarantine.slow_links()};
   // An unpaced run has no tick to miss while a standby takes over.
