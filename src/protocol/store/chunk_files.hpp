@@ -46,7 +46,8 @@ class ChunkFiles {
   void scrub(Instant now);
 
  private:
-  static constexpr u64 kMaxUnwrittenBytes = 64 * MiB;
+  /// As many usual chunks as the disk is given at once. A longer queue would make it no faster.
+  static constexpr u64 kMaxUnwrittenBytes = 16 * MiB;
 
   struct File {
     Condition condition = Condition::absent;

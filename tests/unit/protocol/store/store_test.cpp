@@ -169,7 +169,7 @@ TEST_F(StoreTest, DrainsWithoutALeaderOnlyIfItHasWitnessedNothing) {
 TEST_F(StoreTest, WithholdsAcknowledgementsWhileTheDiskLags) {
   const Chunk small("0123456789");
   start();
-  receive("w", Chunk(std::string(65 * MiB, 'x'), 8).whole());
+  receive("w", Chunk(std::string(17 * MiB, 'x'), 8).whole());
   EXPECT_EQ(receive("v", small.part(0, 4)), Lines{});
   EXPECT_THAT(work_disk(), testing::Contains("v: receiving 4"));
 }
