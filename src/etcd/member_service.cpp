@@ -59,7 +59,9 @@ constexpr auto kHasWhatOthersLost =
 
 /// Ours, without what would contradict the flags or send the members' traffic to somebody else's proxy.
 std::vector<std::string> environment_for_etcd(const std::string& dialler_url) {
-  std::vector<std::string> variables{"GOMAXPROCS=4"};
+  // Go wakes an idle thread for nearly every message. One thread would be cheaper still, but a page fault on the
+  // database would then stop the heartbeats. See journal/etcd-cost.md.
+  std::vector<std::string> variables{"GOMAXPROCS=2"};
   if (dialler_url.empty()) {
     variables.emplace_back("NO_PROXY=*");
   } else if (dialler_url.starts_with("https:")) {
