@@ -6,8 +6,8 @@ import shutil
 
 import pytest
 
-from faultlab import configuration, network
-from faultlab.history import History
+from faultlab import checker, configuration, network
+from faultlab.history import History, Truth
 from faultlab.machine import crash_together, wait_until
 from faultlab.program import HOTSPOT, json_lines, tickgrid
 from faultlab.trial import TOGETHER, Trial, clients_of, skip_without_rights
@@ -55,6 +55,16 @@ def salvage(stores, snapshot, may_lack_chunks):
         tickgrid("snapshot", "--stores", *stores, "--out", snapshot, "--tick", tick)
 
 
+def judge_with_salvaged_log(history, snapshot):
+    """The run never comes back to close its record, so the snapshot's inputs stand in for its final log."""
+    assert all(history.answered(kind) for kind in ("tick", "window", "status", "table", "input"))
+    lines = (snapshot / "inputs.jsonl").read_text().splitlines()
+    log = {"kind": "final_input_log", "gateway": "snapshot", "code": 200, "retry_after": None, "answer": lines}
+    closed = History([*history.entries, history.entries[-1] | log])
+    breaches = checker.judge(closed, Truth.compute(HOTSPOT, closed), [checker.the_run_rests_and_is_read_back])
+    assert not breaches, checker.describe(breaches)
+
+
 @pytest.mark.not_in("defaults", "indirect")
 @pytest.mark.parametrize("loss", [wipe_etcd, restore_most_disks, overwrite_newest_log])
 def test_a_run_from_the_stores_has_the_saved_tick_and_every_acknowledged_input(tmp_path, loss):
@@ -93,6 +103,7 @@ def test_a_run_from_the_stores_has_the_saved_tick_and_every_acknowledged_input(t
     assert acknowledged and all(one in recovered for one in acknowledged)
     tick = json.loads((snapshot / "snapshot.json").read_text())["tick"]
     assert tick >= max(answer["saved_tick"] or 0 for answer in history.answers("tick", "status"))
+    judge_with_salvaged_log(history, snapshot)
 
     ticks = max(history.last_tick(), recovered[-1]["tick"]) + FURTHER_TICKS
     options = "--workers=2", "--tick-ms=0", "--listen=127.0.0.1:0", "--json", f"--ticks={ticks}"
