@@ -61,7 +61,7 @@ void add_coordinator(CommandLine& line) {
   auto [command, coordinator] =
       line.add<cluster::CoordinatorArguments>(kGroup, "coordinator", "Lead the run, or stand by");
   add_role(command, coordinator.role);
-  add_coordinators(command, coordinator.role, "All of them, if it is to write an --ending-file");
+  add_coordinators(command, coordinator.role, "All of them, which spares etcd. An --ending-file needs them");
   add_address(command, "--etcd", coordinator.etcd, "etcd's client addresses, separated by commas")
       ->required()
       ->delimiter(',')

@@ -133,16 +133,18 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario,
 
   const etcd::EtcdOptions etcd = start_local_etcd(folder_, identity_, etcd_program_, etcd::DamagedMember::rejoins,
                                                   ports_, etcd_guards_, supervisor_, notify_, up_.refound_etcd);
-  for (u32 id = 0; id < kCoordinators; ++id) {
+  std::vector<RoleArguments> coordinators;
+  for (u32 id = 0; id < kCoordinators; ++id) coordinators_.push_back(coordinators.emplace_back(role(id)).listen);
+  for (RoleArguments& each : coordinators) {
+    each.coordinators = coordinators_;
     const CoordinatorArguments coordinator{
-        .role = role(id),
+        .role = each,
         .etcd = etcd.endpoints,
         .etcd_sockets = etcd.sockets,
         .etcd_credentials = folder_.etcd_credentials(),
         .workers = workers_.count,
         .run = up.run,
         .beginning = std::filesystem::exists(beginning_in(folder_.path)) ? beginning_in(folder_.path) : Path()};
-    coordinators_.push_back(coordinator.role.listen);
     launcher_.start(coordinator);
   }
   for (u32 id = 0; id < RunFolder::kStores; ++id) {

@@ -140,6 +140,7 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
   options.id = protocol::CoordinatorId{role.id};
   options.incarnation = new_incarnation();
   options.address = host.address();
+  options.coordinators = role.coordinators;
   options.run_name = supervisor::RunIdentity::of_cluster(role.cluster, scenario.fingerprint).name;
   options.build = os::build_id();
   options.etcd_members = coordinator.etcd;

@@ -679,6 +679,13 @@ struct CannotLead {
   std::vector<Address> damaged_etcd_members;
 };
 
+/// From the leader to the standbys, after each write that etcd has confirmed. It saves them a poll.
+struct HeadWritten {
+  std::string head;  ///< as it is stored
+  /// The head's last entry, as it is stored, if this write has added it and it is small.
+  std::string entry;
+};
+
 /// A tick for which every shard has reported. The leader sends it to the gateways, in case their own copies of the
 /// reports are delayed. A later entry repeats the record, but not the timings.
 struct Published {
@@ -826,7 +833,7 @@ using Message = std::variant<Frame, Receipt, Report, ScheduleUpdate, WorkerHeart
                              PartStored, Leave, StoreHeartbeat, Witness, ChunkAssignment, ChunkPart, ChunkAck,
                              ChunkRequest, ChunkMissing, GatewayHeartbeat, LogUpdate, Published, Command, CommandReply,
                              Query, QueryPart, Ping, Relay, Probe, PageRequest, PageReply, CannotLead, AskEnding,
-                             Ending, RollCall, TickFinished, FrameRequest, ToAggregator, HeartbeatBatch, BatchReply,
-                             FromAggregator, PartRequest, HeartbeatRequest, PieceRequest, PieceReply>;
+                             Ending, RollCall, TickFinished, FrameRequest, HeadWritten, ToAggregator, HeartbeatBatch,
+                             BatchReply, FromAggregator, PartRequest, HeartbeatRequest, PieceRequest, PieceReply>;
 
 }  // namespace tickgrid::protocol

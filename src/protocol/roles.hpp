@@ -46,6 +46,8 @@ struct CoordinatorOptions {
   CoordinatorId id{};
   Incarnation incarnation{};
   Address address;
+  /// All the coordinators, if they are known. Standbys that are not among them only poll etcd more often.
+  std::vector<Address> coordinators;
   /// It refuses a log that was begun under another name.
   std::string run_name;
   /// The id of this build. Only processes of the same build can talk to it.

@@ -159,6 +159,10 @@ static_assert(kWaitForLateProfiles < kDeadAfter && kWitnessEvery < kHeartbeatInt
 /// With nothing to log, the leader rewrites the log's head this often, so that standbys see that it is alive.
 inline constexpr Duration kTouchHeadEvery = 125ms;
 inline constexpr Duration kPollHeadEvery = 100ms;
+/// While the leader tells a standby of its writes, the standby polls only once that has paused for the first of these,
+/// or to check on etcd.
+inline constexpr Duration kPollAfterNoWordFor = kTouchHeadEvery + 25ms;
+inline constexpr Duration kLongestWithoutPoll = 1s;
 /// A standby that suspects the leader polls this many more times before it claims the head.
 inline constexpr u32 kConfirmingPolls = 4;
 /// What a takeover is allowed from the claim until its first seal has reached the workers.
@@ -199,7 +203,8 @@ static_assert(kFastTakeover.longest_input_delay() < 1s && kCautiousTakeover.long
 consteval bool is_ordered(TakeoverTiming timing) {
   // The horizon is one tick further than the lookahead, and half of that tick is allowed for stepping it.
   const bool outlasts_takeover = timing.longest_takeover() < timing.lookahead + kUsualPeriod / 2;
-  const bool spares_idle_leader = 2 * kTouchHeadEvery < timing.suspect_after;
+  const bool spares_idle_leader =
+      2 * kTouchHeadEvery < timing.suspect_after && kPollAfterNoWordFor < timing.suspect_after;
   // The confirming polls begin only when etcd answers again, and a live leader writes before they end.
   const bool survives_election = kEtcdRetryInterval + kTouchHeadEvery < timing.confirmation();
   // A leader that is cut off from the workers is replaced before it takes them for dead.

@@ -115,6 +115,7 @@ std::unique_ptr<StateMachine> Cluster::make_machine(Post& post, const Address& a
       options.id = CoordinatorId{post.id};
       options.incarnation = incarnation;
       options.address = address;
+      options.coordinators = coordinators_;
       options.etcd_members.clear();
       for (u32 id = 0; id < plan_.etcd_members; ++id) options.etcd_members.push_back(fmt::format("etcd{}", id));
       Scenario scenario = plan_.scenario;

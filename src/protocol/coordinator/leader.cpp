@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/coordinator/durability/copysets.hpp"
+#include "protocol/coordinator/standby.hpp"
 
 namespace tickgrid::protocol {
 
@@ -197,6 +198,8 @@ bool Leader::handle(Instant now, const TransactionResult& result) {
   const StoredLog::Progress progress = context_.log.handle(now, result);
   if (has_lapsed && progress != StoredLog::Progress::none) call_roll(now);
   if (progress == StoredLog::Progress::committed) committed(now, context_.log.links().back().entry);
+  if (progress == StoredLog::Progress::committed || progress == StoredLog::Progress::confirmed)
+    tell_standbys(context_.options, context_.log, progress, context_.effects);
   if (progress != StoredLog::Progress::none) next_review_ = now;
   if (progress != StoredLog::Progress::none && progress != StoredLog::Progress::deposed && !conflict_)
     loss_guard_.confirmed();

@@ -11,8 +11,21 @@ namespace {
 constexpr Duration kAfterFailedRead = 1s;
 /// After a read it rests for this many times as long, so that following the log never fills a slow link.
 constexpr int kRestPerRead = 4;
+/// A larger entry is read from etcd, at the standby's own pace.
+constexpr u64 kMostToldEntryBytes = 16 * KiB;
+constexpr std::size_t kMostToldEntries = 64;
 
 }  // namespace
+
+void tell_standbys(const CoordinatorOptions& options, const StoredLog& log, StoredLog::Progress progress,
+                   Effects& effects) {
+  HeadWritten written{encode_head(log.head())};
+  if (progress == StoredLog::Progress::committed && log.links().back().bytes <= kMostToldEntryBytes)
+    written.entry = encode(log.links().back().entry);
+  for (const Address& coordinator : options.coordinators) {
+    if (coordinator != options.address) effects.send(coordinator, Lane::control, written);
+  }
+}
 
 void Standby::Suspicion::note_poll(Instant sent_at, Instant now, bool persists, Duration timeout) {
   if (!persists || !since) *this = {.since = sent_at};
@@ -26,6 +39,7 @@ Instant Standby::advance(Instant now) {
   Transaction transaction = claiming_ ? claim(seen_, *claiming_) : poll;
   awaited_id_ = transaction.id;
   sent_at_ = now;
+  put_off_from_.reset();
   if (reading_ == Reading::ahead) {
     etcd_.read_ahead(now, awaited_id_, raw(options_.id) + reads_++,
                      log_ ? std::optional(log_->head().position.index) : std::nullopt);
@@ -68,6 +82,46 @@ std::optional<StoredLog> Standby::handle(Instant now, const TransactionResult& r
   return std::nullopt;
 }
 
+void Standby::handle(Instant now, HeadWritten written) {
+  const std::optional<Head> head = decode_head(written.head);
+  if (!head || !seen_ || head->term != head_.term || head->incarnation != head_.incarnation) return;
+  if (!written.entry.empty()) told_entries_[key_prefix("log", head->position.index)] = std::move(written.entry);
+  if (told_entries_.size() > kMostToldEntries) told_entries_.erase(told_entries_.begin());
+  if (head->writes <= head_.writes) return;
+  if (!can_stand_for_poll(*head)) {
+    send_at_ = std::min(send_at_, put_off_from_.value_or(kNever));
+    return;
+  }
+  see(written.head);
+  follow(now, head_, told_entries_);
+  if (!log_) {
+    reading_ = Reading::nothing;
+    return;
+  }
+  // On average a poll would have shown the write this much later. A busy leader is no sooner replaced than it would be.
+  silent_ = {.since = now + kPollHeadEvery / 2};
+  deaf_ = {.since = now};
+  put_off_from_ = now + kPollHeadEvery;
+  send_at_ = std::min(now + kPollAfterNoWordFor, sent_at_ + kLongestWithoutPoll);
+}
+
+/// Only between polls, when nothing is amiss, and if it has every entry up to that head.
+bool Standby::can_stand_for_poll(const Head& head) const {
+  if (send_at_ == kNever || claiming_ || !log_ || reading_ == Reading::ahead || hears_more_than(head)) return false;
+  for (LogIndex index = log_->head().position.index; index < head.position.index;) {
+    index = successor(index);
+    if (!told_entries_.contains(key_prefix("log", index))) return false;
+  }
+  return head.base <= log_->head().position.index;
+}
+
+/// In a large cluster some link is nearly always stalled, and an aggregator's carries a whole group until they bypass
+/// it.
+bool Standby::hears_more_than(const Head& head) const {
+  const u32 margin = is_large_cluster(detector_, options_) ? options_.aggregator_group * 3 / 2 : 0;
+  return detector_.heard_lately() > head.heard + margin;
+}
+
 void Standby::follow(Instant now, const Head& head, const LogCopy& contents) {
   if (log_ && !log_->follow(now, head, contents)) log_.reset();
 }
@@ -98,7 +152,9 @@ Head Standby::first_head() const {
 
 void Standby::see(const std::optional<std::string>& head) {
   seen_ = head;
-  head_ = head ? decode_head(*head).value() : first_head();
+  const Head before = std::exchange(head_, head ? decode_head(*head).value() : first_head());
+  if (head_.incarnation != before.incarnation || head_.term != before.term || head_.writes < before.writes)
+    told_entries_.clear();
   if (head_.scenario != scenario_)
     throw UserError("etcd holds a run of another scenario; use that one, or a new cluster");
   if (head_.run_name != options_.run_name) {
@@ -112,12 +168,8 @@ void Standby::see(const std::optional<std::string>& head) {
 
 void Standby::consider(Instant now, bool has_changed) {
   const TakeoverTiming timing = takeover_timing(options_.replicas, options_.period);
-  // In a large cluster some link is nearly always stalled, and an aggregator's carries a whole group until they bypass
-  // it.
-  const u32 margin = is_large_cluster(detector_, options_) ? options_.aggregator_group * 3 / 2 : 0;
-  const bool hears_more = detector_.heard_lately() > head_.heard + margin;
   silent_.note_poll(sent_at_, now, !has_changed, timing.suspect_after);
-  deaf_.note_poll(now, now, hears_more, kLeaderDeafAfter);
+  deaf_.note_poll(now, now, hears_more_than(head_), kLeaderDeafAfter);
   const u32 late_polls = std::max(silent_.late_polls, deaf_.late_polls);
   // The head may name an earlier process with this id, which cannot be alive. One that has deposed this one can.
   const bool is_later = led_ && head_.term > *led_ && head_.incarnation != options_.incarnation;

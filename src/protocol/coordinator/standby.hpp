@@ -7,6 +7,10 @@
 
 namespace tickgrid::protocol {
 
+/// For a leader whose write etcd has confirmed.
+void tell_standbys(const CoordinatorOptions& options, const StoredLog& log, StoredLog::Progress progress,
+                   Effects& effects);
+
 /// Follows the log, and claims its head when the leader has stopped writing, or hears clearly fewer processes than this
 /// one does. A needless takeover costs only a little time, because the compare-and-swap on the head fences the old
 /// leader.
@@ -19,6 +23,9 @@ class Standby {
   Instant advance(Instant now);
   /// Returns the log if this process now leads.
   std::optional<StoredLog> handle(Instant now, const TransactionResult& result);
+  /// Takes the leader's word for a poll, which would be a write on every member of etcd. That can only put a poll off:
+  /// suspicion and claims rest on what etcd says.
+  void handle(Instant now, HeadWritten written);
   /// Whether etcd is empty, although the run is known to have begun.
   bool refuses_to_begin() const { return refuses_to_begin_; }
 
@@ -39,6 +46,8 @@ class Standby {
 
   /// What stands in for the head of a run that has yet to be founded.
   Head first_head() const;
+  bool can_stand_for_poll(const Head& head) const;
+  bool hears_more_than(const Head& head) const;
   void see(const std::optional<std::string>& head);
   void consider(Instant now, bool has_changed);
   void prepare_claim(Instant now, bool is_deaf);
@@ -61,6 +70,10 @@ class Standby {
   Head head_;
   /// Each poll reads the entries that the one before has shown, so that its size is known before it is sent.
   std::optional<StoredLog> log_;
+  /// The latest entries that the leader has sent. Some come while a poll is under way, and are needed after it.
+  LogCopy told_entries_;
+  /// Set while the next poll has been put off: when it would have been due.
+  std::optional<Instant> put_off_from_;
   Suspicion silent_;
   Suspicion deaf_;
   Reading reading_ = Reading::nothing;

@@ -133,6 +133,21 @@ TEST_P(Takeover, ALeaderThatStallsBrieflyKeepsItsTerm) {
   expect_no_late_tick(0, [](TakeoverRun& run) { run.leader().pause(3 * kPeriod); });
 }
 
+TEST_P(Takeover, StandbysSeldomPollWhileTheyHearTheLeaderAndDeposeNobodyWhenTheyDoNot) {
+  TakeoverRun run(plan_with(GetParam(), 12));
+  const auto requests_per_second = [&] {
+    const u64 before = run.world().etcd.requests();
+    run.pass(10s);
+    return (run.world().etcd.requests() - before) / 10;
+  };
+  const u64 while_heard = requests_per_second();
+  const Term before = run.term;
+  for (Post* post : run.cluster().posts_of(Role::coordinator))
+    if (&post->process != &run.leader()) run.world().network.stall_path(run.leader().node(), post->process.node(), 10s);
+  EXPECT_GE(requests_per_second(), while_heard + 5);
+  EXPECT_EQ(run.term, before);
+}
+
 TEST_P(Takeover, ANewLeaderDialsNobodyBeforeItsFirstSeal) {
   TakeoverRun run(plan_with(GetParam(), 12));
   run.pass(2 * kLinkIdleTimeout);
