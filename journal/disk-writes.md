@@ -20,6 +20,6 @@ with ext4 and `discard`. One run of 6 s each, on a machine that was busy with bu
 I expected the writes to be the trouble. `O_DIRECT` makes a chunk durable three times sooner, but does nothing for etcd.
 It is the deletions: each discards its blocks and takes 3 to 7 ms, and nine at once make the tail.
 
-So a store writes with `O_DIRECT`, 1 MiB at a time, on three threads, and deletes only one file at a time. Recycling files
+So a store writes with `O_DIRECT`, 1 MiB at a time ([4 on a fast disk](checkpoint-cost.md)), on three threads, and deletes only one file at a time. Recycling files
 had the best p99, by 3 ms that nobody needs. It would keep a dead checkpoint's space on a disk that may be filling, and a crash
 could bring back an old name on new contents. Where the file system refuses `O_DIRECT`, writes are buffered.

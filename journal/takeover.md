@@ -48,7 +48,7 @@ sealed ahead while they take more than one and a half periods, and it fails in 3
 
 | option | why not |
 | --- | --- |
-| Heartbeats from the leader to the standbys | A standby that is cut off from the leader alone must still confirm by the head, or the two would depose each other in turn. So it would save nothing. |
+| Heartbeats from the leader to the standbys | A standby that is cut off from the leader alone must still confirm by the head, or the two would depose each other in turn. So it would save no time. It does [save writes](etcd-cost.md). |
 | Shorter timeouts for requests to etcd | We expected the 2 s and 5 s timeouts to matter. They do not: a silent member's request is only abandoned then, and the others are asked after one retry interval. |
 | Read the log during the confirming polls | It hides only one interval of 50 ms, and adds a large read just when etcd may be slow. |
 | Keep the model's inputs replayed in the standby | From leading to the first seal takes 14 to 18 ms with twelve inputs, first plan and write included. A run with megabytes of inputs, or a model that is slow to take them, will still make ticks late. |
