@@ -68,9 +68,16 @@ TEST(OneCoreMachines, HideStallsOfSinglePaths) {
   EXPECT_LT(in_ms(run.ticks.back().lag), kPeriodMs);
 }
 
-/// The checker excuses a copy of a frame if its link has stalled, and all the links to a frozen machine have.
-TEST(OneCoreMachines, AFrozenMachineReceivesLittleThatItDoesNotNeed) {
-  WatchedRun run(one_core_plan(kMachines / 2, kNeighbours));
+struct Intake {
+  /// Messages on the tick lane, beyond one of each frame and the receipts.
+  i64 extra = 0;
+  i64 neighbours = 0;
+  Duration took{};
+};
+
+/// What one worker gets in so many ticks, at whose start its machine may be frozen.
+Intake intake_of_a_worker(const Plan& plan, bool is_frozen, std::size_t ticks = 10) {
+  WatchedRun run(plan);
   run.run_ticks(15);
   Process& victim = any_worker(run);
   const u64& received = victim.endpoint().received[raw(Lane::tick)].messages;
@@ -88,10 +95,26 @@ TEST(OneCoreMachines, AFrozenMachineReceivesLittleThatItDoesNotNeed) {
       frames.emplace(frame->sender, frame->tick, frame->sequence);
     }
   };
-  freeze(run, victim.node(), 4 * kStall);
-  run.run_ticks(10);
-  const i64 needless = i64(received - received_before) - i64(frames.size() + receipts);
-  EXPECT_LT(needless, std::ssize(neighbours) / 4);
+  if (is_frozen) freeze(run, victim.node(), 4 * kStall);
+  const Duration began = run.now();
+  run.run_ticks(ticks);
+  return {i64(received - received_before) - i64(frames.size() + receipts), std::ssize(neighbours), run.now() - began};
+}
+
+/// The checker excuses a copy of a frame if its link has stalled, and all the links to a frozen machine have.
+TEST(OneCoreMachines, AFrozenMachineReceivesLittleThatItDoesNotNeed) {
+  Plan plan = one_core_plan(kMachines / 2, kNeighbours);
+  plan.forwarding.seats.most_fully_linked = kMachines;
+  const Intake frozen = intake_of_a_worker(plan, true);
+  EXPECT_LT(frozen.extra, frozen.neighbours / 4);
+}
+
+/// Routers greet each other, and pass on the parcels of others, whether or not it is frozen.
+TEST(OneCoreMachines, ARoutedMachineReceivesLittleMoreForBeingFrozen) {
+  const Intake frozen = intake_of_a_worker(one_core_plan(kMachines / 2, kNeighbours), true);
+  const Intake usual = intake_of_a_worker(one_core_plan(kMachines / 2, kNeighbours), false, frozen.took / kUsualPeriod);
+  EXPECT_LT(frozen.extra - usual.extra, frozen.neighbours / 4);
+  EXPECT_LE(usual.extra, 2 * frozen.neighbours) << "a greeting and its answer on each link";
 }
 
 /// Fails the test if a frame has to wait for its link to come up. Only the first tick's may, since the pace starts
@@ -103,6 +126,9 @@ class WarmLinks : public testing::Test {
     run_->world().network.on_wait_for_dial = [this](const Endpoint& from, const Send& send) {
       if (const auto* frame = std::get_if<Frame>(&send.message); frame != nullptr && frame->last && frame->tick > 0)
         waited_.push_back(fmt::format("{} to {} in tick {}", from.address, send.to, frame->tick));
+      const auto* parcel = std::get_if<Parcel>(&send.message);
+      if (parcel != nullptr && parcel->kind == Parcel::Kind::piece && parcel->lane == Lane::tick)
+        waited_.push_back(fmt::format("{} to {}, for {}", from.address, send.to, parcel->to));
     };
     run_->watch_sends([this](const Process& sender, const Send& send) {
       if (std::holds_alternative<Frame>(send.message)) pairs_.emplace(sender.node(), send.to);
