@@ -48,7 +48,7 @@ class Draft {
   }
 
   void add(const std::string& name, std::string_view contents) {
-    os::replace_file(folder_ / name, contents, os::Durability::bulk);
+    os::replace_file(folder_ / name, contents, os::Durability::durable);
     list(name, contents);
   }
 

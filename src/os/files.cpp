@@ -9,7 +9,6 @@
 #include <array>
 #include <thread>
 
-#include "os/folder.hpp"
 #include "tickgrid/settings.hpp"
 
 namespace tickgrid::os {
@@ -26,14 +25,6 @@ bool write_all(const UniqueFd& file, std::string_view text) {
     text.remove_prefix(written);
   }
   return true;
-}
-
-bool write_past_cache(const UniqueFd& file, std::string_view text) try {
-  write_to_disk(file, std::as_bytes(std::span(text)));
-  return true;
-} catch (const std::system_error& error) {
-  errno = error.code().value();
-  return false;
 }
 
 /// A killed process can take seconds to exit on a busy machine, and its children die only after it.
@@ -85,8 +76,7 @@ void replace_file(const Path& path, std::string_view contents, Durability durabi
   ::unlink(draft.c_str());
   const UniqueFd file(
       ::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, durability == Durability::secret ? 0600 : 0644));
-  const auto write = durability == Durability::bulk ? write_past_cache : write_all;
-  if (!file || !write(file, contents) || (sync && ::fsync(file.get()) != 0) ||
+  if (!file || !write_all(file, contents) || (sync && ::fsync(file.get()) != 0) ||
       ::rename(draft.c_str(), path.c_str()) != 0) {
     const int error = errno;
     ::unlink(draft.c_str());

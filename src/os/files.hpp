@@ -24,7 +24,6 @@ Bytes map_file(const os::UniqueFd& file);
 enum class Durability {
   transient,  ///< may be lost with the power
   durable,
-  bulk,    ///< durable, and written past the page cache, which takes far less processor time
   secret,  ///< durable, and never readable by anybody but its owner
 };
 
