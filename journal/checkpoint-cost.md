@@ -24,7 +24,7 @@ Without the profiler, and without packing, two pairs gave 6.7 against 4.8, and 5
 | change | its gain by itself, in seconds for each GB |
 | --- | --- |
 | AES-GCM from ipsec-mb, on 512 bits | 1.6, in one pair. Frames and etcd's links get it too |
-| chunks are written from their own pages, 4 MiB at a time on a fast disk | 0.5 to 0.6 on the disk's threads |
+| chunks are written from their own pages, 4 MiB at a time on a fast disk | 0.3 to 0.8 on the disk's threads, in three pairs |
 | the link's checksum leaves out a chunk's bytes, which have their own hash | 0.3 in the profile. It is lost in the noise of whole runs |
 
 **The cipher.** OpenSSL 3.5 has the same speed, but Debian 12 has 3.0. Building our own OpenSSL would need a download outside Debian, and its security fixes would be ours to follow.
@@ -61,4 +61,5 @@ The disk is given four chunks at once, so a longer queue buys nothing, and the b
 - We expected interrupted uploads, or repairs that race the last copy, to be the stores' memory. Neither was.
 - A direct `writev` is refused if one of its pieces is unaligned, even an empty one. The first version so failed on every small chunk, and halted the run.
 - `std::ranges::copy` in place of `memcpy` made the disk's threads twice as dear for unaligned bytes, and spoilt the first timings.
-- On a second machine the cipher gained nothing. We did not record its processor's features.
+- On an idle machine with AMD's Zen 3, which has no AVX-512, the cipher is OpenSSL's own. Without packing, a checkpoint there took 8.7, 8.1 and 9.4 before, and 6.5, 7.0 and 6.3 after.
+  Its noise is large: runs that differed only by the unused cipher were up to 1.7 apart.

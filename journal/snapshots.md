@@ -29,6 +29,21 @@ One run of `bench/snapshot.py scenarios/storm-120m.toml --workers 6 --threads 4 
 The idle disk wrote 543 MB/s, so **the target of half its speed is missed**. The run's three stores were writing to that disk too; we have not found out whether that or the gateway is the limit.
 Nor do we know the cause of the early gaps, the larger of which came before any snapshot. On 5 workers the branch gave its first tick after 9.9 s, and 30 ticks had the golden totals.
 
+**The limit was the command's HTTP client**, which read 512 bytes at a time. With 64 KiB, a snapshot of 270 MB beside a light run took 0.53 to 0.66 s, where it had taken 1.08 to 1.14.
+Three more runs of the same fire each took four snapshots, alternately through the page cache and past it:
+
+| tick | written | MB/s | memory, MiB | worst gap, ms |
+| --- | --- | --- | --- | --- |
+| 206 | through the cache | 235, 343, 379 | 84 to 89 | 107 |
+| 306 | past it | 343, 333, 404 | 91 to 99 | 108 |
+| 706, at the peak | through the cache | **276, 292, 306** | 97 to 112 | 113 |
+| 806 or 756 | past it | 205, 228, and one that was unfinished after about 50 s | 92 to 98 | 112 |
+
+The idle disk then wrote 1,660 and 558 MB/s, so half of it was reached against the second figure only. The stores were writing over 300 MB/s to it meanwhile. Writing past the cache was dropped.
+We do not know why the last snapshot crawled. The saving had fallen behind too, so we suspect the disk.
+
+**The gap of 2 s did not come again**: no gap was over 150 ms. We had guessed that it was the kernel writing out a fresh build, and so holding up etcd's syncs. But runs that began with 1 GB and 6 GB of unwritten pages showed nothing.
+
 ## What went wrong
 
 - The first version scheduled the planned inputs of the next three ticks, and then the live ones of the next tick, in one entry. The log was then out of order.
