@@ -151,6 +151,7 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
   options.id = protocol::CoordinatorId{role.id};
   options.incarnation = new_incarnation();
   options.address = host.address();
+  options.coordinators = role.coordinators;
   options.run_name = supervisor::RunIdentity::of_cluster(role.cluster, scenario.fingerprint).name;
   options.router = host.router();
   options.build = os::build_id();

@@ -37,8 +37,7 @@ async function requestFrom(gateway, path, { headers, ...options } = {}) {
   const token = currentToken();
   const credentials = token ? { Authorization: `Bearer ${token}` } : {};
   const meantFor = run && options.method === "POST" ? { "Tickgrid-Run": run } : {};
-  const url = gateway + (typeof path === "function" ? path() : path);
-  const response = await fetch(url, { ...options, headers: { ...headers, ...credentials, ...meantFor } });
+  const response = await fetch(gateway + path, { ...options, headers: { ...headers, ...credentials, ...meantFor } });
   run ??= response.headers.get("Tickgrid-Run");
   if (response.ok) return response;
   const refusedToken = response.status === 401 || (response.status === 403 && token);
@@ -66,7 +65,8 @@ export async function request(path, { timeoutMs = LONGEST_ANSWER_MS, ...options 
   const { signal } = over;
   const timer = setTimeout(() => over.abort(new Error("no gateway has answered in time")), timeoutMs);
   const ask = async ([gateway, ...others]) => {
-    const own = requestFrom(gateway, path, { ...options, signal }).then(async (response) => {
+    const target = typeof path === "function" ? path() : path;
+    const own = requestFrom(gateway, target, { ...options, signal }).then(async (response) => {
       const whole = new Response(await response.blob(), response);
       gateways = [gateway, ...gateways.filter((other) => other !== gateway)];
       return whole;
@@ -114,6 +114,7 @@ export async function discoverGateways() {
 export const forgetTicksAfter = (tick) => (minTick = Math.min(minTick, tick));
 
 export async function getCells(window) {
+  // Another window may show a later tick before this one goes to the next gateway.
   const query = () => new URLSearchParams({ reduce: "max", ...window, format: "npy", min_tick: minTick });
   const response = await request(() => `v1/cells?${query()}`);
   const [tick, epoch] = ["Tick", "Epoch"].map((name) => Number(response.headers.get(`Tickgrid-${name}`)));
