@@ -33,3 +33,16 @@ A table of points with columns `lon` and `lat` was tried as ignitions, and taken
 
 A saved tile counts its blank bytes from the end of its cells, so one more plane would have changed the meaning of every old checkpoint. In the memo the values would be copied and hashed in every step.
 But a burnt tile already paid for the plane of `pm25`, which is painted from the memo. That plane now holds 16 bits of speed and type, and two computed fields unpack them.
+
+## What it costs
+
+Instructions of `reference` under valgrind, before and after. Processor times on the busy machine varied by 10% from run to run, which hides the first two.
+
+| | before | after | |
+| --- | --- | --- | --- |
+| `ordinary-bare-300s`, which has none of it | 17.9 billion | 18.3 | 1.02 times, for the same cells |
+| Santa Ana at 1 m for 150 ticks, without embers | 14.4 billion | 14.5 | 1.00 |
+| Camp without smoke, for each burnt cell: before with no embers, and after with embers, crowns and rasters | 138,000 | 172,000 | 1.25, or 1.35 in processor time. The fire is seven times as large |
+
+A halo no longer works out flames or throws embers, which pays for some of the rest. With crowns and the default embers, `ordinary` takes 35 µs for each burnt cell, and 42 without.
+Twenty random fires with crowns, weather rasters, embers and every kind of input had the same arrivals, flames, speeds and types at ticks of 3 and 30 s, and passed `tickgrid check`.
