@@ -45,4 +45,5 @@ Instructions of `reference` under valgrind, before and after. Processor times on
 | Camp without smoke, for each burnt cell: before with no embers, and after with embers, crowns and rasters | 138,000 | 172,000 | 1.25, or 1.35 in processor time. The fire is seven times as large |
 
 A halo no longer works out flames or throws embers, which pays for some of the rest. With crowns and the default embers, `ordinary` takes 35 µs for each burnt cell, and 42 without.
+Santa Ana whole took 78 and 85 s, beside 85 and 87 s for the build that takes 121 s on the guide's machine. So its target of 97 s there is still missed, and the shared walk along a trail is not built.
 Twenty random fires with crowns, weather rasters, embers and every kind of input had the same arrivals, flames, speeds and types at ticks of 3 and 30 s, and passed `tickgrid check`.
