@@ -1,7 +1,7 @@
 // Whole simulated clusters in which one machine becomes slow and stays so. All times are simulated.
 #include <gmock/gmock.h>
 
-#include "simulation.hpp"
+#include "scenarios/watched_run.hpp"
 
 namespace tickgrid::sim {
 namespace {
@@ -19,12 +19,6 @@ constexpr u32 kFewTiles = 40;
 /// A capped link is scaled to the worker's state, but an upload's window is not, so that state must be much the larger.
 constexpr u32 kManyTiles = 1200;
 
-/// TICKGRID_SEED tries another, which shows how much margin the system has.
-u64 seed() {
-  const char* other = std::getenv("TICKGRID_SEED");
-  return other != nullptr ? std::stoull(other) : 1;
-}
-
 /// What the leader told the gateway during some stretch of time.
 struct Stretch {
   Duration worst_gap{};
@@ -37,7 +31,7 @@ struct Stretch {
 /// test, and so does the naming of a healthy machine.
 class Running {
  public:
-  explicit Running(Plan plan) : simulation_(std::move(plan), seed(), Timeline::Detail::none) {
+  explicit Running(Plan plan) : simulation_(std::move(plan), seed_asked_for(), detail_asked_for()) {
     simulation_.checker().ticks_may_be_late = true;
     world().on_send = [this, check = world().on_send](Process& process, const Send& send) {
       check(process, send);

@@ -14,6 +14,12 @@ inline Timeline::Detail detail_asked_for() {
   return std::string_view(asked) == "messages" ? Timeline::Detail::messages : Timeline::Detail::log_events;
 }
 
+/// TICKGRID_SEED tries another, which shows how much margin the system has.
+inline u64 seed_asked_for() {
+  const char* other = std::getenv("TICKGRID_SEED");
+  return other != nullptr ? std::stoull(other) : 1;
+}
+
 /// A simulated cluster under all the checkers, and the ticks that its leader publishes. Ticks may be late, since the
 /// test judges that for itself.
 class WatchedRun {
@@ -26,7 +32,7 @@ class WatchedRun {
     std::size_t workers = 0;
   };
 
-  explicit WatchedRun(Plan plan) : simulation_(std::move(plan), 1, detail_asked_for()) {
+  explicit WatchedRun(Plan plan) : simulation_(std::move(plan), seed_asked_for(), detail_asked_for()) {
     simulation_.checker().ticks_may_be_late = true;
     watch_sends([this](const Process&, const Send& send) {
       const auto* tick = std::get_if<Published>(&send.message);

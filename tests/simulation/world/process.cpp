@@ -105,7 +105,8 @@ void Process::run() {
   carry_out(std::move(effects));
   if (!life->open) return;
   after_advance();
-  if (next == kNever) return;
+  // A failpoint may have ended it in there too.
+  if (!life->open || next == kNever) return;
   const Duration wait = next <= now ? 0ns : std::min<Duration>(next - now, 1h);
   wake_at(time + Duration(static_cast<i64>(static_cast<double>(wait.count()) / rate_)) + 1us);
 }
