@@ -36,7 +36,7 @@ void Recovery::restart() {
   chunk_lost_ = false;
   cutter_.clear();
   overflowed_.clear();
-  overflowed_tick_ = {};
+  impasse_.restart();
   if (overflow_) overflow_->cut_for = context_.schedule().generation_first_tick() >= overflow_->tick;
   added_loads_.erase(added_loads_.begin(), added_loads_.lower_bound(context_.schedule().generation_first_tick()));
 }
@@ -50,9 +50,10 @@ void Recovery::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   if (heartbeat.generation != generation) return;
   if (heartbeat.needs_load_order) send_load_order(heartbeat.member);
   chunk_lost_ |= heartbeat.chunk_lost;
-  if (!heartbeat.overflow || context_.has_sound_partner(heartbeat.member)) return;
+  if (!heartbeat.overflow) return;
+  impasse_.hear(heartbeat);
+  if (context_.has_sound_partner(heartbeat.member)) return;
 
-  overflowed_tick_.tick = std::min(overflowed_tick_.tick, heartbeat.overflowed_tick.tick);
   const Tick tick = heartbeat.whole_tick.value_or(kNoTick) + 1;
   // The roster may lack workers that are leaving, and using those brings no new memory.
   const std::size_t workers = context_.detector.workers().size();
@@ -101,7 +102,7 @@ void Recovery::send_load_order(const Member& member) const {
 }
 
 void Recovery::propose_impasse(Entry& entry) const {
-  if (overflowed_tick_.tick < context_.metadata().overflowed_tick.tick) entry.metadata.emplace_back(overflowed_tick_);
+  if (impasse_.is_news()) entry.metadata.emplace_back(impasse_.tick());
 }
 
 bool Recovery::is_out_of_memory() const {
@@ -488,7 +489,7 @@ bool Recovery::repeats_ticks_that_fitted(const NextGeneration& next) const {
 
 bool Recovery::propose(Instant now, Entry& entry) {
   // What the next generation owes depends on the impasse, so that goes first.
-  if (overflowed_tick_.tick < context_.metadata().overflowed_tick.tick) return false;
+  if (impasse_.is_news()) return false;
   if (!cause_ || now < next_attempt_ || !may_begin() || !has_workers(now)) return false;
   std::optional<NextGeneration> planned = size_up_best();
   if (planned && !planned->fit().fits()) planned = size_up_last_resort();

@@ -4,6 +4,7 @@
 #include "protocol/coordinator/health/blocked_workers.hpp"
 #include "protocol/coordinator/health/path_waits.hpp"
 #include "protocol/coordinator/leader_model.hpp"
+#include "protocol/coordinator/recovery/impasse.hpp"
 #include "protocol/coordinator/recovery/table_cutter.hpp"
 
 namespace tickgrid::protocol {
@@ -49,7 +50,10 @@ class Recovery {
   /// Drops the replicas that block the run. Call it after examine() has found no cause. Returns whether there are any.
   bool propose_drops(Entry& entry) const;
   /// The others may only have been waiting for the replica that was dropped, so they get their time again.
-  void note_drop() { blocked_workers_.restart(rounds_); }
+  void note_drop() {
+    blocked_workers_.restart(rounds_);
+    impasse_.note_drop();
+  }
 
   /// Adds a Restart to the entry, if one is needed and can be made. Returns whether it has.
   bool propose(Instant now, Entry& entry);
@@ -147,7 +151,7 @@ class Recovery {
   std::shared_ptr<const StartingLoad> load_of_cut_;
   /// Kept until its tick is saved.
   std::optional<Overflow> overflow_;
-  OverflowedTick overflowed_tick_;
+  Impasse impasse_{context_};
   /// How many workers the operator has been asked for because of that overflow.
   u32 workers_advised_ = 0;
   /// What the ticks that overflowed would add. One may be started from again after a later one has overflowed too.
