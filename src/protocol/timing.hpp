@@ -36,8 +36,9 @@ inline constexpr Duration kTimeToRelay = 15ms;
 /// worker may relay them. Until then only the neighbours of both ends do, since they notice if the target itself has
 /// stopped.
 inline constexpr Duration kPathCutAfter = 2s;
-/// A path counts as cut until it has needed no copy for this long.
-inline constexpr Duration kPathStaysCutFor = 5s;
+/// A path counts as cut until it has needed no copy for this long. Moves take it in and out of use, and to find the cut
+/// again holds up every worker.
+inline constexpr Duration kPathStaysCutFor = 60s;
 
 static_assert(kStalledAfter < kMostWaitToRelay && kMostWaitToRelay + kTimeToRelay < kUsualPeriod);
 static_assert(kPathCutAfter < kLinkSilenceTimeout && kLinkSilenceTimeout < kPathStaysCutFor);
@@ -107,9 +108,9 @@ inline constexpr Duration kBatchDelay = kHeartbeatInterval;
 inline constexpr Duration kUrgentBatchDelay = 20ms;
 /// A coordinator answers every second batch, and an aggregator every second heartbeat.
 inline constexpr Duration kConfirmAfter = kHeartbeatInterval * 3 / 2;
-/// Without such an answer for this long, heartbeats bypass the aggregator, at every third interval.
+/// Without such an answer for this long, heartbeats bypass the aggregator, at every second interval.
 inline constexpr Duration kAggregatorTimeout = 1s;
-inline constexpr Duration kBypassInterval = kHeartbeatInterval * 5 / 2;
+inline constexpr Duration kBypassInterval = kHeartbeatInterval * 3 / 2;
 /// The leader gives an aggregator to a process that has been sending directly for this long.
 inline constexpr Duration kOfferAggregatorAfter = 2 * kHeartbeatInterval;
 /// The longest silence that a failed aggregator can cause: what it held, then the timeout, then the next heartbeat.
@@ -119,7 +120,7 @@ inline constexpr Duration kLongestAggregatorOutage =
 static_assert(kHeartbeatInterval + kBatchDelay < kHeardLately);
 static_assert(kConfirmAfter + kHeartbeatInterval < kAggregatorTimeout);
 static_assert(kLongestAggregatorOutage + 2 * kHeartbeatInterval < kDeadAfter, "there must be time to dial");
-static_assert(2 * (kBypassInterval + kHeartbeatInterval) < kDeadAfter);
+static_assert(kBypassInterval + kHeartbeatInterval < kHeardLately, "a bypass may last for ever");
 
 // ---- etcd ----
 
