@@ -81,6 +81,4 @@ The price is that a stall which takes in all three relays is not hidden for its 
 
 ## Cut paths
 
-`test_fault_cut_paths.py` has failed once in `indirect`, on a busy host, and passed its other runs. After a takeover, one worker did not hear another across a cut path, tick after tick.
-The leader evicted both machines and rolled back, 40 s after the takeover. The cause is not known. The limit of three relays is a suspect, since a cut path now waits 2 s before others are tried.
-The case is marked as expected to fail in that configuration alone.
+Paths that stayed cut made a cluster that forwards crawl, in part for that limit of three. [It has an entry of its own](bug-cut-paths-crawl.md).

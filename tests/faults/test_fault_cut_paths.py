@@ -1,17 +1,12 @@
 """Several paths are cut at once, while any two machines still have others that both reach."""
 
-import pytest
-
 from faultlab.machine import cut
 from faultlab.trial import WITH_ONE_REPLICA, in_use, spares
 from test_fault_spares import SMALL_WORKERS, force_takeover, light_growing_fire
 from test_fault_spares import wait_for_eight_in_use, wait_until_spares_have_cells, with_spares
 
 
-def test_paths_stay_cut_while_spares_join_and_the_run_recovers(tmp_path, request):
-    if request.node.callspec.params["configured"] == "indirect":
-        reason = "with forwarding, relays do not always get round cut paths; see docs/known-issues.md"
-        request.applymarker(pytest.mark.xfail(strict=False, reason=reason))
+def test_paths_stay_cut_while_spares_join_and_the_run_recovers(tmp_path):
     with with_spares(tmp_path, options=SMALL_WORKERS) as trial:
         status = wait_for_eight_in_use(trial)
         working, waiting = ([trial.machine_of(worker) for worker in each(status)] for each in (in_use, spares))

@@ -15,7 +15,23 @@ constexpr u64 kCopiedBytesPerMs = 128 * KiB;
 
 }  // namespace
 
+void RelaySender::heard_from(const Frame& frame, const Address& from) {
+  const Member* sender = find_member(*context_.schedule.layouts().front().roster, frame.sender);
+  if (sender == nullptr) sender = find_member(*context_.schedule.newest().roster, frame.sender);
+  if (sender == nullptr) return;
+  if (sender->address == from)
+    ways_in_.erase(from);
+  else
+    ways_in_[sender->address] = from;
+}
+
 void RelaySender::note_finished_tick(Instant now) {
+  // The markers of the second hop must not wait out a pause that grew before they were sent.
+  if (std::exchange(must_forward_, frames_.must_forward()) && !must_forward_) {
+    for (auto& [link, attempts] : attempts_) {
+      if (attempts.count > 0) attempts = {.count = 1, .cut_until = attempts.cut_until};
+    }
+  }
   if (std::exchange(tick_, frames_.finished_tick()) == frames_.finished_tick()) return;
   first_copy_at_ = now + kMostWaitToRelay;
   if (context_.paced && context_.clock.running() && now < context_.clock.due(tick_ + 1))
@@ -52,16 +68,18 @@ bool RelaySender::send_copies(Instant now, const PeerLink& link, u64 bytes) {
   const bool is_cut = now >= first_copy_at_ + kPathCutAfter || now < attempts.cut_until;
   if (!is_cut && link.second == Lane::tick && frames_.has_second_source(link.first)) return false;
   // With forwarding, a relay may have sent the peer nothing lately, and then cannot tell that the peer has stopped.
-  const bool relays_are_blind = link.second == Lane::tick && !neighbours_.forwarding.group.empty();
-  if (!is_cut && relays_are_blind && attempts.count >= kAttemptsPerDoubling) return false;
+  const bool relays_are_blind = link.first != context_.leader && !neighbours_.forwarding.group.empty();
+  const bool may_have_stopped = !is_cut && !ways_in_.contains(link.first);
+  if (may_have_stopped && relays_are_blind && attempts.count >= kAttemptsPerDoubling) return false;
   if (is_cut) attempts.cut_until = now + kPathStaysCutFor;
-  const std::vector<const Member*> relays = relays_for(link, is_cut);
-  const u64 turn = hash_pair(raw(context_.id()), hash_text(link.first)) + attempts.count++;
-  if (relays.empty()) return false;
+  ++attempts.count;
+  const Member* relay = choose_relay(now, link, is_cut, relays_are_blind);
+  if (relay == nullptr) return false;
+  ++attempts.tried[relay->id];
   u64 copied_bytes = 0;
   for (Relay& copy : copies) {
     if (const auto* frame = std::get_if<Frame>(&copy.message)) copied_bytes += frame->payload_bytes();
-    effects_.send(relays[turn % relays.size()]->address, Lane::tick, std::move(copy));
+    effects_.send(relay->address, Lane::tick, std::move(copy));
   }
   if (copied_bytes > 0) credit_.spend(copied_bytes);
   attempts.next_at += 1ms * (copied_bytes / kCopiedBytesPerMs);
@@ -84,7 +102,12 @@ std::vector<Relay> RelaySender::copies_for(const PeerLink& link, u64 bytes) cons
   return copies;
 }
 
-std::vector<const Member*> RelaySender::relays_for(const PeerLink& link, bool is_cut) const {
+bool RelaySender::seems_cut_off(Instant now, const Address& worker) const {
+  const auto attempts = attempts_.find({worker, Lane::tick});
+  return ways_in_.contains(worker) || (attempts != attempts_.end() && now < attempts->second.cut_until);
+}
+
+const Member* RelaySender::choose_relay(Instant now, const PeerLink& link, bool is_cut, bool are_blind) const {
   const Layout& layout = context_.schedule.layout_at(tick_ + 1);
   const auto target = std::ranges::find(*layout.roster, link.first, &Member::address);
   const std::string& own_machine = context_.options.self.machine;
@@ -93,16 +116,27 @@ std::vector<const Member*> RelaySender::relays_for(const PeerLink& link, bool is
   // A copy would have to pass the slow link too, and would only crowd it further.
   if (link.second == Lane::tick && (context_.has_slow_link(own_machine) || context_.has_slow_link(far_machine)))
     return {};
-  const std::vector<ShardId> common = !is_cut && link.second == Lane::tick && target != layout.roster->end()
-                                          ? neighbours_.shared_with(target->shard, context_.kernel->schema().reach)
-                                          : neighbours_.receivers;
-  std::vector<const Member*> relays;
+  const std::vector<ShardId> common =
+      !is_cut && (link.second == Lane::tick || are_blind) && target != layout.roster->end()
+          ? neighbours_.shared_with(target->shard, context_.kernel->schema().reach)
+          : neighbours_.receivers;
+  const std::map<WorkerId, u32>& tried = attempts_.at(link).tried;
+  const u64 seed = hash_text(link.first);
+  const auto way_in = ways_in_.find(link.first);
+  const Member* best = nullptr;
+  std::tuple<bool, u32, bool, bool, u64> best_rank;
   for (const Member& member : *layout.roster) {
     if (member.machine == own_machine || member.machine == far_machine) continue;
-    if (stalled_.contains({member.address, Lane::tick})) continue;
-    if (is_cut || std::ranges::binary_search(common, member.shard)) relays.push_back(&member);
+    const bool is_common = is_cut || std::ranges::binary_search(common, member.shard);
+    const bool is_proven = way_in != ways_in_.end() && way_in->second == member.address;
+    if (stalled_.contains({member.address, Lane::tick}) || !(is_common || is_proven || are_blind)) continue;
+    // Machines that are cut off together often have consecutive ids, so the order is shuffled. It is the same for all
+    // senders, so that a peer which has stopped gets its needless copies through few relays, which soon notice.
+    const std::tuple rank(seems_cut_off(now, member.address), tried.contains(member.id) ? tried.at(member.id) : 0,
+                          !is_proven, !is_common, hash_pair(seed, raw(member.id)));
+    if (best == nullptr || rank < best_rank) std::tie(best, best_rank) = std::tuple(&member, rank);
   }
-  return relays;
+  return best;
 }
 
 }  // namespace tickgrid::protocol

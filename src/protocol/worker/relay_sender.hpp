@@ -16,6 +16,8 @@ class RelaySender {
       : context_(context), neighbours_(neighbours), frames_(frames), reports_(reports), effects_(effects) {}
 
   void handle(const LinkStalled& link) { stalled_[{link.peer, link.lane}] = link; }
+  /// Paths are mostly cut in both directions, so the relay that has brought a peer's frame is the first to try for it.
+  void heard_from(const Frame& frame, const Address& from);
   /// Acts on the stalls that have been reported since the last call. It serves one link at most, so the cost stays
   /// small when the fault is at this end and many links stall at once.
   void advance(Instant now);
@@ -27,6 +29,8 @@ class RelaySender {
     Instant next_at = Instant::min();
     /// Until then, any worker may relay, since the neighbours could not help. This outlasts the tick.
     Instant cut_until = Instant::min();
+    /// How often each relay has been used.
+    std::map<WorkerId, u32> tried;
   };
 
   void note_finished_tick(Instant now);
@@ -34,8 +38,9 @@ class RelaySender {
   bool send_copies(Instant now, const PeerLink& link, u64 bytes);
   /// What the link's peer may still need of the link's last `bytes`.
   std::vector<Relay> copies_for(const PeerLink& link, u64 bytes) const;
-  /// Workers on third machines whose own links from here are not stalled.
-  std::vector<const Member*> relays_for(const PeerLink& link, bool is_cut) const;
+  bool seems_cut_off(Instant now, const Address& worker) const;
+  /// A worker on a third machine, whose own link from here is not stalled. Null if there is none.
+  const Member* choose_relay(Instant now, const PeerLink& link, bool is_cut, bool are_blind) const;
 
   const WorkerContext& context_;
   const Neighbours& neighbours_;
@@ -43,7 +48,10 @@ class RelaySender {
   const Reporter& reports_;
   Effects& effects_;
   std::map<PeerLink, LinkStalled> stalled_;
+  /// For each peer whose last frame came through a relay, that relay.
+  std::map<Address, Address> ways_in_;
   Tick tick_ = kNoTick;
+  bool must_forward_ = false;
   /// When the first copy of that tick is worth sending.
   Instant first_copy_at_;
   std::map<PeerLink, Attempts> attempts_;

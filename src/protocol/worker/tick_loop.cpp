@@ -103,6 +103,7 @@ void TickLoop::receive(Instant now, Frame frame, const Address& from) {
   link_meter_.count_received(now, from, frame);
   if (frame.ships_tiles) effects_.send(from, Lane::tick, Receipt{frame.generation, frame.tick, context_.id()});
   sender_.heard_from(frame);
+  relay_.heard_from(frame, from);
   if (receiver_.add(std::move(frame))) ++received_;
 }
 

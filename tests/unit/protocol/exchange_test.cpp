@@ -322,6 +322,15 @@ TEST_F(Exchange, ARelayIsAWorkerWhoseOwnLinkIsWell) {
   }
 }
 
+TEST_F(Exchange, TheRelayThatHasBroughtAPeersFrameIsTriedFirst) {
+  for (const Address way : {"3", "6"}) {
+    sender.begin(sender.finished_tick() + 1);
+    relay.heard_from({.sender = WorkerId{1}}, way);
+    finish_and_wait();
+    EXPECT_EQ(stall({1}).at(0).to, way);
+  }
+}
+
 TEST_F(Exchange, AWorkerWhoseLinksAreAllStalledSendsNothingMore) {
   finish_and_wait();
   for (int poll = 0; poll < 100; ++poll) EXPECT_TRUE(stall({1, 2, 3, 4, 5, 6, 7}).empty());

@@ -1,0 +1,46 @@
+// Whole simulated clusters in which several paths stay cut, while any two machines still have others that both reach.
+#include <gtest/gtest.h>
+
+#include "scenarios/watched_run.hpp"
+
+namespace tickgrid::sim {
+namespace {
+
+constexpr u32 kMachines = 12;
+
+/// The cuts of `test_fault_cut_paths.py`, counted from the machine `first`.
+void cut_paths(WatchedRun& run, NodeId first) {
+  const auto cut = [&](std::initializer_list<NodeId> side, std::initializer_list<NodeId> other_side) {
+    for (const NodeId one : side) {
+      for (const NodeId other : other_side) {
+        run.world().network.cut((first + one) % kMachines, (first + other) % kMachines);
+        run.world().network.cut((first + other) % kMachines, (first + one) % kMachines);
+      }
+    }
+  };
+  cut({0}, {1, 8, 9, 10, 11});
+  cut({2, 3}, {8, 9});
+}
+
+/// Moves take the cut paths in and out of use. A run that crawls gets behind with its saving, and evicts both ends.
+TEST(CutPaths, AreRelayedRoundPromptlyThoughFramesAreForwardedAndTilesMove) {
+  constexpr int kTicks = 100;
+  for (const NodeId first : {0, 3}) {
+    SCOPED_TRACE(first);
+    Plan plan = steady_plan(kMachines, 20);
+    plan.run.repartition_every = 1s;
+    plan.forwarding = {.most_direct_neighbours = 1, .group_size = 2};
+    WatchedRun run(plan);
+    run.run_ticks(20);
+    run.plan().severity = Severity::gentle;
+    cut_paths(run, first);
+    const Duration began = run.now();
+    int long_gaps = 0;
+    for (int tick = 0; tick < kTicks; ++tick) long_gaps += run.run_ticks(1) > in_ms(kPathCutAfter) ? 1 : 0;
+    EXPECT_LT(in_ms(run.now() - began) / kTicks, 280);
+    EXPECT_LE(long_gaps, 2);
+  }
+}
+
+}  // namespace
+}  // namespace tickgrid::sim
