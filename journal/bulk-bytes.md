@@ -101,9 +101,10 @@ repaired the older checkpoint first. We suspected those two, but they were sympt
 Each change makes the seed run differently, so these figures are rough. `repair_rate_test.cpp` isolates the effect: behind a queue of 0.2 or 1.5 s, 4 MB took 49 and 99 s,
 and with that rule 6 and 10 s. On an idle link nothing changes. One such part takes 5 ms at 100 Mbit/s, which is within the window's target.
 
-**That rule is only in commit 1759953.** Today's fetcher has [another fix of the same symptom](bug-slow-repair-on-a-slow-link.md): the newest checkpoint first, and a window of 64 KiB once a copy is 10 s overdue.
+**That rule was only in commit 1759953.** The released fetcher has [another fix of the same symptom](bug-slow-repair-on-a-slow-link.md): the newest checkpoint first, and a window of 64 KiB once a copy is 10 s overdue.
 It is slower behind traffic that does not yield, where the same 4 MB take 20 and 86 s. But it bounds its own queue, whereas a least rate of 640 KiB a second asks for more than a link under 5 Mbit/s can carry.
-A rule that does both would have to measure the link first, and has not been tried.
+So an overdue repair now measures the link, by the median spacing of its last eight parts, which others' queue does not change. It is asked for at the least rate, but has no more in flight
+than the link carries in 50 ms. The 4 MB then take 15 and 26 s, of which 10 pass before the copy is overdue. Links of 1 MB/s or less gain nothing, and get no longer a queue.
 
 ## How much code there is
 

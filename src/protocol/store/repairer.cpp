@@ -5,6 +5,13 @@
 #include "protocol/transfer/uploader.hpp"
 
 namespace tickgrid::protocol::store {
+namespace {
+
+/// A writer whose copy of a listed chunk has been arriving for this long has a slow link, which the stores that have
+/// the chunk may not.
+constexpr Duration kCrawlsAfter = 5s;
+
+}  // namespace
 
 Repairer::Repairer(const StoreLocation& self, ChunkFiles& chunks, const UploadReceiver& uploads, Effects& effects)
     : self_(self.id),
@@ -34,15 +41,18 @@ void Repairer::review(Instant now) {
     const ChunkFiles::Condition condition = chunks_.condition(key);
     if (chunks_.holds(key) || condition == ChunkFiles::Condition::unchecked || chunks_.is_writing(key)) continue;
     const auto known = gaps_.extract(ref.name);
-    Gap& gap = gaps[ref.name] = known ? known.mapped() : Gap{ref.hash, now};
+    Gap& gap = gaps[ref.name] = known ? known.mapped() : Gap{ref.hash, now, now};
     // A chunk is listed as soon as a quorum has it, and the uploader may still be about to send this store's copy.
     if (uploads_.has_received(ref.name.entry, gap.since)) gap.since = now;
     const bool may_come = condition == ChunkFiles::Condition::absent && now < gap.since + kLeaveCopyToRepairAfter;
-    gap.fetching = gap.fetching || (!may_come && !uploads_.is_receiving(key));
+    if (!uploads_.is_receiving(key)) gap.receiving_since = now;
+    if (now - gap.receiving_since > kCrawlsAfter) crawling_.emplace(ref.name.entry, ref.name.worker);
+    gap.fetching |= crawling_.contains({ref.name.entry, ref.name.worker}) || (!may_come && !uploads_.is_receiving(key));
     if (gap.fetching) fetch(ref);
   }
   for (const auto& [name, gap] : gaps_) fetcher_.cancel(name);
   gaps_ = std::move(gaps);
+  std::erase_if(crawling_, [&](const auto& part) { return std::ranges::count(assignment_.live, part.first) == 0; });
   for (const StoreId store : assignment_.slow_stores) fetcher_.suspect(now, store);
 }
 

@@ -29,6 +29,7 @@ class Repairer {
   struct Gap {
     u64 hash = 0;
     Instant since;  ///< when it was found, or when an upload of the same checkpoint last arrived
+    Instant receiving_since;
     bool fetching = false;
   };
 
@@ -41,6 +42,8 @@ class Repairer {
   Effects& effects_;
   ChunkAssignment assignment_;
   std::map<ChunkName, Gap> gaps_;
+  /// The checkpoints and their writers whose uploads are too slow to wait for.
+  std::set<std::pair<LogIndex, WorkerId>> crawling_;
   Fetcher fetcher_;
 };
 

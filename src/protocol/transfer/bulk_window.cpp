@@ -21,6 +21,14 @@ u64 BulkWindow::next_part_bytes(u64 cap_bytes, u64 floor_bytes) const {
   return flying_bytes_ + part <= window ? part : 0;
 }
 
+u64 BulkWindow::window_for_rate(double bytes_per_s, Duration most_queueing) const {
+  if (recent_bytes_per_ms_.empty()) return 0;
+  std::vector<double> rates(recent_bytes_per_ms_.begin(), recent_bytes_per_ms_.end());
+  const auto median = rates.begin() + (std::ssize(rates) - 1) / 2;
+  std::ranges::nth_element(rates, median);
+  return u64(std::min(bytes_per_s / 1000 * in_ms(std::ranges::min(recent_trips_)), *median * in_ms(most_queueing)));
+}
+
 void BulkWindow::set_overdue(Duration overdue) {
   const double growth = std::exp2(in_ms(overdue) / in_ms(kTargetDoublesEvery));
   target_queueing_ = Duration(i64(std::min(growth * double(kTargetQueueing.count()), double(kMostQueueing.count()))));
@@ -34,6 +42,7 @@ void BulkWindow::sent(Instant now, const ChunkName& chunk, u64 end, u64 bytes) {
 
 void BulkWindow::arrived(Instant now, const ChunkName& chunk, u64 end) {
   std::optional<Instant> last_sent;
+  const u64 flying_before = flying_bytes_;
   std::erase_if(flights_, [&](const Flight& flight) {
     if (flight.chunk != chunk || flight.end > end) return false;
     flying_bytes_ -= flight.bytes;
@@ -42,6 +51,9 @@ void BulkWindow::arrived(Instant now, const ChunkName& chunk, u64 end) {
   });
   if (!last_sent) return;
   note_round_trip(now, now - *last_sent);
+  if (const std::optional<Instant> before = std::exchange(arrived_at_, now))
+    recent_bytes_per_ms_.push_back(double(flying_before - flying_bytes_) / in_ms(now - *before + 1us));
+  if (recent_bytes_per_ms_.size() > kRecentTrips) recent_bytes_per_ms_.pop_front();
   if (*last_sent >= round_began_) end_round(now);
 }
 

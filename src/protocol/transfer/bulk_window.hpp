@@ -21,6 +21,10 @@ class BulkWindow {
   /// How many bytes to send in the next part; 0 if the window, or `cap_bytes` if that is less, is full. The window
   /// is taken to be `floor_bytes` at least.
   u64 next_part_bytes(u64 cap_bytes, u64 floor_bytes = 0) const;
+  /// The window that gives `bytes_per_s` at the recent round trips, but no more than the link carries in
+  /// `most_queueing`. Parts that follow each other arrive as far apart as the link takes over one, however long others
+  /// keep its queue.
+  u64 window_for_rate(double bytes_per_s, Duration most_queueing) const;
   bool idle() const { return flights_.empty(); }
   /// Others can keep a queue long for ever, and the window shut. So the later its bytes are, the longer a queue the
   /// window puts up with, until they have as large a share of the link as any connection.
@@ -58,6 +62,9 @@ class BulkWindow {
 
   /// A small window has a single part in each round, so it shrinks only if the last several trips were all long.
   std::deque<Duration> recent_trips_;
+  /// For each of the last arrivals, its bytes over the time since the one before.
+  std::deque<double> recent_bytes_per_ms_;
+  std::optional<Instant> arrived_at_;
 
   /// The shortest trips of this period and the one before: a route may change for the worse.
   Instant period_began_ = Instant::min();

@@ -14,6 +14,10 @@ constexpr u64 kUrgentAheadBytes = 2 * MiB;
 /// missing for this long, a few parts may be in flight, even if they queue.
 constexpr Duration kOverdueAfter = 10s;
 constexpr u64 kOverdueWindowBytes = 64 * KiB;
+/// Behind traffic that does not yield, even those would crawl. So it is also asked for at this rate, as far as its own
+/// parts then make no long queue.
+constexpr double kOverdueBytesPerSecond = 640 * KiB;
+constexpr Duration kMostOverdueQueueing = 50ms;
 
 /// Grows with each timeout. Otherwise, if all the stores were merely slow, the fetcher would switch between them for
 /// ever.
@@ -201,7 +205,10 @@ void Fetcher::request_parts(Instant now, Wanted& wanted, Effects& effects) {
   Source& source = sources_.at(*wanted.source);
   const ChunkRef& ref = wanted.ref;
   const bool is_overdue = ref.name.kind == ChunkName::Kind::checkpoint && now - wanted.since > kOverdueAfter;
-  const u64 floor_bytes = is_overdue ? kOverdueWindowBytes : 0;
+  const u64 floor_bytes =
+      is_overdue
+          ? std::max(kOverdueWindowBytes, source.window.window_for_rate(kOverdueBytesPerSecond, kMostOverdueQueueing))
+          : 0;
   while (wanted.requested != ref.size) {
     const u64 offset = std::max<u64>(wanted.requested.value_or(0), wanted.bytes.size());
     const u64 ahead = offset - wanted.bytes.size();

@@ -285,6 +285,24 @@ TEST_F(StoreTest, DoesNotFetchAChunkWhileOthersOfItsCheckpointAreStillArriving) 
   EXPECT_THAT(wait(2s), testing::Contains("s1: request 0+10"));
 }
 
+TEST_F(StoreTest, FetchesTheListedChunksOfAWriterWhoseUploadCrawls) {
+  Chunk arriving("0123456789");
+  arriving.ref.stores.pop_back();
+  Chunk queued("abc");
+  queued.ref.stores.pop_back();
+  ++queued.ref.name.part;
+  start();
+  receive("leader", ChunkAssignment{.version = LogIndex{9}, .chunks = {arriving.ref, queued.ref}, .stores = kStores});
+  Lines lines;
+  for (u64 second = 0; second < 6; ++second) {
+    ASSERT_EQ(lines, Lines{});
+    receive("worker", arriving.part(second, second + 1));
+    lines = wait(1s);
+  }
+  EXPECT_EQ(lines, Lines{"s1: request 0+10"});
+  EXPECT_EQ(receive("s1", arriving.whole()), Lines{"s1: request 0+3"});
+}
+
 TEST_F(StoreTest, BeatsOnlyWithWhatItHasWitnessedOnDisk) {
   files[std::string(kWitnessFile)] = witness_file({LogIndex{5}, 55});
   start();

@@ -12,8 +12,8 @@ struct Outcome {
   Duration longest_own_queue{};
 };
 
-/// Fetches 4 MB.
-Outcome repair(i64 link_bytes_per_s) {
+/// Fetches 4 MB. From the second part on, other traffic keeps `others_queue` in front of each.
+Outcome repair(i64 link_bytes_per_s, Duration others_queue = {}) {
   const Chunk chunk(std::string(4'000'000, 'x'));
   Fetcher fetcher("elsewhere", Fetcher::Urgency::background);
   fetcher.want(chunk.ref, kStores);
@@ -29,7 +29,8 @@ Outcome repair(i64 link_bytes_per_s) {
       const auto& request = std::get<ChunkRequest>(send.message);
       link_free_at = std::max(link_free_at, now) + Duration(1s) * i64(request.length) / link_bytes_per_s;
       outcome.longest_own_queue = std::max(outcome.longest_own_queue, link_free_at - now);
-      flying.emplace_back(link_free_at, chunk.part(request.offset, request.offset + request.length));
+      flying.emplace_back(link_free_at + (now > began ? others_queue : 0s),
+                          chunk.part(request.offset, request.offset + request.length));
     }
     now = flying.empty() ? next : std::min(next, flying.front().first);
     for (; !flying.empty() && flying.front().first <= now; flying.pop_front())
@@ -37,6 +38,15 @@ Outcome repair(i64 link_bytes_per_s) {
   }
   outcome.seconds = in_ms(now - began) / 1000;
   return outcome;
+}
+
+TEST(Repair, GoesOnBehindTrafficThatDoesNotYield) {
+  EXPECT_LT(repair(12'500'000, 200ms).seconds, 17);
+  EXPECT_LT(repair(12'500'000, 1500ms).seconds, 30);
+}
+
+TEST(Repair, AddsLittleToTheQueueOfASlowLinkThatOthersFill) {
+  EXPECT_LT(repair(1'000'000, 1500ms).longest_own_queue, 150ms);
 }
 
 TEST(Repair, FillsAnIdleLinkAndKeepsItsQueueShort) {
