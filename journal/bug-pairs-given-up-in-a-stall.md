@@ -17,7 +17,7 @@ would drain the survivors of a lost zone into too few pairs. The three times are
 
 **Cost.** A run whose machines all lose much of their processors for good is late for 30 s instead of 3 before it gives up replicas.
 
-**What remains.** A host that is starved for minutes still loses its pairs. While a run catches up, the slower replica of a pair can fall so far behind that it is dropped.
+**What remains.** A host that is starved for minutes still loses its pairs.
 
 ## A second reader, on the two scenarios of starvation
 
@@ -32,3 +32,12 @@ It read the code, and traced a build from before the two changes. **The scenario
 They still test the second and third fixes: 12 s of starvation split no pair, 60 s split all, and the pairs return within the first generation.
 They hold the half minute only to between those two times. They do not show that **unequal** machines keep their protection through a stall.
 To show that, the leader must bear with a lag while the run catches up, and the passing scenario must run without either change.
+
+## The slower replica
+
+That is now so. While the run is behind its schedule, a replica may lag for 20 s if it has stepped a third as many ticks as were published in the last 2.5 s. Once the run is on time,
+it must be gaining on the schedule. One that stands still, or for which others have no more memory, is dropped as soon as before. A longer fixed limit would have slowed the notice of every
+frozen or capped replica, and a limit that grows with the run's lateness ends just when the lag is at its longest.
+
+`AreKeptThroughAPassingLackOfProcessorTime` has unequal workers again, no longer excuses them after the stall, and watches for 30 s. It fails without the change.
+The price is that the saved tick can be 20 s older meanwhile. `AreKeptThroughAShortLackOfProcessorTimeAfterALongPause` fails if a pause counts towards the half minute.

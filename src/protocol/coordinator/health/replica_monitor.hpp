@@ -15,9 +15,18 @@ class ReplicaMonitor {
   bool propose(Instant now, Entry& entry);
 
  private:
+  struct Progress {
+    Duration at{};  ///< in running time
+    Tick published = kNoTick;
+    Tick recorded = kNoTick;
+  };
+
   /// For how long the oldest tick that is not agreed has been published, but at most since the last drop.
   Duration measure_lag(Instant now);
-  Duration longest_lag() const;
+  /// Whether the slowest replicas are gaining on the schedule, or doing about as well as the rest in a run that is
+  /// late.
+  bool are_catching_up(Instant now) const;
+  Duration longest_lag(Instant now) const;
   /// Of the replicas for which that tick is waiting, the one that has stepped least. It may be null.
   const Member* furthest_behind() const;
 
@@ -29,6 +38,8 @@ class ReplicaMonitor {
   Duration running_time_{};
   /// The running time at which the published tick was first seen to have reached each of these.
   std::map<std::pair<Generation, Tick>, Duration> published_at_;
+  /// The looks of the last few seconds.
+  std::deque<Progress> progress_;
 };
 
 /// Adds the drop to the entry, and logs why.
