@@ -45,3 +45,19 @@ Nothing was sent because late ticks leave no time between them, and the parts we
 
 With the last option the order waits while ticks take over one and a half periods. The uploads are no faster, and saves are rarer while ticks are slow: the next one above is of tick 135, at 93.5 s. Orders are then at least 12.5 s apart
 by default. If the ticks recover during the wait, the order has its usual spread, so that save is up to 7.5 s later.
+
+## Some margin
+
+Two saves cannot fit into that minute: one worker has 19 MB for a link of 1 MB/s. So the margin has to come from the tick. We took the last option again, with what it lacked.
+While ticks take over one and a half periods, the order waits for up to seven eighths of its own spread, and then has only the rest. The next order is due when it would have been.
+So no save is owed later, and the uploads, which had no time before they were overdue, begin sooner.
+
+| seeds 1, 2 and 3 | before | after |
+| --- | --- | --- |
+| the tick saved, where the test needs 91 | 91, 94, 93 | 98, 109, 109 |
+| seconds after the cap, of the 60 allowed | 39.7, 37.8, 43.3 | 36.8, 34.8, 41.9 |
+| with moves: the tick of the first save | 90 or less, 93, 92 | 109, 108, 107 |
+
+To order the checkpoint again once it had been idle for a while would have gained as much, but packs the grid twice in a run that is already late. It was not built.
+A run that stays far behind now saves as often as it was told to, if it can, where the idle wait had made that about half as often.
+`FullLinks.MakeAnOrderWaitForANewerTickButNotBeyondItsSpread` tests it. `TICKGRID_SEED` gives any scenario another seed.

@@ -58,13 +58,18 @@ class ReplicatedRun : public WatchedRun {
       if (post.process.node() == node) post.process.pause(length);
   }
 
-  /// It also makes them equally fast, or the slower of a pair would be dropped for its lag while the run catches up.
   void steal_from_every_worker(double share) {
     for (Post* post : cluster().posts_of(Role::worker)) {
-      checker().slow_nodes.insert(post->process.node());
+      if (share > 0) checker().slow_nodes.insert(post->process.node());
       post->process.stolen_share = share;
-      post->process.slowest_step = plan().slowest_step * 3 / 4;
     }
+  }
+
+  void order(Intent intent) {
+    const Command command{world().random.next(), intent, checker().state().position().index};
+    const Address from = cluster().posts_of(Role::gateway).front()->process.endpoint().address;
+    for (Post* coordinator : cluster().posts_of(Role::coordinator))
+      coordinator->process.deliver(Received{from, command});
   }
 
   u32 most_unprotected_during(Duration length) {
@@ -254,7 +259,45 @@ TEST(Replicas, AreKeptThroughAPassingLackOfProcessorTime) {
   EXPECT_EQ(run.most_unprotected_during(12s), 0);
   EXPECT_EQ(run.gateway().overview().status.reason.kind, HaltReason::Kind::cluster_too_small);
   run.steal_from_every_worker(0);
-  EXPECT_EQ(run.most_unprotected_during(10s), 0);
+  run.checker().slow_nodes.clear();
+  EXPECT_EQ(run.most_unprotected_during(30s), 0);
+  EXPECT_LT(in_ms(run.ticks.back().lag), kLateGapMs);
+}
+
+TEST(Replicas, AreKeptThroughAShortLackOfProcessorTimeAfterALongPause) {
+  ReplicatedRun run(with_replicas(steady_plan(6, 12)));
+  run.steal_from_every_worker(0.85);
+  run.pass(8s);
+  run.order(Intent::pause);
+  run.pass(60s);
+  run.order(Intent::run);
+  EXPECT_EQ(run.most_unprotected_during(5s), 0);
+  EXPECT_EQ(run.gateway().overview().status.reason.kind, HaltReason::Kind::cluster_too_small);
+}
+
+TEST(Replicas, OneThatCannotKeepThePaceIsDroppedThoughItGoesOnStepping) {
+  ReplicatedRun run(with_replicas(steady_plan(6, 12)));
+  Process& slow = run.worker(run.shards().front().members.front());
+  run.checker().slow_nodes.insert(slow.node());
+  slow.slowest_step *= 20;
+  EXPECT_GT(run.most_unprotected_during(8s), 0);
+}
+
+/// No other shard's part can show that the stores work, so the slow link is never named.
+TEST(Replicas, ThePartnerOfASlowWriterIsTried) {
+  Plan plan = with_replicas(steady_plan(2, 400, 20));
+  plan.stores = 4;
+  plan.slowest_step /= 4;
+  for (const NodeId node : {0, 1}) {
+    ReplicatedRun run(plan);
+    run.checker().slow_nodes.insert(node);
+    run.world().network.impair(node, {.bytes_per_s = 200e3});
+    const RunState& log = run.checker().state();
+    for (int save = 0; save < 3; ++save) {
+      const Tick saved = log.saved_tick();
+      ASSERT_TRUE(run.world().timeline.run_until(run.now() + 35s, [&] { return log.saved_tick() > saved; }));
+    }
+  }
 }
 
 TEST(Replicas, ASpareDoesNotJoinAloneBecauseOfAFewSlowSteps) {

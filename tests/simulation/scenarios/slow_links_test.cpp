@@ -58,6 +58,17 @@ TEST(FullLinks, DoNotStarveTheSaving) {
   EXPECT_THAT(run.named, IsEmpty());
 }
 
+TEST(FullLinks, MakeAnOrderWaitForANewerTickButNotBeyondItsSpread) {
+  CappedRun run(steady_plan(4, 200));
+  const std::optional<CheckpointOrder>& order = run.checker().state().schedule().checkpoint();
+  const CheckpointOrder usual = order.value();
+  for (NodeId node = 0; node < 4; ++node) run.cap(node, 250e3);
+  const Duration owed_at = 2 * run.plan().run.checkpoint_every + usual.spread + 500ms;
+  ASSERT_TRUE(run.world().timeline.run_until(owed_at, [&] { return order->id > usual.id; }));
+  EXPECT_LT(order->spread, usual.spread / 4);
+  EXPECT_LT(run.now() + order->spread, owed_at);
+}
+
 TEST(FullLinks, DoNotStarveTheSavingWhileTilesMove) {
   Plan plan = steady_plan(3, 200);
   plan.run.repartition_every = 1s;
@@ -346,6 +357,17 @@ TEST(FreeLinks, CarryTheQuorumInTheFirstHalfOfTheSpreadAndTheLastCopiesInTheSeco
                                             [](const CheckpointChunk& chunk) { return chunk.ref.size > 0; });
   EXPECT_LT(copies, chunks * 5 / 2);
   EXPECT_TRUE(timeline.run_until(began + order.spread * 11 / 10, [&] { return copies == 3 * chunks; }));
+}
+
+TEST(KnownIssue, AMoveJustAfterTheLinksAreCappedMakesNoTickLate) {
+  for (u32 tiles = 570; tiles <= 650; tiles += 10) {
+    Plan plan = steady_plan(4, tiles, 50);
+    plan.run.checkpoint_every = 1s;
+    CappedRun run(plan);
+    for (NodeId node = 0; node < 4; ++node) run.cap(node, 5e6);
+    run.run_ticks(20);
+    ASSERT_LT(run.run_ticks(40), 200) << tiles << " tiles";
+  }
 }
 
 /// A part takes a quarter of a minute, and the messages need little of the links.

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::string_view kQuorumLost = "a copyset has lost its quorum";
 constexpr std::string_view kWriterGone = "a worker is gone with its part";
+constexpr std::string_view kWriterSlow = "a writer is slow, so its partner is tried";
 /// Progress is a further chunk that counts, or this many bytes at stores that keep up. If they do not, others may.
 constexpr u64 kLeastProgressBytes = 128 * KiB;
 constexpr Duration kSlow = 30s;
@@ -20,6 +21,8 @@ constexpr Duration kLongestDelayForReplay = kLongArrears / 3;
 constexpr u32 kMostDoublings = 6;
 
 Duration spread_of(Duration every) { return every * 3 / 4; }
+
+Duration longest_wait_of(Duration every) { return spread_of(every) * 7 / 8; }
 
 bool has_bytes(const PartStored& part) {
   return std::ranges::any_of(part.chunks, [](const CheckpointChunk& chunk) { return chunk.ref.size > 0; });
@@ -63,6 +66,8 @@ void Checkpoints::restart(Instant now) {
   current_.reset();
   trial_.clear();
   blame_.clear();
+  slow_writers_.clear();
+  put_off_since_.reset();
   const Duration every = context_.options.checkpoint_every;
   // A death does not put off the save that is owed, even if this leader has had no chance to order one.
   if (context_.metadata().failures.count > 0) owed_at_ = next_owed_at();
@@ -152,10 +157,11 @@ void Checkpoints::save(Instant now, Entry& entry) {
   } else if (const std::string_view why = hopeless(now); !why.empty()) {
     context_.effects.warn("checkpoint_abandoned", fmt::format("tick {}: {}", current_->order.tick, why));
     blame(now, stuck_writers(now));
+    if (why == kWriterSlow) slow_writers_.insert(find_slow_writer(now).value());
     due_at_ = now;
     current_.reset();
     ++failures_;
-    stores_have_failed_ |= why != kWriterGone;
+    stores_have_failed_ |= why != kWriterGone && why != kWriterSlow;
   }
 }
 
@@ -312,6 +318,21 @@ std::string Checkpoints::describe_wait() const {
   return {};
 }
 
+/// PathWaits evicts a slow writer only if other parts show that its stores work. Without that evidence nobody is
+/// blamed, and the partner is tried once.
+std::optional<WorkerId> Checkpoints::find_slow_writer(Instant now) const {
+  const std::vector<WorkerId>& writers = current_->order.writers;
+  if (arrears(now) < kLongArrears || age(now) < kLongArrears || current_->parts.size() + 1 != writers.size()) return {};
+  const WorkerId id = *std::ranges::find_if(writers, [&](WorkerId one) { return awaits(one); });
+  const WorkerHeartbeat* heartbeat = heartbeat_of(id);
+  if (heartbeat == nullptr || !heartbeat->upload_lags || current_->probe || !stores_keep_up()) return {};
+  const Member& writer = heartbeat->member;
+  if (!context_.is_needed(writer) || !context_.has_sound_partner(writer) || stores_are_proven(now, writer)) return {};
+  const Member& partner = *context_.schedule().replicas_with(id)->partner_of(id);
+  if (partner.machine == writer.machine || slow_writers_.contains(id) || slow_writers_.contains(partner.id)) return {};
+  return id;
+}
+
 std::string_view Checkpoints::hopeless(Instant now) const {
   for (const Copyset& stores : current_->order.copysets) {
     if (!has_quorum(context_, stores)) return kQuorumLost;
@@ -320,6 +341,7 @@ std::string_view Checkpoints::hopeless(Instant now) const {
   if (std::ranges::any_of(current_->order.writers, [&](WorkerId writer) { return has_lost_its_part(writer); }))
     return kWriterGone;
   if (current_->probe && current_->probe->is_over(now)) return "a worker gets no answer from its stores";
+  if (find_slow_writer(now)) return kWriterSlow;
   const Duration timeout = current_->order.spread + kCheckpointTimeout * (1 << std::min(failures_, kMostDoublings));
   return now - progressed_at_ > timeout ? "it is making no progress" : "";
 }
@@ -376,6 +398,7 @@ WorkerId Checkpoints::choose_writer(const ReplicaSet& shard, const CheckpointOrd
     return std::tuple(saves_again && !holds(replica->id, order.tick), !context_.detector.was_heard_lately(*replica),
                       !publisher_.reports().is_current(*replica),
                       quarantine_.share_of(*replica) < 1 || quarantine_.avoids_stores_of(replica->machine),
+                      slow_writers_.contains(replica->id),
                       (hash_pair(raw(order.id), raw(shard.shard)) + replica->side) % 2);
   };
   return (*std::ranges::min_element(shard.members, {}, drawbacks))->id;
@@ -402,17 +425,30 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
 
   // After a failure the saved tick is already older than it should be.
   const bool is_urgent = awaited || failures_ > 0 || is_in_arrears;
+  const bool is_routine = !is_urgent && !is_due_to_be_kept(context_.options, context_.metadata(), tick);
+  if (is_routine && waits_for_newer_tick(now)) return;
+  const Duration waited = is_routine ? std::min(now - put_off_since_.value_or(now), longest_wait_of(every)) : 0s;
   CheckpointOrder order{.id = successor(context_.state().position().index),
                         .tick = tick,
                         .copysets = choose_copysets(context_, failures_),
-                        .spread = is_urgent ? Duration{} : spread_of(every)};
+                        .spread = is_urgent ? Duration{} : spread_of(every) - waited};
   for (const ReplicaSet& shard : *next.shards) order.writers.push_back(choose_writer(shard, order));
   std::ranges::sort(order.writers);
   if (tick == saved && !std::ranges::all_of(order.writers, [&](WorkerId writer) { return holds(writer, tick); }))
     return;
   if (order.copysets.empty()) return;
   begin(now, std::move(order));
+  due_at_ -= waited;
   entry.schedule.emplace_back(current_->order);
+}
+
+/// Ticks that are far too slow leave an upload no time until it is overdue, and the snapshot would only grow old. So
+/// the order spends most of its spread here instead, and the save is of a newer tick, and no later.
+bool Checkpoints::waits_for_newer_tick(Instant now) {
+  const Duration period = context_.options.period;
+  if (period == Duration{} || publisher_.interval() <= period * 3 / 2) return false;
+  if (!put_off_since_) put_off_since_ = now;
+  return now < due_at_ + longest_wait_of(context_.options.checkpoint_every);
 }
 
 void Checkpoints::begin(Instant now, CheckpointOrder order) {
@@ -425,6 +461,7 @@ void Checkpoints::begin(Instant now, CheckpointOrder order) {
   if (!current_->summary && publisher_.tick() == tick)
     observe(
         {.tick = tick, .epoch = context_.schedule().layout_at(tick).epoch, .summary = publisher_.reports().summary()});
+  put_off_since_.reset();
   ordered_at_ = progressed_at_ = now;
   due_at_ = now + context_.options.checkpoint_every;
   owed_at_ = std::min(owed_at_, now + current_->order.spread);

@@ -87,6 +87,7 @@ class Checkpoints {
   /// Null if it is not heard, or knows nothing of this generation.
   const WorkerHeartbeat* heartbeat_of(WorkerId writer) const;
   bool has_lost_its_part(WorkerId writer) const;
+  bool waits_for_newer_tick(Instant now);
   void begin(Instant now, CheckpointOrder order);
   /// A tick that is saved again keeps its summary and its epoch.
   void observe_saved_tick();
@@ -100,6 +101,7 @@ class Checkpoints {
   /// Those that have taken some worker's part.
   std::vector<Copyset> working_copysets() const;
   void blame(Instant now, Roster stuck);
+  std::optional<WorkerId> find_slow_writer(Instant now) const;
   std::string_view hopeless(Instant now) const;
   Manifest assemble() const;
   /// Adds as much of the manifest as one entry takes. Returns whether that was the last of it.
@@ -115,6 +117,8 @@ class Checkpoints {
   std::map<StoreId, Instant> troubled_at_;
   Instant progressed_at_;
   Instant due_at_;
+  /// Since when the order that is due has been waiting for a newer tick.
+  std::optional<Instant> put_off_since_;
   /// When the first checkpoint after the saved one would have been stored, if none had been late.
   Instant owed_at_ = kNever;
   /// When the saved tick was the newest, as far as this leader has seen.
@@ -126,6 +130,8 @@ class Checkpoints {
   /// The copysets that took a part when a failure may have been the stores' fault. The next attempt is a trial on these
   /// alone.
   std::vector<Copyset> trial_;
+  /// For the rest of the generation, their partners write instead.
+  std::set<WorkerId> slow_writers_;
   /// Of the last failure, if writers were stuck.
   std::string blame_;
 };
