@@ -118,6 +118,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 **Wrong answers**
 
 - [Arrival times depended on the length of a tick](bug-arrivals-depend-on-the-tick.md)
+- [A tick was published again without the mark `replay`](bug-replay-unmarked-after-an-overflow.md)
 - [Smoke depended on the wind's angle to the grid](bug-smoke-depends-on-direction.md)
 - [Rasters were misread in silence, and a fire that was cut off looked whole](bug-misleading-rasters.md)
 - [The map stated six things that it did not know](bug-map-says-what-it-does-not-know.md)
@@ -286,6 +287,10 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Relief from a slow machine misses its targets with some seeds](bug-slow-machine-margins.md)
 - [One name that did not resolve held up every connection](bug-slow-name-lookup.md)
 - [A machine that lost half its processor kept making ticks late](bug-slow-processor-not-evicted.md)
+- [A slow writer kept the stores from giving each other their third copies](bug-last-copies-crawl.md)
+- [A replica behind a slow link held up the saving, though its partner could have written](bug-slow-writer-keeps-its-part.md)
+- [Ticks crawled round cut paths, until both ends were evicted](bug-cut-paths-crawl.md)
+- [A store without an aggregator made the leader doubt its own hearing for ever](bug-bypass-looks-like-silence.md)
 - [A store on a slow link was over a minute late with its copy of the saved tick](bug-slow-repair-on-a-slow-link.md)
 - [Spares that joined for a moment's load never left](bug-spares-stay-in-use.md)
 - [A stall on the links was taken for work, and called in every spare](bug-stalls-call-in-spares.md)

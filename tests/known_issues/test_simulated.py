@@ -54,10 +54,6 @@ def test_a_store_behind_a_slow_and_lossy_link_has_its_copies_within_a_minute():
     assert result.returncode == 0, result.stdout[-200:]
 
 
-@pytest.mark.xfail(strict=False, reason="the causes are not known")
-@pytest.mark.parametrize("seed", ["711245", "723476 --only-replicas 2", "733988 --indirect"])
-def test_a_seed_that_a_sweep_found_keeps_the_promises(seed):
-    """A change to the protocol gives these seeds other stories."""
-    command = [Path(TICKGRID).with_name("simulate"), "--replay", *seed.split()]
-    result = subprocess.run(command, capture_output=True, text=True)
-    assert result.returncode == 0, result.stdout[-1000:]
+@pytest.mark.xfail(strict=False, reason="only a shipment or an overdue checkpoint shows that a link has slowed")
+def test_a_move_just_after_a_cap_is_sized_for_the_slow_link():
+    assert_passes("scenario_tests", "AMoveJustAfterTheLinksAreCappedMakesNoTickLate", 1)
