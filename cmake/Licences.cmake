@@ -3,7 +3,7 @@ set(licences ${CMAKE_INSTALL_DOCDIR}/licences)
 
 # These are linked into the program, or shipped beside it.
 foreach(package IN ITEMS etcd-server libboost1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libssl-dev libhowardhinnant-date-dev liblz4-dev
-                         libstb-dev libtomlplusplus-dev libxxhash-dev libgcc-12-dev libstdc++-12-dev)
+                         libipsec-mb-dev libstb-dev libtomlplusplus-dev libxxhash-dev libgcc-12-dev libstdc++-12-dev)
   if(EXISTS /usr/share/doc/${package}/copyright)
     file(REAL_PATH /usr/share/doc/${package}/copyright notice)
     install(FILES ${notice} DESTINATION ${licences} RENAME ${package})
@@ -18,7 +18,8 @@ if(EXISTS /usr/share/common-licenses)
 endif()
 
 # These are bundled into the map page. tests/cluster/test_deploy.py compares the list with what the bundler used.
-foreach(notice IN ITEMS ol/LICENSE.md quickselect/LICENSE rbush/LICENSE uplot/LICENSE @fontsource-variable/inter/LICENSE)
+foreach(notice IN ITEMS d3-array/LICENSE d3-contour/LICENSE ol/LICENSE.md quickselect/LICENSE rbush/LICENSE uplot/LICENSE
+                        @fontsource-variable/inter/LICENSE)
   cmake_path(GET notice PARENT_PATH package)
   cmake_path(GET package FILENAME name)
   install(FILES ${PROJECT_BINARY_DIR}/web/node_modules/${notice} DESTINATION ${licences} RENAME npm-${name})
