@@ -4,7 +4,7 @@
 
 **Cause.** The leader logs the first tick that an overflow keeps from being published, and the next generation marks only the ticks before it. It took the earliest overflow of any replica.
 But a tick is published on either replica's report. Here one had overflowed in stepping tick 23, and its partner only in receiving the messages for 24.
-The same held if the partner had run ahead and then died or been dropped. An input is bound beyond the horizon in any case, but a pause or a stop could have rested before a tick that a client had seen.
+The same held if the partner had run ahead and then died or been dropped. An input could then have been bound to a tick that a client had seen, and so have changed it, and a pause could have rested before it.
 
 **Fix.** A shard stops at the later of its replicas' overflows (`impasse.hpp`). A partner that has not overflowed sets no limit, unless it has been dropped: it then cannot have passed the horizon of that entry.
 A new leader does not know who was dropped, and takes the horizon that it inherits.
