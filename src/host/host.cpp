@@ -10,7 +10,8 @@
 #include <thread>
 
 #include "etcd/client.hpp"
-#include "net/links/links.hpp"
+#include "host/routed_links.hpp"
+#include "host/tick_tracer.hpp"
 #include "net/metrics_server.hpp"
 #include "os/build.hpp"
 #include "os/failpoint.hpp"
@@ -61,7 +62,7 @@ const protocol::Ending* ending_in(const protocol::Event& event) {
 class Host::Loop {
  public:
   explicit Loop(const HostOptions& options)
-      : links_(context_, events_, options.for_links()),
+      : links_(context_, events_, options),
         pool_may_poll_(options.cores >= options.threads),
         loop_may_poll_(options.cores > options.threads),
         shed_memory_(options.shed_memory),
@@ -72,6 +73,7 @@ class Host::Loop {
     if (options.metrics_listen)
       metrics_server_.emplace(
           context_, *options.metrics_listen, [this] { return metrics(); }, options.ports_are_kept);
+    if (TickTracer::is_wanted()) tracer_.emplace();
     await_signal();
     release_memory_now_and_then();
     if (on_ending_) ask_for_ending_now_and_then(options);
@@ -95,7 +97,7 @@ class Host::Loop {
   std::string metrics() const {
     os::MetricsPage page;
     os::add_process_metrics(page);
-    links_.add_metrics(page);
+    links_.links().add_metrics(page);
     if (etcd_) etcd_->add_metrics(page);
     if (disk_) disk_->add_metrics(page);
     page.histogram("tickgrid_turn_seconds", "How long the loop went without looking at its sockets.", turns_);
@@ -103,8 +105,10 @@ class Host::Loop {
       page.counter("tickgrid_notes_total", "Steps of the protocol.", static_cast<double>(count),
                    os::label("event", event));
     }
-    for (const auto& [name, help, value, labels] :
-         machine_ != nullptr ? machine_->metrics() : std::vector<protocol::Metric>{}) {
+    std::vector<protocol::Metric> own = machine_ != nullptr ? machine_->metrics() : std::vector<protocol::Metric>{};
+    if (links_.router() != nullptr)
+      std::ranges::move(links_.router()->metrics(net::clock_now()), std::back_inserter(own));
+    for (const auto& [name, help, value, labels] : own) {
       name.ends_with("_total") ? page.counter(name, help, value, labels) : page.gauge(name, help, value, labels);
     }
     return page.text();
@@ -149,6 +153,7 @@ class Host::Loop {
       due_ = machine_->advance(now);
       carry_out(machine_->take_effects());
     }
+    links_.flush();
     if (shed_memory_) shed_memory_();
     turns_.observe(net::clock_now() - began);
   }
@@ -177,9 +182,11 @@ class Host::Loop {
   }
 
   void deliver_events() {
+    links_.route();
     if (events_.empty()) return;
     const Instant now = net::clock_now();
     for (protocol::Event& event : events_) {
+      if (tracer_) tracer_->note_arrival(now, event);
       if (const protocol::Ending* ending = ending_in(event); ending != nullptr && on_ending_) {
         on_ending_(*ending);
       } else {
@@ -193,12 +200,15 @@ class Host::Loop {
   void wake() { due_ = Instant::min(); }
 
   void carry_out(protocol::Effects effects) {
+    if (tracer_) tracer_->note_effects(net::clock_now(), effects);
     if (pool_ && pool_may_poll_) pool_->busy_poll_until(machine_->busy_poll_until());
     for (protocol::JobRequest& request : effects.jobs) pool_.value().submit(request.id, std::move(request.job));
     for (const JobId job : effects.cancelled_jobs) pool_.value().cancel(job);
     if (!effects.sends.empty()) links_.send(std::move(effects.sends));
+    if (tracer_) tracer_->note_written();
     for (const protocol::Transaction& transaction : effects.transactions) etcd_.value().submit(transaction);
     for (protocol::DiskRequest& request : effects.disk_requests) disk_.value().submit(std::move(request));
+    if (effects.ending && on_ending_) on_ending_(*effects.ending);
     bool hit_failpoint = false;
     for (const protocol::LogEvent& line : effects.log_events) {
       os::write_log(line.level, line.event, line.text);
@@ -221,7 +231,7 @@ class Host::Loop {
   void linger() {
     const Instant deadline = net::clock_now() + kLinger;
     while (net::clock_now() < deadline &&
-           (context_.poll_one() > 0 || (links_.sending() && context_.run_one_until(deadline) > 0))) {
+           (context_.poll_one() > 0 || (links_.links().sending() && context_.run_one_until(deadline) > 0))) {
     }
   }
 
@@ -252,7 +262,7 @@ class Host::Loop {
 
   asio::io_context context_{1};
   std::vector<protocol::Event> events_;
-  net::Links links_;
+  RoutedLinks links_;
   const bool pool_may_poll_;
   const bool loop_may_poll_;
   const std::function<void()> shed_memory_;
@@ -274,6 +284,7 @@ class Host::Loop {
   std::optional<os::Failpoint> failpoint_ = os::failpoint_from_environment();
   std::map<std::string, u64> event_counts_;
   os::Histogram turns_;
+  std::optional<TickTracer> tracer_;
 };
 
 Host::Host(HostOptions options) {
@@ -283,7 +294,9 @@ Host::Host(HostOptions options) {
 
 Host::~Host() = default;
 
-const Address& Host::address() const { return loop_->links_.address(); }
+const Address& Host::address() const { return loop_->links_.links().address(); }
+
+const protocol::routing::Router* Host::router() const { return loop_->links_.router(); }
 
 std::optional<Address> Host::metrics_address() const {
   if (!loop_->metrics_server_) return std::nullopt;
