@@ -71,7 +71,9 @@ void LateWorkerChecker::see_frame(const Address& from, const Address& to, const 
 
 void LateWorkerChecker::see_control_stall(const Address& from, const Address& to) {
   Worker& sender = workers_[from];
-  if (sender.finished) sender.links[to].reports_excused_through = {sender.finished->first, sender.finished->second + 1};
+  // A worker without ranges reports its ticks, but sends no markers.
+  const Moment reached = std::max(sender.finished.value_or(sender.reported), sender.reported);
+  sender.links[to].reports_excused_through = {reached.first, reached.second + 1};
 }
 
 void LateWorkerChecker::see_relayed(const Address& from, const Address& to, const Report& report) {

@@ -22,5 +22,19 @@ TEST(LateWorkerChecker, ExcusesOnlyTheRepeatsNearABreakEvenIfTheSenderHasSentNoM
   EXPECT_ANY_THROW(send_marker("ahead", "late", 30));
 }
 
+TEST(LateWorkerChecker, ExcusesOnlyTheRelayedReportsNearAStallEvenIfTheSenderHasSentNoMarkersLately) {
+  LateWorkerChecker checker(1, UINT16_MAX);
+  const auto relay_report = [&](Tick tick) {
+    checker.see_send({}, "ahead", {"relay", Lane::tick, Relay{"late", Report{.tick = tick}}});
+  };
+  checker.see_send({}, "late", {"ahead", Lane::tick, Frame{.tick = 20, .last = true}});
+  checker.see_send({}, "ahead", {"late", Lane::tick, Frame{.tick = 21, .last = true}});
+  checker.see_send({}, "ahead", {"late", Lane::control, Report{.tick = 27}});
+
+  checker.see_control_stall("ahead", "late");
+  EXPECT_NO_THROW(relay_report(27));
+  EXPECT_ANY_THROW(relay_report(29));
+}
+
 }  // namespace
 }  // namespace tickgrid::sim
