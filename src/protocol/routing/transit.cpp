@@ -20,7 +20,8 @@ void Transit::pass_on(Instant now, Parcel parcel) {
   const bool has_room = *held_bytes_ < (lane == Lane::bulk ? kMostTransitBytes / 2 : kMostTransitBytes);
   Address next = has_room ? next_hop(now, parcel) : Address();
   // If the link from here is stalled too, the fault is at the far end, and a probe would only add to its backlog.
-  if (next.empty() || (parcel.kind == Parcel::Kind::probe && contacts_.is_stalled(now, next, lane))) {
+  if (next.empty() || (parcel.kind == Parcel::Kind::probe && contacts_.is_stalled(now, next, lane)) ||
+      is_one_probe_too_many(now, parcel, next)) {
     ++dropped_;
     return;
   }
@@ -31,6 +32,14 @@ void Transit::pass_on(Instant now, Parcel parcel) {
   const bool needs_clear_link =
       parcel.kind == Parcel::Kind::probe && lane == Lane::tick && contacts_.carries_frames(next);
   sends_.push_back({std::move(next), lane, std::move(parcel), needs_clear_link});
+}
+
+/// Probes from several senders at once suggest that their target has stopped, but an idle link takes a moment to show
+/// that. Until then the first is enough.
+bool Transit::is_one_probe_too_many(Instant now, const Parcel& parcel, const Address& next) {
+  if (parcel.kind != Parcel::Kind::probe || parcel.lane != Lane::tick || next != parcel.to) return false;
+  std::erase_if(probed_at_, [&](const auto& target) { return now - target.second > kStalledAfter + kPollLinksEvery; });
+  return !probed_at_.try_emplace(next, now).second;
 }
 
 Address Transit::next_hop(Instant now, Parcel& parcel) const {

@@ -21,6 +21,7 @@ class Transit {
   u64 dropped() const { return dropped_; }
 
  private:
+  bool is_one_probe_too_many(Instant now, const Parcel& parcel, const Address& next);
   Address next_hop(Instant now, Parcel& parcel) const;
   Bytes count_while_held(const Bytes& body, u64 bytes);
 
@@ -30,6 +31,8 @@ class Transit {
   std::shared_ptr<std::atomic<u64>> held_bytes_ = std::make_shared<std::atomic<u64>>(0);
   u64 passed_bytes_ = 0;
   u64 dropped_ = 0;
+  /// The workers to which it has just passed a probe.
+  std::map<Address, Instant> probed_at_;
 };
 
 /// Where a parcel that has only acknowledgements goes next. That hub is taken off its list.
