@@ -27,6 +27,7 @@ So the limit of three, which we had suspected, was the smaller part. The last tw
 **Copies for a frozen machine.** `AFrozenMachineReceivesLittleThatItDoesNotNeed` failed with 4 of 10 other seeds. If the frozen worker had children in the tree of reports, they tried one neighbour after another,
 and each passed the copy on. Reports to a worker now have the same relays and the same limit as frames, and three of those four seeds pass.
 The rest are three copies from the first sender to notice. To let a relay serve one sender at a time gained almost nothing, and was taken back.
+Its twin for routers failed with 2 of 4 seeds, since a hub passed on every probe until its link to the frozen machine was reported stalled. It now passes one.
 
 **Tests.** `CutPaths.AreRelayedRoundPromptlyThoughFramesAreForwardedAndTilesMove` and `Exchange.TheRelayThatHasBroughtAPeersFrameIsTriedFirst`.
 

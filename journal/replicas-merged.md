@@ -99,3 +99,11 @@ left 678 conflicts in place of 953. The fixes for lost data and wrong answers we
 
 Every name that a user sees is that of 897f3e2. The uploader is that of 897f3e2 too, since the saving's deadline reads its state. Stored structs only gain members
 at their ends, so that version 9 is read without a converter.
+
+## A later sweep
+
+With the fixes that the first sweep of 20,000 led to, and the router, seeds 900001 to 910000 failed twice. Neither was the product's fault.
+
+- **905092, `late-worker`.** A report was relayed after its link had broken. The checker dated the excuse by the sender's last marker, and a worker without ranges sends none. It now goes by the last report too, as it did for frames.
+- **907900, `progress`.** An archive was written to two stores that had been lent empty disks, while the third's disk was dead. The injector then gave both their own disks back, and so destroyed every copy,
+  which its plans rule out. `FaultInjector::find_disk` does not ask `may_lose`. That has not been changed.

@@ -10,14 +10,14 @@ class Impasse {
  public:
   explicit Impasse(const LeaderContext& context) : context_(context) {
     // The log does not say whom an earlier leader has dropped.
-    if (context.options.replicas > 1) note_drop();
+    if (context.options.replicas > 1 || context.options.rebuilds()) note_drop();
   }
 
   /// A new generation has begun.
   void restart();
   /// The heartbeat tells of an overflow in this generation.
   void hear(const WorkerHeartbeat& heartbeat);
-  /// Call when the log has dropped replicas.
+  /// Call when the log has dropped replicas, or has given a lost shard to an heir.
   void note_drop() { horizon_at_drop_ = context_.schedule().horizon(); }
 
   OverflowedTick tick() const { return tick_; }
