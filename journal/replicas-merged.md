@@ -83,7 +83,7 @@ A flipped bit in one replica is tested by `test_a_flipped_bit_is_named_and_leave
 Five of the six failures were the mixed checkpoints above. Two findings are open:
 
 - **Seed 432409 fails `progress`.** Its only shard is written by a replica that needs over a minute for 27 MB, after a link was made slow for good. The partner is not tried instead.
-  No other part shows that the stores work, so nobody is blamed. The bytes were still arriving, and the status named the worker.
+  No other part shows that the stores work, so nobody is blamed. The bytes were still arriving, and the status named the worker. [The partner is now tried](bug-slow-writer-keeps-its-part.md).
 - **Seed 310347, with two replicas, failed `balance` at 014adf29,** in a first sweep of 2,500 seeds. After a forced repartition of a tiny grid, one of 34 workers had over 2.5 times the median's work for the ten ticks
   that were sealed with it, and 22 times in the last. We did not find the cause, and no later seed has shown it.
 
@@ -99,3 +99,11 @@ left 678 conflicts in place of 953. The fixes for lost data and wrong answers we
 
 Every name that a user sees is that of 897f3e2. The uploader is that of 897f3e2 too, since the saving's deadline reads its state. Stored structs only gain members
 at their ends, so that version 9 is read without a converter.
+
+## A later sweep
+
+With the fixes that the first sweep of 20,000 led to, and the router, seeds 900001 to 910000 failed twice. Neither was the product's fault.
+
+- **905092, `late-worker`.** A report was relayed after its link had broken. The checker dated the excuse by the sender's last marker, and a worker without ranges sends none. It now goes by the last report too, as it did for frames.
+- **907900, `progress`.** An archive was written to two stores that had been lent empty disks, while the third's disk was dead. The injector then gave both their own disks back, and so destroyed every copy,
+  which its plans rule out. `FaultInjector::find_disk` does not ask `may_lose`. That has not been changed.
