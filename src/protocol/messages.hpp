@@ -234,6 +234,8 @@ struct ScheduleUpdate {
   Tick sample_every = 1;
   /// The whole grid's MemoryBudget::message_share(), if it is known.
   std::optional<double> message_share;
+  /// What the run's inputs take in each worker, with those that are planned and not in the schedule yet.
+  u64 input_memory_bytes = 0;
   bool pass_down = false;
   /// The machines that are evicted because their links are full. The hand-over needs all that such a link can carry.
   std::vector<std::string> slow_links;
@@ -789,6 +791,13 @@ struct CannotLead {
   std::vector<Address> damaged_etcd_members;
 };
 
+/// From the leader to the standbys, after each write that etcd has confirmed. It saves them a poll.
+struct HeadWritten {
+  std::string head;  ///< as it is stored
+  /// The head's last entry, as it is stored, if this write has added it and it is small.
+  std::string entry;
+};
+
 /// A tick for which every shard has reported. The leader sends it to the gateways, in case their own copies of the
 /// reports are delayed. A later entry repeats the record, but not the timings.
 struct Published {
@@ -939,7 +948,7 @@ using Message =
                  StoreHeartbeat, Witness, ChunkAssignment, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing,
                  GatewayHeartbeat, LogUpdate, Published, Command, CommandReply, RebuildOrder, RebuildProgress,
                  ReplayChunks, ReplayPart, Query, QueryPart, Ping, Relay, Probe, PageRequest, PageReply, CannotLead,
-                 AskEnding, Ending, RollCall, TickFinished, FrameRequest, ToAggregator, HeartbeatBatch, BatchReply,
-                 FromAggregator, PartRequest, HeartbeatRequest, PieceRequest, PieceReply, Greeting, Parcel>;
+                 AskEnding, Ending, RollCall, TickFinished, FrameRequest, HeadWritten, ToAggregator, HeartbeatBatch,
+                 BatchReply, FromAggregator, PartRequest, HeartbeatRequest, PieceRequest, PieceReply, Greeting, Parcel>;
 
 }  // namespace tickgrid::protocol
