@@ -7,7 +7,7 @@ A bare lockstep on fixed links made 20 ticks a second on the same machines.
 
 ## Options
 
-docs/architecture.md at f52b5a8d describes what we built. We did not build the alternatives.
+[docs/architecture.md](../docs/architecture.md#links-between-machines) describes what we built. We did not build the alternatives.
 
 | question | chosen | alternative, and why not |
 | --- | --- | --- |
@@ -75,7 +75,7 @@ Links were counted every 5 s, and in runs 3 to 6 on 285 of the machines. A centr
 An earlier build that dialled every machine kept the pace to tick 450 on another 300, with steps of 11 and 45 ms ([forwarding.md](forwarding.md)). We did not run it on these,
 so we cannot say how much of the miss is the router's.
 
-Next to try: keep a group's shards together on the map, choose copysets along links, and let moves prefer linked machines.
+That was where the router was first set aside. [The critical path](#the-critical-path) has what came next.
 
 ## What failed on the way
 
@@ -85,15 +85,54 @@ Next to try: keep a group's shards together on the map, choose copysets along li
 - **A few survivors can have no way between them.** Several of the first 700 seeds never finished. The peer is now dialled as a last resort.
 - **Guests learnt of each other too slowly**, so 25 markers waited for a dial.
 
-## What is left
-
-- A frozen machine gets no copies, but in the simulator it got about 400 messages beyond its frames and receipts over a freeze of 1 s. We take them for acknowledgements and probes. Relays alone send it fewer than a dozen.
-- A lane that two linked machines have not used yet is dialled by its first message. That is a handshake, but no first contact.
-- With two replicas, only a shard's first worker is sure to forward along links.
-- A machine that is draining polls a gateway whatever its seat, so stopping all at once can exceed a gateway's 256 links.
-- A machine that the cluster file does not list dials etcd and the coordinators when it starts.
-
 ## The critical path
 
 The question: which step, wait or hop makes a tick late on 300 one-core machines, and is it processor time or preemption? One machine has no tunnels, no cold links and no
 slow hosts. Links go cold only above 256 machines, so 300 it is again, with runs cut to 480 ticks.
+
+`TICKGRID_TRACE_TICKS` has each worker log its steps and markers, and `series.py report` follows each late tick back from its last step. The meter adds each program's processor time.
+These are single runs in this order, on 297 one-core workers, with TLS. All had every tick right. Their hosts differ up to twofold in speed, and change from minute to minute.
+
+| to tick 480 | gap p99; worst, ms | worst lag, s | a late tick's last step: running; preempted; stolen, ms | its two hops, ms |
+| --- | --- | --- | --- | --- |
+| 1. as it was. The first run also pays for touching fresh memory | 257; 340 | 4.7 | 17; 56; 10 | 36 |
+| 2. subframes of up to 256 KiB | 201; 394 | 1.8 | 12; 50; 10 | 28 |
+| 3. and links polled every 20 ms, with TCP's usual timeout | 194; 322 | 1.6 | 14; 54; 9 | 30 |
+| 4. as 3, without checkpoints | 208; 278 | 0.5 | 11; 45; 10 | 25 |
+| 5. as 3, with the stepping thread at nice -10 | 196; 247 | 0.3 | 11; 22; 9 | 38 |
+| the bare lockstep, unpaced: 40 ms a tick | 87; 114 | | | |
+
+**The work was balanced all along.** A step ran for 10 ms, and for 16 at p99. The busiest step looked four times the mean because the network took its core: on average the worker's own loop
+needs 10 ms a tick, the tunnel 20 and the store 3, or about 12 ms for each MiB. So we were wrong to blame the map's groups, and the bytes that matter are those that come in bursts.
+
+| cause | evidence | remedy |
+| --- | --- | --- |
+| large slices | a worker that shipped 2.5 MiB sent its markers after 35 ms, and 115 at p99; one that shipped nothing, after 14 and 56 | at most 768 KiB a thread |
+| slices through hubs | half of all hops over 100 ms. A flow also kept its hub for 2 s after its own link was up | the link is dialled when the move is sealed, and used at once |
+| frames over 16 KiB through hubs | 38 messages a tick in run 1, and 26 in run 2 | subframes of up to 128 KiB |
+| checkpoints through hubs | stores passed on 120 KB a tick; afterwards 2 | copysets within one place of all groups |
+
+The next runs have those four, and also the balancer that tells noise from load, and cheaper steps and ciphers. They were on other machines, and went to the end.
+
+| | gap p99; worst, ms | worst lag, s | last step, as above | two hops |
+| --- | --- | --- | --- | --- |
+| 6. defaults | 183; 279 | 0.6 | 15; 41; 8 | 11 |
+| 7. the whole worker at nice -10 | 195; 275 | 0.8 | 14; 44; 14 | 22 |
+| 8. the stepping thread at nice -10 | 189; 327 | 1.0 | 13; 23; 13 | 32 |
+| the bare lockstep: 25 ms a tick | 67; 145 | | | |
+
+A repeat of run 6 never began, since it reused a cluster folder that had the mark `begun`. **Priorities gain nothing**: they move the wait from the step to the hops. We kept neither those nor run 3's changes.
+
+## A frozen machine
+
+In the simulator it got 445 messages beyond its frames in ten ticks, where relays send fewer than 11. Most came from a table whose groups ignored the seats, since none of its workers had a high one.
+Groups now follow the seats from the start, which left 61. Keeping probes, acknowledgements and greetings off a stalled link, and greetings off a busy one, left about 8 probes and the upkeep of any second.
+Skipping greetings also cut off a second worker whose machine had lost both hubs, since nobody greets such a process. One seed in 700 found that.
+
+## What is left
+
+- A lane that two linked machines have not used yet is dialled by its first message. That is a handshake, but no first contact.
+- With two replicas, only a shard's first worker is sure to forward along links.
+- A machine that drains while others stay polls a gateway whatever its seat, so draining over 500 at once can exceed a gateway's 256 links.
+- A machine that the cluster file does not list dials etcd and the coordinators when it starts.
+- Quarantine named 5 to 12 healthy machines slow in each run, and other ones each time.
