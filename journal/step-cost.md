@@ -9,7 +9,7 @@ its cell and its target. The rounds [may not be touched](hotspot-kernel.md), so 
 
 The machine was overloaded throughout, and has no performance counters. Old and new ran **at once on one core**, and their user times
 were compared; one pair of runs each. "Storm" is `storm-120m` at tick 500, scaled to 38 million cells, and "light" has 26 million cells of one round.
-Two identical programs differed by 0.5%, but the same pair moved by up to 8 points from one quarter of an hour to the next, with the load on the core's other thread.
+The old program is 48d4f15, whose step is that of 897f3e2. Two identical programs differed by 0.5%, but the same pair moved by up to 8 points from one quarter of an hour to the next, with the load on the core's other thread.
 
 | after | storm | light |
 | --- | --- | --- |
@@ -19,6 +19,10 @@ Two identical programs differed by 0.5%, but the same pair moved by up to 8 poin
 | a table for a task's slot; a ring's hole worked out only where it matters | no difference that we could measure | |
 
 The first row's changes were not timed one by one. By `perf`, the rounds are now 52% of storm's time, which is their limit of 1.5 ns.
+
+Life, on random soups of 0.4 and 3.6 million cells, takes 0.30 and 0.37 of its time, from `activate_where()`. With the cheaper checkpoints, all roles together took
+78 processor seconds against 102 over the first 350 ticks of `storm-120m` on 4 workers of 6 threads: 0.77, where the target is 0.65. The workers took 60 against 76. That is a single pair of runs, side by side, which both
+fell behind the pace; two more pairs were starved and did not finish. Unpaced `storm-120m` and `valleys-120m` were not measured, nor was the cost of carrying a message, nor which machines to choose.
 
 ## What was changed
 
