@@ -136,3 +136,7 @@ Skipping greetings also cut off a second worker whose machine had lost both hubs
 - A machine that drains while others stay polls a gateway whatever its seat, so draining over 500 at once can exceed a gateway's 256 links.
 - A machine that the cluster file does not list dials etcd and the coordinators when it starts.
 - Quarantine named 5 to 12 healthy machines slow in each run, and other ones each time.
+
+## Smaller slices and subframes
+
+The question: does less than 768 KiB a slice, or a lower limit on subframes now that heavy neighbours get their links at once, bring the p99 within 170 ms? And does a routed cluster of 300 recover from a lost machine?

@@ -14,7 +14,7 @@ namespace {
 constexpr std::size_t kSamples = 5;
 constexpr u64 kMostSubframeBytes = 16 * KiB;
 /// Without a link to its receiver, a frame of its own would be carried twice as well.
-constexpr u64 kMostRoutedSubframeBytes = 128 * KiB;
+constexpr u64 kMostRoutedSubframeBytes = 32 * KiB;
 
 /// The shards that own keys in both tables, ordered along the curve by their middle rows. The balancer keeps most of a
 /// shard's rows in one region, so shards that are close in this order are close on the map.

@@ -13,7 +13,7 @@ namespace {
 
 /// For each thread. In a large cluster every tick waits for the slowest of dozens of shipments, whose ends share their
 /// cores with the network. See journal/router.md.
-constexpr u64 kMostRoutedSliceBytes = 768 * KiB;
+constexpr u64 kMostRoutedSliceBytes = 384 * KiB;
 /// The lookahead of an unpaced run is short, because a stall of etcd only pauses it briefly, and moves take effect
 /// sooner.
 constexpr Duration kUnpacedLookahead = 80ms;
