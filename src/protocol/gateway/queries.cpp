@@ -295,6 +295,7 @@ void Queries::refuse_all(const std::string& why, Answers& answers) {
 
 Instant Queries::advance(Instant now, const RunView& run, Effects& effects, Answers& answers) {
   unbind_stranded(run);
+  unbind_orphans(run.state);
   note_published(now, run.ticks.current());
   recent_.keep_only(now < run.next_tick_due ? published_ : kNoTick);
   release(now, answers);
@@ -316,6 +317,24 @@ void Queries::unbind_stranded(const RunView& run) {
   }
   while (run.status.at_rest && !flights_.empty() && flights_.rbegin()->second.query.tick > run.status.tick) {
     unbind(std::prev(flights_.end()), rebound_.stranded, as_it_is);
+  }
+}
+
+/// A worker whose shard has gone to an heir answers nothing, and the heir does not hold the older ticks.
+void Queries::unbind_orphans(const RunState& state) {
+  if (std::exchange(heirs_known_at_, state.position().index) == state.position().index) return;
+  const auto known = std::exchange(heirs_, {});
+  for (const Roster* roster : state.schedule().rosters()) {
+    for (const Member& member : *roster) {
+      if (member.rebuilt_at != kNoTick) heirs_.emplace(member.shard, member.rebuilt_at);
+    }
+  }
+  for (const auto& heir : heirs_) {
+    if (known.contains(heir)) continue;
+    for (auto next = flights_.begin(); next != flights_.end();) {
+      const auto at = next++;
+      if (at->second.awaited.contains(heir.first)) unbind(at, rebound_.stranded, [](Waiter&) {});
+    }
   }
 }
 

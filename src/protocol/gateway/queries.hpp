@@ -125,6 +125,7 @@ class Queries {
   void remove_waiters(auto&& leaves);
 
   void unbind_stranded(const RunView& run);
+  void unbind_orphans(const RunState& state);
   void note_published(Instant now, Tick tick);
   void note_if_landed(const Flight& flight);
   void release(Instant now, Answers& answers);
@@ -135,6 +136,9 @@ class Queries {
   u64 most_cells_;  ///< in an answer
   u64 next_number_;
   Generation generation_{};
+  /// The shards that have been rebuilt, each with its heir's first tick, as of this entry of the log.
+  std::set<std::pair<ShardId, Tick>> heirs_;
+  LogIndex heirs_known_at_{};
   std::vector<Waiter> unbound_;
   Flights flights_;
   std::map<u64, FlightKey> flight_keys_;  ///< by Query::request

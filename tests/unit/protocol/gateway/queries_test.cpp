@@ -218,6 +218,26 @@ TEST_F(GatewayQueries, AfterARollbackNothingIsAnsweredBelowTheOldHorizon) {
   EXPECT_EQ(std::pair(again.generation, again.tick), std::pair(Generation{2}, Tick{4}));
 }
 
+TEST_F(GatewayQueries, AQueryThatWasWithALostWorkerGoesToItsHeirAtOnce) {
+  commit({}, {Seal{20, kNoTick}});
+  publish({0});
+  ask(AskCells{kBothOwners});
+  for (const auto& [lost, heir] : {std::pair{2, 3}, std::pair{3, 4}}) {
+    answer(take_query(), {kWest});
+    const Tick tick = heir - 1;
+    publish({tick - 1, tick});
+    const Member member{.id = WorkerId(heir), .address = std::to_string(heir), .shard = kEast, .rebuilt_at = tick};
+    commit({}, {Rebuild{WorkerId(lost), member}});
+    EXPECT_EQ(std::ranges::count(sent, member.address, &Send::to), 1);
+  }
+  const Query query = take_query();
+  EXPECT_EQ(query.tick, 4);
+  commit({}, {Seal{21, kNoTick}});
+  answer(query, {kWest, kEast});
+  publish({4});
+  EXPECT_EQ(take_answer<Cells>().tick, 4);
+}
+
 TEST_F(GatewayQueries, ARunAtRestAnswersFromItsLastTick) {
   publish({0, 1, 2, 3, 4});
   status = {.phase = RunPhase::halted, .tick = 4, .at_rest = true, .last_tick = 99};
