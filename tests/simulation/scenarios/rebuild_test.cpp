@@ -103,6 +103,18 @@ TEST(Rebuild, AFrozenMachineIsReplacedLongBeforeItIsDeadAndThenIsTheNextHeir) {
   run.expect_right_ticks_without_rollback();
 }
 
+TEST(Rebuild, AllTheShardsOfALostMachineAreRebuiltTogether) {
+  Plan plan = rebuilding(steady_plan(12, 8));
+  plan.workers_per_node = 3;
+  plan.stores = 4;
+  RebuildingRun run(plan, 70);
+  ASSERT_EQ(run.roster().size(), 9);
+  run.silence(0);
+  EXPECT_LT(run.run_ticks(20), 1300);
+  EXPECT_EQ(run.events["inherited"].size(), 3);
+  run.expect_right_ticks_without_rollback();
+}
+
 TEST(Rebuild, AnotherWorkerIsDrainedToBeTheNextHeir) {
   RebuildingRun run(rebuilding(steady_plan(9, 12)));
   run.silence(3);

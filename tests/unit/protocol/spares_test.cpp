@@ -32,11 +32,13 @@ TEST(Spares, OneInAHundredIsKeptToInheritUnlessTheLoadNeedsIt) {
   const CoordinatorOptions options{.recovery = RecoveryMode::rebuild};
   const std::array worker{partition::WorkerCapacity{.capacity_bytes = kRoomy, .threads = 1}};
   const WorkerDemand demand(options);
-  EXPECT_EQ(demand.workers_beside_heirs(3, {}, worker), SIZE_MAX);
-  EXPECT_EQ(demand.workers_beside_heirs(8, {.cost_ns = 400'000'000}, worker), 7);
-  EXPECT_EQ(demand.workers_beside_heirs(8, {.cost_ns = 500'000'000}, worker), SIZE_MAX);
-  EXPECT_EQ(demand.workers_beside_heirs(8, {.bytes = 3 * kRoomy}, worker), SIZE_MAX);
-  EXPECT_EQ(demand.workers_beside_heirs(1000, {}, worker), 990);
+  const auto on_one = [](std::size_t workers) { return std::vector<std::string_view>(workers, "a"); };
+  EXPECT_EQ(demand.workers_beside_heirs({"a", "b", "c", "d", "a", "b", "c", "d"}, {}, worker), 6);
+  EXPECT_EQ(demand.workers_beside_heirs(on_one(3), {}, worker), SIZE_MAX);
+  EXPECT_EQ(demand.workers_beside_heirs(on_one(8), {.cost_ns = 400'000'000}, worker), 7);
+  EXPECT_EQ(demand.workers_beside_heirs(on_one(8), {.cost_ns = 500'000'000}, worker), SIZE_MAX);
+  EXPECT_EQ(demand.workers_beside_heirs(on_one(8), {.bytes = 3 * kRoomy}, worker), SIZE_MAX);
+  EXPECT_EQ(demand.workers_beside_heirs(on_one(1000), {}, worker), 990);
 }
 
 TEST(Spares, NoneIsKeptIfTheOperatorAsksForAllWorkers) {

@@ -22,7 +22,7 @@ constexpr double kGain = 1.0 / 8;
 constexpr Duration kLongLull = 10s;
 
 /// One worker in a hundred is kept to be an heir, if there are this many and the rest would be no busier and fuller
-/// than this.
+/// than this. With as many machines, at least one machine's worth are kept.
 constexpr std::size_t kWorkersPerHeir = 100;
 constexpr std::size_t kLeastWorkersForHeir = 4;
 constexpr double kMostBusyBesideHeirs = 0.6;
@@ -86,14 +86,18 @@ double WorkerDemand::workers_kept_busy(RangeLoad load, std::span<const partition
   return options_.period > Duration{} ? step_ns(load, workers) / double(options_.period.count()) : 0;
 }
 
-std::size_t WorkerDemand::workers_beside_heirs(std::size_t usable, RangeLoad load,
+std::size_t WorkerDemand::workers_beside_heirs(std::vector<std::string_view> machines, RangeLoad load,
                                                std::span<const partition::WorkerCapacity> workers) const {
+  const std::size_t usable = machines.size();
   // An unpaced run is judged by its speed alone.
   const bool keeps_heirs = options_.rebuilds() && options_.period > Duration{} && options_.balance &&
                            !options_.use_all_workers && usable >= kLeastWorkersForHeir;
   const auto staying = double(std::ranges::count(workers, false, &partition::WorkerCapacity::leaving));
   if (!keeps_heirs || staying == 0) return SIZE_MAX;
-  const std::size_t rest = usable - (usable + kWorkersPerHeir - 1) / kWorkersPerHeir;
+  std::ranges::sort(machines);
+  const std::size_t distinct = usable - std::ranges::unique(machines).size();
+  const std::size_t lost_together = distinct >= kLeastWorkersForHeir ? (usable + distinct - 1) / distinct : 1;
+  const std::size_t rest = usable - std::max(lost_together, (usable + kWorkersPerHeir - 1) / kWorkersPerHeir);
   const double room_bytes = double(total_capacity_bytes(workers)) / staying * double(rest);
   const bool suffice = workers_kept_busy(load, workers) <= kMostBusyBesideHeirs * double(rest) &&
                        double(load.bytes) <= kMostFullBesideHeirs * room_bytes;

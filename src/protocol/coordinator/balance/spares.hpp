@@ -22,9 +22,9 @@ class WorkerDemand {
   /// How many such workers the load would keep busy for the whole period. It is 0 in an unpaced run.
   double workers_kept_busy(RangeLoad load, std::span<const partition::WorkerCapacity> workers) const;
 
-  /// How many of so many `usable` workers may step, so that some are left to inherit the shard of one that never
-  /// returns. None are left if the load needs them.
-  std::size_t workers_beside_heirs(std::size_t usable, RangeLoad load,
+  /// How many workers may step, so that some are left to inherit the shards of a machine that never returns. None are
+  /// left if the load needs them. `machines` has the machine of each usable worker.
+  std::size_t workers_beside_heirs(std::vector<std::string_view> machines, RangeLoad load,
                                    std::span<const partition::WorkerCapacity> workers) const;
 
   /// Once the roster has long been over twice the size that helps, or over `most`, chooses the workers that should

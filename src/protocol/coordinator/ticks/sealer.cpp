@@ -38,11 +38,13 @@ Roster one_of_each(const ReplicaSets& shards) {
 std::size_t most_workers(const LeaderContext& context, const WorkerDemand& demand, RangeLoad load,
                          std::span<const partition::WorkerCapacity> workers) {
   if (!context.options.rebuilds()) return SIZE_MAX;
-  const auto is_usable = [&](const auto& heard) {
-    const WorkerHeartbeat& one = heard.second.heartbeat;
-    return !one.leaving && context.can_hold_inputs(one) && !context.quarantine.is_evicted(one.member);
-  };
-  return demand.workers_beside_heirs(std::ranges::count_if(context.detector.workers(), is_usable), load, workers);
+  std::vector<std::string_view> machines;
+  for (const auto& [id, heard] : context.detector.workers()) {
+    const WorkerHeartbeat& one = heard.heartbeat;
+    if (!one.leaving && context.can_hold_inputs(one) && !context.quarantine.is_evicted(one.member))
+      machines.emplace_back(one.member.machine);
+  }
+  return demand.workers_beside_heirs(std::move(machines), load, workers);
 }
 
 }  // namespace
