@@ -36,8 +36,9 @@ inline constexpr Duration kTimeToRelay = 15ms;
 /// worker may relay them. Until then only the neighbours of both ends do, since they notice if the target itself has
 /// stopped.
 inline constexpr Duration kPathCutAfter = 2s;
-/// A path counts as cut until it has needed no copy for this long.
-inline constexpr Duration kPathStaysCutFor = 5s;
+/// A path counts as cut until it has needed no copy for this long. Moves take it in and out of use, and to find the cut
+/// again holds up every worker.
+inline constexpr Duration kPathStaysCutFor = 60s;
 
 static_assert(kStalledAfter < kMostWaitToRelay && kMostWaitToRelay + kTimeToRelay < kUsualPeriod);
 static_assert(kPathCutAfter < kLinkSilenceTimeout && kLinkSilenceTimeout < kPathStaysCutFor);
@@ -124,9 +125,9 @@ inline constexpr Duration kBatchDelay = kHeartbeatInterval;
 inline constexpr Duration kUrgentBatchDelay = 20ms;
 /// A coordinator answers every second batch, and an aggregator every second heartbeat.
 inline constexpr Duration kConfirmAfter = kHeartbeatInterval * 3 / 2;
-/// Without such an answer for this long, heartbeats bypass the aggregator, at every third interval.
+/// Without such an answer for this long, heartbeats bypass the aggregator, at every second interval.
 inline constexpr Duration kAggregatorTimeout = 1s;
-inline constexpr Duration kBypassInterval = kHeartbeatInterval * 5 / 2;
+inline constexpr Duration kBypassInterval = kHeartbeatInterval * 3 / 2;
 /// The leader gives an aggregator to a process that has been sending directly for this long.
 inline constexpr Duration kOfferAggregatorAfter = 2 * kHeartbeatInterval;
 /// The longest silence that a failed aggregator can cause: what it held, then the timeout, then the next heartbeat.
@@ -136,7 +137,7 @@ inline constexpr Duration kLongestAggregatorOutage =
 static_assert(kHeartbeatInterval + kBatchDelay < kHeardLately);
 static_assert(kConfirmAfter + kHeartbeatInterval < kAggregatorTimeout);
 static_assert(kLongestAggregatorOutage + 2 * kHeartbeatInterval < kDeadAfter, "there must be time to dial");
-static_assert(2 * (kBypassInterval + kHeartbeatInterval) < kDeadAfter);
+static_assert(kBypassInterval + kHeartbeatInterval < kHeardLately, "a bypass may last for ever");
 
 // ---- etcd ----
 
@@ -176,6 +177,10 @@ static_assert(kWaitForLateProfiles < kDeadAfter && kWitnessEvery < kHeartbeatInt
 /// With nothing to log, the leader rewrites the log's head this often, so that standbys see that it is alive.
 inline constexpr Duration kTouchHeadEvery = 125ms;
 inline constexpr Duration kPollHeadEvery = 100ms;
+/// While the leader tells a standby of its writes, the standby polls only once that has paused for the first of these,
+/// or to check on etcd.
+inline constexpr Duration kPollAfterNoWordFor = kTouchHeadEvery + 25ms;
+inline constexpr Duration kLongestWithoutPoll = 1s;
 /// A standby that suspects the leader polls this many more times before it claims the head.
 inline constexpr u32 kConfirmingPolls = 4;
 /// What a takeover is allowed from the claim until its first seal has reached the workers.
@@ -216,7 +221,8 @@ static_assert(kFastTakeover.longest_input_delay() < 1s && kCautiousTakeover.long
 consteval bool is_ordered(TakeoverTiming timing) {
   // The horizon is one tick further than the lookahead, and half of that tick is allowed for stepping it.
   const bool outlasts_takeover = timing.longest_takeover() < timing.lookahead + kUsualPeriod / 2;
-  const bool spares_idle_leader = 2 * kTouchHeadEvery < timing.suspect_after;
+  const bool spares_idle_leader =
+      2 * kTouchHeadEvery < timing.suspect_after && kPollAfterNoWordFor < timing.suspect_after;
   // The confirming polls begin only when etcd answers again, and a live leader writes before they end.
   const bool survives_election = kEtcdRetryInterval + kTouchHeadEvery < timing.confirmation();
   // A leader that is cut off from the workers is replaced before it takes them for dead.
