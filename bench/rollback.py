@@ -76,7 +76,7 @@ def follow(cluster: LocalCluster, options: argparse.Namespace, stack: ExitStack)
         records.append({**record, "at_s": at_s})
         if struck_at and record["tick"] >= records[struck_at - 1]["tick"] + TICKS_AFTER_THE_FAULT:
             return records, struck_at
-        if record["tick"] == options.kill_from:
+        if not struck_at and record["tick"] == options.kill_from:
             print(describe_usage(cluster))
         if not struck_at and record["tick"] >= options.kill_from and has_come(options.moment, records):
             strike(cluster, options.fault, stack)

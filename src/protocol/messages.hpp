@@ -407,11 +407,9 @@ struct RebuildId {
   friend auto operator<=>(RebuildId, RebuildId) = default;
 };
 
-/// Replays what lies from this key up to the next member's.
 struct CrewMember {
   WorkerId id{};
   Address address;
-  TileKey from = 0;
 };
 
 /// From the leader to all that take part, and again to each until it is done. The crew loads what the `replayed` shards
@@ -424,8 +422,10 @@ struct RebuildOrder {
   Tick last_tick = kNoTick;
   /// Ascending: the heirs' shards, and any others whose logs are missing.
   std::vector<ShardId> replayed;
-  /// By ascending key, from 0. An order without a crew only ends the attempts before it.
+  /// An order without a crew only ends the attempts before it.
   std::vector<CrewMember> crew;
+  /// The first key of each window, ascending from 0. The members take the windows in turn. Some may be empty.
+  std::vector<TileKey> windows;
   Roster heirs;
   /// About the most that an heir will hold.
   u64 heir_bytes = 0;
@@ -435,11 +435,10 @@ struct RebuildOrder {
   bool gives_work_to(WorkerId worker) const {
     return std::ranges::count(crew, worker, &CrewMember::id) + std::ranges::count(heirs, worker, &Member::id) > 0;
   }
-  std::size_t member_at(TileKey key) const {
-    return std::ranges::upper_bound(crew, key, {}, &CrewMember::from) - crew.begin() - 1;
-  }
-  Range window_of(std::size_t member) const {
-    return {crew[member].from, member + 1 < crew.size() ? crew[member + 1].from : grid::kEndKey};
+  std::size_t window_at(TileKey key) const { return std::ranges::upper_bound(windows, key) - windows.begin() - 1; }
+  std::size_t member_of(std::size_t window) const { return window % crew.size(); }
+  Range range_of(std::size_t window) const {
+    return {windows[window], window + 1 < windows.size() ? windows[window + 1] : grid::kEndKey};
   }
 };
 

@@ -25,9 +25,12 @@ std::vector<ReplayPart> cut_by_window(const RebuildOrder& order, const grid::Bat
     }
     const Bytes dense = grid::make_dense(batches);
     for (const grid::Batch& batch : format.parse(dense.span())) {
-      const std::size_t last = order.member_at(batch.block + grid::kBlockTiles - 1);
-      for (std::size_t member = order.member_at(batch.block); member <= last; ++member)
-        format.append(batch, grid::tiles_within(batch.block, std::array{order.window_of(member)}), bodies[member]);
+      const std::size_t last = order.window_at(batch.block + grid::kBlockTiles - 1);
+      for (std::size_t window = order.window_at(batch.block); window <= last; ++window) {
+        const std::array range{order.range_of(window)};
+        if (!range[0].empty())
+          format.append(batch, grid::tiles_within(batch.block, range), bodies[order.member_of(window)]);
+      }
     }
     for (std::size_t member = 0; member < parts.size(); ++member) {
       const u64 bytes = bodies[member].size() - offsets[member];

@@ -7,7 +7,7 @@
 
 namespace tickgrid::protocol {
 
-/// Sends each member of a crew what this shard had sent into that member's window.
+/// Sends each member of a crew what this shard had sent into that member's windows.
 class LogFeed {
  public:
   /// The log must have the order's ticks.

@@ -38,13 +38,15 @@ const std::shared_ptr<const partition::Table>& Replayer::table_of(Tick tick) con
 
 Ranges Replayer::ranges_in(Tick tick, const std::function<bool(ShardId)>& is_chosen) const {
   const partition::Table& table = *table_of(tick);
-  const Range window = order_->window_of(place_);
   Ranges ranges;
-  for (std::size_t row = table.row_at(window.from); row < table.rows.size() && table.rows[row].from < window.end;
-       ++row) {
-    const Range range = table.range_of(row);
-    if (is_chosen(table.rows[row].worker))
-      partition::extend(ranges, {std::max(range.from, window.from), std::min(range.end, window.end)});
+  for (std::size_t at = place_; at < order_->windows.size(); at += order_->crew.size()) {
+    const Range window = order_->range_of(at);
+    for (TileKey from = window.from; from < window.end;) {
+      const std::size_t row = table.row_at(from);
+      const Range range{from, std::min(table.range_of(row).end, window.end)};
+      if (is_chosen(table.rows[row].worker)) partition::extend(ranges, range);
+      from = range.end;
+    }
   }
   return ranges;
 }
@@ -141,8 +143,8 @@ void Replayer::begin_tick() {
     const std::size_t row = table->row_at(key);
     const TileKey end = table->range_of(row).end;
     if (!order->replays(table->rows[row].worker)) return grid::Route{u32(order->crew.size()), end};
-    const std::size_t member = order->member_at(key);
-    return grid::Route{u32(member), std::min(end, order->window_of(member).end)};
+    const std::size_t window = order->window_at(key);
+    return grid::Route{u32(order->member_of(window)), std::min(end, order->range_of(window).end)};
   };
   const auto half_of_room = [bytes = room_bytes_ / 2](u64) { return bytes; };
   job_.start(stepper_->begin({.tick = tick_,

@@ -1,4 +1,4 @@
-// One member of a crew. In each tick it owns what the replayed shards own within its window, so no tile ever moves
+// One member of a crew. In each tick it owns what the replayed shards own within its windows, so no tile ever moves
 // between members, and they exchange only messages. What the shards sent to others has arrived long ago, and is
 // dropped.
 //
@@ -43,7 +43,7 @@ class Replayer {
   enum class Phase : u8 { loading, at_boundary, stepping, awaiting_pages, gathering, bequeathing, done };
 
   const std::shared_ptr<const partition::Table>& table_of(Tick tick) const;
-  /// What the chosen shards own of the window in that tick.
+  /// What the chosen shards own of its windows in that tick.
   Ranges ranges_in(Tick tick, const std::function<bool(ShardId)>& is_chosen) const;
   Ranges owned_in(Tick tick) const;
 

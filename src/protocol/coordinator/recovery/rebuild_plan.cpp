@@ -7,6 +7,8 @@ namespace {
 
 /// Every member waits for all the others in each tick, so more would add as much to the exchange as they save.
 constexpr std::size_t kMostCrew = 16;
+/// Ranges come and go during the replay. With several windows each, whatever is there in a tick is shared by many.
+constexpr std::size_t kWindowsEach = 6;
 /// A member holds its tiles twice at the end, and before that the logs.
 constexpr u64 kCopiesInCrew = 3;
 /// Windows are cut mainly by cost, but tiles that cost nothing must be loaded and handed over too.
@@ -108,9 +110,19 @@ std::vector<const WorkerHeartbeat*> choose_crew(const LeaderContext& context, st
   return crew;
 }
 
-/// Shares the pieces in proportion to the members' threads. A member whose window would be empty is left out.
-std::vector<CrewMember> cut_windows(std::span<const WorkerHeartbeat* const> workers,
-                                    std::span<const RangeLoad> pieces) {
+/// What the lost workers wrote of the saved tick.
+std::vector<RangeLoad> saved_load_of(const LeaderContext& context, const Roster& lost) {
+  std::vector<RangeLoad> pieces;
+  if (!context.metadata().saved) return pieces;
+  for (const CheckpointChunk& chunk : context.metadata().saved->chunks) {
+    if (std::ranges::count(lost, chunk.ref.name.worker, &Member::id) > 0)
+      pieces.insert(pieces.end(), chunk.load.begin(), chunk.load.end());
+  }
+  return pieces;
+}
+
+/// Shares the pieces in proportion to the members' threads.
+std::vector<TileKey> cut_windows(std::span<const WorkerHeartbeat* const> workers, std::span<const RangeLoad> pieces) {
   const RangeLoad total = partition::total_of(pieces);
   const auto weight_of = [&](const RangeLoad& piece) {
     return double(piece.cost_ns) / double(total.cost_ns + 1) +
@@ -119,19 +131,17 @@ std::vector<CrewMember> cut_windows(std::span<const WorkerHeartbeat* const> work
   double threads = 0;
   for (const WorkerHeartbeat* worker : workers) threads += worker->member.threads;
 
-  std::vector<CrewMember> crew;
+  std::vector<TileKey> windows{0};
   double due = 0;
   auto piece = pieces.begin();
-  for (const WorkerHeartbeat* worker : workers) {
+  while (windows.size() < kWindowsEach * workers.size()) {
+    due += weight_of(total) * workers[(windows.size() - 1) % workers.size()]->member.threads / threads / kWindowsEach;
     for (; piece != pieces.end() && weight_of(*piece) <= due; ++piece) due -= weight_of(*piece);
-    if (piece == pieces.end() && !crew.empty()) break;
-    const TileKey from =
-        crew.empty() ? 0 : piece->range.from + TileKey(due / weight_of(*piece) * double(piece->range.width()));
-    if (crew.empty() || (from > crew.back().from && from < grid::kEndKey))
-      crew.push_back({worker->member.id, worker->member.address, from});
-    due += weight_of(total) * worker->member.threads / threads;
+    if (piece == pieces.end()) break;
+    const TileKey from = piece->range.from + TileKey(due / weight_of(*piece) * double(piece->range.width()));
+    windows.push_back(std::clamp(from, windows.back(), grid::kEndKey - 1));
   }
-  return crew;
+  return windows;
 }
 
 }  // namespace
@@ -158,7 +168,8 @@ std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster los
   // In a rollback each worker replays one shard.
   if (crew.size() < order.replayed.size() || room_bytes < kCopiesInCrew * partition::total_of(pieces).bytes)
     return std::nullopt;
-  order.crew = cut_windows(crew, pieces);
+  for (const WorkerHeartbeat* one : crew) order.crew.push_back({one->member.id, one->member.address});
+  order.windows = cut_windows(crew, partition::overlay(pieces, saved_load_of(context, plan.lost)));
   plan.helpers = order.heirs;
   for (const WorkerHeartbeat* source : sources) plan.helpers.push_back(source->member);
   return plan;
