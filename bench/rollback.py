@@ -70,7 +70,13 @@ def follow(cluster: LocalCluster, options: argparse.Namespace, stack: ExitStack)
     """The records, each with its time, and how many of them came before the fault."""
     records: list[Document] = []
     struck_at = 0
-    for at_s, record in cluster.gateway.ticks(check=cluster.check, replays=True):
+
+    def check() -> None:
+        cluster.check()
+        if records and cluster.gateway.status()["state"] == "finished":
+            sys.exit("The run ended too soon after --kill-from.")
+
+    for at_s, record in cluster.gateway.ticks(check=check, replays=True):
         if record["tick"] < options.paced_from:
             continue
         records.append({**record, "at_s": at_s})

@@ -41,6 +41,29 @@ is waiting for: it asks the heads whose reports are missing, and then whomever t
 A frozen or destroyed machine has no successor, and a worker steps only one shard, so somebody must be idle. A survivor as heir would need two tick loops in one process, or a change to sealed tables.
 So a paced run keeps one worker in a hundred as a spare while the load allows it. With 8 workers that makes each shard an eighth larger and the crew a seventh smaller.
 
+## Figures
+
+    bench/rollback.py scenarios/storm-120m.toml --workers 8 --threads 3 --paced-from 650 --kill-from 770 --moment before-save --recovery MODE --fault FAULT
+
+On 32 virtual AMD EPYC cores, in turn, with about 66 ticks to replay. Every tick that was checked was right. `fire-125m` has no golden file, so its ticks were not checked.
+
+| | rollback | rebuild, one window each (3674f9f) | six windows each (50a4c98) |
+| --- | --- | --- | --- |
+| `storm-120m`, killed: gap, s. The target is 1 | 3.39, 3.46, 3.36 | **1.24, 1.15, 1.03** | **1.12**, and **2.65** on a starved host |
+| frozen. The target is 1.3 | not run | 1.29, 1.22, 1.22 | 1.26, 1.28; 0.96 with 21 ticks to replay |
+| all roles' processor time for 120 ticks without a fault, s | 133, 130, 133 | 126 to 134 | 129 to 137; 146 on the starved host |
+| the workers' peak memory, MiB | 2,612 to 2,639 | 3,292 to 3,664 | 3,635 to 4,017 |
+| `fire-125m`, one run each: killed, and frozen | 0.97, not run | 0.39, 0.53 | not run |
+| its processor time, and its memory | 27.5; 898 | 26.9 and 25.3; 903 and 867 | |
+
+The rebuilding runs step on seven workers, so their times hide the log's own cost behind one worker's saving. Two replicas were not run beside these.
+The host withheld 323 s of processor time from the starved run, and up to 35 s from the others of that column. A third run with a kill gave no figure: the script was still waiting after 70 s.
+Its processor time is that of all 900 ticks, so the moment most likely came too late for the 60 ticks that must follow.
+
+**The target for a killed worker is missed.** Loading takes 0.13 to 0.19 s, the replay 0.57 to 0.67, the hand-over 0.09 to 0.17, and the rest about 0.17: the restart, and the heir's first two ticks.
+An even share of the steps would take the replay 0.44 s. With one window each, one member began with three times its share, since the shard's ranges had moved, and that replay took 0.83 s.
+We expected six windows each to gain 0.2 s. They evened the shares, but the usual replay is no quicker. Next we would put the heir in its own crew, which needs the old tables sent to it, and let the crew keep its tiles.
+
 ## What the simulator found
 
 - **An heir took frames that were meant for another shard.** A worker restarted at its old address, its own shard went to a spare, and it inherited a second lost shard.
@@ -52,5 +75,7 @@ So a paced run keeps one worker in a hundred as a spare while the load allows it
 
 - **One rule of blame.** `HealthMonitor`, `BlockedWorkers` and `PathWaits` still give their own verdicts, with their own delays. Only what follows has changed: a rebuild is tried before a rollback or urgent draining.
   A worker that the leader hears, but that is cut off from its neighbours, therefore still costs 25 s.
+- **A cut path between two helpers** fails all four attempts, since the crew stays the same and its streams take no relays. The rollback then comes after about 6 s. The next plan should leave out the receiving end.
+- **With the router,** a link to a process that restarted in the last minute breaks at its next use, which costs one short attempt. A lost worker that was a hub of the streams has cost 1 to 2 s.
 - **It has not run on separate machines.** There the hand-over goes through one link, which the estimates put at 0.9 s for 200 MB. The crew's exchange, with 15 markers in each tick, is the least certain figure.
 - **It is not the default.** Most tests on real processes that lose a worker wait for a new generation, and others count the workers in use. They must select `--recovery rollback` first.

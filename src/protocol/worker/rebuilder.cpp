@@ -120,8 +120,15 @@ void Rebuilder::begin_from_log(const SentLog& log, u64 room_bytes) {
   if (member == order.crew.end()) return;
   ensure(std::ssize(tables) == order.last_tick - order.saved_tick, "lacks the tables of the ticks to be replayed");
   tables.push_back(std::make_shared<const partition::Table>(context_.schedule.layout_at(order.last_tick + 1).table));
-  attempt.replayer.emplace(context_, model_, attempt.order, u32(member - order.crew.begin()), std::move(tables),
-                           room_bytes, attempt.streams, effects_);
+  // A link to a process that has since restarted is found broken only when it is used. So each is used at once, and
+  // one short attempt finds them all.
+  const auto place = u32(member - order.crew.begin());
+  for (const CrewMember& other : order.crew)
+    attempt.streams.send(other.address, {.stream = ReplayPart::Stream::exchange, .sender = place});
+  for (const Member& heir : order.heirs)
+    attempt.streams.send(heir.address, {.stream = ReplayPart::Stream::bequest, .sender = place});
+  attempt.replayer.emplace(context_, model_, attempt.order, place, std::move(tables), room_bytes, attempt.streams,
+                           effects_);
 }
 
 void Rebuilder::add(Instant now, const ReplayPart& part) {

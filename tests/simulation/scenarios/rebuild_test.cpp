@@ -266,6 +266,22 @@ TEST(Rebuild, AMachineWithAHopelessLinkHandsOverNothing) {
   run.expect_right_ticks_without_rollback();
 }
 
+/// The router finds a link to a process that has restarted broken only when it is next used.
+TEST(Rebuild, StaleLinksAreAllFoundBeforeAnythingIsReplayed) {
+  RebuildingRun run(rebuilding(steady_plan(6, 12)));
+  std::set<std::pair<std::string, std::pair<Address, Lane>>> used;
+  std::size_t found_late = 0;
+  run.watch_sends([&](const Process& sender, const Send& send) {
+    const auto* part = std::get_if<ReplayPart>(&send.message);
+    if (part == nullptr || part->stream == ReplayPart::Stream::log) return;
+    if (used.insert({sender.name(), {send.to, send.lane}}).second && !part->pieces.empty()) ++found_late;
+  });
+  run.stepping(1).process.kill();
+  run.run_until([&] { return run.rebuilds() == 1; });
+  EXPECT_FALSE(used.empty());
+  EXPECT_EQ(found_late, 0);
+}
+
 enum class Victim : u8 { heir, neighbour, leader };
 
 bool is_step_of_rebuild(const Message& message) {
