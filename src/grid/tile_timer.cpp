@@ -24,6 +24,10 @@ constexpr double kJump = 2;
 /// A rise beyond this factor is left out of the tile's cost until it is seen twice, since it is usually a preemption.
 constexpr double kSpike = 1.5;
 constexpr double kLeastSpikeNs = 250'000;
+/// A thread can also be preempted at the same point of several ticks. So a tile that rises alone, or is new, gains no
+/// more in one tick than these allow. A rise that the previous tile shares is believed at once.
+constexpr double kLoneRiseFactor = 3;
+constexpr double kLoneRiseNs = 100'000;
 
 u32 whole_ns(double ns) { return static_cast<u32>(std::clamp<double>(ns + 0.5, 1, UINT32_MAX)); }
 
@@ -49,8 +53,11 @@ TileTimer::Sums TileTimer::PerThread::charge(const TileTimer& timer, u32& cost_n
   digest_now_ns_ = std::max(std::clamp(digest_ns, digest_now_ns_ / kDigestStep, digest_now_ns_ * kDigestStep), 1.0);
 
   const double sample_ns = step_ns / timer.slowdown_at(digest_now_ns_);
-  const double before_ns = cost_ns == 0 ? sample_ns : cost_ns;
-  const double steady_ns = std::min(sample_ns, kSpike * std::max<double>(before_ns, last_step_ns));
+  const double before_ns = cost_ns;
+  const double seen_twice_ns = cost_ns == 0 ? sample_ns : kSpike * std::max<double>(before_ns, last_step_ns);
+  const double alone_ns = std::min(seen_twice_ns, kLoneRiseFactor * before_ns + kLoneRiseNs);
+  const double with_previous_ns = before_ns + kSpike * std::exchange(last_rise_ns_, sample_ns - before_ns);
+  const double steady_ns = std::min(sample_ns, std::max(alone_ns, with_previous_ns));
   const bool jumps = steady_ns > before_ns * kJump || steady_ns < before_ns / kJump;
   cost_ns = whole_ns(jumps ? steady_ns : (before_ns + steady_ns) / 2);
   last_step_ns = whole_ns(sample_ns);

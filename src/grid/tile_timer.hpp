@@ -39,6 +39,7 @@ class TileTimer {
 
    private:
     double digest_now_ns_ = 0;
+    double last_rise_ns_ = 0;  ///< by how much the step of the previous tile exceeded that tile's cost
   };
 
   /// Times a digest of a fixed size, for tiles whose own digests are not all the same work.

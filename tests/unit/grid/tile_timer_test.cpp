@@ -86,6 +86,27 @@ TEST_F(TileTimerTest, ATileIsNotBlamedForOnePreemption) {
   EXPECT_NEAR(total_ms(), 21, 0.5);
 }
 
+TEST_F(TileTimerTest, NorIsANewTile) {
+  tiles[500] = {.work_ns = 8e6};
+  run(1);
+  EXPECT_LT(tiles[500].cost_ns, 150'000u);
+}
+
+TEST_F(TileTimerTest, ALoneTileIsBelievedOnlyByDegrees) {
+  tiles[500].work_ns = 4e6;
+  run(2);
+  EXPECT_LT(tiles[500].cost_ns, 250'000u);
+  run(6);
+  EXPECT_NEAR(tiles[500].cost_ns, 4e6, 0.2e6);
+}
+
+TEST_F(TileTimerTest, TilesThatRiseTogetherAreBelievedAtOnce) {
+  for (std::size_t tile = 500; tile < 510; ++tile) tiles[tile].work_ns = 1e6;
+  run(1);
+  EXPECT_NEAR(tiles[501].cost_ns, 1e6, 0.05e6);
+  EXPECT_NEAR(tiles[510].cost_ns, 20'000, 1000);
+}
+
 TEST_F(TileTimerTest, TimeThatIsStolenInEveryTickCounts) {
   for (int tick = 0; tick < 200; ++tick) {
     tiles[tick].work_ns += 10e6;
