@@ -69,9 +69,10 @@ double radius_for(double tiles) { return kTileSide * std::sqrt(tiles / std::numb
 
 }  // namespace
 
-std::vector<RangeLoad> Fire::tiles_at(Tick tick) const {
+std::vector<RangeLoad> Fire::tiles_at(Tick tick, bool in_gale) const {
   std::vector<Ring> rings;
-  for (const Spot& spot : spots) rings.push_back({shape_at(spot, tick), spot.rounds});
+  for (const Spot& spot : spots)
+    rings.push_back({shape_at(spot, tick), spot.rounds * (in_gale ? spot.gale_factor : 1)});
   std::vector<RangeLoad> tiles;
   paint(grid::kAllKeys, rings, 0, tile_bytes, tiles);
   for (RangeLoad& tile : tiles) tile.cost_ns = static_cast<u64>(static_cast<double>(tile.cost_ns) * cost_factor);
@@ -144,6 +145,18 @@ Fire explosive(double tiles) {
   for (const double x : {kHome, 1.7 * kHome}) {
     fire.spots.push_back({16, {{0, x, kHome, r / 4, 0}, {200, x, kHome, r, 0}}});
     fire.spots.push_back({96, {{0, x, kHome, r / 4, 0.22 * r}, {200, x, kHome, r, 0.88 * r}}});
+  }
+  return fire;
+}
+
+Fire in_a_gale(double tiles) {
+  const double r = radius_for(tiles / 2);
+  Fire fire{.ticks = 300, .reach = 512, .embers_per_tile = 5, .gale = {200, 230, 100}};
+  for (const u32 factor : {1U, 7U}) {
+    const double x = factor == 1 ? kHome : 1.5 * kHome;
+    fire.spots.push_back({1, {{0, x, kHome, r, 0}}});
+    fire.spots.push_back(
+        {400, {{0, x, kHome, 0.7 * r, 0.7 * r - 80}, {300, x, kHome, 0.8 * r, 0.8 * r - 80}}, 0, factor});
   }
   return fire;
 }

@@ -31,6 +31,14 @@ std::vector<Case> cases() {
   Conditions crowded = large;
   crowded.workers = 300;
   crowded.contention = 10;
+  Conditions cloud = large;
+  cloud.workers = 300;
+  cloud.sample_age = 8;
+  cloud.theft = 1;
+  cloud.seated = 1;
+  cloud.enough_ms = 10;
+  Fire slow_storm = scenario("storm-600m");
+  slow_storm.cost_factor = 1.4;
   Fire huge = steady(2'400'000);
   huge.ticks = 60;
   return {
@@ -63,6 +71,7 @@ std::vector<Case> cases() {
       {"scar", with_scar(24'000), {.capacity_bytes = 140 * MiB}},
       {"sudden", sudden(24'000), {.capacity_bytes = 52 * MiB}},
       {"explosive", explosive(60'000), {.workers = 100, .link_mbit_s = 2000}},
+      {"gale", in_a_gale(60'000), {.workers = 64, .link_mbit_s = 2000, .sample_age = 8}},
       {"steady-source", with_steady_source(24'000), {}},
       {"pulsing-source", with_pulsing_source(24'000), {}},
       {"storm", scenario("storm-120m"), {.link_mbit_s = 10'000}},
@@ -70,6 +79,7 @@ std::vector<Case> cases() {
       {"large-peak", scenario("peak-2b"), large},
       {"large-storm", storm, large},
       {"large-storm-crowded", storm_start, crowded},
+      {"large-cloud", slow_storm, cloud},
       {"large-2b", scenario("valleys-2b"), {.workers = 400, .sample_every = 4}},
       {"large-2000", huge, {.workers = 2000, .sample_every = 4}},
   };
@@ -93,6 +103,8 @@ void apply(const std::string& setting, Case& trial) {
       {"lead_ticks", &tuning.lead_ticks},
       {"most_trend_ticks", &tuning.most_trend_ticks},
       {"front_growth", &tuning.front_growth},
+      {"surge_contrast", &tuning.surge_contrast},
+      {"front_margin", &tuning.front_margin},
       {"tolerance", &tuning.tolerance},
       {"noise_tolerance", &tuning.noise_tolerance},
       {"range_price", &tuning.range_price},
@@ -105,10 +117,17 @@ void apply(const std::string& setting, Case& trial) {
       {"link_mbit_s", &conditions.link_mbit_s},
       {"contention", &conditions.contention},
       {"sample_every", &conditions.sample_every},
+      {"sample_age", &conditions.sample_age},
+      {"sample_age", &conditions.sample_age},
+      {"theft", &conditions.theft},
+      {"enough_ms", &conditions.enough_ms},
+      {"seated", &conditions.seated},
+      {"seed", &conditions.seed},
       {"planning_ticks", &conditions.planning_ticks},
       {"recut_every", &conditions.recut_every},
       {"repartition_every", &conditions.repartition_every},
       {"ticks", &trial.fire.ticks},
+      {"warning_ticks", &trial.fire.gale.warning_ticks},
       {"speed_spread", &conditions.speed_spread},
       {"uncontended_speed", &conditions.uncontended_speed}};
   std::visit([&]<class Number>(Number* target) { *target = static_cast<Number>(value); }, settings.at(name));
@@ -139,6 +158,7 @@ std::vector<Figure> figures_of(const Outcome& outcome, const Conditions& conditi
   const auto ranges_each = [](const TickOutcome& tick) { return static_cast<double>(tick.ranges) / tick.workers; };
   return {{"noisy", noisy_busiest_ms / noisy_mean_ms},
           {"usual", busiest_ms / mean_ms},
+          {"mean_ms", noisy_mean_ms / static_cast<double>(outcome.ticks.size() - kStartUpTicks)},
           {"p95", loaded.quantile(0.95, balance_of, 0)},
           {"max_ms", most(&TickOutcome::busiest_ms)},
           {"moved", outcome.unforced_bytes() / peak_bytes},
@@ -148,6 +168,9 @@ std::vector<Figure> figures_of(const Outcome& outcome, const Conditions& conditi
           {"ranges", outcome.quantile(0.9, ranges_each)},
           {"neighb", outcome.neighbours},
           {"most_nb", outcome.most_neighbours},
+          {"groups", outcome.neighbouring_groups},
+          {"packets", outcome.packets},
+          {"2hops", outcome.unlinked_bytes / peak_bytes},
           {"find_us", outcome.neighbour_search_us},
           {"cross", outcome.cross_worker_share},
           {"kmsgs", outcome.cross_worker_messages / 1000},
@@ -161,7 +184,7 @@ std::vector<Figure> figures_of(const Outcome& outcome, const Conditions& conditi
 
 void report(Case& trial, u32 seeds) {
   std::vector<double> means;
-  for (u32& seed = trial.conditions.seed; seed <= seeds; ++seed) {
+  for (u32 run = 0; run < seeds; ++run, ++trial.conditions.seed) {
     const std::vector<Figure> figures = figures_of(run_trial(trial.fire, trial.conditions), trial.conditions);
     means.resize(figures.size());
     for (std::size_t i = 0; i < figures.size(); ++i) means[i] += figures[i].value / seeds;

@@ -1,6 +1,7 @@
 // A worker's processor, as uneven as real ones were measured to be, and timed by the worker's own timer.
 #pragma once
 
+#include <cmath>
 #include <random>
 
 #include "grid/tile_timer.hpp"
@@ -17,6 +18,8 @@ class Dice {
   double uniform() { return static_cast<double>(engine_()) / 0x1p64; }
   /// Bell-shaped, with a deviation of 1.
   double wobble() { return 2 * (uniform() + uniform() + uniform() - 1.5); }
+  /// A factor whose median is 1, and whose logarithm has this deviation.
+  double factor(double deviation) { return std::exp(deviation * wobble()); }
 
  private:
   std::mt19937_64 engine_;
@@ -30,12 +33,18 @@ struct TileTimes {
 
 class Processor {
  public:
-  /// While the core's other hardware thread is idle, it is `uncontended_speed` times as fast as usual.
-  Processor(double slowness, double uncontended_speed, Dice& dice)
-      : slowness_(slowness), uncontended_speed_(uncontended_speed), digest_bias_(1 + 0.1 * dice.wobble()) {}
+  /// While the core's other hardware thread is idle, it is `uncontended_speed` times as fast as usual. `theft` is as in
+  /// Conditions.
+  Processor(double slowness, double uncontended_speed, double theft, Dice& dice)
+      : slowness_(slowness),
+        uncontended_speed_(uncontended_speed),
+        digest_bias_(1 + 0.1 * dice.wobble()),
+        theft_(theft) {}
 
   void step(double work_ns, TileTimes& times, Dice& dice);
   void handle_messages(double work_ns) { messages_ns_ += work_ns; }
+  /// For each end of a move.
+  void ship(double bytes);
 
   struct Busy {
     double ns = 0;
@@ -47,10 +56,15 @@ class Processor {
 
  private:
   double spend(double work_ns, Dice& dice);
+  double stolen_during(double ns, Dice& dice) const;
+  void change_hosts_load(Dice& dice);
 
   double slowness_;
   double uncontended_speed_;
   double digest_bias_;  ///< a digest tells only roughly how fast it steps
+  double theft_;
+  double hosts_load_ = 1;  ///< how often the host stalls this machine, relative to others
+  double crowding_ = 0;    ///< the logarithm of a slowdown that digests do not show, such as of a shared cache
   double speed_now_ = 1;
   double digest_speed_now_ = 1;
   double messages_ns_ = 0;

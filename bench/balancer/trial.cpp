@@ -4,10 +4,12 @@
 #include <ctime>
 #include <deque>
 #include <numeric>
+#include <set>
 #include <utility>
 
 #include "network.hpp"
 #include "partition/neighbours.hpp"
+#include "partition/seats.hpp"
 #include "processor.hpp"
 #include "protocol/memory/margins.hpp"
 
@@ -17,6 +19,9 @@ namespace {
 constexpr double kMessageNs = 15;
 /// Only one tile in this many throws embers, all of them to one place.
 constexpr double kEmberSampling = 4;
+/// A worker's id is its seat.
+constexpr SeatPlan kSeats;
+constexpr u32 kFirstWorkers = 8;
 
 double processor_ms() { return 1000.0 * static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
@@ -39,7 +44,7 @@ class Trial {
         dice_(conditions.seed),
         balancer_(fire.reach, conditions.tuning),
         network_(conditions) {
-    scale(conditions.workers);
+    scale(conditions.enough_ms > 0 ? std::min(conditions.workers, kFirstWorkers) : conditions.workers);
     std::vector<OwnedLoad> pieces;
     for (const RangeLoad& piece : fire.activations_at(0)) pieces.push_back({piece});
     table_ = cut(pieces, capacities_);
@@ -50,6 +55,7 @@ class Trial {
     for (Tick tick = 0; tick < fire_.ticks; ++tick) {
       TickOutcome& outcome = outcome_.ticks.emplace_back();
       if (conditions_.scaling.contains(tick)) scale(conditions_.scaling.at(tick));
+      if (conditions_.enough_ms > 0) call_spares(tick);
       if (tick > 0 && conditions_.recut_every == 0) seal(tick, outcome);
       if (tick > 0 && conditions_.recut_every > 0 && tick % conditions_.recut_every == 0) recut(outcome);
       if (outcome.workers_needed > 0) break;
@@ -59,6 +65,8 @@ class Trial {
       if (tick % 25 == 24) count_neighbours();
     }
     outcome_.neighbours /= std::max(neighbour_counts_, 1.0);
+    outcome_.neighbouring_groups /= std::max(neighbour_counts_, 1.0);
+    outcome_.packets /= std::max(neighbour_counts_, 1.0);
     outcome_.neighbour_search_us /= std::max(neighbour_counts_, 1.0);
     outcome_.cross_worker_messages = outcome_.cross_worker_share * kEmberSampling * fire_.embers_per_tile /
                                      conditions_.workers / static_cast<double>(outcome_.ticks.size());
@@ -71,11 +79,18 @@ class Trial {
     while (workers_.size() < workers) {
       const auto id = static_cast<u32>(workers_.size());
       const double slowness = std::pow(conditions_.speed_spread, dice_.uniform() - 0.5);
-      workers_.push_back({Processor(slowness, conditions_.uncontended_speed, dice_)});
-      capacities_.push_back(
-          {ShardId{id}, id / 4, conditions_.capacity_bytes, conditions_.slice_bytes, false, conditions_.threads});
+      workers_.push_back({Processor(slowness, conditions_.uncontended_speed, conditions_.theft, dice_)});
+      capacities_.push_back({ShardId{id}, conditions_.theft > 0 ? id : id / 4, conditions_.capacity_bytes,
+                             conditions_.slice_bytes, false, conditions_.threads});
+      if (conditions_.seated != 0) capacities_.back().seat = id;
     }
     for (WorkerCapacity& capacity : capacities_) capacity.leaving = raw(capacity.id) >= workers;
+  }
+
+  void call_spares(Tick tick) {
+    const double work_ms = static_cast<double>(plan_.expected_load(tick).cost_ns) / 1e6 / conditions_.threads;
+    const u32 worth = std::min(static_cast<u32>(work_ms / conditions_.enough_ms) + 1, conditions_.workers);
+    if (worth > workers_.size()) scale(worth);
   }
 
   /// As in a leader, one plan is made at a time, and a tick with activations waits for a plan of its own.
@@ -129,6 +144,8 @@ class Trial {
       };
       const auto bytes = static_cast<double>((place(move.range.end) - place(move.range.from)) * fire_.tile_bytes);
       outcome.moved_bytes[move.reason] += bytes;
+      if (kSeats.hops_between(raw(move.source), raw(move.target)) > 1) outcome_.unlinked_bytes += bytes;
+      for (const ShardId end : {move.source, move.target}) workers_[raw(end)].processor.ship(bytes);
       const auto work_ns = static_cast<double>(total_of({place(move.range.from), place(move.range.end)}).cost_ns);
       if (bytes > 0) shipments_.push_back({move.source, move.target, bytes, work_ns});
       outcome.busiest_link_bytes = std::max({outcome.busiest_link_bytes, links[{move.source, Side::out}] += bytes,
@@ -170,6 +187,7 @@ class Trial {
   void step(Tick tick) {
     const std::vector<RangeLoad> old_tiles = std::exchange(tiles_, fire_.tiles_at(tick));
     const std::vector<TileTimes> old_times = std::exchange(times_, {});
+    const auto coming = fire_.gale.is_foreseen_in(tick) ? fire_.tiles_at(tick, true) : std::vector<RangeLoad>{};
     for (Worker& worker : workers_) worker.tiles.clear();
     std::size_t row = 0;
     std::size_t old = 0;
@@ -183,7 +201,9 @@ class Trial {
         throw_embers(range.from, worker);
         worker.processor.step(static_cast<double>(work_ns), times, dice_);
       }
-      worker.tiles.push_back({range, times.cost_ns, bytes});
+      const u64 expected_ns =
+          coming.empty() || work_ns == 0 ? times.cost_ns : times.cost_ns * coming[times_.size() - 1].cost_ns / work_ns;
+      worker.tiles.push_back({range, expected_ns, bytes});
     }
   }
 
@@ -238,9 +258,16 @@ class Trial {
   void count_neighbours() {
     const std::vector<Ranges> all_ranges = ranges_by_worker();
     const double start_ms = processor_ms();
-    for (const Ranges& ranges : all_ranges) {
-      if (ranges.empty()) continue;
-      const auto neighbours = static_cast<double>(owners_within_reach(table_, ranges, fire_.reach).size() - 1);
+    for (u32 id = 0; id < all_ranges.size(); ++id) {
+      if (all_ranges[id].empty()) continue;
+      const std::vector<ShardId> owners = owners_within_reach(table_, all_ranges[id], fire_.reach);
+      const auto neighbours = static_cast<double>(owners.size() - 1);
+      std::set<u32> groups;
+      for (const ShardId owner : owners) groups.insert(kSeats.group_of(raw(owner)));
+      const u32 first_seat = id - kSeats.place_of(id);
+      outcome_.neighbouring_groups += static_cast<double>(groups.size() - 1);
+      outcome_.packets +=
+          double(groups.size() + std::min<std::size_t>(kSeats.group_size, workers_.size() - first_seat) - 2);
       outcome_.neighbours += neighbours;
       outcome_.most_neighbours = std::max(outcome_.most_neighbours, neighbours);
       neighbour_counts_ += 1;

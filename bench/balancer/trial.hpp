@@ -34,6 +34,13 @@ struct Conditions {
   double speed_spread = 1.3;
   /// How much faster a worker is without SMT contention, as in 2 ticks out of 5. 1.6 was measured on cloud machines.
   double uncontended_speed = 1.6;
+  /// If not 0, each worker has a one-core machine in a cloud. Time is stolen from it, so many times as often as was
+  /// measured there, and moves take its processor's time.
+  double theft = 0;
+  /// If not 0, workers are spares until each of the others steps for this long, as in a real run.
+  double enough_ms = 0;
+  /// If not 0, the balancer is told each worker's seat, which is its id.
+  u32 seated = 0;
   /// From each of these ticks on, the workers with a lower id take part, and the others leave.
   std::map<Tick, u32> scaling;
   u32 seed = 1;
@@ -68,6 +75,9 @@ struct Outcome {
   /// Means over some of the ticks.
   double neighbours = 0;
   double most_neighbours = 0;
+  double neighbouring_groups = 0;  ///< of seats, apart from a worker's own
+  double packets = 0;              ///< that a worker sends in a tick, if it forwards by groups of seats
+  double unlinked_bytes = 0;       ///< moved between seats that have no link, in all
   double neighbour_search_us = 0;
   double cross_worker_share = 0;
   double cross_worker_messages = 0;  ///< the embers that one worker sends to others in one tick

@@ -13,9 +13,13 @@ constexpr double kNegligibleShare = 0.005;
 constexpr Tick kTicksBetweenCompactions = 8;
 /// When each epoch pauses the run, a difference must be this many times as large to be worth a move.
 constexpr double kCautionWithPauses = 2;
+/// Noise in the samples adds this many times itself to Tuning::imbalance_tolerance.
+constexpr double kImbalanceToleranceForNoise = 4;
 constexpr double kImbalanceGain = 0.1;
 /// The measured imbalance is capped at this, so that a real overload cannot raise the balancer's tolerance further.
 constexpr double kMostImbalance = 0.5;
+constexpr double kWaryFromImbalance = 0.22;
+constexpr double kWaryAtImbalance = 0.4;
 
 bool is_requested(const Transfer& transfer) { return transfer.move.reason == MoveReason::requested; }
 
@@ -47,6 +51,10 @@ struct Balancer::State {
   bool shuffled_forwards = false;
   Tick next_compaction = 0;
 
+  /// From 0 to 1. Margins and a wide tolerance cost a few percent of balance, which pays only where it is poor anyway.
+  double wariness() const {
+    return std::clamp((imbalance.value() - kWaryFromImbalance) / (kWaryAtImbalance - kWaryFromImbalance), 0.0, 1.0);
+  }
   Goals next_goals(const Situation& situation, const MovePlan& current, bool ignites);
 };
 
@@ -56,8 +64,10 @@ Goals Balancer::State::next_goals(const Situation& situation, const MovePlan& cu
   Goals goals{.reach = reach,
               .balance = situation.policy.balance && may_move,
               .measured = forecaster.measured(),
-              .tolerance = std::max(caution * tuning.tolerance + tuning.noise_tolerance * forecaster.noise(),
-                                    tuning.imbalance_tolerance * imbalance.value()),
+              .tolerance = std::max(
+                  caution * tuning.tolerance + tuning.noise_tolerance * forecaster.noise(),
+                  (tuning.imbalance_tolerance + kImbalanceToleranceForNoise * wariness() * forecaster.noise()) *
+                      imbalance.value()),
               .negligible_ns =
                   caution * std::max(kNegligibleNs, kNegligibleShare * static_cast<double>(situation.policy.budget_ns)),
               .shipping_ns = static_cast<double>(situation.policy.shipping_ns),
@@ -90,7 +100,7 @@ void Balancer::request_repartition() { state_->requested = state_->stale = true;
 
 MovePlan Balancer::plan(const Situation& situation, MovePlan current) {
   State& state = *state_;
-  Forecast forecast = state.forecaster.forecast(situation.tick);
+  Forecast forecast = state.forecaster.forecast(situation.tick, state.wariness());
   const bool ignites = forecast.expects_new_tiles(situation.tick);
   std::vector<Transfer> transfers = current.transfers();
   if (ignites || (forecast.measured() && (state.stale || !current.is_for(situation.workers)))) {

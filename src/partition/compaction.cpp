@@ -75,7 +75,14 @@ void free_workers(const SearchContext& context) {
     const bool needed = wanted_ns >= worker.speed.work_ns(context.thresholds.even_ns) / 2;
     return needed ? room_around(context, search, worker) - kLeastRoomAround : 0;
   };
-  for (const WorkerIndex index : context.plan.ranked(ease)) {
+  // A worker that is far from the rest of its group goes first.
+  const auto precedence = [&](const WorkerLoad& worker) {
+    const WorkerIndex index = context.plan.index_of(worker.capacity.id);
+    const double score = ease(worker);
+    if (score <= 0 || !worker.capacity.seat) return score;
+    return 1 + context.locality.loneliness(index, context.locality.centre_of(index).value_or(Point{}));
+  };
+  for (const WorkerIndex index : context.plan.ranked(precedence)) {
     const WorkerLoad& worker = context.plan.workers()[index];
     if (ease(worker) <= 0) continue;
     while (const auto candidate = search.best_candidate(index, {kUnlimited, kUnlimited})) search.accept(*candidate);

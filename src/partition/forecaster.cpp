@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "partition/fronts.hpp"
+#include "partition/surges.hpp"
 
 namespace tickgrid::partition {
 namespace {
@@ -32,7 +33,6 @@ Estimate updated(Estimate before, Load measured, double ticks, Gains gains) {
   if (before.level.work_ns > 3 * measured.work_ns && before.level.bytes > 3 * measured.bytes) {
     before = before * (3 * measured.bytes / before.level.bytes);
   }
-  const auto ns_per_byte = [](Load load) { return load.bytes >= 1 ? load.work_ns / load.bytes : 0; };
   const Load change = (measured - before.level) * (1 / ticks);
   const double size_trend = std::lerp(before.trend.bytes, change.bytes, gains.size);
   const double cost_trend = std::lerp(before.trend.work_ns - before.trend.bytes * ns_per_byte(before.level),
@@ -54,6 +54,7 @@ void Forecaster::observe(const LoadSample& sample) {
   const std::vector<SpeedEstimator::Scale> scales = speeds_.observe(sample, slowness_seen(sample), tuning_);
   const auto gain = [&](double memory) { return 1 - std::exp(-ticks / (memory * std::max(work_ticks_, 1.0))); };
   const Gains gains{gain(tuning_.size_trend_memory), gain(tuning_.cost_trend_memory)};
+  SurgeFinder surges(measured_.total().level, sample.profiles.size(), tuning_.surge_contrast);
   measured_.clear();
   for (const auto& [piece, profile, jumped, before] : measurements_) {
     const auto [slowness, correction] = scales[profile];
@@ -62,7 +63,9 @@ void Forecaster::observe(const LoadSample& sample) {
     estimate.level.work_ns *= correction;
     estimate.trend.work_ns *= correction;
     measured_.append(piece->range, estimate);
+    if (!jumped) surges.compare(piece->range, before.level, load, ticks);
   }
+  surges_ = surges.confirmed();
   tick_ = sample.tick;
   forecast_.reset();
 }
@@ -133,13 +136,12 @@ std::vector<double> Forecaster::slowness_seen(const LoadSample& sample) const {
 
 LoadMap Forecaster::new_tiles(Tick tick, std::span<const RangeLoad> activations) const {
   const Load known = measured_.total().level;
-  const double ns_per_byte = known.work_ns > 0 && known.bytes > 0 ? known.work_ns / known.bytes : kGuessedNsPerByte;
+  const double usual = known.work_ns > 0 && known.bytes > 0 ? ns_per_byte(known) : kGuessedNsPerByte;
   std::vector<RangeLoad> added;
   for (RangeLoad load : activations) {
     // A live input can add activations to a tick after those of later ticks have been counted.
     if (last_activation_tick_ >= tick - 1 && grid::overlaps(last_activated_, load.range)) continue;
-    if (load.cost_ns == 0)
-      load.cost_ns = static_cast<u64>(std::min(static_cast<double>(load.bytes) * ns_per_byte, 1e18));
+    if (load.cost_ns == 0) load.cost_ns = static_cast<u64>(std::min(static_cast<double>(load.bytes) * usual, 1e18));
     added.push_back(load);
   }
   added = not_yet_in(measured_, added);
@@ -158,7 +160,7 @@ void Forecaster::activate(Tick tick, std::span<const RangeLoad> activations) {
   forecast_.reset();
 }
 
-Forecast Forecaster::forecast(Tick tick) {
+Forecast Forecaster::forecast(Tick tick, double wariness) {
   const auto coming = std::ranges::lower_bound(activations_, tick, {}, &Activation::tick);
   if (forecast_ && (coming == activations_.end() || forecast_->expects_new_tiles(tick))) return *forecast_;
 
@@ -167,7 +169,9 @@ Forecast Forecaster::forecast(Tick tick) {
   next.sample_tick_ = tick_;
   next.sampled_ = measured_.total();
   work_ticks_ = next.at(tick).work_ticks;
-  LoadMap additions = advance_fronts(measured_, work_ticks_, tuning_.front_growth);
+  const double least_growth = tuning_.front_growth / (1 + wariness);
+  LoadMap additions = advance_fronts(measured_, work_ticks_, least_growth, wariness * tuning_.front_margin);
+  if (!surges_.empty()) additions = additions + advance_surges(measured_, surges_, work_ticks_);
   LoadMap new_tiles;
   for (auto activation = activations_.begin(); activation != activations_.end(); ++activation) {
     if (activation == coming) {

@@ -60,7 +60,8 @@ class Forecaster {
 
   bool measured() const { return tick_.has_value(); }
   /// `tick` is the first that is not sealed. The activations from then on are still to come.
-  Forecast forecast(Tick tick);
+  /// As `wariness` goes from 0 to 1, fronts get their margin, and are followed until they grow half as fast.
+  Forecast forecast(Tick tick, double wariness = 0);
   WorkerSpeed speed_of(const WorkerCapacity& worker) const { return speeds_.speed_of(worker); }
   double noise() const { return speeds_.noise(); }
 
@@ -87,6 +88,7 @@ class Forecaster {
   std::optional<Tick> tick_;  ///< of the last sample
   double work_ticks_ = 8;     ///< how far trends were last followed
   LoadMap measured_;
+  std::vector<GrowingPatch> surges_;    ///< in the last sample
   std::deque<Activation> activations_;  ///< the new tiles that no sample has measured yet, by ascending tick
   Ranges last_activated_;               ///< all tiles, new or not, that activate in `last_activation_tick_`
   Tick last_activation_tick_ = 0;

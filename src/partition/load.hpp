@@ -1,6 +1,7 @@
 // The load that workers measure, summarised so that its size does not grow with the number of cells.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -72,6 +73,8 @@ struct WorkerCapacity {
   double share = 1;
   /// Its link is far slower than the others', so its own slice_bytes alone limit what it sends.
   bool slow_link = false;
+  /// Its machine's place in a cluster that is too large for all machines to be linked. See seats.hpp.
+  std::optional<u32> seat;
 };
 
 }  // namespace tickgrid::partition

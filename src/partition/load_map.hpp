@@ -19,6 +19,8 @@ struct Load {
   bool within(Load most) const { return work_ns <= most.work_ns && bytes <= most.bytes; }
 };
 
+inline double ns_per_byte(Load load) { return load.bytes >= 1 ? load.work_ns / load.bytes : 0; }
+
 struct Estimate {
   Load level;
   Load trend;  ///< for each tick
@@ -26,6 +28,13 @@ struct Estimate {
   friend Estimate operator+(Estimate a, Estimate b) { return {a.level + b.level, a.trend + b.trend}; }
   friend Estimate operator-(Estimate a, Estimate b) { return {a.level - b.level, a.trend - b.trend}; }
   friend Estimate operator*(Estimate a, double factor) { return {a.level * factor, a.trend * factor}; }
+};
+
+struct GrowingPatch {
+  Range range;
+  Load trend;
+  /// The growth goes on elsewhere once a tile has this much: bytes at a front, or work in a surge.
+  double full_tile = 0;
 };
 
 /// An end of a range. It has nothing to do with the side of a replica.

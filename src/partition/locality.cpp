@@ -2,6 +2,8 @@
 
 #include <boost/geometry.hpp>
 
+#include "partition/seats.hpp"
+
 namespace tickgrid::partition {
 namespace {
 
@@ -72,6 +74,9 @@ Locality::Locality(const Plan& plan, u32 reach, const Tuning& tuning)
     : plan_(plan), reach_(reach), tuning_(tuning), centres_(plan.workers().size()), index_(std::make_unique<Index>()) {
   for (WorkerIndex worker = 0; worker < centres_.size(); ++worker) update(worker);
   recentre_split_workers();
+  for (WorkerIndex worker = 0; worker < centres_.size(); ++worker) {
+    if (const auto seat = plan.workers()[worker].capacity.seat) groups_[SeatPlan{}.group_of(*seat)].push_back(worker);
+  }
 }
 
 Locality::~Locality() = default;
@@ -142,6 +147,16 @@ double Locality::cells_from(WorkerIndex worker, Point point) const {
 double Locality::remoteness(WorkerIndex worker, Point point) const {
   const double cells = cells_from(worker, point);
   return cells / (cells + 1.5 * reach_ + 4 * grid::kBlockSide);
+}
+
+double Locality::loneliness(WorkerIndex worker, Point point) const {
+  const std::optional<u32>& seat = plan_.workers()[worker].capacity.seat;
+  if (!seat) return 0;
+  double least = 1;
+  for (const WorkerIndex other : groups_.at(SeatPlan{}.group_of(*seat))) {
+    if (other != worker && centres_[other]) least = std::min(least, remoteness(other, point));
+  }
+  return least;
 }
 
 double Locality::outlier_cells(WorkerIndex worker) const {

@@ -1,7 +1,9 @@
 // Where each worker is on the map. A worker is the neighbour of everybody within reach of any of its ranges, and each
-// neighbour costs packets in every tick, so the planner keeps a worker's ranges close to one centre.
+// neighbour costs packets in every tick, so the planner keeps a worker's ranges close to one centre. In a large cluster
+// a packet goes to each group of seats within reach, so it also keeps a group's workers close to each other.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -34,6 +36,8 @@ class Locality {
   bool is_near(WorkerIndex worker, const Vicinity& vicinity) const;
   /// Roughly what share of the workers within reach of `point` are not within reach of a worker's centre.
   double remoteness(WorkerIndex worker, Point point) const;
+  /// The remoteness of a point from the nearest other member of a worker's group of seats. It is 0 without seats.
+  double loneliness(WorkerIndex worker, Point point) const;
   /// Whether load at a point would lie far from a worker's centre.
   bool is_outlier(WorkerIndex worker, Point point) const;
   /// The parts of a worker's segments that lie far from its centre.
@@ -52,6 +56,7 @@ class Locality {
   u32 reach_;
   const Tuning& tuning_;
   std::vector<std::optional<Point>> centres_;
+  std::map<u32, std::vector<WorkerIndex>> groups_;  ///< of seats
   std::unique_ptr<Index> index_;
 };
 

@@ -1,5 +1,9 @@
 #include "partition/move_search.hpp"
 
+#include <ranges>
+
+#include "partition/seats.hpp"
+
 namespace tickgrid::partition {
 namespace {
 
@@ -12,6 +16,10 @@ constexpr double kLeastDistantShare = 0.05;
 /// A source sheds one part at a time. If each search compared all its segments, one with thousands would take quadratic
 /// time, so a search that has a candidate ends after this many.
 constexpr std::size_t kMostSegmentsCompared = 64;
+/// Load that goes to a distant worker may go to one of this many that have the most room, and at least this share of
+/// the most.
+constexpr std::ptrdiff_t kMostChoices = 32;
+constexpr double kLeastVacancyShare = 0.6;
 
 double value_of(Load load, Load benefit) { return load.work_ns * benefit.work_ns + load.bytes * benefit.bytes; }
 
@@ -40,16 +48,32 @@ double MoveSearch::vacancy_of(WorkerIndex worker) const {
                   room.bytes / mean_.bytes * (constraints_.benefit.bytes > 0 ? 1 : 3));
 }
 
-WorkerIndex MoveSearch::roomiest_but(WorkerIndex source) {
+/// For each byte. Tiles that pass through a third machine take its time too.
+double MoveSearch::shipping_price(WorkerIndex source, WorkerIndex target) const {
+  const std::optional<u32>& from = plan_.workers()[source].capacity.seat;
+  const std::optional<u32>& to = plan_.workers()[target].capacity.seat;
+  return from && to && SeatPlan{}.hops_between(*from, *to) > 1 ? 2 : 1;
+}
+
+/// Among workers that have seats and nearly as much room, it is the one whose group is nearest to `point`.
+WorkerIndex MoveSearch::roomiest_but(WorkerIndex source, Point point) {
   if (by_vacancy_.empty()) {
     for (WorkerIndex worker = 0; worker < plan_.workers().size(); ++worker)
       by_vacancy_.emplace(vacancy_of(worker), worker);
   }
-  const auto found = std::ranges::find_if(by_vacancy_, [&](const auto& entry) { return entry.second != source; });
-  return found == by_vacancy_.end() ? kNone : found->second;
+  WorkerIndex best = kNone;
+  double least_loneliness = kUnlimited;
+  for (const auto& [vacancy, worker] : by_vacancy_ | std::views::take(kMostChoices)) {
+    if (worker == source) continue;
+    if (best != kNone && (least_loneliness == 0 || vacancy < kLeastVacancyShare * by_vacancy_.begin()->first)) break;
+    const double loneliness = context_.locality.loneliness(worker, point);
+    if (loneliness < least_loneliness) std::tie(best, least_loneliness) = std::pair(worker, loneliness);
+  }
+  return best;
 }
 
-/// Weighs the room that each near worker has against its distance, and slightly prefers the source's own machine.
+/// Weighs the room that each near worker has against its distance, and slightly prefers the source's own machine, and
+/// linked ones.
 WorkerIndex MoveSearch::best_in(const Vicinity& vicinity, const Segment& segment, Load most) const {
   const Load wanted = lesser(most, segment.load);
   const double enough = std::max(wanted.work_ns / mean_.work_ns, wanted.bytes / mean_.bytes);
@@ -59,7 +83,8 @@ WorkerIndex MoveSearch::best_in(const Vicinity& vicinity, const Segment& segment
   for (const auto& [cells, worker] : vicinity.workers) {
     const bool same_machine = plan_.workers()[worker].capacity.machine == machine;
     const double distance = cells / (vicinity.radius_cells + 1) + (same_machine ? 0.4 : 0.5);
-    const double appeal = std::min(vacancy_of(worker), enough) / distance;
+    const double appeal =
+        std::min(vacancy_of(worker), enough) / distance / std::sqrt(shipping_price(segment.owner, worker));
     if (worker != segment.owner && appeal > best_appeal) std::tie(best, best_appeal) = std::pair(worker, appeal);
   }
   return best;
@@ -73,7 +98,8 @@ std::array<WorkerIndex, 3> MoveSearch::targets_for(SegmentIndex index, Side side
     if (constraints_.targets == Targets::any || context_.locality.is_near(worker, vicinity)) return true;
     return constraints_.targets == Targets::near_or_free && context_.is_free(plan_.workers()[worker]);
   };
-  std::array targets{plan_.owner_beside(index, side), best_in(vicinity, segment, most), roomiest_but(segment.owner)};
+  std::array targets{plan_.owner_beside(index, side), best_in(vicinity, segment, most),
+                     roomiest_but(segment.owner, vicinity.point)};
   for (WorkerIndex& target : targets) {
     const bool repeated = std::find(targets.data(), &target, target) != &target;
     if (target != kNone && (repeated || !allowed(target))) target = kNone;
@@ -92,7 +118,8 @@ Candidate MoveSearch::priced(Candidate candidate) const {
   if (joins_there && !joins_here) candidate.side = opposite(candidate.side);
   // Shrinking a segment is a step towards being rid of it.
   const double progress = all ? 1 : candidate.load.bytes / (2 * segment.load.bytes + 1);
-  candidate.price = plan_.forecast().shipped_bytes(candidate.part) / mean_.bytes +
+  const double per_byte = shipping_price(segment.owner, candidate.target) / mean_.bytes;
+  candidate.price = plan_.forecast().shipped_bytes(candidate.part) * per_byte +
                     range_price(candidate.target) * (1 - joins_here - joins_there) -
                     range_price(segment.owner) * progress;
   if (segment.empty()) return candidate;

@@ -69,7 +69,8 @@ class MoveSearch {
 
  private:
   double vacancy_of(WorkerIndex worker) const;
-  WorkerIndex roomiest_but(WorkerIndex source);
+  double shipping_price(WorkerIndex source, WorkerIndex target) const;
+  WorkerIndex roomiest_but(WorkerIndex source, Point point);
   WorkerIndex best_in(const Vicinity& vicinity, const Segment& segment, Load most) const;
   std::array<WorkerIndex, 3> targets_for(SegmentIndex index, Side side, Load most);
   bool may_move(const Segment& segment) const;

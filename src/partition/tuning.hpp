@@ -19,6 +19,10 @@ struct Tuning {
   double most_trend_ticks = 24;
   /// A patch is taken to be at a front if it is expected to grow by this share of its size.
   double front_growth = 0.2;
+  /// The land ahead of a front is shared out as if it were to get this much more work than is expected, thinly spread.
+  double front_margin = 1;
+  /// Tiles surge if their cost doubles between two samples, to this many times that of the mean tile.
+  double surge_contrast = 4;
 
   /// A worker sheds load once it is this far above an even share, plus so many times the noise in the samples.
   double tolerance = 0.03;

@@ -29,6 +29,12 @@ TEST(Fronts, GrowthIsExpectedInTheEmptyTilesJustAheadEvenIfTheyAreFarAlongTheCur
     const TileKey key = tile_at(x, 32);
     EXPECT_NEAR(12 * expected.in({key, key + 1}).trend.bytes, x >= 0 && x < 6 ? kTileBytes : 0, 1) << x;
   }
+
+  const LoadMap wary = map + advance_fronts(map, 12, 0.2, 1);
+  const TileKey beyond = tile_at(10, 32);
+  EXPECT_GT(wary.in({beyond, beyond + 1}).trend.work_ns, 0);
+  EXPECT_NEAR(wary.total().trend.bytes, map.total().trend.bytes, 1);
+  EXPECT_LE(12 * (wary.total() - map.total()).trend.work_ns, 0.1 * map.total().level.work_ns);
 }
 
 }  // namespace

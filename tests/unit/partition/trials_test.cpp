@@ -35,6 +35,18 @@ INSTANTIATE_TEST_SUITE_P(Trials, EveryFire,
                                          Family{"steady_source", with_steady_source},
                                          Family{"pulsing_source", with_pulsing_source}));
 
+TEST(Trials, TheLandAroundASpreadingCostlyPlaceIsSharedOutBeforehand) {
+  constexpr double kAt = 1'048'000;
+  const Fire fire{
+      .ticks = 90,
+      .spots = {{16, {{0, kAt, kAt, 5000, 0}}}, {1200, {{20, kAt, kAt, 0, 0}, {90, kAt + 900, kAt, 1500, 0}}}}};
+  const auto usual_balance = [&](const Tuning& tuning) {
+    return run_trial(fire, {.workers = 100, .sample_every = 4, .sample_age = 8, .tuning = tuning})
+        .quantile(0.5, balance_of, 45);
+  };
+  EXPECT_LT(usual_balance({}), 0.7 * usual_balance({.surge_contrast = 1e9}));
+}
+
 TEST(Trials, NoiseAloneMovesLittleEvenBetweenUnequalWorkers) {
   Conditions conditions = small();
   conditions.speed_spread = 2;
@@ -42,6 +54,13 @@ TEST(Trials, NoiseAloneMovesLittleEvenBetweenUnequalWorkers) {
   EXPECT_LT(outcome.quantile(0.95, balance_of), 1.1);
   outcome.ticks.erase(outcome.ticks.begin(), outcome.ticks.begin() + 100);
   EXPECT_LT(outcome.unforced_bytes(), 0.2 * peak_bytes(outcome));
+}
+
+TEST(Trials, StolenTimeIsNotTakenForAChangeOfLoad) {
+  Fire fire = steady(24'000);
+  fire.ticks = 200;
+  const Outcome outcome = run_trial(fire, {.workers = 60, .sample_every = 4, .sample_age = 8, .theft = 1});
+  EXPECT_LT(outcome.unforced_bytes(), 1.3 * peak_bytes(outcome));  // 1.9 if the timer believes each stall seen twice
 }
 
 TEST(Trials, MemoryIsNeverExceededInANearlyFullCluster) {
@@ -117,6 +136,17 @@ TEST(Trials, WorkersFollowAFireWithoutBecomingEverybodysNeighbours) {
   const Outcome outcome = run_trial(fire, {.workers = 100, .budget_ns = 0, .uncontended_speed = 1.1});
   EXPECT_LT(outcome.neighbours, 39);  // 29 with one range each, cut afresh
   EXPECT_LT(outcome.quantile(0.8, balance_of), 1.3);
+}
+
+TEST(Trials, WorkersThatMoveHouseJoinTheirGroups) {
+  const auto run = [](u32 seated) {
+    return run_trial(coarsened(explosive(60'000), 2), {.workers = 192, .sample_every = 4, .seated = seated});
+  };
+  const Outcome blind = run(0);
+  const Outcome seated = run(1);
+  EXPECT_LT(seated.neighbouring_groups, 0.9 * blind.neighbouring_groups);
+  EXPECT_LT(seated.unlinked_bytes, 0.9 * blind.unlinked_bytes);
+  EXPECT_LT(seated.quantile(0.8, balance_of), 1.1 * blind.quantile(0.8, balance_of));
 }
 
 struct Obstacle {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "partition/seats.hpp"
+
 namespace tickgrid::protocol {
 
 std::vector<partition::WorkerCapacity> capacities_of(const ReplicaSets& shards, const FailureDetector& detector) {
@@ -24,6 +26,11 @@ std::vector<partition::WorkerCapacity> capacities_of(const ReplicaSets& shards, 
     capacity.capacity_bytes = least_bytes.value_or(0);
     capacity.leaving |= !least_bytes;
     capacities.push_back(capacity);
+  }
+  // A shard is named after its first worker, whose id tells its seat.
+  const auto seat_of = [](ShardId shard) { return raw(shard) / partition::kWorkerIdsPerMachine; };
+  if (!shards.empty() && seat_of(shards.back().shard) >= partition::SeatPlan{}.most_fully_linked) {
+    for (partition::WorkerCapacity& capacity : capacities) capacity.seat = seat_of(capacity.id);
   }
   return capacities;
 }
