@@ -31,8 +31,8 @@ constexpr double kHostsLoadLastsTicks = 100;
 constexpr double kHostsLoadDeviation = 0.6;
 constexpr double kCrowdingLastsTicks = 10;
 constexpr double kCrowdingDeviation = 0.1;
-/// Packing, encrypting and sending, or the reverse.
-constexpr double kShippingNsPerByte = 3;
+/// Packing, encrypting and sending, or the reverse, as measured on such machines.
+constexpr double kShippingNsPerByte = 12;
 
 }  // namespace
 

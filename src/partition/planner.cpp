@@ -18,6 +18,9 @@ constexpr std::size_t kMostGapsPerWorker = kProfilePieces;
 /// No tick gains from a move that was only requested, so it gets this share of the usual budget.
 constexpr double kRequestedUrgency = 0.5;
 
+/// Tiles count as cheaper than others if those cost this many times as much for each byte.
+constexpr double kLeastContrast = 1.15;
+
 /// The blocks in which a map has load.
 Ranges blocks_of(const LoadMap& map) {
   Ranges blocks;
@@ -135,11 +138,16 @@ void Planner::spread_activations() {
 }
 
 void Planner::relieve_memory() {
-  const auto overloaded = [&](const WorkerLoad& worker) { return worker.time_ns() > thresholds_.above_even_ns(1); };
-  const bool time_is_short = goals_.balance && std::ranges::any_of(plan_.workers(), overloaded);
+  double overload_ns_per_byte = 0;
+  for (const WorkerLoad& worker : plan_.workers()) {
+    if (goals_.balance && worker.time_ns() > thresholds_.above_even_ns(1))
+      overload_ns_per_byte = std::max(overload_ns_per_byte, ns_per_byte(worker.load));
+  }
   const std::vector<WorkerIndex> sources = plan_.ranked([&](const WorkerLoad& worker) {
-    // A worker that is full of cheap tiles must make room before it can take its share of the work.
-    const bool blocked = time_is_short && worker.time_ns() < thresholds_.above_even_ns(-1);
+    // A worker that is full of cheap tiles must make room before it can take its share of the work. If they are no
+    // cheaper than those that it would get, tiles would only go back and forth.
+    const bool blocked = kLeastContrast * ns_per_byte(worker.load) < overload_ns_per_byte &&
+                         worker.time_ns() < thresholds_.above_even_ns(-1);
     const double fill = blocked ? thresholds_.ceiling_fill - 0.01 : thresholds_.alarm_fill;
     return worker.capacity.leaving ? 0 : worker.bytes_above(fill);
   });
@@ -247,7 +255,8 @@ void Planner::fill_newcomers() {
 double urgency_of(const WorkerLoad& source, const Thresholds& thresholds, const Goals& goals) {
   if (source.bytes_above(1) > 0) return kUnlimited;
   // The time of a worker with a reduced share is overstated on purpose, and no tick waits for that part.
-  const double time_ns = source.time_ns() * source.capacity.share;
+  // Nor does time that others take from it count, since shipping would only give them more to do.
+  const double time_ns = (source.time_ns() - std::max(source.speed.overhead_ns, 0.0)) * source.capacity.share;
   return 1 + std::max(time_ns - thresholds.above_even_ns(1), 0.0) / goals.shipping_ns;
 }
 
