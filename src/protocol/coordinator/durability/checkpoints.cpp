@@ -233,6 +233,8 @@ Roster Checkpoints::stuck_writers(Instant now) const {
     if (!awaits(writer)) continue;
     const WorkerHeartbeat* heartbeat = heartbeat_of(writer);
     if (heartbeat == nullptr || heartbeat->stuck_order != current_->order.id) return {};
+    // A link that is known to be slow can take longer over one part than any probe waits.
+    if (quarantine_.doubts_link_of(heartbeat->member.machine)) return {};
     stuck.push_back(heartbeat->member);
   }
   return stuck;
