@@ -71,7 +71,9 @@ void LateWorkerChecker::see_frame(const Address& from, const Address& to, const 
 
 void LateWorkerChecker::see_control_stall(const Address& from, const Address& to) {
   Worker& sender = workers_[from];
-  if (sender.finished) sender.links[to].reports_excused_through = {sender.finished->first, sender.finished->second + 1};
+  // A worker that has no neighbours reports its ticks without sending any frame.
+  const Moment latest = std::max(sender.finished.value_or(sender.reported), sender.reported);
+  sender.links[to].reports_excused_through = {latest.first, latest.second + 1};
 }
 
 void LateWorkerChecker::see_relayed(const Address& from, const Address& to, const Report& report) {
