@@ -94,7 +94,7 @@ void apply(const std::string& setting, Case& trial) {
     trial.fire = coarsened(trial.fire, static_cast<u32>(value));
     return;
   }
-  const std::map<std::string, std::variant<double*, u32*, Tick*>> settings{
+  const std::map<std::string, std::variant<double*, u32*, u64*, Tick*>> settings{
       {"size_trend_memory", &tuning.size_trend_memory},
       {"cost_trend_memory", &tuning.cost_trend_memory},
       {"imbalance_tolerance", &tuning.imbalance_tolerance},
@@ -122,6 +122,7 @@ void apply(const std::string& setting, Case& trial) {
       {"theft", &conditions.theft},
       {"enough_ms", &conditions.enough_ms},
       {"seated", &conditions.seated},
+      {"slice_bytes", &conditions.slice_bytes},
       {"seed", &conditions.seed},
       {"planning_ticks", &conditions.planning_ticks},
       {"recut_every", &conditions.recut_every},

@@ -13,8 +13,10 @@ constexpr double kNegligibleShare = 0.005;
 constexpr Tick kTicksBetweenCompactions = 8;
 /// When each epoch pauses the run, a difference must be this many times as large to be worth a move.
 constexpr double kCautionWithPauses = 2;
-/// Noise in the samples adds this many times itself to Tuning::imbalance_tolerance.
-constexpr double kImbalanceToleranceForNoise = 4;
+/// Noise in the samples beyond the usual adds this many times itself to Tuning::imbalance_tolerance, up to a limit.
+constexpr double kUsualNoise = 0.022;
+constexpr double kToleranceForNoise = 10;
+constexpr double kMostToleranceForNoise = 0.5;
 constexpr double kImbalanceGain = 0.1;
 /// The measured imbalance is capped at this, so that a real overload cannot raise the balancer's tolerance further.
 constexpr double kMostImbalance = 0.5;
@@ -61,13 +63,13 @@ struct Balancer::State {
 Goals Balancer::State::next_goals(const Situation& situation, const MovePlan& current, bool ignites) {
   const double caution = situation.policy.sliced ? 1 : kCautionWithPauses;
   const bool may_move = situation.policy.sliced || current.may_pause(situation.tick) || ignites;
+  const double for_noise =
+      std::clamp(kToleranceForNoise * (forecaster.noise() - kUsualNoise), 0.0, kMostToleranceForNoise);
   Goals goals{.reach = reach,
               .balance = situation.policy.balance && may_move,
               .measured = forecaster.measured(),
-              .tolerance = std::max(
-                  caution * tuning.tolerance + tuning.noise_tolerance * forecaster.noise(),
-                  (tuning.imbalance_tolerance + kImbalanceToleranceForNoise * wariness() * forecaster.noise()) *
-                      imbalance.value()),
+              .tolerance = std::max(caution * tuning.tolerance + tuning.noise_tolerance * forecaster.noise(),
+                                    (tuning.imbalance_tolerance + wariness() * for_noise) * imbalance.value()),
               .negligible_ns =
                   caution * std::max(kNegligibleNs, kNegligibleShare * static_cast<double>(situation.policy.budget_ns)),
               .shipping_ns = static_cast<double>(situation.policy.shipping_ns),

@@ -47,6 +47,18 @@ TEST(Trials, TheLandAroundASpreadingCostlyPlaceIsSharedOutBeforehand) {
   EXPECT_LT(usual_balance({}), 0.7 * usual_balance({.surge_contrast = 1e9}));
 }
 
+TEST(Trials, AChangeOfWeatherThatIsForeseenFindsTheLoadSpreadAlready) {
+  Fire fire = in_a_gale(20'000);
+  fire.ticks = fire.gale.from + 8;
+  const auto onset_balance = [&] {
+    const Outcome outcome = run_trial(fire, {.workers = 24, .sample_age = 8});
+    return outcome.quantile(0.5, balance_of, std::size_t(fire.gale.from));
+  };
+  EXPECT_LT(onset_balance(), 1.4);
+  fire.gale.warning_ticks = 0;
+  EXPECT_GT(onset_balance(), 1.8);
+}
+
 TEST(Trials, NoiseAloneMovesLittleEvenBetweenUnequalWorkers) {
   Conditions conditions = small();
   conditions.speed_spread = 2;
