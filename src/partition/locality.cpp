@@ -145,7 +145,11 @@ double Locality::cells_from(WorkerIndex worker, Point point) const {
 }
 
 double Locality::remoteness(WorkerIndex worker, Point point) const {
-  const double cells = cells_from(worker, point);
+  return remoteness(centres_[worker].value_or(point), point);
+}
+
+double Locality::remoteness(Point centre, Point point) const {
+  const double cells = cells_between(centre, point);
   return cells / (cells + 1.5 * reach_ + 4 * grid::kBlockSide);
 }
 

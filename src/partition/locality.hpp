@@ -36,6 +36,7 @@ class Locality {
   bool is_near(WorkerIndex worker, const Vicinity& vicinity) const;
   /// Roughly what share of the workers within reach of `point` are not within reach of a worker's centre.
   double remoteness(WorkerIndex worker, Point point) const;
+  double remoteness(Point centre, Point point) const;
   /// The remoteness of a point from the nearest other member of a worker's group of seats. It is 0 without seats.
   double loneliness(WorkerIndex worker, Point point) const;
   /// Whether load at a point would lie far from a worker's centre.

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "partition/compaction.hpp"
+#include "partition/grouping.hpp"
 #include "partition/shuffle.hpp"
 
 namespace tickgrid::partition {
@@ -78,6 +79,7 @@ class Planner {
     relieve_time(MoveReason::time);
     unstick();
     fill_newcomers();
+    if (goals_.compact) gather_groups(context_);
     if (goals_.compact) shed_outliers(context_);
   }
 
@@ -271,6 +273,11 @@ void set_limits(std::vector<Transfer>& transfers, std::vector<WorkerLoad> worker
     if (transfer.move.reason == MoveReason::time || transfer.move.reason == MoveReason::join) {
       const WorkerLoad& target = plan.workers()[plan.index_of(transfer.move.target)];
       transfer.target_headroom_ns = std::max(-target.work_above(source.time_ns()), 0.0);
+    }
+    // Two workers that exchange their keys must not get ahead of each other.
+    if (transfer.move.reason == MoveReason::merge && source.capacity.seat) {
+      transfer.target_headroom_ns = 0.3 * thresholds.slack_ns;
+      transfer.urgency *= 0.2;
     }
     if (transfer.move.reason == MoveReason::activation)
       source.load = source.load - plan.forecast().in(transfer.move.range);
