@@ -24,8 +24,9 @@ constexpr double kJump = 2;
 /// A rise beyond this factor is left out of the tile's cost until it is seen twice, since it is usually a preemption.
 constexpr double kSpike = 1.5;
 constexpr double kLeastSpikeNs = 250'000;
-/// A thread can also be preempted at the same point of several ticks. So a tile that rises alone, or is new, gains no
-/// more in one tick than these allow. A rise that the previous tile shares is believed at once.
+/// A thread can also be preempted at the same point of several ticks. So a tile that rises alone gains no more in one
+/// tick than these allow, and a new one no more over the previous tile. A rise that the previous tile shares is
+/// believed at once.
 constexpr double kLoneRiseFactor = 3;
 constexpr double kLoneRiseNs = 100'000;
 
@@ -54,12 +55,14 @@ TileTimer::Sums TileTimer::PerThread::charge(const TileTimer& timer, u32& cost_n
 
   const double sample_ns = step_ns / timer.slowdown_at(digest_now_ns_);
   const double before_ns = cost_ns;
+  const double like_ns = cost_ns > 0 ? cost_ns : last_cost_ns_ > 0 ? last_cost_ns_ : sample_ns;
   const double seen_twice_ns = cost_ns == 0 ? sample_ns : kSpike * std::max<double>(before_ns, last_step_ns);
-  const double alone_ns = std::min(seen_twice_ns, kLoneRiseFactor * before_ns + kLoneRiseNs);
+  const double alone_ns = std::min(seen_twice_ns, kLoneRiseFactor * like_ns + kLoneRiseNs);
   const double with_previous_ns = before_ns + kSpike * std::exchange(last_rise_ns_, sample_ns - before_ns);
   const double steady_ns = std::min(sample_ns, std::max(alone_ns, with_previous_ns));
   const bool jumps = steady_ns > before_ns * kJump || steady_ns < before_ns / kJump;
   cost_ns = whole_ns(jumps ? steady_ns : (before_ns + steady_ns) / 2);
+  last_cost_ns_ = cost_ns;
   last_step_ns = whole_ns(sample_ns);
 
   const double spike_ns = sample_ns - steady_ns > kLeastSpikeNs ? sample_ns - steady_ns : 0;

@@ -39,7 +39,9 @@ class TileTimer {
 
    private:
     double digest_now_ns_ = 0;
-    double last_rise_ns_ = 0;  ///< by how much the step of the previous tile exceeded that tile's cost
+    /// The cost of the previous tile, and by how much its step exceeded the cost that it had before.
+    double last_cost_ns_ = 0;
+    double last_rise_ns_ = 0;
   };
 
   /// Times a digest of a fixed size, for tiles whose own digests are not all the same work.

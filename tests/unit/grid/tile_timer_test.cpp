@@ -89,7 +89,15 @@ TEST_F(TileTimerTest, ATileIsNotBlamedForOnePreemption) {
 TEST_F(TileTimerTest, NorIsANewTile) {
   tiles[500] = {.work_ns = 8e6};
   run(1);
-  EXPECT_LT(tiles[500].cost_ns, 150'000u);
+  EXPECT_LT(tiles[500].cost_ns, 200'000u);
+}
+
+TEST_F(TileTimerTest, ANewTileMayCostAsMuchAsThoseBeforeIt) {
+  for (Tile& tile : tiles) tile.work_ns = 3e6;
+  run(4);
+  tiles[500] = {.work_ns = 3e6};
+  run(1);
+  EXPECT_NEAR(tiles[500].cost_ns, 3e6, 0.1e6);
 }
 
 TEST_F(TileTimerTest, ALoneTileIsBelievedOnlyByDegrees) {
