@@ -43,6 +43,9 @@ std::unique_ptr<StateMachine> make_worker(const Scenario& scenario, WorkerOption
 
 enum class CutoverMode : u8 { pause, slices };
 
+/// What is tried first when a run with one replica loses a worker.
+enum class RecoveryMode : u8 { rollback, rebuild };
+
 /// What a run starts from, if that is more than its scenario.
 struct Beginning {
   Founding founding;
@@ -64,6 +67,7 @@ struct CoordinatorOptions {
   u32 expected_workers = 1;
   /// How many workers step each shard: 1 or 2.
   u32 replicas = 1;
+  RecoveryMode recovery = RecoveryMode::rollback;
   Tick ticks = 0;
   Duration period = 100ms;  ///< 0: as fast as possible
   CutoverMode cutover = CutoverMode::slices;
@@ -96,6 +100,8 @@ struct CoordinatorOptions {
   std::vector<std::string> machines;
   /// The one beneath it, if there is one.
   const routing::Router* router = nullptr;
+
+  bool rebuilds() const { return replicas == 1 && recovery == RecoveryMode::rebuild; }
 };
 
 /// One each for vetting inputs, finding activations and planning, so that none of these waits for another.
