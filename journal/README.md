@@ -17,7 +17,8 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Planning is a job](planning.md), and when sealing waits for it
 - [Keeping each worker in one place](locality.md)
 - [Relieving a worker faster than a fire grows](relief.md)
-- [Foreseeing a cost that spreads](surges.md), which failed on real machines
+- [Foreseeing a cost that spreads](surges.md), and telling it from noise
+- [Keeping a group of seats together on the map](groups.md)
 - [Finding neighbours](neighbours.md)
 - [Holding a worker to its memory](memory.md)
 

@@ -113,4 +113,4 @@ These were measured on earlier versions, so they compare only with each other.
 
 - A slice's size is an estimate. At the front of `flash-100m`, one tick shipped 3.1 times its budget of 2 MiB. And a
   worker that is about to run out of memory ignores the budget on purpose.
-- Nothing foresees a cost that appears on tiles that are already there. [Foreseeing one that spreads](surges.md) failed on real machines.
+- Nothing foresees a cost that appears on tiles that are already there, until [it spreads](surges.md).
