@@ -19,8 +19,6 @@ constexpr std::array kMoistureKeys{"m1_pct"sv, "m10_pct"sv, "m100_pct"sv, "mherb
 constexpr std::array kCompass{"n"sv, "nne"sv, "ne"sv, "ene"sv, "e"sv, "ese"sv, "se"sv, "sse"sv,
                               "s"sv, "ssw"sv, "sw"sv, "wsw"sv, "w"sv, "wnw"sv, "nw"sv, "nnw"sv};
 
-/// Just under 99 mph, which stations write for a missing reading.
-constexpr double kStrongestLikelyWind_m_s = 44;
 /// Live fuel holds 30% to 300%, so this is the most that a fraction can be.
 constexpr double kLargestFraction = 3;
 constexpr double kDriestLiveWood_pct = 20;
@@ -73,11 +71,8 @@ Reading read_reading(const Source& source, std::string_view speed_key, double ex
   };
   const double unit_m_s = m_s_in_one(speed_key);
   const Wind wind{unit_m_s * up_to(speed_key, kHurricane_m_s / unit_m_s), up_to(kDirectionKey, 360)};
-  if (wind.speed_m_s > std::max(kStrongestLikelyWind_m_s, expected_m_s)) {
-    source.doubt(speed_key, sentence("is a hurricane's; check its unit, and that it does not stand for a missing "
-                                     "reading. If it is meant, set wildfire.strongest_wind_m_s = ",
-                                     std::ceil(wind.speed_m_s)));
-  }
+  if (wind.speed_m_s > std::max(kStrongestLikelyWind_m_s, expected_m_s))
+    source.doubt(speed_key, doubt_about_wind(wind.speed_m_s));
   return {wind, read_moistures(source)};
 }
 
@@ -230,6 +225,13 @@ Reading read_table(const Settings& table, double expected_m_s) {
 }
 
 }  // namespace
+
+std::string doubt_about_wind(double wind_m_s) {
+  return sentence(
+      "is a hurricane's; check its unit, and that it does not stand for a missing reading. If it is meant, set "
+      "wildfire.strongest_wind_m_s = ",
+      std::ceil(wind_m_s));
+}
 
 ByClass with_live_moistures(const Settings& dead_pct, const Settings& table) {
   Source source = source_of(table);

@@ -10,6 +10,11 @@
 namespace tickgrid::models::fire {
 
 inline constexpr double kHurricane_m_s = 70;
+/// Just under 99 mph, which stations write for a missing reading.
+inline constexpr double kStrongestLikelyWind_m_s = 44;
+
+/// What is said of a wind that is stronger than that.
+std::string doubt_about_wind(double wind_m_s);
 
 struct Wind {
   double speed_m_s = 0;

@@ -2,13 +2,17 @@
 
 from collections.abc import Callable
 
-from import_ignitions import Points, Refusal, Table, crs_of, is_empty, load, number_of, shapes_of
+from import_ignitions import Points, Refusal, Table, crs_of, is_empty, load, number_of, plain_keys, shapes_of
 from import_messages import note
 from osgeo import ogr
+
+WIDEST_M = 20_000
 
 
 def parts_near(line: Points, columns: int, rows: int) -> list[Points]:
     """A map of roads may be far wider than the landscape."""
+    if len(line) < 2:
+        return []
     box, whole = ogr.Geometry(ogr.wkbPolygon), ogr.Geometry(ogr.wkbLineString)
     rim = ogr.Geometry(ogr.wkbLinearRing)
     for corner in [(-1, -1), (columns + 1, -1), (columns + 1, rows + 1), (-1, rows + 1), (-1, -1)]:
@@ -22,8 +26,15 @@ def parts_near(line: Points, columns: int, rows: int) -> list[Points]:
 
 
 def width_of(feature: Table) -> Table:
-    properties = {key.lower(): value for key, value in (feature.get("properties") or {}).items()}
-    return {} if is_empty(properties.get("width_m")) else {"width_m": number_of(properties["width_m"], "width_m")}
+    properties = plain_keys({k: value for k, value in (feature.get("properties") or {}).items() if not is_empty(value)})
+    if "width_m" in properties:
+        if not 0 <= (width_m := number_of(properties["width_m"], "width_m")) <= WIDEST_M:
+            raise Refusal(f"width_m must be from 0 to {WIDEST_M}, not {width_m}")
+        return {"width_m": width_m}
+    for key in properties:
+        if "width" in key:
+            raise Refusal(f'"{key}" looks like its width; give that in metres as "width_m", or remove it')
+    return {}
 
 
 def read(path: str, place: Callable[[Points, str | None], Points], columns: int, rows: int) -> list[Table]:

@@ -8,6 +8,7 @@ from import_messages import Options, choice, note
 
 KG_M3 = {"kg/m3": 1, "kg/m3 x 100": 0.01, "lb/ft3": 16.0185, "lb/ft3 x 1000": 0.0160185}
 DENSEST_KG_M3 = 2
+TIMBER_FUELS = [8, 9, 10, *range(161, 190)]
 
 
 def unit_of_trees(layer: Layer, values: Array, options: Options) -> str:
@@ -50,6 +51,9 @@ def read_base_m(layer: Layer, values: Array, trees_m: Array, unit_of_height: str
     unit = unit_of_heights(layer, options, "CBH_UNIT_NAME")
     if not unit and layer.scale != 1:
         layer.refuse(f"has a scale of {layer.scale:g}; set canopy_base_height_unit to the unit that it then has")
+    are_small_fractions = np.nanmax(values, initial=0) < 25 and (np.nan_to_num(values) % 1).any()
+    if not unit and unit_of_height == "dm" and are_small_fractions:
+        layer.refuse("has small numbers with fractions, as metres would be; set canopy_base_height_unit")
     if not unit:
         unit = unit_of_height
         note(f'{layer.path} names no unit, so it is taken to be in "{unit}"; set canopy_base_height_unit if it is not')
@@ -88,6 +92,15 @@ def lay_crowns(ground: Array, layers: dict[str, Layer], values: Array, unit_of_h
     density_kg_m3 = read_density_kg_m3(layers["canopy_bulk_density"], density, options)
     ground["base"][trees] = whole(base_m * 10, 255)
     ground["density"][trees] = whole(density_kg_m3 * 100, 255) * ~np.isnan(base_m)
+
+
+def note_missing_crowns(ground: Array) -> None:
+    is_forest = (burnable(ground["fuel"]) & (ground["cover"] > 0)) | np.isin(ground["fuel"], TIMBER_FUELS)
+    if is_forest.any() and not ground["density"].any():
+        note(
+            "there is no crown fire, so a fire in its forest may be far too small; give canopy_cover, "
+            "canopy_base_height and canopy_bulk_density"
+        )
 
 
 def lay_canopy(ground: Array, layers: dict[str, Layer], values: Array, options: Options) -> None:

@@ -103,10 +103,15 @@ def time_of(value: Any, date: Any) -> str:
     return f"{date} {text}" if date and re.match(r"\s*\d\d?:", text) else text
 
 
+def plain_keys(properties: Table) -> Table:
+    """Radius (m) becomes radius_m."""
+    return {"_".join(re.findall(r"[^\W_]+", key.lower())): value for key, value in properties.items()}
+
+
 def settings_of(feature: Table, time_s: float | None) -> Table:
     """The properties that mean something. A feature whose time goes by another name must not be lit at the start."""
     written = {key: value for key, value in (feature.get("properties") or {}).items() if not is_empty(value)}
-    properties = {"_".join(re.findall(r"[^\W_]+", key.lower())): value for key, value in written.items()}
+    properties = plain_keys(written)
     radius = {"radius_m": number_of(properties["radius_m"], "radius_m")} if "radius_m" in properties else {}
     for key in properties:
         if not radius and re.search("radius|diameter", key):

@@ -18,7 +18,7 @@ try:
     import import_ignitions
     import import_margins
     import numpy as np
-    from import_canopy import lay_canopy
+    from import_canopy import lay_canopy, note_missing_crowns
     from import_ignitions import Refusal
     from import_layers import (
         CONTROL_POINTS,
@@ -119,6 +119,7 @@ def read_landscape(options):
         elevation, measured = read_elevation(layers["elevation"], grid, burnable(ground["fuel"]), options)
     lay_terrain(ground, layers, values, measured, grid, options)
     lay_canopy(ground, layers, values, options)
+    note_missing_crowns(ground)
     return grid, ground, elevation, margin
 
 

@@ -39,17 +39,34 @@ def geojson_of(feature: ogr.Feature, crs: osr.SpatialReference | None) -> dict[s
     return {"geometry": lines, "properties": feature.items()} | named
 
 
-def read_as_geojson(path: str) -> dict[str, Any]:
-    """The features of all its layers. Each names its layer's CRS."""
-    dataset = open_vectors(path)
+def crs_of_layer(layer: ogr.Layer) -> osr.SpatialReference | None:
+    """A GeoPackage must name one, even if it knows of none."""
+    crs = layer.GetSpatialRef()
+    return None if not crs or (crs.GetName() or "").startswith("Undefined") else crs
+
+
+def layers_of(dataset: gdal.Dataset) -> list[ogr.Layer]:
+    """Those that have features. GDAL makes layers of a KML's folders, and of a GPX's tracks and again of their points."""
+    driver = dataset.GetDriver().ShortName
     layers = [dataset.GetLayer(n) for n in range(dataset.GetLayerCount())]
-    layers = [layer for layer in layers if layer.GetGeomType() != ogr.wkbNone]
-    if not layers:
+    if not (layers := [layer for layer in layers if layer.GetGeomType() != ogr.wkbNone]):
         raise RuntimeError("it has no geometry; a table needs a column WKT")
+    if driver == "ESRI Shapefile" and not any(name.lower().endswith(".dbf") for name in dataset.GetFileList()):
+        raise RuntimeError("its .dbf, which has its properties, is missing; copy that too")
+    layers = [one for one in layers if one.GetFeatureCount() and not (driver == "GPX" and "_points" in one.GetName())]
+    if len(layers) > 1 and driver not in ("GPX", "KML", "LIBKML"):
+        names = ", ".join(layer.GetName() for layer in layers[:8])
+        raise RuntimeError(f"it has several layers ({names}); copy what is meant with ogr2ogr one.gpkg FILE LAYER")
+    return layers
+
+
+def read_as_geojson(path: str) -> dict[str, Any]:
+    """Each feature names its layer's CRS."""
+    dataset = open_vectors(path)
     features = []
-    for layer in layers:
-        count = layer.GetFeatureCount()
-        features += (read := [geojson_of(feature, layer.GetSpatialRef()) for feature in layer])
+    for layer in layers_of(dataset):
+        count, crs = layer.GetFeatureCount(), crs_of_layer(layer)
+        features += (read := [geojson_of(feature, crs) for feature in layer])
         if len(read) < count or gdal.GetLastErrorType() >= gdal.CE_Failure:
             raise RuntimeError("it is damaged or cut short; copy it again")
     return {"features": features}

@@ -9,9 +9,9 @@ import numpy as np
 from import_layers import Array, Grid, Layer, PAGE_SIDE, band_names, supply_missing_crs
 from import_messages import Options, refuse
 from import_sources import open_raster
+from import_weather_labels import check_speed_unit, is_at_10_m, shared_times
 
 M_S = {"wind_m_s": 1, "wind_km_h": 1 / 3.6, "wind_mph": 0.44704}
-UNITS = {"wind_m_s": ["m/s", "ms-1", "mps"], "wind_km_h": ["km/h", "kmh-1", "kph"], "wind_mph": ["mph", "mi/h"]}
 MOISTURES = ["m1_pct", "m10_pct", "m100_pct"]
 LOCAL_WEATHER = np.dtype([("speed", "<u2"), ("bearing", "<u2"), ("moistures", "<u2", 3)])
 HURRICANE_M_S = 70
@@ -24,14 +24,19 @@ USUAL_BYTES = 1 << 26
 def open_bands(key: str, options: Options) -> list[Layer]:
     dataset = open_raster(f"weather.{key}", path := options[f"weather.{key}"])
     count = len(band_names(dataset))
+    # The last of four bands of bytes is called alpha, whatever it holds. No weather fills a byte, as a mask does.
+    if count < dataset.RasterCount and dataset.GetRasterBand(count + 1).ComputeRasterMinMax()[1] < 255:
+        count += 1
     if count > MOST_BANDS:
         refuse(f"weather.{key}", f"{path} has {count} bands; keep {MOST_BANDS} at most")
     bands = [Layer(f"weather.{key}", path, dataset, n + 1, count < dataset.RasterCount) for n in range(count)]
+    if not dataset.GetProjection() and "crs" not in options:
+        bands[0].refuse("has no coordinate system; assign it one with gdal_edit.py -a_srs")
     supply_missing_crs({str(layer.band): layer for layer in bands}, options)
-    stated = "".join(letter for letter in bands[0].unit.lower() if letter not in " *^[]")
-    for other, names in UNITS.items():
-        if key in UNITS and other != key and stated in names:
-            bands[0].refuse(f'says that it is in "{bands[0].unit}"; name it as {other}')
+    if key in M_S:
+        check_speed_unit(key, bands[0])
+    if bands[0].metadata.get("standard_name") == "wind_to_direction":
+        bands[0].refuse("says where the wind blows to; give the direction that it comes from")
     return bands
 
 
@@ -124,4 +129,8 @@ def read_weather(options: Options, grid: Grid, fuel: Array) -> tuple[dict[str, A
     bands_in_page = MOST_PAGE_BYTES // (side * side * LOCAL_WEATHER.itemsize)
     facts = {"zone_bits": zone_bits, "bands_in_page": bands_in_page}
     facts_of_bands = [facts_of_band(band[needed]) for band in weather]
+    for band, time in zip(facts_of_bands, shared_times(list(rasters.values()))):
+        band["time"] = time
+    if keys[0] in rasters and is_at_10_m(rasters[keys[0]][0]):
+        facts_of_bands[0]["is_at_10_m"] = True
     return facts | {"weather_bands": facts_of_bands}, pages_of(weather, side, bands_in_page)

@@ -103,6 +103,19 @@ double number_within(const Csv& csv, std::size_t row, std::string_view heading, 
   return value;
 }
 
+bool may_be_rain(const std::string& heading) {
+  const auto holds = [&](const char* word) { return boost::icontains(" " + heading, word, std::locale::classic()); };
+  return std::ranges::any_of(std::array{" rain", "_rain", "lyrain", "precip", "prcp", "pcp"}, holds);
+}
+
+/// Many gauges report all that has fallen in the season, which would keep the fuel soaked.
+bool rain_is_a_total(const std::vector<Air>& readings) {
+  constexpr std::ptrdiff_t kLongestRise = 6;
+  const auto wet = std::ranges::count_if(readings, [](const Air& air) { return air.rain_mm > 0; });
+  return wet >= std::clamp<std::ptrdiff_t>(std::ssize(readings), 3, kLongestRise) &&
+         std::ranges::is_sorted(readings, {}, &Air::rain_mm);
+}
+
 }  // namespace
 
 Csv read_station(const std::string& text, bool has_wind_height) {
@@ -126,9 +139,10 @@ std::vector<Air> read_air(const Csv& station, std::span<const double> times_s) {
   std::vector<Air> readings;
   if (!station.has("rh_pct") || !(station.has("temp_c") || station.has("temp_f"))) return readings;
   for (const std::string& heading : station.headings()) {
-    const std::string name = plain_name(heading);
-    if ((name.starts_with("rain") || name.starts_with("precip")) && !station.has("rain_mm") && !station.has("rain_in"))
-      throw UserError("the column " + heading + " is not understood; give the rain since the line before as rain_mm");
+    if (may_be_rain(heading) && !station.has("rain_mm") && !station.has("rain_in")) {
+      throw UserError("the column " + heading +
+                      " is not understood; give the rain since the line before as rain_mm, or remove it");
+    }
   }
   for (std::size_t row = 0; row < station.rows(); ++row) {
     Air& air = readings.emplace_back(Air{times_s[row]});
@@ -137,6 +151,11 @@ std::vector<Air> read_air(const Csv& station, std::span<const double> times_s) {
     air.humidity_pct = number_within(station, row, "rh_pct", 1, 100);
     if (station.has("rain_mm")) air.rain_mm = number_within(station, row, "rain_mm", 0, 500);
     if (station.has("rain_in")) air.rain_mm = 25.4 * number_within(station, row, "rain_in", 0, 20);
+  }
+  if (rain_is_a_total(readings)) {
+    throw UserError(
+        "its rain never grows less, so it seems to be a running total; give the rain since the line before. If that "
+        "is what it is, end with a line that has none");
   }
   return readings;
 }

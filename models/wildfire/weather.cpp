@@ -7,6 +7,29 @@ namespace tickgrid::models::fire {
 namespace {
 
 constexpr double kUsualStrongestWind_m_s = 30;
+/// Fewer were probably meant as hours or minutes.
+constexpr double kShortestBand_s = 60;
+
+/// From the run's start, which is the first band's time unless the scenario has one.
+std::vector<double> times_of_bands_s(const Settings& table, const std::vector<Settings>& bands, Calendar& calendar) {
+  std::vector<double> times_s;
+  const auto first_time = bands.front().find("time");
+  if (!first_time) {
+    const double band_s = bands.size() > 1 || table.find("band_s") ? table["band_s"].number(kShortestBand_s, 1e7) : 0;
+    while (times_s.size() < bands.size()) times_s.push_back(double(times_s.size()) * band_s);
+    return times_s;
+  }
+  if (const auto band_s = table.find("band_s")) band_s->refuse("the bands have dates of their own; remove this");
+  const Moment first = calendar.read(*first_time);
+  const Moment start = calendar.start_by_default(first);
+  if (const auto mend = calendar.doubt_about_zone(first)) table.refuse("the time of its first band " + *mend);
+  for (const Settings& band : bands) times_s.push_back(double((calendar.read(band["time"]).time - start.time).count()));
+  if (times_s.front() > 0 || times_s.back() < -86'400) {
+    table.refuse("its bands are from " + first.text() + " to " + bands.back()["time"].text() +
+                 ", but the run starts at " + start.text() + "; correct wildfire.start, or name other rasters");
+  }
+  return times_s;
+}
 
 }  // namespace
 
@@ -16,7 +39,7 @@ Weather::Weather(const Setup& setup, double true_north_deg, const std::optional<
       calendar_(setup.settings),
       variation_(setup) {
   if (bands) {
-    adopt(read_bands(setup.settings["weather"], *bands));
+    adopt(read_bands(setup.settings, *bands));
     return;
   }
   Forecast forecast;
@@ -27,24 +50,31 @@ Weather::Weather(const Setup& setup, double true_north_deg, const std::optional<
   adopt(std::move(forecast));
 }
 
-Weather::Forecast Weather::read_bands(const Settings& table, const Settings& bands) {
+Weather::Forecast Weather::read_bands(const Settings& wildfire, const Settings& bands) {
+  const Settings table = wildfire["weather"];
   const std::vector<Settings> listed = bands.list();
-  const double band_s = listed.size() > 1 || table.find("band_s") ? table["band_s"].number(1, 1e7) : 0;
+  if (listed.empty()) bands.refuse("has no band");
+  if (listed.front().find("is_at_10_m") && !wildfire.find("wind_height"))
+    table.refuse(R"(its raster says that the winds are those at 10 m; set wildfire.wind_height = "10m")");
+  const std::vector<double> times_s = times_of_bands_s(table, listed, calendar_);
+  const double likely_m_s = std::max(kStrongestLikelyWind_m_s, strongest_wind_m_s_);
   Forecast forecast;
   std::vector<Extremes> extremes;
   for (const Settings& band : listed) {
-    const double start_ms = std::floor(double(forecast.size()) * band_s * 1000 + 0.5);
+    const double start_ms = std::max(0.0, std::floor(times_s[extremes.size()] * 1000 + 0.5));
     if (start_ms >= kNeverMs) break;
+    if (start_ms == 0) forecast.clear();
     const auto moistures = [&](std::string_view key) { return with_live_moistures(band[key], table); };
     const auto speed = [&](std::string_view key) { return band[key].number(-kHurricane_m_s, kHurricane_m_s); };
     forecast.push_back({.start_ms = Milliseconds(start_ms),
                         .wind_m_s = {speed("east_m_s"), speed("south_m_s")},
                         .moisture_pct = moistures("mean_pct"),
-                        .band = std::uint16_t(forecast.size() + 1)});
+                        .band = std::uint16_t(extremes.size() + 1)});
     extremes.push_back({moistures("driest_pct"), speed("strongest_m_s")});
     strongest_wind_m_s_ = std::max(strongest_wind_m_s_, extremes.back().wind_m_s);
   }
-  if (forecast.empty()) bands.refuse("has no band");
+  if (strongest_wind_m_s_ > likely_m_s)
+    table.refuse_if_new("its strongest wind " + doubt_about_wind(strongest_wind_m_s_));
   extremes_ = std::make_shared<const std::vector<Extremes>>(std::move(extremes));
   return forecast;
 }

@@ -98,7 +98,7 @@ class Weather {
   Forecast::const_iterator forecast_after(Milliseconds time_ms) const {
     return std::ranges::upper_bound(*forecast_, time_ms, {}, &Period::start_ms);
   }
-  Forecast read_bands(const Settings& table, const Settings& bands);
+  Forecast read_bands(const Settings& wildfire, const Settings& bands);
   void vary(Forecast& forecast) const;
   void adopt(Forecast forecast);
   Vector on_map(Wind wind) const { return heading(wind.from_deg + 180 + true_north_deg_) * wind.speed_m_s; }

@@ -5,6 +5,7 @@ import math
 
 import numpy as np
 import pytest
+from cluster import tickgrid
 from fires import CALM, Landscape, data_folder, exported, write_scenario
 from osgeo import gdal, ogr
 from test_landscapes import FLAMMAPS_WEATHER, last_record, refusal, worcester
@@ -72,6 +73,74 @@ def test_rasters_give_each_place_and_time_its_own_weather(tmp_path):
     assert "has no values over" in refusal(fire(weather))
 
 
+class Winds:
+    """Four bands of wind, each the same everywhere, over level fuel."""
+
+    def __init__(self, folder):
+        self.land = Landscape(folder)
+        self.fuel = {"fuel": self.land.write("fuel.tif", self.land.values["fuel"])}
+
+    def raster(self, name="speed.tif", speeds=(3, 5, 7, 9), labels=lambda band: {}, header={}, **how):
+        plain = self.land.write("plain.tif", np.reshape(speeds, (-1, 1, 1)) * np.ones((9, 10)), plot_m=480)
+        raster = gdal.Translate("", str(self.land.folder / plain), format="MEM")
+        raster.SetMetadata(header)
+        for band in range(raster.RasterCount):
+            raster.GetRasterBand(band + 1).SetMetadata(labels(band))
+        gdal.Translate(str(self.land.folder / name), raster, **how)
+        return name
+
+    def scenario(self, weather, **more):
+        return self.land.scenario(self.fuel, ticks=30, weather=CALM | weather, tick_s=20, **QUIET | more)
+
+
+def test_a_raster_of_wind_is_read_whole_and_in_the_unit_that_it_names(tmp_path):
+    winds = Winds(tmp_path)
+
+    def scenario(*name, **how):
+        return winds.scenario(dict(wind_m_s=winds.raster(*name, **how), band_s=120))
+
+    expected = last_record(scenario(labels=lambda band: dict(units="metres per second")))
+    as_colours = dict(outputType=gdal.GDT_Byte, creationOptions=["PHOTOMETRIC=RGB", "ALPHA=YES"])
+    assert last_record(scenario(**as_colours)) == expected
+    assert '"kt"; convert it' in refusal(scenario(labels=lambda band: dict(units="kt")))
+    assert "name it as wind_km_h" in refusal(scenario(labels=lambda band: dict(GRIB_UNIT="[km/hr]")))
+    assert "name it as wind_mph" in refusal(scenario("wind_mph.tif"))
+    assert "set wildfire.wind_height" in refusal(scenario(labels=lambda band: dict(GRIB_SHORT_NAME="10-HTGL")))
+    assert "is a hurricane's" in refusal(scenario(speeds=(3, 60)))
+    assert "band_s: must be a number from 60" in refusal(winds.scenario(dict(wind_m_s=winds.raster(), band_s=1)))
+
+
+def test_bands_that_have_dates_hold_from_those(tmp_path):
+    winds = Winds(tmp_path)
+    start, minutes = "2024-08-01T12:00Z", [0, 58, 63, 66]
+    expected = last_record(winds.scenario(dict(wind_m_s=winds.raster(speeds=(5, 7, 9)), band_s=180), start=start))
+    header = {"NETCDF_DIM_EXTRA": "{time}", "NETCDF_DIM_time_DEF": "{4,6}", "NETCDF_DIM_time_VALUES": "{0,58,63,66}"}
+    header["time#units"] = "minutes since 2024-8-1 04:00:00 -07:00"
+    netcdf = winds.raster("speed.nc", labels=lambda band: dict(NETCDF_DIM_time=str(minutes[band])), header=header)
+    grib = winds.raster("grib.tif", labels=lambda band: dict(GRIB_VALID_TIME=str(1722510000 + 60 * minutes[band])))
+    for name in (netcdf, grib):
+        assert last_record(winds.scenario(dict(wind_m_s=name), start=start)) == expected
+    dated = dict(wind_m_s=netcdf)
+    assert "dates of their own" in refusal(winds.scenario(dated | dict(band_s=180)))
+    assert "from 2024-08-01T11:00:00Z to" in refusal(winds.scenario(dated, start="2024-08-01T10:00Z"))
+    later = winds.raster(labels=lambda band: dict(GRIB_VALID_TIME=str(1722510000 + 3600 * band)))
+    assert "has bands of other times" in refusal(winds.scenario(dated | dict(m1_pct=later)))
+
+
+def test_the_import_says_when_a_forest_has_no_crowns(tmp_path):
+    land = Landscape(tmp_path)
+
+    def notes():
+        return tickgrid("reference", land.scenario(land.layers(), ticks=1)).stderr
+
+    assert "there is no crown fire" in notes()
+    trees = land.values["canopy_cover"] > 0
+    land.values |= dict(canopy_base_height=trees * 25, canopy_bulk_density=trees * 25)
+    assert "no crown fire" not in notes()
+    land.values["canopy_base_height"] = trees * 2.5
+    assert "as metres would be" in refusal(land.scenario(land.layers()))
+
+
 STREAM = """RAWS_UNITS: English
 RAWS_ELEVATION: 900
 Year  Mth  Day   Time    Temp     RH  HrlyPcp  WindSpd WindDir CloudCov
@@ -107,6 +176,8 @@ def test_dead_fuel_moisture_is_worked_out_from_a_stream_or_a_station(tmp_path):
     assert "line 5: rh_pct must be from 1 to 100" in refusal(scenario(STREAM.replace("60", "0.6"), **LIVE))
     assert "set wildfire.wind_height" in refusal(scenario(STREAM.replace("English", "Metric"), **LIVE))
     assert "precip_accum is not understood" in refusal(scenario(STATION.replace(" (mm)", "_accum"), **LIVE))
+    assert "Total PRCP is not understood" in refusal(scenario(STATION.replace("precip (mm)", "Total PRCP"), **LIVE))
+    assert "running total" in refusal(scenario(STATION.replace(",0\n", ",0.254\n"), **LIVE))
     assert "wind_speed_set_1 has no unit" in refusal(scenario(STATION.replace("Miles/hour", "knots"), **LIVE))
 
 
@@ -134,6 +205,33 @@ def test_barriers_and_ignitions_come_from_any_vector_file(tmp_path):
     whole = (tmp_path / "road.shp").read_bytes()
     (tmp_path / "road.shp").write_bytes(whole[:-40])
     assert "road.shp" in refusal(scenario("shp"))
+
+
+def test_no_part_of_a_vector_file_is_dropped_or_added_in_silence(tmp_path):
+    land = Landscape(tmp_path)
+    fuel = {"fuel": land.write("fuel.tif", land.values["fuel"])}
+    line = {"type": "LineString", "coordinates": [land.lon_lat(44.1, row) for row in (-50, 60, 200)]}
+
+    def scenario(name, properties={}, **how):
+        (tmp_path / "road.json").write_text(json.dumps(dict(type="Feature", properties=properties, geometry=line)))
+        if name != "road.json":
+            gdal.VectorTranslate(str(tmp_path / name), str(tmp_path / "road.json"), **how)
+        return land.scenario(fuel, ticks=30, barriers=name, **QUIET)
+
+    narrow, wide = (last_record(scenario("road.json", properties)) for properties in ({}, {"width_m": 90}))
+    assert last_record(scenario("road.json", {"Width (m)": 90})) == wide != narrow
+    assert 'feature 1: "width_ft" looks like its width' in refusal(scenario("road.json", {"WIDTH_FT": 300}))
+    assert last_record(scenario("track.gpx", layerCreationOptions=["FORCE_GPX_TRACK=YES"])) == narrow
+    assert last_record(scenario("road.gpkg", layerName="roads", dstSRS=land.CRS)) == narrow
+    package = gdal.OpenEx(str(tmp_path / "road.gpkg"), gdal.OF_UPDATE)
+    for table in ("gpkg_contents", "gpkg_geometry_columns"):
+        package.ExecuteSQL(f"UPDATE {table} SET srs_id = 0")
+    del package
+    assert last_record(land.scenario(fuel, ticks=30, barriers="road.gpkg", **QUIET)) == narrow
+    assert "several layers (roads, plans)" in refusal(scenario("road.gpkg", layerName="plans", accessMode="update"))
+    without_table = scenario("road.shp", {"width_m": 90})
+    (tmp_path / "road.dbf").unlink()
+    assert "its .dbf, which has its properties, is missing" in refusal(without_table)
 
 
 def test_each_hour_has_a_perimeter_of_all_that_had_burnt(tmp_path):
