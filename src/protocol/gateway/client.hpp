@@ -1,6 +1,7 @@
 // The requests of a gateway's clients and their answers, independent of HTTP.
 #pragma once
 
+#include <any>
 #include <memory>
 #include <optional>
 #include <variant>
@@ -74,9 +75,13 @@ struct Rebindings {
 struct Cells {
   Tick tick = 0;
   Epoch epoch{};
-  /// Each owner's rows, unsorted.
+  /// Each owner's rows, packed and unsorted.
   std::vector<Bytes> parts;
+  u64 bytes = 0;  ///< of the rows, once they are unpacked
   QueryTimes times;
+  /// Set if the same cells may be given out again. All their copies share it, and the server may keep in it what it has
+  /// made of them.
+  std::shared_ptr<std::any> renderings;
 };
 
 struct EpochTable {
