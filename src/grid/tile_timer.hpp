@@ -39,6 +39,9 @@ class TileTimer {
 
    private:
     double digest_now_ns_ = 0;
+    /// The cost of the previous tile, and by how much its step exceeded the cost that it had before.
+    double last_cost_ns_ = 0;
+    double last_rise_ns_ = 0;
   };
 
   /// Times a digest of a fixed size, for tiles whose own digests are not all the same work.

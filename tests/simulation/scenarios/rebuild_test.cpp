@@ -103,6 +103,18 @@ TEST(Rebuild, AFrozenMachineIsReplacedLongBeforeItIsDeadAndThenIsTheNextHeir) {
   run.expect_right_ticks_without_rollback();
 }
 
+TEST(Rebuild, AllTheShardsOfALostMachineAreRebuiltTogether) {
+  Plan plan = rebuilding(steady_plan(12, 8));
+  plan.workers_per_node = 3;
+  plan.stores = 4;
+  RebuildingRun run(plan, 70);
+  ASSERT_EQ(run.roster().size(), 9);
+  run.silence(0);
+  EXPECT_LT(run.run_ticks(20), 1300);
+  EXPECT_EQ(run.events["inherited"].size(), 3);
+  run.expect_right_ticks_without_rollback();
+}
+
 TEST(Rebuild, AnotherWorkerIsDrainedToBeTheNextHeir) {
   RebuildingRun run(rebuilding(steady_plan(9, 12)));
   run.silence(3);
@@ -252,6 +264,22 @@ TEST(Rebuild, AMachineWithAHopelessLinkHandsOverNothing) {
   run.run_until_saved();
   EXPECT_LT(run.run_ticks(50), 200);
   run.expect_right_ticks_without_rollback();
+}
+
+/// The router finds a link to a process that has restarted broken only when it is next used.
+TEST(Rebuild, StaleLinksAreAllFoundBeforeAnythingIsReplayed) {
+  RebuildingRun run(rebuilding(steady_plan(6, 12)));
+  std::set<std::pair<std::string, std::pair<Address, Lane>>> used;
+  std::size_t found_late = 0;
+  run.watch_sends([&](const Process& sender, const Send& send) {
+    const auto* part = std::get_if<ReplayPart>(&send.message);
+    if (part == nullptr || part->stream == ReplayPart::Stream::log) return;
+    if (used.insert({sender.name(), {send.to, send.lane}}).second && !part->pieces.empty()) ++found_late;
+  });
+  run.stepping(1).process.kill();
+  run.run_until([&] { return run.rebuilds() == 1; });
+  EXPECT_FALSE(used.empty());
+  EXPECT_EQ(found_late, 0);
 }
 
 enum class Victim : u8 { heir, neighbour, leader };
