@@ -13,13 +13,13 @@ SYNCS = (
     '-e inject=fdatasync:retval=0:delay_enter={} etcd "$@"'
 )
 # Raft gives up handing its lead over after one election timeout, and the slow member needs three syncs to take it.
-# Nor can an election then do the supervisor's job by chance.
+# The slow member keeps the usual timeout, since its own handover is what is being tested.
 PATIENT_RAFT = " --election-timeout=1000"
 
 
 def test_a_member_with_a_slow_disk_passes_the_lead_on_and_is_named(up, tmp_path):
     for member, microseconds in enumerate((100_000, 1, 1)):
-        (tmp_path / f"fault-{member}").write_text(SYNCS.format(microseconds) + PATIENT_RAFT)
+        (tmp_path / f"fault-{member}").write_text(SYNCS.format(microseconds) + (PATIENT_RAFT if member else ""))
     etcd = FaultyEtcd(up, tmp_path)
     etcd.cluster.await_state("finished")
     slow_id = etcd.await_whole()["etcd-0"]
