@@ -102,6 +102,8 @@ class Wildfire {
     } else if (kind == "forecast") {
       const auto news =
           read_news(input, weather_.calendar(), weather_.strongest_given_wind_m_s(), options_.has_wind_height);
+      if (news.begin()->first > std::uint64_t{options_.start_of(tick)} + kLongestForesight_ms)
+        input["text"].refuse_if_new("begins over 10 days from now, so it would change nothing; correct its dates");
       speed_limit_.admit_news(weather_.variation().worst_of(news),
                               weather_.strongest_live_wind_m_s(options_.start_of(tick)), input["text"]);
       change_weather(tick, [&](Milliseconds from_ms) { weather_.revise(news, from_ms); });
@@ -157,6 +159,8 @@ class Wildfire {
 
  private:
   static constexpr std::uint32_t kTileCells = kTileSide * kTileSide;
+  /// Less than a wrong month, or a day that is taken for the month, would add.
+  static constexpr Milliseconds kLongestForesight_ms = 10 * 86'400'000;
 
   Wildfire(const Setup& setup, const Site& site)
       : ticks_(setup.ticks),

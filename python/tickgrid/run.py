@@ -227,9 +227,9 @@ class Run:
     def lift_wind(self, key=None):
         return self.send({"kind": "lift_wind"}, key)
 
-    def forecast(self, text, key=None):
-        """`text` is that of a weather file."""
-        return self.send({"kind": "forecast", "text": text}, key)
+    def forecast(self, text, key=None, **moistures):
+        """`text` is that of a weather file. Give any moistures that it lacks, as in mherb_pct=60."""
+        return self.send({**moistures, "kind": "forecast", "text": text}, key)
 
     def observe(self, perimeter, key=None):
         """`perimeter` is GeoJSON, or a list of rings in cells."""

@@ -141,6 +141,16 @@ def test_the_import_says_when_a_forest_has_no_crowns(tmp_path):
     assert "as metres would be" in refusal(land.scenario(land.layers()))
 
 
+def test_an_lcp_has_the_crowns_of_its_layers(tmp_path):
+    land = Landscape(tmp_path)
+    without_crowns = last_record(land.scenario(land.layers()))
+    trees = land.values["canopy_cover"] > 0
+    land.values |= dict(canopy_base_height=trees * 15, canopy_bulk_density=trees * 25)
+    stack = str(tmp_path / land.stack("eight.tif", land.values))
+    gdal.Translate(str(tmp_path / "land.lcp"), stack, format="LCP", creationOptions=["LINEAR_UNIT=METER"])
+    assert last_record(land.scenario("land.lcp")) == last_record(land.scenario(land.layers())) != without_crowns
+
+
 STREAM = """RAWS_UNITS: English
 RAWS_ELEVATION: 900
 Year  Mth  Day   Time    Temp     RH  HrlyPcp  WindSpd WindDir CloudCov

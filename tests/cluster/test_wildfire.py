@@ -79,7 +79,7 @@ def test_the_days_news_replays_exactly_through_moves_and_a_death(up, land):
     ring = [land.lon_lat(*plot) for plot in [(38, 63), (44, 63), (44, 68), (38, 68), (38, 63)]]
     observed = run.observe({"type": "Polygon", "coordinates": [ring]})
     os.kill(victim(cluster, "worker")["pid"], signal.SIGKILL)
-    run.forecast(f"hour,{','.join(CALM)}\n0,8,330,3,4,5,30,60\n")
+    run.forecast("hour,wind_m_s,wind_from_deg,temp_c,rh_pct\n0,8,330,35,10\n", mherb_pct=30, mwoody_pct=60)
     records = cluster.stream(run.lift_wind() + 60)
     assert records[observed]["totals"]["burnt_cells"] == 18 * 15 < records[observed - 1]["totals"]["burnt_cells"]
     assert_published(records, golden.reference(scenario, "--ticks", len(records), "--inputs", logged_inputs(cluster)))

@@ -736,6 +736,7 @@ TEST(Wildfire, AForecastThatTheRunCannotFollowIsRefused) {
   };
   expect_refusal(forecast_input("0,8,0,4,5,6,30,60"), "further in a tick");
   expect_refusal(forecast_input("0,31,0,60,60,60,200,200"), "strongest_wind_m_s");
+  expect_refusal(forecast_input("768,1,0,4,5,6,30,60"), "begins over 10 days from now");
   expect_refusal(forecast_input("0,west,0,4,5,6,30,60"), "line 2: wind_m_s must be");
   fire.input(wind_input(7, 0));
   expect_refusal(forecast_input("0,1,0,2,3,4,30,40"), "lift the live wind");
