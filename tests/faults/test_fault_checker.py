@@ -157,7 +157,8 @@ def an_input_moved_to_another_tick(history):
 
 @caught_by(checker.inputs_do_not_change_the_past)
 def an_input_bound_to_a_published_tick(history):
-    history.answers("input")[-1]["tick"] = 1
+    """The last answer may be to a repeat of an input that was first sent before any tick."""
+    max(history.answered("input"), key=lambda entry: entry["key"])["answer"]["tick"] = 1
 
 
 @caught_by(checker.refusals_are_503_with_retry_after)
