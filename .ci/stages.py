@@ -172,7 +172,9 @@ def main() -> int:
         # Under nohup, a hang-up stays ignored. An ignored SIGINT would be inherited, and some tests send one.
         if ending != signal.SIGHUP or signal.getsignal(ending) != signal.SIG_IGN:
             signal.signal(ending, signal.default_int_handler)
-    os.environ["PYTEST_ADDOPTS"] = "--durations=0 --durations-min=10 " + os.environ.get("PYTEST_ADDOPTS", "")
+    os.environ["PYTEST_ADDOPTS"] = "--instafail --durations=0 --durations-min=10 " + os.environ.get(
+        "PYTEST_ADDOPTS", ""
+    )
     with tempfile.NamedTemporaryFile(prefix="tickgrid-slots-") as slot_file:
         runner = Runner(options.jobs, options.slots or max(1, options.jobs * 2 // 3), options.logs, slot_file.name)
         outcomes = run_all(runner)
