@@ -69,7 +69,7 @@ struct Rebindings {
   u64 late = 0;      ///< an owner had left the tick
   u64 deferred = 0;  ///< an owner had no time or memory left in the tick
   u64 counted = 0;   ///< the window had to be counted before it was copied
-  u64 stranded = 0;  ///< the run went back, or came to rest before the tick
+  u64 stranded = 0;  ///< the run went back or came to rest before the tick, or an owner left
 };
 
 struct Cells {

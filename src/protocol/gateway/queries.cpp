@@ -54,15 +54,27 @@ std::vector<const Member*> replicas_to_ask(const ReplicaSet& shard, const Query&
   return replicas;
 }
 
-void send_to(const Query& query, ShardId owner, std::set<Address>& asked, const RunView& run, Effects& effects) {
+void send_to(const Query& query, ShardId owner, AskedReplicas& asked, const RunView& run, Effects& effects) {
   const Schedule& schedule = run.state.schedule();
   // Once the tick's table has been dropped from the schedule, the owners can only answer that the query is late.
   if (query.tick + 1 >= schedule.layouts().front().first_tick) {
     const ReplicaSet& shard = schedule.layout_at(query.tick + 1).replicas_of(owner);
     const bool is_repeat = !std::exchange(asked, {}).empty();
-    for (const Member* replica : replicas_to_ask(shard, query, is_repeat, run)) asked.insert(replica->address);
+    for (const Member* replica : replicas_to_ask(shard, query, is_repeat, run))
+      asked[replica->address] = replica->incarnation;
   }
-  for (const Address& replica : asked) effects.send(replica, Lane::control, query);
+  for (const auto& [address, incarnation] : asked) effects.send(address, Lane::control, query);
+}
+
+bool still_step(const AskedReplicas& asked, ShardId owner, const Schedule& schedule) {
+  const auto was_asked = [&](const Member* replica) {
+    const auto found = asked.find(replica->address);
+    return found != asked.end() && found->second == replica->incarnation;
+  };
+  return std::ranges::any_of(schedule.layouts(), [&](const Layout& layout) {
+    const ReplicaSet* shard = find_shard(*layout.shards, owner);
+    return shard != nullptr && std::ranges::any_of(shard->members, was_asked);
+  });
 }
 
 Epoch epoch_at(Tick tick, const RunView& run) {
@@ -295,6 +307,7 @@ void Queries::refuse_all(const std::string& why, Answers& answers) {
 
 Instant Queries::advance(Instant now, const RunView& run, Effects& effects, Answers& answers) {
   unbind_stranded(run);
+  unbind_forsaken(run.state.schedule());
   note_published(now, run.ticks.current());
   recent_.keep_only(now < run.next_tick_due ? published_ : kNoTick);
   release(now, answers);
@@ -316,6 +329,17 @@ void Queries::unbind_stranded(const RunView& run) {
   }
   while (run.status.at_rest && !flights_.empty() && flights_.rbegin()->second.query.tick > run.status.tick) {
     unbind(std::prev(flights_.end()), rebound_.stranded, as_it_is);
+  }
+}
+
+/// A worker that has been replaced, dropped or drained may never answer, and its successor has not been asked.
+void Queries::unbind_forsaken(const Schedule& schedule) {
+  if (schedule.layouts().empty() || schedule.layouts().front().roster == roster_) return;
+  roster_ = schedule.layouts().front().roster;
+  const auto may_answer = [&](const auto& owner) { return still_step(owner.second, owner.first, schedule); };
+  for (auto next = flights_.begin(); next != flights_.end();) {
+    const auto at = next++;
+    if (!std::ranges::all_of(at->second.awaited, may_answer)) unbind(at, rebound_.stranded, [](Waiter&) {});
   }
 }
 

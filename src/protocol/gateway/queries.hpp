@@ -5,7 +5,6 @@
 
 #include <array>
 #include <map>
-#include <set>
 
 #include "protocol/gateway/client.hpp"
 #include "protocol/gateway/recent_answers.hpp"
@@ -27,6 +26,8 @@ struct RunView {
   /// have a later one.
   Instant next_tick_due = Instant::min();
 };
+
+using AskedReplicas = std::map<Address, Incarnation>;
 
 class Queries {
  public:
@@ -78,7 +79,7 @@ class Queries {
     Epoch next_epoch{};  ///< of the tick after, whose owners answer
     std::vector<Waiter> waiters;
     /// The shards that have yet to answer, and the replicas of each that have been asked.
-    std::map<ShardId, std::set<Address>> awaited;
+    std::map<ShardId, AskedReplicas> awaited;
     std::vector<Bytes> parts;
     u64 cells = 0;  ///< sent or counted so far
     /// The greatest count of an owner that had more than its share, and so sent nothing; 0 if there is none.
@@ -125,6 +126,7 @@ class Queries {
   void remove_waiters(auto&& leaves);
 
   void unbind_stranded(const RunView& run);
+  void unbind_forsaken(const Schedule& schedule);
   void note_published(Instant now, Tick tick);
   void note_if_landed(const Flight& flight);
   void release(Instant now, Answers& answers);
@@ -135,6 +137,8 @@ class Queries {
   u64 most_cells_;  ///< in an answer
   u64 next_number_;
   Generation generation_{};
+  /// That of the oldest layout. It is another whenever a worker has left the schedule.
+  std::shared_ptr<const Roster> roster_;
   std::vector<Waiter> unbound_;
   Flights flights_;
   std::map<u64, FlightKey> flight_keys_;  ///< by Query::request

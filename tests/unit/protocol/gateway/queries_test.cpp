@@ -235,6 +235,36 @@ TEST_F(GatewayQueries, OnlyTheSilentOwnerIsAskedAgain) {
   ASSERT_EQ(take_sent<Query>().size(), 1U);
 }
 
+TEST_F(GatewayQueries, AnHeirIsAskedAtOnceEvenAtTheLostWorkersAddress) {
+  Tick tick = 0;
+  for (const char* address : {"east", "spare"}) {
+    publish({tick++});
+    ask(AskCells{kBothOwners});
+    answer(take_query(), {kWest});
+    const Member heir{
+        .id = kEastWorker, .incarnation = Incarnation(tick), .address = address, .shard = kEast, .rebuilt_at = tick};
+    commit({}, {Rebuild{kEastWorker, heir}});
+    EXPECT_THAT(sent, testing::Contains(testing::Field(&Send::to, address)));
+    answer(take_query(), {kWest, kEast});
+    publish({tick++});
+    EXPECT_EQ(take_answer<Cells>().parts.size(), 2U);
+  }
+}
+
+TEST_F(GatewayQueries, AnOwnerIsAwaitedUntilItHasLeftEveryLayout) {
+  ask(AskCells{kBothOwners});
+  answer(take_query(), {kEast});
+  commit({}, {Cutover{Epoch{2}, 6, {{{0, 1}, kWest, kEast}}}, Seal{6, kNoTick}});
+  commit({}, {Cutover{.epoch = Epoch{3}, .first_tick = 7, .leaving = {kWest}}, Seal{9, kNoTick}});
+  publish({0, 1, 2, 3, 4, 5, 6, 7});
+  commit({}, {Seal{9, 6}});
+  EXPECT_THAT(take_sent<Query>(), IsEmpty());
+  commit({}, {Seal{9, 7}});
+  answer(take_sent<Query>().at(0), {kEast});
+  publish({8});
+  EXPECT_EQ(take_answer<Cells>().tick, 8);
+}
+
 TEST_F(GatewayQueries, AFutureTickIsAwaitedOnlyWhileTheRunMakesProgress) {
   ask(AskCells{kBothOwners, 50});
   for (Tick tick = 0; tick < 4; ++tick) {
