@@ -19,7 +19,8 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Planning is a job](planning.md), and when sealing waits for it
 - [Keeping each worker in one place](locality.md)
 - [Relieving a worker faster than a fire grows](relief.md)
-- [Foreseeing a cost that spreads](surges.md), which failed on real machines
+- [Foreseeing a cost that spreads](surges.md), and telling it from noise
+- [Keeping a group of seats together on the map](groups.md)
 - [Finding neighbours](neighbours.md)
 - [Holding a worker to its memory](memory.md)
 
@@ -82,6 +83,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Crown fire, and weather that varies over the land](crowns-and-local-weather.md); [spotting, and two real fires](spotting.md); [the day's news](days-news.md)
 - [Weather files, dates and times](weather-files-and-times.md)
 - [Ensembles](ensembles.md)
+- [An independent trial of crowns, local weather, the day's news and ensembles](analyst-on-the-days-news.md)
 - [The map as a forecaster's view](forecasters-map.md)
 - [Landscapes are fetched in pages](landscape-pages.md)
 - [Checkpoints drop their runs of zeros](sparse-checkpoints.md), and [ticks pass over blank planes](blank-planes.md)
@@ -270,6 +272,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Python's `ticks()` waited 90 s where it promised 60](bug-patience-of-a-silent-stream.md)
 - [Draining a worker of a paused run begins a new generation (open)](bug-paused-drain.md)
 - [The fault tests' recorder could hang for ever](bug-recorder-hangs.md)
+- [After a rebuild, the queries that were with the lost worker waited 5 s and were refused](bug-queries-wait-for-a-lost-worker.md)
 - [What a worker relayed for others was not counted](bug-relays-outside-the-budget.md)
 - [A repartition that was acknowledged could be dropped](bug-repartition-dropped.md)
 - [Answers were sent again while they were on their way](bug-repeated-answers.md)

@@ -13,9 +13,15 @@ constexpr double kNegligibleShare = 0.005;
 constexpr Tick kTicksBetweenCompactions = 8;
 /// When each epoch pauses the run, a difference must be this many times as large to be worth a move.
 constexpr double kCautionWithPauses = 2;
+/// Noise in the samples beyond the usual adds this many times itself to Tuning::imbalance_tolerance, up to a limit.
+constexpr double kUsualNoise = 0.022;
+constexpr double kToleranceForNoise = 10;
+constexpr double kMostToleranceForNoise = 0.5;
 constexpr double kImbalanceGain = 0.1;
 /// The measured imbalance is capped at this, so that a real overload cannot raise the balancer's tolerance further.
 constexpr double kMostImbalance = 0.5;
+constexpr double kWaryFromImbalance = 0.22;
+constexpr double kWaryAtImbalance = 0.4;
 
 bool is_requested(const Transfer& transfer) { return transfer.move.reason == MoveReason::requested; }
 
@@ -47,17 +53,23 @@ struct Balancer::State {
   bool shuffled_forwards = false;
   Tick next_compaction = 0;
 
+  /// From 0 to 1. Margins and a wide tolerance cost a few percent of balance, which pays only where it is poor anyway.
+  double wariness() const {
+    return std::clamp((imbalance.value() - kWaryFromImbalance) / (kWaryAtImbalance - kWaryFromImbalance), 0.0, 1.0);
+  }
   Goals next_goals(const Situation& situation, const MovePlan& current, bool ignites);
 };
 
 Goals Balancer::State::next_goals(const Situation& situation, const MovePlan& current, bool ignites) {
   const double caution = situation.policy.sliced ? 1 : kCautionWithPauses;
   const bool may_move = situation.policy.sliced || current.may_pause(situation.tick) || ignites;
+  const double for_noise =
+      std::clamp(kToleranceForNoise * (forecaster.noise() - kUsualNoise), 0.0, kMostToleranceForNoise);
   Goals goals{.reach = reach,
               .balance = situation.policy.balance && may_move,
               .measured = forecaster.measured(),
               .tolerance = std::max(caution * tuning.tolerance + tuning.noise_tolerance * forecaster.noise(),
-                                    tuning.imbalance_tolerance * imbalance.value()),
+                                    (tuning.imbalance_tolerance + wariness() * for_noise) * imbalance.value()),
               .negligible_ns =
                   caution * std::max(kNegligibleNs, kNegligibleShare * static_cast<double>(situation.policy.budget_ns)),
               .shipping_ns = static_cast<double>(situation.policy.shipping_ns),
@@ -90,7 +102,7 @@ void Balancer::request_repartition() { state_->requested = state_->stale = true;
 
 MovePlan Balancer::plan(const Situation& situation, MovePlan current) {
   State& state = *state_;
-  Forecast forecast = state.forecaster.forecast(situation.tick);
+  Forecast forecast = state.forecaster.forecast(situation.tick, state.wariness());
   const bool ignites = forecast.expects_new_tiles(situation.tick);
   std::vector<Transfer> transfers = current.transfers();
   if (ignites || (forecast.measured() && (state.stale || !current.is_for(situation.workers)))) {
