@@ -567,3 +567,26 @@ This reader is a model that wrote none of them. It read d73cd28d, e311c5c2 and 0
 `test_etcd_slow_disk.py` first gives the lead to a member whose syncs take 100 ms. Raft abandons a handover after one election timeout, which fell from 300 to 150 ms with the replicas,
 and that member needs up to three syncs to take the lead. So the test often never reached what it checks: it failed once in CI, and seven times in seven on another host.
 Its members now have an election timeout of 1 s, and it passed four times in four. The disks, the assertions and the limits are the same. It is stricter in that no election can take the lead away in the supervisor's place.
+
+## A second reader, on the changes that came with rebuilds and the router
+
+This reader is a model that wrote none of them. It read every changed or deleted line under `tests/` from 48d4f15a to 06e14771, and ran only what the verdicts say.
+
+| change | verdict |
+| --- | --- |
+| `test_etcd_slow_disk.py` gives all members an election timeout of 1 s. | The diagnosis is right, but it was **an easier timing** than the repair needed. The timeout also bounds the slow member's own handover, which is the thing tested, and users have 150 ms for that. Only the two fast members now have 1 s, and it passed 14 times in 14 at a load of 80 to 110. That last change is this reader's, and has had no second one. |
+| `AFrozenMachineReceivesLittleThatItDoesNotNeed` turns the router off, and a new test has it on. | As strict without the router. **Looser with it**, which a cluster of that size now has. The first routed form allowed 4 more messages than in a run without a freeze. It was marginal, and its replacement allows 10, as the old test does, and up to 40 greetings and acknowledgements besides, with no run to compare. |
+| Six seeds in eleven rebuild, and the simulator's client repeats some queries. | The checkers are the same, but this is **another workload for every seed**. With one replica, the default of rolling back is tried by about half as many. Seeds that are kept for an old bug, such as 219, 342 and 495, need no longer tell its story. |
+| Three failing seeds have left `tests/known_issues`. | Sound. Each has its cause in the journal, and a test: transcripts 234 to 236, and one of `StoreTest`. |
+| The checker of late workers excuses more. | **Weaker in three narrow ways**, each with a reason. Reports are excused through the tick after the last one reported, where it was the last one with a marker, and a new test bounds that. An heir's frames may be repeated below the horizon at which it was named. And routed workers may speak of a second hop with a quarter of the neighbours. `ReplayPart` is not judged at all. |
+| `ownership` lets a frame go to an heir, and `whole-answer` joins packed rows. | As strict. Only epochs that the heir takes over are excused, and the rows are counted before they are joined. |
+| `test_fault_cut_paths.py` has lost its xfail, the salvage trials judge their record, and `indirect` must show routers. | Stricter. But `indirect` now always has routers from three machines up, so **forwarders without a router** run on real processes only in smaller clusters. |
+| `valley.toml` and `examples/wildfire.toml` set `embers`. | The same workload, as near as the new rules allow. In 600 ticks, old and new have 72 and 74 embers and 1.11 and 1.10 million cells in the example, and 13 and 9 embers and 0.36 million cells in the valley. |
+| `test_other_coordinate_systems_give_nearly_the_same_fire` has no embers. | **Weaker**: its workload was eased so that its limits would hold, and it no longer shows that embers are thrown the right way on a turned grid. It is no fault test. |
+| The wildfire's other tests, its digests and `santa-ana.jsonl`. | Sound, since the rules changed. The new digests come from the code itself, so they show only that it stays the same. The table above omits that `EveryArrivalLiesInTheTickThatFirstShowsIt` has other embers too. |
+| `AreKeptThroughAPassingLackOfProcessorTime` no longer makes the workers equally fast, and watches for 30 s. | Stricter. |
+| `an_input_bound_to_a_published_tick` doctors the input that was first sent last. | As strict. The checker is unchanged, and the old choice could hit an input for which tick 1 was no breach. |
+| Transcripts 04 and 19 follow the answers from the published tick. | As strict. Both still hold an answer back until its tick is published, or while its owner is behind. |
+| `WithholdsAcknowledgementsWhileTheDiskLags` sends 17 MiB in place of 65. | Stricter, with the lower limit. |
+| Four cases of `test_compile_errors.py` are gone, and `test_deploy.py` unpacks two packages. | Sound, since the list of misspellings is gone. The development package is tried only as a tarball. |
+| The patches of planted bugs, and the fixtures of the other unit tests. | As strict. They follow the code, and no expected value is looser. |
