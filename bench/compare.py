@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs builds of tickgrid and the yardsticks of docs/measuring.md in turn, and prints medians, worst runs and ratios.
+"""Runs builds and the yardsticks of docs/internals/benchmarking.md in turn, and prints medians, worst runs and ratios.
 
 Options that are not listed here go to measure.py, for every build and variant.
 """

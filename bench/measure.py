@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a scenario, or watches a cluster that runs it, and prints the figures of docs/measuring.md.
+"""Runs a scenario, or watches a cluster that runs it, and prints the figures of docs/internals/benchmarking.md.
 
 Options that are not listed here go to `tickgrid up`. The exit status is 1 if any answer was wrong, or if a
 fault found no victim.
@@ -62,7 +62,7 @@ def parse(words):
     add("--forecasters", action="store_true", help="add the forecasters' load (hotspot only)")
     add("--share", default="0/1", metavar="I/N", help="of the forecasters, when N machines make the load together")
     # It gains the figure for an input's delay, at a cost that was not measured. Off, so that the ticks are measured
-    # alone; turn it on for the target on inputs. It has no journal entry; docs/measuring.md defines the figure.
+    # alone; turn it on for the target on inputs. It has no journal entry; see docs/internals/benchmarking.md.
     add("--input-every", type=float, metavar="SECONDS", help="time inputs that change nothing (hotspot only)")
     for action, subject in {"kill": "ROLE", "scale": "WORKERS", "drain": "WORKER"}.items():
         add(f"--{action}", dest="events", action="append", default=[], type=event(action), metavar=f"{subject}@TICK")

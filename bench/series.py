@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a series of benchmarks on separate machines, and reports them. docs/measuring.md describes it."""
+"""Runs a series of benchmarks on separate machines, and reports them. bench/README.md describes it."""
 
 import argparse
 import signal

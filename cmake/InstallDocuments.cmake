@@ -1,7 +1,7 @@
 # Run by `cmake --install`. Installs the README and all that its links lead to, laid out as in the repository, so that
 # the links work. It is given `source` and `destination`.
 cmake_policy(VERSION 3.25)
-file(GLOB wanted RELATIVE ${source} ${source}/README.md ${source}/docs/*.md)
+file(GLOB wanted RELATIVE ${source} ${source}/README.md ${source}/docs/*.md ${source}/docs/*/*.md)
 set(installed "")
 while(wanted)
   list(POP_FRONT wanted path)

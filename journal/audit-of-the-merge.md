@@ -74,7 +74,7 @@ Nothing is acknowledged in the stretch that is lost. It should pause only as man
 
 ## The wider quorum, by reasoning
 
-No way was found to lose an acknowledged input with a minority of old disks, beyond what [the promises](../docs/promises.md#what-is-not-promised) exclude.
+No way was found to lose an acknowledged input with a minority of old disks, beyond what [the promises](../docs/guarantees.md#what-is-not-promised) exclude.
 
 - **Crossing 16 and 20.** For each size from 5 to 3,000, it takes at least as many unseen retirements, or unseen joins, to fool a reader as with a bare majority. Neighbouring quorums always overlap.
   At exactly 20 there is no margin: one retirement takes the quorum from 13 to 11, and the reader counts on 12. That is the old limit of etcd going back to before a retirement.

@@ -65,7 +65,7 @@ Two things that break no promise:
 ## The whole suite with default options
 
 Spares became the default above eight workers, but the trials of etcd, stores, intruders, memory and processes had two to six workers
-and `--use-all-workers`. The suite now has named configurations, and [docs/audit.md](../docs/audit.md) has the results.
+and `--use-all-workers`. The suite now has named configurations, and [audit-of-the-promises.md](audit-of-the-promises.md) has the results.
 
 | choice | options | why |
 | --- | --- | --- |

@@ -23,5 +23,5 @@ reboot, the last to start could stay out for good. It now joins a quorum as any 
 - etcd is external, and has no supervisor of ours.
 
 Only a halt is safe then. The inputs and the saved tick's manifest are in etcd alone: a store's witness proves that something is missing, but does not hold
-it. It is on B's disk, and [the operator](../docs/operating.md#etcds-disks) must found etcd again from that. We have not let the supervisors do so by
+it. It is on B's disk, and [the operator](../docs/operating/recovering-etcd.md) must found etcd again from that. We have not let the supervisors do so by
 themselves. They would set aside the logs of a majority on the word of one member, which is wrong whenever the run has gone on without that member.

@@ -10,7 +10,7 @@ its limit on headers to each piece, and OpenSSL sets aside whatever a ClientHell
 **The fix.** Every port holds a stranger to an `Intake`: 64 KiB, a hello of 8 KiB and a short chain. Every port charges the thread's real
 processor time, the links in `Inbound` and the rest through a `TolledSocket`. A links' port keeps no TLS state for a silent connection, keeps
 only so many handshakes, and gives unknown addresses half of its thread. The gateway feeds its parser itself, and the metrics ports parse nothing. `node`
-serves a copy of etcd's metrics. The gateway offers the same three groups as the links. [bounds.md](../docs/bounds.md) lists every port and route.
+serves a copy of etcd's metrics. The gateway offers the same three groups as the links. [limits-and-timeouts.md](../docs/reference/limits-and-timeouts.md) lists every port and route.
 
 Under 4,000 unfinished handshakes from eight addresses, a worker then grew by 10 MiB, and a gateway and a `node` by about 95 MiB each. The ticks kept their pace.
 etcd's own ports on loopback had no guard against the machine's users until [a later fix](bug-etcd-on-loopback.md).

@@ -79,7 +79,7 @@ fetches them itself, but not while uploads of that checkpoint are still arriving
   A shipment that waits behind messages no longer halves its link's budget.
   The part of the median round trip that the steps do not explain is added to the tiles' costs. And a link is called slow only if it takes three times as long as the median for each byte, where it was twice.
 
-[performance.md](../docs/performance.md#one-machine) has the result: saving goes on, but the late gaps and the lag miss their targets. On 300 one-core machines the throttle made the saved tick younger, 10.2 s against 12.8, in one run of each.
+[earlier-runs.md](earlier-runs.md#one-machine) has the result: saving goes on, but the late gaps and the lag miss their targets. On 300 one-core machines the throttle made the saved tick younger, 10.2 s against 12.8, in one run of each.
 
 A window of a single part used to shrink on every slow round trip, so jitter alone kept it at its least size, and a repair in the simulator missed its deadline. It now shrinks
 only if the last eight trips were all slow.

@@ -111,6 +111,31 @@ Those starved runs did show that a standby which hears more processes keeps taki
 | 250 machines with four workers each | 904 | 34 MiB, and 134 for the machine |
 | 1,000 machines with four workers each (computed from the two rows above) | about 2,400 | 89 MiB, and 356 for the machine |
 
+## Who may use a link, and who gets load
+
+This is the manual's text at 06e14771.
+
+These are all the mechanisms that react to delay or to load.
+
+| mechanism | reacts to | does | costs at worst |
+| --- | --- | --- | --- |
+| router (`routing/router.hpp`), over 100 machines | a link that is missing or stalls | sends through a hub | those bytes travel twice, and copies add an eighth |
+| relay (`relay_sender.hpp`), up to 100 machines | a peer's kernel leaves bytes unacknowledged for 40 ms | the sender sends a copy of its frames, or of its report and profile, through a neighbour, 60 ms after its step or just before the next tick is due. The neighbour drops it unless its own link is clear and it has the memory | an eighth more bytes on the tick lane, and 256 KB a second |
+| warm links (`link_warmer.hpp`), up to 100 machines | a new machine, or a sealed epoch with new neighbours | dials the link beforehand, one every 6 ms | two connections to every machine, each of about 34 KB with TLS, which the memory budget counts |
+| forwarding (`forwarding.hpp`) | a table in which a typical shard has over 40 neighbours | sends small frames by way of one member of each group | those bytes travel twice, and a tick waits for two hops |
+| second way down the tree (`worker.cpp`) | nothing | each top branch passes schedule updates on to one other | 24 small messages for each entry |
+| upload window (`bulk_window.hpp`) | round trips 6 ms above their shortest | sends fewer checkpoint bytes at once | a slow checkpoint |
+| upload timing (`TickLoop::may_upload`) | the phase of the tick, and the checkpoint's age | uploads between ticks, and at any time once the checkpoint is overdue | a saved tick that is 7.5 s older |
+| overdue upload (`checkpoint_writer.hpp`) | for how long a part has been overdue on links that the ticks crowd, or while the run waits for it | lets the window put up with a queue that doubles each second, and has late ticks leave the link to the upload | ticks that are 2 s longer until it is stored |
+| link budgets (`link_budgets.hpp`) | how long shipments took | sizes slices to a quarter of a tick, or more for an overloaded worker | a tick that is longer by the overload |
+| link time (`link_budgets.hpp`) | the median round trip is longer than the median step | adds the difference to the tiles' costs, in proportion to their bytes, but no more than the traffic would take at 16 Mbit/s | more workers in use than the steps need |
+| balancer (`src/partition`) | measured and forecast load, and workers' speeds | moves ranges, and keeps each worker's ranges together | about three times the peak state in moves |
+| spares (`spares.hpp`) | the work in a tick, and memory | uses only as many workers as help | idle workers |
+| quarantine, first step (`quarantine.hpp`) | a slow link, disk or processor for 3 s | sends checkpoints and repairs to other stores | nothing |
+| quarantine, second step | that machine delays ticks | drains it by ordinary slices, and takes it back after a probe | its tiles move twice, and a tenth of the machines are idle |
+| urgent draining | its link alone makes most ticks late | fills that link for 0.8 s in each tick, or eight times as long as its messages take | gaps of 2 to 5 s until it is empty |
+| late saving (`path_waits.hpp`) | the saving is 15 s late, and has waited for a few machines only | evicts them, fills their links for 8 s or more in each tick, and drops them at 36 s, or later if a rollback would cost more | a rollback |
+
 ## What is left
 
 - The standbys still serve every page. A large landscape on 1,000 machines needs more coordinators, or a cache between them and the workers.

@@ -84,6 +84,26 @@ a source only after two trips through the sealed schedule, so a sudden fire outr
 milliseconds do not pay for a second shard, stream and memory budget in every worker. `pause` stays as the control, and is the
 quickest way to drain a worker if nobody is watching.
 
+## The design
+
+This is the manual's text at 06e14771.
+
+1. Every few ticks each worker sends the leader its profile: the stepping time and the bytes of about 64 **pieces** of its ranges (`TickLoop::start_profile`).
+   The profiles of one tick make a **sample** (`SampleCollector`).
+2. A job runs the balancer on the sample to make a new plan (`BackgroundBalancer`). The plan shares load in proportion to threads and measured speed, keeps each worker
+   in one compact region, and gives away the empty keys ahead of a growing front before they hold tiles. It also shares out the land around a costly place that spreads,
+   and keeps the workers of a group of seats near each other.
+3. The leader of a paced run seals each tick 0.7 s ahead (1.2 s with two replicas). When it seals a tick T, it takes the next slices from the latest plan, and logs them as a
+   cutover that applies from T (`Sealer::seal_through`). The entry is passed down the tree of workers.
+   - A worker's slices in one tick are limited to what its link has been seen to carry in a quarter of a tick (`link_budgets.hpp`).
+     Every tick waits for an overloaded worker anyway, so that worker may ship for longer, by its excess stepping time.
+   - If a plan is still being made, the leader waits briefly and then uses the one before. It waits without a limit only for a large activation,
+     or in an unpaced run or a replay whose memory is filling or that has had fewer than two samples.
+4. In T-1, the last tick of the old table, the old owner steps the leaving tiles first, and ships them while it steps the rest (`TileStepper::ship`). They
+   travel in ordinary frames. Every sender addresses its messages of T-1 by the new table, so those go straight to the new owner.
+5. The new owner waits for the old owner's marker as for any neighbour's, and a job takes in the tiles (`Shard::adopt_tiles`). It then steps them in T.
+   The move has no handshake and no commit, unless the run uses `--cutover pause`, which stops all workers before T until they hold their new tiles.
+
 ## What went wrong
 
 - **We expected `shadow` to win on slow links, if anywhere.** At first it shadowed whole moves. But a range's inbox, most of it

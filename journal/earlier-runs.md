@@ -2,6 +2,177 @@
 
 These runs have been superseded by those in [docs/performance.md](../docs/performance.md). Each names its commit.
 
+## Queries and steps
+
+    bench/query_rates.py scenarios/storm-120m.toml mix@1000 point@40000 mix@20000 different@6000 --seconds 4 --from-tick 280
+    bench/measure.py scenarios/light-120m.toml --workers 4 --threads 6 --tick-ms 0
+
+The two commits ran in turn, three times, on 32 AMD EPYC cores that 24 stepping threads, one gateway with HTTPS and the client shared. Every tick was right,
+and no gap between ticks was over 141 ms. The gateway has since gained threads and a faster cipher, which have not been measured. In the later sections, every query still waited for the next tick.
+
+| | 897f3e2 | afe22a3 | target |
+| --- | --- | --- | --- |
+| the forecasters' mix at 1,000 a second: median wait, ms | 65, 67, 65 | 3.2, 2.7, 3.1 | 5 |
+| and p99 | 125, 128, 123 | 45, 42, 44 | 80 |
+| served a second, of 40,000 points | 29,200, 28,500, 29,000 | **38,900**, 39,900, 39,500 | all |
+| of 20,000 of the mix | 9,100, 8,600, 8,500 | **16,900, 17,600, 16,800** | all |
+| of 6,000 windows that are all different | 3,400, 3,200, 3,600 | **4,800, 5,200, 5,100** | all |
+| `light-120m`, unpaced, s | 13.6, 13.5, 14.2 | **14.4, 12.7, 15.0** | 0.9 of the saving `peer`'s 13.6, 11.9, 14.3 |
+
+Figures in bold miss their targets. In the two overloaded rows both commits also refused queries, which are not counted: afe22a3 up to 12% of the mix.
+`light-120m` is bound by the machine's memory. On one thread, hotspot takes about three quarters of the processor time that it took, and Life a third; [the journal](step-cost.md) has the method.
+
+## Two replicas
+
+On 128 machines of 5 cores, 1759953 hid a lost machine at 2 billion cells within a gap of 168 ms, and a fault of the network within 240 ms.
+[The journal](runs-with-replicas.md) has those runs, and what the second replica costs. They have not been repeated with this source.
+
+### Five faults on one machine
+
+    make build
+    bench/failover.py --forecasters
+
+This runs `storm-60m`, paced, on 12 workers of 2 threads with two replicas and two gateways. Each commit ran three times on a virtual machine
+of its own, with 32 AMD EPYC cores and 128 GiB. In every run all 900 ticks were right, nothing rolled back, and no query failed, at 980 a second.
+The hosts have other tenants. "Stolen" is how long the 32 cores, added up, waited for the host during this run and the two of the next section.
+
+| | 70d4522 | 3080bd0 |
+| --- | --- | --- |
+| worst gap of the run, ms; the target is 150 | 112, 114, 111 | 125, 113, **161** |
+| after a worker is killed | 110, 108, 109 | 107, 110, **161** |
+| after another is frozen for 5 s | 108, 110, 109 | 109, 113, 127 |
+| after the leader is frozen for good | 110, 109, 111 | 107, 109, 120 |
+| after etcd's leader is frozen | 112, 108, 108 | 113, 109, 112 |
+| after a gateway is killed | 112, 111, 109 | 125, 109, 109 |
+| until the killed worker's shard has two replicas again, s | 2.4, 2.6, 2.5 | 2.5, 2.5, 3.4 |
+| worst input delay before the faults, s | 1.35, 1.35, 1.38 | 1.40, 1.39, 1.47 |
+| and when the leader is frozen | 3.2, 3.2, 3.3 | 3.3, 3.3, 3.4 |
+| query p99, ms | 132, 130, 130 | 176, 131, 190 |
+| slowest query, s | 1.0, 1.0, 0.9 | 1.0, 0.9, 4.7 |
+| stolen, s | 9, 4, 7 | 94, 147, 472 |
+
+**One run of the six missed the target**, with gaps of 151 ms at tick 329, before any fault, and 161 ms seven ticks after the kill. Each time a
+worker began 69 ms or more late, waiting for a neighbour's messages. The likely cause is the host, which withheld a tenth of that round's processor time.
+
+### What the default of one replica costs
+
+    bench/measure.py scenarios/valleys-120m.toml --workers 4 --threads 6 --tick-ms 0
+    bench/measure.py scenarios/storm-120m.toml --workers 4 --threads 6 --ticks 250 --input-every 1
+
+Commit 897f3e2, which has no replicas, ran in turn with a later one on the same machine of 32 AMD EPYC cores. That was 6231ba5 for `valleys-120m`, and 3080bd0 for the inputs. Every tick was right.
+
+| | 897f3e2 | later | ratio of the medians |
+| --- | --- | --- | --- |
+| `valleys-120m`, unpaced, from tick 29 to the last, s | 15.4, 15.8, 15.0, 14.5, 14.6 | 15.5, 15.2, 14.9, 14.8, 14.6 | 0.99 |
+| the workers' processor time, s | 420, 423, 403, 393, 398 | 416, 411, 403, 401, 399 | 1.00 |
+| the stores' peak memory, MiB | 141, 155, 143, 138, 152 | 222, 318, 217, 192, 168 | 1.52 |
+| `storm-120m`, worst delay of 12 inputs, ms; the target is 1,000 | 697, 688, 690 | 906, 830, 881 | 1.28 |
+
+On a much busier host, 3080bd0 took 18.4, 25.8 and 16.4 s, against 17.3, 29.3 and 15.8: a ratio of 1.06.
+
+## What the fixes since b246a04 cost
+
+The figures below this section are from b246a04 or earlier. These runs had 4 workers of 6 threads, on one machine of 32 cores. The two commits
+were run in turn, three times, and every tick was right.
+
+| | b246a04 | 12c0fee | ratio of the medians |
+| --- | --- | --- | --- |
+| **`storm-120m`, paced, with `--repartition-every 30 --forecasters`** | | | |
+| gaps over 200 ms | 0, 0, 0 | 0, 0, 0 | |
+| worst gap, ms | 127, 122, 121 | 118, 112, 111 | 0.92 |
+| query p99, ms | 112, 111, 112 | 120, 122, 121 | 1.08 |
+| age of the saved tick at most, s | 8.9, 8.9, 8.9 | 8.9, 8.9, 8.9 | 1.00 |
+| the workers' processor time, s | 659, 638, 638 | 675, 706, 683 | 1.07 |
+| the stores' processor time, s | 46, 45, 46 | 65, 70, 68 | 1.49 |
+| **`valleys-120m`, unpaced** | | | |
+| from tick 29 to the last, s | 14.9, 15.4, 14.2 | 15.3, 16.4, 16.5 | 1.10 |
+| the stores' processor time, s | 6.6, 7.2, 7.2 | 9.9, 12.9, 13.0 | 1.79 |
+
+We did not find out which fix costs what. The likely ones are TLS on the links of `up`, and the checksum of each message.
+At 7b509ed Santa Ana took about three times the processor time that it had, because [thin smoke is no longer dropped](bug-short-ticks-erase-smoke.md).
+At c433745 a wildfire's spread in changing weather took 2 to 10 times as long, because [it now follows each wind](bug-swinging-wind-shrinks-the-fire.md).
+Since 7bc58da a wildfire takes 1.5 to 2.4 times as long again, because [each tile also works out the fire around it](bug-arrivals-depend-on-the-tick.md).
+Since af2b25e an import takes about 1.4 times as long, because [it reads its rasters twice](bug-failed-read-does-not-burn.md).
+
+## Paced, on 80 large and on 300 small machines
+
+These are the newest figures from many machines. The machines are cloud VMs with TLS and checkpoints, whose traffic goes through tunnels that use their cores. etcd, the
+coordinators, the gateways and the clients had machines of their own. Every tick that the golden files have was right in every run, and no run rolled back.
+[The journal](stalls.md) has the runs of the designs that we did not keep.
+
+### 80 five-core machines
+
+`storm-2b` ran with default options, a forced move every 30 s and the forecasters' load. The first three runs used 14ffe71 but for its last two rules
+for relays: the savings were a fixed 64 MiB, and only neighbours relayed. Figures in bold miss their targets.
+
+| | gaps over 200 ms | gap p99, ms | worst gap, ms | worst lag, ms | oldest saved tick, s | query p99, ms | longest imbalance, ticks | unforced moves, peak states |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| target | 0 | 150 | 200 | 500 | 20 | 250 | 9 | 3 |
+| first run | 0 | 127 | 161 | 140 | **21.1** | **267** | **13** | 2.74 |
+| second run | **1** | 129 | **207** | 195 | 19.8 | **292** | 8 | 2.59 |
+| third run | 0 | 128 | 158 | 124 | 17.4 | **289** | 7 | 2.69 |
+| 14ffe71 | 0 | 133 | 186 | 255 | 18.6 | **303** | **14** | 2.79 |
+| c836766, only to tick 560 of 900 | 0 | 134 | 182 | | 14.3 | 275 | 62 | |
+| `peak-2b` on 400 workers of one thread, without queries (14ffe71) | **1** | 141 | **227** | 192 | 15.6 | | 20 | 3.34 |
+| the bare probe, on 400 processes | 0 | 126 | 154 | | | | | |
+
+No healthy machine was evicted. In the gap of 207 ms, one worker waited 133 ms for the frames of another that had stepped for 37 ms. In the
+gap of 227 ms, all workers had finished 127 ms earlier, and the leader was either not being run or waiting for a report. The imbalance is the longest stretch in which
+some worker stepped for over twice the median. **At this size the gaps are no better than those of c836766 on the same machines.**
+
+| one machine is made slow at 1.7 billion cells | worst gap | last late gap | oldest saved tick |
+| --- | --- | --- | --- |
+| target | 2 s | after 20 s | 40 s |
+| capped at 200 Mbit/s, with the build of the first three runs | 1.98 s | 17.7 s | 30 s |
+| the same with 16 MiB of savings for relays | **2.5 s** | 12.8 s | 25.5 s |
+| half its processor time and 1% packet loss, which began earlier (an earlier build) | 0.24 s | 19 s | 22 s |
+
+Unpaced, on earlier builds, `peak-2b` on 40 machines ran at about **7.5** ticks a second at 2 billion cells, with checkpoints keeping up. The target is 13.
+The step alone took 85 ms on these machines, and c836766 was no faster on them: it reached tick 550 in 59.0 s, against about 59.8 s. Weak scaling from 8 machines
+to 80 kept 88% of the rate, in one run of each, against a target of 75%.
+
+### 300 one-core machines
+
+`storm-600m` ran to its end. The targets are a p99 within 200 ms and a lag within 2 s.
+
+| | workers | gaps over 200 ms | gap p99, ms | worst gap, ms | worst lag, s |
+| --- | --- | --- | --- | --- | --- |
+| 038d566 | all | 1 | 186 | 201 | 1.5 |
+| again | all | 7 | 199 | 349 | 1.2 |
+| again | default | 6 | 189 | 250 | 0.3 |
+| on another set of machines: c836766, stopped at tick 140 | all | 68 | **785** | | **34** |
+| on that set: an earlier build, which relayed after 60 ms of silence | all | 4 | 173 | 295 | 0.5 |
+| the same | default | 1 | 169 | 209 | 0.2 |
+| the same, but after 50 ms or more, adapting to the link | all | 4 | 185 | 210 | 1.3 |
+| the bare probe on 256 of the machines of 038d566: a first short run, and 300 ticks | | 1, 13 | 182, 940 | 1,080, 1,122 | |
+
+The targets are met, but the p99 has almost no margin, and every run had a late gap. The runs of 038d566 moved 4.0 to 4.3 times the peak state. In each of them, some
+worker stepped for over twice the median for 250 to 520 ticks in a row, and we have not looked into why.
+
+### One machine
+
+Commit f9d1dc1 and c836766 ran in turn, three times, on 32 AMD EPYC cores. The host was busy in c836766's first round and in f9d1dc1's third.
+
+| unpaced, seconds from tick 29 | c836766 | f9d1dc1 | ratio of the medians | f9d1dc1's worst memory and its limit, MiB |
+| --- | --- | --- | --- | --- |
+| valleys-120m, 1 worker of 24 threads | 16.7, 14.3, 12.5 | 14.5, 12.7, 12.8 | 0.90 | 2,288 of 2,445 |
+| 4 of 6 | 23.8, 15.1, 13.5 | 14.1, 13.1, 13.7 | 0.90 | 2,574 of 2,589 |
+| 24 of 1 | 20.3, 19.5, 19.1 | 20.1, 18.8, 18.7 | 0.96 | 3,179 of 3,549 |
+| storm-120m, 1 of 24 | 29.3, 23.4, 23.0 | 24.5, 22.9, 22.4 | 0.98 | 2,440 of 2,559 |
+| 4 of 6 | 30.6, 25.2, 23.9 | 24.2, 24.3, 23.6 | 0.96 | 2,671 of 2,703 |
+
+It is no slower. The differences are within c836766's own range, so they show no gain either. On 300 workers, the fullest worker of `storm-2b` had at most
+2.23, 2.20 and 2.16 times the median's cells from tick 150 to 250, against a target of 2.5. Paced Santa Ana's worst gap was 114, 116 and 114 ms, with 17 checkpoints in each run.
+
+**`storm-120m` on 24 workers with `--link-mbit 200` misses its targets.** No machine was evicted, but the saved tick stopped advancing once the links were full.
+It [now goes on saving](bug-full-links-starve-the-saving.md), and ticks pay for that with gaps of up to 3 s. The table is from before that.
+
+| late gaps to tick 450, and in all | worst gap, ms | lag at the end, s | saved tick at tick 899 | workers' memory, MiB |
+| --- | --- | --- | --- | --- |
+| 3, 4 | 270 | 3.2 | 354 | 5,069 |
+| 1, 6 | 260 | 1.8 | 369 | 4,988 |
+| 5, 7 | 266 | 0.1 | 380 | 5,148 |
+
 ## With threads
 
 These runs compare workers that have threads with commit 063af41, at which every core was a process. Every run of the two commits that the tables name is listed, and every
@@ -62,7 +233,7 @@ checkpoint, and the new program's runs on 8 machines held almost none of one.
 | the busiest worker's step, ms | 66, 66 | 36, 35 | 82, 82 | 69, 67 |
 | the worst gap at the client, ms | 719, 966 | 128, 125 | 224, 228 | 145, 138 |
 
-`bench/series.py` makes such a series: see [measuring.md](../docs/measuring.md#on-separate-machines).
+`bench/series.py` makes such a series: see [README.md](../bench/README.md#on-separate-machines).
 
 ## On one machine
 

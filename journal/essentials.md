@@ -9,7 +9,7 @@ bring it back. Every way of losing etcd's log lost data, and each had been patch
 
 A `Witness` names the *essentials* of the log by five hashes. A store fetches the pieces that it lacks from the leader, syncs them, and only then syncs
 the position. So every rule that counts witnesses now counts copies, and none had to change. The leader names only what etcd has committed, so no
-refused input reaches a store. [formats.md](../docs/formats.md#a-stores-folder) has the files.
+refused input reaches a store. [formats.md](../docs/reference/formats.md#a-stores-folder) has the files.
 
 | option | | |
 | --- | --- | --- |

@@ -71,6 +71,32 @@ price is that a new cluster waits for all of etcd's machines, not a majority.
 **Ports.** A disk remembers its peers' addresses, and `up` takes whichever ports are free. Its members therefore talk over
 Unix sockets in the run's folder. Rewriting the addresses would have needed the quorum that they prevent.
 
+## The rules in full
+
+This is the manual's text at 06e14771.
+
+- A member starts from its disk at once if its `node` knows that it last ran on that very disk. It knows by a few bytes in
+  `/dev/shm/tickgrid-CLUSTER-MACHINE`, so not after a reboot. They outlast `node` on purpose, and are always safe to delete.
+- Otherwise, or if its log has become shorter, it starts once the others have taken a write without it. With an empty disk, or
+  data that is proved bad, it joins as a learner. Either way its data is kept as `etcd/set-aside-1`, and the two before as `-2`
+  and `-3`. An older one stays if it has committed entries that the others have lost, and its machine is then not `drained`. You may delete the rest.
+- If the others have no quorum, as after a power cut, it cannot tell whether its disk is old. It waits for **all** of
+  etcd's machines, compares their logs, and lets the longest lead. Its output says whom it waits for.
+- A member whose write-ahead log is damaged is not started. One that does not serve while another waits, whatever the reason, lets
+  that one have its turn. The others do not go on without it if it has committed entries that they lack. Any entries after those
+  are first added to the log of one of them, since they may have been acknowledged too.
+- A member is not started if its database [claims to have applied entries](bug-false-applied-index.md) far beyond its log, or beyond the leader's.
+- A member gives up its vote only if its log or its database is damaged, or if etcd has twice exited and blamed its data. Kills, stalls,
+  a full disk and a broken link do not count. It also waits until it and Raft's leader reach each other by name, and it has room for a new copy.
+- A member that has not served the leader for 5 s is named in the status (`missing_etcd_members`), and counted in the metric
+  `tickgrid_run_missing_etcd_members`. Read its `node`'s output and its log. If it never starts although its machine is sound,
+  stop that `node` and move its `etcd` folder away.
+- A member that has committed entries that the others have lost says so, stays out, and keeps its data. It has the newest disk.
+  One that has heard no majority for a minute is stopped until it can [compare its log with theirs](bug-newest-log-replaced.md).
+  Nor does one start after its `node` has, or on a disk that is in doubt, until [a majority of the `node`s answer it](bug-member-starts-uncompared.md).
+- So does a member with the log of another run than the majority has, as when a `cluster/` folder was used again. Without a majority for
+  either run, the members of both wait. Stop the `node` of the one that is wrong, and move its `etcd` folder away.
+
 ## Measured
 
 On a machine that was busy with other work (load over 60 on 32 cores), so only the large differences count. All were taken

@@ -36,6 +36,46 @@ deposed leader's write that the others refuse, so no checksum alone can keep the
   the sound one is never given up, so that the repair cannot destroy the last good copy, as [an earlier one did](etcd-membership.md#what-failed).
 - **No sound copy.** A standby that cannot read the log tells the gateways why, and tries again every 5 s.
 
+## How the log is written and read
+
+This is the manual's text at 06e14771.
+
+A `Rehome` gives the whole new list of stores of each chunk that it names. A `Retirement` takes a store off the list of witnesses,
+and leaves the chunks' lists alone unless it says that the store is gone for good. A `StoreLocation` says whether the store is lasting,
+and so a witness. `Witnessed` names the saved checkpoint as well as its tick, since a tick can be saved twice.
+`Books::given_up` lists the saved checkpoints that were lost. An `OverflowedTick` names the first tick that an overflow keeps its generation from publishing.
+
+A manifest of over 768 chunks is spread over several entries. Each `ManifestPart` has the next chunks, and says how many came before it; 0 begins anew.
+The `Manifest` has the rest, and is joined to the parts if its first chunk begins where they end.
+
+A `Founding` gives a run its origin and its planned inputs. Each of those is logged again as an `Input` just before its tick is sealed. A `Retention` keeps the saved checkpoint for going back to.
+
+A `Reservation` keeps room for an input until a tick: `bytes` for what it ignites, or `growth_bytes` for what it grows by.
+
+Besides the run's progress, entries hold what became of commands. A `RefusedInput` has the hash of an input's key and JSON, and the
+answer that they keep. `Commanded` has the numbers of the latest 256 pauses, resumes and stops, so that no leader obeys one again,
+and says whether a pause comes back when the stop is lifted.
+`Repartition` says whether a move that the operator asked for is still owed.
+A `CheckpointOrder` is given a second time, with no `spread`, if somebody is waiting for it.
+
+The hashes lead from the head to every other value, so a key that is changed, missing, renamed or outdated is noticed.
+
+Every request of a coordinator is one `POST /v3/kv/txn` to etcd's JSON gateway:
+
+    if head is as expected:  delete ranges, put keys (or scratch), then read head (or every key, or all from some key on)
+    else:                    put scratch, then read the same
+
+Both branches write, so every answer has been through consensus. Every change also changes `head`, so a repeat is
+refused, and is harmless. Each member evaluates a transaction against its own database, so the request goes to a majority of
+the endpoints (half, if their number is even), and counts once that many have answered with the same sound head. The others are asked
+at once if one fails or disagrees, and all that are missing are asked again every 100 ms, or after twice the usual answer if that is longer, up to 600 ms; after 2 s the outcome is unknown.
+A claim reads the log from all members, takes each value from any member that has it sound, and has 400 ms and 5 s.
+A larger request is repeated less often, so that its repeats come to at most 256 KiB a second for each member.
+
+A log of over 256 KiB is read before it is claimed: once, from one member, and from the next only if that one fails or lacks a sound copy
+of something. That read has 5 s to begin, and then ends only if it pauses for 2 s. The claim reads only the later entries, and the hashes
+must lead from the head that a majority has given through both parts.
+
 ## Who may reach a local etcd
 
 `up`'s etcd listened in plain HTTP on loopback, and etcd's JSON gateway takes requests from any origin, so a web page could delete a run.

@@ -25,3 +25,26 @@ that ends a tap.
 
 **A query that changed gateways kept its old `min_tick`.** The failover test failed in 3 of 6 runs on a busy machine. The search for the fire began beside the first frame, with
 `min_tick=0`, and waited a tick for its turn, so the gateway was killed under it. Each attempt now carries the latest tick, and the search waits for the first frame. The test is unchanged.
+
+## The page in detail
+
+This is the manual's text at 06e14771.
+
+The page is built into the program, and talks only to the cluster's gateways. Once loaded, it outlives the one that served it. Each frame is of one tick,
+and so are the figures above it. Those that it cannot refresh are marked "last known". Dates are in your browser's time zone, unless the scenario's have none.
+A model with a `describe()` brings its own terrain, colours and tools; any other is shown field by field.
+
+| to | do |
+| --- | --- |
+| read a place | Click it, or press Enter for the middle of the map. |
+| see an earlier time | Drag the slider, or press *Replay*. Area and wind are that tick's. The fire is drawn from its arrival times, with the edge that spreads later as flaming, and without smoke. |
+| share the view | Send the page's address, which holds the place, the time and the layers. |
+| keep it | *Download* gives a picture, the input log, and the perimeter at the time shown. That cuts the corners of cells, and samples them (`resolution_m`) if the box around the fire holds over 2 million. [`tickgrid export`](../docs/wildfire.md#what-comes-out) is exact. |
+| light a fire, cut a break or set the wind | Each asks first. The page sends your inputs in order, and repeats each until it is confirmed or refused, so keep it open while it says so. It tells you if an ignition lit nothing. |
+| see workers and moves, pause, or change your token | Press *Cluster*. A shard that lacks a replica is labelled *unprotected*, and its worker's bar is dashed. Clicking a bar drains that worker. |
+
+If the model has a place on the Earth, QGIS can show it: add an XYZ connection to `http://127.0.0.1:8700/v1/tiles/all/{z}/{x}/{y}.png`, or put a layer's field in
+place of `all`. Each tile is of one tick, but two tiles may be of different ticks unless the run is at rest.
+QGIS 3.22 was tried by hand: it drew the tiles, in UTM, under the exported perimeter of the same tick.
+
+The page's source is in `web/`, and is bundled by the build. `tests/cluster/test_map.py` uses it in Chromium.

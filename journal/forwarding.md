@@ -19,7 +19,7 @@ ticks of `storm-2b` would have several hundred neighbours for each worker.
 
 ## What we built
 
-[docs/architecture.md](../docs/architecture.md#one-message) describes it. These choices kept it small.
+[architecture.md](../docs/internals/architecture.md#one-message) describes it. These choices kept it small.
 
 - **Groups come from the table alone.** Shards are ordered by their middle rows along the curve, and cut into twelves. The leader knows each shard's centre,
   which would give tighter groups, but those would have had to travel in every epoch.
@@ -28,6 +28,21 @@ ticks of `storm-2b` would have several hundred neighbours for each worker.
 - **The way is a function of the tick.** The two replicas of a shard batch their messages differently. If one sent a receiver's messages directly and the other
   in a subframe, neither could stand in for the other. So the limit of 16 KiB counts items without their batches' headers.
 - **Whether to forward is judged from five shards' neighbours**, which every worker finds for itself. It may change with every epoch, at no cost.
+
+## The design
+
+This is the manual's text at 06e14771.
+
+Where a typical shard has more than 40 neighbours, its packets cost more than its step, so small frames take two hops on their way (`src/partition/forwarding.hpp`).
+Up to twelve shards that lie close together form a **group**. With over 100 machines, the groups are those of
+[the seats](router.md#the-design) instead, so that both hops follow links. Every worker derives the groups from the tables.
+
+1. A sender picks one member of each other group as its **forwarder** there, and is one of that member's **feeders**. Different senders pick different members, so all members share the forwarding.
+2. All that the sender has for another member of that group becomes one **subframe**, even if that is nothing. The subframes travel inside its marker for the forwarder (`FrameSender::finish`).
+   If it has tiles for a member, or more than 16 KiB of messages (128 KiB with over 100 machines), it sends that member ordinary frames and a marker instead. The forwarder's own messages go directly too.
+3. When a forwarder has stepped and has the markers of all its feeders, it sends each other member of its group one marker, with that member's
+   subframes (`FrameSender::forward`). Messages within a group go directly, and this is their marker.
+4. The receiver treats each subframe as its original sender's marker (`FrameReceiver::unpack`). It waits for its feeders and its whole group, as well as for its neighbours.
 
 ## What we measured
 
@@ -47,7 +62,7 @@ On 300 machines a worker had 90 neighbours, and forwarding decided whether the r
 | direct | 224 | 15.1 and 71 | 46,303 | 278 | 15.4 |
 | forwarded | 107 | 10.9 and 45 | 13,925 | 146 | 0.05 |
 
-With two replicas a worker has only 48 neighbours, and the lag fell from 7.5 to 4.8 s. [docs/performance.md](../docs/performance.md#300-one-core-machines) has the other runs.
+With two replicas a worker has only 48 neighbours, and the lag fell from 7.5 to 4.8 s. [earlier-runs.md](earlier-runs.md#300-one-core-machines) has the other runs.
 Commit 1e9a40f has switches for the threshold, the size of groups and the wait before covering. We measured only groups of twelve.
 
 **Two replicas on 300 machines stay behind, and we found no cheap remedy.** A tick follows the side that is ahead, so it waits for the slowest of 150 steps, which is three times the median.

@@ -35,7 +35,7 @@ which owners are ahead, so that only the first query of a tick is wasted on find
 ## Why queries were slow on 80 machines
 
 Under the forecasters' load, p99 was 380 to 1,700 ms there, against about 120 ms on one machine. The gateway could not say where the
-time had gone, so it now times [each phase](../docs/http.md#slow-queries). The runs below were on one busy machine, and none has yet been
+time had gone, so it now times [each phase](../docs/operating/monitoring.md#slow-queries). The runs below were on one busy machine, and none has yet been
 repeated on real ones.
 
 **The load nearly fills one gateway's link.** It is 171 MB/s of answers, released in one burst after each tick, and those machines send

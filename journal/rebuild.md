@@ -3,7 +3,7 @@
 ## The problem
 
 With one replica, a lost worker sent everybody back to the saved tick. [A rollback's time](recovery.md) is mostly the replay of the whole grid, and just before a save that is
-about 70 ticks. [Two replicas](replicas.md) hide the loss, for twice the cores. [docs/architecture.md](../docs/architecture.md#one-rebuild) describes what was built.
+about 70 ticks. [Two replicas](replicas.md) hide the loss, for twice the cores. [A section below](#the-design) describes what was built.
 
 ## The options
 
@@ -24,6 +24,22 @@ The replay is a pure function of the saved tick, the logs and the sealed tables,
   an earlier heir, a log that gave way, and several losses at once. The limit is one replayed shard for each member of the crew, beyond which a rollback is as quick.
 - **A wrong replay** is found before anybody uses it. The crew's summary of the last replayed tick and the survivors' logged ones must add up to the recorded fingerprint.
   We first meant to leave this to the ledger of the next tick, but by then an heir could have answered a query.
+
+## The design
+
+This is the manual's text at 06e14771.
+
+With one replica and `--recovery rebuild`, a lost worker's shard is computed again, and nothing else is.
+
+1. Each worker keeps what it has sent since the saved tick, with those ticks' tables, in its **sent log** (`sent_log.hpp`). The log gives way to tiles.
+2. A worker is lost if it is dead, blocks the run, or is evicted for a hopeless link. It is also **suspected** if a tick is overdue and it does not answer at once (`suspicion.hpp`).
+3. The leader chooses an idle **heir** for each lost shard, and a **crew** of up to 16 survivors, each with a few windows of keys (`rebuild_plan.hpp`). The log hears nothing of this, so it can be given up at no cost.
+4. The crew loads the shard from the saved tick, and steps it up to the tick before the last recorded one, with what the logs say it was sent (`replayer.hpp`).
+   A shard whose log is missing is replayed along with it. The crew then sends its tiles and messages to the heir.
+5. If the replayed part and the logged rest add up to the recorded summary, the leader logs a `Rebuild`, which puts the heir in the roster (`rebuilds.hpp`).
+   Its neighbours send it the frames and reports that they have kept since the recorded tick, and the ticks go on. A checkpoint is ordered at once.
+
+Anything missing, late or unequal ends the attempt. A worker that is alive then carries on or is drained, and a dead one costs a rollback.
 
 ## What the heir needs
 

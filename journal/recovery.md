@@ -26,7 +26,7 @@ So the number of ticks to replay matters most. A replayed tick takes about 1 ms 
 
 The last two do not show on one machine with `hotspot`. They have tests, but no figures.
 
-**The result** is in [performance.md](runs-with-replicas.md#a-rollback-with-one-replica). With 4 workers of 6 threads, the median gap just before a save fell from 3.77 to 2.89 s, and midway
+**The result** is in [runs-with-replicas.md](runs-with-replicas.md#a-rollback-with-one-replica). With 4 workers of 6 threads, the median gap just before a save fell from 3.77 to 2.89 s, and midway
 between two saves from 2.94 to 2.09 s. Nearly all of that is due to the quicker save. **The target is missed.** On that machine the 50 ticks of one interval take 1.7 to 2.4 s
 to step, so no rollback of the whole grid can meet it at the worst moment. Another machine of the same size stepped them in 1.0 s.
 

@@ -294,7 +294,7 @@ Exactly as many workers join as the halt asks for, because a surplus would not s
 | `defaults` | 3.99 | 2.42 | 10 | 25 and 21 | 72 | passed | passed |
 | `replicas` | 3.99 | 0.93 and 1.01 | 4 | 24 | 72 | **failed** | passed |
 
-The failure is the system's, and the run was not repeated: the halted run never saved its last two ticks. It is R5 in [the audit](../docs/audit.md).
+The failure is the system's, and the run was not repeated: the halted run never saved its last two ticks. It is R5 in [the audit](audit-of-the-promises.md).
 
 The reader of `test_fault_bad_memory.py` had not written it.
 

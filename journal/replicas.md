@@ -8,8 +8,36 @@ about a second, because only the leader published.
 
 A sealed tick is a pure function, so two workers can step the same shard with no agreement between them. The alternatives were estimated, not built:
 a checkpoint to a buddy every 2 s would give a gap of 3 to 5 s, and replaying only the lost ranges from the senders' logs 1.1 to 2.5 s. Neither
-comes near 200 ms. [docs/architecture.md](../docs/architecture.md#two-replicas) describes what was built, and
-[docs/performance.md](runs-with-replicas.md#two-replicas) has all the runs.
+comes near 200 ms. [A section below](#the-design) describes what was built, and
+[runs-with-replicas.md](runs-with-replicas.md#two-replicas) has all the runs.
+
+## The design
+
+This is the manual's text at 06e14771.
+
+With `--replicas 2`, two workers on different machines, and in different zones if there are any, step each shard from the same sealed schedule. They need no agreement, and a
+tick goes on with whichever is first.
+
+1. The two replicas of a shard are each other's **partners**. One is on **side** 0 and the other on side 1, and frames normally stay on their side. A receiver takes all of a shard's frames of a tick from
+   one replica, the first from which it has them all, and ignores the other's (`frame_receiver.hpp`). A shard with only one replica sends to both sides, and hears from both.
+2. A replica tells its partner when it has finished a tick. If the partner has not finished 20 to 60 ms later, the replica **covers**: it sends
+   its frames and its report to the other side too. It covers at once if the partner has still not finished what was last covered.
+   A replica that still lacks frames asks the other side for them (`partner_watch.hpp`).
+   With two hops, both replicas of a forwarder forward, each on its own side, and each hop is covered separately.
+3. The leader, and in a paced run every gateway too, puts each tick together from the first report of each shard (`src/protocol/tick_assembler.hpp`).
+   The leader records the tick only when the second reports are in and are the same. Until then its frames and reports are kept, and it cannot be saved.
+4. A replica that is dead, or 2.5 s behind, is **dropped** by an entry in the log, and becomes an empty spare (`replica_monitor.hpp`). One that is catching up after a stall may be 20 s behind.
+   A paced run does not wait for that, unless a worker has no memory left for the frames that it keeps. The replica is then dropped when it is 250 ms behind.
+   An unpaced run always waits for the drop. A shard that loses its last replica costs a rollback.
+5. A shard with one replica is drained by ordinary moves, and spares join in pairs as new shards. If pairs would not fit in memory or could not keep
+   the pace, replicas are dropped on purpose and join as shards of their own (`protection.hpp`).
+
+The cluster restores protection by itself. It moves the ranges of a shard that has lost a replica to the other shards, and spares join in pairs.
+If no other shard can take them, the run saves and starts a new generation with the workers paired anew, which costs a gap but replays nothing.
+
+If pairs would fill over 90% of their memory, or keep falling behind, the run gives up as many replicas as it must, and uses those workers as shards of their own.
+If it is behind because other programs take its processors, it first waits half a minute for that to pass.
+It pairs the workers again when the grid would fill at most 70% of the pairs' time and memory, but not within a minute of their having proved too small.
 
 ## How frames cross between the sides
 

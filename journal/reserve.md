@@ -53,3 +53,14 @@ to unpaced runs, counted no threads, and always used 64 workers, which is nearly
 - Workers leave again after 10 s with over twice as many as help, [down to the eight that are always used](bug-spares-stay-in-use.md).
 
 These rules are tested on a model of the tick and in the simulator. They have not been measured on many machines.
+
+## The rules in full
+
+This is the manual's text at 06e14771.
+
+A run uses no more workers than help it, since every worker adds markers to each tick. The rest are `spare` in the status. Eight, or eight pairs with two replicas, are
+always used. Another joins when that leaves each with 16 MiB of tiles for each thread, or a quarter of its memory, or enough work. In a paced
+run that is a tenth of the period. In an unpaced run it is half of the time that the exchange is measured to take. After 10 s with
+over twice as many as help, the surplus hand over their tiles and are spares again.
+
+`--use-all-workers`, or `use_all_workers = true` in the cluster file, keeps them all in use. So does `--balance off`.

@@ -7,7 +7,7 @@ A bare lockstep on fixed links made 20 ticks a second on the same machines.
 
 ## Options
 
-[docs/architecture.md](../docs/architecture.md#links-between-machines) describes what we built. We did not build the alternatives.
+[A section below](#the-design) describes what we built. We did not build the alternatives.
 
 | question | chosen | alternative, and why not |
 | --- | --- | --- |
@@ -16,6 +16,29 @@ A bare lockstep on fixed links made 20 ticks a second on the same machines.
 | when to send a copy | once a probe has overtaken the original | After a timeout. That floods a peer that is merely late ([stalls.md](stalls.md)). |
 | which process is the hub | the first worker for frames, the store for the rest | The worker alone. Once all workers have drained, no store could hear that the run is over. |
 | how small frames share packets | [forwarding](forwarding.md), with the seats' groups | Holding them at a hub for some milliseconds. Steps end up to 40 ms apart, so that costs either packets or time. |
+
+## The design
+
+This is the manual's text at 06e14771.
+
+A first contact between two cloud machines can take a minute, so no tick may wait for one. Up to 100 machines are all linked to each other beforehand.
+In a larger cluster, a **router** beneath each role (`src/protocol/routing/`) carries all its messages over a few lasting links. The role still sees one ordered link
+to each peer, whose breaks are reported.
+
+1. A machine's number is its **seat**. Sixteen seats form a group. A machine is linked to its own group, and to the same place in every other group
+   (`src/partition/seats.hpp`). That is 77 links among 1,000 machines, any two of which are two hops apart by two separate ways.
+2. Routers dial those links in the background, and greet each other every 12 s to keep them warm (`contacts.hpp`). A link is used only while it answers.
+   A worker reports for work once half of its links do. Greetings also spread the seats of machines that the cluster file does not list.
+3. A message to a machine with no link goes through a **hub**, which is another machine's first worker or its store. Frames go through workers, and all else through stores,
+   which yield the processor to workers. A hub that lacks the next link passes the message to another hub. It holds at most 8 MiB for others, half of that for
+   checkpoints, and drops the rest (`transit.hpp`).
+4. Messages travel in numbered pieces, which the sender keeps until the receiver acknowledges them (`flow.hpp`). If that takes about 60 ms, the sender sends a
+   small probe by another way. Only if the probe overtakes the pieces does it send them again, by that way. So a peer that is merely late gets no copies.
+   After 3 s without an answer, the role is told that its link has broken.
+5. Two machines that exchange many bytes, or between which a move has been sealed, get a link of their own, as long as each stays within 128. If so many seats are empty that no way is found, the peer is dialled.
+
+Only the first 100 machines, and those with etcd, a coordinator or a gateway, poll a gateway for the run's status. The others learn of its end through their aggregators.
+Roles that are started by hand have a router only if they are given `--cluster-file` and `--seat`.
 
 ## What stays, and why
 

@@ -3,7 +3,7 @@
 These were measured at 1759953 or shortly before it, on commits that are not in the repository. That tree had an upload throttle, which [the merge](replicas-merged.md) left out.
 
 A **gap** is the time between two new ticks at a client outside the cluster. Ticks are due every 100 ms, and a gap over 200 ms is **late**.
-[measuring.md](../docs/measuring.md) defines the other figures. In every run below, each tick that the golden files have was identical to a single machine's.
+[benchmarking.md](../docs/internals/benchmarking.md) defines the other figures. In every run below, each tick that the golden files have was identical to a single machine's.
 
 | fire | worker machines | replicas | faults | gap p99, ms | worst gap, ms | late gaps | commit |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -62,7 +62,7 @@ With one replica it showed after 0.9 s, and at worst after 1.07 s on 40 machines
 | MiB that a machine sends in a tick, paced; unpaced | 6.0; 5.3 | 6.2 to 6.8; 9.8 |
 | checkpoints completed, paced | 16 | 8 to 11 |
 
-One of those machines had a slow link, which caused all five late gaps of the run with one replica. [operating.md](../docs/operating.md#replicas-and-zones) says when to choose which.
+One of those machines had a slow link, which caused all five late gaps of the run with one replica. [sizing.md](../docs/operating/sizing.md#two-replicas) says when to choose which.
 
 On one machine of 32 cores, `bench/failover.py` kills a worker, freezes another, freezes the leader and freezes etcd's leader. In three runs of dea6388 the worst gaps were 118, 114 and 111 ms, and none rolled back.
 Protection was back 2.5 s after the kill and 4.8 to 5.2 s after the freeze. Inputs took up to 1.42 s, and 3.4 s across the takeover.

@@ -25,7 +25,7 @@ longer than before, and so a cost that really rose was taken for theft. Healthy 
 
 ## What to do about it
 
-[operating.md](../docs/operating.md#slow-machines) has the rules. There were four steps at commit c836766, with shares of a half, a quarter and a
+[troubleshooting.md](../docs/operating/troubleshooting.md#slow-machines) has the rules. There were four steps at commit c836766, with shares of a half, a quarter and a
 sixteenth, and every cut of a share shipped eight periods' worth of tiles in each tick. A wrong verdict thus made ticks of a second. There are now two steps.
 
 1. A slow machine's stores get no checkpoints. That costs nothing if the verdict is wrong.
@@ -33,6 +33,61 @@ sixteenth, and every cut of a share shipped eight periods' worth of tiles in eac
 
 The list is in the log, so a new leader and a rollback keep it. A machine whose link was slow must pass probes before it gets tiles again, so a
 link that is still slow delays no tick.
+
+## The rules in full
+
+This is the manual's text at 06e14771.
+
+Markers carry timestamps, from which each worker gets round trips without a common clock (`src/protocol/worker/link_meter.hpp`).
+Its report has the two longest, and the time for which the kernel did not run its threads. A store's heartbeat has its disk's backlog.
+`HealthMonitor` compares machines by these, and never by lateness, which lockstep spreads to all. `Quarantine` takes a slow machine
+out of the copysets, drains it if it delays ticks, and later tries it again ([troubleshooting.md](../docs/operating/troubleshooting.md#slow-machines)).
+
+Every tick waits for the slowest machine, so the leader compares each machine with the median, about once a second. A symptom
+that lasts for three seconds puts the machine in quarantine. The status says so in `reason` and `slow_machines`, the map marks its
+workers, and the metric is `tickgrid_run_slow_machine_share`. You need do nothing but repair the machine.
+
+| `cause` | how it is seen | what the leader does |
+| --- | --- | --- |
+| `disk` | its store's oldest request has waited for half a second or more | sends checkpoints to other stores, if there are three |
+| `processor` | the kernel does not run its threads for a quarter of the time that they have work | the same. The balancer gives it less to do, and if a step of its has made a tick late meanwhile it is evicted |
+| `link` | its end-of-tick markers are in transit for half a tick or more | the same, and if it delays ticks it is evicted |
+| `stores_unreachable` | one worker gets no answer from the stores, while they take a chunk from the leader, or send it one | evicts that worker. If it was loading the saved tick, the run rolls back after 25 s, without its machine |
+| `workers_unreachable` | a tick's messages to or from a worker have not arrived for 25 s, even through relays | rolls back without its machine. If the fault could lie at either end of a path, both are left out |
+| `leader_unheard` | for 25 s a worker has not heard of the log's next entry or of what to load, or no coordinator has answered its requests for imported pages | rolls back, without its machine |
+| `reports_lost` | for 25 s a worker's report of a tick has not reached the leader, though its heartbeats do | rolls back, without its machine |
+| `silences` | one worker was taken for dead twice, and came back, with no tick saved in between | evicts that worker |
+| `lag` | with two replicas, one of its workers is alive, but falls behind the other replica of its shard | drops that replica, and evicts the machine without waiting for three seconds |
+| `etcd` | its member of etcd takes 50 ms or more to answer, and three times as long as a majority, because of its disk or its link | asks the other members first. This is no quarantine, and a new leader finds it afresh |
+
+Every write waits for the disk and the link of the member that leads etcd. If its syncs take 30 ms or more for three seconds, and three times as long as another
+member's, its `node` passes that lead on. If it leads, and for four seconds commits nothing or cannot reach a majority, as when its large packets are lost, its `node` stops it
+for two seconds, so that the others elect another. That patience doubles each time within ten minutes. With an etcd that you run yourself, that is for you to do (`etcdctl move-leader`), and the alert EtcdSlow is the only sign. That alert and DiskErrors need `init --open-metrics`.
+
+A link on which a large message is still arriving works, so these 25 s become 250 if the rest could do without it only with the help of another slow machine.
+They also do for news of the log, such as a burst of large inputs. Such a link is judged by how late it makes the saving, as below.
+
+If most workers cannot load the saved tick, or none can, the stores may be at fault. Then nobody is evicted, but other workers are tried after 25 s, and for twice as long in each further round.
+
+An evicted machine hands over its tiles, with no rollback, and waits as a spare. At most a tenth of the machines are evicted for
+being slow, and only if the rest have the cores and the memory. Otherwise the machine keeps an eighth of its share of the work.
+After 20 s an evicted machine returns with an eighth, which doubles with each 10 s without the symptom. If its link was the cause, that
+link must first pass a series of probes from the leader. No link is tried with more while the saving is 15 s late. Each relapse doubles the wait, up to 320 s. The list of slow machines is in
+the log, so it outlasts a change of leader and a rollback. With `--balance off`, a slow machine keeps its tiles.
+
+Tiles normally leave in slices that fit in a tick. If a machine's link is already making most ticks late, they leave as fast as the
+link allows, and ticks take some seconds until the machine is empty: about nine times as long as the link needs for a tick's
+own messages. That machine's part of a checkpoint makes way for the hand-over, so saving is delayed.
+
+That delay has a limit. Once the saving is 15 s late, the leader looks for the machines that it has waited for, four times as long as for any
+other. It evicts them for their `link`, even with `--balance off` or beyond the tenth, provided that the rest have the memory. If they still hold tiles
+when the saving is 36 s late, and have had 10 s to hand them over, the run rolls back without them. With checkpoints far apart, it first waits for as
+long as the rollback would set it back. Each rollback that leads to no save doubles the 10 s. If all links are full, nobody is evicted. An overdue
+checkpoint then takes a growing share of each link, and ticks are late by up to 2 s more until it is stored. If all workers share one slow link, a
+checkpoint takes as long as that link needs for its copies.
+
+Up to 100 machines, each worker keeps a connection to and from one worker on every other machine, spares included, and joins the run only after it has dialled them.
+A larger cluster [routes its messages](router.md#the-design) over fewer links. `tickgrid_router_missing_links` counts those that are down.
 
 ## What we measured
 

@@ -36,10 +36,25 @@ at most one poll old. Three races followed from that; the first failed a test on
 - The leader's reply to `save` could reach the gateway before the entry that it spoke of. The gateway now holds the reply until
   its own log has the tick, as it already did for inputs.
 - After `stop`, a new leader reported the old stop until it had heard the workers. With the layout that
-  [operating.md](../docs/operating.md) recommends, heads that were started first saw it and exited again. And `up` with fewer
+  [deploying.md](../docs/operating/deploying.md) recommends, heads that were started first saw it and exited again. And `up` with fewer
   workers than before began a generation before it knew that the start was from cold, so the stop was never lifted.
   Having `node` heed only a stop that it saw come about would have missed one within its first poll. Instead, a leader that has
   heard none of the old workers claims no rest, and waits up to 2.5 s to learn whether they are all gone.
+
+## How a node learns of the end
+
+This is the manual's text at 06e14771.
+
+Under `node`, a machine's roles send the coordinators an `AskEnding` every second, as does a `node` that has no store, coordinator or gateway. They write the leader's `Ending` to `DATA/ending` as
+`finished` or `stopped`, the saved tick and the stop's id, which is its `Commanded::holder`. Once that stop is lifted, the word is `resumed`.
+`DATA/obeyed-stop` has the id of the stop for which the node last exited.
+`DATA/ending-not-needed` is touched while a gateway tells the node that the run goes on, so that its roles need not ask the leader.
+
+Under TLS etcd itself has no port. It listens on Unix sockets in `sockets.tmp`, in the `--data` folder, and its `node` passes on the members'
+connections and a copy of its metrics. If that folder is deleted, the member is started again. A backup does not need it.
+Without TLS etcd listens for its clients itself, and a process called `etcd-guard` listens for its peers.
+If etcd's machines go by host names, it dials its peers through its `node` too, at a port on 127.0.0.1 that the system chooses. The `node` remembers their
+addresses while the name server is down. An etcd of your own needs the name server whenever it connects, unless its members go by addresses.
 
 ## What an idle cluster costs
 

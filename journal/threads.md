@@ -8,6 +8,38 @@ And the thread that ran the model also sent the heartbeats, so one slow tile loo
 [earlier-runs.md](earlier-runs.md) has the results. Figures on this page are from single runs on a busy 32-core machine
 unless it says otherwise, so believe only the large differences.
 
+## The design
+
+This is the manual's text at 06e14771.
+
+Each process has one thread for its state machine and its sockets. That thread never runs model code, so a slow model cannot
+delay a heartbeat. Any long piece of work is a **job** (`src/base/job.hpp`): the state machine starts it with an effect, and gets its
+outputs and its end as events. A thread pool runs jobs in a real process, and the simulator runs them in a seeded order.
+
+A job is a series of parallel loops. Each thread starts with a run of consecutive tasks, and when that is done it steals the far half of
+the longest run that is left. When a tick is stepped, a task is one tile, so each thread has a compact piece of the map. Tiles never read each
+other within a tick, totals are sums, and messages are sorted by their content, so the result does not depend on which thread takes which tile.
+
+| a worker's job | does | may run |
+| --- | --- | --- |
+| `step` | steps one tick, and emits the messages and tiles for other workers as it goes | alone on the shard |
+| `load`, `adopt_tiles` | take in a checkpoint's chunks, or tiles from a move | alone on the shard |
+| `capture` | reads the rectangles of cells, or **windows**, that clients have queried, with a task for each block of each window | between the end of one step and the start of the next |
+| `pack_chunks`, `survey` | cut a checkpoint into chunks; summarise the shard's load as a **profile** for the leader | beside a step |
+| `add_inputs`, `list_pages` | add live inputs to a copy of the model; ask the model which pages of its imported data, such as terrain, to fetch | at any time |
+
+| a leader's job | does |
+| --- | --- |
+| `vet_inputs` | tries a batch of live inputs on a clone of the model, counts the tiles that they activate, and steps a sample of those to estimate their messages. An input that would not fit in memory is refused. Sealing never waits for it |
+| `find_ignitions` | asks the model which tiles activate, at least 128 ticks ahead of sealing, and in the first tick of a new generation |
+| `replay_inputs` | gives a new leader's model the log's inputs |
+| `plan_moves` | runs the **balancer** (`src/partition`), which plans moves. It runs when new profiles arrive, when tiles are about to activate, and when the workers change |
+| `sum_load`, `cut_table` | add up a checkpoint and the activations of the tick after it; cut a new generation's first table from that |
+
+No work that grows with the grid's tiles or with an activation runs on a leader's own thread ([the journal](planning.md) lists what does).
+
+Each thread has its own clone of the model, its own scratch space, and its own **outbox** for the messages that it sends (`src/grid/tile_stepper.hpp`).
+
 ## Jobs keep the protocol pure
 
 | option | verdict |

@@ -72,6 +72,19 @@ would have turned everybody away for five minutes. No step is now charged more t
 
 Since then the allowances have moved into a class that all listeners share: see [admission](admission.md).
 
+## When a link breaks
+
+This is the manual's text at 06e14771.
+
+**A link breaks**, and all that waits on it is dropped, when:
+
+- the other end closes it, or sends something malformed or with a wrong checksum;
+- connecting takes 1.2 s, or TLS and the hellos take 10 s;
+- the other machine acknowledges nothing for 3 s, or takes in nothing for that long while there is more to send;
+- more than 128 MiB (`control`), 4 GiB (`tick`) or 512 MiB (`bulk`) is waiting. Frames on the `tick` lane do not count, since their sender keeps them anyway.
+
+The next message dials again, at most ten times a second. A link that has not been used for a minute is closed.
+
 ## Fuzzing
 
 Eight targets ran for 30 to 40 s each, from 100,000 to a million inputs. They found one fault, and not in a decoder of ours:

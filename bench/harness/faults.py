@@ -1,4 +1,4 @@
-"""The faults of a run: when each is due, and which machines it affects. docs/measuring.md describes the keys."""
+"""The faults of a run: when each is due, and which machines it affects. bench/README.md describes the keys."""
 
 import math
 import threading

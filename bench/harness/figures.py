@@ -1,4 +1,4 @@
-"""The figures of docs/measuring.md, from tick records that carry `at_s`, the time of their arrival."""
+"""The figures of docs/internals/benchmarking.md, from tick records that carry `at_s`, the time of their arrival."""
 
 import math
 

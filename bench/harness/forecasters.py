@@ -1,4 +1,4 @@
-"""The forecasters' load of docs/measuring.md, made in processes of its own."""
+"""The forecasters' load of bench/README.md, made in processes of its own."""
 
 import asyncio
 import json

@@ -11,7 +11,7 @@ FAVOURITE_SHARE = 0.8
 
 
 def ring_at(keys, tick):
-    """A spot's (x, y, radius, hole), as docs/hotspot-model.md defines them; None before it exists."""
+    """A spot's (x, y, radius, hole), as docs/reference/hotspot-model.md defines them; None before it exists."""
     if tick < keys[0][0]:
         return None
     for (t0, *before), (t1, *after) in zip(keys, keys[1:]):

@@ -1,4 +1,4 @@
-# docs/operating.md says what to do about each of these.
+# docs/operating/monitoring.md says what to do about each of these.
 groups:
   - name: tickgrid-run
     rules:

@@ -1,4 +1,4 @@
-"""docs/hotspot-model.md taken literally, cell by cell, to judge small scenarios. It shares nothing with the model."""
+"""docs/reference/hotspot-model.md taken literally, to judge small scenarios. It shares nothing with the model."""
 
 import json
 from collections import defaultdict

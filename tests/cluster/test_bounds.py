@@ -1,4 +1,4 @@
-"""Every port and every route keeps to the bounds that docs/bounds.md lists for it."""
+"""Every port and every route keeps to the bounds that docs/reference/limits-and-timeouts.md lists for it."""
 
 import json
 import re
@@ -14,7 +14,7 @@ from machines import BASE_PORT, machine_name
 from test_http_overload import is_closed
 from test_strangers import listening_offsets, strangers_socket
 
-TABLE = (Path(__file__).parents[2] / "docs/bounds.md").read_text()
+TABLE = (Path(__file__).parents[2] / "docs/reference/limits-and-timeouts.md").read_text()
 PORTS = {int(offset): guard for offset, guard in re.findall(r"^\| (\d+),.*? \| (\w+) \|", TABLE, re.MULTILINE)}
 ROUTES = re.findall(r"^\| `(GET|POST) (\S+)` \| (\w+) \|", TABLE, re.MULTILINE)
 PAGE_FILES = {("GET", path) for path in ("/", "/map.js", "/map.css", "/openapi.json")}

@@ -81,7 +81,7 @@ def test_the_tarball_needs_nothing_installed_and_builds_an_outside_model(scratch
 
 def test_the_tarball_has_documents_whose_links_work_and_the_licence_notices_of_what_it_contains(scratch):
     documents = unpack(scratch) / "share/doc/tickgrid"
-    pages = [documents / "README.md", *documents.glob("docs/*.md")]
+    pages = [documents / "README.md", *documents.glob("docs/**/*.md")]
     links = [page.parent / link for page in pages for link in re.findall(r"\]\(([^):#]+)[)#]", page.read_text())]
     assert len(links) > 100 and [link for link in links if not link.exists()] == []
 

@@ -86,8 +86,8 @@ def test_an_export_too_large_for_a_query_neither_pauses_the_run_nor_resumes_it(u
     export_while("pause")
 
 
-def test_the_readme_goes_back_an_hour_and_cuts_a_firebreak(tmp_path):
-    section = (ROOT / "README.md").read_text().split("## What if")[1]
+def test_the_guide_goes_back_an_hour_and_cuts_a_firebreak(tmp_path):
+    section = (ROOT / "docs/getting-started.md").read_text().split("## What if")[1]
     lines = textwrap.dedent(re.search(r"(?m)(^    .*\n)+", section)[0])
     script = lines.replace("tickgrid up ", "tickgrid up --listen 127.0.0.1:0 --workers 2 ")
     (tmp_path / "examples").symlink_to(ROOT / "examples")

@@ -19,7 +19,7 @@ from test_fault_replicas import pairs, replicated
 
 pytestmark = has_its_own_replicas
 
-CELL_COUNT, KEY, ACTIVE_CELLS, FIRST_PLANE = 8, 64, 192, 704  # offsets in a tile record, from docs/formats.md
+CELL_COUNT, KEY, ACTIVE_CELLS, FIRST_PLANE = 8, 64, 192, 704  # offsets in a tile record, from docs/reference/formats.md
 TILE_BYTES = FIRST_PLANE + 2 * 64 * 64 * 4  # with the planes of heat and trace
 SLAB_BYTES = 2 << 20
 CHECKS_OF_CONTENT = [
@@ -88,7 +88,7 @@ def ticks_in_doubt(halt):
 
 
 def without_doubtful_answers(history, halt, flipped_s, stopped_s):
-    """The record of clients that do as docs/operating.md says, and discard the alarm and the ticks in doubt.
+    """The record of clients that follow docs/operating/troubleshooting.md, and discard the alarm and doubtful ticks.
 
     The replicas compare reports and not windows. So a window of the tick before is discarded too, if it may have been
     read from the damaged memory. A status loses only its alarm, and only in the halt or while the run starts again.

@@ -116,7 +116,7 @@ def test_a_worker_whose_threads_hang_is_named(tmp_path):
 
 
 def test_threaded_workers_keep_to_a_tight_memory_limit(tmp_path):
-    """Each has the room that docs/operating.md asks for its threads, and little more."""
+    """Each has the room that docs/operating/sizing.md asks for its threads, and little more."""
     limit_mib, threads = 80, (4, 2, 3)
 
     def is_short(status):

@@ -1,4 +1,4 @@
-// The gateway's HTTP interface, as docs/http.md describes it.
+// The gateway's HTTP interface, as docs/reference/http.md describes it.
 import { parseNpy } from "./npy.js";
 import { currentToken, noteRefusal } from "./token.js";
 

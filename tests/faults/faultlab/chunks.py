@@ -1,4 +1,4 @@
-"""The stores' files, as docs/formats.md names them, and ways to spoil them."""
+"""The stores' files, as docs/reference/formats.md names them, and ways to spoil them."""
 
 import contextlib
 from collections import defaultdict

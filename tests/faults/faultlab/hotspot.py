@@ -1,4 +1,4 @@
-"""The hotspot model, written from docs/hotspot-model.md alone. It has no tiles: cells are a sorted list of places."""
+"""Hotspot, written from docs/reference/hotspot-model.md alone. It has no tiles: cells are a sorted list of places."""
 
 import tomllib
 
@@ -82,7 +82,7 @@ class Hotspot:
         return int(inside.sum()), self._checksum(inside)
 
     def patches(self, step, reduce, left, top, width, height):
-        """The rows of a window with `step`, and with `reduce=max` if that is true, as docs/http.md has them."""
+        """The rows of a window with `step`, and with `reduce=max` if that is true, as in docs/reference/http.md."""
         x, y = self.places % ROW - left, self.places // ROW - top
         chosen = (0 <= x) & (x < width) & (0 <= y) & (y < height) & (reduce | ((x % step == 0) & (y % step == 0)))
         corners, patch = np.unique(((y - y % step + top) * ROW + x - x % step + left)[chosen], return_inverse=True)

@@ -7,26 +7,26 @@ the documents and the program, and not the source. Every node was a process of i
 601 episodes of faults was judged. The checks caught all 41 kinds of forged record. No trial showed lost data or a wrong tick, window or table.
 The trials broke twelve promises, and one more was broken by hand. 60 held, and three were not checked.
 **It predates all that is in [the changelog](../CHANGELOG.md)**, such as replicas, lasting machines and snapshots.
-[A later audit](../journal/audit-of-the-merge.md) tried those too. It saw no wrong tick, and left some limits of time unsettled.
+[A later audit](audit-of-the-merge.md) tried those too. It saw no wrong tick, and left some limits of time unsettled.
 
-"Held" covers only what the trials provoked. None of them provokes the loss of data in the [known issues](known-issues.md), and several other
+"Held" covers only what the trials provoked. None of them provokes the loss of data in the [known issues](../docs/known-issues.md), and several other
 known issues break promises that are marked as held here. Each trial ran once, with seed 91, on a host whose load reached 290 on 32 cores. One of them, with a silent name server, never began.
 
 | broken | how | since then |
 | --- | --- | --- |
-| P33, P40 | After a machine has come back with an old disk and its old shared memory, the run halts until the operator acts. | [Open](../journal/bug-restored-machine-halts.md). |
-| P29, P30, P33 | A folder that has lost all three of its marks stays out. | [Open](../journal/bug-both-owner-files-lost.md). |
-| P47 | Two restarted machines of three wait for the third store, or for `trust-log`, even after a `stop`. | [After a crash no safe rule can do better](../journal/bug-two-of-three-wait.md). |
-| P52 | A drain of a paused run begins a new generation. | [Open](../journal/bug-paused-drain.md). |
-| P58 | A `node` that was frozen or cut off at the end does not exit. | [Open](../journal/bug-absent-node-misses-the-end.md). |
-| P19 | After a paused run is started again, the status gives each worker 0 cells. No trial checks this. | [Fixed](../journal/bug-restarted-pause-has-no-cells.md). |
+| P33, P40 | After a machine has come back with an old disk and its old shared memory, the run halts until the operator acts. | [Open](bug-restored-machine-halts.md). |
+| P29, P30, P33 | A folder that has lost all three of its marks stays out. | [Open](bug-both-owner-files-lost.md). |
+| P47 | Two restarted machines of three wait for the third store, or for `trust-log`, even after a `stop`. | [After a crash no safe rule can do better](bug-two-of-three-wait.md). |
+| P52 | A drain of a paused run begins a new generation. | [Open](bug-paused-drain.md). |
+| P58 | A `node` that was frozen or cut off at the end does not exit. | [Open](bug-absent-node-misses-the-end.md). |
+| P19 | After a paused run is started again, the status gives each worker 0 cells. No trial checks this. | [Fixed](bug-restarted-pause-has-no-cells.md). |
 | P16, P38, P44, P48, P54 | Five trials missed a limit of time. `trust-log` was answered in 8.52 s. Another build was not named in time after a crash. Two takeovers with bad name lookups took 3.3 and 4.3 s. A link of 2 Mbit/s cost a rollback, and 60 s without a save. | Not explained. All had held at 6c6397a. To tell a new bug from the host's load, we ran them once more with the same seed on both commits, side by side on a quieter host, and all held on both. That points to the load, and does not prove it. |
 
 One more trial halted because it emptied two of etcd's five disks while a third member was still rejoining. That is beyond the promise.
 
-The audit before, at 6c6397a with seed 81, broke the promises of the first six rows, and P43, P54 and P60. P43 is [fixed](../journal/bug-replaying-while-loading.md). The faults behind
-[P54](../journal/bug-starved-worker-on-a-busy-host.md) and [P60](../journal/bug-large-inputs-in-one-tick.md) are still open, though they did not show this time.
-An audit at 2abd1d4 found one fault that lost saved ticks and inputs and gave wrong ticks, which is [fixed](../journal/bug-frozen-leader.md).
+The audit before, at 6c6397a with seed 81, broke the promises of the first six rows, and P43, P54 and P60. P43 is [fixed](bug-replaying-while-loading.md). The faults behind
+[P54](bug-starved-worker-on-a-busy-host.md) and [P60](bug-large-inputs-in-one-tick.md) are still open, though they did not show this time.
+An audit at 2abd1d4 found one fault that lost saved ticks and inputs and gave wrong ticks, which is [fixed](bug-frozen-leader.md).
 
 The simulator passed all of 50,000 fresh seeds at 17350fc, from 5000001 on.
 
@@ -111,14 +111,14 @@ The simulator passed all of 50,000 fresh seeds at 17350fc, from 5000001 on.
 
 ## The trials in this repository
 
-Written from the documents alone; "brief" is the requirements that tickgrid was built to, which [promises.md](promises.md) restates.
+Written from the documents alone; "brief" is the requirements that tickgrid was built to, which [guarantees.md](../docs/guarantees.md) restates.
 "Check" names a function of `tests/faults/faultlab/checker.py`, which judges the record of
 *every* trial, or a test (`test_...`) in `tests/faults/`. Unless the name says otherwise a test runs under load, with a
 forced repartition every 0.1 s and a checkpoint every second, over TLS, with two gateways.
 
 The results are those of commit **da3ce44**, on which all 104 tests passed, twice (some garbage was added in between), in 340 s with `-n 8`. The second run had 374 fault
 episodes, and 322,862 tick records, 39,928 windows, 51,276 tables and 7,287 acknowledged input requests judged. The real machines ran
-the same commit. There have been two separate audits, both made without the code. [The journal](../journal/audit.md) has
+the same commit. There have been two separate audits, both made without the code. [The journal](audit.md) has
 what they found: F1 to F6, and G1 and G2, all since fixed. A third, of [workers with several threads](#threads-and-later-promises), has results of its own.
 
 ## Right answers
@@ -207,7 +207,7 @@ patches, saves and the whole map, and abandon some queries. Every check above ju
 
 The results are those of build 4f80e0cd, which has threads but predates the checks on upgrades and the limits on live inputs. The 11 new
 tests passed in 5 minutes, one after another, and also when confined to 2 cores. Of the 104 older ones, 103 passed on 32 cores, with the
-default number of threads. `test_strangers_are_refused` [was itself wrong](../journal/replaced-tests.md#strangers-shared-one-folder), and its replacement passed.
+default number of threads. `test_strangers_are_refused` [was itself wrong](replaced-tests.md#strangers-shared-one-folder), and its replacement passed.
 On build 16d01c59, which is later, the 11 new tests and 13 of the older ones were run again on 32 cores, and passed.
 
 | promise | made in | check | result |
@@ -244,7 +244,7 @@ There were three findings on that build. None of them changed an answer.
 - When a fire that had needed 18 workers went out, 10 stayed in use, where the documents said eight. That is fixed, and
   `test_takeovers_while_spares_join_and_leave_cost_no_rollback` is in the suite.
 - When a worker that sent 13 Mbit/s was capped at 4, it was evicted within 4 s, but handing over its tiles took about 50 s. Some ticks took
-  over 7 s, and nothing was saved meanwhile. That has [since been fixed](../journal/bug-slow-link-stops-saving.md). On 00b6c6a, the saved tick stood still for up to 56 s in the trials with a capped link.
+  over 7 s, and nothing was saved meanwhile. That has [since been fixed](bug-slow-link-stops-saving.md). On 00b6c6a, the saved tick stood still for up to 56 s in the trials with a capped link.
 
 ## Promised, but not checked by this audit
 
@@ -263,7 +263,7 @@ There were three findings on that build. None of them changed an answer.
 
 ## Tests that were themselves wrong, and replaced
 
-Somebody who did not make these changes has [checked them](../journal/replaced-tests.md).
+Somebody who did not make these changes has [checked them](replaced-tests.md).
 
 - `test_without_a_good_copy_...` first demanded a halt, which no document promises. The system falls back to the checkpoint
   before and recomputes. The test now demands that it notices, goes on and is right; only `saved_ticks_are_never_lost` is waived.
