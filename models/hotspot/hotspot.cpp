@@ -1,4 +1,4 @@
-// The synthetic stand-in for a wildfire, to the bit as in docs/hotspot-model.md, whose numbered rules are cited below.
+// A stand-in for a wildfire, to the bit as in docs/reference/hotspot-model.md, whose numbered rules are cited below.
 #include <algorithm>
 #include <numeric>
 #include <optional>

@@ -1,4 +1,4 @@
-// The fuel of the hotspot model: rings that grow and drift as a scenario says. docs/hotspot-model.md is the
+// The fuel of the hotspot model: rings that grow and drift as a scenario says. docs/reference/hotspot-model.md is the
 // specification.
 #pragma once
 

@@ -1,4 +1,4 @@
-// cluster.toml: which machines there are, and what runs on each. docs/operating.md describes it.
+// cluster.toml: which machines there are, and what runs on each. docs/reference/configuration.md describes it.
 #pragma once
 
 #include "cluster/credentials_folder.hpp"

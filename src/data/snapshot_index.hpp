@@ -1,4 +1,4 @@
-// snapshot.json: what a snapshot holds, and a checksum of each of its files. docs/formats.md describes the folder.
+// snapshot.json: what a snapshot holds, and a checksum of each of its files. See docs/reference/formats.md.
 #pragma once
 
 #include <boost/json/object.hpp>

@@ -1,4 +1,4 @@
-// Converts a Transaction to and from the format of etcd's JSON gateway. See docs/formats.md.
+// Converts a Transaction to and from the format of etcd's JSON gateway. See docs/reference/formats.md.
 #pragma once
 
 #include <boost/json/object.hpp>

@@ -3,7 +3,7 @@
 // A batch is a header followed by items of one kind for one block: a tile without its trailing blank planes, cell
 // messages (those that a model sends with Tile::send), or halo strips (the edge cells along one side of a tile, or at
 // one corner). The runtime routes and counts both of the last two as messages. Each starts with its `place`, whose bits
-// from 12 up say which tile of the block it is for. docs/formats.md gives the byte layout.
+// from 12 up say which tile of the block it is for. docs/reference/formats.md gives the byte layout.
 #pragma once
 
 #include "base/hash.hpp"

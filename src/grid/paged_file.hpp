@@ -1,5 +1,5 @@
 // A model's imported data: a small index that every process has, and compressed pages that only some have. The index
-// holds each page's hash, so it stands for all of the data in a run's fingerprint. docs/formats.md has the bytes.
+// holds each page's hash, so it stands for all of the data in a run's fingerprint. See docs/reference/formats.md.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// The routes of docs/http.md.
+// The routes of docs/reference/http.md.
 #pragma once
 
 #include "http/access.hpp"

@@ -1,5 +1,5 @@
 // The errors that a client may want to handle specially, by their `type` (RFC 9457). Any other error has the type
-// "about:blank", and means no more than its status. docs/http.md lists these types, and they never change.
+// "about:blank", and means no more than its status. docs/reference/http.md lists these types, and they never change.
 #pragma once
 
 #include <string_view>

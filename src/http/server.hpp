@@ -1,5 +1,5 @@
-// A gateway process: the gateway's state machine on a Host, behind an HTTP server. docs/http.md describes what it
-// serves.
+// A gateway process: the gateway's state machine on a Host, behind an HTTP server. docs/reference/http.md says
+// what it serves.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// The JSON documents of docs/http.md, except those for ticks and cells.
+// The JSON documents of docs/reference/http.md, except those for ticks and cells.
 #pragma once
 
 #include <boost/json/value.hpp>

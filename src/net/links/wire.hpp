@@ -1,4 +1,4 @@
-// The bytes on a link: a hello each way, then messages from the end that dialled. See docs/formats.md.
+// The bytes on a link: a hello each way, then messages from the end that dialled. See docs/reference/formats.md.
 #pragma once
 
 #include <sys/uio.h>

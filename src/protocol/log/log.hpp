@@ -1,4 +1,4 @@
-// The log in etcd, and the state of a run that follows from it. docs/formats.md describes how it is stored.
+// The log in etcd, and the state of a run that follows from it. docs/reference/formats.md describes how it is stored.
 #pragma once
 
 #include "protocol/log/schedule.hpp"
@@ -81,7 +81,7 @@ struct Commanded {
   friend bool operator==(const Commanded&, const Commanded&) = default;
 };
 
-/// A check has failed, and going on would break one of the guarantees in docs/promises.md. The run stays halted until
+/// A check has failed, and going on would break one of the guarantees in docs/guarantees.md. The run stays halted until
 /// all its processes are started again.
 struct Alarm {
   std::string reason;

@@ -1,4 +1,4 @@
-// The files in a store's folder. docs/formats.md describes them.
+// The files in a store's folder. docs/reference/formats.md describes them.
 #pragma once
 
 #include <optional>

@@ -6,7 +6,7 @@
 namespace tickgrid::protocol {
 
 /// A worker's part in rebuilding other workers' shards. It feeds the crew from its log, and may be a member of the
-/// crew too, or else it is an heir. Whatever goes wrong here fails only the attempt. See docs/architecture.md.
+/// crew too, or else it is an heir. Whatever goes wrong here fails only the attempt. See journal/rebuild.md.
 class Rebuilder {
  public:
   Rebuilder(const WorkerContext& context, const LiveModel& model, Effects& effects)
