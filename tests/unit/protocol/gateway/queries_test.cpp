@@ -218,6 +218,26 @@ TEST_F(GatewayQueries, AfterARollbackNothingIsAnsweredBelowTheOldHorizon) {
   EXPECT_EQ(std::pair(again.generation, again.tick), std::pair(Generation{2}, Tick{4}));
 }
 
+TEST_F(GatewayQueries, AQueryThatWasWithALostWorkerGoesToItsHeirAtOnce) {
+  commit({}, {Seal{20, kNoTick}});
+  publish({0});
+  ask(AskCells{kBothOwners});
+  for (const auto& [lost, heir] : {std::pair{2, 3}, std::pair{3, 4}}) {
+    answer(take_query(), {kWest});
+    const Tick tick = heir - 1;
+    publish({tick - 1, tick});
+    const Member member{.id = WorkerId(heir), .address = std::to_string(heir), .shard = kEast, .rebuilt_at = tick};
+    commit({}, {Rebuild{WorkerId(lost), member}});
+    EXPECT_EQ(std::ranges::count(sent, member.address, &Send::to), 1);
+  }
+  const Query query = take_query();
+  EXPECT_EQ(query.tick, 4);
+  commit({}, {Seal{21, kNoTick}});
+  answer(query, {kWest, kEast});
+  publish({4});
+  EXPECT_EQ(take_answer<Cells>().tick, 4);
+}
+
 TEST_F(GatewayQueries, ARunAtRestAnswersFromItsLastTick) {
   publish({0, 1, 2, 3, 4});
   status = {.phase = RunPhase::halted, .tick = 4, .at_rest = true, .last_tick = 99};
@@ -233,6 +253,36 @@ TEST_F(GatewayQueries, OnlyTheSilentOwnerIsAskedAgain) {
   gateway.handle(now, LinkBroken{"east"});
   wait(50ms);
   ASSERT_EQ(take_sent<Query>().size(), 1U);
+}
+
+TEST_F(GatewayQueries, AnHeirIsAskedAtOnceEvenAtTheLostWorkersAddress) {
+  Tick tick = 0;
+  for (const char* address : {"east", "spare"}) {
+    publish({tick++});
+    ask(AskCells{kBothOwners});
+    answer(take_query(), {kWest});
+    const Member heir{
+        .id = kEastWorker, .incarnation = Incarnation(tick), .address = address, .shard = kEast, .rebuilt_at = tick};
+    commit({}, {Rebuild{kEastWorker, heir}});
+    EXPECT_THAT(sent, testing::Contains(testing::Field(&Send::to, address)));
+    answer(take_query(), {kWest, kEast});
+    publish({tick++});
+    EXPECT_EQ(take_answer<Cells>().parts.size(), 2U);
+  }
+}
+
+TEST_F(GatewayQueries, AnOwnerIsAwaitedUntilItHasLeftEveryLayout) {
+  ask(AskCells{kBothOwners});
+  answer(take_query(), {kEast});
+  commit({}, {Cutover{Epoch{2}, 6, {{{0, 1}, kWest, kEast}}}, Seal{6, kNoTick}});
+  commit({}, {Cutover{.epoch = Epoch{3}, .first_tick = 7, .leaving = {kWest}}, Seal{9, kNoTick}});
+  publish({0, 1, 2, 3, 4, 5, 6, 7});
+  commit({}, {Seal{9, 6}});
+  EXPECT_THAT(take_sent<Query>(), IsEmpty());
+  commit({}, {Seal{9, 7}});
+  answer(take_sent<Query>().at(0), {kEast});
+  publish({8});
+  EXPECT_EQ(take_answer<Cells>().tick, 8);
 }
 
 TEST_F(GatewayQueries, AFutureTickIsAwaitedOnlyWhileTheRunMakesProgress) {
