@@ -163,3 +163,7 @@ Skipping greetings also cut off a second worker whose machine had lost both hubs
 ## Smaller slices and subframes
 
 The question: does less than 768 KiB a slice, or a lower limit on subframes now that heavy neighbours get their links at once, bring the p99 within 170 ms? And does a routed cluster of 300 recover from a lost machine?
+
+## A thousand machines
+
+The question: do 77 links for each machine come up and stay warm among 1,000, and does `storm-2b` then keep its pace? Nothing smaller has that many cold tunnels, or 62 groups.
