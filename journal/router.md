@@ -164,6 +164,24 @@ Skipping greetings also cut off a second worker whose machine had lost both hubs
 
 The question: does less than 768 KiB a slice, or a lower limit on subframes now that heavy neighbours get their links at once, bring the p99 within 170 ms? And does a routed cluster of 300 recover from a lost machine?
 
+These ran in this order on a third set of 297 machines, to the end, with every tick right. The bare lockstep took 36 ms a tick there, with a p99 of 59 and at worst 107.
+
+| KiB of a slice; of a subframe | gap p99; worst, ms | gaps over 150 ms | worst lag, s | moved, over the peak state |
+| --- | --- | --- | --- | --- |
+| 768; 128 | 172; 390 | 21 | 0.49 | 3.1 |
+| 384; 128 | 171; 586 | 22 | 0.99 | 2.3 |
+| 384; 32 | 161; 448 | 17 | 0.43 | 2.3 |
+| 384; 32 | 181; 285 | 16 | 0.25 | 2.3 |
+| 768; 128 | 180; 280 | 40 | 0.97 | 2.8 |
+| 384; 32 | 169.7; 275 | 19 | 0.25 | 2.3 |
+
+**We kept 384 and 32.** They met the target for the lag in all three runs, and that for the p99 in two, once by a hair. The p99 is the ninth worst gap, and its differences here are within the noise.
+A late tick's last step is still preempted for over 40 ms. One machine finished last in a fifth of the late ticks of most runs, and quarantine did not take it out for good.
+At the end of a run a worker's machine had links to 74 others, and at most 103. A head had at most 112.
+
+A last run, with 768 and 128, lost the leader's machine at tick 350 and a worker's at tick 450. Every tick was right. The first loss made a gap of 553 ms, and the second one of 6.7 s, with a rollback.
+Fifteen seconds of ticks later it was still 7.3 s behind, and quarantine had evicted 20 machines.
+
 ## A thousand machines
 
 The question: do 77 links for each machine come up and stay warm among 1,000, and does `storm-2b` then keep its pace? Nothing smaller has that many cold tunnels, or 62 groups.
