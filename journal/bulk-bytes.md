@@ -84,6 +84,18 @@ fetches them itself, but not while uploads of that checkpoint are still arriving
 A window of a single part used to shrink on every slow round trip, so jitter alone kept it at its least size, and a repair in the simulator missed its deadline. It now shrinks
 only if the last eight trips were all slow.
 
+## Stores change places for the quorum
+
+Windows behind one link do not get equal shares. The store with the larger one finished its part of the quorum, and then spent that share on last copies. With a local store at 2.5 MB/s the quorum took 23.7 s,
+where 16 s is the least, and a test that allows 22.4 s failed after an unrelated change. A store that is about to begin a last copy now first takes over a chunk that a busy store has not begun, unless that store is local or alone in its zone.
+
+| seconds to the quorum | before | after | least |
+| --- | --- | --- | --- |
+| 2.5 MB/s, without and with a local store | 37.4, 23.7 | 32.8, 18.9 | 32, 16 |
+| 12.5 MB/s | 8.0, 4.0 | 6.8, 3.2 | 6.4, 3.2 |
+
+All three copies take as long as before. To hold last copies back instead would have let one slow store hold up the quorum, and was not built.
+
 ## A least rate for repairs
 
 In seed 1924 the last checkpoint's missing copies took over a minute. Answers to queries, which have no window, kept 1 to 2 s of queue on two links of 100 Mbit/s.

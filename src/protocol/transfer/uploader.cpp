@@ -1,6 +1,7 @@
 #include "protocol/transfer/uploader.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tickgrid::protocol {
 namespace {
@@ -12,20 +13,20 @@ u64 reached_by_quorum(const std::map<StoreId, u64>& received) {
   return lengths.size() >= kQuorum ? lengths[kQuorum - 1] : 0;
 }
 
-/// Null if the quorum needs every store. The quorum spans two zones if it can, and has the copy on this machine, which
-/// costs no network. Otherwise the stores take turns.
-const StoreLocation* store_of_last_copy(const Copyset& copyset, std::string_view machine, std::size_t turn) {
-  if (copyset.size() <= kQuorum) return nullptr;
+/// None if the quorum needs every store. The quorum spans two zones if it can, and has the copy on this machine, which
+/// costs no network.
+std::vector<StoreId> stores_for_last_copy(const Copyset& copyset, std::string_view machine) {
+  if (copyset.size() <= kQuorum) return {};
   const auto worth = [&](const StoreLocation& store) {
     return std::pair(std::ranges::count(copyset, store.zone, &StoreLocation::zone) == 1,
                      !machine.empty() && store.machine == machine);
   };
   const auto least = worth(*std::ranges::min_element(copyset, {}, worth));
-  std::vector<const StoreLocation*> candidates;
+  std::vector<StoreId> candidates;
   for (const StoreLocation& store : copyset) {
-    if (worth(store) == least) candidates.push_back(&store);
+    if (worth(store) == least) candidates.push_back(store.id);
   }
-  return candidates[turn % candidates.size()];
+  return candidates;
 }
 
 }  // namespace
@@ -37,12 +38,15 @@ void Uploader::add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset, Ins
   ensure(bytes.size() == ref.size, "a chunk has the wrong size");
   const auto upload =
       uploads_.insert(uploads_.end(), {ref.name, ref.hash, std::move(bytes), copyset.size(), last_copy_at});
-  const StoreLocation* last = store_of_last_copy(copyset, machine_, raw(ref.name.worker) + ref.name.part);
+  const std::vector<StoreId> candidates = stores_for_last_copy(copyset, machine_);
+  const std::size_t turn = raw(ref.name.worker) + ref.name.part;
   for (const StoreLocation& store : copyset) {
-    const bool is_last = &store == last;
+    const bool may_be_last = std::ranges::count(candidates, store.id) > 0;
+    const bool is_last = may_be_last && store.id == candidates[turn % candidates.size()];
     Route& route = routes_[store.id];
     route.address = store.address;
-    route.copies.insert(std::ranges::upper_bound(route.copies, is_last, {}, &Copy::is_last), {upload, is_last});
+    route.copies.insert(std::ranges::upper_bound(route.copies, is_last, {}, &Copy::is_last),
+                        {upload, is_last, may_be_last});
   }
 }
 
@@ -79,7 +83,7 @@ void Uploader::handle(Instant now, const ChunkAck& ack) {
     case ChunkAck::State::failed:
       route.window.forget(ack.name);
       route.resume_at = now + kResendUploadAfterFailure;
-      *copy = {upload, copy->is_last};
+      *copy = {upload, copy->is_last, copy->may_be_last};
       do_without(route);
       break;
     case ChunkAck::State::synced:
@@ -194,6 +198,23 @@ void Uploader::rewind(Route& route, Instant resume_at) {
   route.timeout_at = kNever;
 }
 
+/// Windows seldom get equal shares of a link, and last copies would go on taking the larger one. So a store that is
+/// about to begin one first changes places with a busy store, for the newest chunk which that has yet to begin.
+bool Uploader::take_over_for_quorum(Route& route) {
+  for (Copy& own : route.copies | std::views::reverse) {
+    if (!own.is_last || !own.is_due() || own.sent > 0 || own.upload->synced >= kQuorum) continue;
+    for (Route& other : routes_ | std::views::values) {
+      const auto queued = std::ranges::find(other.copies, own.upload, &Copy::upload);
+      if (other.window.idle() || queued == other.copies.end()) continue;
+      if (queued->is_last || !queued->may_be_last || queued->sent > 0) continue;
+      std::swap(own.is_last, queued->is_last);
+      for (Route* each : {&route, &other}) std::ranges::stable_sort(each->copies, {}, &Copy::is_last);
+      return true;
+    }
+  }
+  return false;
+}
+
 void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects) {
   for (Copy& copy : route.copies) {
     const Upload& upload = *copy.upload;
@@ -201,6 +222,8 @@ void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& eff
     while (copy.is_due()) {
       const u64 room = route.window.next_part_bytes(cap_bytes, route.silent ? 0 : least_window_bytes_);
       if (room == 0) return;
+      if (copy.is_last && copy.sent == 0 && take_over_for_quorum(route))
+        return send_parts(now, route, cap_bytes, effects);
       const u64 length = std::min(room, size - copy.sent);
       effects.send(route.address, Lane::bulk,
                    ChunkPart{upload.name, size, upload.hash, copy.sent, upload.bytes.slice(copy.sent, length)});

@@ -68,6 +68,8 @@ class Uploader {
     std::list<Upload>::iterator upload;
     /// The chunk's other copies are meant to make its quorum.
     bool is_last = false;
+    /// The quorum is as good without it as without any other.
+    bool may_be_last = false;
     u64 sent = 0;
     u64 received = 0;
     /// The store has been sent the last part, which may be empty, and owes an answer.
@@ -92,6 +94,7 @@ class Uploader {
   static void do_without(Route& route);
   static void enquire(Instant now, Route& route, Effects& effects);
   static void rewind(Route& route, Instant resume_at);
+  bool take_over_for_quorum(Route& route);
   void send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects);
   void release(std::list<Upload>::iterator upload);
 
