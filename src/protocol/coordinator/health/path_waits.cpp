@@ -12,6 +12,8 @@ namespace {
 constexpr double kOutlier = 4;
 /// Any path may have been waited for this long.
 constexpr Duration kUsualWait = 3s;
+/// So many usual waits are enough for a second culprit, whose bytes mostly pass while the run waits for the first.
+constexpr double kHiddenOutlier = 2;
 /// So much of the wait for the next part of a chunk is put down to the worker's link. That alone makes no culprit.
 constexpr Duration kLongestPart = 8s;
 static_assert(kLongestPart < kOutlier * kUsualWait);
@@ -93,19 +95,24 @@ void PathWaits::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   }
 }
 
-std::map<std::string, PathWaits::Suspect> PathWaits::suspects() const {
+/// The neighbours of a machine that is at fault have waited longer than most, so its paths are left out.
+std::vector<std::pair<std::string, PathWaits::Suspect>> PathWaits::rank_suspects(const Machines& except,
+                                                                                 const Machines& at_fault) const {
   std::map<std::string, Suspect> machines;
   for (const auto& heard : context_.detector.workers() | std::views::values) {
-    if (context_.is_needed(heard.heartbeat.member))
+    if (context_.is_needed(heard.heartbeat.member) && !except.contains(heard.heartbeat.member.machine))
       machines[heard.heartbeat.member.machine].tile_bytes += heard.heartbeat.tile_bytes;
   }
   for (const Wait& wait : waits_ | std::views::values) {
+    if (wait.involves(at_fault)) continue;
     for (const std::string& end : wait.ends) {
       const auto suspect = machines.find(end);
       if (suspect != machines.end()) suspect->second.total += wait.blamed;
     }
   }
-  return machines;
+  std::vector<std::pair<std::string, Suspect>> ranked(machines.begin(), machines.end());
+  std::ranges::stable_sort(ranked, std::greater{}, [](const auto& machine) { return machine.second.total; });
+  return ranked;
 }
 
 bool PathWaits::Wait::involves(const Machines& machines) const {
@@ -131,24 +138,23 @@ Duration PathWaits::longest_blame_on(const std::string& machine, const Machines&
 
 /// The fewest machines, and at most half of them, without which the run would hardly have waited.
 PathWaits::Machines PathWaits::find_culprits() const {
-  const std::map<std::string, Suspect> machines = suspects();
-  std::vector<std::pair<std::string, Suspect>> ranked(machines.begin(), machines.end());
-  std::ranges::stable_sort(ranked, std::greater{}, [](const auto& machine) { return machine.second.total; });
   std::vector<double> sizes;
-  for (const auto& [name, suspect] : ranked) sizes.push_back(double(suspect.tile_bytes));
+  for (const auto& [name, suspect] : rank_suspects({}, {})) sizes.push_back(double(suspect.tile_bytes));
   const double usual_bytes = partition::median_of(sizes) + 1;
 
   Machines culprits;
   Machines at_fault;
   double least_ms = std::numeric_limits<double>::max();
-  for (std::size_t at = 0; at < ranked.size() / 2; ++at) {
-    const auto& [name, suspect] = ranked[at];
+  while (culprits.size() < sizes.size() / 2) {
+    const auto ranked = rank_suspects(culprits, at_fault);
+    const auto& [name, suspect] = ranked[0];
     const double longest_ms = in_ms(longest_blame_on(name, at_fault));
     least_ms = std::min(least_ms, longest_ms / std::max(double(suspect.tile_bytes) / usual_bytes, 1.0));
-    if (least_ms < kOutlier * in_ms(kUsualWait)) break;
-    culprits.insert(name);
     // If the two ends of a path have waited only for each other, either may be at fault.
-    if (suspect.total <= ranked[at + 1].second.total + kUsualWait) continue;
+    const bool stands_out = suspect.total > ranked[1].second.total + kUsualWait;
+    if (least_ms < (stands_out && !at_fault.empty() ? kHiddenOutlier : kOutlier) * in_ms(kUsualWait)) break;
+    culprits.insert(name);
+    if (!stands_out) continue;
     if (least_ms >= kOutlier * in_ms(longest_wait_without(culprits))) return culprits;
     at_fault = culprits;
   }
@@ -170,11 +176,12 @@ std::optional<PathWaits::Verdict> PathWaits::judge(Instant now) {
     return std::nullopt;
   }
   if (culprits_.empty()) {
-    culprits_ = find_culprits();
     blamed_at_ = now;
     // Unless a rollback has already been in vain, their time to hand over begins no later than the saving's deadline.
     if (drops_ == 0) blamed_at_ -= std::max(checkpoints_.arrears(now) - kSavingDeadline, Duration{});
   }
+  // One that shows later leaves with the same rollback.
+  if (Machines found = find_culprits(); std::ranges::includes(found, culprits_)) culprits_ = std::move(found);
   Verdict verdict{.is_out_of_time = is_out_of_time(now)};
   for (const auto& heard : context_.detector.workers() | std::views::values) {
     if (culprits_.contains(heard.heartbeat.member.machine)) verdict.workers.push_back(heard.heartbeat.member);

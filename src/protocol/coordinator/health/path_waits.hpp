@@ -55,7 +55,7 @@ class PathWaits {
   const WorkerHeartbeat* heartbeat_of(WorkerId worker) const;
   bool stores_are_prompt() const;
   bool is_being_served(Instant now, const WorkerHeartbeat& loader);
-  std::map<std::string, Suspect> suspects() const;
+  std::vector<std::pair<std::string, Suspect>> rank_suspects(const Machines& except, const Machines& at_fault) const;
   Machines find_culprits() const;
   Duration longest_wait_without(const Machines& machines) const;
   Duration longest_blame_on(const std::string& machine, const Machines& at_fault) const;
