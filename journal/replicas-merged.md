@@ -106,4 +106,4 @@ With the fixes that the first sweep of 20,000 led to, and the router, seeds 9000
 
 - **905092, `late-worker`.** A report was relayed after its link had broken. The checker dated the excuse by the sender's last marker, and a worker without ranges sends none. It now goes by the last report too, as it did for frames.
 - **907900, `progress`.** An archive was written to two stores that had been lent empty disks, while the third's disk was dead. The injector then gave both their own disks back, and so destroyed every copy,
-  which its plans rule out. `FaultInjector::find_disk` does not ask `may_lose`. That has not been changed.
+  which its plans rule out. `FaultInjector::find_disk` did not ask `may_lose`. It now leaves the store the lent disk's chunks in that case. Seed 678 of `--rebuilds` was the same.

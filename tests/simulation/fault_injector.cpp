@@ -406,7 +406,13 @@ void FaultInjector::find_disk(Post& store) {
   const auto own = std::ranges::find_if(mislaid_disks_, [&](const auto& disk) { return disk.first == &store; });
   if (own == mislaid_disks_.end()) return;
   cut_power(store);
-  store.drive->overwrite(own->second);
+  Drive::Files files = own->second;
+  // The disk that it was lent may have the last copy of a chunk that was written meanwhile.
+  if (!may_lose(store, files)) {
+    for (const auto& [name, bytes] : store.drive->durable())
+      if (parse_chunk_file_name(name)) files.try_emplace(name, bytes);
+  }
+  store.drive->overwrite(std::move(files));
   mislaid_disks_.erase(own);
 }
 
