@@ -38,3 +38,19 @@ Two machines with links of 30 kB/s or less [still took turns](bug-hopeless-links
 with 61 s against its 60, once the stores' new messages had changed its seed's story. Over 60 seeds, 8 took over 60 s at 897f3e2 (at worst 96 s), and 7 with those messages (76 s).
 The 10 s now begin no later than the deadline, and 2 seeds are left, at 65 s. We have not traced those.
 We measured that with the rule applied to every rollback. That undid the growing patience for a fault that follows the tiles (four rollbacks where three are allowed), so it applies only to the first.
+
+**A second culprit behind the first.** The same scenario failed again when other changes altered its story, as did 5 seeds of 30. Most of the rest took 57 to 66 s from the start, where 68 s is the limit.
+A print of the waits showed three causes.
+
+- The machines were ranked once. The slowest machine's sound neighbour had waited for it so long that it ranked above the second culprit, and ended the search. Each round now leaves out the paths of those already found.
+- The second culprit's bytes mostly pass while the run waits for the first: it had 7 s of waits against 13 s. So it was too long for the first to stand out, and too short for its own floor of 12 s.
+  The floor is now 6 s for a further machine that stands out. Without that last condition, a sound neighbour was evicted too in 3 seeds of 40.
+- Once one culprit was named, the search stopped, and the other needed a rollback of its own. The search now goes on until the rollback.
+
+We measured these only together. Of 60 seeds, 52 now save at 53 or 54 s, just after the deadline's rollback, and one fails. In that one, seed 18, the second machine had been waited for only 5 s by the rollback.
+
+**A crawling checkpoint was begun again after a quarter of an hour.** `ThatTheGridNeedsGoesOnSavingWhileAnotherStaysEvicted` failed in 2 seeds of 4. About 1.4 kB/s counted as progress, in parts that grew to 100 kB,
+so the 128 KiB that each timeout asks for sometimes came late. We first suspected that the stores discarded the uploads, but they did not. A checkpoint may now pause for as long as it has made progress,
+and 16 seeds of 16 pass. The price is that a long checkpoint which really is stuck is given up later, unless the probe or a lost quorum shows it first. `SharedSlowLink.MayCrawlForAsLongAsItsCheckpointHasMadeProgress` tests it.
+
+We also tried to start the timeout only when the checkpoint's tick is reached. The first attempt then survived, and spent 20 minutes on a tick from just after the cap, so 4 seeds of 10 failed. We took that back.

@@ -337,6 +337,21 @@ TEST(SharedSlowLink, IsLeftToFinishItsCheckpoint) {
   EXPECT_EQ(run.events["checkpoint_abandoned"], 0);
 }
 
+TEST(SharedSlowLink, MayCrawlForAsLongAsItsCheckpointHasMadeProgress) {
+  Plan plan = steady_plan(4, 200);
+  plan.workers_per_node = 4;
+  plan.stores = 3;
+  plan.run.ticks = 83;
+  CappedRun run(plan);
+  run.cap(0, 200'000);
+  ASSERT_FALSE(run.saves_beyond(81, 100s));
+  run.cap(0, 4'000);
+  ASSERT_FALSE(run.saves_beyond(81, 60s));
+  run.cap(0, 2e6);
+  EXPECT_TRUE(run.saves_beyond(81, 400s));
+  EXPECT_EQ(run.events["checkpoint_abandoned"], 0);
+}
+
 /// Each part is large enough to be spread over all the time that its order allows.
 TEST(FreeLinks, CarryTheQuorumInTheFirstHalfOfTheSpreadAndTheLastCopiesInTheSecond) {
   WatchedRun run(steady_plan(3, 1000, 50));

@@ -345,7 +345,8 @@ std::string_view Checkpoints::hopeless(Instant now) const {
   if (current_->probe && current_->probe->is_over(now)) return "a worker gets no answer from its stores";
   if (find_slow_writer(now)) return kWriterSlow;
   const Duration timeout = current_->order.spread + kCheckpointTimeout * (1 << std::min(failures_, kMostDoublings));
-  return now - progressed_at_ > timeout ? "it is making no progress" : "";
+  // Another attempt would begin from nothing, so this one may pause for as long as it has worked.
+  return now - progressed_at_ > std::max(timeout, progressed_at_ - ordered_at_) ? "it is making no progress" : "";
 }
 
 Manifest Checkpoints::assemble() const {
