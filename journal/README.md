@@ -63,7 +63,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [What an operator is told after a mistake](operator-mistakes.md)
 - [Supervision](supervision.md), its races, and what an idle cluster costs
 - [What the simulator found](simulator.md), [the spin model](spin-model.md), and [what an audit from outside found](audit.md)
-- [The audit after the replicas were merged](audit-of-the-merge.md)
+- [The audit after the replicas were merged](audit-of-the-merge.md), and [after the router](audit-of-the-router.md)
 - [Simulating machines that have one core](one-core-simulation.md), and the checkers for late workers and for balance
 - [Transcripts that survive changes to the protocol](transcripts.md)
 - [Checking and measuring from outside](outside-checks.md)
