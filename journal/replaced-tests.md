@@ -590,3 +590,8 @@ This reader is a model that wrote none of them. It read every changed or deleted
 | `WithholdsAcknowledgementsWhileTheDiskLags` sends 17 MiB in place of 65. | Stricter, with the lower limit. |
 | Four cases of `test_compile_errors.py` are gone, and `test_deploy.py` unpacks two packages. | Sound, since the list of misspellings is gone. The development package is tried only as a tarball. |
 | The patches of planted bugs, and the fixtures of the other unit tests. | As strict. They follow the code, and no expected value is looser. |
+
+## A planted bug that the sweep seldom reached
+
+`new-gateway-answers-early` shows only if a gateway is replaced while it is ahead of the leader. After the seeds had changed, a sweep of seven minutes on a busy host had not yet caught it, and we ended that.
+A scenario now makes that happen eight times, and the same checker must fail it. That caught the bug with six seeds of six. It no longer shows that the mixed sweep reaches this case.

@@ -103,6 +103,26 @@ TEST(Replicas, HideLostMachinesAtAnyPointOfATick) {
   EXPECT_EQ(run.shards().size(), 9);
 }
 
+/// The gateway's client checks, at random moments, that the status never goes back.
+TEST(Replicas, ANewGatewayDoesNotGoBackToTheLeadersTick) {
+  ReplicatedRun run(light_plan(6, 0));
+  run.cluster().slowest_restart = 20ms;
+  for (int round = 0; round < 8; ++round) {
+    for (Post* coordinator : run.cluster().posts_of(Role::coordinator)) {
+      for (Post* worker : run.cluster().posts_of(Role::worker))
+        run.world().network.stall_path(worker->process.node(), coordinator->process.node(), 1s);
+    }
+    const Tick before = run.gateway().overview().tick;
+    run.ticks.clear();
+    run.pass(400ms);
+    const Tick published = run.gateway().overview().tick;
+    ASSERT_GT(published - before, std::ssize(run.ticks)) << "the leader has kept up";
+    run.cluster().posts_of(Role::gateway).front()->process.kill();
+    run.pass(3s);
+    EXPECT_GT(run.gateway().overview().tick, published);
+  }
+}
+
 TEST(Replicas, HideLossesOnBothSidesAndInTheTreeAtOnce) {
   for (const Duration offset : {0ms, 10ms, 20ms, 35ms}) {
     SCOPED_TRACE(in_ms(offset));
