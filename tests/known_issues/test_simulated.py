@@ -57,3 +57,19 @@ def test_a_store_behind_a_slow_and_lossy_link_has_its_copies_within_a_minute():
 @pytest.mark.xfail(strict=False, reason="only a shipment or an overdue checkpoint shows that a link has slowed")
 def test_a_move_just_after_a_cap_is_sized_for_the_slow_link():
     assert_passes("scenario_tests", "AMoveJustAfterTheLinksAreCappedMakesNoTickLate", 1)
+
+
+@pytest.mark.xfail(strict=False, reason="the limits are met with little margin")
+@pytest.mark.parametrize(
+    "scenario, seed",
+    [
+        ("IsDroppedBesideAnother", 18),
+        ("BetweenTheOnlyTwoWorkersIsDropped", 2),
+        ("MakeAnOrderWaitForANewerTickButNotBeyondItsSpread", 3),
+        ("AFrozenMachineReceivesLittleThatItDoesNotNeed", 7),
+        ("AFrozenMachineReceivesLittleFromRouters", 7),
+    ],
+)
+def test_slow_links_and_frozen_machines_keep_their_limits_with_other_seeds(scenario, seed):
+    """A change to the protocol gives these seeds other stories."""
+    assert_passes("scenario_tests", scenario, seed)
