@@ -76,9 +76,10 @@ std::optional<Published> TickAssembler::take_next() {
   for (Tick tick = schedule.recorded() + 1; tick <= next && tick < schedule.horizon(); ++tick) {
     const Reports* reports = reports_of(tick);
     if (reports == nullptr || reports->difference.empty()) continue;
-    refuse(tick, fmt::format("{}, so any published tick from {} to {} may be wrong, and none of them is saved. Either "
+    // No last tick is named, since later ones may be sealed, and published elsewhere, before the alarm stops the run.
+    refuse(tick, fmt::format("{}, so any published tick from {} on may be wrong, and none of them is saved. Either "
                              "the model is not deterministic, or one of the two machines computes wrongly",
-                             reports->difference, tick, schedule.horizon() - 1));
+                             reports->difference, tick));
     return std::nullopt;
   }
   const Reports* reports = reports_of(next);

@@ -83,8 +83,10 @@ def test_bits_flip_only_in_the_slots_of_slabs():
     assert tile[FIRST_PLANE] == 0, "the copy in the heap was hit"
 
 
-def ticks_in_doubt(halt):
-    return tuple(map(int, re.search(r"from (\d+) to (\d+) may be wrong", halt["alarm"]).groups()))
+def ticks_in_doubt(history, halt):
+    """From the tick that the alarm names, to the last that anybody can have stepped."""
+    first = int(re.search(r"from (\d+) on may be wrong", halt["alarm"])[1])
+    return first, max(status["runnable_tick"] for status in history.answers("status") + [halt] if status["alarm"])
 
 
 def without_doubtful_answers(history, halt, flipped_s, stopped_s):
@@ -93,7 +95,7 @@ def without_doubtful_answers(history, halt, flipped_s, stopped_s):
     The replicas compare reports and not windows. So a window of the tick before is discarded too, if it may have been
     read from the damaged memory. A status loses only its alarm, and only in the halt or while the run starts again.
     """
-    first, last = ticks_in_doubt(halt)
+    first, last = ticks_in_doubt(history, halt)
     earliest = {"tick": first, "window": first - 1, "patches": first - 1}
 
     def is_in_doubt(entry):
@@ -140,7 +142,6 @@ def test_replicas_that_differ_halt_the_run_and_leave_no_trace(tmp_path, late):
             halt = trial.wait_for("the alarm rings", lambda status: status["alarm"], gateway)
             assert f"shard {shard} " in halt["alarm"] and f"differ in tick {saved + 1}," in halt["alarm"]
             assert halt["saved_tick"] == saved
-            assert ticks_in_doubt(halt)[1] <= halt["runnable_tick"], "it doubts ticks that nobody can have stepped"
         crash_together(trial.machines)
         stopped_s = time.monotonic()
         trial.restart_everything()

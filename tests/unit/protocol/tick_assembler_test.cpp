@@ -88,7 +88,8 @@ TEST_F(TickAssemblerTest, TheAlarmNamesTheEarliestDifferenceEvenIfALaterOneIsSee
   EXPECT_FALSE(assembler.take_next());
   report(1, 0, 7);
   EXPECT_THAT([&] { assembler.take_next(); },
-              ThrowsMessage<Violation>(HasSubstr("shard 0 (workers 0 and 1) differ in tick 0")));
+              ThrowsMessage<Violation>(
+                  HasSubstr("shard 0 (workers 0 and 1) differ in tick 0, so any published tick from 0 on")));
   EXPECT_EQ(assembler.agreed(), kNoTick);
 }
 
