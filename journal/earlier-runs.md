@@ -1,6 +1,83 @@
 # Earlier runs
 
-These runs have been superseded by those in [docs/performance.md](../docs/performance.md). Each names its commit.
+The first section has every run behind the newest figures for one machine in [docs/performance.md](../docs/performance.md). Most of the others have been superseded. Each names its commit.
+
+## One machine at bf123c2f
+
+These ran on virtual machines with 32 AMD EPYC cores, one for the faults and one for the rest. Every tick of the hotspot runs had the golden totals. Figures in bold miss their targets.
+
+    bench/failover.py --forecasters
+
+| five faults with two replicas; nothing rolled back, and no query failed | three runs |
+| --- | --- |
+| worst gap, ms; the target is 150 | 131, 110, 112 |
+| worst gap in the 10 s after any fault, ms | 113, 110, 111 |
+| until the killed worker's shard has two replicas again, s | 2.6, 2.5, 2.4 |
+| worst input delay before the faults, s; and when the leader is frozen | 1.42, 1.37, 1.41; 3.2, 3.2, 3.3 |
+| queries: median, p99 and slowest, ms | 3.1, 2.7, 2.6; 68, 50, 50; 854, 966, 972 |
+
+    bench/rollback.py scenarios/storm-120m.toml --workers 8 --threads 3 --paced-from 630 --kill-from 750 --moment before-save --recovery MODE --fault FAULT
+
+| 67 to 71 ticks after the saved one | rollback | rebuild | target |
+| --- | --- | --- | --- |
+| killed: gap, s | 3.49, 3.22, 3.55 | **1.14, 1.06, 1.19** | 1 |
+| frozen | 6.41, 6.29, 6.94 | **1.60, 1.38, 1.42** | 1.3 |
+| all roles' processor time for 120 ticks without a fault, s | 125 to 131, and once 151 | 123 to 128 | 3% more |
+| the workers' peak memory, MiB | 2,636 to 2,679 | 3,615 to 3,809 | |
+
+**A frozen worker's rebuild took longer than [at 3674f9f and 50a4c98](rebuild.md#figures)**, where it was 1.22 to 1.29 s. Those commits did not run in turn with this one, and we do not know the cause.
+The rebuilding runs step on seven workers, which hides the log's own cost.
+
+    bench/measure.py scenarios/storm-120m.toml --workers 4 --threads 6 --tickgrid PROGRAM
+
+| paced, in turn, only twice; 17 checkpoints each | 897f3e2 | bf123c2f |
+| --- | --- | --- |
+| all roles, processor seconds; the target is 0.65 of 897f3e2's | 770, 804 | **714, 688** |
+| workers | 661, 688 | 619, 601 |
+| stores | 69, 73 | 59, 54 |
+| etcd | 36, 38 | 32, 30 |
+| worst gap, ms | 112, 111 | 112, 110 |
+| oldest saved tick, s | 8.9, 8.9 | 7.1, 7.0 |
+
+Unpaced, the same 4 workers of 6 threads took turns with the `peer` on 24 ranks, which was started by `run_peer` of `bench/compare.py` and made as many checkpoints.
+
+| seconds from tick 29 | checkpoints | tickgrid | `peer` | worst gaps of the two, ms |
+| --- | --- | --- | --- | --- |
+| `storm-120m` | 4 | 25.3, 25.7, 24.2 | 32.4, failed, 33.7 | 58; 877 |
+| `valleys-120m` | 2 | 14.7, 14.6 | 16.5, 16.0 | 55; 406 |
+| `light-120m` | 2 | 13.4, 12.9 | 13.7, 13.2 | 50; 849 |
+
+The script rejected the `peer`'s second run of `storm-120m`, which took 32.7 s by its own count, and we did not keep the reason.
+
+| `bench/fire_cost.py`, side by side | threads | processor seconds | MiB | cells | burnt |
+| --- | --- | --- | --- | --- | --- |
+| Santa Ana | 10 | 127, 125, 112 | 435, 435, 429 | 421,026,200 | 9,162,731 |
+| `fire-125m` | 8 | 82, 80, 72 | 240, 242, 239 | 119,690,912 | 6,538,511 |
+| `ordinary` | 1 | 14.7, 10.7, 9.6 | 344, 37, 37 | 803,704 | 185,736 |
+| `ordinary-bare-300s` | 1 | 8.2, 4.3, 4.3 | 343, 36, 36 | 185,690 | 185,690 |
+
+Each fire ended with the same digest in all three runs, and Santa Ana with the golden cells and burnt cells. In the first round the last two also imported the landscape.
+897f3e2 did not run beside these, and `fire-2b` did not run.
+
+## The wildfire before bf123c2f
+
+These are the median and the worst of three runs of `fire_cost.py`, in turn with the last release. The large fires ran side by side on 32 virtual AMD EPYC cores.
+Times are processor seconds unless they say "wall".
+
+| | 897f3e2 | with memos | worst |
+| --- | --- | --- | --- |
+| Santa Ana, 3 threads | 582 | 121 | 139 |
+| its memory, and its last checkpoint, in MiB | 6,060; 1,206 | 397; 245 | 409; 245 |
+| exporting that, wall | 50 | 7.5 | 13.5 |
+| `fire-125m`, 3 threads | 516 | 75 | 86 |
+| `fire-2b`, 19 threads | 4,071 | 1,130 | 1,260 |
+| its dearest tick after the first | 14.0 | 11.8 | 11.9 |
+| its memory, in GiB | 26.3 | 2.5 | 2.5 |
+| `ordinary`, 1 thread | 40.9 | 9.8 | 10.1 |
+| the same through `up` on 4 threads, wall | 13.6 | 3.8 | 4.0 |
+| `ordinary-bare-300s`, µs for each burnt cell | 83 | 21 | 21 |
+
+The table is from before a stall in `fire-2b` was mended. In one run since, on 12 threads of another machine, it took 659 s, and its dearest tick 2.3 s.
 
 ## Queries and steps
 

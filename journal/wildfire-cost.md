@@ -27,7 +27,7 @@ path as 0.02, or 1 when the weather changes. Those weights are read off profiles
 ## What each step gained
 
 Processor seconds of `reference`, one run each on a very busy machine, so a gain of under 15% shows nothing. Each row includes those above it.
-The changes within a row were not timed apart. [The guide](../docs/wildfire.md#the-benchmark) has the whole gain, from a quiet machine.
+The changes within a row were not timed apart. [The earlier runs](earlier-runs.md#the-wildfire-before-bf123c2f) have the whole gain, from a quiet machine.
 
 | | `ordinary-bare-300s` | `ordinary` | Santa Ana, 300 ticks | `gusty` |
 | --- | --- | --- | --- | --- |
