@@ -182,6 +182,7 @@ At the end of a run a worker's machine had links to 74 others, and at most 103. 
 A last run, with 768 and 128, lost the leader's machine at tick 350 and a worker's at tick 450. Every tick was right. The first loss made a gap of 553 ms, and the second one of 6.7 s, with a rollback.
 Fifteen seconds of ticks later it was still 7.3 s behind, and quarantine had evicted 20 machines.
 
-## A thousand machines
+## Five hundred machines
 
-The question: do 77 links for each machine come up and stay warm among 1,000, and does `storm-2b` then keep its pace? Nothing smaller has that many cold tunnels, or 62 groups.
+We asked for 1,000, and no more than 500 were to be had. The questions for those: do the links hold with 31 groups, is `storm-2b` right and how late is it at twice the intended load for each
+machine, and what do 1,000 queries a second cost when they pass through hubs?
