@@ -186,3 +186,18 @@ Fifteen seconds of ticks later it was still 7.3 s behind, and quarantine had evi
 
 We asked for 1,000, and no more than 500 were to be had. The questions for those: do the links hold with 31 groups, is `storm-2b` right and how late is it at twice the intended load for each
 machine, and what do 1,000 queries a second cost when they pass through hubs?
+
+These are single runs of a2c1e16a on the tree of bd84fdb7, in this order, on 494 one-core workers and three eight-core heads. Every tick was right, and there was no rollback.
+The bare lockstep took 46 ms a tick there, with a p99 of 68 and at worst 69.
+
+| | first tick, s | gap p99; worst, ms | worst lag, s | oldest saved, s | workers in use (median) | most links of a worker's machine; of a head |
+| --- | --- | --- | --- | --- | --- | --- |
+| `storm-2b` | 3.3 | 269; 611 | **27** | 15 | 486 | 96; 125 |
+| `storm-600m`, with the forecasters | 2.5 | 196; 278 | 0.6 | 10 | 263 | 102; 81 |
+
+- **`storm-2b` kept the pace to 500 million cells, and was 1.6 s behind at a billion**, which is 2 million for each machine. At 4 million it made about 7 ticks a second. A late tick's last step ran for 20 ms and was preempted for 74.
+  On 1,000 machines each has 2 million, so that run would be at the limit, with twice as many machines to be unlucky.
+- **Queries** were answered at 980 a second, with none failing, a median wait of 44 ms and a p99 of 283.
+- Quarantine evicted 27 and 21 machines.
+
+What we would try next: send fewer bytes, since in `storm-600m` a machine sends 1.1 MiB a tick, of which about 0.45 is checkpoints, and stop quarantine from evicting machines for the network's use of their cores.
