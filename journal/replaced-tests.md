@@ -595,3 +595,25 @@ This reader is a model that wrote none of them. It read every changed or deleted
 
 `new-gateway-answers-early` shows only if a gateway is replaced while it is ahead of the leader. After the seeds had changed, a sweep of seven minutes on a busy host had not yet caught it, and we ended that.
 A scenario now makes that happen eight times, and the same checker must fail it. That caught the bug with six seeds of six. It no longer shows that the mixed sweep reaches this case.
+
+## A second reader, on the last two changes
+
+This reader is a model that wrote neither. It read the tests and the code under them at 348c1861, and ran nothing.
+
+**`test_etcd_slow_disk.py`, against 48d4f15a: as strict.** The disks, the assertions and the limits are the same. Only the two fast
+members have 1 s, and that bounds their handover to the slow member, which is the test's preparation. The handover that is tested is
+bounded by the slow member's timeout, which is still the users' 150 ms. The fast members now wait a second before they stand for
+election, so an election is less likely to do the supervisor's work for it.
+
+Two small things are easier. The heir waits longer for its votes, though the other fast member's is enough. And the fast members
+refuse the slow one's bids for longer. The test never asserted that the lead stays away, so nothing shows that at 150 ms.
+
+**`new-gateway-answers-early`: the product is tested more strictly, but the proof of the checker is weaker.** The sweep is unchanged, and the
+scenario is an addition. The planted edit and the checker that must fail are the same, and `run.py` demands that the scenario passes
+without the bug. It is weaker in three ways:
+
+- The scenario's plan has `clients = false`, so it sends no query, and `in-order` can catch the bug only in the status. The sweep has a planted
+  bug for that already, `status-goes-back`. **Nothing now shows that a new gateway's early answer to a query would be caught**,
+  which is what this bug is named for. A query to the new gateway in each round would mend that.
+- It has two replicas, where the sweep also has one.
+- The sweep was ended before its 10,000 seeds, so we do not know whether it still reaches this case.
