@@ -15,7 +15,7 @@ cluster test 0.7.
   ctest but the tests labelled `real_time`. A test's thread takes the core from them as soon as it wakes.
 - **All stages stay in one session.** With autogroups, Linux first shares the processors among sessions, so an idle compiler in
   another session would get as much as all the tests together.
-- **All runs of pytest share one set of slots**, two for three cores. A sanitized test takes two. So the load is the same whichever
+- **All runs of pytest share one set of slots**, three for eight cores. A sanitized test takes two. So the load is the same whichever
   stages are running, and the last tests of one stage leave no slot empty.
 - **The fault tests' folders are on a tmpfs.** With over twenty clusters on one disk, a sync took 0.1 to 0.5 s. These tests never
   cut the power, so they could not tell a disk from memory. The cluster tests stay on the disk.
@@ -34,6 +34,12 @@ So CI runs 400 of the 700: every case that it ran before, the new ones in `restl
 On 32 cores, with a warm cache for the release build alone and a few cores of other work, the cluster tests then ended after 17 minutes, `restless` after 19, and the other
 fault tests after 25. The idle lane got little until then: asan's build ended after 19 minutes, and tsan's after 26. **So the target of 25 minutes is missed from a cold cache.**
 The fault tests' processor time is what is left to cut; in one sample etcd took over a quarter of it.
+
+## Fewer slots
+
+With 21 slots on 32 cores and a warm cache, a run took 24 to 25 minutes, at a load of over 200. Four runs in a row each failed one test on real processes, a different one each time.
+Two were bugs of the program and two of the tests, and all are mended. We guess that the load widened the races, though one of the four also failed on a quiet host.
+There are now 12 slots, as many as the fault tests had before. That should take 35 to 40 minutes, which misses the target. No whole run has been timed so.
 
 ## What did not make compiling cheaper
 
