@@ -73,3 +73,12 @@ def test_a_move_just_after_a_cap_is_sized_for_the_slow_link():
 def test_slow_links_and_frozen_machines_keep_their_limits_with_other_seeds(scenario, seed):
     """A change to the protocol gives these seeds other stories."""
     assert_passes("scenario_tests", scenario, seed)
+
+
+@pytest.mark.xfail(strict=False, reason="two long waits in a row outlast the simulator's patience")
+@pytest.mark.parametrize("seed", ["1212222", "1217136"])
+def test_a_run_with_a_lasting_fault_ends_in_time(seed):
+    """A change to the protocol gives these seeds other stories."""
+    command = [Path(TICKGRID).with_name("simulate"), "--replay", seed]
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace")
+    assert result.returncode == 0, result.stdout[-200:]
