@@ -3,7 +3,7 @@
 import time
 from contextlib import contextmanager
 
-from faultlab import network
+from faultlab import margins, network
 from faultlab.machine import crash_together
 from faultlab.program import HOTSPOT
 from faultlab.trial import Trial, is_outside_the_protocol, skip_without_rights
@@ -34,6 +34,7 @@ def assert_within(seconds, what, condition):
     while True:
         is_last_look = time.monotonic() >= deadline_s
         if condition():
+            margins.note(what, time.monotonic() - deadline_s + seconds, seconds)
             return
         assert not is_last_look, f"waited {seconds} s in vain for {what}"
         time.sleep(0.1)

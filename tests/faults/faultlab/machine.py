@@ -9,6 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from . import margins
 from .network import Namespace, send
 from .program import TICKGRID, with_hosts
 
@@ -16,10 +17,11 @@ LIMIT_S = 90  # for anything that must happen at all; no test asserts speed
 
 
 def wait_until(what, condition, explain=str):
-    deadline_s = time.monotonic() + LIMIT_S
+    begin_s = time.monotonic()
     while not (result := condition()):
-        assert time.monotonic() < deadline_s, f"waited {LIMIT_S} s in vain until {what}. {explain()}"
+        assert time.monotonic() < begin_s + LIMIT_S, f"waited {LIMIT_S} s in vain until {what}. {explain()}"
         time.sleep(0.1)
+    margins.note(f"until {what}", time.monotonic() - begin_s, LIMIT_S)
     return result
 
 

@@ -14,7 +14,7 @@ import urllib.request
 
 import pytest
 
-from . import checker, configuration, network, recorder
+from . import checker, configuration, margins, network, recorder
 from .configuration import RESTLESS_OPTIONS, SHARDS_ALWAYS_USED
 from .history import History, Truth, grouped
 from .machine import Machine, crash_together, cut, id_of, wait_until
@@ -22,6 +22,7 @@ from .program import HOTSPOT, cutover_modes, tickgrid, where_to_look
 
 PORT = 8700
 WORKER_METRICS_PORT = PORT + 1010
+DEAD_AFTER_S = 2.5  # a worker that is silent for longer is given up
 
 # With a machine for each process, a cut or a crash hits one role alone.
 APART = [
@@ -71,7 +72,7 @@ class Trial:
         self.credentials = self.cluster / "credentials"
         self.machines = [Machine(number, roles, folder, workers) for number, roles in enumerate(layout)]
         self.gateways = []
-        self.faults = []  # (what, when it began, when the run had got over it)
+        self.faults = []  # (what, whether it may roll back, when it began, when the run had got over it)
         self.without_replays = []  # (what, the generations that began in it), to be held against the record
 
     def having(self, role):
@@ -326,7 +327,7 @@ class Trial:
         yield
         self.is_whole_again()
         rollbacks = self.wait_for("it answers")["generation"] - generation
-        self.faults.append((f"{rollbacks} rollbacks, {what}", begin_s, time.monotonic()))
+        self.faults.append((f"{rollbacks} rollbacks, {what}", may_roll_back, begin_s, time.monotonic()))
         if not may_roll_back:
             self.without_replays.append((what, range(generation + 1, generation + 1 + rollbacks)))
         assert may_roll_back or (may_pair_anew and self.replicas == 2) or rollbacks == 0, f"{what} caused a rollback"
@@ -352,8 +353,10 @@ def recording(folder, scenario, urls, *access, waived=()):
     with clients_of(folder, scenario, urls, *access) as clients:
         try:
             yield
+            closing_s = time.monotonic()
             clients.terminate()
             clients.wait()
+            margins.note("the record is closed", time.monotonic() - closing_s, recorder.CLOSING_LIMIT_S)
         finally:
             clients.kill()
             clients.wait()
@@ -411,8 +414,11 @@ def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=No
         finally:
             crash_together(trial.machines)
     history = History.read(folder / "history.jsonl")
-    for what, begin_s, end_s in trial.faults:
-        print(f"longest wait for a new tick: {history.longest_wait_s(begin_s, end_s):5.2f} s, {what}")
+    for what, may_roll_back, begin_s, end_s in trial.faults:
+        gap_s = history.longest_wait_s(begin_s, end_s)
+        print(f"longest wait for a new tick: {gap_s:5.2f} s, {what}")
+        if not may_roll_back:
+            margins.note(f"gap: {what}", gap_s, DEAD_AFTER_S)
     for what, generations in trial.without_replays:
         assert not any(map(history.repeated_ticks, generations)), f"ticks were replayed after this: {what}"
     assert not can_move or history.summary()["epochs"] > history.summary()["generations"], "nothing was ever moved"
