@@ -64,10 +64,11 @@ def processor_seconds():
 def seconds_by_program() -> dict[tuple[str, str], float]:
     """The processor time of all the machine's processes, by id and name. A network's tunnel may be among them."""
     seconds = {}
-    for stat in Path("/proc").glob("[0-9]*/stat"):
+    # Path.glob() would raise ProcessLookupError if a process ended just as it looked.
+    for pid in filter(str.isdigit, os.listdir("/proc")):
         with suppress(OSError):
-            name = stat.read_text().partition("(")[2].rpartition(")")[0]
-            seconds[stat.parent.name, name] = cpu_seconds(stat.parent.name)
+            name = Path(f"/proc/{pid}/stat").read_text(errors="replace").partition("(")[2].rpartition(")")[0]
+            seconds[pid, name] = cpu_seconds(pid)
     return seconds
 
 
