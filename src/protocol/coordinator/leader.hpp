@@ -46,6 +46,8 @@ class Leader {
     LogIndex log_end{};
     /// The answer waits for this write, which shows that there was no later leader either.
     u64 after_write = 0;
+    /// A gateway publishes from its own copies of the reports, so it may be ahead of the leader.
+    Tick published_by_gateway = kNoTick;
     /// It stands once it is known, since the command's own effect may change what a later look would find.
     std::optional<CommandReply> reply;
     bool is_told = false;

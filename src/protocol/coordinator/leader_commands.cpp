@@ -44,7 +44,8 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
   if (requests_.size() >= kMostRequests || intents_.is_outrun(command)) return;
   const Tick published = std::max(tick_to_save(), command.published);
   awaited_write_ = context_.log.writes_begun() + 1;
-  requests_.emplace(key, Request{command.action, now, published, context_.state().position().index, awaited_write_});
+  requests_.emplace(key, Request{command.action, now, published, context_.state().position().index, awaited_write_,
+                                 command.published});
   if (!conflict_ && relies_on_saved_tick(command.action) && context_.state().saved_tick() >= published)
     placement_.inspect();
   std::visit(Overloaded{
@@ -128,7 +129,8 @@ std::optional<CommandReply> Leader::serve(Instant now, u64 number, Request& requ
 /// tick has been computed, or the run has ended short of it. After an alarm no further tick comes.
 std::optional<Tick> Leader::tick_to_name(Instant now, const Request& request) const {
   if (is_stopped_at_start()) return std::min(context_.last_owed_tick(), context_.metadata().witnessed.saved_tick);
-  if (alarmed() && !recovery_.may_be_cold()) return std::max(publisher_.tick(), context_.metadata().highest_recorded);
+  if (alarmed() && !recovery_.may_be_cold())
+    return std::max({publisher_.tick(), context_.metadata().highest_recorded, request.published_by_gateway});
   const Tick goal = std::max(context_.last_owed_tick(), context_.metadata().promised_rest);
   if (!is_stop(request.action) || context_.schedule().recorded() >= goal) return goal;
   return has_stopped(now) ? std::optional(context_.metadata().witnessed.saved_tick) : std::nullopt;

@@ -86,5 +86,35 @@ TEST(Stall, NobodyIsBlamedForTheReportsOfATickThatTheLeaderHasRefused) {
   EXPECT_EQ(events.count("worker_evicted"), 0);
 }
 
+TEST(Stall, AfterAnAlarmAPauseNamesATickThatOnlyTheGatewayHasPublished) {
+  WatchedRun run(steady_plan(3, 1));
+  run.run_ticks(20);
+  // The referee would object to the alarm.
+  World& world = run.world();
+  Tick named = kNoTick;
+  Address gateway_address;
+  world.on_log_event = [](Process&, const LogEvent&) {};
+  world.on_send = [&](Process&, const Send& send) {
+    if (const auto* reply = std::get_if<CommandReply>(&send.message)) named = reply->tick;
+  };
+  world.etcd.on_commit = [](const Endpoint&, const Transaction&) {};
+  world.network.should_drop = [&](const Endpoint& from, const Send& send) {
+    if (std::holds_alternative<GatewayHeartbeat>(send.message)) gateway_address = from.address;
+    return std::holds_alternative<Report>(send.message) && send.to.starts_with("coordinator");
+  };
+  const auto wait = [&](Duration time) { world.timeline.run_until(run.now() + time, [] { return false; }); };
+  const gateway::Gateway& gateway = *run.cluster().posts_of(Role::gateway).front()->gateway;
+  const auto command = [&](u64 number, const Command::Action& action) {
+    for (Post* post : run.cluster().posts_of(Role::coordinator))
+      post->process.deliver(Received{gateway_address, Command{number, action, {}, gateway.overview().tick}});
+    wait(1s);
+  };
+  wait(300ms);
+  command(1, Alarm{"the model has failed"});
+  command(2, Intent::pause);
+  EXPECT_GE(gateway.overview().tick, std::ssize(run.ticks));
+  EXPECT_EQ(named, gateway.overview().tick);
+}
+
 }  // namespace
 }  // namespace tickgrid::sim
