@@ -10,6 +10,9 @@ from cluster import TINY, assert_complete, assert_undisturbed, eventually, tickg
 from harness import golden
 from hotspot import steady_fire
 from machines import machine_name
+from test_etcd_rot import frozen
+from test_etcd_votes import await_seated
+from whole_runs import finish_whole
 
 
 def contents(folder):
@@ -37,9 +40,7 @@ def endless(tmp_path):
 @pytest.fixture
 def earlier(up, endless):
     """The folder of another run of the same scenario, whose log is longer than that of a run that has just begun."""
-    cluster = up(endless, 1, name="earlier", tick_ms=5, ticks=200)
-    cluster.finish()
-    return cluster.run_dir
+    return finish_whole(up(endless, 1, name="earlier", tick_ms=5, ticks=200, stay=True))
 
 
 def test_stray_stores_are_refused_and_disturb_neither_run(up, endless, earlier, tmp_path):
@@ -66,9 +67,7 @@ def test_stray_stores_are_refused_and_disturb_neither_run(up, endless, earlier, 
 @pytest.mark.parametrize("place", ["stores/0", "etcd/0"])
 @pytest.mark.parametrize("whose", ["another run's", "another id's"])
 def test_up_refuses_a_folder_that_is_out_of_place(up, endless, earlier, place, whose):
-    cluster = up(endless, 1, tick_ms=0, ticks=5)
-    cluster.finish()
-    misplaced = cluster.run_dir / place
+    misplaced = finish_whole(up(endless, 1, tick_ms=0, ticks=5, stay=True)) / place
     put_in_place(earlier / place if whose == "another run's" else misplaced.with_name("1"), of=misplaced)
     before = contents(misplaced)
     cluster = up(endless, 1, tick_ms=0, ticks=10)
@@ -79,14 +78,14 @@ def test_up_refuses_a_folder_that_is_out_of_place(up, endless, earlier, place, w
 def test_an_etcd_member_does_not_come_back_on_the_disk_of_another_run(up, endless, earlier):
     cluster = up(endless, 1, tick_ms=20)
     cluster.await_tick(0)
-    member = next(member for member in cluster.processes("etcd") if member["id"] == 0)
-    disk = Path(member["data_dir"])
-    cluster.up.send_signal(signal.SIGSTOP)
-    os.kill(member["pid"], signal.SIGKILL)
-    disk.rename(disk.with_name("own"))
-    (earlier / "etcd/0").rename(disk)
-    before = contents(disk / "member")
-    cluster.up.send_signal(signal.SIGCONT)
+    await_seated(cluster.run_dir / f"etcd/{id}" for id in range(3))
+    with frozen(cluster.up.pid):
+        member = next(member for member in cluster.processes("etcd") if member["id"] == 0)
+        disk = Path(member["data_dir"])
+        os.kill(member["pid"], signal.SIGKILL)
+        disk.rename(disk.with_name("own"))
+        (earlier / "etcd/0").rename(disk)
+        before = contents(disk / "member")
     eventually("the refusal", lambda: "belongs to etcd member 0" in cluster.complaints())
     cluster.await_tick(cluster.await_tick(0)["tick"] + 20)
     assert contents(disk / "member") == before

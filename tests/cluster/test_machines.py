@@ -12,6 +12,7 @@ from cluster import TINY, assert_published, assert_undisturbed, eventually, proc
 from harness import golden
 from hotspot import steady_fire
 from machines import BASE_PORT, machine_name
+from test_etcd_votes import await_seated
 
 
 @pytest.fixture
@@ -109,6 +110,8 @@ def test_secrets_stay_in_their_files_and_strangers_get_nothing(machines, endless
     cluster = machines(endless, 3, tick_ms=20)
     cluster.start(0, 1, 2)
     cluster.await_tick(5)
+    cluster.await_status("every role", lambda now: now["store_count"] == now["worker_count"] == 3)
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
     for offset in (0, 1, 3, 4, 5, 10):
         with socket.create_connection((machine_name(0), BASE_PORT + offset)) as stranger:
             stranger.sendall(b"POST /v3/kv/range HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\n{}")
@@ -131,6 +134,7 @@ def test_a_machine_with_an_empty_disk_never_founds_a_second_etcd(machines, endle
     cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
     cluster.start(0, 1, 2)
     saved = cluster.await_tick(10, "saved_tick")["saved_tick"]
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
     cluster.crash()
     shutil.rmtree(cluster.data(0))
     (cluster.folder / "node-0.log").unlink()
@@ -147,6 +151,7 @@ def test_an_empty_disk_founds_nothing_beside_members_that_crashed_before_their_f
     cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
     cluster.start(0, 1, 2)
     saved = cluster.await_tick(10, "saved_tick")["saved_tick"]
+    eventually("their logs", lambda: all((cluster.data(number) / "etcd/member/wal").exists() for number in (1, 2)))
     cluster.crash()
     shutil.rmtree(cluster.data(0))
     (cluster.folder / "node-0.log").unlink()
@@ -171,6 +176,7 @@ def run_and_crash(cluster):
     cluster.start(*numbers)
     eventually("witnesses", lambda: all((cluster.data(number) / "store/witness").exists() for number in numbers))
     # A store is listed a moment after it is first asked to witness.
+    cluster.await_status("every store", lambda now: now["store_count"] == cluster.count)
     await_saving(cluster, 10)
     for stamp in (cluster.data(number) / "etcd" / "stamp" for number in range(3)):
         eventually("a stamp", stamp.exists)

@@ -28,6 +28,8 @@ def test_nothing_outlives_up_even_if_it_is_killed(up):
 def test_everything_listens_on_loopback(up):
     cluster = up(TINY, 2, stay=True)
     cluster.await_tick(0)
+    cluster.await_status("every store", lambda status: status["store_count"] == 3)
+    eventually("every process", lambda: len(cluster.processes()) >= 11)
     pids = {str(process["pid"]) for process in cluster.processes()}
     sockets = subprocess.run(["ss", "-Hltnp"], capture_output=True, text=True, check=True).stdout.splitlines()
     ours = [line.split()[3] for line in sockets if pids & set(re.findall(r"pid=(\d+)", line))]

@@ -3,6 +3,7 @@
 import pytest
 from cluster import TINY, eventually, tickgrid
 from hotspot import steady_fire
+from whole_runs import finish_whole
 
 
 def flip_a_bit(path):
@@ -20,9 +21,12 @@ def copies(up):
     """The three copies of a saved chunk, in a run that has ended."""
     cluster = up(TINY, 1, tick_ms=0, ticks=60, checkpoint_every=0, stay=True)
     cluster.await_state("finished")
-    eventually("three copies", lambda: "missing" not in tickgrid("verify", "--dir", cluster.run_dir).stdout)
-    cluster.stop()
-    largest = max((cluster.run_dir / "stores" / "0").iterdir(), key=lambda path: path.stat().st_size)
+
+    def chunks_of(store):
+        return {path.name for path in cluster.run_dir.glob(f"stores/{store}/*.chunk")}
+
+    eventually("three copies", lambda: chunks_of(0) == chunks_of(1) == chunks_of(2))
+    largest = max((finish_whole(cluster) / "stores" / "0").iterdir(), key=lambda path: path.stat().st_size)
     return sorted(cluster.run_dir.glob(f"stores/*/{largest.name}"))
 
 

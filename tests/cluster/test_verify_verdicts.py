@@ -9,6 +9,7 @@ import pytest
 from cluster import TINY, eventually, tickgrid
 from fires import CALM, write_scenario
 from hotspot import steady_fire
+from whole_runs import await_every_copy, finish_whole
 
 
 def verdict(*where):
@@ -62,15 +63,16 @@ def test_one_machine_vouches_for_its_own_copies_alone(machines, tmp_path):
     cluster.start(0, 1, 2)
     cluster.await_tick(3)
     eventually("every store", lambda: all((cluster.data(n) / "store" / "witness").exists() for n in range(3)))
+    cluster.await_status("them to be listed", lambda now: now["store_count"] == 3)
     cluster.await_tick(cluster.gateway.post("/v1/pause").json()["tick"], "saved_tick")
     on = ["--cluster", cluster.cluster, "--data"]
-    eventually("all the copies", lambda: "missing" not in tickgrid("verify", *on, *map(cluster.data, range(3))).stdout)
+    await_every_copy(*on, *map(cluster.data, range(3)))
     status, words = verdict(*on, cluster.data(0))
     assert status == 0 and words.startswith("sound as far as it was read")
 
     # A running store would fetch its chunks again, so they are taken from a copy of its folder.
     copy = tmp_path / "copy"
-    shutil.copytree(cluster.data(0), copy, ignore=shutil.ignore_patterns("etcd", "logs", "probe", "*.*"))
+    shutil.copytree(cluster.data(0), copy, ignore=shutil.ignore_patterns("etcd", "logs", "probe", "ending*", "*.*"))
     assert verdict(*on, copy) == (3, "UNKNOWN")
 
     cluster.crash()
@@ -91,7 +93,8 @@ def cut_the_log(member):
 
 
 @pytest.mark.parametrize("harm", [zero_the_head_of_the_database, delete_the_database, cut_the_log])
-def test_a_member_is_judged_as_it_lies_and_not_as_etcd_would_mend_it(run, harm):
+def test_a_member_is_judged_as_it_lies_and_not_as_etcd_would_mend_it(up, harm):
+    run = finish_whole(up(TINY, 1, tick_ms=0, ticks=20, stay=True))
     harm(run / "etcd" / "1" / "member")
     result = tickgrid("verify", "--dir", run)
     damage = [line for line in result.stdout.splitlines() if line.startswith("damaged")]
@@ -99,12 +102,12 @@ def test_a_member_is_judged_as_it_lies_and_not_as_etcd_would_mend_it(run, harm):
 
 
 def test_one_member_may_be_behind_but_not_two(up):
-    first = up(TINY, 1, tick_ms=0, ticks=20)
-    first.finish()
+    first = up(TINY, 1, tick_ms=0, ticks=20, stay=True)
+    finish_whole(first)
     etcd, old = first.run_dir / "etcd", first.run_dir.parent / "old"
     old.mkdir()
     subprocess.run(["cp", "-a", etcd / "1", etcd / "2", old], check=True)
-    up(TINY, 1, tick_ms=0, ticks=40).finish()
+    finish_whole(up(TINY, 1, tick_ms=0, ticks=40, stay=True))
     shutil.rmtree(etcd / "1")
     (old / "1").rename(etcd / "1")
     result = tickgrid("verify", "--dir", first.run_dir)
