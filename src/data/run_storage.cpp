@@ -20,6 +20,8 @@ constexpr const char* kNoEtcd = "too few of etcd's members have data to start fr
 
 /// Long enough for members that have only just been started.
 constexpr Duration kEtcdTimeout = 10s;
+/// A fresh copy of a member must first sync all its files, on a disk that may be busy.
+constexpr Duration kTimeForCopiesToStart = 30s;
 
 etcd::EtcdOptions running_etcd(const cluster::RunFolder& run) {
   etcd::EtcdOptions etcd{.credentials = cluster::tls_from(run.etcd_credentials())};
@@ -129,6 +131,11 @@ RunStorage::RunStorage(const Path& dir, scenario::Models models)
   etcd_ = cluster::start_local_etcd(copy, identity, etcd::find_etcd(), etcd::DamagedMember::is_left_alone, ports_,
                                     etcd_guards_, *supervisor_, ignore, false,
                                     [this](std::size_t id) { has_bad_data_[id] = true; });
+  const Instant deadline = std::chrono::steady_clock::now() + kTimeForCopiesToStart;
+  for (const auto& [id, log] : logs) {
+    while (etcd_disks().sound && !etcd::EtcdAdmin(etcd_).status(id) && std::chrono::steady_clock::now() < deadline)
+      std::this_thread::sleep_for(50ms);
+  }
 }
 
 std::optional<etcd::WalSummary> RunStorage::copy_member(u32 id, const cluster::RunFolder& copy) try {

@@ -115,3 +115,12 @@ def test_one_member_may_be_behind_but_not_two(up):
     shutil.rmtree(etcd / "2")
     (old / "2").rename(etcd / "2")
     assert verdict("--dir", first.run_dir) == (1, "NOT SOUND")
+
+
+def test_members_that_are_slow_to_start_are_waited_for(run, tmp_path, monkeypatch):
+    slow = tmp_path / "etcd"
+    slow.write_text(f'#!/bin/sh\n[ "$1" = --version ] || sleep 12\nexec {shutil.which("etcd")} "$@"\n')
+    slow.chmod(0o755)
+    monkeypatch.setenv("TICKGRID_ETCD", str(slow))
+    status, words = verdict("--dir", run)
+    assert status == 0 and words.startswith("sound")
