@@ -2,6 +2,7 @@
 
 import fcntl
 import json
+import re
 import shutil
 import subprocess
 
@@ -117,11 +118,13 @@ def own_addresses(archive):
 
 
 @frozen("*-nodes-*")
-def test_the_folders_of_three_machines_open_and_go_on(own_addresses, machines, monkeypatch, tmp_path, archive):
+def test_the_folders_of_three_machines_open_and_go_on(own_addresses, monkeypatch, machines, tmp_path, archive):
+    """`machines` comes after `monkeypatch`, so that it still has the frozen names when it clears up."""
     names = json.loads(subprocess.check_output(["tar", "-xOf", archive, "./told.json"]))["machines"]
     monkeypatch.setattr("machines.machine_name", names.__getitem__)
     # Of what `init` writes here, the archive replaces all but the credentials.
     cluster = machines(TINY, 3)
+    cluster.forget_disks()
     for made in set(cluster.cluster.iterdir()) - {cluster.credentials}:
         made.rename(tmp_path / made.name)
     told = thaw(archive, cluster.folder)
@@ -130,8 +133,12 @@ def test_the_folders_of_three_machines_open_and_go_on(own_addresses, machines, m
     disks = ["--cluster", cluster.cluster, "--data", *map(cluster.data, range(3))]
 
     cluster.start(0, 1, 2)
-    cluster.await_status("the halt", lambda now: now["pending_upgrade"] and now["state"] == "halted")
-    cluster.await_status("every member", lambda _: "not checked" not in tickgrid("verify", *disks).stdout)
+    cluster.await_status(
+        "the halt",
+        lambda now: now["pending_upgrade"] and (now["state"], now["reason_kind"]) == ("halted", "other_build"),
+    )
+    silence = re.compile("not checked|etcd does not answer")
+    cluster.await_status("every member", lambda _: not silence.search(tickgrid("verify", *disks).stdout))
     assert_sound(*disks)
     cluster.order("upgrade", *["--force"] * needs_force(archive))
     if not is_hotspot(archive):
