@@ -43,8 +43,7 @@ def test_nodes_exit_at_the_last_tick_without_a_gateway(machines):
     cluster.start(*range(5))
     cluster.await_tick(10)
     cluster.kill(0)
-    for node in cluster.nodes.values():
-        assert node.wait(60) == 0
+    cluster.await_exit()
 
 
 def test_a_signal_to_every_node_saves_without_a_gateway(machines, endless):
@@ -85,7 +84,8 @@ def test_a_node_that_runs_only_etcd_exits_without_a_gateway(machines):
     cluster.await_tick(10)
     cluster.kill(0)
     cluster.await_exit(2, 3, 4)
-    assert cluster.nodes[1].wait(5) == 0
+    # Nobody is left to tell it, so it exits only if it has heard by now.
+    cluster.await_exit(1)
 
 
 def test_machines_that_miss_a_stop_neither_stay_nor_stop_the_next_launch(machines, endless):
@@ -169,9 +169,10 @@ def test_one_slow_save_serves_all_the_nodes_that_get_sigterm(machines, endless, 
     cluster.nodes[3].terminate()
     cluster.await_status("its worker to leave", lambda now: sum(not each["leaving"] for each in now["workers"]) == 3)
     cluster.nodes[3].send_signal(signal.SIGSTOP)
-    os.kill(store, signal.SIGCONT)
     for number in range(3):
         cluster.nodes[number].terminate()
+    cluster.await_status("all to leave", lambda now: all(each["leaving"] for each in now["workers"]))
+    os.kill(store, signal.SIGCONT)
     time.sleep(2)  # so that the last node asks in a later tick than the others
     cluster.nodes[3].send_signal(signal.SIGCONT)
     cluster.await_exit()
