@@ -142,7 +142,7 @@ def test_prometheus_scrapes_every_role_and_has_all_that_dashboard_and_alerts_ask
             for expression in expressions:
                 eventually(expression, lambda: query(expression.replace("$__rate_interval", "1m")))
             for metric in set(re.findall(r"tickgrid_\w+", (scratch / "alerts.yml").read_text())):
-                assert query(metric), metric
+                eventually(metric, lambda: query(metric))
             eventually("one leader", lambda: query("sum(tickgrid_coordinator_leads) == 1"))
             eventually("its runway", lambda: query("tickgrid_leader_sealed_ticks > 0"))
             eventually("room", lambda: query("count(tickgrid_worker_tile_bytes < tickgrid_worker_room_bytes) == 3"))
