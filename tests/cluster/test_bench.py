@@ -30,7 +30,10 @@ def test_faults_by_rule_while_two_gateways_are_followed(tmp_path):
     options = ["--gateways", 2, "--forecasters", *(f"--fault={fault}" for fault in faults)]
     status, figures = measure(tmp_path, "--workers", 2, "--tick-ms", 40, *options)
     assert (status, figures["totals"]["checked"]) == (0, 200)
-    assert [fault["victims"][0].split("-")[0] for fault in figures["faults"]] == ["etcd", "gateway", "coordinator"]
+    # A fault waits while its rule finds nobody, as during an election, so the next may overtake it.
+    etcd, gateway, leader = sorted(figures["faults"], key=lambda fault: fault["what"])
+    for fault, role, tick in [(etcd, "etcd", 40), (gateway, "gateway", 60), (leader, "coordinator", 100)]:
+        assert fault["victims"][0].split("-")[0] == role and fault["tick"] >= tick
 
 
 def test_a_wrong_total_fails_it(up, tmp_path):

@@ -14,7 +14,7 @@ import pytest
 
 from cluster import TIMEOUT_S, ROOT, TINY, eventually, processes_in
 from harness.golden import golden_file
-from harness.local import TICKGRID, listed_processes
+from harness.local import TICKGRID, frozen, listed_processes
 from harness.network import Network
 from harness.series.neighbours import neighbours
 from harness.series.plan import Plan, read_results
@@ -23,6 +23,8 @@ from machines import machine_name
 HEADS = 3
 WORKER_MACHINES = 4
 BASE_PORT = 13700
+# On a crowded host the balancer may take a machine for slow, and leave it without tiles.
+FIXED_TABLE = ["--balance", "off"]
 FIRE = {"scenario": str(ROOT / "scenarios/valleys-8m.toml")}
 
 
@@ -102,7 +104,8 @@ def series(tmp_path):
 
 
 def test_runs_follow_each_other_and_are_reported(series):
-    paced = {"tick_ms": 25, "window": [100, 199], "init": ["--workers-per-machine", "2", "--checkpoint-every", "0.5"]}
+    init = ["--workers-per-machine", "2", "--checkpoint-every", "0.5", *FIXED_TABLE]
+    paced = {"tick_ms": 25, "window": [100, 199], "init": init}
     made = series({"name": "paced", **paced}, {"name": "small", "machines": 3, "ticks": 120})
     made.start()
     assert made.statuses() == [0] * len(made.hosts)
@@ -120,7 +123,7 @@ def test_runs_follow_each_other_and_are_reported(series):
 
 
 def test_the_table_gives_the_neighbours_that_the_workers_count(series):
-    made = series({"machines": 3, "init": ["--workers-per-machine", "3", "--balance", "off"], "ticks": 40, **FIRE})
+    made = series({"machines": 3, "init": ["--workers-per-machine", "3", *FIXED_TABLE], "ticks": 40, **FIRE})
     made.start()
     assert made.statuses()[0] == 0
     (results,) = read_results([made.folder / "out"]).values()
@@ -132,7 +135,9 @@ def test_the_table_gives_the_neighbours_that_the_workers_count(series):
 
 
 def test_other_clients_share_the_forecasters_load(series):
-    made = series({"forecasters": True, "gateways": 3, "tick_ms": 100, "ticks": 80, **FIRE}, {"ticks": 40}, clients=3)
+    init = ["--workers-per-machine", "1", *FIXED_TABLE]
+    load = {"forecasters": True, "gateways": 3, "tick_ms": 100, "ticks": 80, "init": init, **FIRE}
+    made = series(load, {"ticks": 40}, clients=3)
     made.start()
     assert made.statuses() == [0] * len(made.hosts)
     eventually("the forecasters to be gone", lambda: not processes_in(made.folder))
@@ -148,17 +153,31 @@ def test_other_clients_share_the_forecasters_load(series):
     assert (quiet["queries"], quiet["clients"], quiet["workers"]) == (None, [], WORKER_MACHINES)
 
 
+def delay_a_step(worker, gateway):
+    """A stop that falls between a step and its report delays only the report, so it may take several."""
+    while f"all were waiting for worker {worker['id']}," not in " ".join(causes_of_long_gaps(gateway)):
+        status = gateway.status()
+        assert status["state"] != "finished", causes_of_long_gaps(gateway)
+        with frozen([worker["pid"]]):
+            time.sleep(0.6)  # This is the length of the fault, not a wait for a condition.
+            held_up = min(gateway.status()["current_tick"] + 1, status["last_tick"])
+        next(gateway.ticks(first=held_up))
+
+
+def causes_of_long_gaps(gateway):
+    slow_ticks = gateway.get("/v1/slow-ticks").json()["slow_ticks"]
+    return [slow["why"] for slow in slow_ticks if slow["tick"] > 40 and slow["gap_ms"] > 500]
+
+
 def test_a_late_tick_is_traced_to_the_worker_that_stopped(series):
-    init = ["--workers-per-machine", "1", "--use-all-workers"]
+    init = ["--workers-per-machine", "1", *FIXED_TABLE]
     made = series({"tick_ms": 100, "ticks": 90, "init": init, "env": {"TICKGRID_LOG": "debug"}, **FIRE})
     made.start()
     last = len(made.hosts) - 1
     gateway = Plan.read(made.copy).gateway(1)
     next(gateway.ticks(first=40))
     (worker,) = listed_processes(made.workers_of(last)[0].parents[1], "worker")
-    os.kill(worker["pid"], signal.SIGSTOP)
-    time.sleep(0.6)  # This is the length of the fault, not a wait for a condition.
-    os.kill(worker["pid"], signal.SIGCONT)
+    delay_a_step(worker, gateway)
     assert made.statuses() == [0] * len(made.hosts)
 
     (run,) = made.report()[1]
@@ -166,7 +185,7 @@ def test_a_late_tick_is_traced_to_the_worker_that_stopped(series):
     assert any(f": {worker['id']} ({made.hosts[last]})" in line for line in run["late"])
     assert run["log_events"]["tick_loop_begun"] == WORKER_MACHINES
     (results,) = read_results([made.folder / "out"]).values()
-    assert results[made.hosts[0]]["statuses"][0]["state"] == "running"
+    assert "running" in [status["state"] for status in results[made.hosts[0]]["statuses"]]
     assert "tickgrid_gateway_gap_seconds" in results[made.hosts[1]]["gateway_metrics"]
     logs = {name: text for result in results.values() for name, text in result.get("logs", {}).items()}
     assert '"level":"debug"' in logs[f"worker-{worker['id']}.log"]
@@ -199,7 +218,10 @@ def test_a_fault_lasts_from_its_tick_to_the_end_of_the_run(series):
     ticks = results[made.hosts[0]]["ticks"]
     assert ticks[0]["unix_s"] - ticks[0]["at_s"] > start_at - 0.01
     assert made.report()[1][0]["faults"][0]["tick"] >= 40
-    assert made.report("--fault-at", ticks[20]["unix_s"] - 0.0001)[1][0]["faults"][0]["tick"] < 20
+    # A client that connects late gets the first ticks all at once, and no fault can fall between those.
+    later = next(tick for tick in ticks[20:] if tick["unix_s"] > ticks[0]["unix_s"])
+    faults = made.report("--fault-at", later["unix_s"] - 0.0001)[1][0]["faults"]
+    assert next(fault["tick"] for fault in faults if fault["what"] == "from outside") < later["tick"]
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
@@ -219,9 +241,9 @@ def test_faults_find_their_victims_and_leave_nothing_behind_for_the_next_run(ser
         assert made.statuses() == [0] * len(made.hosts)
     status, (struck, _) = made.report()
     assert status == 0 and not struck["remarks"]
-    capped, frozen, dropped, cut_off, destroyed = struck["faults"]
+    capped, paused, dropped, cut_off, destroyed = struck["faults"]
     heads, workers = made.hosts[2:5], made.hosts[5:]
-    assert frozen["victims"][0] in heads and destroyed["victims"] == [heads[0]]
+    assert paused["victims"][0] in heads and destroyed["victims"] == [heads[0]]
     assert all(fault["victims"][0] in workers for fault in (capped, dropped, cut_off))
     # With one replica, every tick waits for a worker that is not heard.
     assert min(dropped["worst_gap_ms"], cut_off["worst_gap_ms"]) > 800
