@@ -28,6 +28,12 @@ def golden_records(scenario):
     return golden.read(golden.golden_file(scenario))
 
 
+def with_ticks(scenario, ticks, path):
+    lines = scenario.read_text().splitlines()
+    path.write_text("\n".join(f"ticks = {ticks}" if line.startswith("ticks") else line for line in lines))
+    return path
+
+
 def flags(**options):
     """tick_ms=0, stay=True becomes --tick-ms 0 --stay, and from_ becomes --from."""
     words = []
@@ -77,6 +83,23 @@ class Cluster(LocalCluster):
         """What `up` has printed so far, replays included."""
         return golden.parse_lines((self.folder / "stdout").read_text().rpartition("\n")[0])
 
+    def await_records(self, last_tick):
+        """`up` is a client like any other, and may be behind the test."""
+
+        def probe():
+            self.check()
+            return (records := self.records()) and records[-1]["tick"] >= last_tick and records
+
+        return eventually(f"up to print tick {last_tick}", probe)
+
+    def await_move(self):
+        """The first tick that follows a shipment of tiles."""
+        deadline = time.monotonic() + TIMEOUT_S
+        for arrival, record in self.gateway.ticks(0, self.check):
+            if record["moved_bytes"]:
+                return record["tick"] + 1
+            assert arrival < deadline, "no tiles have moved"
+
     def stream(self, last_tick, first_tick=0):
         """What a client gets of these ticks."""
         records = []
@@ -121,6 +144,12 @@ class Cluster(LocalCluster):
                 assert not self.survivors(), "up left processes behind"
                 return self.records()
         raise TimeoutError("the run has stalled")
+
+    def finish_after(self, tick):
+        """As finish(), for a run that would go on."""
+        self.await_tick(tick)
+        self.gateway.post("/v1/stop")
+        return self.finish()
 
 
 def assert_published(records, expected):

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from cluster import Cluster, assert_complete, assert_published, assert_undisturbed, tickgrid
+from cluster import Cluster, assert_complete, assert_published, assert_undisturbed, tickgrid, with_ticks
 from harness import golden
 from hotspot import steady_fire
 from machines import machine_name
@@ -27,12 +27,6 @@ def parent(tmp_path_factory):
     shutil.rmtree(cluster.run_dir)
     (folder / "shared/final").resolve().rename(folder / "snapshot")
     return folder
-
-
-def with_ticks(scenario, ticks, path):
-    lines = scenario.read_text().splitlines()
-    path.write_text("\n".join(f"ticks = {ticks}" if line.startswith("ticks") else line for line in lines))
-    return path
 
 
 @pytest.mark.parametrize("workers, replicas", [(1, 1), (4, 2)])

@@ -5,7 +5,9 @@ import os
 import pytest
 
 from cluster import CUTOVERS, SCENARIOS, TINY, VALLEYS_8M, assert_moved, assert_undisturbed, golden_records, machine_has
+from cluster import with_ticks
 from harness import golden
+from snapshots import ENDLESS
 
 VALLEYS_120M = SCENARIOS / "valleys-120m.toml"
 large = pytest.mark.skipif(not machine_has(cores=16, memory_gib=32), reason="valleys-120m needs 16 cores and 32 GiB")
@@ -43,11 +45,14 @@ def test_valleys_120m(up):
 
 @pytest.mark.parametrize("scenario", [pytest.param(TINY, marks=pytest.mark.sanitized), VALLEYS_8M], ids=["tiny", "8m"])
 @pytest.mark.parametrize("workers, cutover", [(1, "slices")] + [(n, mode) for n in (3, 24) for mode in CUTOVERS])
-def test_cluster_equals_reference_while_repartitioning(up, reference, scenario, workers, cutover):
+def test_cluster_equals_reference_while_repartitioning(up, reference, tmp_path, scenario, workers, cutover):
     expected = reference(scenario)
     assert totals(expected) == totals(golden_records(scenario))
-    cluster = up(scenario, workers, tick_ms=20, cutover=cutover, repartition_every=1, stay=True, use_all_workers=True)
-    records = cluster.stream(expected[-1]["tick"])
+    endless = with_ticks(scenario, ENDLESS, tmp_path / "endless.toml")
+    cluster = up(endless, workers, tick_ms=20, cutover=cutover, repartition_every=1, use_all_workers=True)
+    records = cluster.stream(max(expected[-1]["tick"], cluster.await_move() if workers > 1 else 0))
+    if len(records) > len(expected):
+        expected = golden.reference(endless, "--ticks", len(records))
     assert_undisturbed(records, expected)
     assert_tables_sound(cluster, records)
     assert any(record["messages"]["cross_worker"] for record in records) == (workers > 1)

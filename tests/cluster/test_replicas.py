@@ -5,8 +5,10 @@ import signal
 
 import pytest
 from cluster import TIMEOUT_S, VALLEYS_8M, assert_complete, assert_moved, assert_published, assert_undisturbed
+from cluster import with_ticks
 from harness import golden
 from harness.local import frozen, send_signal
+from snapshots import ENDLESS
 from test_threads import FAULTY, faulty_scenario
 
 DIFFERENCE = re.compile(r"the replicas of shard (\d+) \(workers (\d+) and (\d+)\) differ in tick (\d+)")
@@ -26,10 +28,12 @@ def await_protection(cluster, shards):
 
 @pytest.mark.sanitized
 @pytest.mark.parametrize("cutover", ["pause", "slices"])
-def test_replicas_give_the_reference(up, reference, cutover):
-    options = {"tick_ms": 0, "ticks": 120, "checkpoint_every": 0.2, "repartition_every": 0.2, "cutover": cutover}
-    records = up(VALLEYS_8M, 6, replicas=2, threads=2, **options).finish()
-    assert_undisturbed(records, reference(VALLEYS_8M, "--ticks", 120))
+def test_replicas_give_the_reference(up, tmp_path, cutover):
+    scenario = with_ticks(VALLEYS_8M, ENDLESS, tmp_path / "endless.toml")
+    options = {"tick_ms": 0, "checkpoint_every": 0.2, "repartition_every": 0.2, "cutover": cutover}
+    cluster = up(scenario, 6, replicas=2, threads=2, **options)
+    records = cluster.finish_after(max(119, cluster.await_move()))
+    assert_undisturbed(records, golden.reference(scenario, "--ticks", len(records)))
     assert_moved(records)
 
 

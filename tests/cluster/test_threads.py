@@ -7,9 +7,10 @@ from pathlib import Path
 
 import pytest
 
-from cluster import TIMEOUT_S, TINY, VALLEYS_8M, assert_complete, assert_moved, assert_undisturbed, tickgrid
+from cluster import TIMEOUT_S, TINY, VALLEYS_8M, assert_complete, assert_moved, assert_undisturbed, tickgrid, with_ticks
 from harness import golden
 from harness.local import ROOT, TICKGRID
+from snapshots import ENDLESS
 from test_life import SPACEFILLER
 from test_memory import assert_within, await_end, disc
 
@@ -51,20 +52,22 @@ def test_the_number_of_threads_changes_no_digest(up, tmp_path, model, threads):
 
 @pytest.mark.sanitized
 @pytest.mark.parametrize("model", ["hotspot", "wildfire"])
-def test_threads_step_beside_snapshots_moves_queries_and_a_reload(up, reference, tmp_path, model):
+def test_threads_step_beside_snapshots_moves_queries_and_a_reload(up, tmp_path, model):
     scenario = scenario_of(model, tmp_path)
-    options = {"tick_ms": 20, "ticks": 100, "checkpoint_every": 0.1, "repartition_every": 0.3, "stay": True}
-    cluster = up(scenario, 3, threads=4, **options)
-    cluster.await_tick(10, "saved_tick")
+    if model == "hotspot":
+        scenario = with_ticks(scenario, ENDLESS, tmp_path / "endless.toml")
+    cluster = up(scenario, 3, threads=4, tick_ms=20, checkpoint_every=0.1, repartition_every=0.3)
+    generation = cluster.await_tick(10, "saved_tick")["generation"]
     os.kill(cluster.processes("worker")[0]["pid"], signal.SIGKILL)
 
-    def queries_until_the_end(status):
+    def queries_until_tiles_have_moved(_):
         cluster.gateway.request("GET", "/v1/cells?x=0&y=0&width=2097152&height=2097152&step=4096&reduce=max")
-        return status["state"] == "finished"
+        reloaded = [record for record in cluster.records() if record["generation"] > generation]
+        return any(record["moved_bytes"] for record in reloaded[:-1]) and reloaded[-1]["tick"] >= 99
 
-    cluster.await_status("the last tick", queries_until_the_end)
-    records = cluster.stream(99)
-    assert_complete(records, reference(scenario, "--ticks", 100))
+    cluster.await_status("a move after the reload", queries_until_tiles_have_moved)
+    records = cluster.finish_after(99)
+    assert_complete(records, golden.reference(scenario, "--ticks", records[-1]["tick"] + 1))
     assert_moved(records)
 
 

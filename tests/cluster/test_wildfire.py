@@ -59,8 +59,7 @@ def test_inputs_moves_and_deaths_change_nothing(up, land):
     # The new worker has no pages, and one of the two processes that hold them is gone.
     for role in ("coordinator", "worker"):
         os.kill(victim(cluster, role)["pid"], signal.SIGKILL)
-    cluster.stream(run.wind(12, 20) + 100)
-    records = cluster.records()
+    records = cluster.await_records(max(run.wind(12, 20) + 100, cluster.await_move()))
     assert_moved(records)
     assert records[-1]["generation"] > records[0]["generation"]
     ticks = max(record["tick"] for record in records) + 1
