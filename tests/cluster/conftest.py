@@ -3,7 +3,6 @@
 import functools
 import os
 import resource
-import shutil
 import signal
 from contextlib import ExitStack, suppress
 
@@ -34,7 +33,6 @@ def clear_away(folder):
             os.kill(pid, signal.SIGKILL)
     show_logs(folder)
     findings = list(folder.glob("sanitizer*"))
-    shutil.rmtree(folder)
     assert not strays, "processes were left behind"
     assert not findings, "a sanitizer has found something"
 
