@@ -41,11 +41,12 @@ def test_replicas_give_the_reference(up, tmp_path, cutover):
 def test_a_killed_replica_costs_no_rollback_and_is_taken_back(up, tmp_path):
     scenario = faulty_scenario(tmp_path, ticks=100_000)
     cluster = up(scenario, 4, replicas=2, program=FAULTY)
-    await_protection(cluster, 2)
+    cluster.await_tick(0)
+    before = await_protection(cluster, 2)["tick"]
     send_signal([pid_of(cluster, 1)], signal.SIGKILL)
-    cluster.await_status("a shard to be unprotected", lambda status: status["unprotected_shards"] == 1)
-    await_protection(cluster, 2)
-    records = cluster.records()
+    # The survivor hands its ranges to the other pair, and is then free for a new one.
+    next(record for _, record in cluster.gateway.ticks(before + 1, cluster.check) if record.get("workers") == 1)
+    records = cluster.await_records(await_protection(cluster, 2)["tick"])
     assert_undisturbed(records, golden.reference(scenario, "--ticks", len(records), program=FAULTY))
 
 
@@ -54,7 +55,7 @@ def test_nothing_is_saved_that_only_one_replica_has_computed(up, tmp_path):
     await_protection(cluster, 1)
     with frozen([pid_of(cluster, 1)]):
         # It may have been ahead of its partner, but not by the whole lookahead.
-        beyond = cluster.await_state("running")["tick"] + 15
+        beyond = cluster.await_tick(0)["tick"] + 15
         last = cluster.await_status(
             "a later tick to be saved",
             lambda status: (status["saved_tick"] or 0) > beyond or status["unprotected_shards"],
@@ -74,9 +75,12 @@ def test_a_flipped_bit_is_named_and_leaves_no_trace_after_a_resume(up, tmp_path)
     expected = golden.reference(scenario, program=FAULTY)
     options = {"replicas": 2, "checkpoint_every": 0.1, "program": FAULTY}
     cluster = up(scenario, 2, environment={"FLIP_FOLDER": str(tmp_path)}, **options)
+    cluster.await_tick(5)
     cluster.await_tick(5, "saved_tick")
     # With its partner frozen, the wrong result is the one that is published.
     with frozen([pid_of(cluster, 0)]):
+        # The partner may have been ahead, and its result for such a tick is already out.
+        cluster.await_tick(cluster.await_tick(0)["tick"] + 2)
         flip = tmp_path / str(pid_of(cluster, 1))
         flip.touch()
         wrong = next(
