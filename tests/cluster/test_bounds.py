@@ -130,7 +130,6 @@ def test_every_route_is_listed_and_refuses_what_is_beyond_its_bounds(cluster):
         head = line + (operator if guard == "operate" else reader)
         many_parameters = "&".join(f"p{n}" for n in range(65))
         cases = [
-            (line + "\r\n", 200 if guard == "open" else 401),
             (head + "a: " + "a" * 16384 + "\r\n\r\n", 431),
             (head + "a:\r\n" * 128 + "\r\n", 431),
             (head.replace(target, f"{target}?{many_parameters}", 1) + "\r\n", 400),
@@ -139,6 +138,10 @@ def test_every_route_is_listed_and_refuses_what_is_beyond_its_bounds(cluster):
             (head + chunked + "0\r\na: " + "a" * 70000 + "\r\n\r\n", 413),
             (head + chunked + "0\r\n" + "a" * 70000 + ": a\r\n\r\n", 413),
         ]
+        if path == "/readyz":
+            eventually("readiness", lambda: status_for(line + "\r\n") == 200)
+        else:
+            cases.append((line + "\r\n", 200 if guard == "open" else 401))
         if guard == "operate":
             cases.append((line + reader + "\r\n", 403))
         assert [status_for(request) for request, _ in cases] == [status for _, status in cases], line

@@ -37,7 +37,7 @@ def await_all_loaded(cluster, count):
 
 
 def assert_undisturbed_so_far(cluster, scenario):
-    records = cluster.stream(cluster.gateway.status()["tick"] + 20)
+    records = cluster.stream(cluster.await_tick(0)["tick"] + 20)
     assert_undisturbed(records, golden.reference(scenario, "--ticks", len(records)))
 
 

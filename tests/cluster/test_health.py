@@ -84,4 +84,5 @@ def test_the_status_names_whom_the_cluster_lacks_and_browsers_get_the_public_cer
     cluster.crash()
     cluster.start(0, 1)
     cluster.await_status("it to wait", lambda now: now["awaited_machines"] == [absent])
-    assert f"waiting for {absent}" in cluster.order("status")
+    # Until one leads, the coordinators take turns to say whom they have not heard.
+    eventually("the command to say so", lambda: f"waiting for {absent}" in cluster.order("status"))

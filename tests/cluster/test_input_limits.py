@@ -39,7 +39,7 @@ def submit_all(cluster, documents):
 
 
 def replace_the_leader(cluster):
-    leader = cluster.gateway.status()["leader"]
+    leader = cluster.await_status("a leader", lambda status: status["leader"] is not None)["leader"]
     os.kill(next(one["pid"] for one in cluster.processes("coordinator") if one["id"] == leader), signal.SIGKILL)
 
 
@@ -102,8 +102,9 @@ def test_inputs_that_are_bound_beforehand_are_weighed_from_the_start(up, tmp_pat
         tmp_path / "planned.jsonl", [{"tick": ENDLESS - n, "input": large} for n in range(30, 0, -1)]
     )
     cluster = up(path, 1, worker_memory="48MiB", inputs=planned)
-    status = cluster.await_status("a halt or a tick", lambda status: status["state"] == "halted" or status["tick"])
-    assert status["tick"] is None and "no worker has room for the run's inputs" in status["reason"]
+    status = cluster.await_status("a halt or a tick", lambda now: now["reason_kind"] == "out_of_memory" or now["tick"])
+    assert (status["state"], status["tick"]) == ("halted", None)
+    assert "no worker has room for the run's inputs" in status["reason"]
 
     cluster.crash()
     cluster = up(path, 1, worker_memory="256MiB", inputs=planned)

@@ -48,7 +48,8 @@ def copy_as_another_release(name, folder):
     """The system's library, with the same code under another build id."""
     path = subprocess.check_output(["cc", f"-print-file-name={name}"], text=True).strip()
     old = bytes.fromhex(re.search(r"Build ID: (\w+)", run("-n", path, program="readelf").stdout)[1])
-    (folder / name).write_bytes(Path(path).read_bytes().replace(old, old[::-1]))
+    (folder / "draft").write_bytes(Path(path).read_bytes().replace(old, old[::-1]))
+    (folder / "draft").rename(folder / name)
 
 
 @pytest.fixture
@@ -90,6 +91,7 @@ def test_a_machine_with_another_library_is_refused(machines, tmp_path, libraries
     cluster = machines(write_scenario(tmp_path, ENDLESS), 3, tick_ms=20)
     cluster.start(0, 1, 2, program=PROGRAM)
     cluster.await_tick(0)
+    cluster.await_workers(3)
     library = physics(libraries / "libphysics.so", 5)
     cluster.start(3, program=PROGRAM)
 

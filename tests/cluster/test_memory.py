@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster import CUTOVERS, assert_complete, assert_undisturbed
+from cluster import CUTOVERS, assert_complete, assert_undisturbed, eventually
 from harness.usage import MIB, status_bytes
 from hotspot import Hotspot, spot
 
@@ -110,6 +110,7 @@ def test_a_worker_takes_all_of_another_at_once(up, tmp_path, cutover):
     assert_within(cluster, 224)
     cluster.scale(1)
     cluster.await_tick(cluster.await_workers(1)["tick"] + 10, "saved_tick")
+    eventually("the other to exit", lambda: len(cluster.processes("worker")) == 1)
     assert_within(cluster, 224)
 
 

@@ -44,7 +44,8 @@ def test_a_ring_that_is_lit_in_every_tick_resumes(up, tmp_path):
     )
     options = {"worker_memory": "128MiB", "checkpoint_every": 1}
     first = up(ring, 2, **options)
-    tick = first.await_tick(30, "saved_tick")["tick"]
+    first.await_tick(30, "saved_tick")
+    tick = first.await_tick(30)["tick"]
     first.crash()
     assert "out of memory" not in goes_on_or_halts(up(ring, 2, **options), tick + 40)["reason"]
 

@@ -53,8 +53,9 @@ def test_a_client_sees_each_tick_once_when_nothing_was_saved(up, reference):
     records = cluster.stream(199)
     assert_published(records, reference(TINY))
     assert [record["tick"] for record in records] == list(range(200))
-    assert_published(cluster.records(), reference(TINY))
-    assert {record["tick"] for record in cluster.records() if record["replay"]} >= set(range(published))
+    printed = cluster.await_records(199)
+    assert_published(printed, reference(TINY))
+    assert {record["tick"] for record in printed if record["replay"]} >= set(range(published))
 
 
 @pytest.mark.parametrize("workers_after", [1, 7])

@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster import TIMEOUT_S, TINY, VALLEYS_8M, assert_complete, assert_moved, assert_undisturbed, tickgrid, with_ticks
+from cluster import TIMEOUT_S, TINY, VALLEYS_8M, assert_complete, assert_moved, assert_undisturbed
+from cluster import eventually, tickgrid, with_ticks
 from harness import golden
 from harness.local import ROOT, TICKGRID
 from snapshots import ENDLESS
@@ -83,6 +84,7 @@ def test_up_sizes_its_workers_to_the_machine(up, reference):
 def test_up_with_a_number_of_workers_gives_each_one_thread(up):
     cluster = up(TINY, 2, stay=True)
     cluster.await_workers(2)
+    eventually("up to list them", lambda: len(cluster.processes("worker")) >= 2)
     assert [threads_of(worker) for worker in cluster.processes("worker")] == [1, 1]
 
 

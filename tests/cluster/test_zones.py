@@ -35,7 +35,8 @@ def test_a_machine_gives_its_zone_to_its_worker_and_its_store(machines):
 
         def both_have_it():
             processes = json.loads(listing.read_text()) if listing.exists() else []
-            return {"worker", "store"} <= {each["role"] for each in processes if f"--zone={zone}" in options_of(each)}
+            zoned = [each for each in processes if each["role"] in ("worker", "store")]
+            return {"worker", "store"} <= {each["role"] for each in zoned if f"--zone={zone}" in options_of(each)}
 
         eventually(f"the processes of zone {zone}", both_have_it)
 
