@@ -3,7 +3,7 @@
 import shutil
 import signal
 import threading
-import urllib.request
+from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -28,6 +28,7 @@ def test_every_way_of_taking_a_snapshot_gives_the_same(machines, tmp_path):
     access = ["--token-file", cluster.credentials / "read.token", "--authority", cluster.credentials / "authority.pem"]
     take_snapshot(tmp_path / "url", "--url", cluster.gateway.url, *access)
     take_snapshot(tmp_path / "file", "--cluster", cluster.cluster)
+    eventually("the stores", lambda: all((cluster.data(number) / "store/witness").exists() for number in range(3)))
     cluster.crash()
     assert "--stores" in tickgrid("snapshot", "--cluster", cluster.cluster, "--out", tmp_path / "late").stderr
     shutil.rmtree(cluster.cluster)
@@ -45,8 +46,7 @@ class FailingRelay(BaseHTTPRequestHandler):
     def do_GET(self):
         status, body = 500, b"out of order"
         if "/chunk?" not in self.path or self.server.room.acquire(blocking=False):
-            direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-            status, body = 200, direct.open(self.server.gateway + self.path).read()
+            status, body = 200, self.server.gateway.get(self.path).body
         self.send_response(status)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
@@ -55,13 +55,14 @@ class FailingRelay(BaseHTTPRequestHandler):
 
 def test_an_interrupted_snapshot_resumes_though_the_run_has_saved_other_ticks(up, tmp_path):
     scenario = steady_fire(ENDLESS).write(tmp_path)
-    cluster = up(scenario, 3, tick_ms=20, checkpoint_every=0.2)
+    # Without moves, each worker has one range, and writes one chunk.
+    cluster = up(scenario, 3, tick_ms=20, checkpoint_every=0.2, balance="off")
     cluster.await_tick(5, "saved_tick")
     out = tmp_path / "snapshot"
 
     def attempt(chunks):
         with ThreadingHTTPServer(("127.0.0.1", 0), FailingRelay) as relay:
-            relay.gateway, relay.room = cluster.gateway.url, threading.Semaphore(chunks)
+            relay.gateway, relay.room = cluster.gateway, threading.Semaphore(chunks)
             threading.Thread(target=relay.serve_forever, args=[0.02], daemon=True).start()
             result = tickgrid("snapshot", "--url", f"http://127.0.0.1:{relay.server_port}", "--out", out)
             relay.shutdown()
@@ -85,9 +86,12 @@ def finished(tmp_path_factory):
     folder = tmp_path_factory.mktemp("finished")
     scenario = steady_fire(40, radius=40).write(folder)
     inputs = write_inputs(folder / "inputs.jsonl", [{"tick": 3, "input": new_fire(0)}])
-    cluster = Cluster(scenario, 2, folder, tick_ms=0, ticks=20, inputs=inputs)
+    cluster = Cluster(scenario, 2, folder, tick_ms=0, ticks=20, inputs=inputs, stay=True)
     try:
-        cluster.finish()
+        cluster.await_state("finished")
+        cluster.await_all_stores()
+        # The stores witness a stop, and with it that they are three.
+        cluster.finish_after(19)
     finally:
         cluster.stop()
     assert take_snapshot(folder / "snapshot", "--dir", cluster.run_dir)["tick"] == 19
@@ -188,10 +192,14 @@ def test_a_snapshot_is_not_final_if_an_input_has_come_since(machines, tmp_path):
     cluster.start(0, 1, 2)
     cluster.await_tick(0)
     cluster.order("stop")
-    eventually("the end", lambda: all("this machine stops" in cluster.said(number) for number in range(3)))
     eventually("the final snapshot", (shared / "final").exists)
-    # The supervisors stand still, so that their roles are there to take it.
-    with frozen([node.pid for node in cluster.nodes.values()]):
+    # Each supervisor stands still as soon as it is about to exit, so that its roles are there to take the input.
+    with ExitStack() as standing:
+        running = set(cluster.nodes)
+        while running:
+            for number in eventually("an end", lambda: [n for n in running if "this machine stops" in cluster.said(n)]):
+                standing.enter_context(frozen([cluster.nodes[number].pid]))
+                running.remove(number)
         cluster.gateway.add_input(new_fire(0), "late")
     cluster.await_exit()
     assert not (shared / "final").exists() or index_of(shared / "final")["inputs"] == 1
