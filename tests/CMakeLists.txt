@@ -34,6 +34,7 @@ tickgrid_unit_tests(etcd host_harness)
 tickgrid_unit_tests(host host_harness tickgrid_http)
 tickgrid_unit_tests(http tickgrid_http)
 tickgrid_unit_tests(cluster tickgrid_models tickgrid_cluster)
+tickgrid_unit_tests(data tickgrid_data)
 tickgrid_unit_tests(cli tickgrid_models tickgrid_cli)
 tickgrid_unit_tests(models tickgrid_models tickgrid_grid)
 

@@ -75,7 +75,8 @@ class Node {
       if (status_.generation > 0 || ending.has_begun || ending.saved_tick != kNoTick) note_that_run_has_begun();
       if (!ends_this_launch(ending)) {
         if (status_.goes_on() || goes_on_by_its_roles(ending)) snapshots_.note_that_run_goes_on();
-        if (ending.kind == protocol::Ending::Kind::finished && !leave_snapshot(ending.saved_tick)) return exit_status();
+        if (ending.kind == protocol::Ending::Kind::finished && !leave_snapshot({ending.saved_tick}))
+          return exit_status();
         if (ending.kind == protocol::Ending::Kind::stopped) lift(ending.stop);
       } else if (linger_unless_resumed(ending)) {
         return exit_status();
@@ -143,8 +144,8 @@ class Node {
   /// Returns whether to exit.
   bool linger_unless_resumed(const protocol::Ending& ending) {
     say_it_stops(ending.saved_tick);
-    const bool may_stay =
-        leave_snapshot(ending.saved_tick) && !signals_.wait(kLinger) && ending.kind == protocol::Ending::Kind::stopped;
+    const bool may_stay = leave_snapshot({ending.saved_tick}) && !signals_.wait(kLinger) &&
+                          ending.kind == protocol::Ending::Kind::stopped;
     const bool is_led = may_stay && roles_.may_poll_gateways() && poll_status() && status_.leader;
     if (is_led ? status_.intent != "stop" : may_stay && cluster::is_lifted(roles_.data().ending(), ending.stop)) {
       display_.notify("the run has been resumed, so this machine goes on");
@@ -158,17 +159,17 @@ class Node {
     display_.notify(fmt::format("the run is saved through tick {}; this machine stops", saved_tick));
   }
 
-  int linger(Tick saved_tick) {
-    say_it_stops(saved_tick);
-    if (leave_snapshot(saved_tick)) signals_.wait(kLinger);
+  int linger(data::SnapshotSeries::End end) {
+    say_it_stops(end.saved_tick);
+    if (leave_snapshot(end)) signals_.wait(kLinger);
     return exit_status();
   }
 
   /// Returns false if a signal has cut that short.
-  bool leave_snapshot(Tick saved_tick) {
+  bool leave_snapshot(data::SnapshotSeries::End end) {
     bool is_interrupted = false;
-    lacks_snapshot_ = !snapshots_.conclude(
-        saved_tick, [&](Duration wait) { return is_interrupted |= signals_.wait(wait).has_value(); });
+    lacks_snapshot_ =
+        !snapshots_.conclude(end, [&](Duration wait) { return is_interrupted |= signals_.wait(wait).has_value(); });
     return !is_interrupted;
   }
 
@@ -207,7 +208,7 @@ class Node {
       const protocol::Ending ending = ending_by(answered);
       if (ends_this_launch(ending)) {
         remember_stop(ending.stop);
-        return linger(ending.saved_tick);
+        return linger({ending.saved_tick});
       }
       // If no gateway hears the leader, its word comes through this machine's roles.
       const bool store_is_done = store_has_left || have_chunks_nowhere_to_go();
@@ -241,7 +242,7 @@ class Node {
 
   int linger_after_save(Tick saved_tick) {
     if (is_disk_needed()) display_.notify("too few machines stay to take over this one's chunks; keep its disk");
-    return linger(saved_tick);
+    return linger({.saved_tick = saved_tick, .is_at_rest = false});
   }
 
   bool is_disk_needed() { return roles_.is_lasting() && !roles_.drain_store(); }

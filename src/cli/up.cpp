@@ -21,6 +21,8 @@ constexpr Duration kPollEvery = 100ms;
 constexpr Duration kStatusTimeout = 500ms;
 /// The timeout of each request after an interrupt. It is longer, since no later poll makes up for a slow answer.
 constexpr Duration kShutdownTimeout = 3s;
+/// For a stop after an interrupt, if the final snapshot depends on it.
+constexpr Duration kTimeToStopForSnapshot = 30s;
 /// How long the gateways stay up after the run, so that clients can receive the end of the tick stream.
 constexpr Duration kLinger = 300ms;
 /// Once the run is over, for the reader of `--json` to take the next record.
@@ -114,7 +116,7 @@ class Up {
 
   /// Returns false if the run is to leave a final snapshot, and has not.
   bool leave_snapshot() {
-    return snapshots_.conclude(status_.saved_tick, [this](Duration wait) {
+    return snapshots_.conclude({status_.saved_tick}, [this](Duration wait) {
       return is_snapshot_interrupted_ |= signals_.wait(wait).has_value();
     });
   }
@@ -144,17 +146,31 @@ class Up {
                     status_.saved_tick));
   }
 
+  bool owes_snapshot() const { return !up_.snapshots.folder.empty(); }
+
+  bool is_worth_stopping() const {
+    const bool may_soon_run = status_.state == "recovering" || status_.is(protocol::HaltReason::Kind::etcd_unavailable);
+    return status_.state == "running" || (may_soon_run && owes_snapshot());
+  }
+
+  /// Unlike a save, a stop leaves no published tick unsaved, which the next build would have to reproduce.
+  void stop_the_run() {
+    display_.notify("saving before it stops");
+    const Instant began = std::chrono::steady_clock::now();
+    const auto has_time = [&] {
+      const Duration waited = std::chrono::steady_clock::now() - began;
+      return waited < kShutdownTimeout || (owes_snapshot() && waited < kTimeToStopForSnapshot && !signals_.wait(0s));
+    };
+    while (true) {
+      if (status_.intent != "stop") gateway_.post("/v1/stop?keep_pause=true", kShutdownTimeout);
+      if (!refresh(kShutdownTimeout) || status_.stopped() || status_.finished() || !has_time()) return;
+      std::this_thread::sleep_for(kPollEvery);
+    }
+  }
+
   /// Handles a signal. It reads the status again first, because a short run can start and finish between two polls.
   int interrupt(int signal) {
-    if (refresh(kShutdownTimeout) && !status_.finished() && status_.state == "running") {
-      display_.notify("saving before it stops");
-      // Unlike a save, a stop leaves no published tick unsaved, which the next build would have to reproduce.
-      const Instant deadline = std::chrono::steady_clock::now() + kShutdownTimeout;
-      gateway_.post("/v1/stop?keep_pause=true", kShutdownTimeout);
-      while (refresh(kShutdownTimeout) && !status_.stopped() && !status_.finished() &&
-             std::chrono::steady_clock::now() < deadline)
-        std::this_thread::sleep_for(kPollEvery);
-    }
+    if (refresh(kShutdownTimeout) && !status_.finished() && is_worth_stopping()) stop_the_run();
     const bool has_snapshot = (status_.at_rest || status_.finished()) && leave_snapshot();
     if (!status_.finished()) {
       say_how_to_resume();

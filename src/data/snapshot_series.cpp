@@ -42,6 +42,14 @@ void set_link(const Path& folder, const char* link, const std::string& target) {
   if (::fsync(os::open_to_read(folder).get()) != 0) os::refuse_path(folder, "sync it", errno);
 }
 
+std::optional<Tick> final_tick_in(const Path& folder) try {
+  if (folder.empty()) return std::nullopt;
+  const boost::json::value tick = read_index(folder / kFinal).at("tick");
+  return tick.is_null() ? kNoTick : tick.as_int64();
+} catch (const UserError&) {
+  return std::nullopt;
+}
+
 /// The snapshots of other runs are left alone.
 void remove_older(const Path& folder, const protocol::Excerpt& newest) {
   std::vector<Path> older;
@@ -62,11 +70,13 @@ SnapshotSeries::SnapshotSeries(cluster::SnapshotOptions options, bool is_writer,
       is_writer_(is_writer),
       gateways_(std::move(gateways)),
       scenario_(scenario),
-      notify_(std::move(notify)) {}
+      notify_(std::move(notify)),
+      earlier_final_(final_tick_in(options_.folder)) {}
 
 void SnapshotSeries::note_that_run_goes_on() {
   if (options_.folder.empty() || !std::exchange(may_have_final_, false)) return;
   conclusion_.reset();
+  earlier_final_.reset();
   std::error_code absent;
   fs::remove(options_.folder / kFinal, absent);
   if (is_writer_ && options_.every_s > 0)
@@ -112,17 +122,18 @@ bool SnapshotSeries::write(bool is_final, const std::stop_token& stop) {
   return true;
 }
 
-bool SnapshotSeries::has_final(Tick saved_tick) const try {
-  const boost::json::value tick = read_index(options_.folder / kFinal).at("tick");
-  return (tick.is_null() ? kNoTick : tick.as_int64()) == saved_tick && !os::FolderLock::is_held(options_.folder);
+bool SnapshotSeries::has_final(End end) const try {
+  const std::optional<Tick> tick = final_tick_in(options_.folder);
+  const bool is_of_this_end = tick == end.saved_tick || (!end.is_at_rest && tick && tick != earlier_final_);
+  return is_of_this_end && !os::FolderLock::is_held(options_.folder);
 } catch (const UserError&) {
   return false;
 }
 
-bool SnapshotSeries::write_final(Tick saved_tick, const std::stop_token& stop) try {
+bool SnapshotSeries::write_final(End end, const std::stop_token& stop) try {
   fs::file_time_type progress = fs::file_time_type::min();
   Instant progressed_at = std::chrono::steady_clock::now();
-  while (is_writer_ ? !write(true, stop) : !has_final(saved_tick)) {
+  while (is_writer_ ? !write(true, stop) : !has_final(end)) {
     const Instant now = std::chrono::steady_clock::now();
     if (const auto at = changed_at(options_.folder / kDraft / kChunksFolder); std::exchange(progress, at) != at)
       progressed_at = now;
@@ -133,19 +144,19 @@ bool SnapshotSeries::write_final(Tick saved_tick, const std::stop_token& stop) t
   return true;
 } catch (const std::exception& error) {
   // Another writer has been quicker, and the gateways have gone.
-  if (has_final(saved_tick)) return true;
+  if (has_final(end)) return true;
   notify_(fmt::format("the run has left no final snapshot in {}, so keep its disks: {}", options_.folder.string(),
                       error.what()));
   return false;
 }
 
-bool SnapshotSeries::conclude(Tick saved_tick, const std::function<bool(Duration)>& is_interrupted) {
+bool SnapshotSeries::conclude(End end, const std::function<bool(Duration)>& is_interrupted) {
   if (options_.folder.empty()) return true;
   if (conclusion_) return *conclusion_;
   writer_ = {};
   may_have_final_ = true;
   std::stop_source stop;
-  auto outcome = std::async(std::launch::async, [&] { return write_final(saved_tick, stop.get_token()); });
+  auto outcome = std::async(std::launch::async, [&] { return write_final(end, stop.get_token()); });
   while (outcome.wait_for(0s) != std::future_status::ready) {
     if (is_interrupted(20ms)) stop.request_stop();
   }

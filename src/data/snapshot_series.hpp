@@ -21,16 +21,23 @@ class SnapshotSeries {
 
   /// Call whenever the run is seen not to have ended.
   void note_that_run_goes_on();
+
+  /// What this machine has heard of the run's end.
+  struct End {
+    Tick saved_tick = kNoTick;
+    /// A run whose machines all leave goes on and saves until they have gone, so others may have heard of another tick.
+    bool is_at_rest = true;
+  };
   /// Returns once the run has a final snapshot, or false if that has failed. `is_interrupted` waits for up to the time
   /// that it is given.
-  bool conclude(Tick saved_tick, const std::function<bool(Duration)>& is_interrupted);
+  bool conclude(End end, const std::function<bool(Duration)>& is_interrupted);
 
  private:
   void write_periodically(const std::stop_token& stop);
-  bool write_final(Tick saved_tick, const std::stop_token& stop);
+  bool write_final(End end, const std::stop_token& stop);
   /// Returns false if another machine is writing.
   bool write(bool is_final, const std::stop_token& stop);
-  bool has_final(Tick saved_tick) const;
+  bool has_final(End end) const;
 
   const cluster::SnapshotOptions options_;
   const bool is_writer_;
@@ -38,6 +45,8 @@ class SnapshotSeries {
   const Scenario& scenario_;
   const supervisor::Notify notify_;
   bool may_have_final_ = true;
+  /// The tick of a final snapshot that is left from an earlier end.
+  std::optional<Tick> earlier_final_;
   std::optional<bool> conclusion_;
   std::jthread writer_;
 };

@@ -150,6 +150,15 @@ def test_up_leaves_snapshots_as_it_goes_and_when_it_is_interrupted(up, tmp_path)
     eventually("the snapshot to be final no more", lambda: not (shared / "final").exists())
 
 
+def test_up_waits_for_a_slow_stop_to_leave_its_final_snapshot(up, tmp_path):
+    """Four ticks are sealed ahead, so the stop takes longer than `up` waits without --snapshots."""
+    cluster = up(steady_fire(ENDLESS, radius=40).write(tmp_path), 1, tick_ms=1200, snapshots=tmp_path / "shared")
+    seen = cluster.await_tick(1)["tick"]
+    cluster.up.send_signal(signal.SIGINT)
+    cluster.up.wait(TIMEOUT_S)
+    assert index_of(tmp_path / "shared/final")["tick"] >= seen
+
+
 @pytest.mark.parametrize("ending", ["stop", "signal"])
 def test_machines_leave_a_final_snapshot(machines, tmp_path, ending):
     scenario, shared = steady_fire(ENDLESS, radius=40).write(tmp_path), tmp_path / "shared"
