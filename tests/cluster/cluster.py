@@ -129,7 +129,9 @@ class Cluster(LocalCluster):
     def await_all_stores(self):
         """Any two are enough for a run, so a short one can finish without the third."""
         eventually("three witnesses", lambda: len(list(self.run_dir.glob("stores/*/witness"))) == 3)
-        return self.await_status("three stores", lambda status: [one["state"] for one in status["stores"]] == 3 * ["up"])
+        return self.await_status(
+            "three stores", lambda status: [one["state"] for one in status["stores"]] == 3 * ["up"]
+        )
 
     def crash(self):
         """On a busy machine, killed processes can keep the folder's lock for longer than the next `up` waits."""
