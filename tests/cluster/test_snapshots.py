@@ -183,9 +183,11 @@ def test_machines_that_poll_no_gateway_withdraw_a_final_snapshot_and_stay_for_th
     cluster.start(0, 1, 2, 3)
     cluster.await_tick(0)
     eventually("the first machines to see it run", lambda: all((cluster.data(n) / "begun").exists() for n in range(4)))
+    eventually("those that poll to see ticks", lambda: all("running" in cluster.said(n) for n in range(3)))
     shared.mkdir(mode=0o700, exist_ok=True)
     (shared / "final").symlink_to("earlier")
     cluster.start(4)
+    eventually("the last machine to see it run", (cluster.data(4) / "begun").exists)
     eventually("the last machine to withdraw it", lambda: not (shared / "final").is_symlink())
     seen = cluster.await_tick(0)["tick"]
     for node in cluster.nodes.values():
