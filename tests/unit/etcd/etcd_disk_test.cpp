@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/mount.h>
 
@@ -20,13 +21,19 @@ class EtcdOnItsOwnDisk : public testing::Test {
  protected:
   void SetUp() override {
     fs::create_directory(folder_);
-    if (!shell(fmt::format("truncate -s 16M {0} && mkfs.ext4 -q -b 4096 {0}", image_.string())) || !mount())
+    if (!hide_mounts() || !shell(fmt::format("truncate -s 16M {0} && mkfs.ext4 -q -b 4096 {0}", image_.string())) ||
+        !mount())
       GTEST_SKIP() << "this needs root, mkfs.ext4 and a loop device";
     fs::create_directories(database_.parent_path());
     os::replace_file(database_, contents_, os::Durability::durable);
   }
 
   void TearDown() override { ::umount2(folder_.c_str(), MNT_DETACH); }
+
+  /// Any process that makes a mount namespace copies the mounts that it sees, and its copy would outlast our power cut.
+  static bool hide_mounts() {
+    return ::unshare(CLONE_NEWNS) == 0 && ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0;
+  }
 
   // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
   static bool shell(const std::string& command) { return std::system(command.c_str()) == 0; }
