@@ -25,13 +25,29 @@ bool eventually(auto holds) {
   return false;
 }
 
-bool etcd_accepts(auto call) {
-  try {
-    call();
-    return true;
-  } catch (const EtcdError&) {
-    return false;
-  }
+bool eventually_claims(const EtcdOptions& options, const std::string& value) {
+  return eventually([&] {
+    try {
+      return EtcdAdmin(options, kTestTimeout).claim(value);
+    } catch (const EtcdError&) {
+      return false;
+    }
+  });
+}
+
+/// A change that has timed out may be made all the same, and etcd then refuses every repeat.
+bool eventually_changes(auto change, auto is_made) {
+  bool has_timed_out = false;
+  return eventually([&] {
+    try {
+      change();
+      return true;
+    } catch (const EtcdError& error) {
+      const std::string_view text = error.what();
+      has_timed_out |= text.find("timed out") != text.npos || text.find("deadline exceeded") != text.npos;
+      return has_timed_out && is_made();
+    }
+  });
 }
 
 class EtcdCluster {
@@ -255,7 +271,7 @@ TEST(Etcd, TakesOurCertificatesAndNoOthers) {
 
 TEST(Etcd, AMemberJoinsAsALearner) {
   EtcdCluster etcd(1);
-  const EtcdAdmin admin(etcd.options());
+  const EtcdAdmin admin(etcd.options(), kTestTimeout);
   const std::string peer_url = etcd.plan_member();
   const std::vector<EtcdMember> members = admin.add_learner(peer_url);
   const auto learner = std::ranges::find_if(members, &EtcdMember::learner);
@@ -263,11 +279,12 @@ TEST(Etcd, AMemberJoinsAsALearner) {
   EXPECT_EQ(learner->peer_urls, std::vector{peer_url});
 
   etcd.start(1, "existing");
-  EXPECT_TRUE(eventually([&] { return etcd_accepts([&] { admin.promote(learner->id); }); }));
-  EXPECT_TRUE(std::ranges::none_of(admin.members(), &EtcdMember::learner));
+  const auto all_vote = [&] { return std::ranges::none_of(admin.members(), &EtcdMember::learner); };
+  EXPECT_TRUE(eventually_changes([&] { admin.promote(learner->id); }, all_vote));
+  EXPECT_TRUE(all_vote());
 
   EXPECT_THROW(admin.remove(learner->id + 1), EtcdError);
-  EXPECT_TRUE(eventually([&] { return etcd_accepts([&] { admin.remove(learner->id); }); }));
+  EXPECT_TRUE(eventually_changes([&] { admin.remove(learner->id); }, [&] { return admin.members().size() == 1; }));
   EXPECT_EQ(admin.members().size(), 1);
 }
 
@@ -281,7 +298,7 @@ TEST(Etcd, AWriteAheadLogIsReadAcrossItsFiles) {
   // A new file has no entry at first, so the last is in the file before. One more write puts an entry in the new one.
   for (u64 writes = 1, writes_in_two_files = 0; writes_in_two_files < 2; ++writes) {
     options.prefix = fmt::format("/{}/", writes);
-    ASSERT_TRUE(eventually([&] { return etcd_accepts([&] { EtcdAdmin(options).claim(std::string(MiB, 'x')); }); }));
+    ASSERT_TRUE(eventually_claims(options, std::string(MiB, 'x')));
     if (files() < 2) continue;
     ++writes_in_two_files;
     EXPECT_TRUE(eventually([&] {
@@ -299,7 +316,7 @@ class EtcdWal : public testing::Test {
     EtcdOptions options = cluster.options();
     for (int write = 0; write < 3; ++write) {
       options.prefix = fmt::format("/{}/", write);
-      ASSERT_TRUE(eventually([&] { return etcd_accepts([&] { EtcdAdmin(options).claim(std::string(700, 'x')); }); }));
+      ASSERT_TRUE(eventually_claims(options, std::string(700, 'x')));
     }
     const Path file = "member/wal/0000000000000000-0000000000000000.wal";
     std::ifstream(cluster.data_dir(0) / file).read(bytes_.data(), std::ssize(bytes_));
