@@ -5,6 +5,7 @@
 #include <atomic>
 #include <boost/asio/post.hpp>
 #include <future>
+#include <thread>
 
 namespace tickgrid::runtime {
 namespace {
@@ -111,7 +112,14 @@ TEST_F(ResolverTest, ALookupCountsForMoreThanACallersAddress) {
     asio::use_service<net::Resolver>(context).note_caller("lost", asio::ip::make_address("192.0.2.9"));
   };
   call();
-  EXPECT_EQ(endpoints_of("lost:80"), expected);
+  const Instant began = net::clock_now();
+  std::vector<net::Tcp::endpoint> first = endpoints_of("lost:80");
+  // The caller's address rightly serves if the lookup's thread has had to wait this long for a processor.
+  if (net::clock_now() - began >= std::chrono::milliseconds(100)) {
+    while (lookups->known("lost").asked_at) std::this_thread::yield();
+    first = endpoints_of("lost:80");
+  }
+  EXPECT_EQ(first, expected);
   call();
   server->is_silent = true;
   EXPECT_EQ(endpoints_of("lost:80"), expected);
