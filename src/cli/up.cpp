@@ -21,7 +21,9 @@ constexpr Duration kPollEvery = 100ms;
 constexpr Duration kStatusTimeout = 500ms;
 /// The timeout of each request after an interrupt. It is longer, since no later poll makes up for a slow answer.
 constexpr Duration kShutdownTimeout = 3s;
-/// For a stop after an interrupt, if the final snapshot depends on it.
+/// A stop after an interrupt waits for the sealed ticks, a checkpoint and several syncs in a row.
+constexpr Duration kTimeToStop = 10s;
+/// If the final snapshot depends on it.
 constexpr Duration kTimeToStopForSnapshot = 30s;
 /// How long the gateways stay up after the run, so that clients can receive the end of the tick stream.
 constexpr Duration kLinger = 300ms;
@@ -157,9 +159,11 @@ class Up {
   void stop_the_run() {
     display_.notify("saving before it stops");
     const Instant began = std::chrono::steady_clock::now();
+    const Duration patience = owes_snapshot() ? kTimeToStopForSnapshot : kTimeToStop;
+    // A second signal ends the wait, but not at once, since one interrupt may arrive twice.
     const auto has_time = [&] {
       const Duration waited = std::chrono::steady_clock::now() - began;
-      return waited < kShutdownTimeout || (owes_snapshot() && waited < kTimeToStopForSnapshot && !signals_.wait(0s));
+      return waited < kShutdownTimeout || (waited < patience && !signals_.wait(0s));
     };
     while (true) {
       if (status_.intent != "stop") gateway_.post("/v1/stop?keep_pause=true", kShutdownTimeout);

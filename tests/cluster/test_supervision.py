@@ -14,6 +14,8 @@ from harness import golden
 from harness.local import TICKGRID
 from hotspot import steady_fire
 from local_etcd import OwnersClient
+from test_endings import SLOW_CHECKPOINTS
+from test_libraries import compile_library
 
 
 def test_nothing_outlives_up_even_if_it_is_killed(up):
@@ -143,6 +145,18 @@ def test_ctrl_c_at_a_terminal_saves_and_stops(tmp_path):
     for shown in (b"the map is at http://127.0.0.1:", b"tick time", b"balance", b"epoch", b"resumes after tick"):
         assert shown in screen
     assert b"started again" not in screen
+
+
+def test_ctrl_c_waits_for_a_slow_save(up, tmp_path):
+    slow = compile_library(tmp_path / "slow.so", SLOW_CHECKPOINTS.replace("sleep(7)", "sleep(3)"))
+    scenario = steady_fire(1_000_000, radius=20).write(tmp_path)
+    cluster = up(scenario, 1, tick_ms=20, checkpoint_every=0, environment={"LD_PRELOAD": str(slow)})
+    cluster.await_tick(0)
+    cluster.await_state("running")
+    cluster.up.send_signal(signal.SIGINT)
+    assert cluster.up.wait(TIMEOUT_S) == 128 + signal.SIGINT
+    # It does not try if the signal finds the run halted for a moment.
+    assert ("saving before" in cluster.complaints()) == ("resumes after tick" in cluster.complaints())
 
 
 def test_a_store_that_is_told_to_end_does_not_pass_for_one_that_has_drained(up):
