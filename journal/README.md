@@ -85,7 +85,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Crown fire, and weather that varies over the land](crowns-and-local-weather.md); [spotting, and two real fires](spotting.md); [the day's news](days-news.md)
 - [Weather files, dates and times](weather-files-and-times.md)
 - [Ensembles](ensembles.md)
-- [An independent trial of crowns, local weather, the day's news and ensembles](analyst-on-the-days-news.md)
+- [An independent trial of crowns, local weather, the day's news and ensembles](analyst-on-the-days-news.md); [the files that it left misread](bug-guessed-units.md)
 - [The map as a forecaster's view](forecasters-map.md)
 - [Landscapes are fetched in pages](landscape-pages.md)
 - [Checkpoints drop their runs of zeros](sparse-checkpoints.md), and [ticks pass over blank planes](blank-planes.md)

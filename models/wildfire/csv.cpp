@@ -178,6 +178,16 @@ double Csv::number(std::size_t row, std::string_view heading, std::string_view u
              "; correct it, or remove the line if one before it is to hold");
 }
 
+double Csv::number_within(std::size_t row, std::string_view heading, int least, int most) const {
+  const double value = number(row, heading, heading.substr(heading.rfind('_') + 1));
+  if (value < least || value > most) {
+    refuse(row, heading,
+           "must be from " + std::to_string(least) + " to " + std::to_string(most) + ", not " + quoted(row, heading) +
+               "; check its unit, or remove the line");
+  }
+  return value;
+}
+
 void Csv::refuse(std::size_t row, std::string_view heading, const std::string& mend) const {
   throw UserError(place(row, heading) + " " + mend);
 }

@@ -45,6 +45,8 @@ class Csv {
   const std::string& text(std::size_t row, std::string_view heading) const;
   /// It may have a decimal comma, and be followed by `unit`, which is a plain name.
   double number(std::size_t row, std::string_view heading, std::string_view unit) const;
+  /// Such as a logger's 99999 would pass for weather. The heading ends with the unit.
+  double number_within(std::size_t row, std::string_view heading, int least, int most) const;
   [[noreturn]] void refuse(std::size_t row, std::string_view heading, const std::string& mend) const;
 
   /// Such as "line 3: m1_pct".

@@ -110,6 +110,16 @@ bool dates_span(double days, const Csv& csv, const Calendar& calendar) {
   return false;
 }
 
+/// Numbers with fractions may be days as well as hours, unless dates beside them show which, or no forecast has so many
+/// days.
+bool may_be_days(const std::vector<double>& numbers, const Csv& csv, const Calendar& calendar) {
+  constexpr double kLongestForecast_days = 10;
+  const double span = numbers.back() - numbers.front();
+  if (are_round_only_as_days(numbers) || dates_span(span, csv, calendar)) return true;
+  return std::ranges::any_of(numbers, [](double one) { return one != std::floor(one); }) &&
+         span <= kLongestForecast_days && !dates_span(span / 24, csv, calendar);
+}
+
 std::vector<double> read_hours_s(const Csv& csv, std::string_view clock, const Calendar& calendar, const Doubt& doubt) {
   const std::string mend =
       "the column hour may be the clock's. If so, rename it to time, beside a column date or columns year, month and "
@@ -120,11 +130,10 @@ std::vector<double> read_hours_s(const Csv& csv, std::string_view clock, const C
     hours.push_back(csv.number(row, clock, "h"));
     if (std::abs(hours.back()) > kMostHours) csv.refuse(row, clock, "must count the hours from the run's start");
   }
-  if (clock == "hour" && (are_round_only_as_days(hours) || dates_span(hours.back() - hours.front(), csv, calendar))) {
+  if (clock == "hour" && may_be_days(hours, csv, calendar)) {
     doubt(
-        "the column hour seems to hold fractions of a day, as a spreadsheet keeps times. If so, multiply it by 24; "
-        "once "
-        "it counts the hours from the run's start, rename it to hours_since_start");
+        "the column hour may hold fractions of a day, as a spreadsheet keeps times. If so, multiply it by 24. Once it "
+        "counts the hours from the run's start, rename it to hours_since_start");
   }
   if (clock == "hour" && may_be_the_clocks(hours, csv, calendar)) doubt(mend);
   for (double& time : hours) time *= 3600;

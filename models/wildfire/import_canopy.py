@@ -3,16 +3,27 @@
 import import_values
 import numpy as np
 from import_bands import CROWNS
-from import_layers import Array, Layer, METRES, burnable, check_cover, unit_of_heights, whole
+from import_layers import Array, Layer, METRES, ask_for_unit, burnable, check_cover, unit_of_heights, whole
 from import_messages import Options, choice, note
 
 KG_M3 = {"kg/m3": 1, "kg/m3 x 100": 0.01, "lb/ft3": 16.0185, "lb/ft3 x 1000": 0.0160185}
 DENSEST_KG_M3 = 2
 TIMBER_FUELS = [8, 9, 10, *range(161, 190)]
+# The middles of its classes of height, before 2016 and since.
+LANDFIRES_HEIGHTS_DM = [{25, 75, 175, 375, 500}, set(range(30, 511, 40))]
+LANDFIRES_HIGHEST_BASE_DM = 100
+
+
+def must_be_decimetres(heights: Array) -> bool:
+    """They are several of LANDFIRE's classes and nothing else, or no forest is so tall in feet."""
+    trees = heights[heights > 0]
+    found = set(np.unique(trees)[:20].tolist())
+    are_classes = len(found) >= 3 and any(found <= classes for classes in LANDFIRES_HEIGHTS_DM)
+    return are_classes or import_values.are_too_tall(trees * METRES["ft"])
 
 
 def unit_of_trees(layer: Layer, values: Array, options: Options) -> str:
-    """LANDFIRE's, unless something else is said. Where the signs leave a doubt, the user must say."""
+    """Where the signs leave a doubt, the user must say."""
     unit, tallest = unit_of_heights(layer, options, "CANOPY_HT_UNIT_NAME"), np.nanmax(values, initial=0)
     if "canopy_height_unit" in options or tallest <= 0:
         return unit or "dm"
@@ -23,9 +34,10 @@ def unit_of_trees(layer: Layer, values: Array, options: Options) -> str:
         layer.refuse(f'may have "{unit}" only from its vertical coordinate system; set canopy_height_unit')
     import_values.check_trees(values * METRES[unit or "dm"], unit or "dm", layer.refuse)
     if not unit:
+        if not must_be_decimetres(values):
+            ask_for_unit(layer)
         note(
-            f"{layer.path} names no unit for its trees, so they are taken to be in decimetres, and the tallest is "
-            f"{tallest * METRES['dm']:.1f} m; set canopy_height_unit if they are in feet or metres"
+            f"{layer.path} has its trees in decimetres, to judge by their heights; the tallest is {tallest / 10:.1f} m"
         )
     return unit or "dm"
 
@@ -46,16 +58,20 @@ def read_cover(layer: Layer, values: Array, fuel: Array, options: Options) -> Ar
     return whole(import_values.cover_in_percent(np.nan_to_num(values), unit), 100)
 
 
-def read_base_m(layer: Layer, values: Array, trees_m: Array, unit_of_height: str, options: Options) -> Array:
-    """For the plots that have trees."""
+def read_base_m(layer: Layer, values: Array, trees_m: Array, unit_in_file: str, options: Options) -> Array:
+    """For the plots that have trees. `unit_in_file` is that of their heights, if those are in the same file."""
     unit = unit_of_heights(layer, options, "CBH_UNIT_NAME")
     if not unit and layer.scale != 1:
         layer.refuse(f"has a scale of {layer.scale:g}; set canopy_base_height_unit to the unit that it then has")
-    are_small_fractions = np.nanmax(values, initial=0) < 25 and (np.nan_to_num(values) % 1).any()
-    if not unit and unit_of_height == "dm" and are_small_fractions:
+    highest, are_whole = np.nanmax(values, initial=0), not (np.nan_to_num(values) % 1).any()
+    if not unit and unit_in_file in ("", "dm") and highest < 25 and not are_whole:
         layer.refuse("has small numbers with fractions, as metres would be; set canopy_base_height_unit")
     if not unit:
-        unit = unit_of_height
+        are_landfires = (
+            are_whole and highest == LANDFIRES_HIGHEST_BASE_DM and (values * METRES["ft"] > trees_m + 1).any()
+        )
+        if not (unit := "dm" if are_landfires or highest == 0 else unit_in_file):
+            ask_for_unit(layer)
         note(f'{layer.path} names no unit, so it is taken to be in "{unit}"; set canopy_base_height_unit if it is not')
     import_values.check_for_marks(values, layer.refuse)
     base_m = values * METRES[unit]
@@ -80,7 +96,7 @@ def read_density_kg_m3(layer: Layer, values: Array, options: Options) -> Array:
     return values * KG_M3[unit]
 
 
-def lay_crowns(ground: Array, layers: dict[str, Layer], values: Array, unit_of_height: str, options: Options) -> None:
+def lay_crowns(ground: Array, layers: dict[str, Layer], values: Array, unit_in_file: str, options: Options) -> None:
     """A plot that lacks either value has no crowns."""
     trees = burnable(ground["fuel"]) & (ground["cover"] > 0)
     for key in CROWNS:
@@ -88,7 +104,7 @@ def lay_crowns(ground: Array, layers: dict[str, Layer], values: Array, unit_of_h
     base, density = (values[key][trees] for key in CROWNS)
     if not np.nan_to_num(density).any():
         return
-    base_m = read_base_m(layers["canopy_base_height"], base, ground["height"][trees], unit_of_height, options)
+    base_m = read_base_m(layers["canopy_base_height"], base, ground["height"][trees], unit_in_file, options)
     density_kg_m3 = read_density_kg_m3(layers["canopy_bulk_density"], density, options)
     ground["base"][trees] = whole(base_m * 10, 255)
     ground["density"][trees] = whole(density_kg_m3 * 100, 255) * ~np.isnan(base_m)
@@ -108,12 +124,13 @@ def lay_canopy(ground: Array, layers: dict[str, Layer], values: Array, options: 
         return
     fuel = burnable(ground["fuel"])
     ground["cover"] = read_cover(layers["canopy_cover"], values["canopy_cover"], fuel, options)
-    unit = "dm"
+    units_by_file = {}
     if "canopy_height" in layers:
         layer, heights = layers["canopy_height"], values["canopy_height"][fuel]
         check_cover(layer, values["canopy_height"], fuel & (ground["cover"] > 0))
         import_values.check_for_marks(heights, layer.refuse)
-        metres = METRES[unit := unit_of_trees(layer, heights, options)]
+        units_by_file[layer.path] = unit_of_trees(layer, heights, options)
+        metres = METRES[units_by_file[layer.path]]
         # Heights from lidar dip a little below the ground.
         least, most = -2 / metres, import_values.TALLEST_M / metres
         import_values.check_range(heights, least, most, "tree", layer.refuse, "set canopy_height_unit or ")
@@ -122,4 +139,4 @@ def lay_canopy(ground: Array, layers: dict[str, Layer], values: Array, options: 
         note("there is no canopy height, so trees are taken to be 15 m tall")
         ground["height"] = 15
     if "canopy_bulk_density" in layers:
-        lay_crowns(ground, layers, values, unit, options)
+        lay_crowns(ground, layers, values, units_by_file.get(layers["canopy_base_height"].path, ""), options)

@@ -34,6 +34,8 @@ UNIT_NAMES = {
     "degrees": "deg(rees?)?|°",
     "percent": "per ?cent|pct|%",
 }
+# Such as LC20_Elev_220, LF2022_CH_230 and US_220CBH.
+LANDFIRES_NAME = re.compile(r"(?<![a-z])(l[acfhv](20)?\d\d|us|ak|hi)_\d*(elev|dem|ch|cbh)_?\d*(?![a-z])")
 
 
 def parse_crs(text: str, key: str) -> osr.SpatialReference:
@@ -188,7 +190,7 @@ def unit_named(name: str) -> str:
 
 
 def unit_of_heights(layer: Layer, options: Options, header: str) -> str:
-    """Empty if neither the scenario nor the file says."""
+    """Empty unless the scenario, the file or its name says. LANDFIRE's names stand for LANDFIRE's units."""
     setting = layer.key.removeprefix("landscape.") + "_unit"
     unit = choice(options, setting, METRES, layer.stated_unit(header))
     if unit and unit not in METRES:
@@ -199,7 +201,16 @@ def unit_of_heights(layer: Layer, options: Options, header: str) -> str:
     usual = "m" if layer.key == "landscape.elevation" else "dm"
     if setting not in options and (others := signs - {unit or usual}):
         layer.refuse(f'would be read in "{unit or usual}", but its name or its CRS says "{min(others)}"; set {setting}')
-    return unit
+    return unit or (usual if layer.scale == 1 and (signs or LANDFIRES_NAME.search(layer.name)) else "")
+
+
+def ask_for_unit(layer: Layer) -> NoReturn:
+    """For heights whose values do not prove it. Nothing is assumed, since feet pass for metres and for decimetres."""
+    setting = layer.key.removeprefix("landscape.") + "_unit"
+    others = '"m" or "ft"' if setting == "elevation_unit" else '"m", "ft", or "dm" for metres x 10 as in LANDFIRE,'
+    layer.refuse(
+        f"names no unit for its heights, which may be in feet; set {setting} = {others} in the landscape's table"
+    )
 
 
 def warp(view: gdal.Dataset, grid: Grid, resampling: str) -> Array:

@@ -5,11 +5,12 @@ from collections.abc import Iterator
 
 import import_values
 import numpy as np
-from import_layers import Array, Grid, Layer, METRES, burnable, check_cover, grown, unit_of_heights, whole
+from import_layers import Array, Grid, Layer, METRES, ask_for_unit, burnable, check_cover, grown, unit_of_heights, whole
 from import_messages import Options, choice, note, refuse
 from osgeo import gdal
 
 MOST_PLOTS_IN_A_PIXEL = 100
+ELEVATION_HEADER = "ELEVATION_UNIT_NAME"
 
 
 def arctan2_deg(y: Array, x: Array | float) -> Array:
@@ -55,13 +56,8 @@ def rises_on_another_grid(layer: Layer, grid: Grid) -> Iterator[Array]:
 
 
 def read_elevation(layer: Layer, grid: Grid, fuel: Array, options: Options) -> tuple[Array, tuple[Array, Array]]:
-    """The heights in metres, and the slope and the aspect that they make."""
-    if not (unit := unit_of_heights(layer, options, "ELEVATION_UNIT_NAME")):
-        note(
-            f"{layer.path} names no unit for its elevations, so they are taken to be in metres; "
-            "set elevation_unit if they are in feet"
-        )
-    metres = METRES[unit or "m"]
+    """The heights in metres, and the slope and the aspect that they make. lay_terrain() checks a unit that is unsaid."""
+    metres = METRES[unit_of_heights(layer, options, ELEVATION_HEADER) or "m"]
     if metres < METRES["ft"]:
         # A hill passes 32,767 cm.
         layer.unbelievable = (-1000 / metres, 9000 / metres)
@@ -170,23 +166,33 @@ def aspect_on_grid(layer: Layer, values: Array, measured_slope: Array, measured_
     return (values + turn) % 360
 
 
+def check_elevation_unit(layer: Layer, given_deg: Array | None, measured_deg: Array, options: Options) -> None:
+    """Elevations with no unit were read as metres. The slope's layer must bear that out, unless the land is level."""
+    if unit_of_heights(layer, options, ELEVATION_HEADER) or not (measured_deg >= 0.5).any():
+        return
+    if given_deg is None or import_values.steepness_ratio(given_deg, measured_deg) < 0.7:
+        ask_for_unit(layer)
+
+
 def lay_terrain(
     ground: Array, layers: dict[str, Layer], values: Array, measured: tuple[Array, Array], grid: Grid, options: Options
 ) -> None:
     """The elevations stand in wherever the slope or the aspect is missing."""
     slope, aspect = measured
-    fuel = burnable(ground["fuel"])
+    fuel, given_slope = burnable(ground["fuel"]), None
     if "slope" in layers:
         check_cover(layers["slope"], values["slope"], fuel & ~(slope < 1))
         import_values.check_range(values["slope"][fuel], -1, 5000, "slope", layers["slope"].refuse)
         import_values.check_for_marks(values["slope"][fuel], layers["slope"].refuse)
         given = slope_in_degrees(layers["slope"], values["slope"], slope, options)
-        import_values.check_slopes(given[fuel], slope[fuel], layers["slope"].refuse)
+        import_values.check_slopes(given_slope := given[fuel], slope[fuel], layers["slope"].refuse)
         slope = np.where(np.isnan(given), slope, given)
     elif "elevation" not in layers:
         return note("there is no slope or elevation, so the land is level")
     elif "elevation_unit" not in options:
         import_values.check_relief(slope[fuel], layers["elevation"].refuse)
+    if "elevation" in layers:
+        check_elevation_unit(layers["elevation"], given_slope, measured[0][fuel], options)
     import_values.check_steepness(slope[fuel], (layers.get("slope") or layers["elevation"]).refuse, note)
     if "aspect" in layers:
         # Level ground faces no way, which some tools write as nodata, and LANDFIRE as -1.

@@ -5,6 +5,7 @@ import os
 from contextlib import suppress
 from typing import Any
 
+import import_kml
 from osgeo import gdal, ogr, osr
 
 
@@ -46,7 +47,7 @@ def crs_of_layer(layer: ogr.Layer) -> osr.SpatialReference | None:
 
 
 def layers_of(dataset: gdal.Dataset) -> list[ogr.Layer]:
-    """Those that have features. GDAL makes layers of a KML's folders, and of a GPX's tracks and again of their points."""
+    """Those that have features. GDAL makes layers of a GPX's tracks and again of their points."""
     driver = dataset.GetDriver().ShortName
     layers = [dataset.GetLayer(n) for n in range(dataset.GetLayerCount())]
     if not (layers := [layer for layer in layers if layer.GetGeomType() != ogr.wkbNone]):
@@ -54,19 +55,26 @@ def layers_of(dataset: gdal.Dataset) -> list[ogr.Layer]:
     if driver == "ESRI Shapefile" and not any(name.lower().endswith(".dbf") for name in dataset.GetFileList()):
         raise RuntimeError("its .dbf, which has its properties, is missing; copy that too")
     layers = [one for one in layers if one.GetFeatureCount() and not (driver == "GPX" and "_points" in one.GetName())]
-    if len(layers) > 1 and driver not in ("GPX", "KML", "LIBKML"):
+    if len(layers) > 1 and driver != "GPX":
         names = ", ".join(layer.GetName() for layer in layers[:8])
         raise RuntimeError(f"it has several layers ({names}); copy what is meant with ogr2ogr one.gpkg FILE LAYER")
     return layers
 
 
-def read_as_geojson(path: str) -> dict[str, Any]:
-    """Each feature names its layer's CRS."""
-    dataset = open_vectors(path)
+def features_of(dataset: gdal.Dataset) -> list[dict[str, Any]]:
     features = []
     for layer in layers_of(dataset):
         count, crs = layer.GetFeatureCount(), crs_of_layer(layer)
         features += (read := [geojson_of(feature, crs) for feature in layer])
         if len(read) < count or gdal.GetLastErrorType() >= gdal.CE_Failure:
             raise RuntimeError("it is damaged or cut short; copy it again")
-    return {"features": features}
+    return features
+
+
+def read_as_geojson(path: str) -> dict[str, Any]:
+    """Each feature names its layer's CRS."""
+    if "KML" not in (dataset := open_vectors(path)).GetDriver().ShortName:
+        return {"features": features_of(dataset)}
+    gdal.FileFromMemBuffer(flat := "/vsimem/flat.kml", import_kml.flattened(path))
+    placemarks = features_of(open_vectors(flat))
+    return {"features": [one | {"properties": json.loads(one["properties"]["Name"])} for one in placemarks]}

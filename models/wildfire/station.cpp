@@ -4,6 +4,7 @@
 #include <boost/algorithm/string.hpp>
 
 #include "tickgrid/settings.hpp"
+#include "wildfire/rain.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
@@ -21,6 +22,8 @@ struct Quantity {
 };
 
 const std::vector<Quantity>& quantities() {
+  static const Names mm{"mm", "millimeters"};
+  static const Names inches{"in", "inches"};
   static const std::vector<Quantity> all{
       {{"wind", "windspeed", "windspd", "speed", "ws", "windspeedset1"},
        {{"wind_mph", {"mph", "mileshour"}}, {"wind_km_h", {"kmh", "kmph"}}, {"wind_m_s", {"ms", "mps"}}}},
@@ -29,8 +32,10 @@ const std::vector<Quantity>& quantities() {
       {{"rh", "humidity", "relativehumidity", "relativehumidityset1"}, {{"rh_pct", {"", "pct"}}}},
       {{"temp", "temperature", "airtemp", "airtemperature", "airtempset1"},
        {{"temp_c", {"c", "degc", "celsius"}}, {"temp_f", {"f", "degf", "fahrenheit"}}}},
-      {{"rain", "precip", "precipitation", "hrlypcp", "precipaccumonehourset1"},
-       {{"rain_mm", {"mm", "millimeters"}}, {"rain_in", {"in", "inches"}}}},
+      {{"rain", "precip", "precipitation"}, {{"rain_mm", mm}, {"rain_in", inches}}},
+      {{"hrlypcp", "precipaccumonehourset1"}, {{"rain_last_hour_mm", mm}, {"rain_last_hour_in", inches}}},
+      {{"rainsincelast"}, {{"rain_since_last_mm", mm}, {"rain_since_last_in", inches}}},
+      {{"rainsofar"}, {{"rain_so_far_mm", mm}, {"rain_so_far_in", inches}}},
   };
   return all;
 }
@@ -92,30 +97,6 @@ void rename_column(Csv& csv, const Quantity& quantity) {
   }
 }
 
-/// Such as a logger's 99999, or a humidity as a fraction, would pass for weather.
-double number_within(const Csv& csv, std::size_t row, std::string_view heading, int least, int most) {
-  const double value = csv.number(row, heading, heading.substr(heading.find('_') + 1));
-  if (value < least || value > most) {
-    csv.refuse(row, heading,
-               "must be from " + std::to_string(least) + " to " + std::to_string(most) + ", not " +
-                   csv.quoted(row, heading) + "; check its unit, or remove the line");
-  }
-  return value;
-}
-
-bool may_be_rain(const std::string& heading) {
-  const auto holds = [&](const char* word) { return boost::icontains(" " + heading, word, std::locale::classic()); };
-  return std::ranges::any_of(std::array{" rain", "_rain", "lyrain", "precip", "prcp", "pcp"}, holds);
-}
-
-/// Many gauges report all that has fallen in the season, which would keep the fuel soaked.
-bool rain_is_a_total(const std::vector<Air>& readings) {
-  constexpr std::ptrdiff_t kLongestRise = 6;
-  const auto wet = std::ranges::count_if(readings, [](const Air& air) { return air.rain_mm > 0; });
-  return wet >= std::clamp<std::ptrdiff_t>(std::ssize(readings), 3, kLongestRise) &&
-         std::ranges::is_sorted(readings, {}, &Air::rain_mm);
-}
-
 }  // namespace
 
 Csv read_station(const std::string& text, bool has_wind_height) {
@@ -138,24 +119,13 @@ Csv read_station(const std::string& text, bool has_wind_height) {
 std::vector<Air> read_air(const Csv& station, std::span<const double> times_s) {
   std::vector<Air> readings;
   if (!station.has("rh_pct") || !(station.has("temp_c") || station.has("temp_f"))) return readings;
-  for (const std::string& heading : station.headings()) {
-    if (may_be_rain(heading) && !station.has("rain_mm") && !station.has("rain_in")) {
-      throw UserError("the column " + heading +
-                      " is not understood; give the rain since the line before as rain_mm, or remove it");
-    }
-  }
+  const std::vector<double> rain_mm = read_rain_mm(station, times_s);
   for (std::size_t row = 0; row < station.rows(); ++row) {
     Air& air = readings.emplace_back(Air{times_s[row]});
-    air.temperature_c = station.has("temp_c") ? number_within(station, row, "temp_c", -50, 55)
-                                              : (number_within(station, row, "temp_f", -58, 131) - 32) / 1.8;
-    air.humidity_pct = number_within(station, row, "rh_pct", 1, 100);
-    if (station.has("rain_mm")) air.rain_mm = number_within(station, row, "rain_mm", 0, 500);
-    if (station.has("rain_in")) air.rain_mm = 25.4 * number_within(station, row, "rain_in", 0, 20);
-  }
-  if (rain_is_a_total(readings)) {
-    throw UserError(
-        "its rain never grows less, so it seems to be a running total; give the rain since the line before. If that "
-        "is what it is, end with a line that has none");
+    air.temperature_c = station.has("temp_c") ? station.number_within(row, "temp_c", -50, 55)
+                                              : (station.number_within(row, "temp_f", -58, 131) - 32) / 1.8;
+    air.humidity_pct = station.number_within(row, "rh_pct", 1, 100);
+    air.rain_mm = rain_mm[row];
   }
   return readings;
 }

@@ -1,0 +1,57 @@
+"""Reads the properties of a KML's placemarks. GDAL drops any that its schema omits, as it omits the times it writes."""
+
+import json
+import zipfile
+from collections.abc import Iterator
+from pathlib import Path
+from xml.etree.ElementTree import Element, SubElement, TreeBuilder, tostring
+from xml.parsers import expat
+
+GEOMETRIES = {"Point", "LineString", "LinearRing", "Polygon", "MultiGeometry", "gx:Track", "gx:MultiTrack"}
+NAMESPACES = {"xmlns": "http://www.opengis.net/kml/2.2", "xmlns:gx": "http://www.google.com/kml/ext/2.2"}
+
+
+def parse(text: bytes) -> Element:
+    """With no namespaces, since ArcGIS uses one that it does not declare."""
+    parser, tree = expat.ParserCreate(), TreeBuilder()
+    parser.StartElementHandler, parser.EndElementHandler, parser.CharacterDataHandler = tree.start, tree.end, tree.data
+    parser.Parse(text, True)
+    return tree.close()
+
+
+def documents_of(path: str) -> list[Element]:
+    try:
+        if not zipfile.is_zipfile(path):
+            return [parse(Path(path).read_bytes())]
+        with zipfile.ZipFile(path) as archive:
+            return [parse(archive.read(name)) for name in archive.namelist() if name.lower().endswith(".kml")]
+    except (expat.ExpatError, zipfile.BadZipFile) as error:
+        raise RuntimeError(f"it is damaged or cut short ({error}); save it again")
+
+
+def placemarks_in(element: Element, when: str | None = None) -> Iterator[tuple[Element, dict[str, str | None]]]:
+    """Each with its properties. KML's own time, which may be a folder's, counts unless they have one."""
+    when = element.findtext("TimeStamp/when") or element.findtext("TimeSpan/begin") or when
+    if element.tag != "Placemark":
+        for child in element:
+            yield from placemarks_in(child, when)
+        return
+    properties = {key: element.findtext(key) for key in ("name", "description")}
+    properties |= {"when": track.findtext("when") for track in element.iter("gx:Track")}
+    properties |= {data.get("name", ""): data.text for data in element.iter("SimpleData")}
+    properties |= {data.get("name", ""): data.findtext("value") for data in element.iter("Data")}
+    if when and not any(value and key.lower() in ("time", "time_s") for key, value in properties.items()):
+        properties["time"] = when.strip()
+    yield element, properties
+
+
+def flattened(path: str) -> bytes:
+    """A KML of one layer, in which each placemark has only its geometry and, as its name, its properties in JSON."""
+    layer = SubElement(root := Element("kml", NAMESPACES), "Document")
+    for document in documents_of(path):
+        for placemark, properties in placemarks_in(document):
+            SubElement(copy := SubElement(layer, "Placemark"), "name").text = json.dumps(properties)
+            copy.extend(child for child in placemark if child.tag in GEOMETRIES)
+    if len(layer) == 0:
+        raise RuntimeError("it has no placemark; save the shapes themselves, not a link to them or a picture")
+    return bytes(tostring(root))
