@@ -126,15 +126,16 @@ def test_every_form_of_one_hillside_has_its_slope(land):
     raster = edit(land, "scaled.tif")
     raster.GetRasterBand(1).SetScale(0.01)
     raster.GetRasterBand(1).SetOffset(1000)
+    raster.GetRasterBand(1).SetUnitType("m")
     del raster
     holed = hillside_m(90)
     holed[20, 20] = -9999
     forms = [
         land.write("survey-feet.tif", hillside_m(30) * 3937 / 1200, crs="EPSG:32611+6360"),
-        land.write("coarser.tif", hillside_m(45), plot_m=45),
-        land.write("coarse.tif", hillside_m(300), plot_m=300),
-        land.write("finer.tif", hillside_m(4), plot_m=4),
-        land.write("holed.tif", holed, plot_m=90),
+        land.write("coarser_m.tif", hillside_m(45), plot_m=45),
+        land.write("coarse_m.tif", hillside_m(300), plot_m=300),
+        land.write("finer_m.tif", hillside_m(4), plot_m=4),
+        land.write("holed_m.tif", holed, plot_m=90),
         "scaled.tif",
     ]
     for name in forms:
@@ -206,7 +207,7 @@ def test_an_import_is_the_same_on_any_processor(land):
     rows, columns = np.indices((256, 3 * 360))
     angles = np.radians(columns // 3 + 0.5)
     heights = 3 * ((columns % 3 - 1) * np.sin(angles) + (rows % 3 - 1) * np.cos(angles)) * (1 + rows // 3 / 7)
-    layers = {"fuel": land.write("f.tif", np.full(rows.shape, 102)), "elevation": land.write("e.tif", heights)}
+    layers = {"fuel": land.write("f.tif", np.full(rows.shape, 102)), "elevation": land.write("e_m.tif", heights)}
     features = np.core._multiarray_umath
     newer = " ".join(name for name in features.__cpu_dispatch__ if features.__cpu_features__[name])
     assert (imported_ground(land, layers) == imported_ground(land, layers, NPY_DISABLE_CPU_FEATURES=newer)).all()

@@ -52,7 +52,7 @@ def test_rasters_give_each_place_and_time_its_own_weather(tmp_path):
 
     def everywhere(lines):
         rows = [f"{n / 4},{speed},{bearing},{m1},5,6,30,60\n" for n, (speed, bearing, m1) in enumerate(lines)]
-        (tmp_path / "weather.csv").write_text(f"hour,{','.join(CALM)}\n" + "".join(rows))
+        (tmp_path / "weather.csv").write_text(f"hours_since_start,{','.join(CALM)}\n" + "".join(rows))
         return arrivals(fire("weather.csv"))
 
     pixels = np.where(np.arange(9)[:, None, None, None] < 4, north, south) * np.ones((1, 10, 1, 1))
@@ -130,13 +130,15 @@ def test_bands_that_have_dates_hold_from_those(tmp_path):
 def test_the_import_says_when_a_forest_has_no_crowns(tmp_path):
     land = Landscape(tmp_path)
 
-    def notes():
-        return tickgrid("reference", land.scenario(land.layers(), ticks=1)).stderr
+    def notes(**units):
+        result = tickgrid("reference", land.scenario(land.layers() | units, ticks=1))
+        assert result.returncode == 0, result.stderr
+        return result.stderr
 
     assert "there is no crown fire" in notes()
     trees = land.values["canopy_cover"] > 0
     land.values |= dict(canopy_base_height=trees * 25, canopy_bulk_density=trees * 25)
-    assert "no crown fire" not in notes()
+    assert "no crown fire" not in notes(canopy_base_height_unit="dm")
     land.values["canopy_base_height"] = trees * 2.5
     assert "as metres would be" in refusal(land.scenario(land.layers()))
 
@@ -148,7 +150,8 @@ def test_an_lcp_has_the_crowns_of_its_layers(tmp_path):
     land.values |= dict(canopy_base_height=trees * 15, canopy_bulk_density=trees * 25)
     stack = str(tmp_path / land.stack("eight.tif", land.values))
     gdal.Translate(str(tmp_path / "land.lcp"), stack, format="LCP", creationOptions=["LINEAR_UNIT=METER"])
-    assert last_record(land.scenario("land.lcp")) == last_record(land.scenario(land.layers())) != without_crowns
+    layers = land.layers() | dict(canopy_base_height_unit="dm")
+    assert last_record(land.scenario("land.lcp")) == last_record(land.scenario(layers)) != without_crowns
 
 
 STREAM = """RAWS_UNITS: English
@@ -242,6 +245,32 @@ def test_no_part_of_a_vector_file_is_dropped_or_added_in_silence(tmp_path):
     without_table = scenario("road.shp", {"width_m": 90})
     (tmp_path / "road.dbf").unlink()
     assert "its .dbf, which has its properties, is missing" in refusal(without_table)
+
+
+def test_an_ignition_in_kml_keeps_its_time(tmp_path):
+    def scenario(name):
+        settings = dict(landscape=dict(generate="uniform", fuel=102, side_m=3000), start="2024-08-01T14:00-07:00")
+        return write_scenario(tmp_path, 20, weather=CALM, tick_s=60, ignitions=name, **settings | QUIET)
+
+    time, point = "2024-08-01T14:10:00-07:00", {"type": "Point", "coordinates": [0.01, -0.01]}
+    feature = dict(type="Feature", properties=dict(time=time, radius_m=90), geometry=point)
+    (tmp_path / "lit.json").write_text(json.dumps(feature))
+    expected = last_record(scenario("lit.json"))
+    for name, driver in [("new.kml", "LIBKML"), ("new.kmz", "LIBKML"), ("old.kml", "KML")]:
+        gdal.VectorTranslate(str(tmp_path / name), str(tmp_path / "lit.json"), format=driver)
+        assert last_record(scenario(name)) == expected, name
+
+    def drawn(of_folder="", own=""):
+        (tmp_path / "drawn.kml").write_text(
+            f'<kml xmlns="http://www.opengis.net/kml/2.2"><Folder>{of_folder}<Placemark>{own}<ExtendedData>'
+            '<Data name="radius_m"><value>90</value></Data></ExtendedData>'
+            "<Point><coordinates>0.01,-0.01,0</coordinates></Point></Placemark></Folder></kml>"
+        )
+        return scenario("drawn.kml")
+
+    assert last_record(drawn(own=f"<TimeStamp><when>{time}</when></TimeStamp>")) == expected
+    assert last_record(drawn(of_folder=f"<TimeSpan><begin>{time}</begin></TimeSpan>")) == expected
+    assert "looks like its time" in refusal(drawn(own="<description>seen at 14:10</description>"))
 
 
 def test_each_hour_has_a_perimeter_of_all_that_had_burnt(tmp_path):

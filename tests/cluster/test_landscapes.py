@@ -69,9 +69,8 @@ def test_other_coordinate_systems_give_nearly_the_same_fire(land, crs):
     # The sinusoidal grid is so sheared here that its plots are laid on plots of 6.44 m.
     cell_m = 6 if crs == "ESRI:54008" else 10
 
-    def burnt(layers):
-        # Another grid would draw other embers.
-        scenario = land.scenario(layers, cell_m=cell_m, embers={"per_hectare": 0})
+    def burnt(layers, embers):
+        scenario = land.scenario(layers | {"elevation_unit": "m"}, cell_m=cell_m, embers=embers)
         raster = exported(land.folder, "--scenario", scenario)["arrival_s"]
         rows, columns = np.nonzero(raster.ReadAsArray())
         middle = gdal.ApplyGeoTransform(raster.GetGeoTransform(), columns.mean(), rows.mean())
@@ -82,10 +81,16 @@ def test_other_coordinate_systems_give_nearly_the_same_fire(land, crs):
     for name in layers.values():
         how = "bilinear" if name == layers["elevation"] else "near"
         gdal.Warp(str(land.folder / f"w{name}"), str(land.folder / name), dstSRS=crs, dstNodata=-1, resampleAlg=how)
-    cells, middle = burnt(layers)
-    warped_cells, warped_middle = burnt({key: f"w{name}" for key, name in layers.items()})
-    assert warped_cells == pytest.approx(cells, rel=0.05)
-    assert warped_middle == pytest.approx(middle, abs=40)
+    # Another grid draws other embers, so they are many, and none flies far.
+    shower = dict(per_hectare=1000, least_flame_m=0.5, crosswind_m=2, farthest_m=200, delay_s=40)
+    sizes = []
+    for embers in (dict(per_hectare=0), shower):
+        cells, middle = burnt(layers, embers)
+        warped_cells, warped_middle = burnt({key: f"w{name}" for key, name in layers.items()}, embers)
+        assert warped_cells == pytest.approx(cells, rel=0.05)
+        assert warped_middle == pytest.approx(middle, abs=40)
+        sizes.append(cells)
+    assert sizes[1] > 1.2 * sizes[0], "the embers do too little to be seen"
 
 
 @pytest.mark.parametrize("cell_m", [30, 20, 12, 7])
@@ -241,11 +246,10 @@ def test_spread_rates_in_worcester_are_flammaps(land):
     np.testing.assert_allclose(chains_an_hour[lane_of_cell], worcester("flammap/ROS_ch_hr")[surface], rtol=0.01)
 
 
-def test_the_import_names_each_unit_that_it_assumes(tmp_path):
+def test_the_import_names_the_unit_that_it_finds(tmp_path):
     land = Landscape(tmp_path)
     layers = land.layers()
     said = tickgrid("reference", land.scenario(layers, ticks=1)).stderr
-    assert "elevations, so they are taken to be in metres" in said
-    assert "trees, so they are taken to be in decimetres, and the tallest is 15.0 m" in said
+    assert "trees in decimetres, to judge by their heights; the tallest is 15.0 m" in said
     told = tickgrid("reference", land.scenario(layers | dict(elevation_unit="m", canopy_height_unit="dm"), ticks=1))
-    assert told.returncode == 0 and "names no unit" not in told.stderr
+    assert told.returncode == 0 and "decimetres" not in told.stderr

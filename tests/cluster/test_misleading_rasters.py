@@ -103,7 +103,7 @@ def test_a_header_that_the_values_contradict_is_refused(land):
 def test_crowns_are_read_in_each_unit_or_refused(land):
     trees = land.values["canopy_cover"] > 0
     usual = land.but(canopy_base_height=trees * 12, canopy_bulk_density=trees * 16)
-    ground = land.ground(usual)
+    ground = land.ground(usual | {"canopy_base_height_unit": "dm"})
     assert (ground["base"].max(), ground["density"].max()) == (12, 16)
     metric = land.but(canopy_base_height=trees * 1.2, canopy_bulk_density=trees * 0.16)
     assert (land.ground(metric | {"canopy_base_height_unit": "m"}) == ground).all()
@@ -115,7 +115,38 @@ def test_crowns_are_read_in_each_unit_or_refused(land):
     assert "canopy_bulk_density: is missing" in land.refusal(land.but(canopy_base_height=trees * 12))
     too_high = land.but(canopy_base_height=trees * 40, canopy_bulk_density=trees * 16)
     assert "above the tops" in land.refusal(too_high | {"canopy_base_height_unit": "m"})
-    assert "set canopy_bulk_density_unit" in land.refusal(too_high | {"canopy_bulk_density_unit": "kg/m3"})
+    too_dense = too_high | {"canopy_base_height_unit": "dm", "canopy_bulk_density_unit": "kg/m3"}
+    assert "set canopy_bulk_density_unit" in land.refusal(too_dense)
+
+
+def test_elevations_with_no_unit_need_slopes_that_bear_it_out(land):
+    metres = land.values["elevation"]
+    feet = land.but(elevation=metres / 0.3048) | {"slope_unit": "degrees"}
+    assert 'set elevation_unit = "m" or "ft"' in land.refusal(feet)
+    assert land.is_right(feet | {"elevation_unit": "ft"})
+    gentle = {"fuel": "fuel.tif", "elevation": land.write("dem.tif", metres / 5 / 0.3048)}
+    assert 'set elevation_unit = "m" or "ft"' in land.refusal(gentle)
+    right = land.ground(gentle | {"elevation_unit": "ft"})["slope"]
+    for name in ("dem_m.tif", "LC20_Elev_220.tif"):
+        assert (land.ground(gentle | {"elevation": land.write(name, metres / 5)})["slope"] == right).all()
+    assert not land.ground(gentle | {"elevation": land.write("level.tif", 0 * metres + 9)})["slope"].any()
+
+
+@pytest.mark.parametrize("feet", [[150], [70, 110], [20, 60, 100, 140], range(10, 220)], ids=str)
+def test_trees_in_feet_are_not_taken_for_decimetres(land, feet):
+    layers = land.but(canopy_height=np.resize(feet, (130, 150)))
+    assert "may be in feet; set canopy_height_unit" in land.refusal(layers)
+    assert land.ground(layers | {"canopy_height_unit": "ft"})["height"].max() == round(max(feet) * 0.3048)
+
+
+def test_a_crowns_base_does_not_take_the_unit_of_another_file(land):
+    trees = land.values["canopy_cover"] > 0
+    feet = land.but(canopy_base_height=trees * 10, canopy_bulk_density=trees * 16)
+    assert "may be in feet; set canopy_base_height_unit" in land.refusal(feet)
+    assert land.ground(feet | {"canopy_base_height_unit": "ft"})["base"].max() == 30
+    landfires = land.but(canopy_base_height=trees * np.resize([3, 12, 100], 150), canopy_bulk_density=trees * 16)
+    assert land.ground(landfires)["base"].max() == 100
+    assert land.ground(land.but(canopy_height=np.resize(range(400), (130, 150))))["height"].max() == 40
 
 
 def test_classes_of_cover_are_not_taken_for_percent(land):

@@ -245,8 +245,57 @@ def test_fractions_of_a_day_are_not_taken_for_hours(tmp_path, weather):
 @pytest.mark.parametrize(
     "hours", [[0, 0.25, 0.5], [0, 0.17, 0.33], [0, 0.0833, 0.1667], [0, 0.01, 0.02], [0, 0.003]], ids=str
 )
-def test_fractions_of_an_hour_are_read(tmp_path, hours):
-    assert fire(tmp_path, table("hour", hours)) == fire(tmp_path, table("hours_since_start", hours))
+def test_fractions_that_may_be_of_either_are_refused(tmp_path, hours):
+    assert "rename it to hours_since_start" in refusal(tmp_path, table("hour", hours))
+
+
+def test_fractions_of_an_hour_are_read_where_they_cannot_be_days(tmp_path):
+    dated = table("valid,hour", [f"2024-08-01 8:{15 * n:02},{n / 4}" for n in range(3)])
+    right = fire(tmp_path, table("time", [f"2024-08-01 8:{15 * n:02}" for n in range(3)]))
+    assert fire(tmp_path, dated) == fire(tmp_path, table("hours_since_start", [0, 0.25, 0.5])) == right
+    long = [0, 0.25, 13.25]
+    assert fire(tmp_path, table("hour", long)) == fire(tmp_path, table("hours_since_start", long))
+
+
+def station(folder, heading, rain, minutes=60):
+    """The run starts at its last line, when the rain has done its work."""
+    lines = [f"{(n + 1 - len(rain)) * minutes / 60},30,20,10,270,{one:g}\n" for n, one in enumerate(rain)]
+    (folder / "pine.csv").write_text(
+        f"hours_since_start,temp_c,rh_pct,wind_mph,wind_from_deg,{heading}\n" + "".join(lines)
+    )
+    return dict(file="pine.csv", mherb_pct=30, mwoody_pct=60)
+
+
+SHOWERS = [0, 0.5, 1, 0.25, 0, 0, 0.5, 0.25] + 7 * [0]
+TOTALS = {
+    "reset while dry": [0, 0.5, 1.5, 1.75, 1.75, 0, 0.5] + 8 * [0.75],
+    "reset in the rain": [0, 0.5, 1.5, 0.25, 0.25, 0.25, 0.75] + 8 * [1],
+    "reset every six hours": [0, 0.5, 1.5, 1.75, 0, 0, 0.5, 0.75, 0.75, 0.75] + 5 * [0],
+    "of the season, evaporating": [600, 600.5, 601.5, 601.75, 601.5, 601.25, 602.25] + 8 * [602.5],
+}
+LITTER = dict(landscape=dict(generate="uniform", fuel=12, side_m=3000))
+
+
+@pytest.mark.parametrize("total", TOTALS)
+def test_a_running_total_is_not_taken_for_each_lines_rain(tmp_path, total):
+    right = fire(tmp_path, station(tmp_path, "rain_mm", SHOWERS), **LITTER)
+    assert "the heading rain_so_far_mm" in refusal(tmp_path, station(tmp_path, "Precip (mm)", TOTALS[total]))
+    assert fire(tmp_path, station(tmp_path, "rain_so_far_mm", TOTALS[total]), **LITTER) == right
+
+
+def test_each_kind_of_rain_is_read_as_its_heading_says(tmp_path):
+    def after(*gauge):
+        return fire(tmp_path, station(tmp_path, *gauge), **LITTER)
+
+    assert after("rain_since_last_mm", SHOWERS) == after("rain_mm", SHOWERS) != after("rain_mm", 15 * [0])
+    assert after("rain_since_last_mm", TOTALS["reset while dry"]) != after("rain_mm", SHOWERS)
+    hourly_sums = after("HrlyPcp (mm)", [0, 0.5, 0.5] + 9 * [0], 30)
+    assert hourly_sums == after("rain_since_last_mm", [0, 0.25, 0.25] + 9 * [0], 30)
+    of_the_last_day = [0, 1] + 23 * [3] + [2, 0]
+    assert "running total" in refusal(tmp_path, station(tmp_path, "rain_mm", of_the_last_day))
+    assert "line 28: rain_so_far_mm falls twice" in refusal(
+        tmp_path, station(tmp_path, "rain_so_far_mm", of_the_last_day)
+    )
 
 
 def test_an_ignitions_period_is_not_taken_for_a_time_and_its_zone(tmp_path):

@@ -193,7 +193,7 @@ def test_a_wind_that_swings_quickly_burns_no_less_than_a_steady_one(tmp_path):
     """The fire is a sum of ellipses, and turning some of those cannot make it smaller (Brunn and Minkowski)."""
 
     def burnt_cells(swing_deg):
-        headings = "hour,wind_m_s,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct\n"
+        headings = "hours_since_start,wind_m_s,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct\n"
         lines = [f"{tick / 3600},10,{270 + swing_deg * (-1) ** tick},4,5,6,30,60\n" for tick in range(400)]
         (tmp_path / "wind.csv").write_text(headings + "".join(lines))
         scenario = write_scenario(

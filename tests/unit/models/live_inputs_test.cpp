@@ -24,7 +24,8 @@ landscape = { generate = "valleys", side_m = 6000 }
 weather = "weather.csv"
 ignitions = [{ x = 300, y = 300, radius_m = 30 }]
 )";
-constexpr const char* kWeather = R"(hour,wind_m_s,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct
+constexpr const char* kWeather =
+    R"(hours_since_start,wind_m_s,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct
 0,4,270,4,5,6,30,60
 0.02,7,200,3,5,6,30,60
 0.05,2,10,6,7,8,40,70

@@ -24,7 +24,8 @@ using testing::ThrowsMessage;
 
 constexpr ByClass kMoisture{4, 5, 6, 30, 60};
 constexpr const char* kMoistureKeys = "m1_pct = 4, m10_pct = 5, m100_pct = 6, mherb_pct = 30, mwoody_pct = 60";
-constexpr const char* kCsvHeadings = "hour,wind_m_s,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct\n";
+constexpr const char* kCsvHeadings =
+    "hours_since_start,wind_m_s,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct\n";
 constexpr int kMiddle = 1000;
 constexpr Vector kOrigin{kMiddle, kMiddle};
 constexpr std::uint8_t kChaparral = 4;
@@ -1105,7 +1106,7 @@ TEST(Wildfire, MistakesAreNamed) {
   const std::string headings = kCsvHeadings;
   expect_refusal({.weather_csv = headings + "0,3,270,4,5,6,30,60\n1,3,west,4,5,6,30,60"},
                  "line 3: wind_from_deg must be");
-  expect_refusal({.weather_csv = headings + "1,3,270,4,5,6,30,60"}, "line 2: hour is after the start");
+  expect_refusal({.weather_csv = headings + "1,3,270,4,5,6,30,60"}, "line 2: hours_since_start is after the start");
   expect_refusal({.weather_csv = "hour,wind_mph\n0,3"}, "no column wind_from_deg");
   expect_refusal({.ignition = "x = 3000, y = 5"}, "wildfire.ignitions[0].x: must be a number from 0 to 2001");
   expect_refusal({.ignition = "x = 3, y = 5, time = 2024-08-01T14:00:00"}, "the run has no date");
