@@ -74,7 +74,7 @@ def test_thousands_of_strikes_before_the_first_sample_depose_no_leader(up, tmp_p
     path = write_scenario(tmp_path, 6, cell_m=1, tick_s=1, landscape=landscape, weather=CALM, ignitions=strikes)
     cluster = up(path, 4, worker_memory="2GiB", stay=True)
     records = cluster.stream(5)
-    if sum(log.read_text().count('"leading"') for log in tmp_path.rglob("coordinator-*.log")) != 1:
+    if sum(log.read_text().count('"leading"') for log in cluster.run_dir.glob("logs/coordinator-*.log")) != 1:
         # It takes half a second of silence. A leader that has not worked for as long in all was kept waiting by the machine.
         assert max(event_loop_seconds(each["pid"]) for each in cluster.processes("coordinator")) < 0.3
     assert_undisturbed(records, reference(path))
