@@ -4,6 +4,7 @@ import json
 import subprocess
 from pathlib import Path
 
+from .documents import Document
 from .local import ROOT, TICKGRID
 
 
@@ -24,11 +25,17 @@ def reference(scenario, *options, program=TICKGRID, environment=None):
     return parse_lines(subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, env=environment).stdout)
 
 
+def differs(record: Document, expected: Document) -> bool:
+    """In its totals, or in its digest if both have one."""
+    digests = {each["digest"] for each in (record, expected) if "digest" in each}
+    return record["totals"] != expected["totals"] or len(digests) > 1
+
+
 def compare(records, expected):
     """How many records `expected`, which may be thinned, could check, and the ticks of those that differ."""
-    totals = {record["tick"]: record["totals"] for record in expected}
-    checked = [record for record in records if record["tick"] in totals]
-    return len(checked), [record["tick"] for record in checked if record["totals"] != totals[record["tick"]]]
+    known = {record["tick"]: record for record in expected}
+    checked = [record for record in records if record["tick"] in known]
+    return len(checked), [record["tick"] for record in checked if differs(record, known[record["tick"]])]
 
 
 def check(ticks, against, expected):

@@ -42,9 +42,10 @@ class ProtectionMonitor:
 class InputSender:
     """Sends an input at regular times, whether or not the one before has been answered."""
 
-    def __init__(self, gateways: Gateways, ticks: list[Document], last_tick: int, every_s: Optional[float]) -> None:
+    def __init__(self, gateways: Gateways, ticks: list[Document], last_tick: int, every_s: Optional[float], body: Document = INERT_INPUT) -> None:
         """`ticks` is the list to which the timing client appends."""
         self._gateways, self._ticks, self._last_tick, self._every_s = gateways, ticks, last_tick, every_s
+        self._body = body
         self.inputs: list[SentInput] = []
 
     def run(self, over: threading.Event) -> None:
@@ -60,7 +61,7 @@ class InputSender:
 
         def send_to(gateway: Gateway) -> None:
             with suppress(*UNREACHABLE, Refused):
-                entry[1] = replace(gateway, timeout_s=INPUT_TIMEOUT_S).add_input(INERT_INPUT, key)
+                entry[1] = replace(gateway, timeout_s=INPUT_TIMEOUT_S).add_input(self._body, key)
             asked.remove(gateway.url)
 
         while entry[1] is None:

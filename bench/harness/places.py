@@ -1,13 +1,38 @@
-"""Where forecasters look in a hotspot scenario: mostly at a few places, in the spots that grow fastest."""
+"""Where forecasters look, which is mostly at a few places in the spots that grow fastest, and what they send."""
 
 import math
 import tomllib
+
+from .documents import Document
+from .monitors import INERT_INPUT
 
 KINDS = {"point": 50, "64x64": 30, "256x256": 12, "overview": 8}
 SIDES = {"point": 1, "64x64": 64, "256x256": 256}
 OVERVIEW_SIDE = 256
 FAVOURITES_PER_SPOT = 4
 FAVOURITE_SHARE = 0.8
+# The favourite places then lie just outside a wildfire's ignition, where there is both fire and smoke.
+SPOT_OVER_IGNITION = 1.5
+
+
+def spots_of(scenario: Document) -> list[list[list[int]]]:
+    """The keys of each hotspot, or of a spot around each of a wildfire's ignitions that is a circle in cells."""
+    if "hotspot" in scenario:
+        return [spot["keys"] for spot in scenario["hotspot"]["spots"]]
+    fire = scenario.get("wildfire", {})
+    circles = [each for each in fire.get("ignitions", []) if "cell_m" in fire and each.keys() == {"x", "y", "radius_m"}]
+    if not circles:
+        raise ValueError("forecasters and inputs need a hotspot scenario, or a wildfire that is lit in circles of cells")
+    scale = SPOT_OVER_IGNITION / fire["cell_m"]
+    return [[[0, each["x"], each["y"], math.ceil(each["radius_m"] * scale), 0]] for each in circles]
+
+
+def inert_input(scenario: Document) -> Document:
+    """One that changes no tick. A wildfire is lit again where it was lit first."""
+    if "hotspot" in scenario:
+        return INERT_INPUT
+    _, x, y, _, _ = spots_of(scenario)[0][0]
+    return {"kind": "ignite", "x": x, "y": y, "radius_m": 1}
 
 
 def ring_at(keys, tick):
@@ -34,7 +59,7 @@ def overview(rings):
 class Places:
     def __init__(self, scenario):
         with open(scenario, "rb") as file:
-            self._spots = [spot["keys"] for spot in tomllib.load(file)["hotspot"]["spots"]]
+            self._spots = spots_of(tomllib.load(file))
         self._ranked = {}
 
     def query(self, kind, tick, random):

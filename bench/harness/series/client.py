@@ -87,7 +87,8 @@ def make_run(plan, number, attempt, barrier, wait_s, start_at):
     reader.start()
     diagnosis.start()
     injector, protection = FaultInjector(run.all_faults(), site, gateways, reader.ticks), ProtectionMonitor(gateways)
-    sender, over = InputSender(gateways, reader.ticks, run.ticks - 1, run.input_every_s), threading.Event()
+    sender = InputSender(gateways, reader.ticks, run.ticks - 1, run.input_every_s, run.input)
+    over = threading.Event()
     for helper in (injector, protection, sender):
         threading.Thread(target=helper.run, args=[over], daemon=True).start()
     outcome = await_outcome(plan, number, barrier, reader)

@@ -39,6 +39,7 @@ class Run:
     zones: int = 0
     cell_bytes: int = 8
     input_every_s: Optional[float] = None
+    input: Optional[dict] = None
     faults: list = field(default_factory=list)  # each has the fields of a Fault
     machines_may_vanish: bool = False
 

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from .. import golden
 from ..local import ROOT
+from ..places import inert_input, spots_of
 from .impose import TOOLS
 from .plan import Plan, Run
 
@@ -52,8 +53,10 @@ def complete(keys, worker_machines):
         raise ValueError(f"window must be two ascending ticks below {run.ticks}")
     if all(record["tick"] != run.ticks - 1 for record in golden.read(run.golden)):
         raise ValueError(f"{run.golden} lacks the last tick, {run.ticks - 1}")
-    if (run.forecasters or run.input_every_s) and "hotspot" not in scenario:
-        raise ValueError("forecasters and inputs need a hotspot scenario")
+    if run.forecasters:
+        spots_of(scenario)
+    if run.input_every_s and not run.input:
+        run.input = inert_input(scenario)
     if not isinstance(run.env, dict) or not all(type(value) in (str, int, float) for value in run.env.values()):
         raise ValueError("env must be a table of strings and numbers")
     return run
