@@ -190,8 +190,7 @@ def test_a_member_rots_while_the_leader_is_killed(tmp_path):
         return (member.disk / "etcd" / "set-aside-1").exists()
 
     def rot_and_kill(member):
-        with member.paused():
-            time.sleep(0.05)  # signals take a moment
+        with member.at_a_standstill():
             copies = not is_set_aside(member) and flip_a_bit_after(member.disk / "etcd", b"606060,")
         if copies:
             trial.leader().kill("coordinator")

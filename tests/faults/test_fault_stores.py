@@ -100,7 +100,7 @@ def test_running_stores_mend_damaged_files(tmp_path):
             contents = rest_and_save(trial)
             with contextlib.ExitStack() as pauses:
                 for store in stores:
-                    pauses.enter_context(store.paused())
+                    pauses.enter_context(store.at_a_standstill())
                 damaged = [chance.choice(paths) for paths in chunks.saved_files(stores).values()]
                 chunks.spoil(damaged, chance)
                 verdict = trial.verify()

@@ -7,10 +7,11 @@ import shutil
 import signal
 import subprocess
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from . import margins
-from .network import Namespace, send
+from .network import Namespace, living_threads, send
 from .program import TICKGRID, with_hosts
 
 LIMIT_S = 90  # for anything that must happen at all; no test asserts speed
@@ -117,6 +118,20 @@ class Machine:
         send(pids, signal.SIGCONT)
 
     @contextlib.contextmanager
+    def at_a_standstill(self) -> Iterator[None]:
+        """Pauses it, and waits until no thread can change a file any more."""
+
+        def has_stopped() -> bool:
+            pids = self.network.pids()
+            send(pids, signal.SIGSTOP)
+            time.sleep(0.05)
+            return set(living_threads(pids)) <= {"T"} and pids == self.network.pids()
+
+        wait_until(f"{self} has stopped", has_stopped)
+        yield
+        send(self.network.pids(), signal.SIGCONT)
+
+    @contextlib.contextmanager
     def down(self):
         self.crash()
         yield
@@ -127,8 +142,7 @@ class Machine:
         self.network.filter([f"ip saddr {address} drop" for address in self.dropped])
 
     def copy_disk(self, label):
-        with self.paused():
-            time.sleep(0.05)  # signals take a moment
+        with self.at_a_standstill():
             return shutil.copytree(self.disk, f"{self.disk}.{label}", ignore=shutil.ignore_patterns("logs", "*.tmp"))
 
     def replace_disk(self, copy=None):

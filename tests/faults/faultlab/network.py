@@ -7,6 +7,7 @@ import os
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 CLONE_NEWNET = 0x40000000
 OWN_NAMESPACE = "/proc/thread-self/ns/net"
@@ -27,6 +28,17 @@ def send(pids, signal_number):
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal_number)
+
+
+def living_threads(pids: list[int]) -> list[str]:
+    """Their states. Each heeds a signal only when it next runs, and a process keeps its files until the last has ended."""
+    states = []
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            for thread in Path(f"/proc/{pid}/task").iterdir():
+                with contextlib.suppress(OSError):
+                    states.append((thread / "stat").read_text().rpartition(") ")[2][0])
+    return [state for state in states if state not in "ZX"]
 
 
 @contextlib.contextmanager
@@ -94,6 +106,8 @@ class Namespace:
         while pids := self.pids():
             send(pids, signal.SIGKILL)
             time.sleep(0.02)
+            while living_threads(pids):
+                time.sleep(0.02)
 
     @contextlib.contextmanager
     def capped(self, mbit):
