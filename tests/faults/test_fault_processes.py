@@ -6,7 +6,7 @@ import time
 import pytest
 
 from faultlab.machine import LIMIT_S, crash_together
-from faultlab.network import send
+from faultlab.network import cut_off_for, send
 from faultlab.program import HOTSPOT, WILDFIRE
 from faultlab.trial import TOGETHER, WITH_ONE_REPLICA, in_each_mode, under_load
 
@@ -98,10 +98,12 @@ def test_everything_is_killed_again_and_again(tmp_path, mode):
 @in_each_mode
 def test_stalls_under_a_second_cause_no_rollback(tmp_path, mode):
     with under_load(tmp_path, mode, TOGETHER) as trial:
-        for name in ("paused", "cut off"):
-            for machine in trial.machines:
-                with trial.fault(f"{machine} is {name} for 0.8 s"), outages(trial)[name](machine):
-                    time.sleep(0.8)
+        for machine in trial.machines:
+            with trial.fault(f"{machine} is paused for 0.8 s"), machine.paused():
+                time.sleep(0.8)
+        for machine in trial.machines:
+            with trial.fault(f"{machine} is cut off for 0.8 s"):
+                cut_off_for(machine.address, 0.8)
 
 
 @in_each_mode

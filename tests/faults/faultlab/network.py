@@ -12,6 +12,12 @@ from pathlib import Path
 CLONE_NEWNET = 0x40000000
 OWN_NAMESPACE = "/proc/thread-self/ns/net"
 HUB_ADDRESS = "198.18.0.1"  # a range that is set aside for tests
+TIMED_CUT = """flush ruleset
+table bridge faults {
+    set cut { type ipv4_addr; flags timeout; elements = { %s timeout %dms }; }
+    chain passing { type filter hook forward priority 0; ip saddr @cut drop; ip daddr @cut drop; }
+}
+"""
 libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -66,6 +72,12 @@ def hub():
         )
         run("ip", "-batch", "-", script=script + "\nlink set hub up\n")
         yield
+
+
+def cut_off_for(address: str, lasts_s: float) -> None:
+    """The switch drops what passes between this machine and the others. The kernel ends that, however late we run."""
+    run("nft", "-f", "-", script=TIMED_CUT % (address, round(1000 * lasts_s)))
+    time.sleep(lasts_s)
 
 
 def address_of(number):
