@@ -188,6 +188,7 @@ class Trial:
         self.wait_for("all workers are back", lambda status: len(status["workers"]) >= self.workers())
         tick = self.goes_on()["tick"]
         # Only now must the status show a loss, since a tick is saved when both replicas have it or one is dropped.
+        self.wait_for("all workers are back", lambda status: len(status["workers"]) >= self.workers())
         if self.replicas == 2 and sum(machine.workers > 0 for machine in self.machines) > 1:
             self.wait_for("all shards are protected", lambda s: is_protected(s) and len(s["workers"]) >= self.workers())
         for gateway in range(len(self.gateways)):
@@ -403,6 +404,7 @@ def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=No
             access += ("--also", *more.get("clients", ()))
             with recording(folder, scenario, [gateway.url for gateway in trial.gateways], *access, waived=waived):
                 trial.is_whole_again()
+                trial.wait_for_etcd()  # a member that was late for the founding has no vote yet
                 if chosen.has_spares and "replicas" not in more:
                     trial.wait_for("there are spares", spares)
                 if chosen.is_as_large:
