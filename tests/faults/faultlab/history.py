@@ -24,7 +24,8 @@ class History:
 
     @classmethod
     def read(cls, *paths):
-        return cls([entry for path in paths for entry in json_lines(path.read_text())])
+        """A recorder that was killed may have left a part of its last line."""
+        return cls([entry for path in paths for entry in json_lines(path.read_text().rpartition("\n")[0])])
 
     def answered(self, *kinds):
         return [entry for entry in self.entries if entry["kind"] in kinds and entry["code"] == 200]

@@ -268,9 +268,9 @@ class Recorder:
             self.write("unreadable", self.gateways[0], 0, code=None, detail=f"{client.__name__}: {error!r}")
 
     def record(self, also=()):
-        clients = [self.roam_with_stream(), self.read_the_past(), self.roam_with_whole_map()]
-        clients += [self.send_inputs(seed) for seed in (1, 2)]
-        for each in (self.follow_replays, self.watch_window, self.watch_status, self.read_tables):
+        streams = [self.roam_with_stream(), self.read_the_past(), *map(self.follow_replays, self.gateways)]
+        clients = [*streams, self.roam_with_whole_map(), self.send_inputs(1), self.send_inputs(2)]
+        for each in (self.watch_window, self.watch_status, self.read_tables):
             clients += map(each, self.gateways)
         further = {"patches": self.ask_for_patches, "saves": self.ask_for_saves, "large": self.ask_for_large_windows}
         for name in also:
@@ -282,8 +282,9 @@ class Recorder:
             thread.start()
         signal.sigwait([signal.SIGTERM])
         self.stopping.set()
-        for thread in threads:
-            thread.join(timeout=1)
+        # An input that was still on its way could miss the final log. Only a stream may go on without end.
+        for client, thread in zip(clients, threads):
+            thread.join(timeout=1 if client in streams else None)
 
     def close(self):
         deadline_s = time.monotonic() + CLOSING_LIMIT_S
