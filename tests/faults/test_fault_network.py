@@ -28,7 +28,7 @@ def test_some_links_fail_while_the_rest_work(tmp_path, mode):
         trial.goes_on()
 
     with under_load(tmp_path, mode) as trial:
-        workers, stores = trial.having("worker"), trial.having("store")
+        workers, stores, coordinators = map(trial.having, ("worker", "store", "coordinator"))
         with trial.fault("one worker's packets miss the others", may_roll_back=WITH_ONE_REPLICA):
             with cut(workers[:1], workers[1:], one_way=True):
                 keeps_saving()
@@ -37,7 +37,7 @@ def test_some_links_fail_while_the_rest_work(tmp_path, mode):
                 keeps_saving()
         with trial.fault("the leader cannot reach etcd"), cut([trial.leader()], trial.having("etcd")):
             trial.goes_on()
-        with trial.fault("the coordinators cannot reach each other"), cut([trial.leader()], [trial.standby()]):
+        with trial.fault("the coordinators cannot reach each other"), cut(coordinators[:1], coordinators[1:]):
             trial.goes_on()
         with trial.fault("the leader reaches only etcd"):
             leader = trial.leader()

@@ -30,8 +30,11 @@ def test_a_standby_takes_over_without_a_rollback(tmp_path, mode):
                     assert trial.leader() is not leader
         with trial.fault("the standby is killed"), trial.standby().down():
             trial.goes_on()
-        with trial.fault("both coordinators are killed"), trial.standby().down(), trial.leader().down():
-            trial.halts("leader")
+        with trial.fault("both coordinators are killed"):
+            standby = trial.standby()
+            (leader,) = set(trial.having("coordinator")) - {standby}
+            with standby.down(), leader.down():
+                trial.halts("leader")
 
 
 @in_each_mode

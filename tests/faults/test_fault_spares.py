@@ -199,7 +199,7 @@ def test_a_slow_machine_stays_named_through_a_takeover_and_a_rollback(tmp_path):
             trial.wait_for("its share is cut", is_relieved)
             trial.goes_on()
             before = trial.wait_for("its share is still cut", is_relieved)
-            with trial.leader().down():
+            with trial.having("coordinator")[before["leader"]].down():
                 is_named_once("another leads", lambda status: status["leader"] not in (None, before["leader"]))
                 trial.goes_on()
 
