@@ -20,14 +20,17 @@ def is_out(machine, pid):
 
 @contextlib.contextmanager
 def struck(trial, machine, event, action):
-    """Arms a machine of one role. The body provokes the event; the run must then go on without whoever is struck."""
+    """Arms a machine of one role. The body provokes the event; the run must then go on without whoever is struck.
+
+    Yields a function that says whether the strike has come.
+    """
 
     def all_processes():
         pids = machine.pids(*machine.roles)
         return len(pids) >= max(1, machine.workers) and pids
 
-    def is_struck():
-        if event.startswith(EVENTS_OF_MOVES):
+    def is_struck(provokes=True):
+        if provokes and event.startswith(EVENTS_OF_MOVES):
             trial.provoke_move()
         return any(is_out(machine, pid) for pid in armed)
 
@@ -46,7 +49,7 @@ def struck(trial, machine, event, action):
         if machine.address not in in_use and not any(is_out(machine, pid) for pid in armed):
             other = next(each for each in trial.machines if each.address in in_use)
             send(other.pids("worker"), signal.SIGKILL)
-    yield
+    yield is_struck
     wait_until(f"{machine} is struck at {event}", is_struck)
     if action == "kill":
         machine.crash()
@@ -68,12 +71,33 @@ def kill_a_shard_in_use(trial, but=None):
     send([pid for machine in chosen for pid in machine.pids("worker")], signal.SIGKILL)
 
 
-def hand_over(trial, heir):
-    """Makes the heir lead, and leaves the other standing by."""
+def lead_until_struck(trial, heir, is_struck, provoke=lambda: None):
+    """Makes the heir lead, with the other standing by, and does so again if the heir is replaced before the strike."""
     (other,) = set(trial.having("coordinator")) - {heir}
-    pid, terms = heir.pid("coordinator"), heir.logged("coordinator").count('"leading"')
-    with other.down():
-        wait_until(f"{heir} leads", lambda: is_out(heir, pid) or heir.logged("coordinator").count('"leading"') > terms)
+    number = trial.having("coordinator").index(heir)
+
+    def lead():
+        with other.down():
+            trial.wait_for(f"{heir} leads", lambda status: status["leader"] == number or is_struck(provokes=False))
+        provoke()
+        trial.wait_for(f"{heir} is struck or replaced", lambda status: status["leader"] != number or is_struck())
+        return is_struck(provokes=False)
+
+    wait_until(f"{heir} is struck while it leads", lead)
+
+
+def roll_back_until_struck(trial, machine, is_struck):
+    """A generation leaves out a worker that has only just started, which then loads nothing."""
+
+    def roll_back():
+        old = trial.wait_for("it has joined", lambda s: len(s["workers"]) == trial.workers() or is_struck())[
+            "generation"
+        ]
+        kill_a_shard_in_use(trial, but=machine)
+        trial.wait_for("all have loaded", lambda s: (s["generation"] > old and s["state"] == "running") or is_struck())
+        return is_struck()
+
+    wait_until(f"{machine} is struck in a rollback", roll_back)
 
 
 @in_each_mode
@@ -83,8 +107,8 @@ def test_the_leader_is_struck(tmp_path, mode, action):
     with under_load(tmp_path, mode) as trial:
         for event in events + (["cutover_committing"] if mode == "pause" else []):
             heir = trial.standby()
-            with trial.fault(f"{action} the leader at {event}"), struck(trial, heir, event, action):
-                hand_over(trial, heir)
+            with trial.fault(f"{action} the leader at {event}"), struck(trial, heir, event, action) as is_struck:
+                lead_until_struck(trial, heir, is_struck)
 
 
 @in_each_mode
@@ -104,14 +128,12 @@ def test_a_second_death_during_recovery(tmp_path, mode, action):
     with under_load(tmp_path, mode) as trial:
         first, second, *_ = trial.having("worker")
         with trial.fault(f"{action} a second worker when it has loaded", may_roll_back=True):
-            with struck(trial, second, "loaded", action):
-                trial.wait_for("it has joined", lambda status: len(status["workers"]) == trial.workers())
-                kill_a_shard_in_use(trial, second)
+            with struck(trial, second, "loaded", action) as is_struck:
+                roll_back_until_struck(trial, second, is_struck)
         heir = trial.standby()
         with trial.fault(f"{action} the leader as it begins a generation", may_roll_back=True):
-            with struck(trial, heir, "generation_begun", action):
-                hand_over(trial, heir)
-                kill_a_shard_in_use(trial)
+            with struck(trial, heir, "generation_begun", action) as is_struck:
+                lead_until_struck(trial, heir, is_struck, lambda: kill_a_shard_in_use(trial))
         with trial.fault("a store is lost together with a shard", may_roll_back=True):
             store = trial.having("store")[0]
             with store.down() if action == "kill" else store.paused(), down_together(trial.with_partner(first)):
