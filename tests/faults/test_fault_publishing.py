@@ -35,10 +35,19 @@ def without_coordinators(trial, *frozen_workers):
     """
     workers, coordinators = pids_of(trial.machines, "worker"), pids_of(trial.machines, "coordinator")
     staying_frozen = pids_of(frozen_workers, "worker")
-    send(workers, signal.SIGSTOP)
-    time.sleep(0.3)  # the leader seals as far ahead as it may
-    send(coordinators, signal.SIGSTOP)
-    mark = max(trial.wait_for("it answers", gateway=gateway)["tick"] for gateway in (0, 1)) + TICKS_IN_FLIGHT
+
+    def freeze():
+        send(workers, signal.SIGSTOP)
+        time.sleep(0.3)  # the leader seals as far ahead as it may, unless it or etcd is held up just now
+        send(coordinators, signal.SIGSTOP)
+        statuses = [trial.wait_for("it answers", gateway=gateway) for gateway in (0, 1)]
+        stepped = max(status["tick"] for status in statuses) + TICKS_IN_FLIGHT
+        if all(status["runnable_tick"] > stepped for status in statuses):
+            return stepped
+        send(workers + coordinators, signal.SIGCONT)
+        trial.is_whole_again()
+
+    mark = wait_until("the coordinators are frozen while ticks are sealed", freeze)
     send(set(workers) - set(staying_frozen), signal.SIGCONT)
     for gateway in (0, 1):
         trial.wait_for(f"a tick after {mark} is published", lambda status: status["tick"] > mark, gateway)
