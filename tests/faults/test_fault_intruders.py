@@ -105,10 +105,10 @@ def test_tokens_are_demanded(tmp_path):
 
 def talk(address, tls, payload, then=b""):
     """Sends the payload, and returns the first line of the answer, if one comes."""
-    with contextlib.suppress(OSError), socket.create_connection(address, timeout=1) as plain:
+    with contextlib.suppress(OSError), socket.create_connection(address, timeout=1 if then else LIMIT_S) as plain:
         with tls.wrap_socket(plain) if tls else plain as connection:
             connection.sendall(payload + then)
-            connection.settimeout(0.05 if then else 1)
+            connection.settimeout(0.05 if then else LIMIT_S)
             return connection.makefile("rb").readline(512)
     return b""
 
