@@ -277,6 +277,10 @@ def test_replicas_are_given_up_before_the_run_halts(tmp_path, mode):
                 assert len(shards(now)) == trial.workers(), f"it halts while workers are replicas or spares: {now}"
                 assert workers_asked_for(now) <= 12, "it asks for more than a run with one replica may"
                 trial.add_machine(workers_asked_for(now) - trial.workers())
+                trial.wait_for(
+                    "the newcomers have ended this halt",
+                    lambda status: status["tick"] > now["tick"] or len(shards(status)) == trial.workers(),
+                )
         assert_within_memory(trial)
     assert any(status["unprotected_shards"] for status in recorded_statuses(tmp_path)), "no replica was given up"
 
