@@ -83,22 +83,21 @@ def test_bits_flip_only_in_the_slots_of_slabs():
     assert tile[FIRST_PLANE] == 0, "the copy in the heap was hit"
 
 
-def ticks_in_doubt(history, halt):
-    """From the tick that the alarm names, to the last that anybody can have stepped."""
-    first = int(re.search(r"from (\d+) on may be wrong", halt["alarm"])[1])
-    return first, max(status["runnable_tick"] for status in history.answers("status") + [halt] if status["alarm"])
+def ticks_in_doubt(halt):
+    """From the tick that the alarm names, to the one at which this gateway has halted."""
+    return int(re.search(r"from (\d+) on may be wrong", halt["alarm"])[1]), halt["tick"]
 
 
-def without_doubtful_answers(history, halt, flipped_s, stopped_s):
+def without_doubtful_answers(history, halts, flipped_s, stopped_s):
     """The record of clients that follow docs/operating/troubleshooting.md, and discard the alarm and doubtful ticks.
 
     The replicas compare reports and not windows. So a window of the tick before is discarded too, if it may have been
     read from the damaged memory. A status loses only its alarm, and only in the halt or while the run starts again.
     """
-    first, last = ticks_in_doubt(history, halt)
-    earliest = {"tick": first, "window": first - 1, "patches": first - 1}
 
     def is_in_doubt(entry):
+        first, last = ticks_in_doubt(halts[entry["gateway"]])
+        earliest = {"tick": first, "window": first - 1, "patches": first - 1}
         if entry["code"] != 200 or entry["kind"] not in earliest or entry["got_s"] < flipped_s:
             return False
         return earliest[entry["kind"]] <= entry["answer"]["tick"] <= last and entry["asked_s"] < stopped_s
@@ -109,7 +108,8 @@ def without_doubtful_answers(history, halt, flipped_s, stopped_s):
         status = entry["answer"]
         is_halted = status["state"] == "halted" and entry["asked_s"] < stopped_s
         is_starting = status["state"] == "starting" and status["tick"] is None and entry["got_s"] > stopped_s
-        return (is_halted or is_starting) and all(status[key] == halt[key] for key in ("alarm", "generation"))
+        is_the_same = all(status[key] == halt[key] for halt in halts.values() for key in ("alarm", "generation"))
+        return (is_halted or is_starting) and is_the_same
 
     def without_the_alarm(entry):
         return entry | {"answer": entry["answer"] | {"alarm": None}} if may_show_the_alarm(entry) else entry
@@ -138,10 +138,12 @@ def test_replicas_that_differ_halt_the_run_and_leave_no_trace(tmp_path, late):
             trial.command("resume")
             trial.wait_for("ticks are published", lambda status: status["tick"] > saved + 1 or status["alarm"])
         trial.halts("differ")
-        for gateway in (0, 1):
-            halt = trial.wait_for("the alarm rings", lambda status: status["alarm"], gateway)
+        halts = {}
+        for number, gateway in enumerate(trial.gateways):
+            halt = halts[gateway.url] = trial.wait_for("the alarm rings", lambda status: status["alarm"], number)
             assert f"shard {shard} " in halt["alarm"] and f"differ in tick {saved + 1}," in halt["alarm"]
             assert halt["saved_tick"] == saved
+            assert halt["tick"] <= halt["runnable_tick"], "it has published a tick that nobody may step"
         crash_together(trial.machines)
         stopped_s = time.monotonic()
         trial.restart_everything()
@@ -152,6 +154,6 @@ def test_replicas_that_differ_halt_the_run_and_leave_no_trace(tmp_path, late):
     read_back = [entry["answer"] for entry in history.answered("tick") if entry["asked_s"] > stopped_s]
     old_ticks = {record["tick"] for record in read_back if record["generation"] <= halt["generation"]}
     assert max(old_ticks) == saved, "the history has kept the record of a tick in doubt"
-    kept = without_doubtful_answers(history, halt, flipped_s, stopped_s)
+    kept = without_doubtful_answers(history, halts, flipped_s, stopped_s)
     breaches = checker.judge(kept, truth, waived=set(checker.CHECKS) - set(CHECKS_OF_CONTENT))
     assert not breaches, checker.describe(breaches)
