@@ -196,7 +196,9 @@ void Gateway::publish(Instant now, Published published) {
   Effort effort = effort_of(published.workers);
   const auto& order = schedule.checkpoint();
   effort.checkpointing = order && state_.saved_tick() < order->tick && order->tick <= record.tick;
-  ticks_.offer(record, effort);
+  // The leader may have taken this tick from another replica. If they differ, their reports show in which shard, so
+  // the two records are compared only once the log has one.
+  if (record.tick > ticks_.current()) ticks_.offer(record, effort);
   queries_.note_progress(now);
   moves_.credit(published.all_reports());
   if (auto why = timings_.add(now, std::move(published), status_.period)) effects_.warn("slow_tick", *std::move(why));
