@@ -130,6 +130,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 **Wrong answers**
 
 - [An alarm could name too few ticks as doubtful](bug-alarm-names-too-few-ticks.md)
+- [A small input was refused for tiles that were counted twice](bug-input-refused-for-tiles-counted-twice.md)
 - [Arrival times depended on the length of a tick](bug-arrivals-depend-on-the-tick.md)
 - [A tick was published again without the mark `replay`](bug-replay-unmarked-after-an-overflow.md)
 - [Smoke depended on the wind's angle to the grid](bug-smoke-depends-on-direction.md)

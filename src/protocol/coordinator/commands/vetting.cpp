@@ -166,6 +166,7 @@ std::optional<InputBudget> find_input_budget(const LeaderContext& context) {
                    .needed_through = context.scenario.ticks - 1};
   u64 taken_bytes = 0;
   u64 message_bytes = 0;
+  Tick stepped_tick = kNoTick;
   std::vector<partition::WorkerCapacity> workers;
   for (const auto& [id, heard] : context.detector.workers()) {
     const WorkerHeartbeat& heartbeat = heard.heartbeat;
@@ -176,17 +177,23 @@ std::optional<InputBudget> find_input_budget(const LeaderContext& context) {
     room.capacity_bytes += heartbeat.capacity_bytes;
     workers.push_back({.capacity_bytes = heartbeat.capacity_bytes});
     taken_bytes += held_bytes;
+    if (held_bytes > 0) stepped_tick = std::max(stepped_tick, heartbeat.activity.stepped);
     if (heartbeat.generation == schedule.generation()) message_bytes += with_margin(heartbeat.message_load_bytes);
   }
   u64 growth_bytes = 0;
+  u64 maybe_twice_bytes = 0;
   for (const Reservation& reserved : context.metadata().reservations) {
     if (reserved.tick <= held_tick) continue;
     taken_bytes += reserved.bytes;
+    if (reserved.tick <= stepped_tick) maybe_twice_bytes += reserved.bytes;
     growth_bytes += reserved.growth_bytes;
   }
   room.growth_bytes = minus(kMostGrowthFactor * room.capacity_bytes, taken_bytes + growth_bytes);
   room.workers = workers.size();
   const auto free_beside = [&](u64 bytes) { return partition::MemoryFit(double(bytes), workers).free_bytes(); };
+  // Heartbeats are of different ticks, above all in a replay, so tiles may count as both held and reserved. A refusal
+  // is final, so if that may be what takes most of the room, later heartbeats have to decide.
+  if (maybe_twice_bytes > free_beside(taken_bytes)) return std::nullopt;
   // The messages' load is a generous estimate, so it shuts out no input that is small beside the cluster.
   const u64 small_bytes = std::min(free_beside(taken_bytes), room.capacity_bytes / kCapacityPerSmallInput);
   room.free_bytes = std::max(free_beside(taken_bytes + message_bytes), small_bytes);

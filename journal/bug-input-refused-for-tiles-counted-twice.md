@@ -1,0 +1,12 @@
+# A small input was refused for tiles that were counted twice
+
+**How it showed.** `test_a_random_mixture_while_spares_join` failed once on a crowded host. During a replay, an input of a few hundred cells got a final 400, since "0 KiB are free". Like inputs were taken 0.4 s before and 0.1 s after.
+
+**Cause.** The room for inputs is what the workers' tiles and the reservations of earlier inputs leave. A reservation counts until the oldest heartbeat has passed its tick, while newer heartbeats already count its tiles.
+In a replay they can be twenty ticks apart, which here spanned the whole fire. The logs do not have the heartbeats, so this is inferred from their times.
+
+**Fix.** If the reservations that may count twice exceed the room that is left, inputs wait for later heartbeats. Leaving those reservations out could take an input that does not fit. Waiting whenever there is one would delay most inputs of a steady stream.
+
+The estimate still errs towards refusing: by up to half of the room during those heartbeats, and for one tick by an input whose messages are reserved for the tick after its ignition.
+
+**Tests.** `input_budget_test.cpp`.
