@@ -7,7 +7,24 @@ deeper ones afterwards. So that depth now allows for very dry fuel, and a foreca
 
 **An observation** could have only dropped the paths beyond the perimeter. The false scar would then have stayed, as a firebreak. So every tile erases what lies outside, drops all paths and
 what it has heard of its halo, and reports its cells anew. The perimeter is then lit like any other, and the test requires the fire to be that of the perimeter alone.
-The model does not know which tiles sleep on a scar, so it wakes the whole landscape for a tick. At 1 m that may be refused for want of memory. A way to wake only the tiles that exist would mend that.
+The model does not know which tiles sleep on a scar. At first it ignited the whole landscape for a tick, which the leader refused wherever that would not fit the workers.
+Now it wakes the tiles that exist, through `Waking`, and only the perimeter is charged. The records are the same.
+
+| way to ask for that | verdict |
+| --- | --- |
+| a fifth optional function | Every model would have to list it in `omits` |
+| a flag in `IgnitionSite` | The runtime would have to keep a list of such ticks in each copy of the model |
+| a class to derive from | Chosen. A wrong name does not compile. It stands beside `Kernel`, not in it, to spare 227 files a new build; so a kernel that wraps another must remember to pass it on |
+
+## A perimeter of 100,000 corners
+
+One of 2.3 MB, around 2.6 million cells of 5 m, was given in each way. Twenty ticks took 0.9 s of processor time with it, and 0.5 s with 2,500 corners.
+
+| given as | result |
+| --- | --- |
+| the scenario's ignitions | Taken. Three workers that moved tiles every 0.2 s ended with the digest of `reference` |
+| `observed`, in `reference --inputs` | Taken, with the same records before and after `Waking` |
+| `observed`, to a cluster | **Refused**, by the 64 KiB of `kMaxInputBytes` alone, since inputs lie whole in etcd's log and in every schedule |
 
 ## Larger inputs: not built
 

@@ -45,6 +45,7 @@
 #include "tickgrid/model_checks.hpp"
 #include "tickgrid/simd.hpp"
 #include "tickgrid/tile.hpp"
+#include "tickgrid/waking.hpp"
 
 namespace tickgrid {
 
@@ -122,7 +123,7 @@ decltype(auto) explaining(const char* function, auto&& call) {
 }
 
 template <Model M>
-class KernelOf final : public Kernel {
+class KernelOf final : public Kernel, public Waking {
  public:
   explicit KernelOf(const Setup& setup) : model_(setup), schema_(schema_of(model_)) {}
 
@@ -132,6 +133,14 @@ class KernelOf final : public Kernel {
   }
   bool ignites(Square square, Tick tick) override {
     return explaining("ignites()", [&] { return model_.ignites(square, tick); });
+  }
+
+  bool wakes_all(Tick tick) override {
+    if constexpr (std::is_base_of_v<Waking, M>) {
+      return explaining("wakes_all()", [&] { return model_.wakes_all(tick); });
+    } else {
+      return false;
+    }
   }
 
   Description describe() const override {

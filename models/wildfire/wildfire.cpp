@@ -39,7 +39,7 @@ void compute_fire_type(const Cells& cells, Selection selection, Plane<std::uint8
   });
 }
 
-class Wildfire {
+class Wildfire : public Waking {
  public:
   static constexpr std::string_view name = "wildfire";
 
@@ -79,10 +79,10 @@ class Wildfire {
            kTileSide;
   }
 
-  /// An observation wakes every tile, since any may have burnt.
-  bool ignites(Square square, Tick tick) {
-    return habitable(square, tick) && (events_.observes(tick) || is_lit(square, tick));
-  }
+  bool ignites(Square square, Tick tick) { return is_lit(square, tick); }
+
+  /// Any tile may have burnt beyond an observed perimeter.
+  bool wakes_all(Tick tick) override { return events_.observes(tick); }
 
   bool habitable(Square square, Tick /*tick*/) const { return square.x < grid_.width && square.y < grid_.height; }
 

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "grid/shard_stepper.hpp"
+#include "tickgrid/waking.hpp"
 
 namespace tickgrid::grid {
 namespace {
@@ -77,7 +78,7 @@ class NamedPages final : public Pages {
 };
 
 /// A model that answers for each tick as it would have before it was given the inputs of later ticks.
-class Learning final : public Kernel {
+class Learning final : public Kernel, public Waking {
  public:
   explicit Learning(const std::shared_ptr<const Kernel>& model) : Learning(Stages{{0, model}}) {}
 
@@ -94,6 +95,7 @@ class Learning final : public Kernel {
     return site;
   }
   bool ignites(Square square, Tick tick) override { return in(tick).ignites(square, tick); }
+  bool wakes_all(Tick tick) override { return wakes_all_tiles(in(tick), tick); }
   bool habitable(Square square, Tick tick) override { return in(tick).habitable(square, tick); }
   std::vector<PageNumber> pages(Square square) const override { return latest().pages(square); }
   void step(TileStep& step) override { in(step.tick).step(step); }
@@ -116,7 +118,7 @@ class Learning final : public Kernel {
 };
 
 /// A model that is looked at after each step.
-class CheckedKernel final : public Kernel {
+class CheckedKernel final : public Kernel, public Waking {
  public:
   CheckedKernel(std::unique_ptr<Kernel> model, Outputs& outputs, BeyondRim beyond_rim)
       : model_(std::move(model)), outputs_(outputs), beyond_rim_(beyond_rim) {
@@ -132,6 +134,7 @@ class CheckedKernel final : public Kernel {
     return model_->add_input(input, tick);
   }
   bool ignites(Square square, Tick tick) override { return model_->ignites(square, tick); }
+  bool wakes_all(Tick tick) override { return wakes_all_tiles(*model_, tick); }
   bool habitable(Square square, Tick tick) override {
     if (model_->habitable(square, tick)) return true;
     if (square.side > kTileSide) refuse_habitable_tiles(square, tick);

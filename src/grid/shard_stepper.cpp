@@ -3,6 +3,7 @@
 #include <set>
 
 #include "grid/activation.hpp"
+#include "tickgrid/waking.hpp"
 
 namespace tickgrid::grid {
 namespace {
@@ -98,6 +99,7 @@ Stage ShardStepper::stage_for(const TaskList& tasks) {
 void ShardStepper::list_work(Kernel& model) {
   const TickPlan& plan = tick_->plan;
   const std::vector<TileKey> activating = activating_tiles(model, plan.tick, plan.owned);
+  const bool wakes_all = wakes_all_tiles(model, plan.tick);
   const std::vector<TileKey> addressed = messages_->blocks();
   Tiles::Index& held = shard_->tiles_.blocks();
   auto next_activating = activating.begin();
@@ -120,7 +122,8 @@ void ShardStepper::list_work(Kernel& model) {
     if (next_held != held.end() && next_held->first == block) {
       work.tiles = &(next_held++)->second;
       ensure((work.tiles->present & ~tiles_within(block, plan.owned)) == 0, kWrongOwner);
-      busy |= work.tiles->awake | (work.tiles->present & ~tiles_within(block, plan.owned_next));
+      if (wakes_all) work.activating |= work.tiles->present;
+      busy |= work.activating | work.tiles->awake | (work.tiles->present & ~tiles_within(block, plan.owned_next));
     }
     if (busy == 0 && !has_messages) continue;
     blocks.push_back(work);

@@ -85,6 +85,18 @@ def test_the_days_news_replays_exactly_through_moves_and_a_death(up, land):
     assert_published(records, golden.reference(scenario, "--ticks", len(records), "--inputs", logged_inputs(cluster)))
 
 
+def test_a_small_fire_on_a_landscape_too_wide_for_the_workers_takes_an_observation(up, tmp_path):
+    settings = dict(landscape=dict(generate="uniform", fuel=102, side_m=48_000), ignitions=[dict(x=9000, y=300)])
+    scenario = write_scenario(tmp_path, ENDLESS, tick_s=2, cell_m=1, weather=CALM, **settings)
+    cluster = up(scenario, 2, tick_ms=50, worker_memory="2GiB")
+    cluster.await_tick(1)
+    run = client.Run(cluster.gateway.url, patience_s=240)
+    observed = run.observe([[[290, 290], [310, 290], [310, 310], [290, 310]]])
+    records = cluster.stream(observed + 3)
+    assert records[observed]["totals"]["burnt_cells"] == 20 * 20
+    assert_published(records, golden.reference(scenario, "--ticks", len(records), "--inputs", logged_inputs(cluster)))
+
+
 def test_workers_need_neither_the_rasters_nor_gdal_nor_the_pages(up, land):
     scenario = land.scenario(land.layers())
     expected = golden.reference(scenario)
