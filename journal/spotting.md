@@ -61,11 +61,34 @@ Tubbs / Camp, seed 1, 30 m cells and 60 s ticks. Other seeds differ by up to 0.0
 
 With crowns and rasters the defaults burn 78 km² of Tubbs's observed 93, and 326 of Camp's 395.
 
-**Tubbs's 0.6 was missed.** No third constant gained more than a seed does, so none was fitted. A fifth of its hull is town, which does not burn here, and the hull is of 5.5 hours
-while the run has 12. What we miss is the town at its head, and what we add is the flanks' later growth. Camp's western lobe is missed in both kinds of weather.
+**Tubbs's 0.6 was missed.** No third constant gained more than a seed does, so none was fitted. [Its causes](#why-tubbs-scores-053) are below. Camp's western lobe is missed in both kinds of weather.
 
 **Wrong guesses.** We expected crown fire alone to mend Tubbs. It gave 0.04: crowns matter because their flames throw embers over the roads.
 We expected a narrower shower to suit so narrow a fire, and it did not.
 
 **What is weak.** Flames of 1.2 m would do better where the crown layers are missing, but would have grass throw embers, on the evidence of two fires in extreme winds.
 Even so, `ordinary` burns 339,000 cells with the defaults, and 186,000 with the old rule. Nothing says which is right for such a day.
+
+## Why Tubbs scores 0.53
+
+One run with the defaults, crowns and rasters, seed 1, was laid over the hull and the fuel map. Nothing was fitted.
+
+| km² | | within 10 km of the ignition | beyond |
+| --- | --- | --- | --- |
+| in both | 59.2 | 40.7 | 18.4 |
+| observed, and cannot burn here: 12.7 of town, 5.5 of roads, 1.4 of fields and water | 19.6 | 3.7 | 15.9 |
+| observed, and fuel that did not burn | 14.3 | 6.3 | 8.0 |
+| burnt, and not observed | 19.0 | 13.2 | 5.8 |
+
+**Ground that cannot burn is the whole distance to 0.6.** On fuel alone the score is 0.64. A hull that is drawn round our fire as the observed one was, from points 375 m apart, scores 0.59.
+Getting there by right needs fire that spreads among buildings.
+
+**But the score flatters the model, which is less than half as fast as that fire was.** The satellite passed 5.5 hours after the start, and the run is scored at 12, as ELMFIRE's was.
+
+| hours | 4 | **5.5** | 7 | 8 | 10 | 11 | 12 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| km² burnt, of 93 observed | 5.8 | **13.2** | 24.8 | 35.3 | 56.8 | 67.6 | 78.2 |
+| score | 0.05 | **0.11** | 0.22 | 0.31 | 0.47 | 0.52 | 0.53 |
+
+The real head had run 17.9 km by then. Ours has run 10.3, and 15.9 after twelve hours. **A wrong guess:** this page had blamed the longer run for a part of the miss. The score rises with every hour of it.
+Whether the spread, the embers or the given winds are too slow is not known, since there is one observation.
