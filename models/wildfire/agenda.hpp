@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "wildfire/halo.hpp"
+#include "wildfire/list.hpp"
 
 namespace tickgrid::models::fire {
 
@@ -17,31 +18,32 @@ class Agenda {
   void begin(Point origin) {
     if (!heap_.empty() || next_step_ < steps_.size()) *this = {};  // The last step threw an exception.
     first_to_.resize(std::size_t{Halo::kSide} * Halo::kSide);
-    letters_.resize(1);
+    letters_.clear();
+    letters_.add({});
     corner_ = Halo::corner_of(origin);
   }
 
   /// Whether a firm path is due at the cell before that time.
   bool is_beaten(Point cell, Milliseconds due_ms) { return first_to(cell).due_ms < due_ms; }
 
-  void add(const Letter& letter) {
+  [[gnu::always_inline]] void add(Letter letter) {
     const bool is_firm = letter.path.is_firm();
     const auto number = std::uint32_t(letters_.size());
     if (is_firm) {
       First& first = first_to(letter.to);
-      if (first.due_ms <= letter.path.due_ms && rank(letters_[first.number].path) <= rank(letter.path)) return;
+      if (first.due_ms <= letter.path.due_ms && !precedes(letter.path, letters_[first.number].path)) return;
       first = {letter.path.due_ms, number};
     }
-    letters_.push_back(letter);
+    letters_.add(letter);
     heap_.push(std::uint64_t{letter.path.due_ms} << 32 | (is_firm ? kFirm : 0) | number);
   }
   /// Quicker, for a held path that is due no sooner than any that was added in this way.
-  void add_step(const Letter& letter) {
+  [[gnu::always_inline]] void add_step(Letter letter) {
     if (next_step_ == steps_.size()) {
       steps_.clear();
       next_step_ = 0;
     }
-    steps_.push_back(letter);
+    steps_.add(letter);
   }
 
   std::optional<Letter> take_before(Milliseconds until_ms) {
@@ -68,15 +70,19 @@ class Agenda {
     std::uint32_t number = 0;
   };
 
-  using Rank = std::tuple<Milliseconds, Milliseconds, int, int, Course, std::uint32_t, std::uint32_t>;
-  static Rank rank(const Path& p) { return {p.due_ms, p.left_ms, p.from_y, p.from_x, p.course, p.bearing, p.progress}; }
+  [[gnu::noinline]] static bool precedes(Path a, Path b) {
+    const auto rank = [](Path p) {
+      return std::tuple(p.due_ms, p.left_ms, p.from().y, p.from().x, p.course(), p.bearing(), p.progress());
+    };
+    return rank(a) < rank(b);
+  }
   First& first_to(Point cell) { return first_to_[(cell.y - corner_.y) * Halo::kSide + cell.x - corner_.x]; }
 
   Point corner_;
-  std::vector<Letter> letters_;  ///< numbered from 1
+  List<Letter> letters_;         ///< numbered from 1
   std::vector<First> first_to_;  ///< the first firm path to each cell
   std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> heap_;
-  std::vector<Letter> steps_;
+  List<Letter> steps_;
   std::size_t next_step_ = 0;
 };
 

@@ -11,16 +11,11 @@ namespace tickgrid::models::fire {
 namespace {
 
 Vector start_of(const Letter& letter) {
-  return centre_of(letter.to) +
-         Vector{double(letter.path.from_x), double(letter.path.from_y)} * (1 / Path::kStepsInCell);
+  const Offset from = letter.path.from();
+  return centre_of(letter.to) + Vector{double(from.x), double(from.y)} * (1.0 / Path::kStepsInCell);
 }
 
 Segment line_of(const Letter& letter) { return {start_of(letter), centre_of(letter.to)}; }
-
-/// To any of eight neighbours.
-std::int64_t steps_between(Point a, Point b) {
-  return std::max(std::abs(std::int64_t{a.x} - b.x), std::abs(std::int64_t{a.y} - b.y));
-}
 
 double degrees_of(std::uint32_t bearing) { return bearing * 360.0 / Path::kBearings; }
 
@@ -68,6 +63,7 @@ Front::Front(const Options& options, Behaviour& behaviour, SpeedLimit& limit, co
       firebreaks_(events.firebreaks(), {origin.x, origin.y, kTileSide}, 2 * kMargin, tick),
       firebreak_is_new_(firebreaks_.any_is_new()),
       due_(lists.due),
+      woken_(lists.woken),
       letters_(lists.letters),
       waiting_(lists.waiting) {
   due_.begin(origin);
@@ -95,48 +91,66 @@ void Front::enter_period(Milliseconds from_ms) {
   behaviour_.begin_period(present_);
 }
 
-/// A path to which nothing happens in this tick stays as it is, in each tile that has it. A copy of any other lasts for
-/// this tick at most, as the cell's own tile sends what has become of it.
 void Front::receive(std::span<const Waiting> paths) {
-  for (const Waiting& waiting : paths) {
-    __builtin_prefetch(reinterpret_cast<const char*>(&waiting) + 2048);
-    const Point cell{origin_.x + waiting.column, origin_.y + waiting.row};
-    if (!awaits_fire(cell)) continue;
-    const bool stays = waiting.path.due_ms >= tick_ends_ms_ && (!weather_changes_ || waiting.path.is_ember());
-    if (stays && !firebreak_is_new_) [[likely]] {
-      waiting_.push_back(waiting);
-      continue;
+  woken_.clear();
+  if (firebreak_is_new_) {
+    for (Waiting waiting : paths) {
+      if (awaits_fire(cell_of(waiting)) && passes_new_firebreaks(waiting)) sort_out({&waiting, 1});
     }
-    Letter letter{cell, waiting.path, !is_mine(cell)};
-    if (firebreak_is_new_ && !passes_new_firebreaks(letter)) continue;
-    if (stays) {
-      waiting_.push_back({letter.path, waiting.column, waiting.row});
-    } else if (may_matter(cell, now_ms_)) {
-      take_up(letter);
-    }
+  } else {
+    sort_out(paths);
   }
+  for (const Letter& letter : woken_) take_up(letter);
+}
+
+/// A path to which nothing happens in this tick stays as it is, in each tile that has it. A copy of any other lasts for
+/// this tick at most, as the cell's own tile sends what has become of it. No branch here depends on a path.
+void Front::sort_out(std::span<const Waiting> paths) {
+  constexpr std::size_t kBatch = 256;
+  Waiting* kept = waiting_.extend(paths.size());
+  for (std::size_t first = 0; first < paths.size(); first += kBatch) {
+    std::array<const Waiting*, kBatch> others;
+    std::size_t count = 0;
+    for (const Waiting& waiting : paths.subspan(first, std::min(kBatch, paths.size() - first))) {
+      __builtin_prefetch(reinterpret_cast<const char*>(&waiting) + 2048);
+      const int lives = int{awaits_fire(cell_of(waiting))};
+      const int stays = int{waiting.path.due_ms >= tick_ends_ms_} & int{!weather_changes_ || waiting.path.is_ember()};
+      *kept = waiting;
+      kept += lives & stays;
+      others[count] = &waiting;
+      count += lives & ~stays;
+    }
+    Letter* woken = woken_.extend(count);
+    for (const Waiting* waiting : std::span(others).first(count)) {
+      const Point cell = cell_of(*waiting);
+      *woken = {cell, waiting->path, !is_mine(cell)};
+      woken += int{may_matter(cell, now_ms_)};
+    }
+    woken_.erase_from(woken);
+  }
+  waiting_.erase_from(kept);
 }
 
 /// One may also lie across a tack, which is then open again.
-bool Front::passes_new_firebreaks(Letter& letter) const {
-  Path& path = letter.path;
+bool Front::passes_new_firebreaks(Waiting& waiting) const {
+  Path& path = waiting.path;
   if (path.hold() != Hold::none || path.is_ember()) return true;
-  if (path.course == Course::tacking && is_near_new_firebreak(letter.to)) path.course = Course::open;
-  return !firebreaks_.block(line_of(letter));
+  if (path.course() == Course::tacking && is_near_new_firebreak(cell_of(waiting)))
+    path.way = Path::way_of(Course::open, path.bearing(), path.progress());
+  return !firebreaks_.block(line_of({cell_of(waiting), path}));
 }
 
 /// A path that has been waiting since before this period, or this tick.
-void Front::take_up(Letter letter) {
-  Path& path = letter.path;
-  const bool meets_new_weather = present_.start_ms == now_ms_ && path.due_ms > now_ms_;
-  if (path.hold() != Hold::none) {
-    if (meets_new_weather) {
-      path.due_ms = rounded(now_ms_ + std::ceil(double(path.due_ms - now_ms_) * step_ms_ / step_before_ms_));
-    }
-    return route(letter);
+void Front::take_up(const Letter& letter) {
+  const Path& path = letter.path;
+  const bool is_held = path.hold() != Hold::none;
+  if (path.is_ember() && !is_held) return land(letter);
+  Letter next = letter;
+  if (present_.start_ms == now_ms_ && path.due_ms > now_ms_) {
+    if (!is_held) return time_again(letter);
+    next.path.due_ms = rounded(now_ms_ + std::ceil(double(path.due_ms - now_ms_) * step_ms_ / step_before_ms_));
   }
-  if (path.is_ember()) return land(letter);
-  meets_new_weather ? time_again(letter) : route(letter);
+  route(next);
 }
 
 /// Every tile that has a path to the cell gives the same answer.
@@ -145,7 +159,7 @@ bool Front::is_near_new_firebreak(Point cell) const {
 }
 
 /// An ember goes out on fuel that is too wet when it is due, or on none. All other fire waits for its fuel to dry.
-void Front::land(Letter ember) {
+void Front::land(const Letter& ember) {
   const bool is_due = is_near(ember.to) && ember.path.due_ms < end_ms_;
   if (!is_due || behaviour_.can_burn(centre_of(ember.to), ember.path.left_ms)) route(ember);
 }
@@ -183,14 +197,16 @@ void Front::advance() {
     }
     follow_paths(end_ms_);
     // A path that another will beat is kept, as the weather may yet change in its favour.
-    std::erase_if(letters_, [&](const Letter& letter) { return has_burnt(letter.to); });
+    letters_.erase_if([&](const Letter& letter) { return has_burnt(letter.to); });
     if (end_ms_ == tick_ends_ms_) break;
     enter_period(end_ms_);
-    for (const Letter& letter : std::exchange(letters_, {})) take_up(letter);
+    std::swap(woken_, letters_);
+    letters_.clear();
+    for (const Letter& letter : woken_) take_up(letter);
   }
-  std::erase_if(letters_, [](const Letter& letter) { return letter.is_copy; });
+  letters_.erase_if([](const Letter& letter) { return letter.is_copy; });
   for (const auto& [to, path, is_copy] : letters_) {
-    if (is_mine(to)) waiting_.push_back({path, std::int16_t(to.x - origin_.x), std::int16_t(to.y - origin_.y)});
+    if (is_mine(to)) waiting_.add({path, std::int16_t(to.x - origin_.x), std::int16_t(to.y - origin_.y)});
   }
 }
 
@@ -214,7 +230,7 @@ void Front::follow_paths(Milliseconds until_ms) {
     if (letter.is_copy ? !awaits_fire(letter.to) : has_burnt(letter.to)) continue;
     if (letter.path.hold() != Hold::none) {
       release(letter);
-    } else if (letter.path.course == Course::open) {
+    } else if (letter.path.course() == Course::open) {
       settle(letter);
     } else if (awaits_fire(letter.to) && can_ever_burn(letter.to)) {
       catch_fire(letter);
@@ -226,44 +242,39 @@ Milliseconds Front::after_steps(std::int64_t steps) const {
   return Milliseconds(std::min<std::int64_t>(now_ms_ + steps * step_ms_, kNeverMs));
 }
 
-void Front::offer(Point cell, Vector from, Milliseconds left_ms, const Letter& parent) {
-  const bool is_copy = !is_mine(parent.to);
-  if ((is_copy ? !awaits_fire(cell) : has_burnt(cell)) || from == centre_of(cell)) return;
-  const Vector back = (from - centre_of(cell)) * Path::kStepsInCell;
-  const std::int64_t steps = steps_between(parent.to, cell);
-  const Path path{.from_x = std::int32_t(back.x),
-                  .from_y = std::int32_t(back.y),
-                  .left_ms = left_ms,
-                  .due_ms = after_steps(steps),
-                  .bearing = parent.path.bearing,
-                  .progress = std::uint32_t(parent.path.course == Course::steady ? Hold::plain : Hold::with_bearing)};
-  route({cell, path, is_copy}, steps == 1 ? Queue::steps : Queue::any);
+/// To the cell that lies so far from the parent's. `from` is relative to the parent's too.
+void Front::offer(const Letter& parent, int east, int south, Offset from, Milliseconds left_ms) {
+  const std::uint32_t start = Path::start_of({from.x - east * Path::kStepsInCell, from.y - south * Path::kStepsInCell});
+  const int steps = std::max(std::abs(east), std::abs(south));
+  const Hold hold = parent.path.course() == Course::steady ? Hold::plain : Hold::with_bearing;
+  const Path path{start, left_ms, after_steps(steps),
+                  Path::way_of(Course::steady, parent.path.bearing(), std::uint32_t(hold))};
+  if (path.is_ember()) return;
+  route({{parent.to.x + east, parent.to.y + south}, path, !is_mine(parent.to)}, steps == 1 ? Queue::steps : Queue::any);
 }
 
 /// Times a path whose hold has ended.
-void Front::release(Letter letter) {
+void Front::release(const Letter& letter) {
   ++released_;
   const Segment line = line_of(letter);
   if (firebreaks_.block(line)) return;
-  Path& path = letter.path;
-  const auto like = path.hold() == Hold::with_bearing ? std::optional(std::uint32_t{path.bearing}) : std::nullopt;
-  std::optional<Timing> timing;
+  const Path& path = letter.path;
   if (path.left_ms >= present_.start_ms) {
-    path.bearing = 0;
-    timing = behaviour_.time_along(line, path.left_ms);
+    if (const auto timing = behaviour_.time_along(line, path.left_ms)) route(timed(letter, Course::steady, 0, *timing));
   } else if (find_fuel_model(behaviour_.ground(line.to).fuel) != nullptr) {
-    path.course = Course::open;
-    path.bearing = guess_bearing(line, path.left_ms, like);
-    timing = behaviour_.time_front(line, normal_of(path.bearing), path.left_ms);
+    const auto like = path.hold() == Hold::with_bearing ? std::optional(path.bearing()) : std::nullopt;
+    const std::uint32_t bearing = guess_bearing(line, path.left_ms, like);
+    if (const auto timing = behaviour_.time_front(line, normal_of(bearing), path.left_ms))
+      route(timed(letter, Course::open, bearing, *timing));
   }
-  if (timing) route({letter.to, timed(path, *timing), letter.is_copy});
 }
 
 /// Progress is rounded up in some periods and down in others, so that the errors of many small steps do not add up.
-Path Front::timed(Path path, Timing timing) const {
-  path.due_ms = rounded(timing.due_ms);
-  path.progress = std::uint32_t(std::clamp(timing.progress * Path::kWholeWay + dither_, 0.0, Path::kWholeWay - 1));
-  return path;
+Letter Front::timed(Letter letter, Course course, std::uint32_t bearing, Timing timing) const {
+  const double progress = std::clamp(timing.progress * Path::kWholeWay + dither_, 0.0, Path::kWholeWay - 1);
+  letter.path.due_ms = rounded(timing.due_ms);
+  letter.path.way = Path::way_of(course, bearing, std::uint32_t(progress));
+  return letter;
 }
 
 /// Any bearing that leads along the line will do, but a good one puts off the settling of the path for longer.
@@ -275,44 +286,42 @@ std::uint32_t Front::guess_bearing(const Segment& line, Milliseconds left_ms, st
   return leads_on(straight) ? straight : nearest_bearing(bearing_of(run));
 }
 
-void Front::time_again(Letter letter) {
+void Front::time_again(const Letter& letter) {
   const Segment line = line_of(letter);
-  Path& path = letter.path;
-  const bool was_steady = path.course == Course::steady;
-  if (was_steady) path.bearing = guess_bearing(line, path.left_ms, std::nullopt);
-  path.course = Course::open;
-  const Vector normal = normal_of(path.bearing);
+  const Path& path = letter.path;
+  const bool was_steady = path.course() == Course::steady;
+  const std::uint32_t bearing = was_steady ? guess_bearing(line, path.left_ms, std::nullopt) : path.bearing();
   const Milliseconds from_ms = was_steady ? path.left_ms : progress_ms_;
-  path = timed(path, behaviour_.time_front(line, normal, from_ms, path.progress / Path::kWholeWay).value());
-  route(letter);
+  const Timing timing =
+      behaviour_.time_front(line, normal_of(bearing), from_ms, path.progress() / Path::kWholeWay).value();
+  route(timed(letter, Course::open, bearing, timing));
 }
 
 /// Finds the quickest way for a path, from its start, and sends it on with the time that this takes.
-void Front::settle(Letter letter) {
+void Front::settle(const Letter& letter) {
   ++settled_;
   const Segment line = line_of(letter);
-  Path& path = letter.path;
+  const Path& path = letter.path;
   Tacking::Way way =
-      Tacking(behaviour_, firebreaks_, line, path.left_ms).quickest(degrees_of(path.bearing), path.due_ms);
-  path.course = way.tacks ? Course::tacking : Course::straight;
-  path.bearing = nearest_bearing(way.bearing_deg);
+      Tacking(behaviour_, firebreaks_, line, path.left_ms).quickest(degrees_of(path.bearing()), path.due_ms);
+  const std::uint32_t bearing = nearest_bearing(way.bearing_deg);
   if (!way.tacks && way.timing.due_ms >= end_ms_ - 1) {
     // A later wind may yet make a tack pay. But where the ground forbids that, the front says nothing once it is past.
-    const Timing front = behaviour_.time_front(line, normal_of(path.bearing), path.left_ms).value();
+    const Timing front = behaviour_.time_front(line, normal_of(bearing), path.left_ms).value();
     if (front.due_ms > present_.start_ms) way.timing.progress = front.progress;
   }
-  route({letter.to, timed(path, way.timing), letter.is_copy});
+  route(timed(letter, way.tacks ? Course::tacking : Course::straight, bearing, way.timing));
 }
 
 void Front::route(Letter letter, Queue queue) {
   letter.path.due_ms = std::max(letter.path.due_ms, now_ms_);
   if (letter.is_copy && !(awaits_fire(letter.to) && may_matter(letter.to, letter.path.due_ms))) return;
-  if (!is_near(letter.to)) return letters_.push_back(letter);
+  if (!is_near(letter.to)) return letters_.add(letter);
   const bool is_for_another_tile = !letter.is_copy && !is_mine(letter.to);
   if (!is_for_another_tile && due_.is_beaten(letter.to, letter.path.due_ms)) return;
-  if (letter.path.due_ms >= end_ms_) return letters_.push_back(letter);
+  if (letter.path.due_ms >= end_ms_) return letters_.add(letter);
   // The cell's own tile has foreseen this path, unless the run was begun with a tick that is now refused.
-  if (is_for_another_tile && letter.path.is_firm() && can_ever_burn(letter.to)) letters_.push_back(letter);
+  if (is_for_another_tile && letter.path.is_firm() && can_ever_burn(letter.to)) letters_.add(letter);
   queue == Queue::steps ? due_.add_step(letter) : due_.add(letter);
 }
 
@@ -341,8 +350,8 @@ Flames Front::flames_of(const Letter& letter) {
     const Timing unheld = behaviour_.time_along(line_of(letter), letter.path.left_ms).value();
     burns_ms = std::min(burns_ms, rounded(unheld.due_ms) - 1);
   }
-  if (letter.path.course == Course::tacking) {
-    run = behaviour_.ellipse_at(centre, burns_ms).facing(normal_of(letter.path.bearing)).velocity;
+  if (letter.path.course() == Course::tacking) {
+    run = behaviour_.ellipse_at(centre, burns_ms).facing(normal_of(letter.path.bearing())).velocity;
   }
   return behaviour_.flames(centre, run, burns_ms);
 }
@@ -367,9 +376,9 @@ std::optional<Front::Trail> Front::trail_of(const Letter& letter) {
   if (start == centre) return std::nullopt;
   const Vector back = start - centre;
   if (length(back) <= kTrail) return Trail{start, left_ms};
-  if (letter.path.course == Course::tacking) {
+  if (letter.path.course() == Course::tacking) {
     Tacking tacking(behaviour_, firebreaks_, {start, centre}, left_ms);
-    if (const std::optional<Ray> ray = tacking.approach(degrees_of(letter.path.bearing), kTrail)) {
+    if (const std::optional<Ray> ray = tacking.approach(degrees_of(letter.path.bearing()), kTrail)) {
       const Vector nearer{on_step(ray->at.x), on_step(ray->at.y)};
       // Rounding must not take it across the corner of a road.
       if (behaviour_.time_along({ray->at, nearer}, present_.start_ms)) return Trail{nearer, rounded(ray->time_ms)};
@@ -385,18 +394,23 @@ std::optional<Front::Trail> Front::trail_of(const Letter& letter) {
 void Front::spread_from(const Letter& letter) {
   const Vector centre = centre_of(letter.to);
   const std::optional<Trail> trail = trail_of(letter);
-  for (int dy = -1; dy <= 1; ++dy) {
-    for (int dx = -1; dx <= 1; ++dx) {
-      const Point next{letter.to.x + dx, letter.to.y + dy};
-      if ((next.x | next.y) >= kMapSide) continue;
-      offer(next, centre, letter.path.due_ms, letter);
-      if (trail) offer(next, trail->start, trail->left_ms, letter);
-    }
-  }
+  const Vector back = trail ? (trail->start - centre) * Path::kStepsInCell : Vector{};
+  const Offset from_trail{std::int32_t(back.x), std::int32_t(back.y)};
+  const bool is_own = is_mine(letter.to);
+  for_each_column((is_own ? reported_ : halo_).unburnt_around(letter.to), [&](int neighbour) {
+    const int east = neighbour % 3 - 1;
+    const int south = neighbour / 3 - 1;
+    if (((letter.to.x + east) | (letter.to.y + south)) >= kMapSide) return;
+    offer(letter, east, south, {}, letter.path.due_ms);
+    if (trail) offer(letter, east, south, from_trail, trail->left_ms);
+  });
   if (!trail) return;
-  const Vector ahead = centre + nearest_leap(centre - trail->start);
+  const Vector leap = nearest_leap(centre - trail->start);
+  const Vector ahead = centre + leap;
   if (ahead.x <= 0 || ahead.y <= 0) return;
-  offer({std::uint32_t(ahead.x), std::uint32_t(ahead.y)}, trail->start, trail->left_ms, letter);
+  const Point cell{std::uint32_t(ahead.x), std::uint32_t(ahead.y)};
+  if (is_own ? !has_burnt(cell) : awaits_fire(cell))
+    offer(letter, int(leap.x), int(leap.y), from_trail, trail->left_ms);
 }
 
 void Front::throw_embers(Point cell, const Flames& flames) {

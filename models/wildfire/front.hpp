@@ -42,10 +42,11 @@ class Front {
   /// Memory that is used again from step to step.
   struct Lists {
     Agenda due;
+    List<Letter> woken;  ///< the waiting paths to which something happens
     /// After advance(): the paths that are new or have changed, embers among them. Other tiles must be told of these.
-    std::vector<Letter> letters;
+    List<Letter> letters;
     /// After advance(): those that the tile keeps. They include the letters to its own cells.
-    std::vector<Waiting> waiting;
+    List<Waiting> waiting;
   };
 
   /// The tile's cells that burn are marked in `halo` too.
@@ -69,6 +70,7 @@ class Front {
   };
 
   bool is_mine(Point cell) const { return cell.x - origin_.x < kTileSide && cell.y - origin_.y < kTileSide; }
+  Point cell_of(const Waiting& waiting) const { return {origin_.x + waiting.column, origin_.y + waiting.row}; }
   /// For certain, which the halo's own working is not.
   bool has_burnt(Point cell) const { return reported_.has_burnt(cell); }
   /// From the nearest cell of the tile.
@@ -84,20 +86,22 @@ class Front {
   /// Whether this tile follows the cell's fire, and it has not burnt.
   bool awaits_fire(Point cell) const { return halo_.is_unburnt(cell); }
   void enter_period(Milliseconds from_ms);
-  bool passes_new_firebreaks(Letter& letter) const;
-  [[gnu::always_inline]] inline void take_up(Letter letter);
+  bool passes_new_firebreaks(Waiting& waiting) const;
+  void sort_out(std::span<const Waiting> paths);
+  [[gnu::always_inline]] inline void take_up(const Letter& letter);
   void light(const Ignition& ignition, Point origin);
   void follow_paths(Milliseconds until_ms);
   bool is_near_new_firebreak(Point cell) const;
-  void land(Letter ember);
+  void land(const Letter& ember);
   bool can_ever_burn(Point cell);
-  [[gnu::always_inline]] inline void offer(Point cell, Vector from, Milliseconds left_ms, const Letter& parent);
+  [[gnu::always_inline]] inline void offer(const Letter& parent, int east, int south, Offset from,
+                                           Milliseconds left_ms);
   Milliseconds after_steps(std::int64_t steps) const;
-  [[gnu::always_inline]] inline void release(Letter letter);
-  Path timed(Path path, Timing timing) const;
+  [[gnu::always_inline]] inline void release(const Letter& letter);
+  [[gnu::always_inline]] inline Letter timed(Letter letter, Course course, std::uint32_t bearing, Timing timing) const;
   std::uint32_t guess_bearing(const Segment& line, Milliseconds left_ms, std::optional<std::uint32_t> like);
-  void time_again(Letter letter);
-  void settle(Letter letter);
+  void time_again(const Letter& letter);
+  void settle(const Letter& letter);
   enum class Queue : std::uint8_t { any, steps };
   [[gnu::always_inline]] inline void route(Letter letter, Queue queue = Queue::any);
   void record(Point cell, Phase phase, Milliseconds at_ms, const Flames& flames);
@@ -136,8 +140,9 @@ class Front {
   bool weather_changes_ = false;  ///< at the tick's start, or within it
   std::vector<std::pair<const Ignition*, Point>> ignitions_;
   Agenda& due_;
-  std::vector<Letter>& letters_;
-  std::vector<Waiting>& waiting_;
+  List<Letter>& woken_;
+  List<Letter>& letters_;
+  List<Waiting>& waiting_;
   Catch caught_;
   std::uint32_t released_ = 0;
   std::uint32_t settled_ = 0;

@@ -33,8 +33,10 @@ class Halo {
   }
   static Point cell_of(Address address) {
     const auto [to, beyond] = address;
-    return {beyond == Beyond::x || beyond == Beyond::both ? across_farthest_border(to.x) : to.x,
-            beyond == Beyond::y || beyond == Beyond::both ? across_farthest_border(to.y) : to.y};
+    const auto moved = [](std::uint32_t at, std::uint32_t times) {
+      return at + times * (across_farthest_border(at) - at);
+    };
+    return {moved(to.x, std::uint32_t(beyond) % 2), moved(to.y, std::uint32_t(beyond) / 2)};
   }
 
   /// How many steps the cell lies from the tile that is told of it.
@@ -75,6 +77,13 @@ class Halo {
     const Point at = within(cell);
     return (at.x | at.y) < kSide && (unburnt_[at.y][at.x / kWidth] >> at.x % kWidth & 1) != 0;
   }
+  /// A bit for each unburnt one of the nine cells around this, row by row.
+  std::uint32_t unburnt_around(Point cell) const {
+    std::uint32_t bits = 0;
+    for (std::uint32_t n = 0; n < 9; ++n)
+      bits |= std::uint32_t{is_unburnt({cell.x + n % 3 - 1, cell.y + n / 3 - 1})} << n;
+    return bits;
+  }
   void burn(Point cell) {
     const Point at = within(cell);
     unburnt_[at.y][at.x / kWidth] &= ~(1U << at.x % kWidth);
@@ -83,12 +92,8 @@ class Halo {
  private:
   static constexpr Row kAllUnburnt{UINT32_MAX, UINT32_MAX, UINT32_MAX, UINT32_MAX};
 
-  static std::uint32_t across_nearest_border(std::uint32_t at) {
-    return at % kTileSide < kWidth ? at - kTileSide : at + kTileSide;
-  }
-  static std::uint32_t across_farthest_border(std::uint32_t at) {
-    return at % kTileSide < kWidth ? at + kTileSide : at - kTileSide;
-  }
+  static std::uint32_t across_nearest_border(std::uint32_t at) { return at - kTileSide + 4 * (at & kWidth); }
+  static std::uint32_t across_farthest_border(std::uint32_t at) { return at + kTileSide - 4 * (at & kWidth); }
   Point within(Point cell) const { return {cell.x - corner_.x, cell.y - corner_.y}; }
 
   Point corner_;

@@ -70,30 +70,43 @@ enum class Course : std::uint32_t {
 /// A new path is held until the top speed has come from the cell that offers it (speed_limit.hpp), and is timed then.
 enum class Hold : std::uint32_t { none, plain, with_bearing };
 
+/// From the centre of a cell, in Path::kStepsInCell.
+struct Offset {
+  std::int32_t x = 0;
+  std::int32_t y = 0;
+};
+
 /// Fire that is running to the centre of a cell. It waits with that cell's tile until it is due. One that
-/// starts where it ends is an ember.
+/// starts where it ends is an ember. It has no bit-fields, as GCC would then never keep it in registers.
 struct Path {
-  static constexpr double kStepsInCell = 256;
+  static constexpr int kStepsInCell = 256;
   static constexpr std::uint32_t kBearings = 1U << 10;
   static constexpr double kWholeWay = 1U << 19;
 
-  std::int32_t from_x : 15 = 0;  ///< relative to the cell, in steps
-  std::int32_t from_y : 15 = 0;
-  Beyond beyond : 2 = Beyond::neither;
+  std::uint32_t start = 0;  ///< 15 bits for each coordinate of from(), and 2 for beyond()
   Milliseconds left_ms = 0;
-  Milliseconds due_ms = 0;     ///< if the weather holds
-  std::uint32_t kind : 1 = 0;  ///< Kind::path
-  Course course : 2;           ///< zero, which is Course::steady
+  Milliseconds due_ms = 0;  ///< if the weather holds
+  std::uint32_t way = 0;    ///< a bit for Kind::path, 2 for course(), 10 for bearing() and 19 for progress()
+
+  static std::uint32_t start_of(Offset from) { return (from.x & 0x7fff) | (from.y & 0x7fff) << 15; }
+  static std::uint32_t way_of(Course course, std::uint32_t bearing, std::uint32_t progress) {
+    return std::uint32_t(course) << 1 | bearing << 3 | progress << 13;
+  }
+  static Path mark_of(Beyond beyond) { return {.start = std::uint32_t(beyond) << 30}; }
+
+  Offset from() const { return {std::int32_t(start << 17) >> 17, std::int32_t(start << 2) >> 17}; }
+  Beyond beyond() const { return Beyond(start >> 30); }
+  Course course() const { return Course(way >> 1 & 3); }
   /// Unless it is steady: which way its piece of the front faces, out of kBearings, and how far that had got when the
   /// present period of weather began, out of kWholeWay. At the next change of weather the front is timed on from there,
   /// so that the cost of a change does not grow with the number of earlier ones.
-  std::uint32_t bearing : 10 = 0;
-  std::uint32_t progress : 19 = 0;
+  std::uint32_t bearing() const { return (way >> 3) % kBearings; }
+  std::uint32_t progress() const { return way >> 13; }
 
   /// A held path is due when its hold ends. It counts as steady, and keeps the hold in place of its progress.
-  Hold hold() const { return course == Course::steady ? Hold(progress) : Hold::none; }
-  bool is_ember() const { return from_x == 0 && from_y == 0; }
-  bool is_firm() const { return hold() == Hold::none && course != Course::open; }
+  Hold hold() const { return course() == Course::steady ? Hold(progress()) : Hold::none; }
+  bool is_ember() const { return start << 2 == 0; }
+  bool is_firm() const { return hold() == Hold::none && course() != Course::open; }
 };
 
 /// Smoke for two nodes side by side. It is sent to the cell of their keeper that has the first one's place in its
@@ -150,6 +163,8 @@ struct Report {
   std::uint16_t unused = 0;
   Beyond beyond = Beyond::neither;
   Kind kind = Kind::report;
+
+  static Report mark_of(Beyond beyond) { return {.beyond = beyond}; }
 };
 
 /// One of any kind.

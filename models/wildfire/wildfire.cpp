@@ -320,14 +320,20 @@ class Wildfire {
     note_burnt(tile, {}, memo);
   }
 
-  /// Calls receive(cell, message) for each arrival of that kind, whose cell may be in the halo.
-  template <class T>
-  static void for_each_arrival(const Tile<Wildfire>& tile, Kind kind, auto&& receive) {
+  /// The cell of a path or a report may be in the halo.
+  void take_in_fire(const Tile<Wildfire>& tile) {
+    const Point origin = tile.origin();
     for (const auto& arrival : tile.arrivals()) {
-      if (arrival.message().kind() != kind) continue;
-      const auto message = std::bit_cast<T>(arrival.message());
-      const Point to{tile.origin().x + arrival.column(), tile.origin().y + arrival.row()};
-      receive(Halo::cell_of({to, message.beyond}), message);
+      const Message message = arrival.message();
+      const Point to{origin.x + arrival.column(), origin.y + arrival.row()};
+      if (message.kind() == Kind::path) {
+        const auto path = std::bit_cast<Path>(message);
+        const Point cell = Halo::cell_of({to, path.beyond()});
+        arrived_.add({path, std::int16_t(cell.x - origin.x), std::int16_t(cell.y - origin.y)});
+      } else if (message.kind() == Kind::report) {
+        const auto report = std::bit_cast<Report>(message);
+        halo_.receive(Halo::cell_of({to, report.beyond}), report);
+      }
     }
   }
 
@@ -336,7 +342,7 @@ class Wildfire {
     for (const auto [to, beyond] : Halo::addresses_of(cell)) {
       if (Halo::depth_of({to, beyond}) > deepest) continue;
       // Setting the field of a copy would make the processor wait for that write.
-      const auto mark = std::bit_cast<simd::Sse2::Lanes>(T{.beyond = beyond});
+      const auto mark = std::bit_cast<simd::Sse2::Lanes>(T::mark_of(beyond));
       tile.send(to, std::bit_cast<Message>(std::bit_cast<simd::Sse2::Lanes>(message) | mark));
     }
   }
@@ -353,12 +359,7 @@ class Wildfire {
     const Mask burnt_before = Halo::burnt_cells(halo_.rows());
     arrived_.clear();
     // What was sent before an observation is of a fire that has been put out.
-    if (!events_.observes(tile.tick())) {
-      for_each_arrival<Report>(tile, Kind::report, [&](Point cell, Report heard) { halo_.receive(cell, heard); });
-      for_each_arrival<Path>(tile, Kind::path, [&](Point cell, Path path) {
-        arrived_.push_back({path, std::int16_t(cell.x - origin.x), std::int16_t(cell.y - origin.y)});
-      });
-    }
+    if (!events_.observes(tile.tick())) take_in_fire(tile);
 
     Front front(options_, behaviour_, speed_limit_, events_, weather_, tile.tick(), origin, tile.cells(), halo_,
                 paths_);
@@ -465,7 +466,7 @@ class Wildfire {
   Burning burning_;
   Halo halo_;
   Front::Lists paths_;
-  std::vector<Waiting> arrived_;
+  List<Waiting> arrived_;
   std::vector<Alight> still_alight_;
 };
 
