@@ -3,36 +3,58 @@
 #include <algorithm>
 #include <utility>
 
+#include "wildfire/pair.hpp"
+
 namespace tickgrid::models::fire {
 namespace {
 
-constexpr int kEllipseBits = 15;
+constexpr int kKindBits = 8;
 constexpr int kStandBits = 10;
-constexpr std::size_t kMostRecentPeriods = 64;
+constexpr std::size_t kMostSpans = 4096;
 /// A fire that is slower stands still, so that no float of its ellipse underflows.
 constexpr double kSlowestPace_ms = 1e15;
 constexpr std::size_t kMostFuelBeds = 4096;
 constexpr double kKjM2InOneBtuFt2 = 11.356527;
 
-/// One coordinate of a walk along a line through the plots. Progress runs from 0 to 1.
-struct Axis {
-  Axis(double from, double to) : plot(floor_of(from)), step(to > from ? 1 : -1) {
-    if (floor_of(to) == plot) return;
-    stride = 1 / std::abs(to - from);
-    next_border = std::abs(double(plot + (to > from ? 1 : 0)) - from) * stride;
+/// A walk along a line through the plots, in both coordinates at once. Progress runs from 0 to 1. Which border comes
+/// next cannot be guessed, so that takes no branch.
+class PlotWalk {
+ public:
+  enum Exit { kAcross = 1, kDown, kCorner };
+
+  PlotWalk(Pair from, Pair to) {
+    const Pair plot = floor_of(from);
+    const Truths crosses = floor_of(to) != plot;
+    const Truths onwards = to > from;
+    stride_ = where(crosses, 1 / magnitude(to - from));
+    next_border_ = magnitude(plot + where(onwards, both(1)) - from) * stride_ + where(~crosses, both(HUGE_VAL));
+    place_ = place_of(std::int64_t(plot[0]), std::int64_t(plot[1]));
+    across_ = place_of((bits_of(onwards) & 1) * 2 - 1, 0);
+    down_ = place_of(0, (bits_of(onwards) & 2) - 1);
   }
+
+  std::int64_t place() const { return place_; }
+  /// Where it leaves that plot, or ends.
+  double until() const { return least_of(nearest(), both(1))[0]; }
+  Exit exit() const { return Exit(bits_of(leaves())); }
+  std::int64_t beyond(Exit exit) const { return place_ + (exit & 1) * across_ + (exit >> 1) * down_; }
   void advance() {
-    plot += step;
-    next_border += stride;
+    place_ = beyond(exit());
+    next_border_ += where(leaves(), stride_);
   }
 
-  std::int64_t plot;
-  int step;
-  double stride = 0;
-  double next_border = HUGE_VAL;
-};
+ private:
+  static constexpr double kTie = 1e-9;
 
-std::uint64_t bits_of(Ground ground) { return std::bit_cast<std::uint64_t>(ground); }
+  Pair nearest() const { return least_of(next_border_, Pair{next_border_[1], next_border_[0]}); }
+  Truths leaves() const { return next_border_ <= nearest() + kTie; }
+
+  Pair stride_;
+  Pair next_border_;
+  std::int64_t place_;
+  std::int64_t across_;
+  std::int64_t down_;
+};
 
 std::size_t hash_of(std::uint64_t key, int bits) { return key * 0x9e3779b97f4a7c15 >> (64 - bits); }
 
@@ -52,27 +74,6 @@ struct Slope {
   Vector sideways;
   double stretch = 1;  ///< the length along the ground of a unit on the map
   double rise = 0;
-};
-
-/// One coordinate of a ray, in plots.
-struct RayAxis {
-  double until_border_ms(double speed) const {
-    return speed == 0 ? HUGE_VAL : std::max(0.0, (double(plot + (speed > 0 ? 1 : 0)) - at) / speed);
-  }
-  void enter_next(double speed) {
-    at = double(plot + (speed > 0 ? 1 : 0));
-    entered = speed > 0 ? 1 : -1;
-    plot += entered;
-  }
-  void move(double distance) {
-    at += distance;
-    if (distance != 0) entered = 0;
-  }
-  bool would_turn_back(double speed) const { return speed * entered < 0; }
-
-  double at;
-  std::int64_t plot = floor_of(at);
-  int entered = 0;  ///< the way that it crossed the border on which it stands, if any
 };
 
 }  // namespace
@@ -104,105 +105,89 @@ void Behaviour::begin_step(const Pages& pages, const Weather& weather, const Per
   landscape_.begin_step(pages);
   weather_ = &weather;
   present_ = present;
-  ellipses_.resize(std::size_t{1} << kEllipseBits);
+  plots_.resize(std::size_t{1} << kKnownBits);
+  kinds_.resize(std::size_t{1} << kKindBits);
   stands_.resize(std::size_t{1} << kStandBits);
 }
 
 void Behaviour::forget() {
-  ellipses_.clear();
+  plots_.clear();
+  kinds_.clear();
   stands_.clear();
-  recent_.clear();
+  spans_.clear();
   fuel_beds_.clear();
 }
 
-[[gnu::always_inline]] inline const Behaviour::Known& Behaviour::known(Plot plot, const Period& period) {
-  const std::uint64_t ground = bits_of(plot.ground);
-  Known& found = ellipses_[hash_of(ground + (std::uint64_t{period.start_ms} << 29) + plot.zone, kEllipseBits)];
-  if (found.ground != ground || found.period_ms != period.start_ms || found.zone != plot.zone) [[unlikely]]
-    found = work_out(plot, period);
-  return found;
-}
-
-/// Like Weather::any_past_period() up to the present, but with no search unless it goes far back.
-[[gnu::always_inline]] inline void Behaviour::read_past(Milliseconds from_ms, const auto& stops_in) {
-  if (recent_until_ms_ != present_.start_ms || recent_.empty() || from_ms < recent_.back().start_ms) [[unlikely]] {
-    if (!recall(from_ms)) {
-      weather_->any_past_period(from_ms, present_.start_ms,
-                                std::function<bool(const Period&, double)>(std::cref(stops_in)));
-      return;
-    }
+Span Behaviour::find_span(Milliseconds at_ms) {
+  if (spans_.size() == kMostSpans) spans_.clear();
+  auto span = std::ranges::upper_bound(spans_, double(at_ms), {}, &Span::end_ms);
+  if (span == spans_.end() || span->start_ms > at_ms) {
+    weather_->any_past_period(at_ms, present_.start_ms, [&](const Period& period, double end_ms) {
+      span = spans_.insert(span, {period.start_ms, period.moisture_ends_ms, end_ms});
+      return true;
+    });
   }
-  std::size_t n = 0;
-  while (recent_[n].start_ms > from_ms) ++n;
-  while (!stops_in(recent_[n], n > 0 ? recent_[n - 1].start_ms : present_.start_ms) && n > 0) --n;
+  last_span_ = span - spans_.begin();
+  return *span;
 }
 
-/// Returns whether the recent periods now go back to that time.
-bool Behaviour::recall(Milliseconds from_ms) {
-  if (std::exchange(recent_until_ms_, present_.start_ms) != present_.start_ms) recent_.clear();
-  const auto oldest_ms = [&] { return recent_.empty() ? present_.start_ms : recent_.back().start_ms; };
-  while (oldest_ms() > from_ms && recent_.size() < kMostRecentPeriods) recent_.push_back(weather_->at(oldest_ms() - 1));
-  return oldest_ms() <= from_ms;
+Behaviour::Plot Behaviour::plot_at(std::int64_t place) {
+  const std::int64_t column = std::int32_t(place);
+  const std::int64_t row = (place - column) >> 32;
+  return {landscape_.at(column, row), landscape_.zone_of(column, row)};
 }
 
-std::optional<Timing> Behaviour::walk(const Segment& line, double at_ms, double progress, const auto& crossing_ms) {
-  constexpr double kTie = 1e-9;
-  Axis x(in_plots(line.from.x), in_plots(line.to.x));
-  Axis y(in_plots(line.from.y), in_plots(line.to.y));
+[[gnu::always_inline]] inline std::optional<Timing> Behaviour::walk(const Segment& line, double at_ms, double progress,
+                                                                    auto crossing_ms) {
+  const Vector whole = line.to - line.from;
+  PlotWalk plots(in_plots(pair_of(line.from)), in_plots(pair_of(line.to)));
+  while (progress > 0 && plots.until() <= progress) plots.advance();
   Timing timing{at_ms, progress};
-  for (double done = 0;;) {
-    const double until = std::min(std::min(x.next_border, y.next_border), 1.0);
-    const Plot plot = plot_at(x.plot, y.plot);
-    if (!burns(plot.ground)) return std::nullopt;
-    if (const double from = std::max(done, progress); until > from) {
-      const Vector run = (line.to - line.from) * (until - from);
-      if (timing.due_ms >= present_.start_ms) {
-        timing.due_ms += crossing_ms(known(plot, present_).ellipse, run);
+  Span span = span_at(at_ms);
+  for (double from = progress;; plots.advance()) {
+    const double until = plots.until();
+    const Known& plot = known(plots.place(), span.start_ms);
+    if (!plot.burns()) return std::nullopt;
+    if (until > from) [[likely]] {
+      const Vector run = whole * (until - from);
+      const double due_ms = timing.due_ms + crossing_ms(plot.ellipse, run);
+      if (due_ms >= span.start_ms && (span.is_present() || due_ms < span.end_ms)) [[likely]] {
+        timing = {due_ms, span.is_present() ? timing.progress : timing.progress + (until - from)};
       } else {
-        const Timing crossed = cross(plot, run, timing.due_ms, crossing_ms);
+        const Timing crossed = cross(plots.place(), run, timing.due_ms, crossing_ms);
         timing = {crossed.due_ms, timing.progress + crossed.progress * (until - from)};
+        span = span_at(timing.due_ms);
       }
     }
     if (until == 1) return timing;
-    done = until;
-
-    const bool across = x.next_border <= until + kTie;
-    const bool down = y.next_border <= until + kTie;
+    from = until;
     // Roads and rivers are often drawn as plots that touch only at their corners.
-    if (across && down && !burns(landscape_.at(x.plot + x.step, y.plot)) &&
-        !burns(landscape_.at(x.plot, y.plot + y.step))) {
+    if (plots.exit() == PlotWalk::kCorner && !burns(plot_at(plots.beyond(PlotWalk::kAcross)).ground) &&
+        !burns(plot_at(plots.beyond(PlotWalk::kDown)).ground)) {
       return std::nullopt;
     }
-    if (across) x.advance();
-    if (down) y.advance();
   }
 }
 
-Timing Behaviour::cross(Plot plot, Vector run, double left_ms, const auto& crossing_ms) {
-  double time_ms = left_ms;
+/// A run within one plot, during which the weather changes.
+[[gnu::always_inline]] inline Timing Behaviour::cross(std::int64_t place, Vector run, double left_ms,
+                                                      auto crossing_ms) {
   double share_left = 1;
-  bool arrives = false;
-  const auto stops_in = [&](const Period& period, double end_ms) {
-    ++periods_read_;
-    const double needed_ms = crossing_ms(known(plot, period).ellipse, run);
-    // No wind moves a fire in wet fuel, so the readings of a whole night can be passed over.
-    if (needed_ms == HUGE_VAL && period.moisture_ends_ms > end_ms) {
-      time_ms = std::min(period.moisture_ends_ms, present_.start_ms);
-      return true;
+  for (double time_ms = left_ms;;) {
+    const Span span = span_at(time_ms);
+    const double needed_ms = crossing_ms(known(place, span.start_ms).ellipse, run);
+    if (span.is_present()) return {time_ms + needed_ms, 1 - share_left};
+    if (needed_ms == HUGE_VAL) {
+      time_ms = wet_until_ms(span);
+      continue;
     }
-    if (time_ms + needed_ms <= end_ms) {
-      time_ms += needed_ms;
-      return arrives = true;
-    }
-    const double rest = 1 - (end_ms - time_ms) / needed_ms;
+    if (time_ms + needed_ms <= span.end_ms) return {time_ms + needed_ms, 1};
+    const double rest = 1 - (span.end_ms - time_ms) / needed_ms;
     run = run * rest;
     share_left *= rest;
-    time_ms = end_ms;
-    return arrives = run == Vector{};
-  };
-  while (!arrives && time_ms < present_.start_ms) read_past(Milliseconds(time_ms), stops_in);
-  if (arrives) return {time_ms, 1};
-  return {time_ms + crossing_ms(known(plot, present_).ellipse, run), 1 - share_left};
+    time_ms = span.end_ms;
+    if (run == Vector{}) return {time_ms, 1};
+  }
 }
 
 std::optional<Timing> Behaviour::time_along(const Segment& line, double at_ms) {
@@ -210,106 +195,37 @@ std::optional<Timing> Behaviour::time_along(const Segment& line, double at_ms) {
 }
 
 std::optional<Timing> Behaviour::time_front(const Segment& line, Vector normal, double at_ms, double progress) {
-  return walk(line, at_ms, progress, [&](const Ellipse& shape, Vector run) {
+  return walk(line, at_ms, progress, [normal](const Ellipse& shape, Vector run) {
     return shape.is_too_wet() ? HUGE_VAL : dot(normal, run) / shape.speed_facing(normal);
   });
 }
 
-Ray Behaviour::follow(Vector from, double left_ms, Vector normal, double distance, double longest_stretch,
-                      const RayFilter& may_run) {
-  constexpr double kStretch = 0.5;
-  Ray ray{.at = from, .time_ms = left_ms, .present_at = from};
-  RayAxis x{in_plots(from.x)};
-  RayAxis y{in_plots(from.y)};
-  Vector checked = from;
-  int borders_left = 256;  // Four plots can hand a ray round their corner for ever.
-  bool stopped = false;
-
-  // Runs to the end of the period, of the plot or of a stretch, whichever is first.
-  const auto run_on = [&](const Ellipse& shape, double end_ms) {
-    auto [velocity, radius] = shape.facing(normal);
-    if (x.would_turn_back(velocity.x) || y.would_turn_back(velocity.y)) {
-      // Two plots drive it towards each other, so it runs along their border.
-      const Vector along{x.would_turn_back(velocity.x) ? 0 : velocity.x,
-                         y.would_turn_back(velocity.y) ? 0 : velocity.y};
-      if (dot(along, normal) <= 0) return false;
-      velocity = along * (1 / shape.crossing_ms(along));
-    }
-    const Vector plots = velocity * plots_per_cell_;
-    const double across_ms = x.until_border_ms(plots.x);
-    const double down_ms = y.until_border_ms(plots.y);
-    const double arrives_ms = std::max(0.0, distance - dot(ray.at - from, normal)) / dot(velocity, normal);
-    const double stretch_ms = longest_stretch / (std::abs(velocity.x) + std::abs(velocity.y));
-    const double step_ms =
-        std::min(std::min(std::min(across_ms, down_ms), std::min(arrives_ms, stretch_ms)), end_ms - ray.time_ms);
-
-    ray.at = ray.at + velocity * step_ms;
-    ray.radius += radius * step_ms;
-    ray.time_ms = step_ms == end_ms - ray.time_ms ? end_ms : ray.time_ms + step_ms;
-    x.move(plots.x * step_ms);
-    y.move(plots.y * step_ms);
-    if (const Vector stretch = ray.at - checked; step_ms == arrives_ms || dot(stretch, stretch) > kStretch * kStretch) {
-      if (!may_run({std::exchange(checked, ray.at), ray.at})) return false;
-    }
-    ray.arrived = step_ms == arrives_ms;
-    if (ray.arrived || (step_ms != across_ms && step_ms != down_ms)) return !ray.arrived;
-    step_ms == across_ms ? x.enter_next(plots.x) : y.enter_next(plots.y);
-    return --borders_left > 0;
-  };
-  const auto stops_in = [&](const Period& period, double end_ms) {
-    ++periods_read_;
-    while (!stopped && ray.time_ms < end_ms) {
-      const Plot plot = plot_at(x.plot, y.plot);
-      if (!burns(plot.ground)) return stopped = true;
-      const Ellipse& shape = known(plot, period).ellipse;
-      if (shape.is_too_wet()) {
-        ray.time_ms = std::max<double>(end_ms, std::min(period.moisture_ends_ms, present_.start_ms));
-        return ray.time_ms > end_ms;
-      }
-      stopped = !run_on(shape, end_ms);
-    }
-    return stopped;
-  };
-  while (!stopped && ray.time_ms < present_.start_ms) read_past(Milliseconds(ray.time_ms), stops_in);
-  ray.present_at = ray.at;
-  stops_in(present_, HUGE_VAL);
-  return ray;
+const Behaviour::Known& Behaviour::known_at(Vector at, Milliseconds at_ms) {
+  return known(place_at(at), span_at(at_ms).start_ms);
 }
 
-Period Behaviour::period_at(Milliseconds at_ms) {
-  if (at_ms >= present_.start_ms) return present_;
-  if (!recall(at_ms)) return weather_->at(at_ms);
-  return *std::ranges::find_if(recent_, [&](const Period& period) { return period.start_ms <= at_ms; });
-}
-
-const Behaviour::Known& Behaviour::known_at(Plot plot, Milliseconds at_ms) {
-  return at_ms >= present_.start_ms ? known(plot, present_) : known(plot, period_at(at_ms));
-}
-
-const Ellipse& Behaviour::ellipse_at(Vector at, Milliseconds at_ms) { return known_at(plot_at(at), at_ms).ellipse; }
+const Ellipse& Behaviour::ellipse_at(Vector at, Milliseconds at_ms) { return known_at(at, at_ms).ellipse; }
 
 bool Behaviour::can_burn(Vector at, Milliseconds at_ms) {
-  const Plot plot = plot_at(at);
-  return burns(plot.ground) && !known_at(plot, at_ms).ellipse.is_too_wet();
+  const Known& fire = known_at(at, at_ms);
+  return fire.burns() && !fire.ellipse.is_too_wet();
 }
 
 Flames Behaviour::flames(Vector at, Vector direction, Milliseconds at_ms) {
-  const Plot plot = plot_at(at);
-  if (!burns(plot.ground)) return {};
-  const Known& fire = known_at(plot, at_ms);
-  if (fire.ellipse.is_too_wet()) return {};
-  const auto head = [&] { return head_of(plot, period_at(at_ms)); };
+  const Known& fire = known_at(at, at_ms);
+  if (!fire.burns() || fire.ellipse.is_too_wet()) return {};
+  const auto head = [&] { return head_of(plot_at(fire.place), fire.period_ms); };
   const double front_m_s = direction == Vector{} ? head().spread.head_m_s()
                                                  : options_.cell_m * 1000 / fire.ellipse.front_crossing_ms(direction);
-  if (plot.ground.has_crowns()) {
-    const Crowns crowns(plot.ground, options_.foliar_moisture_pct, fire.heat_kj_m2);
+  if (fire.ground.has_crowns()) {
+    const Crowns crowns(fire.ground, options_.foliar_moisture_pct, fire.heat_kj_m2);
     if (crowns.catch_from(front_m_s)) return crowns.flames(front_m_s, head().surface_m_s);
   }
   return {front_m_s, fire.heat_kj_m2 * front_m_s, FireType::surface};
 }
 
 double Behaviour::front_m_s(Vector at, double intensity_kw_m, Milliseconds at_ms) {
-  const double heat_kj_m2 = known_at(plot_at(at), at_ms).heat_kj_m2;
+  const double heat_kj_m2 = known_at(at, at_ms).heat_kj_m2;
   return heat_kj_m2 > 0 ? intensity_kw_m / heat_kj_m2 : 0;
 }
 
@@ -335,12 +251,13 @@ const FuelBed& Behaviour::fuel_bed(std::uint8_t fuel, const ByClass& moisture_pc
   return fuel_beds_.try_emplace(moisture << 8 | fuel, *find_fuel_model(fuel), moisture_pct).first->second;
 }
 
-const Behaviour::Stand& Behaviour::stand(Plot plot, bool is_of_crowns, const Period& period) {
+const Behaviour::Stand& Behaviour::stand(Plot plot, bool is_of_crowns, Milliseconds period_ms) {
   const Ground ground = is_of_crowns ? Ground{.fuel = Crowns::kFuel, .canopy_cover_pct = UINT8_MAX} : plot.ground;
   const std::uint64_t key =
-      std::uint64_t{period.start_ms} << 24 | ground.fuel << 16 | ground.canopy_cover_pct << 8 | ground.canopy_height_m;
+      std::uint64_t{period_ms} << 24 | ground.fuel << 16 | ground.canopy_cover_pct << 8 | ground.canopy_height_m;
   Stand& found = stands_[hash_of(key + (std::uint64_t{plot.zone} << 32), kStandBits)];
   if (found.key == key && found.zone == plot.zone) return found;
+  const Period period = period_ms < present_.start_ms ? weather_->at(period_ms) : present_;
   const Conditions weather = weather_in(plot.zone, period);
   const FuelBed& bed = fuel_bed(ground.fuel, weather.moisture_pct, period);
   const Vector wind_ft_min =
@@ -354,27 +271,41 @@ Spread Behaviour::spread_in(const Stand& level, Ground ground) const {
   return level.bed.value().spread({wind_ft_min, slope.rise, options_.wind_limit}, level.wind_factor);
 }
 
-Behaviour::Head Behaviour::head_of(Plot plot, const Period& period) {
-  const Stand& level = stand(plot, false, period);
+Behaviour::Head Behaviour::head_of(Plot plot, Milliseconds period_ms) {
+  const Stand& level = stand(plot, false, period_ms);
   const Spread surface = spread_in(level, plot.ground);
   Head head{surface, surface.head_m_s(), heat_kj_m2(level.bed.value())};
   if (!plot.ground.has_crowns()) return head;
   const Crowns crowns(plot.ground, options_.foliar_moisture_pct, head.heat_kj_m2);
   if (crowns.catch_from(head.surface_m_s))
-    head.spread = crowns.spread(surface, spread_in(stand(plot, true, period), plot.ground));
+    head.spread = crowns.spread(surface, spread_in(stand(plot, true, period_ms), plot.ground));
   return head;
 }
 
-[[gnu::noinline]] Behaviour::Known Behaviour::work_out(Plot plot, const Period& period) {
-  const auto [spread, surface_m_s, heat] = head_of(plot, period);
+Behaviour::Known Behaviour::work_out(Plot plot, Milliseconds period_ms) {
+  const auto [spread, surface_m_s, heat] = head_of(plot, period_ms);
   const Slope slope(plot.ground);
   const double head_m_s = spread.head_m_s();
   const double eccentricity = spread.eccentricity();
   const Vector lead =
       (slope.uphill * (spread.direction.x * slope.stretch) + slope.sideways * spread.direction.y) * eccentricity;
   const double pace_ms = head_m_s > 0 ? 1000 * options_.cell_m / (head_m_s * (1 - eccentricity)) : HUGE_VAL;
-  return {bits_of(plot.ground), period.start_ms, plot.zone, float(heat),
+  return {plot.zone, period_ms, float(heat), plot.ground,
           Ellipse(slope.uphill * slope.rise, lead, pace_ms < kSlowestPace_ms ? pace_ms : HUGE_VAL)};
+}
+
+[[gnu::noinline]] void Behaviour::look_up(std::int64_t place, Milliseconds period_ms, Known& into) {
+  const Plot plot = plot_at(place);
+  if (!burns(plot.ground)) {
+    into = {place, period_ms};
+    return;
+  }
+  const std::uint64_t key = std::bit_cast<std::uint64_t>(plot.ground) + (std::uint64_t{period_ms} << 29) + plot.zone;
+  Known& kind = kinds_[hash_of(key, kKindBits)];
+  if (kind.ground != plot.ground || kind.period_ms != period_ms || kind.place != plot.zone)
+    kind = work_out(plot, period_ms);
+  into = kind;
+  into.place = place;
 }
 
 }  // namespace tickgrid::models::fire

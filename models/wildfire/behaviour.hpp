@@ -1,8 +1,7 @@
-// How fire behaves at each place and time: Rothermel's equations laid on the map, and worked out once for each kind of
-// ground in each period and zone of weather.
+// How fire behaves at each place and time: Rothermel's equations laid on the map, and worked out once for each plot
+// in each period of weather.
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <unordered_map>
 
@@ -27,20 +26,31 @@ struct Timing {
   double progress = 0;
 };
 
-/// Where a point of the front has got to that always faces the same way, which is Huygens's principle.
-struct Ray {
-  Vector at;
-  double time_ms = 0;
-  double radius = 0;  ///< how far sideways it would be if it faced a radian further round
-  Vector present_at;  ///< where it was when the present period of weather began
-  bool arrived = false;
-};
+/// A plot's column and row in one number, so that a step is one addition.
+constexpr std::int64_t place_of(std::int64_t column, std::int64_t row) { return column + (row << 32); }
 
-/// Sees each stretch of a ray, of half a cell or more, and returns whether it may go on.
-using RayFilter = std::function<bool(const Segment&)>;
+/// When a period of weather holds. The present one has no end.
+struct Span {
+  Milliseconds start_ms = 0;
+  Milliseconds moisture_ends_ms = 0;
+  double end_ms = HUGE_VAL;
+
+  bool is_present() const { return end_ms == HUGE_VAL; }
+};
 
 class Behaviour {
  public:
+  /// One plot in one period. It is valid until the next is asked for.
+  struct alignas(64) Known {
+    std::int64_t place = 0;
+    Milliseconds period_ms = kNeverMs;
+    float heat_kj_m2 = 0;  ///< of the surface fire
+    Ground ground = {};
+    Ellipse ellipse = {};
+
+    bool burns() const { return find_fuel_model(ground.fuel) != nullptr; }
+  };
+
   Behaviour(Landscape landscape, const Options& options);
 
   const Landscape& landscape() const { return landscape_; }
@@ -62,12 +72,24 @@ class Behaviour {
   /// burn. This takes time for each change of weather between then and the arrival, but for those in wet fuel.
   std::optional<Timing> time_along(const Segment& line, double at_ms);
   /// The same for a straight front that faces along the unit vector `normal`, and had got the share `progress` of the
-  /// way at `at_ms`. No fire on such ground is quicker than that, however it tacks.
+  /// way at `at_ms`; it does not look at the ground behind it. No fire on such ground is quicker than that, however it
+  /// tacks.
   std::optional<Timing> time_front(const Segment& line, Vector normal, double at_ms, double progress = 0);
-  /// Follows a ray over the ground that it really meets, until it is `distance` further along `normal` or is stopped.
-  /// A stretch ends where the ray bends, or after about `longest_stretch` cells.
-  Ray follow(Vector from, double left_ms, Vector normal, double distance, double longest_stretch,
-             const RayFilter& may_run);
+
+  double plots_per_cell() const { return plots_per_cell_; }
+  /// Nudged, so that a cell whose centre is on the border of a plot lies clearly inside it.
+  template <class T>
+  T in_plots(T cells) const {
+    return cells * plots_per_cell_ + 1e-6;
+  }
+  [[gnu::always_inline]] inline Span span_at(double at_ms);
+  /// When a fire in fuel that is too wet in that period need next be looked at. No wind moves it, so the readings of a
+  /// whole night can be passed over.
+  double wet_until_ms(Span span) const {
+    return std::max<double>(span.end_ms, std::min(span.moisture_ends_ms, present_.start_ms));
+  }
+  /// `period_ms` is the start of a period.
+  [[gnu::always_inline]] inline const Known& known(std::int64_t place, Milliseconds period_ms);
 
   /// The ground there must be able to burn.
   const Ellipse& ellipse_at(Vector at, Milliseconds at_ms);
@@ -77,23 +99,17 @@ class Behaviour {
   bool can_burn(Vector at, Milliseconds at_ms);
   /// The speed of the surface fire that had this intensity at that time. The ground there must be able to burn.
   double front_m_s(Vector at, double intensity_kw_m, Milliseconds at_ms);
-  Conditions weather_now(Vector at) { return weather_in(plot_at(at).zone, present_); }
+  Conditions weather_now(Vector at) { return weather_in(landscape_.zone_of(plot_of(at.x), plot_of(at.y)), present_); }
 
   /// How many past periods of weather the timing of paths has looked at, which is what it costs.
   std::uint64_t periods_read() const { return periods_read_; }
 
  private:
+  static constexpr int kKnownBits = 15;
+
   struct Plot {
     Ground ground;
     std::uint32_t zone = 0;
-  };
-
-  struct alignas(64) Known {
-    std::uint64_t ground = 0;  ///< its bits
-    Milliseconds period_ms = kNeverMs;
-    std::uint32_t zone = 0;
-    float heat_kj_m2 = 0;  ///< of the surface fire
-    Ellipse ellipse;
   };
 
   /// What one fuel in one shelter has in a period and a zone, whatever the slope.
@@ -111,24 +127,20 @@ class Behaviour {
     double heat_kj_m2 = 0;
   };
 
-  /// Nudged, so that a cell whose centre is on the border of a plot lies clearly inside it.
-  double in_plots(double cells) const { return cells * plots_per_cell_ + 1e-6; }
   std::int64_t plot_of(double cells) const { return floor_of(in_plots(cells)); }
-  Plot plot_at(std::int64_t x, std::int64_t y) { return {landscape_.at(x, y), landscape_.zone_of(x, y)}; }
-  Plot plot_at(Vector at) { return plot_at(plot_of(at.x), plot_of(at.y)); }
-  std::optional<Timing> walk(const Segment& line, double at_ms, double progress, const auto& crossing_ms);
-  Timing cross(Plot plot, Vector run, double left_ms, const auto& crossing_ms);
-  void read_past(Milliseconds from_ms, const auto& stops_in);
-  bool recall(Milliseconds from_ms);
-  Period period_at(Milliseconds at_ms);
-  const Known& known(Plot plot, const Period& period);
-  const Known& known_at(Plot plot, Milliseconds at_ms);
+  std::int64_t place_at(Vector at) const { return place_of(plot_of(at.x), plot_of(at.y)); }
+  Plot plot_at(std::int64_t place);
+  std::optional<Timing> walk(const Segment& line, double at_ms, double progress, auto crossing_ms);
+  Timing cross(std::int64_t place, Vector run, double left_ms, auto crossing_ms);
+  Span find_span(Milliseconds at_ms);
+  const Known& known_at(Vector at, Milliseconds at_ms);
   Conditions weather_in(std::uint32_t zone, const Period& period) const;
-  const Stand& stand(Plot plot, bool is_of_crowns, const Period& period);
+  const Stand& stand(Plot plot, bool is_of_crowns, Milliseconds period_ms);
   const FuelBed& fuel_bed(std::uint8_t fuel, const ByClass& moisture_pct, const Period& period);
   Spread spread_in(const Stand& level, Ground ground) const;
-  Head head_of(Plot plot, const Period& period);
-  Known work_out(Plot plot, const Period& period);
+  Head head_of(Plot plot, Milliseconds period_ms);
+  Known work_out(Plot plot, Milliseconds period_ms);
+  void look_up(std::int64_t place, Milliseconds period_ms, Known& into);
 
   Landscape landscape_;
   Options options_;
@@ -136,13 +148,36 @@ class Behaviour {
   const Weather* weather_ = nullptr;
   Period present_;
   std::uint64_t periods_read_ = 0;
-  /// Some of the periods before the one that starts at `recent_until_ms_`, from the last backwards.
-  std::vector<Period> recent_;
-  Milliseconds recent_until_ms_ = 0;
+  /// The past periods that have been asked for, in order, and which was the last.
+  std::vector<Span> spans_;
+  std::size_t last_span_ = 0;
   /// Each of these is in the one place that its hash picks.
-  std::vector<Known> ellipses_;
+  std::vector<Known> plots_;
+  std::vector<Known> kinds_;  ///< by ground, with the zone for a place, since plots may be alike
   std::vector<Stand> stands_;
   std::unordered_map<std::uint64_t, FuelBed> fuel_beds_;
 };
+
+Span Behaviour::span_at(double at_ms) {
+  constexpr int kMostTries = 8;
+  if (!(at_ms < present_.start_ms)) return {present_.start_ms};
+  ++periods_read_;
+  for (int tries = 0; tries < kMostTries && last_span_ < spans_.size(); ++tries) {
+    const Span& span = spans_[last_span_];
+    if (at_ms >= span.start_ms && at_ms < span.end_ms) return span;
+    at_ms < span.start_ms ? --last_span_ : ++last_span_;
+  }
+  return find_span(Milliseconds(at_ms));
+}
+
+/// The plots of a row lie side by side, and none displaces another of its period that is less than 150 away.
+const Behaviour::Known& Behaviour::known(std::int64_t place, Milliseconds period_ms) {
+  constexpr std::uint32_t kRowsApart = 30458;
+  const std::uint32_t first = period_ms * 0x9e3779b1 >> (32 - kKnownBits);
+  Known& found = plots_[(first + std::uint32_t(place) + std::uint32_t(place >> 32) * kRowsApart) % (1U << kKnownBits)];
+  if (found.place != place || found.period_ms != period_ms) [[unlikely]]
+    look_up(place, period_ms, found);
+  return found;
+}
 
 }  // namespace tickgrid::models::fire

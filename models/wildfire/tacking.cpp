@@ -1,5 +1,7 @@
 #include "wildfire/tacking.hpp"
 
+#include <utility>
+
 namespace tickgrid::models::fire {
 namespace {
 
@@ -12,10 +14,114 @@ constexpr double kLeastGain = 0.002;
 /// No ellipse's front faces further than this from the way that the fire runs.
 constexpr double kWidestAngle_deg = 89;
 
+/// One coordinate of a ray, in plots.
+struct RayAxis {
+  double until_border_ms(double speed) const {
+    return speed == 0 ? HUGE_VAL : std::max(0.0, (double(plot + (speed > 0 ? 1 : 0)) - at) / speed);
+  }
+  void enter_next(double speed) {
+    at = double(plot + (speed > 0 ? 1 : 0));
+    entered = speed > 0 ? 1 : -1;
+    plot += entered;
+  }
+  void move(double distance) {
+    at += distance;
+    if (distance != 0) entered = 0;
+  }
+  bool would_turn_back(double speed) const { return speed * entered < 0; }
+
+  double at;
+  std::int64_t plot = floor_of(at);
+  int entered = 0;  ///< the way that it crossed the border on which it stands, if any
+};
+
+/// A ray on its way, until it is `distance` further along `normal`.
+struct Runner {
+  /// Runs to the end of the period, of the plot or of a stretch, whichever is first. Returns whether it goes on.
+  bool run_on(const Ellipse& shape, double end_ms, auto may_go_on) {
+    constexpr double kStretch = 0.5;
+    auto [velocity, radius] = shape.facing(normal);
+    if (x.would_turn_back(velocity.x) || y.would_turn_back(velocity.y)) [[unlikely]] {
+      // Two plots drive it towards each other, so it runs along their border.
+      const Vector along{x.would_turn_back(velocity.x) ? 0 : velocity.x,
+                         y.would_turn_back(velocity.y) ? 0 : velocity.y};
+      if (dot(along, normal) <= 0) return false;
+      velocity = along * (1 / shape.crossing_ms(along));
+    }
+    const Vector plots = velocity * plots_per_cell;
+    const double across_ms = x.until_border_ms(plots.x);
+    const double down_ms = y.until_border_ms(plots.y);
+    const double arrives_ms = std::max(0.0, distance - dot(ray.at - from, normal)) / dot(velocity, normal);
+    const double stretch_ms =
+        longest_stretch < HUGE_VAL ? longest_stretch / (std::abs(velocity.x) + std::abs(velocity.y)) : HUGE_VAL;
+    const double step_ms =
+        std::min(std::min(std::min(across_ms, down_ms), std::min(arrives_ms, stretch_ms)), end_ms - ray.time_ms);
+
+    ray.at = ray.at + velocity * step_ms;
+    ray.radius += radius * step_ms;
+    ray.time_ms = step_ms == end_ms - ray.time_ms ? end_ms : ray.time_ms + step_ms;
+    x.move(plots.x * step_ms);
+    y.move(plots.y * step_ms);
+    if (const Vector stretch = ray.at - checked; step_ms == arrives_ms || dot(stretch, stretch) > kStretch * kStretch) {
+      if (!may_go_on(Segment{std::exchange(checked, ray.at), ray.at})) return false;
+    }
+    ray.arrived = step_ms == arrives_ms;
+    if (ray.arrived || (step_ms != across_ms && step_ms != down_ms)) return !ray.arrived;
+    step_ms == across_ms ? x.enter_next(plots.x) : y.enter_next(plots.y);
+    return --borders_left > 0;
+  }
+
+  Vector from;
+  Vector normal;
+  double distance;
+  double longest_stretch;
+  double plots_per_cell;
+  RayAxis x;
+  RayAxis y;
+  Ray ray;
+  Vector checked = from;
+  int borders_left = 256;  ///< Four plots can hand a ray round their corner for ever.
+};
+
 }  // namespace
 
+bool Tacking::may_run(const Segment& stretch) const {
+  const Vector run = line_.to - line_.from;
+  const Vector gone = stretch.to - line_.from;
+  const Vector astray = gone - run * std::clamp(dot(gone, run) / dot(run, run), 0.0, 1.0);
+  return dot(astray, astray) <= kWidestTack * kWidestTack && !firebreaks_.block(stretch);
+}
+
+/// Follows a ray over the ground that it really meets, until it is abreast of the goal or is stopped. `may_go_on` sees
+/// each stretch of half a cell or more. One ends where the ray bends, or after about `longest_stretch` cells.
+Ray Tacking::follow(Vector normal, double longest_stretch, auto may_go_on) {
+  const Vector from = line_.from;
+  Runner runner{.from = from,
+                .normal = normal,
+                .distance = dot(line_.to - from, normal),
+                .longest_stretch = longest_stretch,
+                .plots_per_cell = behaviour_.plots_per_cell(),
+                .x = {behaviour_.in_plots(from.x)},
+                .y = {behaviour_.in_plots(from.y)},
+                .ray = {.at = from, .time_ms = left_ms_, .present_at = from}};
+  Ray& ray = runner.ray;
+  for (bool goes_on = true; goes_on && ray.time_ms < HUGE_VAL;) {
+    const Span span = behaviour_.span_at(ray.time_ms);
+    while (goes_on && ray.time_ms < span.end_ms) {
+      const Behaviour::Known& plot = behaviour_.known(place_of(runner.x.plot, runner.y.plot), span.start_ms);
+      if (plot.ellipse.is_too_wet()) {
+        ray.time_ms = behaviour_.wet_until_ms(span);
+      } else {
+        goes_on = plot.burns() && runner.run_on(plot.ellipse, span.end_ms, may_go_on);
+      }
+    }
+    if (!span.is_present()) ray.present_at = ray.at;
+  }
+  return ray;
+}
+
 /// Newton's method, which falls back on halving.
-Tacking::Way Tacking::quickest(double guess_deg, double soonest_ms) {
+[[gnu::flatten]] Tacking::Way Tacking::quickest(double guess_deg, double soonest_ms) {
   const Timing straight = behaviour_.time_along(line_, left_ms_).value();
   const double to_beat_ms = left_ms_ + (straight.due_ms - left_ms_) * (1 - kLeastGain);
   if (soonest_ms >= to_beat_ms) return {straight, guess_deg, false};
@@ -30,8 +136,7 @@ Tacking::Way Tacking::quickest(double guess_deg, double soonest_ms) {
   for (int rays = 0; rays < kMostRays; ++rays) {
     const Vector normal = heading(line_deg + angle_deg);
     const double distance = dot(run, normal);
-    const Ray ray = behaviour_.follow(line_.from, left_ms_, normal, distance, HUGE_VAL,
-                                      [&](const Segment& s) { return may_run(s); });
+    const Ray ray = follow(normal, HUGE_VAL, [&](const Segment& s) { return may_run(s); });
     if (ray.time_ms >= to_beat_ms) break;
     if (ray.arrived && length(ray.at - line_.to) <= kLargestMiss * length(run)) {
       return {{ray.time_ms, dot(ray.present_at - line_.from, normal) / distance}, line_deg + angle_deg, true};
@@ -44,23 +149,15 @@ Tacking::Way Tacking::quickest(double guess_deg, double soonest_ms) {
   return {straight, line_deg + angle_deg, false};
 }
 
-std::optional<Ray> Tacking::approach(double bearing_deg, double cells) {
+[[gnu::flatten]] std::optional<Ray> Tacking::approach(double bearing_deg, double cells) {
   const Vector normal = heading(bearing_deg);
   bool is_near = false;
-  const Ray ray = behaviour_.follow(line_.from, left_ms_, normal, dot(line_.to - line_.from, normal), 1,
-                                    [&](const Segment& stretch) {
-                                      if (!may_run(stretch)) return false;
-                                      is_near = length(stretch.to - line_.to) <= cells;
-                                      return !is_near;
-                                    });
+  const Ray ray = follow(normal, 1, [&](const Segment& stretch) {
+    if (!may_run(stretch)) return false;
+    is_near = length(stretch.to - line_.to) <= cells;
+    return !is_near;
+  });
   return is_near ? std::optional(ray) : std::nullopt;
-}
-
-bool Tacking::may_run(const Segment& stretch) const {
-  const Vector run = line_.to - line_.from;
-  const Vector gone = stretch.to - line_.from;
-  const Vector astray = gone - run * std::clamp(dot(gone, run) / dot(run, run), 0.0, 1.0);
-  return dot(astray, astray) <= kWidestTack * kWidestTack && !firebreaks_.block(stretch);
 }
 
 }  // namespace tickgrid::models::fire

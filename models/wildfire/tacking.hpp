@@ -8,6 +8,15 @@
 
 namespace tickgrid::models::fire {
 
+/// Where a point of the front has got to that always faces the same way, which is Huygens's principle.
+struct Ray {
+  Vector at;
+  double time_ms = 0;
+  double radius = 0;  ///< how far sideways it would be if it faced a radian further round
+  Vector present_at;  ///< where it was when the present period of weather began
+  bool arrived = false;
+};
+
 class Tacking {
  public:
   /// In cells: how far from its line a ray may stray. The fire makes wider turns by steps from cell to cell.
@@ -30,6 +39,7 @@ class Tacking {
   std::optional<Ray> approach(double bearing_deg, double cells);
 
  private:
+  Ray follow(Vector normal, double longest_stretch, auto may_go_on);
   bool may_run(const Segment& stretch) const;
 
   Behaviour& behaviour_;
