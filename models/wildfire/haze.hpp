@@ -25,6 +25,7 @@ struct Haze {
   static constexpr int kMostNodes = kTileSide / kLeastSpacing + 4;
   /// So many cells side by side are painted at once.
   static constexpr int kRun = 16;
+  static constexpr int kRuns = kTileSide / kRun;
   using Run = std::array<float, kRun>;
 
   /// How the nodes lie along x or y.
@@ -42,6 +43,29 @@ struct Haze {
       const float past = at - float(node);
       return is_smooth != 0 ? Blend::smooth(node, past) : Blend{node, {1 - past, past, 0}};
     }
+    friend bool operator==(const Axis&, const Axis&) = default;
+  };
+
+  /// What some nodes in a row have of each cell of a run.
+  struct Weights {
+    int first = 0;
+    int end = 0;
+    std::array<Run, kRun / kLeastSpacing + 3> of_node = {};
+  };
+
+  /// What the nodes have of the selected cells. In one tick, all tiles but those at the landscape's edge can share one.
+  struct Brush {
+    Axis across;
+    Axis down;
+    std::array<Blend, kTileSide> rows = {};
+    std::array<Weights, kRuns> runs = {};
+
+    void fit(const Haze& haze, Selection cells) {
+      across = haze.across;
+      down = haze.down;
+      for_each_column(cells.rows, [&](int r) { rows[r] = down.blend(r); });
+      for_each_run(cells, [&](int run) { runs[run] = haze.weights_from(run * kRun); });
+    }
   };
 
   Axis across;
@@ -54,38 +78,37 @@ struct Haze {
   }
 
   /// Calls use(row, first_column, run) for each run that has a selected cell. A cell shows the whole part of its value.
-  /// Inline, so that it is compiled for each instruction set.
-  void paint(Selection cells, auto&& use) const {
-    std::array<Blend, kTileSide> blends;
+  /// The brush must fit, unless there is no smoke. Inline, so that it is compiled for each instruction set.
+  void paint(const Brush& brush, Selection cells, auto&& use) const {
     const int rows = ug_m3.empty() ? 0 : down.cells;
-    if (rows > 0) for_each_column(cells.rows, [&](int r) { blends[r] = down.blend(r); });
-    for (int west = 0; west < kTileSide; west += kRun) {
-      if (std::uint16_t(cells.columns >> west) == 0) continue;
-      const Weights along = rows > 0 ? weights_from(west) : Weights{};
-      std::array<Run, kMostNodes + 1> lines;
-      int lines_done = 0;
-      for_each_column(cells.rows, [&](int r) {
-        if (r >= rows) return use(r, west, Run{});
-        const auto& [first, weights] = blends[r];
-        for (lines_done = std::max(lines_done, first); lines_done < first + 3; ++lines_done)
-          lines[lines_done] = blended(std::min(lines_done, down.nodes - 1), along);
-        const Run* near = &lines[first];
+    alignas(sizeof(Run)) std::array<std::array<Run, kRuns>, kMostNodes + 1> lines;
+    int lines_done = 0;
+    for_each_column(cells.rows, [&](int r) {
+      if (r >= rows) return for_each_run(cells, [&](int run) { use(r, run * kRun, Run{}); });
+      const Blend blend = brush.rows[r];
+      for (lines_done = std::max(lines_done, blend.first); lines_done < blend.first + 3; ++lines_done) {
+        const int row = std::min(lines_done, down.nodes - 1);
+        for_each_run(cells, [&](int run) { lines[lines_done][run] = blended(row, brush.runs[run]); });
+      }
+      const auto* near = &lines[blend.first];
+      for_each_run(cells, [&](int run) {
+        const auto [north, middle, south] = blend.weights;
         Run values;
 #pragma GCC unroll 4
         for (int c = 0; c < kRun; ++c)
-          values[c] = near[0][c] * weights[0] + near[1][c] * weights[1] + near[2][c] * weights[2] + 0.5F;
-        use(r, west, values);
+          values[c] = near[0][run][c] * north + near[1][run][c] * middle + near[2][run][c] * south + 0.5F;
+        use(r, run * kRun, values);
       });
-    }
+    });
   }
 
  private:
-  /// What some nodes in a row have of each cell of a run.
-  struct Weights {
-    int first = 0;
-    int end = 0;
-    std::array<Run, kRun / kLeastSpacing + 3> of_node = {};
-  };
+  static void for_each_run(Selection cells, auto&& visit) {
+#pragma GCC unroll 4
+    for (int run = 0; run < kRuns; ++run) {
+      if (std::uint16_t(cells.columns >> run * kRun) != 0) visit(run);
+    }
+  }
 
   Weights weights_from(int west) const {
     Weights along{across.blend(west).first, std::min<int>(across.blend(west + kRun - 1).first + 3, across.nodes)};

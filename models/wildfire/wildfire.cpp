@@ -22,7 +22,10 @@ Georeference divided_into_cells(Georeference place, double cell_m) {
 }
 
 void paint_pm25(std::span<const std::byte> memo, Selection cells, Plane<std::uint16_t>& values) {
-  Memo::read(memo).haze.paint(cells, [&](int r, int west, const Haze::Run& run) {
+  const Haze haze = Memo::read(memo).haze;
+  Haze::Brush brush;
+  if (!haze.ug_m3.empty()) brush.fit(haze, cells);
+  haze.paint(brush, cells, [&](int r, int west, const Haze::Run& run) {
     for (int c = 0; c < Haze::kRun; ++c) values[r][west + c] = std::uint16_t(std::int32_t(run[c]));
   });
 }
@@ -434,14 +437,15 @@ class Wildfire {
 
   /// The cells that have burnt, or show smoke. Returns how many they are.
   template <class Vectors>
-  static int mark_active(Mask& active, const Memo& memo, Vectors /*vectors*/) {
+  int mark_active(Mask& active, const Memo& memo, Vectors /*vectors*/) {
     if (memo.burnt_cells == kTileCells || memo.haze.covers_every_cell()) {
       active.fill(UINT64_MAX);
       return kTileCells;
     }
     active = memo.unburnt.empty() ? Mask{} : Halo::burnt_cells(memo.unburnt);
     if (memo.haze.ug_m3.empty()) return int(memo.burnt_cells);
-    memo.haze.paint({}, [&](int r, int west, const Haze::Run& run) {
+    if (brush_.across != memo.haze.across || brush_.down != memo.haze.down) brush_.fit(memo.haze, {});
+    memo.haze.paint(brush_, {}, [&](int r, int west, const Haze::Run& run) {
       std::uint64_t clear = 0;
       for (int c = 0; c < Haze::kRun; c += Vectors::kLanes) {
         typename Vectors::Lanes bits;  // Those of positive floats are in their order.
@@ -461,6 +465,7 @@ class Wildfire {
   Behaviour behaviour_;
   SpeedLimit speed_limit_;  ///< before the smoke, as the tick that its refusal names suits both
   Smoke smoke_;
+  Haze::Brush brush_;
 
   // For the tile that is being stepped.
   Burning burning_;
