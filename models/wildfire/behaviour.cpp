@@ -8,6 +8,9 @@
 namespace tickgrid::models::fire {
 namespace {
 
+/// Each live input starts with an empty table, so that is small until the fire needs more.
+constexpr std::size_t kFewestPlots = 1 << 13;
+constexpr std::size_t kMostPlots = 1 << 16;
 constexpr int kKindBits = 8;
 constexpr int kStandBits = 10;
 constexpr std::size_t kMostSpans = 4096;
@@ -55,6 +58,8 @@ class PlotWalk {
   std::int64_t across_;
   std::int64_t down_;
 };
+
+std::uint64_t bits_of(Ground ground) { return std::bit_cast<std::uint64_t>(ground); }
 
 std::size_t hash_of(std::uint64_t key, int bits) { return key * 0x9e3779b97f4a7c15 >> (64 - bits); }
 
@@ -105,7 +110,13 @@ void Behaviour::begin_step(const Pages& pages, const Weather& weather, const Per
   landscape_.begin_step(pages);
   weather_ = &weather;
   present_ = present;
-  plots_.resize(std::size_t{1} << kKnownBits);
+  if (look_ups_ >= 2 * plots_.size() && plots_.size() < kMostPlots) {
+    const std::size_t size = std::max(2 * plots_.size(), kFewestPlots);
+    plots_ = std::vector<Known>();  // Both are never held at once.
+    plots_.resize(size);
+    last_plot_ = size - 1;
+    look_ups_ = 0;
+  }
   kinds_.resize(std::size_t{1} << kKindBits);
   stands_.resize(std::size_t{1} << kStandBits);
 }
@@ -131,7 +142,7 @@ Span Behaviour::find_span(Milliseconds at_ms) {
   return *span;
 }
 
-Behaviour::Plot Behaviour::plot_at(std::int64_t place) {
+[[gnu::always_inline]] inline Behaviour::Plot Behaviour::plot_at(std::int64_t place) {
   const std::int64_t column = std::int32_t(place);
   const std::int64_t row = (place - column) >> 32;
   return {landscape_.at(column, row), landscape_.zone_of(column, row)};
@@ -295,14 +306,15 @@ Behaviour::Known Behaviour::work_out(Plot plot, Milliseconds period_ms) {
 }
 
 [[gnu::noinline]] void Behaviour::look_up(std::int64_t place, Milliseconds period_ms, Known& into) {
+  ++look_ups_;
   const Plot plot = plot_at(place);
   if (!burns(plot.ground)) {
     into = {place, period_ms};
     return;
   }
-  const std::uint64_t key = std::bit_cast<std::uint64_t>(plot.ground) + (std::uint64_t{period_ms} << 29) + plot.zone;
+  const std::uint64_t key = bits_of(plot.ground) + (std::uint64_t{period_ms} << 29) + plot.zone;
   Known& kind = kinds_[hash_of(key, kKindBits)];
-  if (kind.ground != plot.ground || kind.period_ms != period_ms || kind.place != plot.zone)
+  if (bits_of(kind.ground) != bits_of(plot.ground) || kind.period_ms != period_ms || kind.place != plot.zone)
     kind = work_out(plot, period_ms);
   into = kind;
   into.place = place;

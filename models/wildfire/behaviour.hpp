@@ -105,8 +105,6 @@ class Behaviour {
   std::uint64_t periods_read() const { return periods_read_; }
 
  private:
-  static constexpr int kKnownBits = 15;
-
   struct Plot {
     Ground ground;
     std::uint32_t zone = 0;
@@ -155,6 +153,8 @@ class Behaviour {
   std::vector<Known> plots_;
   std::vector<Known> kinds_;  ///< by ground, with the zone for a place, since plots may be alike
   std::vector<Stand> stands_;
+  std::size_t last_plot_ = 0;  ///< one less than the size of `plots_`
+  std::size_t look_ups_ = 0;   ///< since that changed
   std::unordered_map<std::uint64_t, FuelBed> fuel_beds_;
 };
 
@@ -170,11 +170,11 @@ Span Behaviour::span_at(double at_ms) {
   return find_span(Milliseconds(at_ms));
 }
 
-/// The plots of a row lie side by side, and none displaces another of its period that is less than 150 away.
+/// The plots of a row lie side by side, and none displaces another of its period that is less than 64 away.
 const Behaviour::Known& Behaviour::known(std::int64_t place, Milliseconds period_ms) {
-  constexpr std::uint32_t kRowsApart = 30458;
-  const std::uint32_t first = period_ms * 0x9e3779b1 >> (32 - kKnownBits);
-  Known& found = plots_[(first + std::uint32_t(place) + std::uint32_t(place >> 32) * kRowsApart) % (1U << kKnownBits)];
+  constexpr std::uint32_t kRowsApart = 2999;
+  const std::uint32_t first = period_ms * 0x9e3779b1 >> 16;
+  Known& found = plots_[(first + std::uint32_t(place) + std::uint32_t(place >> 32) * kRowsApart) & last_plot_];
   if (found.place != place || found.period_ms != period_ms) [[unlikely]]
     look_up(place, period_ms, found);
   return found;
