@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "tickgrid/random.hpp"
+#include "wildfire/bearings.hpp"
 #include "wildfire/embers.hpp"
 
 namespace tickgrid::models::fire {
@@ -16,14 +17,6 @@ Vector start_of(const Letter& letter) {
 }
 
 Segment line_of(const Letter& letter) { return {start_of(letter), centre_of(letter.to)}; }
-
-double degrees_of(std::uint32_t bearing) { return bearing * 360.0 / Path::kBearings; }
-
-Vector normal_of(std::uint32_t bearing) { return heading_of<Path::kBearings>(bearing); }
-
-std::uint32_t nearest_bearing(double degrees) {
-  return std::uint32_t(nearest_to(degrees / 360 * Path::kBearings)) % Path::kBearings;
-}
 
 Milliseconds rounded(double time_ms) { return time_ms < kNeverMs - 1 ? Milliseconds(nearest_to(time_ms)) : kNeverMs; }
 
@@ -282,8 +275,8 @@ std::uint32_t Front::guess_bearing(const Segment& line, Milliseconds left_ms, st
   const Vector run = line.to - line.from;
   const auto leads_on = [&](std::uint32_t bearing) { return dot(normal_of(bearing), run) > 0; };
   if (like && leads_on(*like)) return *like;
-  const std::uint32_t straight = nearest_bearing(bearing_of(behaviour_.ellipse_at(line.to, left_ms).normal_at(run)));
-  return leads_on(straight) ? straight : nearest_bearing(bearing_of(run));
+  const std::uint32_t straight = nearest_bearing(behaviour_.ellipse_at(line.to, left_ms).normal_at(run));
+  return leads_on(straight) ? straight : nearest_bearing(run);
 }
 
 void Front::time_again(const Letter& letter) {
