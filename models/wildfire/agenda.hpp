@@ -61,6 +61,10 @@ class Agenda {
       return letter;
     }
   }
+  /// The next, if that came by add_step() and is due then. It is valid until another is added.
+  const Letter* take_step_at(Milliseconds due_ms) {
+    return next_step_ < steps_.size() && steps_[next_step_].path.due_ms == due_ms ? &steps_[next_step_++] : nullptr;
+  }
 
  private:
   static constexpr std::uint32_t kFirm = 1U << 31;

@@ -215,14 +215,13 @@ double Front::cost_of_new_weather() const {
   return weather_changes_ ? 1 : (kOfTile + released_ * (1 + kOfSettling * kSettledShare) + waiting) / now;
 }
 
-/// The tile's own paths are followed even to cells that have burnt in its halo, where the fire may not be the true one.
 void Front::follow_paths(Milliseconds until_ms) {
   while (const std::optional<Letter> next = due_.take_before(until_ms)) {
     const Letter& letter = *next;
     now_ms_ = letter.path.due_ms;
-    if (letter.is_copy ? !awaits_fire(letter.to) : has_burnt(letter.to)) continue;
+    if (is_too_late(letter)) continue;
     if (letter.path.hold() != Hold::none) {
-      release(letter);
+      release_all_with(letter);
     } else if (letter.path.course() == Course::open) {
       settle(letter);
     } else if (awaits_fire(letter.to) && can_ever_burn(letter.to)) {
@@ -246,6 +245,16 @@ void Front::offer(const Letter& parent, int east, int south, Offset from, Millis
   route({{parent.to.x + east, parent.to.y + south}, path, !is_mine(parent.to)}, steps == 1 ? Queue::steps : Queue::any);
 }
 
+/// A cell's steps to its neighbours are released together. All are timed before any is routed, so that the processor
+/// can work on several at once.
+void Front::release_all_with(const Letter& first) {
+  woken_.clear();
+  for (const Letter* letter = &first; letter != nullptr; letter = due_.take_step_at(now_ms_)) {
+    if (!is_too_late(*letter)) release(*letter);
+  }
+  for (const Letter& letter : woken_) route(letter);
+}
+
 /// Times a path whose hold has ended.
 void Front::release(const Letter& letter) {
   ++released_;
@@ -253,12 +262,13 @@ void Front::release(const Letter& letter) {
   if (firebreaks_.block(line)) return;
   const Path& path = letter.path;
   if (path.left_ms >= present_.start_ms) {
-    if (const auto timing = behaviour_.time_along(line, path.left_ms)) route(timed(letter, Course::steady, 0, *timing));
+    if (const auto timing = behaviour_.time_along(line, path.left_ms))
+      woken_.add(timed(letter, Course::steady, 0, *timing));
   } else if (find_fuel_model(behaviour_.ground(line.to).fuel) != nullptr) {
     const auto like = path.hold() == Hold::with_bearing ? std::optional(path.bearing()) : std::nullopt;
     const std::uint32_t bearing = guess_bearing(line, path.left_ms, like);
     if (const auto timing = behaviour_.time_front(line, normal_of(bearing), path.left_ms))
-      route(timed(letter, Course::open, bearing, *timing));
+      woken_.add(timed(letter, Course::open, bearing, *timing));
   }
 }
 

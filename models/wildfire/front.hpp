@@ -42,7 +42,7 @@ class Front {
   /// Memory that is used again from step to step.
   struct Lists {
     Agenda due;
-    List<Letter> woken;  ///< the waiting paths to which something happens
+    List<Letter> woken;  ///< paths on their way from one loop to the next
     /// After advance(): the paths that are new or have changed, embers among them. Other tiles must be told of these.
     List<Letter> letters;
     /// After advance(): those that the tile keeps. They include the letters to its own cells.
@@ -85,6 +85,11 @@ class Front {
   }
   /// Whether this tile follows the cell's fire, and it has not burnt.
   bool awaits_fire(Point cell) const { return halo_.is_unburnt(cell); }
+  /// The tile's own paths are followed even to cells that have burnt in its halo, where the fire may not be the true
+  /// one.
+  bool is_too_late(const Letter& letter) const {
+    return letter.is_copy ? !awaits_fire(letter.to) : has_burnt(letter.to);
+  }
   void enter_period(Milliseconds from_ms);
   bool passes_new_firebreaks(Waiting& waiting) const;
   void sort_out(std::span<const Waiting> paths);
@@ -97,6 +102,7 @@ class Front {
   [[gnu::always_inline]] inline void offer(const Letter& parent, int east, int south, Offset from,
                                            Milliseconds left_ms);
   Milliseconds after_steps(std::int64_t steps) const;
+  [[gnu::always_inline]] inline void release_all_with(const Letter& first);
   [[gnu::always_inline]] inline void release(const Letter& letter);
   [[gnu::always_inline]] inline Letter timed(Letter letter, Course course, std::uint32_t bearing, Timing timing) const;
   std::uint32_t guess_bearing(const Segment& line, Milliseconds left_ms, std::optional<std::uint32_t> like);
