@@ -2,7 +2,6 @@
 #pragma once
 
 #include <optional>
-#include <queue>
 #include <tuple>
 #include <vector>
 
@@ -35,7 +34,8 @@ class Agenda {
       first = {letter.path.due_ms, number};
     }
     letters_.add(letter);
-    heap_.push(std::uint64_t{letter.path.due_ms} << 32 | (is_firm ? kFirm : 0) | number);
+    heap_.push_back(std::uint64_t{letter.path.due_ms} << 32 | (is_firm ? kFirm : 0) | number);
+    std::ranges::push_heap(heap_, std::greater());
   }
   /// Quicker, for a held path that is due no sooner than any that was added in this way.
   [[gnu::always_inline]] void add_step(Letter letter) {
@@ -48,12 +48,12 @@ class Agenda {
 
   std::optional<Letter> take_before(Milliseconds until_ms) {
     for (;;) {
-      const Milliseconds soonest_ms = heap_.empty() ? kNeverMs : Milliseconds(heap_.top() >> 32);
+      const Milliseconds soonest_ms = heap_.empty() ? kNeverMs : Milliseconds(heap_.front() >> 32);
       const Milliseconds step_ms = next_step_ < steps_.size() ? steps_[next_step_].path.due_ms : kNeverMs;
       if (std::min(soonest_ms, step_ms) >= until_ms) return std::nullopt;
       if (step_ms <= soonest_ms) return steps_[next_step_++];
-      const auto entry = std::uint32_t(heap_.top());
-      heap_.pop();
+      const auto entry = std::uint32_t(heap_.front());
+      pop();
       const Letter& letter = letters_[entry % kFirm];
       if (entry < kFirm) return letter;
       if (first_to(letter.to).number != entry % kFirm) continue;
@@ -80,12 +80,24 @@ class Agenda {
     };
     return rank(a) < rank(b);
   }
+  /// Unlike std::pop_heap(), it picks a child without a branch.
+  void pop() {
+    std::size_t hole = 0;
+    for (std::size_t child = 1; child + 1 < heap_.size(); child = 2 * hole + 1) {
+      child += std::size_t{heap_[child + 1] < heap_[child]};
+      heap_[hole] = heap_[child];
+      hole = child;
+    }
+    heap_[hole] = heap_.back();
+    std::push_heap(heap_.data(), heap_.data() + hole + 1, std::greater());
+    heap_.pop_back();
+  }
   First& first_to(Point cell) { return first_to_[(cell.y - corner_.y) * Halo::kSide + cell.x - corner_.x]; }
 
   Point corner_;
   List<Letter> letters_;         ///< numbered from 1
   std::vector<First> first_to_;  ///< the first firm path to each cell
-  std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> heap_;
+  std::vector<std::uint64_t> heap_;
   List<Letter> steps_;
   std::size_t next_step_ = 0;
 };
