@@ -88,7 +88,7 @@ void Front::receive(std::span<const Waiting> paths) {
   woken_.clear();
   if (firebreak_is_new_) {
     for (Waiting waiting : paths) {
-      if (awaits_fire(cell_of(waiting)) && passes_new_firebreaks(waiting)) sort_out({&waiting, 1});
+      if (halo_.is_unburnt(waiting) && passes_new_firebreaks(waiting)) sort_out({&waiting, 1});
     }
   } else {
     sort_out(paths);
@@ -106,7 +106,7 @@ void Front::sort_out(std::span<const Waiting> paths) {
     std::size_t count = 0;
     for (const Waiting& waiting : paths.subspan(first, std::min(kBatch, paths.size() - first))) {
       __builtin_prefetch(reinterpret_cast<const char*>(&waiting) + 2048);
-      const int lives = int{awaits_fire(cell_of(waiting))};
+      const int lives = int{halo_.is_unburnt(waiting)};
       const int stays = int{waiting.path.due_ms >= tick_ends_ms_} & int{!weather_changes_ || waiting.path.is_ember()};
       *kept = waiting;
       kept += lives & stays;

@@ -77,11 +77,16 @@ class Halo {
     const Point at = within(cell);
     return (at.x | at.y) < kSide && (unburnt_[at.y][at.x / kWidth] >> at.x % kWidth & 1) != 0;
   }
+  /// Quicker, for the cell of a path that the tile has.
+  bool is_unburnt(const Waiting& path) const {
+    const std::uint32_t x = (path.column + kWidth) % kSide;
+    return (unburnt_[(path.row + kWidth) % kSide][x / kWidth] >> x % kWidth & 1) != 0;
+  }
   /// A bit for each unburnt one of the nine cells around this, row by row.
   std::uint32_t unburnt_around(Point cell) const {
     std::uint32_t bits = 0;
     for (std::uint32_t n = 0; n < 9; ++n)
-      bits |= std::uint32_t{is_unburnt({cell.x + n % 3 - 1, cell.y + n / 3 - 1})} << n;
+      bits |= std::uint32_t{is_unburnt(Point{cell.x + n % 3 - 1, cell.y + n / 3 - 1})} << n;
     return bits;
   }
   void burn(Point cell) {
