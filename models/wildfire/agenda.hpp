@@ -22,6 +22,7 @@ class Agenda {
     corner_ = Halo::corner_of(origin);
   }
 
+  void prefetch(Point cell) { __builtin_prefetch(&first_to(cell)); }
   /// Whether a firm path is due at the cell before that time.
   bool is_beaten(Point cell, Milliseconds due_ms) { return first_to(cell).due_ms < due_ms; }
 

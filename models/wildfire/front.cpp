@@ -116,7 +116,10 @@ void Front::sort_out(std::span<const Waiting> paths) {
     Letter* woken = woken_.extend(count);
     for (const Waiting* waiting : std::span(others).first(count)) {
       const Point cell = cell_of(*waiting);
-      *woken = {cell, waiting->path, !is_mine(cell)};
+      due_.prefetch(cell);
+      woken->to = cell;
+      woken->path = waiting->path;
+      woken->is_copy = !is_mine(cell);
       woken += int{may_matter(cell, now_ms_)};
     }
     woken_.erase_from(woken);

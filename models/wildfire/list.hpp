@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <new>
 #include <vector>
 
 namespace tickgrid::models::fire {
@@ -17,7 +18,8 @@ class List {
   std::size_t size() const { return size_; }
   const T& operator[](std::size_t n) const { return room_[n]; }
 
-  [[gnu::always_inline]] void add(T value) { *extend(1) = value; }
+  /// Assigning a value that ends in padding would go through the stack too.
+  [[gnu::always_inline]] void add(T value) { new (extend(1)) T(value); }
   /// Adds so many items of any value, and returns the first.
   [[gnu::always_inline]] T* extend(std::size_t items) {
     if ((size_ + items) * sizeof(T) > room_.size() * sizeof(T)) [[unlikely]]
