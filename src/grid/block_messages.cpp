@@ -17,12 +17,11 @@ constexpr std::size_t kMostCopiedBytes = 2 * MiB;
 template <std::size_t Words>
 [[gnu::always_inline]] inline bool precedes(const CellMessage<Words>& a, const CellMessage<Words>& b) {
   const auto lead = [](const CellMessage<Words>& message) { return u64{message.place} << 32 | message.payload.back(); };
-  const auto rest = [](const CellMessage<Words>& message) {
-    __uint128_t value = 0;
-    std::memcpy(&value, message.payload.data(), (Words - 1) * sizeof(u32));
-    return value;
-  };
-  return Words == 1 || lead(a) != lead(b) ? lead(a) < lead(b) : rest(a) < rest(b);
+  if (Words == 1 || lead(a) != lead(b)) return lead(a) < lead(b);
+  for (std::size_t word = Words - 1; word-- > 1;) {
+    if (a.payload[word] != b.payload[word]) return a.payload[word] < b.payload[word];
+  }
+  return a.payload[0] < b.payload[0];
 }
 
 template <class Item>

@@ -184,12 +184,13 @@ void Outbox::post_cell_messages_as(const TileStep& step, std::span<const u32> se
       counts = queue.counts.data();
       splits = splits_.data();
     }
-    // It is hashed before it is stored: reading back two stores as one word would stall the processor.
+    // It is hashed first, and stored in parts: reading back two stores as one word would stall the processor.
     Item message{place_of(target)};
     std::memcpy(message.payload.data(), words + 2, sizeof message.payload);
     const u32 bucket = shortcut.buckets.first + splits[shortcut.buckets.split][message.place >> kCellBits];
     sent.hash += message.hash(shortcut.buckets.block);
-    messages[sent.count] = message;
+    messages[sent.count].place = message.place;
+    messages[sent.count].payload = message.payload;
     bucket_of_each[sent.count++] = bucket;
     ++counts[bucket];
   }
