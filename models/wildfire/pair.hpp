@@ -17,6 +17,7 @@ inline int bits_of(Truths truths) { return _mm_movemask_pd(Pair(truths)); }
 inline Pair where(Truths truths, Pair values) { return _mm_and_pd(Pair(truths), values); }
 inline Pair magnitude(Pair values) { return _mm_andnot_pd(both(-0.0), values); }
 inline Pair least_of(Pair a, Pair b) { return _mm_min_pd(a, b); }
+inline Pair most_of(Pair a, Pair b) { return _mm_max_pd(a, b); }
 /// They must fit in 32 bits.
 inline Pair floor_of(Pair values) {
   const Pair whole = _mm_cvtepi32_pd(_mm_cvttpd_epi32(values));

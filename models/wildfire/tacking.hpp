@@ -32,8 +32,8 @@ class Tacking {
   Tacking(Behaviour& behaviour, const Firebreaks::Nearby& firebreaks, const Segment& line, double left_ms)
       : behaviour_(behaviour), firebreaks_(firebreaks), line_(line), left_ms_(left_ms) {}
 
-  /// A straight front that faces `guess_deg` reaches the goal at `soonest_ms`.
-  Way quickest(double guess_deg, double soonest_ms);
+  /// A straight front that has the bearing `guess` reaches the goal at `soonest_ms`.
+  Way quickest(std::uint32_t guess, double soonest_ms);
   /// Follows the ray of that bearing until it is no further than `cells` from the goal. Nothing if it does not get
   /// there.
   std::optional<Ray> approach(double bearing_deg, double cells);
@@ -45,6 +45,7 @@ class Tacking {
   Behaviour& behaviour_;
   const Firebreaks::Nearby& firebreaks_;
   Segment line_;
+  double length_ = length(line_.to - line_.from);
   double left_ms_;
 };
 
