@@ -56,7 +56,7 @@ def write_fire(seed: int, folder: Path) -> None:
     text += f"weather = 'weather.csv'\nlandscape = {{ generate = {land}, side_m = {SIDE * cell_m} }}\n"
     text += f"embers = {{ per_hectare = {luck.choice([0, 5, 50])}, delay_s = {20 * tick_s} }}\n"
     for tick in (0, luck.uniform(0, TICKS), luck.uniform(0, TICKS)):
-        keys = {**shape(luck, cell_m), "time_s": tick * tick_s}
+        keys: dict[str, object] = {**shape(luck, cell_m), "time_s": tick * tick_s}
         text += "[[wildfire.ignitions]]\n" + "".join(f"{key} = {value}\n" for key, value in keys.items())
     (folder / "fire.toml").write_text(text)
     (folder / "weather.csv").write_text(weather(luck, tick_s))
