@@ -74,10 +74,11 @@ struct Intake {
   i64 neighbours = 0;
   /// The part of `extra` that is greetings and acknowledgements.
   i64 upkeep = 0;
+  Duration took{};
 };
 
-/// What one worker gets in ten ticks, at whose start its machine is frozen.
-Intake intake_of_a_frozen_worker(const Plan& plan) {
+/// What one worker gets in so many ticks, at whose start its machine may be frozen.
+Intake intake_of_a_worker(const Plan& plan, bool is_frozen, std::size_t ticks = 10) {
   WatchedRun run(plan);
   run.run_ticks(15);
   Process& victim = any_worker(run);
@@ -105,16 +106,18 @@ Intake intake_of_a_frozen_worker(const Plan& plan) {
     if (parcel != nullptr && parcel->lane == Lane::tick && parcel->kind == Parcel::Kind::acks_only) ++upkeep;
     deliver(std::move(event));
   };
-  freeze(run, victim.node(), 4 * kStall);
-  run.run_ticks(10);
-  return {i64(received - received_before) - i64(frames.size() + receipts), std::ssize(neighbours), upkeep};
+  if (is_frozen) freeze(run, victim.node(), 4 * kStall);
+  const Duration began = run.now();
+  run.run_ticks(ticks);
+  return {i64(received - received_before) - i64(frames.size() + receipts), std::ssize(neighbours), upkeep,
+          run.now() - began};
 }
 
 /// The checker excuses a copy of a frame if its link has stalled, and all the links to a frozen machine have.
 TEST(OneCoreMachines, AFrozenMachineReceivesLittleThatItDoesNotNeed) {
   Plan plan = one_core_plan(kMachines / 2, kNeighbours);
   plan.forwarding.seats.most_fully_linked = kMachines;
-  const Intake frozen = intake_of_a_frozen_worker(plan);
+  const Intake frozen = intake_of_a_worker(plan, true);
   EXPECT_LT(frozen.extra, frozen.neighbours / 4);
 }
 
@@ -122,9 +125,12 @@ TEST(OneCoreMachines, AFrozenMachineReceivesLittleThatItDoesNotNeed) {
 TEST(OneCoreMachines, AFrozenMachineReceivesLittleFromRouters) {
   // The test above has 45 neighbours in the same fire, and so allows as many. Groups of seats leave only 20.
   constexpr i64 kMostNeedless = 45 / 4;
-  const Intake frozen = intake_of_a_frozen_worker(one_core_plan(kMachines / 2, kNeighbours));
+  const Intake frozen = intake_of_a_worker(one_core_plan(kMachines / 2, kNeighbours), true);
+  const Intake usual = intake_of_a_worker(one_core_plan(kMachines / 2, kNeighbours), false, frozen.took / kUsualPeriod);
   EXPECT_LT(frozen.extra - frozen.upkeep, kMostNeedless);
   EXPECT_LE(frozen.upkeep, 2 * frozen.neighbours);
+  EXPECT_LT(frozen.extra - usual.extra, frozen.neighbours / 4);
+  EXPECT_LE(usual.extra, 2 * frozen.neighbours) << "a greeting and its answer on each link";
 }
 
 /// Fails the test if a frame has to wait for its link to come up. Only the first tick's may, since the pace starts
