@@ -5,7 +5,7 @@
 
 namespace tickgrid::sim {
 
-bool LateWorkerChecker::Link::note_sent(const Frame& frame) {
+bool LateWorkerChecker::SentFrames::add(const Frame& frame) {
   std::vector<u32>& by_tick = next_sequences[frame.generation];
   const auto tick = static_cast<std::size_t>(frame.tick);
   if (tick >= by_tick.size()) by_tick.resize(tick + 1);
@@ -23,24 +23,25 @@ void LateWorkerChecker::see_send(Duration now, const Address& from, const Send& 
   if (const auto* report = std::get_if<Report>(&send.message); report && report->sender == workers_[from].id)
     workers_[from].reported = std::max(workers_[from].reported, {report->generation, report->tick});
   if (send.lane != Lane::tick) return;
-  std::visit(Overloaded{[&](const Frame& frame) { see_frame(from, send.to, frame, false); },
-                        [&](const Relay& relay) {
-                          if (const auto* frame = std::get_if<Frame>(&relay.message))
-                            return see_frame(from, relay.to, *frame, true);
-                          if (const auto* report = std::get_if<Report>(&relay.message))
-                            return see_relayed(from, relay.to, *report);
-                          forbid_if_late(from, relay.to, describe(send.message));
-                        },
-                        [&](const Report& report) {
-                          // What a relay passes on was judged when it was sent to the relay.
-                          if (report.sender == workers_[from].id) forbid_if_late(from, send.to, describe(send.message));
-                        },
-                        [&](const TickFinished& finished) { see_finished(from, send.to, finished); },
-                        [&](const FrameRequest&) { see_request(now, from, send.to); },
-                        [&](const Ping&) { see_ping(now, from, send.to); }, [](const Receipt&) {},
-                        [](const ReplayPart&) {}, [](const PageRequest&) {}, [](const PageReply&) {},
-                        [&](const auto&) { forbid_if_late(from, send.to, describe(send.message)); }},
-             send.message);
+  std::visit(
+      Overloaded{[&](const Frame& frame) { see_frame(from, send.to, frame, false); },
+                 [&](const Relay& relay) {
+                   if (const auto* frame = std::get_if<Frame>(&relay.message))
+                     return see_frame(from, relay.to, *frame, true);
+                   if (const auto* report = std::get_if<Report>(&relay.message))
+                     return see_relayed(from, relay.to, *report);
+                   forbid_if_late(from, relay.to, describe(send.message));
+                 },
+                 [&](const Report& report) {
+                   // What a relay passes on was judged when it was sent to the relay.
+                   if (report.sender == workers_[from].id) forbid_if_late(from, send.to, describe(send.message));
+                 },
+                 [&](const TickFinished& finished) { see_finished(from, send.to, finished); },
+                 [&](const FrameRequest&) { see_request(now, from, send.to); },
+                 [&](const Ping&) { see_ping(now, from, send.to); }, [](const Receipt&) {},
+                 [&](const ReplayPart& part) { see_replayed(from, send.to, part); }, [](const PageRequest&) {},
+                 [](const PageReply&) {}, [&](const auto&) { forbid_if_late(from, send.to, describe(send.message)); }},
+      send.message);
 }
 
 void LateWorkerChecker::see_link_problem(const Address& from, const Address& to) {
@@ -57,7 +58,7 @@ void LateWorkerChecker::see_frame(const Address& from, const Address& to, const 
   if (frame.last) sender.finished = std::max(sender.finished.value_or(moment), moment);
 
   Link& link = sender.links[to];
-  const bool is_new = !relayed && (has_replicas_ || moment >= link.furthest) && link.note_sent(frame);
+  const bool is_new = !relayed && (has_replicas_ || moment >= link.furthest) && link.sent.add(frame);
   if (is_new) link.furthest = std::max(link.furthest, moment);
   // The link's failure may concern frames of the tick that the sender is stepping, which it has not sent yet.
   if (const std::optional<Moment> finished = std::exchange(link.failed_after, std::nullopt)) {
@@ -65,9 +66,24 @@ void LateWorkerChecker::see_frame(const Address& from, const Address& to, const 
     if (finished->first == latest.first) latest.second = std::min(latest.second, finished->second + 1);
     link.repeats_excused_through = {latest.first, latest.second + 1};
   }
-  const auto inherits = [&](const Address& end) { return heirs_.contains(end) && moment < heirs_.at(end); };
+  const auto inherits = [&](const Address& end) {
+    const auto heir = heirs_.find(end);
+    return heir != heirs_.end() && moment < heir->second.horizon && heir->second.repeats[{from, to}].add(frame);
+  };
   if (!is_new && moment > link.repeats_excused_through && !inherits(from) && !inherits(to))
     forbid_if_late(from, to, fmt::format("a frame of tick {} again, though their link has not failed", frame.tick));
+}
+
+void LateWorkerChecker::see_replayed(const Address& from, const Address& to, const ReplayPart& part) {
+  std::optional<Replay>& sent = workers_[from].links[to].replay;
+  if (!sent || sent->id != part.id) {
+    sent = {part.id, part.sequence, part.through};
+    return;
+  }
+  const auto is_new = [&](const ReplayPart::Piece& piece) { return piece.tick > sent->through; };
+  const bool has_news = part.pieces.empty() ? part.through > sent->through : std::ranges::all_of(part.pieces, is_new);
+  if (part.sequence <= sent->sequence || !has_news) forbid_if_late(from, to, "a needless part of a replay");
+  sent = {part.id, std::max(sent->sequence, part.sequence), std::max(sent->through, part.through)};
 }
 
 void LateWorkerChecker::see_control_stall(const Address& from, const Address& to) {

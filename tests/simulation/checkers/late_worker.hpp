@@ -13,7 +13,8 @@ using namespace protocol;
 /// it may be sent only what it would have been sent anyway on the tick lane: each frame once, receipts for tiles, and
 /// the occasional ping that keeps the link open. With two replicas it is also told once of each hop that its partner
 /// finishes, and may get a request for frames as often as a heartbeat is sent. A frame may be repeated, directly or
-/// through a relay, only if the sender's host has reported that link as broken or stalled.
+/// through a relay, only if the sender's host has reported that link as broken or stalled. In a rebuild, each part
+/// of a stream but the first must bring something new.
 class LateWorkerChecker {
  public:
   LateWorkerChecker(u32 replicas, u32 most_direct_neighbours)
@@ -24,19 +25,33 @@ class LateWorkerChecker {
   void see_link_problem(const Address& from, const Address& to);
   /// Likewise for the link that carries reports. It excuses copies of them through the tick that `from` is stepping.
   void see_control_stall(const Address& from, const Address& to);
-  /// The log has named an heir. It may be sent again, and send again, the frames of the ticks that were sealed by then.
-  void see_heir(const Address& heir, Generation generation, Tick horizon) { heirs_[heir] = {generation, horizon}; }
+  /// The log has named an heir. It may be sent, and send, once more the frames of the ticks that were sealed by then.
+  void see_heir(const Address& heir, Generation generation, Tick horizon) { heirs_[heir] = {{generation, horizon}}; }
 
  private:
   /// Ticks recur after a rollback, so the generation comes first.
   using Moment = std::pair<Generation, Tick>;
 
-  struct Link {
+  struct SentFrames {
     /// Returns whether the frame is further than all of its tick that were sent before.
-    bool note_sent(const Frame& frame);
+    bool add(const Frame& frame);
 
     /// By tick, since a replica that covers for its partner may go back to any tick that is not recorded yet.
     std::map<Generation, std::vector<u32>> next_sequences;
+  };
+  struct Heir {
+    Moment horizon;
+    /// By sender and receiver.
+    std::map<std::pair<Address, Address>, SentFrames> repeats;
+  };
+  struct Replay {
+    RebuildId id;
+    u64 sequence = 0;
+    Tick through = kNoTick;
+  };
+  struct Link {
+    SentFrames sent;
+    std::optional<Replay> replay;
     Moment furthest{Generation{}, kNoTick};
     std::optional<std::pair<Moment, Hop>> told_finished;
     std::optional<Duration> requested_at;
@@ -57,6 +72,7 @@ class LateWorkerChecker {
   };
 
   void see_frame(const Address& from, const Address& to, const Frame& frame, bool relayed);
+  void see_replayed(const Address& from, const Address& to, const ReplayPart& part);
   void see_relayed(const Address& from, const Address& to, const Report& report);
   void see_finished(const Address& from, const Address& to, const TickFinished& finished);
   void see_request(Duration now, const Address& from, const Address& to);
@@ -66,7 +82,7 @@ class LateWorkerChecker {
   bool has_replicas_;
   u32 most_direct_neighbours_;
   std::unordered_map<Address, Worker> workers_;
-  std::unordered_map<Address, Moment> heirs_;
+  std::unordered_map<Address, Heir> heirs_;
 };
 
 }  // namespace tickgrid::sim

@@ -1,4 +1,4 @@
-// The checker `late-worker` itself, on the story of a worker that has had no ranges for some ticks.
+// The checker `late-worker` itself.
 #include "checkers/late_worker.hpp"
 
 #include <gtest/gtest.h>
@@ -34,6 +34,33 @@ TEST(LateWorkerChecker, ExcusesOnlyTheRelayedReportsNearAStallEvenIfTheSenderHas
   checker.see_control_stall("ahead", "late");
   EXPECT_NO_THROW(relay_report(27));
   EXPECT_ANY_THROW(relay_report(29));
+}
+
+/// One worker has finished tick 20, and the other tick 21.
+struct LateWorkerInARebuild : testing::Test {
+  LateWorkerInARebuild() {
+    checker.see_send({}, "late", {"ahead", Lane::tick, Frame{.tick = 20, .last = true}});
+    for (const Tick tick : {20, 21}) send(Frame{.tick = tick, .last = true});
+  }
+  void send(Message message) { checker.see_send({}, "ahead", {"late", Lane::tick, std::move(message)}); }
+
+  LateWorkerChecker checker{1, UINT16_MAX};
+};
+
+TEST_F(LateWorkerInARebuild, IsSentEachSealedFrameOnlyOnceMoreAsAnHeir) {
+  checker.see_heir("late", Generation{}, 21);
+  EXPECT_NO_THROW(send(Frame{.tick = 20, .last = true}));
+  EXPECT_ANY_THROW(send(Frame{.tick = 20, .last = true}));
+  EXPECT_ANY_THROW(send(Frame{.tick = 21, .last = true}));
+}
+
+TEST_F(LateWorkerInARebuild, IsSentNoPartOfAReplayThatBringsNothingNew) {
+  EXPECT_NO_THROW(send(ReplayPart{}));
+  EXPECT_NO_THROW(send(ReplayPart{.sequence = 1, .pieces = {{.tick = 5}}}));
+  EXPECT_ANY_THROW(send(ReplayPart{.sequence = 1, .pieces = {{.tick = 5}}}));
+  EXPECT_NO_THROW(send(ReplayPart{.sequence = 2, .through = 5}));
+  EXPECT_ANY_THROW(send(ReplayPart{.sequence = 3, .through = 5}));
+  EXPECT_ANY_THROW(send(ReplayPart{.sequence = 3, .pieces = {{.tick = 5}}}));
 }
 
 }  // namespace
