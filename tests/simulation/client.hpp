@@ -18,6 +18,8 @@ class Client {
   /// nothing.
   std::string outstanding_answers() const;
   void trust_log();
+  void query(const grid::Window& window, Tick min_tick);
+  Tick highest_answered() const { return highest_answered_; }
 
  private:
   using OnResult = std::function<void(const gateway::Result&)>;
@@ -29,7 +31,6 @@ class Client {
   void see_publication(const gateway::Publication& publication);
   void catch_up();
   void query();
-  void query(const grid::Window& window, Tick min_tick);
   void look_at_run();
   void look_up_table();
   void draw_inputs(int count);

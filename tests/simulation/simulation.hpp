@@ -22,6 +22,8 @@ class Simulation {
   Plan& plan() { return plan_; }
   World& world() { return world_; }
   Cluster& cluster() { return cluster_; }
+  /// Of the first gateway.
+  Client& client() { return clients_.front(); }
   const Checker& checker() const { return checker_; }
   Checker& checker() { return checker_; }
 

@@ -118,8 +118,13 @@ TEST(Replicas, ANewGatewayDoesNotGoBackToTheLeadersTick) {
     const Tick published = run.gateway().overview().tick;
     ASSERT_GT(published - before, std::ssize(run.ticks)) << "the leader has kept up";
     run.cluster().posts_of(Role::gateway).front()->process.kill();
-    run.pass(3s);
+    for (int query = 0; query < 20; ++query) {
+      run.pass(30ms);
+      run.client().query({run.plan().land, 16}, 0);
+    }
+    run.pass(2400ms);
     EXPECT_GT(run.gateway().overview().tick, published);
+    EXPECT_GE(run.client().highest_answered(), published);
   }
 }
 

@@ -45,6 +45,7 @@ class WatchedRun {
   Checker& checker() { return simulation_.checker(); }
   World& world() { return simulation_.world(); }
   Cluster& cluster() { return simulation_.cluster(); }
+  Client& client() { return simulation_.client(); }
   Duration now() { return world().timeline.now(); }
 
   void watch_sends(std::function<void(const Process&, const Send&)> watch) {
