@@ -29,6 +29,7 @@ int main(int argc, char** argv) try {
   app.add_option("--only-replicas", sweep.theme.replicas, "Give every seed this many replicas")
       ->check(CLI::Range(1, 2));
   app.add_flag("--rebuilds", sweep.theme.rebuilds, "Have every seed rebuild lost shards, and lose many");
+  app.add_flag("--rollbacks", sweep.theme.rollbacks, "Have no seed rebuild lost shards")->excludes("--rebuilds");
   app.add_flag("--indirect", sweep.theme.indirect, "Give every seed aggregators and forwarding");
   app.add_flag("--many-stores", sweep.theme.many_stores, "Give every seed twenty stores or more");
   app.add_flag("--routed", sweep.theme.routed, "Route messages through hubs in every seed");

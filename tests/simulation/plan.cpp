@@ -197,6 +197,7 @@ Plan draw_plan(Random& random, Theme theme) {
   }
   if (theme.branches) make_branch(random, plan);
   if (theme.replicas > 0) plan.run.replicas = theme.replicas;
+  if (theme.rollbacks) plan.run.recovery = RecoveryMode::rollback;
   if (theme.routed) plan.forwarding.seats = {.most_fully_linked = 0, .group_size = plan.workers < 20 ? 2u : 4u};
   if (theme.indirect) {
     force_aggregators(plan);

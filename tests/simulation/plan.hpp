@@ -69,6 +69,8 @@ struct Theme {
   u32 replicas = 0;
   /// Each has one replica, rebuilds lost shards, and has enough workers for that.
   bool rebuilds = false;
+  /// None rebuilds. A seed's plan is otherwise the same.
+  bool rollbacks = false;
   /// Each has aggregators and forwarding, however few its workers are.
   bool indirect = false;
   /// Each routes its messages through hubs, however few its machines are.

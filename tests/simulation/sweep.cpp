@@ -85,6 +85,23 @@ bool every_fault_fired(const Reaches& faults) {
   return all;
 }
 
+std::string flags_of(const Theme& theme) {
+  std::string flags;
+  for (const auto& [is_set, flag] :
+       std::initializer_list<std::pair<bool, std::string_view>>{{theme.log_loss, " --log-loss"},
+                                                                {theme.large_inputs, " --large-inputs"},
+                                                                {theme.indirect, " --indirect"},
+                                                                {theme.spot_stores, " --spot-stores"},
+                                                                {theme.many_stores, " --many-stores"},
+                                                                {theme.branches, " --branches"},
+                                                                {theme.rebuilds, " --rebuilds"},
+                                                                {theme.rollbacks, " --rollbacks"},
+                                                                {theme.routed, " --routed"}}) {
+    if (is_set) flags += flag;
+  }
+  return theme.replicas > 0 ? fmt::format("{} --only-replicas {}", flags, theme.replicas) : flags;
+}
+
 }  // namespace
 
 bool run_sweep(const Sweep& sweep, std::string_view program) {
@@ -104,12 +121,8 @@ bool run_sweep(const Sweep& sweep, std::string_view program) {
     std::istringstream report(read_report(child, status));
     std::string line;
     if (std::getline(report, line); !line.empty()) {
-      fmt::print("seed {0} FAILED: {1}\n  replay: {2} --replay {0}{3}{4}{5}{6}{7}{8}{9}{10}{11}\n", child.seed, line,
-                 program, sweep.theme.log_loss ? " --log-loss" : "", sweep.theme.large_inputs ? " --large-inputs" : "",
-                 sweep.theme.indirect ? " --indirect" : "", sweep.theme.spot_stores ? " --spot-stores" : "",
-                 sweep.theme.many_stores ? " --many-stores" : "", sweep.theme.branches ? " --branches" : "",
-                 sweep.theme.rebuilds ? " --rebuilds" : "", sweep.theme.routed ? " --routed" : "",
-                 sweep.theme.replicas > 0 ? fmt::format(" --only-replicas {}", sweep.theme.replicas) : "");
+      fmt::print("seed {0} FAILED: {1}\n  replay: {2} --replay {0}{3}\n", child.seed, line, program,
+                 flags_of(sweep.theme));
       ++failures;
     }
     std::string name;
