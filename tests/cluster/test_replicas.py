@@ -5,8 +5,10 @@ import signal
 
 import pytest
 from cluster import TIMEOUT_S, VALLEYS_8M, assert_complete, assert_moved, assert_published, assert_undisturbed
+from cluster import with_ticks
 from harness import golden
 from harness.local import frozen, send_signal
+from snapshots import ENDLESS
 from test_threads import FAULTY, faulty_scenario
 
 DIFFERENCE = re.compile(r"the replicas of shard (\d+) \(workers (\d+) and (\d+)\) differ in tick (\d+)")
@@ -26,10 +28,12 @@ def await_protection(cluster, shards):
 
 @pytest.mark.sanitized
 @pytest.mark.parametrize("cutover", ["pause", "slices"])
-def test_replicas_give_the_reference(up, reference, cutover):
-    options = {"tick_ms": 0, "ticks": 120, "checkpoint_every": 0.2, "repartition_every": 0.2, "cutover": cutover}
-    records = up(VALLEYS_8M, 6, replicas=2, threads=2, **options).finish()
-    assert_undisturbed(records, reference(VALLEYS_8M, "--ticks", 120))
+def test_replicas_give_the_reference(up, tmp_path, cutover):
+    scenario = with_ticks(VALLEYS_8M, ENDLESS, tmp_path / "endless.toml")
+    options = {"tick_ms": 0, "checkpoint_every": 0.2, "repartition_every": 0.2, "cutover": cutover}
+    cluster = up(scenario, 6, replicas=2, threads=2, **options)
+    records = cluster.finish_after(max(119, cluster.await_move()))
+    assert_undisturbed(records, golden.reference(scenario, "--ticks", len(records)))
     assert_moved(records)
 
 
@@ -37,11 +41,12 @@ def test_replicas_give_the_reference(up, reference, cutover):
 def test_a_killed_replica_costs_no_rollback_and_is_taken_back(up, tmp_path):
     scenario = faulty_scenario(tmp_path, ticks=100_000)
     cluster = up(scenario, 4, replicas=2, program=FAULTY)
-    await_protection(cluster, 2)
+    cluster.await_tick(0)
+    before = await_protection(cluster, 2)["tick"]
     send_signal([pid_of(cluster, 1)], signal.SIGKILL)
-    cluster.await_status("a shard to be unprotected", lambda status: status["unprotected_shards"] == 1)
-    await_protection(cluster, 2)
-    records = cluster.records()
+    # The survivor hands its ranges to the other pair, and is then free for a new one.
+    next(record for _, record in cluster.gateway.ticks(before + 1, cluster.check) if record.get("workers") == 1)
+    records = cluster.await_records(await_protection(cluster, 2)["tick"])
     assert_undisturbed(records, golden.reference(scenario, "--ticks", len(records), program=FAULTY))
 
 
@@ -50,7 +55,7 @@ def test_nothing_is_saved_that_only_one_replica_has_computed(up, tmp_path):
     await_protection(cluster, 1)
     with frozen([pid_of(cluster, 1)]):
         # It may have been ahead of its partner, but not by the whole lookahead.
-        beyond = cluster.await_state("running")["tick"] + 15
+        beyond = cluster.await_tick(0)["tick"] + 15
         last = cluster.await_status(
             "a later tick to be saved",
             lambda status: (status["saved_tick"] or 0) > beyond or status["unprotected_shards"],
@@ -70,9 +75,12 @@ def test_a_flipped_bit_is_named_and_leaves_no_trace_after_a_resume(up, tmp_path)
     expected = golden.reference(scenario, program=FAULTY)
     options = {"replicas": 2, "checkpoint_every": 0.1, "program": FAULTY}
     cluster = up(scenario, 2, environment={"FLIP_FOLDER": str(tmp_path)}, **options)
+    cluster.await_tick(5)
     cluster.await_tick(5, "saved_tick")
     # With its partner frozen, the wrong result is the one that is published.
     with frozen([pid_of(cluster, 0)]):
+        # The partner may have been ahead, and its result for such a tick is already out.
+        cluster.await_tick(cluster.await_tick(0)["tick"] + 2)
         flip = tmp_path / str(pid_of(cluster, 1))
         flip.touch()
         wrong = next(
