@@ -118,14 +118,31 @@ TEST(Replicas, ANewGatewayDoesNotGoBackToTheLeadersTick) {
     const Tick published = run.gateway().overview().tick;
     ASSERT_GT(published - before, std::ssize(run.ticks)) << "the leader has kept up";
     run.cluster().posts_of(Role::gateway).front()->process.kill();
-    for (int query = 0; query < 20; ++query) {
-      run.pass(30ms);
-      run.client().query({run.plan().land, 16}, 0);
-    }
-    run.pass(2400ms);
+    run.pass(3s);
     EXPECT_GT(run.gateway().overview().tick, published);
-    EXPECT_GE(run.client().highest_answered(), published);
   }
+}
+
+/// Only a replica that lags still holds such a tick, and it is heard only if its partner does not answer first.
+TEST(Replicas, ANewGatewayAnswersNoQueryFromATickThatOnlyLaggardsHold) {
+  ReplicatedRun run(light_plan(6, 0));
+  run.cluster().slowest_restart = 20ms;
+  for (Post* coordinator : run.cluster().posts_of(Role::coordinator)) {
+    for (Post* worker : run.cluster().posts_of(Role::worker))
+      run.world().network.stall_path(worker->process.node(), coordinator->process.node(), 1s);
+  }
+  const ReplicaSets shards = run.shards();
+  const Tick before = run.gateway().overview().tick;
+  for (const ReplicaSet& shard : shards) run.worker(shard.members.at(0)).pause(700ms);
+  run.pass(400ms);
+  const Tick published = run.gateway().overview().tick;
+  ASSERT_GT(published, before + 2);
+  for (const ReplicaSet& shard : shards) run.worker(shard.members.at(1)).pause(900ms);
+  run.cluster().posts_of(Role::gateway).front()->process.kill();
+  run.pass(100ms);
+  run.client().query({run.plan().land, 16}, 0);
+  run.pass(3s);
+  EXPECT_GE(run.client().highest_answered(), published);
 }
 
 TEST(Replicas, HideLossesOnBothSidesAndInTheTreeAtOnce) {
