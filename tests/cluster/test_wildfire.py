@@ -71,7 +71,8 @@ def test_the_days_news_replays_exactly_through_moves_and_a_death(up, land):
     land.values |= dict(canopy_base_height=trees * 5, canopy_bulk_density=trees * 25)
     winds = land.write("winds.tif", 6 + np.indices((3, 13, 15)).sum(axis=0) % 5, plot_m=300)
     weather = CALM | dict(wind_m_s=winds, wind_from_deg=290, band_s=200)
-    scenario = land.scenario(land.layers(), ticks=ENDLESS, weather=weather, tick_s=4, embers=dict(delay_s=60))
+    layers = land.layers() | dict(canopy_base_height_unit="dm")
+    scenario = land.scenario(layers, ticks=ENDLESS, weather=weather, tick_s=4, embers=dict(delay_s=60))
     cluster = up(scenario, 3, tick_ms=10, repartition_every=0.3, checkpoint_every=0.5)
     run = client.Run(cluster.gateway.url, patience_s=240)
     cluster.await_tick(run.wind(12, 20) + 60)
@@ -192,7 +193,7 @@ def test_a_wind_that_swings_quickly_burns_no_less_than_a_steady_one(tmp_path):
     """The fire is a sum of ellipses, and turning some of those cannot make it smaller (Brunn and Minkowski)."""
 
     def burnt_cells(swing_deg):
-        headings = "hour,wind_m_s,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct\n"
+        headings = "hours_since_start,wind_m_s,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct\n"
         lines = [f"{tick / 3600},10,{270 + swing_deg * (-1) ** tick},4,5,6,30,60\n" for tick in range(400)]
         (tmp_path / "wind.csv").write_text(headings + "".join(lines))
         scenario = write_scenario(
