@@ -71,6 +71,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Checking and measuring from outside](outside-checks.md)
 - [What the Python client costs](python-client-cost.md)
 - [The checks run side by side](ci-lanes.md)
+- [Unit tests that failed by chance](steady-unit-tests.md)
 - [Tests that were replaced or narrowed](replaced-tests.md), and who was right
 
 **Writing a model**
