@@ -1,11 +1,13 @@
-"""Reaches the members of a local run's etcd, and their databases."""
+"""Reaches the members of a local run's etcd, their logs and their databases."""
 
 import http.client
 import os
 import socket
 import ssl
+import struct
 from pathlib import Path
 
+from cluster import eventually
 from harness.gateway import Gateway
 
 
@@ -42,6 +44,37 @@ class SocketClient(OwnersClient):
                 os.close(file)
             connection.sock = self.tls().wrap_socket(link, server_hostname="127.0.0.1")
         return connection
+
+
+def take_varints(contents, at, count):
+    values = []
+    for _ in range(count):
+        size = next(size for size in range(1, 11) if contents[at + size - 1] < 0x80)
+        values.append(sum((byte & 0x7F) << 7 * place for place, byte in enumerate(contents[at : at + size])))
+        at += size
+    return values
+
+
+def log_in(folder):
+    return max(Path(folder).glob("member/wal/*.wal"))
+
+
+def last_entry(folder):
+    """The term and index of the last entry in a member's write-ahead log, and where it ends."""
+    with open(log_in(folder), "rb") as log:
+        contents, frame = log.read(16 << 20) + bytes(8), 0
+    while word := struct.unpack_from("<Q", contents, frame)[0]:
+        record, frame = frame + 8, frame + 8 + (word & (1 << 56) - 1) + (word >> 56 & 7)
+        if contents.startswith(b"\x08\x02", record):
+            last, end = record, frame
+    *_, term, _, index = take_varints(contents, last, 12)
+    return (term, index), end
+
+
+def await_caught_up(folder, folders):
+    """Until this member's log has all that is committed by now. Any two of three commit without waiting for it."""
+    longest = max(last_entry(each)[0] for each in folders)
+    eventually("its log to catch up", lambda: last_entry(folder)[0] >= longest)
 
 
 def database_of(etcd_folder):

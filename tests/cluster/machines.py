@@ -81,9 +81,13 @@ class Machines:
                 memory.unlink()
 
     def kill(self, *numbers):
-        for number in numbers or list(self.nodes):
+        """Returns once their roles have gone too, which hold the folder's lock."""
+        numbers = numbers or list(self.nodes)
+        for number in numbers:
             self.nodes[number].kill()
+        for number in numbers:
             self.nodes.pop(number).wait()
+            eventually("its roles to go", lambda: not is_held(self.data(number) / "lock"))
 
     def crash(self):
         self.kill()

@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 from cluster import eventually
+from local_etcd import last_entry
 from test_etcd_members import freeze, kill_unnoticed
-from test_etcd_refounding import last_entry
 from test_etcd_rot import frozen
 from test_etcd_votes import FaultyEtcd, await_seated
 

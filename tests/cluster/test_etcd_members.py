@@ -72,14 +72,14 @@ class Etcd:
             assert self.acknowledged <= {pair["key"] for pair in read["kvs"]}
 
 
-def signal_and_wait(pid, number, states):
-    os.kill(pid, number)
-    threads = Path(f"/proc/{pid}/task")
-    eventually("the signal", lambda: all(stat.read_text().split()[2] in states for stat in threads.glob("*/stat")))
-
-
 def freeze(pid):
-    signal_and_wait(pid, signal.SIGSTOP, "T")
+    def has_stopped():
+        with suppress(FileNotFoundError, ProcessLookupError):  # a thread has ended meanwhile
+            stats = [stat.read_text() for stat in Path(f"/proc/{pid}/task").glob("*/stat")]
+            return all(stat.rpartition(") ")[2][0] in "TZ" for stat in stats)
+
+    os.kill(pid, signal.SIGSTOP)
+    eventually("it to stop", has_stopped)
 
 
 def kill_unnoticed(pid):

@@ -4,13 +4,13 @@ import os
 import re
 import shutil
 import signal
-import struct
 import time
 from pathlib import Path
 
 import pytest
 from cluster import TINY, eventually
 from hotspot import steady_fire
+from local_etcd import last_entry, log_in
 from test_etcd_members import Etcd, freeze, kill_unnoticed
 from test_etcd_rot import EARLY, add_input, assert_goes_on_rightly, pause
 from test_etcd_votes import FaultyEtcd, await_seated
@@ -30,31 +30,6 @@ def find_again(members, folder):
     for member in members:
         shutil.rmtree(member["data_dir"])
         shutil.move(folder / f"lost-{member['id']}", member["data_dir"])
-
-
-def take_varints(contents, at, count):
-    values = []
-    for _ in range(count):
-        size = next(size for size in range(1, 11) if contents[at + size - 1] < 0x80)
-        values.append(sum((byte & 0x7F) << 7 * place for place, byte in enumerate(contents[at : at + size])))
-        at += size
-    return values
-
-
-def log_in(folder):
-    return max(Path(folder).glob("member/wal/*.wal"))
-
-
-def last_entry(folder):
-    """The term and index of the last entry in a member's write-ahead log, and where it ends."""
-    with open(log_in(folder), "rb") as log:
-        contents, frame = log.read(16 << 20) + bytes(8), 0
-    while word := struct.unpack_from("<Q", contents, frame)[0]:
-        record, frame = frame + 8, frame + 8 + (word & (1 << 56) - 1) + (word >> 56 & 7)
-        if contents.startswith(b"\x08\x02", record):
-            *_, term, _, index = take_varints(contents, record, 12)
-            last = (term, index), frame
-    return last
 
 
 def start_tiny(up, **options):

@@ -13,6 +13,7 @@ from cluster import eventually
 from harness.gateway import UNREACHABLE, Gateway
 from harness.local import listed_processes
 from hotspot import steady_fire
+from local_etcd import await_caught_up
 from machines import BASE_PORT, machine_name
 from test_etcd_members import encode, freeze
 from test_etcd_rot import EARLY, add_input
@@ -89,6 +90,19 @@ def start_three(machines, folder, **options):
     return cluster
 
 
+def await_newest(cluster):
+    folders = [cluster.data(number) / "etcd" for number in range(3)]
+    await_caught_up(folders[NEWEST], folders)
+
+
+def end_the_log(cluster):
+    """Or the other two might commit entries, and the stores witness them, after the newest member's last."""
+    for number in range(3):
+        for coordinator in listed_processes(cluster.data(number), "coordinator"):
+            freeze(coordinator["pid"])
+    await_newest(cluster)
+
+
 def go_on_from_a_backup(cluster):
     """Copies every disk, and runs on. Returns the function that puts a part of one machine's disk back."""
     cluster.crash()
@@ -100,6 +114,7 @@ def go_on_from_a_backup(cluster):
     cluster.await_tick(tick + 20, "saved_tick")
     add_input(cluster, EARLY)
     cluster.await_tick(cluster.await_tick(0)["tick"] + 20, "saved_tick")
+    await_newest(cluster)
 
     def put_back(number, part=""):
         shutil.rmtree(cluster.data(number) / part)
@@ -133,12 +148,11 @@ def meet_an_old_quorum_after_a_pause(cluster):
     """The pause is too short for the supervisor to take any notice, as one would be that its clock had not counted."""
     put_back = go_on_from_a_backup(cluster)
     inputs = cluster.gateway.get("/v1/inputs").body
+    end_the_log(cluster)
     paused = [cluster.nodes[NEWEST].pid, *(role["pid"] for role in listed_processes(cluster.data(NEWEST)))]
     for pid in paused:
         freeze(pid)
-    members = [member_on(cluster, number) for number in OLD]
     cluster.kill(*OLD)
-    eventually("their members to go", lambda: not any(is_running(member["pid"]) for member in members))
     make_old_quorum(cluster, put_back)
     for pid in paused:
         os.kill(pid, signal.SIGCONT)
@@ -164,6 +178,7 @@ def test_the_newest_log_outlasts_an_old_quorum_whose_nodes_do_not_answer(machine
     cluster = start_three(machines, tmp_path, insecure=True)  # so that etcd is reached without its node
     put_back = go_on_from_a_backup(cluster)
     inputs = cluster.gateway.get("/v1/inputs").body
+    end_the_log(cluster)
     cluster.crash()
     make_old_quorum(cluster, put_back)
     for number in OLD:
@@ -177,9 +192,7 @@ def test_the_newest_log_outlasts_an_old_quorum_whose_nodes_do_not_answer(machine
 @pytest.mark.parametrize("fault", ["no copy can be made", "reboot"])
 def test_no_member_starts_before_it_has_compared_its_log(machines, tmp_path, fault):
     cluster = start_three(machines, tmp_path, insecure=True)
-    member = member_on(cluster, NEWEST)
     cluster.kill(NEWEST)
-    eventually("its member to go", lambda: not is_running(member["pid"]))
     eventually("the others' quorum", MemberClient(cluster, RESTORED).write)
     if fault == "reboot":
         cluster.forget_disks(NEWEST)
@@ -220,9 +233,7 @@ def test_only_old_copies_that_the_others_hold_are_discarded(machines, tmp_path):
     for _ in range(2):
         cluster.start(NEWEST)
         eventually("it to serve", MemberClient(cluster, NEWEST).write)
-        member = member_on(cluster, NEWEST)
         cluster.kill(NEWEST)
-        eventually("its member to go", lambda: not is_running(member["pid"]))
         cluster.forget_disks(NEWEST)
         eventually("their quorum", MemberClient(cluster, RESTORED).write)
     assert list(folder.glob("set-aside-*/is-lost"))
@@ -242,9 +253,7 @@ def test_a_machine_is_not_drained_while_it_has_set_aside_what_the_others_have_lo
 def test_a_member_that_is_far_behind_is_given_the_leaders_database(machines, tmp_path):
     """Even though the quorum needs it, and its supervisor must wait in vain for the third machine's answer."""
     cluster = start_three(machines, tmp_path)
-    member = member_on(cluster, LAGGING)
     cluster.kill(LAGGING)
-    eventually("its member to go", lambda: not is_running(member["pid"]))
     write_for_some_minutes(MemberClient(cluster, NEWEST))
     freeze(cluster.nodes[RESTORED].pid)
     freeze(member_on(cluster, RESTORED)["pid"])

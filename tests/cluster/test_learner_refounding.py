@@ -5,8 +5,8 @@ import shutil
 import signal
 
 from cluster import eventually
+from local_etcd import last_entry
 from test_etcd_members import freeze
-from test_etcd_refounding import last_entry
 from test_etcd_rot import EARLY, add_input
 from test_etcd_votes import await_seated
 from test_forked_log import MemberClient, is_running, member_on, start_three
