@@ -869,11 +869,10 @@ bool do_others_hold_its_log(const EtcdServiceOptions& member) {
 bool may_log_be_replaced(const EtcdServiceOptions& member) try {
   MemberStatus own = status_by(EtcdDisk(member.folder).read_log());
   if (own.committed == RaftPosition{}) return true;
-  own.cleared = true;
   std::vector<std::optional<MemberStatus>> all;
   for (const EtcdMemberConfig& config : member.members)
     all.push_back(all.size() == member.own_index ? own : status_of(config, member.credentials));
-  return is_majority_heard(all) && !is_forked(all, member.own_index);
+  return is_held_by_majority(all, member.own_index);
 } catch (const std::exception&) {
   return false;  // The leader will ask again.
 }

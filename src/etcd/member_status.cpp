@@ -247,4 +247,9 @@ bool is_any_fork_cleared(MemberStatuses all) {
   return false;
 }
 
+bool is_held_by_majority(MemberStatuses all, std::size_t index) {
+  const auto holds = [&](const auto& member) { return member && !has_lost(*member, *all[index]); };
+  return std::size_t(std::ranges::count_if(all, holds)) > all.size() / 2;
+}
+
 }  // namespace tickgrid::etcd

@@ -98,5 +98,7 @@ bool has_lost(const MemberStatus& leader, const MemberStatus& member);
 bool is_forked(MemberStatuses all, std::size_t index);
 /// Whether such a member runs, or may start.
 bool is_any_fork_cleared(MemberStatuses all);
+/// Whether a majority, this member included, is seen to have every entry that it knows to be committed.
+bool is_held_by_majority(MemberStatuses all, std::size_t index);
 
 }  // namespace tickgrid::etcd

@@ -6,7 +6,7 @@ import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 
 import pytest
 from cluster import eventually
@@ -16,7 +16,7 @@ from hotspot import steady_fire
 from local_etcd import await_caught_up
 from machines import BASE_PORT, machine_name
 from test_etcd_members import encode, freeze
-from test_etcd_rot import EARLY, add_input
+from test_etcd_rot import EARLY, add_input, frozen
 from test_etcd_votes import await_seated
 from test_removal import assert_is_needed
 from test_restored_machine import LAGGING, NEWEST, RESTORED
@@ -144,7 +144,7 @@ def assert_newest_log_mends_the_run(cluster, inputs):
     assert cluster.gateway.get("/v1/inputs").body == inputs
 
 
-def meet_an_old_quorum_after_a_pause(cluster):
+def meet_an_old_quorum_after_a_pause(cluster, meanwhile=nullcontext):
     """The pause is too short for the supervisor to take any notice, as one would be that its clock had not counted."""
     put_back = go_on_from_a_backup(cluster)
     inputs = cluster.gateway.get("/v1/inputs").body
@@ -154,8 +154,9 @@ def meet_an_old_quorum_after_a_pause(cluster):
         freeze(pid)
     cluster.kill(*OLD)
     make_old_quorum(cluster, put_back)
-    for pid in paused:
-        os.kill(pid, signal.SIGCONT)
+    with meanwhile(cluster):
+        for pid in paused:
+            os.kill(pid, signal.SIGCONT)
     within(10, lambda: "stays out" in cluster.said(NEWEST))
     assert_newest_log_mends_the_run(cluster, inputs)
 
@@ -172,6 +173,26 @@ def test_the_newest_log_outlasts_an_old_quorum_that_it_meets_after_a_pause(machi
 
 def test_the_newest_log_of_an_insecure_cluster_outlasts_an_old_quorum_that_it_meets_after_a_pause(machines, tmp_path):
     meet_an_old_quorum_after_a_pause(start_three(machines, tmp_path, insecure=True))
+
+
+@contextmanager
+def leaders_node_stalled(cluster):
+    """It is the first to be asked, so the other old member has stopped for the fork by the time that it answers."""
+
+    def leads():
+        status = eventually("its status", lambda: MemberClient(cluster, RESTORED).call("maintenance/status"))
+        own = status["header"]["member_id"]
+        MemberClient(cluster, LAGGING).call("maintenance/transfer-leadership", json.dumps({"targetID": own}))
+        return status.get("leader") == own
+
+    eventually("the first member to lead", leads)
+    with frozen(cluster.nodes[RESTORED].pid):
+        yield
+        time.sleep(2)  # a supervisor is given a second to answer
+
+
+def test_the_newest_log_outlasts_an_old_quorum_whose_leaders_node_stalls(machines, tmp_path):
+    meet_an_old_quorum_after_a_pause(start_three(machines, tmp_path, insecure=True), leaders_node_stalled)
 
 
 def test_the_newest_log_outlasts_an_old_quorum_whose_nodes_do_not_answer(machines, tmp_path):

@@ -218,10 +218,21 @@ TEST(EtcdMemberStatus, OnlyTheBestSurvivorTakesOverTheLastEntriesOfALearner) {
   EXPECT_TRUE(tail_for_survivor(Members{waiting(20), learner, std::nullopt}, 0).empty());
 }
 
+MemberStatus on_branch(u32 mark, u64 index) {
+  return {.position = {3, index}, .committed = {3, index}, .term_starts = {{2, 4}, {3, 10, mark}}};
+}
+
+TEST(EtcdMemberStatus, ALogIsReplacedOnlyIfAMajorityIsSeenToHoldIt) {
+  const MemberStatus own = on_branch(1, 50);
+  EXPECT_TRUE(is_held_by_majority(Members{own, on_branch(1, 900), std::nullopt}, 0));
+  EXPECT_TRUE(is_held_by_majority(Members{own, on_branch(1, 900), on_branch(2, 800)}, 0));
+  EXPECT_FALSE(is_held_by_majority(Members{own, on_branch(2, 900), on_branch(2, 800)}, 0));
+  // The sender's supervisor is silent, and the third member has stopped for the fork, is behind, or has no data.
+  for (const MemberStatus& third : {on_branch(2, 800), on_branch(1, 20), MemberStatus{}})
+    EXPECT_FALSE(is_held_by_majority(Members{own, std::nullopt, third}, 0));
+}
+
 TEST(EtcdMemberStatus, ALogThatHasForkedFromAnotherNeedsAMajorityOnItsSide) {
-  const auto on_branch = [](u32 mark, u64 index) {
-    return MemberStatus{.position = {3, index}, .committed = {3, index}, .term_starts = {{2, 4}, {3, 10, mark}}};
-  };
   EXPECT_FALSE(is_forked(Members{on_branch(1, 50), on_branch(1, 20), std::nullopt}, 0));
   Members all{on_branch(1, 50), on_branch(2, 900), on_branch(2, 800)};
   for (std::size_t seat = 0; seat < 3; ++seat) EXPECT_EQ(is_forked(all, seat), seat == 0);
