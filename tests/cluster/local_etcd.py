@@ -77,6 +77,20 @@ def await_caught_up(folder, folders):
     eventually("its log to catch up", lambda: last_entry(folder)[0] >= longest)
 
 
+def await_rewritten(files, times=1):
+    for _ in range(times):
+        for file, before in [(file, file.read_bytes()) for file in files]:
+            eventually(f"another {file.name}", lambda: file.read_bytes() != before)
+
+
+def await_seated(folders):
+    """Until each member's supervisor has seen it serve, as a voter, and remembers its disk."""
+    stamps = [Path(folder) / "stamp" for folder in folders]
+    for stamp in stamps:
+        eventually("a voter", lambda: stamp.exists() and not stamp.with_name("joining").exists())
+    await_rewritten(stamps)
+
+
 def database_of(etcd_folder):
     return Path(etcd_folder) / "member" / "snap" / "db"
 

@@ -15,10 +15,11 @@ def leave_last_write_on_one_disk(etcd, earlier_writes=0):
     """Crashes the cluster, and returns that disk's member. One of the others lagged, and one has an old disk."""
     etcd.cluster.await_state("finished")
     etcd.await_whole()
-    await_seated(member["data_dir"] for member in etcd.members())
+    await_seated(member["data_dir"] for member in etcd.all_members())
     old, lagging, newest = members = etcd.leader_last()
-    for pid in [etcd.cluster.up.pid] + [each["pid"] for each in etcd.cluster.processes("coordinator")]:
-        freeze(pid)
+    etcd.freeze_supervisor(*members)
+    for coordinator in etcd.cluster.processes("coordinator"):
+        freeze(coordinator["pid"])
     eventually("equal logs", lambda: len({last_entry(each["data_dir"])[0] for each in members}) == 1)
     kill_unnoticed(lagging["pid"])
     etcd.write_some(earlier_writes, newest)

@@ -9,13 +9,13 @@ import shutil
 import signal
 import struct
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 from cluster import TINY, eventually
 from harness.gateway import UNREACHABLE
-from local_etcd import SocketClient, database_of
+from local_etcd import SocketClient, await_seated, database_of
 
 
 def call(member, path, **request):
@@ -37,6 +37,36 @@ class Etcd:
 
     def members(self):
         return self.cluster.processes("etcd")
+
+    def all_members(self):
+        """A supervisor may restart its member at any time, for example if it leads and its disk stalls."""
+        return eventually("three members", lambda: len(members := self.members()) == 3 and members)
+
+    def freeze_supervisor(self, *members):
+        """Freezes `up` at a moment when these members run, and brings their process ids up to date."""
+
+        def all_run():
+            listed = {each["id"]: each for each in self.members()}
+            for member in members:
+                member.update(listed.get(member["id"], {}))
+            return all(member["id"] in listed and is_running(member["pid"]) for member in members)
+
+        while True:
+            eventually("the members to run", all_run)
+            freeze(self.cluster.up.pid)
+            if all_run():
+                return
+            self.cluster.up.send_signal(signal.SIGCONT)
+
+    @contextmanager
+    def killed(self, member):
+        """Nobody touches its folder meanwhile."""
+        self.freeze_supervisor(member)
+        try:
+            kill_unnoticed(member["pid"])
+            yield
+        finally:
+            self.cluster.up.send_signal(signal.SIGCONT)
 
     def write(self, members=None):
         key = encode(f"test/{time.monotonic_ns()}")
@@ -61,7 +91,7 @@ class Etcd:
             status = eventually("its status", lambda: call(member, "maintenance/status"))
             return status.get("leader") == status["header"]["member_id"]
 
-        return sorted(self.members(), key=leads)
+        return sorted(self.all_members(), key=leads)
 
     def assert_nothing_lost(self):
         self.await_whole()
@@ -82,10 +112,16 @@ def freeze(pid):
     eventually("it to stop", has_stopped)
 
 
+def is_running(pid):
+    with suppress(OSError):
+        return len(os.listdir(f"/proc/{pid}/task")) > 1
+    return False
+
+
 def kill_unnoticed(pid):
     """While `up` is frozen, so that the process stays a zombie."""
     os.kill(pid, signal.SIGKILL)
-    eventually("its end", lambda: len(os.listdir(f"/proc/{pid}/task")) == 1)
+    eventually("its end", lambda: not is_running(pid))
 
 
 @pytest.fixture
@@ -93,7 +129,7 @@ def etcd(up):
     etcd = Etcd(up(TINY, 1, tick_ms=0, ticks=5, stay=True))
     etcd.cluster.await_state("finished")
     etcd.await_whole()
-    eventually("stamps", lambda: all((Path(member["data_dir"]) / "stamp").exists() for member in etcd.members()))
+    await_seated(member["data_dir"] for member in etcd.all_members())
     return etcd
 
 
@@ -107,11 +143,10 @@ def test_a_member_that_dies_comes_back_without_giving_up_its_vote(etcd, place):
 
 
 def test_a_member_whose_data_is_damaged_comes_back_as_somebody_new(etcd):
-    before, victim = etcd.await_whole(), etcd.members()[0]
-    freeze(victim["pid"])
-    for segment in Path(victim["data_dir"]).glob("member/wal/*.wal"):
-        segment.write_bytes(b"\x10" + bytes(7) + b"rot" * 100)
-    os.kill(victim["pid"], signal.SIGKILL)
+    before, victim = etcd.await_whole(), etcd.all_members()[0]
+    with etcd.killed(victim):
+        for segment in Path(victim["data_dir"]).glob("member/wal/*.wal"):
+            segment.write_bytes(b"\x10" + bytes(7) + b"rot" * 100)
     eventually("it to rejoin", lambda: "votes again" in etcd.cluster.complaints())
     after = etcd.await_whole()
     assert {name for name in before if before[name] != after[name]} == {f"etcd-{victim['id']}"}
@@ -119,20 +154,20 @@ def test_a_member_whose_data_is_damaged_comes_back_as_somebody_new(etcd):
 
 
 def test_a_promotion_whose_answer_was_missed_is_still_announced(etcd):
-    etcd.await_whole()
-    victim, other, _ = etcd.members()
-    freeze(victim["pid"])
-    shutil.rmtree(Path(victim["data_dir"]) / "member")
-    os.kill(victim["pid"], signal.SIGKILL)
-    eventually("it to be started again", lambda: len(etcd.members()) == 3 and victim not in etcd.members())
-    freeze(etcd.cluster.up.pid)
+    before, (victim, other, _) = etcd.await_whole(), etcd.all_members()
+    with etcd.killed(victim):
+        shutil.rmtree(Path(victim["data_dir"]) / "member")
+    etcd.freeze_supervisor(victim)
 
     def all_vote():
+        if not is_running(victim["pid"]):  # A learner exits if the member that it asks first has not heard of it yet.
+            etcd.cluster.up.send_signal(signal.SIGCONT)
+            etcd.freeze_supervisor(victim)
         seats = (call(other, "cluster/member/list") or {}).get("members", [])
         learners = [seat["ID"] for seat in seats if seat.get("isLearner")]
         for learner in learners:
             call(other, "cluster/member/promote", ID=learner)
-        return seats and not learners
+        return {seat["ID"] for seat in seats} - set(before.values()) and not learners
 
     eventually("its promotion", all_vote)
     etcd.cluster.up.send_signal(signal.SIGCONT)
@@ -149,7 +184,7 @@ def test_a_forgetful_member_and_a_lagging_one_elect_nobody(etcd, tmp_path, disk)
     stamp = Path(forgetful["data_dir"]) / "stamp"
     eventually("the backup to be old", lambda: stamp.read_text() != (backup / "stamp").read_text())
 
-    freeze(etcd.cluster.up.pid)
+    etcd.freeze_supervisor(forgetful, lagging, leader)
     kill_unnoticed(lagging["pid"])
     for _ in range(10):
         eventually("a write", lambda: etcd.write([leader]))
@@ -168,7 +203,7 @@ def test_a_forgetful_member_and_a_lagging_one_elect_nobody(etcd, tmp_path, disk)
 
 
 def test_an_old_disk_is_left_out_when_all_start_again(etcd, up, tmp_path):
-    before, member = etcd.await_whole(), etcd.members()[0]
+    before, member = etcd.await_whole(), etcd.all_members()[0]
     etcd.cluster.stop()
     shutil.copytree(member["data_dir"], tmp_path / "backup")
     time.sleep(1.5)
@@ -199,7 +234,7 @@ def damage_last_entry(folder, part):
 @pytest.mark.parametrize("part", ["term", "database"])
 def test_damage_to_the_member_with_the_longest_log_keeps_nobody_waiting(etcd, up, part):
     before, (*followers, leader) = etcd.await_whole(), etcd.leader_last()
-    freeze(etcd.cluster.up.pid)
+    etcd.freeze_supervisor(*followers, leader)
     for follower in followers:
         kill_unnoticed(follower["pid"])
     assert not etcd.write([leader])  # only its own log gets the entry
@@ -220,7 +255,7 @@ def test_damage_to_the_member_with_the_longest_log_keeps_nobody_waiting(etcd, up
 
 def test_a_member_that_etcd_would_start_with_its_log_cut_short_does_not_vote(etcd):
     damaged, lagging, leader = etcd.leader_last()
-    freeze(etcd.cluster.up.pid)
+    etcd.freeze_supervisor(damaged, lagging, leader)
     kill_unnoticed(lagging["pid"])
     eventually("a write", lambda: etcd.write([leader]))
     freeze(leader["pid"])
@@ -254,7 +289,7 @@ def test_rejoining_survives_interruptions_and_second_failures(etcd, up, seed):
 
 
 def test_two_lost_disks_halt_etcd_until_one_is_found(etcd, up, tmp_path):
-    *lost, _ = etcd.members()
+    *lost, _ = etcd.all_members()
     etcd.cluster.stop()
     for member in lost:
         shutil.move(member["data_dir"], tmp_path / f"lost-{member['id']}")
@@ -273,7 +308,7 @@ def test_two_lost_disks_halt_etcd_until_one_is_found(etcd, up, tmp_path):
 
 
 def test_losing_every_disk_halts_the_run_and_spares_the_stores(etcd, up):
-    members, stores = etcd.members(), [Path(store["data_dir"]) for store in etcd.cluster.processes("store")]
+    members, stores = etcd.all_members(), [Path(store["data_dir"]) for store in etcd.cluster.processes("store")]
     eventually("witnesses", lambda: all((store / "witness").exists() for store in stores))
     etcd.cluster.stop()
     chunks = {chunk for store in stores for chunk in store.glob("checkpoint-*")}
@@ -286,7 +321,7 @@ def test_losing_every_disk_halts_the_run_and_spares_the_stores(etcd, up):
 
 
 def test_a_stamp_that_cannot_be_read_is_not_another_disk(etcd):
-    members, pid = etcd.members(), etcd.cluster.up.pid
+    members, pid = etcd.all_members(), etcd.cluster.up.pid
     limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
     time.sleep(2)

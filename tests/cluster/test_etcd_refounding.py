@@ -3,7 +3,6 @@
 import os
 import re
 import shutil
-import signal
 import time
 from pathlib import Path
 
@@ -11,7 +10,7 @@ import pytest
 from cluster import TINY, eventually
 from hotspot import steady_fire
 from local_etcd import last_entry, log_in
-from test_etcd_members import Etcd, freeze, kill_unnoticed
+from test_etcd_members import Etcd, kill_unnoticed
 from test_etcd_rot import EARLY, add_input, assert_goes_on_rightly, pause
 from test_etcd_votes import FaultyEtcd, await_seated
 
@@ -57,15 +56,14 @@ def test_no_acknowledged_write_is_dropped_and_the_lost_disks_never_vote_again(up
     etcd = Etcd(start_tiny(up))
     etcd.cluster.await_state("finished")
     # A member that has rejoined leaves a learner in the log.
-    before, rebuilt = etcd.await_whole(), etcd.members()[0]
-    freeze(rebuilt["pid"])
-    shutil.rmtree(Path(rebuilt["data_dir"]) / "member")
-    os.kill(rebuilt["pid"], signal.SIGKILL)
+    before, rebuilt = etcd.await_whole(), etcd.all_members()[0]
+    with etcd.killed(rebuilt):
+        shutil.rmtree(Path(rebuilt["data_dir"]) / "member")
     eventually("it to rejoin", lambda: etcd.await_whole() != before)
 
-    await_seated(member["data_dir"] for member in etcd.members())
+    await_seated(member["data_dir"] for member in etcd.all_members())
     survivor, *lost = etcd.leader_last()
-    freeze(etcd.cluster.up.pid)
+    etcd.freeze_supervisor(survivor, *lost)
     kill_unnoticed(lost[0]["pid"])
     eventually("a write", lambda: etcd.write([lost[1]]))
     etcd.cluster.crash()
@@ -89,9 +87,9 @@ def test_a_survivor_that_lacks_what_the_stores_have_witnessed_halts_the_run(up, 
     etcd = Etcd(up(endless, 1, tick_ms=20))
     etcd.cluster.await_tick(0)
     etcd.await_whole()
-    await_seated(member["data_dir"] for member in etcd.members())
+    await_seated(member["data_dir"] for member in etcd.all_members())
     survivor, *lost = etcd.leader_last()
-    freeze(etcd.cluster.up.pid)
+    etcd.freeze_supervisor(survivor, *lost)
     kill_unnoticed(survivor["pid"])
     add_input(etcd.cluster, EARLY)
     inputs = pause(etcd.cluster)
@@ -133,8 +131,8 @@ def test_nobody_founds_a_rival_beside_a_survivor_without_its_stamp(up, tmp_path)
     etcd = FaultyEtcd(up, tmp_path)
     etcd.cluster.await_state("finished")
     etcd.await_whole()
-    await_seated(member["data_dir"] for member in etcd.members())
-    members = etcd.members()
+    await_seated(member["data_dir"] for member in etcd.all_members())
+    members = etcd.all_members()
     etcd.cluster.crash()
     *lost, survivor = sorted(members, key=lambda member: last_entry(member["data_dir"])[0])
     lose(lost, tmp_path)
@@ -155,8 +153,8 @@ def test_a_survivor_is_not_stopped_while_nobody_else_could_lead(up, tmp_path):
     etcd = FaultyEtcd(up, tmp_path)
     etcd.cluster.await_state("finished")
     etcd.await_whole()
-    await_seated(member["data_dir"] for member in etcd.members())
-    members = etcd.members()
+    await_seated(member["data_dir"] for member in etcd.all_members())
+    members = etcd.all_members()
     etcd.cluster.crash()
     *lost, survivor = sorted(members, key=lambda member: last_entry(member["data_dir"])[0])
     lose(lost, tmp_path)

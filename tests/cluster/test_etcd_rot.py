@@ -149,7 +149,7 @@ def rot_the_head(member, part, revision=0):
 @pytest.mark.parametrize("part", ["value", "key"])
 def test_a_member_whose_head_rots_is_outvoted_and_rebuilt(paused, endless, part):
     etcd = Etcd(paused)
-    before, member = etcd.await_whole(), etcd.members()[0]
+    before, member = etcd.await_whole(), etcd.all_members()[0]
     with frozen(paused.up.pid):
         with frozen(*(process["pid"] for process in paused.processes("coordinator"))):
             etcd.await_whole()  # so that no write of theirs is still on its way
@@ -169,7 +169,7 @@ def test_a_member_whose_head_rots_is_outvoted_and_rebuilt(paused, endless, part)
 
 def test_damage_to_every_copy_halts_the_run_until_one_is_restored(paused, up, endless):
     etcd = Etcd(paused)
-    before, members = etcd.await_whole(), etcd.members()
+    before, members = etcd.await_whole(), etcd.all_members()
     eventually("the databases", lambda: all(EARLY in database_of(each["data_dir"]).read_bytes() for each in members))
     paused.stop()
     for member in members:
@@ -184,7 +184,7 @@ def test_damage_to_every_copy_halts_the_run_until_one_is_restored(paused, up, en
     eventually("each member to keep its data", lambda: cluster.complaints().count("keeps its data") == 3)
     assert etcd.await_whole() == before and "fatal" not in coordinators_logs(cluster)
 
-    *lost, restored = etcd.members()
+    *lost, restored = etcd.all_members()
     with frozen(restored["pid"]):
         rot(restored["data_dir"], EARLY)
     await_rebuilt(etcd, before, lost)

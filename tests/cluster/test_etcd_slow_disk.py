@@ -3,8 +3,7 @@
 import shutil
 
 from cluster import eventually
-from test_etcd_members import call, kill_unnoticed
-from test_etcd_rot import frozen
+from test_etcd_members import call
 from test_etcd_votes import FaultyEtcd, await_seated
 
 # A sync takes just this many microseconds, however busy the real disk is. The member keeps its process id.
@@ -60,8 +59,7 @@ def test_a_member_rejoins_though_every_write_takes_over_half_a_second(up, tmp_pa
         (tmp_path / f"fault-{member}").write_text(SYNCS.format(300_000))
     etcd = FaultyEtcd(up, tmp_path)
     await_seated(etcd.cluster.run_dir / "etcd" / str(member) for member in range(3))
-    emptied = etcd.members()[0]
-    with frozen(etcd.cluster.up.pid):
-        kill_unnoticed(emptied["pid"])
+    emptied = etcd.all_members()[0]
+    with etcd.killed(emptied):
         shutil.rmtree(emptied["data_dir"])
     eventually("it to rejoin", lambda: "etcd 0 has caught up, and votes again" in etcd.cluster.complaints())

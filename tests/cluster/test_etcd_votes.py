@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from cluster import TINY, eventually
 from hotspot import steady_fire
-from local_etcd import database_of, flip_a_bit_after
+from local_etcd import await_rewritten, await_seated, database_of, flip_a_bit_after
 from test_etcd_members import Etcd, freeze, kill_unnoticed
 
 # Stands in for etcd, and runs a member's file of faults first, if there is one.
@@ -62,18 +62,12 @@ class FaultyEtcd(Etcd):
             eventually("a write", lambda: self.write([member]))
 
 
-def await_seated(folders):
-    """Until each member's supervisor has seen it serve, as a voter."""
-    for folder in map(Path, folders):
-        eventually("a voter", lambda: (folder / "stamp").exists() and not (folder / "joining").exists())
-
-
 @pytest.fixture
 def etcd(up, tmp_path):
     etcd = FaultyEtcd(up, tmp_path)
     etcd.cluster.await_state("finished")
     etcd.await_whole()
-    await_seated(member["data_dir"] for member in etcd.members())
+    await_seated(member["data_dir"] for member in etcd.all_members())
     return etcd
 
 
@@ -95,13 +89,6 @@ def zero(member, start, count):
         log.write(bytes(count))
 
 
-def await_stamps(member, count):
-    stamp = Path(member["data_dir"]) / "stamp"
-    for _ in range(count):
-        before = stamp.read_text()
-        eventually("a stamp", lambda: stamp.read_text() != before)
-
-
 @pytest.mark.parametrize("fault", ["killed", "exits", "full"])
 def test_a_member_that_cannot_start_keeps_its_vote_and_is_named(etcd, fault):
     before, victim = etcd.await_whole(), etcd.leader_last()[0]
@@ -119,7 +106,7 @@ def test_a_member_that_cannot_start_keeps_its_vote_and_is_named(etcd, fault):
 def test_a_member_that_cannot_serve_gives_its_turn_to_a_sound_one(etcd, fault):
     """Of the two that are behind only one may start, and the useless one is the less behind."""
     before, (sound, useless, leader) = etcd.await_whole(), etcd.leader_last()
-    freeze(etcd.cluster.up.pid)
+    etcd.freeze_supervisor(sound, useless, leader)
     # Or, if the useless one had come to lead meanwhile, it might die with a write of theirs that nobody else has.
     for coordinator in etcd.cluster.processes("coordinator"):
         freeze(coordinator["pid"])
@@ -144,8 +131,8 @@ def test_a_member_with_zeros_in_its_log_does_not_vote(etcd, zeroed):
     eventually("its end", etcd.failed_starts)
     start = end_of_log(damaged)
     etcd.write_some(40, leader)
-    await_stamps(damaged, 2)
-    freeze(etcd.cluster.up.pid)
+    await_rewritten([Path(damaged["data_dir"]) / "stamp"], 2)
+    etcd.freeze_supervisor(damaged, leader)
     freeze(leader["pid"])
     kill_unnoticed(damaged["pid"])
     zero(damaged, *((start // 512 * 512, 512) if zeroed == "sector" else (start, 1 << 20)))
@@ -160,7 +147,7 @@ def test_a_member_with_zeros_in_its_log_does_not_vote(etcd, zeroed):
 
 
 def test_a_running_member_whose_log_rots_is_rebuilt(etcd):
-    before, victim = etcd.await_whole(), etcd.members()[0]
+    before, victim = etcd.await_whole(), etcd.all_members()[0]
     etcd.write_some(20, victim)
     zero(victim, 512, 512)
     eventually("a new identity", lambda: etcd.await_whole() != before)
@@ -175,10 +162,11 @@ def raise_applied_index(member, bit):
 
 @pytest.mark.parametrize("bit", [15, 32])
 def test_a_member_whose_database_claims_entries_that_nobody_has_is_rebuilt(etcd, bit):
-    before, victim = etcd.await_whole(), etcd.members()[0]
-    freeze(etcd.cluster.up.pid)
+    before, victim = etcd.await_whole(), etcd.all_members()[0]
+    others = etcd.all_members()[1:]
+    etcd.freeze_supervisor(victim, *others)
     kill_unnoticed(victim["pid"])
-    etcd.write_some(1, etcd.members()[1])  # so that the others have a leader
+    etcd.write_some(1, others[0])  # so that the others have a leader
     raise_applied_index(victim, bit)
     etcd.cluster.up.send_signal(signal.SIGCONT)
     assert {name for name, identity in etcd.await_whole().items() if identity != before[name]} == {"etcd-0"}
@@ -188,7 +176,7 @@ def test_a_member_whose_database_claims_entries_that_nobody_has_is_rebuilt(etcd,
 
 def test_a_member_whose_database_is_far_beyond_its_log_is_not_started_to_make_a_quorum(etcd):
     """It might be elected, and send that database to the one that is away."""
-    away, damaged, _ = etcd.members()
+    away, damaged, _ = etcd.all_members()
     etcd.cluster.crash()
     raise_applied_index(damaged, 32)
     etcd.fail_starts(away, "killed")
@@ -205,7 +193,7 @@ def test_two_old_disks_wait_for_a_newer_one_that_cannot_start(etcd, tmp_path):
         shutil.copytree(member["data_dir"], tmp_path / f"old-{member['id']}", ignore=shutil.ignore_patterns("*.tmp"))
     etcd.start()
     etcd.await_whole()
-    etcd.write_some(10, next(member for member in etcd.members() if member["id"] == newest["id"]))
+    etcd.write_some(10, newest)
     etcd.cluster.crash()
     for member in old:
         shutil.rmtree(member["data_dir"])

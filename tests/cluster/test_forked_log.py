@@ -161,12 +161,6 @@ def meet_an_old_quorum_after_a_pause(cluster, meanwhile=nullcontext):
     assert_newest_log_mends_the_run(cluster, inputs)
 
 
-def is_running(pid):
-    with suppress(OSError):
-        return len(os.listdir(f"/proc/{pid}/task")) > 1
-    return False
-
-
 def test_the_newest_log_outlasts_an_old_quorum_that_it_meets_after_a_pause(machines, tmp_path):
     meet_an_old_quorum_after_a_pause(start_three(machines, tmp_path))
 

@@ -9,7 +9,14 @@ from local_etcd import last_entry
 from test_etcd_members import freeze
 from test_etcd_rot import EARLY, add_input
 from test_etcd_votes import await_seated
-from test_forked_log import MemberClient, is_running, member_on, start_three
+from test_forked_log import MemberClient, member_on, start_three
+
+FREEZING_ETCD = """#!/bin/sh
+[ "$1" = --version ] && exec etcd --version
+kill -STOP $PPID
+ln -s /proc/$$/stat {}
+exec etcd "$@"
+"""
 
 
 def test_etcd_is_founded_again_beside_a_learner_with_a_longer_log(machines, tmp_path, monkeypatch):
@@ -28,18 +35,24 @@ def test_etcd_is_founded_again_beside_a_learner_with_a_longer_log(machines, tmp_
     def end_of_log(number):
         return last_entry(cluster.data(number) / "etcd")[0]
 
-    before = member_on(cluster, learner)
     cluster.kill(learner)
-    eventually("its member to go", lambda: not is_running(before["pid"]))
     shutil.rmtree(cluster.data(learner) / "etcd")
     # Its node is frozen as its member starts, so that it is not promoted.
-    freezing_etcd = tmp_path / "etcd"
-    freezing_etcd.write_text('#!/bin/sh\n[ "$1" = --version ] || kill -STOP $PPID\nexec etcd "$@"\n')
+    freezing_etcd, started = tmp_path / "etcd", tmp_path / "started"
+    freezing_etcd.write_text(FREEZING_ETCD.format(started))
     freezing_etcd.chmod(0o755)
     with monkeypatch.context() as patch:
         patch.setenv("TICKGRID_ETCD", str(freezing_etcd))
         cluster.start(learner)
-    eventually("it to catch up", lambda: status_of(learner).get("isLearner"))
+
+    def has_caught_up():
+        # A learner exits if the member that it asks first has not heard of it yet. Its node must then start it again.
+        if started.exists() and ") Z " in started.read_text():
+            started.unlink()
+            cluster.nodes[learner].send_signal(signal.SIGCONT)
+        return (MemberClient(cluster, learner).call("maintenance/status") or {}).get("isLearner")
+
+    eventually("it to catch up", has_caught_up)
 
     def leave_a_voter_behind():
         """It fails if the leader has given up before it was asked to write."""
