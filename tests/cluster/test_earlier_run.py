@@ -27,9 +27,8 @@ def run_until_saved(cluster):
 
 
 def lengthen_etcds_log():
-    etcd = Gateway(f"http://{machine_name(0)}:{BASE_PORT + ETCD_CLIENT_PORT}")
     with ThreadPoolExecutor(16) as pool:
-        list(pool.map(lambda _: etcd.request("POST", "/v3/kv/put", '{"key": "eA=="}'), range(2000)))
+        list(pool.map(lambda _: eventually("a write", lambda: call(0, "kv/put", '{"key": "eA=="}')), range(2000)))
 
 
 def log_files(folder):
@@ -97,7 +96,6 @@ def test_it_does_not_join_while_no_supervisor_can_be_asked(cluster, tmp_path):
     (member,) = listed_processes(cluster.data(2), "etcd")
     command = Path(f"/proc/{member['pid']}/cmdline").read_text().split("\0")[:-1]
     cluster.kill(2)
-    eventually("its member's end", lambda: not call(2, "maintenance/status"))
     eventually("a write", lambda: call(0, "kv/put", '{"key": "eQ=="}'))
     for number in (0, 1):
         freeze(cluster.nodes[number].pid)

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from cluster import TINY, eventually
 from hotspot import steady_fire
-from local_etcd import await_rewritten, await_seated, database_of, flip_a_bit_after
+from local_etcd import await_caught_up, await_rewritten, await_seated, database_of, flip_a_bit_after
 from test_etcd_members import Etcd, freeze, kill_unnoticed
 
 # Stands in for etcd, and runs a member's file of faults first, if there is one.
@@ -194,6 +194,7 @@ def test_two_old_disks_wait_for_a_newer_one_that_cannot_start(etcd, tmp_path):
     etcd.start()
     etcd.await_whole()
     etcd.write_some(10, newest)
+    await_caught_up(newest["data_dir"], [member["data_dir"] for member in old])  # It may answer before it has written.
     etcd.cluster.crash()
     for member in old:
         shutil.rmtree(member["data_dir"])

@@ -233,6 +233,8 @@ def set_a_lost_log_aside(cluster, age):
     (cluster.data(NEWEST) / "etcd" / "member").rename(cluster.folder / "lost")
     for number in range(3):
         put_back(number)
+    for copy in list(cluster.data(NEWEST).glob("etcd/set-aside-*")):  # of a member that was late for the founding
+        shutil.rmtree(copy)
     (cluster.folder / "lost" / "is-lost").touch()
     (cluster.folder / "lost").rename(cluster.data(NEWEST) / "etcd" / f"set-aside-{age}")
 
@@ -245,13 +247,18 @@ def test_only_old_copies_that_the_others_hold_are_discarded(machines, tmp_path):
         shutil.copytree(folder / "member", folder / f"set-aside-{age}")
     cluster.start(*OLD, trust_etcd_disk=True)
     eventually("their quorum", MemberClient(cluster, RESTORED).write)
-    for _ in range(2):
+
+    def has_made_two_copies():
+        """It makes none if the others are slow to answer as it starts."""
         cluster.start(NEWEST)
         eventually("it to serve", MemberClient(cluster, NEWEST).write)
         cluster.kill(NEWEST)
         cluster.forget_disks(NEWEST)
         eventually("their quorum", MemberClient(cluster, RESTORED).write)
-    assert list(folder.glob("set-aside-*/is-lost"))
+        assert list(folder.glob("set-aside-*/is-lost"))
+        return (folder / "set-aside-5").exists()
+
+    eventually("two more copies", has_made_two_copies)
     assert len(list(folder.glob("set-aside-*"))) == 4
 
 

@@ -10,6 +10,8 @@ from harness.local import listed_processes
 from hotspot import steady_fire
 from machines import machine_name
 from test_etcd_rot import frozen
+from test_etcd_votes import await_seated
+from test_trusted_log import await_listed
 
 LISTED, LATER = (0, 1, 2), (3, 4, 5)
 
@@ -27,6 +29,7 @@ def await_stores(cluster, numbers):
     eventually(
         "their stores to be used", lambda: all((cluster.data(each) / "store/witness").exists() for each in numbers)
     )
+    await_listed(cluster, numbers)
 
 
 def start_with_workers_on_the_later(machines, scenario, listed):
@@ -40,7 +43,9 @@ def start_with_workers_on_the_later(machines, scenario, listed):
 
 def assert_goes_on_from(cluster, scenario, saved):
     cluster.start(6)
-    status = cluster.await_status("a later tick", lambda now: now["state"] == "running" and now["tick"] > saved + 200)
+    status = cluster.await_status(
+        "a later tick", lambda now: now["state"] == "running" and (now["tick"] or 0) > saved + 200
+    )
     assert status["saved_tick"] >= saved and status["given_up_tick"] is None
     assert_published(cluster.stream(saved + 5), golden.reference(scenario, "--ticks", saved + 6))
 
@@ -65,6 +70,7 @@ def test_machines_that_joined_may_lose_their_power_together(machines, endless):
 def test_a_store_leaves_although_its_machines_worker_cannot(machines, endless):
     cluster = machines(endless, 4, tick_ms=50, threads=1)
     cluster.start(*range(4))
+    await_stores(cluster, range(4))
     cluster.await_workers(4)
     cluster.order("save")
     (worker,) = listed_processes(cluster.data(3), "worker")
@@ -94,6 +100,7 @@ def test_the_first_machine_can_be_forgotten_through_another_gateway(machines, en
 
     cluster = machines(endless, 3, tick_ms=50, threads=1, gateways=None)
     cluster.start(*LISTED)
+    await_seated(cluster.data(number) / "etcd" for number in LISTED)
     await_stores(cluster, LISTED)
     cluster.await_tick(20)
     assert "is up" in refusal(machine_name(0))

@@ -13,9 +13,11 @@ import pytest
 from cluster import eventually
 from harness.local import listed_processes
 from hotspot import steady_fire
+from local_etcd import await_caught_up
 from machines import machine_name
 from test_etcd_rot import EARLY, add_input
 from test_etcd_votes import await_seated
+from test_trusted_log import await_stores
 
 RESTORED, NEWEST, LAGGING = 0, 1, 2
 LONGEST_ALONE_S = 60
@@ -76,6 +78,7 @@ def test_the_run_resumes_once_the_newest_disk_is_back(machines, tmp_path, first,
     tick = cluster.await_status("it runs", lambda status: status["state"] == "running" and status["tick"])["tick"]
     cluster.await_tick(tick + 20, "saved_tick")
     await_heard_anew()
+    await_stores(cluster, range(3))
     cluster.kill(LAGGING)
     add_input(cluster, EARLY)
     tick = cluster.await_tick(cluster.await_tick(0)["tick"] + 20, "saved_tick")["tick"]
@@ -126,6 +129,7 @@ def test_the_newest_member_keeps_its_log_from_a_quorum_that_formed_while_it_was_
     cluster.start(0, 1, 2)
     cluster.await_tick(tick + 100, "saved_tick")
     await_heard_anew()
+    await_caught_up(cluster.data(NEWEST) / "etcd", folders.values())
 
     roles = json.loads((cluster.data(NEWEST) / "processes.json").read_text())
     frozen = [cluster.nodes[NEWEST].pid, *(role["pid"] for role in roles)]
@@ -135,6 +139,7 @@ def test_the_newest_member_keeps_its_log_from_a_quorum_that_formed_while_it_was_
     for number, folder in folders.items():
         folder.rename(tmp_path / f"new-{number}")
         (tmp_path / f"old-{number}").rename(folder)
+    cluster.forget_disks(*folders)  # Or each might find the other restored, and wait for the frozen one.
     cluster.start(*folders, trust_etcd_disk=True)  # by mistake
     cluster.await_status("the loss to be noticed", lambda status: "etcd has lost" in status["reason"])
     for pid in frozen:
@@ -151,6 +156,7 @@ def test_a_member_that_has_long_been_alone_compares_its_log_before_it_meets_the_
     time.sleep(LONGEST_ALONE_S)
     eventually("it to stop", lambda: "has long heard no majority" in cluster.said(0))
     cluster.start(1, 2)
-    cluster.await_status("it to be back", lambda status: status["state"] == "running" and status["tick"] > tick)
+    cluster.await_status("it to be back", lambda status: status["state"] == "running" and (status["tick"] or 0) > tick)
+    await_stores(cluster, range(3))  # or a new leader would wait for the third
     cluster.kill(2)
     add_input(cluster, EARLY)

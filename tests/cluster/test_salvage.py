@@ -11,9 +11,10 @@ from types import SimpleNamespace
 import pytest
 from cluster import Cluster, assert_published, eventually, tickgrid
 from harness import golden
-from harness.gateway import UNREACHABLE
+from harness.gateway import UNREACHABLE, Refused
 from hotspot import spot, steady_fire
 from machines import machine_name
+from test_trusted_log import await_stores
 
 CLIENTS = 4
 
@@ -54,8 +55,8 @@ def test_every_acknowledged_input_outlives_all_of_etcds_disks(machines, tmp_path
     with ThreadPoolExecutor(CLIENTS) as pool:
         clients = [pool.submit(send) for _ in range(CLIENTS)]
         try:
-            refused = cluster.gateway.request("POST", "/v1/inputs", '{"spit": 1}', {"Content-Type": "application/json"})
-            assert 400 <= refused.status < 500
+            with pytest.raises(Refused, match=r"^POST /v1/inputs: 4\d\d "):
+                cluster.gateway.post("/v1/inputs", {"spit": 1})
             eventually("inputs", lambda: len(acknowledged) >= 30)
             saved = cluster.await_tick(acknowledged[10]["tick"], "saved_tick")["saved_tick"]
             published = cluster.stream(saved)
@@ -89,14 +90,15 @@ def history(tmp_path_factory):
     def go_on(name, *numbers):
         cluster = Cluster(scenario, 1, folder / "live", tick_ms=20)
         try:
+            cluster.await_status("three stores", lambda status: len(status["stores"]) == 3)
+            cluster.gateway.post("/v1/resume")
             for number in numbers:
                 cluster.gateway.add_input(fire(number), key=str(number))
             inputs[name] = cluster.gateway.get("/v1/inputs").body
-            cluster.gateway.post("/v1/save")
+            # Or the stop would save once more, and two stores are enough for that.
+            whole = inputs[name], cluster.gateway.post("/v1/pause").json()["tick"]
             for store in range(3):
-                eventually(
-                    "each store to catch up", lambda: held_by(cluster.run_dir / "stores" / str(store)) == inputs[name]
-                )
+                eventually("each store to catch up", lambda: held_by(cluster.run_dir / "stores" / str(store)) == whole)
         finally:
             cluster.stop()
         shutil.copytree(cluster.run_dir / "stores", folder / "copies" / name / "stores")
@@ -104,7 +106,8 @@ def history(tmp_path_factory):
 
     def held_by(store):
         shutil.rmtree(folder / "out", ignore_errors=True)
-        return getattr(snapshot(folder / "out", store), "inputs", None)
+        result = snapshot(folder / "out", store)
+        return hasattr(result, "index") and (result.inputs, result.index["tick"])
 
     run = go_on("early", 0, 1)
     shutil.copytree(run, folder / "backup", ignore=lambda at, names: [n for n in names if (run / at / n).is_socket()])
@@ -185,6 +188,7 @@ def test_an_earlier_tick_is_not_passed_off_as_the_saved_one_if_all_keepers_of_ma
 
     def run_beyond(tick, out):
         cluster.start(*range(15))
+        await_stores(cluster, range(15))
         cluster.await_tick(tick + 5)
         cluster.order("save")
         cluster.crash()

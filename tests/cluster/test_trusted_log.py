@@ -8,6 +8,7 @@ import signal
 import pytest
 from cluster import eventually
 from hotspot import steady_fire
+from local_etcd import await_caught_up, await_rewritten
 from machines import machine_name
 from test_etcd_rot import EARLY, add_input, assert_goes_on_rightly, frozen, pause
 from test_etcd_votes import await_seated
@@ -18,10 +19,24 @@ def endless(tmp_path):
     return steady_fire(ticks=1_000_000, radius=20).write(tmp_path)
 
 
+def await_listed(cluster, stores):
+    """A run begins with any two."""
+    machines = set(map(machine_name, stores))
+    cluster.await_status("its stores", lambda status: machines <= {store["machine"] for store in status["stores"]})
+
+
+def await_stores(cluster, stores):
+    """Until they are listed, and know that their disks are not old. They hear that within two writes of the leader."""
+    await_listed(cluster, stores)
+    witnesses = [cluster.data(number) / "store/witness" for number in stores]
+    eventually("witnesses", lambda: all(witness.exists() for witness in witnesses))
+    await_rewritten(witnesses, 3)
+
+
 def await_witnesses(cluster, stores):
     """Returns once etcd's members are seated, and these machines' stores are listed and have caught up."""
     await_seated(cluster.data(number) / "etcd" for number in range(3))
-    eventually("witnesses", lambda: all((cluster.data(number) / "store/witness").exists() for number in stores))
+    await_stores(cluster, stores)
     return await_saving(cluster)
 
 
@@ -62,7 +77,10 @@ def test_empty_stores_on_other_machines_do_not_confirm_a_survivor(machines, endl
     cluster = machines(endless, 6, tick_ms=20, checkpoint_every=0.2, no_store=heads, no_workers=rest)
     cluster.start(*range(6))
     await_witnesses(cluster, range(3, 6))
-    cluster.kill(2, 5)
+    cluster.kill(5)
+    # Or the store that is left might have witnessed more than the survivor has, and so show the loss.
+    await_caught_up(cluster.data(2) / "etcd", [cluster.data(number) / "etcd" for number in (0, 1)])
+    cluster.kill(2)
     add_input(cluster, EARLY)
     cluster.crash()
     for number in (0, 1, 3, 4):
