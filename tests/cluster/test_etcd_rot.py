@@ -1,22 +1,24 @@
 """Bits flip in the databases of etcd's members. No answer changes, and the damaged members are named and rebuilt."""
 
 import base64
+import mmap
 import os
 import re
 import signal
+import time
 from contextlib import contextmanager
 
 import pytest
 from cluster import assert_published, eventually, tickgrid
 from harness import golden
 from harness.gateway import Gateway
-from harness.local import victim
 from hotspot import spot, steady_fire
-from local_etcd import database_of, flip_a_bit_after
+from local_etcd import await_seated, database_of, flip_a_bit_after
 from test_etcd_members import Etcd, call, encode, freeze
 
 # Each input has a marker, after which comes its radius. A flipped bit there leaves the input valid.
 EARLY, LATE = b"606060,", b"707070,"
+KEEPS_ITS_DATA = re.compile(r"etcd (\d) .*keeps its data")
 
 
 @pytest.fixture
@@ -37,6 +39,33 @@ def pause(cluster):
 
 def rot(folder, marker, offset=0):
     eventually("the value to reach the database", lambda: flip_a_bit_after(folder, marker, offset))
+
+
+def keep_rotting(folder, marker, until):
+    """For a running member, which may be moving the value to another page. Its successor's database is spared."""
+    eventually("the value to reach the database", lambda: marker in database_of(folder).read_bytes())
+    with open(database_of(folder), "r+b") as file:
+
+        def rot_every_copy():
+            with mmap.mmap(file.fileno(), 0) as database:
+                while (start := database.find(marker + b"2")) >= 0:
+                    database[start + len(marker)] = ord("3")
+            return until()
+
+        eventually("the damage to show", rot_every_copy)
+
+
+def values_in(member, folder):
+    found = call(member, "kv/range", key=encode(f"{folder}/"), range_end=encode(f"{folder}0")) or {}
+    return b"".join(base64.b64decode(pair["value"]) for pair in found.get("kvs", []))
+
+
+def within(seconds, probe):
+    """Waits for something that need not happen, and returns whether it did."""
+    deadline = time.monotonic() + seconds
+    while not (has_happened := probe()) and time.monotonic() < deadline:
+        time.sleep(0.02)
+    return has_happened
 
 
 @contextmanager
@@ -91,38 +120,50 @@ def paused(up, endless):
     return cluster
 
 
+def replace_leader_until_named(cluster, addresses):
+    """A new leader checks the members once, and an election in etcd can lose that request. Returns the one left."""
+
+    def is_named_by(heir):
+        status = cluster.gateway.status()
+        return status["leader"] == heir["id"] and damaged(status) == addresses
+
+    def replace():
+        leading = cluster.gateway.status()["leader"]
+        heir, leader = sorted(cluster.processes("coordinator"), key=lambda process: process["id"] == leading)
+        with frozen(leader["pid"]):
+            if within(10, lambda: is_named_by(heir)):
+                os.kill(leader["pid"], signal.SIGKILL)
+                return heir
+
+    return eventually("both to be named", replace)
+
+
 def test_two_members_with_damage_in_different_keys_are_read_around_named_and_rebuilt(up, endless):
     cluster = up(endless, 1, tick_ms=5)
     cluster.await_tick(0)
     add_input(cluster, EARLY)
     etcd = Etcd(cluster)
     # The sound member is not Raft's leader, whose database a new member would be sent.
-    before, (_, second, first) = etcd.await_whole(), etcd.leader_last()
-
-    def base():
-        found = call(first, "kv/range", key=encode("/tickgrid/base/"), range_end=encode("/tickgrid/base0")) or {}
-        return b"".join(base64.b64decode(pair["value"]) for pair in found.get("kvs", []))
-
-    eventually("the input to be in a base image", lambda: EARLY in base())
+    before, (sound, second, first) = etcd.await_whole(), etcd.leader_last()
+    eventually("the input to be in a base image", lambda: EARLY in values_in(first, "/tickgrid/base"))
     add_input(cluster, LATE)
     inputs = pause(cluster)
 
-    leader = victim(cluster, "coordinator")
-    (standby,) = [process for process in cluster.processes("coordinator") if process != leader]
-    with frozen(cluster.up.pid):  # so that nothing is repaired yet
-        rot(first["data_dir"], EARLY)
-        rot(second["data_dir"], LATE)
-        os.kill(leader["pid"], signal.SIGKILL)
-        addresses = {first["address"], second["address"]}
-        status = cluster.await_status("both to be named", lambda status: damaged(status) == addresses)
-        assert status["leader"] == standby["id"]
-        metrics = cluster.gateway.get("/metrics").body + Gateway(f"http://{standby['metrics']}").get("/metrics").body
-        for address in addresses:
-            assert metrics.count(f'etcd_member_damaged{{member="{address}"}} 1'.encode()) == 2
-            eventually(
-                "a line in the log", lambda: f"etcd at {address} has no sound copy" in coordinators_logs(cluster)
-            )
-        restart_readers_of_the_log(cluster)
+    etcd.freeze_supervisor(sound, second, first)  # so that nothing is repaired yet
+    for member, marker in [(first, EARLY), (second, LATE)]:
+        keep_rotting(member["data_dir"], marker, lambda: marker + b"3" in values_in(member, "/tickgrid"))
+    addresses = {first["address"], second["address"]}
+    leader = replace_leader_until_named(cluster, addresses)
+
+    def metrics():
+        return cluster.gateway.get("/metrics").body + Gateway(f"http://{leader['metrics']}").get("/metrics").body
+
+    for address in addresses:
+        gauge = f'etcd_member_damaged{{member="{address}"}} 1'.encode()
+        eventually("both gauges", lambda: metrics().count(gauge) == 2)
+        eventually("a line in the log", lambda: f"etcd at {address} has no sound copy" in coordinators_logs(cluster))
+    restart_readers_of_the_log(cluster)
+    cluster.up.send_signal(signal.SIGCONT)
 
     await_rebuilt(etcd, before, [first, second])
     assert_goes_on_rightly(cluster, endless, inputs)
@@ -181,7 +222,7 @@ def test_damage_to_every_copy_halts_the_run_until_one_is_restored(paused, up, en
     status = cluster.await_status("a halt", lambda status: len(damaged(status)) == 3)
     assert status["state"] == "halted" and "too few sound members" in status["reason"]
     assert cluster.gateway.request("GET", "/v1/inputs").status == 503
-    eventually("each member to keep its data", lambda: cluster.complaints().count("keeps its data") == 3)
+    eventually("each member to keep its data", lambda: len(set(KEEPS_ITS_DATA.findall(cluster.complaints()))) == 3)
     assert etcd.await_whole() == before and "fatal" not in coordinators_logs(cluster)
 
     *lost, restored = etcd.all_members()
@@ -205,15 +246,17 @@ def test_verify_names_a_damaged_member_and_mends_nothing(paused):
 def test_a_node_rebuilds_its_damaged_member(machines, endless):
     cluster = machines(endless, 3, tick_ms=20)
     cluster.start(0, 1, 2)
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
     cluster.await_tick(0)
     add_input(cluster, EARLY)
     inputs = pause(cluster)
     folder = cluster.data(1) / "etcd"
-    rot(folder, EARLY)
+    keep_rotting(folder, EARLY, lambda: "no sound copy" in cluster.said(1))
     eventually(
         "it to rejoin", lambda: re.search("no sound copy.*gives up its data.*votes again", cluster.said(1), re.S)
     )
-    assert EARLY + b"3" in (folder / "set-aside-1" / "snap" / "db").read_bytes()
+    # A learner whose first start fails leaves a copy too.
+    assert any(EARLY + b"3" in copy.read_bytes() for copy in folder.glob("set-aside-*/snap/db"))
     assert not any("gives up" in cluster.said(number) for number in (0, 2))
     report = cluster.order("verify", "--data", cluster.data(1))
     assert "not checked" not in report

@@ -16,7 +16,7 @@ from hotspot import steady_fire
 from local_etcd import await_caught_up
 from machines import BASE_PORT, machine_name
 from test_etcd_members import encode, freeze
-from test_etcd_rot import EARLY, add_input, frozen
+from test_etcd_rot import EARLY, add_input, frozen, within
 from test_etcd_votes import await_seated
 from test_removal import assert_is_needed
 from test_restored_machine import LAGGING, NEWEST, RESTORED
@@ -69,12 +69,6 @@ def write_for_some_minutes(client):
 
     with ThreadPoolExecutor(WRITERS) as pool:
         list(pool.map(write_share, range(WRITERS)))
-
-
-def within(seconds, probe):
-    """Waits for something that need not happen."""
-    deadline = time.monotonic() + seconds
-    eventually("the time to pass", lambda: probe() or time.monotonic() > deadline)
 
 
 def member_on(cluster, number):
