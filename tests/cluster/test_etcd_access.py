@@ -73,22 +73,23 @@ def test_no_port_serves_a_client_without_the_runs_own_certificate(etcd, tmp_path
 
 
 def test_it_listens_on_no_port_itself(etcd):
-    listening = subprocess.run(["ss", "-Hltnp"], capture_output=True, text=True, check=True).stdout.splitlines()
-
     def addresses_of(pid):
+        listening = subprocess.run(["ss", "-Hltnp"], capture_output=True, text=True, check=True).stdout.splitlines()
         return {line.split()[3] for line in listening if f"pid={pid}," in line}
 
     for member in etcd.members():
         assert not addresses_of(member["pid"])
-        assert addresses_of(etcd.cluster.up.pid) >= {member["address"], member["metrics"]}
+        # The kernel's list can skip a socket while others come and go.
+        eventually("its ports", lambda: addresses_of(etcd.cluster.up.pid) >= {member["address"], member["metrics"]})
 
 
 def test_a_stranger_is_not_waited_for_with_a_long_hello(etcd):
     host, _, port = etcd.all_members()[0]["address"].rpartition(":")
+    given_up_at = time.monotonic() + 10  # as any handshake is
     with socket.create_connection((host, int(port)), TIMEOUT_S) as link:
         link.sendall(b"\x16\x03\x01\x00\x04\x01" + (60000).to_bytes(3, "big"))
-        time.sleep(3)  # any handshake is given up after 10 s
-        assert is_closed(link)
+        eventually("it to be closed", lambda: is_closed(link))
+        assert time.monotonic() < given_up_at
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
