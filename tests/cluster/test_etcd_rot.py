@@ -57,7 +57,7 @@ def keep_rotting(folder, marker, until):
 
 def values_in(member, folder):
     found = call(member, "kv/range", key=encode(f"{folder}/"), range_end=encode(f"{folder}0")) or {}
-    return b"".join(base64.b64decode(pair["value"]) for pair in found.get("kvs", []))
+    return b"".join(base64.b64decode(pair.get("value", "")) for pair in found.get("kvs", []))
 
 
 def within(seconds, probe):
