@@ -1,5 +1,6 @@
 #include "protocol/routing/router.hpp"
 
+#include "base/backoff.hpp"
 #include "base/hash.hpp"
 
 namespace tickgrid::protocol::routing {
@@ -14,9 +15,8 @@ constexpr Duration kLeastPatience = kAckDelay + kStalledAfter;
 constexpr Duration kLeastBulkPatience = 250ms;
 constexpr Duration kLongestPatience = 1s;
 /// A stall often affects several of a machine's paths, so a few ways are probed in turn before the pause doubles.
-constexpr Duration kFirstProbePause = 10ms;
+constexpr Backoff kProbePauses{.first = 10ms, .most_doublings = 5};
 constexpr u32 kProbesPerDoubling = 3;
-constexpr u32 kMostDoublings = 5;
 constexpr Duration kKeepWayFor = 2s;
 /// One hub is about as good as another, so there is no hurry to return to one that has failed.
 constexpr Duration kKeepOtherHubFor = 30s;
@@ -115,7 +115,7 @@ bool Router::wants_shortcut(Instant now, Peer& peer, Lane lane, u64 bytes) {
 
 void Router::await_ack(Instant now, const Peer& peer, Sending& sending) {
   const Duration least = sending.lane == Lane::bulk ? kLeastBulkPatience : kLeastPatience;
-  const Duration patience = sending.first_hop.empty() ? kFirstProbePause
+  const Duration patience = sending.first_hop.empty() ? kProbePauses.first
                             : sending.first_hop == peer.address
                                 ? kDirectPatience
                                 : std::clamp(2 * sending.usual_wait, least, kLongestPatience);
@@ -154,7 +154,7 @@ void Router::probe(Instant now, Peer& peer, Sending& sending) {
   const Address& first_hop = goes_straight ? peer.address : stays ? sending.first_hop : hub;
   if (!contacts_.is_stalled(now, first_hop, sending.lane))
     dispatch(peer, first_hop, sending.lane, sending.flow.probe());
-  sending.probe_at = now + kFirstProbePause * (1 << std::min(sending.probes++ / kProbesPerDoubling, kMostDoublings));
+  sending.probe_at = now + kProbePauses.after(sending.probes++ / kProbesPerDoubling);
 }
 
 void Router::note_ack(Instant now, Peer& peer, const Parcel::Ack& ack, const Address& last_hop) {

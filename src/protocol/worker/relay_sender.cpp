@@ -1,14 +1,14 @@
 #include "protocol/worker/relay_sender.hpp"
 
+#include "base/backoff.hpp"
 #include "base/hash.hpp"
 
 namespace tickgrid::protocol {
 namespace {
 
-constexpr Duration kFirstPause = 3 * kPollLinksEvery;
+constexpr Backoff kPauses{.first = 3 * kPollLinksEvery, .most_doublings = 7};
 /// A stall often affects several of a machine's paths, so a few relays are tried in turn before the pause doubles.
 constexpr u32 kAttemptsPerDoubling = 3;
-constexpr u32 kMostDoublings = 7;
 
 /// A copy is not repeated before it has had the time to arrive.
 constexpr u64 kCopiedBytesPerMs = 128 * KiB;
@@ -62,7 +62,7 @@ void RelaySender::advance(Instant now) {
 
 bool RelaySender::send_copies(Instant now, const PeerLink& link, u64 bytes) {
   Attempts& attempts = attempts_.at(link);
-  attempts.next_at = now + kFirstPause * (1 << std::min(attempts.count / kAttemptsPerDoubling, kMostDoublings));
+  attempts.next_at = now + kPauses.after(attempts.count / kAttemptsPerDoubling);
   std::vector<Relay> copies = copies_for(link, bytes);
   if (copies.empty()) return false;
   const bool is_cut = now >= first_copy_at_ + kPathCutAfter || now < attempts.cut_until;

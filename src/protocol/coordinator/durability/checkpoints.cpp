@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/backoff.hpp"
 #include "base/hash.hpp"
 #include "protocol/coordinator/durability/copysets.hpp"
 #include "protocol/coordinator/durability/retention.hpp"
@@ -18,7 +19,7 @@ constexpr Duration kSlow = 30s;
 constexpr Duration kAfterStoresRecover = 5s;
 /// A replay may put the saving this far in arrears before a checkpoint is ordered.
 constexpr Duration kLongestDelayForReplay = kLongArrears / 3;
-constexpr u32 kMostDoublings = 6;
+constexpr Backoff kTimeouts{.first = kCheckpointTimeout, .most_doublings = 6};
 
 Duration spread_of(Duration every) { return every * 3 / 4; }
 
@@ -344,7 +345,7 @@ std::string_view Checkpoints::hopeless(Instant now) const {
     return kWriterGone;
   if (current_->probe && current_->probe->is_over(now)) return "a worker gets no answer from its stores";
   if (find_slow_writer(now)) return kWriterSlow;
-  const Duration timeout = current_->order.spread + kCheckpointTimeout * (1 << std::min(failures_, kMostDoublings));
+  const Duration timeout = current_->order.spread + kTimeouts.after(failures_);
   // Another attempt would begin from nothing, so this one may pause for as long as it has worked.
   return now - progressed_at_ > std::max(timeout, progressed_at_ - ordered_at_) ? "it is making no progress" : "";
 }

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/backoff.hpp"
 #include "protocol/transfer/bulk_window.hpp"
 
 namespace tickgrid::protocol {
@@ -18,13 +19,13 @@ constexpr Duration kProbeEvery = 2s;
 /// A worker asks again within this time, however long its stores have been silent.
 constexpr Duration kLoadersTurn = 6s;
 constexpr std::size_t kMostLosses = 10'000;
-constexpr u32 kMostDoublings = 5;
+constexpr Backoff kTurns{.first = kDeadline, .most_doublings = 5};
 
 }  // namespace
 
 void BlockedWorkers::restart(u32 rounds) {
   waits_.clear();
-  turn_ = kDeadline * (1 << std::min(rounds, kMostDoublings));
+  turn_ = kTurns.after(rounds);
 }
 
 std::map<BlockedWorkers::Need, BlockedWorkers::Wait> BlockedWorkers::waits_of(const WorkerHeartbeat& heartbeat) const {

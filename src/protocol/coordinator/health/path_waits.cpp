@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/backoff.hpp"
 #include "partition/speed_estimator.hpp"
 
 namespace tickgrid::protocol {
@@ -17,8 +18,7 @@ constexpr double kHiddenOutlier = 2;
 /// So much of the wait for the next part of a chunk is put down to the worker's link. That alone makes no culprit.
 constexpr Duration kLongestPart = 8s;
 static_assert(kLongestPart < kOutlier * kUsualWait);
-constexpr Duration kLeastTimeToHandOver = 10s;
-constexpr u32 kMostDoublings = 10;
+constexpr Backoff kTimeToHandOver{.first = 10s, .most_doublings = 10};
 /// A longer gap between heartbeats is not counted, since the worker or the leader may not have been running.
 constexpr Duration kLongestBeatGap = 4 * kHeartbeatInterval;
 
@@ -166,8 +166,7 @@ PathWaits::Machines PathWaits::find_culprits() const {
 bool PathWaits::is_out_of_time(Instant now) const {
   const Duration arrears = checkpoints_.arrears(now);
   const Duration at_stake = now - std::min(unsaved_since_, now) - arrears;
-  return arrears >= std::max(kSavingDeadline, at_stake) &&
-         now - blamed_at_ >= kLeastTimeToHandOver * (1 << std::min(drops_, kMostDoublings));
+  return arrears >= std::max(kSavingDeadline, at_stake) && now - blamed_at_ >= kTimeToHandOver.after(drops_);
 }
 
 std::optional<PathWaits::Verdict> PathWaits::judge(Instant now) {
