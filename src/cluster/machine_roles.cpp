@@ -182,15 +182,15 @@ std::optional<std::string> MachineRoles::step_down() {
   const std::optional<u32> etcd_index = place_of(name_, cluster_.etcd);
   if (!etcd_index && !coordinates()) return std::nullopt;
   const bool had_ended = !supervisor_.runs("etcd") && !supervisor_.runs("coordinator");
+  // A majority that has gone back takes writes too. This comes first, so that a passing election cannot hide it.
+  if (had_ended && etcd_member_ && !etcd::do_others_hold_its_log(*etcd_member_))
+    return "the other members of etcd may lack what it has";
   const std::vector<protocol::Head> heads = heads_of_sound_members(cluster_.etcd_options(), etcd_index);
   if (etcd_index && 2 * heads.size() <= cluster_.etcd.size()) return "etcd has no sound majority without it";
   // Only what the others do from now on counts, or two machines that leave at once would each rely on the other.
   supervisor_.retire("etcd");
   supervisor_.retire("coordinator");
   if (!had_ended) return "the others have not been seen to go on without it";
-  // A majority that has gone back takes writes too.
-  if (etcd_member_ && !etcd::do_others_hold_its_log(*etcd_member_))
-    return "the other members of etcd may lack what it has";
   if (!coordinates()) return std::nullopt;
   if (!heads.empty()) {
     const protocol::Head& newest = *std::ranges::max_element(heads, protocol::is_older);

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, nullcontext, suppress
 
 import pytest
-from cluster import eventually
+from cluster import TIMEOUT_S, eventually
 from harness.gateway import UNREACHABLE, Gateway
 from harness.local import listed_processes
 from hotspot import steady_fire
@@ -256,14 +256,28 @@ def test_only_old_copies_that_the_others_hold_are_discarded(machines, tmp_path):
     assert len(list(folder.glob("set-aside-*"))) == 4
 
 
-def test_a_machine_is_not_drained_while_it_has_set_aside_what_the_others_have_lost(machines, tmp_path):
-    cluster = start_three(machines, tmp_path)
+def run_beside_a_lost_log(cluster):
     set_a_lost_log_aside(cluster, age=1)
     cluster.start(0, 1, 2)
     tick = cluster.await_status("it runs", lambda status: status["state"] == "running" and status["tick"])["tick"]
     cluster.await_tick(tick + 20, "saved_tick")
     cluster.await_workers(3)
+
+
+def test_a_machine_is_not_drained_while_it_has_set_aside_what_the_others_have_lost(machines, tmp_path):
+    cluster = start_three(machines, tmp_path)
+    run_beside_a_lost_log(cluster)
     assert_is_needed(cluster, NEWEST, "the other members of etcd may lack what it has")
+
+
+def test_a_lapse_of_the_others_quorum_does_not_hide_that_they_lack_a_leaving_machines_log(machines, tmp_path):
+    cluster = start_three(machines, tmp_path)
+    run_beside_a_lost_log(cluster)
+    cluster.nodes[NEWEST].terminate()
+    eventually("its roles to end", lambda: not listed_processes(cluster.data(NEWEST)))
+    cluster.kill(LAGGING)
+    assert cluster.nodes.pop(NEWEST).wait(TIMEOUT_S) == 1
+    assert "the other members of etcd may lack what it has; keep its disk" in cluster.said(NEWEST)
 
 
 def test_a_member_that_is_far_behind_is_given_the_leaders_database(machines, tmp_path):
