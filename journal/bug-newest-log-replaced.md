@@ -32,7 +32,8 @@ such a member no longer worked while its `node` was frozen, as it always had. So
 **A fourth way.** The guard borrowed the rule by which a running member decides to stop, and that rule overlooks a rival that is not running. So if the old leader's `node`
 stalled for a second, the other old member stopped for the fork, the guard heard a majority and no rival, and the database went through. We found it by reading, and then lost the log
 in three tries of four. The guard now asks only what matters: is a majority, this member included, seen to hold all that it has committed? An honest leader does, so one that is far behind
-still catches up. `test_the_newest_log_outlasts_an_old_quorum_whose_leaders_node_stalls` tests it.
+still catches up. `test_the_newest_log_outlasts_an_old_quorum_whose_leaders_node_stalls` tests it, but can pass without the fix, as it did in a fifth try.
+`EtcdMemberStatus.ALogIsReplacedOnlyIfAMajorityIsSeenToHoldIt` has the rule itself.
 
 What made us read was a failure of these tests with the same message, and most likely another cause. They paused the newest machine while the run went on, so the other two
 could still commit entries that it lacked.
