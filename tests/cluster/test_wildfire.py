@@ -59,8 +59,7 @@ def test_inputs_moves_and_deaths_change_nothing(up, land):
     # The new worker has no pages, and one of the two processes that hold them is gone.
     for role in ("coordinator", "worker"):
         os.kill(victim(cluster, role)["pid"], signal.SIGKILL)
-    cluster.stream(run.wind(12, 20) + 100)
-    records = cluster.records()
+    records = cluster.await_records(max(run.wind(12, 20) + 100, cluster.await_move()))
     assert_moved(records)
     assert records[-1]["generation"] > records[0]["generation"]
     ticks = max(record["tick"] for record in records) + 1
@@ -72,7 +71,8 @@ def test_the_days_news_replays_exactly_through_moves_and_a_death(up, land):
     land.values |= dict(canopy_base_height=trees * 5, canopy_bulk_density=trees * 25)
     winds = land.write("winds.tif", 6 + np.indices((3, 13, 15)).sum(axis=0) % 5, plot_m=300)
     weather = CALM | dict(wind_m_s=winds, wind_from_deg=290, band_s=200)
-    scenario = land.scenario(land.layers(), ticks=ENDLESS, weather=weather, tick_s=4, embers=dict(delay_s=60))
+    layers = land.layers() | dict(canopy_base_height_unit="dm")
+    scenario = land.scenario(layers, ticks=ENDLESS, weather=weather, tick_s=4, embers=dict(delay_s=60))
     cluster = up(scenario, 3, tick_ms=10, repartition_every=0.3, checkpoint_every=0.5)
     run = client.Run(cluster.gateway.url, patience_s=240)
     cluster.await_tick(run.wind(12, 20) + 60)
@@ -193,7 +193,7 @@ def test_a_wind_that_swings_quickly_burns_no_less_than_a_steady_one(tmp_path):
     """The fire is a sum of ellipses, and turning some of those cannot make it smaller (Brunn and Minkowski)."""
 
     def burnt_cells(swing_deg):
-        headings = "hour,wind_m_s,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct\n"
+        headings = "hours_since_start,wind_m_s,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct\n"
         lines = [f"{tick / 3600},10,{270 + swing_deg * (-1) ** tick},4,5,6,30,60\n" for tick in range(400)]
         (tmp_path / "wind.csv").write_text(headings + "".join(lines))
         scenario = write_scenario(
