@@ -3,15 +3,14 @@
 import os
 import re
 import shutil
-import signal
-import struct
 import time
 from pathlib import Path
 
 import pytest
 from cluster import TINY, eventually
 from hotspot import steady_fire
-from test_etcd_members import Etcd, freeze, kill_unnoticed
+from local_etcd import last_entry, log_in
+from test_etcd_members import Etcd, kill_unnoticed
 from test_etcd_rot import EARLY, add_input, assert_goes_on_rightly, pause
 from test_etcd_votes import FaultyEtcd, await_seated
 
@@ -30,31 +29,6 @@ def find_again(members, folder):
     for member in members:
         shutil.rmtree(member["data_dir"])
         shutil.move(folder / f"lost-{member['id']}", member["data_dir"])
-
-
-def take_varints(contents, at, count):
-    values = []
-    for _ in range(count):
-        size = next(size for size in range(1, 11) if contents[at + size - 1] < 0x80)
-        values.append(sum((byte & 0x7F) << 7 * place for place, byte in enumerate(contents[at : at + size])))
-        at += size
-    return values
-
-
-def log_in(folder):
-    return max(Path(folder).glob("member/wal/*.wal"))
-
-
-def last_entry(folder):
-    """The term and index of the last entry in a member's write-ahead log, and where it ends."""
-    with open(log_in(folder), "rb") as log:
-        contents, frame = log.read(16 << 20) + bytes(8), 0
-    while word := struct.unpack_from("<Q", contents, frame)[0]:
-        record, frame = frame + 8, frame + 8 + (word & (1 << 56) - 1) + (word >> 56 & 7)
-        if contents.startswith(b"\x08\x02", record):
-            *_, term, _, index = take_varints(contents, record, 12)
-            last = (term, index), frame
-    return last
 
 
 def start_tiny(up, **options):
@@ -82,15 +56,14 @@ def test_no_acknowledged_write_is_dropped_and_the_lost_disks_never_vote_again(up
     etcd = Etcd(start_tiny(up))
     etcd.cluster.await_state("finished")
     # A member that has rejoined leaves a learner in the log.
-    before, rebuilt = etcd.await_whole(), etcd.members()[0]
-    freeze(rebuilt["pid"])
-    shutil.rmtree(Path(rebuilt["data_dir"]) / "member")
-    os.kill(rebuilt["pid"], signal.SIGKILL)
+    before, rebuilt = etcd.await_whole(), etcd.all_members()[0]
+    with etcd.killed(rebuilt):
+        shutil.rmtree(Path(rebuilt["data_dir"]) / "member")
     eventually("it to rejoin", lambda: etcd.await_whole() != before)
 
-    await_seated(member["data_dir"] for member in etcd.members())
+    await_seated(member["data_dir"] for member in etcd.all_members())
     survivor, *lost = etcd.leader_last()
-    freeze(etcd.cluster.up.pid)
+    etcd.freeze_supervisor(survivor, *lost)
     kill_unnoticed(lost[0]["pid"])
     eventually("a write", lambda: etcd.write([lost[1]]))
     etcd.cluster.crash()
@@ -114,9 +87,9 @@ def test_a_survivor_that_lacks_what_the_stores_have_witnessed_halts_the_run(up, 
     etcd = Etcd(up(endless, 1, tick_ms=20))
     etcd.cluster.await_tick(0)
     etcd.await_whole()
-    await_seated(member["data_dir"] for member in etcd.members())
+    await_seated(member["data_dir"] for member in etcd.all_members())
     survivor, *lost = etcd.leader_last()
-    freeze(etcd.cluster.up.pid)
+    etcd.freeze_supervisor(survivor, *lost)
     kill_unnoticed(survivor["pid"])
     add_input(etcd.cluster, EARLY)
     inputs = pause(etcd.cluster)
@@ -158,8 +131,8 @@ def test_nobody_founds_a_rival_beside_a_survivor_without_its_stamp(up, tmp_path)
     etcd = FaultyEtcd(up, tmp_path)
     etcd.cluster.await_state("finished")
     etcd.await_whole()
-    await_seated(member["data_dir"] for member in etcd.members())
-    members = etcd.members()
+    await_seated(member["data_dir"] for member in etcd.all_members())
+    members = etcd.all_members()
     etcd.cluster.crash()
     *lost, survivor = sorted(members, key=lambda member: last_entry(member["data_dir"])[0])
     lose(lost, tmp_path)
@@ -180,8 +153,8 @@ def test_a_survivor_is_not_stopped_while_nobody_else_could_lead(up, tmp_path):
     etcd = FaultyEtcd(up, tmp_path)
     etcd.cluster.await_state("finished")
     etcd.await_whole()
-    await_seated(member["data_dir"] for member in etcd.members())
-    members = etcd.members()
+    await_seated(member["data_dir"] for member in etcd.all_members())
+    members = etcd.all_members()
     etcd.cluster.crash()
     *lost, survivor = sorted(members, key=lambda member: last_entry(member["data_dir"])[0])
     lose(lost, tmp_path)
