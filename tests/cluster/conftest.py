@@ -5,6 +5,7 @@ import os
 import resource
 import shutil
 import signal
+import socket
 from contextlib import ExitStack, suppress
 
 import pytest
@@ -89,6 +90,14 @@ def sockets():
     with ExitStack() as stack:
         yield stack
     resource.setrlimit(resource.RLIMIT_NOFILE, before)
+
+
+@pytest.fixture
+def dead_address():
+    """HOST:PORT of a socket that refuses every connection, and keeps anybody else from listening there."""
+    with socket.socket() as held:
+        held.bind(("127.0.0.1", 0))
+        yield "%s:%d" % held.getsockname()
 
 
 @pytest.fixture

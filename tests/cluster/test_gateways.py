@@ -91,10 +91,10 @@ def test_the_python_client_learns_the_other_gateway_and_carries_on_with_it(pair,
     assert golden.parse_lines(pair.gateway.get("/v1/inputs").body.decode()) == [{"tick": bound, "input": INERT_INPUT}]
 
 
-def test_the_python_client_waits_for_a_slow_gateway_while_the_other_is_gone(pair, monkeypatch):
+def test_the_python_client_waits_for_a_slow_gateway_while_the_other_is_gone(pair, monkeypatch, dead_address):
     monkeypatch.setattr(client.connection.Connection, "_answers_probe", lambda self, url: False)
     wanted = pair.gateway.status()["tick"] + 100
-    run = client.Run([pair.gateway.url, "http://127.0.0.1:1"], patience_s=TIMEOUT_S)
+    run = client.Run([pair.gateway.url, f"http://{dead_address}"], patience_s=TIMEOUT_S)
     assert run.cells(0, 0, 1, 1, min_tick=wanted)[0] >= wanted
 
 
@@ -149,8 +149,8 @@ def test_over_tls_with_a_token_as_its_file_has_it_and_the_first_gateway_frozen(m
         assert cluster.order("save").startswith("saved tick")
 
 
-def test_no_error_quotes_the_token():
+def test_no_error_quotes_the_token(dead_address):
     token = "first-secret\nsecond-secret"
     with pytest.raises(ValueError) as raised:
-        client.Run("http://127.0.0.1:1", token, patience_s=0.1).status()
+        client.Run(f"http://{dead_address}", token, patience_s=0.1).status()
     assert "-secret" not in "".join(traceback.format_exception(raised.value))

@@ -167,12 +167,12 @@ def test_another_site_cannot_use_a_browser_on_this_machine(burning):
     assert request("POST", "/v1/resume", headers={"Origin": burning.gateway.url}).status == 200
 
 
-def test_tokens_over_https_and_a_gateway_with_no_leader(tmp_path):
+def test_tokens_over_https_and_a_gateway_with_no_leader(tmp_path, dead_address):
     address = private_address()
     host, port = address.split(":")
     assert tickgrid("init", TINY, "--dir", tmp_path / "cluster", "--machines", f"{host},b,c").returncode == 0
     credentials = next(tmp_path.rglob("read.token")).parent
-    options = ["--id", "0", "--credentials", credentials, "--coordinators", "127.0.0.1:1"]
+    options = ["--id", "0", "--credentials", credentials, "--coordinators", dead_address]
     stranger = Gateway(f"https://{address}", str(credentials / "authority.pem"), timeout_s=TIMEOUT_S)
     reader, operator = (
         replace(stranger, token=(credentials / f"{name}.token").read_text().strip()) for name in ("read", "operator")

@@ -21,14 +21,14 @@ MORE_THAN_FIT = MOST_CONNECTIONS + 400
 
 
 @pytest.fixture
-def operator(tmp_path):
+def operator(tmp_path, dead_address):
     """A client with the token of an HTTPS gateway that has no run behind it."""
     address = private_address()
     host = address.split(":")[0]
     assert tickgrid("init", TINY, "--dir", tmp_path / "cluster", "--machines", f"{host},b,c").returncode == 0
     folder = next(tmp_path.rglob("operator.token")).parent
     token = (folder / "operator.token").read_text().strip()
-    options = ["--id", "0", "--credentials", folder, "--coordinators", "127.0.0.1:1", "--http", address]
+    options = ["--id", "0", "--credentials", folder, "--coordinators", dead_address, "--http", address]
     with subprocess.Popen([TICKGRID, "gateway", TINY, *options]) as process:
         try:
             gateway = Gateway(f"https://{address}", str(folder / "authority.pem"), token, TIMEOUT_S)

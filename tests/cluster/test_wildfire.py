@@ -157,9 +157,9 @@ def test_an_export_asks_for_less_when_a_worker_is_short_of_memory(up, tmp_path):
     assert_same_rasters(exported(tmp_path, "--dir", cluster.run_dir), exported(tmp_path, "--scenario", scenario))
 
 
-def test_the_python_client_carries_on_through_a_gateways_death(up, land):
+def test_the_python_client_carries_on_through_a_gateways_death(up, land, dead_address):
     cluster = up(land.scenario(land.layers(), ticks=150, tick_s=5), 2, tick_ms=50, stay=True)
-    run = client.Run(["http://127.0.0.1:1", cluster.gateway.url], patience_s=480)
+    run = client.Run([f"http://{dead_address}", cluster.gateway.url], patience_s=480)
     lit = run.ignite(*run.cell_at(land.WEST + 4005, land.NORTH - 505))
     window = run.window(380, 30, 50, 40)
     assert window.tick >= lit and window.crs == land.CRS and window.pm25.units == "µg/m³"
@@ -176,7 +176,7 @@ def test_the_python_client_carries_on_through_a_gateways_death(up, land):
     assert [record["tick"] for record in records] == list(range(150))
     assert int(run.window().active.sum()) == records[-1]["totals"]["cells"]
     with pytest.raises(client.Unavailable):
-        client.Run("http://127.0.0.1:1", patience_s=0.2).status()
+        client.Run(f"http://{dead_address}", patience_s=0.2).status()
 
 
 def test_santa_ana_is_the_same_on_a_cluster(up, tmp_path):
