@@ -86,8 +86,8 @@ def test_a_stream_resumes_and_ends_with_the_run(up, reference):
 
 def test_a_new_gateway_has_all_history_from_the_archives(up, tmp_path):
     cluster = up(steady_fire(ticks=1_000_000, radius=70).write(tmp_path), 3, tick_ms=0, repartition_every=0.2)
-    eventually("an archive", lambda: any(cluster.run_dir.rglob("archive*")))
-    last = cluster.await_tick(cluster.gateway.status()["tick"] + 2000)["tick"]
+    eventually("an archive", lambda: any(cluster.run_dir.glob("stores/*/archive*")))
+    last = cluster.await_tick(cluster.await_tick(0)["tick"] + 2000)["tick"]
     plain = ["tick", "epoch", "totals", "digest"]
 
     def history():

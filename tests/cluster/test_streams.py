@@ -46,10 +46,16 @@ def test_a_gateway_without_a_leader_breaks_its_streams_off_and_refuses_new_ones(
 
 def test_a_stream_of_ticks_whose_archive_is_lost_gets_503(up, endless):
     cluster = up(endless, 1, tick_ms=0)
+
+    def archives():
+        return sorted(cluster.run_dir.glob("stores/*/archive*"), key=lambda path: int(path.name.split("-")[1]))
+
     # Once a second one is being written, the first has left the log.
-    eventually("two archives", lambda: len({path.stem for path in cluster.run_dir.rglob("archive*")}) > 1)
+    eventually("two archives", lambda: len({path.stem for path in archives()}) > 1)
     cluster.gateway.post("/v1/pause")
-    for archive in list(cluster.run_dir.rglob("archive*")):
+    copies = [store / f"{archives()[0].stem}.chunk" for store in cluster.run_dir.glob("stores/*")]
+    eventually("the first one's last copy", lambda: all(copy.exists() for copy in copies))
+    for archive in archives():
         archive.unlink(missing_ok=True)
     old = cluster.processes("gateway")[0]["pid"]
     os.kill(old, signal.SIGKILL)
