@@ -32,7 +32,7 @@ def pair(up, tmp_path):
     cluster.await_tick(0)
     cluster.first, second = cluster.processes("gateway")
     cluster.second = replace(cluster.gateway, url=second["url"])
-    cluster.second.status()
+    eventually("a tick at the second gateway", lambda: cluster.second.status()["tick"] is not None)
     return cluster
 
 

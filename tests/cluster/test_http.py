@@ -68,10 +68,9 @@ def test_the_server_does_what_its_openapi_document_says(burning):
     del paths["/v1/ticks"]
     for path in sorted(paths, key=lambda path: {"/readyz": -1, "/v1/stop": 1}.get(path, 0)):
         for method, operation in paths[path].items():
-            assert call(path, method, operation) == (404 if path.endswith((".png", "/forget", "/chunk")) else 200), (
-                method,
-                path,
-            )
+            # A route may be unavailable for a moment, as when the leader changes. That answer is validated too.
+            status = eventually(f"{method} {path}", lambda: (code := call(path, method, operation)) != 503 and code)
+            assert status == (404 if path.endswith((".png", "/forget", "/chunk")) else 200), (method, path)
 
 
 def test_a_stream_resumes_and_ends_with_the_run(up, reference):

@@ -225,7 +225,9 @@ def test_nodes_halt_if_the_cluster_file_ends_the_run_before_its_saved_tick(machi
     file = cluster.cluster / "cluster.toml"
     file.write_text(file.read_text().replace("ticks = 40", "ticks = 20"))
     cluster.start(0, 1, 2, stay=True)
-    status = cluster.await_status("the saved tick", lambda now: now["saved_tick"] == 39 and now["last_tick"] == 19)
+    status = cluster.await_status(
+        "the saved tick", lambda now: now["leader"] is not None and (now["saved_tick"], now["last_tick"]) == (39, 19)
+    )
     assert status["state"] == "halted" and "--ticks 40 or more" in status["reason"]
 
 

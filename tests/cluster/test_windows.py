@@ -94,7 +94,7 @@ def test_a_window_that_is_too_large_is_refused_before_it_is_copied(up, tmp_path)
         corner = (1 << 20) - 1500
         return cluster.gateway.request("GET", f"/v1/cells?x={corner}&y={corner}&width={width}&height=3000&format=npy")
 
-    refusal = ask(3000)
+    refusal = eventually("a verdict", lambda: (reply := ask(3000)).status != 503 and reply)
     assert (refusal.status, refusal.json()["type"]) == (400, "urn:tickgrid:problem:window-too-large")
     assert received_bytes() < 1 << 20
     half = eventually("half of the fire", lambda: (reply := ask(1500)).status == 200 and reply)
