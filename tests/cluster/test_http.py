@@ -17,7 +17,7 @@ import pytest
 
 from cluster import TIMEOUT_S, TINY, assert_undisturbed, eventually, tickgrid
 from harness.gateway import UNREACHABLE, Gateway
-from harness.local import TICKGRID, private_address
+from harness.local import TICKGRID, frozen, private_address
 from hotspot import steady_fire
 
 pytestmark = pytest.mark.sanitized
@@ -126,9 +126,19 @@ def test_moves_are_explained(up, tmp_path):
 
 def test_a_slow_tick_is_traced_to_the_worker_that_held_it_up(burning):
     worker = burning.processes("worker")[1]
-    os.kill(worker["pid"], signal.SIGSTOP)
-    time.sleep(0.6)
-    os.kill(worker["pid"], signal.SIGCONT)
+
+    def stands_still():
+        tick = burning.gateway.status()["tick"]
+        end = time.monotonic() + 0.55
+        while time.monotonic() < end:
+            time.sleep(0.05)
+            if burning.gateway.status()["tick"] != tick:
+                return False
+        return True
+
+    # The gap is timed at the gateway, which may get earlier ticks well after the signal was sent.
+    with frozen([worker["pid"]]):
+        eventually("over half a second without a tick", stands_still)
 
     def blamed():
         slow_ticks = burning.gateway.get("/v1/slow-ticks").json()["slow_ticks"]
