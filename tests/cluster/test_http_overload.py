@@ -154,9 +154,10 @@ def test_a_reader_that_leaks_connections_loses_its_own(burning, sockets, target)
     gateway = burning.gateway
     other = sockets.enter_context(ask(connect(gateway, "127.0.0.2"), target))
     leaked = []
-    for _ in range(MORE_THAN_FIT):
-        leaked.append(sockets.enter_context(ask(connect(gateway), target)))
-        assert status_of(leaked[-1]) == 200
+    # Only those whose order matters go singly. Thousands of round trips could outlast an idle connection's two minutes.
+    for count in [1] * 400 + [64] * (MOST_CONNECTIONS // 64):
+        leaked += [sockets.enter_context(ask(connect(gateway), target)) for _ in range(count)]
+        assert set(map(status_of, leaked[-count:])) == {200}
     assert gateway.request("GET", "/v1/cells?x=0&y=0&width=1&height=1").status == 200
     eventually("the oldest to be closed", lambda: all(map(is_closed, leaked[:400])))
     assert not is_closed(other) and not is_closed(leaked[-1])
@@ -169,8 +170,9 @@ def test_unread_answers_of_all_routes_share_one_bound(burning, sockets):
     log = gateway.get("/v1/inputs").body
     assert len(log) > 3 * MIB
 
-    statuses = [status_of(sockets.enter_context(ask(connect(gateway, "127.0.0.66"), "/v1/inputs"))) for _ in range(400)]
-    assert set(statuses) == {200, 503}
+    # All at once. Each waits for the leader, so one after another they could outlast the 30 s that an answer is kept.
+    unread = [sockets.enter_context(ask(connect(gateway, "127.0.0.66"), "/v1/inputs")) for _ in range(400)]
+    assert set(map(status_of, unread)) == {200, 503}
     assert 512 * MIB < metric(gateway, "tickgrid_gateway_response_bytes") <= 1024 * MIB
     window = f"/v1/cells?x={(1 << 20) - 500}&y={(1 << 20) - 500}&width=1000&height=1000&format=npy"
     refusal = sockets.enter_context(ask(connect(gateway, "127.0.0.66"), window)).makefile("rb")
