@@ -2,11 +2,14 @@
 
 import json
 import threading
+import time
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from cluster import TINY, tickgrid
+from cluster import TINY, eventually, tickgrid
 from machines import BASE_PORT, machine_name
+
+SILENT_AFTER_S = 0.4
 
 
 @contextmanager
@@ -46,8 +49,17 @@ def test_the_commands_leave_a_gateway_that_hears_no_leader(tmp_path):
         assert json.loads(tickgrid("status", "--cluster", cluster, "--json").stdout)["state"] == "halted"
         with scripted_gateway(2, leader=1) as well:
             assert json.loads(tickgrid("status", "--cluster", cluster, "--json").stdout)["state"] == "running"
-            assert tickgrid("save", "--cluster", cluster).returncode == 0
-            assert (cut_off, well) == ([], ["/v1/save"])
+
+            def save_at_one_gateway():
+                cut_off.clear(), well.clear()
+                began = time.monotonic()
+                assert tickgrid("save", "--cluster", cluster).returncode == 0
+                # If this process stalls for so long, its gateway seems silent, and the other is rightly asked too.
+                assert not cut_off or time.monotonic() - began > SILENT_AFTER_S
+                return not cut_off
+
+            eventually("a save during which no gateway seems silent", save_at_one_gateway)
+            assert well == ["/v1/save"]
 
 
 def test_the_operators_word_is_given_once(tmp_path):

@@ -277,6 +277,8 @@ def test_silent_gateways_do_not_stretch_the_patience(gateway, monkeypatch, place
 
     clock = SimpleNamespace(now=0, monotonic=lambda: clock.now, sleep=lambda s: setattr(clock, "now", clock.now + s))
     monkeypatch.setattr(client.connection, "time", clock)
+    # Probes go by the real clock. They would start a second wait beside the first, and this clock would add the two.
+    monkeypatch.setattr(client.connection, "PROBE_INTERVAL_S", TIMEOUT_S)
     leaderless = gateway(leader=None, tick=None).url
     run = client.Run([leaderless if each == place else f"http://silent-{each}" for each in range(4)], patience_s=60)
     really_open, run._connection._opener.open = run._connection._opener.open, wait_in_vain
