@@ -9,7 +9,7 @@ import subprocess
 import numpy as np
 import pytest
 import tickgrid as client
-from cluster import assert_complete, assert_moved, assert_published, tickgrid
+from cluster import assert_complete, assert_moved, assert_published, eventually, tickgrid
 from fires import CALM, Landscape, data_folder, exported, write_scenario
 from harness import golden
 from harness.local import ROOT, victim
@@ -59,7 +59,9 @@ def test_inputs_moves_and_deaths_change_nothing(up, land):
     # The new worker has no pages, and one of the two processes that hold them is gone.
     for role in ("coordinator", "worker"):
         os.kill(victim(cluster, role)["pid"], signal.SIGKILL)
-    cluster.stream(run.wind(12, 20) + 100)
+    last = cluster.stream(run.wind(12, 20) + 100)[-1]["tick"]
+    eventually("up to print as far", lambda: any(record["tick"] >= last for record in cluster.records()))
+    eventually("a move", lambda: any(record["moved_bytes"] for record in cluster.records()))
     records = cluster.records()
     assert_moved(records)
     assert records[-1]["generation"] > records[0]["generation"]

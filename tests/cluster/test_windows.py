@@ -2,12 +2,13 @@
 
 import io
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy
 import pytest
 
-from cluster import CUTOVERS, assert_moved, eventually
+from cluster import CUTOVERS, TIMEOUT_S, assert_moved, eventually
 from hotspot import checksum, steady_fire
 
 COLUMNS = ["x", "y", "heat", "trace"]
@@ -38,9 +39,15 @@ def test_cells_add_up_to_the_checksum_while_ranges_move(up, tmp_path, cutover):
     cluster = up(scenario.write(tmp_path), 5, tick_ms=20, cutover=cutover, repartition_every=0.2)
     cluster.await_state("running")
 
+    def are_enough(ticks):
+        if len(set(ticks)) < 30 or ticks[-1] < ticks[0] + 150:
+            return False
+        return any(record["moved_bytes"] and ticks[0] < record["tick"] < ticks[-1] for record in cluster.records())
+
     def watch(cells):
-        sums = []
-        while len({tick for tick, *_ in sums}) < 30 or sums[-1][0] < sums[0][0] + 150:
+        sums, deadline = [], time.monotonic() + 3 * TIMEOUT_S
+        while not are_enough([tick for tick, *_ in sums]):
+            assert time.monotonic() < deadline, "still waiting for a move among the ticks seen"
             tick, rows = cells(cluster.gateway, **WHOLE)
             sums.append((tick, len(rows), checksum(rows)))
         return sums
