@@ -21,6 +21,18 @@ exports.expectToast = async (page, prefix, action) => {
   assert.ok(text.startsWith(prefix), `the page says "${text}", not "${prefix}"`);
 };
 
+/** The terrain comes by a request of its own. Until it is drawn, the cells' canvas is the first and not the second. */
+exports.awaitBackdrop = (page) =>
+  page.waitForFunction(
+    () => {
+      const canvas = document.querySelector("#map canvas");
+      const data = canvas?.getContext("2d").getImageData(0, canvas.height / 2, canvas.width, 1).data ?? [];
+      return data.filter((value, at) => at % 4 === 3 && value === 255).length > canvas?.width / 3;
+    },
+    null,
+    { polling: 200 },
+  );
+
 /** Says yes to the question that comes before an input. */
 exports.agree = (page) => page.click("#confirm[open] #confirm-yes");
 

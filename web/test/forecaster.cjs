@@ -2,7 +2,7 @@
 // offers at the end and at TICK, and tests/cluster/test_map.py compares that with the run's exports.
 const assert = require("node:assert/strict");
 const fs = require("node:fs");
-const { withPage } = require("./browser.cjs");
+const { awaitBackdrop, withPage } = require("./browser.cjs");
 
 const [url, earlier, folder] = process.argv.slice(2);
 
@@ -38,6 +38,7 @@ withPage(async (page) => {
   const elapsedAt = (tick) => new Date((tick + 1) * tick_s * 1000).toISOString().slice(12, 19);
   await page.goto(`${url}/#view=not,a,view&tick=soon&pin=-1,-1`);
   await page.waitForURL(/view=\d/);
+  await awaitBackdrop(page);
   await page.click("#layers label:has-text('Smoke')");
   await record(page, "last", ticks - 1, elapsedAt(ticks - 1));
   await download(page, "Picture", "map.png");

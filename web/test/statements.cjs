@@ -91,6 +91,9 @@ const CASES = {
     await agree(page);
     await says(page, "#toast", "Ignite: takes effect");
     const first = await page.textContent("#toast");
+    // Two inputs may share a tick, and the ground would then not have burnt yet.
+    const lit = first.match(/in tick ([\d,]+)/)[1].replaceAll(",", "");
+    while (!(await page.request.get(`${url}/v1/cells?x=0&y=0&width=1&height=1&min_tick=${lit}`)).ok());
     await page.click("#ignite");
     await page.fill("[name=radius_m]", "30");
     await page.mouse.click(410, 300);

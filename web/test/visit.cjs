@@ -1,6 +1,6 @@
 // Uses the map page in Chromium as a person would: node visit.cjs URL [SCREENSHOT]. tests/cluster/test_map.py runs it.
 const assert = require("node:assert/strict");
-const { agree, expectToast, resume, withPage } = require("./browser.cjs");
+const { agree, awaitBackdrop, expectToast, resume, withPage } = require("./browser.cjs");
 
 const [url, screenshot] = process.argv.slice(2);
 const MOST_PROBES = 20;
@@ -90,6 +90,9 @@ async function visit(page) {
   await expectToast(page, "Repartitioning", () => page.click("#repartition"));
   await page.locator("#moves", { hasText: "requested" }).waitFor();
 
+  // A fire that is paused while it is still a speck would stay one.
+  if (model.backdrop) await awaitBackdrop(page);
+  await page.waitForFunction(findDrawnCell, [model.backdrop, 0], { polling: 200 });
   await expectToast(page, "Pausing", () => page.click("#pause"));
   await page.locator("#banner", { hasText: "paused" }).waitFor();
   await page.locator("#state", { hasText: "paused" }).waitFor();
