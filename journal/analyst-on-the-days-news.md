@@ -36,7 +36,7 @@ GPX tracks, a GeoPackage with no CRS, and roads of one point were refused, and a
 - **An observation is refused if the whole landscape would not fit the workers**, and the message says "make it smaller". Two workers of 2 GiB take 142 million cells, so 12 km at 1 m.
   The model can wake a sleeping tile only by saying that it ignites, and does not know which tiles exist. Bounding the fire by its top speed covers any landscape within hours.
   The mend is a function by which a model wakes every tile that exists, so that a step is planned from `present` in place of `awake`. No digest should change.
-- After an observation, the map's download of an earlier time has the corrected fire: 5.7 ha, where the headline says 16. The slider and the manual say so, but the file does not.
+- After an observation, the map's download of an earlier time has the corrected fire: 5.7 ha, where the headline says 16. The file [now says so](map-tiles.md#downloads-of-a-corrected-past).
 - GDAL writes a KML's `time` in a form that GDAL then drops, so that ignition is lit at the start.
 - A total of rain that is reset each midnight is not told from rain. An undated `hour` of 0, 0.25 and 0.5, and unlabelled feet, are as the manual says.
 

@@ -71,6 +71,22 @@ def test_the_figures_and_downloads_of_any_time_agree_with_the_exports(up, tmp_pa
     assert len(Image.open(tmp_path / "map.png").getcolors(1 << 24)) > 1000
 
 
+def test_a_download_says_if_an_observation_has_corrected_it(up, tmp_path):
+    landscape = dict(generate="uniform", fuel=102, side_m=6000)
+    lit = [dict(x=100, y=100, radius_m=600)]
+    scenario = write_scenario(tmp_path, 1_000_000, landscape=landscape, weather=CALM, ignitions=lit, tick_s=1)
+    cluster = up(scenario, 1)
+    cluster.await_tick(0)
+    square = [[95, 95], [105, 95], [105, 105], [95, 105]]
+    observed = cluster.gateway.add_input(dict(kind="observed", perimeter=[square]), "observed")
+    cluster.await_tick(observed + 1)
+    visit(cluster, "corrected.cjs", tmp_path / "files", observed - 1, observed)
+    moments = [f"tick-{observed - 1}-corrected-in-{observed}", f"tick-{observed}"]
+    assert all((tmp_path / f"files/map-{moment}.png").exists() for moment in moments)
+    facts = [outline_in(tmp_path / f"files/perimeter-{moment}.geojson")[0] for moment in moments]
+    assert [each.get("corrected_in_tick") for each in facts] == [observed, None]
+
+
 def test_the_page_takes_tokens_over_https(machines, tmp_path):
     cluster = machines(steady_fire(ticks=1_000_000).write(tmp_path), 3)
     cluster.start(0, 1, 2)

@@ -17,6 +17,13 @@ function burntBy(model, { columns: { arrival_s } }, tick) {
   return (row) => arrival_s(row) > 0 && arrival_s(row) <= end_s;
 }
 
+/**
+ * An observed perimeter erases the fire beyond it, and with it the times at which that came. This gives the tick of the
+ * last one that keeps the cells of tick `latest` from showing the earlier tick as it was, if there is any.
+ */
+export const correctionOf = (inputs, earlier, latest) =>
+  inputs.findLast(({ tick, input }) => input.kind === "observed" && earlier < tick && tick <= latest)?.tick;
+
 /** The answer's cells as they were in an earlier tick, but without smoke. `isFront` picks the rows to show as flaming. */
 export function cellsAsOf(model, answer, tick, isFront = () => false) {
   const hasBurnt = burntBy(model, answer, tick);

@@ -1,8 +1,9 @@
 // The fire's outline as GeoJSON, with the properties of `tickgrid export`, so that a later run can be lit from it.
 import { contours } from "d3-contour";
 
-import { boundsOfFire, burntPatches, hectaresOf, touchesEdge } from "./fire.js";
+import { boundsOfFire, burntPatches, correctionOf, hectaresOf, touchesEdge } from "./fire.js";
 import { fetchFrame } from "./frames.js";
+import { getInputLog } from "./gateway.js";
 import { lonLatOf, worldOf } from "./grid.js";
 import { isoDate, secondsAfter } from "./times.js";
 
@@ -16,7 +17,7 @@ function withStep(box, mostPatches) {
   return { ...box, step };
 }
 
-/** Of that tick, or of the latest if it is null. Resolves to null if nothing has burnt. */
+/** Of that tick, or of the latest if it is null. Resolves to null if the cells show nothing burnt by then. */
 export async function fetchPerimeter(model, chosen) {
   const survey = await fetchFrame(withStep(worldOf(model), SURVEY_PATCHES));
   const box = boundsOfFire(survey);
@@ -24,6 +25,9 @@ export async function fetchPerimeter(model, chosen) {
   // The fire may have left the box by the next answer, so that is taken back to the survey's tick.
   const tick = Math.min(chosen ?? Infinity, survey.tick);
   const frame = await fetchFrame({ ...withStep(box, MOST_PATCHES), reduce: "sample" });
+  // The log is read after the cells, so that it has every input that they have.
+  const inputs = tick < frame.tick ? await getInputLog() : [];
+  if (correctionOf(inputs, survey.tick, frame.tick)) return fetchPerimeter(model, chosen);
   const isBurnt = burntPatches(model, frame, tick);
   const patches = isBurnt.reduce((sum, one) => sum + one, 0);
   if (patches === 0) return null;
@@ -41,6 +45,7 @@ export async function fetchPerimeter(model, chosen) {
     tick,
     time_s,
     ...(model.start && { time: isoDate(model, time_s), start: model.start }),
+    corrected_in_tick: correctionOf(inputs, tick, frame.tick),
     cut_off: isCutOff ? "yes" : mayBeCutOff ? "unknown" : "no",
     area_ha: hectaresOf(model, patches * step ** 2),
     resolution_m: step * model.place.cell_m,

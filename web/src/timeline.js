@@ -1,6 +1,7 @@
 // The time slider. It sets `run.chosen`, which is the earlier tick that the page shows, or null for the latest.
 import { recallNumbers, remember } from "./address.js";
 import { byId, isPressed, press } from "./dom.js";
+import { correctionOf } from "./fire.js";
 import { dayAndTime, fullDate, secondsAfter } from "./times.js";
 
 const REFRESH_MS = 100;
@@ -8,9 +9,8 @@ const REPLAY_MS = 12_000;
 const KEY_STEPS = 100;
 const DIRECTIONS = { ArrowLeft: -1, ArrowDown: -1, ArrowRight: 1, ArrowUp: 1 };
 
-/** An observed perimeter erases the fire beyond it, and with it the times at which that came. */
-function noteOn({ log, chosen }) {
-  const isCorrected = log?.entries.some(({ tick, input }) => input.kind === "observed" && tick > chosen);
+function noteOn({ log, chosen, tick }) {
+  const isCorrected = correctionOf(log?.entries ?? [], chosen, tick);
   return isCorrected ? "Drawn as a later observation has corrected it" : "From arrival times, without smoke";
 }
 
