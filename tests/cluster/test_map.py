@@ -103,6 +103,7 @@ def test_the_page_takes_tokens_over_https(machines, tmp_path):
         "silent_gateway",
         "silent_queries",
         "another_run",
+        "gateway_behind",
         "six_streams",
         "longitude_180",
     ],

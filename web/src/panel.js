@@ -151,6 +151,21 @@ const describePause = (tick) => (tick === null ? "Paused before the first tick" 
 const isPictureOld = ({ tick, pictured }) =>
   pictured && Math.abs(tick - pictured.tick) > USUAL_LAG_TICKS && performance.now() - pictured.at > OLD_PICTURE_MS;
 
+/**
+ * Returns a function that says whether the run has gone back, as when it is restored from a backup. A gateway that is
+ * merely behind another soon catches up, or says that it hears no leader.
+ */
+function watchForGoingBack() {
+  let missed = null;
+  return ({ tick, leader }, tickWhenAsked, askedAt) => {
+    if (leader === null || (tick ?? Infinity) >= (missed?.tick ?? tickWhenAsked) - USUAL_LAG_TICKS) missed = null;
+    else missed ??= { tick: tickWhenAsked, since: performance.now() };
+    const hasGoneBack = askedAt - missed?.since > OLD_STATUS_MS;
+    if (hasGoneBack) missed = null;
+    return hasGoneBack;
+  };
+}
+
 /** Also keeps `run` up to date. Returns the function to call with each tick that is published. */
 export function showPanel(model, run) {
   let isPaused = false;
@@ -161,13 +176,14 @@ export function showPanel(model, run) {
   byId("repartition").onclick = () => operate("repartition", () => "Repartitioning");
   // Gateways may be a tick apart, so the tick that is shown goes back only if the run has.
   let latest = null;
+  const hasGoneBack = watchForGoingBack();
   const showTick = (tick) => {
     if (tick !== null) Object.assign(run, { tick: (latest = Math.max(run.tick, tick)), hasTick: true });
     if (statuses.length) showRun({ ...statuses.at(-1), tick: latest });
   };
   const poll = async () => {
     const [options, tickWhenAsked] = [{ timeoutMs: 2 * OLD_STATUS_MS }, run.tick];
-    run.askedAt = performance.now();
+    const askedAt = (run.askedAt = performance.now());
     const answers = Promise.all([getJson("v1/status", options), getJson("v1/moves", options)]);
     const [status, { moves }] = await answers.finally(() => (run.askedAt = Infinity));
     run.id ??= status.run;
@@ -177,7 +193,7 @@ export function showPanel(model, run) {
     const knowsLess = status.run === null || (status.tick === null && statuses.some(({ tick }) => tick !== null));
     markOld(knowsLess || status.leader === null);
     if (knowsLess) return showState(status.run === null ? "connecting" : status.state, status.reason);
-    if ((status.tick ?? Infinity) < tickWhenAsked - USUAL_LAG_TICKS) forgetTicksAfter((run.tick = status.tick));
+    if (hasGoneBack(status, tickWhenAsked, askedAt)) forgetTicksAfter((run.tick = status.tick));
     Object.assign(run, { moves, unprotected: unprotectedIn(status), lastTick: status.last_tick });
     Object.assign(run, { isAtRest: status.at_rest, hasFinished: status.state === "finished" });
     isPaused = status.intent !== "run";

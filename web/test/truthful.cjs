@@ -157,6 +157,24 @@ const CASES = {
     await reloaded;
   },
 
+  async gateway_behind(context) {
+    const page = await open(context);
+    const minTickOf = (request) => Number(new URL(request.url()).searchParams.get("min_tick") ?? NaN);
+    await page.waitForRequest((request) => minTickOf(request) >= 10);
+    const status = await (await page.request.get(`${url}/v1/status`)).json();
+    const json = { ...status, tick: 1, leader: 0 };
+    const asked = [];
+    page.on("request", (request) => asked.push(minTickOf(request)));
+    // A window that was answered would raise `min_tick` again.
+    await page.route("**/v1/cells*", (route) => route.abort());
+    await page.route("**/v1/status", (route) => route.fulfill({ json }), { times: 1 });
+    for (let polls = 0; polls < 3; polls++) await page.waitForResponse("**/v1/status");
+    await page.waitForRequest("**/v1/cells*");
+    assert.ok(!asked.includes(1), "one old status took the page back");
+    await page.route("**/v1/status", (route) => route.fulfill({ json }));
+    await page.waitForRequest((request) => minTickOf(request) === 1);
+  },
+
   async six_streams(context) {
     const page = await open(context);
     // As five more tabs would.
