@@ -38,9 +38,10 @@ export function showWindTool(model, run) {
     byId("wind-now").textContent = wind
       ? `In tick ${whole(tick)}: ${windInWords(wind)}, ${wind.source}.`
       : "The wind is not known.";
-    // A field follows its default until it is edited.
+    // A field follows its default until it is edited. A change under the cursor would mix with what is typed next.
     const coming = windIn(model, run.log, Math.max(tick, entries.at(-1)?.tick ?? 0));
-    for (const name of ["from_deg", "speed_m_s"]) form[name].defaultValue = coming?.[name] ?? "";
+    for (const field of [form.from_deg, form.speed_m_s])
+      if (field !== document.activeElement) field.defaultValue = coming?.[field.name] ?? "";
     turnVane();
   };
 }

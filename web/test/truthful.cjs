@@ -125,7 +125,13 @@ const CASES = {
     await shows(page, "#notices", "not confirmed yet");
     const headers = { "Idempotency-Key": "a colleague's" };
     const data = { kind: "wind", speed_m_s: 1.5, from_deg: 13 };
+    await chooseWind(page);
+    await page.locator("[name=from_deg]").selectText();
     while (!(await page.request.post(inputs, { headers, data })).ok());
+    await page.waitForFunction(() => document.querySelector("[name=speed_m_s]").value === "1.5");
+    await page.keyboard.type("27");
+    assert.equal(await page.inputValue("[name=from_deg]"), "27");
+    await page.keyboard.press("Escape");
     await turn();
     losesAnswers = false;
     await page.locator("#notices:empty").waitFor({ state: "attached" });
