@@ -13,6 +13,7 @@
 
 #include "http/tls_records.hpp"
 #include "net/handshake_budget.hpp"
+#include "net/http_text.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -61,6 +62,12 @@ void check_read(const beast::error_code& error) {
   throw beast::system_error(error);
 }
 
+/// An empty one ends the body.
+std::string as_chunk(std::string_view text) {
+  if (text.empty()) return beast::buffers_to_string(beast::http::make_chunk_last());
+  return beast::buffers_to_string(beast::http::make_chunk(asio::buffer(text.data(), text.size())));
+}
+
 /// Sets a connection's deadline for as long as it lives.
 class TimeLimit {
  public:
@@ -98,7 +105,8 @@ class ConnectionOver final : public Connection {
   Task<std::string> read_body() override {
     if (!parser_->is_done()) {
       if (beast::iequals(parser_->get()[beast::http::field::expect], "100-continue")) {
-        co_await send(kTimeForRequest, "HTTP/1.1 100 Continue\r\n\r\n", "");
+        const std::string go_on = net::response_head(100, {});
+        co_await send(kTimeForRequest, go_on, "");
       }
       const TimeLimit limit(deadline_, kTimeForRequest);
       check_read(co_await parse(Part::body));
@@ -108,8 +116,7 @@ class ConnectionOver final : public Connection {
   }
 
   Task<void> write(const Response& response) override {
-    std::string head = head_of(response.status, response.content_type, response.headers);
-    head += fmt::format("Content-Length: {}\r\n\r\n", response.body.size());
+    const std::string head = head_of(response, Framing::length);
     co_await send(kTimeForResponse, head, wants_body_ ? response.body.text() : "");
   }
 
@@ -129,13 +136,13 @@ class ConnectionOver final : public Connection {
 
   Task<void> begin_events(const Headers& headers) override {
     reusable_ = false;
-    const std::string head = head_of(200, "text/event-stream", headers) + "X-Accel-Buffering: no\r\n" +
-                             (chunked_ ? "Transfer-Encoding: chunked\r\n\r\n" : "\r\n");
+    const Response events{.content_type = "text/event-stream", .headers = headers};
+    const std::string head = head_of(events, Framing::stream);
     co_await send(kTimeForEvents, head, "");
   }
 
   Task<void> write_events(std::string_view events) override {
-    const std::string framed = chunked_ ? fmt::format("{:x}\r\n{}\r\n", events.size(), events) : std::string(events);
+    const std::string framed = chunked_ ? as_chunk(events) : std::string(events);
     co_await send(kTimeForEvents, framed, "");
   }
 
@@ -153,6 +160,7 @@ class ConnectionOver final : public Connection {
  private:
   static constexpr bool kUsesTls = !std::is_same_v<Stream, net::TolledSocket>;
   enum class Part : u8 { head, body };
+  enum class Framing : u8 { length, stream };
 
   net::Tcp::socket& socket() { return beast::get_lowest_layer(stream_); }
   net::TolledSocket& tolled() {
@@ -199,13 +207,18 @@ class ConnectionOver final : public Connection {
     return beast::http::error::header_limit;
   }
 
-  std::string head_of(unsigned status, std::string_view content_type, const Headers& headers) const {
-    std::string head = fmt::format(
-        "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n{}",
-        status, std::string_view(obsolete_reason(beast::http::int_to_status(status))), content_type,
-        reusable_ ? "" : "Connection: close\r\n");
-    for (const auto& [name, value] : headers) head += fmt::format("{}: {}\r\n", name, value);
-    return head;
+  std::string head_of(const Response& response, Framing framing) const {
+    const bool is_stream = framing == Framing::stream;
+    const std::string length = is_stream ? "" : std::to_string(response.body.size());
+    return net::response_head(response.status,
+                              {{"Content-Type", response.content_type},
+                               {"Content-Length", length},
+                               {"Transfer-Encoding", is_stream && chunked_ ? "chunked" : ""},
+                               {"Connection", reusable_ ? "" : "close"},
+                               {"Cache-Control", "no-store"},
+                               {"X-Content-Type-Options", "nosniff"},
+                               {"X-Accel-Buffering", is_stream ? "no" : ""}},
+                              response.headers);
   }
 
   Task<void> send(Duration timeout, std::string_view head, std::string_view body) {

@@ -1,12 +1,13 @@
 #include "net/metrics_server.hpp"
 
-#include <fmt/format.h>
-
 #include <boost/asio/post.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
+#include <boost/beast/http/empty_body.hpp>
+#include <boost/beast/http/parser.hpp>
 
 #include "net/handshake_budget.hpp"
+#include "net/http_text.hpp"
 
 namespace tickgrid::net {
 namespace {
@@ -16,10 +17,23 @@ constexpr std::size_t kMostRequestBytes = 8 * KiB;
 constexpr Duration kScrapeTimeout = 5s;
 constexpr Duration kPageLifetime = 250ms;
 
-std::string response_of(std::string_view status, std::string_view body) {
-  return fmt::format(
-      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}",
-      status, body.size(), body);
+namespace http = boost::beast::http;
+
+std::shared_ptr<const std::string> response_of(unsigned status, std::string_view body) {
+  const std::string length = std::to_string(body.size());
+  std::string text = response_head(
+      status, {{"Content-Type", "text/plain; version=0.0.4"}, {"Connection", "close"}, {"Content-Length", length}});
+  text += body;
+  return std::make_shared<const std::string>(std::move(text));
+}
+
+bool asks_for_metrics(const std::string& head) try {
+  http::request_parser<http::empty_body> parser;
+  ErrorCode error;
+  parser.put(asio::buffer(head), error);
+  return !error && parser.get().method() == http::verb::get && parser.get().target() == "/metrics";
+} catch (const std::length_error&) {
+  return false;  // Beast throws this for a long header that is folded over several lines.
 }
 
 }  // namespace
@@ -35,6 +49,7 @@ struct MetricsServer::Scrape {
   std::optional<Admission::Ticket> ticket;
   std::optional<TolledSocket> stream;
   std::string request;
+  bool wants_page = false;
   std::shared_ptr<const std::string> response;
 };
 
@@ -63,23 +78,22 @@ void MetricsServer::accept(Tcp::socket socket) {
   });
   asio::async_read_until(*scrape->stream, asio::dynamic_buffer(scrape->request, kMostRequestBytes), "\r\n\r\n",
                          [this, scrape](ErrorCode error, std::size_t) {
+                           if (error) return;
+                           scrape->wants_page = asks_for_metrics(scrape->request);
                            // Making the page is bounded by its lifetime, and so is not charged to whoever asks first.
-                           if (!error) asio::post(scrape->stream->get_executor(), [this, scrape] { answer(scrape); });
+                           asio::post(scrape->stream->get_executor(), [this, scrape] { answer(scrape); });
                          });
 }
 
-/// Nothing but the start of the request matters, so the rest is never parsed.
 void MetricsServer::answer(const std::shared_ptr<Scrape>& scrape) {
-  scrape->response = scrape->request.starts_with("GET /metrics HTTP/1.")
-                         ? page()
-                         : std::make_shared<const std::string>(response_of("404 Not Found", ""));
+  scrape->response = scrape->wants_page ? page() : response_of(404, "");
   asio::async_write(*scrape->stream, asio::buffer(*scrape->response), [scrape](ErrorCode, std::size_t) {});
 }
 
 std::shared_ptr<const std::string> MetricsServer::page() {
   if (clock_now() >= page_expires_) {
     const std::string text = make_page_();
-    page_ = std::make_shared<const std::string>(response_of(text.empty() ? "503 Service Unavailable" : "200 OK", text));
+    page_ = response_of(text.empty() ? 503 : 200, text);
     page_expires_ = clock_now() + kPageLifetime;
   }
   return page_;
