@@ -22,7 +22,7 @@ foreach(layer IN LISTS tickgrid_layers)
                   -o \"${installed_runtime}/$<TARGET_FILE_NAME:${layer}>\" COMMAND_ERROR_IS_FATAL ANY)")
 endforeach()
 install(FILES $<TARGET_FILE:Boost::json> $<TARGET_FILE:Boost::url> $<TARGET_FILE:Boost::container>
-              $<TARGET_FILE:OpenSSL::SSL> $<TARGET_FILE:OpenSSL::Crypto> ${IPSEC_MB} ${LZ4} ${MSGPUCK}
+              $<TARGET_FILE:OpenSSL::SSL> $<TARGET_FILE:OpenSSL::Crypto> ${DEFLATE} ${IPSEC_MB} ${LZ4} ${MSGPUCK}
         DESTINATION ${runtime})
 
 include(CMakePackageConfigHelpers)

@@ -4,7 +4,7 @@ set(licences ${CMAKE_INSTALL_DOCDIR}/licences)
 # These are linked into the program, or shipped beside it.
 foreach(package IN ITEMS etcd-server libboost1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libssl-dev libhowardhinnant-date-dev liblz4-dev
                          libipsec-mb-dev libstb-dev libtomlplusplus-dev libxxhash-dev libgcc-12-dev libstdc++-12-dev
-                         libprotozero-dev libutfcpp-dev)
+                         libdeflate-dev libprotozero-dev libutfcpp-dev)
   if(EXISTS /usr/share/doc/${package}/copyright)
     file(REAL_PATH /usr/share/doc/${package}/copyright notice)
     install(FILES ${notice} DESTINATION ${licences} RENAME ${package})

@@ -13,16 +13,15 @@ constexpr int kMeshSide = 9;
 constexpr int kNewtonSteps = 5;
 
 /// Bilinear, in a square mesh that spans 0..1 on each axis, and continued beyond its edges.
-Pair interpolate(std::span<const Pair> mesh, Pair at) {
-  const auto side = std::lround(std::sqrt(mesh.size()));
+Pair interpolate(std::span<const Pair> mesh, i64 side, Pair at) {
   const auto gaps = double(side - 1);
-  const double column = std::clamp(std::floor(at[0] * gaps), 0.0, gaps - 1);
-  const double row = std::clamp(std::floor(at[1] * gaps), 0.0, gaps - 1);
-  const Pair* corner = &mesh[std::lround(row) * side + std::lround(column)];
+  const auto column = int(std::clamp(at[0] * gaps, 0.0, gaps - 1));
+  const auto row = int(std::clamp(at[1] * gaps, 0.0, gaps - 1));
+  const Pair* corner = &mesh[row * side + column];
   const auto along = [&](int axis) {
     const double u = at[0] * gaps - column;
-    return std::lerp(std::lerp(corner[0][axis], corner[1][axis], u),
-                     std::lerp(corner[side][axis], corner[side + 1][axis], u), at[1] * gaps - row);
+    return blend(blend(corner[0][axis], corner[1][axis], u), blend(corner[side][axis], corner[side + 1][axis], u),
+                 at[1] * gaps - row);
   };
   return {along(0), along(1)};
 }
@@ -30,12 +29,13 @@ Pair interpolate(std::span<const Pair> mesh, Pair at) {
 /// The inverse of interpolate(), by Newton's method.
 Pair locate(std::span<const Pair> mesh, Pair wanted) {
   constexpr double kNudge = 1e-4;
+  const i64 side = std::lround(std::sqrt(mesh.size()));
   Pair at{0.5, 0.5};
   for (int step = 0; step < kNewtonSteps; ++step) {
-    const Pair here = interpolate(mesh, at);
+    const Pair here = interpolate(mesh, side, at);
     const auto slope = [&](Pair there) { return Pair{(there[0] - here[0]) / kNudge, (there[1] - here[1]) / kNudge}; };
-    const Pair across = slope(interpolate(mesh, {at[0] + kNudge, at[1]}));
-    const Pair down = slope(interpolate(mesh, {at[0], at[1] + kNudge}));
+    const Pair across = slope(interpolate(mesh, side, {at[0] + kNudge, at[1]}));
+    const Pair down = slope(interpolate(mesh, side, {at[0], at[1] + kNudge}));
     const Pair miss{wanted[0] - here[0], wanted[1] - here[1]};
     const double determinant = across[0] * down[1] - across[1] * down[0];
     if (!std::isnormal(determinant)) break;
@@ -100,7 +100,7 @@ std::optional<u64> MapTile::patch_at(int column, int row) const {
   const auto [left, top, right, bottom] = covered_;
   const Pair at{(column + 0.5 - left) / (right - left), (row + 0.5 - top) / (bottom - top)};
   if (!window_ || std::min(at[0], at[1]) < 0 || std::max(at[0], at[1]) > 1) return std::nullopt;
-  const Pair cell = interpolate(mesh_, at);
+  const Pair cell = interpolate(mesh_, kMeshSide, at);
   const grid::Box& box = window_->box;
   const i64 x = i64(std::floor(cell[0])) - box.x;
   const i64 y = i64(std::floor(cell[1])) - box.y;

@@ -8,6 +8,9 @@ namespace tickgrid::http {
 inline constexpr int kMapTilePixels = 256;
 inline constexpr i64 kDeepestZoom = 26;
 
+/// std::lerp() branches, for guarantees that no pixel needs.
+constexpr double blend(double from, double to, double share) { return from + share * (to - from); }
+
 /// Where a tile of the web's XYZ scheme, in Web Mercator, lies on the grid.
 class MapTile {
  public:

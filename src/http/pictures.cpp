@@ -5,10 +5,7 @@
 #include <cmath>
 
 #include "grid/field_type.hpp"
-
-#define STB_IMAGE_WRITE_IMPLEMENTATION
-#define STBI_WRITE_NO_STDIO
-#include <stb/stb_image_write.h>
+#include "http/png.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -16,15 +13,6 @@ namespace {
 /// Red, green, blue and opacity, each from 0 to 1.
 using Colour = std::array<double, 4>;
 using Pixel = std::array<u8, 4>;
-
-Response png_of(const void* pixels, int width, int height, int channels) {
-  std::string png;
-  const auto append = [](void* to, void* bytes, int size) {
-    static_cast<std::string*>(to)->append(static_cast<const char*>(bytes), size);
-  };
-  if (stbi_write_png_to_func(append, &png, width, height, channels, pixels, 0) == 0) throw std::bad_alloc();
-  return respond_with("image/png", std::move(png));
-}
 
 Colour colour_in(const Layer& layer, double value) {
   const auto above = std::ranges::upper_bound(layer.stops, value, {}, &Layer::Stop::value);
@@ -35,40 +23,59 @@ Colour colour_in(const Layer& layer, double value) {
   Colour colour;
   for (int channel = 0; channel < 4; ++channel) {
     const auto of = [&](u32 rgba) { return (rgba >> (24 - 8 * channel) & 0xff) / 255.0; };
-    colour[channel] = std::lerp(of(low.rgba), of(blends ? above->rgba : low.rgba), share);
+    colour[channel] = blend(of(low.rgba), of(blends ? above->rgba : low.rgba), share);
   }
   return colour;
 }
 
 Colour over(Colour top, Colour bottom) {
+  if (top[3] == 0) return bottom;
   const double opacity = top[3] + bottom[3] * (1 - top[3]);
-  if (opacity == 0) return {};
-  const auto mix = [&](int channel) { return std::lerp(bottom[channel], top[channel], top[3] / opacity); };
+  const auto mix = [&](int channel) { return blend(bottom[channel], top[channel], top[3] / opacity); };
   return {mix(0), mix(1), mix(2), opacity};
 }
 
-double value_in(const std::byte* row, const Schema& schema, std::string_view name) {
-  row += sizeof(Point);
-  for (const FieldLayout& field : schema.fields) {
-    if (field.name == name) return grid::visit_type(field, [&]<class T>(T) { return double(read_value<T>(row)); });
-    row += field.value_bytes;
+/// A layer, and where its field is in a row.
+struct Column {
+  const Layer* layer;
+  const FieldLayout* field;
+  std::size_t offset;
+
+  Colour colour_of(const std::byte* row) const {
+    return colour_in(*layer, grid::visit_type(*field, [&]<class T>(T) { return double(read_value<T>(row + offset)); }));
   }
-  return NAN;
+};
+
+std::vector<Column> columns_of(std::span<const Layer> layers, const Schema& schema) {
+  std::vector<Column> columns;
+  for (const Layer& layer : layers) {
+    std::size_t offset = sizeof(Point);
+    for (const FieldLayout& field : schema.fields) {
+      if (field.name == layer.field) columns.push_back({&layer, &field, offset});
+      offset += field.value_bytes;
+    }
+  }
+  return columns;
 }
 
 std::vector<Pixel> paint_patches(const grid::Window& window, const Bytes& rows, std::span<const Layer> layers,
                                  const Schema& schema) {
-  std::vector<Pixel> patches(window.columns() * window.rows());
+  const u64 across = window.columns();
+  std::vector<Pixel> patches(across * window.rows());
+  const std::vector<Column> columns = columns_of(layers, schema);
   const std::size_t size = grid::row_bytes(schema);
   for (const std::byte* row = rows.data(); row != rows.data() + rows.size(); row += size) {
     Colour colour{};
-    for (const Layer& layer : layers) colour = over(colour_in(layer, value_in(row, schema, layer.field)), colour);
+    for (const Column& column : columns) colour = over(column.colour_of(row), colour);
     const auto point = read_value<Point>(row);
-    Pixel& patch =
-        patches.at((point.y - window.box.y) / window.step * window.columns() + (point.x - window.box.x) / window.step);
-    std::ranges::transform(colour, patch.begin(), [](double channel) { return u8(std::lround(channel * 255)); });
+    Pixel& patch = patches.at((point.y - window.box.y) / window.step * across + (point.x - window.box.x) / window.step);
+    std::ranges::transform(colour, patch.begin(), [](double channel) { return u8((int(channel * 510) + 1) / 2); });
   }
   return patches;
+}
+
+Response png_of_tile(const std::vector<Pixel>& pixels) {
+  return respond_with("image/png", png_of(pixels.data(), kMapTilePixels, kMapTilePixels, sizeof(Pixel)));
 }
 
 }  // namespace
@@ -86,21 +93,26 @@ std::vector<Layer> layers_named(const Description& description, std::string_view
 
 Response map_tile_png(const MapTile& tile, std::span<const Layer> layers, const Schema& schema,
                       std::span<const Bytes> parts) {
-  std::vector<Pixel> pixels(std::size_t{kMapTilePixels} * kMapTilePixels);
-  if (const auto& window = tile.window()) {
-    const std::vector<Pixel> patches = paint_patches(*window, grid::join_rows(parts, schema, *window), layers, schema);
-    for (int row = 0; row < kMapTilePixels; ++row) {
-      for (int column = 0; column < kMapTilePixels; ++column) {
-        if (const auto patch = tile.patch_at(column, row)) pixels[row * kMapTilePixels + column] = patches[*patch];
-      }
+  constexpr std::size_t kPixels = std::size_t{kMapTilePixels} * kMapTilePixels;
+  const std::optional<grid::Window>& window = tile.window();
+  const Bytes rows = window ? grid::join_rows(parts, schema, *window) : Bytes();
+  if (!window || rows.empty()) {
+    static const Response blank = png_of_tile(std::vector<Pixel>(kPixels));
+    return blank;
+  }
+  const std::vector<Pixel> patches = paint_patches(*window, rows, layers, schema);
+  std::vector<Pixel> pixels(kPixels);
+  for (int row = 0; row < kMapTilePixels; ++row) {
+    for (int column = 0; column < kMapTilePixels; ++column) {
+      if (const auto patch = tile.patch_at(column, row)) pixels[row * kMapTilePixels + column] = patches[*patch];
     }
   }
-  return png_of(pixels.data(), kMapTilePixels, kMapTilePixels, sizeof(Pixel));
+  return png_of_tile(pixels);
 }
 
 Response backdrop_png(const Backdrop& backdrop) {
   ensure(std::ssize(backdrop.rgb) == i64{3} * backdrop.width * backdrop.height, "a backdrop's size is not its pixels'");
-  return png_of(backdrop.rgb.data(), backdrop.width, backdrop.height, 3);
+  return respond_with("image/png", png_of(backdrop.rgb.data(), backdrop.width, backdrop.height, 3));
 }
 
 }  // namespace tickgrid::http
