@@ -70,6 +70,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Transcripts that survive changes to the protocol](transcripts.md)
 - [Checking and measuring from outside](outside-checks.md)
 - [What the Python client costs](python-client-cost.md)
+- [What a map tile costs, and the text of HTTP](map-tiles.md)
 - [The checks run side by side](ci-lanes.md)
 - [Tests that were replaced or narrowed](replaced-tests.md), and who was right
 
