@@ -47,3 +47,9 @@ def test_balance_by_tick_counts_only_loaded_ticks():
 def test_a_thinned_golden_file_checks_the_ticks_that_it_has():
     records = [{"tick": tick, "totals": {"cells": tick}} for tick in range(30)]
     assert golden.compare(records, [records[0], {"tick": 10, "totals": {"cells": 11}}]) == (2, [10])
+
+
+def test_a_digest_is_compared_if_the_golden_file_has_one():
+    records = [{"tick": tick, "totals": {}, "digest": "aa"} for tick in range(3)]
+    expected = [records[0], {**records[1], "digest": "ab"}, {"tick": 2, "totals": {}}]
+    assert golden.compare(records, expected) == (3, [1])
