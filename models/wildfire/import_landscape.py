@@ -8,7 +8,6 @@ import math
 import os
 import struct
 import sys
-import zlib
 
 from import_messages import choice, note, refuse
 
@@ -50,7 +49,7 @@ def join_barriers(fuel, layer, grid):
     So a line is drawn across each such corner.
     """
     width, height = layer.view.RasterXSize, layer.view.RasterYSize
-    codes = np.nan_to_num(layer.read_own_pixels()).round()
+    codes = np.nan_to_num(layer.read(None)).round()
     is_open = burnable(codes) & np.isin(codes, import_fuels.KNOWN)
     for east in (0, 1):
         upper, lower = np.s_[:-1, east : width - 1 + east], np.s_[1:height, 1 - east : width - east]
@@ -107,6 +106,15 @@ def read_fuel(layer, grid, options):
     return fuel, import_margins.boxes_of(margins & grown(burnable(fuel), 1))
 
 
+def read_again(layers, grid, options):
+    """Several of GDAL's drivers give an empty block for a read that fails, and say nothing."""
+    again = open_layers(options)
+    supply_missing_crs(again, options)
+    is_alike = again.keys() == layers.keys() and facts_of(choose_grid(again["fuel"])) == facts_of(grid)
+    if not (is_alike and all(again[key].repeats(layers[key]) for key in layers)):
+        refuse("landscape", "two readings of its files differ; check their disk or share, and try again")
+
+
 def read_landscape(options):
     layers = open_layers(options)
     supply_missing_crs(layers, options)
@@ -120,20 +128,8 @@ def read_landscape(options):
     lay_terrain(ground, layers, values, measured, grid, options)
     lay_canopy(ground, layers, values, options)
     note_missing_crowns(ground)
+    read_again(layers, grid, options)
     return grid, ground, elevation, margin
-
-
-def read_landscape_twice(options):
-    """Several of GDAL's drivers give an empty block for a read that fails, and say nothing."""
-
-    def checksums(grid, ground, elevation, margin):
-        return facts_of(grid), margin, zlib.crc32(ground), zlib.crc32(np.ascontiguousarray(elevation))
-
-    first = checksums(*read_landscape(options))
-    landscape = read_landscape(options)
-    if checksums(*landscape) != first:
-        refuse("landscape", "two readings of its files differ; check their disk or share, and try again")
-    return landscape
 
 
 def plots_of(points, named_crs, grid, key):
@@ -248,7 +244,7 @@ def contents(options):
         grid = Grid(parse_crs("EPSG:3857", "landscape"), 0, 0, 30, plots, plots)
         yield from (json.dumps(read_vectors(options, grid)).encode(), b"")
         return
-    grid, ground, elevation, margin = read_landscape_twice(options)
+    grid, ground, elevation, margin = read_landscape(options)
     lit = read_vectors(options, grid)
     warn_of_barren_ignitions(lit["ignitions"], ground["fuel"])
     overview_facts, overview = overview_of(ground, elevation)

@@ -6,6 +6,7 @@ import json
 import math
 import os
 import re
+import zlib
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -122,6 +123,7 @@ class Layer:
         self.view = gdal.Translate("", dataset, format="VRT", bandList=[band])
         self.view.GetRasterBand(1).SetColorInterpretation(gdal.GCI_GrayIndex)
         self.alpha = gdal.Translate("", dataset, format="VRT", bandList=[dataset.RasterCount]) if has_alpha else None
+        self.readings: list[tuple[Grid | None, str, int]] = []  # Each with its checksum.
         self.vertical_unit = ""
         if (crs := dataset.GetSpatialRef()) and crs.IsCompound():
             # Left in place, it would have some versions of GDAL convert the values of any layer as heights.
@@ -154,21 +156,42 @@ class Layer:
         corner, sides = self.pixel_on(grid)
         return np.allclose(corner, np.rint(corner), 0, 0.01) and np.allclose(np.abs(sides), np.eye(2), 0, 1e-5)
 
-    def read(self, grid: Grid, resampling: str = "near") -> Array:
-        """Its value at each plot, and NaN where it has none."""
+    def is_laid_as(self, grid: Grid) -> bool:
+        layout = (self.view.RasterXSize, self.view.RasterYSize, self.view.GetGeoTransform())
+        has_its_crs = grid.crs.IsSame(parse_crs(self.view.GetProjection(), self.key))
+        return bool(has_its_crs) and layout == (grid.columns, grid.rows, grid.geotransform())
+
+    def read(self, grid: Grid | None, resampling: str = "near") -> Array:
+        """Its value at each plot, or with no grid at each of its own pixels, and NaN where it has none."""
+        stored = self.read_stored(grid, resampling)
+        self.readings.append((grid, resampling, zlib.crc32(stored.data)))
+        return self.unpack(stored)
+
+    def read_stored(self, grid: Grid | None, resampling: str) -> Array:
+        if grid is None or self.is_laid_as(grid):
+            values: Array = self.view.ReadAsArray(buf_type=gdal.GDT_Float32)
+            band = self.view.GetRasterBand(1)
+            # A file's own mask hides the one that its value for no data would make.
+            values[(band.GetMaskBand().ReadAsArray() == 0) | (values == np.float32(band.GetNoDataValue()))] = math.nan
+            if self.alpha:
+                values[self.alpha.ReadAsArray() == 0] = math.nan
+            return values
         values = warp(self.view, grid, resampling)
         if self.alpha:
             self.alpha.GetRasterBand(1).SetColorInterpretation(gdal.GCI_GrayIndex)
             self.alpha.SetProjection(self.view.GetProjection())
             values[warp(self.alpha, grid, "min" if resampling == "min" else "near") == 0] = math.nan
-        return self.unpack(values)
+        return values
 
-    def read_own_pixels(self) -> Array:
-        values = self.view.ReadAsArray(buf_type=gdal.GDT_Float32)
-        values[self.view.GetRasterBand(1).GetMaskBand().ReadAsArray() == 0] = math.nan
-        if self.alpha:
-            values[self.alpha.ReadAsArray() == 0] = math.nan
-        return self.unpack(values)
+    def labels(self) -> str:
+        return repr((self.name, self.metadata, self.unit, self.vertical_unit, self.scale, self.offset))
+
+    def repeats(self, first: "Layer") -> bool:
+        """Whether it gives all that an earlier opening of the same band gave."""
+        return self.labels() == first.labels() and all(
+            zlib.crc32(self.read_stored(grid, resampling).data) == checksum
+            for grid, resampling, checksum in first.readings
+        )
 
     def unpack(self, stored: Array) -> Array:
         values = stored * np.float32(self.scale) + np.float32(self.offset)
@@ -268,7 +291,7 @@ def open_layers(options: Options) -> dict[str, Layer]:
                 f"landscape.{key}", "is missing; a crown fire needs the canopy's cover, base height and bulk density"
             )
     for one, other in itertools.combinations(layers.values(), 2):
-        if (one.path, one.band) == (other.path, other.band) and np.nanmax(one.read_own_pixels(), initial=0) > 0:
+        if (one.path, one.band) == (other.path, other.band) and np.nanmax(one.read(None), initial=0) > 0:
             other.refuse(f"gives {one.key} too, from the same band; give each layer its own")
     return layers
 

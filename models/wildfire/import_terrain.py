@@ -10,6 +10,7 @@ from import_messages import Options, choice, note, refuse
 from osgeo import gdal
 
 MOST_PLOTS_IN_A_PIXEL = 100
+ROWS_IN_CACHE = 8
 ELEVATION_HEADER = "ELEVATION_UNIT_NAME"
 
 
@@ -72,8 +73,13 @@ def read_elevation(layer: Layer, grid: Grid, fuel: Array, options: Options) -> t
         southwards, eastwards = (rise * metres for rise in rises_on_another_grid(layer, grid))
         if np.isnan(southwards + eastwards)[fuel & ~np.isnan(heights)].mean() > 0.05:
             layer.refuse("has too few cells to give slopes; use a wider or a finer one")
-    slope = arctan2_deg(np.sqrt(eastwards * eastwards + southwards * southwards), 1)
-    return heights * metres, (slope, arctan2_deg(-eastwards, southwards) % 360)
+    slope, aspect = np.empty_like(eastwards), np.empty_like(eastwards)
+    for row in range(0, grid.rows, ROWS_IN_CACHE):
+        rows = slice(row, row + ROWS_IN_CACHE)
+        east, south = eastwards[rows], southwards[rows]
+        slope[rows] = arctan2_deg(np.sqrt(east * east + south * south), 1)
+        aspect[rows] = arctan2_deg(-east, south) % 360
+    return heights * metres, (slope, aspect)
 
 
 def unit_that_fits(slopes_deg: dict[str, Array], measured_deg: Array) -> str | None:

@@ -209,23 +209,20 @@ class Export:
             mask.GetRasterBand(1).WriteArray((self.drawn(values) & (values <= until)).astype("u1"), x - west, y - north)
         return mask
 
-    def write_features(self, name: str, fields: dict, features: Iterable[tuple[ogr.Geometry, dict]]) -> None:
-        """`fields` has a value of each one's type."""
-        # The driver ignores a write that fails, so it is given memory to write to.
-        target = ogr.GetDriverByName("GeoJSON").CreateDataSource(in_memory := f"/vsimem/{name}.geojson")
-        layer = target.CreateLayer(name, self.crs, ogr.wkbUnknown, ["RFC7946=YES", "COORDINATE_PRECISION=8"])
-        types = {"tick": ogr.OFTInteger64} | {key: ogr.OFTString for key in fields if isinstance(fields[key], str)}
-        for key in [*fields, "area_ha"]:
-            layer.CreateField(ogr.FieldDefn(key, types.get(key, ogr.OFTReal)))
-        for geometry, facts in features:
-            feature = ogr.Feature(layer.GetLayerDefn())
-            feature.SetGeometry(geometry)
-            for key, value in (facts | {"area_ha": geometry.Area() / 1e4}).items():
-                feature.SetField(key, value)
-            layer.CreateFeature(feature)
-        del layer, target
-        with open(os.path.join(self.folder, f"{name}.geojson"), "wb") as file:
-            file.write(gdal.VSIGetMemFileBuffer_unsafe(in_memory))
+    def write_features(self, name: str, features: Iterable[tuple[ogr.Geometry, dict]]) -> None:
+        """As RFC 7946 has it. GDAL's own driver is several times slower, and ignores a write that fails."""
+        lon_lat = osr.SpatialReference()
+        lon_lat.SetWellKnownGeogCS("WGS84")
+        lon_lat.SetAxisMappingStrategy(osr.OAMS_TRADITIONAL_GIS_ORDER)
+        to_degrees = ogr.GeomTransformer(osr.CoordinateTransformation(self.crs, lon_lat), ["WRAPDATELINE=YES"])
+        with open(os.path.join(self.folder, f"{name}.geojson"), "w") as file:
+            file.write(f'{{"type": "FeatureCollection", "name": "{name}", "features": [')
+            for number, (geometry, facts) in enumerate(features):
+                reals = {key: float(value) for key, value in facts.items() if key.endswith("_s")}
+                properties = json.dumps(facts | reals | {"area_ha": geometry.Area() / 1e4})
+                file.write(f'{"," if number else ""}\n{{"type": "Feature", "properties": {properties}, "geometry": ')
+                file.write(geojson_of(to_degrees.Transform(geometry)) + "}")
+            file.write("\n]}\n")
         sync(file.name)
 
     def hours_s(self) -> range:
@@ -245,10 +242,10 @@ class Export:
         with ThreadPoolExecutor(CORES) as pool:
             outlines = pool.map(self.outlines, [math.inf, *hours_s])
             facts = self.moment_of(self.outlined["field"]) | self.edge_facts()
-            self.write_features("perimeter", facts, ((patch, facts) for patch in next(outlines)))
+            self.write_features("perimeter", ((patch, facts) for patch in next(outlines)))
             hourly = ((united(patches), self.facts_at(at_s)) for at_s, patches in zip(hours_s, outlines) if patches)
             if self.edge:
-                self.write_features("hourly_perimeters", self.facts_at(0), hourly)
+                self.write_features("hourly_perimeters", hourly)
 
     def finish(self):
         # A raster is written to its end only when its last reference goes, so no variable may keep one.
@@ -277,6 +274,28 @@ class Export:
             is_whole = all(pool.map(holds, range(parts)))
         if not is_whole:
             raise OSError(f"{name}.tif does not hold what was written to it")
+
+
+def text_of_ring(ring: ogr.Geometry, is_hole: bool) -> str:
+    """Only a hole runs clockwise."""
+    points = ring.GetPoints()
+    # The least point is a convex corner, so the ring turns there as it does on the whole.
+    least = points.index(min(points))
+    (ax, ay), (x, y), (bx, by) = points[least - 1 if least else -2], points[least], points[least + 1]
+    if ((x - ax) * (by - y) < (y - ay) * (bx - x)) != is_hole:
+        points.reverse()
+    return f"[{','.join(map('[%.8f,%.8f]'.__mod__, points))}]"
+
+
+def geojson_of(area: ogr.Geometry) -> str:
+    def text_of(polygon: ogr.Geometry) -> str:
+        return f"[{','.join(text_of_ring(ring, number > 0) for number, ring in enumerate(polygon))}]"
+
+    parts = [area] if area.GetGeometryType() == ogr.wkbPolygon else area
+    polygons = [text_of(part) for part in parts if part.GetGeometryType() == ogr.wkbPolygon]
+    if len(polygons) == 1:
+        return f'{{"type": "Polygon", "coordinates": {polygons[0]}}}'
+    return f'{{"type": "MultiPolygon", "coordinates": [{",".join(polygons)}]}}'
 
 
 def united(patches: list[ogr.Geometry]) -> ogr.Geometry:

@@ -286,3 +286,18 @@ def test_each_hour_has_a_perimeter_of_all_that_had_burnt(tmp_path):
         outline.AssignSpatialReference(land.crs("EPSG:4326"))
         outline.TransformTo(land.crs())
         assert math.isclose(outline.Area(), 100 * cells, rel_tol=1e-3) and hour["properties"]["area_ha"] == cells / 100
+
+
+def test_a_perimeter_is_cut_at_the_antimeridian_and_only_its_holes_run_clockwise(tmp_path):
+    land = Landscape(tmp_path)
+    land.WEST, land.NORTH = 703_200, 5_767_000
+    fuel = land.write("fuel.tif", land.values["fuel"], crs="EPSG:32660")
+    settings = dict(landscape=dict(fuel=fuel, fuel_codes="us"), ignitions=[dict(x=75, y=65, radius_m=1500)])
+    files = exported(tmp_path, "--scenario", write_scenario(tmp_path, 1, weather=CALM, tick_s=1, **settings))
+    [feature] = json.loads((files["folder"] / "perimeter.geojson").read_text())["features"]
+    polygons = feature["geometry"]["coordinates"]
+    assert {round(polygon[0][0][0]) for polygon in polygons} == {-180, 180} and max(map(len, polygons)) == 2
+    for polygon in polygons:
+        for number, ring in enumerate(polygon):
+            x, y = (np.array(ring) - ring[0]).T
+            assert np.ptp(x) < 1 and (x[:-1] @ y[1:] < x[1:] @ y[:-1]) == (number > 0)

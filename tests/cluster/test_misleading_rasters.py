@@ -179,6 +179,17 @@ def test_a_mark_for_no_data_is_not_taken_for_a_value(land, key, mark):
     assert (declared == land.ground(land.but(**{key: np.where(marked == mark, np.nan, marked)}))).all()
 
 
+def test_a_mask_does_not_hide_a_declared_mark(land):
+    marked = land.values["canopy_cover"].copy()
+    marked[5:9, 5:9] = 99
+    layers = land.layers() | {"canopy_cover": land.write("masked.tif", marked, nodata=99)}
+    raster = gdal.Open("masked.tif", gdal.GA_Update)
+    raster.CreateMaskBand(gdal.GMF_PER_DATASET)
+    raster.GetRasterBand(1).GetMaskBand().Fill(255)
+    del raster
+    assert land.is_right(layers)
+
+
 def test_no_two_layers_can_be_swapped(land):
     layers = land.layers()
     for one in layers:
