@@ -87,6 +87,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Weather files, dates and times](weather-files-and-times.md)
 - [Ensembles](ensembles.md)
 - [An independent trial of crowns, local weather, the day's news and ensembles](analyst-on-the-days-news.md); [the files that it left misread](bug-guessed-units.md)
+- [What an import and an export cost](import-and-export-cost.md)
 - [The map as a forecaster's view](forecasters-map.md)
 - [Landscapes are fetched in pages](landscape-pages.md)
 - [Checkpoints drop their runs of zeros](sparse-checkpoints.md), and [ticks pass over blank planes](blank-planes.md)

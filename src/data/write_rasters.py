@@ -219,7 +219,7 @@ class Export:
             file.write(f'{{"type": "FeatureCollection", "name": "{name}", "features": [')
             for number, (geometry, facts) in enumerate(features):
                 reals = {key: float(value) for key, value in facts.items() if key.endswith("_s")}
-                properties = json.dumps(facts | reals | {"area_ha": geometry.Area() / 1e4})
+                properties = json.dumps(facts | reals | {"area_ha": round(geometry.Area() / 1e4, 7)})
                 file.write(f'{"," if number else ""}\n{{"type": "Feature", "properties": {properties}, "geometry": ')
                 file.write(geojson_of(to_degrees.Transform(geometry)) + "}")
             file.write("\n]}\n")
