@@ -1,7 +1,6 @@
 # Four kinds of file gave a wrong fire in silence
 
-[An analyst's trial](analyst-on-the-days-news.md#left-open) left them open. In the first three the reader took the usual meaning unless the values ruled it out. Now it takes a meaning
-only if the file says it, or the values rule the others out.
+[An analyst's trial](analyst-on-the-days-news.md#left-open) left them open.
 
 ## Rain that is a running total
 
@@ -18,15 +17,23 @@ A reset that is followed at once by more rain than the total had cannot be seen,
 
 ## `hour` with fractions
 
-0, 0.25, 0.5 are quarters of an hour, or a spreadsheet's 00:00, 06:00 and 12:00. Any fraction is now refused, unless dates beside it show hours or it spans over 10.
-897f3e2's own example, which goes to 13.25, is the reason for that exception. So days in steps of 6 or 12 hours, for over ten days, under the heading `hour`, would still pass.
+0, 0.25, 0.5 are quarters of an hour, or a spreadsheet's 00:00, 06:00 and 12:00. **A wrong turn:** refusing every such column also refused the benchmarks' own files, which follow 897f3e2's manual.
+Now it is refused only if, as days, it would change the weather within the run; or, in a live forecast, if it stays under 1. Dates beside it settle the matter, and so does a span of over 10, as in 897f3e2's example.
+
+So six-hourly days still pass for hours in a run of six hours or less. And a run whose `ticks` are raised past that point is refused the longer time.
 
 ## Heights with no unit
 
-The import printed what it assumed, and went on. Feet made slopes 3.3 times too steep, and trees and crowns' bases a third as high. Refusing every unlabelled layer would refuse all of LANDFIRE, which labels none.
-But it can be told: its four landscapes here have 5 to 11 heights, all among its classes, and bases that stop at exactly 100. They import as before, with no new setting.
+The import printed what it assumed, and went on. Feet made slopes 3.3 times too steep, and trees and crowns' bases a third as high. The first mend refused whatever could not be proved to be LANDFIRE's, and so also
+files that follow 897f3e2's manual. Now its units hold unless something gives a reason for doubt:
 
-A slope layer that was itself made from feet as if they were metres agrees with them, and cannot be told. Nor can bases in another unit than the heights in the same file.
+| layer | is refused if |
+| --- | --- |
+| elevation | the slope layer has under 0.7 of its steepness; or, with none, its CRS is in feet, or 3% of the fuel would be steeper than 45 degrees |
+| canopy height | hardly a tree would reach 15 m, or the CRS is in feet; unless the values are three or more of LANDFIRE's classes, or too tall for feet |
+| base height, which 897f3e2 did not read | it has neither LANDFIRE's name nor its ceiling of 100, and is not in the heights' own file |
+
+Gentle land in feet with no slope layer, and forests of over 150 feet, are still misread on a grid in metres, with a note of what was assumed.
 
 ## Times in KML
 

@@ -131,7 +131,7 @@ struct File {
   std::optional<Settings> beside;
   double expected_m_s = 0;
   bool has_wind_height = false;  ///< in the scenario
-  bool is_news = false;
+  std::optional<double> run_s;   ///< the run's length, or nothing for news
 };
 
 /// Those that have no column: for each row, by key.
@@ -150,7 +150,7 @@ OtherMoistures other_moistures(const File& file, const Csv& csv, const std::vect
     } else if (const auto air = kind <= kDead100h ? read_air(csv, times_s) : std::vector<Air>(); !air.empty()) {
       for (const auto& dead_pct : dead_moistures_pct(air)) others[key].push_back(dead_pct[kind]);
     } else {
-      const char* const example = file.is_news ? R"("mherb_pct": 60)" : "weather = { file = ..., mherb_pct = 60, ... }";
+      const char* const example = !file.run_s ? R"("mherb_pct": 60)" : "weather = { file = ..., mherb_pct = 60, ... }";
       throw UserError(sentence("there is no column ", key, "; add it",
                                kind <= kDead100h ? ", or temp_c and rh_pct" : "",
                                ", or give that fuel's moisture beside the file, as in ", example));
@@ -173,7 +173,7 @@ std::map<Milliseconds, Reading> read_file(const File& file, Calendar& calendar, 
   if (!csv.has(kDirectionKey)) throw UserError(sentence("there is no column ", kDirectionKey, "; add it"));
   drop_row_of_units(csv, keys_with(std::array{speed_key}));
   if (csv.rows() == 0) throw UserError("there is no line of weather below the headings; add one");
-  const std::vector<double> times_s = read_times_s(csv, calendar, doubt, file.is_news);
+  const std::vector<double> times_s = read_times_s(csv, calendar, doubt, file.run_s);
   const OtherMoistures others = other_moistures(file, csv, times_s);
   std::map<Milliseconds, Reading> readings;
   std::vector<double> directions;
@@ -247,7 +247,8 @@ std::map<Milliseconds, Reading> read_forecast(const Setup& setup, Calendar& cale
   const std::optional<Settings> path = weather.is_text() ? weather : weather.find("file");
   if (!path) return {{0, read_table(weather, expected_m_s)}};
   const File file{setup.read_file(*path), weather.is_text() ? std::nullopt : std::optional(weather), expected_m_s,
-                  setup.settings.find("wind_height").has_value()};
+                  setup.settings.find("wind_height").has_value(),
+                  double(setup.ticks) * setup.settings["tick_s"].number(0, HUGE_VAL)};
   return read_or_refuse(file, calendar, *path, path->text() + ", ");
 }
 
@@ -255,7 +256,7 @@ std::map<Milliseconds, Reading> read_news(const Settings& input, const Calendar&
                                           bool has_wind_height) {
   const Settings text = input["text"];
   Calendar dated = calendar;
-  auto readings = read_or_refuse({text.text(), input, kHurricane_m_s, has_wind_height, true}, dated, text, "");
+  auto readings = read_or_refuse({text.text(), input, kHurricane_m_s, has_wind_height, std::nullopt}, dated, text, "");
   if (dated.start() != calendar.start()) text.refuse("has dates, but the run has none; give hours_since_start");
   if (readings.empty()) text.refuse("begins over 49 days after the run's start; correct its times");
   for (const auto& [start_ms, reading] : readings) {

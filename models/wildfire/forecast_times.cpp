@@ -110,17 +110,21 @@ bool dates_span(double days, const Csv& csv, const Calendar& calendar) {
   return false;
 }
 
-/// Numbers with fractions may be days as well as hours, unless dates beside them show which, or no forecast has so many
-/// days.
-bool may_be_days(const std::vector<double>& numbers, const Csv& csv, const Calendar& calendar) {
+/// Numbers with fractions may be days if, as days, they would change the weather within the run. Where its length is
+/// not known, they must all be times of one day. Dates beside them settle it, and no forecast has over ten days.
+bool may_be_days(const std::vector<double>& numbers, const Csv& csv, const Calendar& calendar,
+                 std::optional<double> run_s) {
   constexpr double kLongestForecast_days = 10;
   const double span = numbers.back() - numbers.front();
   if (are_round_only_as_days(numbers) || dates_span(span, csv, calendar)) return true;
-  return std::ranges::any_of(numbers, [](double one) { return one != std::floor(one); }) &&
+  const auto change = std::ranges::find_if(numbers, [](double one) { return one > 0; });
+  const bool fit_as_days = run_s ? change != numbers.end() && *change * 86'400 < *run_s : numbers.back() < 1;
+  return fit_as_days && std::ranges::any_of(numbers, [](double one) { return one != std::floor(one); }) &&
          span <= kLongestForecast_days && !dates_span(span / 24, csv, calendar);
 }
 
-std::vector<double> read_hours_s(const Csv& csv, std::string_view clock, const Calendar& calendar, const Doubt& doubt) {
+std::vector<double> read_hours_s(const Csv& csv, std::string_view clock, const Calendar& calendar, const Doubt& doubt,
+                                 std::optional<double> run_s) {
   const std::string mend =
       "the column hour may be the clock's. If so, rename it to time, beside a column date or columns year, month and "
       "day; if it counts from the run's start, rename it to hours_since_start";
@@ -130,7 +134,7 @@ std::vector<double> read_hours_s(const Csv& csv, std::string_view clock, const C
     hours.push_back(csv.number(row, clock, "h"));
     if (std::abs(hours.back()) > kMostHours) csv.refuse(row, clock, "must count the hours from the run's start");
   }
-  if (clock == "hour" && may_be_days(hours, csv, calendar)) {
+  if (clock == "hour" && may_be_days(hours, csv, calendar, run_s)) {
     doubt(
         "the column hour may hold fractions of a day, as a spreadsheet keeps times. If so, multiply it by 24. Once it "
         "counts the hours from the run's start, rename it to hours_since_start");
@@ -335,19 +339,19 @@ std::vector<double> read_dates_s(const Csv& csv, std::string_view clock, Calenda
 
 }  // namespace
 
-std::vector<double> read_times_s(const Csv& csv, Calendar& calendar, const Doubt& doubt, bool is_news) {
+std::vector<double> read_times_s(const Csv& csv, Calendar& calendar, const Doubt& doubt, std::optional<double> run_s) {
   auto clock = csv.first_of(kClocks);
   if (!clock) clock = csv.first_of(kOtherClocks);
   if (!clock)
     throw UserError("there is no column time or hours_since_start; add one, or rename the one that has the times");
-  std::vector<double> times_s = clock->starts_with("hour") ? read_hours_s(csv, *clock, calendar, doubt)
+  std::vector<double> times_s = clock->starts_with("hour") ? read_hours_s(csv, *clock, calendar, doubt, run_s)
                                                            : read_dates_s(csv, *clock, calendar, doubt);
   const std::string hint = clock == "hour" ? ". An hour of the clock belongs in a column time, with its date" : "";
   for (std::size_t row = 1; row < times_s.size(); ++row) {
     if (times_s[row] <= times_s[row - 1])
       csv.refuse(row, *clock, "must be later than the line before; sort the lines, and keep one for each time" + hint);
   }
-  if (times_s.front() > 0 && !is_news)
+  if (times_s.front() > 0 && run_s)
     csv.refuse(0, *clock, "is after the start of the run; add the weather at the start" + hint);
   return times_s;
 }

@@ -12,6 +12,8 @@ TIMBER_FUELS = [8, 9, 10, *range(161, 190)]
 # The middles of its classes of height, before 2016 and since.
 LANDFIRES_HEIGHTS_DM = [{25, 75, 175, 375, 500}, set(range(30, 511, 40))]
 LANDFIRES_HIGHEST_BASE_DM = 100
+# Few forests pass this in feet, and few stay below it in decimetres.
+TALLEST_USUAL_FT = 150
 
 
 def must_be_decimetres(heights: Array) -> bool:
@@ -34,10 +36,12 @@ def unit_of_trees(layer: Layer, values: Array, options: Options) -> str:
         layer.refuse(f'may have "{unit}" only from its vertical coordinate system; set canopy_height_unit')
     import_values.check_trees(values * METRES[unit or "dm"], unit or "dm", layer.refuse)
     if not unit:
-        if not must_be_decimetres(values):
+        may_be_feet = np.percentile(values[values > 0], 99) < TALLEST_USUAL_FT or layer.is_mapped_in_feet()
+        if may_be_feet and not must_be_decimetres(values):
             ask_for_unit(layer)
         note(
-            f"{layer.path} has its trees in decimetres, to judge by their heights; the tallest is {tallest / 10:.1f} m"
+            f"{layer.path} names no unit for its trees, so they are taken to be in decimetres, and the tallest is "
+            f"{tallest * METRES['dm']:.1f} m; set canopy_height_unit if they are in feet or metres"
         )
     return unit or "dm"
 

@@ -200,6 +200,9 @@ class Layer:
         values[np.isin(stored, [-32768, -9999, 32767, 65535]) | (values <= low) | (values >= high)] = math.nan
         return values
 
+    def is_mapped_in_feet(self) -> bool:
+        return math.isclose(self.view.GetSpatialRef().GetLinearUnits(), METRES["ft"], rel_tol=0.001)
+
     def stated_unit(self, header: str) -> str:
         """As UNIT_NAMES has it, or else as the file does. Empty if the file says nothing."""
         stated = self.metadata.get(header, self.unit).strip().lower()
@@ -228,7 +231,7 @@ def unit_of_heights(layer: Layer, options: Options, header: str) -> str:
 
 
 def ask_for_unit(layer: Layer) -> NoReturn:
-    """For heights whose values do not prove it. Nothing is assumed, since feet pass for metres and for decimetres."""
+    """For heights that give a reason to doubt the usual one."""
     setting = layer.key.removeprefix("landscape.") + "_unit"
     others = '"m" or "ft"' if setting == "elevation_unit" else '"m", "ft", or "dm" for metres x 10 as in LANDFIRE,'
     layer.refuse(

@@ -173,11 +173,19 @@ def aspect_on_grid(layer: Layer, values: Array, measured_slope: Array, measured_
 
 
 def check_elevation_unit(layer: Layer, given_deg: Array | None, measured_deg: Array, options: Options) -> None:
-    """Elevations with no unit were read as metres. The slope's layer must bear that out, unless the land is level."""
+    """Elevations with no unit were read as metres. A layer of slopes settles that, and otherwise any sign of feet."""
     if unit_of_heights(layer, options, ELEVATION_HEADER) or not (measured_deg >= 0.5).any():
         return
-    if given_deg is None or import_values.steepness_ratio(given_deg, measured_deg) < 0.7:
+    if given_deg is not None:
+        if import_values.steepness_ratio(given_deg, measured_deg) < 0.7:
+            ask_for_unit(layer)
+    elif layer.is_mapped_in_feet() or (measured_deg > 45).mean() > 0.03:
         ask_for_unit(layer)
+    else:
+        note(
+            f"{layer.path} names no unit for its elevations, so they are taken to be in metres; "
+            "set elevation_unit if they are in feet"
+        )
 
 
 def lay_terrain(

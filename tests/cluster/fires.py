@@ -61,8 +61,6 @@ class Landscape:
             "canopy_cover": np.where(rows > 72, 40, 0),
             "canopy_height": np.where(rows > 72, 150, 0),
         }
-        # With three of LANDFIRE's classes, the heights show their unit.
-        self.values["canopy_height"][-1, -2:] = 70, 110
 
     def crs(self, name=CRS):
         crs = osr.SpatialReference()

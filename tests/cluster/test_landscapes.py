@@ -246,10 +246,12 @@ def test_spread_rates_in_worcester_are_flammaps(land):
     np.testing.assert_allclose(chains_an_hour[lane_of_cell], worcester("flammap/ROS_ch_hr")[surface], rtol=0.01)
 
 
-def test_the_import_names_the_unit_that_it_finds(tmp_path):
+def test_the_import_names_each_unit_that_it_assumes(tmp_path):
     land = Landscape(tmp_path)
+    del land.values["slope"]
     layers = land.layers()
     said = tickgrid("reference", land.scenario(layers, ticks=1)).stderr
-    assert "trees in decimetres, to judge by their heights; the tallest is 15.0 m" in said
+    assert "elevations, so they are taken to be in metres" in said
+    assert "trees, so they are taken to be in decimetres, and the tallest is 15.0 m" in said
     told = tickgrid("reference", land.scenario(layers | dict(elevation_unit="m", canopy_height_unit="dm"), ticks=1))
-    assert told.returncode == 0 and "decimetres" not in told.stderr
+    assert told.returncode == 0 and "names no unit" not in told.stderr

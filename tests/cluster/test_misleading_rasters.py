@@ -119,20 +119,21 @@ def test_crowns_are_read_in_each_unit_or_refused(land):
     assert "set canopy_bulk_density_unit" in land.refusal(too_dense)
 
 
-def test_elevations_with_no_unit_need_slopes_that_bear_it_out(land):
+def test_elevations_with_no_unit_are_refused_at_any_sign_of_feet(land):
     metres = land.values["elevation"]
     feet = land.but(elevation=metres / 0.3048) | {"slope_unit": "degrees"}
     assert 'set elevation_unit = "m" or "ft"' in land.refusal(feet)
     assert land.is_right(feet | {"elevation_unit": "ft"})
-    gentle = {"fuel": "fuel.tif", "elevation": land.write("dem.tif", metres / 5 / 0.3048)}
-    assert 'set elevation_unit = "m" or "ft"' in land.refusal(gentle)
-    right = land.ground(gentle | {"elevation_unit": "ft"})["slope"]
+    alone = {key: feet[key] for key in ("fuel", "elevation")}
+    assert 'set elevation_unit = "m" or "ft"' in land.refusal(alone | {"elevation": land.write("dem.tif", metres * 4)})
     for name in ("dem_m.tif", "LC20_Elev_220.tif"):
-        assert (land.ground(gentle | {"elevation": land.write(name, metres / 5)})["slope"] == right).all()
-    assert not land.ground(gentle | {"elevation": land.write("level.tif", 0 * metres + 9)})["slope"].any()
+        assert land.ground(alone | {"elevation": land.write(name, metres * 4)})["slope"].max() > 45
+    land.WEST, land.NORTH = 6_500_000, 2_200_000
+    state_plane = {key: land.write(f"{key}.tif", land.values[key], "EPSG:2230", 100) for key in alone}
+    assert 'set elevation_unit = "m" or "ft"' in land.refusal(state_plane)
 
 
-@pytest.mark.parametrize("feet", [[150], [70, 110], [20, 60, 100, 140], range(10, 220)], ids=str)
+@pytest.mark.parametrize("feet", [[100], [70, 110], [20, 60, 100, 140], range(10, 150)], ids=str)
 def test_trees_in_feet_are_not_taken_for_decimetres(land, feet):
     layers = land.but(canopy_height=np.resize(feet, (130, 150)))
     assert "may be in feet; set canopy_height_unit" in land.refusal(layers)
