@@ -70,6 +70,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Transcripts that survive changes to the protocol](transcripts.md)
 - [Checking and measuring from outside](outside-checks.md)
 - [What the Python client costs](python-client-cost.md)
+- [What a map tile costs, and the text of HTTP](map-tiles.md)
 - [The checks run side by side](ci-lanes.md)
 - [Unit tests that failed by chance](steady-unit-tests.md)
 - [Tests that were replaced or narrowed](replaced-tests.md), and who was right
@@ -132,6 +133,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 **Wrong answers**
 
 - [An alarm could name too few ticks as doubtful](bug-alarm-names-too-few-ticks.md)
+- [A small input was refused for tiles that were counted twice](bug-input-refused-for-tiles-counted-twice.md)
 - [Arrival times depended on the length of a tick](bug-arrivals-depend-on-the-tick.md)
 - [A tick was published again without the mark `replay`](bug-replay-unmarked-after-an-overflow.md)
 - [Smoke depended on the wind's angle to the grid](bug-smoke-depends-on-direction.md)
