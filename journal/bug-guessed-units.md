@@ -18,7 +18,7 @@ A reset that is followed at once by more rain than the total had cannot be seen,
 ## `hour` with fractions
 
 0, 0.25, 0.5 are quarters of an hour, or a spreadsheet's 00:00, 06:00 and 12:00. **A wrong turn:** refusing every such column also refused the benchmarks' own files, which follow 897f3e2's manual.
-Now it is refused only if, as days, it would change the weather within the run; or, in a live forecast, if it stays under 1. Dates beside it settle the matter, and so does a span of over 10, as in 897f3e2's example.
+Now it is refused only if, as days, it is whole hours that would change the weather within the run, while as hours it ends in the first half; or, in a live forecast, if it stays under 1. Dates beside it settle the matter, and so does a span of over 10, as in 897f3e2's example.
 
 So six-hourly days still pass for hours in a run of six hours or less. And a run whose `ticks` are raised past that point is refused the longer time.
 

@@ -110,16 +110,20 @@ bool dates_span(double days, const Csv& csv, const Calendar& calendar) {
   return false;
 }
 
-/// Numbers with fractions may be days if, as days, they would change the weather within the run. Where its length is
-/// not known, they must all be times of one day. Dates beside them settle it, and no forecast has over ten days.
+/// Numbers with fractions may be days if, as days, they are whole hours that change the weather within the run, and as
+/// hours they would end in its first half. Where its length is not known, they must all be times of one day. Dates
+/// beside them settle it, and no forecast has over ten days.
 bool may_be_days(const std::vector<double>& numbers, const Csv& csv, const Calendar& calendar,
                  std::optional<double> run_s) {
   constexpr double kLongestForecast_days = 10;
   const double span = numbers.back() - numbers.front();
   if (are_round_only_as_days(numbers) || dates_span(span, csv, calendar)) return true;
   const auto change = std::ranges::find_if(numbers, [](double one) { return one > 0; });
-  const bool fit_as_days = run_s ? change != numbers.end() && *change * 86'400 < *run_s : numbers.back() < 1;
-  return fit_as_days && std::ranges::any_of(numbers, [](double one) { return one != std::floor(one); }) &&
+  if (change == numbers.end()) return false;
+  const bool fit_as_days = run_s ? *change * 86'400 < *run_s && numbers.back() * 3600 < *run_s / 2 : numbers.back() < 1;
+  const auto is_on_the_hour = [](double days) { return std::abs(std::remainder(days, 1.0 / 24)) < 0.00501; };
+  return fit_as_days && *change > 0.03 && std::ranges::all_of(numbers, is_on_the_hour) &&
+         std::ranges::any_of(numbers, [](double one) { return one != std::floor(one); }) &&
          span <= kLongestForecast_days && !dates_span(span / 24, csv, calendar);
 }
 

@@ -245,6 +245,12 @@ def test_fractions_of_a_day_are_not_taken_for_hours(tmp_path, weather):
 @pytest.mark.parametrize(
     "hours", [[0, 0.25, 0.5], [0, 0.17, 0.33], [0, 0.0833, 0.1667], [0, 0.01, 0.02], [0, 0.003]], ids=str
 )
+def test_fractions_of_an_hour_are_read(tmp_path, hours):
+    short = dict(tick_s=200)
+    assert fire(tmp_path, table("hour", hours), **short) == fire(tmp_path, table("hours_since_start", hours), **short)
+
+
+@pytest.mark.parametrize("hours", [[0, 0.25, 0.5], [0, 0.17, 0.33], [0, 0.0833, 0.1667]], ids=str)
 def test_fractions_are_hours_unless_as_days_they_would_change_the_weather_within_the_run(tmp_path, hours):
     short, long = (
         dict(tick_s=round(hours[1] * 86_400 / 30 * share), embers=dict(per_hectare=0)) for share in (0.4, 1.1)
@@ -254,10 +260,14 @@ def test_fractions_are_hours_unless_as_days_they_would_change_the_weather_within
 
 
 def test_fractions_of_an_hour_are_read_where_they_cannot_be_days(tmp_path):
-    dated = table("valid,hour", [f"2024-08-01 8:{6 * n:02},{n / 10}" for n in range(3)])
-    assert fire(tmp_path, dated) == fire(tmp_path, table("hours_since_start", [0, 0.1, 0.2]))
-    long = [0, 0.1, 13.25]
-    assert fire(tmp_path, table("hour", long)) == fire(tmp_path, table("hours_since_start", long))
+    def lasting(hours, weather):
+        return fire(tmp_path, weather, tick_s=120 * hours, embers=dict(per_hectare=0), landscape=slow)
+
+    slow = dict(generate="uniform", fuel=181, side_m=3000)
+    dated = table("valid,hour", [f"2024-08-01 8:{15 * n:02},{n / 4}" for n in range(3)])
+    assert lasting(8, dated) == lasting(8, table("hours_since_start", [0, 0.25, 0.5]))
+    for hours, times in [(8, [0, 0.25, 5]), (30, [0, 0.25, 13.25])]:
+        assert lasting(hours, table("hour", times)) == lasting(hours, table("hours_since_start", times))
 
 
 def station(folder, heading, rain, minutes=60):
