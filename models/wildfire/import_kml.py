@@ -11,10 +11,18 @@ GEOMETRIES = {"Point", "LineString", "LinearRing", "Polygon", "MultiGeometry", "
 NAMESPACES = {"xmlns": "http://www.opengis.net/kml/2.2", "xmlns:gx": "http://www.google.com/kml/ext/2.2"}
 
 
+def usual_name(tag: str) -> str:
+    """Each writer chooses its own prefixes."""
+    name = tag.rpartition(":")[2]
+    return f"gx:{name}" if name in ("Track", "MultiTrack", "coord") else name
+
+
 def parse(text: bytes) -> Element:
     """With no namespaces, since ArcGIS uses one that it does not declare."""
     parser, tree = expat.ParserCreate(), TreeBuilder()
-    parser.StartElementHandler, parser.EndElementHandler, parser.CharacterDataHandler = tree.start, tree.end, tree.data
+    parser.StartElementHandler = lambda tag, attributes: tree.start(usual_name(tag), attributes)
+    parser.EndElementHandler = lambda tag: tree.end(usual_name(tag))
+    parser.CharacterDataHandler = tree.data
     parser.Parse(text, True)
     return tree.close()
 

@@ -2,6 +2,7 @@
 
 import json
 import math
+from xml.etree import ElementTree
 
 import numpy as np
 import pytest
@@ -259,6 +260,8 @@ def test_an_ignition_in_kml_keeps_its_time(tmp_path):
     for name, driver in [("new.kml", "LIBKML"), ("new.kmz", "LIBKML"), ("old.kml", "KML")]:
         gdal.VectorTranslate(str(tmp_path / name), str(tmp_path / "lit.json"), format=driver)
         assert last_record(scenario(name)) == expected, name
+    ElementTree.parse(tmp_path / "new.kml").write(tmp_path / "prefixed.kml")
+    assert last_record(scenario("prefixed.kml")) == expected
 
     def drawn(of_folder="", own=""):
         (tmp_path / "drawn.kml").write_text(
