@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -154,5 +155,7 @@ def victim(cluster, role):
     candidates = cluster.processes(role)
     if role != "coordinator":
         return candidates[len(candidates) // 2]
-    leader = cluster.gateway.status()["leader"]
+    deadline = time.monotonic() + cluster.gateway.timeout_s
+    while (leader := cluster.gateway.status()["leader"]) is None and time.monotonic() < deadline:
+        time.sleep(0.02)
     return next(process for process in candidates if str(process["id"]) == str(leader))
