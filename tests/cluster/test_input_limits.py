@@ -1,5 +1,6 @@
 """Valid inputs that are many, large or costly are taken without harm, or refused with a reason."""
 
+import itertools
 import json
 import math
 import os
@@ -72,12 +73,20 @@ def test_thousands_of_strikes_before_the_first_sample_depose_no_leader(up, tmp_p
     strikes = [dict(x=dice.randrange(99_000), y=dice.randrange(99_000), time_s=2) for _ in range(5000)]
     landscape = dict(generate="uniform", fuel=102, side_m=100_000)
     path = write_scenario(tmp_path, 6, cell_m=1, tick_s=1, landscape=landscape, weather=CALM, ignitions=strikes)
-    cluster = up(path, 4, worker_memory="2GiB", stay=True)
-    records = cluster.stream(5)
-    if sum(log.read_text().count('"leading"') for log in cluster.run_dir.glob("logs/coordinator-*.log")) != 1:
+    numbers = itertools.count()
+
+    def starts_with_one_leader():
+        cluster = up(path, 4, name=f"cluster-{next(numbers)}", worker_memory="2GiB", stay=True)
+        records = cluster.stream(5)
+        terms = sum(log.read_text().count('"leading"') for log in cluster.run_dir.glob("logs/coordinator-*.log"))
         # It takes half a second of silence. A leader that has not worked for as long in all was kept waiting by the machine.
-        assert max(event_loop_seconds(each["pid"]) for each in cluster.processes("coordinator")) < 0.3
-    assert_undisturbed(records, reference(path))
+        assert terms == 1 or max(event_loop_seconds(each["pid"]) for each in cluster.processes("coordinator")) < 0.3
+        cluster.stop()
+        assert_undisturbed(records, reference(path))
+        return terms == 1
+
+    # An event loop that waits for another thread uses no processor time, but is deposed in every run.
+    eventually("a start in which the machine stalls no leader", starts_with_one_leader)
 
 
 def test_the_input_log_stays_within_the_workers_memory(up, tmp_path):
