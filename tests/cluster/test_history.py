@@ -12,7 +12,7 @@ from cluster import TIMEOUT_S, tickgrid
 from fires import CALM, Landscape, exported, write_scenario
 from harness.local import ROOT, TICKGRID
 from hotspot import steady_fire
-from snapshots import assert_true_snapshot, succeed, take_snapshot
+from snapshots import ENDLESS, assert_true_snapshot, succeed, take_snapshot
 
 
 def assert_same_export(one, other):
@@ -21,17 +21,17 @@ def assert_same_export(one, other):
         np.testing.assert_array_equal(one[field].ReadAsArray(), other[field].ReadAsArray(), field)
 
 
+def checkpoints_on_disk(cluster):
+    return {path.name.split("-")[1] for path in cluster.run_dir.glob("stores/*/checkpoint-*")}
+
+
 def test_kept_checkpoints_stay_within_their_budget_and_give_any_past_tick(up, tmp_path):
     scenario, budget = steady_fire(160, radius=40).write(tmp_path), 1_500_000
     options = dict(tick_ms=20, ticks=150, checkpoint_every=0, keep_every=5, keep_disk=budget, stay=True)
     cluster = up(scenario, 2, **options)
     kept = cluster.await_state("finished")["kept_checkpoints"]
     assert len(kept) >= 2 and sum(one["bytes"] for one in kept) <= budget and kept[0]["tick"] < 100
-
-    def checkpoints_on_disk():
-        return {path.name.split("-")[1] for path in cluster.run_dir.glob("stores/*/checkpoint-*")}
-
-    cluster.await_status("the others to go", lambda _: len(checkpoints_on_disk()) <= len(kept) + 1)
+    cluster.await_status("the others to go", lambda _: len(checkpoints_on_disk(cluster)) <= len(kept) + 1)
     refused = tickgrid("snapshot", "--dir", cluster.run_dir, "--tick", 150, "--out", tmp_path / "never")
     assert refused.returncode == 2 and "150 ticks" in refused.stderr
 
@@ -48,6 +48,27 @@ def test_kept_checkpoints_stay_within_their_budget_and_give_any_past_tick(up, tm
     assert_gives("stopped", kept[0]["tick"] + 3, "--dir")
     assert_gives("stores", kept[0]["tick"], "--stores")
     assert (tmp_path / "stores/chunks" / copied.name).exists()
+
+
+def test_checkpoints_are_thinned_once_they_fill_their_budget(up, tmp_path):
+    scenario, budget, seen = steady_fire(ENDLESS, radius=40).write(tmp_path), 350_000, {}
+    cluster = up(scenario, 2, tick_ms=20, checkpoint_every=0, keep_every=5, keep_disk=budget)
+
+    def is_thinned(status):
+        sizes = {one["tick"]: one["bytes"] for one in status["kept_checkpoints"]}
+        assert sum(sizes.values()) <= budget
+        seen.update(sizes)
+        return sum(seen.values()) > budget
+
+    cluster.await_status("more checkpoints than fit", is_thinned)
+    last = cluster.gateway.post("/v1/pause").json()["tick"]
+    kept = cluster.await_tick(last, "saved_tick")["kept_checkpoints"]
+    assert budget / 2 < sum(one["bytes"] for one in kept) <= budget
+    cluster.await_status("the others to go", lambda _: len(checkpoints_on_disk(cluster)) <= len(kept) + 1)
+    take_snapshot(tmp_path / "oldest", "--dir", cluster.run_dir, "--tick", kept[0]["tick"])
+    assert_true_snapshot(tmp_path / "oldest", scenario)
+    copied = next((tmp_path / "oldest").glob("chunks/*"))
+    assert list(cluster.run_dir.glob(f"stores/*/{copied.name}")), "a kept tick was replayed"
 
 
 def test_a_real_landscape_is_exported_from_the_past_and_from_the_stores_alone(up, tmp_path, own_cache):
