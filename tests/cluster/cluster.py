@@ -123,6 +123,11 @@ class Cluster(LocalCluster):
     def await_tick(self, tick, key="tick"):
         return self.await_status(f"{key} {tick}", lambda status: status[key] is not None and status[key] >= tick)
 
+    def await_rollback(self, before):
+        """Returns a tick that only a later generation than that of the status `before` can publish."""
+        self.await_status("a rollback", lambda status: status["generation"] > before["generation"])
+        return self.await_tick(0)["tick"] + 1
+
     def await_workers(self, count):
         return self.await_status(f"{count} workers", lambda status: len(status["workers"]) == count)
 

@@ -15,7 +15,7 @@ from urllib.parse import urlsplit
 
 import pytest
 import tickgrid as client
-from cluster import TIMEOUT_S, TINY, assert_undisturbed, eventually, tickgrid
+from cluster import TIMEOUT_S, TINY, assert_undisturbed, eventually, tickgrid, with_ticks
 from harness import golden
 from harness.local import TICKGRID, frozen, listed_processes
 from harness.monitors import INERT_INPUT
@@ -129,11 +129,16 @@ def test_a_command_that_is_given_one_gateway_learns_the_other(pair):
             watching.kill()
 
 
-def test_up_prints_every_tick_and_ends_though_its_first_gateway_is_frozen(up, reference):
-    cluster = up(TINY, 2, tick_ms=30, gateways=2)
+def test_up_prints_every_tick_and_ends_though_its_first_gateway_is_frozen(up, tmp_path):
+    scenario = with_ticks(TINY, 1_000_000, tmp_path / "endless.toml")
+    cluster = up(scenario, 2, tick_ms=30, gateways=2)
     cluster.await_tick(20)
-    os.kill(cluster.processes("gateway")[0]["pid"], signal.SIGSTOP)
-    assert_undisturbed(cluster.finish(), reference(TINY))
+    first, second = cluster.processes("gateway")
+    os.kill(first["pid"], signal.SIGSTOP)
+    cluster.gateway = replace(cluster.gateway, url=second["url"])
+    cluster.await_tick(max(199, cluster.await_tick(0)["tick"] + 100))
+    last = cluster.gateway.post("/v1/stop").json()["tick"]
+    assert_undisturbed(cluster.finish(), golden.reference(scenario, "--ticks", last + 1))
 
 
 def test_over_tls_with_a_token_as_its_file_has_it_and_the_first_gateway_frozen(machines, tmp_path):

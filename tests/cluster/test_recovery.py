@@ -6,11 +6,19 @@ import signal
 import pytest
 
 from cluster import CUTOVERS, TINY, VALLEYS_8M, assert_complete, assert_published, assert_undisturbed, eventually
+from cluster import golden_records, with_ticks
 from harness import golden
 from harness.local import victim
 from hotspot import steady_fire
+from snapshots import ENDLESS
 
 BUSY = {"tick_ms": 40, "repartition_every": 0.5, "checkpoint_every": 1}
+
+
+@pytest.fixture
+def endless(tmp_path):
+    """endless(scenario) cannot finish before its fault, however late that comes."""
+    return lambda scenario: with_ticks(scenario, ENDLESS, tmp_path / "endless.toml")
 
 
 def kill(cluster, role):
@@ -35,37 +43,45 @@ def test_losing_another_role_than_a_worker_rolls_nothing_back(up, reference, rol
 
 @pytest.mark.parametrize("cutover", CUTOVERS)
 @pytest.mark.parametrize("scenario", [pytest.param(TINY, marks=pytest.mark.sanitized), VALLEYS_8M], ids=["tiny", "8m"])
-def test_losing_a_worker_goes_back_to_the_saved_tick(up, reference, scenario, cutover):
-    expected = reference(scenario)
-    cluster = up(scenario, 4, cutover=cutover, **BUSY)
-    saved = cluster.await_tick(1, key="saved_tick")["saved_tick"]
+def test_losing_a_worker_goes_back_to_the_saved_tick(up, endless, scenario, cutover):
+    least, scenario = golden_records(scenario)[-1]["tick"], endless(scenario)
+    cluster = up(scenario, 4, cutover=cutover, use_all_workers=True, **BUSY)
+    cluster.await_records(0)
+    before = cluster.await_tick(1, key="saved_tick")
+    saved = before["saved_tick"]
     kill(cluster, "worker")
+    cluster.await_tick(max(least, cluster.await_rollback(before)))
+    last = cluster.gateway.post("/v1/stop").json()["tick"]
     records = cluster.finish()
-    assert_complete(records, expected)
+    assert_complete(records, golden.reference(scenario, "--ticks", last + 1))
     assert records[-1]["generation"] > records[0]["generation"]
     assert min(record["tick"] for record in records if record["generation"] > records[0]["generation"]) > saved
 
 
-def test_a_client_sees_each_tick_once_when_nothing_was_saved(up, reference):
-    cluster = up(TINY, 3, tick_ms=40, checkpoint_every=0, stay=True)
-    published = cluster.await_tick(40)["tick"]
+def test_a_client_sees_each_tick_once_when_nothing_was_saved(up, endless):
+    scenario = endless(TINY)
+    cluster = up(scenario, 3, tick_ms=40, checkpoint_every=0, use_all_workers=True)
+    before = cluster.await_tick(40)
     kill(cluster, "worker")
-    records = cluster.stream(199)
-    assert_published(records, reference(TINY))
-    assert [record["tick"] for record in records] == list(range(200))
-    printed = cluster.await_records(199)
-    assert_published(printed, reference(TINY))
-    assert {record["tick"] for record in printed if record["replay"]} >= set(range(published))
+    last = max(199, cluster.await_rollback(before))
+    records, expected = cluster.stream(last), golden.reference(scenario, "--ticks", last + 1)
+    assert_published(records, expected)
+    assert [record["tick"] for record in records] == list(range(last + 1))
+    printed = [record for record in cluster.await_records(last) if record["tick"] <= last]
+    assert_published(printed, expected)
+    assert {record["tick"] for record in printed if record["replay"]} >= set(range(before["tick"]))
 
 
 @pytest.mark.parametrize("workers_after", [1, 7])
-def test_a_run_resumes_on_other_workers_after_everything_is_killed(up, reference, workers_after):
-    expected = reference(VALLEYS_8M)
-    cluster = up(VALLEYS_8M, 3, **BUSY)
+def test_a_run_resumes_on_other_workers_after_everything_is_killed(up, endless, workers_after):
+    scenario = endless(VALLEYS_8M)
+    cluster = up(scenario, 3, **BUSY)
     saved = cluster.await_tick(100, key="saved_tick")["saved_tick"]
     cluster.crash()
     before = cluster.records()
-    after = up(VALLEYS_8M, workers_after, tick_ms=0).finish()
+    ticks = max(len(golden_records(VALLEYS_8M)), before[-1]["tick"] + 100)
+    expected = golden.reference(scenario, "--ticks", ticks)
+    after = up(scenario, workers_after, tick_ms=0, ticks=ticks).finish()
     assert_published(before, expected)
     assert_published(after, expected)
     rerun = [record["tick"] for record in after if record["generation"] > before[-1]["generation"]]
@@ -84,14 +100,16 @@ def test_the_replay_after_everything_is_killed_is_not_paced(up, reference, tmp_p
 
 
 @pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL], ids=lambda how: how.name)
-def test_a_run_resumes_after_up_alone_is_ended(up, reference, how):
-    cluster = up(TINY, 2, **BUSY)
+def test_a_run_resumes_after_up_alone_is_ended(up, endless, how):
+    scenario = endless(TINY)
+    cluster = up(scenario, 2, **BUSY)
     cluster.await_tick(30)
     cluster.up.send_signal(how)
     cluster.up.wait()
     eventually("its processes to end", lambda: not cluster.survivors())
-    cluster = up(TINY, 3, tick_ms=0, stay=True)
-    assert_complete(cluster.stream(199), reference(TINY))
+    ticks = len(cluster.records()) + 200
+    cluster = up(scenario, 3, tick_ms=0, ticks=ticks, stay=True)
+    assert_complete(cluster.stream(ticks - 1), golden.reference(scenario, "--ticks", ticks))
 
 
 @pytest.mark.parametrize("workers_after", [1, 3])

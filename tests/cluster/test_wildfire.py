@@ -98,8 +98,8 @@ def test_a_small_fire_on_a_landscape_too_wide_for_the_workers_takes_an_observati
 
 
 def test_workers_need_neither_the_rasters_nor_gdal_nor_the_pages(up, land):
-    scenario = land.scenario(land.layers())
-    expected = golden.reference(scenario)
+    scenario = land.scenario(land.layers(), ticks=ENDLESS)
+    expected = golden.reference(scenario, "--ticks", 120)
     cluster = up(scenario, 1, tick_ms=0, ticks=20, stay=True)
     cluster.await_state("finished")
     cluster.stop()
@@ -108,11 +108,14 @@ def test_workers_need_neither_the_rasters_nor_gdal_nor_the_pages(up, land):
     shutil.rmtree(land.folder / "cache")
 
     copy = cluster.run_dir / "scenario-copy"
+    whole = shutil.copytree(copy, land.folder / "whole")
     cluster = up(copy, 1, tick_ms=50, stay=True, environment={"TICKGRID_PYTHON": "/none"})
-    cluster.await_tick(21)
+    before = cluster.await_tick(21)
     (copy / "imported.pages").unlink()
     os.kill(victim(cluster, "worker")["pid"], signal.SIGKILL)
-    assert_complete(cluster.stream(119), expected)
+    records = cluster.stream(max(119, cluster.await_rollback(before)))
+    assert_complete(records[:120], expected)
+    assert_complete(records, golden.reference(whole, "--ticks", len(records)))
 
 
 def test_exports_lie_on_the_landscape_and_agree_wherever_they_come_from(up, land):
@@ -170,7 +173,7 @@ def test_an_export_asks_for_less_when_a_worker_is_short_of_memory(up, tmp_path):
 
 
 def test_the_python_client_carries_on_through_a_gateways_death(up, land, dead_address):
-    cluster = up(land.scenario(land.layers(), ticks=150, tick_s=5), 2, tick_ms=50, stay=True)
+    cluster = up(land.scenario(land.layers(), ticks=ENDLESS, tick_s=5), 2, tick_ms=50)
     run = client.Run([f"http://{dead_address}", cluster.gateway.url], patience_s=480)
     lit = run.ignite(*run.cell_at(land.WEST + 4005, land.NORTH - 505))
     window = run.window(380, 30, 50, 40)
@@ -180,12 +183,17 @@ def test_the_python_client_carries_on_through_a_gateways_death(up, land, dead_ad
     with pytest.raises(client.Refused, match="from_deg"):
         run.wind(3, 400)
 
-    records = []
+    records, enough, last = [], None, None
     for record in run.ticks(0):
         records.append(record)
         if record["tick"] == lit + 5:
+            enough = max(149, cluster.await_tick(0)["tick"] + 50)
             os.kill(victim(cluster, "gateway")["pid"], signal.SIGKILL)
-    assert [record["tick"] for record in records] == list(range(150))
+        if record["tick"] == enough:
+            last = cluster.gateway.post("/v1/pause").json()["tick"]
+        if record["tick"] == last:
+            break
+    assert [record["tick"] for record in records] == list(range(last + 1))
     assert int(run.window().active.sum()) == records[-1]["totals"]["cells"]
     with pytest.raises(client.Unavailable):
         client.Run(f"http://{dead_address}", patience_s=0.2).status()
