@@ -218,20 +218,10 @@ double Front::cost_of_new_weather() const {
   return weather_changes_ ? 1 : (kOfTile + released_ * (1 + kOfSettling * kSettledShare) + waiting) / now;
 }
 
-/// Once a cell has caught, the digest will read all the planes. They can come from memory while paths are followed.
-void Front::fetch_some_cells() {
-  constexpr std::size_t kBytes = 512;
-  if (fetched_bytes_ >= sizeof cells_) return;
-  for (std::size_t line = 0; line < kBytes; line += 64)
-    __builtin_prefetch(reinterpret_cast<const char*>(&cells_) + fetched_bytes_ + line, 0, 2);
-  fetched_bytes_ += kBytes;
-}
-
 void Front::follow_paths(Milliseconds until_ms) {
   while (const std::optional<Letter> next = due_.take_before(until_ms)) {
     const Letter& letter = *next;
     now_ms_ = letter.path.due_ms;
-    if (has_caught_) fetch_some_cells();
     if (is_too_late(letter)) continue;
     if (letter.path.hold() != Hold::none) {
       release_all_with(letter);
@@ -377,7 +367,6 @@ void Front::catch_fire(const Letter& letter) {
     const Flames flames = flames_of(letter);
     record(letter.to, kFlaming, letter.path.due_ms, flames);
     caught_.cells[letter.to.y - origin_.y] |= std::uint64_t{1} << (letter.to.x - origin_.x);
-    has_caught_ = true;
     throw_embers(letter.to, flames);
   } else {
     halo_.burn(letter.to);

@@ -95,7 +95,6 @@ class Front {
   void sort_out(std::span<const Waiting> paths);
   [[gnu::always_inline]] inline void take_up(const Letter& letter);
   void light(const Ignition& ignition, Point origin);
-  void fetch_some_cells();
   void follow_paths(Milliseconds until_ms);
   bool is_near_new_firebreak(Point cell) const;
   void land(const Letter& ember);
@@ -151,8 +150,6 @@ class Front {
   List<Letter>& letters_;
   List<Waiting>& waiting_;
   Catch caught_;
-  bool has_caught_ = false;
-  std::size_t fetched_bytes_ = 0;
   std::uint32_t released_ = 0;
   std::uint32_t settled_ = 0;
 };

@@ -131,7 +131,6 @@ class Wildfire {
 
   void step(Tile<Wildfire>& tile, auto vectors) {
     Memo memo = Memo::read(tile.memo());
-    fetch_next_memo(tile, memo);
     smoke_.begin(tile.origin(), options_.start_of(tile.tick()), weather_, memo.air_ug);
     const bool hears_of_fire = take_in_smoke(tile) || is_lit(tile.square(), tile.tick());
     const bool is_of_version_9 = tile.memo().empty() && !tile.was_blank_from(&Cells::motion);
@@ -248,12 +247,6 @@ class Wildfire {
       });
     }
     return has_fuel;
-  }
-
-  /// The next tile is probably like this one, so its memo follows all of the planes, or none.
-  static void fetch_next_memo(const Tile<Wildfire>& tile, const Memo& memo) {
-    constexpr int kParts = sizeof(Cells) / 256;
-    tile.look_ahead<sizeof(Cells), kParts>(memo.burnt_cells > 0 ? kParts : 0);
   }
 
   /// Returns whether anything else has arrived.
