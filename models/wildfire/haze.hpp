@@ -36,6 +36,8 @@ struct Haze {
     std::uint8_t nodes = 0;
     std::uint8_t cells = 0;  ///< that are in the landscape
 
+    /// How many nodes of a Blend have any weight.
+    int nodes_blended() const { return is_smooth != 0 ? 3 : 2; }
     Blend blend(int cell) const {
       const float at = first_cell_at + float(cell) * (1 / float(spacing));
       // NOLINTNEXTLINE(bugprone-incorrect-roundings): it is never negative
@@ -59,11 +61,16 @@ struct Haze {
     Axis down;
     std::array<Blend, kTileSide> rows = {};
     std::array<Weights, kRuns> runs = {};
+    std::array<std::uint64_t, kMostNodes> rows_from = {};  ///< the rows of cells, by their first row of nodes
 
     void fit(const Haze& haze, Selection cells) {
       across = haze.across;
       down = haze.down;
-      for_each_column(cells.rows, [&](int r) { rows[r] = down.blend(r); });
+      rows_from = {};
+      for_each_column(cells.rows, [&](int r) {
+        rows[r] = down.blend(r);
+        rows_from[rows[r].first] |= std::uint64_t{1} << r;
+      });
       for_each_run(cells, [&](int run) { runs[run] = haze.weights_from(run * kRun); });
     }
   };
@@ -77,6 +84,31 @@ struct Haze {
            std::ranges::count(ug_m3, 0.0F) == 0;
   }
 
+  /// Marks the runs whose nodes all show smoke. Returns cells that include every run of which only some do.
+  Selection mark_covered(const Brush& brush, Mask& covered) const {
+    if (across.cells < kTileSide || down.cells < kTileSide) return {};
+    std::array<std::uint32_t, kMostNodes + 2> shown{};
+    for (int row = 0; row < down.nodes; ++row) {
+      for (int node = 0; node < across.nodes; ++node)
+        shown[row] |= std::uint32_t{ug_m3[row * across.nodes + node] > 0} << node;
+    }
+    Selection in_doubt{0, 0};
+    for (int row = 0; row < down.nodes && brush.rows_from[row] != 0; ++row) {
+      const std::uint32_t last = shown[row + down.nodes_blended() - 1];
+      std::uint64_t full = 0;
+      std::uint64_t touched = 0;
+      for_each_run({}, [&](int run) {
+        const std::uint32_t nodes = (1U << brush.runs[run].end) - (1U << brush.runs[run].first);
+        const std::uint64_t columns = std::uint64_t{UINT16_MAX} << run * kRun;
+        full |= columns * int{(shown[row] & shown[row + 1] & last & nodes) == nodes};
+        touched |= columns * int{((shown[row] | shown[row + 1] | last) & nodes) != 0};
+      });
+      if (full != 0) for_each_column(brush.rows_from[row], [&](int r) { covered[r] |= full; });
+      if (full != touched) in_doubt = {in_doubt.rows | brush.rows_from[row], in_doubt.columns | (full ^ touched)};
+    }
+    return in_doubt;
+  }
+
   /// Calls use(row, first_column, run) for each run that has a selected cell. A cell shows the whole part of its value.
   /// The brush must fit, unless there is no smoke. Inline, so that it is compiled for each instruction set.
   void paint(const Brush& brush, Selection cells, auto&& use) const {
@@ -85,14 +117,14 @@ struct Haze {
     int lines_done = 0;
     for_each_column(cells.rows, [&](int r) {
       if (r >= rows) return for_each_run(cells, [&](int run) { use(r, run * kRun, Run{}); });
-      const Blend blend = brush.rows[r];
+      const Blend& blend = brush.rows[r];
       for (lines_done = std::max(lines_done, blend.first); lines_done < blend.first + 3; ++lines_done) {
         const int row = std::min(lines_done, down.nodes - 1);
         for_each_run(cells, [&](int run) { lines[lines_done][run] = blended(row, brush.runs[run]); });
       }
       const auto* near = &lines[blend.first];
       for_each_run(cells, [&](int run) {
-        const auto [north, middle, south] = blend.weights;
+        const auto& [north, middle, south] = blend.weights;
         Run values;
 #pragma GCC unroll 4
         for (int c = 0; c < kRun; ++c)
@@ -111,7 +143,8 @@ struct Haze {
   }
 
   Weights weights_from(int west) const {
-    Weights along{across.blend(west).first, std::min<int>(across.blend(west + kRun - 1).first + 3, across.nodes)};
+    Weights along{across.blend(west).first,
+                  std::min<int>(across.blend(west + kRun - 1).first + across.nodes_blended(), across.nodes)};
     for (int c = 0; c < std::min(kRun, across.cells - west); ++c) {
       const Blend blend = across.blend(west + c);
       for (int n = 0; n < 3; ++n) along.of_node[blend.first - along.first + n][c] = blend.weights[n];

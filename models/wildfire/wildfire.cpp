@@ -445,7 +445,7 @@ class Wildfire {
     active = memo.unburnt.empty() ? Mask{} : Halo::burnt_cells(memo.unburnt);
     if (memo.haze.ug_m3.empty()) return int(memo.burnt_cells);
     if (brush_.across != memo.haze.across || brush_.down != memo.haze.down) brush_.fit(memo.haze, {});
-    memo.haze.paint(brush_, {}, [&](int r, int west, const Haze::Run& run) {
+    memo.haze.paint(brush_, memo.haze.mark_covered(brush_, active), [&](int r, int west, const Haze::Run& run) {
       std::uint64_t clear = 0;
       for (int c = 0; c < Haze::kRun; c += Vectors::kLanes) {
         typename Vectors::Lanes bits;  // Those of positive floats are in their order.
