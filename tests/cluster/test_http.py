@@ -17,7 +17,7 @@ import pytest
 
 from cluster import TIMEOUT_S, TINY, assert_undisturbed, eventually, tickgrid
 from harness.gateway import UNREACHABLE, Gateway
-from harness.local import TICKGRID, private_address
+from harness.local import TICKGRID, frozen, private_address
 from hotspot import steady_fire
 
 pytestmark = pytest.mark.sanitized
@@ -68,10 +68,9 @@ def test_the_server_does_what_its_openapi_document_says(burning):
     del paths["/v1/ticks"]
     for path in sorted(paths, key=lambda path: {"/readyz": -1, "/v1/stop": 1}.get(path, 0)):
         for method, operation in paths[path].items():
-            assert call(path, method, operation) == (404 if path.endswith((".png", "/forget", "/chunk")) else 200), (
-                method,
-                path,
-            )
+            # A route may be unavailable for a moment, as when the leader changes. That answer is validated too.
+            status = eventually(f"{method} {path}", lambda: (code := call(path, method, operation)) != 503 and code)
+            assert status == (404 if path.endswith((".png", "/forget", "/chunk")) else 200), (method, path)
 
 
 def test_a_stream_resumes_and_ends_with_the_run(up, reference):
@@ -86,8 +85,8 @@ def test_a_stream_resumes_and_ends_with_the_run(up, reference):
 
 def test_a_new_gateway_has_all_history_from_the_archives(up, tmp_path):
     cluster = up(steady_fire(ticks=1_000_000, radius=70).write(tmp_path), 3, tick_ms=0, repartition_every=0.2)
-    eventually("an archive", lambda: any(cluster.run_dir.rglob("archive*")))
-    last = cluster.await_tick(cluster.gateway.status()["tick"] + 2000)["tick"]
+    eventually("an archive", lambda: any(cluster.run_dir.glob("stores/*/archive*")))
+    last = cluster.await_tick(cluster.await_tick(0)["tick"] + 2000)["tick"]
     plain = ["tick", "epoch", "totals", "digest"]
 
     def history():
@@ -127,9 +126,19 @@ def test_moves_are_explained(up, tmp_path):
 
 def test_a_slow_tick_is_traced_to_the_worker_that_held_it_up(burning):
     worker = burning.processes("worker")[1]
-    os.kill(worker["pid"], signal.SIGSTOP)
-    time.sleep(0.6)
-    os.kill(worker["pid"], signal.SIGCONT)
+
+    def stands_still():
+        tick = burning.gateway.status()["tick"]
+        end = time.monotonic() + 0.55
+        while time.monotonic() < end:
+            time.sleep(0.05)
+            if burning.gateway.status()["tick"] != tick:
+                return False
+        return True
+
+    # The gap is timed at the gateway, which may get earlier ticks well after the signal was sent.
+    with frozen([worker["pid"]]):
+        eventually("over half a second without a tick", stands_still)
 
     def blamed():
         slow_ticks = burning.gateway.get("/v1/slow-ticks").json()["slow_ticks"]
@@ -167,12 +176,12 @@ def test_another_site_cannot_use_a_browser_on_this_machine(burning):
     assert request("POST", "/v1/resume", headers={"Origin": burning.gateway.url}).status == 200
 
 
-def test_tokens_over_https_and_a_gateway_with_no_leader(tmp_path):
+def test_tokens_over_https_and_a_gateway_with_no_leader(tmp_path, dead_address):
     address = private_address()
     host, port = address.split(":")
     assert tickgrid("init", TINY, "--dir", tmp_path / "cluster", "--machines", f"{host},b,c").returncode == 0
     credentials = next(tmp_path.rglob("read.token")).parent
-    options = ["--id", "0", "--credentials", credentials, "--coordinators", "127.0.0.1:1"]
+    options = ["--id", "0", "--credentials", credentials, "--coordinators", dead_address]
     stranger = Gateway(f"https://{address}", str(credentials / "authority.pem"), timeout_s=TIMEOUT_S)
     reader, operator = (
         replace(stranger, token=(credentials / f"{name}.token").read_text().strip()) for name in ("read", "operator")

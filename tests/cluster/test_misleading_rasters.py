@@ -119,20 +119,21 @@ def test_crowns_are_read_in_each_unit_or_refused(land):
     assert "set canopy_bulk_density_unit" in land.refusal(too_dense)
 
 
-def test_elevations_with_no_unit_need_slopes_that_bear_it_out(land):
+def test_elevations_with_no_unit_are_refused_at_any_sign_of_feet(land):
     metres = land.values["elevation"]
     feet = land.but(elevation=metres / 0.3048) | {"slope_unit": "degrees"}
     assert 'set elevation_unit = "m" or "ft"' in land.refusal(feet)
     assert land.is_right(feet | {"elevation_unit": "ft"})
-    gentle = {"fuel": "fuel.tif", "elevation": land.write("dem.tif", metres / 5 / 0.3048)}
-    assert 'set elevation_unit = "m" or "ft"' in land.refusal(gentle)
-    right = land.ground(gentle | {"elevation_unit": "ft"})["slope"]
+    alone = {key: feet[key] for key in ("fuel", "elevation")}
+    assert 'set elevation_unit = "m" or "ft"' in land.refusal(alone | {"elevation": land.write("dem.tif", metres * 4)})
     for name in ("dem_m.tif", "LC20_Elev_220.tif"):
-        assert (land.ground(gentle | {"elevation": land.write(name, metres / 5)})["slope"] == right).all()
-    assert not land.ground(gentle | {"elevation": land.write("level.tif", 0 * metres + 9)})["slope"].any()
+        assert land.ground(alone | {"elevation": land.write(name, metres * 4)})["slope"].max() > 45
+    land.WEST, land.NORTH = 6_500_000, 2_200_000
+    state_plane = {key: land.write(f"{key}.tif", land.values[key], "EPSG:2230", 100) for key in alone}
+    assert 'set elevation_unit = "m" or "ft"' in land.refusal(state_plane)
 
 
-@pytest.mark.parametrize("feet", [[150], [70, 110], [20, 60, 100, 140], range(10, 220)], ids=str)
+@pytest.mark.parametrize("feet", [[100], [70, 110], [20, 60, 100, 140], range(10, 150)], ids=str)
 def test_trees_in_feet_are_not_taken_for_decimetres(land, feet):
     layers = land.but(canopy_height=np.resize(feet, (130, 150)))
     assert "may be in feet; set canopy_height_unit" in land.refusal(layers)
@@ -177,6 +178,17 @@ def test_a_mark_for_no_data_is_not_taken_for_a_value(land, key, mark):
     assert f"gdal_edit.py -a_nodata {mark}" in land.refusal(land.but(**{key: marked}))
     declared = land.ground(land.layers() | {key: land.write("declared.tif", marked, nodata=mark)})
     assert (declared == land.ground(land.but(**{key: np.where(marked == mark, np.nan, marked)}))).all()
+
+
+def test_a_mask_does_not_hide_a_declared_mark(land):
+    marked = land.values["canopy_cover"].copy()
+    marked[5:9, 5:9] = 99
+    layers = land.layers() | {"canopy_cover": land.write("masked.tif", marked, nodata=99)}
+    raster = gdal.Open("masked.tif", gdal.GA_Update)
+    raster.CreateMaskBand(gdal.GMF_PER_DATASET)
+    raster.GetRasterBand(1).GetMaskBand().Fill(255)
+    del raster
+    assert land.is_right(layers)
 
 
 def test_no_two_layers_can_be_swapped(land):

@@ -7,10 +7,17 @@ import os
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 CLONE_NEWNET = 0x40000000
 OWN_NAMESPACE = "/proc/thread-self/ns/net"
 HUB_ADDRESS = "198.18.0.1"  # a range that is set aside for tests
+TIMED_CUT = """flush ruleset
+table bridge faults {
+    set cut { type ipv4_addr; flags timeout; elements = { %s timeout %dms }; }
+    chain passing { type filter hook forward priority 0; ip saddr @cut drop; ip daddr @cut drop; }
+}
+"""
 libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -27,6 +34,17 @@ def send(pids, signal_number):
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal_number)
+
+
+def living_threads(pids: list[int]) -> list[str]:
+    """Their states. Each heeds a signal only when it next runs, and a process keeps its files until the last has ended."""
+    states = []
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            for thread in Path(f"/proc/{pid}/task").iterdir():
+                with contextlib.suppress(OSError):
+                    states.append((thread / "stat").read_text().rpartition(") ")[2][0])
+    return [state for state in states if state not in "ZX"]
 
 
 @contextlib.contextmanager
@@ -54,6 +72,12 @@ def hub():
         )
         run("ip", "-batch", "-", script=script + "\nlink set hub up\n")
         yield
+
+
+def cut_off_for(address: str, lasts_s: float) -> None:
+    """The switch drops what passes between this machine and the others. The kernel ends that, however late we run."""
+    run("nft", "-f", "-", script=TIMED_CUT % (address, round(1000 * lasts_s)))
+    time.sleep(lasts_s)
 
 
 def address_of(number):
@@ -94,6 +118,8 @@ class Namespace:
         while pids := self.pids():
             send(pids, signal.SIGKILL)
             time.sleep(0.02)
+            while living_threads(pids):
+                time.sleep(0.02)
 
     @contextlib.contextmanager
     def capped(self, mbit):
