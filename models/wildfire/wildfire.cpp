@@ -131,7 +131,6 @@ class Wildfire : public Waking {
 
   void step(Tile<Wildfire>& tile, auto vectors) {
     Memo memo = Memo::read(tile.memo());
-    fetch_next_memo(tile, memo);
     smoke_.begin(tile.origin(), options_.start_of(tile.tick()), weather_, memo.air_ug);
     const bool hears_of_fire = take_in_smoke(tile) || is_lit(tile.square(), tile.tick());
     const bool is_of_version_9 = tile.memo().empty() && !tile.was_blank_from(&Cells::motion);
@@ -248,12 +247,6 @@ class Wildfire : public Waking {
       });
     }
     return has_fuel;
-  }
-
-  /// The next tile is probably like this one, so its memo follows all of the planes, or none.
-  static void fetch_next_memo(const Tile<Wildfire>& tile, const Memo& memo) {
-    constexpr int kParts = sizeof(Cells) / 256;
-    tile.look_ahead<sizeof(Cells), kParts>(memo.burnt_cells > 0 ? kParts : 0);
   }
 
   /// Returns whether anything else has arrived.
@@ -452,7 +445,7 @@ class Wildfire : public Waking {
     active = memo.unburnt.empty() ? Mask{} : Halo::burnt_cells(memo.unburnt);
     if (memo.haze.ug_m3.empty()) return int(memo.burnt_cells);
     if (brush_.across != memo.haze.across || brush_.down != memo.haze.down) brush_.fit(memo.haze, {});
-    memo.haze.paint(brush_, {}, [&](int r, int west, const Haze::Run& run) {
+    memo.haze.paint(brush_, memo.haze.mark_covered(brush_, active), [&](int r, int west, const Haze::Run& run) {
       std::uint64_t clear = 0;
       for (int c = 0; c < Haze::kRun; c += Vectors::kLanes) {
         typename Vectors::Lanes bits;  // Those of positive floats are in their order.
