@@ -617,3 +617,32 @@ without the bug. It is weaker in three ways:
   which is what this bug is named for. A query to the new gateway in each round would mend that.
 - It has two replicas, where the sweep also has one.
 - The sweep was ended before its 10,000 seeds, so we do not know whether it still reaches this case.
+
+## The changes that were to make the suite steady
+
+The reader is a model that wrote none of them. It read each change to a test or a harness from 17ac65be to dcc551f1, and the source's changes
+beside them. Those not listed wait for what they had hoped for, or add demands, and are as strict.
+
+| Change | Verdict |
+| --- | --- |
+| The strikes that depose no leader (894f9a96) | **Weaker.** An event loop that blocks uses no processor time, and was excused. A start with one leader is demanded again (91c5d517). |
+| Two rotten members (e33b8ba8) | **Weaker, and still so.** Some new leader must name both, where the first had to. The product loses the check in an election, and should repeat it. |
+| Heights in feet (1d297190) | **Weaker, as the product is.** Gentle land and tall trees in feet pass with a note again, and those cases are gone. |
+| Ctrl-C and a slow save (32b88ae2) | New, but it passes if `up` never tries to save. The test at a terminal demands the save. |
+| A killed replica (3773434a) | Sound. It checks more records. Only the frozen replica's test now asserts `unprotected_shards`. |
+| The endings' limits (654a2ec5) | Sound. The exit and its status are demanded, but no longer its speed. |
+| The series with `--balance off` (eb3197c8) | Sound. They test the tools' figures, and other series keep the balancer. |
+| The long hello (e087821d) | Sound. Its 10 s begin before the handshake's own, so that timeout cannot pass it. |
+| The waits through 503 (9447f245, a4d98ed8) | Sound. A lasting 503 fails, and the first other answer is judged. In `test_bounds.py`, `/readyz` may give any answer before its 200. |
+| The next gateway (dda6a55d) | Sound. A command that always asks the wrong gateway fails. One that does so only when it is slow would pass. |
+| Bad memory (87075e6d) | Stricter. A gateway with an alarm publishes no more, so its tick is a firm bound. |
+| The cut of 0.8 s (4f3ea70f) | Sound. It does cut: the gaps were 1.6 s. |
+
+The same reader changed these, so **nobody else has checked them**:
+
+- Seven tests hoped that their fault came before a finite run's end (bd1d28f4). They now go on past it. Five were run with the fault 12 s late, and passed.
+  Those that had finished now end by a stop or a pause, so a finish after a death is left to `test_fault_up.py` and the test of the other roles.
+- The budget of kept checkpoints is now filled (c2812f55), and `victim` waits for a leader (b33b9753).
+
+Two suspected races did not show. The day's news left 270 cells for each of 30 pairs of ticks, of at least 306 before. And the run in
+which a worker keeps its pages has no end in reach: it passed with its fault 12 s late.
