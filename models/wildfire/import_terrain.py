@@ -10,6 +10,7 @@ from import_messages import Options, choice, note, refuse
 from osgeo import gdal
 
 MOST_PLOTS_IN_A_PIXEL = 100
+ROWS_IN_CACHE = 8
 ELEVATION_HEADER = "ELEVATION_UNIT_NAME"
 
 
@@ -72,8 +73,13 @@ def read_elevation(layer: Layer, grid: Grid, fuel: Array, options: Options) -> t
         southwards, eastwards = (rise * metres for rise in rises_on_another_grid(layer, grid))
         if np.isnan(southwards + eastwards)[fuel & ~np.isnan(heights)].mean() > 0.05:
             layer.refuse("has too few cells to give slopes; use a wider or a finer one")
-    slope = arctan2_deg(np.sqrt(eastwards * eastwards + southwards * southwards), 1)
-    return heights * metres, (slope, arctan2_deg(-eastwards, southwards) % 360)
+    slope, aspect = np.empty_like(eastwards), np.empty_like(eastwards)
+    for row in range(0, grid.rows, ROWS_IN_CACHE):
+        rows = slice(row, row + ROWS_IN_CACHE)
+        east, south = eastwards[rows], southwards[rows]
+        slope[rows] = arctan2_deg(np.sqrt(east * east + south * south), 1)
+        aspect[rows] = arctan2_deg(-east, south) % 360
+    return heights * metres, (slope, aspect)
 
 
 def unit_that_fits(slopes_deg: dict[str, Array], measured_deg: Array) -> str | None:
@@ -167,11 +173,19 @@ def aspect_on_grid(layer: Layer, values: Array, measured_slope: Array, measured_
 
 
 def check_elevation_unit(layer: Layer, given_deg: Array | None, measured_deg: Array, options: Options) -> None:
-    """Elevations with no unit were read as metres. The slope's layer must bear that out, unless the land is level."""
+    """Elevations with no unit were read as metres. A layer of slopes settles that, and otherwise any sign of feet."""
     if unit_of_heights(layer, options, ELEVATION_HEADER) or not (measured_deg >= 0.5).any():
         return
-    if given_deg is None or import_values.steepness_ratio(given_deg, measured_deg) < 0.7:
+    if given_deg is not None:
+        if import_values.steepness_ratio(given_deg, measured_deg) < 0.7:
+            ask_for_unit(layer)
+    elif layer.is_mapped_in_feet() or (measured_deg > 45).mean() > 0.03:
         ask_for_unit(layer)
+    else:
+        note(
+            f"{layer.path} names no unit for its elevations, so they are taken to be in metres; "
+            "set elevation_unit if they are in feet"
+        )
 
 
 def lay_terrain(
