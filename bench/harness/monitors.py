@@ -42,7 +42,14 @@ class ProtectionMonitor:
 class InputSender:
     """Sends an input at regular times, whether or not the one before has been answered."""
 
-    def __init__(self, gateways: Gateways, ticks: list[Document], last_tick: int, every_s: Optional[float], body: Document = INERT_INPUT) -> None:
+    def __init__(
+        self,
+        gateways: Gateways,
+        ticks: list[Document],
+        last_tick: int,
+        every_s: Optional[float],
+        body: Document = INERT_INPUT,
+    ) -> None:
         """`ticks` is the list to which the timing client appends."""
         self._gateways, self._ticks, self._last_tick, self._every_s = gateways, ticks, last_tick, every_s
         self._body = body

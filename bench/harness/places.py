@@ -22,7 +22,9 @@ def spots_of(scenario: Document) -> list[list[list[int]]]:
     fire = scenario.get("wildfire", {})
     circles = [each for each in fire.get("ignitions", []) if "cell_m" in fire and each.keys() == {"x", "y", "radius_m"}]
     if not circles:
-        raise ValueError("forecasters and inputs need a hotspot scenario, or a wildfire that is lit in circles of cells")
+        raise ValueError(
+            "forecasters and inputs need a hotspot scenario, or a wildfire that is lit in circles of cells"
+        )
     scale = SPOT_OVER_IGNITION / fire["cell_m"]
     return [[[0, each["x"], each["y"], math.ceil(each["radius_m"] * scale), 0]] for each in circles]
 
