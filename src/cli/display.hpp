@@ -45,4 +45,7 @@ class Display {
   OutputQueue output_;
 };
 
+/// A notice for when the command's own display has gone.
+inline void notify_at_exit(const std::string& text) { Display(Display::Style::none, 1s).notify(text); }
+
 }  // namespace tickgrid::cli

@@ -320,8 +320,8 @@ int run(const cluster::NodeArguments& node, scenario::Models models) {
   const Scenario scenario = scenario::load_scenario(scenario::scenario_copy_in(cluster.folder), models);
   cluster::ticks_to_run(scenario, cluster.run.ticks);
   const int exit_status = Node(node, cluster, scenario).run();
-  data::retract_final_if_behind(cluster.snapshots.folder, node.data);
-  return exit_status;
+  const bool is_retracted = data::retract_final_if_behind(cluster.snapshots.folder, node.data, notify_at_exit);
+  return is_retracted ? std::max(exit_status, 1) : exit_status;
 }
 
 }  // namespace tickgrid::cli

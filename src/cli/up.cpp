@@ -150,9 +150,10 @@ class Up {
 
   bool owes_snapshot() const { return !up_.snapshots.folder.empty(); }
 
-  bool is_worth_stopping() const {
-    const bool may_soon_run = status_.state == "recovering" || status_.is(protocol::HaltReason::Kind::etcd_unavailable);
-    return status_.state == "running" || (may_soon_run && owes_snapshot());
+  bool is_worth_stopping(bool has_answered) const {
+    if (status_.finished()) return false;
+    const bool may_soon_run = has_begun_ && !status_.at_rest && !status_.alarmed();
+    return (has_answered && status_.state == "running") || (may_soon_run && owes_snapshot());
   }
 
   /// Unlike a save, a stop leaves no published tick unsaved, which the next build would have to reproduce.
@@ -167,15 +168,19 @@ class Up {
     };
     while (true) {
       if (status_.intent != "stop") gateway_.post("/v1/stop?keep_pause=true", kShutdownTimeout);
-      if (!refresh(kShutdownTimeout) || status_.stopped() || status_.finished() || !has_time()) return;
+      refresh(kShutdownTimeout);
+      if (status_.stopped() || status_.finished() || !has_time()) return;
       std::this_thread::sleep_for(kPollEvery);
     }
   }
 
   /// Handles a signal. It reads the status again first, because a short run can start and finish between two polls.
   int interrupt(int signal) {
-    if (refresh(kShutdownTimeout) && !status_.finished() && is_worth_stopping()) stop_the_run();
-    const bool has_snapshot = (status_.at_rest || status_.finished()) && leave_snapshot();
+    if (is_worth_stopping(refresh(kShutdownTimeout))) stop_the_run();
+    const bool is_saved = status_.at_rest || status_.finished();
+    if (!is_saved && owes_snapshot())
+      display_.notify(data::no_final_snapshot(up_.snapshots.folder, "it had not yet stopped"));
+    const bool has_snapshot = is_saved && leave_snapshot();
     if (!status_.finished()) {
       say_how_to_resume();
       return 128 + signal;
@@ -223,8 +228,8 @@ int run(const cluster::UpArguments& up, scenario::Models models) {
   const data::Start start = data::Start::read(up.start, up.dir, up.run.ticks, models);
   if (!up.snapshots.folder.empty()) os::create_writable_folder(up.snapshots.folder);
   const int exit_status = Up(up, start, cluster::ticks_to_run(start.scenario, up.run.ticks) - 1).run();
-  data::retract_final_if_behind(up.snapshots.folder, up.dir);
-  return exit_status;
+  const bool is_retracted = data::retract_final_if_behind(up.snapshots.folder, up.dir, notify_at_exit);
+  return is_retracted ? std::max(exit_status, 1) : exit_status;
 }
 
 }  // namespace tickgrid::cli

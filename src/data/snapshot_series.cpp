@@ -64,6 +64,10 @@ void remove_older(const Path& folder, const protocol::Excerpt& newest) {
 
 }  // namespace
 
+std::string no_final_snapshot(const Path& folder, std::string_view cause) {
+  return fmt::format("the run has left no final snapshot in {}, so keep its disks: {}", folder.string(), cause);
+}
+
 SnapshotSeries::SnapshotSeries(cluster::SnapshotOptions options, bool is_writer, std::vector<net::HttpServer> gateways,
                                const Scenario& scenario, supervisor::Notify notify)
     : options_(std::move(options)),
@@ -145,8 +149,7 @@ bool SnapshotSeries::write_final(End end, const std::stop_token& stop) try {
 } catch (const std::exception& error) {
   // Another writer has been quicker, and the gateways have gone.
   if (has_final(end)) return true;
-  notify_(fmt::format("the run has left no final snapshot in {}, so keep its disks: {}", options_.folder.string(),
-                      error.what()));
+  notify_(no_final_snapshot(options_.folder, error.what()));
   return false;
 }
 
@@ -163,13 +166,16 @@ bool SnapshotSeries::conclude(End end, const std::function<bool(Duration)>& is_i
   return conclusion_.emplace(outcome.get());
 }
 
-void retract_final_if_behind(const Path& folder, const Path& store) try {
-  if (folder.empty()) return;
+bool retract_final_if_behind(const Path& folder, const Path& store, const supervisor::Notify& notify) try {
+  if (folder.empty()) return false;
   const auto inputs = read_index(folder / kFinal).at("inputs").to_number<std::size_t>();
   const StoreRemains remains = StoreRemains::read({&store, 1});
-  if (salvage_inputs(remains.testimonies, remains.pieces).inputs.size() > inputs) fs::remove(folder / kFinal);
+  if (salvage_inputs(remains.testimonies, remains.pieces).inputs.size() <= inputs) return false;
+  fs::remove(folder / kFinal);
+  notify(no_final_snapshot(folder, "it has taken an input since the last one; end the feed before the run"));
+  return true;
 } catch (const UserError&) {
-  return;  // There is no final snapshot, or this machine has witnessed nothing.
+  return false;  // There is no final snapshot, or this machine has witnessed nothing.
 }
 
 }  // namespace tickgrid::data

@@ -51,7 +51,11 @@ class SnapshotSeries {
   std::jthread writer_;
 };
 
+/// What the operator is told if there is none.
+std::string no_final_snapshot(const Path& folder, std::string_view cause);
+
 /// Call once a store has exited. If it has witnessed an input since the final snapshot was written, that is not final.
-void retract_final_if_behind(const Path& folder, const Path& store);
+/// Returns whether that was so.
+bool retract_final_if_behind(const Path& folder, const Path& store, const supervisor::Notify& notify);
 
 }  // namespace tickgrid::data

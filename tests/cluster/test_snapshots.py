@@ -159,6 +159,18 @@ def test_up_waits_for_a_slow_stop_to_leave_its_final_snapshot(up, tmp_path):
     assert index_of(tmp_path / "shared/final")["tick"] >= seen
 
 
+def test_up_waits_for_stalled_coordinators_to_leave_its_final_snapshot(up, tmp_path):
+    cluster = up(steady_fire(ENDLESS, radius=40).write(tmp_path), 1, tick_ms=20, snapshots=tmp_path / "shared")
+    seen = cluster.await_tick(1)["tick"]
+    eventually("up to see it run", (cluster.run_dir / "begun").exists)
+    with frozen([process["pid"] for process in cluster.processes("coordinator")]):
+        cluster.await_status("no leader", lambda status: status["leader"] is None)
+        cluster.up.send_signal(signal.SIGINT)
+        eventually("it to wait or exit", lambda: "saving before" in cluster.complaints() or cluster.up.poll())
+    cluster.up.wait(TIMEOUT_S)
+    assert index_of(tmp_path / "shared/final")["tick"] >= seen
+
+
 @pytest.mark.parametrize("ending", ["stop", "signal"])
 def test_machines_leave_a_final_snapshot(machines, tmp_path, ending):
     scenario, shared = steady_fire(ENDLESS, radius=40).write(tmp_path), tmp_path / "shared"
@@ -212,5 +224,6 @@ def test_a_snapshot_is_not_final_if_an_input_has_come_since(machines, tmp_path):
                 standing.enter_context(frozen([cluster.nodes[number].pid]))
                 running.remove(number)
         cluster.gateway.add_input(new_fire(0), "late")
-    cluster.await_exit()
-    assert not (shared / "final").exists() or index_of(shared / "final")["inputs"] == 1
+    statuses = {number: node.wait(TIMEOUT_S) for number, node in cluster.nodes.items()}
+    assert statuses == {number: int("taken an input since" in cluster.said(number)) for number in statuses}
+    assert index_of(shared / "final")["inputs"] == 1 if (shared / "final").exists() else any(statuses.values())
