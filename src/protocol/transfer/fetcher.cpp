@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kChunksAtOnce = 3;
 constexpr u64 kUrgentPartBytes = 512 * KiB;
 constexpr u64 kUrgentAheadBytes = 2 * MiB;
+constexpr Duration kAskAgainAfter = 100ms;
 /// A window of one part leaves a slow link idle whenever a packet is lost. So once a copy of a checkpoint has been
 /// missing for this long, a few parts may be in flight, even if they queue.
 constexpr Duration kOverdueAfter = 10s;
@@ -70,6 +71,8 @@ void Fetcher::handle(Instant now, const ChunkPart& part) {
   wanted.stuck = wanted.lost = false;
   if (wanted.source) {
     sources_.at(*wanted.source).window.arrived(now, part.name, end);
+    sources_.at(*wanted.source).has_answered = true;
+    wanted.ask_again_at = kNever;
     wanted.due = now + timeout(wanted.silences);
   }
   if (end < wanted.ref.size) return;
@@ -125,6 +128,7 @@ Instant Fetcher::advance(Instant now, Effects& effects) {
   Instant next = kNever;
   for (auto& [name, wanted] : wanted_) {
     if (wanted.source) request_parts(now, wanted, effects);
+    if (wanted.source) next = std::min(next, wanted.ask_again_at);
     if (wanted.due > now) next = std::min(next, wanted.due);
   }
   // Chunks that wait to be taken hold up the rest, and the caller may take them after this call.
@@ -188,6 +192,8 @@ void Fetcher::choose_source(Instant now, Wanted& wanted) {
   };
   wanted.source = std::ranges::min(wanted.untried, {}, rank);
   wanted.untried.erase(*wanted.source);
+  const bool may_be_stale = expects_stale_links_ && !sources_.at(*wanted.source).has_answered;
+  wanted.ask_again_at = may_be_stale ? now + kAskAgainAfter : kNever;
   wanted.due = now + timeout(wanted.silences);
 }
 
@@ -204,6 +210,11 @@ void Fetcher::leave_source(Instant now, Wanted& wanted) {
 void Fetcher::request_parts(Instant now, Wanted& wanted, Effects& effects) {
   Source& source = sources_.at(*wanted.source);
   const ChunkRef& ref = wanted.ref;
+  if (now >= wanted.ask_again_at) {
+    wanted.ask_again_at = kNever;
+    wanted.requested.reset();
+    source.window.forget(ref.name);
+  }
   const bool is_overdue = ref.name.kind == ChunkName::Kind::checkpoint && now - wanted.since > kOverdueAfter;
   const u64 floor_bytes =
       is_overdue

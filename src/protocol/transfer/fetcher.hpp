@@ -25,6 +25,9 @@ class Fetcher {
   void want(const ChunkRef& ref, std::span<const StoreLocation> stores);
   /// For a while, the store is asked only for the chunks that no other store sends.
   void suspect(Instant now, StoreId store);
+  /// A store's first answers are lost if its link is one to this process's predecessor. With this, they are asked for
+  /// once more, long before the store would count as silent.
+  void expect_stale_links() { expects_stale_links_ = true; }
   void cancel(const ChunkName& name);
   void cancel_all();
 
@@ -58,6 +61,7 @@ class Fetcher {
     Instant due = Instant::min();
     /// The offset up to which `source` has been asked; nothing before the first request.
     std::optional<u64> requested;
+    Instant ask_again_at = kNever;
     Buffer bytes;
   };
 
@@ -66,6 +70,7 @@ class Fetcher {
     BulkWindow window;
     /// After a silence or a broken link, it is asked last.
     Instant suspect_until = Instant::min();
+    bool has_answered = false;
   };
 
   LogIndex newest_within_reach() const;
@@ -76,6 +81,7 @@ class Fetcher {
 
   std::string machine_;
   Urgency urgency_;
+  bool expects_stale_links_ = false;
   std::map<ChunkName, Wanted> wanted_;
   std::map<StoreId, Source> sources_;
   std::vector<Fetched> fetched_;

@@ -2,10 +2,16 @@
 
 #include <fmt/format.h>
 
+#include "protocol/lost_link.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 
 constexpr Duration kBusyPollFor = 2ms;
+constexpr Duration kTimeOwedToUploads = kUsualPeriod;
+/// A stale link breaks within a round trip, and a cut one takes longer than this.
+constexpr Duration kStaleLinksBreakWithin = 500ms;
+constexpr u64 kMostFirstPartsBytes = 16 * MiB;
 
 }  // namespace
 
@@ -35,6 +41,7 @@ void Rebuilder::fail(std::string why, bool may_try_again) {
   attempt.arriving.reset();
   attempt.loading.cancel();
   attempt.streams.discard_held();
+  attempt.streams.forget_first_parts();
   attempt.has_news = true;
 }
 
@@ -77,7 +84,9 @@ bool Rebuilder::take(Instant now, const Received& received, const SentLog* log, 
 void Rebuilder::obey(Instant now, const Address& leader, const RebuildOrder& order, const SentLog* log,
                      u64 room_bytes) {
   Attempt* attempt = attempt_with(now, order.id);
-  if (attempt == nullptr || order.crew.empty()) return;
+  if (attempt == nullptr) return;
+  owes_uploads_until_ = order.crew.empty() ? now + kTimeOwedToUploads : Instant::min();
+  if (order.crew.empty()) return;
   attempt->ordered_at = now;
   attempt->leader = leader;
   attempt->has_news = true;
@@ -86,6 +95,7 @@ void Rebuilder::obey(Instant now, const Address& leader, const RebuildOrder& ord
   if (is_computing) ++attempt->progress.steps;
   if (attempt->order) return;
   attempt->order = std::make_shared<const RebuildOrder>(order);
+  attempt->sends_again_until = now + kStaleLinksBreakWithin;
   guarded([&](Attempt&) { begin(log, room_bytes); });
 }
 
@@ -114,28 +124,29 @@ void Rebuilder::begin_from_log(const SentLog& log, u64 room_bytes) {
   }
   const Tick stepped = order.last_tick - std::max(order.saved_tick, log.first_tick() - 1);
   ensure(std::ssize(tables) == std::max<Tick>(stepped, 0), "has not stepped the ticks that are to be replayed");
+  const u64 first_parts_bytes = std::min(kMostFirstPartsBytes, room_bytes / 16);
+  attempt.streams.keep_first_parts(first_parts_bytes);
   attempt.feed.emplace(context_, attempt.order, log, attempt.streams, effects_);
 
   const auto member = std::ranges::find(order.crew, context_.id(), &CrewMember::id);
   if (member == order.crew.end()) return;
   ensure(std::ssize(tables) == order.last_tick - order.saved_tick, "lacks the tables of the ticks to be replayed");
   tables.push_back(std::make_shared<const partition::Table>(context_.schedule.layout_at(order.last_tick + 1).table));
-  // A link to a process that has since restarted is found broken only when it is used. So each is used at once, and
-  // one short attempt finds them all.
+  // Each link is used at once, so that a stale one breaks while its parts can still be sent again.
   const auto place = u32(member - order.crew.begin());
   for (const CrewMember& other : order.crew)
     attempt.streams.send(other.address, {.stream = ReplayPart::Stream::exchange, .sender = place});
   for (const Member& heir : order.heirs)
     attempt.streams.send(heir.address, {.stream = ReplayPart::Stream::bequest, .sender = place});
-  attempt.replayer.emplace(context_, model_, attempt.order, place, std::move(tables), room_bytes, attempt.streams,
-                           effects_);
+  attempt.replayer.emplace(context_, model_, attempt.order, place, std::move(tables), room_bytes - first_parts_bytes,
+                           attempt.streams, effects_);
 }
 
 void Rebuilder::add(Instant now, const ReplayPart& part) {
   if (attempt_with(now, part.id) == nullptr) return;
   guarded([&](Attempt& attempt) {
     ++attempt.progress.steps;
-    if (!attempt.streams.add(part)) fail("has missed a part of the replay", true);
+    attempt.streams.add(part);
   });
 }
 
@@ -143,7 +154,8 @@ void Rebuilder::handle(Instant now, Event& event) {
   if (!attempt_) return;
   // What it has sent may be lost even after its own part is done.
   if (const auto* broken = std::get_if<LinkBroken>(&event)) {
-    if (attempt_->streams.has_used(*broken)) fail("has lost its link to " + broken->peer, true);
+    if (attempt_->streams.has_used(*broken) && !attempt_->streams.send_again(*broken))
+      fail(lost_link_to(broken->peer), true);
     if (attempt_->replayer) attempt_->replayer->handle(now, *broken);
   }
   guarded([&](Attempt& attempt) {
@@ -167,6 +179,7 @@ bool Rebuilder::is_outdated(Generation generation, Tick first_tick) const {
 Instant Rebuilder::advance(Instant now, u64 room_bytes) {
   if (inheritance_ && is_outdated(inheritance_->generation, inheritance_->first_tick)) inheritance_.reset();
   if (attempt_ && attempt_->progress.id.term < context_.term) attempt_.reset();
+  if (attempt_ && now > attempt_->sends_again_until) attempt_->streams.forget_first_parts();
   Instant next = kNever;
   guarded([&](Attempt&) { next = work(now, room_bytes); });
   if (!attempt_ || !attempt_->order || !std::exchange(attempt_->has_news, false)) return next;

@@ -20,6 +20,8 @@ class Rebuilder {
   Instant advance(Instant now, u64 room_bytes);
   /// A replayed tick takes a few milliseconds, so the time to wake a thread matters.
   Instant busy_poll_until() const { return busy_poll_until_; }
+  /// A checkpoint is uploaded in the time between ticks, and an attempt that was called off has used that up.
+  bool owes_time_to_uploads(Instant now) const { return now < owes_uploads_until_; }
 
   /// The state that this member of a roster begins with, if it has that. Any other state is given up.
   std::shared_ptr<grid::Shard> take_inheritance(const Member& heir);
@@ -39,6 +41,8 @@ class Rebuilder {
     RebuildProgress progress;
     ReplayStreams streams;
     Instant ordered_at;
+    /// Until then, a link that breaks was probably stale.
+    Instant sends_again_until = kNever;
     std::shared_ptr<const RebuildOrder> order;
     Address leader;
     /// What is added up for RebuildProgress::summary.
@@ -74,6 +78,7 @@ class Rebuilder {
   /// It outlives its attempt, since the entry that names this worker may be on its way.
   std::optional<Inheritance> inheritance_;
   Instant busy_poll_until_ = Instant::min();
+  Instant owes_uploads_until_ = Instant::min();
 };
 
 }  // namespace tickgrid::protocol

@@ -9,6 +9,9 @@
 namespace tickgrid::protocol {
 
 /// Both ends of a worker's streams in one attempt at a rebuild.
+///
+/// A link to a process that has restarted is found broken only when it is next used. So the first parts are kept for a
+/// moment, and can be sent once more.
 class ReplayStreams {
  public:
   using Stream = ReplayPart::Stream;
@@ -20,11 +23,16 @@ class ReplayStreams {
   /// The same, for a part that has only these batches.
   void send(const Address& to, Stream stream, u32 sender, Tick tick, Bytes batches);
   bool has_used(const LinkBroken& link) const { return links_.contains({link.peer, link.lane}); }
+  /// Call it before anything is sent. All parts are kept until they exceed this.
+  void keep_first_parts(u64 most_bytes) { keepable_bytes_ = most_bytes; }
+  void forget_first_parts();
+  /// Returns false if the link's parts are not kept, or have been sent again before.
+  bool send_again(const LinkBroken& link);
   /// Of the parts that its links still hold.
   u64 unsent_bytes() const { return *unsent_bytes_; }
 
-  /// Returns false if a part before this one has been lost.
-  bool add(const ReplayPart& part);
+  /// A part that is out of turn is dropped. Its sender hears of the break, and sends it again or fails the attempt.
+  void add(const ReplayPart& part);
   /// Whether the stream has brought all that it has for the tick.
   bool has(Stream stream, u32 sender, Tick tick) const;
   /// What has come for the tick since the last call.
@@ -38,11 +46,15 @@ class ReplayStreams {
     Tick through = std::numeric_limits<Tick>::min();
   };
 
+  void transmit(const PeerLink& link, ReplayPart part);
+
   RebuildId id_;
   Address self_;
   Effects& effects_;
   std::map<std::pair<Address, Stream>, u64> sent_parts_;
   std::set<PeerLink> links_;
+  std::map<PeerLink, std::vector<ReplayPart>> first_parts_;
+  u64 keepable_bytes_ = 0;
   std::shared_ptr<std::atomic<u64>> unsent_bytes_ = std::make_shared<std::atomic<u64>>(0);
   std::map<std::pair<Stream, u32>, Incoming> incoming_;
   std::map<Tick, std::vector<Bytes>> held_;

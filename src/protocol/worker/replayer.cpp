@@ -5,6 +5,7 @@
 #include "grid/snapshot.hpp"
 #include "grid/sparse.hpp"
 #include "partition/neighbours.hpp"
+#include "protocol/routing/router.hpp"
 #include "protocol/worker/packed_chunk.hpp"
 
 namespace tickgrid::protocol {
@@ -30,7 +31,9 @@ Replayer::Replayer(const WorkerContext& context, const LiveModel& model, std::sh
       tables_(std::move(tables)),
       room_bytes_(room_bytes),
       streams_(streams),
-      effects_(effects) {}
+      effects_(effects) {
+  if (context.options.router != nullptr && context.options.router->is_routing()) fetcher_.expect_stale_links();
+}
 
 const std::shared_ptr<const partition::Table>& Replayer::table_of(Tick tick) const {
   return tables_.at(tick - order_->saved_tick - 1);

@@ -97,12 +97,16 @@ std::vector<const WorkerHeartbeat*> choose_replayed(const LeaderContext& context
 
 /// Every replayed tick waits for the slowest member, so machines in quarantine only make up the number.
 std::vector<const WorkerHeartbeat*> choose_crew(const LeaderContext& context, std::vector<const WorkerHeartbeat*> crew,
-                                                const RebuildOrder& order) {
+                                                const RebuildOrder& order, const Roster& behind_cuts) {
   std::erase_if(crew, [&](const WorkerHeartbeat* one) { return one->rebuild_means.first_tick > order.saved_tick + 1; });
-  const auto is_doubtful = [&](const WorkerHeartbeat* one) {
-    return !context.detector.was_heard_lately(one->member) || context.quarantine.share_of(one->member) < 1;
+  const auto do_without = [&](auto&& is_unwanted) {
+    if (crew.size() - std::ranges::count_if(crew, is_unwanted) >= order.replayed.size())
+      std::erase_if(crew, is_unwanted);
   };
-  if (crew.size() - std::ranges::count_if(crew, is_doubtful) >= order.replayed.size()) std::erase_if(crew, is_doubtful);
+  do_without([&](const WorkerHeartbeat* one) { return has(behind_cuts, one->member); });
+  do_without([&](const WorkerHeartbeat* one) {
+    return !context.detector.was_heard_lately(one->member) || context.quarantine.share_of(one->member) < 1;
+  });
   std::ranges::stable_sort(crew, std::greater{}, [](const WorkerHeartbeat* one) {
     return std::pair(one->member.threads, one->rebuild_means.room_bytes);
   });
@@ -147,7 +151,7 @@ std::vector<TileKey> cut_windows(std::span<const WorkerHeartbeat* const> workers
 }  // namespace
 
 std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster lost, Tick agreed,
-                                        std::span<const RangeLoad> load) {
+                                        std::span<const RangeLoad> load, const Roster& behind_cuts) {
   const Tick saved = context.state().saved_tick();
   // A rollback undoes nothing in these cases.
   if (agreed < context.schedule().generation_first_tick() || saved >= context.rest_tick()) return std::nullopt;
@@ -159,7 +163,7 @@ std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster los
   RebuildOrder& order = plan.order;
   if (!choose_heirs(context, load, plan)) return std::nullopt;
   const std::vector<const WorkerHeartbeat*> sources = choose_replayed(context, plan);
-  const std::vector<const WorkerHeartbeat*> crew = choose_crew(context, sources, order);
+  const std::vector<const WorkerHeartbeat*> crew = choose_crew(context, sources, order, behind_cuts);
 
   const std::vector<RangeLoad> pieces = load_of(load, context.schedule().layout_at(order.last_tick + 1).table,
                                                 [&](ShardId shard) { return order.replays(shard); });

@@ -15,7 +15,8 @@ struct RebuildPlan {
 
 /// Who could rebuild these workers' shards, and how. There is no plan if they lack heirs, logs or memory, or if a
 /// rollback would be as good. Every worker has reported `agreed`, and `load` is what the grid is thought to hold.
+/// Those `behind_cuts` are in the crew only if it would otherwise be too small.
 std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster lost, Tick agreed,
-                                        std::span<const RangeLoad> load);
+                                        std::span<const RangeLoad> load, const Roster& behind_cuts);
 
 }  // namespace tickgrid::protocol

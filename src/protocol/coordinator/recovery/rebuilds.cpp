@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "protocol/coordinator/recovery/load_order.hpp"
+#include "protocol/lost_link.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -68,7 +69,10 @@ void Rebuilds::review(Instant now, const Roster& blockers) {
   next_review_ = suspicion_.review(now);
   const Losses losses = find_losses(blockers);
   const std::pair at{context_.schedule().generation(), publisher_.tick()};
-  if (std::exchange(failed_at_, at) != at) failures_ = 0;
+  if (std::exchange(failed_at_, at) != at) {
+    failures_ = 0;
+    behind_cuts_.clear();
+  }
   if (attempt_) supervise(now, losses);
   // After a rollback, deaths count towards its limit until there is a new tick.
   if (attempt_ || failures_ >= kMostFailures || context_.metadata().failures.count > 0) return;
@@ -81,7 +85,12 @@ void Rebuilds::review(Instant now, const Roster& blockers) {
 
 std::optional<RebuildPlan> Rebuilds::plan_for(const Roster& lost) const {
   if (lost.empty()) return std::nullopt;
-  return plan_rebuild(context_, lost, publisher_.reports().agreed(), sealer_.known_load());
+  const auto plan_without = [&](const Roster& workers) {
+    return plan_rebuild(context_, lost, publisher_.reports().agreed(), sealer_.known_load(), workers);
+  };
+  std::optional<RebuildPlan> plan = plan_without(behind_cuts_);
+  // The rest may lack the memory, and a link that has broken once may work again.
+  return plan || behind_cuts_.empty() ? std::move(plan) : plan_without({});
 }
 
 void Rebuilds::begin(Instant now, const Losses& losses) {
@@ -126,6 +135,7 @@ void Rebuilds::handle(Instant now, const RebuildProgress& progress) {
   Helper& helper = attempt_->helpers.at(progress.worker);
   if (!progress.failure.empty() && !attempt_->ends_at && !attempt_->is_ready) {
     fail(now, fmt::format("worker {} {}", raw(helper.member.id), progress.failure), progress.may_try_again);
+    avoid_path(helper.member, progress.failure);
   }
   helper.has_answered = true;
   if (progress.steps > helper.steps || (progress.summary && !helper.summary)) attempt_->progressed_at = now;
@@ -200,6 +210,14 @@ void Rebuilds::verify(Instant now) {
       order.last_tick == order.saved_tick || context_.state().original(order.last_tick) == fingerprint(sum);
   if (!attempt_->is_ready)
     fail(now, fmt::format("the replay of tick {} differs from the original", order.last_tick), false);
+}
+
+/// Every stream has a member of the crew at one end or both, so both ends must be left out.
+void Rebuilds::avoid_path(const Member& sender, const std::string& failure) {
+  for (const Helper& receiver : attempt_->helpers | std::views::values) {
+    if (failure == lost_link_to(receiver.member.address))
+      behind_cuts_.insert(behind_cuts_.end(), {sender, receiver.member});
+  }
 }
 
 void Rebuilds::fail(Instant now, const std::string& why, bool may_try_again) {

@@ -75,6 +75,7 @@ class Rebuilds {
   /// Why the attempt is of no more use, if it is not.
   std::string find_change(const Losses& losses) const;
   void supervise(Instant now, const Losses& losses);
+  void avoid_path(const Member& sender, const std::string& failure);
   void verify(Instant now);
   void fail(Instant now, const std::string& why, bool may_try_again);
 
@@ -92,6 +93,8 @@ class Rebuilds {
   /// How many attempts have failed while this was the published tick.
   std::pair<Generation, Tick> failed_at_;
   u32 failures_ = 0;
+  /// The ends of each link that has broken in those attempts.
+  Roster behind_cuts_;
   /// A slow worker is tried once, and otherwise drained.
   std::set<Incarnation> tried_slow_;
 };
