@@ -64,7 +64,7 @@ class RebuildingRun : public WatchedRun {
 };
 
 TEST(Rebuild, AKilledWorkerCostsUnderASecondJustBeforeASaveAtAnyPointOfATick) {
-  Plan plan = rebuilding(steady_plan(9, 12));
+  Plan plan = rebuilding(steady_plan(9, 24));
   plan.run.repartition_every = 700ms;
   RebuildingRun run(plan);
   ASSERT_EQ(run.roster().size(), 8);
@@ -94,7 +94,7 @@ TEST(Rebuild, ARestartedWorkerIsItsOwnHeir) {
 }
 
 TEST(Rebuild, AFrozenMachineIsReplacedLongBeforeItIsDeadAndThenIsTheNextHeir) {
-  RebuildingRun run(rebuilding(steady_plan(9, 12)), 70);
+  RebuildingRun run(rebuilding(steady_plan(9, 24)), 70);
   for (std::size_t round = 0; round < 3; ++round) {
     run.silence(run.stepping(round + 1).process.node(), 5s);
     EXPECT_LT(run.run_ticks(100), 1300);
@@ -159,6 +159,19 @@ TEST(Rebuild, ReplaysTheShardsWhoseLogsAreMissingToo) {
   run.expect_right_ticks_without_rollback();
 }
 
+TEST(Rebuild, AWrongSuspicionCostsNoTickAndSavingGoesOn) {
+  RebuildingRun run(rebuilding(steady_plan(9, 24)), 48);
+  constexpr Duration kStall = 300ms;
+  const Tick saved = run.checker().state().saved_tick();
+  for (std::size_t round = 0; round < 40; ++round) {
+    run.stepping(round % 8).process.pause(kStall);
+    EXPECT_LT(run.run_ticks(4), in_ms(kStall + kUsualPeriod));
+  }
+  EXPECT_GE(run.events["rebuild_begun"].size(), 20);
+  EXPECT_GT(run.checker().state().saved_tick(), saved + 100);
+  run.expect_right_ticks_without_rollback();
+}
+
 /// Returns the longest gap. The workers are always behind, so the checkpoints are uploaded only once they are overdue.
 double stall_one_worker_after_another(RebuildingRun& run) {
   double worst_gap_ms = 0;
@@ -177,8 +190,8 @@ Tick oldest_saved_tick(const RebuildingRun& run) {
 }
 
 TEST(Rebuild, ConstantWrongSuspicionCostsNoTickAndNoSave) {
-  RebuildingRun suspicious(rebuilding(steady_plan(9, 12)), 48);
-  RebuildingRun trusting(steady_plan(8, 12), 48);
+  RebuildingRun suspicious(rebuilding(steady_plan(9, 24)), 48);
+  RebuildingRun trusting(steady_plan(8, 24), 48);
   EXPECT_LT(stall_one_worker_after_another(suspicious), stall_one_worker_after_another(trusting) + 50);
   EXPECT_GE(suspicious.events["rebuild_begun"].size(), 30);
   EXPECT_LE(oldest_saved_tick(suspicious), oldest_saved_tick(trusting) + 10);
@@ -280,6 +293,41 @@ TEST(Rebuild, StaleLinksAreAllFoundBeforeAnythingIsReplayed) {
   run.run_until([&] { return run.rebuilds() == 1; });
   EXPECT_FALSE(used.empty());
   EXPECT_EQ(found_late, 0);
+}
+
+TEST(Rebuild, LinksToProcessesThatHaveRestartedCostNoAttempt) {
+  Plan plan = rebuilding(steady_plan(9, 12));
+  plan.forwarding.seats = {.most_fully_linked = 0, .group_size = 2};
+  plan.run.checkpoint_every = 2s;
+  RebuildingRun run(plan);
+  for (std::size_t round = 0; round < 8; ++round) {
+    SCOPED_TRACE(round);
+    run.run_until_saved();
+    run.run_ticks(10);
+    run.stepping(round).process.kill();
+    EXPECT_LT(run.run_ticks(10), 1000);
+  }
+  EXPECT_EQ(run.rebuilds(), 8);
+  EXPECT_THAT(run.events["rebuild_failed"], IsEmpty());
+  run.expect_right_ticks_without_rollback();
+}
+
+TEST(Rebuild, ACutPathWithinTheCrewOrToTheHeirCostsOneAttempt) {
+  constexpr NodeId kMember = 5;
+  constexpr NodeId kHeir = 8;
+  for (const NodeId other : {NodeId{6}, kHeir}) {
+    SCOPED_TRACE(other);
+    RebuildingRun run(rebuilding(steady_plan(9, 12)), 70);
+    run.plan().severity = Severity::gentle;
+    run.world().network.cut(kMember, other);
+    run.world().network.cut(other, kMember);
+    run.run_ticks(40);
+    run.stepping(3).process.kill();
+    EXPECT_LT(run.run_ticks(10), in_ms(kDeadAfter));
+    EXPECT_EQ(run.events["rebuild_failed"].size(), 1);
+    EXPECT_EQ(run.rebuilds(), 1);
+    run.expect_right_ticks_without_rollback();
+  }
 }
 
 enum class Victim : u8 { heir, neighbour, leader };
