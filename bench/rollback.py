@@ -8,11 +8,13 @@ Options that are not listed here go to `tickgrid up`. The exit status is 1 if an
 import argparse
 import json
 import os
+import re
 import signal
 import statistics
 import sys
 import tempfile
 import time
+import urllib.request
 from contextlib import ExitStack
 
 from harness import golden
@@ -49,11 +51,18 @@ def has_come(moment: str, records: list[Document]) -> bool:
     return ages[-1] == (oldest + youngest) // 2 if moment == "midway" else ages[-1] >= oldest - TICKS_BEFORE_A_SAVE
 
 
+def sent_bytes(process: Document) -> float:
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with direct.open(f"http://{process['metrics']}/metrics") as page:
+        return sum(map(float, re.findall(r"(?m)^tickgrid_link_sent_bytes_total\S* (\S+)$", page.read().decode())))
+
+
 def describe_usage(cluster: LocalCluster) -> str:
     workers = [process["pid"] for process in cluster.processes("worker")]
     return (
         f"until the fault: all roles took {sum(cpu_seconds(process['pid']) for process in cluster.processes()):.1f} s"
-        f" of processor time; the workers' peaks add up to {sum(status_bytes(pid, 'VmHWM') for pid in workers) // MIB} MiB"
+        f" of processor time; the workers' peaks add up to {sum(status_bytes(pid, 'VmHWM') for pid in workers) // MIB} MiB,"
+        f" and they have sent {sum(map(sent_bytes, cluster.processes('worker'))) / MIB:.0f} MiB"
     )
 
 
