@@ -70,7 +70,9 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Transcripts that survive changes to the protocol](transcripts.md)
 - [Checking and measuring from outside](outside-checks.md)
 - [What the Python client costs](python-client-cost.md)
+- [What a map tile costs, and the text of HTTP](map-tiles.md)
 - [The checks run side by side](ci-lanes.md)
+- [Unit tests that failed by chance](steady-unit-tests.md)
 - [Tests that were replaced or narrowed](replaced-tests.md), and who was right
 
 **Writing a model**
@@ -82,7 +84,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [How a fire spreads](fire-spread.md), and [its smoke's coarser grid](smoke-grid.md)
 - [A top speed of influence](top-speed.md) makes arrivals the same at any tick length
 - [The wildfire keeps its state with its tiles, and paints smoke when it is read](wildfire-cost.md)
-- [Crown fire, and weather that varies over the land](crowns-and-local-weather.md); [spotting, and two real fires](spotting.md); [the day's news](days-news.md)
+- [Crown fire, and weather that varies over the land](crowns-and-local-weather.md); [spotting, and two real fires](spotting.md); [the day's news](days-news.md); [named places, not built](named-places.md)
 - [Weather files, dates and times](weather-files-and-times.md)
 - [Ensembles](ensembles.md)
 - [An independent trial of crowns, local weather, the day's news and ensembles](analyst-on-the-days-news.md); [the files that it left misread](bug-guessed-units.md)
@@ -130,6 +132,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 **Wrong answers**
 
 - [An alarm could name too few ticks as doubtful](bug-alarm-names-too-few-ticks.md)
+- [A small input was refused for tiles that were counted twice](bug-input-refused-for-tiles-counted-twice.md)
 - [Arrival times depended on the length of a tick](bug-arrivals-depend-on-the-tick.md)
 - [A tick was published again without the mark `replay`](bug-replay-unmarked-after-an-overflow.md)
 - [Smoke depended on the wind's angle to the grid](bug-smoke-depends-on-direction.md)

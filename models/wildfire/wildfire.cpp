@@ -22,7 +22,10 @@ Georeference divided_into_cells(Georeference place, double cell_m) {
 }
 
 void paint_pm25(std::span<const std::byte> memo, Selection cells, Plane<std::uint16_t>& values) {
-  Memo::read(memo).haze.paint(cells, [&](int r, int west, const Haze::Run& run) {
+  const Haze haze = Memo::read(memo).haze;
+  Haze::Brush brush;
+  if (!haze.ug_m3.empty()) brush.fit(haze, cells);
+  haze.paint(brush, cells, [&](int r, int west, const Haze::Run& run) {
     for (int c = 0; c < Haze::kRun; ++c) values[r][west + c] = std::uint16_t(std::int32_t(run[c]));
   });
 }
@@ -39,7 +42,7 @@ void compute_fire_type(const Cells& cells, Selection selection, Plane<std::uint8
   });
 }
 
-class Wildfire {
+class Wildfire : public Waking {
  public:
   static constexpr std::string_view name = "wildfire";
 
@@ -79,10 +82,10 @@ class Wildfire {
            kTileSide;
   }
 
-  /// An observation wakes every tile, since any may have burnt.
-  bool ignites(Square square, Tick tick) {
-    return habitable(square, tick) && (events_.observes(tick) || is_lit(square, tick));
-  }
+  bool ignites(Square square, Tick tick) { return is_lit(square, tick); }
+
+  /// Any tile may have burnt beyond an observed perimeter.
+  bool wakes_all(Tick tick) override { return events_.observes(tick); }
 
   bool habitable(Square square, Tick /*tick*/) const { return square.x < grid_.width && square.y < grid_.height; }
 
@@ -128,6 +131,7 @@ class Wildfire {
 
   void step(Tile<Wildfire>& tile, auto vectors) {
     Memo memo = Memo::read(tile.memo());
+    fetch_next_memo(tile, memo);
     smoke_.begin(tile.origin(), options_.start_of(tile.tick()), weather_, memo.air_ug);
     const bool hears_of_fire = take_in_smoke(tile) || is_lit(tile.square(), tile.tick());
     const bool is_of_version_9 = tile.memo().empty() && !tile.was_blank_from(&Cells::motion);
@@ -246,6 +250,12 @@ class Wildfire {
     return has_fuel;
   }
 
+  /// The next tile is probably like this one, so its memo follows all of the planes, or none.
+  static void fetch_next_memo(const Tile<Wildfire>& tile, const Memo& memo) {
+    constexpr int kParts = sizeof(Cells) / 256;
+    tile.look_ahead<sizeof(Cells), kParts>(memo.burnt_cells > 0 ? kParts : 0);
+  }
+
   /// Returns whether anything else has arrived.
   bool take_in_smoke(const Tile<Wildfire>& tile) {
     bool has_more = false;
@@ -320,14 +330,20 @@ class Wildfire {
     note_burnt(tile, {}, memo);
   }
 
-  /// Calls receive(cell, message) for each arrival of that kind, whose cell may be in the halo.
-  template <class T>
-  static void for_each_arrival(const Tile<Wildfire>& tile, Kind kind, auto&& receive) {
+  /// The cell of a path or a report may be in the halo.
+  void take_in_fire(const Tile<Wildfire>& tile) {
+    const Point origin = tile.origin();
     for (const auto& arrival : tile.arrivals()) {
-      if (arrival.message().kind() != kind) continue;
-      const auto message = std::bit_cast<T>(arrival.message());
-      const Point to{tile.origin().x + arrival.column(), tile.origin().y + arrival.row()};
-      receive(Halo::cell_of({to, message.beyond}), message);
+      const Message message = arrival.message();
+      const Point to{origin.x + arrival.column(), origin.y + arrival.row()};
+      if (message.kind() == Kind::path) {
+        const auto path = std::bit_cast<Path>(message);
+        const Point cell = Halo::cell_of({to, path.beyond()});
+        arrived_.add({path, std::int16_t(cell.x - origin.x), std::int16_t(cell.y - origin.y)});
+      } else if (message.kind() == Kind::report) {
+        const auto report = std::bit_cast<Report>(message);
+        halo_.receive(Halo::cell_of({to, report.beyond}), report);
+      }
     }
   }
 
@@ -336,7 +352,7 @@ class Wildfire {
     for (const auto [to, beyond] : Halo::addresses_of(cell)) {
       if (Halo::depth_of({to, beyond}) > deepest) continue;
       // Setting the field of a copy would make the processor wait for that write.
-      const auto mark = std::bit_cast<simd::Sse2::Lanes>(T{.beyond = beyond});
+      const auto mark = std::bit_cast<simd::Sse2::Lanes>(T::mark_of(beyond));
       tile.send(to, std::bit_cast<Message>(std::bit_cast<simd::Sse2::Lanes>(message) | mark));
     }
   }
@@ -353,12 +369,7 @@ class Wildfire {
     const Mask burnt_before = Halo::burnt_cells(halo_.rows());
     arrived_.clear();
     // What was sent before an observation is of a fire that has been put out.
-    if (!events_.observes(tile.tick())) {
-      for_each_arrival<Report>(tile, Kind::report, [&](Point cell, Report heard) { halo_.receive(cell, heard); });
-      for_each_arrival<Path>(tile, Kind::path, [&](Point cell, Path path) {
-        arrived_.push_back({path, std::int16_t(cell.x - origin.x), std::int16_t(cell.y - origin.y)});
-      });
-    }
+    if (!events_.observes(tile.tick())) take_in_fire(tile);
 
     Front front(options_, behaviour_, speed_limit_, events_, weather_, tile.tick(), origin, tile.cells(), halo_,
                 paths_);
@@ -433,14 +444,15 @@ class Wildfire {
 
   /// The cells that have burnt, or show smoke. Returns how many they are.
   template <class Vectors>
-  static int mark_active(Mask& active, const Memo& memo, Vectors /*vectors*/) {
+  int mark_active(Mask& active, const Memo& memo, Vectors /*vectors*/) {
     if (memo.burnt_cells == kTileCells || memo.haze.covers_every_cell()) {
       active.fill(UINT64_MAX);
       return kTileCells;
     }
     active = memo.unburnt.empty() ? Mask{} : Halo::burnt_cells(memo.unburnt);
     if (memo.haze.ug_m3.empty()) return int(memo.burnt_cells);
-    memo.haze.paint({}, [&](int r, int west, const Haze::Run& run) {
+    if (brush_.across != memo.haze.across || brush_.down != memo.haze.down) brush_.fit(memo.haze, {});
+    memo.haze.paint(brush_, {}, [&](int r, int west, const Haze::Run& run) {
       std::uint64_t clear = 0;
       for (int c = 0; c < Haze::kRun; c += Vectors::kLanes) {
         typename Vectors::Lanes bits;  // Those of positive floats are in their order.
@@ -460,12 +472,13 @@ class Wildfire {
   Behaviour behaviour_;
   SpeedLimit speed_limit_;  ///< before the smoke, as the tick that its refusal names suits both
   Smoke smoke_;
+  Haze::Brush brush_;
 
   // For the tile that is being stepped.
   Burning burning_;
   Halo halo_;
   Front::Lists paths_;
-  std::vector<Waiting> arrived_;
+  List<Waiting> arrived_;
   std::vector<Alight> still_alight_;
 };
 

@@ -85,6 +85,18 @@ def test_the_days_news_replays_exactly_through_moves_and_a_death(up, land):
     assert_published(records, golden.reference(scenario, "--ticks", len(records), "--inputs", logged_inputs(cluster)))
 
 
+def test_a_small_fire_on_a_landscape_too_wide_for_the_workers_takes_an_observation(up, tmp_path):
+    settings = dict(landscape=dict(generate="uniform", fuel=102, side_m=48_000), ignitions=[dict(x=9000, y=300)])
+    scenario = write_scenario(tmp_path, ENDLESS, tick_s=2, cell_m=1, weather=CALM, **settings)
+    cluster = up(scenario, 2, tick_ms=50, worker_memory="2GiB")
+    cluster.await_tick(1)
+    run = client.Run(cluster.gateway.url, patience_s=240)
+    observed = run.observe([[[290, 290], [310, 290], [310, 310], [290, 310]]])
+    records = cluster.stream(observed + 3)
+    assert records[observed]["totals"]["burnt_cells"] == 20 * 20
+    assert_published(records, golden.reference(scenario, "--ticks", len(records), "--inputs", logged_inputs(cluster)))
+
+
 def test_workers_need_neither_the_rasters_nor_gdal_nor_the_pages(up, land):
     scenario = land.scenario(land.layers())
     expected = golden.reference(scenario)
@@ -157,9 +169,9 @@ def test_an_export_asks_for_less_when_a_worker_is_short_of_memory(up, tmp_path):
     assert_same_rasters(exported(tmp_path, "--dir", cluster.run_dir), exported(tmp_path, "--scenario", scenario))
 
 
-def test_the_python_client_carries_on_through_a_gateways_death(up, land):
+def test_the_python_client_carries_on_through_a_gateways_death(up, land, dead_address):
     cluster = up(land.scenario(land.layers(), ticks=150, tick_s=5), 2, tick_ms=50, stay=True)
-    run = client.Run(["http://127.0.0.1:1", cluster.gateway.url], patience_s=480)
+    run = client.Run([f"http://{dead_address}", cluster.gateway.url], patience_s=480)
     lit = run.ignite(*run.cell_at(land.WEST + 4005, land.NORTH - 505))
     window = run.window(380, 30, 50, 40)
     assert window.tick >= lit and window.crs == land.CRS and window.pm25.units == "µg/m³"
@@ -176,7 +188,7 @@ def test_the_python_client_carries_on_through_a_gateways_death(up, land):
     assert [record["tick"] for record in records] == list(range(150))
     assert int(run.window().active.sum()) == records[-1]["totals"]["cells"]
     with pytest.raises(client.Unavailable):
-        client.Run("http://127.0.0.1:1", patience_s=0.2).status()
+        client.Run(f"http://{dead_address}", patience_s=0.2).status()
 
 
 def test_santa_ana_is_the_same_on_a_cluster(up, tmp_path):
