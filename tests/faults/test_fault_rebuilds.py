@@ -18,7 +18,7 @@ pytestmark = pytest.mark.not_in("defaults", "replicas")
 
 def busiest(trial):
     """Once there is a spare to inherit from it."""
-    status = trial.wait_for("a worker is kept spare", spares)
+    status = trial.wait_for("a worker is kept spare", lambda status: spares(status) and len(in_use(status)) == 6)
     return trial.machine_of(max(in_use(status), key=lambda worker: worker["cells"]))
 
 
@@ -43,4 +43,5 @@ def test_a_rebuild_outlives_its_leader_and_too_many_losses_end_in_a_rollback(tmp
             trial.goes_on()
         generation = trial.wait_for("it answers")["generation"]
         with trial.fault("five workers are cut off", may_roll_back=True), trial.isolated(*trial.having("worker")[:5]):
-            assert trial.goes_on()["generation"] > generation
+            trial.wait_for("it has rolled back", lambda status: status["generation"] > generation)
+            trial.goes_on()
