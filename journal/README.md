@@ -278,6 +278,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Python's `ticks()` waited 90 s where it promised 60](bug-patience-of-a-silent-stream.md)
 - [Draining a worker of a paused run begins a new generation (open)](bug-paused-drain.md)
 - [The fault tests' recorder could hang for ever](bug-recorder-hangs.md)
+- [A cut path or a stale link wasted a rebuild's attempts](bug-rebuilds-waste-attempts.md), and [wrong suspicion starved the saving](bug-suspicion-starves-the-saving.md)
 - [After a rebuild, the queries that were with the lost worker waited 5 s and were refused](bug-queries-wait-for-a-lost-worker.md)
 - [What a worker relayed for others was not counted](bug-relays-outside-the-budget.md)
 - [A repartition that was acknowledged could be dropped](bug-repartition-dropped.md)

@@ -91,7 +91,7 @@ We expected six windows each to gain 0.2 s. They evened the shares, but the usua
 
 - **One rule of blame.** `HealthMonitor`, `BlockedWorkers` and `PathWaits` still give their own verdicts, with their own delays. Only what follows has changed: a rebuild is tried before a rollback or urgent draining.
   A worker that the leader hears, but that is cut off from its neighbours, therefore still costs 25 s.
-- **A cut path between two helpers** fails all four attempts, since the crew stays the same and its streams take no relays. The rollback then comes after about 6 s. The next plan should leave out the receiving end.
-- **With the router,** a link to a process that restarted in the last minute breaks at its next use, which costs one short attempt. A lost worker that was a hub of the streams has cost 1 to 2 s.
+- **A cut path between two helpers** is found only when its link breaks, which takes 1.2 to 3 s. A helper that freezes in mid-rebuild is waited for until it is dead, 2.5 s later.
+- **With the router,** a lost worker that was a hub of the streams has cost 1 to 2 s.
 - **It has not run on separate machines.** There the hand-over goes through one link, which the estimates put at 0.9 s for 200 MB. The crew's exchange, with 15 markers in each tick, is the least certain figure.
 - **It is not the default.** Most tests on real processes that lose a worker wait for a new generation, and others count the workers in use. They must select `--recovery rollback` first.
