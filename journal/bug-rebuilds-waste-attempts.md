@@ -19,8 +19,11 @@ If the rest are too few, or lack the memory, the whole crew tries again. The lea
 ## A stale link
 
 A routed link to a process that has restarted is found broken at its next use, and what was on it is lost. That failed one or two attempts of the four.
-A helper now keeps its first parts, for 0.5 s and up to 16 MiB, and sends a broken link's once more. A receiver drops what is out of turn.
+A helper now keeps its first parts, for 0.5 s and up to 16 MiB, and sends those of a broken bulk link once more. A receiver drops what is out of turn.
 The router cannot do that itself, since it does not know which messages were meant only for the predecessor.
+
+We first repeated the tick lane's parts too. The simulator's `late-worker` refused that in 10 of 141 seeds, since a late worker must be sent nothing twice there. So that lane is only tried, with an empty part that may be lost,
+and a routed crew steps no tick in its first 30 ms. A break after that still fails the attempt.
 
 **The test for this found a second stale link, which was worse:** a store's, to a member of the crew that had restarted. The store's answers were lost, and the member waited a second
 for each such store. Two of eight rebuilds took 2.2 and 2.3 s, and three stores in a row would have been a rollback. A routed crew now asks a silent store once more after 0.1 s.

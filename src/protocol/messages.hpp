@@ -462,7 +462,7 @@ struct ReplayChunks {
   LoadOrder order;
 };
 
-/// The next part of a stream. Nothing is sent twice: if a link breaks, the attempt fails.
+/// The next part of a stream. If a link breaks, except at its first use, the attempt fails.
 struct ReplayPart {
   enum class Stream : u8 {
     log,       ///< from a shard to a member of the crew

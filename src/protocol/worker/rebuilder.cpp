@@ -132,7 +132,7 @@ void Rebuilder::begin_from_log(const SentLog& log, u64 room_bytes) {
   if (member == order.crew.end()) return;
   ensure(std::ssize(tables) == order.last_tick - order.saved_tick, "lacks the tables of the ticks to be replayed");
   tables.push_back(std::make_shared<const partition::Table>(context_.schedule.layout_at(order.last_tick + 1).table));
-  // Each link is used at once, so that a stale one breaks while its parts can still be sent again.
+  // Each link is used at once, so that a stale one breaks while the attempt can still survive that.
   const auto place = u32(member - order.crew.begin());
   for (const CrewMember& other : order.crew)
     attempt.streams.send(other.address, {.stream = ReplayPart::Stream::exchange, .sender = place});
@@ -154,7 +154,7 @@ void Rebuilder::handle(Instant now, Event& event) {
   if (!attempt_) return;
   // What it has sent may be lost even after its own part is done.
   if (const auto* broken = std::get_if<LinkBroken>(&event)) {
-    if (attempt_->streams.has_used(*broken) && !attempt_->streams.send_again(*broken))
+    if (attempt_->streams.has_used(*broken) && !attempt_->streams.survive(*broken))
       fail(lost_link_to(broken->peer), true);
     if (attempt_->replayer) attempt_->replayer->handle(now, *broken);
   }

@@ -23,9 +23,10 @@ void ReplayStreams::forget_first_parts() {
   keepable_bytes_ = 0;
 }
 
-bool ReplayStreams::send_again(const LinkBroken& link) {
+bool ReplayStreams::survive(const LinkBroken& link) {
   auto kept = first_parts_.extract({link.peer, link.lane});
   if (!kept) return false;
+  if (link.lane == Lane::tick) return kept.mapped().size() == 1;
   for (ReplayPart& part : kept.mapped()) transmit(kept.key(), std::move(part));
   return true;
 }
@@ -46,6 +47,8 @@ void ReplayStreams::send(const Address& to, Stream stream, u32 sender, Tick tick
 
 void ReplayStreams::add(const ReplayPart& part) {
   Incoming& incoming = incoming_[{part.stream, part.sender}];
+  // The first part of an exchange only tries the link, and may be lost.
+  if (part.stream == Stream::exchange) incoming.parts = std::max<u64>(incoming.parts, 1);
   if (part.sequence != incoming.parts) return;
   incoming = {incoming.parts + 1, std::max(incoming.through, part.through)};
   for (const ReplayPart::Piece& piece : part.pieces) {

@@ -11,7 +11,7 @@ namespace tickgrid::protocol {
 /// Both ends of a worker's streams in one attempt at a rebuild.
 ///
 /// A link to a process that has restarted is found broken only when it is next used. So the first parts are kept for a
-/// moment, and can be sent once more.
+/// moment, and can be sent once more. Nothing is repeated on the tick lane, where a late worker's frames would wait.
 class ReplayStreams {
  public:
   using Stream = ReplayPart::Stream;
@@ -26,8 +26,8 @@ class ReplayStreams {
   /// Call it before anything is sent. All parts are kept until they exceed this.
   void keep_first_parts(u64 most_bytes) { keepable_bytes_ = most_bytes; }
   void forget_first_parts();
-  /// Returns false if the link's parts are not kept, or have been sent again before.
-  bool send_again(const LinkBroken& link);
+  /// Makes up for what the link may have lost. Returns false if it cannot, or if the link has broken before.
+  bool survive(const LinkBroken& link);
   /// Of the parts that its links still hold.
   u64 unsent_bytes() const { return *unsent_bytes_; }
 

@@ -15,6 +15,9 @@ using Stream = ReplayPart::Stream;
 
 constexpr const char* kNoRoom = "has no room for its part of the replay";
 
+/// A stale routed link must break before it carries a tick's exchange. Loading usually takes longer than this anyway.
+constexpr Duration kTimeToTryLinks = 30ms;
+
 struct Bequest {
   Address heir;
   Bytes batches;
@@ -32,8 +35,10 @@ Replayer::Replayer(const WorkerContext& context, const LiveModel& model, std::sh
       room_bytes_(room_bytes),
       streams_(streams),
       effects_(effects) {
-  if (context.options.router != nullptr && context.options.router->is_routing()) fetcher_.expect_stale_links();
+  if (is_routed()) fetcher_.expect_stale_links();
 }
+
+bool Replayer::is_routed() const { return context_.options.router != nullptr && context_.options.router->is_routing(); }
 
 const std::shared_ptr<const partition::Table>& Replayer::table_of(Tick tick) const {
   return tables_.at(tick - order_->saved_tick - 1);
@@ -95,14 +100,16 @@ void Replayer::handle(JobOutput& output) {
 Instant Replayer::advance(Instant now) {
   // The tiles are held twice at the end, when they are packed.
   ensure(2 * shard_->tiles().weight() + streams_.held_bytes() <= room_bytes_, kNoRoom);
-  for (std::optional<Phase> before; !job_.running() && std::exchange(before, phase_) != phase_;) go_on();
-  return std::min(fetcher_.advance(now, effects_), page_fetcher_.advance(now));
+  if (may_step_at_ == kNever) may_step_at_ = is_routed() ? now + kTimeToTryLinks : now;
+  for (std::optional<Phase> before; !job_.running() && std::exchange(before, phase_) != phase_;) go_on(now);
+  return std::min(
+      {fetcher_.advance(now, effects_), page_fetcher_.advance(now), now < may_step_at_ ? may_step_at_ : kNever});
 }
 
-void Replayer::go_on() {
+void Replayer::go_on(Instant now) {
   switch (phase_) {
     case Phase::loading:
-      return load();
+      return load(now);
     case Phase::at_boundary:
       return tick_ < order_->last_tick ? begin_tick() : bequeath();
     case Phase::awaiting_pages:
@@ -123,14 +130,14 @@ void Replayer::go_on() {
   }
 }
 
-void Replayer::load() {
+void Replayer::load(Instant now) {
   ensure(fetcher_.lost().empty(), "finds a chunk of the saved tick gone from all its stores");
   std::vector<Bytes> chunks;
   for (Fetcher::Fetched& chunk : fetcher_.take_fetched()) {
     if (loaded_.insert(chunk.name).second) chunks.push_back(std::move(chunk.bytes));
   }
   if (!chunks.empty()) return job_.start(shard_->load(std::move(chunks), owned_next_));
-  if (!knows_chunks_ || fetcher_.busy()) return;
+  if (!knows_chunks_ || fetcher_.busy() || now < may_step_at_) return;
   effects_.info("replay_loaded", fmt::format("tick {}, {} bytes", tick_, shard_->tiles().bytes()));
   phase_ = Phase::at_boundary;
 }

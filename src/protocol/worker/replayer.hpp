@@ -48,8 +48,9 @@ class Replayer {
   Ranges owned_in(Tick tick) const;
 
   /// Does what the phase allows, once no job is running.
-  void go_on();
-  void load();
+  void go_on(Instant now);
+  void load(Instant now);
+  bool is_routed() const;
   void begin_tick();
   void finish_tick(const grid::TickOutcome& outcome);
   void gather();
@@ -65,6 +66,7 @@ class Replayer {
   Effects& effects_;
 
   Phase phase_ = Phase::loading;
+  Instant may_step_at_ = kNever;
   Tick tick_ = order_->saved_tick;
   Ranges owned_next_ = owned_in(tick_ + 1);
   /// The shards whose logs the tick needs.
