@@ -8,6 +8,8 @@
 namespace tickgrid::grid {
 namespace {
 
+constexpr i64 kLeastPrefetchedStep = 16;
+
 /// Which of the 64 positions from `origin` on are among start, start + step, ... below start + length.
 u64 sampled(i64 origin, i64 start, i64 length, i64 step) {
   const i64 first = start >= origin ? start : origin + (step - (origin - start) % step) % step;
@@ -22,6 +24,15 @@ struct Samples : Selection {
   /// Calls visit(row, columns) with the active cells among them in each row.
   void for_each_row(const TileRecord& tile, auto&& visit) const {
     for_each_column(rows, [&](int r) { visit(r, tile.active[r] & columns); });
+  }
+
+  /// Counting bits is a call on plain x86-64, so it is done once for all full rows.
+  u64 count_in(const TileRecord& tile) const {
+    const int in_full_row = std::popcount(columns);
+    u64 count = 0;
+    for_each_row(tile,
+                 [&](int /*row*/, u64 active) { count += active == columns ? in_full_row : std::popcount(active); });
+    return count;
   }
 };
 
@@ -42,32 +53,56 @@ void for_each_sampled_tile(TileKey key, const Tiles::Block& block, const Window&
   });
 }
 
-/// Returns the end of the rows that it has written.
-std::byte* copy_samples(const TileRecord& tile, Samples samples, const Schema& schema, std::byte* rows) {
-  std::array<std::uint16_t, std::size_t{kTileSide} * kTileSide> all;
-  std::size_t count = 0;
-  samples.for_each_row(
-      tile, [&](int r, u64 columns) { for_each_column(columns, [&](int c) { all[count++] = r * kTileSide + c; }); });
-  if (count == 0) return rows;
+/// Writes value_of(row, column) for each active sample, `stride` bytes apart. Returns where one more would go.
+std::byte* fill_column(const TileRecord& tile, Samples samples, std::byte* to, std::size_t stride, auto value_of) {
+  samples.for_each_row(tile, [&](int r, u64 columns) {
+    const auto write = [&](int c) {
+      const auto value = value_of(r, c);
+      std::memcpy(std::exchange(to, to + stride), &value, sizeof value);
+    };
+    if (columns != ~u64{0}) return for_each_column(columns, write);
+#pragma GCC unroll 8
+    for (int c = 0; c < kTileSide; ++c) write(c);
+  });
+  return to;
+}
 
+/// Returns the end of the rows that it has written.
+[[gnu::flatten]] std::byte* copy_samples(const TileRecord& tile, Samples samples, const Schema& schema,
+                                         std::byte* rows) {
   const std::size_t stride = row_bytes(schema);
-  std::byte* column = rows;
-  const auto fill_column = [&](auto value_of) {
-    for (std::size_t row = 0; row < count; ++row) {
-      const auto value = value_of(all[row]);
-      std::memcpy(column + row * stride, &value, sizeof value);
-    }
-    column += sizeof(value_of(0));
-  };
   const Point origin = origin_of(tile.key);
-  fill_column([origin](u32 cell) { return Point{origin.x + cell % kTileSide, origin.y + cell / kTileSide}; });
+  std::byte* const end = fill_column(tile, samples, rows, stride, [origin](u32 r, u32 c) {
+    return Point{origin.x + c, origin.y + r};
+  });
+  if (end == rows) return end;
+
+  std::byte* column = rows + sizeof(Point);
   PlaneRoom room;
   for (const FieldLayout& field : schema.fields) {
     const std::byte* plane = plane_of(tile, schema, field, samples, room);
-    visit_type(field,
-               [&]<class T>(T) { fill_column([plane](u32 cell) { return read_value<T>(plane + cell * sizeof(T)); }); });
+    visit_type(field, [&]<class T>(T) {
+      fill_column(tile, samples, column, stride, [plane](std::size_t r, std::size_t c) {
+        return read_value<T>(plane + (r * kTileSide + c) * sizeof(T));
+      });
+    });
+    column += field.value_bytes;
   }
-  return rows + count * stride;
+  return end;
+}
+
+/// Samples that lie far apart each have a cache line of their own, in no order that the processor could foresee.
+void prefetch_samples(const TileRecord& tile, Samples samples, const Schema& schema) {
+  for (const FieldLayout& field : schema.fields) {
+    if (field.offset + tile.blank_bytes >= schema.cells_bytes) continue;
+    const std::byte* plane = tile.cells() + field.offset;
+    samples.for_each_row(tile, [&](std::size_t r, u64 columns) {
+      for_each_column(columns, [&](int c) {
+        // GCC may drop a function that does nothing but __builtin_prefetch.
+        asm volatile("prefetcht1 %0" : : "m"(plane[(r * kTileSide + c) * field.value_bytes]));
+      });
+    });
+  }
 }
 
 /// A patch of one cell is its own maximum.
@@ -86,9 +121,8 @@ void WindowCapture::count(std::size_t block) {
   if (takes_maxima(window_)) {
     rows = count_maxima(key, tiles, window_);
   } else {
-    for_each_sampled_tile(key, tiles, window_, [&](const TileRecord& tile, Samples samples) {
-      samples.for_each_row(tile, [&](int /*row*/, u64 columns) { rows += std::popcount(columns); });
-    });
+    for_each_sampled_tile(key, tiles, window_,
+                          [&](const TileRecord& tile, Samples samples) { rows += samples.count_in(tile); });
   }
   parts_[block].rows = rows;
 }
@@ -111,6 +145,10 @@ void WindowCapture::copy(std::size_t block) const {
   if (part.rows == 0) return;
   const auto& [key, tiles] = *part.block;
   if (takes_maxima(window_)) return copy_maxima(key, tiles, schema_, window_, part.destination);
+  if (window_.step >= kLeastPrefetchedStep) {
+    for_each_sampled_tile(key, tiles, window_,
+                          [&](const TileRecord& tile, Samples samples) { prefetch_samples(tile, samples, schema_); });
+  }
   std::byte* next = part.destination;
   for_each_sampled_tile(key, tiles, window_, [&](const TileRecord& tile, Samples samples) {
     next = copy_samples(tile, samples, schema_, next);

@@ -101,6 +101,19 @@ TEST_F(Windows, CountsAndRowsAgreeWithTheCells) {
   }
 }
 
+TEST_F(Windows, FullRowsAgreeWithTheCellsAsRaggedOnesDo) {
+  for (i64 y = 440; y < 530; ++y) {
+    for (i64 x = 430; x < 600; ++x) {
+      if (y % 5 != 0 || x != y + 20) activate(x, y);
+    }
+  }
+  for (const i64 step : {1, 2, 16, 17}) {
+    check({{400, 400, 250, 150}, step});
+    check({{448, 448, 64, 64}, step});
+    check({{449, 450, 126, 70}, step});
+  }
+}
+
 TEST_F(Windows, AWindowMayBeAsLargeAsTheMapOrReachBeyondIt) {
   check({{0, 0, kMapSide, kMapSide}});
   check({{kMapSide - 9, kMapSide - 9, kMapSide, kMapSide}});
