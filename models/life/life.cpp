@@ -68,6 +68,7 @@ class Life {
     const auto was = tile.before(&Cells::alive);
     Plane<std::uint8_t>& alive = tile.cells().alive;
     for (int r = 0; r < kTileSide; ++r) {
+      tile.look_ahead(r);  // only for speed: it fetches a part of the next tile
       for (int c = 0; c < kTileSide; ++c) {
         const std::uint8_t neighbours = was[r - 1][c - 1] + was[r - 1][c] + was[r - 1][c + 1] +  //
                                         was[r][c - 1] + was[r][c + 1] +                          //
