@@ -25,7 +25,7 @@ Two copies of the same build differed by under 1%, but by 9% in `gusty`, so that
 | 9. Planes and the next memo are fetched ahead; likewise. **Taken out** | 1.00 | 1.00 | 0.98 | 1.05 |
 | 1 to 9 | **0.74** | **0.65** | **0.68** | **0.75** |
 
-Change 4 is for the tick in which the weather changes, where guessing bearings took 8%; that tick was not timed with it alone.
+Change 4 is for the tick in which the weather changes, where guessing bearings took 8%; that tick was not timed with it alone. Change 3 shows only in profiles.
 A tenth came last, and needs 3: only the part of a tile that a plume's edge crosses is painted to find the active cells. In one profile of Santa Ana's first 200 ticks it saved 8% with AVX2, and 2% with AVX-512.
 
 **What change 2 costs.** Plots of like ground no longer share a line of the cache. A *uniform* landscape at 30 m with new weather every minute took 1.1 and 1.6 times as long in two runs.
@@ -61,8 +61,37 @@ Shares are of profiles with all but changes 8 and 10. The floors are estimates, 
 So Santa Ana is still three to five times its [floor of about 20 s](wildfire-cost.md#the-floor-and-what-is-left), by the machine, and no part is a fifth of it.
 The largest gain left is a top speed for each neighbourhood, which would shrink both the halo's work and the mail. It changes results, and was not built.
 
+## The runs
+
+[The manual](../docs/performance.md#what-does-a-wildfire-cost) has the medians. Both machines had 32 virtual AMD EPYC cores of family 25, and the second had no AVX-512. The first four fires ran side by side.
+897f3e2 ran them without their `embers` line, and `fire-2b` only to tick 819, which is ten ticks past its last change of weather. "Before" is fdb42e38 without changes 1 to 9.
+
+| processor seconds | 897f3e2 | before | fdb42e38 | 823a1120, on the second machine |
+| --- | --- | --- | --- | --- |
+| Santa Ana | 625, 667, 654 | 123, 131, 132 | 101, 106, 105 | 92, 82, 82 |
+| `fire-125m` | 526, 539, 545 | 84, 87, 89 | 70, 73, 72 | 62, 54, 55 |
+| `ordinary` | 41.7, 44.1, 45.3 | 9.8, 10.7, 10.9 | 8.7, 9.9, 10.5 | 7.2, 7.1, 7.0 |
+| `ordinary-bare-300s` | 17.3, 16.3, 18.9 | 4.26, 4.35, 4.68 | 3.04, 3.27, 3.26 | 2.89, 2.40, 2.38 |
+| `ordinary` through `up`, on the clock | 12.9, 15.7, 13.2 | | 3.3, 3.7, 3.7 | |
+| `fire-2b`, on the second machine | 3,859, 3,538, 3,449 | | | 716, 645, 640 |
+| its dearest tick | 16.1, 14.6, 14.2 | | | 1.88, 1.68, 1.65 |
+| Camp without smoke, with crowns and embers: 396,465 burnt | | | 8.9, 9.6, 10.1 | |
+| with neither: 49,885 | | | 1.21, 1.45, 1.47 | |
+| `crowning` without smoke: 861,106 | | | 10.8, 11.7, 10.8 | |
+| with neither: 231,067 | | | 2.89, 3.31, 3.23 | |
+
+The first four fires ended with the same digests in the last three columns.
+
+**The one miss** is fdb42e38's 17.6 µs for a burnt cell. 823a1120 meets the target, but not by its code, since that fire has no smoke to paint. The last four fires ran beside fdb42e38's, so that 30 of the 32
+virtual cores were busy at first, against 26, and the machine was another. Over half of that fire's time is in walks, rays and ellipses, which wait for the cache and the divider, so we take it to suffer from its neighbours.
+That target is met on a quiet machine, and missed by 4% on a full one.
+
+**The default physics looks cheaper than it is.** Its fires run faster, so their paths wait through fewer ticks and fewer changes of weather.
+
+**`fire-125m` burns 4% fewer cells than in 897f3e2, and Santa Ana 2% fewer.** They did so before these changes too. For each burnt cell, fdb42e38's Santa Ana is 6.1 times as quick, and not 6.3.
+
 ## How it was checked
 
 `bench/same_fires.py` runs random fires, with irregular weather, wet spells, late ignitions and every kind of live input, in two builds.
-160 had 17ac65be's digest in every tick with changes 1 to 9, and 30 more with the final code, on each of the three instruction sets.
-So had the first 1,500 ticks of the Camp fire. `bench/fires/crowning.toml` is new, and nothing was tuned to it.
+160 had 17ac65be's digest in every tick with changes 1 to 9, and 30 more with the final code. They were divided among the three instruction sets.
+So had the first 1,500 ticks of the Camp fire, with changes 1 to 9. `fire-2b` was not run in 17ac65be; one of its fires was, for 300 ticks. `bench/fires/crowning.toml` is new, and nothing was tuned to it.
