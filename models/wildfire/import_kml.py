@@ -32,7 +32,9 @@ def documents_of(path: str) -> list[Element]:
         if not zipfile.is_zipfile(path):
             return [parse(Path(path).read_bytes())]
         with zipfile.ZipFile(path) as archive:
-            return [parse(archive.read(name)) for name in archive.namelist() if name.lower().endswith(".kml")]
+            # macOS packs each file's attributes beside it, as ._doc.kml.
+            names = [name for name in archive.namelist() if not Path(name).name.startswith("._")]
+            return [parse(archive.read(name)) for name in names if name.lower().endswith(".kml")]
     except (expat.ExpatError, zipfile.BadZipFile) as error:
         raise RuntimeError(f"it is damaged or cut short ({error}); save it again")
 

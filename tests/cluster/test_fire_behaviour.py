@@ -2,6 +2,7 @@
 
 import json
 import math
+import zipfile
 from xml.etree import ElementTree
 
 import numpy as np
@@ -262,6 +263,10 @@ def test_an_ignition_in_kml_keeps_its_time(tmp_path):
         assert last_record(scenario(name)) == expected, name
     ElementTree.parse(tmp_path / "new.kml").write(tmp_path / "prefixed.kml")
     assert last_record(scenario("prefixed.kml")) == expected
+    with zipfile.ZipFile(tmp_path / "mac.kmz", "w") as archive:
+        archive.write(tmp_path / "new.kml", "doc.kml")
+        archive.writestr("__MACOSX/._doc.kml", b"\0\5\x16\7")
+    assert last_record(scenario("mac.kmz")) == expected
 
     def drawn(of_folder="", own=""):
         (tmp_path / "drawn.kml").write_text(
