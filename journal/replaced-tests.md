@@ -638,7 +638,7 @@ beside them. Those not listed wait for what they had hoped for, or add demands, 
 | Bad memory (87075e6d) | Stricter. A gateway with an alarm publishes no more, so its tick is a firm bound. |
 | The cut of 0.8 s (4f3ea70f) | Sound. It does cut: the gaps were 1.6 s. |
 
-The same reader changed these, so **nobody else has checked them**:
+The same reader changed these, and [another has checked them](#their-second-reading):
 
 - Seven tests hoped that their fault came before a finite run's end (bd1d28f4). They now go on past it. Five were run with the fault 12 s late, and passed.
   Those that had finished now end by a stop or a pause, so a finish after a death is left to `test_fault_up.py` and the test of the other roles.
@@ -646,3 +646,18 @@ The same reader changed these, so **nobody else has checked them**:
 
 Two suspected races did not show. The day's news left 270 cells for each of 30 pairs of ticks, of at least 306 before. And the run in
 which a worker keeps its pages has no end in reach: it passed with its fault 12 s late.
+
+### Their second reading
+
+Another model, which wrote none of them, read the changes from dcc551f1 to 44e86607. It ran each changed test once on a busy machine, and all passed.
+
+| Change | Verdict |
+| --- | --- |
+| No run finishes before its fault (bd1d28f4) | Sound. Each compares at least as many ticks. The endless scenarios keep their cells (10,072 and 8 million at tick 699), so a late fault still has work to lose. A stop is answered before its save, and so before the gateway goes. **One loss:** with its first gateway frozen, `up` is now seen to end after a stop, and no longer after a last tick. |
+| `await_rollback` (bd1d28f4) | Sound if the gateway has all the old generation's ticks when it hears of the new one. That was not proved. It matters only if the fault comes after the old last tick, and could fail a test but not pass one. |
+| The budget of kept checkpoints (c2812f55) | An addition. Over 2,228 ticks they took 267 or 268 kB once thinned, between limits of 175 and 350. |
+| The strikes that depose no leader (91c5d517) | Stricter than at dcc551f1, but **weaker than at 17ac65be**: it starts again for up to four minutes, so an event loop that blocks in only some starts passes. |
+| `victim` waits for a leader (b33b9753) | Sound. With none it still fails. |
+| An input after the final snapshot (61e92ed6) | Stricter. A withdrawal must be said, with status 1, and every other status must still be 0. As before, it must freeze each machine within its 5 s of lingering. |
+| Stalled coordinators (61e92ed6) | An addition. Each step waits for its condition. Only the product's own 30 s bound the stop. |
+| A KML with prefixes (6a0b7c70) | An addition, with no timing. |
