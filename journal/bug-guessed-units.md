@@ -15,12 +15,15 @@ Only a total that never fell was refused. One that is reset kept the fuel soaked
 The mend is a heading, `rain_since_last_mm` or `rain_so_far_mm`, so nobody edits numbers. Synoptic's sum over the last hour was counted on every line, six times over in a file of ten minutes, and is now shared out.
 A reset that is followed at once by more rain than the total had cannot be seen, and loses that total once.
 
+Any fall of over 5% was at first a reset. So a logger's 0 for a gap rained the season's 104 mm again, and a flicker from 3.75 to 3.5 rained 3.5 mm: fires of 450 and 436 cells, for 493.
+Now a total of over 1 mm is refused if one reading brings it back to within a quarter of what it was. Up to 25 mm, real rain may do that, so it must also have been dry, and be back within six hours.
+
 ## `hour` with fractions
 
 0, 0.25, 0.5 are quarters of an hour, or a spreadsheet's 00:00, 06:00 and 12:00. **A wrong turn:** refusing every such column also refused the benchmarks' own files, which follow 897f3e2's manual.
 Now it is refused only if, as days, it is whole hours that would change the weather within the run, while as hours it ends in the first half; or, in a live forecast, if it stays under 1. Dates beside it settle the matter, and so does a span of over 10, as in 897f3e2's example.
 
-So six-hourly days still pass for hours in a run of six hours or less. And a run whose `ticks` are raised past that point is refused the longer time.
+So six-hourly days still pass for hours in a run of six hours or less. Raising its `ticks` does not reopen the question. The model tells that case by `Setup::warn`, which is empty while added ticks are vetted; a new member would have changed the models' interface.
 
 ## Heights with no unit
 

@@ -131,7 +131,7 @@ struct File {
   std::optional<Settings> beside;
   double expected_m_s = 0;
   bool has_wind_height = false;  ///< in the scenario
-  std::optional<double> run_s;   ///< the run's length, or nothing for news
+  std::optional<double> run_s;   ///< as read_times_s() takes it
 };
 
 /// Those that have no column: for each row, by key.
@@ -246,9 +246,10 @@ std::map<Milliseconds, Reading> read_forecast(const Setup& setup, Calendar& cale
   const Settings weather = setup.settings["weather"];
   const std::optional<Settings> path = weather.is_text() ? weather : weather.find("file");
   if (!path) return {{0, read_table(weather, expected_m_s)}};
+  // Nobody is listening when the ticks that are added to a run are vetted, and its hours were settled when it began.
+  const double run_s = setup.warn ? double(setup.ticks) * setup.settings["tick_s"].number(0, HUGE_VAL) : 0;
   const File file{setup.read_file(*path), weather.is_text() ? std::nullopt : std::optional(weather), expected_m_s,
-                  setup.settings.find("wind_height").has_value(),
-                  double(setup.ticks) * setup.settings["tick_s"].number(0, HUGE_VAL)};
+                  setup.settings.find("wind_height").has_value(), run_s};
   return read_or_refuse(file, calendar, *path, path->text() + ", ");
 }
 

@@ -51,13 +51,33 @@ std::vector<double> in_last_hour(Column rain) {
   return std::move(rain.mm);
 }
 
+/// Whether the total that falls in `row` is back near its old value with one reading, as after a logger's 0 for a gap
+/// or a gauge's flicker. Rain may do that to a small total, if it was falling already or has had hours to come.
+bool springs_back(const Column& total, std::size_t row) {
+  constexpr double kSlight_mm = 1;
+  constexpr double kDownpour_mm = 25;
+  const double old_mm = total.mm[row - 1];
+  std::size_t next = row;
+  while (next + 1 < total.mm.size() && total.mm[next] == 0) ++next;
+  if (old_mm <= kSlight_mm || std::abs(total.mm[next] - old_mm) > old_mm / 4) return false;
+  const bool was_dry = row < 2 || total.mm[row - 2] >= old_mm;
+  return old_mm > kDownpour_mm || (was_dry && total.times_s[next] - total.times_s[row] <= kShortestTotal_s);
+}
+
 /// A total begins anew where it falls. But a weighing gauge sinks a little as its water evaporates.
 std::vector<double> so_far(Column total) {
   constexpr double kLeftByEvaporation = 0.95;
   std::vector<double> fallen_mm(total.mm.size());
-  const std::vector<double> written_mm = total.mm;
+  const Column written = total;
   for (std::size_t row = 1; row < total.mm.size(); ++row) {
-    const double before_mm = written_mm[row] < kLeftByEvaporation * written_mm[row - 1] ? 0 : total.mm[row - 1];
+    const bool is_reset = written.mm[row] < kLeftByEvaporation * written.mm[row - 1];
+    if (is_reset && springs_back(written, row)) {
+      total.station.refuse(row, total.heading,
+                           "falls, but may be a gap or a gauge's flicker rather than a reset; remove the lines that "
+                           "are too low, or give the rain since the line before, as rain_since_last_" +
+                               total.unit);
+    }
+    const double before_mm = is_reset ? 0 : total.mm[row - 1];
     total.mm[row] = std::max(total.mm[row], before_mm);
     fallen_mm[row] = total.mm[row] - before_mm;
   }

@@ -3,8 +3,10 @@
 import json
 
 import pytest
-from cluster import tickgrid
+from cluster import tickgrid, with_ticks
 from fires import CALM, write_scenario
+from harness import golden
+from snapshots import take_snapshot
 
 KEYS = "wind_mph,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct"
 READINGS = ["10.5,270,4.5,5,7,40,70", "0,0,4.5,5,7,40,70", "12,247.5,3.5,5,7,40,70"]
@@ -259,6 +261,20 @@ def test_fractions_are_hours_unless_as_days_they_would_change_the_weather_within
     assert "rename it to hours_since_start" in refusal(tmp_path, table("hour", hours), **long)
 
 
+def test_more_ticks_raise_no_doubt_about_the_hours_of_a_run_that_has_begun(up, tmp_path):
+    weather, settings = table("hour", [0, 0.25, 0.5]), dict(tick_s=800, embers=dict(per_hectare=0))
+    settings["landscape"] = dict(generate="uniform", fuel=181, side_m=3000)
+    expected = fire(tmp_path, weather.replace("hour", "hours_since_start"), **settings)["digest"]
+    refused = run(tmp_path, weather, **settings)
+    assert "fractions of a day" in refused.stderr
+    long = tmp_path / refused.args[-1]
+    cluster = up(with_ticks(long, 10, tmp_path / "short.toml"), 1, tick_ms=0)
+    cluster.finish()
+    take_snapshot(tmp_path / "snapshot", "--dir", cluster.run_dir)
+    assert golden.reference(long, "--from", tmp_path / "snapshot")[-1]["digest"] == expected
+    assert up(long, 1, tick_ms=0, stay=True).stream(29)[-1]["digest"] == expected
+
+
 def test_fractions_of_an_hour_are_read_where_they_cannot_be_days(tmp_path):
     def lasting(hours, weather):
         return fire(tmp_path, weather, tick_s=120 * hours, embers=dict(per_hectare=0), landscape=slow)
@@ -294,6 +310,17 @@ def test_a_running_total_is_not_taken_for_each_lines_rain(tmp_path, total):
     right = fire(tmp_path, station(tmp_path, "rain_mm", SHOWERS), **LITTER)
     assert "the heading rain_so_far_mm" in refusal(tmp_path, station(tmp_path, "Precip (mm)", TOTALS[total]))
     assert fire(tmp_path, station(tmp_path, "rain_so_far_mm", TOTALS[total]), **LITTER) == right
+
+
+@pytest.mark.parametrize(
+    "total",
+    [[99, 100, *8 * [0], 101], [4, 4, 0, 4], [3.75, 3.75, 3.5, 3.75], [3.75, 3.75, 3.5, 3.5]],
+    ids=["a long gap", "a short gap", "a flicker", "evaporation"],
+)
+def test_a_total_that_dips_is_not_rained_again(tmp_path, total):
+    assert "line 4: rain_so_far_mm falls, but may be a gap" in refusal(
+        tmp_path, station(tmp_path, "rain_so_far_mm", total)
+    )
 
 
 def test_each_kind_of_rain_is_read_as_its_heading_says(tmp_path):
