@@ -64,7 +64,6 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Supervision](supervision.md), its races, and what an idle cluster costs
 - [What the simulator found](simulator.md), [the spin model](spin-model.md), and [what an audit from outside found](audit.md)
 - [What keeps each promise](what-keeps-each-promise.md), and [how each was audited](audit-of-the-promises.md)
-- [The audit after the replicas were merged](audit-of-the-merge.md)
 - [The audit after the replicas were merged](audit-of-the-merge.md), and [after the router](audit-of-the-router.md)
 - [The audit of the fixes that made the tests steady](audit-of-the-last-fixes.md)
 - [Simulating machines that have one core](one-core-simulation.md), and the checkers for late workers and for balance
@@ -73,6 +72,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [What the Python client costs](python-client-cost.md)
 - [What a map tile costs, and the text of HTTP](map-tiles.md)
 - [The checks run side by side](ci-lanes.md)
+- [A shorter manual](a-shorter-manual.md), with [its fine print](fine-print.md) and [the byte layouts](byte-layouts.md)
 - [Unit tests that failed by chance](steady-unit-tests.md)
 - [Tests that were replaced or narrowed](replaced-tests.md), and who was right
 
@@ -85,11 +85,10 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [How a fire spreads](fire-spread.md), and [its smoke's coarser grid](smoke-grid.md)
 - [A top speed of influence](top-speed.md) makes arrivals the same at any tick length
 - [The wildfire keeps its state with its tiles, and paints smoke when it is read](wildfire-cost.md); [what it waited for after that](wildfire-stalls.md)
-- [Crown fire, and weather that varies over the land](crowns-and-local-weather.md); [spotting, and two real fires](spotting.md); [the day's news](days-news.md)
-- [The wildfire keeps its state with its tiles, and paints smoke when it is read](wildfire-cost.md)
 - [Crown fire, and weather that varies over the land](crowns-and-local-weather.md); [spotting, and two real fires](spotting.md); [the day's news](days-news.md); [named places, not built](named-places.md)
 - [Weather files, dates and times](weather-files-and-times.md)
 - [Ensembles](ensembles.md)
+- [What the model is checked against](wildfire-checks.md)
 - [An independent trial of crowns, local weather, the day's news and ensembles](analyst-on-the-days-news.md); [the files that it left misread](bug-guessed-units.md)
 - [What an import and an export cost](import-and-export-cost.md)
 - [The map as a forecaster's view](forecasters-map.md)
@@ -303,6 +302,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A slow disk spent minutes removing files that it had never written](bug-slow-disk-removes-what-it-never-wrote.md)
 - [On slow disks, a member of etcd never came back](bug-slow-etcd-outlasts-patience.md)
 - [On slow disks, etcd never finished an election](bug-endless-elections.md)
+- [Damaged members of etcd may go unnamed (open)](bug-damaged-members-go-unnamed.md)
 - [A node is slow to exit while another member of etcd is cut off](bug-slow-exit-beside-a-silent-member.md)
 - [One link that was far too slow stopped the saving](bug-slow-link-stops-saving.md)
 - [A slow link outlasts the simulator's patience (open)](bug-slow-links-outlast-the-simulator.md)

@@ -2,7 +2,7 @@
 
 ## The list of promises, and its audit at 17350fc
 
-The list below is all that the brief and these documents promised at b246a04. It is frozen, so a weaker promise is no fix. Its trials were written by somebody who had
+The list below is all that the requirements and these documents promised at b246a04. It is frozen, so a weaker promise is no fix. Its trials were written by somebody who had
 the documents and the program, and not the source. Every node was a process of its own in a network namespace, and the clients' record of 119 trials with
 601 episodes of faults was judged. The checks caught all 41 kinds of forged record. No trial showed lost data or a wrong tick, window or table.
 The trials broke twelve promises, and one more was broken by hand. 60 held, and three were not checked.
@@ -107,7 +107,7 @@ The simulator passed all of 50,000 fresh seeds at 17350fc, from 5000001 on.
 | P73 | `check` names the first difference of a model that is not deterministic, a message beyond the reach, and a value in an inactive cell. | not checked |
 | P74 | Wildfire agrees with Behave within 0.1%, FlamMap within 1% and the analytic ellipse within 3%, and gives the same bits on SSE2, AVX2 and AVX-512. In every tick, exactly, `smoke_airborne_ug` is the last tick's plus emitted, less settled, less dropped. Burnt ground never burns again, unless an observation erases it. Only embers cross a firebreak. Any input is refused, or stepped with no fault. | held |
 | P75 | `make demo`, `make test` and `make build` work on a fresh Debian 12, and the package works under systemd and Slurm, where a job saves and requeues itself two minutes before its time is up. | not checked |
-| P76 | The scale of the brief: from 50 million to 2 billion cells on 400 workers, in 100 ms ticks, with about 40 million cross-worker messages a tick, while forecasters query. | not checked |
+| P76 | The full scale: from 50 million to 2 billion cells on 400 workers, in 100 ms ticks, with about 40 million cross-worker messages a tick, while forecasters query. | not checked |
 
 ## The trials in this repository
 
@@ -258,7 +258,7 @@ There were three findings on that build. None of them changed an answer.
 - That an overflow costs only a rollback; the retries of a worker that cannot reach the stores; etcd going back without a halt.
 - That a job fails if the model's libraries have changed; that an import runs again when its file changes; that a data folder is locked while in use.
 - The reason that a gateway gives when leaders are silent or keep changing.
-- Faults at the brief's full scale. The two trials of cut paths that kill the leading coordinator let it start again, so they do not force the standby to lead.
+- Faults at the full scale. The two trials of cut paths that kill the leading coordinator let it start again, so they do not force the standby to lead.
 - systemd, Slurm, an external etcd, five etcd members, upgrades, and a full or failing disk under etcd.
 
 ## Tests that were themselves wrong, and replaced
@@ -271,7 +271,7 @@ Somebody who did not make these changes has [checked them](replaced-tests.md).
   shifts absolute timerfd deadlines. With the same jumps from `unreliable.c`, which shifts only the date, that case passes.
 - `test_each_doctored_history_is_caught` first reused the truth of the undoctored history, and so missed a relabelled window.
 - `test_the_cluster_splits` demanded progress with two of four stores. Since 353fce4 ticks need a quorum of the stores, as
-  docs/promises.md says and the brief allows. It now has five machines, demands progress on the side with both quorums, and
+  docs/promises.md says and the requirements allow. It now has five machines, demands progress on the side with both quorums, and
   gained a split that parts the quorums, in which it demands a halt with that reason.
 - The wildfire tests had their window written in, and it fell off the map when the example shrank. It now follows the first ignition.
 

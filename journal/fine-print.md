@@ -258,3 +258,125 @@ such a fire again on a wider landscape, from before that time.
   mixed at once through one layer, carried by the wind, diffused and slowly removed. **It is computed on a coarser grid than the
   fire**, with a node at every 4th to 64th cell. Only the nodes are kept, and cells are interpolated from them when they are read. That grid drifts with the wind, so carrying smoke
   does not blur it. A plume is never narrower than about two nodes.
+
+## The map
+
+Open <http://127.0.0.1:8700/>. Each frame shows one tick, and figures that the page cannot refresh are marked "last
+known". Dates are in your browser's time zone, unless the scenario's have no zone.
+
+| to | do |
+| --- | --- |
+| read a place | Click it, or press Enter for the middle of the map. |
+| see an earlier time | Drag the slider, or press *Replay*. The past is drawn from the fire's arrival times, so it has no smoke. |
+| share the view | Send the page's address, which holds the place, the time and the layers. |
+| keep it | *Download* gives a picture, the input log, and an approximate perimeter (see its `resolution_m`). [`tickgrid export`](../docs/wildfire.md#what-comes-out) gives an exact one. |
+| light a fire, cut a break or set the wind | Use the buttons, which ask first. Keep the page open until it says that your input is confirmed or refused. |
+| see workers and moves, pause, or change your token | Press *Cluster*. Clicking a worker's bar drains that worker. |
+
+QGIS can show the fire too, through [the gateway's map tiles](../docs/reference/http.md#map-tiles).
+
+## Operating
+
+A `node` exits with 1 in place of `drained` when `--grace` runs out, when etcd cannot do without its member, or when no other coordinator takes the lead.
+
+Checkpoints are on the nodes' own disks, below `TICKGRID_DISK`, which is in `/var/tmp` by default. The first job notes
+that folder in the file `slurm-disk`, and later jobs refuse any other.
+
+| if the next job has | then |
+| --- | --- |
+| the same nodes | It resumes from their disks. |
+| other nodes, and a final snapshot | It starts a branch from the snapshot, with the same tokens and a new `authority.pem`. You may then delete the earlier run's snapshots and disks. |
+| other nodes, and no final snapshot | It queues again for those of its old nodes that are not down, since only they have the newest inputs. |
+
+These metrics are worth watching too:
+
+| metric | shows |
+| --- | --- |
+| `tickgrid_run_unprotected_shards`, `tickgrid_run_cores_needed`, `tickgrid_run_slow_machine_share`, `tickgrid_run_missing_etcd_members`, `tickgrid_run_etcd_member_damaged` | the same as [the status](../docs/reference/http.md#the-status) |
+| `tickgrid_worker_has_aggregator`, `tickgrid_worker_forwarders` | whether heartbeats and small frames go through other processes |
+| `tickgrid_worker_tile_bytes`, `tickgrid_worker_room_bytes` | how full a worker is |
+| `tickgrid_worker_sent_log_bytes` | the memory that a worker keeps for rebuilds |
+| `tickgrid_leader_sealed_ticks` | how far ahead ticks are sealed; near 0, etcd is holding them up |
+| `tickgrid_leader_missing_copies` | copies of chunks that are still to be made |
+| `tickgrid_router_missing_links` | links that are down, in a cluster of over 100 machines |
+
+The histogram `tickgrid_gateway_query_phase_seconds` divides each query's time into four phases.
+
+| `phase` | if it is long |
+| --- | --- |
+| `binding` | The query waited for `min_tick`, for its turn or for memory. `tickgrid_gateway_rebound_queries_total` counts those that moved to a later tick because an owner had passed it (`late`) or was busy (`deferred`), the window had to be `counted`, or an owner was lost or the run was rolled back or paused (`stranded`). |
+| `publication` | Up to one step is normal, or one period for a large window. More means that ticks are slow. |
+| `owners` | A worker is slow to read its cells, or a link is full. |
+| `rendering` | The gateway is short of processor time. |
+
+`tickgrid_gateway_send_seconds` has the time to send the answer. Add gateways if rendering or sending is slow for all clients.
+
+If stderr falls 1 MiB behind, lines are dropped, and `log_dropped` says how many.
+
+A gateway reads `gateway.pem` when it starts, and shows it to clients that ask for a host name in it. Under TLS, etcd listens only on Unix sockets, in `sockets.tmp` below `--data`.
+
+Every folder and link on the path must belong to you or to root. Nobody else may write in those folders, except in a
+sticky one such as `/tmp`. Below a folder that only you can enter, permissions do not matter. A group of which you are
+the only member is allowed, and so is a user who could replace the program itself.
+
+Scattered data costs more: 1.7 KB for each block of 8 x 8 tiles, and at least 128 bytes for each batch of messages.
+
+A run that was only forecast not to fit in memory goes on after 10 s, and saves every tick until it is really full.
+
+If it keeps falling behind while its mean worker
+steps for over 70% of the period, the status says that the cluster is too small, and `cores_needed` says how many threads would do.
+
+So a paced run of four workers or more keeps one worker in a hundred as a spare, as long as the rest
+are at most 60% busy and a third full. With four machines or more, it keeps at least one machine's worth.
+
+The status counts such
+shards, and the cluster restores their protection by itself. If the pairs would fill over 90% of their memory, or keep
+falling behind, the run gives up as many replicas as it must, and its ticks are late meanwhile. It pairs the workers
+again when the grid would take at most 70% of their time and memory.
+
+The program must have the run's model. If the gateway's machine lacks the imported landscape, name a coordinator's
+`scenario-copy` with `--scenario`. A gateway holds up to three checkpoints for snapshots, each for a minute after it was last read.
+
+Only the coordinators' machines need the new folder's
+`beginning-copy/`, and you may delete the `.chunk` files in it once the run has begun.
+
+Every worker sets memory aside for all of `--inputs` from the start.
+
+`slow_machines` in the status lists each with its `cause`:
+
+| `cause` | meaning | what the leader does |
+| --- | --- | --- |
+| `disk` | Its store's requests wait for half a second or more. | It sends checkpoints elsewhere. |
+| `processor` | The kernel withholds a quarter of the time that its threads need. | It also gives it less work, and evicts it if ticks are late. |
+| `link` | Its messages are in transit for half a tick or more, or it holds up the saving. | It sends checkpoints elsewhere, and evicts it if ticks are late. |
+| `stores_unreachable` | One of its workers gets no answer from the stores. | It evicts that worker, and rolls back if the worker was loading. |
+| `workers_unreachable` | A tick's messages to or from it have not arrived for 25 s. | It rolls back without the machine, or without both ends of the path. |
+| `leader_unheard` | It has not heard the leader for 25 s. | It rolls back without the machine. |
+| `reports_lost` | Its reports have not reached the leader for 25 s. | It rolls back without the machine. |
+| `silences` | A worker was twice taken for dead, with no tick saved in between. | It evicts that worker. |
+| `lag` | A worker falls behind the other replica of its shard. | It drops that replica, and evicts the machine. |
+| `etcd` | Its member of etcd takes 50 ms or more to answer, and three times as long as the others. | It asks the other members first. |
+
+An evicted machine hands over its tiles, with no rollback, and waits as a spare.
+
+A build is the executable, with the shared libraries that are loaded once the model has been constructed. The bundled
+models use none. Each is known by its GNU build id, or else by a hash of its file. If a machine is refused, compare its
+`--version` with another machine's, or the event `build` at the start of its logs, which lists every library.
+
+These do not count, so they may differ between machines:
+
+- glibc, and a preloaded library that only replaces functions of `libc.so`;
+- the modules that the name service, `iconv` and OpenSSL load;
+- `libm`, unless one of the build's own libraries needs it.
+
+If a library is loaded later, or overwritten in place, the run halts before it publishes anything from the new code. So
+replace a library by renaming a new file over it, as package managers do. Running processes keep the old one, but a
+process that dies cannot restart until the old library is back or the whole run is restarted.
+
+## What a build leaves out
+
+- **A change outside [the build](../docs/operating/upgrading.md#what-a-build-is) is not noticed** unless a replay differs. That covers:
+  - files, scripts, other programs and environment variables that a model uses without going through `Setup`;
+  - the C library, `libm` and the processor, on which [a model must not depend](../docs/writing-a-model.md#the-rules);
+  - a library that is opened with `dlmopen`, or closed before the constructor or step that opened it has ended;
+  - a file that changes without getting a new build id, or that has none and is overwritten while it is loaded.

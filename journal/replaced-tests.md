@@ -32,7 +32,7 @@ that publishes nothing and leaves the stores' chunks alone.
 | An answer from the tick just loaded may name the epoch that follows it. | **The test was right.** A client was told an epoch that had not begun at that tick. The manifest now keeps the tick's epoch, and the checker is as it was. |
 | etcd goes back only past entries that a majority of the stores has witnessed. | **The test was right**, and has since been restored (below). Strictness was lost in a second way too: an input acknowledged without witnesses would only have made the storm skip the fault. A checker now demands the witnesses at each acknowledgement, and a planted bug shows that it can fail. |
 | Once etcd has gone back, no store's disk is harmed, and stores may remove what the shortened log lists. | Sound. The witnesses are then the only evidence, and the removals were ordered by the true log. |
-| No more than a minority of the stores is destroyed. | Sound: the brief asks for a halt without a quorum, and the simulator demanded progress. |
+| No more than a minority of the stores is destroyed. | Sound: the requirements ask for a halt without a quorum, and the simulator demanded progress. |
 | A store and a whole checkpoint are never both destroyed. | Sound. Waiting for a store that may have the last copy is right. |
 | A folder is synced when a store starts. | Sound: `src/runtime/disk/folder.cpp` does so. |
 | An archive's last copy is spared only among the stores that the log names. | Sound. The checker had the mirror of that mistake, counting copies on any store towards a quorum; it now counts the named ones. |
@@ -93,7 +93,7 @@ The first versions were never committed. These verdicts rest on the present test
 | With every copy of a chunk destroyed, it demands right ticks from an older checkpoint, not a halt. | Sound. No system can resume from that tick, and what can be recomputed should be. The waived check also held that no tick is saved before it is published, which this one test need not have given up. |
 | Clock jumps come from `unreliable.c`, not libfaketime. | Sound. The jumps are the same, the test shows that they took effect, and it still found the certificates' fault. The hang was not reproduced, but its explanation fits: Asio arms a timer that is due with an absolute monotonic time, which no real jump moves. |
 | Each doctored history is judged by its own truth. | Sound: that is how a real history is judged. |
-| `test_the_cluster_splits` demanded progress on two of four stores. It now has five. | **The original was wrong**: half is no majority, and the brief asks for a halt. It did pass before the stores had to witness the log, which is a price recorded in [witness.md](witness.md). It still demands progress where there are quorums, and now a halt where they are on opposite sides. The even split had been dropped with it, and is back as `test_an_even_split_halts`. |
+| `test_the_cluster_splits` demanded progress on two of four stores. It now has five. | **The original was wrong**: half is no majority, and the requirements ask for a halt. It did pass before the stores had to witness the log, which is a price recorded in [witness.md](witness.md). It still demands progress where there are quorums, and now a halt where they are on opposite sides. The even split had been dropped with it, and is back as `test_an_even_split_halts`. |
 | Wildfire's inputs and windows follow the example's first ignition. | Sound. The example had shrunk, so the old place was off the map and 400 was the right answer. No check changed, and an answered input is still demanded. |
 
 ## After the sweep of 100,000 seeds
