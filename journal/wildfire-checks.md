@@ -24,7 +24,7 @@ Tests on real landscapes skip unless `TICKGRID_DATA` names a folder that has the
 - `worcester_vt/`: `test/data/landfire_inputs/*/*.tif` of github.com/pyregence/pyretechnics, with its `flammap_outputs` as `flammap/`
 - `santa_ana_ca/`: `test/gridfire/lab/benchmarks/rhino-input-deck/fuels_and_topography/` of github.com/pyregence/gridfire
 
-### Real fires
+## Real fires
 
 `embers.per_hectare` and `embers.decay_m` were fitted to **Tubbs (2017) and Camp (2018)**, so these scores flatter the model, and no other fire has been tried. Each is the
 Jaccard index, the area burnt in both over that in either, against a rough hull of satellite detections. The data are those of ELMFIRE's validation cases, at 30 m.
