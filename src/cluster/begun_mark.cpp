@@ -39,7 +39,7 @@ std::string refusal_to_begin(std::span<const Path> marks) {
   if (found.empty()) return {};
   return fmt::format(
       "etcd has lost the whole log of a run that had begun; bring back its disks. To begin again at tick 0 and without "
-      "its inputs, delete {} on every machine, and start again",
+      "its inputs, delete {} on every machine, and start again with empty data folders",
       fmt::join(found, " and "));
 }
 
