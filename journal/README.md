@@ -74,6 +74,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [The checks run side by side](ci-lanes.md)
 - [A shorter manual](a-shorter-manual.md), with [its fine print](fine-print.md) and [the byte layouts](byte-layouts.md)
 - [Unit tests that failed by chance](steady-unit-tests.md)
+- [Tests on real processes that failed by chance](steady-cluster-tests.md)
 - [Tests that were replaced or narrowed](replaced-tests.md), and who was right
 
 **Writing a model**
