@@ -9,3 +9,4 @@ One machine of 32 cores holds a sixteenth of the full size, and has no real netw
 3. Do the guarantees hold, as clients see them, on 150 small machines that fail under load, and through a power cut after which a twentieth stay away? How many links has a machine?
 4. Does a fire of 10 billion cells keep its schedule on 400 cores?
 5. Asked after the runs on 50 machines of 8 cores, whose links were full while their cores were not: do the same cores keep the pace as machines of 4? If 400 do not, do 640?
+6. Does the audit of 3 still hold on the finished source?
