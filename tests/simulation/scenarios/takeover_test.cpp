@@ -190,5 +190,55 @@ TEST(LargeCluster, OneStalledLinkDoesNotChangeTheLeader) {
   EXPECT_EQ(run.term, before);
 }
 
+bool saves_without_a_worker_that_cannot_load(bool leaders_change) {
+  Plan plan = plan_with(1, 6);
+  plan.stores = 3;
+  TakeoverRun run(plan);
+  run.pass(12s);
+  run.plan().severity = Severity::rough;
+  run.checker().slow_nodes.insert(4);
+  run.world().network.should_drop = [](const Endpoint& from, const Send& send) {
+    return from.address.starts_with("worker4") && send.to.starts_with("store");
+  };
+  run.cluster().posts_of(Role::worker).back()->process.kill(true);
+  const Tick later = std::ssize(run.ticks) + 10;
+  for (int round = 0; round < 12; ++round) {
+    run.pass(15s);
+    if (run.checker().state().saved_tick() > later) return true;
+    if (leaders_change) run.silence_leader();
+  }
+  return false;
+}
+
+TEST(KnownIssue, AWorkerThatCannotLoadIsEvictedThoughLeadersChange) {
+  ASSERT_TRUE(saves_without_a_worker_that_cannot_load(false));
+  EXPECT_TRUE(saves_without_a_worker_that_cannot_load(true));
+}
+
+/// The damaged member is silent until the new leader checks the members, so only that check can show its damage.
+bool new_leader_names_a_damaged_member(bool etcd_elects) {
+  TakeoverRun run(plan_with(1, 4));
+  run.plan().severity = Severity::rough;
+  Etcd::Member& damaged = run.world().etcd.members.back();
+  damaged.contents.rbegin()->second.back() ^= 1;
+  damaged.silent = true;
+  Process& old_leader = run.leader();
+  run.world().on_effects = [&](Process& process, Effects& effects) {
+    const bool checks = &process != &old_leader && &process == &run.leader() &&
+                        std::ranges::any_of(effects.transactions, &Transaction::read_all);
+    if (checks && std::exchange(damaged.silent, false) && etcd_elects) run.world().etcd.lose_leader();
+  };
+  run.silence_leader();
+  const auto is_named = [gateway = run.cluster().posts_of(Role::gateway).front()->gateway] {
+    return !gateway->overview().status.damaged_etcd_members.empty();
+  };
+  return run.world().timeline.run_until(run.now() + 30s, is_named);
+}
+
+TEST(KnownIssue, ADamagedMemberIsNamedThoughAnElectionLosesTheCheck) {
+  ASSERT_TRUE(new_leader_names_a_damaged_member(false));
+  EXPECT_TRUE(new_leader_names_a_damaged_member(true));
+}
+
 }  // namespace
 }  // namespace tickgrid::sim
