@@ -10,3 +10,8 @@ In a replay they can be twenty ticks apart, which here spanned the whole fire. T
 The estimate still errs towards refusing: by up to half of the room during those heartbeats, and for one tick by an input whose messages are reserved for the tick after its ignition.
 
 **Tests.** `input_budget_test.cpp`.
+
+## Open: in a pause
+
+That one tick lasts as long as a pause at it. Two workers of 96 MiB took a fire of radius 1,088 for tick 6. Paused at tick 6, they refused one of radius 3, with room for "0 cells". Paused at 5, 7 or 8, they took it.
+By our reading, the reservation names tick 7, so the rule above does not see that it counts twice. Waiting would not help, since a pause brings no later heartbeats. The test is `tests/known_issues/test_paused_at_an_ignition.py`.

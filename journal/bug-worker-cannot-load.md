@@ -14,3 +14,11 @@ blamed if most are stuck, or if some chunk has no store that is up and keeping u
 accept any halt. It now demands that the saving goes on, and has a rollback during a cut.
 
 **Cost.** A second rollback, after 25 s. A heartbeat is a few bytes longer.
+
+## Open: while leaders change
+
+With coordinators frozen at random for 0.8 s, a rollback during such a cut had not ended after two minutes and 18 takeovers. No term lasted 25 s.
+The waits are in `BlockedWorkers`, which is part of the `Leader` and ends with its term. A heartbeat says what its worker waits for, but not for how long, so each leader counts from nothing.
+
+In the simulator, one leader evicts the worker after 25.5 s. With a takeover every 15 s, nobody has after three minutes: `KnownIssue.AWorkerThatCannotLoadIsEvictedThoughLeadersChange`.
+A fix would put the wait's length in the heartbeat.
