@@ -661,3 +661,18 @@ Another model, which wrote none of them, read the changes from dcc551f1 to 44e86
 | An input after the final snapshot (61e92ed6) | Stricter. A withdrawal must be said, with status 1, and every other status must still be 0. As before, it must freeze each machine within its 5 s of lingering. |
 | Stalled coordinators (61e92ed6) | An addition. Each step waits for its condition. Only the product's own 30 s bound the stop. |
 | A KML with prefixes (6a0b7c70) | An addition, with no timing. |
+
+## The rebuilds' restored tests, and the coarse windows
+
+The reader is a model that wrote none of them.
+
+| Change | Verdict |
+| --- | --- |
+| Three workloads and two limits (95ee57ab) | Stricter. They are as they were before 63ddd4c and 3a1c58e, and the comparison stays. With the two new tests, they pass seeds 1 to 4. |
+| Six workers in use (8a975d20) | Stricter, and as first written. |
+| The wait for the rollback (8a975d20) | Sound. It must still come during the cut, and a save must now follow it. A save before it no longer fails the test, but every tick is still compared. |
+| Full rows in a window (2f2c1301) | An addition. It has only one field, so the offsets of further fields are left to the tests on real processes. |
+
+It also tried 3d9701a4 on real processes, with clients' records held against `reference`. In 146 episodes, workers were killed or stalled, alone or with a
+cut in the crew or the death of a store, a second worker or the leader. None rolled back, and all of about 10,000 ticks were right. The longest wait was 3.2 s, with a cut.
+In another trial of mixed faults, 821 coarse windows equalled those of the tests' own hotspot.
