@@ -80,6 +80,8 @@ Its processor time is that of all 900 ticks, so the moment most likely came too 
 An even share of the steps would take the replay 0.44 s. With one window each, one member began with three times its share, since the shard's ranges had moved, and that replay took 0.83 s.
 We expected six windows each to gain 0.2 s. They evened the shares, but the usual replay is no quicker. Next we would put the heir in its own crew, which needs the old tables sent to it, and let the crew keep its tiles.
 
+[The gap was later taken apart, and compared with the other two ways](rebuild-gap.md).
+
 ## What the simulator found
 
 - **An heir took frames that were meant for another shard.** A worker restarted at its old address, its own shard went to a spare, and it inherited a second lost shard.
@@ -94,4 +96,4 @@ We expected six windows each to gain 0.2 s. They evened the shares, but the usua
 - **A cut path between two helpers** is found only when its link breaks, which takes 1.2 to 3 s. A helper that freezes in mid-rebuild is waited for until it is dead, 2.5 s later.
 - **With the router,** a lost worker that was a hub of the streams has cost 1 to 2 s.
 - **It has not run on separate machines.** There the hand-over goes through one link, which the estimates put at 0.9 s for 200 MB. The crew's exchange, with 15 markers in each tick, is the least certain figure.
-- **It is not the default.** Most tests on real processes that lose a worker wait for a new generation, and others count the workers in use. They must select `--recovery rollback` first.
+- **It is not the default.** [What that needs](rebuild-gap.md#what-the-default-needs) is listed with the comparison.
