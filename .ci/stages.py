@@ -164,7 +164,7 @@ def run_all(runner: Runner) -> list[Outcome]:
 def main() -> int:
     parser = argparse.ArgumentParser(prog=".ci/run", description=__doc__)
     parser.add_argument("--jobs", type=int, default=os.environ.get("JOBS") or usable_cores(), help="the cores to use")
-    parser.add_argument("--slots", type=int, help="tests on real processes at once; by default 3 for each 8 cores")
+    parser.add_argument("--slots", type=int, help="tests on real processes at once; by default one for each 2 cores")
     parser.add_argument("--logs", type=Path, default=Path("build-ci"), help="the folder for each stage's log")
     options = parser.parse_args()
     options.logs.mkdir(parents=True, exist_ok=True)
@@ -176,7 +176,7 @@ def main() -> int:
         "PYTEST_ADDOPTS", ""
     )
     with tempfile.NamedTemporaryFile(prefix="tickgrid-slots-") as slot_file:
-        runner = Runner(options.jobs, options.slots or max(1, options.jobs * 3 // 8), options.logs, slot_file.name)
+        runner = Runner(options.jobs, options.slots or max(1, options.jobs // 2), options.logs, slot_file.name)
         outcomes = run_all(runner)
     failed = [outcome.target for outcome in outcomes if not outcome.has_passed]
     lines = [line for outcome in outcomes for line in (str(outcome), *outcome.failures)]
