@@ -1,6 +1,6 @@
 # Earlier runs
 
-The first section has every run behind the newest figures for one machine in [docs/performance.md](../docs/performance.md). Most of the others have been superseded. Each names its commit.
+The first section has every run behind the newest figures for faults on one machine in [docs/performance.md](../docs/performance.md). Most of the others have been superseded. Each names its commit.
 
 ## One machine at bf123c2f
 
