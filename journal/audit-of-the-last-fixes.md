@@ -55,3 +55,42 @@ None showed its defect. 122 ended with "gone" at once, but two of those had show
 - 27 did not start, and kept no log. Its weather has the same fractional hours. It passed on 61e92ed6.
 - 22, 56, 80 and 98 passed on 5579dd93, in copies that declare `omits` and link libdeflate and IPSec_MB.
 - 68's stand-in for `sinfo` is outdated, so its job never began. A mended copy passed on 61e92ed6.
+
+## Again on the final source
+
+All of this was repeated on aafaf87a, with the same seeds. Five trials at a time shared 8 cores of a host whose load went from 14 to 174, so cases that ask to run alone did not.
+**No trial showed a wrong tick or window, a lost input or saved tick, a crash or a lasting hang.**
+
+| what | result |
+| --- | --- |
+| The audit: 44 trials, 102,613 tick records and 25,042 windows | 66 promises held, and all 41 kinds of forged record were caught. The same five were unchecked, and the same five were reported as broken, for [the same reasons](#the-promises). The same wildfire did not fill its workers. |
+| 17 added trials: 32,863 tick records and 15,899 windows | 14 held, among them replicas, rebuilding, routing, the stopped upgrade and the larger wildfire. Three broke P28, as the next two rows say. |
+| SIGTERM to every `node`, with a feed | 6 ends of 7 left no `final`. Each time a `node` said so and exited with 1. |
+| The same with no feed | All 9 left a whole `final`. In the two in which a machine was frozen for 12 s, it exited with 1. |
+| Two slow links | The saving went on after 47 s and a rollback. That is within the limit of 60 s, but one pass does not close the issue. |
+| 14 interrupts of `up` | 12 left a whole `final`. The two double interrupts left none, and `up` said so. |
+| Orders after an alarm | After a worker's, they held in 5 of 5. Differing replicas were named in 5 of 5, and `stop` still failed in each. |
+| The 130 scripts of old defects | None showed its defect. 124 were gone as they are. 22, 56, 68, 80 and 98 needed their mended copies. 59 could not keep its pace before the move beside four other clusters, and passed when run once more without them. |
+| Defect 27 | Gone, in the unchanged script. A tick with a reading took 2.9 ms at first, and 1 ms after 981 readings. |
+| `make demo` in a fresh clone, and the unpacked tarball and Debian package | Each served the map's files, survived a killed worker, equalled `reference` for 300 ticks, exported, and saved on Ctrl-C. The packages ran their own etcd, with the checkouts hidden and no usable `PATH`. The host already had Debian's packages and a warm compiler cache. |
+
+After script 65 kills `up` and starts it again, the status says for about 4 s that the last checkpoint is not reaching the stores. The next checkpoint is then saved. The cause was not traced.
+
+### A late node waits for a withdrawn snapshot (open)
+
+In one of the seven ends with a feed, a machine that had been frozen for 7 s took 104 s to exit. It said "no machine is writing it; do all share that folder?", though all did.
+Another `node` had written `final` and withdrawn it for a later input. `SnapshotSeries::write_final` cannot tell a withdrawn link from one that is still to come, so it waits out its 90 s.
+That is longer than the 75 s that the systemd unit allows. Nothing was lost. No test shows this yet.
+
+### P54 is the known limit of a starved host
+
+The cause is [as recorded](bug-starved-worker-on-a-busy-host.md). To test that, the case was run with more and with less contention. A copy also read from the kernel
+how much of its runnable time each worker's busiest thread waited for a core. These are all the runs:
+
+| cores | workers' wait for a core | the starved worker is named |
+| --- | --- | --- |
+| 8, alone on a nearly idle host, as the case asks; seeds 16, 1 and 2 | not read | in 3.3 to 3.4 s |
+| 8, beside other clusters | 34 to 60% | within 4 s |
+| 8, as four other clusters started, at a load of up to 138: the audit's own trial | not read, but like steps took 18 to 87 ms | not in 12 s |
+| 2 | 49 to 81% | not in 12 s |
+| 1 | 78 to 90% | not in 12 s |
