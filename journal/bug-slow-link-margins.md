@@ -16,7 +16,7 @@ That seed now tells another story, so its passing proves nothing.
 
 ## Two waits in a row
 
-Of 20,000 seeds from 1200001 at 995adc5b, two failed, both for want of progress. We did not let them run on, so we have not seen them end.
+Of 20,000 seeds from 1200001 at 995adc5b, two failed, both for want of progress. With a longer limit they pass, after 167 and 91 s.
 
 - **1212222** has a link that stays slow. One checkpoint took 55 s, and the last one had been under way for 11 s when the simulator gave up.
 - **1217136** loses three stores of six, and one worker's frames for good. The run waited for stores until 65 s. The new generation included that worker, and the simulator gave up 19 s later, short of the 25 s after which such a worker is evicted.
