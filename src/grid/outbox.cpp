@@ -4,6 +4,8 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "tickgrid/simd.hpp"
+
 namespace tickgrid::grid {
 namespace {
 
@@ -71,9 +73,15 @@ std::array<u64, kDirections> active_edges(const Mask& active) {
   if (is_full(active)) return {kAll, kAll, kAll, kAll, 1, 1, 1, 1};
   u64 west = 0;
   u64 east = 0;
-  for (int r = kLast; r >= 0; --r) {
-    west = west << 1 | (active[r] & 1);
-    east = east << 1 | active[r] >> kLast;
+  // Four rows at a time. The west edge is in the low half of each, and the east edge in the high half.
+#pragma GCC unroll 16
+  for (int r = 0; r < kTileSide; r += 4) {
+    __m128 upper, lower;
+    simd::load(&active[r], upper);
+    simd::load(&active[r + 2], lower);
+    const auto low_halves = __m128i(_mm_shuffle_ps(upper, lower, _MM_SHUFFLE(2, 0, 2, 0)));
+    west |= u64(_mm_movemask_ps(__m128(_mm_slli_epi32(low_halves, 31)))) << r;
+    east |= u64(_mm_movemask_ps(_mm_shuffle_ps(upper, lower, _MM_SHUFFLE(3, 1, 3, 1)))) << r;
   }
   return {west, east, active[0], active[kLast], west & 1, east >> kLast, east & 1, west >> kLast};
 }
