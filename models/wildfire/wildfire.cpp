@@ -452,6 +452,7 @@ class Wildfire {
     active = memo.unburnt.empty() ? Mask{} : Halo::burnt_cells(memo.unburnt);
     if (memo.haze.ug_m3.empty()) return int(memo.burnt_cells);
     if (brush_.across != memo.haze.across || brush_.down != memo.haze.down) brush_.fit(memo.haze, {});
+    std::array<std::array<std::uint16_t, Haze::kRuns>, kTileSide> clear_runs;
     memo.haze.paint(brush_, {}, [&](int r, int west, const Haze::Run& run) {
       std::uint64_t clear = 0;
       for (int c = 0; c < Haze::kRun; c += Vectors::kLanes) {
@@ -459,8 +460,9 @@ class Wildfire {
         simd::load(&run[c], bits);
         clear |= Vectors::below(bits, std::bit_cast<std::uint32_t>(1.0F)) << c;
       }
-      active[r] |= std::uint64_t{std::uint16_t(~clear)} << west;
+      clear_runs[r][west / Haze::kRun] = std::uint16_t(clear);
     });
+    for (int r = 0; r < kTileSide; ++r) active[r] |= ~std::bit_cast<std::uint64_t>(clear_runs[r]);
     return count(active);
   }
 
