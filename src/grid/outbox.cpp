@@ -190,7 +190,7 @@ void Outbox::post_cell_messages_as(const TileStep& step, std::span<const u32> se
     const u32 bucket = shortcut.buckets.first + splits[shortcut.buckets.split][message.place >> kCellBits];
     sent.hash += message.hash(shortcut.buckets.block);
     messages[sent.count].place = message.place;
-    messages[sent.count].payload = message.payload;
+    std::memcpy(messages[sent.count].payload.data(), words + 2, sizeof message.payload);
     bucket_of_each[sent.count++] = bucket;
     ++counts[bucket];
   }
