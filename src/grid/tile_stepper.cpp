@@ -48,6 +48,10 @@ void TileStepper::step(TickContext& tick, const BlockWork& work, TileSet slots, 
     open(work);
   }
   if (open_.lacks_pages) return results_.lacking_pages.push_back({work.block, work.tiles, work.activating, slots});
+  // Loose tiles lie on small pages all over the heap. Their pages are looked up much sooner together than one by one.
+  const TileSet loose = work.tiles != nullptr && tiles_.sizes().varies() ? work.tiles->present : 0;
+  for (TileSet rest = slots & open_.to_step & loose; rest != 0; rest &= rest - 1)
+    __builtin_prefetch(work.tiles->tiles[std::countr_zero(rest)]);
   for_each_column(slots & open_.to_step, [&](int n) {
     step_tile(n);
     messages_.trim();
