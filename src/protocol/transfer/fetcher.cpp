@@ -7,7 +7,7 @@
 namespace tickgrid::protocol {
 namespace {
 
-constexpr std::size_t kChunksAtOnce = 3;
+const std::size_t kChunksAtOnce = (getenv("LC") ? std::size_t(atoi(getenv("LC"))) : 3);
 constexpr u64 kUrgentPartBytes = 512 * KiB;
 constexpr u64 kUrgentAheadBytes = 2 * MiB;
 constexpr Duration kAskAgainAfter = 100ms;

@@ -206,7 +206,7 @@ Instant Rebuilder::work(Instant now, u64 room_bytes) {
   const Instant next = std::min(attempt.feed ? attempt.feed->advance(now) : kNever,
                                 attempt.replayer ? attempt.replayer->advance(now) : kNever);
   if (attempt.arriving) inherit(room_bytes);
-  if (attempt.feed && attempt.feed->is_done()) attempt.feed.reset();
+  if (attempt.feed && attempt.feed->is_done()) {attempt.feed.reset(); effects_.info("fed", std::to_string(attempt.streams.held_bytes() >> 20));}
   if (attempt.replayer && attempt.replayer->is_done()) {
     attempt.summary += attempt.replayer->summary();
     attempt.replayer.reset();

@@ -139,6 +139,7 @@ void Replayer::begin_tick() {
   std::shared_ptr<const Kernel> model = model_.for_tick(tick_ + 1);
   if (!model) return;
   ++tick_;
+  lab_at_ = context_.options.stopwatch();
   Ranges owned = std::exchange(owned_next_, owned_in(tick_ + 1));
   senders_ = partition::owners_within_reach(*table_of(tick_), owned_next_, context_.kernel->schema().reach);
   std::erase_if(senders_, [&](ShardId shard) { return order_->replays(shard); });
@@ -165,6 +166,7 @@ void Replayer::begin_tick() {
 void Replayer::finish_tick(const grid::TickOutcome& outcome) {
   ensure(!outcome.overflowed, kNoRoom);
   summary_ = outcome.summary;
+  lab_ += fmt::format("{:.2f},{:.2f},{:.2f},{:.2f},", in_ms(lab_at_.time_since_epoch()), in_ms(context_.options.stopwatch() - lab_at_), in_ms(outcome.elapsed), in_ms(outcome.stepping));
   for (const CrewMember& member : order_->crew)
     streams_.send(member.address, {.stream = Stream::exchange, .sender = place_, .through = tick_});
   phase_ = Phase::gathering;
@@ -176,6 +178,7 @@ void Replayer::gather() {
   }
   if (!std::ranges::all_of(senders_, [&](ShardId one) { return streams_.has(Stream::log, raw(one), tick_); })) return;
   std::vector<Bytes> tiles;
+  lab_ += fmt::format("{:.2f} ", in_ms(context_.options.stopwatch() - lab_at_));
   for (Bytes& batches : streams_.take(tick_)) {
     grid::starts_with_tile(batches.span()) ? tiles.push_back(std::move(batches))
                                            : shard_->accept_messages(std::move(batches));
@@ -186,11 +189,12 @@ void Replayer::gather() {
 
 void Replayer::bequeath() {
   effects_.info("replayed", fmt::format("through tick {}, {} bytes", tick_, shard_->tiles().bytes()));
+  effects_.info("lab_ticks", lab_);
   Job job{"bequeath"};
   for (const Member& heir : order_->heirs) {
     Ranges ranges = ranges_in(tick_ + 1, [&](ShardId shard) { return shard == heir.shard; });
     if (ranges.empty()) continue;
-    const std::shared_ptr<grid::Snapshot> snapshot = shard_->snapshot(std::move(ranges), kUsualChunkBytes);
+    const std::shared_ptr<grid::Snapshot> snapshot = shard_->snapshot(std::move(ranges), KiB * (getenv("LB") ? std::size_t(atoi(getenv("LB"))) : 4096));
     const auto pack = [snapshot, to = heir.address](const JobThread& thread, std::size_t chunk) {
       const Bytes batches = snapshot->pack(chunk).batches;
       if (!batches.empty()) thread.emit(Bequest{to, grid::make_sparse(batches)});

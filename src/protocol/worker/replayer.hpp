@@ -70,6 +70,8 @@ class Replayer {
   /// The shards whose logs the tick needs.
   std::vector<ShardId> senders_;
   grid::TickSummary summary_;
+  std::string lab_;
+  Instant lab_at_;
 
   std::shared_ptr<grid::Shard> shard_ = grid::Shard::create(context_.kernel->schema(), context_.threads());
   std::shared_ptr<grid::ShardStepper> stepper_ = grid::ShardStepper::create(shard_, context_.options.stopwatch);

@@ -8,7 +8,7 @@ namespace {
 /// Every member waits for all the others in each tick, so more would add as much to the exchange as they save.
 constexpr std::size_t kMostCrew = 16;
 /// Ranges come and go during the replay. With several windows each, whatever is there in a tick is shared by many.
-constexpr std::size_t kWindowsEach = 6;
+const std::size_t kWindowsEach = (getenv("LW") ? std::size_t(atoi(getenv("LW"))) : 6);
 /// A member holds its tiles twice at the end, and before that the logs.
 constexpr u64 kCopiesInCrew = 3;
 /// Windows are cut mainly by cost, but tiles that cost nothing must be loaded and handed over too.
