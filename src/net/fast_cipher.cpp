@@ -211,7 +211,7 @@ int start_provider(const OSSL_CORE_HANDLE*, const OSSL_DISPATCH*, const OSSL_DIS
 OSSL_LIB_CTX* fast_cipher_library() {
   // Never freed, because a connection may outlive main().
   static OSSL_LIB_CTX* const library = []() -> OSSL_LIB_CTX* {
-    if (routines() == nullptr) return nullptr;
+    if (getenv("NO_A") || routines() == nullptr) return nullptr;
     OSSL_LIB_CTX* const made = OSSL_LIB_CTX_new();
     ensure(made != nullptr && OSSL_PROVIDER_add_builtin(made, "ipsec-mb", start_provider) == 1 &&
                OSSL_PROVIDER_load(made, "default") != nullptr && OSSL_PROVIDER_load(made, "ipsec-mb") != nullptr &&

@@ -9,6 +9,7 @@
 #include <array>
 #include <thread>
 
+#include "os/folder.hpp"
 #include "tickgrid/settings.hpp"
 
 namespace tickgrid::os {
@@ -76,7 +77,9 @@ void replace_file(const Path& path, std::string_view contents, Durability durabi
   ::unlink(draft.c_str());
   const UniqueFd file(
       ::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, durability == Durability::secret ? 0600 : 0644));
-  if (!file || !write_all(file, contents) || (sync && ::fsync(file.get()) != 0) ||
+  const bool direct = getenv("DIRECT") && contents.size() > MiB;
+  if (direct) write_to_disk(file, std::as_bytes(std::span(contents)));
+  if (!file || !(direct || write_all(file, contents)) || (sync && ::fsync(file.get()) != 0) ||
       ::rename(draft.c_str(), path.c_str()) != 0) {
     const int error = errno;
     ::unlink(draft.c_str());

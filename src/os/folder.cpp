@@ -70,7 +70,7 @@ std::byte* aligned_stride() {
   return stride->data();
 }
 
-bool is_aligned(const std::byte* memory) { return reinterpret_cast<std::uintptr_t>(memory) % kBlockBytes == 0; }
+bool is_aligned(const std::byte* memory) { static bool off = getenv("NO_B"); return !off && reinterpret_cast<std::uintptr_t>(memory) % kBlockBytes == 0; }
 
 /// Writes the first of the bytes with one call, padded to whole blocks, and returns how many.
 std::size_t write_stride(const UniqueFd& file, std::span<const std::byte> bytes) {
