@@ -676,3 +676,14 @@ The reader is a model that wrote none of them.
 It also tried 3d9701a4 on real processes, with clients' records held against `reference`. In 146 episodes, workers were killed or stalled, alone or with a
 cut in the crew or the death of a store, a second worker or the leader. None rolled back, and all of about 10,000 ticks were right. The longest wait was 3.2 s, with a cut.
 In another trial of mixed faults, 821 coarse windows equalled those of the tests' own hotspot.
+
+### A second reading, up to 7d5da927
+
+Another model, which wrote none of them, read the diffs and the harness. It ran no test.
+
+| Change | Verdict |
+| --- | --- |
+| The wait for the rollback (8a975d20) | **The original was wrong**: a save from before the cut could end its wait. The new generation and a save are both still demanded during the cut, and the save must now be 15 ticks beyond a tick seen in that generation, which is stricter. **Its time is looser**: the rollback and the save each get the harness's limit, where they shared one. |
+| Six workers in use (8a975d20) | Stricter. |
+| Every change under `tests/` after 3d9701a4 | Additions. No assertion, limit, seed or workload was changed, and the tests that are expected to fail are all new. |
+| Sixteen tests at once in CI, in place of twelve (8d7ff957) | No looser. The limits are the same, on a busier machine. |
