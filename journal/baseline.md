@@ -30,3 +30,28 @@ fewer in each run, as it spreads them out. The large differences are on slow lin
 
     git worktree add ../baseline 3d33922 && make -C ../baseline build
     bench/measure.py scenarios/valleys-120m.toml --workers 24 --tickgrid ../baseline/build/bin/tickgrid
+
+## In turn with 8d7ff957
+
+Each ran `flash-100m` three times with its own `bench/measure.py`, on one machine of 32 virtual AMD EPYC cores. Every tick had the golden totals.
+Both step on 24 threads: 3d33922 with `--workers 24`, and 8d7ff957 with `--workers 4 --threads 6`. So the gains include that of having fewer, larger workers.
+
+    bench/measure.py scenarios/flash-100m.toml WORKERS --tick-ms 0
+    bench/measure.py scenarios/flash-100m.toml WORKERS --ticks 400
+
+| | 3d33922 | 8d7ff957 |
+| --- | --- | --- |
+| unpaced, 600 ticks: time to finish, s | 23.6, 22.9, 22.7 | 14.2, 13.9, 14.3 |
+| worst gap, ms | 233, 111, 110 | 48, 51, 48 |
+| checkpoints | 4 | 2 |
+| processor seconds of all roles | 432, 438, 438 | 432, 424, 433 |
+| paced, 400 ticks and 7 checkpoints: gap p99, ms | 123, 118, 120 | 110, 108, 110 |
+| worst gap, ms | 133, 147, 130 | 114, 111, 112 |
+| worst lag, ms | 98, 111, 116 | 42, 43, 39 |
+| busiest over mean | 1.39, 1.39, 1.39 | 1.12, 1.11, 1.11 |
+| processor seconds of all roles | 321, 326, 325 | 280, 286, 287 |
+| of which etcd's | 9.0, 9.6, 8.7 | 13.5, 13.6, 13.6 |
+| the workers' peak memory, MiB | 2556, 2543, 2480 | 2401, 2366, 2301 |
+| the stores' | 692, 665, 666 | 177, 183, 179 |
+
+Unpaced, no processor time was saved, and paced, etcd takes half as much again. The paced runs have the fire's growth and motion, but end before its collapse.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-At `storm-120m`'s peak, [a rebuild](rebuild.md) took 1.06 to 1.19 s for a killed worker and 1.38 to 1.60 for a frozen one. The targets are 1 and 1.3 s. **Both are still missed.**
+At `storm-120m`'s peak, [a rebuild](rebuild.md) took 1.06 to 1.19 s for a killed worker and 1.38 to 1.60 for a frozen one. The targets are 1 and 1.3 s. **The first is still missed, and the second was [barely met on one host](#the-three-ways).**
 
 ## Where the time goes
 
@@ -55,13 +55,28 @@ An operator can have the same today from `--checkpoint-every 3`, by arithmetic: 
 
 ## The three ways
 
-**They have still not run side by side.** [Rolling back and rebuilding have](earlier-runs.md#one-machine-at-bf123c2f), on `storm-120m`. Two replicas fit only with half its cells, and were struck by another script.
-Nobody has compared the bytes. This would do it, in about ten minutes for three rounds, with `--recovery rollback`, `--recovery rebuild` and `--replicas 2` in turn:
+They ran in turn at 8d7ff957, on 32 virtual AMD EPYC cores. [The manual](../docs/performance.md#what-does-a-fault-cost) has the command. These are all 18 runs, in order;
+in the rows of six, freezes and kills alternate. Every paced tick had the golden totals: 181 to 270 in each run, from tick 600 to 60 after the fault. The script does not read the run-up's ticks.
 
-    bench/rollback.py scenarios/storm-60m.toml --workers 8 --threads 3 --paced-from 600 --kill-from 720 --moment before-save --fault FAULT MODE
+| | rollback | rebuild | two replicas |
+| --- | --- | --- | --- |
+| shards | 8 | 7, and a spare | 4 |
+| killed: gap, s | 3.09, 3.23, 3.33 | 1.00, **1.12, 1.15** | 0.11, 0.11, 0.11 |
+| frozen | 6.11, 6.07, 6.08 | 1.27, 1.26, 1.29 | 0.11, 0.11, 0.11 |
+| ticks since the saved one | 66 or 67 | 67 or 68 | 84 to 92 |
+| a save took, s | 2.0 to 2.1 | 2.0 to 2.1 | 2.1 to 4.3 |
+| worst gap before the fault, ms | 140, 141, 139, 141, 141, 140 | 145, 141, 141, 141, 146, 139 | 168, 153, 164, 155, 156, 159 |
+| processor seconds, from the cold start to tick 720 | 116.1, 111.3, 117.4, 113.0, 118.1, 110.8 | 117.9, 113.3, 116.7, 115.5, 117.8, 114.1 | 206.4, 198.4, 209.2, 206.3, 206.0, 205.1 |
+| the sum of the workers' peaks by then, MiB | 2670, 2659, 2696, 2630, 2714, 2640 | 3715, 3481, 3549, 3415, 3577, 3580 | 4814, 4860, 4849, 4898, 4881, 4807 |
+| sent by the workers by then, MiB | 6899, 7021, 7067, 6886, 7081, 6795 | 7029, 6842, 6894, 6754, 6932, 6891 | 6796, 6836, 6870, 6227, 6717, 6328 |
 
-What we have favours **rebuilding as `init`'s default for a paced run**. It cuts the gap to a third or a quarter, for no processor time that we could measure, two fifths more memory and a spare.
-Only two replicas keep the gap under 200 ms, and they double the cores. An unpaced run gains little from either.
+- **Rebuilding took 1.4% more processor time** by the medians, and from 0.6% less to 3.0% more by pairs. The target is 3%. It steps on seven workers, which hides some of the log's cost.
+- **The frozen case is no gain of ours.** Nothing was changed to speed it up since [bf123c2f](earlier-runs.md#one-machine-at-bf123c2f), and the rollbacks were quicker here too. The host differs, and the fault came earlier in the scenario.
+- **We had guessed that two replicas fit only with half the cells.** They ran with all of them, and with no gap over 168 ms. But their saves slowed, there were no queries, and the script does not report the lag.
+- **The bytes do not tell the ways apart here.** By arithmetic most are checkpoints, and the replicas have half as many shards. The bytes and memory of the recovery itself were not counted.
+
+This favours **rebuilding as `init`'s default for a paced run**. It cuts the gap to a third or a fifth, for a third more memory and a spare. [At full size](full-size-proofs.md#faults-at-full-size) the case is weaker:
+in one run, with an older saved tick, it only halved the gap, for much more memory. Only two replicas keep the gap under 200 ms, for 1.8 times the processor time and memory on the same workers. An unpaced run gains little from either.
 
 ## What the default needs
 
