@@ -10,6 +10,8 @@ One machine of 32 cores holds a sixteenth of the full size, and has no real netw
 4. Does a fire of 10 billion cells keep its schedule on 400 cores?
 5. Asked after the runs on 50 machines of 8 cores, whose links were full while their cores were not: do the same cores keep the pace as machines of 4? If 400 do not, do 640?
 6. Does the audit of 3 still hold on the finished source?
+7. Is it the source or the machines that makes two replicas fall behind on 640 cores? Where does a save's time go, and a rebuild's, and what follows the loss of the leader?
+   One machine has no tunnels to fill. `storm-600m` on 24 machines of 8 cores gives each the same load, and 1759953 stands in for dea6388, which is not in the repository.
 
 ## How they were run
 
