@@ -61,7 +61,8 @@ class Bench {
                answer.roll_call = number;
                guard.hear(now_, answer);
              }
-             ensure(guard.trusts_log(), "the stores have not confirmed the log");
+             guard.count_roll();
+             ensure(guard.trust().is_trusted(), "the stores have not confirmed the log");
            }));
     return guard;
   }

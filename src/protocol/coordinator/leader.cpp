@@ -28,14 +28,14 @@ Leader::Leader(LeaderContext context, Instant now)
   if (context_.metadata().builds.empty()) takes_charge_ = Build::Basis::first;
   context_.quarantine.adopt(now, context_.metadata().slow_machines);
   const FailureDetector& detector = context_.detector;
-  for (const auto& [id, heard] : detector.stores()) cross_check(heard.heartbeat);
-  weigh_strangers();
+  for (const auto& [id, heard] : detector.stores()) trust_.cross_check(heard.heartbeat);
+  trust_.weigh_strangers();
   for (const auto& [address, heard] : detector.gateways()) broadcaster_.hear(address, heard.heartbeat);
   for (const auto& [id, heard] : detector.workers()) {
-    cross_check(heard.heartbeat.position);
+    trust_.cross_check(heard.heartbeat.position);
     if (heard.heartbeat.pace) publisher_.adopt(heard.heartbeat_at, *heard.heartbeat.pace);
   }
-  if (!conflict_) broadcaster_.introduce(now);
+  if (!trust_.is_in_doubt()) broadcaster_.introduce(now);
 }
 
 void Leader::handle(Instant now, Received received) {
@@ -50,16 +50,16 @@ void Leader::handle(Instant now, Received received) {
                  [&](RebuildProgress& progress) { rebuilds_.handle(now, progress); },
                  [&](PartStored& part) { checkpoints_.add(std::move(part)); },
                  [&](StoreHeartbeat& heartbeat) {
-                   cross_check(heartbeat);
-                   weigh_strangers();
-                   if (conflict_ || loss_guard_.keeps_waiting(now, heartbeat)) return;
+                   trust_.cross_check(heartbeat);
+                   trust_.weigh_strangers();
+                   if (trust_.is_in_doubt() || loss_guard_.keeps_waiting(now, heartbeat)) return;
                    if (loss_guard_.is_new(heartbeat)) refuse_waiting_trust(heartbeat.location.id);
                    if (loss_guard_.is_new(heartbeat) && context_.begun()) {
                      if (!loss_guard_.may_call_roll(now)) return;
                      call_roll(now);
                    }
                    loss_guard_.hear(now, heartbeat);
-                   if (loss_guard_.has_trusted_log()) placement_.hear(heartbeat);
+                   if (trust_.is_trusted()) placement_.hear(heartbeat);
                  },
                  [&](PieceRequest& request) { loss_guard_.handle(request); },
                  [&](ChunkAck& ack) {
@@ -74,7 +74,7 @@ void Leader::handle(Instant now, Received received) {
                  [&](ChunkMissing& missing) { placement_.hear(received.from, missing); },
                  [&](Probe& reply) { context_.quarantine.handle(now, reply); },
                  [&](GatewayHeartbeat& heartbeat) {
-                   cross_check(heartbeat.position);
+                   trust_.cross_check(heartbeat.position);
                    if (broadcaster_.is_new(received.from, heartbeat)) published_before_ = context_.last_owed_tick();
                    broadcaster_.hear(received.from, heartbeat);
                  },
@@ -109,8 +109,8 @@ void Leader::handle(Instant now, const JobDone& done) {
 }
 
 void Leader::hear(Instant now, const WorkerHeartbeat& heartbeat) {
-  cross_check(heartbeat.position);
-  if (conflict_) return;
+  trust_.cross_check(heartbeat.position);
+  if (trust_.is_in_doubt()) return;
   const Instant sent_at = context_.detector.workers().at(heartbeat.member.id).heartbeat_at;
   if (heartbeat.pace) publisher_.adopt(sent_at, *heartbeat.pace);
   // The leader that published the generation's first tick may have died before it told anybody the pace.
@@ -136,34 +136,9 @@ void Leader::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   if (heartbeat.leaving && free && !heartbeat.uploading) send_leave(true);
 }
 
-void Leader::cross_check(LogPosition position) {
-  if (!conflict_ && context_.log.contradicts(position)) begin_doubt(position);
-}
-
-void Leader::cross_check(const StoreHeartbeat& heartbeat) {
-  if (!conflict_ && context_.log.contradicts(heartbeat.witnessed, heartbeat.provenance))
-    begin_doubt(heartbeat.witnessed);
-}
-
-/// A few stores of another run are left out. If they are as many as the log lists, it may be the log that is out of
-/// place, as when etcd has lost everything. So one is enough to keep a new run from beginning.
-void Leader::weigh_strangers() {
-  const auto& strangers = context_.detector.strangers();
-  const bool are_few = context_.begun() && strangers.size() < context_.metadata().stores.size();
-  if (conflict_ || strangers.empty() || are_few) return;
-  begin_doubt(strangers.begin()->second.heartbeat.witnessed);
-  conflict_->is_by_strangers = true;
-}
-
-void Leader::begin_doubt(LogPosition position) {
-  conflict_ = {position, context_.log.writes_begun() + 1};
-  context_.effects.warn("log_in_doubt",
-                        fmt::format("somebody has seen an entry {} that this leader has not", raw(position.index)));
-}
-
 void Leader::publish(Instant now) {
   try {
-    while (!alarmed() && !conflict_ && !context_.awaits_upgrade()) {
+    while (!alarmed() && !trust_.is_in_doubt() && !context_.awaits_upgrade()) {
       const std::optional<Published> published = publisher_.take_next(now);
       if (!published) return;
       broadcaster_.publish(*published);
@@ -200,14 +175,14 @@ void Leader::raise(std::string alarm) {
 bool Leader::handle(Instant now, const TransactionResult& result) {
   const bool has_lapsed = now - context_.log.confirmed_at() > kDeadAfter;
   const StoredLog::Progress progress = context_.log.handle(now, result);
+  trust_.note_write();
   if (has_lapsed && progress != StoredLog::Progress::none) call_roll(now);
   if (progress == StoredLog::Progress::committed) committed(now, context_.log.links().back().entry);
   if (progress == StoredLog::Progress::committed || progress == StoredLog::Progress::confirmed)
     tell_standbys(context_.options, context_.log, progress, context_.effects);
   if (progress != StoredLog::Progress::none) next_review_ = now;
-  if (progress != StoredLog::Progress::none && progress != StoredLog::Progress::deposed && !conflict_)
-    loss_guard_.confirmed();
-  if (conflict_ && conflict_->is_by_strangers && context_.detector.strangers().empty()) return false;
+  if (progress != StoredLog::Progress::none && progress != StoredLog::Progress::deposed) loss_guard_.confirmed();
+  if (trust_.has_lost_its_grounds()) return false;
   // If some process follows a higher term and this leader can still write, etcd has lost that term. Stepping down and
   // claiming the head again gives a term above it.
   return progress != StoredLog::Progress::deposed && context_.detector.highest_term() <= context_.log.term();
@@ -231,8 +206,8 @@ Instant Leader::advance(Instant now) {
   if (now >= next_review_) {
     next_review_ = now + kLeaderReviewEvery;
     reviewed_at_ = now;
-    weigh_strangers();
-    if (!conflict_) loss_guard_.trusts_log();
+    trust_.weigh_strangers();
+    loss_guard_.count_roll();
     context_.copy_counts.take(now, context_.metadata(), context_.detector);
     if (sealer_.workers_needed() > 0)
       context_.quarantine.note_halt_for_memory();
@@ -253,7 +228,7 @@ Instant Leader::advance(Instant now) {
   if (context_.log.has_transaction()) {
     // A standby takes over from a leader that hears fewer processes, and to hear is of no use without being heard.
     // One that is in doubt calls no store, and so can expect no answers.
-    const u32 heard = !conflict_ && loss_guard_.is_unheard() ? 0 : context_.detector.heard_lately();
+    const u32 heard = !trust_.is_in_doubt() && loss_guard_.is_unheard() ? 0 : context_.detector.heard_lately();
     context_.etcd.submit(now, context_.log.next_transaction(heard).value());
   }
   return std::min(upload, next_review_);
@@ -265,7 +240,7 @@ void Leader::write(Instant now) {
     next_review_ = next_draft_;
     return;
   }
-  if (!conflict_ && loss_guard_.trusts_log()) {
+  if (trust_.is_trusted()) {
     Entry entry;
     std::optional<RunImage> new_base = archiver_.propose(entry);
     draft(now, entry);
@@ -282,7 +257,7 @@ void Leader::write(Instant now) {
 
 Leader::Phase Leader::phase(Instant now) const {
   // What an unconfirmed log says of the run may be out of date. Nothing is drafted from one.
-  if (loss_guard_.has_trusted_log()) {
+  if (trust_.is_trusted()) {
     if (is_stopped_at_start()) return StoppedAtStart{};
     if (context_.ends_too_soon()) return BeyondLastTick{};
     if (context_.awaits_upgrade()) return AwaitingUpgrade{};

@@ -55,15 +55,6 @@ class Leader {
     LogIndex retires_in{};
   };
 
-  /// Some process has reported a log position that this log contradicts. That may only mean that there is a newer
-  /// leader. If a later write by this leader succeeds, it means that etcd has lost entries.
-  struct Conflict {
-    LogPosition position;
-    u64 settled_by_write = 0;
-    /// It rests on stores of another run, and lasts only while they are heard.
-    bool is_by_strangers = false;
-  };
-
   /// See is_stopped_at_start().
   struct StoppedAtStart {};
   /// A client may have seen a later tick than this launch may run to, so it computes none.
@@ -99,10 +90,6 @@ class Leader {
   static bool may_compute(const Phase& phase);
 
   void hear(Instant now, const WorkerHeartbeat& heartbeat);
-  void cross_check(LogPosition position);
-  void cross_check(const StoreHeartbeat& heartbeat);
-  void weigh_strangers();
-  void begin_doubt(LogPosition position);
   void publish(Instant now);
   void watch_health(Instant now, const Published& published);
   void call_roll(Instant now);
@@ -162,7 +149,6 @@ class Leader {
   bool has_stopped(Instant now) const;
   std::optional<Ending> ending(Instant now) const;
   Ending::Leavers leavers() const;
-  LogCredit credit() const;
   std::string describe_strangers() const;
   HaltReason describe_health() const;
   std::string describe_unrecorded_ticks() const;
@@ -171,6 +157,7 @@ class Leader {
   LeaderContext context_;
   Publisher publisher_;
   LogLossGuard loss_guard_;
+  LogTrust& trust_ = loss_guard_.trust();
   ChunkPlacement placement_;
   LeaderModel model_;
   InputQueue inputs_;
@@ -196,7 +183,6 @@ class Leader {
   /// Why this build may take over the run. It is set from when that is known until it is put in an entry.
   std::optional<Build::Basis> takes_charge_;
 
-  std::optional<Conflict> conflict_;
   /// Whether this generation began with the whole cluster, rather than after a fault.
   bool started_cold_ = false;
   bool just_published_ = false;

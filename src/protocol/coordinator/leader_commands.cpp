@@ -46,7 +46,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
   awaited_write_ = context_.log.writes_begun() + 1;
   requests_.emplace(key, Request{command.action, now, published, context_.state().position().index, awaited_write_,
                                  command.published});
-  if (!conflict_ && relies_on_saved_tick(command.action) && context_.state().saved_tick() >= published)
+  if (!trust_.is_in_doubt() && relies_on_saved_tick(command.action) && context_.state().saved_tick() >= published)
     placement_.inspect();
   std::visit(Overloaded{
                  [&](const Command::Repartition&) {
@@ -96,8 +96,7 @@ std::optional<CommandReply> Leader::serve(Instant now, u64 number, Request& requ
   };
   const auto save = [&](const Command::Save&) -> Reply {
     // A log that has gone back does not know what was published.
-    if (saved < request.tick || conflict_ || !loss_guard_.trusts_log() || !context_.saved_is_held())
-      return std::nullopt;
+    if (saved < request.tick || !trust_.is_trusted() || !context_.saved_is_held()) return std::nullopt;
     return CommandReply{.tick = saved};
   };
   const auto settle = [&](bool is_overruled) -> Reply {
@@ -142,7 +141,7 @@ bool Leader::owes_answer_to_stop() const {
 }
 
 bool Leader::is_intent_witnessed() const {
-  return intents_.is_logged() && !context_.log.appending() && !conflict_ &&
+  return intents_.is_logged() && !context_.log.appending() && !trust_.is_in_doubt() &&
          loss_guard_.is_witnessed(context_.metadata().commanded.entry);
 }
 
@@ -164,10 +163,10 @@ std::optional<CommandReply> Leader::upgrade(const Command::Upgrade& asked) {
 }
 
 std::optional<CommandReply> Leader::trust_log(const Request& request, const std::set<StoreId>& lost) {
-  if (credit() == LogCredit::contradicted)
+  if (trust_.credit() == LogCredit::contradicted)
     return CommandReply{.outcome = Outcome::conflict, .detail = "etcd has lost an entry, and no word can replace it"};
   // If etcd is away, the lapse with which it returns would undo the word.
-  if (conflict_ || context_.log.writes_confirmed() < request.after_write) return std::nullopt;
+  if (trust_.is_in_doubt() || context_.log.writes_confirmed() < request.after_write) return std::nullopt;
   if (loss_guard_.take_operators_word(lost)) return CommandReply{};
   return CommandReply{.outcome = Outcome::conflict, .detail = "too few stores are up; start more of them first"};
 }

@@ -36,7 +36,7 @@ std::optional<CommandReply> Leader::forget(Request& request, const Command::Forg
   // The word counts once, so it does not answer a later roll call.
   if (asked.trusts_log && request.retires_in == LogIndex{}) {
     if (auto reply = trust_log(request, stores); !reply || reply->outcome != done) return reply;
-  } else if (conflict_ || !loss_guard_.trusts_log()) {
+  } else if (!trust_.is_trusted()) {
     return CommandReply{
         .outcome = conflict,
         .detail = "the stores that are up cannot confirm the log; if no disk was restored, add --trust-log"};

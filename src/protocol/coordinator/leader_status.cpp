@@ -79,7 +79,7 @@ Status Leader::status(Instant now) const {
   Status status{.phase = run_phase,
                 .reason = std::move(reason),
                 .tick = publisher_.tick(),
-                .caught_up = !conflict_ && loss_guard_.has_witnesses() && publisher_.tick() >= context_.must_reach(),
+                .caught_up = loss_guard_.has_witnesses() && publisher_.tick() >= context_.must_reach(),
                 .at_rest = rests(run_phase) && !owes_answer_to_stop(),
                 .last_tick = context_.last_tick(),
                 .ticks_needed = context_.ends_too_soon() ? context_.must_reach() + 1 : 0,
@@ -91,9 +91,9 @@ Status Leader::status(Instant now) const {
                 .missing_copies = context_.copy_counts.missing_copies(),
                 .saved_tick_is_held = context_.saved_is_held(),
                 .everyone_is_leaving = context_.detector.everyone_is_leaving(),
-                .credit = credit(),
+                .credit = trust_.credit(),
                 .replicas = context_.options.replicas,
-                .withholds_ticks = alarmed() || conflict_ || context_.awaits_upgrade(),
+                .withholds_ticks = alarmed() || trust_.is_in_doubt() || context_.awaits_upgrade(),
                 .ailing_stores = ailing_stores(context_),
                 .etcd_members = context_.options.etcd_members};
   if (run_phase == RunPhase::starting) status.awaited_machines = unheard_machines(context_.options, context_.detector);
@@ -137,7 +137,7 @@ Ending::Leavers Leader::leavers() const {
 }
 
 std::optional<Ending> Leader::ending(Instant now) const {
-  if (conflict_ || !loss_guard_.has_trusted_log()) return std::nullopt;
+  if (!trust_.is_trusted()) return std::nullopt;
   const RunMetadata& metadata = context_.metadata();
   const Term term = context_.log.term();
   const Tick saved = metadata.witnessed.saved_tick;
@@ -162,11 +162,6 @@ void Leader::add_metrics(std::vector<Metric>& metrics) const {
                      in_ms(checkpoints_.age(reviewed_at_)) / 1000});
   metrics.push_back({"tickgrid_leader_missing_copies", "Copies of chunks that live stores have yet to fetch.",
                      double(missing_copies)});
-}
-
-LogCredit Leader::credit() const {
-  if (conflict_ && context_.log.writes_confirmed() >= conflict_->settled_by_write) return LogCredit::contradicted;
-  return loss_guard_.has_trusted_log() ? LogCredit::confirmed : LogCredit::unconfirmed;
 }
 
 std::string Leader::describe_strangers() const {
@@ -215,16 +210,15 @@ std::string Leader::describe_unrecorded_ticks() const {
 
 Leader::Diagnosis Leader::diagnose(Instant now) const {
   using enum RunPhase;
-  if (credit() == LogCredit::contradicted) {
+  if (trust_.credit() == LogCredit::contradicted) {
     const std::string strangers = describe_strangers();
-    return {halted,
-            {Kind::log_lost,
-             fmt::format("etcd has lost or changed entry {} of the log; restore it from its newest disk{}",
-                         raw(conflict_->position.index), strangers.empty() ? "" : ". Or else " + strangers)}};
+    return {
+        halted,
+        {Kind::log_lost, fmt::format("etcd has lost or changed entry {} of the log; restore it from its newest disk{}",
+                                     raw(trust_.missing_entry()), strangers.empty() ? "" : ". Or else " + strangers)}};
   }
   const Phase current = phase(now);
-  const bool is_finished = may_compute(current) && !std::holds_alternative<Alarmed>(current) &&
-                           loss_guard_.has_trusted_log() &&
+  const bool is_finished = may_compute(current) && !std::holds_alternative<Alarmed>(current) && trust_.is_trusted() &&
                            context_.metadata().witnessed.saved_tick >= context_.last_tick();
   if (!is_finished) return diagnose_phase(now, current);
   // A finished run answers no query while its last tick cannot be loaded again.

@@ -54,7 +54,8 @@ struct ManyStores : testing::Test {
 
   void answer_roll_call(LogLossGuard& guard) {
     send_answers(guard);
-    ASSERT_TRUE(guard.trusts_log());
+    guard.count_roll();
+    ASSERT_TRUE(guard.trust().is_trusted());
     effects.sends.clear();
   }
 
@@ -123,7 +124,8 @@ TEST_F(ManyStores, StoresThatStartTogetherShareOneRollCallAndWitnessNothingBefor
 
   ASSERT_TRUE(guard.may_call_roll(now += 400ms));
   guard.call_roll(now);
-  EXPECT_FALSE(guard.trusts_log());
+  guard.count_roll();
+  EXPECT_FALSE(guard.trust().is_trusted());
   EXPECT_EQ(take<RollCall>().size(), kMachines);
   EXPECT_FALSE(guard.is_new(stores[0]) || guard.is_new(stores[1]));
 }
@@ -151,7 +153,8 @@ TEST_F(ManyStores, AColdStartDoesWithoutSomeOnlyIfTheLogNoLongerEndsInTheOlderFo
   context.log = older;
   LogLossGuard wary(context, now);
   send_answers(wary);
-  EXPECT_FALSE(wary.trusts_log());
+  wary.count_roll();
+  EXPECT_FALSE(wary.trust().is_trusted());
   EXPECT_THAT(wary.stores_awaited(), testing::ElementsAre(20));
 }
 

@@ -47,13 +47,12 @@ LogLossGuard::LogLossGuard(const LeaderContext& context, Instant now) : context_
   call_roll(now);
 }
 
-bool LogLossGuard::trusts_log() {
-  if (!trusted_ && confirms_log()) trust();
-  return trusted_;
+void LogLossGuard::count_roll() {
+  if (trust_.is_confirming() && confirms_log()) confirm();
 }
 
 void LogLossGuard::call_roll(Instant now) {
-  trusted_ = false;
+  trust_.reopen();
   answered_.clear();
   called_at_ = now;
   roll_call_.number = hash_pair(raw(context_.options.incarnation), now.time_since_epoch().count()) | 1;
@@ -67,7 +66,9 @@ bool LogLossGuard::may_call_roll(Instant now) const {
   return now >= called_at_ + kLeastBetweenRollCalls || !is_large_cluster(context_.detector, context_.options);
 }
 
-bool LogLossGuard::awaits_answers(Instant now) const { return !trusted_ && now - called_at_ < kAnswersDueIn; }
+bool LogLossGuard::awaits_answers(Instant now) const {
+  return !trust_.is_trusted() && now - called_at_ < kAnswersDueIn;
+}
 
 bool LogLossGuard::is_unheard() const {
   // Its calls may be queued behind copies of the log for workers that have restarted.
@@ -75,7 +76,7 @@ bool LogLossGuard::is_unheard() const {
   const auto& detector = context_.detector.stores();
   const auto ignores_calls = [&](const auto& store) {
     const auto& [id, heard] = store;
-    if (!answered_.contains(id)) return !trusted_ && heard.heartbeat_at - called_at_ > kLongestRollCall;
+    if (!answered_.contains(id)) return !trust_.is_trusted() && heard.heartbeat_at - called_at_ > kLongestRollCall;
     return heard.heartbeat_at - answered_.at(id) > kCallAgainAfter + kDeadAfter + queued;
   };
   return std::cmp_greater(2 * std::ranges::count_if(detector, ignores_calls), detector.size());
@@ -95,14 +96,15 @@ std::size_t LogLossGuard::count_answers(LogIndex witnessed) const {
 }
 
 bool LogLossGuard::take_operators_word(const std::set<StoreId>& lost) {
-  if (trusts_log() || !hears_enough(lost)) return trusted_;
+  count_roll();
+  if (!trust_.is_confirming() || !hears_enough(lost)) return trust_.is_trusted();
   context_.effects.warn("log_trusted", "the stores cannot confirm the log, and the operator has vouched for it");
-  trust();
+  confirm();
   return true;
 }
 
-void LogLossGuard::trust() {
-  trusted_ = true;
+void LogLossGuard::confirm() {
+  trust_.confirm();
   vouch_for_newcomers();
   if (!claims_.empty()) call_witnesses();
 }
@@ -147,12 +149,13 @@ bool LogLossGuard::has_evidence() const {
 
 bool LogLossGuard::finds_stores_empty() const {
   const std::size_t empty = count_answers() - count_answers(LogIndex{1});
-  return !trusted_ && hears_enough() && !has_evidence() && 2 * empty > count_witnesses(context_.metadata());
+  return trust_.is_confirming() && hears_enough() && !has_evidence() &&
+         2 * empty > count_witnesses(context_.metadata());
 }
 
 std::vector<u32> LogLossGuard::stores_awaited() const {
   std::vector<u32> ids;
-  if (trusted_ || !hears_enough()) return ids;
+  if (!trust_.is_confirming() || !hears_enough()) return ids;
   for (const StoreLocation& store : context_.metadata().stores) {
     if (store.is_lasting && answer_of(store.id) == nullptr) ids.push_back(raw(store.id));
   }
@@ -161,7 +164,7 @@ std::vector<u32> LogLossGuard::stores_awaited() const {
 
 bool LogLossGuard::has_witnesses() const {
   const auto usable = [&](const StoreLocation& store) { return context_.detector.is_usable(store); };
-  return trusted_ && are_quorum(count_stores(context_, usable), context_.metadata());
+  return trust_.is_trusted() && are_quorum(count_stores(context_, usable), context_.metadata());
 }
 
 bool LogLossGuard::is_witnessed(LogIndex index) const {
@@ -184,7 +187,7 @@ bool LogLossGuard::is_new(const StoreHeartbeat& heartbeat) const {
 }
 
 bool LogLossGuard::keeps_waiting(Instant now, const StoreHeartbeat& heartbeat) {
-  if (!is_new(heartbeat) || !trusted_ || !context_.begun()) return false;
+  if (!is_new(heartbeat) || !trust_.is_trusted() || !context_.begun()) return false;
   if (std::ranges::count(context_.metadata().stores, heartbeat.location.id, &StoreLocation::id) > 0) return false;
   // Stores that have just been lost are still on the roll.
   const Instant since = waiting_since_.try_emplace(heartbeat.location.id, now).first->second;
@@ -212,8 +215,8 @@ void LogLossGuard::hear(Instant now, const StoreHeartbeat& heartbeat) {
   if (is_awaited || now - answer->second > kCallAgainAfter)
     context_.downlink.send(heartbeat.location.address, RollCall{roll_call_.number, is_awaited});
   // Many answers are counted once in each of the leader's reviews, and not again for each one.
-  if (!is_large_cluster(context_.detector, context_.options)) trusts_log();
-  if (trusted_ && needs_call(now, heartbeat)) call_witness(heartbeat, false);
+  if (!is_large_cluster(context_.detector, context_.options)) count_roll();
+  if (trust_.is_trusted() && needs_call(now, heartbeat)) call_witness(heartbeat, false);
 }
 
 bool LogLossGuard::needs_call(Instant now, const StoreHeartbeat& heartbeat) const {
@@ -227,8 +230,8 @@ bool LogLossGuard::needs_call(Instant now, const StoreHeartbeat& heartbeat) cons
 }
 
 void LogLossGuard::confirmed() {
-  if (trusted_) essentials_.review();
-  if (trusted_) vouch_for_newcomers();
+  if (trust_.is_trusted()) essentials_.review();
+  if (trust_.is_trusted()) vouch_for_newcomers();
 }
 
 void LogLossGuard::vouch_for_newcomers() {
@@ -246,7 +249,7 @@ void LogLossGuard::committed(const Entry& entry) {
   const bool is_news = !claims_.empty() && claims_.back().entry == entry.index;
   const bool is_urgent = is_news || has_any<Commanded, RefusedInput>(entry);
   if (is_urgent || has_any<Rehome, Retirement, StoreLocation>(entry)) relied_on_ = entry.index;
-  if (is_urgent && trusted_) call_witnesses();
+  if (is_urgent && trust_.is_trusted()) call_witnesses();
 }
 
 void LogLossGuard::note_claims() {

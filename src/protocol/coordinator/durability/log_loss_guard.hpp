@@ -2,6 +2,7 @@
 
 #include "protocol/coordinator/context.hpp"
 #include "protocol/coordinator/durability/essentials_source.hpp"
+#include "protocol/coordinator/durability/log_trust.hpp"
 
 namespace tickgrid::protocol {
 
@@ -13,10 +14,10 @@ class LogLossGuard {
  public:
   LogLossGuard(const LeaderContext& context, Instant now);
 
-  /// Whether so many stores have answered the roll call that one would have contradicted a log that has gone back.
-  /// Until then a leader adds nothing to its log, and asks no store to witness it.
-  bool trusts_log();
-  bool has_trusted_log() const { return trusted_; }
+  LogTrust& trust() { return trust_; }
+  /// Trusts the log if so many stores have answered the roll call that one would have contradicted a log that has gone
+  /// back.
+  void count_roll();
   /// The stores that have yet to be heard, if the log is not trusted only because those that were heard may be old.
   std::vector<u32> stores_awaited() const;
   /// Whether the log is not trusted because most stores have witnessed nothing, so that none that is away could help.
@@ -47,7 +48,7 @@ class LogLossGuard {
   bool keeps_waiting(Instant now, const StoreHeartbeat& heartbeat);
   void hear(Instant now, const StoreHeartbeat& heartbeat);
   void handle(const PieceRequest& request) { essentials_.handle(request); }
-  /// Call when etcd has confirmed a write, unless the log is in doubt.
+  /// Call when etcd has confirmed a write.
   void confirmed();
   void committed(const Entry& entry);
   /// Takes out of the entry the changes of stores that must wait for a quorum of the listed ones.
@@ -83,7 +84,7 @@ class LogLossGuard {
   bool hears_enough(const std::set<StoreId>& lost = {}) const;
   bool allows_for_old_disks() const;
   bool has_evidence() const;
-  void trust();
+  void confirm();
   bool needs_call(Instant now, const StoreHeartbeat& heartbeat) const;
   void note_newcomer(const StoreHeartbeat& heartbeat);
   void vouch_for_newcomers();
@@ -94,7 +95,7 @@ class LogLossGuard {
 
   const LeaderContext& context_;
   EssentialsSource essentials_{context_};
-  bool trusted_ = false;
+  LogTrust trust_{context_};
   RollCall roll_call_;
   Instant called_at_;
   /// When each store last answered it.
