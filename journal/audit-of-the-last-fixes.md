@@ -13,7 +13,7 @@ The program was that of c59454af unless another is named. Each trial ran once, o
 | With a feed of inputs, SIGTERM to every `node` left no `final` snapshot in 7 ends of 7, and in 6 every `node` exited with 0. Ctrl-C on `up` did the same. | The run takes inputs after the snapshot. The link was then rightly withdrawn, but in silence. | On 61e92ed6 one `node` says so and exits with 1, in 4 ends of 4. A run with a feed still leaves no `final`. |
 | Ctrl-C on `up --snapshots` left none, and did not say so, if the stores or coordinators were stalled or the gateway was away. | It waited in only two states, and gave up at one missed status. | Fixed in 61e92ed6, on which the same 14 interrupts were tried again. |
 | Two interrupts 5 ms apart cancel the final snapshot. | The stop ignores the second, and the snapshot then finds it. | Open. `up` says so. |
-| A gateway that has itself raised the alarm that replicas differ answers `stop` with 503 after 8 s, in 6 trials of 6. | It ignores the leader's updates from then on, as at 897f3e2. | Open. A pause at the other gateway worked. |
+| A gateway that has itself raised the alarm that replicas differ answers `stop` with 503 after 8 s, in 6 trials of 6. | It ignores the leader's updates from then on, as at 897f3e2. | Fixed: it goes on following the log, and only takes no tick from it. |
 | With two of ten workers capped at 1 and 3 Mbit/s, nothing was saved for about 68 s. | The second was named only after the rollback for the first, which 8f4305d9 meant to prevent. Probably it gathered too little blame, since only two ticks passed in 43 s. | Open. Guarantee 22 covers only one worker. |
 
 A machine that was frozen for 12 s as all got SIGTERM woke to find the others gone, and exited with 1, as did a leader frozen for 7 s under a feed. The trial had demanded 0.

@@ -65,7 +65,7 @@ void Gateway::handle(Instant now, Event event) {
 }
 
 void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
-  if (update.gateway != options_.incarnation || update.term < term_ || !alarm_.empty()) return;
+  if (update.gateway != options_.incarnation || update.term < term_ || alarm_ == kLogForkAlarm) return;
   if (update.term == Term{}) {
     status_.awaited_machines = std::move(update.status.awaited_machines);  // A standby knows nothing else.
     return;
@@ -94,9 +94,11 @@ void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
   if (update.position == state_.position()) {
     leader_ = update.leader;
     run_ = update.run;
-    news_.settle(update.answered, answers_);
     status_ = std::move(update.status);
-    announced_ = std::max(announced_, status_.tick);
+    if (alarm_.empty()) {
+      news_.settle(update.answered, answers_);
+      announced_ = std::max(announced_, status_.tick);
+    }
     leader_caught_up_ |= status_.caught_up;
     if (!first_new_tick_) first_new_tick_ = std::min(state_.schedule().horizon() - 1, status_.last_tick);
     if (update.pace) clock_.follow(now, *update.pace);
@@ -143,12 +145,16 @@ void Gateway::note_doubt(Instant now, LogUpdate& update) {
 void Gateway::adopt(RunImage image) {
   epochs_ = EpochLog(image.schedule);
   state_ = RunState(std::move(image));
+  if (!alarm_.empty()) return;
   ticks_.skip_through(state_.metadata().highest_recorded);
   ticks_.reach(state_.schedule().generation(), state_.schedule().recorded());
 }
 
 void Gateway::apply(const Entry& entry) {
   state_.apply(entry);
+  for (const ScheduleChange& change : entry.schedule) epochs_.follow(change);
+  // After its own alarm a gateway follows the log for the sake of orders, but publishes no tick from it.
+  if (!alarm_.empty()) return;
   ticks_.skip_through(state_.metadata().first_tick() - 1);
   for (const MetadataChange& change : entry.metadata) {
     const auto* published = std::get_if<Records>(&change);
@@ -156,7 +162,6 @@ void Gateway::apply(const Entry& entry) {
     for (const TickRecord& record : published->records) ticks_.offer(record);
   }
   for (const ScheduleChange& change : entry.schedule) {
-    epochs_.follow(change);
     moves_.follow(change, state_.schedule().generation(), ticks_.current());
     if (const auto* restart = std::get_if<Restart>(&change)) ticks_.reach(restart->generation, restart->first_tick - 1);
   }

@@ -1,11 +1,9 @@
-"""A gateway that has itself found two replicas to differ takes no more orders."""
+"""A gateway that has itself found two replicas to differ still takes orders."""
 
-import pytest
 from machines import Machines
 from test_threads import FAULTY, faulty_scenario
 
 
-@pytest.mark.xfail(strict=False, reason="after its own alarm, a gateway ignores the leader's updates")
 def test_a_gateway_that_has_raised_an_alarm_takes_a_stop(tmp_path, monkeypatch):
     monkeypatch.setattr("cluster.TICKGRID", FAULTY)
     cluster = Machines(faulty_scenario(tmp_path, uses_pid=True), 4, tmp_path, replicas=2, threads=1)
