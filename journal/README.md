@@ -305,7 +305,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A slow disk spent minutes removing files that it had never written](bug-slow-disk-removes-what-it-never-wrote.md)
 - [On slow disks, a member of etcd never came back](bug-slow-etcd-outlasts-patience.md)
 - [On slow disks, etcd never finished an election](bug-endless-elections.md)
-- [Damaged members of etcd may go unnamed (open)](bug-damaged-members-go-unnamed.md)
+- [Damaged members of etcd could go unnamed](bug-damaged-members-go-unnamed.md)
 - [A node is slow to exit while another member of etcd is cut off](bug-slow-exit-beside-a-silent-member.md)
 - [One link that was far too slow stopped the saving](bug-slow-link-stops-saving.md)
 - [A slow link outlasts the simulator's patience (open)](bug-slow-links-outlast-the-simulator.md)

@@ -20,6 +20,8 @@ constexpr Duration kLongestPatience = 600ms;
 /// Repeats never ask more than this of a member's link, so that they cannot crowd out the request that they repeat.
 constexpr u64 kRepeatedBytesPerSecond = 256 * KiB;
 constexpr u64 kMostTimedReadBytes = 16 * KiB;
+/// A check that fails this often may be too large for the member's link, and would keep that full.
+constexpr u32 kMostChecks = 3;
 
 /// A request that reaches etcd as its leader dies is lost without an answer, so a slow one is made again.
 Duration retry_interval(const Transaction& transaction, u64 read_bytes) {
@@ -96,8 +98,12 @@ void EtcdQuorum::begin(Instant now, Transaction transaction, u64 read_bytes) {
 }
 
 void EtcdQuorum::check_members() {
-  for (u32 member = 0; member < members_.size(); ++member)
-    send({.expected_head = kNoSuchHead, .read_all = true}, member).is_check = true;
+  for (u32 member = 0; member < members_.size(); ++member) check(member, kMostChecks);
+}
+
+void EtcdQuorum::check(u32 member, u32 tries) {
+  members_[member].checks_left = 0;
+  send({.expected_head = kNoSuchHead, .read_all = true}, member).check_tries = tries;
 }
 
 void EtcdQuorum::ask(Instant now, u32 member) {
@@ -122,7 +128,10 @@ std::optional<TransactionResult> EtcdQuorum::handle(TransactionResult answer) {
   const bool answered = answer.outcome != Outcome::unknown;
   if (answered) examine(request, answer);
   if (answered && request.stands_for > 0ns) note_answer_time(request, answer.took);
-  if (!pending_ || request.is_check || answer.id < pending_->first_request) return std::nullopt;
+  u32& checks_left = members_[request.member].checks_left;
+  if (request.check_tries > 0) checks_left = answered ? 0 : request.check_tries - 1;
+  if (answered && checks_left > 0) check(request.member, checks_left);
+  if (!pending_ || request.check_tries > 0 || answer.id < pending_->first_request) return std::nullopt;
   if (!answer.complaint.empty()) complaint_ = answer.complaint;
   if (pending_->untried) return read_on(request.member, std::move(answer));
 

@@ -72,6 +72,8 @@ class EtcdQuorum {
     /// It rises while its answers are slow, and falls while they are not.
     Duration slow_for{};
     bool is_slow = false;
+    /// Above 0 if its check was lost. That is made again once the member answers anything.
+    u32 checks_left = 0;
 
     bool is_missing() const;
     std::string_view damage() const { return head_damage.empty() ? log_damage.description : head_damage; }
@@ -84,7 +86,8 @@ class EtcdQuorum {
     Head agreed;
     /// How long before it the member was last asked, up to a second. It is 0 for a large read.
     Duration stands_for{};
-    bool is_check = false;
+    /// For check_members(): how often it may be made, this time included.
+    u32 check_tries = 0;
   };
 
   struct Pending {
@@ -106,6 +109,7 @@ class EtcdQuorum {
 
   void begin(Instant now, Transaction transaction, u64 read_bytes);
   void ask(Instant now, u32 member);
+  void check(u32 member, u32 tries);
   Request& send(const Transaction& transaction, u32 member);
   std::optional<TransactionResult> read_on(u32 member, TransactionResult answer);
   std::optional<TransactionResult> ask_next();

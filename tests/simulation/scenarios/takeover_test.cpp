@@ -235,7 +235,7 @@ bool new_leader_names_a_damaged_member(bool etcd_elects) {
   return run.world().timeline.run_until(run.now() + 30s, is_named);
 }
 
-TEST(KnownIssue, ADamagedMemberIsNamedThoughAnElectionLosesTheCheck) {
+TEST(EtcdCheck, ADamagedMemberIsNamedThoughAnElectionLosesTheCheck) {
   ASSERT_TRUE(new_leader_names_a_damaged_member(false));
   EXPECT_TRUE(new_leader_names_a_damaged_member(true));
 }
