@@ -10,7 +10,7 @@ The program was that of c59454af unless another is named. Each trial ran once, o
 
 | what | cause | since then |
 | --- | --- | --- |
-| With a feed of inputs, SIGTERM to every `node` left no `final` snapshot in 7 ends of 7, and in 6 every `node` exited with 0. Ctrl-C on `up` did the same. | The run takes inputs after the snapshot. The link was then rightly withdrawn, but in silence. | On 61e92ed6 one `node` says so and exits with 1, in 4 ends of 4. A run with a feed still leaves no `final`. |
+| With a feed of inputs, SIGTERM to every `node` left no `final` snapshot in 7 ends of 7, and in 6 every `node` exited with 0. Ctrl-C on `up` did the same. | The run takes inputs after the snapshot. The link was then rightly withdrawn, but in silence. | On 61e92ed6 one `node` says so and exits with 1, in 4 ends of 4. Fixed later: a run that is ending takes no new input. |
 | Ctrl-C on `up --snapshots` left none, and did not say so, if the stores or coordinators were stalled or the gateway was away. | It waited in only two states, and gave up at one missed status. | Fixed in 61e92ed6, on which the same 14 interrupts were tried again. |
 | Two interrupts 5 ms apart cancel the final snapshot. | The stop ignores the second, and the snapshot then finds it. | Open. `up` says so. |
 | A gateway that has itself raised the alarm that replicas differ answers `stop` with 503 after 8 s, in 6 trials of 6. | It ignores the leader's updates from then on, as at 897f3e2. | Fixed: it goes on following the log, and only takes no tick from it. |
@@ -76,11 +76,11 @@ All of this was repeated on aafaf87a, with the same seeds. Five trials at a time
 
 After script 65 kills `up` and starts it again, the status says for about 4 s that the last checkpoint is not reaching the stores. The next checkpoint is then saved. The cause was not traced.
 
-### A late node waits for a withdrawn snapshot (open)
+### A late node waits for a withdrawn snapshot
 
 In one of the seven ends with a feed, a machine that had been frozen for 7 s took 104 s to exit. It said "no machine is writing it; do all share that folder?", though all did.
 Another `node` had written `final` and withdrawn it for a later input. `SnapshotSeries::write_final` cannot tell a withdrawn link from one that is still to come, so it waits out its 90 s.
-That is longer than the 75 s that the systemd unit allows. Nothing was lost. No test shows this yet.
+That is longer than the 75 s that the systemd unit allows. Nothing was lost. The link is now renamed `withdrawn`, which ends the wait.
 
 ### P54 is the known limit of a starved host
 

@@ -17,6 +17,9 @@ namespace fs = std::filesystem;
 
 constexpr const char* kLatest = "latest";
 constexpr const char* kFinal = "final";
+/// What was `final` until an input turned out to have come after it.
+constexpr const char* kWithdrawn = "withdrawn";
+constexpr const char* kHasTakenInput = "it has taken an input since the last one";
 constexpr const char* kDraft = "unfinished";
 constexpr std::size_t kSnapshotsKept = 2;
 /// For the last snapshot to get any further. A network's file system may hide a change for a minute.
@@ -42,9 +45,9 @@ void set_link(const Path& folder, const char* link, const std::string& target) {
   if (::fsync(os::open_to_read(folder).get()) != 0) os::refuse_path(folder, "sync it", errno);
 }
 
-std::optional<Tick> final_tick_in(const Path& folder) try {
+std::optional<Tick> tick_in(const Path& folder, const char* link) try {
   if (folder.empty()) return std::nullopt;
-  const boost::json::value tick = read_index(folder / kFinal).at("tick");
+  const boost::json::value tick = read_index(folder / link).at("tick");
   return tick.is_null() ? kNoTick : tick.as_int64();
 } catch (const UserError&) {
   return std::nullopt;
@@ -75,14 +78,16 @@ SnapshotSeries::SnapshotSeries(cluster::SnapshotOptions options, bool is_writer,
       gateways_(std::move(gateways)),
       scenario_(scenario),
       notify_(std::move(notify)),
-      earlier_final_(final_tick_in(options_.folder)) {}
+      earlier_final_(tick_in(options_.folder, kFinal)) {
+  if (!earlier_final_) earlier_final_ = tick_in(options_.folder, kWithdrawn);
+}
 
 void SnapshotSeries::note_that_run_goes_on() {
   if (options_.folder.empty() || !std::exchange(may_have_final_, false)) return;
   conclusion_.reset();
   earlier_final_.reset();
   std::error_code absent;
-  fs::remove(options_.folder / kFinal, absent);
+  for (const char* link : {kFinal, kWithdrawn}) fs::remove(options_.folder / link, absent);
   if (is_writer_ && options_.every_s > 0)
     writer_ = std::jthread([this](const std::stop_token& stop) { write_periodically(stop); });
 }
@@ -126,8 +131,8 @@ bool SnapshotSeries::write(bool is_final, const std::stop_token& stop) {
   return true;
 }
 
-bool SnapshotSeries::has_final(End end) const try {
-  const std::optional<Tick> tick = final_tick_in(options_.folder);
+bool SnapshotSeries::is_of(End end, const char* link) const try {
+  const std::optional<Tick> tick = tick_in(options_.folder, link);
   const bool is_of_this_end = tick == end.saved_tick || (!end.is_at_rest && tick && tick != earlier_final_);
   return is_of_this_end && !os::FolderLock::is_held(options_.folder);
 } catch (const UserError&) {
@@ -137,7 +142,8 @@ bool SnapshotSeries::has_final(End end) const try {
 bool SnapshotSeries::write_final(End end, const std::stop_token& stop) try {
   fs::file_time_type progress = fs::file_time_type::min();
   Instant progressed_at = std::chrono::steady_clock::now();
-  while (is_writer_ ? !write(true, stop) : !has_final(end)) {
+  while (is_writer_ ? !write(true, stop) : !is_of(end, kFinal)) {
+    if (!is_writer_ && is_of(end, kWithdrawn)) throw std::runtime_error(kHasTakenInput);
     const Instant now = std::chrono::steady_clock::now();
     if (const auto at = changed_at(options_.folder / kDraft / kChunksFolder); std::exchange(progress, at) != at)
       progressed_at = now;
@@ -148,7 +154,7 @@ bool SnapshotSeries::write_final(End end, const std::stop_token& stop) try {
   return true;
 } catch (const std::exception& error) {
   // Another writer has been quicker, and the gateways have gone.
-  if (has_final(end)) return true;
+  if (is_of(end, kFinal)) return true;
   notify_(no_final_snapshot(options_.folder, error.what()));
   return false;
 }
@@ -171,8 +177,10 @@ bool retract_final_if_behind(const Path& folder, const Path& store, const superv
   const auto inputs = read_index(folder / kFinal).at("inputs").to_number<std::size_t>();
   const StoreRemains remains = StoreRemains::read({&store, 1});
   if (salvage_inputs(remains.testimonies, remains.pieces).inputs.size() <= inputs) return false;
-  fs::remove(folder / kFinal);
-  notify(no_final_snapshot(folder, "it has taken an input since the last one; end the feed before the run"));
+  std::error_code failed;
+  fs::rename(folder / kFinal, folder / kWithdrawn, failed);
+  if (failed) fs::remove(folder / kFinal);
+  notify(no_final_snapshot(folder, kHasTakenInput));
   return true;
 } catch (const UserError&) {
   return false;  // There is no final snapshot, or this machine has witnessed nothing.

@@ -37,7 +37,8 @@ class SnapshotSeries {
   bool write_final(End end, const std::stop_token& stop);
   /// Returns false if another machine is writing.
   bool write(bool is_final, const std::stop_token& stop);
-  bool has_final(End end) const;
+  /// Whether the link leads to a snapshot of this end, and no other is being written.
+  bool is_of(End end, const char* link) const;
 
   const cluster::SnapshotOptions options_;
   const bool is_writer_;

@@ -112,6 +112,7 @@ class Leader {
   /// No later tick has been published, by this leader or an earlier one.
   Tick tick_to_save() const;
   void save_if_all_workers_leave();
+  bool is_ending() const;
   void accept(Instant now, const Address& gateway, const Command& command);
   void serve_requests(Instant now);
   void answer_again(const Address& gateway);

@@ -34,6 +34,11 @@ void Leader::save_if_all_workers_leave() {
   checkpoints_.request(*parting_tick_);
 }
 
+/// A start from cold may still have the stop that ended the launch before.
+bool Leader::is_ending() const {
+  return context_.detector.all_workers_are_leaving() || (intents_.intent() == Intent::stop && !recovery_.may_be_cold());
+}
+
 void Leader::accept(Instant now, const Address& gateway, const Command& command) {
   const std::pair key{gateway, command.request};
   if (const auto known = requests_.find(key); known != requests_.end()) {
@@ -109,7 +114,7 @@ std::optional<CommandReply> Leader::serve(Instant now, u64 number, Request& requ
   };
   return std::visit(
       Overloaded{
-          [&](const Command::AddInput& input) { return inputs_.submit(input, request.log_end); },
+          [&](const Command::AddInput& input) { return inputs_.submit(input, request.log_end, is_ending()); },
           [&](const Command::Drain& asked) { return drain(asked.worker); },
           [&](const Alarm&) { return context_.metadata().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },
           [&](const Command::Upgrade& asked) { return upgrade(asked); },

@@ -11,12 +11,16 @@ namespace {
 /// The series is that of a machine which only waits for others to write.
 class FinalSnapshot : public testing::Test {
  protected:
-  SnapshotSeries start() const {
-    return {{.folder = shared_.path() / "snapshots"}, false, {}, scenario_, [](const std::string&) {}};
+  std::string said;
+
+  SnapshotSeries start() {
+    return {{.folder = shared_.path() / "snapshots"}, false, {}, scenario_, [this](const std::string& text) {
+              said = text;
+            }};
   }
 
-  void write_final(Tick tick) const {
-    write_index(os::create_writable_folder(shared_.path() / "snapshots/final"), {{"tick", tick}});
+  void write_final(Tick tick, const char* link = "final") const {
+    write_index(os::create_writable_folder(shared_.path() / "snapshots" / link), {{"tick", tick}});
   }
 
   static bool is_there(SnapshotSeries& series, SnapshotSeries::End end) {
@@ -48,6 +52,13 @@ TEST_F(FinalSnapshot, IsNotOneThatIsLeftFromAnEarlierEnd) {
   write_final(10);
   SnapshotSeries series = start();
   EXPECT_FALSE(is_there(series, {.saved_tick = 20, .is_at_rest = false}));
+}
+
+TEST_F(FinalSnapshot, IsNotAwaitedOnceItHasBeenWithdrawn) {
+  SnapshotSeries series = start();
+  write_final(20, "withdrawn");
+  EXPECT_FALSE(series.conclude({.saved_tick = 20}, [](Duration) { return false; }));
+  EXPECT_TRUE(said.ends_with("it has taken an input since the last one")) << said;
 }
 
 }  // namespace

@@ -23,6 +23,7 @@ constexpr std::size_t kFewRefusals = 1024;
 /// A planned input is scheduled this far beyond the horizon, so that it is witnessed before a seal has to wait for
 /// that. A live input that comes meanwhile is bound no earlier.
 constexpr Tick kPlannedLeadTicks = 3;
+constexpr auto kRunIsEnding = "the run takes no new input while it is stopped, or all its workers are leaving";
 
 u64 hash_of(std::string_view key, std::string_view json) { return hash_pair(hash_text(key), hash_text(json)); }
 
@@ -40,7 +41,7 @@ InputQueue::InputQueue(const LeaderContext& context, const LogLossGuard& loss_gu
   follow_log();
 }
 
-std::optional<CommandReply> InputQueue::submit(const Command::AddInput& input, LogIndex log_end) {
+std::optional<CommandReply> InputQueue::submit(const Command::AddInput& input, LogIndex log_end, bool is_run_ending) {
   if (const auto logged = logged_.find(input.key); logged != logged_.end()) {
     // An input is acknowledged only once it is witnessed, so that its loss by etcd would be noticed.
     if (logged->second >= context_.metadata().witnessed.inputs) return std::nullopt;
@@ -51,6 +52,7 @@ std::optional<CommandReply> InputQueue::submit(const Command::AddInput& input, L
   }
   if (!is_waiting(input.key)) {
     if (const RefusedInput* refused = find_refusal(input)) return tell(*refused, log_end);
+    if (is_run_ending) return CommandReply{.outcome = Outcome::unavailable, .detail = kRunIsEnding};
     // Any input may be refused, so none is taken while there is nowhere to put that.
     if (refusing_.size() >= kFewRefusals || refusals_fill(context_.log)) return std::nullopt;
     if (waiting_.size() >= kMostWaiting)

@@ -20,7 +20,8 @@ class InputQueue {
   InputQueue(const LeaderContext& context, const LogLossGuard& loss_guard, LeaderModel& model);
 
   /// The answer, or nothing if it takes longer: ask again later. `log_end` is where the log ended at the first asking.
-  std::optional<CommandReply> submit(const Command::AddInput& input, LogIndex log_end);
+  /// A run that is ending takes no new input, which its last snapshot might lack.
+  std::optional<CommandReply> submit(const Command::AddInput& input, LogIndex log_end, bool is_run_ending);
 
   /// Adds the inputs that have been refused to the entry. Call it for every entry.
   void propose_refusals(Entry& entry);
