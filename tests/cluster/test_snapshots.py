@@ -223,7 +223,9 @@ def test_a_snapshot_is_not_final_if_an_input_has_come_since(machines, tmp_path):
             for number in eventually("an end", lambda: [n for n in running if "this machine stops" in cluster.said(n)]):
                 standing.enter_context(frozen([cluster.nodes[number].pid]))
                 running.remove(number)
+        cluster.gateway.post("/v1/pause")  # A stopped run takes no input.
         cluster.gateway.add_input(new_fire(0), "late")
+        cluster.gateway.post("/v1/stop")
     statuses = {number: node.wait(TIMEOUT_S) for number, node in cluster.nodes.items()}
     assert statuses == {number: int("taken an input since" in cluster.said(number)) for number in statuses}
     assert index_of(shared / "final")["inputs"] == 1 if (shared / "final").exists() else any(statuses.values())
