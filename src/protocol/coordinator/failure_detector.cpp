@@ -14,7 +14,7 @@ constexpr u32 kWeightOfWitness = 1 << 20;
 }  // namespace
 
 void FailureDetector::pass_time(Instant now) {
-  if (!began_) began_ = started_at_ = now_ = next_sweep_ = last_arrival_ = all_stores_stayed_at_ = now;
+  if (!began_) began_ = quorum_since_ = started_at_ = now_ = next_sweep_ = last_arrival_ = all_stores_stayed_at_ = now;
   if (now - now_ > 2 * kHeartbeatInterval) forgive(now - now_);
   now_ = now;
   if (now < next_sweep_) return;
@@ -25,10 +25,12 @@ void FailureDetector::pass_time(Instant now) {
   if (std::ranges::none_of(stores_, leaves)) all_stores_stayed_at_ = now;
   const auto lately = [&](const auto& store) { return now_ - store.second.at < kHeardLately; };
   if (std::cmp_less(std::ranges::count_if(stores_, lately), kQuorum)) began_ = now;
+  if (stores_.size() < kQuorum) quorum_since_ = now;
 }
 
 void FailureDetector::forgive(Duration frozen) {
   *began_ += frozen;
+  quorum_since_ += frozen;
   started_at_ += frozen;
   for (auto& [id, heard] : workers_) {
     heard.at += frozen;
@@ -41,13 +43,17 @@ void FailureDetector::forgive(Duration frozen) {
 
 void FailureDetector::remove_dead() {
   const auto is_silent = [&](const auto& entry) { return now_ - entry.second.at > kDeadAfter; };
-  for (const auto& [id, heard] : workers_ | std::views::filter(is_silent))
-    gone_.insert(heard.heartbeat.member.incarnation);
+  for (const auto& [id, heard] : workers_ | std::views::filter(is_silent)) note_gone(heard.heartbeat);
   for (const auto& [id, heard] : stores_ | std::views::filter(is_silent)) stores_last_heard_[id] = heard.at;
   workers_.erase_if(is_silent);
   stores_.erase_if(is_silent);
   std::erase_if(gateways_, is_silent);
   std::erase_if(strangers_, is_silent);
+}
+
+void FailureDetector::note_gone(const WorkerHeartbeat& last) {
+  gone_.insert(last.member.incarnation);
+  last_beats_[last.member.incarnation] = last.sequence;
 }
 
 void FailureDetector::update_message_share() {
@@ -63,8 +69,11 @@ void FailureDetector::update_message_share() {
 bool FailureDetector::hear(const WorkerHeartbeat& heartbeat, Duration age) {
   const auto known = workers_.find(heartbeat.member.id);
   if (heartbeat_of(heartbeat.member) == nullptr) {
+    // An aggregator that thaws passes on what has lain in its sockets as if it were new.
+    const auto last = last_beats_.find(heartbeat.member.incarnation);
+    if (last != last_beats_.end() && heartbeat.sequence < last->second) return false;
     if (known != workers_.end() && gone_.contains(heartbeat.member.incarnation)) return false;
-    if (known != workers_.end()) gone_.insert(known->second.heartbeat.member.incarnation);
+    if (known != workers_.end()) note_gone(known->second.heartbeat);
     gone_.erase(heartbeat.member.incarnation);
     last_arrival_ = now_;
   } else if (heartbeat.sequence < known->second.heartbeat.sequence) {
@@ -176,7 +185,7 @@ bool FailureDetector::was_heard_lately(StoreId store) const {
 bool FailureDetector::has_given_up_on(StoreId store) const {
   if (stores_.contains(store)) return false;
   const auto dead = stores_last_heard_.find(store);
-  return now_ - (dead != stores_last_heard_.end() ? dead->second : *began_) >= kGiveUpOnStoreAfter;
+  return now_ - (dead != stores_last_heard_.end() ? dead->second : quorum_since_) >= kGiveUpOnStoreAfter;
 }
 
 bool FailureDetector::has_hung_disk(StoreId store) const {

@@ -93,12 +93,15 @@ class FailureDetector {
  private:
   void forgive(Duration frozen);
   void remove_dead();
+  void note_gone(const WorkerHeartbeat& last);
   bool enrol(const Heard<StoreHeartbeat>& heard);
   void update_message_share();
 
   /// No timeout starts before this. It keeps advancing while no quorum of stores is heard, because this process may
   /// then be the one that is cut off, and no generation could run anyway.
   std::optional<Instant> began_;
+  /// Since when a quorum of stores has been alive. Unlike `began_`, a late heartbeat does not move it.
+  Instant quorum_since_;
   Instant started_at_;
   Instant now_;
   Instant next_sweep_;
@@ -113,6 +116,8 @@ class FailureDetector {
   std::map<Address, std::string> refusals_to_begin_;
   /// Processes that were replaced, and workers that fell silent and have not come back.
   std::set<Incarnation> gone_;
+  /// The sequence number of the last heartbeat of each such worker.
+  std::map<Incarnation, u64> last_beats_;
   std::map<StoreId, Instant> stores_last_heard_;
   std::map<StoreId, Instant> disks_failing_since_;
 };

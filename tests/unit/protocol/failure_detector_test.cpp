@@ -47,5 +47,29 @@ TEST(FailureDetector, AHeartbeatThatOutlivesItsStoreDoesNotSpeakForTheNextProces
   EXPECT_FALSE(detector.stores().at(StoreId{0}).heartbeat.is_current);
 }
 
+TEST(FailureDetector, LateHeartbeatsDoNotProlongTheWaitForAStoreThatWasNeverHeard) {
+  FailureDetector detector;
+  for (Duration time{}; time < kGiveUpOnStoreAfter + 1s; time += 100ms) {
+    detector.pass_time(Instant{time});
+    detector.hear(StoreHeartbeat{.location = {.id = StoreId{0}}});
+    if (time % 1s == 0s) detector.hear(StoreHeartbeat{.location = {.id = StoreId{1}}});
+  }
+  EXPECT_TRUE(detector.has_given_up_on(StoreId{2}));
+}
+
+TEST(FailureDetector, AnOldHeartbeatDoesNotBringAWorkerBack) {
+  const auto beat = [](u64 process, u64 sequence) {
+    return WorkerHeartbeat{.member = {.incarnation = Incarnation{process}}, .sequence = sequence};
+  };
+  FailureDetector detector;
+  detector.pass_time(Instant{});
+  detector.hear(beat(1, 7));
+  detector.hear(beat(2, 3));
+  for (Instant now; now < Instant{2 * kDeadAfter}; now += 100ms) detector.pass_time(now);
+  EXPECT_FALSE(detector.hear(beat(1, 6)));
+  EXPECT_FALSE(detector.hear(beat(2, 2)));
+  EXPECT_TRUE(detector.hear(beat(2, 4)));
+}
+
 }  // namespace
 }  // namespace tickgrid::protocol
