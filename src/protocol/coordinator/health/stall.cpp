@@ -57,6 +57,9 @@ HaltReason explain_missing_seal(const LeaderContext& context, const LogLossGuard
   for (const Member& member : *context.schedule().newest().roster) {
     if (context.detector.heartbeat_of(member) == nullptr)
       return stalled(fmt::format("the leader does not hear worker {}", raw(member.id)));
+    const WorkerHeartbeat* heartbeat = context.current_heartbeat(member);
+    if (heartbeat != nullptr && heartbeat->phase == WorkerHeartbeat::Phase::loading)
+      return waiting_for_stores(fmt::format("worker {} {}", raw(member.id), heartbeat->activity.text));
   }
   if (std::string wait = model.describe_wait(); !wait.empty()) return stalled(wait);
   if (sealer.awaits_plan())
