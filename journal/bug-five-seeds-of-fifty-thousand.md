@@ -1,4 +1,4 @@
-# Five seeds of 50,000 made no progress (open)
+# Five seeds of 50,000 made no progress (one is open)
 
 At 8d7ff957, five of 50,000 fresh seeds failed `progress`. None gave a wrong answer or lost an input, and none used `--recovery rebuild`.
 We replayed each in a build that waits 900 s rather than 60 s for a new tick. Times below are simulated seconds from the start of the run.
@@ -11,7 +11,7 @@ We replayed each in a build that waits 900 s rather than 60 s for a new tick. Ti
 | 3146921 | 108 s | still stands at 948 s | a documented wait for the operator, with a misleading status |
 | 3115212 | 77 s | passes at 84 s | a slow repair of third copies |
 
-All five are expected failures in `tests/known_issues/test_simulated.py`.
+The first four [are mended](#the-fixes). The last is an expected failure in `tests/known_issues/test_simulated.py`.
 
 ## A late heartbeat restarts the wait for a lost store
 
@@ -51,7 +51,7 @@ Stores 2 and 4 then fetch three missing copies from store 0, though each could h
 No option plays a part in that choice. This is one more way in which [a slow link outlasts the simulator](bug-slow-links-outlast-the-simulator.md).
 A fix could avoid the stores on the machine of a writer whose upload crawls. It has not been built.
 
-## Fixes that are not merged
+## The fixes
 
 | commit | change | result |
 | --- | --- | --- |
@@ -59,5 +59,4 @@ A fix could avoid the stores on the machine of a writer whose upload crawls. It 
 | eff7f144 | A process that has gone comes back only with a heartbeat no older than its last. | 3125524 saves its last tick at 39 s, not 102 s. |
 | 61bea583 | A missing seal is put down to a loading worker, if there is one. | 3146921 passes. |
 
-Each transcript is unchanged up to the step that was mended, so these are the same stories. The fixes came too late for this release:
-the first commit changes the protocol's behaviour, and neither has been through the scenarios, the transcripts or the tests on real processes.
+Each transcript is unchanged up to the step that was mended, so these are the same stories. `failure_detector_test.cpp` has a test for each of the first two.

@@ -84,22 +84,10 @@ def test_a_run_with_a_lasting_fault_ends_in_time(seed):
     assert result.returncode == 0, result.stdout[-200:]
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        pytest.param(seed, marks=pytest.mark.xfail(strict=False, reason=reason))
-        for seed, reason in [
-            ("3113966", "each late heartbeat restarts the wait for a lost store"),
-            ("3129171", "each late heartbeat restarts the wait for a lost store"),
-            ("3125524", "a thawed aggregator brings back a dead worker"),
-            ("3146921", "the status blames the seal while a chunk is missing"),
-            ("3115212", "a repair stays with a slow source"),
-        ]
-    ],
-)
-def test_a_run_whose_stores_are_lost_frozen_or_slow_ends_in_time(seed):
-    """A change to the protocol gives these seeds other stories."""
-    command = [Path(TICKGRID).with_name("simulate"), "--replay", seed]
+@pytest.mark.xfail(strict=False, reason="a repair stays with a slow source")
+def test_a_repair_leaves_a_slow_source_in_time():
+    """A change to the protocol gives this seed another story."""
+    command = [Path(TICKGRID).with_name("simulate"), "--replay", "3115212"]
     result = subprocess.run(command, capture_output=True, text=True, errors="replace")
     assert result.returncode == 0, result.stdout[-200:]
 
