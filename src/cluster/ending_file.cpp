@@ -41,11 +41,6 @@ protocol::Ending read_ending(const Path& file) {
   return ending;
 }
 
-bool is_lifted(const Path& file, u64 stop) {
-  const protocol::Ending ending = read_ending(file);
-  return ending.kind == protocol::Ending::Kind::goes_on && stop != 0 && ending.stop == stop;
-}
-
 void excuse_from_asking(const Path& file, bool knows) {
   // What the roles have written must not be left to grow stale.
   const protocol::Ending written = read_ending(file);

@@ -9,9 +9,6 @@ namespace tickgrid::cluster {
 /// The run goes on unless the file says otherwise. The term is not kept.
 protocol::Ending read_ending(const Path& file);
 
-/// Whether the roles have heard of this stop, and then that the run goes on.
-bool is_lifted(const Path& file, u64 stop);
-
 /// For a node that has just looked at the run's status. While it `knows` from there that the run goes on, its roles do
 /// not ask the leader. They begin again within seconds if it stops saying so, as when it is frozen.
 void excuse_from_asking(const Path& file, bool knows);
