@@ -64,6 +64,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [A tick that stands still is always explained](explaining-stalls.md)
 - [What an operator is told after a mistake](operator-mistakes.md)
 - [Supervision](supervision.md), its races, and what an idle cluster costs
+- [The supervisors as state machines](supervisors-as-state-machines.md), and trust in the log as a type
 - [What the simulator found](simulator.md), [the spin model](spin-model.md), and [what an audit from outside found](audit.md)
 - [What keeps each promise](what-keeps-each-promise.md), and [how each was audited](audit-of-the-promises.md)
 - [The audit after the replicas were merged](audit-of-the-merge.md), and [after the router](audit-of-the-router.md)

@@ -85,6 +85,13 @@ add_executable(custody_tests scenarios/custody_test.cpp scenarios/cold_start_tes
 target_link_libraries(custody_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 gtest_discover_tests(custody_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 
+# The state machines of `node`, and of the supervisor of a member of etcd.
+add_executable(supervisor_tests scenarios/nodes_test.cpp scenarios/etcd_members_test.cpp)
+target_link_libraries(supervisor_tests PRIVATE simulated_cluster tickgrid_cluster GTest::gmock GTest::gtest_main)
+if(NOT TICKGRID_SANITIZE)
+  gtest_discover_tests(supervisor_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
+endif()
+
 file(GLOB world_test_sources CONFIGURE_DEPENDS world_tests/*.cpp)
 add_executable(simulated_world_tests ${world_test_sources})
 target_link_libraries(simulated_world_tests PRIVATE simulated_world GTest::gmock GTest::gtest_main)
