@@ -21,27 +21,44 @@ Now a total of over 1 mm is refused if one reading brings it back to within a qu
 ## `hour` with fractions
 
 0, 0.25, 0.5 are quarters of an hour, or a spreadsheet's 00:00, 06:00 and 12:00. **A wrong turn:** refusing every such column also refused the benchmarks' own files, which follow 897f3e2's manual.
-Now it is refused only if, as days, it is whole hours that would change the weather within the run, while as hours it ends in the first half; or, in a live forecast, if it stays under 1. Dates beside it settle the matter, and so does a span of over 10, as in 897f3e2's example.
+The second try refused it only if, as days, it was whole hours that would change the weather within the run, or was round only as days. So six-hourly days passed for hours in a run of six hours or less.
 
-So six-hourly days still pass for hours in a run of six hours or less. Raising its `ticks` does not reopen the question. The model tells that case by `Setup::warn`, which is empty while added ticks are vetted; a new member would have changed the models' interface.
+Now the burden is reversed. Fractions are refused, in a run of any length and in a live forecast, unless:
+
+| they are hours if | which must be so for |
+| --- | --- |
+| the dates beside them say so | |
+| as days they would be no table of weather: under five minutes in all, or a day or more to a line | `0, 0.003` and `0, 0.5, 2`, from earlier reports of bugs |
+| they pass 1, are whole minutes (or seconds apart), and end just as the run does | `bench/fires/valleys-weather.csv` |
+
+**What cannot be told.** That file is 0, 0.25 ... 2.25, for a run of 2.5 hours. A spreadsheet's ten six-hourly lines, in a run of just 2.5 hours, are the same bytes, so no rule takes one and refuses the other.
+A tick more or less, and it is refused. Nor can a line a day, 0, 1, 2, be told from a line an hour.
+
+Raising a run's `ticks` does not reopen the question. The model tells that case by `Setup::warn`, which is empty while added ticks are vetted; a new member would have changed the models' interface.
 
 ## Heights with no unit
 
 The import printed what it assumed, and went on. Feet made slopes 3.3 times too steep, and trees and crowns' bases a third as high. The first mend refused whatever could not be proved to be LANDFIRE's, and so also
-files that follow 897f3e2's manual. Now its units hold unless something gives a reason for doubt:
+files that follow 897f3e2's manual. The second kept the usual units unless there was a sign of feet: a CRS in feet, 3% of the fuel over 45 degrees, or hardly a tree of 15 m. Gentle land and forests of over
+150 feet show no such sign. Nothing in the values can, since hills in feet are steeper hills in metres. So the signs are deleted, and a unit is asked for unless something shows it. That costs a user one line.
 
-| layer | is refused if |
+| layer | needs no unit if it has LANDFIRE's name, or if |
 | --- | --- |
-| elevation | the slope layer has under 0.7 of its steepness; or, with none, its CRS is in feet, or 3% of the fuel would be steeper than 45 degrees |
-| canopy height | hardly a tree would reach 15 m, or the CRS is in feet; unless the values are three or more of LANDFIRE's classes, or too tall for feet |
-| base height, which 897f3e2 did not read | it has neither LANDFIRE's name nor its ceiling of 100, and is not in the heights' own file |
+| elevation | the slope layer has at least 0.7 of its steepness; or it is level, or one plane within 0.05 degrees on a grid in metres |
+| canopy height | every value is one of LANDFIRE's classes, and there are three or more, or the band is called `CH` and all are 150 or more |
+| base height | it has LANDFIRE's ceiling of 100, or is in the heights' own file |
+| bulk density | the bases are metric |
 
-Gentle land in feet with no slope layer, and forests of over 150 feet, are still misread on a grid in metres, with a note of what was assumed.
+**What cannot be told.** The scripts of two earlier reports of bugs must go on working. One has an even hillside in metres with no unit and no slopes, and the other a band `ch` that is 150 everywhere. The same bytes could
+be meant as feet. The exceptions for a plane and for `CH` exist for those two, and are as narrow as they can be: both take only rasters that were made by a formula, which no survey is.
+
+A run that began with an assumed unit cannot add one, since its scenario's text is its identity. So for a run that has begun, a refused import is tried again with the usual units. The fingerprint shows that it read the same.
 
 ## Times in KML
 
 GDAL 3.6's LIBKML writes a date's field into each placemark but not into the schema, and reads only what the schema lists. Its older driver reads no such field at all.
 Adding the missing fields to the schema would have mended one driver. The properties are now read from the XML, and GDAL reads only the geometry. So a picture's outline is no longer a feature either.
+A `TimeSpan` with only a date was refused as `ignitions[0].time`, which the file does not have. The message now names the element, and says that it may be the folder's.
 
 ## The test of other coordinate systems has embers again
 

@@ -10,10 +10,10 @@ The import takes these units:
 | key | values | if the file does not say |
 | --- | --- | --- |
 | `slope_unit` | `"degrees"`, `"percent"` | judged by its values, its name and the elevations |
-| `elevation_unit` | `"m"`, `"dm"`, `"cm"`, `"ft"`, `"ft/10"` | `"m"`, unless the slopes or the CRS suggest feet |
-| `canopy_height_unit` | the same | `"dm"`, as LANDFIRE has it, unless the values or the CRS suggest feet |
+| `elevation_unit` | `"m"`, `"dm"`, `"cm"`, `"ft"`, `"ft/10"` | `"m"` if it has LANDFIRE's name, agrees with the slopes, or is one plane |
+| `canopy_height_unit` | the same | `"dm"` if it has LANDFIRE's name or classes |
 | `canopy_base_height_unit` | the same | `"dm"` if it has LANDFIRE's name or values; in one file with the height, the height's |
-| `canopy_bulk_density_unit` | `"kg/m3"`, `"kg/m3 x 100"`, `"lb/ft3"`, `"lb/ft3 x 1000"` | `"kg/m3 x 100"` for whole numbers |
+| `canopy_bulk_density_unit` | `"kg/m3"`, `"kg/m3 x 100"`, `"lb/ft3"`, `"lb/ft3 x 1000"` | `"kg/m3 x 100"` for whole numbers, unless the bases are in feet |
 | `canopy_cover_unit` | `"percent"`, `"fraction"`, FARSITE's `"classes"` | a fraction if it is never above 1, or else percent |
 
 | if | then |

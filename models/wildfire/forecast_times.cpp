@@ -22,6 +22,7 @@ constexpr const char* kRegionsZone =
     R"(|(?:US|Canada)/(?:Pacific|Mountain|Central|Eastern|Atlantic|Alaska|Arizona|Hawaii))"
     R"(|(?:Pacific|Mountain|Central|Eastern|Atlantic|Alaska|European) (?:Standard |Daylight |Summer )?Time)";
 constexpr double kMostHours = 1e5;
+constexpr double kOneMinute_days = 1.0 / 24 / 60;
 constexpr std::size_t kLongestTitle = 300;
 /// A spreadsheet dates a time of day that has no date to 1899, 1900 or 1904.
 constexpr std::chrono::sys_days kFirstRealDay{std::chrono::year(1904) / 1 / 3};
@@ -85,18 +86,6 @@ bool may_be_the_clocks(const std::vector<double>& hours, const Csv& csv, const C
          !(std::ranges::is_sorted(hours) && counts_from_start(hours.front(), csv, calendar));
 }
 
-/// A spreadsheet keeps 01:00 as 0.0417. Such numbers are round times of day, but as hours they are no whole minutes.
-bool are_round_only_as_days(const std::vector<double>& numbers) {
-  const auto are_whole = [&](double parts, double rounding) {
-    return std::ranges::all_of(numbers,
-                               [&](double one) { return std::abs(std::remainder(one, 1 / parts)) < rounding; });
-  };
-  const double rounding = are_whole(100, 1e-9) ? 0.00501 : are_whole(1000, 1e-9) ? 0.000501 : 0.0001;
-  // If the rounding is much of a part, any number would pass for whole. So might one number by chance.
-  const auto divide_a_day = [&](double parts) { return parts * rounding < 0.15 && are_whole(parts, rounding); };
-  return !are_whole(60, rounding) && (divide_a_day(24) || (numbers.size() > 2 && divide_a_day(24 * 12)));
-}
-
 /// Whether a column of dates and times moves on by so many days from the first row to the last.
 bool dates_span(double days, const Csv& csv, const Calendar& calendar) {
   for (std::size_t column = 0; column < csv.headings().size(); ++column) {
@@ -110,21 +99,26 @@ bool dates_span(double days, const Csv& csv, const Calendar& calendar) {
   return false;
 }
 
-/// Numbers with fractions may be days if, as days, they are whole hours that change the weather within the run, and as
-/// hours they would end in its first half. Where its length is not known, they must all be times of one day. Dates
-/// beside them settle it, and no forecast has over ten days.
+/// Whether the last line, or the time that it would hold for, ends just as the run does. A spreadsheet's times of one
+/// day are at most 1, and most of its others would be no whole minutes.
+bool were_written_for_the_run(const std::vector<double>& hours, double run_s) {
+  const auto is_whole_minutes = [](double one) { return std::abs(std::remainder(one, 1.0 / 60)) < 0.001; };
+  const auto ends_the_run = [&](double one) { return std::abs(one * 3600 - run_s) < 1; };
+  const double step = hours.back() - hours.rbegin()[1];
+  return hours.back() > 1 && (ends_the_run(hours.back()) || ends_the_run(hours.back() + step)) &&
+         (step < kOneMinute_days / 2 || std::ranges::all_of(hours, is_whole_minutes));
+}
+
+/// A spreadsheet keeps 06:00 as 0.25. So fractions that would make a table of weather as days may be days, unless
+/// the dates beside them or the run's end show that they are hours.
 bool may_be_days(const std::vector<double>& numbers, const Csv& csv, const Calendar& calendar,
                  std::optional<double> run_s) {
-  constexpr double kLongestForecast_days = 10;
+  if (run_s == 0) return false;
   const double span = numbers.back() - numbers.front();
-  if (are_round_only_as_days(numbers) || dates_span(span, csv, calendar)) return true;
-  const auto change = std::ranges::find_if(numbers, [](double one) { return one > 0; });
-  if (change == numbers.end()) return false;
-  const bool fit_as_days = run_s ? *change * 86'400 < *run_s && numbers.back() * 3600 < *run_s / 2 : numbers.back() < 1;
-  const auto is_on_the_hour = [](double days) { return std::abs(std::remainder(days, 1.0 / 24)) < 0.00501; };
-  return fit_as_days && *change > 0.03 && std::ranges::all_of(numbers, is_on_the_hour) &&
-         std::ranges::any_of(numbers, [](double one) { return one != std::floor(one); }) &&
-         span <= kLongestForecast_days && !dates_span(span / 24, csv, calendar);
+  if (dates_span(span, csv, calendar)) return true;
+  const bool make_a_table = span > 4.5 * kOneMinute_days && span < double(numbers.size() - 1);
+  return make_a_table && std::ranges::any_of(numbers, [](double one) { return one != std::floor(one); }) &&
+         !dates_span(span / 24, csv, calendar) && !(run_s && were_written_for_the_run(numbers, *run_s));
 }
 
 std::vector<double> read_hours_s(const Csv& csv, std::string_view clock, const Calendar& calendar, const Doubt& doubt,

@@ -12,16 +12,14 @@ TIMBER_FUELS = [8, 9, 10, *range(161, 190)]
 # The middles of its classes of height, before 2016 and since.
 LANDFIRES_HEIGHTS_DM = [{25, 75, 175, 375, 500}, set(range(30, 511, 40))]
 LANDFIRES_HIGHEST_BASE_DM = 100
-# Few forests pass this in feet, and few stay below it in decimetres.
-TALLEST_USUAL_FT = 150
+HEIGHT_UNITS = '"m", "ft", or "dm" for metres x 10 as in LANDFIRE,'
 
 
-def must_be_decimetres(heights: Array) -> bool:
-    """They are several of LANDFIRE's classes and nothing else, or no forest is so tall in feet."""
-    trees = heights[heights > 0]
-    found = set(np.unique(trees)[:20].tolist())
-    are_classes = len(found) >= 3 and any(found <= classes for classes in LANDFIRES_HEIGHTS_DM)
-    return are_classes or import_values.are_too_tall(trees * METRES["ft"])
+def are_landfires_trees(layer: Layer, heights: Array) -> bool:
+    """All are its classes. One or two might be by chance, unless they bear its name and as feet would all be giants."""
+    found = set(np.unique(heights[heights > 0])[:20].tolist())
+    is_no_chance = len(found) >= 3 or (layer.name.split()[-1] == "ch" and min(found) >= 150)
+    return is_no_chance and any(found <= classes for classes in LANDFIRES_HEIGHTS_DM)
 
 
 def unit_of_trees(layer: Layer, values: Array, options: Options) -> str:
@@ -35,14 +33,8 @@ def unit_of_trees(layer: Layer, values: Array, options: Options) -> str:
     if layer.vertical_unit and unit in ("m", "ft") and tallest > 60:
         layer.refuse(f'may have "{unit}" only from its vertical coordinate system; set canopy_height_unit')
     import_values.check_trees(values * METRES[unit or "dm"], unit or "dm", layer.refuse)
-    if not unit:
-        may_be_feet = np.percentile(values[values > 0], 99) < TALLEST_USUAL_FT or layer.is_mapped_in_feet()
-        if may_be_feet and not must_be_decimetres(values):
-            ask_for_unit(layer)
-        note(
-            f"{layer.path} names no unit for its trees, so they are taken to be in decimetres, and the tallest is "
-            f"{tallest * METRES['dm']:.1f} m; set canopy_height_unit if they are in feet or metres"
-        )
+    if not unit and not are_landfires_trees(layer, values):
+        ask_for_unit(layer, HEIGHT_UNITS, options)
     return unit or "dm"
 
 
@@ -62,8 +54,8 @@ def read_cover(layer: Layer, values: Array, fuel: Array, options: Options) -> Ar
     return whole(import_values.cover_in_percent(np.nan_to_num(values), unit), 100)
 
 
-def read_base_m(layer: Layer, values: Array, trees_m: Array, unit_in_file: str, options: Options) -> Array:
-    """For the plots that have trees. `unit_in_file` is that of their heights, if those are in the same file."""
+def read_base_m(layer: Layer, values: Array, trees_m: Array, unit_in_file: str, options: Options) -> tuple[Array, str]:
+    """And its unit, for the plots with trees. `unit_in_file` is that of their heights, if in the same file."""
     unit = unit_of_heights(layer, options, "CBH_UNIT_NAME")
     if not unit and layer.scale != 1:
         layer.refuse(f"has a scale of {layer.scale:g}; set canopy_base_height_unit to the unit that it then has")
@@ -75,22 +67,24 @@ def read_base_m(layer: Layer, values: Array, trees_m: Array, unit_in_file: str, 
             are_whole and highest == LANDFIRES_HIGHEST_BASE_DM and (values * METRES["ft"] > trees_m + 1).any()
         )
         if not (unit := "dm" if are_landfires or highest == 0 else unit_in_file):
-            ask_for_unit(layer)
-        note(f'{layer.path} names no unit, so it is taken to be in "{unit}"; set canopy_base_height_unit if it is not')
+            ask_for_unit(layer, HEIGHT_UNITS, options)
+    unit = unit or "dm"
     import_values.check_for_marks(values, layer.refuse)
     base_m = values * METRES[unit]
     import_values.check_range(base_m, 0, import_values.TALLEST_M, "base of a crown", layer.refuse)
     # LANDFIRE gives 10 m to broadleaves of any height, so that their crowns do not catch.
     if (share := (base_m > np.maximum(trees_m + 1, 10.5)).mean()) > 0.1:
         layer.refuse(f'is above the tops of {share:.0%} of the trees if it is in "{unit}"; set canopy_base_height_unit')
-    return base_m
+    return base_m, unit
 
 
-def read_density_kg_m3(layer: Layer, values: Array, options: Options) -> Array:
-    """For the plots that have trees. Whole numbers are LANDFIRE's, unless something else is said."""
+def read_density_kg_m3(layer: Layer, values: Array, base_unit: str, options: Options) -> Array:
+    """For the plots that have trees. With no unit they are metric only if the crowns' bases are."""
     stated = layer.stated_unit("CBD_UNIT_NAME").replace("^", "").replace("\u00b3", "3")
     unit = choice(options, "canopy_bulk_density_unit", KG_M3, stated)
     if not unit:
+        if base_unit.startswith("ft"):
+            ask_for_unit(layer, " or ".join(f'"{one}"' for one in KG_M3), options)
         unit = "kg/m3 x 100" if np.nanmax(values) > DENSEST_KG_M3 or not (np.nan_to_num(values) % 1).any() else "kg/m3"
         note(f'{layer.path} names no unit, so it is taken to be in "{unit}"; set canopy_bulk_density_unit if it is not')
     if unit not in KG_M3:
@@ -108,8 +102,8 @@ def lay_crowns(ground: Array, layers: dict[str, Layer], values: Array, unit_in_f
     base, density = (values[key][trees] for key in CROWNS)
     if not np.nan_to_num(density).any():
         return
-    base_m = read_base_m(layers["canopy_base_height"], base, ground["height"][trees], unit_in_file, options)
-    density_kg_m3 = read_density_kg_m3(layers["canopy_bulk_density"], density, options)
+    base_m, unit = read_base_m(layers["canopy_base_height"], base, ground["height"][trees], unit_in_file, options)
+    density_kg_m3 = read_density_kg_m3(layers["canopy_bulk_density"], density, unit, options)
     ground["base"][trees] = whole(base_m * 10, 255)
     ground["density"][trees] = whole(density_kg_m3 * 100, 255) * ~np.isnan(base_m)
 

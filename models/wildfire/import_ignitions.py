@@ -8,6 +8,7 @@ from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any
 
+from import_kml import DAY_ONLY
 from import_vectors import is_geojson, read_as_geojson
 
 Table = dict[str, Any]
@@ -118,6 +119,12 @@ def settings_of(feature: Table, time_s: float | None) -> Table:
             raise Refusal(f'"{key}" looks like its radius; give that in metres as "radius_m", or remove it')
     if time_s is not None:
         return {"time_s": time_s} | radius
+    if DAY_ONLY in written:
+        raise Refusal(
+            f'the TimeSpan or TimeStamp of this placemark, or of its folder, is "{written[DAY_ONLY]:.40}", with no time '
+            "of day; write one, as in 2024-08-01T14:00:00-07:00, or set wildfire.ignitions_time_s = 0 to light every "
+            "feature as the run starts"
+        )
     times: Table = {"time": time_of(properties["time"], properties.get("date"))} if "time" in properties else {}
     for key, value in properties.items():
         is_a_zone = key in ZONE_NAMES or (re.search("zone|^tz|^offset$", key) and ZONE_VALUE.fullmatch(str(value)))

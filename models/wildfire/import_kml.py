@@ -7,6 +7,8 @@ from pathlib import Path
 from xml.etree.ElementTree import Element, SubElement, TreeBuilder, tostring
 from xml.parsers import expat
 
+# The property for a time of KML's own that names only a day, a month or a year.
+DAY_ONLY = "KML date"
 GEOMETRIES = {"Point", "LineString", "LinearRing", "Polygon", "MultiGeometry", "gx:Track", "gx:MultiTrack"}
 NAMESPACES = {"xmlns": "http://www.opengis.net/kml/2.2", "xmlns:gx": "http://www.google.com/kml/ext/2.2"}
 
@@ -51,7 +53,7 @@ def placemarks_in(element: Element, when: str | None = None) -> Iterator[tuple[E
     properties |= {data.get("name", ""): data.text for data in element.iter("SimpleData")}
     properties |= {data.get("name", ""): data.findtext("value") for data in element.iter("Data")}
     if when and not any(value and key.lower() in ("time", "time_s") for key, value in properties.items()):
-        properties["time"] = when.strip()
+        properties["time" if "T" in when.upper() or " " in when.strip() else DAY_ONLY] = when.strip()
     yield element, properties
 
 

@@ -200,9 +200,6 @@ class Layer:
         values[np.isin(stored, [-32768, -9999, 32767, 65535]) | (values <= low) | (values >= high)] = math.nan
         return values
 
-    def is_mapped_in_feet(self) -> bool:
-        return math.isclose(self.view.GetSpatialRef().GetLinearUnits(), METRES["ft"], rel_tol=0.001)
-
     def stated_unit(self, header: str) -> str:
         """As UNIT_NAMES has it, or else as the file does. Empty if the file says nothing."""
         stated = self.metadata.get(header, self.unit).strip().lower()
@@ -230,13 +227,11 @@ def unit_of_heights(layer: Layer, options: Options, header: str) -> str:
     return unit or (usual if layer.scale == 1 and (signs or LANDFIRES_NAME.search(layer.name)) else "")
 
 
-def ask_for_unit(layer: Layer) -> NoReturn:
-    """For heights that give a reason to doubt the usual one."""
-    setting = layer.key.removeprefix("landscape.") + "_unit"
-    others = '"m" or "ft"' if setting == "elevation_unit" else '"m", "ft", or "dm" for metres x 10 as in LANDFIRE,'
-    layer.refuse(
-        f"names no unit for its heights, which may be in feet; set {setting} = {others} in the landscape's table"
-    )
+def ask_for_unit(layer: Layer, units: str, options: Options) -> None:
+    """A unit is never assumed. It returns only for a run that an earlier release began with the usual one."""
+    if "has_begun" not in options:
+        setting = layer.key.removeprefix("landscape.") + "_unit"
+        layer.refuse(f"names no unit, and may be in feet; set {setting} = {units} in the landscape's table")
 
 
 def warp(view: gdal.Dataset, grid: Grid, resampling: str) -> Array:

@@ -172,20 +172,22 @@ def aspect_on_grid(layer: Layer, values: Array, measured_slope: Array, measured_
     return (values + turn) % 360
 
 
-def check_elevation_unit(layer: Layer, given_deg: Array | None, measured_deg: Array, options: Options) -> None:
-    """Elevations with no unit were read as metres. A layer of slopes settles that, and otherwise any sign of feet."""
-    if unit_of_heights(layer, options, ELEVATION_HEADER) or not (measured_deg >= 0.5).any():
+def is_one_plane(slope_deg: Array, aspect_deg: Array) -> bool:
+    """No survey is. Such elevations are level, or were computed from the grid's own metres."""
+    rises = import_values.known(slope_deg * np.exp(1j * np.radians(aspect_deg)))
+    return bool((np.abs(rises - rises[:1]) < 0.05).all())
+
+
+def check_elevation_unit(layer: Layer, given_deg: Array | None, measured: list[Array], options: Options) -> None:
+    """Elevations with no unit were read as metres, which something must bear out."""
+    if unit_of_heights(layer, options, ELEVATION_HEADER) or not (measured[0] >= 0.5).any():
         return
     if given_deg is not None:
-        if import_values.steepness_ratio(given_deg, measured_deg) < 0.7:
-            ask_for_unit(layer)
-    elif layer.is_mapped_in_feet() or (measured_deg > 45).mean() > 0.03:
-        ask_for_unit(layer)
+        are_metres = import_values.steepness_ratio(given_deg, measured[0]) >= 0.7
     else:
-        note(
-            f"{layer.path} names no unit for its elevations, so they are taken to be in metres; "
-            "set elevation_unit if they are in feet"
-        )
+        are_metres = layer.view.GetSpatialRef().GetLinearUnits() == 1 and is_one_plane(*measured)
+    if not are_metres:
+        ask_for_unit(layer, '"m" or "ft"', options)
 
 
 def lay_terrain(
@@ -206,7 +208,7 @@ def lay_terrain(
     elif "elevation_unit" not in options:
         import_values.check_relief(slope[fuel], layers["elevation"].refuse)
     if "elevation" in layers:
-        check_elevation_unit(layers["elevation"], given_slope, measured[0][fuel], options)
+        check_elevation_unit(layers["elevation"], given_slope, [one[fuel] for one in measured], options)
     import_values.check_steepness(slope[fuel], (layers.get("slope") or layers["elevation"]).refuse, note)
     if "aspect" in layers:
         # Level ground faces no way, which some tools write as nodata, and LANDFIRE as -1.

@@ -106,10 +106,6 @@ def cover_in_percent(values: Values, unit: str) -> Values:
     return values * np.float32(100 if unit == "fraction" else 1)
 
 
-def are_too_tall(trees_m: Values) -> bool:
-    return bool(np.percentile(trees_m, 90) > 75)
-
-
 def check_trees(metres: Values, unit: str, refuse: Refuse) -> None:
     """For heights whose unit the scenario does not give. They have been read as being in `unit`."""
     if len(trees := metres[metres > 0]) == 0:
@@ -118,5 +114,5 @@ def check_trees(metres: Values, unit: str, refuse: Refuse) -> None:
         refuse(
             f'has hardly a tree over 6 m if it is in "{unit}"; set canopy_height_unit = "m", or "{unit}" if it is so'
         )
-    if are_too_tall(trees):
+    if np.percentile(trees, 90) > 75:
         refuse(f'has many trees over 75 m if it is in "{unit}"; set canopy_height_unit to the unit that it has')
