@@ -59,7 +59,7 @@ class Landscape:
             "aspect": np.rint(np.degrees(np.arctan2(-eastwards, southwards)) % 360),
             "fuel": fuel,
             "canopy_cover": np.where(rows > 72, 40, 0),
-            "canopy_height": np.where(rows > 72, 150, 0),
+            "canopy_height": np.select([rows > 125, rows > 120, rows > 72], [70, 110, 150]),  # LANDFIRE's classes
         }
 
     def crs(self, name=CRS):

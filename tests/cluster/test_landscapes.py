@@ -246,12 +246,28 @@ def test_spread_rates_in_worcester_are_flammaps(land):
     np.testing.assert_allclose(chains_an_hour[lane_of_cell], worcester("flammap/ROS_ch_hr")[surface], rtol=0.01)
 
 
-def test_the_import_names_each_unit_that_it_assumes(tmp_path):
+@pytest.mark.parametrize("layer, other", [("elevation", "canopy_height"), ("canopy_height", "elevation")])
+def test_the_import_assumes_no_unit_for_gentle_land_or_tall_trees(tmp_path, layer, other):
     land = Landscape(tmp_path)
-    del land.values["slope"]
+    del land.values["slope"], land.values["aspect"]
+    land.values["canopy_cover"][:], land.values["canopy_height"][:] = 40, 150
+    layers = land.layers() | {f"{other}_unit": "ft"}
+    assert f"may be in feet; set {layer}_unit = " in refusal(land.scenario(layers))
+    in_feet, metric = (last_record(land.scenario(layers | {f"{layer}_unit": unit})) for unit in ("ft", "dm"))
+    assert in_feet != metric
+
+
+def test_a_run_that_began_with_the_usual_units_goes_on_without_naming_them(up, tmp_path):
+    land = Landscape(tmp_path)
+    del land.values["slope"], land.values["aspect"]
+    land.values["canopy_height"][:] = 160
     layers = land.layers()
-    said = tickgrid("reference", land.scenario(layers, ticks=1)).stderr
-    assert "elevations, so they are taken to be in metres" in said
-    assert "trees, so they are taken to be in decimetres, and the tallest is 15.0 m" in said
-    told = tickgrid("reference", land.scenario(layers | dict(elevation_unit="m", canopy_height_unit="dm"), ticks=1))
-    assert told.returncode == 0 and "names no unit" not in told.stderr
+    for key, unit in dict(elevation="m", canopy_height="dm").items():
+        raster = gdal.Open(str(tmp_path / layers[key]), gdal.GA_Update)
+        raster.GetRasterBand(1).SetUnitType(unit)
+    del raster
+    expected = last_record(land.scenario(layers, ticks=20))["digest"]
+    up(land.scenario(layers, ticks=10), 1, tick_ms=0).finish()
+    longer = land.scenario(land.layers(), ticks=20)
+    assert "names no unit" in refusal(longer)
+    assert up(longer, 1, tick_ms=0, stay=True).stream(19)[-1]["digest"] == expected

@@ -133,7 +133,17 @@ def test_elevations_with_no_unit_are_refused_at_any_sign_of_feet(land):
     assert 'set elevation_unit = "m" or "ft"' in land.refusal(state_plane)
 
 
-@pytest.mark.parametrize("feet", [[100], [70, 110], [20, 60, 100, 140], range(10, 150)], ids=str)
+def test_elevations_with_no_unit_and_no_slopes_are_metres_only_if_they_are_one_plane(land):
+    def alone(heights):
+        return {"fuel": land.layers()["fuel"], "elevation": land.write("dem.tif", heights)}
+
+    ramp = np.tile(100 + 30 * np.tan(np.radians(20)) * np.arange(150), (130, 1))
+    assert set(land.ground(alone(ramp))["slope"].flat) == {20}
+    for surveyed in (land.values["elevation"] / 10, ramp + land.values["elevation"] / 50):
+        assert 'set elevation_unit = "m" or "ft"' in land.refusal(alone(surveyed))
+
+
+@pytest.mark.parametrize("feet", [[100], [70, 110], [20, 60, 100, 140], range(10, 150), [150], range(300)], ids=str)
 def test_trees_in_feet_are_not_taken_for_decimetres(land, feet):
     layers = land.but(canopy_height=np.resize(feet, (130, 150)))
     assert "may be in feet; set canopy_height_unit" in land.refusal(layers)
@@ -144,10 +154,14 @@ def test_a_crowns_base_does_not_take_the_unit_of_another_file(land):
     trees = land.values["canopy_cover"] > 0
     feet = land.but(canopy_base_height=trees * 10, canopy_bulk_density=trees * 16)
     assert "may be in feet; set canopy_base_height_unit" in land.refusal(feet)
-    assert land.ground(feet | {"canopy_base_height_unit": "ft"})["base"].max() == 30
+    feet["canopy_base_height_unit"] = "ft"
+    assert "may be in feet; set canopy_bulk_density_unit" in land.refusal(feet)
+    assert land.ground(feet | {"canopy_bulk_density_unit": "lb/ft3 x 1000"})["base"].max() == 30
     landfires = land.but(canopy_base_height=trees * np.resize([3, 12, 100], 150), canopy_bulk_density=trees * 16)
     assert land.ground(landfires)["base"].max() == 100
-    assert land.ground(land.but(canopy_height=np.resize(range(400), (130, 150))))["height"].max() == 40
+    measured = land.but(canopy_height=np.resize(range(400), (130, 150)))
+    assert "set canopy_height_unit" in land.refusal(measured)
+    assert land.ground(measured | {"canopy_height_unit": "dm"})["height"].max() == 40
 
 
 def test_classes_of_cover_are_not_taken_for_percent(land):

@@ -236,33 +236,35 @@ def test_a_column_whose_zone_changes_is_not_ignored(tmp_path):
         table("hour", [0, 0.0069, 0.0139]),
         table("hour", [0, 0.125, 0.25]),
         table("valid,hour", [f"2024-08-01 {6 * n}:00,{n / 4}" for n in range(3)]),
+        table("hour", [0, 0.5, 1]),
+        table("hour", [0, 0.75, 1.5]),
+        table("hour", [0, 0.01, 0.02]),
     ],
-    ids=["hourly", "rounded", "ten minutes", "three hours", "six hours, beside dates"],
+    ids=["hourly", "rounded", "ten minutes", "three hours", "six hours, beside dates", "a day", "longer", "quarters"],
 )
 def test_fractions_of_a_day_are_not_taken_for_hours(tmp_path, weather):
     assert "fractions of a day" in refusal(tmp_path, weather)
     assert fire(tmp_path, weather.replace("hour", "hours_since_start"))
 
 
-@pytest.mark.parametrize(
-    "hours", [[0, 0.25, 0.5], [0, 0.17, 0.33], [0, 0.0833, 0.1667], [0, 0.01, 0.02], [0, 0.003]], ids=str
-)
+@pytest.mark.parametrize("hours", [[0, 0.003], [0, 0.5, 2], [0, 1, 4 / 3], [0, 0.5, 5 / 3]], ids=str)
 def test_fractions_of_an_hour_are_read(tmp_path, hours):
+    """As days the first two would be no table of weather. The others end with the run."""
     short = dict(tick_s=200)
     assert fire(tmp_path, table("hour", hours), **short) == fire(tmp_path, table("hours_since_start", hours), **short)
 
 
 @pytest.mark.parametrize("hours", [[0, 0.25, 0.5], [0, 0.17, 0.33], [0, 0.0833, 0.1667]], ids=str)
-def test_fractions_are_hours_unless_as_days_they_would_change_the_weather_within_the_run(tmp_path, hours):
+def test_times_of_a_day_are_refused_however_long_the_run_is(tmp_path, hours):
     short, long = (
         dict(tick_s=round(hours[1] * 86_400 / 30 * share), embers=dict(per_hectare=0)) for share in (0.4, 1.1)
     )
-    assert fire(tmp_path, table("hour", hours), **short) == fire(tmp_path, table("hours_since_start", hours), **short)
-    assert "rename it to hours_since_start" in refusal(tmp_path, table("hour", hours), **long)
+    for run_of in (short, long, dict(tick_s=round(hours[2] * 120, 3))):
+        assert "rename it to hours_since_start" in refusal(tmp_path, table("hour", hours), **run_of)
 
 
 def test_more_ticks_raise_no_doubt_about_the_hours_of_a_run_that_has_begun(up, tmp_path):
-    weather, settings = table("hour", [0, 0.25, 0.5]), dict(tick_s=800, embers=dict(per_hectare=0))
+    weather, settings = table("hour", [0, 0.75, 1.5]), dict(tick_s=810, embers=dict(per_hectare=0))
     settings["landscape"] = dict(generate="uniform", fuel=181, side_m=3000)
     expected = fire(tmp_path, weather.replace("hour", "hours_since_start"), **settings)["digest"]
     refused = run(tmp_path, weather, **settings)
