@@ -7,11 +7,11 @@ In a replay they can be twenty ticks apart, which here spanned the whole fire. T
 
 **Fix.** If the reservations that may count twice exceed the room that is left, inputs wait for later heartbeats. Leaving those reservations out could take an input that does not fit. Waiting whenever there is one would delay most inputs of a steady stream.
 
-The estimate still errs towards refusing: by up to half of the room during those heartbeats, and for one tick by an input whose messages are reserved for the tick after its ignition.
+The estimate still errs towards refusing: by up to half of the room during those heartbeats.
 
 **Tests.** `input_budget_test.cpp`.
 
-## Open: in a pause
+## In a pause
 
-That one tick lasts as long as a pause at it. Two workers of 96 MiB took a fire of radius 1,088 for tick 6. Paused at tick 6, they refused one of radius 3, with room for "0 cells". Paused at 5, 7 or 8, they took it.
-By our reading, the reservation names tick 7, so the rule above does not see that it counts twice. Waiting would not help, since a pause brings no later heartbeats. The test is `tests/known_issues/test_paused_at_an_ignition.py`.
+An input's tiles were also reserved with its messages, for the tick after its ignition. That one tick lasts as long as a pause at it. Two workers of 96 MiB took a fire of radius 1,088 for tick 6. Paused at tick 6, they refused one of radius 3, with room for "0 cells". Paused at 5, 7 or 8, they took it.
+The reservation named tick 7, so the rule above did not see that it counted twice. Tiles and messages now have a reservation each. The test is `tests/cluster/test_paused_at_an_ignition.py`.

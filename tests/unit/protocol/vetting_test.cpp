@@ -112,8 +112,9 @@ TEST(Vetting, AnActivationNeedsRoomForTheMessagesThatItSendsAtOnce) {
   EXPECT_THAT(refused.refusals[0].value_or(CommandReply{}).detail, HasSubstr("messages"));
 
   const VettedBatch taken = vet(*hotspot(kEveryCell), inputs, room_for_tiles(5000), kLastTick);
-  ASSERT_EQ(taken.reservations.size(), 1);
-  EXPECT_GT(taken.reservations[0].bytes, room_for_tiles(2500).free_bytes);
+  ASSERT_EQ(taken.reservations.size(), 2);
+  EXPECT_EQ(taken.reservations[0].tick + 1, taken.reservations[1].tick) << "the tiles count twice in their first tick";
+  EXPECT_GT(taken.reservations[0].bytes + taken.reservations[1].bytes, room_for_tiles(2500).free_bytes);
 }
 
 TEST(Vetting, AnIgnitionNeedsRoomForEmbersThatScatterOnlyInItsSecondTick) {

@@ -135,7 +135,9 @@ class Vetting {
     }
     room.free_bytes -= bytes;
     room.growth_bytes -= grown_tiles * bytes_each;
-    if (bytes > 0) reservations_.push_back({for_messages > 0 ? tried_through : site.tick, bytes});
+    // The workers count the tiles from their first tick on, but not yet the messages of their second.
+    if (for_tiles > 0) reservations_.push_back({site.tick, for_tiles});
+    if (for_messages > 0) reservations_.push_back({tried_through, bytes - for_tiles});
     if (grown_tiles > 0) reservations_.push_back({.tick = site.grown_by, .growth_bytes = grown_tiles * bytes_each});
     return std::nullopt;
   }

@@ -2,13 +2,11 @@
 
 import json
 
-import pytest
 from hotspot import spot, steady_fire
 
 SEALED_AHEAD = 4
 
 
-@pytest.mark.xfail(strict=False, reason="until the next tick, the new tiles count as both held and reserved")
 def test_a_small_input_is_taken_as_it_is_a_tick_before_and_a_tick_after(start, tmp_path):
     scenario = steady_fire(ticks=1_000_000, radius=20).write(tmp_path).read_text()
     cluster = start(scenario, 2, tick_ms=700, worker_memory="96MiB", threads=1)
