@@ -4,6 +4,7 @@
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
 
+#include "net/links/same_machine.hpp"
 #include "os/log.hpp"
 
 namespace tickgrid::net {
@@ -25,8 +26,9 @@ void tune_either_end(Tcp::socket& socket, std::chrono::seconds probe_every) {
 
 }  // namespace
 
-std::unique_ptr<Channel> LinkCommon::make_channel(Tcp::socket& socket, Channel::End end) const {
-  return tls ? make_tls_channel(socket.native_handle(), tls, end) : make_plain_channel(socket.native_handle());
+std::unique_ptr<Channel> LinkCommon::make_channel(Tcp::socket& socket, Channel::End end, bool always_encrypted) const {
+  if (!tls) return make_plain_channel(socket.native_handle());
+  return make_tls_channel(socket.native_handle(), tls, end, always_encrypted ? "" : local_connection_name(socket));
 }
 
 void LinkCommon::note_refusal(std::string_view direction, std::string_view peer, const Refusal& refusal) {
@@ -35,15 +37,20 @@ void LinkCommon::note_refusal(std::string_view direction, std::string_view peer,
                              fmt::format("the link {} {}: {}", direction, peer, refusal.what()));
 }
 
-void tune_dialled(Tcp::socket& socket, protocol::Lane lane, u32 threads) {
+void tune_dialled(Tcp::socket& socket, protocol::Lane lane) {
   tune_either_end(socket, 1s);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, protocol::kLinkSilenceTimeout / 1ms);
   // Its port may be one on which a process that is starting again wants to listen.
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  if (lane == protocol::Lane::bulk) {
-    set_option(socket, SOL_SOCKET, SO_SNDBUF, kBulkSendBufferBytes * int(threads));
-    set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_CLASS_CS1 | IPTOS_THROUGHPUT);
-  }
+  if (lane == protocol::Lane::bulk) set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_CLASS_CS1 | IPTOS_THROUGHPUT);
+}
+
+/// Within a machine there is no queue to keep short, so pacing and a small buffer would only cost processor time.
+void tune_connected(Tcp::socket& socket, protocol::Lane lane, u32 threads) {
+  if (lane != protocol::Lane::bulk) return;
+  if (!stays_on_machine(socket)) return set_option(socket, SOL_SOCKET, SO_SNDBUF, kBulkSendBufferBytes * int(threads));
+  constexpr std::string_view kCheapest = "reno";
+  ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kCheapest.data(), kCheapest.size());
 }
 
 void tune_accepted(Tcp::socket& socket) {

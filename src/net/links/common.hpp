@@ -35,12 +35,14 @@ struct LinkCommon {
   std::array<LaneCounts, kLanes> lanes{};
   u64 refusals = 0;
 
-  std::unique_ptr<Channel> make_channel(Tcp::socket& socket, Channel::End end) const;
+  /// Unless `always_encrypted` is set at either end, TLS only authenticates a connection within the machine.
+  std::unique_ptr<Channel> make_channel(Tcp::socket& socket, Channel::End end, bool always_encrypted = false) const;
   void note_refusal(std::string_view direction, std::string_view peer, const Refusal& refusal);
 };
 
 /// Sets the options that journal/transport.md explains.
-void tune_dialled(Tcp::socket& socket, protocol::Lane lane, u32 threads);
+void tune_dialled(Tcp::socket& socket, protocol::Lane lane);
+void tune_connected(Tcp::socket& socket, protocol::Lane lane, u32 threads);
 void tune_accepted(Tcp::socket& socket);
 
 }  // namespace tickgrid::net

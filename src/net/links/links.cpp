@@ -27,7 +27,7 @@ Links::Links(asio::io_context& context, std::vector<protocol::Event>& events, co
       common_{context,
               events,
               hello_of(options, listener_.bound()),
-              options.credentials ? load_credentials(*options.credentials) : nullptr,
+              options.credentials ? load_link_credentials(*options.credentials) : nullptr,
               std::max(options.threads, 1U),
               options.aliases},
       inbound_(common_, listener_, options.most_handshakes),

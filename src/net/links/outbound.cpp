@@ -123,7 +123,7 @@ void Outbound::connect(const Tcp::endpoint& endpoint) {
   ErrorCode not_opened;
   socket_.open(endpoint.protocol(), not_opened);
   check(not_opened);
-  tune_dialled(socket_, lane_, common_.threads);
+  tune_dialled(socket_, lane_);
   time_out_after(kConnectTimeout);
   socket_.async_connect(endpoint, in_this_attempt([this, endpoint](ErrorCode error) {
                           check(error);
@@ -138,7 +138,8 @@ void Outbound::greet() {
   Hello hello = common_.self;
   hello.lane = lane_;
   writable().push_hello(hello);
-  channel_ = common_.make_channel(socket_, Channel::End::dialler);
+  tune_connected(socket_, lane_, common_.threads);
+  channel_ = common_.make_channel(socket_, Channel::End::dialler, lane_ == protocol::Lane::control);
   answer_.emplace();
   time_out_after(kGreetingTimeout);
   watch();
