@@ -34,8 +34,8 @@ std::string receive_what_has_come(Tcp::socket& socket, int flags = 0) {
 class SameMachine : public testing::Test {
  protected:
   /// Returns the bytes that reach the listener's socket for the secret. `relay` is called between all steps.
-  std::string send_secret(Channel& dialler, Channel& listener, Tcp::socket& listening,
-                          const std::function<void()>& relay = [] {}) {
+  std::string send_secret(
+      Channel& dialler, Channel& listener, Tcp::socket& listening, const std::function<void()>& relay = [] {}) {
     std::string arrived;
     const auto read = [&](Channel& channel) {
       ensure(clock_now() < deadline_, "the secret has not arrived");
