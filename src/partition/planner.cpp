@@ -17,6 +17,8 @@ constexpr std::size_t kMostGapsPerWorker = kProfilePieces;
 
 /// No tick gains from a move that was only requested, so it gets this share of the usual budget.
 constexpr double kRequestedUrgency = 0.5;
+/// So one is cut short if its source is overloaded, and it has grown to this share of the mean worker's work.
+constexpr double kMostRequestedShare = 0.3;
 
 /// Tiles count as cheaper than others if those cost this many times as much for each byte.
 constexpr double kLeastContrast = 1.15;
@@ -277,6 +279,14 @@ void set_limits(std::vector<Transfer>& transfers, std::vector<WorkerLoad> worker
   }
 }
 
+/// The part of a transfer that ends with its first tile.
+Transfer least_of(Transfer transfer, const LoadForecast& forecast) {
+  Range& range = transfer.move.range;
+  const auto is_empty = [&](const Estimate& part) { return forecast.bytes_now(part) < 1; };
+  range = part_of(range, transfer.side, forecast.existing.bracket(range, transfer.side, is_empty).over);
+  return transfer;
+}
+
 /// Relief comes first, then compaction, and then what was only requested.
 int precedence_of(const Transfer& transfer) {
   return transfer.move.reason == MoveReason::requested ? 2 : transfer.move.reason == MoveReason::merge ? 1 : 0;
@@ -289,15 +299,18 @@ std::vector<Transfer> plan_transfers(Plan& plan, const Goals& goals, std::span<c
   if (std::ranges::all_of(plan.workers(), [](const WorkerLoad& worker) { return worker.capacity.leaving; })) return {};
   const Thresholds thresholds(plan, goals.tolerance, goals.negligible_ns);
   std::vector<WorkerLoad> before = plan.workers();
-  // A front can grow into a range while that is being handed over for compactness. The plan would then count on a slow
-  // move to relieve its source, and would only pass the overload on to the target.
+  // A front can grow into a range while that is being handed over for compactness or on request. The plan would then
+  // count on a slow move to relieve its source, and would only pass the overload on to the target.
   const auto is_overloaded = [&](ShardId id) {
     const WorkerIndex worker = plan.index_of(id);
     return worker != kNone && before[worker].time_ns() > thresholds.above_even_ns(2);
   };
   for (const Transfer& transfer : unfinished) {
     const Move& move = transfer.move;
-    if (move.reason != MoveReason::merge || !(is_overloaded(move.source) || is_overloaded(move.target)))
+    if (move.reason == MoveReason::requested && is_overloaded(move.source) &&
+        plan.forecast().in(move.range).work_ns > kMostRequestedShare * thresholds.mean.work_ns)
+      plan.resume(least_of(transfer, plan.forecast()));
+    else if (move.reason != MoveReason::merge || !(is_overloaded(move.source) || is_overloaded(move.target)))
       plan.resume(transfer);
   }
   Planner(plan, goals, thresholds, tuning).run();

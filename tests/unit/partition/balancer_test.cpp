@@ -151,6 +151,28 @@ RC_GTEST_PROP(Balancer, MovesATileOnRequestIfThereIsAny, ()) {
   RC_ASSERT(moved <= 3 + tiles.size() / 3);
 }
 
+TEST(Balancer, RelievesAWorkerWhoseLoadGrowsInsideARequestedMove) {
+  constexpr u32 kWorkers = 8;
+  constexpr u64 kTilesEach = 1024;
+  Table table;
+  for (u32 id = 0; id < kWorkers; ++id) table.rows.push_back({id * kTilesEach, ShardId{id}});
+  Cluster cluster(kWorkers, row_of_tiles(0, kWorkers * kTilesEach, 50'000), table);
+  for (WorkerCapacity& worker : cluster.capacities) worker.slice_bytes = 64 * KiB;
+  cluster.settle(5);
+  cluster.balancer.request_repartition();
+  cluster.advance();
+  const Move move = cluster.plan.transfers().front().move;
+  ASSERT_EQ(move.reason, MoveReason::requested);
+  for (RangeLoad& tile : cluster.tiles) tile.cost_ns *= move.range.overlaps(tile.range) ? 30 : 1;
+  const auto times_the_mean = [&] {
+    return double(total_of(cluster.tiles_of(raw(move.source))).cost_ns * kWorkers) /
+           double(total_of(cluster.tiles).cost_ns);
+  };
+  ASSERT_GT(times_the_mean(), 2.5);
+  cluster.settle(25);
+  EXPECT_LT(times_the_mean(), 1.5);
+}
+
 TEST(Balancer, UsesUpTheBudgetOfASlowLinkThatIsBeingEmptied) {
   const std::vector<RangeLoad> tiles = row_of_tiles(0, 60, 50'000);
   Cluster cluster(2, tiles, kAllOnOne);
