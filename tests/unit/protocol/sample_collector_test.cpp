@@ -54,5 +54,37 @@ TEST_F(SampleCollectorTest, HalfOfTheShardsMakeNoSample) {
   EXPECT_FALSE(collector.take(now + 1h, 2));
 }
 
+TEST(SampleCollector, AReplicaThatHasFallenBehindStillCountsAsTheSlower) {
+  const WorkerId quick{0};
+  const WorkerId slow{1};
+  Schedule schedule;
+  Restart restart{.generation = Generation{1}, .epoch = Epoch{1}};
+  restart.table.rows.push_back({0, ShardId{0}});
+  restart.roster = {{.id = quick}, {.id = slow, .side = 1}};
+  schedule.apply(restart);
+  schedule.apply(Seal{20, kNoTick});
+  SampleCollector collector{0, nullptr};
+  const auto send = [&](WorkerId sender, Tick tick, u64 ns) {
+    collector.add({}, schedule, {Generation{1}, tick, {ShardId{0}, 1, ns, {{{0, 10}, ns, 10}}}, sender});
+  };
+  const auto sampled_ns = [&](Tick tick, u64 quick_ns) {
+    send(quick, tick, quick_ns);
+    const partition::Profile profile = collector.take({}, tick).value().profiles.at(0);
+    EXPECT_EQ(profile.pieces.at(0).cost_ns, profile.busy_ns);
+    return profile.busy_ns;
+  };
+
+  EXPECT_EQ(sampled_ns(2, 40), 40);
+  send(slow, 2, 120);
+  EXPECT_EQ(sampled_ns(4, 30), 90);
+  EXPECT_EQ(sampled_ns(6, 20), 60);
+  send(slow, 4, 30);
+  EXPECT_EQ(sampled_ns(8, 20), 20) << "it is still behind, but no longer slow";
+  send(slow, 8, 60);
+  send(slow, 10, 25);
+  EXPECT_EQ(sampled_ns(10, 20), 25);
+  EXPECT_EQ(sampled_ns(12, 20), 20) << "it had caught up";
+}
+
 }  // namespace
 }  // namespace tickgrid::protocol

@@ -6,11 +6,15 @@ namespace tickgrid::protocol {
 namespace {
 
 constexpr std::size_t kMostPartialSamples = 64;
+/// A stall inflates the times of the replica that it has put behind.
+constexpr double kMostHandicap = 4;
 
 }  // namespace
 
 void SampleCollector::add(Instant now, const Schedule& schedule, ProfileReport report) {
-  if (report.generation != schedule.generation() || report.tick <= taken_tick_) return;
+  if (report.generation != schedule.generation()) return;
+  if (report.tick <= taken_tick_) return note_late_profile(report);
+  partners_times_.erase(partners_times_.begin(), partners_times_.lower_bound({schedule.recorded(), {}}));
   auto partial = samples_.find(report.tick);
   if (partial == samples_.end()) {
     if (report.tick < schedule.layouts().front().first_tick || report.tick > schedule.horizon()) return;
@@ -32,6 +36,7 @@ bool SampleCollector::is_ready(Instant now, const PartialSample& partial, bool i
 std::optional<partition::LoadSample> SampleCollector::take(Instant now, Tick published) {
   for (auto& [tick, partial] : samples_ | std::views::reverse) {
     if (!is_ready(now, partial, tick <= published)) continue;
+    allow_for_slower_replicas(tick, partial);
     if (partial.profiles.size() < partial.layout.shards->size()) stand_in_for_laggards(partial);
     partition::LoadSample sample{tick};
     std::vector<RangeLoad> load;
@@ -48,6 +53,42 @@ std::optional<partition::LoadSample> SampleCollector::take(Instant now, Tick pub
     return sample;
   }
   return std::nullopt;
+}
+
+SampleCollector::Times SampleCollector::times_of(const partition::Profile& profile) {
+  return {profile.speed, double(partition::total_of(profile.pieces).cost_ns), double(profile.busy_ns)};
+}
+
+void SampleCollector::note_late_profile(const ProfileReport& report) {
+  const auto partner = partners_times_.extract({report.tick, report.sender});
+  if (!partner) return;
+  const Times own = times_of(report.profile);
+  const auto ratio = [&](double Times::*figure) {
+    const double partners = partner.mapped().*figure;
+    return partners > 0 ? std::clamp(own.*figure / partners, 1 / kMostHandicap, kMostHandicap) : 1;
+  };
+  handicaps_[report.sender] = {report.profile.worker,
+                               {ratio(&Times::speed), ratio(&Times::cost_ns), ratio(&Times::busy_ns)}};
+}
+
+/// A replica that is too slow falls behind, and then misses every sample. If its partner's profile stood for it, the
+/// shard would be given more load just when it needs less.
+void SampleCollector::allow_for_slower_replicas(Tick tick, PartialSample& partial) {
+  std::map<WorkerId, Handicap> known = std::exchange(handicaps_, {});
+  if (partial.senders.size() >= partial.layout.roster->size()) return;
+  for (const Member& replica : *partial.layout.roster) {
+    if (partial.senders.contains(replica.id) || !partial.profiles.contains(replica.shard)) continue;
+    partition::Profile& profile = partial.profiles.at(replica.shard);
+    partners_times_[{tick, replica.id}] = times_of(profile);
+    const auto handicap = known.find(replica.id);
+    if (handicap == known.end() || handicap->second.shard != replica.shard) continue;
+    const Times& ratios = handicap->second.ratios;
+    if (ratios.busy_ns <= 1) continue;
+    handicaps_.insert(*handicap);
+    profile.speed *= ratios.speed;
+    profile.busy_ns = u64(double(profile.busy_ns) * ratios.busy_ns);
+    for (RangeLoad& piece : profile.pieces) piece.cost_ns = u64(double(piece.cost_ns) * ratios.cost_ns);
+  }
 }
 
 /// A worker that has not sent its profile is assumed to have the load that was last measured on its ranges, whoever

@@ -30,6 +30,21 @@ class SampleCollector {
     std::set<WorkerId> senders;
   };
 
+  /// A profile without its pieces, or the ratios between two such.
+  struct Times {
+    double speed = 0;
+    double cost_ns = 0;
+    double busy_ns = 0;
+  };
+  /// How a replica compared with its partner, in the last tick for which its profile came too late.
+  struct Handicap {
+    ShardId shard{};
+    Times ratios;
+  };
+
+  static Times times_of(const partition::Profile& profile);
+  void note_late_profile(const ProfileReport& report);
+  void allow_for_slower_replicas(Tick tick, PartialSample& partial);
   static bool is_ready(Instant now, const PartialSample& partial, bool is_published);
   void stand_in_for_laggards(PartialSample& partial) const;
 
@@ -39,6 +54,9 @@ class SampleCollector {
   /// The last sample's load, and its profiles without their pieces. They stand in for workers whose profiles are late.
   std::shared_ptr<const std::vector<RangeLoad>> known_load_;
   std::map<ShardId, partition::Profile> known_speeds_;
+  /// For the replicas that recent samples have lacked, what their partners sent.
+  std::map<std::pair<Tick, WorkerId>, Times> partners_times_;
+  std::map<WorkerId, Handicap> handicaps_;
 };
 
 }  // namespace tickgrid::protocol
