@@ -51,8 +51,12 @@ void LinkWarmer::want_targets_of_moves(Instant now, const Layout& layout, const 
   }
   targets.erase(self->shard);
   for (const ShardId target : targets) {
-    const PeerLink link{layout.replicas_of(target).on_side(self->side).address, Lane::tick};
-    if (want(now, link)) to_ping_.push_back(link);
+    const ReplicaSet& receivers = layout.replicas_of(target);
+    for (const Member* receiver : receivers.members) {
+      const PeerLink link{receiver->address, Lane::tick};
+      if (are_linked(before->replicas_of(self->shard), *self, receivers, *receiver) && want(now, link))
+        to_ping_.push_back(link);
+    }
   }
 }
 

@@ -200,6 +200,20 @@ TEST(Replicas, HideAMachineWhoseLinkIsCapped) {
   EXPECT_THAT(run.gateway().overview().status.slow_machines, testing::SizeIs(1));
 }
 
+TEST(Replicas, AShardThatHasLostOneIsSoonDrainedInARoutedCluster) {
+  Plan plan = with_replicas(steady_plan(16, 300, 20));
+  plan.forwarding.seats = {.most_fully_linked = 8, .group_size = 4};
+  plan.slowest_step /= 2;
+  ReplicatedRun run(plan);
+  run.pass(4s);
+  run.silence(run.worker(run.shards().at(2).members.front()).node());
+  EXPECT_LT(run.pass(kDeadAfter + 1s), kLateGapMs);
+  ASSERT_EQ(run.unprotected(), 1);
+  const Duration since = run.now();
+  while (run.unprotected() > 0) ASSERT_LT(run.pass(100ms), kLateGapMs);
+  EXPECT_LT(in_ms(run.now() - since), 4000);
+}
+
 TEST(Replicas, HideTheLossOfTheLeaderWhoseCheckpointIsFinishedAllTheSame) {
   ReplicatedRun run(with_replicas(steady_plan(12, 200)));
   const RunState& log = run.checker().state();

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/coordinator/balance/capacities.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 
@@ -55,6 +57,26 @@ class QuarantineTest : public testing::Test {
 };
 
 using testing::ElementsAre;
+
+TEST_F(QuarantineTest, OnlyAShardWithoutAPartnerGetsUrgentSlices) {
+  quarantine.add_too_slow_to_save(now, "0");
+  ClusterHealth health{.tick_budget = 100ms};
+  health.tick_interval = 100ms;
+  health.machines["0"].workers = 1;
+  health.machines["0"].link_bytes_per_ms = 100'000;
+  quarantine.observe(now, health, may_evict);
+  const Member slow = worker_on(0);
+  const Member partner = worker_on(1);
+  const auto slice_bytes = [&](const ReplicaSet& shard) {
+    partition::WorkerCapacity capacity{.slice_bytes = MiB};
+    apply_quarantine(quarantine, shard, capacity);
+    EXPECT_TRUE(capacity.leaving);
+    return capacity.slice_bytes;
+  };
+  EXPECT_GT(slice_bytes({.members = {&slow}}), 10 * MiB);
+  EXPECT_EQ(slice_bytes({.members = {&slow, &partner}}), MiB);
+  EXPECT_EQ(slice_bytes({.members = {&partner, &slow}}), MiB);
+}
 
 TEST_F(QuarantineTest, OnlyALinkThatIsFullIsClosedToRelays) {
   find_slow(1, SlowCause::link);

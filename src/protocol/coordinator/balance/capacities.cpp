@@ -35,6 +35,12 @@ std::vector<partition::WorkerCapacity> capacities_of(const ReplicaSets& shards, 
   return capacities;
 }
 
+void apply_quarantine(const Quarantine& quarantine, const ReplicaSet& shard, partition::WorkerCapacity& capacity) {
+  const u64 usual_bytes = capacity.slice_bytes;
+  for (const Member* replica : shard.members) quarantine.restrict(*replica, capacity);
+  if (shard.is_pair()) capacity.slice_bytes = std::min(capacity.slice_bytes, usual_bytes);
+}
+
 u64 total_capacity_bytes(std::span<const partition::WorkerCapacity> capacities) {
   u64 bytes = 0;
   for (const partition::WorkerCapacity& worker : capacities) bytes += worker.leaving ? 0 : worker.capacity_bytes;

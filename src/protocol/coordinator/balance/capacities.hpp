@@ -9,6 +9,9 @@ namespace tickgrid::protocol {
 /// Each shard's capacity, which is the lesser of its replicas' according to their last heartbeats. The size of slices
 /// is not limited.
 std::vector<partition::WorkerCapacity> capacities_of(const ReplicaSets& shards, const FailureDetector& detector);
+/// A pair never gets larger slices by this. They would trade many late ticks, which the partner hides, for a few long
+/// ones, which it cannot hide, since it ships the same slices.
+void apply_quarantine(const Quarantine& quarantine, const ReplicaSet& shard, partition::WorkerCapacity& capacity);
 /// The memory for tiles of all the workers that are not leaving.
 u64 total_capacity_bytes(std::span<const partition::WorkerCapacity> capacities);
 /// For when the leavers cannot all go. It leaves the mark on as many as `fits` allows, the urgent ones first. If all

@@ -14,6 +14,9 @@ namespace {
 /// For each thread. In a large cluster every tick waits for the slowest of dozens of shipments, whose ends share their
 /// cores with the network. See journal/router.md.
 constexpr u64 kMostRoutedSliceBytes = 384 * KiB;
+/// A shard that has lost a replica may ship so many such slices, to as many others, since it is unprotected until it is
+/// empty. See journal/two-replicas-at-full-size.md.
+constexpr u64 kSlicesOfUnprotected = 3;
 /// The lookahead of an unpaced run is short, because a stall of etcd only pauses it briefly, and moves take effect
 /// sooner.
 constexpr Duration kUnpacedLookahead = 80ms;
@@ -287,12 +290,13 @@ std::vector<partition::WorkerCapacity> Sealer::capacities_for(const Layout& layo
   std::vector<partition::WorkerCapacity> capacities = capacities_of(*layout.shards, context_.detector);
   for (partition::WorkerCapacity& shard : capacities) {
     const auto& replicas = layout.replicas_of(shard.id).members;
-    for (const Member* replica : replicas) shard.slice_bytes = std::min(shard.slice_bytes, budgets_.of(*replica));
+    const u64 slices = replicas.size() == 1 && protection_.wants_pairs() ? kSlicesOfUnprotected : 1;
     for (const Member* replica : replicas) {
-      if (is_routed) shard.slice_bytes = std::min(shard.slice_bytes, kMostRoutedSliceBytes * replica->threads);
+      shard.slice_bytes = std::min(shard.slice_bytes, budgets_.of(*replica));
+      if (is_routed) shard.slice_bytes = std::min(shard.slice_bytes, slices * kMostRoutedSliceBytes * replica->threads);
       shard.leaving |= demand_.is_surplus(replica->id);
-      context_.quarantine.restrict(*replica, shard);
     }
+    apply_quarantine(context_.quarantine, layout.replicas_of(shard.id), shard);
   }
   return capacities;
 }
