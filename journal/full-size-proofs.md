@@ -12,6 +12,7 @@ One machine of 32 cores holds a sixteenth of the full size, and has no real netw
 6. Does the audit of 3 still hold on the finished source?
 7. Is it the source or the machines that makes two replicas fall behind on 640 cores? Where does a save's time go, and a rebuild's, and what follows the loss of the leader?
    One machine has no tunnels to fill. `storm-600m` on 24 machines of 8 cores gives each the same load, and 1759953 stands in for dea6388, which is not in the repository.
+8. Asked once that set had held the pace: do 80 such machines hold it too, with faults, and how long does the quicker rebuild take on 50? This is asked while the source can still be mended.
 
 ## How they were run
 
