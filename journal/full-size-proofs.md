@@ -10,9 +10,8 @@ One machine of 32 cores holds a sixteenth of the full size, and has no real netw
 4. Does a fire of 10 billion cells keep its schedule on 400 cores?
 5. Asked after the runs on 50 machines of 8 cores, whose links were full while their cores were not: do the same cores keep the pace as machines of 4? If 400 do not, do 640?
 6. Does the audit of 3 still hold on the finished source?
-7. Is it the source or the machines that makes two replicas fall behind on 640 cores? Where does a save's time go, and a rebuild's, and what follows the loss of the leader?
-   One machine has no tunnels to fill. `storm-600m` on 24 machines of 8 cores gives each the same load, and 1759953 stands in for dea6388, which is not in the repository.
-8. Asked once that set had held the pace: do 80 such machines hold it too, with faults, and how long does the quicker rebuild take on 50? This is asked while the source can still be mended.
+
+[Later runs](large-machines.md) followed up what these left open.
 
 ## How they were run
 
@@ -69,7 +68,7 @@ One more run on 160 never began, through our mistake. It reused a cluster folder
   and the lag went from 2.5 s to 9.8. A late tick's messages were 158 ms under way, while only 3.6 of 8 cores were busy. Evicting machines when every link is busy seems to make things worse.
 - **We guessed that twice as many links would mend that, and were wrong.** On 100 machines of 4 the messages took 14 ms, but the busiest step took 112, and the run fell further behind.
 - **Even 640 cores fell behind**, where [128 machines of 5 at dea6388](runs-with-replicas.md#two-replicas) did not. In each run, two or three workers were last in over half of the late ticks.
-  We ran no older build on these machines, so we cannot tell a regression from a noisier set.
+  We ran no older build on these machines, so we could not tell a regression from a noisier set. [It was none](large-machines.md).
 
 ### Which machines
 
