@@ -7,9 +7,9 @@ from hotspot import spot, steady_fire
 SEALED_AHEAD = 4
 
 
-def test_a_small_input_is_taken_as_it_is_a_tick_before_and_a_tick_after(start, tmp_path):
-    scenario = steady_fire(ticks=1_000_000, radius=20).write(tmp_path).read_text()
-    cluster = start(scenario, 2, tick_ms=700, worker_memory="96MiB", threads=1)
+def test_a_small_input_is_taken_as_it_is_a_tick_before_and_a_tick_after(up, tmp_path):
+    scenario = steady_fire(ticks=1_000_000, radius=20).write(tmp_path)
+    cluster = up(scenario, 2, tick_ms=700, worker_memory="96MiB", threads=1)
     cluster.await_tick(0)
     ignition = cluster.gateway.add_input({"spot": spot((0, 50_000, 50_000, 1088, 0))}, "large")
     cluster.await_tick(ignition - SEALED_AHEAD)
