@@ -147,7 +147,7 @@ Instant CheckpointWriter::advance(Instant now, bool may_send) {
   const Instant next_release = release_chunks(now);
   // The ticks of an unpaced run keep the link's queue long for ever, and the windows would shut. They are kept open in
   // proportion to the threads, as the bytes to be saved and those of the ticks are.
-  const bool is_crowded_out = !context_.paced && (is_overdue(now) || uploader_.unsent_chunks() > 2);
+  const bool is_crowded_out = !context_.paced && (is_overdue(now) || has_backlog());
   uploader_.keep_windows_open(is_crowded_out ? kOverdueWindowBytes * context_.threads() : 0);
   if (may_send && !unanswered_since_ && !uploader_.all_durable()) unanswered_since_ = now;
   stuck_ = unanswered_since_ && now - *unanswered_since_ > kStoresUnreachableAfter;

@@ -38,6 +38,10 @@ class CheckpointWriter {
   bool uploading() const { return snapshot_ || !queued_.empty() || uploader_.busy(); }
   /// Whether the workers have come to rest behind this checkpoint, so that the run is waiting for it.
   bool is_awaited() const { return uploading() && context_.schedule.recorded() + 1 == context_.schedule.horizon(); }
+  /// Whether its chunks leave more slowly than they fall due.
+  bool has_backlog() const { return uploader_.unsent_chunks() > kMostUnsentChunks; }
+  /// Whether that backlog has outlasted the time for the quorum.
+  bool quorum_is_late() const { return has_backlog() && queued_.empty() && !stored_; }
   bool is_overdue(Instant now) const { return now > deadline_; }
   /// Whether the part is sent at any time. While the links are crowded, it also takes a growing share of them.
   bool presses(Instant now) const { return is_overdue(now) && !makes_way_ && !stored_; }
@@ -55,6 +59,8 @@ class CheckpointWriter {
   void abandon();
 
  private:
+  static constexpr std::size_t kMostUnsentChunks = 2;
+
   struct Queued {
     ChunkRef ref;
     Bytes bytes;

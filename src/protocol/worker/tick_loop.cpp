@@ -19,6 +19,11 @@ constexpr Duration kBusyPollFor = 30ms;
 
 /// Uploads stop this long before a tick is due, so that the bytes in flight have arrived.
 constexpr Duration kClearTheLink = 5ms;
+/// Uploads take up to two of a machine's cores. With this many threads, they so delay a tick by half of the time for
+/// which they overlap it.
+constexpr u32 kThreadsPerOverlap = 4;
+/// For this part of the period, at its end, a tick that is not whole has the links to itself.
+constexpr int kLastPartOfPeriod = 5;
 
 using Wait = WorkerTick::Wait;
 
@@ -200,19 +205,35 @@ Instant TickLoop::advance(Instant now) {
         phase_);
   }
   relay_.advance(now);
+  if (const Instant overlap = overlap_begins(); now < overlap) next = std::min(next, overlap);
   return std::min({next, partner_.advance(now), page_fetcher_.advance(now)});
 }
 
 /// All workers step at the same time and then send their frames, and uploads would take processors and links from both.
-/// So in a paced run they get the time between ticks, until the checkpoint is overdue. After that they make way only
-/// for the moves that relieve a slow link, since the checkpoint is ordered again once its worker has left.
+/// So in a paced run they get the time between ticks, and some overlap, until the checkpoint is overdue. After that
+/// they make way only for the moves that relieve a slow link, since the checkpoint is ordered again once its worker has
+/// left.
 bool TickLoop::may_upload(Instant now) const {
   if (!context_.paced || checkpoint_.is_awaited() || checkpoint_.presses(now)) return true;
   const bool is_packing = std::holds_alternative<Stepping>(phase_) && neighbours_.owned != neighbours_.owned_next;
   const bool is_moving = is_packing || sender_.shipping();
   const bool has_time = now < next_tick_due() - kClearTheLink;
   if (checkpoint_.is_overdue(now)) return has_time || !is_moving;
-  return has_time && !is_moving && std::holds_alternative<AtBoundary>(phase_);
+  if (std::holds_alternative<AtBoundary>(phase_)) return has_time && !is_moving;
+  const TickClock& clock = context_.clock;
+  return now >= overlap_begins() && now < clock.due(tick_ + 1) - clock.period() / kLastPartOfPeriod &&
+         !sender_.shipping();
+}
+
+/// Uploads for which the time between ticks is too short may begin before the tick is whole, by as much as would use
+/// half of the last tick's slack. They overlap the wait for neighbours, and only a late quorum overlaps the step too.
+/// See journal/younger-saves.md.
+Instant TickLoop::overlap_begins() const {
+  const bool is_wanted = std::holds_alternative<AwaitingNeighbours>(phase_)
+                             ? checkpoint_.has_backlog()
+                             : std::holds_alternative<Stepping>(phase_) && checkpoint_.quorum_is_late();
+  if (!is_wanted || !context_.clock.running() || context_.has_slow_link(context_.options.self.machine)) return kNever;
+  return context_.clock.due(tick_ + 1) - slack_ - slack_ * context_.threads() / kThreadsPerOverlap;
 }
 
 Instant TickLoop::advance(Instant now, Loading& loading) {
@@ -488,6 +509,8 @@ Instant TickLoop::advance(Instant now, AwaitingNeighbours& awaiting) {
                                                   tick_ + 1, partition::total_of(dropped).bytes));
     overflow(added_message_load(dropped));
   } else {
+    const TickClock& clock = context_.clock;
+    slack_ = clock.running() ? std::clamp(clock.due(tick_ + 1) - now, 0ns, clock.period()) : 0ns;
     reach_boundary();
   }
   receiver_.close_tick();

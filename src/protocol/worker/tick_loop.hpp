@@ -96,6 +96,8 @@ class TickLoop {
   Instant next_tick_due() const;
   /// Since when it has had reason to expect the frames of tick_.
   Instant waiting_since() const;
+  /// From when uploads may go in this phase of the tick; kNever if they may not.
+  Instant overlap_begins() const;
   bool short_of_lookahead() const;
   bool waits_for_replicas() const;
   void reach_boundary();
@@ -152,6 +154,7 @@ class TickLoop {
 
   WorkerTick timing_;
   Duration frames_took_{};  ///< the longest round trip in the last report
+  Duration slack_{};        ///< from the last boundary until the next tick was due
   Instant due_at_;
   Instant began_at_;
   Instant finished_at_;

@@ -16,6 +16,8 @@ constexpr std::string_view kWriterSlow = "a writer is slow, so its partner is tr
 /// Progress is a further chunk that counts, or this many bytes at stores that keep up. If they do not, others may.
 constexpr u64 kLeastProgressBytes = 128 * KiB;
 constexpr Duration kSlow = 30s;
+/// A save that has taken this long was bound by its links, and so are its last copies.
+constexpr Duration kLongSave = 5s;
 constexpr Duration kAfterStoresRecover = 5s;
 /// A replay may put the saving this far in arrears before a checkpoint is ordered.
 constexpr Duration kLongestDelayForReplay = kLongArrears / 3;
@@ -69,6 +71,7 @@ void Checkpoints::restart(Instant now) {
   blame_.clear();
   slow_writers_.clear();
   put_off_since_.reset();
+  last_copies_until_ = now;
   const Duration every = context_.options.checkpoint_every;
   // A death does not put off the save that is owed, even if this leader has had no chance to order one.
   if (context_.metadata().failures.count > 0) owed_at_ = next_owed_at();
@@ -149,7 +152,11 @@ void Checkpoints::save(Instant now, Entry& entry) {
     if (!write_manifest(entry)) return;
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
     const Duration every = context_.options.checkpoint_every;
-    owed_at_ = every > Duration{} ? due_at_ + spread_of(every) : kNever;
+    const Duration for_last_copies = age(now) > kLongSave ? std::min(age(now) / 2, kLongSave) : 0s;
+    last_copies_until_ = now + for_last_copies;
+    owed_at_ = every > Duration{}
+                   ? std::clamp(last_copies_until_, due_at_, due_at_ + for_last_copies) + spread_of(every)
+                   : kNever;
     current_.reset();
     saved_at_ = ordered_at_;
     failures_ = 0;
@@ -430,7 +437,7 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
   // After a failure the saved tick is already older than it should be.
   const bool is_urgent = awaited || failures_ > 0 || is_in_arrears;
   const bool is_routine = !is_urgent && !is_due_to_be_kept(context_.options, context_.metadata(), tick);
-  if (is_routine && waits_for_newer_tick(now)) return;
+  if (is_routine && (ticks_are_slow() ? waits_for_newer_tick(now) : waits_for_last_copies(now))) return;
   const Duration waited = is_routine ? std::min(now - put_off_since_.value_or(now), longest_wait_of(every)) : 0s;
   CheckpointOrder order{.id = successor(context_.state().position().index),
                         .tick = tick,
@@ -446,11 +453,25 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
   entry.schedule.emplace_back(current_->order);
 }
 
+bool Checkpoints::ticks_are_slow() const {
+  const Duration period = context_.options.period;
+  return period > Duration{} && publisher_.interval() > period * 3 / 2;
+}
+
+/// A new order leaves the last copies to the stores' repairs, which cost as many bytes and do not make way for steps.
+bool Checkpoints::waits_for_last_copies(Instant now) const {
+  const std::optional<CheckpointOrder>& last = context_.schedule().checkpoint();
+  if (now >= last_copies_until_ || !last) return false;
+  const auto is_uploading = [&](WorkerId writer) {
+    const WorkerHeartbeat* heartbeat = heartbeat_of(writer);
+    return heartbeat != nullptr && heartbeat->uploading;
+  };
+  return 4 * std::ranges::count_if(last->writers, is_uploading) > std::ssize(last->writers);
+}
+
 /// Ticks that are far too slow leave an upload no time until it is overdue, and the snapshot would only grow old. So
 /// the order spends most of its spread here instead, and the save is of a newer tick, and no later.
 bool Checkpoints::waits_for_newer_tick(Instant now) {
-  const Duration period = context_.options.period;
-  if (period == Duration{} || publisher_.interval() <= period * 3 / 2) return false;
   if (!put_off_since_) put_off_since_ = now;
   return now < due_at_ + longest_wait_of(context_.options.checkpoint_every);
 }

@@ -22,6 +22,7 @@ class Checkpoints {
   void note_rebuild(Instant now) {
     current_.reset();
     due_at_ = std::min(due_at_, now);
+    last_copies_until_ = now;
   }
   void observe(const TickRecord& record);
   void add(PartStored part);
@@ -92,6 +93,8 @@ class Checkpoints {
   /// Null if it is not heard, or knows nothing of this generation.
   const WorkerHeartbeat* heartbeat_of(WorkerId writer) const;
   bool has_lost_its_part(WorkerId writer) const;
+  bool ticks_are_slow() const;
+  bool waits_for_last_copies(Instant now) const;
   bool waits_for_newer_tick(Instant now);
   void begin(Instant now, CheckpointOrder order);
   /// A tick that is saved again keeps its summary and its epoch.
@@ -124,6 +127,8 @@ class Checkpoints {
   Instant due_at_;
   /// Since when the order that is due has been waiting for a newer tick.
   std::optional<Instant> put_off_since_;
+  /// Until when a routine order waits for the last copies of the saved tick.
+  Instant last_copies_until_ = Instant::min();
   /// When the first checkpoint after the saved one would have been stored, if none had been late.
   Instant owed_at_ = kNever;
   /// When the saved tick was the newest, as far as this leader has seen.
