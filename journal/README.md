@@ -42,6 +42,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Links](transport.md), and [their encoding](encoding.md)
 - [A store's writes and etcd's fsync](disk-writes.md)
 - [What a checkpoint costs the processors](checkpoint-cost.md), and [what etcd does](etcd-cost.md)
+- [A link within a machine is authenticated, and not encrypted](links-within-a-machine.md)
 
 **Faults**
 

@@ -27,6 +27,8 @@ and lane: `control`, `tick` or `bulk`.
 
 **TLS.** With credentials, a link starts with TLS 1.3, and each end must show a certificate from the cluster's authority.
 Nothing else decides membership: host names are not checked, and a member is trusted to be what it says it is.
+On the `tick` and `bulk` lanes [within a machine](links-within-a-machine.md), the dialler offers the connection's name by ALPN. If the listener
+chooses it, all that the dialler sends after the handshake is in the clear.
 
 **The hello** is one line of printable ASCII, of at most 512 bytes:
 
