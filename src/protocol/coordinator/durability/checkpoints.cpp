@@ -466,7 +466,7 @@ bool Checkpoints::waits_for_last_copies(Instant now) const {
     const WorkerHeartbeat* heartbeat = heartbeat_of(writer);
     return heartbeat != nullptr && heartbeat->uploading;
   };
-  return 4 * std::ranges::count_if(last->writers, is_uploading) > std::ssize(last->writers);
+  return 2 * std::ranges::count_if(last->writers, is_uploading) > std::ssize(last->writers);
 }
 
 /// Ticks that are far too slow leave an upload no time until it is overdue, and the snapshot would only grow old. So
