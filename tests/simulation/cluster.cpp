@@ -56,7 +56,7 @@ std::unique_ptr<routing::Router> Cluster::make_router(const Post& post) {
 void Cluster::add_worker(bool ample_memory) {
   const auto id = u32(workers_.size());
   const bool ample = ample_memory || plan_.scarce_memory_bytes == 0;
-  const u32 threads = plan_.most_threads > 1 ? world_.random.between(1u, plan_.most_threads) : 1;
+  const u32 threads = plan_.most_threads > 1 ? world_.random.between(plan_.least_threads, plan_.most_threads) : 1;
   const u64 bytes = ample ? kAmpleMemoryBytes : worker_headroom_bytes(threads) + plan_.scarce_memory_bytes;
   Post& post = add(Role::worker, id, id / plan_.workers_per_node);
   workers_.push_back(&post);

@@ -24,7 +24,8 @@ struct Plan {
 
   u32 workers = 1;
   u32 workers_per_node = 1;
-  /// Each worker has from one thread to this many.
+  /// Each worker has a number of threads in this range.
+  u32 least_threads = 1;
   u32 most_threads = 1;
   /// Nodes are assigned to this many zones in turn. 0: the cluster names no zones.
   u32 zones = 0;
