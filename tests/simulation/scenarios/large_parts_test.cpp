@@ -59,8 +59,7 @@ TEST(LargeParts, LeaveTicksThatHaveNoSlackAloneUntilTheyAreOverdue) {
 TEST(LargeParts, AreGivenTimeForTheirLastCopiesBeforeTheNextOrder) {
   LargePartsRun run(4.0 / 3);
   ASSERT_TRUE(run.world().timeline.run_until(run.now() + 30s, [&] { return run.log().saved_tick() > run.first.tick; }));
-  std::cout << "DBG " << run.repaired_bytes << " " << run.log().metadata().saved.value().bytes() << " " << run.ticks.size() << "\n";
-  EXPECT_LT(run.repaired_bytes, run.log().metadata().saved.value().bytes() / 2);
+  EXPECT_LT(run.repaired_bytes, run.log().metadata().saved.value().bytes() / 3);
 }
 
 }  // namespace
