@@ -46,7 +46,7 @@ the window stayed at its least size. With `storm-120m` on 24 workers behind 200 
 that kept the windows open. And on 80 real machines, whose links had room, the saved tick was 17 to 21 s old, all of which a rollback replays.
 Three rules used to decide this: a share of each period, an override that opened the windows while the run was behind, and the withdrawal of a
 checkpoint while a slow machine was emptied. The override turned one delay into growing lag. One rule is left (`TickLoop::may_upload`). Uploads get the time
-between ticks. Once a checkpoint is overdue they may go at any time, except while their machine is emptied for a slow link. The window always applies in a paced run, but
+between ticks, and [some of their slack](younger-saves.md). Once a checkpoint is overdue they may go at any time, except while their machine is emptied for a slow link. The window always applies in a paced run, but
 [it opens as the checkpoint grows later](bug-full-links-starve-the-saving.md).
 
 | option | result |
