@@ -223,7 +223,7 @@ def test_every_check_has_a_doctored_history():
 
 
 def test_each_doctored_history_is_caught(tmp_path):
-    with under_load(tmp_path, layout=TOGETHER) as trial:
+    with under_load(tmp_path, layout=TOGETHER, rolls_back=True) as trial:
         with trial.fault("a shard is killed while nothing can be saved", may_roll_back=True):
             stores = trial.having("store")
             with stores[1].paused("store"), stores[2].paused("store"), stores[3].paused("store"):

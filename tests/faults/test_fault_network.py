@@ -27,7 +27,7 @@ def test_some_links_fail_while_the_rest_work(tmp_path, mode):
         time.sleep(3)  # what was sealed and under way before the cut does not count
         trial.goes_on()
 
-    with under_load(tmp_path, mode) as trial:
+    with under_load(tmp_path, mode, rolls_back=True) as trial:
         workers, stores, coordinators = map(trial.having, ("worker", "store", "coordinator"))
         with trial.fault("one worker's packets miss the others", may_roll_back=WITH_ONE_REPLICA):
             with cut(workers[:1], workers[1:], one_way=True):

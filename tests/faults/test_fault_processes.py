@@ -63,7 +63,7 @@ def test_one_replica_is_not_missed(tmp_path, mode, role):
 
 @in_each_mode
 def test_gateways_never_go_back(tmp_path, mode):
-    with under_load(tmp_path, mode) as trial:
+    with under_load(tmp_path, mode, rolls_back=True) as trial:
         gateway, worker = trial.having("gateway")[1], trial.having("worker")[0]
         for name, outage in outages(trial).items():
             with trial.fault(f"a gateway is {name}"), outage(gateway):

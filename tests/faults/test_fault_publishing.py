@@ -85,7 +85,7 @@ def test_a_gateway_starts_again_while_there_is_no_leader(tmp_path):
         trial.wait_for("it answers", gateway=1)
         time.sleep(2)  # the clients ask it meanwhile
 
-    with under_load(tmp_path, layout=LAYOUT, tick_ms=100, clients=("saves", "patches")) as trial:
+    with under_load(tmp_path, layout=LAYOUT, tick_ms=100, clients=("saves", "patches"), rolls_back=True) as trial:
         machine, worker = trial.having("gateway")[1], trial.having("worker")[0]
         with trial.fault("a gateway is killed, and the leader wakes"), without_coordinators(trial):
             restart_gateway()
@@ -103,7 +103,7 @@ def test_a_gateway_starts_again_while_there_is_no_leader(tmp_path):
 
 def test_a_gateway_hears_the_workers_but_no_leader_during_a_rollback(tmp_path):
     layout = HEADS[:3] + [("gateway",)] + [("worker",)] * 3
-    with under_load(tmp_path, layout=layout, clients=("saves", "patches")) as trial:
+    with under_load(tmp_path, layout=layout, clients=("saves", "patches"), rolls_back=True) as trial:
         gateway, coordinators = trial.having("gateway")[1], trial.having("coordinator")
         with trial.fault("a gateway reaches no coordinator"), cut([gateway], coordinators):
             trial.goes_on()

@@ -1,4 +1,4 @@
-"""With one replica and `--recovery rebuild`, a worker that is lost in any way costs no rollback."""
+"""With one replica and `init`'s default recovery, a worker that is lost in any way costs no rollback."""
 
 import pytest
 
@@ -11,7 +11,7 @@ LAYOUT = [
     ("etcd", "coordinator", "store"),
     *[("worker",)] * 7,
 ]
-OPTIONS = "--recovery=rebuild", "--repartition-every=0.1", "--checkpoint-every=1", "--threads=2"
+OPTIONS = "--repartition-every=0.1", "--checkpoint-every=1", "--threads=2"
 
 pytestmark = pytest.mark.not_in("defaults", "replicas")
 
@@ -23,7 +23,9 @@ def busiest(trial):
 
 
 def rebuilding(folder, scenario):
-    return under_load(folder, layout=LAYOUT, scenario=scenario, defaults=True, replicas=1, options=OPTIONS)
+    return under_load(
+        folder, layout=LAYOUT, scenario=scenario, defaults=True, replicas=1, rolls_back=False, options=OPTIONS
+    )
 
 
 def test_a_worker_is_rebuilt_however_it_is_lost(tmp_path):

@@ -117,7 +117,7 @@ def test_spares_are_needed_before_their_silence_is_noticed(tmp_path):
 
 
 def test_a_takeover_while_spares_join_costs_no_rollback(tmp_path):
-    with with_spares(tmp_path, machines=6, workers=3, options=SMALL_WORKERS) as trial:
+    with with_spares(tmp_path, machines=6, workers=3, options=SMALL_WORKERS, rolls_back=True) as trial:
         leader = trial.leader()
         with trial.fault("the leader is killed as the first spare joins"):
             light_growing_fire(trial, rings=6)
@@ -180,7 +180,7 @@ def test_spares_join_across_cut_paths(tmp_path):
 
 
 def test_a_slow_machine_stays_named_through_a_takeover_and_a_rollback(tmp_path):
-    with with_spares(tmp_path, scenario=DISC, options=["--threads=1"]) as trial:
+    with with_spares(tmp_path, scenario=DISC, options=["--threads=1"], rolls_back=True) as trial:
         victim = trial.machine_of(max(wait_for_eight_in_use(trial)["workers"], key=lambda worker: worker["cells"]))
 
         def is_named(status):

@@ -53,7 +53,7 @@ def test_it_halts_without_a_majority_of_stores(tmp_path, mode):
 
 @in_each_mode
 def test_stores_come_back_empty_or_old(tmp_path, mode):
-    with under_load(tmp_path, mode) as trial:
+    with under_load(tmp_path, mode, rolls_back=True) as trial:
         stores = trial.having("store")
         old_disks = [store.copy_disk("old") for store in stores]
         for index, store in enumerate(stores):
@@ -65,7 +65,7 @@ def test_stores_come_back_empty_or_old(tmp_path, mode):
 
 def test_the_saved_tick_outlives_every_disk_that_held_it(tmp_path):
     """The run rests, so no new checkpoint can hide that the old one was not copied again."""
-    with under_load(tmp_path) as trial:
+    with under_load(tmp_path, rolls_back=True) as trial:
         stores = trial.having("store")
         with trial.fault("each store in turn loses its disk", may_roll_back=True):
             contents = rest_and_save(trial)
@@ -201,7 +201,7 @@ def full(machine):
 
 @in_each_mode
 def test_full_disks(tmp_path, mode):
-    with under_load(tmp_path, mode) as trial, contextlib.ExitStack() as disks:
+    with under_load(tmp_path, mode, rolls_back=True) as trial, contextlib.ExitStack() as disks:
         a, b, c, _ = trial.having("store")
         for store in (a, b, c):
             disks.enter_context(small_disk(store))

@@ -38,6 +38,7 @@ def struck(trial, machine, event, action):
     armed = wait_until(f"{machine} runs its processes", all_processes)
     if configuration.current.has_spares and machine.workers and event != "loaded":
         # It may have come back as a spare. A rollback chooses the workers anew, evenly over the machines.
+        assert trial.rolls_back
         everybody = sum(each.workers for each in trial.machines)
 
         def is_back_or_out(status):
@@ -115,7 +116,7 @@ def test_the_leader_is_struck(tmp_path, mode, action):
 @by_each_action
 def test_a_worker_is_struck(tmp_path, mode, action):
     events = ["tiles_shipped:2", "snapshot_begun:2", "part_stored:2"]
-    with under_load(tmp_path, mode) as trial:
+    with under_load(tmp_path, mode, rolls_back=True) as trial:
         for event in events + (["cutover_prepared:2"] if mode == "pause" else []):
             with trial.fault(f"{action} a worker at {event}", may_roll_back=WITH_ONE_REPLICA):
                 with struck(trial, trial.having("worker")[0], event, action):
@@ -125,7 +126,7 @@ def test_a_worker_is_struck(tmp_path, mode, action):
 @in_each_mode
 @by_each_action
 def test_a_second_death_during_recovery(tmp_path, mode, action):
-    with under_load(tmp_path, mode) as trial:
+    with under_load(tmp_path, mode, rolls_back=True) as trial:
         first, second, *_ = trial.having("worker")
         with trial.fault(f"{action} a second worker when it has loaded", may_roll_back=True):
             with struck(trial, second, "loaded", action) as is_struck:

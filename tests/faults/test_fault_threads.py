@@ -36,8 +36,8 @@ def assert_threads(trial, counts):
 
 
 @contextlib.contextmanager
-def threaded(folder, scenario, mode, tick_ms, *options, threads=THREADS):
-    more = {"threads": threads, "options": options, "clients": ["large", "patches", "saves"]}
+def threaded(folder, scenario, mode, tick_ms, *options, threads=THREADS, **more):
+    more |= {"threads": threads, "options": options, "clients": ["large", "patches", "saves"]}
     with under_load(folder, mode, THREE_WORKERS_APART, scenario, tick_ms, **more) as trial:
         assert_threads(trial, threads)
         yield trial
@@ -48,7 +48,7 @@ def threaded(folder, scenario, mode, tick_ms, *options, threads=THREADS):
 def test_threaded_workers_are_struck_in_moves_and_checkpoints(tmp_path, scenario, mode, tick_ms):
     strikes = [("tiles_shipped:2", "kill"), ("snapshot_begun:2", "stop"), ("snapshot_begun:2", "kill")]
     strikes += [("tiles_shipped:2", "stop")]
-    with threaded(tmp_path, scenario, mode, tick_ms) as trial:
+    with threaded(tmp_path, scenario, mode, tick_ms, rolls_back=True) as trial:
         for machine, (event, action) in zip(2 * trial.having("worker"), strikes):
             with trial.fault(f"{action} {machine} at {event}", may_roll_back=WITH_ONE_REPLICA):
                 with struck(trial, machine, event, action):

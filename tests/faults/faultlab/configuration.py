@@ -15,6 +15,7 @@ class Configuration:
     tick_ms: int = 100  # unless the trial needs a pace of its own
     has_spares: bool = False
     replicas: int = 1
+    rolls_back: bool = True  # otherwise a lost shard is rebuilt, which is the default of `tickgrid init`
 
     @property
     def forces_moves(self):
@@ -39,7 +40,7 @@ class Configuration:
 
 CONFIGURATIONS = {
     "restless": Configuration(RESTLESS_OPTIONS, tick_ms=50),
-    "defaults": Configuration(has_spares=True),
+    "defaults": Configuration(has_spares=True, rolls_back=False),
     "replicas": Configuration(RESTLESS_OPTIONS, tick_ms=50, replicas=2),
     "indirect": Configuration((*RESTLESS_OPTIONS, "--as-large"), tick_ms=50),
 }

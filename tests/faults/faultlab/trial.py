@@ -66,8 +66,9 @@ def is_protected(status):
 
 
 class Trial:
-    def __init__(self, folder, scenario, layout, workers=1, replicas=1):
+    def __init__(self, folder, scenario, layout, workers=1, replicas=1, rolls_back=None):
         self.folder, self.scenario, self.replicas = folder, scenario, replicas
+        self.rolls_back = configuration.current.rolls_back if rolls_back is None else rolls_back
         self.cluster = folder / "cluster"
         self.credentials = self.cluster / "credentials"
         self.machines = [Machine(number, roles, folder, workers) for number, roles in enumerate(layout)]
@@ -109,6 +110,7 @@ class Trial:
             f"--workers-per-machine={self.having('worker')[0].workers}",
             f"--tick-ms={tick_ms}",
             f"--replicas={self.replicas}",
+            *(["--recovery=rollback"] if self.rolls_back else []),
             *more_options,
         ]
         tickgrid("init", self.scenario, "--dir", self.cluster, "--cutover", mode, *options)
@@ -291,6 +293,7 @@ class Trial:
 
     def with_partner(self, machine):
         """The machines whose loss costs a rollback: this one, and with two replicas a partner's."""
+        assert self.rolls_back, "a trial that needs a rollback must ask for `rolls_back`"
         return [machine] if self.replicas == 1 else [self.machine_of(worker) for worker in self.shard_on(machine)]
 
     def pids_of_shard(self, machine):
@@ -301,6 +304,7 @@ class Trial:
 
     def kill_shard(self, machine):
         """Kills a worker of this machine, and its partner if it has one, so that the run must roll back."""
+        assert self.rolls_back, "a trial that needs a rollback must ask for `rolls_back`"
         network.send(self.pids_of_shard(machine), signal.SIGKILL)
 
     def restart_everything(self):
@@ -381,7 +385,7 @@ def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=No
     `more` may have `workers` to a machine, `options` for `tickgrid init`, the recorder's further `clients`, and the
     `threads` of each machine's workers. With `defaults`, no configuration adds the restless options. A trial that
     names its `replicas` gets exactly the machines and the workers that it asks for, in any configuration. With
-    `names`, machines go by host names.
+    `names`, machines go by host names. `rolls_back` overrides the configuration's.
     """
     skip_without_rights()
     with network.hub():
@@ -389,7 +393,7 @@ def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=No
         if "replicas" not in more:
             workers = chosen.workers_per_machine(sum("worker" in roles for roles in layout), workers)
             layout = chosen.layout(layout)
-        trial = Trial(folder, scenario, layout, workers, more.get("replicas", chosen.replicas))
+        trial = Trial(folder, scenario, layout, workers, more.get("replicas", chosen.replicas), more.get("rolls_back"))
         for machine in trial.machines:
             machine.has_further_workers = machine.workers > 1 and more.get("workers", 1) == 1
         if more.get("names"):
