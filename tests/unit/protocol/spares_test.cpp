@@ -39,6 +39,8 @@ TEST(Spares, OneInAHundredIsKeptToInheritUnlessTheLoadNeedsIt) {
   EXPECT_EQ(demand.workers_beside_heirs(on_one(8), {.cost_ns = 500'000'000}, worker), SIZE_MAX);
   EXPECT_EQ(demand.workers_beside_heirs(on_one(8), {.bytes = 3 * kRoomy}, worker), SIZE_MAX);
   EXPECT_EQ(demand.workers_beside_heirs(on_one(1000), {}, worker), 990);
+  EXPECT_EQ(demand.workers_beside_heirs(on_one(31), {.cost_ns = 3'000'000'000}, worker), SIZE_MAX);
+  EXPECT_EQ(demand.workers_beside_heirs(on_one(32), {.cost_ns = 3'000'000'000}, worker), 31);
 }
 
 TEST(Spares, NoneIsKeptIfTheOperatorAsksForAllWorkers) {

@@ -27,6 +27,8 @@ constexpr std::size_t kWorkersPerHeir = 100;
 constexpr std::size_t kLeastWorkersForHeir = 4;
 constexpr double kMostBusyBesideHeirs = 0.6;
 constexpr double kMostFullBesideHeirs = 0.8 * kCrowdedFullness * partition::kMostFill;
+/// Heirs that are no larger a part of the workers would gain a busy run too little to be worth a rollback.
+constexpr std::size_t kWorkersPerCheapHeir = 32;
 
 }  // namespace
 
@@ -99,7 +101,8 @@ std::size_t WorkerDemand::workers_beside_heirs(std::vector<std::string_view> mac
   const std::size_t lost_together = distinct >= kLeastWorkersForHeir ? (usable + distinct - 1) / distinct : 1;
   const std::size_t rest = usable - std::max(lost_together, (usable + kWorkersPerHeir - 1) / kWorkersPerHeir);
   const double room_bytes = double(total_capacity_bytes(workers)) / staying * double(rest);
-  const bool suffice = workers_kept_busy(load, workers) <= kMostBusyBesideHeirs * double(rest) &&
+  const bool are_cheap = (usable - rest) * kWorkersPerCheapHeir <= usable;
+  const bool suffice = (are_cheap || workers_kept_busy(load, workers) <= kMostBusyBesideHeirs * double(rest)) &&
                        double(load.bytes) <= kMostFullBesideHeirs * room_bytes;
   return suffice ? rest : SIZE_MAX;
 }
