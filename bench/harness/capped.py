@@ -19,8 +19,9 @@ class CappedCluster:
         self.gateway = Gateway(f"http://{services[0].address}:8700")
 
         init = [program, "init", scenario, "--dir", self._folder / "cluster", "--insecure", "--workers-per-machine", 1]
-        if not any(str(word).startswith("--replicas") for word in options):
-            init += ["--replicas", 1]  # It stands in for `up`, whose default this is.
+        for option, default_of_up in {"--replicas": "1", "--recovery": "rollback"}.items():  # It stands in for `up`.
+            if not any(str(word).startswith(option) for word in options):
+                init += [option, default_of_up]
         for option, machines in {
             "--machines": services + working,
             "--no-workers": services,

@@ -152,6 +152,7 @@ void add_init(CommandLine& line) {
   add_threads(command, cluster.threads,
               "Threads in each worker; by default the workers share all of the machine's cores");
   add_memory(command, "--worker-memory", cluster.worker_memory_bytes);
+  cluster.run.recovery = protocol::RecoveryMode::rebuild;
   add_run_options(command, cluster.run);
   add_snapshot_options(command, cluster.snapshots);
   command.add_flag("--open-metrics", cluster.open_metrics, "Serve each role's /metrics to the network");

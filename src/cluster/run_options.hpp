@@ -14,9 +14,9 @@ namespace tickgrid::cluster {
 struct RunOptions {
   std::optional<Tick> ticks;
   u32 replicas = 1;
-  /// `rebuild` gains a shorter gap when a worker is lost: 1.1 s against 3.4 on storm-120m. It is off, since it keeps a
-  /// worker spare, takes memory, and has not run on separate machines. Turn it on if somebody is waiting for the ticks
-  /// (journal/rebuild.md).
+  /// `rebuild` cuts the gap after a lost worker to a third or less, and `init` chooses it. It is off for `up` and for
+  /// cluster files that do not name it, since it takes memory and leaves one of few workers idle. Turn it on there if
+  /// somebody is waiting for the ticks (journal/rebuild-gap.md).
   protocol::RecoveryMode recovery = protocol::CoordinatorOptions().recovery;
   double tick_ms = in_ms(protocol::CoordinatorOptions().period);
   /// `pause` gains quicker drains: 2.0 s against 4.6 on 24 workers with capped links, in one run each of two different

@@ -29,7 +29,7 @@ else()
     add_test(NAME simulation_with_replicas_${replicas}_indirect COMMAND ${sweep} --indirect)
     add_test(NAME simulation_with_replicas_${replicas}_routed COMMAND ${sweep} --routed)
   endforeach()
-  # Six in eleven of the seeds above with one replica rebuild. As many more roll back, which is the default.
+  # Six in eleven of the seeds above with one replica rebuild. As many more roll back.
   set(sweep simulate --only-replicas 1 --rollbacks --first 30001 --seeds)
   add_test(NAME simulation_with_rollbacks COMMAND ${sweep} 600)
   add_test(NAME simulation_with_rollbacks_and_large_inputs COMMAND ${sweep} 28 --large-inputs)

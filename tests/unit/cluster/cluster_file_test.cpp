@@ -44,6 +44,12 @@ TEST(ClusterFile, ReadsWhatItWrites) {
   EXPECT_EQ(read.etcd_credentials(), "/etc/tickgrid/odd \"folder\"");
 }
 
+TEST(ClusterFile, OneThatNamesNoRecoveryRollsBack) {
+  std::string text = example().text();
+  text.insert(text.find("recovery ="), "# ");
+  EXPECT_EQ(ClusterFile::parse("cluster.toml", text).run.recovery, protocol::RecoveryMode::rollback);
+}
+
 TEST(ClusterFile, ItsOwnMachinesAreLastingUnlessItNamesOthers) {
   ClusterFile cluster = ClusterFile::parse("cluster.toml", example().text());
   EXPECT_TRUE(cluster.is_lasting("a"));
