@@ -1,6 +1,6 @@
 # The bytes on links and on disks
 
-These are the layouts of wire version 15 and storage version 10. [The manual](../docs/reference/formats.md) has what a user needs of them.
+These are the layouts of wire version 16 and storage version 10. [The manual](../docs/reference/formats.md) has what a user needs of them.
 Binary numbers are little-endian, and hashes are 64-bit XXH3. `make fuzz` feeds each decoder hostile bytes.
 
 ## Values

@@ -281,6 +281,8 @@ struct RebuildMeans {
   /// The first tick that it has stepped. It knows no earlier tables.
   Tick first_tick = 0;
   u64 room_bytes = 0;
+  /// How much of their stepping time its threads have lately been kept from a processor.
+  u8 preempted_percent = 0;
 };
 
 /// To every coordinator, four times a second, and to the leader at once when there is news.
@@ -412,6 +414,12 @@ struct CrewMember {
   Address address;
 };
 
+/// It holds until the next one's first tick.
+struct PastTable {
+  Tick first_tick = 0;
+  partition::Table table;
+};
+
 /// From the leader to all that take part, and again to each until it is done. The crew loads what the `replayed` shards
 /// held after `saved_tick`, steps that through `last_tick` with what all other shards had sent them, and gives each
 /// heir its shard. None of this touches the live ticks.
@@ -429,6 +437,9 @@ struct RebuildOrder {
   Roster heirs;
   /// About the most that an heir will hold.
   u64 heir_bytes = 0;
+  /// Only for a member of the crew that has no shard, and so no log: those after `saved_tick`, through the one after
+  /// `last_tick`.
+  std::vector<PastTable> tables;
 
   bool replays(ShardId shard) const { return std::ranges::binary_search(replayed, shard); }
   /// Whether the worker is in the crew or an heir. The rest only send their logs.
@@ -455,6 +466,10 @@ struct RebuildProgress {
   /// Completes "worker 3 ...".
   std::string failure;
   bool may_try_again = false;
+  /// For a member of the crew: the last tick that it has begun to replay, and how long it has spent on each phase.
+  Tick replaying = kNoTick;
+  Duration loading_took{};
+  Duration replaying_took{};
 };
 
 struct ReplayChunks {
@@ -469,7 +484,7 @@ struct ReplayPart {
     exchange,  ///< between members
     bequest,   ///< from a member to an heir
   };
-  /// Some batches that were sent in this tick.
+  /// Some batches that were sent in this tick. A bequest has the heir's first tick.
   struct Piece {
     Tick tick = 0;
     u64 offset = 0;

@@ -7,11 +7,24 @@
 namespace tickgrid::protocol {
 namespace {
 
+constexpr const char* kLacksTables = "lacks the tables of the ticks to be replayed";
 constexpr Duration kBusyPollFor = 2ms;
 constexpr Duration kTimeOwedToUploads = kUsualPeriod;
 /// A stale link breaks within a round trip, and a cut one takes longer than this.
 constexpr Duration kStaleLinksBreakWithin = 500ms;
 constexpr u64 kMostFirstPartsBytes = 16 * MiB;
+
+u64 first_parts_bytes(u64 room_bytes) { return std::min(kMostFirstPartsBytes, room_bytes / 16); }
+
+Replayer::Tables tables_in(const std::shared_ptr<const RebuildOrder>& order) {
+  Replayer::Tables tables;
+  for (Tick tick = order->saved_tick + 1; tick <= order->last_tick + 1; ++tick) {
+    const auto later = std::ranges::upper_bound(order->tables, tick, {}, &PastTable::first_tick);
+    ensure(later != order->tables.begin() && std::prev(later)->table.valid(), kLacksTables);
+    tables.emplace_back(order, &std::prev(later)->table);
+  }
+  return tables;
+}
 
 }  // namespace
 
@@ -95,6 +108,7 @@ void Rebuilder::obey(Instant now, const Address& leader, const RebuildOrder& ord
   if (is_computing) ++attempt->progress.steps;
   if (attempt->order) return;
   attempt->order = std::make_shared<const RebuildOrder>(order);
+  attempt->timed_at = now;
   attempt->sends_again_until = now + kStaleLinksBreakWithin;
   guarded([&](Attempt&) { begin(log, room_bytes); });
 }
@@ -107,8 +121,13 @@ void Rebuilder::begin(const SentLog* log, u64 room_bytes) {
     attempt_->arriving = {order.generation, heir->shard, order.last_tick + 1,
                           grid::Shard::create(context_.kernel->schema(), context_.threads())};
     if (context_.options.expect_memory) context_.options.expect_memory(std::min(order.heir_bytes, room_bytes));
-    return;
   }
+  if (!order.tables.empty()) {
+    // The other half is for what it inherits meanwhile.
+    attempt_->streams.keep_first_parts(first_parts_bytes(room_bytes / 2));
+    return join_crew(tables_in(attempt_->order), room_bytes / 2);
+  }
+  if (attempt_->arriving) return;
   const bool has_log = log != nullptr && order.generation == context_.schedule.generation() &&
                        log->lacks_through() <= order.saved_tick && !is_outdated(order.generation, order.last_tick + 1);
   has_log ? begin_from_log(*log, room_bytes) : fail("no longer has all that it has sent", true);
@@ -124,22 +143,27 @@ void Rebuilder::begin_from_log(const SentLog& log, u64 room_bytes) {
   }
   const Tick stepped = order.last_tick - std::max(order.saved_tick, log.first_tick() - 1);
   ensure(std::ssize(tables) == std::max<Tick>(stepped, 0), "has not stepped the ticks that are to be replayed");
-  const u64 first_parts_bytes = std::min(kMostFirstPartsBytes, room_bytes / 16);
-  attempt.streams.keep_first_parts(first_parts_bytes);
+  attempt.streams.keep_first_parts(first_parts_bytes(room_bytes));
   attempt.feed.emplace(context_, attempt.order, log, attempt.streams, effects_);
 
-  const auto member = std::ranges::find(order.crew, context_.id(), &CrewMember::id);
-  if (member == order.crew.end()) return;
-  ensure(std::ssize(tables) == order.last_tick - order.saved_tick, "lacks the tables of the ticks to be replayed");
+  if (!order.gives_work_to(context_.id())) return;
+  ensure(std::ssize(tables) == order.last_tick - order.saved_tick, kLacksTables);
   tables.push_back(std::make_shared<const partition::Table>(context_.schedule.layout_at(order.last_tick + 1).table));
+  join_crew(std::move(tables), room_bytes);
+}
+
+void Rebuilder::join_crew(Replayer::Tables tables, u64 room_bytes) {
+  Attempt& attempt = *attempt_;
+  const RebuildOrder& order = *attempt.order;
+  const auto place = u32(std::ranges::find(order.crew, context_.id(), &CrewMember::id) - order.crew.begin());
+  ensure(place < order.crew.size(), "is not in the crew");
   // Each link is used at once, so that a stale one breaks while the attempt can still survive that.
-  const auto place = u32(member - order.crew.begin());
   for (const CrewMember& other : order.crew)
     attempt.streams.send(other.address, {.stream = ReplayPart::Stream::exchange, .sender = place});
   for (const Member& heir : order.heirs)
     attempt.streams.send(heir.address, {.stream = ReplayPart::Stream::bequest, .sender = place});
-  attempt.replayer.emplace(context_, model_, attempt.order, place, std::move(tables), room_bytes - first_parts_bytes,
-                           attempt.streams, effects_);
+  attempt.replayer.emplace(context_, model_, attempt.order, place, std::move(tables),
+                           room_bytes - first_parts_bytes(room_bytes), attempt.streams, effects_);
 }
 
 void Rebuilder::add(Instant now, const ReplayPart& part) {
@@ -203,6 +227,7 @@ Instant Rebuilder::work(Instant now, u64 room_bytes) {
   ensure(attempt.streams.held_bytes() <= room_bytes, "has no room for what it is sent");
   if (!attempt.order) return kNever;
 
+  if (attempt.replayer) note_progress_of_replay(now);
   const Instant next = std::min(attempt.feed ? attempt.feed->advance(now) : kNever,
                                 attempt.replayer ? attempt.replayer->advance(now) : kNever);
   if (attempt.arriving) inherit(room_bytes);
@@ -217,16 +242,24 @@ Instant Rebuilder::work(Instant now, u64 room_bytes) {
   return kNever;
 }
 
+void Rebuilder::note_progress_of_replay(Instant now) {
+  const Replayer& replayer = *attempt_->replayer;
+  RebuildProgress& progress = attempt_->progress;
+  const Duration passed = now - std::exchange(attempt_->timed_at, now);
+  if (!replayer.is_bequeathing()) (replayer.is_loading() ? progress.loading_took : progress.replaying_took) += passed;
+  progress.replaying = replayer.tick();
+}
+
 void Rebuilder::inherit(u64 room_bytes) {
   Attempt& attempt = *attempt_;
   const RebuildOrder& order = *attempt.order;
   grid::Shard& state = *attempt.arriving->state;
   ensure(state.tiles().weight() <= room_bytes, "has no room for the shard");
   if (attempt.loading.running()) return;
-  if (std::vector<Bytes> chunks = attempt.streams.take(order.last_tick); !chunks.empty())
+  if (std::vector<Bytes> chunks = attempt.streams.take(order.last_tick + 1); !chunks.empty())
     return attempt.loading.start(state.load(std::move(chunks), {grid::kAllKeys}));
   for (u32 member = 0; member < order.crew.size(); ++member) {
-    if (!attempt.streams.has(ReplayPart::Stream::bequest, member, order.last_tick)) return;
+    if (!attempt.streams.has(ReplayPart::Stream::bequest, member, order.last_tick + 1)) return;
   }
   effects_.info("inherited", fmt::format("tick {}, {} cells", order.last_tick, state.tiles().sum().cells));
   inheritance_ = std::exchange(attempt.arriving, std::nullopt);

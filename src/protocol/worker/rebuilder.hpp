@@ -5,8 +5,8 @@
 
 namespace tickgrid::protocol {
 
-/// A worker's part in rebuilding other workers' shards. It feeds the crew from its log, and may be a member of the
-/// crew too, or else it is an heir. Whatever goes wrong here fails only the attempt. See journal/rebuild.md.
+/// A worker's part in rebuilding other workers' shards. One with a shard feeds the crew from its log, and one without
+/// may be an heir. Either may be in the crew. Whatever goes wrong here fails only the attempt. See journal/rebuild.md.
 class Rebuilder {
  public:
   Rebuilder(const WorkerContext& context, const LiveModel& model, Effects& effects)
@@ -41,6 +41,8 @@ class Rebuilder {
     RebuildProgress progress;
     ReplayStreams streams;
     Instant ordered_at;
+    /// The time until then has been counted in `progress`.
+    Instant timed_at;
     /// Until then, a link that breaks was probably stale.
     Instant sends_again_until = kNever;
     std::shared_ptr<const RebuildOrder> order;
@@ -62,7 +64,9 @@ class Rebuilder {
   void obey(Instant now, const Address& leader, const RebuildOrder& order, const SentLog* log, u64 room_bytes);
   void begin(const SentLog* log, u64 room_bytes);
   void begin_from_log(const SentLog& log, u64 room_bytes);
+  void join_crew(Replayer::Tables tables, u64 room_bytes);
   void add(Instant now, const ReplayPart& part);
+  void note_progress_of_replay(Instant now);
   Instant work(Instant now, u64 room_bytes);
   void inherit(u64 room_bytes);
   /// Runs `work` if an attempt is under way, which fails if that throws.

@@ -93,7 +93,7 @@ void Replayer::handle(JobOutput& output) {
   } else if (const auto* outcome = job_.output<grid::TickOutcome>(output)) {
     finish_tick(*outcome);
   } else if (auto* bequest = job_.output<Bequest>(output)) {
-    streams_.send(bequest->heir, Stream::bequest, place_, tick_, std::move(bequest->batches));
+    streams_.send(bequest->heir, Stream::bequest, place_, tick_ + 1, std::move(bequest->batches));
   }
 }
 
@@ -121,7 +121,7 @@ void Replayer::go_on(Instant now) {
       return gather();
     case Phase::bequeathing:
       for (const Member& heir : order_->heirs)
-        streams_.send(heir.address, {.stream = Stream::bequest, .sender = place_, .through = tick_});
+        streams_.send(heir.address, {.stream = Stream::bequest, .sender = place_, .through = tick_ + 1});
       phase_ = Phase::done;
       return;
     case Phase::stepping:
@@ -143,6 +143,8 @@ void Replayer::load(Instant now) {
 }
 
 void Replayer::begin_tick() {
+  // An idle worker may not have heard of all the tick's inputs yet.
+  if (context_.schedule.generation() != order_->generation || context_.schedule.horizon() <= tick_ + 1) return;
   std::shared_ptr<const Kernel> model = model_.for_tick(tick_ + 1);
   if (!model) return;
   ++tick_;

@@ -35,6 +35,10 @@ class Replayer {
   /// The ranges for which it needs to be told the saved tick's chunks, if it does.
   Ranges unloaded() const;
   bool is_computing() const { return job_.running(); }
+  bool is_loading() const { return phase_ == Phase::loading; }
+  bool is_bequeathing() const { return phase_ == Phase::bequeathing; }
+  /// The last that it has begun.
+  Tick tick() const { return tick_; }
   bool is_done() const { return phase_ == Phase::done; }
   /// Of the last tick that it has stepped.
   const grid::TickSummary& summary() const { return summary_; }

@@ -20,6 +20,9 @@ constexpr Duration kBusyPollFor = 30ms;
 /// Uploads stop this long before a tick is due, so that the bytes in flight have arrived.
 constexpr Duration kClearTheLink = 5ms;
 
+/// Of the latest tick, in the mean share of the stepping that was preempted.
+constexpr double kWeightOfLatestTick = 1.0 / 32;
+
 using Wait = WorkerTick::Wait;
 
 /// The coordinators, in the order in which this worker asks them for pages. The leader of a large cluster has no time
@@ -408,6 +411,8 @@ void TickLoop::report(const grid::TickOutcome& outcome) {
   if (outcome.moved_bytes > 0)
     effects_.debug("tiles_shipped", fmt::format("tick {}, {} bytes", tick_, outcome.moved_bytes));
   stepping_ += outcome.stepping;
+  const double preempted = std::clamp(in_ms(outcome.preempted) / (in_ms(outcome.stepping) + 1), 0.0, 1.0);
+  preempted_share_ += kWeightOfLatestTick * (preempted - preempted_share_);
   timing_.worker = context_.id();
   timing_.shard = context_.shard();
   timing_.rebuilt_at = context_.replica.rebuilt_at;
@@ -513,7 +518,8 @@ void TickLoop::describe(WorkerHeartbeat& heartbeat) const {
     heartbeat.chunk_lost = !loading->fetcher->lost().empty();
   }
   heartbeat.waits_for_replicas = timing_.waited_for == Wait::replica && waits_for_replicas();
-  heartbeat.rebuild_means = {sent_log_.lacks_through(), sent_log_.first_tick(), backlog_budget_bytes()};
+  heartbeat.rebuild_means = {sent_log_.lacks_through(), sent_log_.first_tick(), backlog_budget_bytes(),
+                             u8(100 * preempted_share_)};
   heartbeat.fails_heir |= sender_.fails_heir();
   heartbeat.activity = activity();
   heartbeat.activity.received = received_;

@@ -155,8 +155,9 @@ class TickLoop {
   Instant due_at_;
   Instant began_at_;
   Instant finished_at_;
-  Instant finished_before_;  ///< the tick before
-  Duration stepping_{};      ///< in this generation, added up over the threads
+  Instant finished_before_;     ///< the tick before
+  Duration stepping_{};         ///< in this generation, added up over the threads
+  double preempted_share_ = 0;  ///< a running mean
 };
 
 }  // namespace tickgrid::protocol

@@ -330,6 +330,91 @@ TEST(Rebuild, ACutPathWithinTheCrewOrToTheHeirCostsOneAttempt) {
   }
 }
 
+/// Kills the worker, and returns the crew of the first attempt as soon as that has begun.
+std::set<WorkerId> kill_and_see_crew(RebuildingRun& run, std::size_t place) {
+  const auto crew = std::make_shared<std::set<WorkerId>>();
+  run.watch_sends([crew](const Process&, const Send& send) {
+    const auto* order = std::get_if<RebuildOrder>(&send.message);
+    if (order == nullptr || !crew->empty()) return;
+    for (const CrewMember& member : order->crew) crew->insert(member.id);
+  });
+  run.cluster().slowest_restart = 30ms;
+  run.stepping(place).process.kill();
+  run.run_until([&] { return !crew->empty(); });
+  return *crew;
+}
+
+TEST(Rebuild, TheHeirAndTheRestartedWorkerHelpToReplayTicksWhoseTablesTheyNeverSaw) {
+  Plan plan = rebuilding(steady_plan(8, 24));
+  plan.run.repartition_every = 700ms;
+  RebuildingRun run(plan, 90);
+  EXPECT_EQ(kill_and_see_crew(run, 3).size(), 8);
+  run.run_until_saved();
+  EXPECT_EQ(run.events["replayed"].size(), 8);
+  EXPECT_EQ(run.events["rebuild_begun"].size(), 1);
+  run.expect_right_ticks_without_rollback();
+}
+
+TEST(Rebuild, ARestartedWorkerThatFreezesInTheCrewIsSoonLeftOut) {
+  for (const Duration delay : {0ms, 10ms}) {
+    RebuildingRun run(rebuilding(steady_plan(8, 24)), 90);
+    Process& restarted = run.stepping(3).process;
+    ASSERT_EQ(kill_and_see_crew(run, 3).size(), 8);
+    run.pass(delay);
+    restarted.pause(kForGood);
+    EXPECT_LT(run.run_ticks(10), 1500);
+    EXPECT_THAT(run.events["rebuild_abandoned"], Contains(HasSubstr("cannot help")));
+    run.expect_right_ticks_without_rollback();
+  }
+}
+
+/// They are not bad enough to be named, but have been given less to hold.
+TEST(Rebuild, MachinesThatAreShortOfProcessorTimeAreLeftOutOfALargeCrew) {
+  RebuildingRun run(rebuilding(steady_plan(24, 12)));
+  const std::set starved{WorkerId{1}, WorkerId{2}, WorkerId{7}, WorkerId{11}};
+  for (const WorkerId id : starved) run.cluster().worker(id).process.stolen_share = 0.2;
+  run.run_ticks(70);
+  const std::set<WorkerId> crew = kill_and_see_crew(run, 5);
+  EXPECT_EQ(crew.size(), 16);
+  for (const WorkerId id : starved) EXPECT_FALSE(crew.contains(id)) << raw(id);
+}
+
+/// The worker dies just after it has stored its part of the next save.
+TEST(Rebuild, AReplayThatIsWellUnderWayOutlivesALaterSave) {
+  Plan plan = rebuilding(steady_plan(5, 12));
+  plan.run.checkpoint_every = 40s;
+  RebuildingRun run(plan);
+  std::set<WorkerId> stored;
+  std::optional<Received> held;
+  run.world().on_effects = [&, others = run.world().on_effects](Process& process, Effects& effects) {
+    others(process, effects);
+    std::erase_if(effects.sends, [&](const Send& send) {
+      const auto* part = std::get_if<PartStored>(&send.message);
+      if (part == nullptr) return false;
+      stored.insert(part->worker);
+      if (part->worker == WorkerId{0}) held = Received{process.endpoint().address, send.message};
+      return part->worker == WorkerId{0};
+    });
+  };
+  run.run_until([&] { return stored.size() == run.roster().size(); });
+  run.run_ticks(30);
+  kill_and_see_crew(run, 2);
+  run.run_until([&] { return !run.events["replay_loaded"].empty(); });
+  Tick replaying = kNoTick;
+  run.watch_sends([&](const Process&, const Send& send) {
+    if (const auto* progress = std::get_if<RebuildProgress>(&send.message)) replaying = progress->replaying;
+  });
+  run.run_until([&] { return replaying > 250; });
+  run.pass(5ms);
+  run.leader->deliver(held.value());
+  run.run_until([&] { return run.checker().state().saved_tick() > 0; });
+  ASSERT_THAT(run.events["replayed"], IsEmpty());
+  run.run_until([&] { return run.rebuilds() == 1; });
+  EXPECT_EQ(run.events["rebuild_begun"].size(), 1);
+  run.run_ticks(10);
+  run.expect_right_ticks_without_rollback();
+}
+
 enum class Victim : u8 { heir, neighbour, leader };
 
 bool is_step_of_rebuild(const Message& message) {

@@ -2,17 +2,19 @@
 
 #include <ranges>
 
+#include "protocol/coordinator/recovery/crew_windows.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 
 /// Every member waits for all the others in each tick, so more would add as much to the exchange as they save.
 constexpr std::size_t kMostCrew = 16;
-/// Ranges come and go during the replay. With several windows each, whatever is there in a tick is shared by many.
-constexpr std::size_t kWindowsEach = 6;
 /// A member holds its tiles twice at the end, and before that the logs.
 constexpr u64 kCopiesInCrew = 3;
-/// Windows are cut mainly by cost, but tiles that cost nothing must be loaded and handed over too.
-constexpr double kWeightOfBytes = 0.15;
+/// A member with room for this many copies of its even share has enough, even if the logs are large and uneven.
+constexpr u64 kAmpleCopies = 8;
+/// A process that has just started adds this much of live inputs to its model while it loads.
+constexpr u64 kMostInputBytesForNewcomer = 64 * KiB;
 
 bool has(const Roster& workers, const Member& worker) {
   return std::ranges::count(workers, worker.incarnation, &Member::incarnation) > 0;
@@ -33,6 +35,13 @@ bool has_bad_links(const Quarantine& quarantine, const Member& worker) {
          (quarantine.is_evicted(worker) && quarantine.doubts_link_of(worker.machine));
 }
 
+/// Whether it is idle, and could take a shard or a place in the crew now.
+bool is_at_hand(const LeaderContext& context, const WorkerHeartbeat& one) {
+  return one.phase == WorkerHeartbeat::Phase::idle && !one.leaving && one.alarm.empty() &&
+         context.can_hold_inputs(one) && context.detector.was_heard_lately(one.member) &&
+         !has_bad_links(context.quarantine, one.member) && !context.log.is_enlisting(one.member.id);
+}
+
 /// A spare has its links and its model already, so it is better than the lost worker's successor, unless it may have
 /// been lost together with that worker.
 const Member* choose_heir(const LeaderContext& context, const Member& lost, u64 bytes, const Roster& taken) {
@@ -43,13 +52,10 @@ const Member* choose_heir(const LeaderContext& context, const Member& lost, u64 
   const WorkerHeartbeat* best = nullptr;
   for (const auto& [id, heard] : context.detector.workers()) {
     const WorkerHeartbeat& one = heard.heartbeat;
-    if (one.phase != WorkerHeartbeat::Phase::idle || one.leaving || !one.alarm.empty()) continue;
+    if (!is_at_hand(context, one)) continue;
     const bool is_free =
         id == lost.id ? one.member.incarnation != lost.incarnation : context.schedule().replicas_with(id) == nullptr;
-    const bool is_able = one.capacity_bytes >= bytes && context.can_hold_inputs(one) &&
-                         context.detector.was_heard_lately(one.member) &&
-                         !has_bad_links(context.quarantine, one.member);
-    if (!is_free || !is_able || has(taken, one.member) || context.log.is_enlisting(id)) continue;
+    if (!is_free || one.capacity_bytes < bytes || has(taken, one.member)) continue;
     if (best == nullptr || drawbacks(one) < drawbacks(*best)) best = &one;
   }
   return best != nullptr ? &best->member : nullptr;
@@ -95,9 +101,10 @@ std::vector<const WorkerHeartbeat*> choose_replayed(const LeaderContext& context
   return sources;
 }
 
-/// Every replayed tick waits for the slowest member, so machines in quarantine only make up the number.
+/// Every replayed tick waits for the slowest member, so machines in quarantine only make up the number, and those
+/// that are short of processor time come last. They have the most room, since the balancer has relieved them.
 std::vector<const WorkerHeartbeat*> choose_crew(const LeaderContext& context, std::vector<const WorkerHeartbeat*> crew,
-                                                const RebuildOrder& order, const Roster& behind_cuts) {
+                                                const RebuildOrder& order, u64 bytes, const Roster& behind_cuts) {
   std::erase_if(crew, [&](const WorkerHeartbeat* one) { return one->rebuild_means.first_tick > order.saved_tick + 1; });
   const auto do_without = [&](auto&& is_unwanted) {
     if (crew.size() - std::ranges::count_if(crew, is_unwanted) >= order.replayed.size())
@@ -107,51 +114,58 @@ std::vector<const WorkerHeartbeat*> choose_crew(const LeaderContext& context, st
   do_without([&](const WorkerHeartbeat* one) {
     return !context.detector.was_heard_lately(one->member) || context.quarantine.share_of(one->member) < 1;
   });
-  std::ranges::stable_sort(crew, std::greater{}, [](const WorkerHeartbeat* one) {
-    return std::pair(one->member.threads, one->rebuild_means.room_bytes);
+  const std::size_t size = std::min(crew.size(), kMostCrew);
+  std::ranges::stable_sort(crew, std::greater{}, [&](const WorkerHeartbeat* one) {
+    const RebuildMeans& means = one->rebuild_means;
+    return std::tuple(one->member.threads, std::min(means.room_bytes, kAmpleCopies * bytes / size),
+                      -int{means.preempted_percent}, means.room_bytes);
   });
-  crew.resize(std::min(crew.size(), kMostCrew));
+  crew.resize(size);
   return crew;
 }
 
-/// What the lost workers wrote of the saved tick.
-std::vector<RangeLoad> saved_load_of(const LeaderContext& context, const Roster& lost) {
-  std::vector<RangeLoad> pieces;
-  if (!context.metadata().saved) return pieces;
-  for (const CheckpointChunk& chunk : context.metadata().saved->chunks) {
-    if (std::ranges::count(lost, chunk.ref.name.worker, &Member::id) > 0)
-      pieces.insert(pieces.end(), chunk.load.begin(), chunk.load.end());
+/// The heirs and the lost workers' successors fill up a crew that has `size` members. Other spares do not: each is
+/// one more that may fail, and a run that has many has little to replay.
+std::vector<const WorkerHeartbeat*> choose_idle_crew(const LeaderContext& context, const RebuildPlan& plan,
+                                                     std::size_t size, u64 bytes) {
+  std::vector<const WorkerHeartbeat*> idle;
+  for (const auto& [id, heard] : context.detector.workers()) {
+    const WorkerHeartbeat& one = heard.heartbeat;
+    const bool is_successor = std::ranges::count(plan.lost, id, &Member::id) > 0 && !has(plan.lost, one.member);
+    if (!(is_successor || has(plan.order.heirs, one.member)) || !is_at_hand(context, one)) continue;
+    const bool is_quick = context.quarantine.share_of(one.member) >= 1 &&
+                          (one.links_ready || context.schedule().input_log_bytes() <= kMostInputBytesForNewcomer);
+    // It replays in half of its memory, beside the parts of its inheritance that are still packed.
+    const bool has_room = one.capacity_bytes / 4 >= kAmpleCopies * bytes / size;
+    if (is_quick && has_room && !context.is_needed(one.member) && size + idle.size() < kMostCrew) idle.push_back(&one);
   }
-  return pieces;
+  return idle;
 }
 
-/// Shares the pieces in proportion to the members' threads.
-std::vector<TileKey> cut_windows(std::span<const WorkerHeartbeat* const> workers, std::span<const RangeLoad> pieces) {
-  const RangeLoad total = partition::total_of(pieces);
-  const auto weight_of = [&](const RangeLoad& piece) {
-    return double(piece.cost_ns) / double(total.cost_ns + 1) +
-           kWeightOfBytes * double(piece.bytes) / double(total.bytes + 1);
-  };
-  double threads = 0;
-  for (const WorkerHeartbeat* worker : workers) threads += worker->member.threads;
-
-  std::vector<TileKey> windows{0};
-  double due = 0;
-  auto piece = pieces.begin();
-  while (windows.size() < kWindowsEach * workers.size()) {
-    due += weight_of(total) * workers[(windows.size() - 1) % workers.size()]->member.threads / threads / kWindowsEach;
-    for (; piece != pieces.end() && weight_of(*piece) <= due; ++piece) due -= weight_of(*piece);
-    if (piece == pieces.end()) break;
-    const TileKey from = piece->range.from + TileKey(due / weight_of(*piece) * double(piece->range.width()));
-    windows.push_back(std::clamp(from, windows.back(), grid::kEndKey - 1));
+/// Both ends of the replay count: the `pieces`, and all of the saved tick that the `sources` did not write.
+std::vector<TileKey> windows_for(const LeaderContext& context, std::span<const WorkerHeartbeat* const> sources,
+                                 std::span<const WorkerHeartbeat* const> crew, std::span<const RangeLoad> pieces) {
+  std::vector<double> strengths;
+  for (const WorkerHeartbeat* member : crew) strengths.push_back(member->member.threads);
+  std::set<WorkerId> logged;
+  for (const WorkerHeartbeat* source : sources) logged.insert(source->member.id);
+  std::vector<Range> chunks;
+  std::vector<RangeLoad> saved_pieces;
+  if (const std::optional<Manifest>& saved = context.metadata().saved) {
+    for (const CheckpointChunk& chunk : saved->chunks) {
+      if (logged.contains(chunk.ref.name.worker)) continue;
+      if (chunk.ref.size > 0) chunks.push_back(chunk.range);
+      saved_pieces.insert(saved_pieces.end(), chunk.load.begin(), chunk.load.end());
+    }
   }
-  return windows;
+  return cut_windows(strengths, partition::overlay(pieces, saved_pieces), chunks);
 }
 
 }  // namespace
 
 std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster lost, Tick agreed,
-                                        std::span<const RangeLoad> load, const Roster& behind_cuts) {
+                                        std::span<const RangeLoad> load, const Roster& behind_cuts,
+                                        const PastTables& past_tables) {
   const Tick saved = context.state().saved_tick();
   // A rollback undoes nothing in these cases.
   if (agreed < context.schedule().generation_first_tick() || saved >= context.rest_tick()) return std::nullopt;
@@ -163,18 +177,26 @@ std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster los
   RebuildOrder& order = plan.order;
   if (!choose_heirs(context, load, plan)) return std::nullopt;
   const std::vector<const WorkerHeartbeat*> sources = choose_replayed(context, plan);
-  const std::vector<const WorkerHeartbeat*> crew = choose_crew(context, sources, order, behind_cuts);
-
   const std::vector<RangeLoad> pieces = load_of(load, context.schedule().layout_at(order.last_tick + 1).table,
                                                 [&](ShardId shard) { return order.replays(shard); });
+  const u64 bytes = partition::total_of(pieces).bytes;
+  std::vector<const WorkerHeartbeat*> crew = choose_crew(context, sources, order, bytes, behind_cuts);
   u64 room_bytes = 0;
   for (const WorkerHeartbeat* member : crew) room_bytes += member->rebuild_means.room_bytes;
   // In a rollback each worker replays one shard.
-  if (crew.size() < order.replayed.size() || room_bytes < kCopiesInCrew * partition::total_of(pieces).bytes)
-    return std::nullopt;
-  for (const WorkerHeartbeat* one : crew) order.crew.push_back({one->member.id, one->member.address});
-  order.windows = cut_windows(crew, partition::overlay(pieces, saved_load_of(context, plan.lost)));
+  if (crew.size() < order.replayed.size() || room_bytes < kCopiesInCrew * bytes) return std::nullopt;
+
   plan.helpers = order.heirs;
+  if (order.last_tick > saved) plan.tables = past_tables.between(saved + 1, order.last_tick + 1);
+  if (!plan.tables.empty()) {
+    for (const WorkerHeartbeat* idle : choose_idle_crew(context, plan, crew.size(), bytes)) {
+      crew.push_back(idle);
+      plan.idle_crew.push_back(idle->member);
+      if (!has(plan.helpers, idle->member)) plan.helpers.push_back(idle->member);
+    }
+  }
+  for (const WorkerHeartbeat* one : crew) order.crew.push_back({one->member.id, one->member.address});
+  order.windows = windows_for(context, sources, crew, pieces);
   for (const WorkerHeartbeat* source : sources) plan.helpers.push_back(source->member);
   return plan;
 }

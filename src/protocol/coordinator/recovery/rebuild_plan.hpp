@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/context.hpp"
+#include "protocol/coordinator/recovery/past_tables.hpp"
 
 namespace tickgrid::protocol {
 
@@ -11,12 +12,17 @@ struct RebuildPlan {
   Roster lost;
   /// All who are sent the order.
   Roster helpers;
+  /// Those of the crew that have no shard, and what their order has besides.
+  Roster idle_crew;
+  std::vector<PastTable> tables;
 };
 
 /// Who could rebuild these workers' shards, and how. There is no plan if they lack heirs, logs or memory, or if a
 /// rollback would be as good. Every worker has reported `agreed`, and `load` is what the grid is thought to hold.
-/// Those `behind_cuts` are in the crew only if it would otherwise be too small.
+/// Those `behind_cuts` are in the crew only if it would otherwise be too small, and idle workers only if `past_tables`
+/// has all that they need.
 std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster lost, Tick agreed,
-                                        std::span<const RangeLoad> load, const Roster& behind_cuts);
+                                        std::span<const RangeLoad> load, const Roster& behind_cuts,
+                                        const PastTables& past_tables);
 
 }  // namespace tickgrid::protocol

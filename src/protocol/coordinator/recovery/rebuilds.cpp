@@ -13,6 +13,9 @@ namespace {
 /// A link usually breaks because a further worker has failed, so the next attempt leaves time to find out which.
 constexpr std::array<Duration, 3> kPausesAfterFailures{10ms, 200ms, kHeardLately};
 constexpr u32 kMostFailures = kPausesAfterFailures.size() + 1;
+constexpr std::size_t kMostTriesForSlow = 2;
+/// It may have to be dialled first.
+constexpr Duration kIdleMemberAnswersWithin = 2 * kSuspectAfter;
 
 bool has(const Roster& workers, const Member& worker) {
   return std::ranges::count(workers, worker.incarnation, &Member::incarnation) > 0;
@@ -66,12 +69,14 @@ void Rebuilds::review(Instant now, const Roster& blockers) {
   next_review_ = kNever;
   awaits_heartbeats_ = false;
   if (!context_.options.rebuilds() || !context_.begun() || is_being_logged_) return;
+  past_tables_.note(context_.schedule(), context_.state().saved_tick(), publisher_.tick());
   next_review_ = suspicion_.review(now);
   const Losses losses = find_losses(blockers);
   const std::pair at{context_.schedule().generation(), publisher_.tick()};
   if (std::exchange(failed_at_, at) != at) {
     failures_ = 0;
     behind_cuts_.clear();
+    trusts_idle_ = true;
   }
   if (attempt_) supervise(now, losses);
   // After a rollback, deaths count towards its limit until there is a new tick.
@@ -85,8 +90,10 @@ void Rebuilds::review(Instant now, const Roster& blockers) {
 
 std::optional<RebuildPlan> Rebuilds::plan_for(const Roster& lost) const {
   if (lost.empty()) return std::nullopt;
+  const PastTables no_tables;
   const auto plan_without = [&](const Roster& workers) {
-    return plan_rebuild(context_, lost, publisher_.reports().agreed(), sealer_.known_load(), workers);
+    return plan_rebuild(context_, lost, publisher_.reports().agreed(), sealer_.known_load(), workers,
+                        trusts_idle_ ? past_tables_ : no_tables);
   };
   std::optional<RebuildPlan> plan = plan_without(behind_cuts_);
   // The rest may lack the memory, and a link that has broken once may work again.
@@ -95,7 +102,7 @@ std::optional<RebuildPlan> Rebuilds::plan_for(const Roster& lost) const {
 
 void Rebuilds::begin(Instant now, const Losses& losses) {
   Roster slow = losses.slow;
-  std::erase_if(slow, [&](const Member& one) { return tried_slow_.contains(one.incarnation); });
+  std::erase_if(slow, [&](const Member& one) { return tried_slow_.count(one.incarnation) >= kMostTriesForSlow; });
   const Roster silent = joined(losses.certain, losses.suspected);
   std::optional<RebuildPlan> plan;
   for (const Roster& lost : {joined(silent, slow), silent, losses.certain}) {
@@ -105,14 +112,15 @@ void Rebuilds::begin(Instant now, const Losses& losses) {
   plan->order.id = {context_.log.term(), ++orders_};
   attempt_ = {.order = std::move(plan->order),
               .lost = std::move(plan->lost),
+              .tables = std::move(plan->tables),
               .begun_at = now,
               .is_needed = !losses.certain.empty()};
   for (const Member& helper : plan->helpers) attempt_->helpers[helper.incarnation] = {helper};
+  for (const Member& idle : plan->idle_crew) attempt_->helpers.at(idle.incarnation).needs_tables = true;
   for (const Member& worker : slow) {
     if (covers(worker)) tried_slow_.insert(worker.incarnation);
   }
   const RebuildOrder& order = attempt_->order;
-  new_heirs_ = order.heirs;
   context_.effects.info("rebuild_begun",
                         fmt::format("of what {} held, for {}: a crew of {} replays {} ticks", name(attempt_->lost),
                                     name(order.heirs), order.crew.size(), order.last_tick - order.saved_tick));
@@ -122,11 +130,14 @@ void Rebuilds::begin(Instant now, const Losses& losses) {
 void Rebuilds::send_orders(bool is_first) {
   for (const Helper& helper : attempt_->helpers | std::views::values) {
     if (helper.summary) continue;
+    RebuildOrder order = attempt_->order;
+    if (helper.needs_tables || (is_first && has(order.heirs, helper.member))) idle_helpers_.push_back(helper.member);
+    if (helper.needs_tables && !helper.has_answered) order.tables = attempt_->tables;
     // In a large cluster the leader has no link to most workers, and it dials one only if an aggregator has failed.
-    if (is_first && !attempt_->order.gives_work_to(helper.member.id))
-      context_.downlink.send(helper.member.address, attempt_->order);
+    if (is_first && !order.gives_work_to(helper.member.id))
+      context_.downlink.send(helper.member.address, std::move(order));
     else
-      context_.effects.send(helper.member.address, Lane::control, attempt_->order);
+      context_.effects.send(helper.member.address, Lane::control, std::move(order));
   }
 }
 
@@ -134,12 +145,16 @@ void Rebuilds::handle(Instant now, const RebuildProgress& progress) {
   if (!attempt_ || progress.id != attempt_->order.id || !attempt_->helpers.contains(progress.worker)) return;
   Helper& helper = attempt_->helpers.at(progress.worker);
   if (!progress.failure.empty() && !attempt_->ends_at && !attempt_->is_ready) {
-    fail(now, fmt::format("worker {} {}", raw(helper.member.id), progress.failure), progress.may_try_again);
+    fail(now, fmt::format("worker {} {}", raw(helper.member.id), progress.failure),
+         progress.may_try_again || helper.needs_tables);
     avoid_path(helper.member, progress.failure);
   }
   helper.has_answered = true;
   if (progress.steps > helper.steps || (progress.summary && !helper.summary)) attempt_->progressed_at = now;
   helper.steps = std::max(helper.steps, progress.steps);
+  attempt_->replaying = std::max(attempt_->replaying, progress.replaying);
+  attempt_->loaded_after = std::max(attempt_->loaded_after, progress.loading_took);
+  attempt_->replayed_after = std::max(attempt_->replayed_after, progress.loading_took + progress.replaying_took);
   if (progress.summary) helper.summary = progress.summary;
   if (progress.unloaded.empty() || context_.state().saved_tick() != attempt_->order.saved_tick) return;
 
@@ -171,8 +186,23 @@ std::string Rebuilds::find_change(const Losses& losses) const {
     if (heartbeat == nullptr || heartbeat->leaving || context_.is_needed(heir) || context_.log.is_enlisting(heir.id))
       return fmt::format("worker {} can no longer inherit", raw(heir.id));
   }
-  const bool is_replaying = !attempt_->is_ready;
-  return is_replaying && context_.state().saved_tick() != attempt_->order.saved_tick ? "a later tick is saved" : "";
+  // Loading a later tick takes time too, so a crew that is half way there goes on. All of it has loaded once a member
+  // has begun its second tick.
+  const Tick loaded = attempt_->order.saved_tick;
+  const Tick saved = context_.state().saved_tick();
+  const bool is_well_on = attempt_->replaying > loaded + 1 + (saved - loaded) / 2 && saved < attempt_->order.last_tick;
+  return attempt_->is_ready || saved == loaded || is_well_on ? "" : "a later tick is saved";
+}
+
+const Member* Rebuilds::find_absent_member(Instant now) const {
+  for (const Helper& helper : attempt_->helpers | std::views::values) {
+    // No attempt can do without an heir.
+    if (!helper.needs_tables || helper.summary || has(attempt_->order.heirs, helper.member)) continue;
+    const bool is_silent = helper.has_answered ? !context_.detector.was_heard_lately(helper.member)
+                                               : now - attempt_->begun_at > kIdleMemberAnswersWithin;
+    if (is_silent || context_.is_needed(helper.member)) return &helper.member;
+  }
+  return nullptr;
 }
 
 void Rebuilds::supervise(Instant now, const Losses& losses) {
@@ -183,10 +213,15 @@ void Rebuilds::supervise(Instant now, const Losses& losses) {
   if (is_done && !attempt.is_ready) verify(now);
   if (const std::string change = find_change(losses); !change.empty()) return abandon(change);
   if (attempt.is_ready) return;
+  if (const Member* absent = find_absent_member(now)) {
+    trusts_idle_ = false;
+    return abandon(fmt::format("worker {} cannot help after all", raw(absent->id)));
+  }
 
   if (!attempt.ends_at && !is_done) {
     if (now - attempt.progressed_at > kRebuildStallsAfter)
-      fail(now, "it is making no progress", false);
+      fail(now, "it is making no progress",
+           std::ranges::any_of(attempt.helpers | std::views::values, &Helper::needs_tables));
     else if (now - attempt.begun_at > kLongestRebuild)
       fail(now, "it is taking too long", false);
   }
@@ -222,6 +257,10 @@ void Rebuilds::avoid_path(const Member& sender, const std::string& failure) {
 
 void Rebuilds::fail(Instant now, const std::string& why, bool may_try_again) {
   context_.effects.warn("rebuild_failed", why);
+  trusts_idle_ = false;
+  for (const Member& worker : attempt_->lost) {
+    if (tried_slow_.contains(worker.incarnation)) tried_slow_.insert(worker.incarnation);
+  }
   failures_ = may_try_again ? failures_ + 1 : kMostFailures;
   attempt_->ends_at = failures_ < kMostFailures ? now + kPausesAfterFailures.at(failures_ - 1) : now;
 }
@@ -248,8 +287,14 @@ bool Rebuilds::propose(Entry& entry) {
 void Rebuilds::committed() {
   const Attempt attempt = std::exchange(attempt_, std::nullopt).value();
   is_being_logged_ = false;
-  context_.effects.warn("shard_rebuilt", fmt::format("what {} held is stepped by {} from tick {}", name(attempt.lost),
-                                                     name(attempt.order.heirs), attempt.order.last_tick + 1));
+  const Duration handing_over = std::max(attempt.progressed_at - attempt.begun_at - attempt.replayed_after, 0ns);
+  context_.effects.warn(
+      "shard_rebuilt",
+      fmt::format("what {} held is stepped by {} from tick {}; loading took {:.0f} ms, the replay {:.0f}, and the "
+                  "hand-over {:.0f}",
+                  name(attempt.lost), name(attempt.order.heirs), attempt.order.last_tick + 1,
+                  in_ms(attempt.loaded_after), in_ms(attempt.replayed_after - attempt.loaded_after),
+                  in_ms(handing_over)));
 }
 
 }  // namespace tickgrid::protocol

@@ -25,8 +25,8 @@ class Rebuilds {
 
   bool is_under_way() const { return attempt_ || awaits_heartbeats_; }
   bool covers(const Member& worker) const;
-  /// The heirs of an attempt that has begun since the last call. They need the schedule.
-  Roster take_new_heirs() { return std::exchange(new_heirs_, {}); }
+  /// The idle workers that have been sent an order since the last call. They need the schedule.
+  Roster take_idle_helpers() { return std::exchange(idle_helpers_, {}); }
   /// The frames that the heirs will need are kept only while no later tick than this is recorded.
   Tick last_tick_to_record() const;
   /// Why the ticks stand still, unless the workers are only suspected, or are still stepping.
@@ -44,11 +44,18 @@ class Rebuilds {
     u64 steps = 0;
     std::optional<grid::TickSummary> summary;
     bool has_answered = false;
+    /// It is in the crew, and has no shard.
+    bool needs_tables = false;
   };
   struct Attempt {
     RebuildOrder order;
     Roster lost;
     std::map<Incarnation, Helper> helpers;
+    std::vector<PastTable> tables;
+    /// The most that any member has reported: the tick that it has begun, and when after the order it ended each phase.
+    Tick replaying = kNoTick;
+    Duration loaded_after{};
+    Duration replayed_after{};
     Instant begun_at;
     Instant ordered_at = begun_at;
     Instant progressed_at = begun_at;
@@ -74,6 +81,8 @@ class Rebuilds {
   void send_orders(bool is_first);
   /// Why the attempt is of no more use, if it is not.
   std::string find_change(const Losses& losses) const;
+  /// An idle member of the crew that it had better do without, or null.
+  const Member* find_absent_member(Instant now) const;
   void supervise(Instant now, const Losses& losses);
   void avoid_path(const Member& sender, const std::string& failure);
   void verify(Instant now);
@@ -83,20 +92,23 @@ class Rebuilds {
   const Publisher& publisher_;
   const Sealer& sealer_;
   Suspicion suspicion_;
+  PastTables past_tables_;
   std::optional<Attempt> attempt_;
   u64 orders_ = 0;
   bool is_being_logged_ = false;
   /// Workers are lost, and this process has started so lately that it may not have heard their heirs and the crew.
   bool awaits_heartbeats_ = false;
-  Roster new_heirs_;
+  Roster idle_helpers_;
   Instant next_review_ = kNever;
   /// How many attempts have failed while this was the published tick.
   std::pair<Generation, Tick> failed_at_;
   u32 failures_ = 0;
   /// The ends of each link that has broken in those attempts.
   Roster behind_cuts_;
-  /// A slow worker is tried once, and otherwise drained.
-  std::set<Incarnation> tried_slow_;
+  /// Nothing else watches the idle members of a crew, so after any trouble at this tick it has none.
+  bool trusts_idle_ = true;
+  /// Once for each attempt, and twice if that has failed. A slow worker that has had its tries is drained.
+  std::multiset<Incarnation> tried_slow_;
 };
 
 }  // namespace tickgrid::protocol
