@@ -368,6 +368,19 @@ TEST(Rebuild, ARestartedWorkerThatFreezesInTheCrewIsSoonLeftOut) {
   }
 }
 
+/// The restarted worker is then the heir.
+TEST(Rebuild, ASpareOnTheSameMachineHelpsOnceARestartShowsThatTheMachineIsUp) {
+  Plan plan = rebuilding(steady_plan(9, 12));
+  plan.workers_per_node = 3;
+  plan.stores = 3;
+  RebuildingRun run(plan, 90);
+  ASSERT_EQ(run.roster().size(), 8);
+  EXPECT_EQ(kill_and_see_crew(run, 7).size(), 9);
+  run.run_until_saved();
+  EXPECT_THAT(run.events["rebuild_begun"], testing::ElementsAre(HasSubstr("worker 7 held, for worker 7")));
+  run.expect_right_ticks_without_rollback();
+}
+
 /// They are not bad enough to be named, but have been given less to hold.
 TEST(Rebuild, MachinesThatAreShortOfProcessorTimeAreLeftOutOfALargeCrew) {
   RebuildingRun run(rebuilding(steady_plan(24, 12)));

@@ -124,20 +124,33 @@ std::vector<const WorkerHeartbeat*> choose_crew(const LeaderContext& context, st
   return crew;
 }
 
-/// The heirs and the lost workers' successors fill up a crew that has `size` members. Other spares do not: each is
-/// one more that may fail, and a run that has many has little to replay.
+/// Whether the worker may have been lost with its machine, so lately that its heartbeats are not missed yet.
+bool may_be_lost_too(const LeaderContext& context, const Roster& lost, const Member& worker) {
+  return std::ranges::any_of(lost, [&](const Member& one) {
+    const auto heard = context.detector.workers().find(one.id);
+    const bool has_restarted =
+        heard != context.detector.workers().end() && heard->second.heartbeat.member.incarnation != one.incarnation;
+    return one.machine == worker.machine && !has_restarted;
+  });
+}
+
+/// The heirs fill up a crew that has `size` members, and so do as many other idle workers. Any more would be more that
+/// may fail, and a run that has many has little to replay.
 std::vector<const WorkerHeartbeat*> choose_idle_crew(const LeaderContext& context, const RebuildPlan& plan,
                                                      std::size_t size, u64 bytes) {
   std::vector<const WorkerHeartbeat*> idle;
+  std::size_t others = 0;
   for (const auto& [id, heard] : context.detector.workers()) {
     const WorkerHeartbeat& one = heard.heartbeat;
-    const bool is_successor = std::ranges::count(plan.lost, id, &Member::id) > 0 && !has(plan.lost, one.member);
-    if (!(is_successor || has(plan.order.heirs, one.member)) || !is_at_hand(context, one)) continue;
+    if (size + idle.size() == kMostCrew) break;
+    if (!is_at_hand(context, one) || context.is_needed(one.member)) continue;
     const bool is_quick = context.quarantine.share_of(one.member) >= 1 &&
                           (one.links_ready || context.schedule().input_log_bytes() <= kMostInputBytesForNewcomer);
     // It replays in half of its memory, beside the parts of its inheritance that are still packed.
-    const bool has_room = one.capacity_bytes / 4 >= kAmpleCopies * bytes / size;
-    if (is_quick && has_room && !context.is_needed(one.member) && size + idle.size() < kMostCrew) idle.push_back(&one);
+    if (!is_quick || one.capacity_bytes / 4 < kAmpleCopies * bytes / size) continue;
+    if (has(plan.order.heirs, one.member) ||
+        (!may_be_lost_too(context, plan.lost, one.member) && ++others <= plan.order.heirs.size()))
+      idle.push_back(&one);
   }
   return idle;
 }
