@@ -21,4 +21,4 @@ The third copy to a restarted worker was the checker's mistake: the first two ha
 **Cost.** A large entry that really was missed is repeated half a second later. A worker whose link is hopeless for the inputs is dropped when the saving is 36 s late, and not after 25 s.
 
 **Still open.** Each worker of a machine is sent copies of its own. In seed 163, three workers were each sent 17 MB, which made the saving 36 s late, and their machine was dropped
-as far too slow. One seed failed in each of two sweeps, of 1,000 and 400, and the first of those has been fixed. `tests/known_issues/test_simulated.py` runs the second.
+as far too slow. One seed failed in each of two sweeps, of 1,000 and 400, and the first of those has been fixed. `tests/known_issues/test_simulated.py` runs the second. That seed now has another story and passes, but nothing has changed the cause.

@@ -11,5 +11,6 @@ None is stuck: given longer, each passes. In each, one machine's link carries 1 
 
 The first is the link's own limit. The second is the price of a window that keeps out of the ticks' way. The third is waste. A worker that loads asks for 2 MiB of a chunk at a time, in parts of 512 KiB.
 If no whole part comes within one to five seconds it asks the next store, and what it asked of the first still arrives. `tests/known_issues/test_simulated.py` shows the last two.
+3000388 now has another story and passes, but an overdue copy is still asked for at only about 0.6 MB/s.
 
 **What a fix needs.** The worker could stay with a store whose bytes are still arriving. But it cannot tell whose link is slow, and would then stay with a slow store for minutes, where it now leaves in a second. It has not been built.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-At `storm-120m`'s peak, [a rebuild](rebuild.md) took 1.06 to 1.19 s for a killed worker and 1.38 to 1.60 for a frozen one. The targets are 1 and 1.3 s. **The first is still missed, and the second was [barely met on one host](#the-three-ways).**
+At `storm-120m`'s peak, [a rebuild](rebuild.md) took 1.06 to 1.19 s for a killed worker and 1.38 to 1.60 for a frozen one. The targets are 1 and 1.3 s. At full size it took 9.3 s, for a target of 4. [A better crew](rebuild-crew.md) came after the trials on this page.
 
 ## Where the time goes
 
@@ -78,16 +78,23 @@ in the rows of six, freezes and kills alternate. Every paced tick had the golden
 This favours **rebuilding as `init`'s default for a paced run**. It cuts the gap to a third or a fifth, for a third more memory and a spare. [At full size](full-size-proofs.md#faults-at-full-size) the case is weaker:
 in one run, with an older saved tick, it only halved the gap, for much more memory. Only two replicas keep the gap under 200 ms, for 1.8 times the processor time and memory on the same workers. An unpaced run gains little from either.
 
-## What the default needs
+## The default
 
-We leave it at `rollback` for now, since a change would alter most tests that lose a worker.
+`init` chooses `rebuild`. `up` keeps `rollback`: its workers share one machine's cores, a spare would idle an eighth of them, and its users count the workers that have cells.
+A cluster file of 897f3e2 names no recovery, and one of 7f33610e names `rollback`, so both go on as they were.
 
-1. **Tests of a rollback must ask for it.** Those in `tests/cluster` and `tests/faults` that wait for a new generation, or for replayed ticks, need `--recovery rollback`. So do `bench/rollback.py`'s users,
-   and the transcripts and scenarios if `CoordinatorOptions`' own default changes. The fault tests then need a configuration that rebuilds, in which `WITH_ONE_REPLICA` excuses no rollback.
-2. **The spare changes what users see.** From four workers on, one has no cells. `test_scaling_up_and_down` waits in vain for five, as would any user of `await_all_loaded()` with four or more.
-   Either they pass `--use-all-workers`, or `up` keeps no spare and only `init` changes its default. We prefer the second: under `up` a killed worker restarts, and is its own heir.
-3. **Old cluster files must keep rolling back**, or the changelog must say that they lose a machine to the spare.
-4. **A second fault can make it slower than a rollback**, since [a cut path or a frozen helper](rebuild.md#not-done) is waited for.
+The fault tests' `defaults` now rebuild, except for the trials that provoke a rollback. The other three configurations ask for `rollback`.
+
+**With no idle worker, a machine that stays away still costs a rollback.**
+
+| option | judgement |
+| --- | --- |
+| A survivor steps the lost shard beside its own | The sealed tables name that shard for ten more ticks. So it needs two tick loops, two reporters and two checkpoint writers in one process, and a roster in which one id has two shards. Not built. |
+| Each `node` starts a further worker that only inherits | It costs no core, but two workers' `--worker-memory` would exceed the machine. Not built. |
+| A machine that is evicted for its link inherits | 300 MB go in at 200 Mbit/s and then out again, which takes longer than the rollback. Not built. |
+| **Keep the spare even in a busy run, if it is at most a 32nd of the workers** | Chosen. Using it gained at most 3%, which is what a rebuild may cost anyway. |
+
+So it remains for runs of up to three workers, busy ones of under 32, those that are over a third full, `--use-all-workers`, and the ten seconds and one drain after a loss.
 
 ## What the one rule of blame needs
 

@@ -19,7 +19,7 @@ The replay is a pure function of the saved tick, the logs and the sealed tables,
 
 - **A wrong suspicion** is an attempt that is given up. Nothing was logged, and checkpoints go on meanwhile.
 - **A new leader** begins again. It loses at most the attempt's time.
-- **The old tables** stay out of etcd, since every survivor has stepped by them, and keeps them in its log. The price is that an heir cannot be in its own crew.
+- **The old tables** stay out of etcd, since every survivor has stepped by them, and keeps them in its log. The leader [keeps a copy for an heir](rebuild-crew.md).
 - **A missing log** needs no waiting and no second protocol: that shard is replayed too, and makes again what it had sent. That covers a worker that has been drained and has exited,
   an earlier heir, a log that gave way, and several losses at once. The limit is one replayed shard for each member of the crew, beyond which a rollback is as quick.
 - **A wrong replay** is found before anybody uses it. The crew's summary of the last replayed tick and the survivors' logged ones must add up to the recorded fingerprint.
@@ -95,5 +95,5 @@ We expected six windows each to gain 0.2 s. They evened the shares, but the usua
   A worker that the leader hears, but that is cut off from its neighbours, therefore still costs 25 s.
 - **A cut path between two helpers** is found only when its link breaks, which takes 1.2 to 3 s. A helper that freezes in mid-rebuild is waited for until it is dead, 2.5 s later.
 - **With the router,** a lost worker that was a hub of the streams has cost 1 to 2 s.
-- **It has not run on separate machines.** There the hand-over goes through one link, which the estimates put at 0.9 s for 200 MB. The crew's exchange, with 15 markers in each tick, is the least certain figure.
-- **It is not the default.** [What that needs](rebuild-gap.md#what-the-default-needs) is listed with the comparison.
+- **The hand-over goes through one link**, which [takes 0.8 to 2 s at full size](rebuild-crew.md).
+- **It needs an idle worker.** [The ways around that](rebuild-gap.md#the-default) are listed with the comparison.

@@ -1,0 +1,53 @@
+# The crew is chosen for speed, and idle workers join it
+
+## The problem
+
+On 50 machines of 8 cores, [a rebuild of `storm-2b` took 9.3 s](full-size-proofs.md#faults-at-full-size), for a target of 4. On one machine it took [1.12 s](rebuild-gap.md), for a target of 1.
+
+## Where the 9.3 s went
+
+This is one run. The phases come from the leader's log, one member's, and each machine's traffic and processor time, sampled once a second. So the end of loading is known only to half a second.
+
+| phase | s | why |
+| --- | --- | --- |
+| until the rebuild began | 0.2 | |
+| loading | 2.3 | One store sent 560 MB, through one link. The 96 windows cut about as many chunks, and a cut chunk is fetched twice. |
+| the replay of 157 ticks | 4.2 | 27 ms a tick, for an even share of about 2 ms. The members used about one core of eight. |
+| the hand-over | 2.0 | All of it went through the heir's link, beside an overdue checkpoint. |
+| the heir's first ticks | 0.5 | |
+
+**The crew was the worst that could be found.** It was chosen by free memory, and the balancer had given least to the machines whose hosts stole most. In the five seconds before the fault, 29 of the 50 lost under 0.3 cores.
+The crew of 16 had all of the eight worst, which lost 1.8 to 3.2. Every replayed tick waited for the slowest member.
+A crew of 13 on a quieter set of machines later took 9 ms a tick for a shard of the same size, with the old code. It loaded in 0.9 s and handed over in 0.8.
+
+We had guessed that 33 idle machines meant that the crew was too small. A wider one would have waited for more stalls, to save 1 ms.
+
+## What was changed
+
+| change | what it gains by itself |
+| --- | --- |
+| Heartbeats say how much of a worker's stepping is preempted. Of those with ample memory, the least preempted make the crew. | Nothing with 16 survivors or fewer. At full size, up to 2.8 s by the two replays above. |
+| All but each member's last window end where a chunk does. The last makes up the difference. | With an even load, 16 members fetch at most 116 chunks for 100, where it was 195. On one machine, loading went from 160, 196 and 171 ms to 150, 154 and 104. |
+| The heirs, and as many other idle workers, fill up a crew of under 16. | On one machine, with a crew of 7 for 6, the replay went from 635, 661 and 625 ms to 553, 610 and 542. The hand-over went from 146, 133 and 135 to 96, 118 and 118. |
+| Windows allow for the saved tiles of every replayed shard, and not only of the lost one. | In one rebuild on 15 machines, one member loaded 125 MB and the rest about 35, which cost 0.5 to 1 s. We infer that a drained shard was the cause. |
+| A replay that is half way to a newly saved tick goes on. A slow machine whose rebuild was only called off is tried again. | At full size, a save had thrown 4.3 s of an attempt away. |
+
+The second and third were measured together, each by its own phase.
+
+### The old tables
+
+An idle worker has no log, and so no old tables. A survivor could have streamed them, but that is one more stream that can break. The leader keeps them in memory instead, and puts them in that worker's order.
+A new leader lacks them until the next save, and then simply has a smaller crew.
+
+Nothing else watches an idle worker closely. So if one does not answer in 160 ms, falls silent or fails, the next attempt has none.
+
+- We first assumed that a restarted worker is sent the schedule in answer to its heartbeat. It is not while the roster's first worker is dead, and the simulated gap was 3.9 s. Every idle member is now sent it with each order.
+- We first let only the heir and the restarted worker join. On one machine those are the same, and the spare stayed out.
+
+## Not done
+
+| option | judgement |
+| --- | --- |
+| The crew keeps its tiles | It would end the hand-over, and the need for a spare. It changes sealed tables. |
+| Uploads wait during a rebuild, which voids their checkpoint anyway | Perhaps 0.5 s of the hand-over, and only when the checkpoint is overdue. The leader would have to tell that wait from a slow link's. |
+| A worker's chunks go to several copysets | Loading would no longer be bound by one or two links. More sets of lost machines would lose a chunk. |
