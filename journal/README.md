@@ -37,7 +37,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Between machines, packets cost more than bytes](fewer-packets.md), so [small frames take two hops](forwarding.md)
 - [One overloaded machine](overload.md)
 - [Seeing a slow machine, and doing without it](slow-machines.md)
-- [Bulk bytes follow the delay](bulk-bytes.md)
+- [Bulk bytes follow the delay](bulk-bytes.md), and [uploads overlap the ticks that have slack](younger-saves.md)
 - [Large buffers reuse their pages](spare-pages.md)
 - [Links](transport.md), and [their encoding](encoding.md)
 - [A store's writes and etcd's fsync](disk-writes.md)
@@ -56,7 +56,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Replicas and forwarding were set aside](replicas-set-aside.md) and [merged later](replicas-merged.md); [their runs](runs-with-replicas.md)
 - [The whole at full size](full-size-proofs.md): wildfires of 2 and 11 billion cells, `storm-2b` under faults, which machines to choose, and an audit on 160 machines
 - [Why two replicas fell behind on 640 cores](large-machines.md): an older build in turn, and what the links carry
-- [A lost shard is rebuilt by a crew, outside the log](rebuild.md), and [an independent trial of that](rebuild-trial.md); [its gap, beside a rollback and two replicas](rebuild-gap.md)
+- [A lost shard is rebuilt by a crew, outside the log](rebuild.md), and [an independent trial of that](rebuild-trial.md); [its gap, beside a rollback and two replicas](rebuild-gap.md); [a crew that is chosen for speed](rebuild-crew.md)
 - [Lasting machines](lasting-machines.md): where copies go, when machines leave together
 - [Stores keep the inputs](essentials.md), and [why etcd stays](keeping-etcd.md)
 - [One snapshot serves for backups, branches, history and salvage](snapshots.md)
