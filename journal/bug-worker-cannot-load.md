@@ -15,10 +15,12 @@ accept any halt. It now demands that the saving goes on, and has a rollback duri
 
 **Cost.** A second rollback, after 25 s. A heartbeat is a few bytes longer.
 
-## Open: while leaders change
+## While leaders change
 
 With coordinators frozen at random for 0.8 s, a rollback during such a cut had not ended after two minutes and 18 takeovers. No term lasted 25 s.
-The waits are in `BlockedWorkers`, which is part of the `Leader` and ends with its term. A heartbeat says what its worker waits for, but not for how long, so each leader counts from nothing.
+The waits are in `BlockedWorkers`, which is part of the `Leader` and ends with its term. A heartbeat says what its worker waits for, but not for how long, so each leader counted from nothing.
 
-In the simulator, one leader evicts the worker after 25.5 s. With a takeover every 15 s, nobody has after three minutes: `KnownIssue.AWorkerThatCannotLoadIsEvictedThoughLeadersChange`.
-A fix would put the wait's length in the heartbeat.
+In the simulator, one leader evicts the worker after 25.5 s. With a takeover every 15 s, nobody had after three minutes: `Blame.AWorkerThatCannotLoadIsEvictedThoughLeadersChange`.
+
+A standby hears the same heartbeats, so its `FailureDetector` now times each worker's standstill, and nothing more is sent. A new leader starts from that, for chunks and for frames.
+It takes over at most 16 s, since it needs the other 9 to probe the stores. So terms of under 9 s still evict nobody. Waits for the leader itself begin anew, since the way to it is new.

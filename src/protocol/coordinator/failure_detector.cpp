@@ -11,6 +11,12 @@ constexpr Duration kLongBacklog = kStoresUnreachableAfter / 2;
 constexpr Duration kSignalSpread = 2s;
 constexpr u32 kWeightOfWitness = 1 << 20;
 
+auto progress_of(const WorkerHeartbeat& worker) {
+  const Activity& activity = worker.activity;
+  return std::tuple(worker.member.incarnation, worker.generation, activity.stepped, activity.forwarded,
+                    activity.received, activity.awaits_stores, activity.awaited_workers.empty());
+}
+
 }  // namespace
 
 void FailureDetector::pass_time(Instant now) {
@@ -72,7 +78,10 @@ bool FailureDetector::hear(const WorkerHeartbeat& heartbeat, Duration age) {
   }
   const Instant sent_at = now_ - age;
   const Instant last_sign = known != workers_.end() ? std::max(known->second.at, sent_at) : sent_at;
-  workers_[heartbeat.member.id] = {heartbeat, sent_at, last_sign, sent_at};
+  Duration standstill{};
+  if (known != workers_.end() && progress_of(known->second.heartbeat) == progress_of(heartbeat))
+    standstill = known->second.standstill + std::max(sent_at - known->second.directly_at, Duration{});
+  workers_[heartbeat.member.id] = {heartbeat, sent_at, last_sign, sent_at, standstill};
   return true;
 }
 

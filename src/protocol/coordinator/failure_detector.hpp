@@ -19,6 +19,8 @@ class FailureDetector {
     Instant at = heartbeat_at;
     /// Like `heartbeat_at`, but time in which this process was frozen does not count.
     Instant directly_at = heartbeat_at;
+    /// For how long a worker's heartbeats have shown that it has neither received nor done anything.
+    Duration standstill{};
   };
 
   /// Call before anything else at each event. Time in which this process was itself frozen does not count towards any

@@ -210,7 +210,7 @@ bool saves_without_a_worker_that_cannot_load(bool leaders_change) {
   return false;
 }
 
-TEST(KnownIssue, AWorkerThatCannotLoadIsEvictedThoughLeadersChange) {
+TEST(Blame, AWorkerThatCannotLoadIsEvictedThoughLeadersChange) {
   ASSERT_TRUE(saves_without_a_worker_that_cannot_load(false));
   EXPECT_TRUE(saves_without_a_worker_that_cannot_load(true));
 }

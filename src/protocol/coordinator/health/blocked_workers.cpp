@@ -10,6 +10,8 @@ namespace {
 
 /// Relays can take 15 s to find a way round several cut paths, and they cost no rollback.
 constexpr Duration kDeadline = 25s;
+/// A new leader still needs time to see that the stores serve, and the worker to ask them again.
+constexpr Duration kMostInherited = kDeadline - 9s;
 /// A longer gap between heartbeats is not counted, since the worker or the leader may not have been running.
 constexpr Duration kLongestBeatGap = 4 * kHeartbeatInterval;
 /// While a message is arriving, a wait counts as this much less of a silence. It still counts, since a link that breaks
@@ -63,12 +65,22 @@ Lane BlockedWorkers::lane_of(Need need) {
   return need == Need::frames || need == Need::pages ? Lane::tick : Lane::control;
 }
 
+/// The way to a new leader may be better than that to the last, so the other waits begin anew.
+Duration BlockedWorkers::inherited(WorkerId worker, Need need, const Wait& wait) const {
+  if (need != Need::chunks && need != Need::frames) return {};
+  Duration length = std::min(context_.detector.workers().at(worker).standstill, kMostInherited);
+  for (const WorkerId sender : wait.senders)
+    length = std::min(length, context_.detector.workers().at(sender).standstill);
+  return length;
+}
+
 void BlockedWorkers::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   const WorkerId id = heartbeat.member.id;
   if (heartbeat.phase == WorkerHeartbeat::Phase::loading && now >= check_stores_at_) {
     stores_serve_ = stores_can_serve();
     check_stores_at_ = now + kHeartbeatInterval / 2;
   }
+  const bool is_first = heard_.insert(id).second;
   std::map<Need, Wait> waits = waits_of(heartbeat);
   for (auto at = waits_.lower_bound({id, Need{}}); at != waits_.end() && at->first.first == id;)
     at = waits.contains(at->first.second) ? std::next(at) : waits_.erase(at);
@@ -78,10 +90,11 @@ void BlockedWorkers::hear(Instant now, const WorkerHeartbeat& heartbeat) {
     const Duration silent = heartbeat.is_receiving(lane_of(need)) ? passed / kPatienceWhileReceiving : passed;
     // News of the log comes in bursts of any size, and PathWaits can tell whose link is too slow for it.
     const Duration counted = lane_of(need) == Lane::control ? silent : passed;
+    const Duration before = is_first ? inherited(id, need, wait) : Duration{};
     if (known.wait == wait)
       known = {heartbeat.member, std::move(wait), now, known.length + counted, known.silence + silent};
     else
-      known = {heartbeat.member, std::move(wait), now};
+      known = {heartbeat.member, std::move(wait), now, before, heartbeat.is_receiving(lane_of(need)) ? 0s : before};
   }
 }
 

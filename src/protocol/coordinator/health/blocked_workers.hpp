@@ -58,6 +58,8 @@ class BlockedWorkers {
   /// The lane on which a slow message would hold it up.
   static Lane lane_of(Need need);
   std::map<Need, Wait> waits_of(const WorkerHeartbeat& heartbeat) const;
+  /// How much of a wait that a new leader finds it has already seen as a standby.
+  Duration inherited(WorkerId worker, Need need, const Wait& wait) const;
   const Member* member_of(WorkerId worker) const;
   bool stores_can_serve() const;
   /// Whether every chunk of the saved tick is on a store that has served the leader, well before the workers' time ran
@@ -77,6 +79,8 @@ class BlockedWorkers {
   const LeaderContext& context_;
   const Publisher& publisher_;
   std::map<std::pair<WorkerId, Need>, TimedWait> waits_;
+  /// The workers that this leader has heard.
+  std::set<WorkerId> heard_;
   /// When each store first answered the probe, since workers have been stuck.
   std::map<Address, Instant> served_at_;
   Instant probe_at_ = Instant::min();
