@@ -62,7 +62,7 @@ endif()
 # Long runs of large or overloaded clusters, likewise.
 add_executable(scenario_tests scenarios/blame_test.cpp scenarios/busy_cluster_test.cpp scenarios/finished_run_test.cpp
                               scenarios/one_core_test.cpp scenarios/refusals_test.cpp scenarios/slow_links_test.cpp
-                              scenarios/cut_paths_test.cpp
+                              scenarios/cut_paths_test.cpp scenarios/eviction_test.cpp
                               scenarios/late_worker_test.cpp scenarios/stall_test.cpp scenarios/full_links_test.cpp
                               scenarios/replica_test.cpp scenarios/large_cluster_test.cpp scenarios/takeover_test.cpp
                               scenarios/cold_network_test.cpp)

@@ -241,6 +241,7 @@ Instant Leader::advance(Instant now) {
     context_.quarantine.review(now, context_.detector, context_.schedule(), sealer_.is_short_of_memory());
     if (const std::optional<PathWaits::Verdict> verdict = path_waits_.judge(now)) recovery_.do_without(now, *verdict);
     recovery_.examine(now, sealer_.has_gained_memory(), protection_.needs_restart());
+    context_.quarantine.note_rebuild(rebuilds_.is_under_way());
     for (const Member& heir : rebuilds_.take_new_heirs()) broadcaster_.bring_up_to_date(now, heir);
     if (rebuilds_.next_review() > now) next_review_ = std::min(next_review_, rebuilds_.next_review());
     // Otherwise a slow etcd would be given one touch after another, each of which ends in a lapse.

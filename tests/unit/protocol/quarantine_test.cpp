@@ -23,6 +23,18 @@ class QuarantineTest : public testing::Test {
     quarantine.observe(now, health, may_evict);
   }
 
+  /// Ends a window of late ticks in which the first machine's link carries 100 bytes a millisecond. Returns its slice,
+  /// which would otherwise be a megabyte.
+  u64 slice_after(MachineHealth machine) {
+    machine.workers = 1;
+    machine.link_bytes_per_ms = 100;
+    quarantine.observe(
+        now, {.machines = {{"0", machine}}, .tick_budget = 100ms, .tick_interval = 300ms, .is_late = true}, may_evict);
+    partition::WorkerCapacity capacity{.slice_bytes = MiB};
+    quarantine.restrict(worker_on(0), capacity);
+    return capacity.slice_bytes;
+  }
+
   /// How long it takes until the first machine's share changes, up to five minutes. Probes are answered after `echo`.
   Duration wait_for_change(Duration echo = 1ms) {
     const Instant began = now;
@@ -77,6 +89,20 @@ TEST_F(QuarantineTest, AnUrgentHandOverGivesTheTilesEightTimesAsLongAsTheMessage
   partition::WorkerCapacity capacity;
   quarantine.restrict(worker_on(0), capacity);
   EXPECT_EQ(capacity.slice_bytes, 8 * 300 * 100);
+}
+
+TEST_F(QuarantineTest, AnUrgentHandOverWaitsForARebuild) {
+  find_slow(1, SlowCause::link);
+  quarantine.note_rebuild(true);
+  EXPECT_EQ(slice_after({.delays_most_ticks = true}), 0);
+  quarantine.note_rebuild(false);
+  EXPECT_EQ(slice_after({}), 8 * 300 * 100);
+}
+
+TEST_F(QuarantineTest, AMachineWhoseStepsOverrunTheTickIsNotHeldToSmallSlices) {
+  find_slow(1, SlowCause::link);
+  EXPECT_EQ(slice_after({.mean_step = 90ms}), 25 * 100);
+  EXPECT_EQ(slice_after({.mean_step = 110ms}), MiB);
 }
 
 TEST_F(QuarantineTest, OneThatHeldUpTheSavingReturnsUnprobedOnlyIfTheRunHaltsForMemory) {

@@ -83,7 +83,8 @@ bool Quarantine::can_spare(const std::string& name, const ClusterHealth& health)
     const auto draining = health.machines.find(subject.machine);
     if (draining != health.machines.end()) threads -= draining->second.threads;
   }
-  return evicted * kMachinesPerEviction <= health.machines_with_workers && threads >= health.threads_needed;
+  return evicted * kMachinesPerEviction <= health.machines_with_workers &&
+         (threads >= health.threads_needed || health.machines.at(name).delays_most_ticks);
 }
 
 void Quarantine::size_slices(Instant now, Sanction& sanction, const MachineHealth& machine,
@@ -97,11 +98,14 @@ void Quarantine::size_slices(Instant now, Sanction& sanction, const MachineHealt
       machine.link_bytes_per_ms > 0 && health.tick_interval > 2 * kUrgentShipping * health.tick_budget;
   if (has_slowed || machine.link_bytes_per_ms > sanction.link_bytes_per_ms)
     sanction.link_bytes_per_ms = machine.link_bytes_per_ms;
-  sanction.message_time = sanction.urgent ? std::min(sanction.message_time, health.tick_interval) : Duration::max();
+  const bool delays_ticks = sanction.urgent || (sanction.share < 1 && health.is_late);
+  sanction.message_time = delays_ticks ? std::min(sanction.message_time, health.tick_interval) : Duration::max();
   double shipping_ms = (sanction.urgent ? kUrgentShipping : kUsualShipping) * in_ms(health.tick_budget);
   if (sanction.urgent) shipping_ms = std::max(shipping_ms, kUrgentShipping * in_ms(sanction.message_time));
   if (holds_up_saving) shipping_ms = std::max(shipping_ms, kUrgentShipping * in_ms(kLongTick));
-  sanction.slice_bytes = u64(sanction.link_bytes_per_ms * shipping_ms) / machine.workers;
+  // A fire can outgrow small slices, so a machine whose own steps make the ticks late gets ordinary ones.
+  const bool is_overloaded = !sanction.urgent && machine.mean_step > health.tick_budget;
+  sanction.slice_bytes = is_overloaded ? 0 : u64(sanction.link_bytes_per_ms * shipping_ms) / machine.workers;
 }
 
 void Quarantine::add_unable_to_save(Instant now, const Member& worker, SlowCause cause) {
@@ -232,10 +236,11 @@ double Quarantine::share_of(const Member& worker) const {
 void Quarantine::restrict(const Member& worker, partition::WorkerCapacity& capacity) const {
   capacity.leaving |= is_evicted(worker);
   capacity.share = std::min(capacity.share, share_of(worker));
-  if (const Sanction* sanction = sanction_of({worker.machine}); sanction != nullptr && sanction->slice_bytes > 0) {
-    capacity.slice_bytes = sanction->slice_bytes;
-    capacity.slow_link = true;
-  }
+  // A machine that keeps its whole share must be able to shed load as fast as any other.
+  const Sanction* sanction = sanction_of({worker.machine});
+  if (sanction == nullptr || sanction->share == 1 || sanction->slice_bytes == 0) return;
+  capacity.slice_bytes = sanction->urgent && is_rebuilding_ ? 0 : sanction->slice_bytes;
+  capacity.slow_link = true;
 }
 
 std::vector<SlowMachine> Quarantine::list() const {

@@ -39,6 +39,8 @@ class Quarantine {
   void note_arrears(Instant now);
   /// The run has halted for memory, so even a machine that has held up the saving is better than none.
   void note_halt_for_memory();
+  /// While a rebuild may yet take a slow link's tiles from it, none are sent through that link in a hurry.
+  void note_rebuild(bool is_under_way) { is_rebuilding_ = is_under_way; }
   void handle(Instant now, const Probe& reply) { probe_.handle(now, reply); }
   /// Eases by one step each sanction whose wait is over. The wait of an evicted machine begins when it has no more
   /// tiles.
@@ -81,7 +83,7 @@ class Quarantine {
     double link_bytes_per_ms = 0;
     bool urgent = false;
     u64 slice_bytes = 0;
-    /// The shortest that its ticks have been since the urgency began, which is what their messages take.
+    /// The shortest that its ticks have been while it has kept them late, which is what their messages take.
     Duration message_time = Duration::max();
     /// It has held up the saving, so until then its link serves the hand-over alone.
     Instant hurried_until = Instant::min();
@@ -94,12 +96,14 @@ class Quarantine {
   Sanction& impose(Instant now, const Subject& subject, SlowCause cause);
   void tighten(Instant now, const std::string& name, const ClusterHealth& health, bool may_evict);
   /// Whether fewer than a tenth of the machines are evicted, and the rest could carry the load without this one.
+  /// No cores are worth a link that makes most ticks very late.
   bool can_spare(const std::string& name, const ClusterHealth& health) const;
   static void size_slices(Instant now, Sanction& sanction, const MachineHealth& machine, const ClusterHealth& health);
   void ease(Instant now, const Subject& subject, Sanction& sanction);
 
   Effects& effects_;
   std::map<Subject, Sanction> sanctions_;
+  bool is_rebuilding_ = false;
   LinkProbe probe_{effects_};
 };
 
