@@ -37,6 +37,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Between machines, packets cost more than bytes](fewer-packets.md), so [small frames take two hops](forwarding.md)
 - [One overloaded machine](overload.md)
 - [Seeing a slow machine, and doing without it](slow-machines.md)
+- [Evicting a machine only if the run is better off](who-holds-the-run-up.md)
 - [Bulk bytes follow the delay](bulk-bytes.md), and [uploads overlap the ticks that have slack](younger-saves.md)
 - [Large buffers reuse their pages](spare-pages.md)
 - [Links](transport.md), and [their encoding](encoding.md)

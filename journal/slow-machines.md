@@ -36,7 +36,7 @@ link that is still slow delays no tick.
 
 ## The rules in full
 
-This is the manual's text at 06e14771.
+This is the manual's text at 06e14771. Eviction has since got [a stricter rule](who-holds-the-run-up.md).
 
 Markers carry timestamps, from which each worker gets round trips without a common clock (`src/protocol/worker/link_meter.hpp`).
 Its report has the two longest, and the time for which the kernel did not run its threads. A store's heartbeat has its disk's backlog.

@@ -36,6 +36,11 @@ def test_large_inputs_cost_no_rollback_on_a_slow_link_that_several_workers_share
     assert result.returncode == 0, result.stdout[-200:]
 
 
+@pytest.mark.xfail(strict=False, reason="a link is evicted only for its round trips, or once the saving is 15 s late")
+def test_a_link_that_is_too_slow_only_for_its_checkpoints_is_relieved():
+    assert_passes("scenario_tests", "ALinkThatIsTooSlowOnlyForItsCheckpointsDoesNotKeepTheRunBehind", 1)
+
+
 @pytest.mark.xfail(strict=False, reason="a symptom must be three times as bad as on the median machine")
 def test_a_starved_worker_is_named_on_a_busy_host():
     assert_passes("slow_machine_tests", "AStarvedWorkerIsNamedThoughAllAreShortOfProcessorTime", 1)

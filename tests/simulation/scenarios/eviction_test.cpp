@@ -128,5 +128,13 @@ TEST(Eviction, ItsShardIsRebuiltElsewhereWithinThatTime) {
   }
 }
 
+/// Its messages take half of the period, and its part of each checkpoint more than the rest.
+TEST(KnownIssue, ALinkThatIsTooSlowOnlyForItsCheckpointsDoesNotKeepTheRunBehind) {
+  NoisyRun run(loaded(steady_plan(12, 30)));
+  run.cap(5, 50ms);
+  run.run_ticks(400);
+  EXPECT_LT(in_ms(run.ticks.back().lag), 2000);
+}
+
 }  // namespace
 }  // namespace tickgrid::sim

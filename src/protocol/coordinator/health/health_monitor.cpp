@@ -34,7 +34,7 @@ constexpr u64 kLeastProvenPart = 8;
 /// One tick is late if it takes this many budgets. The run is falling behind if the mean tick takes the smaller number.
 constexpr double kLateTick = 1.5;
 constexpr double kLateMeanTick = 1.2;
-/// A hand-over at full speed makes gaps of a second or more, which only ticks of this many budgets justify.
+/// Ticks of this many budgets are judged by themselves, however noisy the run has been.
 constexpr double kVeryLateTick = 2;
 constexpr Duration kLeastTickBudget = 20ms;
 /// The budget of a run that cannot keep the pace is this many times its median step.
@@ -67,9 +67,8 @@ double HealthMonitor::Window::usual_gap_ms() const {
 std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published& published, const Roster& roster) {
   if (!window_) begin_window(now, now, published.lateness);
   // The good ticks before a sudden long one would only dilute it. Those after it show whether it was a stall.
-  const double very_late_ms = kVeryLateTick * in_ms(period_);
-  if (in_ms(now - window_->last_tick_at) > std::max(in_ms(kLeastWindow), very_late_ms) &&
-      window_->longest_gap_ms() <= very_late_ms)
+  const double long_ms = std::max(in_ms(kLeastWindow), kVeryLateTick * in_ms(period_));
+  if (in_ms(now - window_->last_tick_at) > long_ms && window_->longest_gap_ms() <= long_ms)
     begin_window(window_->last_tick_at, now, window_->first_lateness);
   add(now, published, roster);
   if (window_->ticks < kLeastWindowTicks || now < window_->ends_at) return std::nullopt;
@@ -246,8 +245,7 @@ void HealthMonitor::examine_links(ClusterHealth& health, const Blamed& blamed) c
     // The markers of a machine that is busy all the time are slow too, and it is the balancer that relieves that one.
     if (in_ms(delay) < sums.mean_ms(&Sums::busy)) continue;
     machine.delays_ticks = health.is_late || window_->longest_gap_ms() > kLateTick * budget_ms;
-    machine.delays_most_ticks =
-        2 * delays.size() > window_->ticks && in_ms(health.tick_interval) > kVeryLateTick * budget_ms;
+    machine.delays_most_ticks = health.is_late && 2 * delays.size() > window_->ticks;
     machine.outlasts_stalls = std::min(delay, health.tick_interval) * delays.size() > kDeadAfter;
   }
 }
@@ -318,8 +316,12 @@ void HealthMonitor::weigh_suspects(ClusterHealth& health, const Lateness& latene
   const auto has_left = [&](const auto& suspect) { return !window_->machines.contains(suspect.first); };
   if (std::ranges::any_of(recent_lateness_.by_suspect, has_left)) recent_lateness_.forget_suspects();
   recent_lateness_.append(lateness, kWindowsRemembered);
-  for (auto& [name, machine] : health.machines)
-    machine.delays_most_ticks &= lateness.suspects_double_the_ticks() && lateness.is_among_worst(name);
+  const bool is_very_late = health.tick_interval > kVeryLateTick * health.tick_budget;
+  for (auto& [name, machine] : health.machines) {
+    machine.delays_most_ticks &=
+        lateness.suspects_double_the_ticks() && lateness.is_among_worst(name) &&
+        (is_very_late || (!machine.is_covered && recent_lateness_.is_due_to_suspects(kPartOfRecentLateness)));
+  }
 }
 
 /// A replica holds nobody up while its partner covers for it. Machines leave one at a time, since the run may then be
