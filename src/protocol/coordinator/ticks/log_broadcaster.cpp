@@ -14,6 +14,7 @@ constexpr u64 kMostRepeatedBytes = 32 * KiB;
 constexpr u64 kMostBroadcastBytes = 512 * KiB;
 /// A worker's heartbeats show by then that a large entry is arriving.
 constexpr Duration kTimeToShowArrival = 3 * kHeartbeatInterval;
+constexpr Duration kQuickerThanARestart = 5ms;
 
 /// A recent entry is probably on its way, and so is any while a message is slow to arrive. A large one may be on its
 /// way even to a worker that says it has missed it.
@@ -70,13 +71,18 @@ LogBroadcaster::UnderWay* LogBroadcaster::under_way_to(const Member& worker, Log
 
 void LogBroadcaster::tell(Instant now, const Member& worker, LogIndex known, bool pass_down, Route route) {
   const LogIndex end = context_.state().position().index;
+  // Held-up heartbeats of several processes at one address arrive together, and all the answers reach the last.
+  const auto latest = under_way_.find(worker.address);
+  if (latest != under_way_.end() && latest->second.incarnation != worker.incarnation &&
+      now - latest->second.sent_at < kQuickerThanARestart)
+    return;
   const UnderWay* earlier = under_way_to(worker, known);
   // An image would repeat what is on its way, so it waits until that has arrived.
   if (earlier != nullptr && needs_image(earlier->through)) return;
   ScheduleUpdate update = update_after(now, earlier != nullptr ? earlier->through : known);
   update.pass_down = pass_down;
   if (earlier != nullptr || update.delta.size() > kMostRepeatedBytes) {
-    under_way_[worker.address] = {worker.incarnation, end};
+    under_way_[worker.address] = {worker.incarnation, end, now};
   } else {
     under_way_.erase(worker.address);
     if (route == Route::any) return context_.downlink.send(worker.address, std::move(update));

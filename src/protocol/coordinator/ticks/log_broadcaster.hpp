@@ -49,6 +49,7 @@ class LogBroadcaster {
   struct UnderWay {
     Incarnation incarnation{};
     LogIndex through{};
+    Instant sent_at;
   };
 
   /// An aggregator may lose an update unnoticed, or let it overtake another. So one that is large, or follows a large
