@@ -26,13 +26,16 @@ We had guessed that 33 idle machines meant that the crew was too small. A wider 
 
 | change | what it gains by itself |
 | --- | --- |
-| Heartbeats say how much of a worker's stepping is preempted. Of those with ample memory, the least preempted make the crew. | Nothing with 16 survivors or fewer. At full size, up to 2.8 s by the two replays above. |
+| Heartbeats say how much of a worker's stepping is preempted. Of those with ample memory, the least preempted make the crew. | Nothing with 16 survivors or fewer. At full size, a replayed tick took 8 ms for 27, on other machines. |
 | All but each member's last window end where a chunk does. The last makes up the difference. | With an even load, 16 members fetch at most 116 chunks for 100, where it was 195. On one machine, loading went from 160, 196 and 171 ms to 150, 154 and 104. |
 | The heirs, and as many other idle workers, fill up a crew of under 16. | On one machine, with a crew of 7 for 6, the replay went from 635, 661 and 625 ms to 553, 610 and 542. The hand-over went from 146, 133 and 135 to 96, 118 and 118. |
 | Windows allow for the saved tiles of every replayed shard, and not only of the lost one. | In one rebuild on 15 machines, one member loaded 125 MB and the rest about 35, which cost 0.5 to 1 s. We infer that a drained shard was the cause. |
 | A replay that is half way to a newly saved tick goes on. A slow machine whose rebuild was only called off is tried again. | At full size, a save had thrown 4.3 s of an attempt away. |
 
 The second and third were measured together, each by its own phase.
+
+At dbe3bd24, one run of `storm-2b` on 50 machines of 8 cores then had **a gap of 3.8 s**. That was 0.24 until the rebuild began, 0.53 for an attempt that gave way to a later save,
+0.99 of loading, 0.64 for 80 ticks, and 1.19 for the hand-over. Without that save it would have had 177 ticks, and by arithmetic have taken 4.0 s.
 
 ### The old tables
 
