@@ -41,6 +41,7 @@
 #include <tuple>
 #include <type_traits>
 
+#include "tickgrid/extras.hpp"
 #include "tickgrid/kernel.hpp"
 #include "tickgrid/model_checks.hpp"
 #include "tickgrid/simd.hpp"
@@ -123,7 +124,7 @@ decltype(auto) explaining(const char* function, auto&& call) {
 }
 
 template <Model M>
-class KernelOf final : public Kernel, public Waking {
+class KernelOf final : public Kernel, public Waking, public WithExtras {
  public:
   explicit KernelOf(const Setup& setup) : model_(setup), schema_(schema_of(model_)) {}
 
@@ -141,6 +142,13 @@ class KernelOf final : public Kernel, public Waking {
     } else {
       return false;
     }
+  }
+
+  Extras extras() const override {
+    Extras found;
+    if constexpr (std::is_base_of_v<Condensing, M>) found.condensing = &model_;
+    if constexpr (std::is_base_of_v<Watching, M>) found.watching = &model_;
+    return found;
   }
 
   Description describe() const override {

@@ -6,6 +6,7 @@
 
 #include "data/replay.hpp"
 #include "data/snapshot_index.hpp"
+#include "grid/large_input.hpp"
 #include "protocol/memory/inputs.hpp"
 #include "scenario/input_log.hpp"
 
@@ -22,6 +23,24 @@ Scenario scenario_of_branch(const cluster::StartArguments& arguments, const Scen
   return given;
 }
 
+/// A file's inputs, each in a form that fits the log.
+std::vector<protocol::Input> as_logged(std::vector<protocol::Input> given, const Scenario& scenario, const Path& file) {
+  std::vector<protocol::Input> inputs;
+  for (protocol::Input& input : given) {
+    if (input.json.size() <= protocol::kMaxInputBytes) {
+      inputs.push_back(std::move(input));
+      continue;
+    }
+    const std::vector<std::string> parts =
+        grid::condense_input(*scenario.kernel, input.json, protocol::kMaxInputBytes, Acceptance::accepted);
+    if (parts.empty())
+      throw UserError(fmt::format("{}: the `input` of tick {} has more than {} bytes; split it", file.string(),
+                                  input.tick, protocol::kMaxInputBytes));
+    for (const std::string& part : parts) inputs.push_back({.tick = input.tick, .json = part});
+  }
+  return inputs;
+}
+
 /// Adds those of the file. It may repeat the snapshot's own, as a log does to which lines have been added.
 void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance acceptance, Tick past,
                         std::vector<protocol::Input>& inputs) {
@@ -31,8 +50,8 @@ void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance a
     grid::add_input(*model, input.json, input.tick);
     known.emplace(input.tick, input.json);
   }
-  for (protocol::Input& input :
-       scenario::add_inputs(*model, scenario, file, os::read_required_file(file), acceptance)) {
+  for (protocol::Input& input : as_logged(
+           scenario::add_inputs(*model, scenario, file, os::read_required_file(file), acceptance), scenario, file)) {
     if (known.extract({input.tick, input.json})) continue;
     if (input.tick <= past) {
       throw UserError(
@@ -40,9 +59,6 @@ void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance a
                       "snapshot of an earlier --tick",
                       file.string(), input.tick, past));
     }
-    if (input.json.size() > protocol::kMaxInputBytes)
-      throw UserError(fmt::format("{}: the `input` of tick {} has more than {} bytes; split it", file.string(),
-                                  input.tick, protocol::kMaxInputBytes));
     inputs.push_back(std::move(input));
   }
   u64 bytes = 0;

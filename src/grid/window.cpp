@@ -2,6 +2,7 @@
 
 #include "grid/field_type.hpp"
 #include "grid/maxima.hpp"
+#include "grid/memo_rows.hpp"
 #include "grid/planes.hpp"
 #include "grid/tiles_in_box.hpp"
 
@@ -120,6 +121,8 @@ void WindowCapture::count(std::size_t block) {
   u64 rows = 0;
   if (takes_maxima(window_)) {
     rows = count_maxima(key, tiles, window_);
+  } else if (window_.reduce == Reduce::memo) {
+    rows = count_memo_rows(tiles, schema_, window_);
   } else {
     for_each_sampled_tile(key, tiles, window_,
                           [&](const TileRecord& tile, Samples samples) { rows += samples.count_in(tile); });
@@ -144,6 +147,7 @@ void WindowCapture::copy(std::size_t block) const {
   const Part& part = parts_[block];
   if (part.rows == 0) return;
   const auto& [key, tiles] = *part.block;
+  if (window_.reduce == Reduce::memo) return copy_memo_rows(tiles, schema_, window_, part.destination);
   if (takes_maxima(window_)) return copy_maxima(key, tiles, schema_, window_, part.destination);
   if (window_.step >= kLeastPrefetchedStep) {
     for_each_sampled_tile(key, tiles, window_,

@@ -11,6 +11,7 @@ namespace tickgrid::grid {
 enum class Reduce : u8 {
   sample,  ///< its north-west cell, if that is active
   max,     ///< a row at its north-west cell with each field's greatest value, if any of its cells is active
+  memo,    ///< for a window of one cell: the memo of its tile. See memo_rows.hpp
 };
 
 inline constexpr u64 kSmallWindowCells = u64{512} * 512;

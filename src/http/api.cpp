@@ -22,6 +22,7 @@ const std::vector<Route>& routes() {
   using enum Right;
   static const std::vector<Route> all{
       {"GET", "/v1/cells", read, {"x", "y", "width", "height", "step", "reduce", "min_tick", "format"}, get_cells},
+      {"GET", "/v1/places", read, {"name", "min_tick"}, get_places},
       {"GET", "/v1/ticks", read, {"from", "replays"}},
       {"GET", "/v1/table", read, {"epoch"}, get_table},
       {"GET", "/v1/status", read, {"workers"}, get_status},
@@ -140,6 +141,7 @@ Task<void> answer(Services& services, const Access& access, Connection& connecti
   Response response;
   std::optional<ResponseBudget::Reservation> until_read;
   try {
+    if (const u64 most = most_body_bytes(services, request); request.declared_bytes > most) throw body_too_large(most);
     const Route& route = find_route(request);
     name = route.path;
     access.check(request, route.right);
@@ -152,7 +154,9 @@ Task<void> answer(Services& services, const Access& access, Connection& connecti
       co_await services.streams.serve(connection, subscription, cross_origin);
       co_return;
     }
-    response = co_await route.handle(services, request);
+    Task<Response> handling = request.declared_bytes > kMaxBodyBytes ? post_large_input(services, connection, request)
+                                                                     : route.handle(services, request);
+    response = co_await std::move(handling);
     // The open routes serve files that are part of the program. They take no memory, and anybody could ask for them.
     if (route.right != Right::none) until_read.emplace(services.responses, request.source, response.body.size());
   } catch (const Problem& problem) {

@@ -21,6 +21,8 @@ struct Services {
   GatewayMetrics& metrics;
   /// For work that would hold up other connections.
   asio::thread_pool& renderers;
+  /// One thread, since a large input takes many times its size while it is read.
+  asio::thread_pool& condenser;
   ResponseBudget responses;
   InputLogText input_log;  ///< only within GatewayQueue::inspect()
   std::once_flag backdrop_rendered;

@@ -3,9 +3,11 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
+#include "grid/memo_rows.hpp"
 #include "http/cells_format.hpp"
 #include "http/handlers.hpp"
 #include "http/pictures.hpp"
+#include "http/places_format.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -73,6 +75,24 @@ Task<Response> get_cells(Services& services, const Request& request) {
   const Render render = [&](const gateway::Cells& cells) {
     return (format == "json" ? cells_as_json : cells_as_npy)(services.scenario.kernel->schema(), ask.window, cells);
   };
+  co_return co_await query(services, request, ask, format, render);
+}
+
+Task<Response> get_places(Services& services, const Request& request) {
+  const Watching* const model = extras_of(*services.scenario.kernel).watching;
+  const std::span<const NamedPlace> places = model != nullptr ? model->places() : std::span<const NamedPlace>();
+  const auto name = request.parameters.find("name");
+  if (name == request.parameters.end()) co_return respond_with_json(places_json(places));
+  const auto place = std::ranges::find(places, name->second, &NamedPlace::name);
+  if (place == places.end()) throw Problem(404, "the scenario has no place of that name; /v1/places lists them");
+
+  const gateway::AskCells ask{{{place->cell.x, place->cell.y, 1, 1}, 1, grid::Reduce::memo},
+                              request.find_integer("min_tick", 0, kLastPossibleTick).value_or(0)};
+  const Render render = [&](const gateway::Cells& cells) {
+    const std::vector<std::byte> memo = grid::join_memo(cells.parts, services.scenario.kernel->schema(), ask.window);
+    return respond_with_json(history_json(*place, model->history(place - places.begin(), memo, cells.tick)));
+  };
+  const std::string format = "place " + place->name;
   co_return co_await query(services, request, ask, format, render);
 }
 

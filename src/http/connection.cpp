@@ -26,13 +26,13 @@ using Parser = beast::http::request_parser<beast::http::string_body>;
 constexpr u32 kMaxHeaderBytes = 16 * KiB;
 /// Each takes 80 bytes or more to keep, however short it is.
 constexpr std::ptrdiff_t kMaxHeaders = 128;
-constexpr u64 kMaxBodyBytes = 256 * KiB;
 /// With the sizes, extensions and trailer of a body that comes in chunks.
 constexpr u64 kMaxFramedBodyBytes = 8 * kMaxBodyBytes;
-/// How much of a request that was not read is discarded, so that its sender gets to read the refusal.
+/// How much of a stranger's unread request is discarded, so that its sender gets to read the refusal.
 constexpr u64 kMaxDiscardedBytes = 2 * MiB;
 
 constexpr Duration kTimeForRequest = 10s;
+constexpr u64 kSlowestBodyBytesPerSecond = 64 * KiB;
 constexpr Duration kTimeBetweenRequests = 120s;
 /// How long a client may go without reading any of a response. A stream holds little memory, so its client is given
 /// longer.
@@ -53,7 +53,8 @@ Request head_of_request(const Parser::value_type& message) {
 void check_read(const beast::error_code& error) {
   using enum beast::http::error;
   if (!error) return;
-  if (error == body_limit) throw Problem(413, fmt::format("a body may hold {} bytes", kMaxBodyBytes));
+  if (error == body_limit)
+    throw Problem(413, fmt::format("a body with no Content-Length may hold {} bytes", kMaxBodyBytes));
   if (error == header_limit)
     throw Problem(431, fmt::format("there may be {} headers, of {} bytes in all", kMaxHeaders, kMaxHeaderBytes));
   if (error.category() == make_error_code(bad_method).category() && error != end_of_stream) {
@@ -89,7 +90,7 @@ class ConnectionOver final : public Connection {
   Task<Request> read_head() override {
     parser_.emplace();
     parser_->header_limit(kMaxHeaderBytes);
-    parser_->body_limit(kMaxBodyBytes);
+    parser_->body_limit(UINT64_MAX);
     const bool is_first = !std::exchange(reusable_, false);
     wants_body_ = true;
     const TimeLimit limit(deadline_, is_first ? kTimeForRequest : kTimeBetweenRequests);
@@ -99,7 +100,10 @@ class ConnectionOver final : public Connection {
     check_read(co_await parse(Part::head));
     chunked_ = parser_->get().version() >= 11;
     wants_body_ = parser_->get().method() != beast::http::verb::head;
-    co_return head_of_request(parser_->get());
+    Request request = head_of_request(parser_->get());
+    request.declared_bytes = parser_->content_length().value_or(0);
+    parser_->body_limit(std::max(kMaxBodyBytes, request.declared_bytes));
+    co_return request;
   }
 
   Task<std::string> read_body() override {
@@ -108,7 +112,9 @@ class ConnectionOver final : public Connection {
         const std::string go_on = net::response_head(100, {});
         co_await send(kTimeForRequest, go_on, "");
       }
-      const TimeLimit limit(deadline_, kTimeForRequest);
+      const u64 beyond_usual = std::max(parser_->content_length().value_or(0), kMaxBodyBytes) - kMaxBodyBytes;
+      const TimeLimit limit(deadline_,
+                            kTimeForRequest + std::chrono::seconds(beyond_usual / kSlowestBodyBytesPerSecond));
       check_read(co_await parse(Part::body));
     }
     reusable_ = parser_->get().keep_alive() && chunked_;
@@ -128,8 +134,10 @@ class ConnectionOver final : public Connection {
     // Closing with bytes unread would reset the connection, and could take the response with it.
     socket().shutdown(asio::socket_base::shutdown_send);
     buffer_.clear();
-    if (net::HandshakeBudget* handshake_budget = tolled().handshake_budget()) handshake_budget->expect_waste();
-    for (u64 discarded = 0; discarded < kMaxDiscardedBytes;) {
+    net::HandshakeBudget* const handshake_budget = tolled().handshake_budget();
+    if (handshake_budget) handshake_budget->expect_waste();
+    const bool has_token = handshake_budget && handshake_budget->is_lifted();
+    for (u64 discarded = 0; has_token || discarded < kMaxDiscardedBytes;) {
       discarded += co_await tolled().async_read_some(buffer_.prepare(16 * KiB), use_awaitable);
     }
   }
@@ -176,7 +184,7 @@ class ConnectionOver final : public Connection {
   Task<beast::error_code> parse(Part part) {
     const bool is_head = part == Part::head;
     const beast::error_code too_long = is_head ? beast::http::error::header_limit : beast::http::error::body_limit;
-    u64 room = is_head ? kMaxHeaderBytes : kMaxFramedBodyBytes;
+    u64 room = is_head ? kMaxHeaderBytes : parser_->content_length().value_or(kMaxFramedBodyBytes);
     while (!(is_head ? parser_->is_header_done() : parser_->is_done())) {
       const beast::error_code error = parse_buffered(room);
       if (!error) continue;

@@ -34,7 +34,7 @@ class Connection {
 
   /// A request without its body. This and read_body() throw a Problem for one that is malformed or too large.
   virtual Task<Request> read_head() = 0;
-  /// If this is left out, the response is the connection's last.
+  /// The caller bounds its declared size. If this is left out, the response is the connection's last.
   virtual Task<std::string> read_body() = 0;
   virtual Task<void> write(const Response& response) = 0;
   /// Whether another request may follow.

@@ -51,14 +51,18 @@ std::string_view Request::choice(std::string_view name, std::initializer_list<st
   throw Problem(400, fmt::format("`{}` must be one of: {}", name, fmt::join(choices, ", ")));
 }
 
+Problem body_too_large(u64 most_bytes) { return {413, fmt::format("a body may hold {} bytes", most_bytes)}; }
+
 void parse_target(std::string_view target, Request& request) {
   constexpr std::size_t kMostParameters = 64;
   const auto url = boost::urls::parse_origin_form(target);
   if (!url) throw Problem(400, "the address is malformed");
   request.path = std::string(url->encoded_path());
+  boost::urls::encoding_opts as_in_forms;
+  as_in_forms.space_as_plus = true;
   for (const auto& parameter : url->encoded_params()) {
     const std::string name(parameter.key);
-    if (!name.empty() && !request.parameters.emplace(name, parameter.value.decode()).second) {
+    if (!name.empty() && !request.parameters.emplace(name, parameter.value.decode(as_in_forms)).second) {
       throw Problem(400, fmt::format("`{}` is given twice", name));
     }
     if (request.parameters.size() > kMostParameters) throw Problem(400, "the address has too many parameters");

@@ -41,11 +41,16 @@ class Problem : public std::runtime_error {
   Headers headers_;
 };
 
+/// Only a live input may have more, if its model can condense it, and then not in chunks.
+inline constexpr u64 kMaxBodyBytes = 256 * KiB;
+
 struct Request {
   std::string method;
   std::string path;
   std::map<std::string, std::string, std::less<>> parameters;
   std::map<std::string, std::string, std::less<>> headers;  ///< by their names in lower case
+  /// Its Content-Length. A body of over kMaxBodyBytes is left unread until the route is known to take it.
+  u64 declared_bytes = 0;
   std::string body;
   /// The client's address, by which limits are shared out.
   std::string source;
@@ -63,6 +68,8 @@ struct Request {
   /// The first choice is the default.
   std::string_view choice(std::string_view name, std::initializer_list<std::string_view> choices) const;
 };
+
+Problem body_too_large(u64 most_bytes);
 
 /// Fills in the path and the parameters. Throws a Problem if the target is malformed.
 void parse_target(std::string_view target, Request& request);

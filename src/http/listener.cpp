@@ -171,7 +171,8 @@ Task<void> Listener::serve_request(Client& client) {
   try {
     Request request = co_await connection.read_head();
     request.from_other_user = client.is_other_user;
-    if (authenticate(client, request)) request.body = co_await connection.read_body();
+    if (authenticate(client, request) && request.declared_bytes <= kMaxBodyBytes)
+      request.body = co_await connection.read_body();
     request.source = client.source;
     request.is_abandoned = [&connection] { return connection.has_hung_up(); };
     co_await answerer_(connection, std::move(request));

@@ -14,7 +14,6 @@ namespace {
 
 using gateway::Gateway;
 
-constexpr std::size_t kMaxKeyBytes = 255;
 constexpr i64 kUsualMoves = 200;
 constexpr i64 kMostMoves = 4096;
 
@@ -136,15 +135,6 @@ Task<Response> get_metrics(Services& services, const Request&) {
   const gateway::Overview run = co_await overview(services);
   const std::string of_gateway = services.metrics.page(run, services.responses.reserved_bytes());
   co_return respond_with("text/plain; version=0.0.4; charset=utf-8", of_process + of_gateway);
-}
-
-Task<Response> post_input(Services& services, const Request& request) {
-  protocol::Command::AddInput input{std::string(request.header("idempotency-key")), minify(request.body)};
-  if (input.key.size() > kMaxKeyBytes)
-    throw Problem(400, fmt::format("an Idempotency-Key may hold {} bytes", kMaxKeyBytes));
-  if (input.json.size() > protocol::kMaxInputBytes)
-    throw Problem(413, fmt::format("an input may hold {} bytes", protocol::kMaxInputBytes));
-  return command(services, request, std::move(input));
 }
 
 Task<Response> post_drain(Services& services, const Request& request) {

@@ -29,7 +29,8 @@ class Server final : public gateway::Gateway {
                   queue_,
                   streams_,
                   meters_,
-                  renderers_} {
+                  renderers_,
+                  condenser_} {
     listener_.start(access_, [this](Connection& connection, Request request) {
       return answer(services_, access_, connection, std::move(request));
     });
@@ -41,6 +42,7 @@ class Server final : public gateway::Gateway {
     listener_.stop();
     streams_.join();
     renderers_.join();
+    condenser_.join();
   }
 
   Instant advance(Instant now) override {
@@ -70,6 +72,7 @@ class Server final : public gateway::Gateway {
   TickStreams streams_;
   GatewayMetrics meters_;
   asio::thread_pool renderers_{threads_for_clients()};
+  asio::thread_pool condenser_{1};
   Services services_;
   std::optional<gateway::StreamHead> head_;
   std::string problem_;
