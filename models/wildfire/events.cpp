@@ -1,6 +1,7 @@
 #include "wildfire/events.hpp"
 
 #include <algorithm>
+#include <sstream>
 
 #include "wildfire/positions.hpp"
 
@@ -13,6 +14,11 @@ constexpr double kThinnestHalfWidth = 0.75;
 constexpr double kHalfWidthOfRim = 0.49;
 constexpr double kWidest_m = 20'000;
 constexpr double kUsualFirebreak_m = 10;
+constexpr std::size_t kMostCondensedLetters = 4 << 20;
+/// Tracing takes a few seconds for so many cells.
+constexpr double kLongestOutline = 50e6;
+constexpr const char* kMissesLandscape =
+    "has no polygon on the landscape, and would put out the whole fire; send that fire's perimeter";
 
 /// Whether the ring might fit between the cells that a rim takes. Twice the area over the length is 0.5 for a whole
 /// cell, and at most 0.22 for what fits there.
@@ -45,10 +51,42 @@ bool may_miss_every_cell(const Rings& rings) {
   return is_sliver(rings[0]) || std::any_of(rings.begin() + 1, rings.end(), is_sliver_beside);
 }
 
-Shape polygon_of(Rings rings, double radius) {
+Rings closed(Rings rings) {
   for (std::vector<Vector>& ring : rings) ring.push_back(ring.front());
-  const double least = may_miss_every_cell(rings) ? kThinnestHalfWidth : kHalfWidthOfRim;
-  return {Polyline(rings), true, std::max(radius, least)};
+  return rings;
+}
+
+double half_width_of_rim(const Rings& rings) {
+  return may_miss_every_cell(rings) ? kThinnestHalfWidth : kHalfWidthOfRim;
+}
+
+Shape polygon_of(const Rings& rings, double radius) {
+  return {Polyline(rings), true, std::max(radius, half_width_of_rim(rings))};
+}
+
+/// A condensed observation has a stencil for each polygon, with dots after it. A short one has many, so that the memory
+/// that is set aside for its text has room for its shape.
+std::size_t dots_after(const std::string& stencil) { return 88 - std::min<std::size_t>(stencil.size() / 3, 87); }
+
+Bounds cells_of(const Georeference& grid) { return {0, 0, grid.width - 1, grid.height - 1}; }
+
+/// The cells of the landscape's tiles, and those that touch them.
+Bounds around_tiles_of(const Georeference& grid) {
+  const auto end = [](std::int64_t cells) { return (cells + kTileSide - 1) / kTileSide * kTileSide; };
+  return {-1, -1, end(grid.width), end(grid.height)};
+}
+
+/// Those along its rings, and one for each row that they span.
+double cells_to_trace(const Rings& rings) {
+  double cells = 0;
+  double north = HUGE_VAL;
+  double south = -HUGE_VAL;
+  for (const std::vector<Vector>& ring : rings) {
+    for (std::size_t n = 1; n < ring.size(); ++n) cells += length(ring[n] - ring[n - 1]);
+    north = std::min(north, ring[0].y);
+    south = std::max(south, ring[0].y);
+  }
+  return cells + south - north;
 }
 
 std::vector<Settings> pair_in(const Settings& point) {
@@ -117,7 +155,7 @@ Shape Events::read_shape(const Settings& table, double cells_per_unit) const {
   if (const auto line = table.find("line")) {
     return {Polyline({read_points(*line, cells_per_unit)}), false, std::max(radius, kThinnestHalfWidth)};
   }
-  if (const auto rings = table.find("perimeter")) return polygon_of(read_rings(*rings, cells_per_unit), radius);
+  if (const auto rings = table.find("perimeter")) return polygon_of(closed(read_rings(*rings, cells_per_unit)), radius);
   const auto cell = [&](std::string_view key, std::int64_t cells) {
     const double at = table[key].number(0, double(cells) / cells_per_unit) * cells_per_unit;
     return std::uint32_t(std::min(at, double(cells - 1)));
@@ -141,19 +179,65 @@ IgnitionSite Events::ignite(const Settings& input, Tick tick) {
   return add_ignition(read_shape(input, 1), tick, Milliseconds(tick) * tick_ms_);
 }
 
-IgnitionSite Events::observe(const Settings& input, Tick tick) {
-  const Settings perimeter = input["perimeter"];
+/// Their rings are closed.
+std::vector<Rings> Events::read_observed(const Settings& perimeter) const {
   if (perimeter.is_list()) require_cells(perimeter, perimeter.list(), 0);
+  std::vector<Rings> polygons =
+      perimeter.is_list() ? std::vector(1, read_rings(perimeter, 1)) : read_polygons(perimeter, grid_);
+  for (Rings& rings : polygons) rings = closed(std::move(rings));
+  return polygons;
+}
+
+std::vector<std::string> Events::condense_observation(const Settings& input, std::size_t most_bytes) const {
+  const char* const too_long = "has too long an outline for cells so small; smooth it, as ogr2ogr -simplify does";
+  const Settings perimeter = input["perimeter"];
+  const std::vector<Rings> polygons = read_observed(perimeter);
+  double cells = 0;
+  for (const Rings& rings : polygons) cells += cells_to_trace(rings);
+  if (cells > kLongestOutline) perimeter.refuse(too_long);
+  std::string text;
+  bool is_on_landscape = false;
+  for (const Rings& rings : polygons) {
+    const std::string one =
+        Stencil::trace(rings, half_width_of_rim(rings), around_tiles_of(grid_), kMostCondensedLetters);
+    if (one.empty()) continue;
+    is_on_landscape = is_on_landscape || polygon_of(rings, 0).bounds().overlaps(cells_of(grid_));
+    text += one + std::string(dots_after(one), '.');
+    if (text.size() > kMostCondensedLetters) perimeter.refuse(too_long);
+  }
+  if (!is_on_landscape) perimeter.refuse(kMissesLandscape);
+  return ObservedParts::inputs_for(text, most_bytes);
+}
+
+std::vector<Shape> Events::take_condensed(const Settings& input, Tick tick) {
   std::vector<Shape> shapes;
-  for (const Rings& rings :
-       perimeter.is_list() ? std::vector(1, read_rings(perimeter, 1)) : read_polygons(perimeter, grid_))
-    shapes.push_back(polygon_of(rings, 0));
-  const Bounds everywhere{0, 0, grid_.width - 1, grid_.height - 1};
-  if (std::ranges::none_of(shapes, [&](const Shape& shape) { return shape.bounds().overlaps(everywhere); }))
-    perimeter.refuse("has no polygon on the landscape, and would put out the whole fire; send that fire's perimeter");
+  std::istringstream text(parts_.take_text(input, tick));
+  std::size_t letters = 0;
+  for (std::string one; std::getline(text, one, '.');) {
+    if (one.empty()) continue;
+    std::optional<Stencil> stencil = Stencil::read(one, around_tiles_of(grid_));
+    letters += one.size() + dots_after(one);
+    if (!stencil || letters > text.view().size())
+      input["cells"].refuse("is damaged, or of another landscape; copy the log's line as it is");
+    shapes.emplace_back(*std::move(stencil));
+  }
+  return shapes;
+}
+
+IgnitionSite Events::observe(const Settings& input, Tick tick) {
+  const bool is_condensed = input.find("cells").has_value();
+  const Settings perimeter = input[is_condensed ? "cells" : "perimeter"];
+  std::vector<Shape> shapes;
+  if (is_condensed) {
+    shapes = take_condensed(input, tick);
+  } else {
+    for (const Rings& rings : read_observed(perimeter)) shapes.push_back(polygon_of(rings, 0));
+  }
+  if (std::ranges::none_of(shapes, [&](const Shape& shape) { return shape.bounds().overlaps(cells_of(grid_)); }))
+    perimeter.refuse(kMissesLandscape);
   for (Shape& shape : shapes) add_ignition(std::move(shape), tick, Milliseconds(tick) * tick_ms_);
   observations_.replace({.first = tick, .last = tick}, tick);
-  return {tick, everywhere};
+  return {tick, cells_of(grid_)};
 }
 
 Mask Events::enclosed(Point origin, Tick tick) const {

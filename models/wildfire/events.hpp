@@ -6,6 +6,7 @@
 #include "wildfire/calendar.hpp"
 #include "wildfire/firebreaks.hpp"
 #include "wildfire/geojson.hpp"
+#include "wildfire/observed_parts.hpp"
 #include "wildfire/options.hpp"
 #include "wildfire/shape.hpp"
 
@@ -28,6 +29,9 @@ class Events {
   IgnitionSite ignite(const Settings& input, Tick tick);
   /// Lights an observed perimeter, and puts out all that is beyond it.
   IgnitionSite observe(const Settings& input, Tick tick);
+  /// The inputs that stand for a large observation, and one of those that come before the last.
+  std::vector<std::string> condense_observation(const Settings& input, std::size_t most_bytes) const;
+  void add_part(const Settings& input, Tick tick) { parts_.add(input, tick); }
   void cut_firebreak(const Settings& input, Tick tick);
   /// One of the scenario's, which stands from the start.
   void add_barrier(const Settings& table, double cells_per_unit);
@@ -49,6 +53,8 @@ class Events {
   std::vector<Vector> read_points(const Settings& points, double cells_per_unit) const;
   Rings read_rings(const Settings& rings, double cells_per_unit) const;
   Shape read_shape(const Settings& table, double cells_per_unit) const;
+  std::vector<Rings> read_observed(const Settings& perimeter) const;
+  std::vector<Shape> take_condensed(const Settings& input, Tick tick);
   double half_width_of(const Settings& firebreak) const;
   IgnitionSite add_ignition(Shape shape, Tick tick, Milliseconds at_ms);
 
@@ -57,6 +63,7 @@ class Events {
   Calendar calendar_;
   InputIndex<Ignition> ignitions_;
   InputIndex<Tick> observations_;
+  ObservedParts parts_;
   std::size_t ignitions_added_ = 0;
   Firebreaks firebreaks_;
 };

@@ -16,6 +16,7 @@ try:
     import import_fuels
     import import_ignitions
     import import_margins
+    import import_places
     import numpy as np
     from import_canopy import lay_canopy, note_missing_crowns
     from import_ignitions import Refusal
@@ -170,8 +171,22 @@ def read_barriers(path, grid):
     return barriers
 
 
+def read_places(path, grid):
+    try:
+        places = import_places.read(path, lambda *placed: plots_of(*placed, grid, "places"))
+    except Refusal as refusal:
+        refuse("places", str(refusal))
+    within = [place for place in places if 0 <= place["x"] < grid.columns and 0 <= place["y"] < grid.rows]
+    if not within:
+        refuse("places", f"{path} has no point on the landscape, which spans about {extent_of(grid)}")
+    if len(within) < len(places):
+        note(f"{len(places) - len(within)} of the places in {path} are outside the landscape, and are left out")
+    return within
+
+
 def read_vectors(options, grid):
     facts = read_ignitions(options, grid) if "ignitions" in options else {"ignitions": []}
+    facts |= {"places": read_places(options["places"], grid)} if "places" in options else {}
     return facts | ({"barriers": read_barriers(options["barriers"], grid)} if "barriers" in options else {})
 
 

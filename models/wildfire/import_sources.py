@@ -177,7 +177,7 @@ def files_of_rasters(names: Iterable[str]) -> tuple[set[str], set[str]]:
 def sources_of(options: Options) -> tuple[list[str], set[str]]:
     rasters = [key for key in options if key in ("file", *import_bands.LAYERS) or key.startswith("weather.")]
     files, unreported = files_of_rasters(options[key] for key in rasters)
-    for key in options.keys() & {"ignitions", "barriers"}:
+    for key in options.keys() & {"ignitions", "barriers", "places"}:
         files.update(map(file_on_disk, files_of_vectors(options[key])))
     if os.path.isfile(options.get("crs", "")):
         files.add(options["crs"])

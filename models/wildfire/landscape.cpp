@@ -40,6 +40,9 @@ constexpr const char* kImporter =
     "add_module('import_barriers', r'''"
 #include "wildfire/import_barriers.py.inc"
     "''')\n"
+    "add_module('import_places', r'''"
+#include "wildfire/import_places.py.inc"
+    "''')\n"
     "add_module('import_margins', r'''"
 #include "wildfire/import_margins.py.inc"
     "''')\n"
@@ -98,6 +101,7 @@ Import plan_import(const Settings& wildfire) {
       import.arguments.push_back("ignitions_time_s=" + std::to_string(time_s->number(0, kNeverMs / 1000.0)));
   }
   if (const auto barriers = wildfire.find("barriers")) add_file("barriers", *barriers);
+  if (const auto places = wildfire.find("places"); places && places->is_text()) add_file("places", *places);
   for (const std::string& argument : arguments_for_weather(wildfire["weather"])) {
     if (!landscape.is_text() && landscape.find("generate"))
       wildfire["weather"].refuse("has rasters, which need a landscape of rasters; write numbers without quotes");
@@ -240,13 +244,14 @@ Site read_site(const Setup& setup) {
   if (table.is_text() || !table.find("generate")) {
     const Imported imported = run_import(import, setup);
     const Settings& facts = imported.facts;
-    return {Landscape(imported), facts["ignitions"], facts.find("barriers"), facts.find("weather_bands")};
+    return {Landscape(imported), facts["ignitions"], facts.find("barriers"), facts.find("places"),
+            facts.find("weather_bands")};
   }
   const Landscape made_up(table, setup.seed);
   if (import.arguments.empty()) return {made_up};
   import.arguments.push_back("made_up_plots=" + std::to_string(made_up.place().width));
   const Settings facts = setup.import(import).facts;
-  return {made_up, facts["ignitions"], facts.find("barriers")};
+  return {made_up, facts["ignitions"], facts.find("barriers"), facts.find("places")};
 }
 
 Landscape::Landscape(const Settings& table, std::uint32_t seed) {

@@ -106,6 +106,7 @@ struct Site {
   /// Those of the scenario's vector files, with positions in plots.
   std::optional<Settings> ignitions = {};
   std::optional<Settings> barriers = {};
+  std::optional<Settings> places = {};
   std::optional<Settings> weather_bands = {};
 };
 

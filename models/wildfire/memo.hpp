@@ -4,11 +4,11 @@
 #include "tickgrid/schema.hpp"
 #include "wildfire/burning.hpp"
 #include "wildfire/halo.hpp"
-#include "wildfire/haze.hpp"
+#include "wildfire/places.hpp"
 
 namespace tickgrid::models::fire {
 
-/// Its bytes are a Head, and then each list in the order of for_each_list().
+/// Its bytes are a Head, each list in the order of for_each_list(), and then the diary.
 struct Memo {
   std::uint32_t burnt_cells = 0;
   std::span<const std::uint64_t> air_ug;
@@ -17,6 +17,7 @@ struct Memo {
   Haze haze;
   std::span<const Alight> alight;
   std::span<const Waiting> waiting;
+  std::span<const DiaryEntry> diary;
 
   /// The lists point into the bytes.
   static Memo read(std::span<const std::byte> bytes) {
@@ -32,6 +33,8 @@ struct Memo {
       list = {reinterpret_cast<const T*>(next), *size++};
       next += list.size_bytes();
     });
+    // The zeros that pad a memo are fewer than an entry has bytes.
+    memo.diary = {reinterpret_cast<const DiaryEntry*>(next), (bytes.data() + bytes.size() - next) / sizeof(DiaryEntry)};
     return memo;
   }
 
@@ -41,9 +44,10 @@ struct Memo {
     std::uint32_t* size = head.sizes.data();
     std::uint32_t any = burnt_cells;
     for_each_list([&](auto list) { any |= * size++ = std::uint32_t(list.size()); });
-    if (any == 0) return;
+    if (any == 0 && diary.empty()) return;
     tile.keep(std::span<const Head>(&head, 1));
     for_each_list([&](auto list) { tile.keep(list); });
+    if (!diary.empty()) tile.keep(diary);
   }
 
  private:

@@ -1,6 +1,7 @@
 // Lines of many thousands of edges, such as a mapped perimeter, of which a search looks only at the few that matter.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "wildfire/vector.hpp"
@@ -12,6 +13,11 @@ struct Segment {
   Vector to;
 
   double distance_to(Vector point) const;
+  /// Where it crosses a line of latitude, if one of its ends is south of that and the other is not.
+  std::optional<double> crossing_of(double y) const {
+    if ((from.y > y) == (to.y > y)) return std::nullopt;
+    return from.x + (y - from.y) / (to.y - from.y) * (to.x - from.x);
+  }
   bool crosses(const Segment& other) const;
   bool comes_within(double distance, const Segment& other) const;
 };

@@ -40,6 +40,16 @@ void add_cells_near(const Segment& edge, double radius, Vector corner, Rows& hol
 
 std::uint64_t within_tile(const Row& row) { return (row >> 1 & Row{~std::uint64_t{0}}).to_ullong(); }
 
+Shape::Cover cover_of(const Rows& holds) {
+  Shape::Cover cover;
+  for (int r = 0; r < kTileSide; ++r) {
+    const Row& row = holds[r + 1];
+    cover.all[r] = within_tile(row);
+    cover.rim[r] = within_tile(row & ~(holds[r] & holds[r + 2] & row << 1 & row >> 1));
+  }
+  return cover;
+}
+
 }  // namespace
 
 bool may_come_within(const Segment& segment, double distance, Square square) {
@@ -54,9 +64,9 @@ Bounds surroundings(Square square, double distance) {
   return Capsule{{middle_of(square), middle_of(square)}, distance + half_diagonal(square)}.bounds();
 }
 
-Shape::Shape(Polyline edges, bool filled, double radius) : edges_(std::move(edges)), filled_(filled), radius_(radius) {}
+Shape::Shape(Polyline edges, bool filled, double radius) : form_(std::move(edges)), filled_(filled), radius_(radius) {}
 
-Bounds Shape::bounds() const { return edges_.bounds(radius_); }
+Bounds Shape::bounds() const { return stencil() != nullptr ? stencil()->bounds() : edges().bounds(radius_); }
 
 /// A cell is enclosed if an odd number of edges cross its row to the west of it.
 Row Shape::enclosed(Vector start, int count) const {
@@ -65,56 +75,57 @@ Row Shape::enclosed(Vector start, int count) const {
   const auto crosses_among_cells = [&](const Polyline::Run& run) {
     const auto [west, east] = Capsule{run.hull.axis, run.hull.radius + kSlack}.chord(start.y);
     if (west > east || west > start.x + count) return false;
-    if (east < start.x && edges_.crosses_oddly(run, start.y)) cells.flip();
+    if (east < start.x && edges().crosses_oddly(run, start.y)) cells.flip();
     return east >= start.x;
   };
-  edges_.for_each_edge(crosses_among_cells, [&](const Segment& edge) {
-    const auto& [from, to] = edge;
-    if ((from.y > start.y) == (to.y > start.y)) return;
-    const double x = from.x + (start.y - from.y) / (to.y - from.y) * (to.x - from.x);
-    const int column = first_from(x, start.x);
-    cells ^= columns_from(start.x + column < x ? column + 1 : column);  // x - start.x may have been rounded down
+  edges().for_each_edge(crosses_among_cells, [&](const Segment& edge) {
+    const std::optional<double> x = edge.crossing_of(start.y);
+    if (!x) return;
+    const int column = first_from(*x, start.x);
+    cells ^= columns_from(start.x + column < *x ? column + 1 : column);  // x - start.x may have been rounded down
   });
   return cells;
 }
 
 bool Shape::may_touch(Square square) const {
-  return edges_.any_edge([&](const Polyline::Run& run) { return may_come_within(run.hull, radius_, square); },
-                         [&](const Segment& edge) { return may_come_within(edge, radius_, square); }) ||
+  if (stencil() != nullptr) return stencil()->holds_any(surroundings(square, 0));
+  return edges().any_edge([&](const Polyline::Run& run) { return may_come_within(run.hull, radius_, square); },
+                          [&](const Segment& edge) { return may_come_within(edge, radius_, square); }) ||
          enclosed(middle_of(square), 1)[0];
 }
 
 bool Shape::rim_may_touch(Square square) const {
+  if (stencil() != nullptr) return may_touch(square);
   const auto is_nearby = [&](const auto& part) { return may_come_within(part, radius_ + 2, square); };
   const auto holds_all = [&](const Segment& edge) {
     return edge.distance_to(middle_of(square)) + half_diagonal(square) + 2 < radius_;
   };
   const auto has_nearby = [&](const Polyline::Run& run) { return is_nearby(run.hull); };
-  return edges_.any_edge(has_nearby, is_nearby) && !edges_.any_edge(has_nearby, holds_all);
+  return edges().any_edge(has_nearby, is_nearby) && !edges().any_edge(has_nearby, holds_all);
 }
 
 Shape::Cover Shape::cover(Point origin) const {
+  Rows holds;
+  if (stencil() != nullptr) {
+    for (int r = 0; r < kSide; ++r)
+      holds[r] = stencil()->row_from(std::int64_t{origin.x} - 1, std::int64_t{origin.y} - 1 + r);
+    return cover_of(holds);
+  }
   const Square square{origin.x, origin.y, kTileSide};
   const Vector corner = centre_of(origin) - Vector{1, 1};
   const auto is_nearby = [&](const auto& part) { return may_come_within(part, radius_ + 2, square); };
   const auto has_nearby = [&](const Polyline::Run& run) { return is_nearby(run.hull); };
   Cover cover;
-  if (!edges_.any_edge(has_nearby, is_nearby)) {
+  if (!edges().any_edge(has_nearby, is_nearby)) {
     if (may_touch(square)) cover.all.fill(~std::uint64_t{0});
     return cover;
   }
 
-  Rows holds;
   for (int r = 0; r < kSide; ++r) holds[r] = enclosed(corner + Vector{0, double(r)}, kSide);
-  edges_.for_each_edge(has_nearby, [&](const Segment& edge) {
+  edges().for_each_edge(has_nearby, [&](const Segment& edge) {
     if (is_nearby(edge)) add_cells_near(edge, radius_, corner, holds);
   });
-  for (int r = 0; r < kTileSide; ++r) {
-    const Row& row = holds[r + 1];
-    cover.all[r] = within_tile(row);
-    cover.rim[r] = within_tile(row & ~(holds[r] & holds[r + 2] & row << 1 & row >> 1));
-  }
-  return cover;
+  return cover_of(holds);
 }
 
 }  // namespace tickgrid::models::fire

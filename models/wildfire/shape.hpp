@@ -1,9 +1,9 @@
 // Where a fire is lit.
 #pragma once
 
-#include <bitset>
+#include <variant>
 
-#include "wildfire/polyline.hpp"
+#include "wildfire/stencil.hpp"
 
 namespace tickgrid::models::fire {
 
@@ -11,6 +11,8 @@ namespace tickgrid::models::fire {
 class Shape {
  public:
   Shape(Polyline edges, bool filled, double radius);
+  /// Or just those cells.
+  explicit Shape(Stencil cells) : form_(std::move(cells)) {}
 
   /// The cells that it may hold.
   Bounds bounds() const;
@@ -30,9 +32,12 @@ class Shape {
   /// Of `count` cells in a row, the first of which has its centre at `start`, those that the rings enclose.
   std::bitset<kTileSide + 2> enclosed(Vector start, int count) const;
 
-  Polyline edges_;
-  bool filled_;
-  double radius_;
+  const Polyline& edges() const { return std::get<Polyline>(form_); }
+  const Stencil* stencil() const { return std::get_if<Stencil>(&form_); }
+
+  std::variant<Polyline, Stencil> form_;
+  bool filled_ = true;
+  double radius_ = 0;
 };
 
 /// Whether any point of the segment may be within `distance` of the square.

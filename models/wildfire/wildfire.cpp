@@ -42,7 +42,7 @@ void compute_fire_type(const Cells& cells, Selection selection, Plane<std::uint8
   });
 }
 
-class Wildfire : public Waking {
+class Wildfire : public Waking, public Condensing, public Watching {
  public:
   static constexpr std::string_view name = "wildfire";
 
@@ -97,6 +97,8 @@ class Wildfire : public Waking {
     if (kind == "observed") return events_.observe(input, tick);
     if (kind == "firebreak") {
       events_.cut_firebreak(input, tick);
+    } else if (kind == "part") {
+      events_.add_part(input, tick);
     } else if (kind == "wind") {
       speed_limit_.check_live_wind(input["speed_m_s"], weather_);
       change_weather(tick, [&](Milliseconds from_ms) { weather_.turn_wind(input, from_ms); });
@@ -114,6 +116,17 @@ class Wildfire : public Waking {
       input["kind"].refuse(R"(must be "ignite", "firebreak", "wind", "lift_wind", "forecast" or "observed")");
     }
     return std::nullopt;
+  }
+
+  std::vector<std::string> condense(const Settings& input, std::size_t most_bytes) const override {
+    if (input["kind"].text() != "observed") return {};
+    return events_.condense_observation(input, most_bytes);
+  }
+
+  std::span<const NamedPlace> places() const override { return places_.all(); }
+
+  PlaceHistory history(std::size_t place, std::span<const std::byte> memo, Tick tick) const override {
+    return Places::history(place, Memo::read(memo).diary, tick);
   }
 
   Description describe() const {
@@ -147,6 +160,8 @@ class Wildfire : public Waking {
                                         options_.start_of(tile.tick() + 1) / 1000.0, smoke_, tile.cells().phase);
     memo.alight = burning_.cells();
     blow(tile, memo);
+    if (!places_.all().empty())
+      memo.diary = places_.note(memo.diary, tile.origin(), tile.tick(), tile.cells().arrival_s, memo.haze);
 
     tile.add(kCells, mark_active(tile.active(), memo, vectors));
     tile.add(kBurntCells, memo.burnt_cells);
@@ -174,6 +189,7 @@ class Wildfire : public Waking {
         behaviour_(site.landscape, options_),
         speed_limit_(setup, options_, site.landscape, weather_),
         smoke_(options_, grid_, setup.settings["tick_s"]),
+        places_(setup, site.places, site.landscape.place().cell_m / options_.cell_m, grid_),
         burning_(options_) {
     for (const Settings& barrier : site.barriers ? site.barriers->list() : std::vector<Settings>())
       events_.add_barrier(barrier, site.landscape.place().cell_m / options_.cell_m);
@@ -465,6 +481,7 @@ class Wildfire : public Waking {
   Behaviour behaviour_;
   SpeedLimit speed_limit_;  ///< before the smoke, as the tick that its refusal names suits both
   Smoke smoke_;
+  Places places_;
   Haze::Brush brush_;
 
   // For the tile that is being stepped.

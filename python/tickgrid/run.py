@@ -8,6 +8,7 @@ from urllib.parse import urlencode
 import numpy as np
 
 from .connection import BRIEF_STATUS, Connection, Patience, Refused, Unavailable
+from .history import table_of
 from .merged_stream import MergedStream
 from .moment import moment_after
 from .place import cell_at_lon_lat
@@ -187,6 +188,16 @@ class Run:
         if model["place"]:
             attributes["crs"] = model["place"]["crs"]
         return attributes
+
+    def places(self):
+        """The x and y of each of the scenario's named places, by its name."""
+        return {place["name"]: (place["x"], place["y"]) for place in self._get("/v1/places")["places"]}
+
+    def place(self, name, min_tick=0):
+        """A named place's smoke in every tick so far, as an xarray Dataset. `arrival_s` is None until the fire comes."""
+        history = self._get("/v1/places?" + urlencode(dict(name=name, min_tick=max(min_tick, self.min_tick))))
+        self._saw(history["tick"])
+        return table_of(history, self._described())
 
     def cell_at(self, easting, northing):
         """The x and y of a point that is given in the landscape's own coordinate system."""

@@ -97,6 +97,67 @@ def test_a_small_fire_on_a_landscape_too_wide_for_the_workers_takes_an_observati
     assert_published(records, golden.reference(scenario, "--ticks", len(records), "--inputs", logged_inputs(cluster)))
 
 
+def test_a_perimeter_of_100_000_corners_is_logged_once_and_burns_as_it_would_whole(up, land):
+    turns = np.linspace(0, 2 * np.pi, 100_000)
+    reach = 0.009 + 0.005 * np.sin(300 * turns)
+    ring = land.lon_lat(95, 65) + reach[:, None] * np.c_[np.cos(turns), np.sin(turns)]
+    observed = {"kind": "observed", "perimeter": {"type": "Polygon", "coordinates": [ring.tolist()]}}
+    scenario = land.scenario(land.layers(), ticks=ENDLESS, cell_m=3, tick_s=2, smoke=dict(g_per_kg=0))
+    cluster = up(scenario, 2, tick_ms=50)
+    cluster.await_tick(1)
+    run = client.Run(cluster.gateway.url, patience_s=240)
+    for bad, why in [
+        (dict(kind="ignite"), "413"),
+        (dict(perimeter=[ring + 1e6]), "400.*outside"),
+        (dict(at=1), "400.*key"),
+    ]:
+        with pytest.raises(client.Refused, match=why):
+            run.send(observed | bad)
+    tick = run.send(observed, key="noon")
+    os.kill(victim(cluster, "worker")["pid"], signal.SIGKILL)
+    assert run.send(observed, key="noon") == tick
+    records, log = cluster.stream(tick + 5), logged_inputs(cluster)
+    cluster.crash()
+    *parts, last = (json.loads(line)["input"]["kind"] for line in log.read_text().splitlines())
+    assert (set(parts), last) == ({"part"}, "observed")
+    (whole := land.folder / "whole.jsonl").write_text(json.dumps({"tick": tick, "input": observed}))
+    for inputs in (log, whole):
+        assert_published(records, expected := golden.reference(scenario, "--ticks", len(records), "--inputs", inputs))
+    assert_published(
+        up(scenario, 1, "planned", tick_ms=0, ticks=len(records), inputs=whole, stay=True).stream(tick + 5), expected
+    )
+
+
+def test_a_named_place_misses_no_tick_through_a_rollback_and_a_restart(up, land):
+    plots = {"Cañón & Mill + 2": (42.1, 65.1), "Downwind": (70.1, 60.1), "Beyond": (500, 65)}
+    features = [
+        dict(type="Feature", properties={"NAME": name}, geometry=dict(type="Point", coordinates=land.lon_lat(*plot)))
+        for name, plot in plots.items()
+    ]
+    (land.folder / "towns.geojson").write_text(json.dumps(dict(type="FeatureCollection", features=features)))
+    scenario = land.scenario(land.layers(), ticks=ENDLESS, places="towns.geojson", tick_s=5)
+
+    def histories_in(tick, cluster):
+        run = client.Run(cluster.gateway.url, patience_s=240)
+        assert run.places() == {"Cañón & Mill + 2": (126, 195), "Downwind": (210, 180)}
+        return [run.place(name, min_tick=tick).sel(tick=slice(tick)) for name in run.places()]
+
+    cluster = up(scenario, 2, tick_ms=5, repartition_every=0.3, checkpoint_every=0.5)
+    before = cluster.await_tick(200, "saved_tick")
+    os.kill(victim(cluster, "worker")["pid"], signal.SIGKILL)
+    earlier = histories_in(tick := cluster.await_rollback(before), cluster)
+    cluster.crash()
+    later = histories_in(tick + 50, up(scenario, 1, tick_ms=5))
+    then, now = (exported(land.folder, "--scenario", scenario, "--ticks", one + 1) for one in (200, tick + 50))
+    for first, place in zip(earlier, later):
+        assert place.pm25[: tick + 1].equals(first.pm25) and place.pm25.max() > 0
+        for shown in (then["pm25"], now["pm25"]):
+            reading = place.sel(tick=int(shown.GetMetadataItem("tick")))
+            assert reading.pm25 == shown.ReadAsArray()[place.y, place.x]
+            assert reading.time_s == float(shown.GetMetadataItem("time_s"))
+    assert np.float32(later[0].arrival_s) == now["arrival_s"].ReadAsArray()[195, 126] > 0
+
+
 def test_workers_need_neither_the_rasters_nor_gdal_nor_the_pages(up, land):
     scenario = land.scenario(land.layers(), ticks=ENDLESS)
     expected = golden.reference(scenario, "--ticks", 120)

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "bundled.hpp"
+#include "grid/large_input.hpp"
 #include "grid/reference.hpp"
 #include "grid/scenario.hpp"
 
@@ -112,6 +113,13 @@ TEST_F(LiveInputMemory, ManyCopiesOfAModelTakeNoMoreThanIsSetAside) {
   const std::string keys = repeated(1025, [](int n) { return fmt::format("[{},99,99,0,0]", n); });
   expect_within_allowance(kWildfire, R"({"kind":"firebreak","line":[)" + points + "]}");
   expect_within_allowance(kWildfire, R"({"kind":"ignite","perimeter":[)" + rings + "]}");
+  for (const std::string ring : {"[0.01,-0.01],[0.0101,-0.01],[0.01,-0.0101]", "[0.01,0],[0.0101,0],[0.01,-0.0021]",
+                                 "[0.01,0],[0.0101,0],[0.01,-0.05]"}) {
+    const std::string polygons = repeated(8, [&](int) { return "[[" + ring + "]]"; });
+    const std::string json =
+        R"({"kind":"observed","perimeter":{"type":"MultiPolygon","coordinates":[)" + polygons + "]}}";
+    expect_within_allowance(kWildfire, condense_input(*model_of(kWildfire), json, 64 * KiB, Acceptance::offered).at(0));
+  }
   expect_within_allowance(kHotspot, R"({"spot":{"rounds":1,"keys":[)" + keys + "]}}");
 }
 
