@@ -88,7 +88,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [How a fire spreads](fire-spread.md), and [its smoke's coarser grid](smoke-grid.md)
 - [A top speed of influence](top-speed.md) makes arrivals the same at any tick length
 - [The wildfire keeps its state with its tiles, and paints smoke when it is read](wildfire-cost.md); [what it waited for after that](wildfire-stalls.md)
-- [Crown fire, and weather that varies over the land](crowns-and-local-weather.md); [spotting, and two real fires](spotting.md); [the day's news](days-news.md); [named places, not built](named-places.md)
+- [Crown fire, and weather that varies over the land](crowns-and-local-weather.md); [spotting, and two real fires](spotting.md); [the day's news](days-news.md); [named places](named-places.md)
 - [Weather files, dates and times](weather-files-and-times.md)
 - [Ensembles](ensembles.md)
 - [What the model is checked against](wildfire-checks.md)

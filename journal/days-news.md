@@ -18,22 +18,34 @@ Now it wakes the tiles that exist, through `Waking`, and only the perimeter is c
 
 ## A perimeter of 100,000 corners
 
-One of 2.3 MB, around 2.6 million cells of 5 m, was given in each way. Twenty ticks took 0.9 s of processor time with it, and 0.5 s with 2,500 corners.
+As GeoJSON it takes 2.5 MB, and an input has 64 KiB, since inputs lie whole in etcd's log and in every schedule.
 
-| given as | result |
+| option | verdict |
 | --- | --- |
-| the scenario's ignitions | Taken. Three workers that moved tiles every 0.2 s ended with the digest of `reference` |
-| `observed`, in `reference --inputs` | Taken, with the same records before and after `Waking` |
-| `observed`, to a cluster | **Refused**, by the 64 KiB of `kMaxInputBytes` alone, since inputs lie whole in etcd's log and in every schedule |
+| raise the limit | Six would fill a run's 16 MiB, each would take 25 MB in every worker, and a seal would wait for etcd to write it |
+| chunks in the stores, logged by their hash | Changes what is stored. Vetting, joining, rollbacks, repair, snapshots, `verify` and salvage must each learn to fetch and keep them |
+| round the corners and send their differences | Reckoned at 4 letters a corner, 400 KB whatever the grid. It changes a few cells, and every worker still tests every edge within the tick |
+| the cells that it covers, in one input | Exact, but two of the eight below do not fit |
+| **those cells, in as many ordinary inputs as they need** | Chosen. The protocol sees nothing new, so each part is as safe as any input |
 
-## Larger inputs: not built
+The gateway has the model trace each polygon row by row, with the arithmetic of `Shape::cover`, and tell each row from the one before, as a fax does. The parts are logged one after another, under keys that follow from the client's.
+The last input names them by their checksums, and only it acts. `--inputs` does the same for `up` and `init`. `reference` takes the GeoJSON whole, so it checks the tracing: the digests are equal.
 
-An input has 64 KiB, and 100,000 corners take about 2.5 MB. Storing them as chunks needs:
+Each of these has 100,000 corners. They are generated, since no mapped perimeter of that size was at hand: a rough one is a random fractal loop. Three workers of one thread ran each once, at a load of 70 on 32 cores.
 
-- The gateway writes the body to the stores as a chunk, and proposes only its hash and size once it has as many copies as a checkpoint's.
-- The leader fetches it to vet it, and binds it to a tick only when every worker has it. Otherwise the fetch would hold up that tick.
-- A worker that joins or rolls back fetches it before that tick. The stores keep and repair it for as long as the log, which no checkpoint supersedes.
-- Snapshots, `GET /v1/inputs`, `verify` and the salvage of a log carry it. One that is written but never logged is deleted in time.
-- The workers' room for inputs counts its size, and the simulator loses it at each of these steps.
+| perimeter | outline, km | cell, m | million cells | logged, KiB | inputs | gateway's processor, s | longest wait for a tick, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| rough | 489 | 30 | 0.8 | 7 | 1 | 0.25 | 367 |
+| rough | 489 | 10 | 6.8 | 28 | 1 | 0.27 | 284 |
+| rough | 489 | 3 | 75 | 109 | 2 | 0.32 | 763 |
+| rough, with 2,000 spot fires | 928 | 10 | 7.2 | 245 | 4 | 0.28 | 947 |
+| rough | 147 | 5 | 2.4 | 15 | 1 | 0.27 | 192 |
+| a circle | 28 | 5 | 2.5 | 5 | 1 | 0.21 | 165 |
+| a circle | 94 | 3 | 78 | 29 | 1 | 0.27 | 475 |
+| random spikes | 7,486 | 5 | 2.8 | 17 | 1 | 0.42 | 204 |
 
-The model needs nothing more: its shapes are indexed, and shared between its copies. Weather rasters could arrive in the same way, but only as imported pages.
+The gateway never passed 59 MB. The wait is the step of the observation's own tick, in which every tile is woken and the whole rim is lit: 40 to 851 ms of work. So that one tick is late.
+
+**A wrong guess:** that 80 letters for each polygon would cover its memory. Workers set aside 6 bytes for each letter, a stencil takes 4, and its shape about 470 besides. Short ones are now padded by that sum.
+
+A trial killed a gateway, worker, coordinator, member of etcd or store every 3 s, 43 in all, with a rollback, with two replicas and with a rebuild. Each of 41 such observations, with 70 parts, was logged once, and every digest was that of the whole GeoJSON.

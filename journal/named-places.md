@@ -1,23 +1,23 @@
-# Named places: a design, not built
+# Named places keep their history in their tiles
 
-**The wish.** A town has a history of smoke and a time of arrival, with no tick missed, over HTTP and in Python. It was to be built only on the public model API and today's records.
-
-Arrival needs nothing new, since a cell keeps its `arrival_s` and any later query finds it. Smoke is overwritten in each tick, and only the tick's record is kept.
+**The problem.** A town should have a history of smoke and a time of arrival, with no tick missed. A cell keeps its `arrival_s`, but smoke is overwritten in each tick.
 
 | option | verdict |
 | --- | --- |
 | a gateway or a client asks for the cells in each tick | Misses ticks when the run is unpaced, and at each restart or failover. Two gateways would have different histories |
-| the record's totals | Misses none, and survives every fault. But a record has 12, the wildfire uses 8, and their names are fixed when it is compiled. So there are 4 places, or 16 if each packs four values. Every wildfire's records would gain four nameless totals, which `upgrade` compares too, and `Description` has nowhere to name the places |
-| a history in the memo of the place's tile | A query paints only a plane from it, and a tile with no active cell is dropped |
+| the record's totals | Misses none. But a record has 12, and the wildfire uses 8, so there are 16 places at most |
+| a list of changes in each tick's record | The first design. It changes what is stored, and every summary that is merged or compared. A history must be folded from all the archives, and a branch has none from before its start |
 | replaying from a checkpoint | Exact, and works for any place afterwards, but costs the run again |
+| **a diary in the memo of the place's tile** | Chosen |
 
-None is both general and free of a change to what is stored, so none was built.
+**A wrong guess** had ruled the memo out: that a tile with no active cell is dropped. One with a memo is kept, and sleeps.
 
-## The design
+The diary is state like any other. So it is moved, saved, rolled back, rebuilt, compared between replicas and copied to a branch, by code that knows nothing of it. It follows the memo's lists, so a run with no places has the same bytes as before.
+Places change a run's digests, but none of its cells or totals. An observation that erases an arrival erases it here too; the smoke stays as it was shown.
 
-- `Description` lists up to 256 `places`, each with a name and a cell, and the fields that are watched. The wildfire reads them from a vector file, as it does barriers.
-- The runtime, not the model, reads those cells when their tile has been stepped. It adds (place, field, value) to the tick's summary if the value has changed, or the tile has gone. One tile owns each cell, so the lists
-  of all shards are merged by place, and are the same however the grid is divided. Replicas compare them with the rest.
-- The record carries that list, so it is published, replayed and archived as the totals are. That is the change to the wire and to storage: 8 bytes for each change, and nothing for a run with no places.
-- `GET /v1/places/NAME?from=T` folds the records into a series, and Python's `run.place(NAME)` makes a table of it. A branch begins with every value, since it has no earlier records.
-- An observation may erase an arrival, so that is a series too.
+It is read by a query with `Reduce::memo`, whose rows carry the memo's bytes in place of fields. So binding to a published tick, `min_tick`, replicas and the workers' bounds on memory are those of any query.
+
+**The cost** is 8 bytes for each tick in which a place's smoke changes, which its tile copies and hashes in each step: 23 KB at most for a place in 48 hours of one-minute ticks. A memo over 64 MiB would halt the run, so a scenario that could
+reach half of that is refused. Places cannot be added to a run that has begun.
+
+In [the trial of large observations](days-news.md#a-perimeter-of-100000-corners), with 43 deaths and a move every half second, two clients asked about 50 of 340 places. All 3,766 histories were beginnings of the final ones, and all 3,766 single cells agreed with those.
