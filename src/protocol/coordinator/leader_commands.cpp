@@ -34,6 +34,11 @@ void Leader::save_if_all_workers_leave() {
   checkpoints_.request(*parting_tick_);
 }
 
+/// A start from cold may still have the stop that ended the launch before.
+bool Leader::is_ending() const {
+  return context_.detector.all_workers_are_leaving() || (intents_.intent() == Intent::stop && !recovery_.may_be_cold());
+}
+
 void Leader::accept(Instant now, const Address& gateway, const Command& command) {
   const std::pair key{gateway, command.request};
   if (const auto known = requests_.find(key); known != requests_.end()) {
@@ -46,7 +51,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
   awaited_write_ = context_.log.writes_begun() + 1;
   requests_.emplace(key, Request{command.action, now, published, context_.state().position().index, awaited_write_,
                                  command.published});
-  if (!conflict_ && relies_on_saved_tick(command.action) && context_.state().saved_tick() >= published)
+  if (!trust_.is_in_doubt() && relies_on_saved_tick(command.action) && context_.state().saved_tick() >= published)
     placement_.inspect();
   std::visit(Overloaded{
                  [&](const Command::Repartition&) {
@@ -96,8 +101,7 @@ std::optional<CommandReply> Leader::serve(Instant now, u64 number, Request& requ
   };
   const auto save = [&](const Command::Save&) -> Reply {
     // A log that has gone back does not know what was published.
-    if (saved < request.tick || conflict_ || !loss_guard_.trusts_log() || !context_.saved_is_held())
-      return std::nullopt;
+    if (saved < request.tick || !trust_.is_trusted() || !context_.saved_is_held()) return std::nullopt;
     return CommandReply{.tick = saved};
   };
   const auto settle = [&](bool is_overruled) -> Reply {
@@ -110,7 +114,7 @@ std::optional<CommandReply> Leader::serve(Instant now, u64 number, Request& requ
   };
   return std::visit(
       Overloaded{
-          [&](const Command::AddInput& input) { return inputs_.submit(input, request.log_end); },
+          [&](const Command::AddInput& input) { return inputs_.submit(input, request.log_end, is_ending()); },
           [&](const Command::Drain& asked) { return drain(asked.worker); },
           [&](const Alarm&) { return context_.metadata().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },
           [&](const Command::Upgrade& asked) { return upgrade(asked); },
@@ -142,7 +146,7 @@ bool Leader::owes_answer_to_stop() const {
 }
 
 bool Leader::is_intent_witnessed() const {
-  return intents_.is_logged() && !context_.log.appending() && !conflict_ &&
+  return intents_.is_logged() && !context_.log.appending() && !trust_.is_in_doubt() &&
          loss_guard_.is_witnessed(context_.metadata().commanded.entry);
 }
 
@@ -164,10 +168,10 @@ std::optional<CommandReply> Leader::upgrade(const Command::Upgrade& asked) {
 }
 
 std::optional<CommandReply> Leader::trust_log(const Request& request, const std::set<StoreId>& lost) {
-  if (credit() == LogCredit::contradicted)
+  if (trust_.credit() == LogCredit::contradicted)
     return CommandReply{.outcome = Outcome::conflict, .detail = "etcd has lost an entry, and no word can replace it"};
   // If etcd is away, the lapse with which it returns would undo the word.
-  if (conflict_ || context_.log.writes_confirmed() < request.after_write) return std::nullopt;
+  if (trust_.is_in_doubt() || context_.log.writes_confirmed() < request.after_write) return std::nullopt;
   if (loss_guard_.take_operators_word(lost)) return CommandReply{};
   return CommandReply{.outcome = Outcome::conflict, .detail = "too few stores are up; start more of them first"};
 }
