@@ -144,7 +144,8 @@ def test_a_named_place_misses_no_tick_through_a_rollback_and_a_restart(up, land)
 
     cluster = up(scenario, 2, tick_ms=5, repartition_every=0.3, checkpoint_every=0.5)
     before = cluster.await_tick(200, "saved_tick")
-    os.kill(victim(cluster, "worker")["pid"], signal.SIGKILL)
+    for worker in cluster.processes("worker"):
+        os.kill(worker["pid"], signal.SIGKILL)
     earlier = histories_in(tick := cluster.await_rollback(before), cluster)
     cluster.crash()
     later = histories_in(tick + 50, up(scenario, 1, tick_ms=5))
