@@ -56,7 +56,8 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Starting a new generation](recovery.md): where a rollback's time goes, the pace of a replay, which workers load the grid, and which deaths are counted
 - [Replicas and forwarding were set aside](replicas-set-aside.md) and [merged later](replicas-merged.md); [their runs](runs-with-replicas.md)
 - [The whole at full size](full-size-proofs.md): wildfires of 2 and 11 billion cells, `storm-2b` under faults, which machines to choose, and an audit on 160 machines
-- [A lost shard is rebuilt by a crew, outside the log](rebuild.md), and [an independent trial of that](rebuild-trial.md); [its gap, beside a rollback and two replicas](rebuild-gap.md)
+- [Why two replicas fell behind on 640 cores](large-machines.md): an older build in turn, and what the links carry
+- [A lost shard is rebuilt by a crew, outside the log](rebuild.md), and [an independent trial of that](rebuild-trial.md); [its gap, beside a rollback and two replicas](rebuild-gap.md); [a crew that is chosen for speed](rebuild-crew.md)
 - [Lasting machines](lasting-machines.md): where copies go, when machines leave together
 - [Stores keep the inputs](essentials.md), and [why etcd stays](keeping-etcd.md)
 - [One snapshot serves for backups, branches, history and salvage](snapshots.md)
@@ -91,7 +92,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [How a fire spreads](fire-spread.md), and [its smoke's coarser grid](smoke-grid.md)
 - [A top speed of influence](top-speed.md) makes arrivals the same at any tick length
 - [The wildfire keeps its state with its tiles, and paints smoke when it is read](wildfire-cost.md); [what it waited for after that](wildfire-stalls.md)
-- [Crown fire, and weather that varies over the land](crowns-and-local-weather.md); [spotting, and two real fires](spotting.md); [the day's news](days-news.md); [named places, not built](named-places.md)
+- [Crown fire, and weather that varies over the land](crowns-and-local-weather.md); [spotting, and two real fires](spotting.md); [the day's news](days-news.md); [named places](named-places.md)
 - [Weather files, dates and times](weather-files-and-times.md)
 - [Ensembles](ensembles.md)
 - [What the model is checked against](wildfire-checks.md)
