@@ -60,9 +60,13 @@ void Outbound::push(protocol::Message message, Instant now) {
     frame_bytes_ += frame->batches.size();
   if (!awaits_acknowledgement()) owed_since_ = now;
   const bool is_ping = std::holds_alternative<protocol::Ping>(message);
+  // Routers notice a loss by themselves, and on their many quiet links the probes would outnumber the messages.
+  const bool is_routed =
+      std::holds_alternative<protocol::Greeting>(message) || std::holds_alternative<protocol::Parcel>(message);
   queue_.push(put_in_envelope(std::move(message)));
   ++common_.lanes.at(raw(lane_)).sent_messages;
   last_used_ = now;
+  if (is_routed) return stop_probing();
   if (!is_ping && std::exchange(unprobed_, false) && socket_.is_open())
     set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
@@ -124,6 +128,7 @@ void Outbound::connect(const Tcp::endpoint& endpoint) {
   socket_.open(endpoint.protocol(), not_opened);
   check(not_opened);
   tune_dialled(socket_, lane_, common_.threads);
+  if (unprobed_) set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 0);
   time_out_after(kConnectTimeout);
   socket_.async_connect(endpoint, in_this_attempt([this, endpoint](ErrorCode error) {
                           check(error);

@@ -357,6 +357,33 @@ TEST(Links, SilenceBreaksALinkWhetherItIsIdleOrBusyOrBeingMade) {
               testing::UnorderedElementsAre(protocol::Lane::control, protocol::Lane::tick, protocol::Lane::bulk));
 }
 
+/// Whether the kernel probes the other end of this connection, which is in this process too.
+bool is_probed_by_its_dialler(const net::Tcp::socket& accepted) {
+  for (const auto& file : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(file.path().filename());
+    net::Tcp::endpoint far;
+    auto size = socklen_t(far.capacity());
+    if (::getpeername(descriptor, far.data(), &size) != 0 || far != accepted.local_endpoint()) continue;
+    int probes = 0;
+    size = sizeof probes;
+    ::getsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &probes, &size);
+    return probes != 0;
+  }
+  throw std::runtime_error("the other end is not in this process");
+}
+
+TEST(Links, TheKernelDoesNotProbeTheLinksOfRouters) {
+  asio::io_context context;
+  TestHost sender;
+  for (const auto& message : std::array<protocol::Message, 2>{protocol::Greeting{}, protocol::Parcel{}}) {
+    net::Tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+    sender.send(net::join_address({"127.0.0.1", acceptor.local_endpoint().port()}), protocol::Lane::control, message);
+    net::Tcp::socket socket = acceptor.accept();
+    socket.wait(net::Tcp::socket::wait_read);
+    EXPECT_FALSE(is_probed_by_its_dialler(socket));
+  }
+}
+
 TEST(Links, AnotherVersionOrBuildIsToldWhatOursIs) {
   TestHost receiver;
   for (const std::string& hello :
