@@ -10,7 +10,7 @@
 namespace tickgrid::protocol {
 
 /// Raised with every change to a message. Processes of different versions refuse each other.
-inline constexpr u32 kWireVersion = 15;
+inline constexpr u32 kWireVersion = 16;
 /// Raised with every change to what is kept in etcd or in a chunk.
 inline constexpr u32 kStorageVersion = 10;
 /// Since this version, stored structs have only gained members at their ends, and variants alternatives.

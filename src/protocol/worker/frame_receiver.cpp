@@ -1,5 +1,6 @@
 #include "protocol/worker/frame_receiver.hpp"
 
+#include "grid/tight.hpp"
 #include "protocol/worker/measured_load.hpp"
 
 namespace tickgrid::protocol {
@@ -36,7 +37,7 @@ void FrameReceiver::unpack(const Frame& marker, Subframe subframe) {
          .tick = marker.tick,
          .sender = marker.sender,
          .last = true,
-         .batches = subframe.batches.empty() ? Bytes{} : Bytes::copy_of(subframe.batches),
+         .batches = grid::loosen(format_, subframe.batches),
          .shard = subframe.from});
   } else if (subframe.batches.empty() || count_backlog(marker.tick, subframe.batches.size())) {
     // The group waits for these, so they are kept, and leave less room for this shard's own messages.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "grid/batch.hpp"
+#include "grid/tight.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -80,7 +80,7 @@ void FrameSender::finish(const Stamper& stamp) {
     if (const auto open = open_subframes_.extract(receiver)) {
       Subframe& subframe =
           markers[forwarding.forwarder_of.at(receiver)].emplace_back(Subframe{context_.shard(), receiver});
-      for (const Bytes& batches : open.mapped().batches) subframe.batches += batches.text();
+      for (const Bytes& batches : open.mapped().batches) grid::append_tight(format_, batches.span(), subframe.batches);
     } else if (!neighbours_.is_in_group(receiver)) {
       markers[receiver];
     }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "grid/batch.hpp"
 #include "grid/router.hpp"
 #include "protocol/worker/neighbours.hpp"
 
@@ -113,6 +114,7 @@ class FrameSender {
   const WorkerContext& context_;
   const Neighbours& neighbours_;
   Effects& effects_;
+  const grid::BatchFormat format_{context_.kernel->schema()};
 
   Tick tick_ = kNoTick;
   Tick finished_tick_ = kNoTick;
