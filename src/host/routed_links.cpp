@@ -33,6 +33,7 @@ void RoutedLinks::flush() {
   // A write can break a link, and a message to this very process arrives at once.
   for (bool has_news = true; has_news;) {
     due = router_->advance(net::clock_now());
+    for (const Address& peer : router_->take_closures()) links_.close(peer);
     if (std::vector<protocol::Send> sends = router_->take_sends(); !sends.empty()) links_.send(std::move(sends));
     has_news = !unrouted_.empty();
     route();

@@ -82,6 +82,12 @@ bool Links::sending() const {
   return std::ranges::any_of(outbound_ | std::views::join, [](const auto& entry) { return entry.second->sending(); });
 }
 
+void Links::close(const Address& peer) {
+  for (auto& links : outbound_) {
+    if (const auto link = links.find(peer); link != links.end() && !link->second->sending()) links.erase(link);
+  }
+}
+
 void Links::sweep() {
   const Instant now = clock_now();
   inbound_.close_late_strangers(now);

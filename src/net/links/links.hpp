@@ -33,6 +33,8 @@ class Links {
   /// Writes at once what it can: a system call for each link, the urgent lanes first.
   void send(std::vector<protocol::Send> sends);
   bool sending() const;
+  /// Closes the links to that peer as if they had long been idle, unless they have something to write.
+  void close(const Address& peer);
 
   void add_metrics(os::MetricsPage& page) const;
 

@@ -23,6 +23,10 @@ constexpr std::size_t kToldOfNews = 4;
 /// A process that lacks most of its links stops waiting for them once none has come up for this long.
 constexpr Duration kSettleAfter = 10s;
 constexpr Duration kShortcutLasts = 20s;
+/// A shortcut that is asked for when a move is sealed has been used by then.
+constexpr Duration kShortcutIdleAfter = 3s;
+/// What was on its way at a farewell has been acknowledged by then.
+constexpr Duration kPartingLasts = 1s;
 /// Kept free for etcd, introducers and the like.
 constexpr u32 kSpareLinks = 8;
 /// If fewer of a machine's links by seat come up, its cluster has shrunk to a size at which all may be linked.
@@ -109,7 +113,9 @@ void Contacts::note(Instant now, Greeting& greeting) {
   const Address& peer = greeting.sender.address;
   const Machine& machine = *seating_.find(peer);
   if (seating_.hops_to(machine) == 0) return;
-  Contact& contact = contacts_.try_emplace(peer, Contact{machine}).first->second;
+  Contact& contact = contacts_.try_emplace(peer, Contact{.machine = machine, .used_at = now}).first->second;
+  if (greeting.is_farewell && is_shortcut(contact)) return part_from(now, contact);
+  contact.is_parting = false;
   contact.guests_hash = greeting.guests_hash;
   contact.missing_seats = std::move(greeting.missing_seats);
   contact.kept_until = std::max(contact.kept_until, now + kStaysUpFor);
@@ -159,6 +165,9 @@ bool Contacts::is_stalled(Instant now, const Address& peer, Lane lane) const {
 Instant Contacts::advance(Instant now) {
   if (now < next_at_) return next_at_;
   began_at_ = began_at_.value_or(now);
+  for (const auto& [peer, contact] : contacts_) {
+    if (contact.is_parting && now >= contact.kept_until) closures_.push_back(peer);
+  }
   std::erase_if(contacts_, [&](const auto& contact) { return now >= contact.second.kept_until; });
   std::erase_if(stalled_until_, [&](const auto& link) { return now >= link.second; });
   next_at_ = ask_introducers(now);
@@ -246,9 +255,37 @@ bool Contacts::allow_shortcut(Instant now, const Address& peer, Lane lane, bool 
   // A machine's two hubs share the links that its seat leaves over. Its worker has far more peers than its store.
   const u32 left_over = kMostLinkedMachines - std::min(seating_.most_links() + kSpareLinks, kMostLinkedMachines);
   const u32 share = seating_.self().kind == Kind::store ? left_over / 4 : left_over * 3 / 4;
-  if (!seating_.self().is_hub() || !add_shortcut(now, peer, dials, share)) return false;
-  contacts_.at(peer).carries_frames |= lane == Lane::tick;
-  return true;
+  if (!seating_.self().is_hub()) return false;
+  const bool has_room = add_shortcut(now, peer, dials, share);
+  if (has_room) contacts_.at(peer).carries_frames |= lane == Lane::tick;
+  // Parting takes a moment, and the next move should not have to wait for that.
+  make_room(now, share * 3 / 4);
+  return has_room;
+}
+
+void Contacts::note_use(Instant now, const Address& peer) {
+  if (const auto contact = contacts_.find(peer); contact != contacts_.end()) contact->second.used_at = now;
+}
+
+void Contacts::make_room(Instant now, u32 kept_shortcuts) {
+  std::vector<std::pair<const Address, Contact>*> shortcuts;
+  for (auto& entry : contacts_) {
+    if (is_shortcut(entry.second) && !entry.second.is_parting) shortcuts.push_back(&entry);
+  }
+  std::ranges::stable_sort(shortcuts, std::greater{}, [](const auto* entry) { return entry->second.used_at; });
+  for (; shortcuts.size() > kept_shortcuts; shortcuts.pop_back()) {
+    auto& [peer, contact] = *shortcuts.back();
+    if (now - kShortcutIdleAfter < contact.used_at) return;
+    // A peer that had no room never dialled.
+    if (contact.up_until != Instant::min())
+      send(now, peer, {.lane = contact.carries_frames ? Lane::tick : Lane::control, .is_farewell = true});
+    part_from(now, contact);
+  }
+}
+
+void Contacts::part_from(Instant now, Contact& contact) {
+  contact = {.machine = contact.machine, .kept_until = now + kPartingLasts, .is_parting = true};
+  next_at_ = std::min(next_at_, contact.kept_until);
 }
 
 void Contacts::reach_out(Instant now, const Address& peer) {
@@ -264,6 +301,8 @@ bool Contacts::add_shortcut(Instant now, const Address& peer, bool dials, u32 mo
   const auto counts = [&](const auto& other) { return is_shortcut(other.second); };
   if (!contacts_.contains(peer) && std::ranges::count_if(contacts_, counts) >= most_shortcuts) return false;
   Contact& contact = contacts_.try_emplace(peer, Contact{*machine}).first->second;
+  contact.used_at = now;
+  contact.is_parting = false;
   if (dials) contact.wanted_until = now + kShortcutLasts;
   // It counts until its connections have been closed as idle.
   contact.kept_until = now + kShortcutLasts + kStaysUpFor + kLinkIdleTimeout + 2 * kLinkSilenceTimeout;

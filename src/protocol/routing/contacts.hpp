@@ -41,6 +41,9 @@ class Contacts {
   /// Sets a link aside for a peer that has none by its seat, and returns whether there is room for it. The end that
   /// agrees second dials.
   bool allow_shortcut(Instant now, const Address& peer, Lane lane, bool dials);
+  /// When room for shortcuts gets short, those that have been unused for longest are given up.
+  void note_use(Instant now, const Address& peer);
+  std::vector<Address> take_closures() { return std::exchange(closures_, {}); }
 
   /// For a peer to which no way has been found. If most seats are empty there may be none, and it is then dialled.
   void reach_out(Instant now, const Address& peer);
@@ -73,6 +76,9 @@ class Contacts {
     Instant up_until = Instant::min();
     Instant greet_at = Instant::min();
     Instant round_trip_at = Instant::min();
+    Instant used_at = Instant::min();
+    /// Its links are closed when it is forgotten.
+    bool is_parting = false;
     u32 unanswered = 0;
     /// The news in the last greeting that it was sent.
     u64 told = 0;
@@ -85,6 +91,8 @@ class Contacts {
   void spread_news(Instant now);
   bool is_shortcut(const Contact& contact) const { return seating_.hops_to(contact.machine) > 1; }
   bool add_shortcut(Instant now, const Address& peer, bool dials, u32 most_shortcuts);
+  void make_room(Instant now, u32 kept_shortcuts);
+  void part_from(Instant now, Contact& contact);
   void note(Instant now, Greeting& greeting);
   void greet(Instant now, const Address& peer, Contact& contact);
   /// Changes whenever its greetings do.
@@ -99,6 +107,7 @@ class Contacts {
   std::vector<Address> introducers_;
   std::vector<Send>& sends_;
   std::map<Address, Contact> contacts_;
+  std::vector<Address> closures_;
   std::map<std::pair<Address, Lane>, Instant> stalled_until_;
   std::size_t wanted_machines_ = 0;
   std::optional<Instant> began_at_;

@@ -39,6 +39,8 @@ struct Greeting {
   /// hashes differ.
   u64 guests_hash = 0;
   std::vector<Seated> guests;
+  /// The sender needs the room for other links, so both ends close this one.
+  bool is_farewell = false;
 };
 
 /// A piece of a flow, which is all that one process sends to another on one lane, from one break to the next.

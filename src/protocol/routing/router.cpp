@@ -62,6 +62,7 @@ void Router::send(Instant now, Send send) {
   if (!is_routed(send.to)) return sends_.push_back(std::move(send));
   // A ping asks for a link ahead of need. Only frames are worth a shortcut for that.
   const bool is_ping = std::holds_alternative<Ping>(send.message);
+  if (is_ping) contacts_.note_use(now, send.to);
   if (is_ping && contacts_.reaches(now, send.to)) return sends_.push_back(std::move(send));
   if (is_ping && !(send.lane == Lane::tick && contacts_.allow_shortcut(now, send.to, send.lane, false))) return;
   Peer& peer = peer_at(send.to);
@@ -93,6 +94,7 @@ void Router::pump(Instant now, Peer& peer, Sending& sending) {
     await_ack(now, peer, sending);
   }
   if (sending.first_hop.empty()) return;
+  if (sending.first_hop == peer.address) contacts_.note_use(now, peer.address);
   const u64 window_bytes = sending.first_hop == peer.address ? 4 * kWindowBytes : kWindowBytes;
   while (std::optional<Parcel> piece = sending.flow.next_piece(window_bytes)) {
     const u64 bytes = piece->head.size() + piece->body.size();
@@ -233,6 +235,7 @@ void Router::handle(Instant now, Event event) {
   if (auto* stalled = std::get_if<LinkStalled>(&event)) return note_stall(now, std::move(*stalled));
   if (auto* received = std::get_if<Received>(&event)) {
     if (auto* greeting = std::get_if<Greeting>(&received->message)) return contacts_.handle(now, std::move(*greeting));
+    contacts_.note_use(now, received->from);
     if (auto* parcel = std::get_if<Parcel>(&received->message)) return receive(now, received->from, std::move(*parcel));
   }
   events_.push_back(std::move(event));

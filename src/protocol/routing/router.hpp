@@ -32,6 +32,8 @@ class Router {
 
   /// For the links.
   std::vector<Send> take_sends() { return std::exchange(sends_, {}); }
+  /// The peers whose links are to be closed.
+  std::vector<Address> take_closures() { return contacts_.take_closures(); }
   /// For the role.
   std::vector<Event> take_events() { return std::exchange(events_, {}); }
 
@@ -122,5 +124,8 @@ class Router {
   u64 probes_ = 0;
   u64 detours_ = 0;
 };
+
+/// A role may have no router.
+inline bool is_routing(const Router* router) { return router != nullptr && router->is_routing(); }
 
 }  // namespace tickgrid::protocol::routing

@@ -1,5 +1,7 @@
 #include "world/paths.hpp"
 
+#include <utility>
+
 #include "base/hash.hpp"
 #include "protocol/timing.hpp"
 
@@ -13,7 +15,8 @@ void Paths::use(NodeId from, NodeId to) {
   if (!path) paths_[to][from] = path = std::make_shared<Path>();
   path->used_at = now;
   if (coldness_ && idle > coldness_->cold_after) path->open_from = draw_opening(from, to);
-  if (idle > protocol::kLinkIdleTimeout && on_new_link) {
+  const bool was_linked = std::exchange(path->is_linked, true) && idle <= protocol::kLinkIdleTimeout;
+  if (!was_linked && on_new_link) {
     on_new_link(from);
     on_new_link(to);
   }
@@ -35,7 +38,7 @@ bool Paths::is_open(NodeId from, NodeId to) const {
 std::size_t Paths::links_of(NodeId node) const {
   if (!paths_.contains(node)) return 0;
   return std::ranges::count_if(paths_.at(node), [&](const auto& path) {
-    return timeline_.now() - path.second->used_at <= protocol::kLinkIdleTimeout;
+    return path.second->is_linked && timeline_.now() - path.second->used_at <= protocol::kLinkIdleTimeout;
   });
 }
 

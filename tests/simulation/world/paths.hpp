@@ -31,6 +31,10 @@ class Paths {
 
   /// One of the two tries to send to the other.
   void use(NodeId from, NodeId to);
+  /// Their last link has been closed. The path stays warm for as long as it would have.
+  void unlink(NodeId a, NodeId b) {
+    if (paths_[a].contains(b)) paths_[a][b]->is_linked = false;
+  }
   bool is_open(NodeId from, NodeId to) const;
 
   /// With how many other machines it has links now, counting those that are being dialled or are idle but not closed.
@@ -42,6 +46,7 @@ class Paths {
   struct Path {
     Duration used_at{};
     Duration open_from{};
+    bool is_linked = false;
   };
 
   Duration draw_opening(NodeId a, NodeId b);

@@ -125,6 +125,7 @@ void Process::route(Instant now) {
 
 void Process::flush_router() {
   wake_when(router_->advance(clock()));
+  for (const Address& peer : router_->take_closures()) world_.network.close_links(*endpoint_, peer);
   for (Send& send : router_->take_sends()) {
     if (world_.timeline.traces(Timeline::Detail::messages)) {
       if (const std::string text = describe_routing(send.message); !text.empty())

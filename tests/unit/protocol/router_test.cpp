@@ -57,6 +57,8 @@ class Routers : public testing::Test {
   /// What the roles have been given, by sender and receiver.
   std::map<Link, std::vector<u64>> arrived;
   std::vector<Link> broken;
+  /// The links that have been used, and not closed since.
+  std::set<Link> open;
   std::optional<u32> seat_without_hub;
 
  private:
@@ -72,7 +74,9 @@ class Routers : public testing::Test {
 
   void take_turn(u32 seat, Router& router) {
     router.advance(now_);
-    for (Send& send : router.take_sends()) queues[{seat, std::stoul(send.to)}].push_back(std::move(send.message));
+    for (const Address& peer : router.take_closures()) open.erase({seat, std::stoul(peer)});
+    for (Send& send : router.take_sends())
+      queues[*open.emplace(seat, std::stoul(send.to)).first].push_back(std::move(send.message));
     for (const Event& event : router.take_events()) {
       if (const auto* link = std::get_if<LinkBroken>(&event)) broken.emplace_back(seat, std::stoul(link->peer));
       if (const auto* received = std::get_if<Received>(&event)) {
@@ -115,6 +119,33 @@ TEST_F(Routers, LinkTwoMachinesAheadOfNeedAndUseTheLinkAtOnce) {
   send(0, 5, 2, 0, Lane::tick);
   pass(5ms);
   EXPECT_THAT((arrived[{0, 5}]), ElementsAre(1, 2));
+}
+
+TEST_F(Routers, GiveUpIdleShortcutsAtBothEndsToMakeRoomForNewOnes) {
+  // A store has room for 25, and seat 0 lacks links to 45.
+  constexpr u32 kMachines = 64;
+  start_all(kMachines);
+  const auto is_far = [](u32 seat) { return seat >= 4 && seat % 4 != 0; };
+  for (u32 far = 0; far < kMachines; ++far) {
+    if (!is_far(far)) continue;
+    is_held = [](Link) { return false; };
+    ping(0, far);
+    pass(200ms);
+    is_held = [&](Link link) { return link.first == 0 && !is_far(link.second); };
+    arrived.clear();
+    for (const u32 to : {far, 5U}) send(0, to, 1, 0, Lane::tick);
+    pass(5ms);
+    EXPECT_TRUE(arrived.contains({0, far})) << far;
+    EXPECT_TRUE(arrived.contains({0, 5})) << "the oldest is still in use";
+    EXPECT_LE(std::ranges::count_if(open, [&](Link link) { return link.first == 0 && is_far(link.second); }), 25);
+    EXPECT_LE(std::ranges::count_if(open, [&](Link link) { return link.second == 0 && is_far(link.first); }), 25);
+  }
+  is_held = [](Link) { return false; };
+  send(6, 0, 2);
+  pass(50ms);
+  EXPECT_THAT((arrived[{6, 0}]), ElementsAre(2));
+  EXPECT_FALSE(open.contains({0, 6}) || open.contains({6, 0}));
+  EXPECT_THAT(broken, IsEmpty());
 }
 
 TEST_F(Routers, KeepABusyLinkToAProcessThatIsNoHub) {
