@@ -29,7 +29,7 @@ struct MarkerStamp {
 struct Subframe {
   ShardId from{};
   ShardId to{};
-  std::string batches;
+  std::string batches;  ///< see grid/tight.hpp
 };
 
 /// Part of what one shard sends another in one tick: messages, and tiles that change owner.
@@ -663,6 +663,8 @@ struct BatchReply {
   struct Item {
     Address to;
     WrappedMessage message;
+    /// The spares of one aggregator mostly lack the same entries.
+    std::vector<Address> also_to;
   };
 
   std::vector<Item> items;

@@ -86,6 +86,8 @@ struct CoordinatorOptions {
   /// processes for each aggregator.
   u32 most_direct_senders = 128;
   u32 aggregator_group = 32;
+  /// As in the workers' `forwarding`.
+  u32 ids_per_machine = partition::kWorkerIdsPerMachine;
   /// If not empty, the run is known to have begun, and this tells the operator why an empty etcd gets no new log.
   std::string refusal_to_begin;
   /// No new run begins until this process has listened for so long for other machines that refuse.

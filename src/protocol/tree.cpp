@@ -5,33 +5,75 @@
 namespace tickgrid::protocol {
 namespace {
 
-/// The shards below a node are cut into branches of this size, each headed by its first.
-std::size_t branch_size(std::span<const ReplicaSet> below) { return (below.size() + kTreeFanOut - 1) / kTreeFanOut; }
+/// Consecutive shards, of which the first is the head.
+using Branch = std::span<const ReplicaSet>;
 
-std::vector<const ReplicaSet*> heads_of(std::span<const ReplicaSet> below) {
-  std::vector<const ReplicaSet*> heads;
-  for (std::size_t at = 0; at < below.size(); at += branch_size(below)) heads.push_back(&below[at]);
+/// Cuts the shards below a node into branches.
+class Cutter {
+ public:
+  Cutter(const ReplicaSets& shards, u32 ids_per_machine)
+      : ids_per_machine_(ids_per_machine),
+        follows_seats_(!shards.empty() && seat_of(shards.back()) >= partition::SeatPlan{}.most_fully_linked) {}
+
+  bool follows_seats() const { return follows_seats_; }
+
+  /// `head` is null for the leader.
+  std::vector<Branch> cut(const ReplicaSet* head, Branch below) const {
+    std::vector<Branch> branches;
+    const Branch near = !follows_seats_ ? below : head != nullptr ? in_group_of(*head, below) : Branch{};
+    for (std::size_t at = 0, size = share_of(near.size()); at < near.size(); at += size)
+      branches.push_back(near.subspan(at, std::min(size, near.size() - at)));
+
+    std::vector<Branch> groups;
+    for (Branch rest = below.subspan(near.size()); !rest.empty(); rest = rest.subspan(groups.back().size()))
+      groups.push_back(in_group_of(rest.front(), rest));
+    for (std::size_t at = 0, size = share_of(groups.size()); at < groups.size(); at += size)
+      branches.emplace_back(groups[at].begin(), groups[std::min(at + size, groups.size()) - 1].end());
+    return branches;
+  }
+
+ private:
+  static std::size_t share_of(std::size_t parts) { return (parts + kTreeFanOut - 1) / kTreeFanOut; }
+  u32 seat_of(const ReplicaSet& shard) const { return raw(shard.shard) / ids_per_machine_; }
+
+  /// Those at the start of `shards` that are in the same group of seats as `member`.
+  Branch in_group_of(const ReplicaSet& member, Branch shards) const {
+    const auto group_of = [&](const ReplicaSet& shard) { return partition::SeatPlan{}.group_of(seat_of(shard)); };
+    return {shards.begin(), std::ranges::upper_bound(shards, group_of(member), {}, group_of)};
+  }
+
+  u32 ids_per_machine_;
+  bool follows_seats_;
+};
+
+std::vector<const ReplicaSet*> heads_of(const std::vector<Branch>& branches) {
+  std::vector<const ReplicaSet*> heads(branches.size());
+  std::ranges::transform(branches, heads.begin(), [](Branch branch) { return branch.data(); });
   return heads;
 }
 
 }  // namespace
 
-std::vector<const ReplicaSet*> top_of_tree(const ReplicaSets& shards) { return heads_of(shards); }
+std::vector<const ReplicaSet*> top_of_tree(const ReplicaSets& shards, u32 ids_per_machine) {
+  return heads_of(Cutter(shards, ids_per_machine).cut(nullptr, shards));
+}
 
-TreePlace place_in_tree(const ReplicaSets& shards, ShardId shard) {
+TreePlace place_in_tree(const ReplicaSets& shards, ShardId shard, u32 ids_per_machine) {
   const ReplicaSet* self = find_shard(shards, shard);
   ensure(self != nullptr, "a shard has no place in the tree");
-  const std::vector<const ReplicaSet*> heads = heads_of(shards);
-  const std::size_t branch = (self - shards.data()) / branch_size(shards);
-  const ReplicaSet* opposite = heads.size() > 1 ? heads[(branch + heads.size() / 2) % heads.size()] : nullptr;
-  const ReplicaSet* parent = nullptr;
-  for (std::span<const ReplicaSet> below = shards;;) {
-    const std::size_t size = branch_size(below);
-    const std::size_t start = (self - below.data()) / size * size;
-    const ReplicaSet* head = &below[start];
-    below = below.subspan(start + 1, std::min(size, below.size() - start) - 1);
-    if (head == self) return {parent, heads_of(below), opposite};
-    parent = head;
+  const Cutter cutter(shards, ids_per_machine);
+  TreePlace place;
+  for (std::vector<Branch> branches = cutter.cut(nullptr, shards);;) {
+    const std::size_t own = std::ranges::count_if(branches, [&](Branch branch) { return branch.data() <= self; }) - 1;
+    if (place.parent == nullptr && branches.size() > 1 && !cutter.follows_seats())
+      place.opposite = branches[(own + branches.size() / 2) % branches.size()].data();
+    const ReplicaSet* head = branches[own].data();
+    branches = cutter.cut(head, branches[own].subspan(1));
+    if (head == self) {
+      place.children = heads_of(branches);
+      return place;
+    }
+    place.parent = head;
   }
 }
 

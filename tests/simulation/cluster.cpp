@@ -146,6 +146,7 @@ std::unique_ptr<StateMachine> Cluster::make_machine(Post& post, const Address& a
       options.address = address;
       options.coordinators = coordinators_;
       options.router = router;
+      options.ids_per_machine = forwarding.ids_per_machine;
       options.etcd_members.clear();
       for (u32 id = 0; id < plan_.etcd_members; ++id) options.etcd_members.push_back(fmt::format("etcd{}", id));
       Scenario scenario = plan_.scenario;

@@ -24,7 +24,10 @@ void Aggregator::handle(Instant now, const Address& coordinator, BatchReply repl
   destination->second.answered_at = now;
   std::map<Address, FromAggregator> news;
   for (const Address& invited : reply.invited) news[invited].invites = true;
-  for (BatchReply::Item& item : reply.items) news[item.to].messages.push_back(std::move(item.message));
+  for (BatchReply::Item& item : reply.items) {
+    for (const Address& other : item.also_to) news[other].messages.push_back(item.message);
+    news[item.to].messages.push_back(std::move(item.message));
+  }
   for (auto& [address, its_news] : news) {
     its_news.origin = coordinator;
     tell(now, address, std::move(its_news));

@@ -3,6 +3,7 @@
 #include "protocol/memory/margins.hpp"
 #include "protocol/roles.hpp"
 #include "protocol/tick_clock.hpp"
+#include "protocol/tree.hpp"
 #include "protocol/uplink.hpp"
 
 namespace tickgrid::protocol {
@@ -42,6 +43,10 @@ struct WorkerContext {
   const Member* partner() const {
     const ReplicaSet* replicas = schedule.replicas_with(id());
     return replicas != nullptr ? replicas->partner_of(id()) : nullptr;
+  }
+
+  TreePlace place_in_tree(const Layout& layout, ShardId of) const {
+    return protocol::place_in_tree(*layout.shards, of, options.forwarding.ids_per_machine);
   }
 
   bool has_slow_link(const std::string& machine) const { return std::ranges::count(slow_links, machine) > 0; }

@@ -15,11 +15,13 @@ namespace {
 /// A handshake takes each end about a millisecond, so a hundred at once would make the current tick late.
 constexpr Duration kPingEvery = 6ms;
 constexpr Duration kReviewEvery = kHeartbeatInterval;
+/// A router that is short of links gives up the idle ones, so a later move must ask again.
+constexpr Duration kPingTargetEvery = 11s;
 
 }  // namespace
 
 void LinkWarmer::schedule_changed(Instant now) {
-  const bool is_routed = context_.options.router != nullptr && context_.options.router->is_routing();
+  const bool is_routed = routing::is_routing(context_.options.router);
   const Layout* before = nullptr;
   for (const Layout& layout : context_.schedule.layouts()) {
     if (layout.epoch > examined_)
@@ -52,7 +54,10 @@ void LinkWarmer::want_targets_of_moves(Instant now, const Layout& layout, const 
   targets.erase(self->shard);
   for (const ShardId target : targets) {
     const PeerLink link{layout.replicas_of(target).on_side(self->side).address, Lane::tick};
-    if (want(now, link)) to_ping_.push_back(link);
+    const auto [known, is_new] = pinged_at_.try_emplace(link, now);
+    if (!is_new && now - known->second < kPingTargetEvery) continue;
+    known->second = now;
+    to_ping_.push_back(link);
   }
 }
 
@@ -74,7 +79,8 @@ void LinkWarmer::want_links_of(Instant now, const Layout& layout, const Layout* 
   }
   if (context_.member_in(layout) != nullptr) {
     add_links(layout.replicas_of(self->shard), Lane::tick);
-    if (const ReplicaSet* parent = place_in_tree(*layout.shards, self->shard).parent) add_links(*parent, Lane::control);
+    if (const ReplicaSet* parent = context_.place_in_tree(layout, self->shard).parent)
+      add_links(*parent, Lane::control);
   }
   for (const PeerLink& link : links) {
     const bool is_new = !pinged_at_.contains(link);
@@ -121,7 +127,7 @@ std::vector<Address> LinkWarmer::find_counterparts() const {
 bool LinkWarmer::is_at_top_of_tree() const {
   const Layout& layout = context_.schedule.newest();
   const Member* self = context_.member_in(layout);
-  return self != nullptr && place_in_tree(*layout.shards, self->shard).parent == nullptr;
+  return self != nullptr && context_.place_in_tree(layout, self->shard).parent == nullptr;
 }
 
 bool LinkWarmer::want(Instant now, const PeerLink& link) {

@@ -32,7 +32,7 @@ void Reporter::pass_up(Tick tick, Node& node) {
   if (!node.has(context_.replica)) return;
   const Layout& layout = context_.schedule.layout_at(tick);
   const ReplicaSet& own = layout.replicas_of(context_.shard());
-  const TreePlace place = place_in_tree(*layout.shards, own.shard);
+  const TreePlace place = context_.place_in_tree(layout, own.shard);
   const Tick parent_rebuilt_at = place.parent != nullptr ? place.parent->members.front()->rebuilt_at : kNoTick;
   if (std::exchange(node.parent_rebuilt_at, parent_rebuilt_at) != parent_rebuilt_at) node.sent.clear();
   bool has_all = true;
@@ -103,7 +103,7 @@ std::vector<WorkerId> Reporter::awaited() const {
   for (const auto& [tick, node] : ticks_) {
     if (!node.has(context_.replica)) continue;
     for (const ReplicaSet* child :
-         place_in_tree(*context_.schedule.layout_at(tick).shards, context_.shard()).children) {
+         context_.place_in_tree(context_.schedule.layout_at(tick), context_.shard()).children) {
       if (!node.has(child->shard)) awaited.push_back(child->on_side(context_.replica.side).id);
     }
     if (!awaited.empty()) break;

@@ -276,7 +276,7 @@ class Worker final : public StateMachine {
     if (self == nullptr) return;
     update.pace = context_.clock.pace(now);
     const ReplicaSet& own = layout.replicas_of(self->shard);
-    const TreePlace place = place_in_tree(*layout.shards, own.shard);
+    const TreePlace place = context_.place_in_tree(layout, own.shard);
     for (const ReplicaSet* child : place.children) {
       for (const Member* replica : child->members) {
         if (are_linked(own, *self, *child, *replica)) effects_.send(replica->address, Lane::control, update);

@@ -102,6 +102,28 @@ TEST(ColdNetwork, CopysetsFollowTheLinks) {
   }
 }
 
+TEST(ColdNetwork, TheSparesOfOneAggregatorShareTheLeadersUpdates) {
+  Plan plan = one_core_plan(8, 9);
+  plan.workers = plan.stores = 64;
+  plan.run.use_all_workers = false;
+  plan.run.most_direct_senders = 32;
+  plan.forwarding.seats.most_fully_linked = 32;
+  WatchedRun run(plan);
+  run.run_ticks(30);
+  std::size_t copies = 0;
+  std::size_t recipients = 0;
+  run.watch_sends([&](const Process&, const Send& send) {
+    const auto has_delta = [](const WrappedMessage& message) { return !message.body.empty(); };
+    if (const auto* reply = std::get_if<BatchReply>(&send.message))
+      copies += std::ranges::count_if(reply->items, has_delta, &BatchReply::Item::message);
+    if (const auto* news = std::get_if<FromAggregator>(&send.message))
+      recipients += std::ranges::count_if(news->messages, has_delta);
+  });
+  run.run_ticks(30);
+  fmt::print("{} copies for {} recipients, on {} workers\n", copies, recipients, run.ticks.back().workers);
+  EXPECT_GT(recipients, 2 * copies) << "they are equal if nothing is shared";
+}
+
 TEST(AThousandMachines, KeepThePaceOnAColdNetwork) {
   ColdRun run(cold_plan(1000, 90));
   for (int stretch = 0; stretch < 3; ++stretch) run.expect_pace(50);

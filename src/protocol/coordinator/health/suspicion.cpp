@@ -16,7 +16,7 @@ std::vector<const Member*> Suspicion::awaited_workers() const {
   const Tick next = publisher_.tick() + 1;
   const Layout& layout = context_.schedule().layout_at(next);
   std::set<WorkerId> awaited;
-  const std::vector<const ReplicaSet*> heads = top_of_tree(*layout.shards);
+  const std::vector<const ReplicaSet*> heads = top_of_tree(*layout.shards, context_.options.ids_per_machine);
   for (const Member* missing : publisher_.reports().missing_replicas(next)) {
     if (std::ranges::count(heads, missing->shard, &ReplicaSet::shard) > 0) awaited.insert(missing->id);
   }

@@ -9,6 +9,8 @@ namespace {
 
 /// A larger update goes directly. Its bytes cost more than the message, and its copies share them.
 constexpr u64 kMostWrappedDeltaBytes = 16 * KiB;
+/// Enough for a checkpoint's order among a thousand machines, which every spare is sent.
+constexpr u64 kMostSharedDeltaBytes = 128 * KiB;
 
 }  // namespace
 
@@ -53,7 +55,7 @@ void Downlink::join(Route& route, const Address& aggregator) {
 Address Downlink::choose_aggregator(Instant now, const Address& sender) {
   const Address& current = routes_.at(sender).group;
   ++offers_;
-  const bool is_routed = options_.router != nullptr && options_.router->is_routing();
+  const bool is_routed = routing::is_routing(options_.router);
   const u32 most_members =
       is_routed && !groups_.contains(sender) ? options_.aggregator_group * 3 / 2 : options_.aggregator_group;
   Address best;
@@ -79,6 +81,19 @@ void Downlink::send(const Address& to, Message message) {
   if (route == routes_.end() || route->second.aggregator.empty() || is_large)
     return effects_.send(to, Lane::control, std::move(message));
   replies_[route->second.aggregator].items.push_back({to, wrap(std::move(message))});
+}
+
+bool Downlink::share(const Address& to, const ScheduleUpdate& update) {
+  if (!routing::is_routing(options_.router) || update.delta.size() > kMostSharedDeltaBytes) return false;
+  const auto route = routes_.find(to);
+  if (route == routes_.end() || route->second.aggregator.empty()) return false;
+  std::vector<BatchReply::Item>& items = replies_[route->second.aggregator].items;
+  const std::string head = encode_message(update).head;
+  const auto same = std::ranges::find_if(items, [&](const BatchReply::Item& item) {
+    return item.message.head == head && item.message.body == update.delta.text();
+  });
+  same != items.end() ? same->also_to.push_back(to) : items.push_back({to, wrap(update)});
+  return true;
 }
 
 void Downlink::flush(Instant now) {

@@ -26,6 +26,9 @@ class Downlink {
   /// Only for messages that are resent when heartbeats show that they were lost. No tick may depend on one, since a
   /// failed aggregator loses up to a second of messages.
   void send(const Address& to, Message message);
+  /// Likewise, but all the processes of one aggregator that get the same update in this turn share one copy. That is
+  /// done only under a router, and only for an update of moderate size. Returns whether it has been sent.
+  bool share(const Address& to, const ScheduleUpdate& update);
   /// Sends what has been collected. Call it last in each turn.
   void flush(Instant now);
 

@@ -75,6 +75,9 @@ void LogBroadcaster::tell(Instant now, const Member& worker, LogIndex known, boo
   if (earlier != nullptr && needs_image(earlier->through)) return;
   ScheduleUpdate update = update_after(now, earlier != nullptr ? earlier->through : known);
   update.pass_down = pass_down;
+  // Spares are not in the tree, and there may be hundreds.
+  const bool may_share = route == Route::any && earlier == nullptr && !context_.is_needed(worker);
+  if (may_share && context_.downlink.share(worker.address, update)) return;
   if (earlier != nullptr || update.delta.size() > kMostRepeatedBytes) {
     under_way_[worker.address] = {worker.incarnation, end};
   } else {
@@ -99,7 +102,7 @@ void LogBroadcaster::introduce(Instant now) {
   // The ticks that are not recorded yet may have several trees.
   std::set<WorkerId> heads;
   for (const Layout& layout : context_.schedule().layouts()) {
-    for (const ReplicaSet* head : top_of_tree(*layout.shards)) {
+    for (const ReplicaSet* head : top_of_tree(*layout.shards, context_.options.ids_per_machine)) {
       for (const Member* replica : head->members) {
         const WorkerHeartbeat* heartbeat = context_.detector.heartbeat_of(*replica);
         if (heartbeat == nullptr || !heads.insert(replica->id).second) continue;
@@ -140,7 +143,7 @@ void LogBroadcaster::announce(Instant now) {
     if (cutover == nullptr) continue;
     for (const Member& joiner : cutover->joining) tell(now, joiner, position_of(joiner), true);
   }
-  for (const ReplicaSet* head : top_of_tree(*schedule.newest().shards)) {
+  for (const ReplicaSet* head : top_of_tree(*schedule.newest().shards, context_.options.ids_per_machine)) {
     for (const Member* member : head->members) {
       context_.effects.send(member->address, Lane::control, update);
       // It arrives just behind what is on its way, so it need not be repeated either.

@@ -26,7 +26,9 @@ std::optional<Published> Publisher::take_next(Instant now) {
 bool Publisher::awaits(WorkerId worker) const {
   const Layout& layout = context_.schedule().layout_at(tick() + 1);
   const Member* member = find_member(*layout.roster, worker);
-  return member != nullptr && std::ranges::count(top_of_tree(*layout.shards), member->shard, &ReplicaSet::shard) > 0 &&
+  return member != nullptr &&
+         std::ranges::count(top_of_tree(*layout.shards, context_.options.ids_per_machine), member->shard,
+                            &ReplicaSet::shard) > 0 &&
          std::ranges::count(assembler_.missing_replicas(tick() + 1), worker, &Member::id) > 0;
 }
 
