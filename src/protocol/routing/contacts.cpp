@@ -251,13 +251,22 @@ std::vector<u32> Contacts::missing_seats(Instant now) const {
   return seats;
 }
 
-bool Contacts::allow_shortcut(Instant now, const Address& peer, Lane lane, bool dials) {
+bool Contacts::allow_shortcut(Instant now, const Address& peer, Lane lane, TrafficKind traffic, bool dials) {
   // A machine's two hubs share the links that its seat leaves over. Its worker has far more peers than its store.
   const u32 left_over = kMostLinkedMachines - std::min(seating_.most_links() + kSpareLinks, kMostLinkedMachines);
   const u32 share = seating_.self().kind == Kind::store ? left_over / 4 : left_over * 3 / 4;
-  if (!seating_.self().is_hub()) return false;
+  const Machine* machine = seating_.find(peer);
+  if (!seating_.self().is_hub() || machine == nullptr || seating_.hops_to(*machine) <= 1) return false;
+  const bool is_new = !contacts_.contains(peer) || contacts_.at(peer).is_parting;
+  const bool is_steady = traffic == TrafficKind::steady && (is_new || contacts_.at(peer).is_steady);
+  // The few members of an incomplete group forward for very many others, and still need room for their moves.
+  const auto steady = std::ranges::count_if(contacts_, [](const auto& other) { return other.second.is_steady; });
+  if (is_steady && is_new && steady >= seating_.plan().group_size) return false;
   const bool has_room = add_shortcut(now, peer, dials, share);
-  if (has_room) contacts_.at(peer).carries_frames |= lane == Lane::tick;
+  if (has_room) {
+    contacts_.at(peer).carries_frames |= lane == Lane::tick;
+    contacts_.at(peer).is_steady = is_steady;
+  }
   // Parting takes a moment, and the next move should not have to wait for that.
   make_room(now, share * 3 / 4);
   return has_room;

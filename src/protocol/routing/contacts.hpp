@@ -40,7 +40,7 @@ class Contacts {
 
   /// Sets a link aside for a peer that has none by its seat, and returns whether there is room for it. The end that
   /// agrees second dials.
-  bool allow_shortcut(Instant now, const Address& peer, Lane lane, bool dials);
+  bool allow_shortcut(Instant now, const Address& peer, Lane lane, TrafficKind traffic, bool dials);
   /// When room for shortcuts gets short, those that have been unused for longest are given up.
   void note_use(Instant now, const Address& peer);
   std::vector<Address> take_closures() { return std::exchange(closures_, {}); }
@@ -77,6 +77,8 @@ class Contacts {
     Instant greet_at = Instant::min();
     Instant round_trip_at = Instant::min();
     Instant used_at = Instant::min();
+    /// It is a shortcut that was made for steady traffic, and has had no other.
+    bool is_steady = false;
     /// Its links are closed when it is forgotten.
     bool is_parting = false;
     u32 unanswered = 0;

@@ -43,6 +43,9 @@ struct Greeting {
   bool is_farewell = false;
 };
 
+/// What a shortcut is for: many bytes, or a small frame in every tick.
+enum class TrafficKind : u8 { heavy, steady };
+
 /// A piece of a flow, which is all that one process sends to another on one lane, from one break to the next.
 struct Parcel {
   /// A probe has no contents, and asks for an acknowledgement at once.
@@ -71,7 +74,7 @@ struct Parcel {
   /// For flows in the other direction.
   std::vector<Ack> acks;
   /// The sender has so much for the receiver that it would like a link of their own.
-  bool wants_shortcut = false;
+  std::optional<TrafficKind> wants_shortcut;
   /// Parts of an EncodedMessage, and how many of its bytes are still to come.
   std::string head;
   Bytes body;

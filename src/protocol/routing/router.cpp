@@ -25,6 +25,9 @@ constexpr u64 kSmallCopyBytes = 16 * KiB;
 /// A peer that is sent this much within this time is worth a link of its own.
 constexpr u64 kHeavyBytes = 768 * KiB;
 constexpr Duration kHeavyWithin = 3s;
+/// So is one that is sent this many markers, as a forwarder is when its group lacks the sender's place. The hub would
+/// be the very machine that is out of use, perhaps for being slow.
+constexpr u32 kSteadyMarkers = 8;
 /// The receiver of an idle flow remembers it for longer than its sender does.
 constexpr Duration kSenderForgetsAfter = kLinkIdleTimeout;
 constexpr Duration kReceiverForgetsAfter = 2 * kSenderForgetsAfter;
@@ -64,9 +67,12 @@ void Router::send(Instant now, Send send) {
   const bool is_ping = std::holds_alternative<Ping>(send.message);
   if (is_ping) contacts_.note_use(now, send.to);
   if (is_ping && contacts_.reaches(now, send.to)) return sends_.push_back(std::move(send));
-  if (is_ping && !(send.lane == Lane::tick && contacts_.allow_shortcut(now, send.to, send.lane, false))) return;
+  if (is_ping &&
+      !(send.lane == Lane::tick && contacts_.allow_shortcut(now, send.to, send.lane, TrafficKind::heavy, false)))
+    return;
   Peer& peer = peer_at(send.to);
   peer.expects_much |= is_ping;
+  if (const auto* frame = std::get_if<Frame>(&send.message); frame != nullptr && frame->last) ++peer.recent_markers;
   if (!peer.sending.contains(send.lane)) peer.sending.emplace(send.lane, Sending{Outflow(++last_flow_), send.lane});
   Sending& sending = peer.sending.at(send.lane);
   if (sending.flow.is_idle()) sending.heard_at = now;
@@ -104,15 +110,18 @@ void Router::pump(Instant now, Peer& peer, Sending& sending) {
   }
 }
 
-bool Router::wants_shortcut(Instant now, Peer& peer, Lane lane, u64 bytes) {
+std::optional<TrafficKind> Router::wants_shortcut(Instant now, Peer& peer, Lane lane, u64 bytes) {
   if (peer.recent_bytes == 0 || now - peer.counted_from > kHeavyWithin) {
     peer.counted_from = now;
-    peer.recent_bytes = 0;
+    peer.recent_bytes = peer.recent_markers = 0;
   }
   peer.recent_bytes += bytes;
-  if (!std::exchange(peer.expects_much, false) && peer.recent_bytes < kHeavyBytes) return false;
-  peer.recent_bytes = 0;
-  return contacts_.allow_shortcut(now, peer.address, lane, false);
+  const bool is_heavy = std::exchange(peer.expects_much, false) || peer.recent_bytes >= kHeavyBytes;
+  if (!is_heavy && peer.recent_markers < kSteadyMarkers) return std::nullopt;
+  if (is_heavy) peer.recent_bytes = 0;
+  peer.recent_markers = 0;
+  const TrafficKind traffic = is_heavy ? TrafficKind::heavy : TrafficKind::steady;
+  return contacts_.allow_shortcut(now, peer.address, lane, traffic, false) ? std::optional(traffic) : std::nullopt;
 }
 
 void Router::await_ack(Instant now, const Peer& peer, Sending& sending) {
@@ -253,7 +262,7 @@ void Router::receive(Instant now, const Address& last_hop, Parcel parcel) {
   }
   Peer& peer = peer_at(parcel.from);
   for (const Parcel::Ack& ack : parcel.acks) note_ack(now, peer, ack, last_hop);
-  if (parcel.wants_shortcut) contacts_.allow_shortcut(now, parcel.from, parcel.lane, true);
+  if (parcel.wants_shortcut) contacts_.allow_shortcut(now, parcel.from, parcel.lane, *parcel.wants_shortcut, true);
   if (parcel.kind != Parcel::Kind::acks_only) accept(now, peer, std::move(parcel));
 }
 

@@ -85,6 +85,7 @@ class Router {
     std::vector<Receiving> receiving;
     /// What it has been sent since then.
     u64 recent_bytes = 0;
+    u32 recent_markers = 0;
     Instant counted_from;
     bool expects_much = false;
   };
@@ -105,7 +106,7 @@ class Router {
   void probe(Instant now, Peer& peer, Sending& sending);
   void go_round(Instant now, const Peer& peer, Sending& sending, const Address& first_hop);
   void give_up(Peer& peer, Lane lane);
-  bool wants_shortcut(Instant now, Peer& peer, Lane lane, u64 bytes);
+  std::optional<TrafficKind> wants_shortcut(Instant now, Peer& peer, Lane lane, u64 bytes);
   void acknowledge(Peer& peer, const Receiving& receiving);
   void dispatch(Peer& peer, Address first_hop, Lane lane, Parcel parcel);
   void review(Instant now, Peer& peer);

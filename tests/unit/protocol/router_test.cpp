@@ -38,6 +38,8 @@ class Routers : public testing::Test {
 
   void ping(u32 from, u32 to) { routers.at(from)->send(now_, {fmt::to_string(to), Lane::tick, Ping{}}); }
 
+  void mark(u32 from, u32 to) { routers.at(from)->send(now_, {fmt::to_string(to), Lane::tick, Frame{.last = true}}); }
+
   void pass(Duration length) {
     for (const Instant end = now_ + length; now_ < end; now_ += 1ms) {
       for (auto& [seat, router] : routers) take_turn(seat, *router);
@@ -80,7 +82,8 @@ class Routers : public testing::Test {
     for (const Event& event : router.take_events()) {
       if (const auto* link = std::get_if<LinkBroken>(&event)) broken.emplace_back(seat, std::stoul(link->peer));
       if (const auto* received = std::get_if<Received>(&event)) {
-        if (std::holds_alternative<Ping>(received->message)) continue;
+        if (std::holds_alternative<Ping>(received->message) || std::holds_alternative<Frame>(received->message))
+          continue;
         const auto& probe = std::get<Probe>(received->message);
         EXPECT_TRUE(probe.padding.text() == padding(probe.padding.size()));
         arrived[{std::stoul(received->from), seat}].push_back(probe.id);
@@ -146,6 +149,20 @@ TEST_F(Routers, GiveUpIdleShortcutsAtBothEndsToMakeRoomForNewOnes) {
   EXPECT_THAT((arrived[{6, 0}]), ElementsAre(2));
   EXPECT_FALSE(open.contains({0, 6}) || open.contains({6, 0}));
   EXPECT_THAT(broken, IsEmpty());
+}
+
+TEST_F(Routers, LinkAMachineToAsManyOfThoseThatSendItAMarkerInEveryTickAsAGroupHasSeats) {
+  start_all(16);
+  const auto linked_after = [&](int ticks) {
+    const std::array<u32, 6> feeders{5, 6, 7, 9, 10, 11};
+    for (; ticks > 0; --ticks, pass(100ms)) {
+      for (const u32 feeder : feeders) mark(feeder, 0);
+    }
+    return std::ranges::count_if(feeders, [&](u32 feeder) { return open.contains({feeder, 0}); });
+  };
+  EXPECT_EQ(linked_after(3), 0);
+  EXPECT_EQ(linked_after(7), 4);
+  EXPECT_EQ(linked_after(50), 4);
 }
 
 TEST_F(Routers, KeepABusyLinkToAProcessThatIsNoHub) {
