@@ -89,5 +89,15 @@ TEST(Spares, EveryMachineGivesOneWorkerBeforeAnyGivesTwo) {
               testing::ElementsAre(testing::Field(&Member::id, WorkerId{2}), testing::Field(&Member::id, WorkerId{4})));
 }
 
+TEST(SparesOfALargeCluster, JoinInWholeGroupsOfSeats) {
+  Roster spares;
+  for (u32 seat = 3; seat < 170; ++seat) spares.push_back({.id = WorkerId{seat}, .machine = std::to_string(seat)});
+  const Roster serving{{.id = WorkerId{170}}};
+  for (const auto& [count, whole] : {std::pair(0U, 0U), {1, 10}, {10, 10}, {11, 26}, {160, 167}, {500, 500}})
+    EXPECT_EQ(round_up_to_group(spares, serving, count, 1), whole);
+  spares.resize(50);
+  EXPECT_EQ(round_up_to_group(spares, {{.id = WorkerId{0}}}, 1, 1), 1);
+}
+
 }  // namespace
 }  // namespace tickgrid::protocol

@@ -162,4 +162,14 @@ Roster choose_spares(const Roster& candidates, const Roster& serving, std::size_
   return called;
 }
 
+std::size_t round_up_to_group(const Roster& candidates, const Roster& serving, std::size_t count, u32 ids_per_machine) {
+  const partition::SeatPlan plan;
+  const auto seat_of = [&](const Member& worker) { return raw(worker.id) / ids_per_machine; };
+  if (count == 0 || serving.empty() || seat_of(serving.back()) < plan.most_fully_linked) return count;
+  const std::vector<const Member*> next = in_turn(candidates, serving);
+  const auto group_of = [&](std::size_t turn) { return plan.group_of(seat_of(*next[turn])); };
+  while (count < next.size() && group_of(count) == group_of(count - 1)) ++count;
+  return count;
+}
+
 }  // namespace tickgrid::protocol

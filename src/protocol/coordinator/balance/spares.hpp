@@ -55,5 +55,8 @@ std::vector<const Member*> in_turn(const Roster& candidates, const Roster& servi
 /// Chooses `count` of the candidates, so that together with `serving` they are spread over machines as evenly as
 /// possible. The result is in ascending order of id.
 Roster choose_spares(const Roster& candidates, const Roster& serving, std::size_t count);
+/// In a large cluster, rounds such a count up so that the last group of seats joins whole. A group's members share its
+/// forwarding, and a lone one would get a packet from each of its hundred neighbours, through hubs.
+std::size_t round_up_to_group(const Roster& candidates, const Roster& serving, std::size_t count, u32 ids_per_machine);
 
 }  // namespace tickgrid::protocol

@@ -267,7 +267,7 @@ Roster Sealer::idle_spares() const {
 }
 
 /// Adds as many new shards as the load can use. If pairs are wanted, the unprotected shards do not count.
-Roster Sealer::choose_joiners(const Roster& spares, std::size_t worth) const {
+Roster Sealer::choose_joiners(const Roster& spares, std::size_t worth, std::size_t most) const {
   if (spares.empty()) return {};
   const bool in_pairs = protection_.wants_pairs();
   std::size_t staying = 0;
@@ -278,8 +278,10 @@ Roster Sealer::choose_joiners(const Roster& spares, std::size_t worth) const {
   ids.reserve(*layout_.roster);
   for (const Roster* roster : context_.schedule().rosters()) ids.reserve(*roster);
   const Epoch epoch = successor(layout_.epoch);
-  return in_pairs ? make_pairs(spares, count, epoch, std::move(ids))
-                  : make_singles(choose_spares(spares, *layout_.roster, count), epoch, std::move(ids));
+  if (in_pairs) return make_pairs(spares, count, epoch, std::move(ids));
+  const std::size_t whole = round_up_to_group(spares, *layout_.roster, count, context_.options.ids_per_machine);
+  const bool may_round_up = whole <= most - std::min(most, staying);
+  return make_singles(choose_spares(spares, *layout_.roster, may_round_up ? whole : count), epoch, std::move(ids));
 }
 
 std::vector<partition::WorkerCapacity> Sealer::capacities_for(const Layout& layout) const {
@@ -314,7 +316,7 @@ Roster Sealer::choose_workers(Instant now, Tick tick) {
                       .by_memory = plan.memory_fit(tick, all).fullness() * double(all.size())});
 
   const Cutover cutover{
-      .epoch = successor(layout_.epoch), .first_tick = tick, .joining = choose_joiners(idle_spares(), worth)};
+      .epoch = successor(layout_.epoch), .first_tick = tick, .joining = choose_joiners(idle_spares(), worth, most)};
   const Layout next = cutover.joining.empty() ? layout_ : layout_.after(cutover);
   if (!cutover.joining.empty()) workers_ = capacities_for(next);
   protection_.drain_unpaired(*next.shards, workers_);
