@@ -29,7 +29,7 @@ else()
     add_test(NAME simulation_with_replicas_${replicas}_indirect COMMAND ${sweep} --indirect)
     add_test(NAME simulation_with_replicas_${replicas}_routed COMMAND ${sweep} --routed)
   endforeach()
-  # Six in eleven of the seeds above with one replica rebuild. As many more roll back, which is the default.
+  # Six in eleven of the seeds above with one replica rebuild. As many more roll back.
   set(sweep simulate --only-replicas 1 --rollbacks --first 30001 --seeds)
   add_test(NAME simulation_with_rollbacks COMMAND ${sweep} 600)
   add_test(NAME simulation_with_rollbacks_and_large_inputs COMMAND ${sweep} 28 --large-inputs)
@@ -62,7 +62,7 @@ endif()
 # Long runs of large or overloaded clusters, likewise.
 add_executable(scenario_tests scenarios/blame_test.cpp scenarios/busy_cluster_test.cpp scenarios/finished_run_test.cpp
                               scenarios/one_core_test.cpp scenarios/refusals_test.cpp scenarios/slow_links_test.cpp
-                              scenarios/cut_paths_test.cpp
+                              scenarios/cut_paths_test.cpp scenarios/large_parts_test.cpp
                               scenarios/late_worker_test.cpp scenarios/stall_test.cpp scenarios/full_links_test.cpp
                               scenarios/replica_test.cpp scenarios/large_cluster_test.cpp scenarios/takeover_test.cpp
                               scenarios/cold_network_test.cpp)

@@ -53,11 +53,14 @@ void LinkWarmer::want_targets_of_moves(Instant now, const Layout& layout, const 
   }
   targets.erase(self->shard);
   for (const ShardId target : targets) {
-    const PeerLink link{layout.replicas_of(target).on_side(self->side).address, Lane::tick};
-    const auto [known, is_new] = pinged_at_.try_emplace(link, now);
-    if (!is_new && now - known->second < kPingTargetEvery) continue;
-    known->second = now;
-    to_ping_.push_back(link);
+    const ReplicaSet& receivers = layout.replicas_of(target);
+    for (const Member* receiver : receivers.members) {
+      if (!are_linked(before->replicas_of(self->shard), *self, receivers, *receiver)) continue;
+      const auto [link, is_new] = pinged_at_.try_emplace({receiver->address, Lane::tick}, now);
+      if (!is_new && now - link->second < kPingTargetEvery) continue;
+      link->second = now;
+      to_ping_.push_back(link->first);
+    }
   }
 }
 
