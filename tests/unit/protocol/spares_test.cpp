@@ -92,13 +92,15 @@ TEST(Spares, EveryMachineGivesOneWorkerBeforeAnyGivesTwo) {
 }
 
 TEST(SparesOfALargeCluster, JoinInWholeGroupsOfSeats) {
+  constexpr u32 kIds = partition::kWorkerIdsPerMachine;
   Roster spares;
-  for (u32 seat = 3; seat < 170; ++seat) spares.push_back({.id = WorkerId{seat}, .machine = std::to_string(seat)});
-  const Roster serving{{.id = WorkerId{170}}};
+  for (u32 seat = 3; seat < 170; ++seat)
+    spares.push_back({.id = WorkerId{seat * kIds}, .machine = std::to_string(seat)});
+  const Roster serving{{.id = WorkerId{170 * kIds}}};
   for (const auto& [count, whole] : {std::pair(0U, 0U), {1, 10}, {10, 10}, {11, 26}, {160, 167}, {500, 500}})
-    EXPECT_EQ(round_up_to_group(spares, serving, count, 1), whole);
+    EXPECT_EQ(round_up_to_group(spares, serving, count, kIds), whole);
   spares.resize(50);
-  EXPECT_EQ(round_up_to_group(spares, {{.id = WorkerId{0}}}, 1, 1), 1);
+  EXPECT_EQ(round_up_to_group(spares, {{.id = WorkerId{0}}}, 1, kIds), 1);
 }
 
 }  // namespace
