@@ -36,6 +36,11 @@ def test_large_inputs_cost_no_rollback_on_a_slow_link_that_several_workers_share
     assert result.returncode == 0, result.stdout[-200:]
 
 
+@pytest.mark.xfail(strict=False, reason="a link is evicted only for its round trips, or once the saving is 15 s late")
+def test_a_link_that_is_too_slow_only_for_its_checkpoints_is_relieved():
+    assert_passes("scenario_tests", "ALinkThatIsTooSlowOnlyForItsCheckpointsDoesNotKeepTheRunBehind", 1)
+
+
 @pytest.mark.xfail(strict=False, reason="a symptom must be three times as bad as on the median machine")
 def test_a_starved_worker_is_named_on_a_busy_host():
     assert_passes("slow_machine_tests", "AStarvedWorkerIsNamedThoughAllAreShortOfProcessorTime", 1)
@@ -90,8 +95,3 @@ def test_a_repair_leaves_a_slow_source_in_time():
     command = [Path(TICKGRID).with_name("simulate"), "--replay", "3115212"]
     result = subprocess.run(command, capture_output=True, text=True, errors="replace")
     assert result.returncode == 0, result.stdout[-200:]
-
-
-@pytest.mark.xfail(strict=False, reason="each new leader counts the 25 s from nothing")
-def test_a_worker_that_cannot_load_is_evicted_though_leaders_change():
-    assert_passes("scenario_tests", "AWorkerThatCannotLoadIsEvictedThoughLeadersChange", 1)

@@ -39,6 +39,8 @@ else()
   add_test(NAME simulation_with_rollbacks_and_log_loss COMMAND ${sweep} 28 --log-loss)
   add_test(NAME simulation_with_rollbacks_indirect COMMAND ${sweep} 55 --indirect)
   add_test(NAME simulation_with_rollbacks_routed COMMAND ${sweep} 55 --routed)
+  add_test(NAME simulation_3146921 COMMAND simulate --first 3146921 --seeds 1)
+  add_test(NAME simulation_with_rebuilds_8000158 COMMAND simulate --first 8000158 --seeds 1 --rebuilds --large-inputs)
   foreach(seed 219 342 495)
     add_test(NAME simulation_with_large_inputs_${seed} COMMAND simulate --first ${seed} --seeds 1 --large-inputs)
   endforeach()
@@ -62,7 +64,7 @@ endif()
 # Long runs of large or overloaded clusters, likewise.
 add_executable(scenario_tests scenarios/blame_test.cpp scenarios/busy_cluster_test.cpp scenarios/finished_run_test.cpp
                               scenarios/one_core_test.cpp scenarios/refusals_test.cpp scenarios/slow_links_test.cpp
-                              scenarios/cut_paths_test.cpp scenarios/large_parts_test.cpp
+                              scenarios/cut_paths_test.cpp scenarios/eviction_test.cpp scenarios/large_parts_test.cpp
                               scenarios/late_worker_test.cpp scenarios/stall_test.cpp scenarios/full_links_test.cpp
                               scenarios/replica_test.cpp scenarios/large_cluster_test.cpp scenarios/takeover_test.cpp
                               scenarios/cold_network_test.cpp)
