@@ -36,6 +36,12 @@ bool can_wait(const Message& message) {
   return std::holds_alternative<HeartbeatBatch>(message) || std::holds_alternative<BatchReply>(message);
 }
 
+/// Every process sends these to every coordinator, even to one that is gone.
+bool is_routine(const Message& message) {
+  return std::holds_alternative<WorkerHeartbeat>(message) || std::holds_alternative<StoreHeartbeat>(message) ||
+         std::holds_alternative<AskEnding>(message);
+}
+
 Lane lane_of_acks(Lane lane) { return lane == Lane::tick ? Lane::tick : Lane::control; }
 
 }  // namespace
@@ -69,6 +75,7 @@ void Router::send(Instant now, Send send) {
   if (!peer.sending.contains(send.lane)) peer.sending.emplace(send.lane, Sending{Outflow(++last_flow_), send.lane});
   Sending& sending = peer.sending.at(send.lane);
   if (sending.flow.is_idle()) sending.heard_at = now;
+  sending.is_routine = is_routine(send.message) && (sending.is_routine || sending.flow.is_idle());
   if (can_wait(send.message)) sending.usual_wait = kDirectAckDelay;
   sending.flow.push(std::move(send.message));
   pump(now, peer, sending);
@@ -155,6 +162,10 @@ void Router::probe(Instant now, Peer& peer, Sending& sending) {
   if (!contacts_.is_stalled(now, first_hop, sending.lane))
     dispatch(peer, first_hop, sending.lane, sending.flow.probe());
   sending.probe_at = now + kProbePauses.after(sending.probes++ / kProbesPerDoubling);
+  // A coordinator that a sound aggregator cannot reach is most likely gone. Quick probes from the whole cluster would
+  // take the hubs' processors from their ticks.
+  if (sending.is_routine && now < aggregator_is_sound_until_)
+    sending.probe_at = std::max(sending.probe_at, now + kHeartbeatInterval);
 }
 
 void Router::note_ack(Instant now, Peer& peer, const Parcel::Ack& ack, const Address& last_hop) {
@@ -265,6 +276,8 @@ void Router::accept(Instant now, Peer& peer, Parcel parcel) {
   Receiving& receiving = is_new ? peer.receiving.emplace_back(Receiving{Inflow(parcel.flow), parcel.lane}) : *known;
   std::optional<Message> message = receiving.flow.accept(parcel);
   const Duration ack_delay = parcel.hubs.empty() || (message && can_wait(*message)) ? kDirectAckDelay : kAckDelay;
+  if (const auto* news = message ? std::get_if<FromAggregator>(&*message) : nullptr; news && !news->reached.empty())
+    aggregator_is_sound_until_ = now + kHeardLately;
   if (message) events_.emplace_back(Received{peer.address, *std::move(message)});
 
   const bool is_report_due = receiving.flow.is_amid_message() && now >= receiving.report_at;

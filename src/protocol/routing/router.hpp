@@ -64,6 +64,8 @@ class Router {
     Duration usual_wait{};
     Instant probe_at = kNever;
     u32 probes = 0;
+    /// Whether the flow holds nothing but heartbeats and the like.
+    bool is_routine = false;
   };
 
   struct Receiving {
@@ -119,6 +121,7 @@ class Router {
   Instant review_at_ = kNever;
   CopyCredit credit_;
   u64 sent_bytes_ = 0;
+  Instant aggregator_is_sound_until_ = Instant::min();
   u64 probes_ = 0;
   u64 detours_ = 0;
 };

@@ -180,6 +180,27 @@ TEST_P(Takeover, InAClusterWithAggregatorsDelaysNoTickAndDialsNobody) {
 
 INSTANTIATE_TEST_SUITE_P(Replicas, Takeover, testing::Values(1u, 2u), testing::PrintToStringParamName());
 
+TEST(LargeCluster, HeartbeatsForALostLeaderDoNotFloodTheHubsWithProbes) {
+  constexpr u32 kMachines = 112;
+  TakeoverRun run(plan_with(1, kMachines));
+  run.pass(1s);
+  u32 probes = 0;
+  auto& on_queued = run.world().network.on_queued;
+  on_queued = [&probes, others = on_queued](const Endpoint& from, const Send& send, Network::Place place) {
+    if (others) others(from, send, place);
+    const auto* parcel = std::get_if<Parcel>(&send.message);
+    probes += parcel != nullptr && parcel->kind == Parcel::Kind::probe ? 1 : 0;
+  };
+  const Term before = run.term;
+  run.silence_leader();
+  for (const Duration end = run.now() + kOutage; run.now() < end;) {
+    run.pass(kPeriod);
+    EXPECT_LT(std::exchange(probes, 0), 4 * kMachines);
+  }
+  EXPECT_EQ(run.term, successor(before));
+  EXPECT_LT(in_ms(run.stepped.longest_wait), in_ms(kPeriod * 5 / 4));
+}
+
 TEST(LargeCluster, OneStalledLinkDoesNotChangeTheLeader) {
   TakeoverRun run(plan_with(1, 100));
   const Term before = run.term;
