@@ -17,6 +17,9 @@ constexpr u64 kMostRoutedSliceBytes = 384 * KiB;
 /// A shard that has lost a replica may ship so many such slices, to as many others, since it is unprotected until it is
 /// empty. See journal/two-replicas-at-full-size.md.
 constexpr u64 kSlicesOfUnprotected = 3;
+/// An overloaded pair enlarges its slices by a quarter as much as a single worker would, since a replica's link must keep
+/// the room to cover for its partner.
+constexpr u64 kUrgencyDivisorOfPairs = 4;
 /// The lookahead of an unpaced run is short, because a stall of etcd only pauses it briefly, and moves take effect
 /// sooner.
 constexpr Duration kUnpacedLookahead = 80ms;
@@ -228,13 +231,14 @@ bool Sealer::should_await_plan(Tick tick, Tick wanted) const {
 }
 
 partition::Situation Sealer::situation() const {
+  const u64 urgency_divisor = protection_.wants_pairs() ? kUrgencyDivisorOfPairs : 1;
   return {.tick = horizon_ + 1,
           .table = layout_.table,
           .workers = workers_,
           .policy = {.budget_ns = u64(context_.options.period.count()),
                      .sliced = context_.options.cutover == CutoverMode::slices,
                      .balance = context_.options.balance,
-                     .shipping_ns = u64(budgets_.shipping_time().count())}};
+                     .shipping_ns = u64(budgets_.shipping_time().count()) * urgency_divisor}};
 }
 
 void Sealer::plan_if_due() {
