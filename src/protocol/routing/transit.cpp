@@ -25,6 +25,7 @@ void Transit::pass_on(Instant now, Parcel parcel) {
     ++dropped_;
     return;
   }
+  if (parcel.kind == Parcel::Kind::probe && next != parcel.to) probed_hub_ = {next, now + kHeartbeatInterval};
   const u64 bytes = parcel.head.size() + parcel.body.size();
   passed_bytes_ += bytes;
   parcel.body = count_while_held(parcel.body, sizeof parcel + bytes);
@@ -55,7 +56,12 @@ Address Transit::next_hop(Instant now, Parcel& parcel) const {
   };
   avoid(parcel.from);
   std::ranges::for_each(parcel.hubs, avoid);
-  return contacts_.choose_hub(now, need);
+  Address hub = contacts_.choose_hub(now, need);
+  if (!hub.empty() || parcel.kind != Parcel::Kind::piece || now >= probed_hub_.until) return hub;
+  // Each probe puts the next hub in doubt. If there is no other, the pieces that follow the probes would never pass.
+  const Machine* probed = seating_.find(probed_hub_.address);
+  return probed != nullptr && std::ranges::count(need.avoided_seats, probed->seat) == 0 ? probed_hub_.address
+                                                                                        : Address();
 }
 
 /// A link holds a parcel's body, even an empty one, for as long as it holds the rest.

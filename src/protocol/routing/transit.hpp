@@ -33,6 +33,11 @@ class Transit {
   u64 dropped_ = 0;
   /// The workers to which it has just passed a probe.
   std::map<Address, Instant> probed_at_;
+  /// The hub to which it has just passed one.
+  struct {
+    Address address;
+    Instant until = Instant::min();
+  } probed_hub_;
 };
 
 /// Where a parcel that has only acknowledgements goes next. That hub is taken off its list.

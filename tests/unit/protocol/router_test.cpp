@@ -157,6 +157,24 @@ TEST_F(Routers, TakeThreeHopsAtOnceIfBothShortWaysHaveEmptySeats) {
   EXPECT_FALSE(queues.contains({0, 5}));
 }
 
+TEST_F(Routers, RepeatALostPieceOverTheOnlyWayWhateverItsLatency) {
+  list(16);
+  for (const u32 seat : {0, 2, 6, 5}) start(seat);
+  const auto is_direct = [](Link link) { return link == Link(0, 5) || link == Link(5, 0); };
+  for (u32 latency_ms = 2; latency_ms <= 30; ++latency_ms) {
+    pass(3s);
+    send(0, 5, latency_ms);
+    ASSERT_EQ(routers[0]->take_sends().size(), 1);
+    for (u32 passed_ms = 0; passed_ms < 2000; passed_ms += latency_ms) {
+      is_held = [](Link) { return true; };
+      pass(1ms * (latency_ms - 1));
+      is_held = is_direct;
+      pass(1ms);
+    }
+    ASSERT_THAT(std::exchange(arrived[{0, 5}], {}), ElementsAre(latency_ms));
+  }
+}
+
 TEST_F(Routers, SendNoCopiesToAFrozenPeerAndReportItsSilence) {
   start_all(16);
   is_held = [](Link link) { return link.second == 5; };

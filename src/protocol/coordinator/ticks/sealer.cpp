@@ -17,8 +17,8 @@ constexpr u64 kMostRoutedSliceBytes = 384 * KiB;
 /// A shard that has lost a replica may ship so many such slices, to as many others, since it is unprotected until it is
 /// empty. See journal/two-replicas-at-full-size.md.
 constexpr u64 kSlicesOfUnprotected = 3;
-/// An overloaded pair enlarges its slices by a quarter as much as a single worker would, since a replica's link must keep
-/// the room to cover for its partner.
+/// An overloaded pair enlarges its slices by a quarter as much as a single worker would, since a replica's link must
+/// keep the room to cover for its partner.
 constexpr u64 kUrgencyDivisorOfPairs = 4;
 /// The lookahead of an unpaced run is short, because a stall of etcd only pauses it briefly, and moves take effect
 /// sooner.
