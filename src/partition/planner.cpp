@@ -77,7 +77,6 @@ class Planner {
     if (goals_.shuffle != Shuffle::none) shuffle(context_, goals_.shuffle == Shuffle::backwards);
     if (!goals_.balance) return;
     if (goals_.compact) merge_segments(context_);
-    expose_costly_runs();
     relieve_time(MoveReason::time);
     unstick();
     fill_newcomers();
@@ -109,7 +108,6 @@ class Planner {
   void relieve_memory();
   void drain();
   void give_away_empty_segments(WorkerIndex source);
-  void expose_costly_runs();
   void relieve_time(MoveReason reason);
   void unstick();
   void fill_newcomers();
@@ -180,28 +178,6 @@ void Planner::give_away_empty_segments(WorkerIndex source) {
       if (beside != kNone && stays(load_of(beside))) target = beside;
     }
     plan_.hand_over(segment, plan_.segments()[segment].range, Side::front, target, MoveReason::drain);
-  }
-}
-
-/// Load is shed from the ends of segments. If those are cheap, a busy worker would ship at its limit for a long time and
-/// gain little. So its costliest run of tiles becomes a segment of its own, which the search may then choose.
-void Planner::expose_costly_runs() {
-  constexpr double kCostlyContrast = 2;
-  const LoadForecast& forecast = plan_.forecast();
-  const double least_ns_per_byte = kCostlyContrast * ns_per_byte(thresholds_.mean);
-  for (const WorkerLoad& worker : plan_.workers()) {
-    if (worker.time_ns() <= thresholds_.above_even_ns(1)) continue;
-    Ranges runs;
-    for (const SegmentIndex index : worker.segments) {
-      const Segment& segment = plan_.segments()[index];
-      if (segment.moved) continue;
-      Ranges own;
-      forecast.map.for_each(segment.range, [&](Range patch, const Estimate& estimate) {
-        if (ns_per_byte(forecast.expect(estimate)) > least_ns_per_byte) extend(own, patch);
-      });
-      runs.insert(runs.end(), own.begin(), own.end());
-    }
-    if (!runs.empty()) plan_.isolate(std::ranges::max(runs, {}, [&](Range run) { return forecast.in(run).work_ns; }));
   }
 }
 
