@@ -1,0 +1,79 @@
+# Why two replicas fell behind at full size
+
+[The first runs of `storm-2b`](full-size-proofs.md) on 640 cores fell 3 to 9 s behind with a mean step of 33 ms, had gaps of up to 441 ms, and took over 20 s to mend a shard.
+We read their traces worker by worker. The most telling column was the bytes of tiles shipped in each tick.
+
+## The causes
+
+| seen | cause | remedy | what it gains by itself |
+| --- | --- | --- | --- |
+| One pair stepped for 100 to 125 ms for 200 ticks, and for half of them shipped exactly half a budget. | A front grew into a range of the forced move. That move is slow on purpose and is kept from plan to plan, so each plan took the pair for relieved. [Compaction once had the same bug](relief.md#two-more-ways-to-run-away-found-on-80-real-machines). | It is cut short. | see below |
+| Gaps of 439, 441, 856 and 1,952 ms. | One replica was evicted for its link, and the pair got urgent slices: 108 to 636 MB in a tick. | A pair keeps its usual slices. | The next runs had no gap over 215 ms. |
+| A replica that had fallen behind was given half as much load again. | Its profiles came too late for the samples, so its quick partner's stood for it. | The partner's is scaled by how the two last compared. | not measured alone |
+| A shard drained in 19 to 25 s. | In a routed cluster a slice has at most 384 KiB a thread. | An unprotected shard ships three. | 6.4 s to 2.9, in the simulator |
+| 215 ms just after a zone was cut off, in the next runs. | Two overloaded pairs were shipping 14 MB and more in a tick, and then had to cover too. A link carries about 30. | Pairs get a quarter of the urgency. | see below |
+| Late ticks 5 to 10 and about 41 ticks after a takeover, on 160 one-core machines. | Every process sends heartbeats to the lost coordinator. The router probed each such flow twelve times in 0.4 s, and again every 3.4 s. | While its aggregator is sound, a process probes for them four times a second. | On 112 simulated machines, at most 243 probes in a tick, not 1,064; about 65 messages for the busiest hub, not 240. |
+
+The last is an inference. The simulator's two bursts come at the very ticks of the real gaps, but make no simulated tick late. With one replica, those machines also had a gap of about 200 ms or more once in 100 ticks at other times.
+
+## The forced move
+
+These are `balancer_bench large-storm sample_age=14 repartition_every=300`. Each cell has the busiest step over the mean, and the longest in ms. Chance is about 0.05.
+The first column adds `workers=80 threads=4 link_mbit_s=0 slice_bytes=1572864`, and the others `workers=40 threads=8 link_mbit_s=1000`.
+
+| an unfinished forced move is | 80 shards | 40 | 40, `seed=7` | forced bytes over the peak state |
+| --- | --- | --- | --- | --- |
+| kept, as it was | 2.15; 201 | 1.56; 117 | 2.44; 269 | 0.09 to 0.18 |
+| given up if its source is overloaded | 1.63; 204 | 1.45; 147 | 1.49; 151 | 0.09 to 0.10 |
+| given up if either end is | 1.61; 124 | 1.44; 144 | 1.46; 114 | 0.06 to 0.08 |
+| trimmed to 0.15 of a mean load, if its source is | 1.67; 203 | 1.51; 134 | 1.50; 147 | 0.13 |
+| given up if its source is, and it has grown to 0.3 of one | 1.58; 165 | 1.42; 91 | 1.42; 117 | 0.13 |
+| **then cut to one tile**, so that no request is lost | 1.52; 121 | 1.46; 110 | 1.49; 127 | 0.13 |
+| *with no forced moves* | 1.58; 149 | 1.44; 110 | 1.46; 120 | |
+
+The second and third rows gain by moving far less than the tenth that was asked for.
+
+## Urgency
+
+An overloaded worker ships for longer, since every tick waits for it anyway. That is false of a replica that still keeps the pace. These are the same 40 shards with `link_mbit_s=2400`, and two seeds.
+
+| the extra is divided by | busiest over mean | the largest slice, MiB | busiest over mean at 1,000 Mbit/s |
+| --- | --- | --- | --- |
+| 1 | 1.31, 1.34 | 37, 33 | 1.46 |
+| 2 | 1.32, 1.33 | 29, 20 | 1.52 |
+| **4** | 1.35, 1.32 | 17, 19 | 1.52 |
+
+## On 80 machines of 8 cores
+
+40c45a52 has the first four remedies. It ran once without faults and once with them, and the bare lockstep took 27 ms, and at worst 55.
+
+| | worst gap, ms | worst lag, s | protected after, s |
+| --- | --- | --- | --- |
+| no faults | **214**, and no other over 150 | 1.8 | |
+| a machine is destroyed | 140 | 0.2 in this run | 29, which takes in the next fault |
+| one is capped | 131 | | 14 |
+| a zone of 8 is cut off | **215** and **213** | | 19 |
+| one is frozen | 138 | | |
+
+The lag was one pair's. A machine of it had been named for its link, so it kept to slices of 2.5 MB with no urgency while the new fire grew there. The same explains
+[the slow machine that kept its load](full-size-proofs.md#a-slow-machine-that-kept-its-load).
+
+## Wrong guesses
+
+- **That it was a regression.** In turn on 24 and on 16 machines of 8 cores, 7f33610e did better than 1759953. Only the slow mending is new, and only with over 100 machines.
+- **That replicas cover too late.** A run that is behind waits 60 ms for a slow replica before its partner covers, which is why a tick waits for one at all. We replayed the real steps of 25 pairs through a model of links of 270 MB/s.
+  Waiting 20 ms there raised the share of steps that cover from 6% to 16%, the p99 from 163 ms to 185, and the lag from 2.0 s to 3.5, since covering fills the quick replica's link.
+  Covering at once for a partner whose last steps were slow changed nothing: 163 ms and 2.2 s. With the smaller shards of 79 pairs, no rule mattered.
+- **That costly tiles should be cut out of the middle of a range.** A worker with a town ships 9 MB a tick to shed 0.6 ms. But db5f716e, which offers the search its costliest run, gave 1.57, 1.41 and 1.40 for the chosen row above, and longest steps of 218, 110 and 122 ms.
+- **That slices filled the links in the wildfires' worst gaps.** In `fire-2b` the late sender shipped 3.4 MB, which is 15 ms of its link, and its receiver's steps took three times as long as usual. In `fire-10b` it shipped nothing, and one path stood still for 325 ms.
+- That the forced move also explained the slow machine that kept its load.
+
+## A flow that stood still for good
+
+A fresh seed with the slower probes showed an older bug. A hub doubts the next hub whenever it passes it a probe, so that the next probe goes another way. If there was no other, it dropped the pieces that followed, which caused
+more probes. Pieces now take the way of the last probe if there is no other.
+
+## What is left
+
+- One path can stall for 190 to 275 ms. The other side hides that only if the receiver's partner is on time, and it was not in the gap of 214 ms. The gap of 213 ms was such a stall too, while a zone's shards were still unprotected.
+- Once a run is behind, overdue checkpoints hold their writers back, by 50 ms in a tenth of the steps. That keeps it behind.
