@@ -45,16 +45,7 @@ An overloaded worker ships for longer, since every tick waits for it anyway. Tha
 
 ## On 80 machines of 8 cores
 
-40c45a52 has the first four remedies. It ran once without faults and once with them, and the bare lockstep took 27 ms, and at worst 55.
-
-| | worst gap, ms | worst lag, s | protected after, s |
-| --- | --- | --- | --- |
-| no faults | **214**, and no other over 150 | 1.8 | |
-| a machine is destroyed | 140 | 0.2 in this run | 29, which takes in the next fault |
-| one is capped | 131 | | 14 |
-| a zone of 8 is cut off | **215** and **213** | | 19 |
-| one is frozen | 138 | | |
-
+[Those runs](large-machines.md#at-full-size) had the first four remedies, and three gaps of 213 to 215 ms between them.
 The lag was one pair's. A machine of it had been named for its link, so it kept to slices of 2.5 MB with no urgency while the new fire grew there. The same explains
 [the slow machine that kept its load](full-size-proofs.md#a-slow-machine-that-kept-its-load).
 
@@ -77,3 +68,4 @@ more probes. Pieces now take the way of the last probe if there is no other.
 
 - One path can stall for 190 to 275 ms. The other side hides that only if the receiver's partner is on time, and it was not in the gap of 214 ms. The gap of 213 ms was such a stall too, while a zone's shards were still unprotected.
 - Once a run is behind, overdue checkpoints hold their writers back, by 50 ms in a tenth of the steps. That keeps it behind.
+- A routed machine that has no store is out of reach once its first worker has left, and its other workers are then dropped as laggards (`simulate --routed`, seed 510039 at 3b287474). It has no test in `tests/known_issues`.
