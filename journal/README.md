@@ -33,6 +33,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [The control plane on a thousand machines](control-plane.md): aggregators, and why all the stores still witness
 - [Workers in reserve](reserve.md)
 - [A router with bounded links](router.md), and its runs on 300 machines
+- [What a tick costs a one-core machine beside its step](one-core-costs.md)
 - [What grew on the leader's thread](leader-costs.md), and [starting a thousand machines without all of them](large-cold-start.md)
 - [Between machines, packets cost more than bytes](fewer-packets.md), so [small frames take two hops](forwarding.md)
 - [One overloaded machine](overload.md)

@@ -49,7 +49,7 @@ sends anything else. If the first four fields differ, both ends hang up and log 
 | 4 | the size of the body: up to 256 MiB |
 | 8 | the XXH3 of two words: the head's XXH3 and the body's. A `ChunkPart`'s body counts as empty, since its chunk has a hash |
 | 8 | the XXH3 of the 16 bytes above |
-| | the head: a `Message`, which includes a marker's subframes |
+| | the head: a `Message`, which includes a marker's [subframes](../src/grid/tight.cpp) |
 | | the body: a `Frame`'s batches, a `ChunkPart`'s bytes or a `QueryPart`'s [packed rows](../src/grid/packed_rows.hpp) |
 
 In a cluster of over 100 machines, a message for another machine is cut into pieces of at most 128 KiB, each of which travels as a `Parcel`

@@ -28,6 +28,10 @@ These were computed from the code, and not timed:
 
 ## What still grows
 
+By reading, none of these delays a seal at 1,000 machines and 2 billion cells: nothing is due while the first is sent, and the last does not arise.
+The updates for spares were missing from this list, and [are now shared](one-core-costs.md#what-would-have-shown-only-at-1000).
+Each review also passes over all workers and stores several times. With 256 `node`s on a busy host and a tick a second, the leader's loop took 94 to 109 ms a second, and no function over a tenth of that.
+
 - With over about 400 KB of inputs, a restart goes from the leader to each worker: 82 MB for 1,000, once in a rollback.
 - A store's heartbeat lists every chunk that it lacks. That is a few dozen, unless a few lasting machines serve very many others.
 - From about 7 billion cells every checkpoint also rewrites the log's base, though in parts between the seals.

@@ -35,18 +35,31 @@ to each peer, whose breaks are reported.
 4. Messages travel in numbered pieces, which the sender keeps until the receiver acknowledges them (`flow.hpp`). If that takes about 60 ms, the sender sends a
    small probe by another way. Only if the probe overtakes the pieces does it send them again, by that way. So a peer that is merely late gets no copies.
    After 3 s without an answer, the role is told that its link has broken.
-5. Two machines that exchange many bytes, or between which a move has been sealed, get a link of their own, as long as each stays within 128. If so many seats are empty that no way is found, the peer is dialled.
+5. Two machines that exchange many bytes, or between which a move has been sealed, get a link of their own, as long as each stays within 128. [Idle ones make room](one-core-costs.md#what-would-have-shown-only-at-1000) for new ones. If so many seats are empty that no way is found, the peer is dialled.
 
 Only the first 100 machines, and those with etcd, a coordinator or a gateway, poll a gateway for the run's status. The others learn of its end through their aggregators.
 Roles that are started by hand have a router only if they are given `--cluster-file` and `--seat`.
 
 ## What stays, and why
 
-- **Forwarding** knows when all of a tick's frames are in, which a router cannot.
-- **Aggregators** save the coordinators' messages. Each now serves its own group of seats.
-- **Relays and warm links** do nothing above 100 machines. Below that, and for roles that are started by hand, they are all there is. They were tuned on 80 large machines,
-  where we have not measured the router. That measurement is needed before they can go.
-- **The second way down the tree** is probably needless under a router. We have not tried without it.
+We switched each off in the simulator, on one-core machines with a forced move every 3 s. Each figure is from one seed. The worst gaps are over ten stalls of a path between workers for 250 ms,
+and three of a path from the leader for 1.2 s.
+
+| machines | without | worst gap: a worker's path; the leader's, ms | also |
+| --- | --- | --- | --- |
+| 64 | nothing | 157; 152 | no frame waits for a dial |
+| 64 | relays | 185; **1,201** | |
+| 64 | the second way down the tree | 149; **621** | |
+| 64 | warm links | 110; 155 | **2,264 frames wait for a dial** |
+| 64, with routers, and all in one group | all three | 103; 139 | none waits |
+| 120, routed | relays and the second way | 139; 104 | none waits |
+| 200, routed | forwarding | | **324 messages a tick** from a worker on the tick lane, in place of 35 |
+
+- **Above 100 machines, relays, warm links and the second way are gone.** The last went with [the tree that follows the seats](one-core-costs.md).
+- **Forwarding** stays, since it knows when all of a tick's frames are in, which a router cannot.
+- **Aggregators** stay, since a router joins no messages: the leader of 1,000 would have [18,658 a second in place of 1,104](control-plane.md).
+- **Up to 100 machines, the simulator says that a router could replace the other three, and we have not done it.** Roles that are started by hand have no router, and a router keeps only the links of a machine's first worker and store warm.
+  It also cuts frames into pieces, which the receiver copies, and has 4 MiB on the way at most. Large machines ship several times that in a tick, and we have not measured it there.
 
 ## In the simulator
 
