@@ -15,15 +15,31 @@ namespace {
 using u32 = std::uint32_t;
 using u64 = std::uint64_t;
 
+template <int kTimes>
+void repeat(auto&& visit) {
+#pragma GCC unroll 16
+  for (int i = 0; i < kTimes; ++i) visit(i);
+}
+
+constexpr int kMixSteps = 5;
+
 /// For one value or a vector of them.
 template <class T>
-void mix(T& v) {
-  v ^= v >> 16;
-  v *= 0x85ebca6bU;
-  v ^= v >> 13;
-  v *= 0xc2b2ae35U;
-  v ^= v >> 16;
+void mix_step(int step, T& v) {
+  if (step == 0) v ^= v >> 16;
+  if (step == 1) v *= 0x85ebca6bU;
+  if (step == 2) v ^= v >> 13;
+  if (step == 3) v *= 0xc2b2ae35U;
+  if (step == 4) v ^= v >> 16;
 }
+
+template <class T>
+void mix(T& v) {
+  repeat<kMixSteps>([&](int step) { mix_step(step, v); });
+}
+
+/// Clang would otherwise cancel the last step of one round against the first of the next.
+[[TICKGRID_AVX512]] void hide_from_compiler(simd::Avx512::Lanes& v) { asm volatile("" : "+v"(v)); }
 
 u32 mixed(u32 v) {
   mix(v);
@@ -121,8 +137,8 @@ class Hotspot {
     static constexpr int kLanes = Simd::kLanes;
     static constexpr int kPerRow = kTileSide / kLanes;
     static constexpr int kVectors = kTileSide * kPerRow;
-    /// Whole rows, which with AVX2 and AVX-512 take half of the registers.
-    static constexpr int kBatch = kLanes == 8 ? 8 : 16;
+    /// Whole rows. Without AVX-512 a few of them find no register, which costs less than idle multipliers.
+    static constexpr int kBatch = 16;
     using Batch = Lanes[kBatch];
 
     Tile<Hotspot>& tile;
@@ -132,6 +148,13 @@ class Hotspot {
     const Point origin = tile.origin();
     const u32 tick = u32(tile.tick());
     alignas(64) const std::array<u32, kTileSide> xs = columns_from(origin.x);
+    int fetched = 0;
+
+    /// Fetches one more vector of the next tile's cells, unless so many have been. A burst of prefetches would hold up
+    /// the loads, so they are spread over the rounds, and over settle() where those are too few.
+    void look_ahead(int vectors) {
+      if (fetched < vectors) tile.look_ahead<sizeof(Cells), kVectors>(fetched++);
+    }
 
     /// All cells are active and take the same rounds, so each is read and written once, and no lanes are masked.
     void run_solid(int rounds) {
@@ -142,13 +165,7 @@ class Hotspot {
         repeat<kBatch / kPerRow>([&](int n) {
           sweep.next_row([&](int c, const auto& was) { gather(top + n, c, was, heat[n * kPerRow + c / kLanes]); });
         });
-        // A burst of prefetches would hold up the loads, so they are spread over the rounds.
-        const auto look_ahead = [&](int n) { tile.look_ahead<sizeof(Cells), kVectors>(top * kPerRow + n); };
-        for (int round = 0; round < rounds; ++round) {
-          if (round < kBatch) look_ahead(round);
-          mix_all(heat, 1);
-        }
-        for (int n = rounds; n < kBatch; ++n) look_ahead(n);
+        mix_all(heat, rounds);
         repeat<kBatch / kPerRow>([&](int n) { settle<true>(top + n, heat + n * kPerRow, checksum); });
       }
       add(checksum);
@@ -158,7 +175,6 @@ class Hotspot {
     void run_ragged(const std::vector<Fuel>& fuel, auto&& heat_newborn) {
       auto sweep = tile.sweep(&Cells::heat, Simd{});
       for (int r = 0; r < kTileSide; ++r) {
-        tile.look_ahead(r);
         sweep.next_row([&](int c, const auto& was) {
           Lanes heat;
           gather(r, c, was, heat);
@@ -178,12 +194,6 @@ class Hotspot {
       add(checksum);
     }
 
-    template <int kTimes>
-    static void repeat(auto&& visit) {
-#pragma GCC unroll 16
-      for (int i = 0; i < kTimes; ++i) visit(i);
-    }
-
     void gather(int r, int c, const auto& was, Lanes& heat) const {
       Lanes trace, ticks;
       simd::load(&cells.trace[r][c], trace);
@@ -194,8 +204,35 @@ class Hotspot {
              (was.east - west_south - was.north);
     }
 
-    static void mix_all(Batch& heat, int rounds) {
-      for (int round = 0; round < rounds; ++round) repeat<kBatch>([&](int i) { mix(heat[i]); });
+    void mix_all(Batch& heat, int rounds) {
+      if constexpr (std::is_same_v<Simd, simd::Avx512>) return mix_staggered(heat, rounds);
+      for (int round = 0; round < rounds; ++round) {
+        look_ahead(kVectors);
+        repeat<kBatch>([&](int i) { mix(heat[i]); });
+      }
+    }
+
+    /// Every vector takes every step of every round. But they start one after another, so that some multiply while
+    /// others shift. That pays only if all of them stay in registers.
+    void mix_staggered(Batch& heat, int rounds) {
+      const auto take_steps = [&](int from, int end) {
+        repeat<kMixSteps>([&](int n) {
+          repeat<kBatch>([&](int i) {
+            const int step = n + i % kMixSteps;
+            if (step < from || step >= end) return;
+            Lanes stepped = heat[i];
+            mix_step(step % kMixSteps, stepped);
+            hide_from_compiler(stepped);
+            heat[i] = stepped;
+          });
+        });
+      };
+      take_steps(kMixSteps, 2 * kMixSteps);
+      for (int round = 1; round < rounds; ++round) {
+        look_ahead(kVectors);
+        take_steps(0, 2 * kMixSteps);
+      }
+      take_steps(0, kMixSteps);
     }
 
     /// Takes those of these cells that are active through some more rounds.
@@ -235,6 +272,7 @@ class Hotspot {
       u64 throws = 0;
       repeat<kPerRow>([&](int i) {
         const int c = i * kLanes;
+        look_ahead(r * kPerRow + i + 1);
         Lanes kept = ~Lanes{}, trace, x;
         simd::load(&xs[c], x);
         if (!kSolid) Simd::copy_where(~alive >> c, Lanes{}, kept);
