@@ -53,7 +53,7 @@ target_compile_definitions(tickgrid_cli PRIVATE TICKGRID_VERSION="${PROJECT_VERS
 include(cmake/Web.cmake)
 
 set_source_files_properties(src/base/hash_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
-set_source_files_properties(src/base/hash_avx512.cpp PROPERTIES COMPILE_OPTIONS "-mavx512f;-Wno-uninitialized")
+set_source_files_properties(src/base/hash_avx512.cpp PROPERTIES COMPILE_OPTIONS "-mavx512f;-O3;-Wno-uninitialized")
 
 add_subdirectory(models)
 include(cmake/Install.cmake)
