@@ -38,8 +38,8 @@ void mix(T& v) {
   repeat<kMixSteps>([&](int step) { mix_step(step, v); });
 }
 
-/// Clang would otherwise cancel the last step of one round against the first of the next.
-[[TICKGRID_AVX512]] void hide_from_compiler(simd::Avx512::Lanes& v) { asm volatile("" : "+v"(v)); }
+/// A compiler might otherwise cancel the last step of one round against the first of the next.
+[[TICKGRID_AVX512, maybe_unused]] void hide_from_compiler(simd::Avx512::Lanes& v) { asm volatile("" : "+v"(v)); }
 
 u32 mixed(u32 v) {
   mix(v);
@@ -205,7 +205,9 @@ class Hotspot {
     }
 
     void mix_all(Batch& heat, int rounds) {
+#ifndef __clang__  // It does not inline that far.
       if constexpr (std::is_same_v<Simd, simd::Avx512>) return mix_staggered(heat, rounds);
+#endif
       for (int round = 0; round < rounds; ++round) {
         look_ahead(kVectors);
         repeat<kBatch>([&](int i) { mix(heat[i]); });
