@@ -34,6 +34,9 @@ asio::ssl::context load_certificate(const std::string& certificate, const std::s
   SSL_CTX_set_options(context.native_handle(), SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_COMPRESSION);
   // A stranger could fill a cache of sessions. Tickets serve the same purpose, and are kept by the client.
   SSL_CTX_set_session_cache_mode(context.native_handle(), SSL_SESS_CACHE_OFF);
+  // OpenSSL's clients put AES-256 first. One that puts ChaCha20 first has no instructions for AES, and gets its way.
+  SSL_CTX_set_options(context.native_handle(), SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
+  net::prefer_fast_cipher(context.native_handle());
   net::offer_cheap_groups(context.native_handle());
   context.use_certificate_chain_file(certificate);
   context.use_private_key_file(key, asio::ssl::context::pem);

@@ -52,6 +52,7 @@ def test_large_answers_are_whole_over_each_version_of_tls(machines, tmp_path):
             for asked in "/healthz", target, "/healthz", target:
                 connection.request("GET", asked, headers=cluster.gateway.credentials())
                 bodies.add(connection.getresponse().read())
+            assert version == ssl.TLSVersion.TLSv1_2 or connection.sock.cipher()[0] == "TLS_AES_128_GCM_SHA256"
     _, large = sorted(bodies, key=len)
     assert len(json.loads(large)["rows"]) == cells > 100_000
 
