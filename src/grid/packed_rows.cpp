@@ -7,12 +7,6 @@
 namespace tickgrid::grid {
 namespace {
 
-using Count = std::uint16_t;
-constexpr u32 kPackedBit = kMapSide;
-constexpr std::size_t kHeadBytes = sizeof(Point) + sizeof(Count);
-/// Shorter runs would save next to nothing.
-constexpr std::size_t kLeastPacked = 3;
-
 /// Rows that follow each other in a part, and will in the answer.
 struct Run {
   u64 patch = 0;  ///< of its first row. They are numbered densely, so that sorting needs few passes
@@ -22,7 +16,7 @@ struct Run {
 
 bool is_packed(const std::byte* row) { return (read_value<Point>(row).x & kPackedBit) != 0; }
 Point position_of(const std::byte* row) { return {read_value<Point>(row).x & ~kPackedBit, read_value<Point>(row).y}; }
-std::size_t rows_packed_at(const std::byte* head) { return read_value<Count>(head + sizeof(Point)); }
+std::size_t rows_packed_at(const std::byte* head) { return read_value<RunLength>(head + sizeof(Point)); }
 
 /// How many plain rows at the start are consecutive samples. Several parts may have the maxima of one patch, so each of
 /// those stands by itself.
@@ -54,20 +48,24 @@ std::vector<Run> runs_in(std::span<const Bytes> parts, std::size_t size, const W
       const Point point = position_of(first);
       const std::size_t rows = is_packed(first) ? rows_packed_at(first) : run_length(rest, size, window);
       runs.push_back({u32(point.y - window.box.y) / step * columns + u32(point.x - window.box.x) / step, first, rows});
-      rest = rest.subspan(is_packed(first) ? kHeadBytes + rows * (size - sizeof(Point)) : rows * size);
+      rest = rest.subspan(is_packed(first) ? run_bytes(rows, size) : rows * size);
     }
   }
   return runs;
 }
 
 void unpack(const Run& run, std::size_t size, u32 step, std::byte* to) {
-  with_size(size - sizeof(Point), [&](auto field_bytes) {
-    const std::byte* fields = run.first + kHeadBytes;
-    Point point = position_of(run.first);
-    for (std::size_t left = run.rows; left > 0; --left, point.x += step) {
-      std::memcpy(to, &point, sizeof point);
-      std::memcpy(to + sizeof point, std::exchange(fields, fields + field_bytes), field_bytes);
-      to += sizeof point + field_bytes;
+  with_size(size - sizeof(Point), [=](auto field_bytes) {
+    // These are all copies, since the compiler must assume that writing bytes changes whatever is in memory.
+    const std::byte* fields = run.first + kRunHeadBytes;
+    std::byte* row = to;
+    auto position = std::bit_cast<u64>(position_of(run.first));
+    const auto eastwards = std::bit_cast<u64>(Point{step, 0});
+#pragma GCC unroll 4
+    for (std::size_t left = run.rows; left > 0; --left, position += eastwards) {
+      std::memcpy(row, &position, sizeof position);
+      std::memcpy(row + sizeof position, std::exchange(fields, fields + field_bytes), field_bytes);
+      row += sizeof position + field_bytes;
     }
   });
 }
@@ -88,39 +86,14 @@ void sort_by_patch(std::vector<Run>& runs, u64 patches) {
 
 }  // namespace
 
-std::size_t pack_rows(std::span<std::byte> rows, std::size_t row_bytes, const Window& window) {
-  std::byte* to = rows.data();
-  for (std::span<const std::byte> rest = rows; !rest.empty();) {
-    const std::size_t count = run_length(rest, row_bytes, window);
-    const std::byte* const from = std::exchange(rest, rest.subspan(count * row_bytes)).data();
-    if (count < kLeastPacked) {
-      std::memmove(std::exchange(to, to + count * row_bytes), from, count * row_bytes);
-      continue;
-    }
-    const auto first = read_value<Point>(from);
-    std::byte* const head = std::exchange(to, to + kHeadBytes);
-    with_size(row_bytes - sizeof(Point), [&, next = to](auto field_bytes) mutable {
-      for (std::size_t n = 0; n < count; ++n, next += field_bytes)
-        std::memmove(next, from + n * row_bytes + sizeof(Point), field_bytes);
-      to = next;
-    });
-    // The count goes where the first row's fields were, so the head is written last.
-    const Point marked{first.x | kPackedBit, first.y};
-    const auto packed = Count(count);
-    std::memcpy(head, &marked, sizeof marked);
-    std::memcpy(head + sizeof marked, &packed, sizeof packed);
-  }
-  return to - rows.data();
-}
-
 std::optional<u64> count_rows(std::span<const std::byte> packed, std::size_t row_bytes) {
   u64 rows = 0;
   while (!packed.empty()) {
     if (packed.size() < sizeof(Point)) return std::nullopt;
     const bool is_run = is_packed(packed.data());
-    if (is_run && packed.size() < kHeadBytes) return std::nullopt;
+    if (is_run && packed.size() < kRunHeadBytes) return std::nullopt;
     const std::size_t count = is_run ? rows_packed_at(packed.data()) : 1;
-    const std::size_t bytes = is_run ? kHeadBytes + count * (row_bytes - sizeof(Point)) : row_bytes;
+    const std::size_t bytes = is_run ? run_bytes(count, row_bytes) : row_bytes;
     if (count == 0 || bytes > packed.size()) return std::nullopt;
     rows += count;
     packed = packed.subspan(bytes);

@@ -9,8 +9,21 @@
 
 namespace tickgrid::grid {
 
-/// Packs the rows of a window in place, and returns their new size.
-std::size_t pack_rows(std::span<std::byte> rows, std::size_t row_bytes, const Window& window);
+using RunLength = std::uint16_t;
+inline constexpr u32 kPackedBit = kMapSide;
+inline constexpr std::size_t kRunHeadBytes = sizeof(Point) + sizeof(RunLength);
+/// Shorter runs would save next to nothing.
+inline constexpr u32 kLeastPackedRows = 3;
+
+constexpr std::size_t run_bytes(std::size_t rows, std::size_t row_bytes) {
+  return kRunHeadBytes + rows * (row_bytes - sizeof(Point));
+}
+
+inline void write_run_head(Point first, RunLength rows, std::byte* to) {
+  first.x |= kPackedBit;
+  std::memcpy(to, &first, sizeof first);
+  std::memcpy(to + sizeof first, &rows, sizeof rows);
+}
 
 /// How many rows there are, or nothing if the last is cut off.
 std::optional<u64> count_rows(std::span<const std::byte> packed, std::size_t row_bytes);

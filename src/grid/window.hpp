@@ -55,10 +55,18 @@ inline std::size_t row_bytes(const Schema& schema) {
   return bytes;
 }
 
+/// packed_rows.hpp describes the second.
+enum class RowForm : u8 { plain, packed };
+
+struct RowCount {
+  u64 rows = 0;
+  u64 packed_bytes = 0;
+};
+
 /// Copies a window's rows out of some tiles, one block at a time, so that several threads can share the work.
 ///
 /// First count() every block, then allocate(), and then copy() every block. Calls for different blocks may overlap.
-/// The tiles are only read, and must not change meanwhile. Besides the answer, which is allocated once, it takes 24
+/// The tiles are only read, and must not change meanwhile. Besides the answer, which is allocated once, it takes 32
 /// bytes for each block, and at most 300 KiB for each call that is running.
 class WindowCapture {
  public:
@@ -72,22 +80,23 @@ class WindowCapture {
   u64 rows() const;
   /// Returns the memory that copy() then fills with rows, in no promised order. A patch of maxima has a row for each
   /// block in which it has an active cell.
-  Bytes allocate();
+  Bytes allocate(RowForm form);
   void copy(std::size_t block) const;
 
  private:
   struct Part {
     const Tiles::Index::value_type* block = nullptr;
-    u64 rows = 0;
+    RowCount count;
     std::byte* destination = nullptr;
   };
 
   const Schema& schema_;
   Window window_;
+  RowForm form_ = RowForm::plain;
   std::vector<Part> parts_;
 };
 
-/// All the steps of a WindowCapture, on the calling thread.
+/// All the steps of a WindowCapture, on the calling thread. The rows are plain.
 Bytes capture(const Tiles& tiles, const Schema& schema, const Window& window);
 
 /// Joins what several owners have captured into rows that are sorted by y, then x, with one for each patch.

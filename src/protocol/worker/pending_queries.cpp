@@ -1,7 +1,5 @@
 #include "protocol/worker/pending_queries.hpp"
 
-#include "grid/packed_rows.hpp"
-
 namespace tickgrid::protocol {
 namespace {
 
@@ -12,6 +10,9 @@ constexpr std::size_t kMostAnswered = 4096;
 constexpr Duration kJobTime = 2ms;
 constexpr std::size_t kMostCapturesPerThread = 64;
 constexpr u64 kFewestRowsToPack = 64;
+/// Work on less land than this, in cells, is over sooner than another thread could be woken for it.
+constexpr u64 kCountedAtOnce = u64{1024} * 1024;
+constexpr u64 kCopiedAtOnce = u64{256} * 256;
 
 /// Uploads keep their own queue short, so a long queue of answers would leave them almost none of the link.
 constexpr u64 kMostUnsentOnSharedLink = 1 * MiB;
@@ -31,8 +32,7 @@ struct Captured {
 };
 
 /// What the threads of one job share. The job takes its queries in order, in batches. All threads count a batch's
-/// windows and then copy them, and each task is one block of one window, so that no window is left to a single thread.
-/// Then they pack the answers.
+/// windows and then copy them, and each task is a few blocks, so that no large window is left to a single thread.
 class Captures {
  public:
   std::shared_ptr<const grid::Shard> shard;
@@ -57,47 +57,39 @@ class Captures {
     return ends;
   }
 
-  /// Begins the batch that ends at `end`, if there is still time and room, and returns the number of blocks to count.
+  /// Begins the batch that ends at `end`, if there is still time and room, and returns the number of tasks that count
+  /// it.
   std::size_t begin_batch(std::size_t end) {
-    tasks_.clear();
+    pieces_.clear();
     if (stopped_) return 0;
     end_batch();
     if (result.took >= kJobTime) stopped_ = true;
     while (!stopped_ && windows_.size() < end) {
       windows_.emplace_back(shard->tiles(), shard->format().schema(), result.captures[windows_.size()].query.window);
-      add_tasks(windows_.size() - 1);
+      add_pieces(windows_.size() - 1);
     }
-    return tasks_.size();
+    return divide_into_tasks(kCountedAtOnce);
   }
 
-  void count(std::size_t task) { windows_[tasks_[task].window].count(tasks_[task].block); }
+  void count(std::size_t task) {
+    for (const Piece& piece : tasks_[task]) windows_[piece.window].count(piece.block);
+  }
 
-  /// Allocates the batch's answers for as long as there is room, and returns the number of blocks to copy.
+  /// Allocates the batch's answers for as long as there is room, and returns the number of tasks that copy them.
   std::size_t admit_batch() {
-    tasks_.clear();
-    to_pack_.clear();
+    pieces_.clear();
     for (; !stopped_ && admitted_ < windows_.size(); ++admitted_) {
       Capture& capture = result.captures[admitted_];
       capture.rows = windows_[admitted_].rows();
       capture.answer = answer(capture.query, windows_[admitted_]);
       stopped_ = !capture.answer;
-      if (!capture.answer || capture.answer->rows.empty()) continue;
-      add_tasks(admitted_);
-      if (kFewestRowsToPack <= capture.rows && capture.rows <= grid::kSmallWindowCells) to_pack_.push_back(&capture);
+      if (capture.answer && !capture.answer->rows.empty()) add_pieces(admitted_);
     }
-    return tasks_.size();
+    return divide_into_tasks(kCopiedAtOnce);
   }
 
-  void copy(std::size_t task) const { windows_[tasks_[task].window].copy(tasks_[task].block); }
-
-  /// Packing an answer is one task, so a very large one is left as it is.
-  std::size_t answers_to_pack() const { return to_pack_.size(); }
-
-  void pack(std::size_t task) const {
-    Bytes& rows = to_pack_[task]->answer->rows;
-    // Nothing outside this job has seen them yet.
-    const std::span own(const_cast<std::byte*>(rows.data()), rows.size());
-    rows = rows.slice(0, grid::pack_rows(own, grid::row_bytes(shard->format().schema()), to_pack_[task]->query.window));
+  void copy(std::size_t task) const {
+    for (const Piece& piece : tasks_[task]) windows_[piece.window].copy(piece.block);
   }
 
   /// Reads the stopwatch, unless it has been read since the last batch.
@@ -109,13 +101,30 @@ class Captures {
   }
 
  private:
-  struct Task {
+  struct Piece {
     std::size_t window = 0;
     std::size_t block = 0;
   };
 
-  void add_tasks(std::size_t window) {
-    for (std::size_t block = 0; block < windows_[window].blocks(); ++block) tasks_.push_back({window, block});
+  void add_pieces(std::size_t window) {
+    for (std::size_t block = 0; block < windows_[window].blocks(); ++block) pieces_.push_back({window, block});
+  }
+
+  /// Each task gets consecutive pieces that cover about so many cells. Returns the number of tasks.
+  std::size_t divide_into_tasks(u64 cells_each) {
+    tasks_.clear();
+    u64 cells = cells_each;
+    for (const Piece& piece : pieces_) {
+      if (cells >= cells_each) {
+        tasks_.emplace_back(&piece, 0);
+        cells = 0;
+      }
+      tasks_.back() = {tasks_.back().data(), tasks_.back().size() + 1};
+      const grid::Box& box = result.captures[piece.window].query.window.box;
+      cells += std::clamp(u64(box.width) * u64(box.height) / windows_[piece.window].blocks(), grid::kCellsPerBlockVisit,
+                          u64{grid::kBlockSide} * grid::kBlockSide);
+    }
+    return tasks_.size();
   }
 
   /// Its rows are still to be copied. Nothing if the query has to wait until earlier answers have been sent.
@@ -128,7 +137,8 @@ class Captures {
     if (bytes > budget_bytes) return QueryPart{.outcome = Outcome::no_room};
     if (*unsent_bytes + bytes > budget_bytes || *unsent_bytes > most_backlog_bytes) return std::nullopt;
     *unsent_bytes += bytes;
-    return QueryPart{.epoch = epoch, .rows = track(window.allocate(), bytes)};
+    const auto form = rows < kFewestRowsToPack ? grid::RowForm::plain : grid::RowForm::packed;
+    return QueryPart{.epoch = epoch, .rows = track(window.allocate(form), bytes)};
   }
 
   /// The same rows, for which `bytes` count as unsent for as long as anybody holds them.
@@ -141,8 +151,8 @@ class Captures {
   std::vector<grid::WindowCapture> windows_;  ///< of the batches so far
   std::size_t admitted_ = 0;
   std::optional<std::size_t> timed_;  ///< how many windows there were when the stopwatch was last read
-  std::vector<Task> tasks_;
-  std::vector<Capture*> to_pack_;
+  std::vector<Piece> pieces_;
+  std::vector<std::span<const Piece>> tasks_;
   bool stopped_ = false;
 };
 
@@ -153,8 +163,6 @@ Job capture_job(const std::shared_ptr<Captures>& captures) {
                           [captures](const JobThread&, std::size_t task) { captures->count(task); }});
     job.stages.push_back({[captures](const JobThread&) { return captures->admit_batch(); },
                           [captures](const JobThread&, std::size_t task) { captures->copy(task); }});
-    job.stages.push_back({[captures](const JobThread&) { return captures->answers_to_pack(); },
-                          [captures](const JobThread&, std::size_t task) { captures->pack(task); }});
   }
   job.stages.push_back(serial_stage([captures](const JobThread& thread) {
     captures->end_batch();

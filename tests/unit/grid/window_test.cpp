@@ -11,11 +11,28 @@
 namespace tickgrid::grid {
 namespace {
 
-Bytes pack(const Bytes& rows, std::size_t size, const Window& window) {
-  Buffer packed;
-  packed.append(rows.span());
-  packed.truncate(pack_rows({packed.data(), packed.size()}, size, window));
-  return packed.share();
+Bytes capture_backwards(WindowCapture& capture, RowForm form) {
+  for (std::size_t block = 0; block < capture.blocks(); ++block) capture.count(block);
+  Bytes captured = capture.allocate(form);
+  for (std::size_t block = capture.blocks(); block-- > 0;) capture.copy(block);
+  return captured;
+}
+
+void activate_in(Tiles& tiles, const Schema& schema, i64 x, i64 y, std::span<const std::byte> values) {
+  const TileKey key = key_of({u32(x), u32(y)});
+  Tiles::Writer& writer = tiles.writer(0);
+  Tiles::Block* block = tiles.find(block_of(key));
+  TileRecord* known = block != nullptr ? block->tiles[key % kBlockTiles] : nullptr;
+  TileRecord& tile = known != nullptr ? *known : writer.make(key);
+  tile.active[y % kTileSide] |= u64{1} << x % kTileSide;
+  tile.active_cells = count(tile.active);
+  const std::size_t cell = y % kTileSide * kTileSide + x % kTileSide;
+  for (const FieldLayout& field : schema.fields) {
+    std::memcpy(tile.cells() + field.offset + cell * field.value_bytes, values.data(), field.value_bytes);
+    values = values.subspan(field.value_bytes);
+  }
+  writer.check_in(tile, block);
+  tiles.commit();
 }
 
 /// Cells with one 16-bit field, scattered over the corner where four blocks meet, and a few far away.
@@ -35,15 +52,7 @@ class Windows : public testing::Test {
 
   void activate(i64 x, i64 y) {
     const Value value = cells[{y, x}] = between(0, 65535);
-    const TileKey key = key_of({u32(x), u32(y)});
-    Tiles::Writer& writer = tiles.writer(0);
-    Tiles::Block* block = tiles.find(block_of(key));
-    TileRecord* known = block != nullptr ? block->tiles[key % kBlockTiles] : nullptr;
-    TileRecord& tile = known != nullptr ? *known : writer.make(key);
-    tile.active[y % kTileSide] |= u64{1} << x % kTileSide;
-    std::memcpy(tile.cells() + (y % kTileSide * kTileSide + x % kTileSide) * sizeof value, &value, sizeof value);
-    writer.check_in(tile, block);
-    tiles.commit();
+    activate_in(tiles, schema, x, y, std::as_bytes(std::span(&value, 1)));
   }
 
   Cells expected_in(const Window& window) const {
@@ -59,10 +68,8 @@ class Windows : public testing::Test {
 
   void check(const Window& window) const {
     WindowCapture capture(tiles, schema, window);
-    for (std::size_t block = 0; block < capture.blocks(); ++block) capture.count(block);
+    const Bytes captured = capture_backwards(capture, RowForm::plain);
     const u64 counted = capture.rows();
-    const Bytes captured = capture.allocate();
-    for (std::size_t block = capture.blocks(); block-- > 0;) capture.copy(block);
     EXPECT_EQ(captured.size(), counted * row_bytes(schema));
     const Bytes rows = join_rows({&captured, 1}, schema, window);
     std::vector<Cells::value_type> found;
@@ -75,7 +82,8 @@ class Windows : public testing::Test {
     if (window.reduce == Reduce::sample) {
       EXPECT_EQ(counted, expected.size());
     }
-    const Bytes packed = pack(captured, row_bytes(schema), window);
+    const Bytes packed = capture_backwards(capture, RowForm::packed);
+    EXPECT_LE(packed.size(), captured.size());
     EXPECT_EQ(count_rows(packed.span(), row_bytes(schema)), counted);
     EXPECT_TRUE(join_rows({&packed, 1}, schema, window).text() == rows.text());
   }
@@ -114,6 +122,17 @@ TEST_F(Windows, FullRowsAgreeWithTheCellsAsRaggedOnesDo) {
   }
 }
 
+TEST_F(Windows, SolidLandAndItsEdgesAgreeWithTheCells) {
+  for (i64 y = 300; y < 800; ++y) {
+    for (i64 x = 300; x < 800; ++x) {
+      if (std::hypot(x - 550, y - 550) < 240) activate(x, y);
+    }
+  }
+  for (int i = 0; i < 60; ++i)
+    check({{between(300, 550), between(300, 550), between(1, 250), between(1, 250)},
+           std::array{1, 2, 7, 16, 65}.at(i % 5)});
+}
+
 TEST_F(Windows, AWindowMayBeAsLargeAsTheMapOrReachBeyondIt) {
   check({{0, 0, kMapSide, kMapSide}});
   check({{kMapSide - 9, kMapSide - 9, kMapSide, kMapSide}});
@@ -130,16 +149,26 @@ TEST_F(Windows, MaximaTakeNoMemoryForEmptyPatches) {
 TEST(PackedRows, ALongLineKeepsLittleButItsFieldsWhateverTheirSize) {
   constexpr u32 kRows = 70'000;
   const Window window{{kMapSide - 3 * kRows, 5, 3 * kRows, 1}, 3};
-  for (const std::size_t field_bytes : {1, 2, 4, 8, 21}) {
-    const Schema schema{.fields = {{.value_bytes = field_bytes}}};
+  constexpr std::size_t kBlocks = (3 * kRows - 1) / kBlockSide + 1;
+  for (const std::vector<std::size_t>& sizes :
+       std::vector<std::vector<std::size_t>>{{1}, {2}, {4}, {8}, {8, 4, 1, 8}}) {
+    Schema schema;
+    for (const std::size_t size : sizes) {
+      schema.fields.push_back({.value_bytes = size, .offset = schema.cells_bytes});
+      schema.cells_bytes += size * kTileSide * kTileSide;
+    }
+    const std::size_t field_bytes = row_bytes(schema) - sizeof(Point);
+    Tiles tiles(schema, 1);
     Buffer line;
     for (u32 n = 0; n < kRows; ++n) {
       line.append_value(Point{u32(window.box.x) + 3 * n, 5});
       for (std::size_t byte = 0; byte < field_bytes; ++byte) line.append_value(u8(n + 7 * byte));
+      activate_in(tiles, schema, window.box.x + i64{3} * n, 5, line.span().last(field_bytes));
     }
     const Bytes rows = line.share();
-    const Bytes packed = pack(rows, row_bytes(schema), window);
-    EXPECT_EQ(packed.size(), kRows * field_bytes + 20);
+    WindowCapture capture(tiles, schema, window);
+    const Bytes packed = capture_backwards(capture, RowForm::packed);
+    EXPECT_EQ(packed.size(), kRows * field_bytes + 10 * kBlocks);
     EXPECT_TRUE(join_rows({&packed, 1}, schema, window).text() == rows.text());
     for (const std::size_t cut : {std::size_t{5}, std::size_t{9}, packed.size() - 1})
       EXPECT_EQ(count_rows(packed.span().first(cut), row_bytes(schema)), std::nullopt);
