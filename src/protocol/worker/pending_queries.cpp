@@ -11,7 +11,7 @@ constexpr Duration kJobTime = 2ms;
 constexpr std::size_t kMostCapturesPerThread = 64;
 constexpr u64 kFewestRowsToPack = 64;
 /// Work on less land than this, in cells, is over sooner than another thread could be woken for it.
-constexpr u64 kCountedAtOnce = u64{1024} * 1024;
+constexpr u64 kCountedAtOnce = u64{512} * 512;
 constexpr u64 kCopiedAtOnce = u64{256} * 256;
 
 /// Uploads keep their own queue short, so a long queue of answers would leave them almost none of the link.
@@ -32,7 +32,7 @@ struct Captured {
 };
 
 /// What the threads of one job share. The job takes its queries in order, in batches. All threads count a batch's
-/// windows and then copy them, and each task is a few blocks, so that no large window is left to a single thread.
+/// windows and then copy them, and each task is one block of a large window, or several small windows.
 class Captures {
  public:
   std::shared_ptr<const grid::Shard> shard;
