@@ -168,6 +168,26 @@ TEST_F(PendingQueriesTest, ALargeWindowIsNotBegunWhileTheNextTickMayBecomeReady)
   EXPECT_THAT(answered(serve(90ms)), ElementsAre(2, 1));
 }
 
+/// Runs it, and returns how many tasks each stage has had.
+std::vector<std::size_t> tasks_of_next_job(PendingQueries& queries, const std::shared_ptr<const grid::Shard>& shard,
+                                           Effects& effects) {
+  EXPECT_TRUE(queries.capture(shard, 0, {100 * MiB, Duration::max()}));
+  std::vector<std::size_t> tasks;
+  for (Stage& stage : effects.jobs.at(0).job.stages) {
+    stage.prepare = [&tasks, prepare = stage.prepare](const JobThread& thread) {
+      return tasks.emplace_back(prepare(thread));
+    };
+  }
+  run_jobs(effects, queries);
+  return tasks;
+}
+
+TEST_F(PendingQueriesTest, PointsShareOneTaskSoThatNoOtherThreadIsWoken) {
+  for (i64 x = 0; x < 20; ++x) ask({{x, 0, 1, 1}});
+  EXPECT_THAT(tasks_of_next_job(queries, shard, effects), ElementsAre(1, 1, 0));
+  EXPECT_EQ(answered(serve(kNoNextTick)).size(), 20);
+}
+
 TEST_F(PendingQueriesTest, EachBlockOfAWindowIsATaskThatAnyThreadMayTake) {
   constexpr std::size_t kBlocks = 12;
   shard = grid::Shard::create(context.kernel->schema(), 4);
@@ -176,15 +196,7 @@ TEST_F(PendingQueriesTest, EachBlockOfAWindowIsATaskThatAnyThreadMayTake) {
   for (const grid::Reduce reduce : {grid::Reduce::sample, grid::Reduce::max}) {
     const grid::Window window{{0, 0, kBlocks * grid::kBlockSide, grid::kBlockSide}, 32, reduce};
     ask(window);
-    ASSERT_TRUE(queries.capture(shard, 0, {100 * MiB, kNoNextTick}));
-    std::vector<std::size_t> tasks;
-    for (Stage& stage : effects.jobs.at(0).job.stages) {
-      stage.prepare = [&tasks, prepare = stage.prepare](const JobThread& thread) {
-        return tasks.emplace_back(prepare(thread));
-      };
-    }
-    run_jobs(effects, queries);
-    EXPECT_THAT(tasks, ElementsAre(kBlocks, kBlocks, 0, 0));
+    EXPECT_THAT(tasks_of_next_job(queries, shard, effects), ElementsAre(kBlocks, kBlocks, 0));
     EXPECT_EQ(serve(kNoNextTick).at(0).rows.size(), kBlocks * 4 * grid::row_bytes(context.kernel->schema()));
   }
 }
