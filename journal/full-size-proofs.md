@@ -11,6 +11,8 @@ One machine of 32 cores holds a sixteenth of the full size, and has no real netw
 5. Asked after the runs on 50 machines of 8 cores, whose links were full while their cores were not: do the same cores keep the pace as machines of 4? If 400 do not, do 640?
 6. Does the audit of 3 still hold on the finished source?
 
+[Later runs](large-machines.md) followed up what these left open.
+
 ## How they were run
 
 All runs were paced, with TLS, checkpoints, a forced move every 30 s, live inputs and the forecasters' load. **Every published tick was right**: a wildfire's totals and digest were `reference`'s, and `storm-2b`'s totals were the golden file's.
@@ -66,7 +68,7 @@ One more run on 160 never began, through our mistake. It reused a cluster folder
   and the lag went from 2.5 s to 9.8. A late tick's messages were 158 ms under way, while only 3.6 of 8 cores were busy. Evicting machines when every link is busy seems to make things worse.
 - **We guessed that twice as many links would mend that, and were wrong.** On 100 machines of 4 the messages took 14 ms, but the busiest step took 112, and the run fell further behind.
 - **Even 640 cores fell behind**, where [128 machines of 5 at dea6388](runs-with-replicas.md#two-replicas) did not. In each run, two or three workers were last in over half of the late ticks.
-  We ran no older build on these machines, so we cannot tell a regression from a noisier set.
+  We ran no older build on these machines, so we could not tell a regression from a noisier set. [It was none](large-machines.md).
 
 ### Which machines
 
