@@ -210,7 +210,10 @@ class Hotspot {
 #endif
       for (int round = 0; round < rounds; ++round) {
         look_ahead(kVectors);
-        repeat<kBatch>([&](int i) { mix(heat[i]); });
+        // Four at a time keep the multipliers busier than one, and still find registers.
+        repeat<kBatch / 4>([&](int four) {
+          repeat<kMixSteps>([&](int step) { repeat<4>([&](int i) { mix_step(step, heat[4 * four + i]); }); });
+        });
       }
     }
 
