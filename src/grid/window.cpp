@@ -1,6 +1,7 @@
 #include "grid/window.hpp"
 
 #include "grid/maxima.hpp"
+#include "grid/memo_rows.hpp"
 #include "grid/samples.hpp"
 #include "grid/tiles_in_box.hpp"
 
@@ -19,9 +20,11 @@ WindowCapture::WindowCapture(const Tiles& tiles, const Schema& schema, const Win
 
 void WindowCapture::count(std::size_t block) {
   const auto& [key, tiles] = *parts_[block].block;
+  const auto never_packed = [&](u64 rows) { return RowCount{rows, rows * row_bytes(schema_)}; };
   if (takes_maxima(window_)) {
-    const u64 rows = count_maxima(key, tiles, window_);
-    parts_[block].count = {rows, rows * row_bytes(schema_)};
+    parts_[block].count = never_packed(count_maxima(key, tiles, window_));
+  } else if (window_.reduce == Reduce::memo) {
+    parts_[block].count = never_packed(count_memo_rows(tiles, schema_, window_));
   } else {
     parts_[block].count = count_samples(key, tiles, schema_, window_);
   }
@@ -49,6 +52,7 @@ void WindowCapture::copy(std::size_t block) const {
   const Part& part = parts_[block];
   if (part.count.rows == 0) return;
   const auto& [key, tiles] = *part.block;
+  if (window_.reduce == Reduce::memo) return copy_memo_rows(tiles, schema_, window_, part.destination);
   if (takes_maxima(window_)) return copy_maxima(key, tiles, schema_, window_, part.destination);
   copy_samples(key, tiles, schema_, window_, part.count, form_, part.destination);
 }

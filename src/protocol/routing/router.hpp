@@ -32,6 +32,8 @@ class Router {
 
   /// For the links.
   std::vector<Send> take_sends() { return std::exchange(sends_, {}); }
+  /// The peers whose links are to be closed.
+  std::vector<Address> take_closures() { return contacts_.take_closures(); }
   /// For the role.
   std::vector<Event> take_events() { return std::exchange(events_, {}); }
 
@@ -83,6 +85,7 @@ class Router {
     std::vector<Receiving> receiving;
     /// What it has been sent since then.
     u64 recent_bytes = 0;
+    u32 recent_markers = 0;
     Instant counted_from;
     bool expects_much = false;
   };
@@ -103,7 +106,7 @@ class Router {
   void probe(Instant now, Peer& peer, Sending& sending);
   void go_round(Instant now, const Peer& peer, Sending& sending, const Address& first_hop);
   void give_up(Peer& peer, Lane lane);
-  bool wants_shortcut(Instant now, Peer& peer, Lane lane, u64 bytes);
+  std::optional<TrafficKind> wants_shortcut(Instant now, Peer& peer, Lane lane, u64 bytes);
   void acknowledge(Peer& peer, const Receiving& receiving);
   void dispatch(Peer& peer, Address first_hop, Lane lane, Parcel parcel);
   void review(Instant now, Peer& peer);
@@ -122,5 +125,8 @@ class Router {
   u64 probes_ = 0;
   u64 detours_ = 0;
 };
+
+/// A role may have no router.
+inline bool is_routing(const Router* router) { return router != nullptr && router->is_routing(); }
 
 }  // namespace tickgrid::protocol::routing
