@@ -5,6 +5,7 @@
 1. Is it the source or the machines that made two replicas [fall behind on 640 cores](full-size-proofs.md#without-faults)? Where does a save's time go, and a rebuild's, and what follows the loss of the leader?
    One machine has no tunnels to fill. `storm-600m` on 24 machines of 8 cores gives each the load of `storm-2b` on 80. Commit 1759953 stands in for dea6388, which is not in the repository.
 2. Asked once that set had held the pace: do 80 such machines hold it too, with faults, and how long does the quicker rebuild take on 50?
+3. Do the mends that followed cure the one busy pair, shorten the saves, and get a capped machine out within 5 s?
 
 The runs were made [as before](full-size-proofs.md#how-they-were-run), each set after one unpaced run to warm it up. Every tick was right, and nothing rolled back. Steps are means from tick 350 on.
 
