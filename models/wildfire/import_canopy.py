@@ -35,6 +35,8 @@ def unit_of_trees(layer: Layer, values: Array, options: Options) -> str:
     import_values.check_trees(values * METRES[unit or "dm"], unit or "dm", layer.refuse)
     if not unit and not are_landfires_trees(layer, values):
         ask_for_unit(layer, HEIGHT_UNITS, options)
+    elif not unit:
+        note(f'{layer.path} names no unit, so it is taken to be in "dm"; set canopy_height_unit if it is not')
     return unit or "dm"
 
 
@@ -68,7 +70,8 @@ def read_base_m(layer: Layer, values: Array, trees_m: Array, unit_in_file: str, 
         )
         if not (unit := "dm" if are_landfires or highest == 0 else unit_in_file):
             ask_for_unit(layer, HEIGHT_UNITS, options)
-    unit = unit or "dm"
+            unit = "dm"
+        note(f'{layer.path} names no unit, so it is taken to be in "{unit}"; set canopy_base_height_unit if it is not')
     import_values.check_for_marks(values, layer.refuse)
     base_m = values * METRES[unit]
     import_values.check_range(base_m, 0, import_values.TALLEST_M, "base of a crown", layer.refuse)

@@ -37,6 +37,8 @@ UNIT_NAMES = {
 }
 # Such as LC20_Elev_220, LF2022_CH_230 and US_220CBH.
 LANDFIRES_NAME = re.compile(r"(?<![a-z])(l[acfhv](20)?\d\d|us|ak|hi)_\d*(elev|dem|ch|cbh)_?\d*(?![a-z])")
+# As in dem_30_m and one_meter_dem. It may be the heights' unit too, so it can raise a doubt but settles none.
+PIXELS_SIDE = re.compile(r"(\d|(?<![a-z])(half|one|two|three|five|ten|thirty))[\W_]+(m|met(er|re)s?)(?![a-z])")
 
 
 def parse_crs(text: str, key: str) -> osr.SpatialReference:
@@ -224,11 +226,12 @@ def unit_of_heights(layer: Layer, options: Options, header: str) -> str:
     usual = "m" if layer.key == "landscape.elevation" else "dm"
     if setting not in options and (others := signs - {unit or usual}):
         layer.refuse(f'would be read in "{unit or usual}", but its name or its CRS says "{min(others)}"; set {setting}')
-    return unit or (usual if layer.scale == 1 and (signs or LANDFIRES_NAME.search(layer.name)) else "")
+    is_named = signs & import_bands.units_in(PIXELS_SIDE.sub(" ", layer.name))
+    return unit or (usual if layer.scale == 1 and (is_named or LANDFIRES_NAME.search(layer.name)) else "")
 
 
 def ask_for_unit(layer: Layer, units: str, options: Options) -> None:
-    """A unit is never assumed. It returns only for a run that an earlier release began with the usual one."""
+    """It returns only for a run that an earlier release began with the usual one."""
     if "has_begun" not in options:
         setting = layer.key.removeprefix("landscape.") + "_unit"
         layer.refuse(f"names no unit, and may be in feet; set {setting} = {units} in the landscape's table")

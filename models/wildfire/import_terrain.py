@@ -173,7 +173,7 @@ def aspect_on_grid(layer: Layer, values: Array, measured_slope: Array, measured_
 
 
 def is_one_plane(slope_deg: Array, aspect_deg: Array) -> bool:
-    """No survey is. Such elevations are level, or were computed from the grid's own metres."""
+    """No survey is, so such elevations were made by a formula, most likely in the grid's own unit."""
     rises = import_values.known(slope_deg * np.exp(1j * np.radians(aspect_deg)))
     return bool((np.abs(rises - rises[:1]) < 0.05).all())
 
@@ -188,6 +188,8 @@ def check_elevation_unit(layer: Layer, given_deg: Array | None, measured: list[A
         are_metres = layer.view.GetSpatialRef().GetLinearUnits() == 1 and is_one_plane(*measured)
     if not are_metres:
         ask_for_unit(layer, '"m" or "ft"', options)
+    elif given_deg is None:
+        note(f'{layer.path} names no unit, so its one plane is taken to be in "m"; set elevation_unit if it is not')
 
 
 def lay_terrain(

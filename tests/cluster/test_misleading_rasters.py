@@ -4,6 +4,7 @@ import importlib
 
 import numpy as np
 import pytest
+from cluster import tickgrid
 from fires import Landscape
 from harness.local import ROOT
 from osgeo import gdal
@@ -141,6 +142,28 @@ def test_elevations_with_no_unit_and_no_slopes_are_metres_only_if_they_are_one_p
     assert set(land.ground(alone(ramp))["slope"].flat) == {20}
     for surveyed in (land.values["elevation"] / 10, ramp + land.values["elevation"] / 50):
         assert 'set elevation_unit = "m" or "ft"' in land.refusal(alone(surveyed))
+
+
+def test_the_size_of_the_pixels_in_a_name_is_not_the_elevations_unit(land):
+    def named(name):
+        return {"fuel": land.layers()["fuel"], "elevation": land.write(name, land.values["elevation"])}
+
+    for name in ("dem_30_m.tif", "DEM 10-metre.tif", "county_one_meter_dem.tif"):
+        assert 'set elevation_unit = "m" or "ft"' in land.refusal(named(name))
+    assert (land.ground(named("dem_30_m_in_metres.tif")) == land.ground(named("zone_m.tif"))).all()
+
+
+def test_the_import_names_each_unit_that_it_judges_by_the_values(land):
+    del land.values["slope"], land.values["aspect"]
+    trees = land.values["canopy_cover"] > 0
+    crowns = dict(canopy_base_height=trees * np.resize([3, 12, 100], 150), canopy_bulk_density=trees * 16)
+    layers = land.but(elevation=np.tile(10 * np.arange(150), (130, 1)), **crowns)
+    units = dict(elevation="m", canopy_height="dm", canopy_base_height="dm", canopy_bulk_density="kg/m3 x 100")
+    said = tickgrid("reference", land.scenario(layers, ticks=1)).stderr
+    for key, unit in units.items():
+        assert f'taken to be in "{unit}"; set {key}_unit' in said
+    told = tickgrid("reference", land.scenario(layers | {f"{key}_unit": unit for key, unit in units.items()}, ticks=1))
+    assert told.returncode == 0 and "names no unit" not in told.stderr
 
 
 @pytest.mark.parametrize("feet", [[100], [70, 110], [20, 60, 100, 140], range(10, 150), [150], range(300)], ids=str)
