@@ -97,6 +97,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [Ensembles](ensembles.md)
 - [What the model is checked against](wildfire-checks.md)
 - [An independent trial of crowns, local weather, the day's news and ensembles](analyst-on-the-days-news.md); [the files that it left misread](bug-guessed-units.md)
+- [An independent trial of units, large perimeters, named places and the supervisors](analyst-on-perimeters-and-places.md)
 - [What an import and an export cost](import-and-export-cost.md)
 - [The map as a forecaster's view](forecasters-map.md)
 - [Landscapes are fetched in pages](landscape-pages.md)

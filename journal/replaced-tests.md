@@ -687,3 +687,22 @@ Another model, which wrote none of them, read the diffs and the harness. It ran 
 | Six workers in use (8a975d20) | Stricter. |
 | Every change under `tests/` after 3d9701a4 | Additions. No assertion, limit, seed or workload was changed, and the tests that are expected to fail are all new. |
 | Sixteen tests at once in CI, in place of twelve (8d7ff957) | No looser. The limits are the same, on a busier machine. |
+
+## From 7f33610e to ab5771b9
+
+The reader is a model that wrote none of them. Changes that are not listed only add tests, or what those need.
+
+| Change | Verdict |
+| --- | --- |
+| Refusals where units were assumed (ec04272e) | Stricter against misreading. Fewer files of `hour` must be taken, as the changelog says. |
+| The known issue's tests (ec04272e) | Their cases pass, but **they were deleted while the bug remained**. They are back, with the cases that still fail. |
+| The import names each unit that it assumes (ec04272e) | **Looser.** It was deleted, and three assumptions became silent. The notes and a test of them are back. |
+| Three heights of trees in the shared landscape; other hours for added ticks (ec04272e) | Changed workloads, which the new refusals require. The assertions are the same. |
+| Every worker dies under a named place (9b6ff13f) | The original was wrong, since a spare's death begins no generation. It no longer has a survivor that rolls back. [A trial](analyst-on-perimeters-and-places.md) covered that once. |
+| The late input comes through a pause (f8d18480) | As strict. The input still follows the snapshot. |
+| A feed at the end (da46ed7e) | Stricter. It counts the acknowledged inputs. |
+| Paused at an ignition (56e60ea9, 5c7416f8), an alarmed gateway (306104d6), a lost check (27070fa6), leaders that change (665129cb) | Stricter. They must now pass. |
+| Two reservations (56e60ea9), `LogTrust` (1f00a48b), real ids for spares (fbf7977f) | As strict. |
+| Trials ask for a rollback (47ca0e6e) | No assertion or limit changed. The rest of `defaults`, and the tests that use `init`'s defaults, now rebuild. |
+| Four seeds leave the known issues (deb36392) | They could not fail before. One is now a test, and unit tests stand for the other three. |
+| Routers close links (661ab304), and their fixture passes over frames (e6bc5a18) | As strict. Only a link that was closed is no longer counted, and only new tests send frames. |
