@@ -1,7 +1,7 @@
 # An independent trial of units, large perimeters, named places and the supervisors
 
-A model that wrote none of them read the changes from 7f33610e to e5eac340, and tried that build on real processes of one machine. Each trial ran once.
-[Its reading of the changed tests](replaced-tests.md#from-7f33610e-to-ab5771b9) is with the others.
+A model that wrote none of them read the changes from 7f33610e to e5eac340, and tried that build on real processes of one machine. Those of the parts, the feeds to `node`s, and the places under replicas passed again at 3a65ff80.
+[Its reading of the changed tests](replaced-tests.md#from-7f33610e-to-3a65ff80) is with the others.
 
 ## Mended
 

@@ -688,7 +688,7 @@ Another model, which wrote none of them, read the diffs and the harness. It ran 
 | Every change under `tests/` after 3d9701a4 | Additions. No assertion, limit, seed or workload was changed, and the tests that are expected to fail are all new. |
 | Sixteen tests at once in CI, in place of twelve (8d7ff957) | No looser. The limits are the same, on a busier machine. |
 
-## From 7f33610e to ab5771b9
+## From 7f33610e to 3a65ff80
 
 The reader is a model that wrote none of them. Changes that are not listed only add tests, or what those need.
 
@@ -706,3 +706,4 @@ The reader is a model that wrote none of them. Changes that are not listed only 
 | Trials ask for a rollback (47ca0e6e) | No assertion or limit changed. The rest of `defaults`, and the tests that use `init`'s defaults, now rebuild. |
 | Four seeds leave the known issues (deb36392) | They could not fail before. One is now a test, and unit tests stand for the other three. |
 | Routers close links (661ab304), and their fixture passes over frames (e6bc5a18) | As strict. Only a link that was closed is no longer counted, and only new tests send frames. |
+| No stage for packing (3276bcc7), and packed rows from a capture (63ade432) | As strict. The tasks and the size are still exact, for a form with a heading in each block. |
