@@ -2,6 +2,7 @@
 // as the checkers know, so a rollback fails them unless the test allows it.
 #include <gmock/gmock.h>
 
+#include "protocol/tree.hpp"
 #include "scenarios/watched_run.hpp"
 
 namespace tickgrid::sim {
@@ -390,6 +391,32 @@ TEST(Rebuild, MachinesThatAreShortOfProcessorTimeAreLeftOutOfALargeCrew) {
   const std::set<WorkerId> crew = kill_and_see_crew(run, 5);
   EXPECT_EQ(crew.size(), 16);
   for (const WorkerId id : starved) EXPECT_FALSE(crew.contains(id)) << raw(id);
+}
+
+/// Those who wait for it are asked again four times a second, and say nothing until they have answered.
+TEST(Rebuild, ASilentWorkerStaysSuspectedWhileItsNeighboursAreSlowToAnswer) {
+  Plan plan = rebuilding(one_core_plan(61, 40));
+  plan.run.checkpoint_every = 40s;
+  RebuildingRun run(plan, 50);
+  const Layout& layout = run.schedule().newest();
+  const auto leaf = std::ranges::find_if(run.roster(), [&](const Member& one) {
+    return std::ranges::count(top_of_tree(*layout.shards, plan.run.ids_per_machine), one.shard, &ReplicaSet::shard) ==
+           0;
+  });
+  ASSERT_NE(leaf, run.roster().end());
+  const NodeId victim = run.cluster().worker(leaf->id).process.node();
+  run.silence(victim);
+  run.run_until([&] { return !run.events["rebuild_begun"].empty(); });
+  // Only their usual heartbeats answer now, and the attempt lasts for a few of those.
+  run.world().on_effects = [others = run.world().on_effects](Process& process, Effects& effects) {
+    others(process, effects);
+    std::erase_if(effects.sends, [](const Send& one) { return std::holds_alternative<HeartbeatRequest>(one.message); });
+  };
+  for (u32 id = 0; id < plan.workers; ++id) {
+    if (find_member(run.roster(), WorkerId{id}) == nullptr) run.cluster().worker(WorkerId{id}).process.pause(1s);
+  }
+  run.run_until([&] { return run.rebuilds() == 1; });
+  EXPECT_THAT(run.events["rebuild_abandoned"], IsEmpty());
 }
 
 /// The worker dies just after it has stored its part of the next save.

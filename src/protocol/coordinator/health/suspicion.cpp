@@ -26,6 +26,8 @@ std::vector<const Member*> Suspicion::awaited_workers() const {
     for (const Member& member : *roster) members[member.id] = &member;
   }
   for (const auto& [id, member] : members) {
+    // Only its own answer clears a suspect. Those who wait for it are asked again, and may all be slow to answer.
+    if (suspects(*member) && !has_answered(*member)) awaited.insert(id);
     const WorkerHeartbeat* heartbeat = has_answered(*member) ? context_.current_heartbeat(*member) : nullptr;
     if (heartbeat == nullptr) continue;
     awaited.insert(heartbeat->activity.awaited_workers.begin(), heartbeat->activity.awaited_workers.end());
@@ -43,15 +45,19 @@ std::vector<const Member*> Suspicion::awaited_workers() const {
 }
 
 Instant Suspicion::review(Instant now) {
-  const std::set<Incarnation> before = std::exchange(suspects_, {});
   const bool is_sealed = publisher_.tick() < context_.rest_tick();
-  if (std::exchange(since_, publisher_.published_at()) != publisher_.published_at() || !is_sealed) asked_at_.clear();
+  if (std::exchange(since_, publisher_.published_at()) != publisher_.published_at() || !is_sealed) {
+    asked_at_.clear();
+    suspects_.clear();
+  }
   if (!is_sealed) return kNever;
   const Instant overdue_at = since_ + std::max(context_.options.period, publisher_.interval()) + kAskOverdueAfter;
   if (now < overdue_at) return overdue_at;
 
   Instant next = kNever;
-  for (const Member* worker : awaited_workers()) {
+  const std::vector<const Member*> awaited = awaited_workers();
+  const std::set<Incarnation> before = std::exchange(suspects_, {});
+  for (const Member* worker : awaited) {
     const auto [asked, is_new] = asked_at_.try_emplace(worker->incarnation, now);
     if (is_new || (has_answered(*worker) && now - asked->second >= kHeartbeatInterval)) {
       asked->second = now;
