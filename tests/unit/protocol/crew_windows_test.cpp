@@ -50,6 +50,7 @@ TEST(CrewWindows, GiveAStrongerMemberMore) {
 TEST(CrewWindows, HaveFewChunksFetchedTwice) {
   EXPECT_LE(share_even_load(std::vector(8, 3.0), 37).fetches, 37 + 8);
   EXPECT_LE(share_even_load(std::vector(16, 8.0), 100).fetches, 100 + 16);
+  EXPECT_LE(share_even_load(std::vector(16, 1.0), 11).fetches, 11 + 16);
 }
 
 TEST(CrewWindows, LeaveAllKeysToTheFirstMemberIfNoLoadIsKnown) {

@@ -12,7 +12,7 @@ using grid::TileKey;
 using partition::RangeLoad;
 
 /// Ranges come and go during the replay. With several windows each, whatever is there in a tick is shared by many.
-constexpr std::size_t kWindowsEach = 6;
+constexpr std::size_t kMostWindowsEach = 6;
 /// Windows are cut mainly by cost, but tiles that cost nothing must be loaded and handed over too.
 constexpr double kWeightOfBytes = 0.15;
 
@@ -61,22 +61,28 @@ TileKey snap(TileKey key, std::span<const Range> chunks, const Scale& scale, dou
   return distance_to(nearer) <= leeway ? nearer : key;
 }
 
+/// Each window that is far smaller than a chunk would cost the fetching of a whole one.
+std::size_t windows_each(std::size_t members, std::size_t chunks) {
+  return chunks <= 1 ? kMostWindowsEach : std::clamp<std::size_t>(2 * chunks / members, 1, kMostWindowsEach);
+}
+
 }  // namespace
 
 std::vector<TileKey> cut_windows(std::span<const double> strengths, std::span<const RangeLoad> pieces,
                                  std::span<const Range> chunks) {
   const Scale scale(pieces);
-  const double weight_per_strength = scale.total() / std::reduce(strengths.begin(), strengths.end()) / kWindowsEach;
+  const std::size_t each = windows_each(strengths.size(), chunks.size());
+  const double weight_per_strength = scale.total() / std::reduce(strengths.begin(), strengths.end()) / each;
   // What a member is given too much or too little is made up in its next window, and its last is cut exactly.
   std::vector<double> owed(strengths.size());
   std::vector<TileKey> windows{0};
-  for (std::size_t window = 0; window + 1 < kWindowsEach * strengths.size(); ++window) {
+  for (std::size_t window = 0; window + 1 < each * strengths.size(); ++window) {
     const std::size_t member = window % strengths.size();
     const double share = weight_per_strength * strengths[member];
     const double begins_at = scale.below(windows.back());
     owed[member] += share;
     TileKey end = scale.key_at(begins_at + std::max(owed[member], 0.0));
-    if (window / strengths.size() + 1 < kWindowsEach) end = snap(end, chunks, scale, share);
+    if (window / strengths.size() + 1 < each) end = snap(end, chunks, scale, share);
     if (end >= grid::kEndKey) break;
     windows.push_back(std::max(end, windows.back()));
     owed[member] -= scale.below(windows.back()) - begins_at;
