@@ -37,6 +37,31 @@ The second and third were measured together, each by its own phase.
 At dbe3bd24, one run of `storm-2b` on 50 machines of 8 cores then had **a gap of 3.8 s**. That was 0.24 until the rebuild began, 0.53 for an attempt that gave way to a later save,
 0.99 of loading, 0.64 for 80 ticks, and 1.19 for the hand-over. Without that save it would have had 177 ticks, and by arithmetic have taken 4.0 s.
 
+### On one machine
+
+These are all the runs of [the manual's command](../docs/performance.md#what-does-a-fault-cost) on 32 virtual AMD EPYC cores, in seconds. The first two rows ran in turn, and so did the rest.
+Every paced tick was right. In the runs with a star, the host withheld 225 to 560 s of processor time, and in the others under 6.
+
+| | killed; target 1 | frozen; target 1.3 |
+| --- | --- | --- |
+| `storm-120m` at 7f33610e: a crew of 6 | 1.15, 1.18, 1.12 | |
+| dbe3bd24: a crew of 7 | 0.98, 1.07, 0.96 | |
+| e5eac340: 8 after a kill, and 7 after a freeze | 0.86\*, 0.80, **1.19**\* | **2.20**\*, 1.16, 1.11 |
+| `fire-125m` at e5eac340 | 0.38\*, 0.36, 0.63\* | 0.71\*, 0.54, 0.61 |
+
+### On 300 one-core machines
+
+A destroyed machine cost 8.6 s in one run, for a target of 2. Two causes were found and mended. **Neither mend has been timed**, there or on one machine.
+
+| | s | cause | change |
+| --- | --- | --- | --- |
+| two attempts were called off | 1.7 | A worker was suspected only while another, which had answered its latest question, was waiting for it. All are asked again at once. | Only its own answer, or a new tick, clears a suspect. |
+| loading | 4.0 | The shard had 45 MB, so its 96 windows were too small to end where chunks do. Each cost a whole chunk, about 380 MB in all, from one-core stores that were also repairing. | There are at most twice as many windows as chunks, but one for each member. That makes about 110 MB. |
+| the replay of 123 ticks | 2.0 | 16 ms a tick, for an exchange among 16 on one core each. | None. This alone is the target, so that needs a younger saved tick. |
+| the hand-over | 0.4 | | |
+
+A run without faults there began 25 rebuilds on a wrong suspicion, and called most off within 0.1 s. What those cost the ticks is not known.
+
 ### The old tables
 
 An idle worker has no log, and so no old tables. A survivor could have streamed them, but that is one more stream that can break. The leader keeps them in memory instead, and puts them in that worker's order.
