@@ -27,11 +27,26 @@ These were found by reading and by arithmetic. Each has a test, but no gain of i
 - **The leader sent every spare every entry**: 28 MB for each checkpoint's order with 700 spares. The spares of one aggregator now share a copy.
   In the simulator 41 spares got 246 updates from 62 copies. We had expected a sixteenth, but spares fall behind at different heartbeats.
 
+## On 300 real machines
+
+These ran `storm-600m` to its end on one set of one-core machines, with every tick right. The later build has other changes too, above all to checkpoints and evictions.
+**All missed the p99 of 170 ms.** The bare lockstep's own p99 was 121 ms before them, and 166 after.
+
+| | gap p99; worst, ms | worst lag, s | packets that a machine sends in 100 ms, from 30 to 85 s | MB of a worker's tick lane; passed on |
+| --- | --- | --- | --- | --- |
+| 7f33610e | 273; 1,310 | 3.2 | 130 | 554; 21 |
+| with these changes; a starved machine was never evicted | 449; 1,070 | 10 | 92, in fewer ticks | 492; 12 |
+| again | 246; 436 | 2.2 | 101 | 480; 12 |
+| again, with `--recovery rollback` | 246; 321 | 1.2 | 109 | 483; 11 |
+
+A starved machine holds its group up as a forwarder even when it has hardly any tiles, so only its eviction helps.
+After a coordinator's machine was destroyed, each store that was linked to it dropped over 100 parcels a second. We take those for the heartbeats and probes that everybody goes on sending it. That is not mended.
+
 ## Not done
 
 | option | would save | why not |
 | --- | --- | --- |
-| larger parts of checkpoints | They averaged 33 KB here, with four packets each. If that holds for 16 MB a worker, they are nearly as many packets as the frames | The window starts small at each checkpoint, and these were only 2 MB, so the figure may not hold |
+| larger parts of checkpoints | They averaged 33 KB on one host, with four packets each | On real machines, with full-sized checkpoints, they average 90 KB |
 | one connection for both directions | up to a quarter of the frames' packets | It changes every link, and an acknowledgement can wait only 20 ms before it looks like a stall |
 | sorting embers, and sending the differences of their places | another eighth of their bytes | A sort would cost about as much |
 | fewer aggregators | Stalls had split 16 into over 50, each with its batches. The simulator's 256 machines keep about 20 | It also spreads their load |
