@@ -36,9 +36,14 @@ def test_large_inputs_cost_no_rollback_on_a_slow_link_that_several_workers_share
     assert result.returncode == 0, result.stdout[-200:]
 
 
-@pytest.mark.xfail(strict=False, reason="a link is evicted only for its round trips, or once the saving is 15 s late")
-def test_a_link_that_is_too_slow_only_for_its_checkpoints_is_relieved():
-    assert_passes("scenario_tests", "ALinkThatIsTooSlowOnlyForItsCheckpointsDoesNotKeepTheRunBehind", 1)
+@pytest.mark.xfail(strict=False, reason="those that are named cause only half of the lateness")
+def test_many_links_that_are_each_a_little_too_slow_are_relieved():
+    assert_passes("scenario_tests", "ManyLinksThatAreEachALittleTooSlowDoNotKeepTheRunBehind", 1)
+
+
+@pytest.mark.xfail(strict=False, reason="the second is not named until the run has rolled back without the first")
+def test_two_hopeless_links_stop_the_saving_for_under_a_minute():
+    assert_passes("scenario_tests", "TwoUnequallyHopelessLinksStopTheSavingForUnderAMinute", 1)
 
 
 @pytest.mark.xfail(strict=False, reason="a symptom must be three times as bad as on the median machine")

@@ -129,11 +129,27 @@ TEST(Eviction, ItsShardIsRebuiltElsewhereWithinThatTime) {
 }
 
 /// Its messages take half of the period, and its part of each checkpoint more than the rest.
-TEST(KnownIssue, ALinkThatIsTooSlowOnlyForItsCheckpointsDoesNotKeepTheRunBehind) {
+TEST(Eviction, ALinkThatIsTooSlowOnlyForItsCheckpointsDoesNotKeepTheRunBehind) {
   NoisyRun run(loaded(steady_plan(12, 30)));
   run.cap(5, 50ms);
   run.run_ticks(400);
   EXPECT_LT(in_ms(run.ticks.back().lag), 2000);
+}
+
+TEST(KnownIssue, ManyLinksThatAreEachALittleTooSlowDoNotKeepTheRunBehind) {
+  NoisyRun run(loaded(steady_plan(30, 20)));
+  for (NodeId step = 0; step < 6; ++step) run.cap(3 + 5 * step, 40ms + 10ms * step);
+  run.run_ticks(250);
+  EXPECT_LT(in_ms(run.ticks.back().lag), 10'000);
+}
+
+TEST(KnownIssue, TwoUnequallyHopelessLinksStopTheSavingForUnderAMinute) {
+  NoisyRun run(steady_plan(10, 40));
+  run.run_ticks(50);
+  run.plan().severity = Severity::rough;
+  run.cap(4, 12s);
+  run.cap(8, 4s);
+  EXPECT_TRUE(run.world().timeline.run_until(run.now() + 60s, [&] { return run.checker().state().saved_tick() > 90; }));
 }
 
 }  // namespace

@@ -68,10 +68,10 @@ std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published
   if (!window_) begin_window(now, now, published.lateness);
   // The good ticks before a sudden long one would only dilute it. Those after it show whether it was a stall.
   const double long_ms = std::max(in_ms(kLeastWindow), kVeryLateTick * in_ms(period_));
-  if (in_ms(now - window_->last_tick_at) > long_ms && window_->longest_gap_ms() <= long_ms)
+  if (!window_->is_second_look && in_ms(now - window_->last_tick_at) > long_ms && window_->longest_gap_ms() <= long_ms)
     begin_window(window_->last_tick_at, now, window_->first_lateness);
   add(now, published, roster);
-  if (window_->ticks < kLeastWindowTicks || now < window_->ends_at) return std::nullopt;
+  if ((window_->ticks < kLeastWindowTicks && !window_->is_second_look) || now < window_->ends_at) return std::nullopt;
 
   ClusterHealth health{.tick_budget = std::max({period_, from_ms(kBudgetPerStep * usual_step_ms()), kLeastTickBudget}),
                        .tick_interval = (now - window_->began) / window_->ticks};
@@ -87,6 +87,8 @@ std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published
   weigh_suspects(health, share_out_lateness(health, blamed));
   confirm(now, health);
   begin_window(now, now, published.lateness);
+  window_->is_second_look = std::ranges::any_of(
+      health.machines, [&](const auto& each) { return each.second.delays_most_ticks && each.first != leaver_; });
   return health;
 }
 
@@ -230,6 +232,8 @@ void HealthMonitor::examine_links(ClusterHealth& health, const Blamed& blamed) c
            (sums.mean_ms(&Sums::busy) + sums.mean_ms(&Sums::second_slowest) + 1);
   });
 
+  const bool few_are_overdue = median_over_machines([](const Sums& sums) { return double(sums.overdue_bytes); }) == 0;
+
   for (const auto& [name, delays] : blamed) {
     if (!window_->machines.contains(name)) continue;
     if (double(delays.size()) < kLeastShareOfTicksDelayed * window_->ticks) continue;
@@ -239,6 +243,11 @@ void HealthMonitor::examine_links(ClusterHealth& health, const Blamed& blamed) c
     const double took_ms = sums.mean_ms(&Sums::busy) + in_ms(delay);
     MachineHealth& machine = health.machines[name];
     machine.link_bytes_per_ms = bytes_per_tick(sums) / std::min(took_ms, in_ms(health.tick_interval));
+    // A worker holds its ticks back for an overdue checkpoint. If few must, and its link was slow before, that is why.
+    if (sums.overdue_bytes > 0 && few_are_overdue && suspects_.contains(name)) {
+      machine.symptom = SlowCause::link;
+      machine.delays_ticks = health.is_late;
+    }
     // A machine that merely has much to send takes about as little time for each byte as the others.
     if (2 * double(sums.bytes + sums.overdue_bytes) / window_->ticks / took_ms > usual_rate) continue;
     machine.symptom = SlowCause::link;

@@ -91,6 +91,8 @@ class HealthMonitor {
     Instant began;
     Duration first_lateness{};
     Instant ends_at;
+    /// A machine has just begun to make most ticks late, and one more long tick is enough to confirm that.
+    bool is_second_look = false;
     u32 ticks = 0;
     Instant last_tick_at = began;
     std::vector<double> gaps_ms;
