@@ -64,5 +64,34 @@ TEST(HealthMonitor, AStepWithinTheBudgetIsLateIfItIsHalfABudgetLongerThanTheUsua
   EXPECT_TRUE(overruns_a_tick(75ms));
 }
 
+/// The machines that are found to delay the ticks within 15 s, if the first two lose most of their processor time but
+/// have short steps, and every fifth tick takes this long.
+std::set<std::string> found_to_delay(u32 machines, Duration fifth_tick) {
+  Roster roster;
+  Published published;
+  for (u32 id = 0; id < machines; ++id) {
+    roster.push_back({.id = WorkerId{id}, .machine = std::to_string(id)});
+    roster.back().shard = ShardId{id};
+    published.workers.push_back({.worker = WorkerId{id}, .busy = 20ms, .stolen = id < 2 ? 16ms : 2ms});
+  }
+  const FailureDetector detector;
+  HealthMonitor monitor(detector, 100ms);
+  std::set<std::string> found;
+  u32 tick = 0;
+  for (Instant now; now < Instant() + 15s; now += ++tick % 5 == 0 ? fifth_tick : 100ms) {
+    const ClusterHealth health = monitor.observe(now, published, roster).value_or(ClusterHealth());
+    for (const auto& [name, machine] : health.machines) {
+      if (machine.verdict == Verdict::delays_ticks) found.insert(name);
+    }
+  }
+  return found;
+}
+
+TEST(HealthMonitor, AmongManyMachinesALastingSymptomIsEnoughWhileTicksAreLateButOneGoesAtATime) {
+  EXPECT_THAT(found_to_delay(300, 200ms), ElementsAre("0"));
+  EXPECT_THAT(found_to_delay(300, 120ms), IsEmpty());
+  EXPECT_THAT(found_to_delay(50, 200ms), IsEmpty());
+}
+
 }  // namespace
 }  // namespace tickgrid::protocol

@@ -18,6 +18,10 @@ constexpr u32 kWindowsRemembered = 32;
 /// The parts of the lateness that must end with the suspects' leaving.
 constexpr double kPartToLeaveTogether = 0.9;
 constexpr double kPartOfRecentLateness = 0.75;
+/// Among so many machines one is hardly missed, and each also passes on the messages of others, which its own times do
+/// not show. There it is enough that a symptom has lasted through this many windows with late ticks.
+constexpr std::size_t kManyMachines = 100;
+constexpr u32 kWindowsOfLastingSymptom = 8;
 
 /// A symptom is this many times worse than on the median machine. Healthy machines differ by a factor of two.
 constexpr double kOutlier = 3;
@@ -333,6 +337,10 @@ void HealthMonitor::weigh_suspects(ClusterHealth& health, const Lateness& latene
   }
 }
 
+bool HealthMonitor::one_is_leaving(Instant now) const {
+  return now < leaves_by_ && window_->machines.contains(leaver_);
+}
+
 /// A replica holds nobody up while its partner covers for it. Machines leave one at a time, since the run may then be
 /// on time, unless it is falling behind and would hardly be late at all without them.
 bool HealthMonitor::is_better_gone(Instant now, const std::string& name, const ClusterHealth& health) const {
@@ -340,13 +348,13 @@ bool HealthMonitor::is_better_gone(Instant now, const std::string& name, const C
   if (machine.delays_most_ticks) return true;
   if (machine.is_covered) return false;
   if (health.is_late && machine.delays_ticks && recent_lateness_.is_due_to_suspects(kPartToLeaveTogether)) return true;
-  const bool must_wait = now < leaves_by_ && window_->machines.contains(leaver_);
-  return !must_wait && recent_lateness_.is_due_to_suspects(kPartOfRecentLateness) &&
+  return !one_is_leaving(now) && recent_lateness_.is_due_to_suspects(kPartOfRecentLateness) &&
          recent_lateness_.is_among_worst(name);
 }
 
 void HealthMonitor::confirm(Instant now, ClusterHealth& health) {
   std::map<std::string, BadWindows> counts;
+  const bool has_late_tick = window_->longest_gap_ms() > kLateTick * in_ms(health.tick_budget);
   for (auto& [name, machine] : health.machines) {
     const bool should_go = is_better_gone(now, name, health);
     const u32 weight = !machine.delays_most_ticks ? 1 : machine.outlasts_stalls ? kWindowsToConfirm : 2;
@@ -360,12 +368,18 @@ void HealthMonitor::confirm(Instant now, ClusterHealth& health) {
     if (is_confirmed(count.slow, machine.symptom.has_value())) machine.verdict = Verdict::slow;
     const bool overruns = is_confirmed(count.slow_worker, has_slow_worker(machine)) && count.overran_a_tick;
     count.overran_a_tick &= count.slow_worker > 0;
-    if (is_confirmed(count.delaying, machine.delays_ticks && should_go) || (overruns && should_go)) {
+    if (has_slow_worker(machine) && has_late_tick)
+      count.lasting = std::min(count.lasting + 1, kWindowsOfLastingSymptom);
+    if (!has_slow_worker(machine) && count.lasting > 0) --count.lasting;
+    const bool lasts = count.lasting == kWindowsOfLastingSymptom && window_->machines.size() >= kManyMachines &&
+                       !machine.is_covered && !one_is_leaving(now);
+    if (is_confirmed(count.delaying, machine.delays_ticks && should_go) || (overruns && should_go) || lasts) {
       machine.verdict = Verdict::delays_ticks;
+      count.lasting = 0;
       leaver_ = name;
       leaves_by_ = now + kQuarantineTrialStep;
     }
-    if (count.slow + count.slow_worker + count.delaying > 0) counts[name] = count;
+    if (count.slow + count.slow_worker + count.delaying + count.lasting > 0) counts[name] = count;
   }
   bad_windows_ = std::move(counts);
 }

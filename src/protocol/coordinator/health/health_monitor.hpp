@@ -112,6 +112,7 @@ class HealthMonitor {
     u32 slow = 0;
     u32 slow_worker = 0;  ///< by its processor or its link
     u32 delaying = 0;
+    u32 lasting = 0;              ///< like `slow_worker`, but it rises only if a tick was late
     bool overran_a_tick = false;  ///< in one of the windows that `slow_worker` counts
   };
   /// For each tick, the longest round trip that is a machine's own fault.
@@ -133,6 +134,7 @@ class HealthMonitor {
   void list_suspects(const ClusterHealth& health, const Blamed& blamed);
   Lateness share_out_lateness(const ClusterHealth& health, const Blamed& blamed) const;
   void weigh_suspects(ClusterHealth& health, const Lateness& lateness);
+  bool one_is_leaving(Instant now) const;
   bool is_better_gone(Instant now, const std::string& name, const ClusterHealth& health) const;
   void confirm(Instant now, ClusterHealth& health);
 
