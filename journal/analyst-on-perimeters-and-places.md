@@ -23,7 +23,7 @@ from Worcester. All five are known issues, with tests.
 ## Left open
 
 - **After an alarm, `stop` gets 200, but no `node` had exited 100 s later.** They wait for the last tick to be saved. That rule is as it was, and the 503 used to hide it. After SIGTERM they took 65 s.
-- **A lone worker that gets SIGTERM goes on ticking, but every input gets 503** until another worker comes. The leader takes it for the run's end. `drain` refuses the last worker, so this takes a signal to the worker itself.
+- **A lone worker that gets SIGTERM goes on ticking, but every input gets 503** until another worker comes. The leader takes it for the run's end. `drain` refuses the last worker, so this takes a signal to the worker itself. Fixed since: a store must be leaving too.
 - **A place's query moves its whole tile's diary.** With 1,000 places in one tile and 4,000 ticks, workers of 96 MiB finished the run, but answered 503 for those places from then on. Its advice to narrow the window cannot be followed. 256 MiB were enough.
 - **A refused observation keeps the room of its parts.** With workers of 96 MiB, the fourth of 14 inputs each was refused after 9. A wind still fitted.
 - A large body with no token has its connection closed before Python can read the 401.

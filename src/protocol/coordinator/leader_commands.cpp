@@ -34,9 +34,12 @@ void Leader::save_if_all_workers_leave() {
   checkpoints_.request(*parting_tick_);
 }
 
-/// A start from cold may still have the stop that ended the launch before.
 bool Leader::is_ending() const {
-  return context_.detector.all_workers_are_leaving() || (intents_.intent() == Intent::stop && !recovery_.may_be_cold());
+  // A start from cold may still have the stop that ended the launch before.
+  if (intents_.intent() == Intent::stop && !recovery_.may_be_cold()) return true;
+  // Workers that leave without their machines go on until others come.
+  const auto leaves = [](const auto& store) { return store.second.heartbeat.leaving; };
+  return context_.detector.all_workers_are_leaving() && std::ranges::any_of(context_.detector.stores(), leaves);
 }
 
 void Leader::accept(Instant now, const Address& gateway, const Command& command) {

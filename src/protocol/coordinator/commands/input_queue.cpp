@@ -23,7 +23,7 @@ constexpr std::size_t kFewRefusals = 1024;
 /// A planned input is scheduled this far beyond the horizon, so that it is witnessed before a seal has to wait for
 /// that. A live input that comes meanwhile is bound no earlier.
 constexpr Tick kPlannedLeadTicks = 3;
-constexpr auto kRunIsEnding = "the run takes no new input while it is stopped, or all its workers are leaving";
+constexpr auto kRunIsEnding = "the run takes no new input while it is stopped, or its machines are leaving";
 
 u64 hash_of(std::string_view key, std::string_view json) { return hash_pair(hash_text(key), hash_text(json)); }
 
