@@ -65,3 +65,6 @@ In all these runs the order waited while a quarter of the writers were uploading
 
 A lost shard's chunks are all in one copyset, to which the lost machine belonged. So two stores serve the whole load, and only one if the last copies are missing.
 To spread a worker's chunks over several copysets would need more links, and more pairs of lost disks would lose a chunk. It was not built.
+
+A hash used to choose the store for each chunk, so the slower of the two set the time. A fetcher now asks the one at which it has fewer chunks under way. In `load_rate_test.cpp`, a crew of 16 with five chunks each
+takes 1.53 times the least time where one link is three times as fast, and 1.05 on equal links. It took 1.73 and 1.15.

@@ -188,7 +188,9 @@ void Fetcher::choose_source(Instant now, Wanted& wanted) {
   const auto rank = [&](StoreId id) {
     const Source& source = sources_.at(id);
     const u64 spread = hash_pair(wanted.ref.hash, raw(id));
-    return std::tuple(now < source.suspect_until, source.location.machine != machine_, spread);
+    // A quicker store finishes sooner, and so is given more.
+    const auto busy = std::ranges::count_if(wanted_, [&](const auto& each) { return each.second.source == id; });
+    return std::tuple(now < source.suspect_until, source.location.machine != machine_, busy, spread);
   };
   wanted.source = std::ranges::min(wanted.untried, {}, rank);
   wanted.untried.erase(*wanted.source);
