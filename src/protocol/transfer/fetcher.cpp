@@ -19,6 +19,8 @@ constexpr u64 kOverdueWindowBytes = 64 * KiB;
 /// parts then make no long queue.
 constexpr double kOverdueBytesPerSecond = 640 * KiB;
 constexpr Duration kMostOverdueQueueing = 50ms;
+/// A repair leaves its store after this many times as long as another would have taken. Sound links differ by less.
+constexpr double kFarSlower = 8;
 
 /// Grows with each timeout. Otherwise, if all the stores were merely slow, the fetcher would switch between them for
 /// ever.
@@ -78,6 +80,8 @@ void Fetcher::handle(Instant now, const ChunkPart& part) {
   if (end < wanted.ref.size) return;
 
   if (hash_bytes(wanted.bytes.span()) == wanted.ref.hash) {
+    if (wanted.source && end > wanted.asked_from)
+      sources_.at(*wanted.source).ms_per_byte = in_ms(now - wanted.asked_at) / double(end - wanted.asked_from);
     fetched_.push_back({part.name, wanted.bytes.share()});
     cancel(part.name);
   } else {
@@ -117,6 +121,7 @@ Instant Fetcher::advance(Instant now, Effects& effects) {
       ++wanted.silences;
       leave_source(now, wanted);
     }
+    if (wanted.source && has_far_quicker_source(now, wanted)) suspect(now, *wanted.source);
     const auto is_suspect = [&](StoreId store) { return now < sources_.at(store).suspect_until; };
     if (wanted.source && is_suspect(*wanted.source) && !std::ranges::all_of(wanted.untried, is_suspect))
       leave_source(now, wanted);
@@ -158,6 +163,18 @@ LogIndex Fetcher::newest_within_reach() const {
   return newest;
 }
 
+/// A copy is often missing because its writer's link is slow. To fetch it from the store beside that writer would take
+/// the link from the next checkpoint.
+bool Fetcher::has_far_quicker_source(Instant now, const Wanted& wanted) const {
+  const Duration taken = now - wanted.asked_at;
+  const auto is_far_quicker = [&](StoreId store) {
+    const std::optional<double> ms_per_byte = sources_.at(store).ms_per_byte;
+    return ms_per_byte && kFarSlower * *ms_per_byte * double(wanted.ref.size) < in_ms(taken);
+  };
+  return urgency_ == Urgency::background && taken > kFirstFetchTimeout &&
+         std::ranges::any_of(wanted.untried, is_far_quicker);
+}
+
 /// Chunks that have been asked for in vain come last, and take turns, so that they cannot keep the others waiting.
 void Fetcher::begin_more(Instant now, std::size_t places) {
   std::vector<Wanted*> ready;
@@ -194,6 +211,8 @@ void Fetcher::choose_source(Instant now, Wanted& wanted) {
   };
   wanted.source = std::ranges::min(wanted.untried, {}, rank);
   wanted.untried.erase(*wanted.source);
+  wanted.asked_at = now;
+  wanted.asked_from = wanted.bytes.size();
   const bool may_be_stale = expects_stale_links_ && !sources_.at(*wanted.source).has_answered;
   wanted.ask_again_at = may_be_stale ? now + kAskAgainAfter : kNever;
   wanted.due = now + timeout(wanted.silences);

@@ -59,6 +59,9 @@ class Fetcher {
     /// The store that is being asked, and when to give up on it. With none, when to begin the next round.
     std::optional<StoreId> source;
     Instant due = Instant::min();
+    /// When `source` was chosen, and how many bytes had come by then.
+    Instant asked_at;
+    u64 asked_from = 0;
     /// The offset up to which `source` has been asked; nothing before the first request.
     std::optional<u64> requested;
     Instant ask_again_at = kNever;
@@ -71,9 +74,11 @@ class Fetcher {
     /// After a silence or a broken link, it is asked last.
     Instant suspect_until = Instant::min();
     bool has_answered = false;
+    std::optional<double> ms_per_byte;  ///< of the last chunk that it has completed
   };
 
   LogIndex newest_within_reach() const;
+  bool has_far_quicker_source(Instant now, const Wanted& wanted) const;
   void begin_more(Instant now, std::size_t places);
   void choose_source(Instant now, Wanted& wanted);
   void leave_source(Instant now, Wanted& wanted);

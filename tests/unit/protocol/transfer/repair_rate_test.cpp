@@ -55,6 +55,30 @@ TEST(Repair, FillsAnIdleLinkAndKeepsItsQueueShort) {
   EXPECT_LT(outcome.longest_own_queue, 25ms);
 }
 
+TEST(Repair, LeavesAStoreThatIsFarSlowerThanAnotherHasBeen) {
+  for (const std::size_t quick : {0, 1}) {
+    Fetcher fetcher("elsewhere", Fetcher::Urgency::background);
+    Instant now{1h};
+    const auto time_to_fetch = [&](Chunk chunk, std::vector<StoreId> stores) {
+      chunk.ref.stores = std::move(stores);
+      fetcher.want(chunk.ref, kStores);
+      const Instant began = now;
+      while (fetcher.take_fetched().empty() && now < began + 1min) {
+        Effects effects;
+        fetcher.advance(now += 1ms, effects);
+        for (const Send& send : effects.sends) {
+          const auto& request = std::get<ChunkRequest>(send.message);
+          now += Duration(1s) * i64(request.length) / (send.to == kStores[quick].address ? 100'000'000 : 100'000);
+          fetcher.handle(now, chunk.part(request.offset, request.offset + request.length));
+        }
+      }
+      return now - began;
+    };
+    time_to_fetch(Chunk(std::string(2'000'000, 'x')), {kStores[quick].id});
+    EXPECT_LT(time_to_fetch(Chunk(std::string(2'000'000, 'y'), 8), {kStores[0].id, kStores[1].id}), 2s);
+  }
+}
+
 TEST(Repair, BuildsNoLongQueueOnAVerySlowLink) { EXPECT_LT(repair(1'000'000).longest_own_queue, 150ms); }
 
 }  // namespace
