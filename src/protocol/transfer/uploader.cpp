@@ -6,6 +6,9 @@
 namespace tickgrid::protocol {
 namespace {
 
+/// The time that a route took for some bytes says nothing about more than this many times as many.
+constexpr double kMostExtrapolation = 4;
+
 u64 reached_by_quorum(const std::map<StoreId, u64>& received) {
   std::vector<u64> lengths;
   for (const auto& [store, bytes] : received) lengths.push_back(bytes);
@@ -59,7 +62,10 @@ void Uploader::cancel_all() {
   durable_chunks_ = 0;
   arrived_bytes_ = 0;
   // What a link could carry during the last checkpoint says little about it now.
-  for (auto& [id, route] : routes_) route.window.collapse();
+  for (auto& [id, route] : routes_) {
+    route.window.collapse();
+    route.effort = {};
+  }
 }
 
 void Uploader::handle(Instant now, const ChunkAck& ack) {
@@ -71,6 +77,7 @@ void Uploader::handle(Instant now, const ChunkAck& ack) {
   if (copy == route.copies.end()) return;
   const auto upload = copy->upload;
   route.silent = false;
+  route.heard_at = now;
   if (!copy->is_last && ack.received > copy->received) note_waiting(now, route);
 
   switch (ack.state) {
@@ -149,6 +156,7 @@ Instant Uploader::advance(Instant now, bool yield, Effects& effects) {
       next = std::min(next, route.resume_at);
     else if (!yield)
       send_parts(now, route, cap_bytes, effects);
+    if (const Instant until = route.effort.makes_way_until.value_or(now); now < until) next = std::min(next, until);
     next = std::min(next, route.timeout_at);
   }
   return next;
@@ -215,6 +223,23 @@ bool Uploader::take_over_for_quorum(Route& route) {
   return false;
 }
 
+/// If this machine's link is the bottleneck, a last copy would halve the rate of the quorum's last chunk. If the other
+/// store is, it may overtake that chunk. So it waits, but only for as long as it would itself take over those bytes.
+bool Uploader::makes_way_for_quorum(Instant now, Route& route) {
+  u64 unsent = 0;
+  for (const Route& other : routes_ | std::views::values) {
+    if (other.heard_at < now - kUploadAckTimeout) continue;
+    for (const Copy& copy : other.copies) {
+      if (!copy.is_last && copy.may_be_last && copy.sent > 0) unsent += copy.upload->bytes.size() - copy.sent;
+    }
+  }
+  Effort& own = route.effort;
+  if (unsent == 0 || own.sent_bytes == 0) return false;
+  const double share = std::min(double(unsent) / double(own.sent_bytes), kMostExtrapolation);
+  if (!own.makes_way_until) own.makes_way_until = now + Duration(i64(share * double((now - own.began).count())));
+  return now < *own.makes_way_until;
+}
+
 void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects) {
   for (Copy& copy : route.copies) {
     const Upload& upload = *copy.upload;
@@ -224,11 +249,14 @@ void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& eff
       if (room == 0) return;
       if (copy.is_last && copy.sent == 0 && take_over_for_quorum(route))
         return send_parts(now, route, cap_bytes, effects);
+      if (copy.is_last && copy.sent == 0 && makes_way_for_quorum(now, route)) return;
       const u64 length = std::min(room, size - copy.sent);
       effects.send(route.address, Lane::bulk,
                    ChunkPart{upload.name, size, upload.hash, copy.sent, upload.bytes.slice(copy.sent, length)});
       copy.sent += length;
       sent_bytes_ += length;
+      route.effort.began = std::min(route.effort.began, now);
+      route.effort.sent_bytes += length;
       copy.finished = copy.sent == size;
       if (route.window.idle()) route.timeout_at = now + kUploadAckTimeout;
       route.window.sent(now, upload.name, copy.sent, length);

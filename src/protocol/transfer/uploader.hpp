@@ -78,6 +78,14 @@ class Uploader {
     bool is_due() const { return !finished && (!is_last || !upload->last_copy_at); }
   };
 
+  /// What a route has done since cancel_all().
+  struct Effort {
+    Instant began = kNever;
+    u64 sent_bytes = 0;
+    /// Until then it begins no last copy. It is set only once.
+    std::optional<Instant> makes_way_until;
+  };
+
   /// Each store has a queue and a window of its own, so that a slow one holds up no other.
   struct Route {
     Address address;
@@ -87,6 +95,8 @@ class Uploader {
     Instant timeout_at = kNever;
     /// The store has not answered since the last rewind. What was sent before may still be queued on a slow link.
     bool silent = false;
+    Instant heard_at = Instant::min();
+    Effort effort;
   };
 
   void note_received(Upload& upload, StoreId store, u64 bytes);
@@ -95,6 +105,7 @@ class Uploader {
   static void enquire(Instant now, Route& route, Effects& effects);
   static void rewind(Route& route, Instant resume_at);
   bool take_over_for_quorum(Route& route);
+  bool makes_way_for_quorum(Instant now, Route& route);
   void send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects);
   void release(std::list<Upload>::iterator upload);
 

@@ -105,6 +105,8 @@ Instant CheckpointWriter::release_chunks(Instant now) {
     return Duration(i64(double(chunk.ref.size) * release_ns_per_byte_));
   };
   if (!next_release_) {
+    // A large chunk that began last would crawl on alone, with only one connection's share of a crowded link.
+    if (hurry) std::ranges::stable_sort(queued_, std::greater{}, [](const Queued& chunk) { return chunk.ref.size; });
     u64 bytes = 0;
     for (const Queued& chunk : queued_) bytes += chunk.ref.size;
     release_ns_per_byte_ = double(spread_.count()) / 2 / double(std::max(bytes, kLeastSpreadBytes));

@@ -15,11 +15,11 @@ constexpr u32 kChunks = 10;
 /// Uploads one checkpoint, and meanwhile sends a small frame every 7 ms to see how long frames wait.
 class Writer final : public StateMachine {
  public:
-  Writer(const Timeline& timeline, u32 id, u32 sharers, const Copyset& stores)
+  Writer(const Timeline& timeline, u32 id, u32 sharers, const Copyset& stores, u32 chunks)
       : timeline_(timeline), uploader_(sharers, "here") {
     static const Bytes bytes = Bytes::copy_of(std::string(kChunkBytes, 'x'));
     static const u64 hash = hash_bytes(bytes.span());
-    for (u32 part = 0; part < kChunks; ++part)
+    for (u32 part = 0; part < chunks; ++part)
       uploader_.add({{ChunkName::Kind::checkpoint, LogIndex{1}, WorkerId{id}, part}, kChunkBytes, hash}, bytes, stores);
   }
 
@@ -54,6 +54,7 @@ struct Setting {
   u32 local_stores = 0;
   bool third_store_paused = false;
   bool stalls = false;
+  u32 chunks = kChunks;
 };
 
 struct Outcome {
@@ -79,7 +80,7 @@ Outcome write_checkpoint(const Setting& setting) {
 
   std::vector<const Writer*> writers;
   for (u32 id = 0; id < setting.writers; ++id) {
-    auto writer = std::make_unique<Writer>(world.timeline, id, setting.writers, stores);
+    auto writer = std::make_unique<Writer>(world.timeline, id, setting.writers, stores, setting.chunks);
     writers.push_back(writer.get());
     Process& process = processes.emplace_back(world, fmt::format("writer{}", id), 0);
     process.start(process.name(), std::move(writer));
@@ -123,6 +124,11 @@ TEST(BulkBytes, ReachTheirQuorumBeforeTheLastCopiesTakeTheLink) {
       EXPECT_GT(outcome.released_s, double(kCopies - local) * copy_s) << "a copy was left to repair";
     }
   }
+}
+
+TEST(BulkBytes, LeaveTheLinkToTheLastChunkOfTheQuorum) {
+  const Setting setting{.node_bytes_per_s = 2.5e6, .round_trip = 200us, .local_stores = 1, .chunks = 3};
+  EXPECT_LT(write_checkpoint(setting).counted_s, 1.05 * setting.chunks * kChunkBytes / setting.node_bytes_per_s);
 }
 
 TEST(BulkBytes, OfOneMachineShareItsLink) {
