@@ -41,12 +41,11 @@ void Repairer::review(Instant now) {
     const ChunkFiles::Condition condition = chunks_.condition(key);
     if (chunks_.holds(key) || condition == ChunkFiles::Condition::unchecked || chunks_.is_writing(key)) continue;
     const auto known = gaps_.extract(ref.name);
-    Gap& gap = gaps[ref.name] = known ? known.mapped() : Gap{ref.hash, now, now};
+    Gap& gap = gaps[ref.name] = known ? known.mapped() : Gap{ref.hash, now};
     // A chunk is listed as soon as a quorum has it, and the uploader may still be about to send this store's copy.
     if (uploads_.has_received(ref.name.entry, gap.since)) gap.since = now;
     const bool may_come = condition == ChunkFiles::Condition::absent && now < gap.since + kLeaveCopyToRepairAfter;
-    if (!uploads_.is_receiving(key)) gap.receiving_since = now;
-    if (now - gap.receiving_since > kCrawlsAfter) crawling_.emplace(ref.name.entry, ref.name.worker);
+    if (uploads_.has_been_receiving(key, now - kCrawlsAfter)) crawling_.emplace(ref.name.entry, ref.name.worker);
     gap.fetching |= crawling_.contains({ref.name.entry, ref.name.worker}) || (!may_come && !uploads_.is_receiving(key));
     if (gap.fetching) fetch(ref);
   }

@@ -29,7 +29,6 @@ class Repairer {
   struct Gap {
     u64 hash = 0;
     Instant since;  ///< when it was found, or when an upload of the same checkpoint last arrived
-    Instant receiving_since;
     bool fetching = false;
   };
 

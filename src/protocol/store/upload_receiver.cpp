@@ -22,7 +22,7 @@ void UploadReceiver::handle(Instant now, const Address& from, const ChunkPart& p
   const ChunkKey key{part.name, part.hash};
   if (chunks_.condition(key) == ChunkFiles::Condition::synced) return acknowledge(from, key, State::synced, part.size);
   if (chunks_.is_writing(key)) return acknowledge(from, key, State::receiving, part.size);
-  if (!partials_.contains(key) && !admit(part)) return acknowledge(from, key, State::failed);
+  if (!partials_.contains(key) && !admit(now, part)) return acknowledge(from, key, State::failed);
 
   Partial& partial = partials_.at(key);
   const u64 have = partial.received();
@@ -62,12 +62,13 @@ void UploadReceiver::drop_abandoned(Instant now) {
   }
 }
 
-bool UploadReceiver::admit(const ChunkPart& part) {
+bool UploadReceiver::admit(Instant now, const ChunkPart& part) {
   if (part.offset != 0) return false;
   if (reserved_bytes_ + reservation_for(part.size) > kMaxReservedBytes || partials_.size() >= kMaxPartials)
     return false;
   const ChunkKey key{part.name, part.hash};
-  partials_[key] = {.sender = {}, .size = part.size, .file = begin_chunk_file(key, part.size), .heard_at = {}};
+  partials_[key] = {
+      .sender = {}, .size = part.size, .file = begin_chunk_file(key, part.size), .began_at = now, .heard_at = now};
   reserved_bytes_ += reservation_for(part.size);
   return true;
 }

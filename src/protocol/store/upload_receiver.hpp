@@ -20,6 +20,9 @@ class UploadReceiver {
   void drop_abandoned(Instant now);
 
   bool is_receiving(const ChunkKey& key) const { return partials_.contains(key); }
+  bool has_been_receiving(const ChunkKey& key, Instant since) const {
+    return is_receiving(key) && partials_.at(key).began_at < since;
+  }
   /// Whether the newest part that has arrived since `time` belongs to this checkpoint or archive.
   bool has_received(LogIndex entry, Instant time) const { return last_entry_ == entry && last_part_at_ > time; }
 
@@ -28,6 +31,7 @@ class UploadReceiver {
     Address sender;
     u64 size = 0;
     Buffer file;
+    Instant began_at;
     Instant heard_at;
 
     u64 received() const { return file.size() - kChunkHeaderBytes; }
@@ -38,7 +42,7 @@ class UploadReceiver {
     u64 received = 0;
   };
 
-  bool admit(const ChunkPart& part);
+  bool admit(Instant now, const ChunkPart& part);
   void write_chunk(const ChunkKey& key, Partial partial);
   Partial take(const ChunkKey& key);
   void acknowledge(const Address& to, const ChunkKey& key, ChunkAck::State state, u64 received = 0);

@@ -303,6 +303,18 @@ TEST_F(StoreTest, FetchesTheListedChunksOfAWriterWhoseUploadCrawls) {
   EXPECT_EQ(receive("s1", arriving.whole()), Lines{"s1: request 0+3"});
 }
 
+TEST_F(StoreTest, CountsTheTimeForWhichAnUploadCrawledBeforeItsChunkWasListed) {
+  Chunk arriving("0123456789");
+  arriving.ref.stores.pop_back();
+  start();
+  for (u64 second = 0; second < 6; ++second) {
+    receive("worker", arriving.part(second, second + 1));
+    wait(1s);
+  }
+  EXPECT_EQ(receive("leader", ChunkAssignment{.version = LogIndex{9}, .chunks = {arriving.ref}, .stores = kStores}),
+            Lines{"s1: request 0+10"});
+}
+
 TEST_F(StoreTest, BeatsOnlyWithWhatItHasWitnessedOnDisk) {
   files[std::string(kWitnessFile)] = witness_file({LogIndex{5}, 55});
   start();
