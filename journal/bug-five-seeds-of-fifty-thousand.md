@@ -49,7 +49,7 @@ In 3115212, the only worker shares a slow link with store 0. The last checkpoint
 Stores 2 and 4 then fetch three missing copies from store 0, though each could have had them from the other. All 479 requests up to the limit went through the slow link, beside the worker's own uploads.
 `Fetcher::choose_source` picks by a hash, and leaves a store only if it is silent or the leader has named its machine as slow. The leader had not. The third copies took 33 s.
 No option plays a part in that choice. This is one more way in which [a slow link outlasts the simulator](bug-slow-links-outlast-the-simulator.md).
-A fix could avoid the stores on the machine of a writer whose upload crawls. It has not been built.
+A repair now [leaves a store that is far slower than another has been](younger-saves.md#the-end-of-a-save-on-a-slow-link). It still stays if it has never had a chunk from the other.
 
 ## The fixes
 

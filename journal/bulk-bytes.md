@@ -94,7 +94,7 @@ where 16 s is the least, and a test that allows 22.4 s failed after an unrelated
 | 2.5 MB/s, without and with a local store | 37.4, 23.7 | 32.8, 18.9 | 32, 16 |
 | 12.5 MB/s | 8.0, 4.0 | 6.8, 3.2 | 6.4, 3.2 |
 
-All three copies take as long as before. To hold last copies back instead would have let one slow store hold up the quorum, and was not built.
+All three copies take as long as before. To hold last copies back instead would have let one slow store hold up the quorum. They now [wait for a bounded time](younger-saves.md#the-end-of-a-save-on-a-slow-link).
 
 ## A least rate for repairs
 

@@ -40,7 +40,7 @@ Its public interface links all of its algorithms, which adds 12 MB to the progra
 | The first copy without a socket | It is the largest step left: a third of 3.3, or 1.1 by this profile. But `up` treats its stores as other machines, and between real machines a copy on the network cost ten times one on loopback. The worker would need a disk, or to share memory with the store, and the simulator would have to know |
 | Chunks of 16 MiB | Most of the files' cost is for each file. But a packing task would keep a tick waiting four times as long, and the stores' memory rose from 100 to 260 MiB in a trial |
 
-To reach 3, the last two are both needed.
+To reach 3, the last two are both needed. The first copy has since been [freed of its cipher](links-within-a-machine.md), though not of its socket.
 
 ## The stores' memory
 

@@ -34,4 +34,16 @@ By [the earlier method](checkpoint-cost.md), over 150 ticks with three checkpoin
 | with AVX-512 | 2.3; 1.5 | 1.8; 0.9 |
 | held to AVX2, so with OpenSSL's own cipher | 3.4; 2.3 | 2.1; 1.0 |
 
-**These runs are of `up`, whose three stores are all on one machine.** In a cluster only one copy is, so it gains a third as much. Without checkpoints, the workers' loops took 0.84 and 0.76 of their time before.
+With AVX-512, three more pairs of the new build gave 3.1 to 3.5 in all. 7f33610e and ca4ffaee then took turns three times on a quiet machine without it, with two pairs each time.
+Those ran 240 ticks, with the first checkpoint's page faults. Packing is left out everywhere, since the stepping threads' noise, from -2.4 to 2.9, hides it. An earlier profile gave it about 0.3.
+
+| seconds for each GB | stores | workers' loops | both |
+| --- | --- | --- | --- |
+| 7f33610e | 4.7 to 5.5 | 3.5 to 4.0 | 8.3 to 9.3 |
+| ca4ffaee | 2.8 to 3.4 | 1.4 to 1.5 | **4.1 to 4.8** |
+
+So **the target is still missed**. What is left is two copies in the kernel and its waking of threads, about a half; the files, a quarter; and the store's own copy and hash, and the protocol.
+The hash stays, since nothing else checks a chunk's bytes on their way. Parts of 1 MiB in place of 256 KiB gained 0.11 to 0.17 in three pairs, and were not kept, since windows on slow links would have had to be tuned again.
+
+**These runs are of `up`, whose three stores are all on one machine.** In a cluster only one copy is, so it gains a third as much: on 12 real machines the stores took 3.5, against 3.7.
+Without checkpoints, the workers' loops took 0.84 and 0.76 of their time before.

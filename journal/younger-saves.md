@@ -23,6 +23,7 @@ On 50 machines most had sent all their copies within about 7 s. A few with slowe
 | Upload at any time | The overdue part of each save shows its price. On 25 machines the mean step rose from 42 ms to 48, and the 95th percentile of the gaps from 122 ms to between 139 and 178. On 50, where only the stragglers were overdue, nothing changed |
 | Upload to a store only once its machine's workers say that their steps have ended | It needs two more messages a tick, and leaves a slow link idle during the step. Not built |
 | **Overlap the tick by a multiple of the last tick's slack** | Chosen |
+| Let a machine that is named for its link keep its own first copy | It is in no copyset, so it sends two copies for its quorum where others send one, and is a likely straggler. Five to ten were named in each run. But the saved tick would then rest on a slow machine and one other. Not built |
 | Give only every few checkpoints a third copy | It would take up to half of the checkpoints' bytes off the links, and is the largest step left. But most saved ticks would then never survive two lost disks, and a lost shard would load from a single store. Not built |
 
 ## The rule
@@ -60,6 +61,21 @@ In the last run a host took four cores from one machine from tick 380 on, whatev
 On 12 machines the links now carry 250 to 350 MB/s during a save, of the 250 to 450 that they can. **So the saved tick is younger by only a fifth, and the rest must come from fewer bytes.**
 
 In all these runs the order waited while a quarter of the writers were uploading. That let a few slow ones put it off by 2 s, so it now takes more than half.
+
+## The end of a save on a slow link
+
+Seed 30038, with `--branches --rollbacks --only-replicas 1`, failed `progress` after the change to loading below had given it another story. Three workers behind one link of 1 MB/s had two checkpoints to save within 60 s,
+while answers to queries took up to two thirds of that link. The saves took 26 and over 35 s. Each row adds to those above it.
+
+| waste | change | the two saves, s | the seed |
+| --- | --- | --- | --- |
+| A repair read 2.8 MB from the store behind that link, for 25 s | It leaves a store after eight times as long as another took for as many bytes. It then took 2 s | 26; over 35 | fails |
+| A large chunk began last, and crawled on with one connection's share | A part that is waited for sends its largest chunks first | 27; over 34 | fails |
+| Of 28 MB, 8 were last copies, sent beside the quorum's last chunks | A store that would begin a last copy first waits, once, for as long as it would itself need for those chunks | 24; 32 | fails, for its third copies |
+| The stores gave a crawling upload 5 s from when its chunk was listed | They count from its first part | the same | passes, with little margin |
+
+By itself, the wait brings the quorum in `bulk_bytes_test.cpp` from 18.9 s to 16.1 behind 2.5 MB/s, where 16 is the least, and from 1.45 s to 1.29 behind 62.5 MB/s. A frozen third store costs no more than before.
+Its first version took the rate from the spacing of the last eight acknowledgements. After a few tiny checkpoints that would have been a wait of minutes, so it now uses the route's own bytes and time in this checkpoint.
 
 ## Loading
 
