@@ -1,12 +1,13 @@
 """A machine that is slow, but alive. The simulator judges how soon the pace returns; here no speed is asserted."""
 
+import pytest
 from faultlab import configuration
 from faultlab.program import DISC
 from faultlab.trial import FIVE_TOGETHER, in_use, under_load
 
 
 def test_a_machine_behind_a_capped_link_is_named_and_relieved(tmp_path):
-    with under_load(tmp_path, layout=FIVE_TOGETHER, scenario=DISC, tick_ms=100) as trial:
+    with under_load(tmp_path, layout=FIVE_TOGETHER, scenario=DISC, tick_ms=100, rolls_back=True) as trial:
         working = [worker["machine"] for worker in in_use(trial.wait_for("it answers"))]
         victim = [machine for machine in trial.machines[: len(FIVE_TOGETHER)] if machine.address in working][-1]
         # Its part of the cells, and so of the traffic, is a fifth unless there are spares.
@@ -32,4 +33,25 @@ def test_a_machine_behind_a_capped_link_is_named_and_relieved(tmp_path):
             trial.wait_for("the reason names it", lambda status: f"{victim.address} {words}" in status["reason"])
             _, _, metrics = trial.gateways[0].request("GET", "/metrics")
             assert f'tickgrid_run_slow_machine_share{{machine="{victim.address}",cause="{cause}"}}' in metrics.decode()
+            trial.goes_on()
+
+
+@pytest.mark.not_in("restless", "replicas", "indirect")
+def test_a_machine_behind_a_capped_link_is_relieved_in_a_run_that_rebuilds(tmp_path):
+    """It may be rebuilt on a suspicion before its link is judged. Then it is idle, and shows no symptom."""
+    with under_load(tmp_path, layout=FIVE_TOGETHER, scenario=DISC, tick_ms=100) as trial:
+        working = [worker["machine"] for worker in in_use(trial.wait_for("it answers"))]
+        victim = [machine for machine in trial.machines if machine.address in working][-1]
+        fair_share = working.count(victim.address) / len(working)
+
+        def is_relieved(status):
+            its = [worker for worker in in_use(status) if worker["machine"] == victim.address]
+            is_named = any(
+                slow["machine"] == victim.address and slow["cause"] == "link" and 0 < slow["share"] <= 0.25
+                for slow in status["slow_machines"]
+            )
+            return not its or (is_named and sum(worker["cells"] for worker in its) < status["cells"] * fair_share / 2)
+
+        with trial.fault(f"{victim} is capped"), victim.network.capped(mbit=round(40 * fair_share)):
+            trial.wait_for("it is idle, or named and has handed over most of its cells", is_relieved)
             trial.goes_on()
