@@ -80,7 +80,7 @@ A host took up to two cores or more from a machine of either size, and the kerne
 
 On 50 machines of 4, one lost 1.0 to 1.6 cores to its host. It was named for a slow link, and given no checkpoints, but kept its whole share of the work.
 The fire grew there to 121 million cells, three times the mean. From tick 600 the busiest step took 220 to 380 ms and the median about 50, and it was never relieved. Thirty queries got 503.
-Our guess is that the small slices of a slow link (`Quarantine::size_slices`) let tiles leave more slowly than they grew. **That is neither tested nor mended, and has no test in `tests/known_issues` yet.**
+Our guess is that the small slices of a slow link (`Quarantine::size_slices`) let tiles leave more slowly than they grew. That has since been [reproduced and mended](who-holds-the-run-up.md#the-rule).
 
 ## Faults at full size
 
