@@ -22,6 +22,12 @@ void repeat(auto&& visit) {
 }
 
 constexpr int kMixSteps = 5;
+/// Of several vectors. Clang does not inline that far, and with a sanitizer it takes minutes to compile.
+#if defined(__clang__) || defined(TICKGRID_SANITIZED)
+constexpr bool kInterleavesSteps = false;
+#else
+constexpr bool kInterleavesSteps = true;
+#endif
 
 /// For one value or a vector of them.
 template <class T>
@@ -35,7 +41,8 @@ void mix_step(int step, T& v) {
 
 template <class T>
 void mix(T& v) {
-  repeat<kMixSteps>([&](int step) { mix_step(step, v); });
+#pragma GCC unroll 5
+  for (int step = 0; step < kMixSteps; ++step) mix_step(step, v);
 }
 
 /// A compiler might otherwise cancel the last step of one round against the first of the next.
@@ -205,15 +212,17 @@ class Hotspot {
     }
 
     void mix_all(Batch& heat, int rounds) {
-#ifndef __clang__  // It does not inline that far.
-      if constexpr (std::is_same_v<Simd, simd::Avx512>) return mix_staggered(heat, rounds);
-#endif
+      if constexpr (kInterleavesSteps && std::is_same_v<Simd, simd::Avx512>) return mix_staggered(heat, rounds);
       for (int round = 0; round < rounds; ++round) {
         look_ahead(kVectors);
-        // Four at a time keep the multipliers busier than one, and still find registers.
-        repeat<kBatch / 4>([&](int four) {
-          repeat<kMixSteps>([&](int step) { repeat<4>([&](int i) { mix_step(step, heat[4 * four + i]); }); });
-        });
+        if constexpr (kInterleavesSteps) {
+          // Four at a time keep the multipliers busier than one, and still find registers.
+          repeat<kBatch / 4>([&](int four) {
+            repeat<kMixSteps>([&](int step) { repeat<4>([&](int i) { mix_step(step, heat[4 * four + i]); }); });
+          });
+        } else {
+          repeat<kBatch>([&](int i) { mix(heat[i]); });
+        }
       }
     }
 
