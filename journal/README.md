@@ -9,6 +9,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [The hotspot kernel does all its rounds](hotspot-kernel.md), though it need not
 - [Sweeps in place, and cheaper messages](step-cost.md)
 - [Where the runtime's time goes, and cheaper coarse windows](runtime-profile.md)
+- [The step at its roofline, and windows that are written once](step-roofline.md)
 - [Queries are answered from the published tick](published-tick.md)
 - [Queries and checkpoints are served while a worker rests](resting.md), and [queries ride the tick](queries.md)
 - [What queries may cost a worker](query-cost.md), and [what clients may cost a listener](admission.md)
