@@ -18,6 +18,10 @@ constexpr u32 kWindowsRemembered = 32;
 /// The parts of the lateness that must end with the suspects' leaving.
 constexpr double kPartToLeaveTogether = 0.9;
 constexpr double kPartOfRecentLateness = 0.75;
+/// Among so many machines one is hardly missed, and each also passes on the messages of others, which its own times do
+/// not show. There it is enough that a symptom has lasted through this many windows with late ticks.
+constexpr std::size_t kManyMachines = 100;
+constexpr u32 kWindowsOfLastingSymptom = 8;
 
 /// A symptom is this many times worse than on the median machine. Healthy machines differ by a factor of two.
 constexpr double kOutlier = 3;
@@ -68,10 +72,10 @@ std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published
   if (!window_) begin_window(now, now, published.lateness);
   // The good ticks before a sudden long one would only dilute it. Those after it show whether it was a stall.
   const double long_ms = std::max(in_ms(kLeastWindow), kVeryLateTick * in_ms(period_));
-  if (in_ms(now - window_->last_tick_at) > long_ms && window_->longest_gap_ms() <= long_ms)
+  if (!window_->is_second_look && in_ms(now - window_->last_tick_at) > long_ms && window_->longest_gap_ms() <= long_ms)
     begin_window(window_->last_tick_at, now, window_->first_lateness);
   add(now, published, roster);
-  if (window_->ticks < kLeastWindowTicks || now < window_->ends_at) return std::nullopt;
+  if ((window_->ticks < kLeastWindowTicks && !window_->is_second_look) || now < window_->ends_at) return std::nullopt;
 
   ClusterHealth health{.tick_budget = std::max({period_, from_ms(kBudgetPerStep * usual_step_ms()), kLeastTickBudget}),
                        .tick_interval = (now - window_->began) / window_->ticks};
@@ -87,6 +91,8 @@ std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published
   weigh_suspects(health, share_out_lateness(health, blamed));
   confirm(now, health);
   begin_window(now, now, published.lateness);
+  window_->is_second_look = std::ranges::any_of(
+      health.machines, [&](const auto& each) { return each.second.delays_most_ticks && each.first != leaver_; });
   return health;
 }
 
@@ -230,6 +236,8 @@ void HealthMonitor::examine_links(ClusterHealth& health, const Blamed& blamed) c
            (sums.mean_ms(&Sums::busy) + sums.mean_ms(&Sums::second_slowest) + 1);
   });
 
+  const bool few_are_overdue = median_over_machines([](const Sums& sums) { return double(sums.overdue_bytes); }) == 0;
+
   for (const auto& [name, delays] : blamed) {
     if (!window_->machines.contains(name)) continue;
     if (double(delays.size()) < kLeastShareOfTicksDelayed * window_->ticks) continue;
@@ -239,6 +247,11 @@ void HealthMonitor::examine_links(ClusterHealth& health, const Blamed& blamed) c
     const double took_ms = sums.mean_ms(&Sums::busy) + in_ms(delay);
     MachineHealth& machine = health.machines[name];
     machine.link_bytes_per_ms = bytes_per_tick(sums) / std::min(took_ms, in_ms(health.tick_interval));
+    // A worker holds its ticks back for an overdue checkpoint. If few must, and its link was slow before, that is why.
+    if (sums.overdue_bytes > 0 && few_are_overdue && suspects_.contains(name)) {
+      machine.symptom = SlowCause::link;
+      machine.delays_ticks = health.is_late;
+    }
     // A machine that merely has much to send takes about as little time for each byte as the others.
     if (2 * double(sums.bytes + sums.overdue_bytes) / window_->ticks / took_ms > usual_rate) continue;
     machine.symptom = SlowCause::link;
@@ -324,6 +337,10 @@ void HealthMonitor::weigh_suspects(ClusterHealth& health, const Lateness& latene
   }
 }
 
+bool HealthMonitor::one_is_leaving(Instant now) const {
+  return now < leaves_by_ && window_->machines.contains(leaver_);
+}
+
 /// A replica holds nobody up while its partner covers for it. Machines leave one at a time, since the run may then be
 /// on time, unless it is falling behind and would hardly be late at all without them.
 bool HealthMonitor::is_better_gone(Instant now, const std::string& name, const ClusterHealth& health) const {
@@ -331,13 +348,13 @@ bool HealthMonitor::is_better_gone(Instant now, const std::string& name, const C
   if (machine.delays_most_ticks) return true;
   if (machine.is_covered) return false;
   if (health.is_late && machine.delays_ticks && recent_lateness_.is_due_to_suspects(kPartToLeaveTogether)) return true;
-  const bool must_wait = now < leaves_by_ && window_->machines.contains(leaver_);
-  return !must_wait && recent_lateness_.is_due_to_suspects(kPartOfRecentLateness) &&
+  return !one_is_leaving(now) && recent_lateness_.is_due_to_suspects(kPartOfRecentLateness) &&
          recent_lateness_.is_among_worst(name);
 }
 
 void HealthMonitor::confirm(Instant now, ClusterHealth& health) {
   std::map<std::string, BadWindows> counts;
+  const bool has_late_tick = window_->longest_gap_ms() > kLateTick * in_ms(health.tick_budget);
   for (auto& [name, machine] : health.machines) {
     const bool should_go = is_better_gone(now, name, health);
     const u32 weight = !machine.delays_most_ticks ? 1 : machine.outlasts_stalls ? kWindowsToConfirm : 2;
@@ -351,12 +368,18 @@ void HealthMonitor::confirm(Instant now, ClusterHealth& health) {
     if (is_confirmed(count.slow, machine.symptom.has_value())) machine.verdict = Verdict::slow;
     const bool overruns = is_confirmed(count.slow_worker, has_slow_worker(machine)) && count.overran_a_tick;
     count.overran_a_tick &= count.slow_worker > 0;
-    if (is_confirmed(count.delaying, machine.delays_ticks && should_go) || (overruns && should_go)) {
+    if (has_slow_worker(machine) && has_late_tick)
+      count.lasting = std::min(count.lasting + 1, kWindowsOfLastingSymptom);
+    if (!has_slow_worker(machine) && count.lasting > 0) --count.lasting;
+    const bool lasts = count.lasting == kWindowsOfLastingSymptom && window_->machines.size() >= kManyMachines &&
+                       !machine.is_covered && !one_is_leaving(now);
+    if (is_confirmed(count.delaying, machine.delays_ticks && should_go) || (overruns && should_go) || lasts) {
       machine.verdict = Verdict::delays_ticks;
+      count.lasting = 0;
       leaver_ = name;
       leaves_by_ = now + kQuarantineTrialStep;
     }
-    if (count.slow + count.slow_worker + count.delaying > 0) counts[name] = count;
+    if (count.slow + count.slow_worker + count.delaying + count.lasting > 0) counts[name] = count;
   }
   bad_windows_ = std::move(counts);
 }
