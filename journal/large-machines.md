@@ -52,3 +52,19 @@ In the second, a destroyed machine gave 140 ms, a capped one 131, a zone 215 and
 | `storm-600m` on 15; one is destroyed | 7f33610e | 2.8 | 0.3 s to notice, and 2.3 to load and replay 74 ticks |
 | then one is capped at 200 Mbit/s | 7f33610e | 4.6 | it was evicted after 4.7 s, and rebuilt elsewhere after **10.5 s** |
 | `storm-2b` on 50, to tick 560; one is destroyed | dbe3bd24 | 3.8 | 0.2 to notice, 0.5 on an attempt that a save overtook, 1.0 to load, 0.6 to replay 80 ticks, and 1.2 to hand over |
+
+## On older processors
+
+The second set of 80 had an older generation of processors (AMD family 25), and hosts that took 0.6 cores from the mean machine and up to 4.6 from the worst. Its lockstep took 27, 56 and 77 ms, so the lockstep hardly tells the sets apart.
+
+| `storm-2b` | machines | commit | gap p99; worst, ms | worst lag, s | mean; busiest step, ms | oldest saved, s | evicted |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| two replicas | 80 | 25f4136e | 157; **178** | **4.8** | 44; 74 | 34 | 0 |
+| | 80 | dbe3bd24 | 188; **1,706** | **9.7** | 47; 79 | 39 | 7 |
+| one is destroyed, then a zone is cut off | 80 | 25f4136e | 214; **291** | **15** | 47; 89 | 32 | 0 |
+| one replica; one is destroyed, then one is capped; cut off at tick 731 | 50 | 25f4136e | 965; 4,726 | **30** | 40; 82 | 36 | 1 |
+
+- **We first suspected the new stepping code, since a step took 1.5 times as long.** The older commit, run last on the same machines, cleared it. Two sets of the same nominal size cannot be compared.
+- Protection was back after 15 s, and after 24 s for the zone.
+- The destroyed machine was rebuilt with a gap of **4.7 s**. The capped one was evicted after 6.8 s, and rebuilt elsewhere after **11.9 s**.
+- Machines that lost about half of their cores were only named. In the two runs with faults, one such machine finished last in 39% and 27% of the late ticks.
