@@ -20,10 +20,10 @@ A *suspect* is a machine that has lately had a slow link or processor, [as befor
 | take twice as long as the rest, while ticks take over two periods, or the run falls behind and three quarters of its recent lateness are theirs | The worst are evicted after two windows, or after one in which their delays add up to 2.5 s. They are rebuilt elsewhere, or else hand over at full speed. |
 | caused nine tenths of the lateness of the last half minute, and the run is falling behind | Their slow links are evicted together, and drained by small slices. |
 | caused three quarters of it | The worst is evicted. The next waits until that one has left, or for 10 s. |
-| are among 100 machines or more | One whose symptom lasts through eight windows with late ticks is evicted too, one at a time. |
+| are among 32 machines or more | One whose symptom lasts through eight windows with late ticks is evicted too, one at a time. Below 100 machines, or with a partner, it must be among the worst. |
 | caused less | They are only named, and get no checkpoints to store. |
 
-A machine whose workers all have partners is evicted only for ticks of over two periods. A replica that falls behind is dropped as before, 3 s after a cap in the simulator.
+A machine whose workers all have partners is evicted only for ticks of over two periods, or for such a lasting symptom. A replica that falls behind is dropped as before, 3 s after a cap in the simulator.
 
 Four more changes go with it.
 
@@ -58,8 +58,9 @@ in vain in the real runs caused as much, so we kept the threshold. See `KnownIss
 - **"Half of the lateness is enough for a hand-over at full speed."** A round trip counts both ways, so it overstates a busy link. The worst of the 30 was still evicted with four seeds of five.
 - **"Only ticks of two periods justify that speed."** With ticks of 140 ms, small slices had not emptied the machine after the 15 s that `ACappedLinkIsNamedAndRelieved` allows.
 - **"A machine's own times show what it costs."** On 300 one-core machines, one lost 0.44 of its core. The balancer kept its steps short, but it forwarded for others, and was last in 65 of 250 late ticks.
-  It was only named, and the run fell 10 s behind. Two more runs fell 2.2 and 1.2 s behind, and one of 7f33610e 3.2 s, with 19 evictions. Hence the row for 100 machines.
+  It was only named, and the run fell 10 s behind. Two more runs fell 2.2 and 1.2 s behind, and one of 7f33610e 3.2 s, with 19 evictions. Hence the row for lasting symptoms.
   In the three runs' traces of steps it picks that machine first, at tick 344, and two to five machines in a run.
+  On 50 and 80 machines of 8 cores, two that lost half their cores were only named too, and one was last in 143 of 371 late ticks though it had a partner. So the row begins at 32. Its gain there is not measured.
 
 ## Not done
 

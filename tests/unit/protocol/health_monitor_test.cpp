@@ -93,5 +93,25 @@ TEST(HealthMonitor, AmongManyMachinesALastingSymptomIsEnoughWhileTicksAreLateBut
   EXPECT_THAT(found_to_delay(50, 200ms), IsEmpty());
 }
 
+/// Another machine is nearly as slow, and has no symptom.
+TEST(HealthMonitor, AmongDozensTheWorstLastingSuspectGoesEvenIfItHasAPartner) {
+  Roster roster;
+  Published published;
+  for (u32 id = 0; id < 50; ++id) {
+    roster.push_back({.id = WorkerId{id}, .machine = std::to_string(id)});
+    roster.back().shard = ShardId{id / 2};
+    published.workers.push_back(
+        {.worker = WorkerId{id}, .busy = id < 2 ? 110ms : 20ms, .stolen = id == 1 ? 60ms : 0ms});
+  }
+  const FailureDetector detector;
+  HealthMonitor monitor(detector, 100ms);
+  bool goes = false;
+  for (Instant now; now < Instant() + 15s; now += 160ms) {
+    if (const auto health = monitor.observe(now, published, roster))
+      goes |= health->machines.at("1").verdict == Verdict::delays_ticks;
+  }
+  EXPECT_TRUE(goes);
+}
+
 }  // namespace
 }  // namespace tickgrid::protocol

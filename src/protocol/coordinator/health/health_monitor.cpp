@@ -22,6 +22,8 @@ constexpr double kPartOfRecentLateness = 0.75;
 /// not show. There it is enough that a symptom has lasted through this many windows with late ticks.
 constexpr std::size_t kManyMachines = 100;
 constexpr u32 kWindowsOfLastingSymptom = 8;
+/// Among this many, and for a replica, that holds only for the worst suspects.
+constexpr std::size_t kDozensOfMachines = 32;
 
 /// A symptom is this many times worse than on the median machine. Healthy machines differ by a factor of two.
 constexpr double kOutlier = 3;
@@ -341,6 +343,12 @@ bool HealthMonitor::one_is_leaving(Instant now) const {
   return now < leaves_by_ && window_->machines.contains(leaver_);
 }
 
+bool HealthMonitor::is_hardly_missed(const std::string& name, const MachineHealth& machine) const {
+  const std::size_t machines = window_->machines.size();
+  return (machines >= kManyMachines && !machine.is_covered) ||
+         (machines >= kDozensOfMachines && recent_lateness_.is_among_worst(name));
+}
+
 /// A replica holds nobody up while its partner covers for it. Machines leave one at a time, since the run may then be
 /// on time, unless it is falling behind and would hardly be late at all without them.
 bool HealthMonitor::is_better_gone(Instant now, const std::string& name, const ClusterHealth& health) const {
@@ -371,8 +379,8 @@ void HealthMonitor::confirm(Instant now, ClusterHealth& health) {
     if (has_slow_worker(machine) && has_late_tick)
       count.lasting = std::min(count.lasting + 1, kWindowsOfLastingSymptom);
     if (!has_slow_worker(machine) && count.lasting > 0) --count.lasting;
-    const bool lasts = count.lasting == kWindowsOfLastingSymptom && window_->machines.size() >= kManyMachines &&
-                       !machine.is_covered && !one_is_leaving(now);
+    const bool lasts =
+        count.lasting == kWindowsOfLastingSymptom && !one_is_leaving(now) && is_hardly_missed(name, machine);
     if (is_confirmed(count.delaying, machine.delays_ticks && should_go) || (overruns && should_go) || lasts) {
       machine.verdict = Verdict::delays_ticks;
       count.lasting = 0;

@@ -135,6 +135,7 @@ class HealthMonitor {
   Lateness share_out_lateness(const ClusterHealth& health, const Blamed& blamed) const;
   void weigh_suspects(ClusterHealth& health, const Lateness& lateness);
   bool one_is_leaving(Instant now) const;
+  bool is_hardly_missed(const std::string& name, const MachineHealth& machine) const;
   bool is_better_gone(Instant now, const std::string& name, const ClusterHealth& health) const;
   void confirm(Instant now, ClusterHealth& health);
 
