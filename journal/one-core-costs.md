@@ -27,6 +27,18 @@ These were found by reading and by arithmetic. Each has a test, but no gain of i
 - **The leader sent every spare every entry**: 28 MB for each checkpoint's order with 700 spares. The spares of one aggregator now share a copy.
   In the simulator 41 spares got 246 updates from 62 copies. We had expected a sixteenth, but spares fall behind at different heartbeats.
 
+## On a simulated cold network
+
+Each row is one seed, and each was stopped before its test had ended. The first lacks the shortcuts to forwarders and the joining in groups, and took 38 minutes of processor time.
+
+| machines | first tick | worst gap from tick 31, ms | most links of a worker's machine; of a central one |
+| --- | --- | --- | --- |
+| 1,000, to tick 81 | 21.7 s, on 936 workers | 120 | 102; 144 |
+| 420, to tick 131 | 11.8 s, on 393 | 131 | 73; 31 |
+| the same, with the old tree | 11.8 s, on 393 | 114 | 77; 31 |
+
+So the simulator shows no gain from the new tree. An early router [began on 1,000 after 11.9 s](router.md#in-the-simulator). We do not know what took the other ten seconds, and did not run 7f33610e.
+
 ## On 300 real machines
 
 These ran `storm-600m` to its end on one set of one-core machines, with every tick right. The later build has other changes too, above all to checkpoints and evictions.
