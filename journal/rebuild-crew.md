@@ -36,6 +36,8 @@ The second and third were measured together, each by its own phase.
 
 At dbe3bd24, one run of `storm-2b` on 50 machines of 8 cores then had **a gap of 3.8 s**. That was 0.24 until the rebuild began, 0.53 for an attempt that gave way to a later save,
 0.99 of loading, 0.64 for 80 ticks, and 1.19 for the hand-over. Without that save it would have had 177 ticks, and by arithmetic have taken 4.0 s.
+A second run, at 25f4136e on slower machines, took **4.7 s**: 1.30 of loading, 1.55 for 106 ticks, and 1.34 for the hand-over. A machine that was then capped at 200 Mbit/s was evicted after 6.8 s,
+and out after **11.9**, for a target of 5. The rebuild alone took 5.1.
 
 ### On one machine
 
