@@ -13,7 +13,7 @@ A model that wrote none of them read the changes from 7f33610e to e5eac340, and 
 
 | exception | verdict |
 | --- | --- |
-| one perfect plane is in metres | A special case, for one earlier report's script. No survey can meet it |
+| one perfect plane is in metres | A special case, for one made-up landscape of an older test. No survey can meet it |
 | a band `CH` with one or two classes from 150 up is in decimetres | A special case, for another. Three classes or more are a sound sign |
 | fractions under `hour` are hours if they end with the run | A special case, for `valleys-weather.csv`. The same file is refused with a tick more or less |
 
@@ -34,7 +34,7 @@ from Worcester. All five are known issues, with tests.
 | --- | --- |
 | Worcester, Santa Ana and Camp in 56 forms: feet, metres, tags, names and layers of slopes | Right or refused with the cause, but for the above |
 | 87 forms of a file of hours and one of places | The same |
-| Every wildfire scenario of the examples, the studies and the real fires | Starts unchanged |
+| Every wildfire scenario of the examples, the benchmarks and the real fires | Starts unchanged |
 | A run that 7f33610e began with assumed units, fractional hours and an observation | Verifies and exports. It resumes and branches with that build's digests |
 | Tubbs's hull, roughened to 100,000 corners with 3,000 spot fires, under one key through two gateways over TLS | Logged once, in five inputs. So it was when both gateways or all coordinators were killed between the parts, or the run paused or stopped. All 65 digests were those of the whole GeoJSON |
 | Branches from between the parts, with and without the observation | The digests of `reference` |

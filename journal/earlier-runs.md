@@ -1,6 +1,6 @@
 # Earlier runs
 
-The first section has every run behind the newest figures for faults on one machine in [docs/performance.md](../docs/performance.md). Most of the others have been superseded. Each names its commit.
+Most of these have been superseded by those in [docs/performance.md](../docs/performance.md). Each names its commit.
 
 ## One machine at bf123c2f
 
@@ -529,3 +529,36 @@ f6e8614 with baa0b8f, on a busy machine: 36,000 ticks on 4 workers, 1,431 epochs
 | etcd | 366 | 366 | 366 | 366 | 366 |
 
 The stores' archive of tick records does grow, but too slowly to show beside the checkpoints.
+
+## Targets that those runs missed
+
+This list is as it was written then. Several have been met since, and [the manual](../docs/performance.md) has the present figures.
+
+| target | figure | what we would do next |
+| --- | --- | --- |
+| unpaced, within 1.2x of the limit on valleys-120m and flash-100m | met by medians (1.10x, 1.07x), with a faster kernel than the limit's; but three rounds of six took 1.24x to 1.28x | share tiles within a tick: [the last worker steps 1.3 times as long as the mean](one-machine.md#what-is-left) |
+| finish valleys-120m before the MPI peer when both save | 1.08x its time | the same |
+| the busiest worker within 1.15x of the mean in 95% of ticks | 1.43x on a quiet host, 1.83x on a busy one | The cores' own speeds jump by more than that; only sharing work within a tick could hide it |
+| no gap over 200 ms with forced moves | two in eight runs, of 217 and 228 ms | find what held up one worker's messages in the second, on a quiet host |
+| with forced moves, gap p99 within 120 ms and lag within 200 ms | 125 ms in one run of eight; 133 ms and a lag of 497 in another, both on busy hosts | share tiles within a tick, to ride out a core that the host takes away |
+| lag within 200 ms while scaling from 24 workers to 12 | 201 ms | nothing: twelve barely carry the peak |
+| the saved tick at most 15 s old, on flash-100m behind 500 Mbit/s links | 16.6 s | send two copies first, and let the stores make the third |
+| valleys-2b: no gap over 200 ms | none in one run, and one of 235 ms in the next; 102 with [an overloaded machine](overload.md) | measure again, now that [slow machines are seen](slow-machines.md) |
+| unpaced at 400 workers, 70% of the rate at 36 | 64% and 66% of that at 40 | let the workers of a machine share tiles within a tick |
+| wildfire at 100 million cells, no gap over 200 ms | five in one run of four, on a busy host, the worst 238 ms; on a quiet one, 120 ms at worst | set a checkpoint aside without holding up the next tick |
+| with threads, unpaced on one machine: 0.85x of 063af41 as 1 worker of 24, and 0.9x as 4 of 6 | 0.84x to 0.96x, and 0.86x to 1.00x | cut the cost of each message, and the wait for the last thread: [threads.md](threads.md#what-was-serial) |
+| the same as 24 workers of 1 thread: at most 1.1x | 1.12x to 1.37x | [find the cause](threads.md#single-threaded-workers-are-slower), starting with the deleted shared-memory rings |
+| storm-120m behind 200 Mbit/s links: no gap over 200 ms, no growing lag, and a saved tick that keeps advancing | it [saves to its end](bug-full-links-starve-the-saving.md), but falls far behind, with gaps of up to 3 s | send fewer bytes for each checkpoint |
+| storm-2b on 80 machines: no gap over 200 ms | one gap of 207 ms in four runs, and one of 227 ms with 400 workers | [replicas](stalls.md#what-is-left) |
+| the same: query p99 within 250 ms, and the saved tick at most 20 s old | 267 to 303 ms; 17.4 to 21.1 s | trace the slowest queries, which we have not done |
+| the same: no worker above twice the median for 10 ticks | 7 to 14 ticks | see [relief.md](relief.md) |
+| storm-600m on 300 one-core machines: no gap over 200 ms | 1 to 7 in a run, the worst 349 ms | find out why one worker stays above twice the median for hundreds of ticks |
+| peak-2b unpaced on 40 machines: 13 ticks a second | 7.5, on machines whose step alone took 85 ms | measure on faster machines, before sizing a cluster for replicas |
+| a worker's connections within three times its neighbours | 610 for 80 neighbours | nothing: [dialling on demand is worse](warm-links.md) |
+| fewer lines of code for links and load than at c836766 | [2,188 against 1,764](bulk-bytes.md#how-much-code-there-is) | |
+| two replicas: no gap over 200 ms under any fault | 204 ms once in 21 faults on 200 cores; 218 and 240 ms after two of seven on 640; up to 2 s on very busy hosts | [pair a lost zone's survivors, and drop a slow replica at once](replicas.md#what-the-full-size-found) |
+| two replicas without faults: gap p99 within 115 ms, and none over 150 | 150 and 191 ms | quieter hosts, or more cores |
+| one replica: a destroyed machine costs at most 12 s at full size, and 2 s on one machine | 25 s; 2.0 to 2.9 s | [replay only the lost ranges](recovery.md#where-a-rollbacks-time-goes) |
+| one replica, one link capped: on time again within 20 s | 25 s, and the lag did not shrink, on busy hosts | measure again beside an older build |
+| 300 one-core machines keep the schedule | 5.8 s behind with one replica, and 21 s with two | [the slowest step is three times the median](forwarding.md#what-we-measured) |
+| peak-2b on schedule on 40 machines | 4.2 s behind | find the number that suffices |

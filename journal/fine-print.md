@@ -187,8 +187,8 @@ The first Slurm job notes `TICKGRID_DISK` in the file `slurm-disk`, and later jo
 | `cause` | meaning | what the leader does |
 | --- | --- | --- |
 | `disk` | Its store's requests wait for half a second or more. | It sends checkpoints elsewhere. |
-| `processor` | The kernel withholds a quarter of the time that its threads need. | It also gives it less work, and evicts it if ticks are late. |
-| `link` | Its messages are in transit for half a tick or more, or it holds up the saving. | It sends checkpoints elsewhere, and evicts it if ticks are late. |
+| `processor` | The kernel withholds a quarter of the time that its threads need. | It sends checkpoints elsewhere, and may evict it. |
+| `link` | Its messages are in transit for half a tick or more, or it holds up the saving. | The same. |
 | `stores_unreachable` | One of its workers gets no answer from the stores. | It evicts that worker, and rolls back if the worker was loading. |
 | `workers_unreachable` | A tick's messages to or from it have not arrived for 25 s. | It rolls back without the machine, or without both ends of the path. |
 | `leader_unheard` | It has not heard the leader for 25 s. | It rolls back without the machine. |
@@ -198,9 +198,9 @@ The first Slurm job notes `TICKGRID_DISK` in the file `slurm-disk`, and later jo
 | `etcd` | Its member of etcd takes 50 ms or more to answer, and three times as long as the others. | It asks the other members first. |
 
 1. `Quarantine` first takes a slow machine out of the copysets.
-2. If the machine delays ticks, it is evicted. At most a tenth of the machines are evicted, and only if the rest have room.
+2. If [the run is better off without the machine](who-holds-the-run-up.md#the-rule), it is evicted. At most a tenth of the machines are evicted, and only if the rest have room.
    Otherwise the machine keeps an eighth of its share.
-3. If its link makes most ticks late, its tiles leave as fast as the link allows, and ticks take seconds until it is empty.
+3. If it takes twice as long as the rest, its shard is rebuilt elsewhere. Failing that, its tiles leave as fast as the link allows, and ticks take seconds until it is empty.
 4. After 20 s it returns with an eighth of its share, which doubles every 10 s. Each relapse doubles the wait, up to 320 s.
 
 If all links are full, nobody is evicted, and an overdue checkpoint delays ticks by up to 2 s until it is stored.

@@ -31,5 +31,5 @@ Two things changed on purpose. A member that has taken over entries asks the oth
 
 **A wrong alarm.** At first a twelfth of the seeds never recovered. The model had counted a member that had never started as sound, so one more empty disk made a majority of them. That case needs `--refound-etcd`, as documented.
 
-**What it did not gain.** The review expected most known issues about stopping to end this way. The simulations found no new bug, and the machines alone ended none of the old ones.
+**What it did not gain.** We had expected most known issues about stopping to end this way. The simulations found no new bug, and the machines alone ended none of the old ones.
 Three were ended in the leader, the gateway and the snapshots' folder. Those that remain come from news that never reaches a machine, which no arrangement of its states can supply.
