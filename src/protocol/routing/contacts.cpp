@@ -147,7 +147,10 @@ void Contacts::doubt(Instant now, const Address& peer) {
   if (now < contact.up_until) {
     // The path to that machine may be at fault.
     for (auto& [address, other] : contacts_) {
-      if (other.machine.seat == machine->seat && now < other.up_until) other.up_until = other.greet_at = now;
+      if (other.machine.seat != machine->seat || now >= other.up_until) continue;
+      other.up_until = other.greet_at = now;
+      // Even a process that is no hub is greeted, since its machine may have no hub left through which to reach it.
+      if (!is_shortcut(other)) other.wanted_until = std::max(other.wanted_until, now + kLinkSilenceTimeout);
     }
   }
   next_at_ = std::min(next_at_, std::max(contact.greet_at, next_greeting_at_));
@@ -191,7 +194,7 @@ Instant Contacts::advance(Instant now) {
 void Contacts::greet(Instant now, const Address& peer, Contact& contact) {
   const bool is_up = now < contact.up_until;
   const Lane lane = carries_frames(peer) ? Lane::tick : Lane::control;
-  // Nobody greets a process that is neither a hub nor central, so its own greetings are all that its peers go by.
+  // A process that is neither a hub nor central is greeted only in doubt, so its peers go by its own greetings.
   const bool is_in_use = seating_.self().kind != Kind::other && is_up && now - kInUseFor < contact.round_trip_at;
   if (is_in_use && contact.told == news(now) && contact.guests_hash == seating_.guests().hash()) {
     contact.greet_at = now + kInUseFor;

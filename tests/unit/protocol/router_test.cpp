@@ -40,6 +40,11 @@ class Routers : public testing::Test {
 
   void mark(u32 from, u32 to) { routers.at(from)->send(now_, {fmt::to_string(to), Lane::tick, Frame{.last = true}}); }
 
+  void end(u32 process) {
+    routers.erase(process);
+    for (auto& [seat, router] : routers) router->handle(now_, LinkBroken{fmt::to_string(process), Lane::control});
+  }
+
   void pass(Duration length) {
     for (const Instant end = now_ + length; now_ < end; now_ += 1ms) {
       for (auto& [seat, router] : routers) take_turn(seat, *router);
@@ -62,9 +67,12 @@ class Routers : public testing::Test {
   /// The links that have been used, and not closed since.
   std::set<Link> open;
   std::optional<u32> seat_without_hub;
+  /// Added to a seat, it gives the address of a second process on that machine, which is no hub.
+  static constexpr u32 kBeside = 1000;
 
  private:
   Seated seated(u32 seat) const {
+    if (seat >= kBeside) return {fmt::to_string(seat), seat - kBeside};
     return {fmt::to_string(seat), seat, seat == seat_without_hub ? Seated::Kind::other : Seated::Kind::store};
   }
 
@@ -91,7 +99,8 @@ class Routers : public testing::Test {
     }
   }
 
-  std::shared_ptr<SeatList> listed_ = std::make_shared<SeatList>([](const Address& address) { return address; });
+  std::shared_ptr<SeatList> listed_ =
+      std::make_shared<SeatList>([](const Address& address) { return fmt::to_string(std::stoul(address) % kBeside); });
   Instant now_ = Instant(1h);
   u64 starts_ = 0;
 };
@@ -176,6 +185,16 @@ TEST_F(Routers, KeepABusyLinkToAProcessThatIsNoHub) {
   send(0, 1, 1);
   pass(5ms);
   EXPECT_THAT((arrived[{0, 1}]), ElementsAre(1));
+}
+
+TEST_F(Routers, StillReachTheRestOfAMachineWhoseLastHubHasEnded) {
+  start_all(16);
+  start(kBeside + 5);
+  pass(20s);
+  end(5);
+  for (const u32 from : {0, 1, 4}) send(from, kBeside + 5, 1);
+  pass(50ms);
+  for (const u32 from : {0, 1, 4}) EXPECT_THAT((arrived[{from, kBeside + 5}]), ElementsAre(1)) << from;
 }
 
 TEST_F(Routers, GoRoundAStalledSecondHopAndDeliverOnce) {
