@@ -309,15 +309,17 @@ void Contacts::reach_out(Instant now, const Address& peer) {
 
 bool Contacts::add_shortcut(Instant now, const Address& peer, bool dials, u32 most_shortcuts) {
   const Machine* machine = seating_.find(peer);
-  if (machine == nullptr || seating_.hops_to(*machine) <= 1) return false;
+  // A link by seat is of no use once that machine's hubs are gone.
+  if (machine == nullptr || (seating_.hops_to(*machine) <= 1 && reaches(now, peer))) return false;
   const auto counts = [&](const auto& other) { return is_shortcut(other.second); };
   if (!contacts_.contains(peer) && std::ranges::count_if(contacts_, counts) >= most_shortcuts) return false;
   Contact& contact = contacts_.try_emplace(peer, Contact{*machine}).first->second;
   contact.used_at = now;
   contact.is_parting = false;
-  if (dials) contact.wanted_until = now + kShortcutLasts;
+  if (dials) contact.wanted_until = std::max(contact.wanted_until, now + kShortcutLasts);
   // It counts until its connections have been closed as idle.
-  contact.kept_until = now + kShortcutLasts + kStaysUpFor + kLinkIdleTimeout + 2 * kLinkSilenceTimeout;
+  contact.kept_until =
+      std::max(contact.kept_until, now + kShortcutLasts + kStaysUpFor + kLinkIdleTimeout + 2 * kLinkSilenceTimeout);
   next_at_ = std::min(next_at_, std::max(contact.greet_at, next_greeting_at_));
   return true;
 }

@@ -197,6 +197,15 @@ TEST_F(Routers, StillReachTheRestOfAMachineWhoseLastHubHasEnded) {
   for (const u32 from : {0, 1, 4}) EXPECT_THAT((arrived[{from, kBeside + 5}]), ElementsAre(1)) << from;
 }
 
+TEST_F(Routers, DialAProcessOfTheirOwnGroupIfNoHubIsLeft) {
+  list(16);
+  for (const u32 seat : {4, 5}) start(kBeside + seat);
+  pass(20s);
+  send(kBeside + 4, kBeside + 5, 1);
+  pass(2s);
+  EXPECT_THAT((arrived[{kBeside + 4, kBeside + 5}]), ElementsAre(1));
+}
+
 TEST_F(Routers, GoRoundAStalledSecondHopAndDeliverOnce) {
   start_all(16);
   is_held = [](Link link) { return link == Link(4, 5); };
