@@ -60,6 +60,8 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [The whole at full size](full-size-proofs.md): wildfires of 2 and 11 billion cells, `storm-2b` under faults, which machines to choose, and an audit on 160 machines
 - [Why two replicas fell behind at full size](two-replicas-at-full-size.md), and why ticks were late after a takeover
 - [Why two replicas fell behind on 640 cores](large-machines.md): an older build in turn, and what the links carry
+- [Towards a thousand real machines](a-thousand-machines.md): two sets of 300 missed the pace
+- [The finished source at full size](final-proofs.md), and its audit on 160 machines
 - [A lost shard is rebuilt by a crew, outside the log](rebuild.md), and [an independent trial of that](rebuild-trial.md); [its gap, beside a rollback and two replicas](rebuild-gap.md); [a crew that is chosen for speed](rebuild-crew.md)
 - [Lasting machines](lasting-machines.md): where copies go, when machines leave together
 - [Stores keep the inputs](essentials.md), and [why etcd stays](keeping-etcd.md)

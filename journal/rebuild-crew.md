@@ -53,7 +53,7 @@ Every paced tick was right. In the runs with a star, the host withheld 225 to 56
 
 ### On 300 one-core machines
 
-A destroyed machine cost 8.6 s in one run, for a target of 2. Two causes were found and mended. **Neither mend has been timed**, there or on one machine.
+A destroyed machine cost 8.6 s in one run, for a target of 2. Two causes were found and mended. With both it cost [2.3 s](a-thousand-machines.md#the-second-set-of-300), in one run on other machines.
 
 | | s | cause | change |
 | --- | --- | --- | --- |
