@@ -8,3 +8,5 @@ One machine of 32 cores cannot answer these, for [the same reasons as before](fu
 2. Does one replica keep it on 25 of them? What do a destroyed and a capped machine cost with rebuilding, on 50?
 3. Does `fire-2b`, with `init`'s new defaults, survive a destroyed machine and a power cut?
 4. Do the guarantees hold, as clients see them, on 160 one-core machines that fail under load, now with spares to rebuild on?
+5. Asked after the runs for 1, in which overdue checkpoints held up ticks: does saving every 30 s cure that? Does an older commit do better on the same machines?
+6. Asked after the run on 25 had fallen far behind: is it rebuilding that costs so much there?
