@@ -122,7 +122,8 @@ void TickLoop::receive(Instant now, Frame frame, const Address& from) {
   if (frame.ships_tiles) effects_.send(from, Lane::tick, Receipt{frame.generation, frame.tick, context_.id()});
   sender_.heard_from(frame);
   relay_.heard_from(frame, from);
-  if (receiver_.add(std::move(frame))) ++received_;
+  // Frames say nothing of how a load is getting on.
+  if (receiver_.add(std::move(frame)) && !std::holds_alternative<Loading>(phase_)) ++received_;
 }
 
 void TickLoop::receive(Instant now, const LoadOrder& order) {
