@@ -288,7 +288,7 @@ void Leader::draft(Instant now, Entry& entry) {
   if (const auto basis = std::exchange(takes_charge_, std::nullopt))
     entry.metadata.emplace_back(Build{context_.options.build, context_.state().saved_tick() + 1, *basis});
   founder_.propose(entry);
-  if (!rebuilds_.is_under_way()) rollback_limit_.count(now, entry);
+  if (!rebuilds_.is_under_way()) rollback_limit_.count(now, recovery_.cause_since(), entry);
   const Phase current = phase(now);
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
   const bool may_restart = std::holds_alternative<Restarting>(current) && !context_.awaits_founding() &&

@@ -42,6 +42,8 @@ class Recovery {
   void do_without(Instant now, const PathWaits::Verdict& verdict);
   /// Why the generation must end, if it must.
   const HaltReason& cause() const { return cause_; }
+  /// Since when there has been a cause.
+  Instant cause_since() const { return cause_ ? cause_since_ : kNever; }
   const Obstacle& obstacle() const { return obstacle_; }
   /// Whether this may be a cold start, in which the whole cluster starts again: this process has heard none of the last
   /// generation's workers. A cold start overrules a stop or an alarm in the log.

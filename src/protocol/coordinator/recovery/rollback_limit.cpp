@@ -17,7 +17,7 @@ void RollbackLimit::hear(const WorkerHeartbeat& heartbeat) {
     whole_ticks_[heartbeat.member.id] = *heartbeat.whole_tick;
 }
 
-void RollbackLimit::count(Instant now, const Entry& entry) {
+void RollbackLimit::count(Instant now, Instant stands_since, const Entry& entry) {
   const Schedule& schedule = context_.schedule();
   const Records* published = find_change<Records>(entry.metadata);
   const Tick tick = 1 + std::max(context_.metadata().highest_recorded,
@@ -36,7 +36,7 @@ void RollbackLimit::count(Instant now, const Entry& entry) {
   });
   if (lost == roster.end()) return;
   failures_ = {tick, schedule.generation(), lost->id, failures_.count + 1};
-  failed_at_ = now;
+  failed_at_ = std::min(now, stands_since);
   if (halts(now)) context_.effects.error("rollback_limit_reached", describe());
 }
 

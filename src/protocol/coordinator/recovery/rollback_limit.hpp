@@ -24,8 +24,9 @@ class RollbackLimit {
   void restart() { whole_ticks_.clear(); }
   void hear(const WorkerHeartbeat& heartbeat);
 
-  /// Counts this generation as a failed attempt, if it is one. The entry must already have its records.
-  void count(Instant now, const Entry& entry);
+  /// Counts this generation as a failed attempt, if it is one. The entry must already have its records. The time for
+  /// which the run has already stood, as when no entry could be written, is part of the halt.
+  void count(Instant now, Instant stands_since, const Entry& entry);
   /// Starts the count again from 0.
   void reset() { failures_.count = 0; }
   /// Adds any change to the entry.
