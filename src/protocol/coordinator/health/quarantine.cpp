@@ -135,7 +135,7 @@ void Quarantine::note_saved(WorkerId worker) {
   });
 }
 
-void Quarantine::note_replayed_tick(Instant now) {
+void Quarantine::note_replay_progress(Instant now) {
   for (auto& [subject, sanction] : sanctions_) {
     if (sanction.cause == SlowCause::stores_unreachable && sanction.share == 0)
       sanction.until = std::max(sanction.until, now + kQuarantineTrialStep);

@@ -33,7 +33,7 @@ class Quarantine {
   /// The worker has stored a part of a checkpoint after all.
   void note_saved(WorkerId worker);
   /// A worker that could not reach the stores sits a replay out, or it might spoil the save at the end of every one.
-  void note_replayed_tick(Instant now);
+  void note_replay_progress(Instant now);
   /// The saving is long in arrears. Ticks may then be too few to show a symptom, and tiles that were moved over a slow
   /// link would hold it up further. So no link is tried with more.
   void note_arrears(Instant now);

@@ -50,6 +50,9 @@ void Recovery::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   const Generation generation = context_.schedule().generation();
   if (heartbeat.generation != generation) return;
   if (heartbeat.needs_load_order) send_load_order(heartbeat.member);
+  // A load is part of the replay, as long as it gets on.
+  if (heartbeat.activity.awaits_stores && context_.detector.workers().at(heartbeat.member.id).standstill == 0s)
+    quarantine_.note_replay_progress(now);
   chunk_lost_ |= heartbeat.chunk_lost;
   heir_failed_ |= heartbeat.fails_heir;
   if (!heartbeat.overflow) return;
