@@ -85,13 +85,14 @@ void BlockedWorkers::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   for (auto at = waits_.lower_bound({id, Need{}}); at != waits_.end() && at->first.first == id;)
     at = waits.contains(at->first.second) ? std::next(at) : waits_.erase(at);
   for (auto& [need, wait] : waits) {
-    TimedWait& known = waits_.try_emplace({id, need}, TimedWait{.heard_at = now}).first->second;
+    const auto [found, is_new] = waits_.try_emplace({id, need}, TimedWait{.heard_at = now});
+    TimedWait& known = found->second;
     const Duration passed = std::min(now - known.heard_at, kLongestBeatGap);
     const Duration silent = heartbeat.is_receiving(lane_of(need)) ? passed / kPatienceWhileReceiving : passed;
     // News of the log comes in bursts of any size, and PathWaits can tell whose link is too slow for it.
     const Duration counted = lane_of(need) == Lane::control ? silent : passed;
     const Duration before = is_first ? inherited(id, need, wait) : Duration{};
-    if (known.wait == wait)
+    if (!is_new && known.wait == wait)
       known = {heartbeat.member, std::move(wait), now, known.length + counted, known.silence + silent};
     else
       known = {heartbeat.member, std::move(wait), now, before, heartbeat.is_receiving(lane_of(need)) ? 0s : before};
