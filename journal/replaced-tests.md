@@ -707,3 +707,23 @@ The reader is a model that wrote none of them. Changes that are not listed only 
 | Four seeds leave the known issues (deb36392) | They could not fail before. One is now a test, and unit tests stand for the other three. |
 | Routers close links (661ab304), and their fixture passes over frames (e6bc5a18) | As strict. Only a link that was closed is no longer counted, and only new tests send frames. |
 | No stage for packing (3276bcc7), and packed rows from a capture (63ade432) | As strict. The tasks and the size are still exact, for a form with a heading in each block. |
+
+## The protocol's and the queries' tests, from 7f33610e to bc2b7978
+
+A second model that wrote none of them read these. No existing transcript, planted bug, swept seed or scenario's limit was changed.
+
+| Change | Verdict |
+| --- | --- |
+| Trials ask for a rollback (47ca0e6e) | As strict, since each runs as it did. But those trials no longer run with `init`'s default. The rest of `defaults` still excuses a rollback, so only `test_fault_rebuilds.py` demands a rebuild. |
+| The rebuilding trials name no `--recovery` (47ca0e6e) | Stricter. They also check the default. |
+| A capped machine is named in a run that rolls back (3e44d6f5) | As strict as before the default changed. The new trial for rebuilding asks less, since an idle machine needs no name. We saw that race too. |
+| `bench/harness/capped.py` asks for rollbacks | The same workload as before. |
+| Packed rows come from a capture (63ade432) | The rows are checked as before. **The size is looser**: a line of 70,000 may have 4,110 bytes of headings, where it had 20. That is the new form's exact size. |
+| No stage for packing (3276bcc7) | As strict. The tasks of the other stages are the same. |
+| The simulator closes links (661ab304) | As strict. A pair of machines stops counting only when no process of either has a link in use to the other. |
+| Three scenarios leave `KnownIssue` (665129cb, 27070fa6, 50c54f6c) | Stricter. Their bodies are the same, and must now pass. |
+| Four seeds leave the known issues (deb36392) | No looser. They were allowed to fail. |
+| `least_threads` (635098ef), a writer's number of chunks (7db44d8e), frames in the routers' fixture (e6bc5a18) | The old tests keep their values. |
+| The cipher of TLS 1.3 (39e582c5), a shard of few chunks (d86e2a34) | Stricter. Each adds an assertion. |
+
+One change of source narrows the tests. Since 3f671d6f, the sanitizers run a plainer loop of hotspot's rounds than the one that is shipped. The golden runs check that one's results.

@@ -68,4 +68,3 @@ more probes. Pieces now take the way of the last probe if there is no other.
 
 - One path can stall for 190 to 275 ms. The other side hides that only if the receiver's partner is on time, and it was not in the gap of 214 ms. The gap of 213 ms was such a stall too, while a zone's shards were still unprotected.
 - Once a run is behind, overdue checkpoints hold their writers back, by 50 ms in a tenth of the steps. That keeps it behind.
-- A routed machine that has no store is out of reach once its first worker has left, and its other workers are then dropped as laggards (`simulate --routed`, seed 510039 at 3b287474). It has no test in `tests/known_issues`.
