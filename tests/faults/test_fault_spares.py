@@ -76,6 +76,9 @@ def test_spares_replace_workers_that_are_lost(tmp_path):
         with trial.fault("a worker in use and a spare are killed", may_roll_back=WITH_ONE_REPLICA):
             with working.down(), spare.down():
                 trial.goes_on()
+                if not trial.rolls_back:  # a rebuild is over before the lost workers are given up
+                    lost = {in_use(status)[0]["id"], spares(status)[0]["id"]}
+                    trial.wait_for("both are given up", lambda s: not lost & {worker["id"] for worker in s["workers"]})
                 if trial.replicas == 2:  # the status leaves out the partner until it has become a spare
                     trial.wait_for("the partner is listed", lambda s: len(s["workers"]) >= trial.workers() - 2)
                 assert len(wait_for_eight_in_use(trial)["workers"]) == trial.workers() - 2
