@@ -49,6 +49,29 @@ An overloaded worker ships for longer, since every tick waits for it anyway. Tha
 The lag was one pair's. A machine of it had been named for its link, so it kept to slices of 2.5 MB with no urgency while the new fire grew there. The same explains
 [the slow machine that kept its load](full-size-proofs.md#a-slow-machine-that-kept-its-load).
 
+## Why 4fdc69b8 still fell behind
+
+Of five paced runs on another 80 machines, three were at most 0.6 s behind. One fell 9.4 s behind with no fault, and one 4.8 s after a zone was cut off. This is the first of those two. Workers are named without their three zeros.
+
+| ticks | lag gained | what the traces show |
+| --- | --- | --- |
+| 540 to 630 | 0.2 s | The steps of pair 55/56, on sound machines, rise from 50 ms to 80, with the median at 30. Those of 58 follow, whose host takes 2.4 of its 8 cores. |
+| 630 to 750 | 3.0 s | 55/56 step for up to 114 ms. They and 57 send 200 to 400 MB/s, which is about all that their links carry. |
+| 750 to 830 | 1.8 s | Steps are mostly below 80 ms again, but the checkpoint of tick 690 is overdue. Before each tick 58 waits 78 to 129 ms, and then 56 waits 112 to 147. They fall 2.3 and 1.8 s behind their partners. 58 is dropped, and the checkpoint is lost with it. |
+| 830 to 900 | 4.4 s | The next order is overdue from its start. 57 now serves both sides, drains, and writes its part. It waits up to 192 ms before each tick, and has no partner to hide that. |
+
+**The pairs are relieved, but too slowly.** By the timing, they hold the new fire, which gains 3.5 to 3.9 million cells a tick: a mean shard in 12 ticks. A costly town appears in it between ticks 640 and 670.
+They ship 3 to 5 MiB a tick. That is the routed limit of 3 MiB times an urgency of about 1.7, which is all that a pair gets for a step of 100 ms. In ticks 576 to 591, pair 55/56 shipped almost nothing, and we do not know why.
+
+**Larger slices would not fit.** Such a shard sends about 14 MiB of messages a tick. A replica that covers sends messages and tiles twice, up to 38 MiB, and its link carries about 30.
+
+**Two thirds of the lag came after the steps had shortened.** The traces do not name the cause of a wait before a tick. But these begin when a part is overdue, and grow as `CheckpointWriter::time_claimed` does.
+That wait was made for one replica, where it slows the whole run and so frees the links. A replica that waits only falls behind, and its partner has to cover in every tick.
+The other run has the same chain: worker 4 waited 160 ms a tick, fell 3 s behind and was dropped, and the checkpoint of tick 615 was lost.
+
+Neither the naming of machines nor the forced move explains it: 55/56 ship full slices after tick 608, also once 56's machine is named.
+A lesser cause may be that `SampleCollector` forgets a replica's handicap whenever one of its profiles is in time. Worker 4, whose host took 3.3 cores, shipped nothing in 23 of the 48 ticks from 608, though its steps took two to three times as long as its partner's.
+
 ## Wrong guesses
 
 - **That it was a regression.** In turn on 24 and on 16 machines of 8 cores, 7f33610e did better than 1759953. Only the slow mending is new, and only with over 100 machines.
