@@ -120,7 +120,9 @@ void Contacts::note(Instant now, Greeting& greeting) {
   contact.missing_seats = std::move(greeting.missing_seats);
   contact.kept_until = std::max(contact.kept_until, now + kStaysUpFor);
   if (!greeting.hears_you) return;
-  if (now >= std::exchange(contact.up_until, now + kStaysUpFor)) last_came_up_at_ = now;
+  // A link by seat counts only once, since probes for a dead peer can put it in doubt without end.
+  if (contact.up_until == Instant::min() && contact.wanted_until == kNever) last_came_up_at_ = now;
+  contact.up_until = now + kStaysUpFor;
   contact.unanswered = 0;
   // Greetings are frequent at first, while the seats that it misses change. Each link has an interval of its own.
   // A guest must also learn at once of those that came with it.

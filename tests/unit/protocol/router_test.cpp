@@ -45,6 +45,8 @@ class Routers : public testing::Test {
     for (auto& [seat, router] : routers) router->handle(now_, LinkBroken{fmt::to_string(process), Lane::control});
   }
 
+  Instant now() const { return now_; }
+
   void pass(Duration length) {
     for (const Instant end = now_ + length; now_ < end; now_ += 1ms) {
       for (auto& [seat, router] : routers) take_turn(seat, *router);
@@ -305,6 +307,18 @@ TEST_F(Routers, BeginToRouteWhenGuestsMakeTheClusterLarge) {
   pass(5ms);
   EXPECT_EQ(arrived.size(), 2);
   EXPECT_FALSE(queues.contains({1, 14}) || queues.contains({14, 1}));
+}
+
+TEST_F(Routers, SettleThoughTheirFewLinksKeepComingUpAgain) {
+  list(16);
+  start(0);
+  start(1);
+  for (int round = 0; round < 5; ++round) {
+    pass(3s);
+    EXPECT_FALSE(round < 3 && routers.at(1)->has_settled()) << round;
+    routers.at(1)->handle(now(), LinkBroken{"0", Lane::control});
+  }
+  EXPECT_TRUE(routers.at(1)->has_settled());
 }
 
 TEST_F(Routers, DialEachOtherWhenTooFewAreLeftForAnyWay) {
