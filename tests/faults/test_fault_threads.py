@@ -101,14 +101,15 @@ def test_a_worker_whose_threads_hang_is_named(tmp_path):
     """If a frozen thread holds a lock that the first one needs, the worker falls silent, and the run must go on."""
     with threaded(tmp_path, BROAD, "slices", 50) as trial:
         for machine in trial.having("worker")[:2]:
+            rebuilds, generation = trial.rebuilds(), trial.wait_for("it answers")["generation"]
             pid = machine.pid("worker")
             name = f"worker {id_of(pid)}"
-            generation = trial.wait_for("it answers")["generation"]
 
             def is_named_or_dropped(status):
                 if trial.replicas == 2:
                     return id_of(pid) not in [worker["id"] for worker in in_use(status)]
-                return name in status["reason"] or status["generation"] > generation
+                is_dropped = status["generation"] > generation or id_of(pid) in trial.rebuilds() - rebuilds
+                return name in status["reason"] or is_dropped
 
             with trial.fault(f"the threads of {name} hang", may_roll_back=WITH_ONE_REPLICA):
                 with all_but_the_first_thread_frozen(pid):

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import time
 import urllib.request
+from collections import Counter
 
 import pytest
 
@@ -306,6 +307,12 @@ class Trial:
         """Kills a worker of this machine, and its partner if it has one, so that the run must roll back."""
         assert self.rolls_back, "a trial that needs a rollback must ask for `rolls_back`"
         network.send(self.pids_of_shard(machine), signal.SIGKILL)
+
+    def rebuilds(self):
+        """How often each worker's shard has been rebuilt, by its id. On a busy host that befalls sound workers too."""
+        logs = "".join(machine.logged("coordinator") for machine in self.machines)
+        lists = re.findall(r"what workers? ([\d, ]+) held is stepped by", logs)
+        return Counter(int(worker) for each in lists for worker in each.split(","))
 
     def restart_everything(self):
         crash_together(self.machines)
