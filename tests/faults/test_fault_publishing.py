@@ -171,20 +171,14 @@ def test_a_checkpoint_survives_its_leader(tmp_path, monkeypatch):
                 return max(ticks)
         trial.is_whole_again()
 
-    def checkpoint_survives():
-        """Only a rebuild may make its order void."""
-        rebuilds = trial.rebuilds()
-        with trial.fault("the leader is killed in a checkpoint"):
-            tick = wait_until("a checkpoint is under way", kill_leader_in_a_checkpoint)
-        is_saved = tick in ticks_logged(trial.machines, "coordinator", "saved")
-        assert is_saved or trial.rebuilds() != rebuilds, f"tick {tick} was not saved"
-        return is_saved
-
     monkeypatch.setenv("TICKGRID_LOG", "debug")
-    with under_load(tmp_path, layout=LAYOUT, tick_ms=100, defaults=True, options=["--checkpoint-every=0.1"]) as trial:
+    options = ["--checkpoint-every=0.1"]
+    with under_load(tmp_path, layout=LAYOUT, tick_ms=100, defaults=True, options=options, rolls_back=True) as trial:
         trial.wait_for_move()
         for _ in range(3):
-            assert checkpoint_survives() or checkpoint_survives(), "a takeover causes a rebuild"
+            with trial.fault("the leader is killed in a checkpoint"):
+                tick = wait_until("a checkpoint is under way", kill_leader_in_a_checkpoint)
+            assert tick in ticks_logged(trial.machines, "coordinator", "saved")
 
 
 def test_a_client_of_two_gateways_misses_no_tick(tmp_path):

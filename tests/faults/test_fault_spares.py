@@ -146,21 +146,14 @@ def test_a_random_mixture_while_spares_join(tmp_path):
 @pytest.mark.parametrize("one_way", [False, True], ids=["both-ways", "one-way"])
 def test_ticks_go_on_around_a_cut_path(tmp_path, one_way):
     """The disc's embers fly far enough for the owners of its largest parts to exchange some in every tick."""
-
-    def part_a_pair():
-        """Returns whether both have kept their cells. One that is swapped for a spare leaves no cut to go around."""
-        rebuilds, pair = trial.rebuilds(), owners_by_cells(wait_for_eight_in_use(trial))[-2:]
+    with with_spares(tmp_path, scenario=DISC, options=["--threads=1"], rolls_back=True) as trial:
+        pair = owners_by_cells(wait_for_eight_in_use(trial))[-2:]
         first, second = (trial.machine_of(worker) for worker in pair)
         with trial.fault(f"the path from {first} to {second} is cut"), cut([first], [second], one_way):
             trial.goes_on()
             trial.command("repartition")
             with_cells = {worker["id"] for worker in trial.goes_on()["workers"] if worker["cells"]}
-            emptied = {worker["id"] for worker in pair} - with_cells
-        assert emptied <= set(trial.rebuilds() - rebuilds)
-        return not emptied
-
-    with with_spares(tmp_path, scenario=DISC, options=["--threads=1"]) as trial:
-        assert part_a_pair() or part_a_pair(), "a cut path causes a rebuild"
+            assert {worker["id"] for worker in pair} <= with_cells
 
 
 def test_a_path_stays_cut_through_a_takeover_and_a_rollback(tmp_path):
