@@ -45,7 +45,7 @@ constexpr auto kPlaces = [] {
   return places;
 }();
 
-u32 place_of(Point cell) { return kPlaces[0][cell.x % kBlockSide] | kPlaces[1][cell.y % kBlockSide]; }
+u32 place_of(u32 x, u32 y) { return kPlaces[0][x % kBlockSide] | kPlaces[1][y % kBlockSide]; }
 
 /// A step off the west or north edge wraps around to a large number.
 bool on_map(Point cell) { return (cell.x | cell.y) < kMapSide; }
@@ -105,7 +105,7 @@ void Outbox::post_halo_strip(const TileRecord& tile, const std::byte* cells, Dir
 
   const Contents contents = strips_from(towards);
   const std::size_t size = format_.item_bytes(contents);
-  const HaloStripHeader header{place_of(target) | (raw(towards) ^ 1U), active};
+  const HaloStripHeader header{place_of(target.x, target.y) | (raw(towards) ^ 1U), active};
   const bool inner = contents == Contents::halo_sides && block_of(key_of(target)) == block_of(tile.key);
   if (inner && inner_sides_.empty()) {
     inner_block_ = block_of(tile.key);
@@ -162,41 +162,58 @@ template <class Item>
 void Outbox::post_cell_messages_as(const TileStep& step, std::span<const u32> sent_words) {
   constexpr std::size_t kWords = 1 + sizeof(Item) / sizeof(u32);
   const u32 reach = format_.schema().reach;
-  const Point corner{step.origin.x - reach, step.origin.y - reach};
-  const u64 span = 2 * u64{reach} + kTileSide;
+  const Reach reached{{step.origin.x - reach, step.origin.y - reach}, 2 * u64{reach} + kTileSide};
   const std::size_t most = sent_words.size() / kWords;
   Queue& queue = queue_of(Contents::cell_messages);
   Item* const messages = reinterpret_cast<Item*>(queue.items.extend(most * sizeof(Item)));
   u32* const bucket_of_each = reinterpret_cast<u32*>(queue.bucket_of_each.extend(most * sizeof(u32)));
-
-  // These move when a block is first met. They are copied, since the compiler must assume that any store moves them.
-  u32* counts = queue.counts.data();
-  const auto* splits = splits_.data();
-  Ledger sent;
-  for (const u32 *words = sent_words.data(), *end = words + sent_words.size(); words < end; words += kWords) {
-    const Point target{words[0], words[1]};
-    if (std::max(target.x - corner.x, target.y - corner.y) >= span) [[unlikely]]
-      refuse_beyond_reach(step, target, reach);
-    const Shortcut& shortcut = shortcut_for(target);
-    if (shortcut.corner != corner_of(target)) [[unlikely]] {
-      if (!on_map(target)) continue;
+  std::size_t posted = 0;
+  while (true) {
+    const std::size_t more = post_to_known_blocks(sent_words, reached, messages + posted, bucket_of_each + posted);
+    posted += more;
+    sent_words = sent_words.subspan(more * kWords);
+    if (sent_words.empty()) break;
+    const Point target{sent_words[0], sent_words[1]};
+    if (!reached.contains(target.x, target.y)) refuse_beyond_reach(step, target, reach);
+    if (on_map(target)) {
       buckets_at(target);
-      counts = queue.counts.data();
-      splits = splits_.data();
+    } else {
+      sent_words = sent_words.subspan(kWords);
     }
+  }
+  queue.items.truncate(queue.items.size() - (most - posted) * sizeof(Item));
+  queue.bucket_of_each.truncate(queue.bucket_of_each.size() - (most - posted) * sizeof(u32));
+  sent_.count += posted;
+}
+
+/// It calls nothing, so that all it needs stays in registers.
+template <class Item>
+[[gnu::noinline]] std::size_t Outbox::post_to_known_blocks(std::span<const u32> sent_words, Reach reached,
+                                                           Item* messages, u32* bucket_of_each) {
+  constexpr std::size_t kWords = 1 + sizeof(Item) / sizeof(u32);
+  u32* const counts = queue_of(Contents::cell_messages).counts.data();
+  const auto* const splits = splits_.data();
+  std::size_t posted = 0;
+  u64 hashes = 0;
+  for (const u32 *words = sent_words.data(), *end = words + sent_words.size(); words < end; words += kWords) {
+    const u32 x = words[0];
+    const u32 y = words[1];
+    const Shortcut& shortcut = shortcut_for(x, y);
+    if (!reached.contains(x, y) || shortcut.corner != corner_of(read_value<u64>(reinterpret_cast<const std::byte*>(words))))
+        [[unlikely]]
+      break;
     // It is hashed first, and stored in parts: reading back two stores as one word would stall the processor.
-    Item message{place_of(target)};
+    Item message{place_of(x, y)};
     std::memcpy(message.payload.data(), words + 2, sizeof message.payload);
     const u32 bucket = shortcut.buckets.first + splits[shortcut.buckets.split][message.place >> kCellBits];
-    sent.hash += message.hash(shortcut.buckets.block);
-    messages[sent.count].place = message.place;
-    std::memcpy(messages[sent.count].payload.data(), words + 2, sizeof message.payload);
-    bucket_of_each[sent.count++] = bucket;
+    hashes += message.hash(shortcut.buckets.block);
+    messages[posted].place = message.place;
+    messages[posted].payload = message.payload;
+    bucket_of_each[posted++] = bucket;
     ++counts[bucket];
   }
-  queue.items.truncate(queue.items.size() - (most - sent.count) * sizeof(Item));
-  queue.bucket_of_each.truncate(queue.bucket_of_each.size() - (most - sent.count) * sizeof(u32));
-  sent_ += sent;
+  sent_.hash += hashes;
+  return posted;
 }
 
 Outbox::BlockBuckets Outbox::find_buckets(TileKey block) {
