@@ -1,4 +1,5 @@
 #include "grid/outbox.hpp"
+#include "tickgrid/simd.hpp"
 
 #include <fmt/format.h>
 
@@ -35,17 +36,12 @@ constexpr std::array<Edge, kDirections> kEdges{{
     {-1, 1, kLast* kTileSide, 1, 1},
 }};
 
-/// Lookup tables for a cell's `place`, which is the bitwise or of the entries for its x and its y within the block.
-constexpr auto kPlaces = [] {
-  std::array<std::array<u32, kBlockSide>, 2> places{};
-  for (u32 at = 0; at < kBlockSide; ++at) {
-    places[0][at] = u32(key_of({at, 0})) << kCellBits | at % kTileSide;
-    places[1][at] = u32(key_of({0, at})) << kCellBits | at % kTileSide * kTileSide;
-  }
-  return places;
-}();
-
-u32 place_of(u32 x, u32 y) { return kPlaces[0][x % kBlockSide] | kPlaces[1][y % kBlockSide]; }
+/// A cell's `place` in its block. It takes no table, so that vectors can work it out.
+constexpr u32 place_of(u32 x, u32 y) {
+  constexpr auto tile = [](u32 at) { return (at >> 6 & 1) | (at >> 5 & 4) | (at >> 4 & 16); };
+  return (tile(x) | tile(y) << 1) << kCellBits | y % kTileSide * kTileSide | x % kTileSide;
+}
+static_assert(place_of(333, 450) >> kCellBits == key_of({333, 450}) && kBlockSide == 512);
 
 /// A step off the west or north edge wraps around to a large number.
 bool on_map(Point cell) { return (cell.x | cell.y) < kMapSide; }
@@ -78,6 +74,26 @@ std::array<u64, kDirections> active_edges(const Mask& active) {
   return {west, east, active[0], active[kLast], west & 1, east >> kLast, east & 1, west >> kLast};
 }
 
+/// Writes what a model has sent in the form in which it travels. Returns how far beyond `corner` any target lies.
+template <class Item>
+u32 convert(const u32* __restrict words, std::size_t count, Point corner, Item* __restrict messages) {
+  constexpr std::size_t kWords = 1 + sizeof(Item) / sizeof(u32);
+  u32 furthest = 0;
+  for (std::size_t n = 0; n < count; ++n) {
+    const u32 x = words[n * kWords];
+    const u32 y = words[n * kWords + 1];
+    furthest = std::max(furthest, std::max(x - corner.x, y - corner.y));
+    messages[n].place = place_of(x, y);
+    for (std::size_t word = 2; word < kWords; ++word) messages[n].payload[word - 2] = words[n * kWords + word];
+  }
+  return furthest;
+}
+
+template <class Item>
+[[TICKGRID_AVX2, gnu::flatten]] u32 convert_quickly(const u32* words, std::size_t count, Point corner, Item* messages) {
+  return convert(words, count, corner, messages);
+}
+
 [[noreturn]] void refuse_beyond_reach(const TileStep& step, Point target, u32 reach) {
   throw Violation(
       fmt::format("in tick {} the tile at ({}, {}) sent a message to ({}, {}), beyond the model's reach of {}",
@@ -95,6 +111,11 @@ void Outbox::post_halo_strips(const TileRecord& tile, const std::byte* cells) {
   for (std::size_t towards = 0; towards < directions; ++towards) {
     if (active[towards] != 0) post_halo_strip(tile, cells, Direction(towards), active[towards]);
   }
+  const auto ahead = [](Buffer& b, std::size_t n) { for (std::size_t at = 0; at < n; at += 64) asm volatile("prefetchw %0" :: "m"(b.data()[b.size() + at])); };
+  ahead(inner_sides_, 4 * 272);
+  ahead(queue_of(Contents::halo_sides).items, 272);
+  ahead(queue_of(Contents::cell_messages).items, 900);
+  ahead(queue_of(Contents::cell_messages).bucket_of_each, 450);
 }
 
 void Outbox::post_halo_strip(const TileRecord& tile, const std::byte* cells, Direction towards, u64 active) {
@@ -162,58 +183,39 @@ template <class Item>
 void Outbox::post_cell_messages_as(const TileStep& step, std::span<const u32> sent_words) {
   constexpr std::size_t kWords = 1 + sizeof(Item) / sizeof(u32);
   const u32 reach = format_.schema().reach;
-  const Reach reached{{step.origin.x - reach, step.origin.y - reach}, 2 * u64{reach} + kTileSide};
+  const Point corner{step.origin.x - reach, step.origin.y - reach};
+  const u64 span = 2 * u64{reach} + kTileSide;
   const std::size_t most = sent_words.size() / kWords;
   Queue& queue = queue_of(Contents::cell_messages);
   Item* const messages = reinterpret_cast<Item*>(queue.items.extend(most * sizeof(Item)));
   u32* const bucket_of_each = reinterpret_cast<u32*>(queue.bucket_of_each.extend(most * sizeof(u32)));
-  std::size_t posted = 0;
-  while (true) {
-    const std::size_t more = post_to_known_blocks(sent_words, reached, messages + posted, bucket_of_each + posted);
-    posted += more;
-    sent_words = sent_words.subspan(more * kWords);
-    if (sent_words.empty()) break;
-    const Point target{sent_words[0], sent_words[1]};
-    if (!reached.contains(target.x, target.y)) refuse_beyond_reach(step, target, reach);
-    if (on_map(target)) {
-      buckets_at(target);
-    } else {
-      sent_words = sent_words.subspan(kWords);
-    }
-  }
-  queue.items.truncate(queue.items.size() - (most - posted) * sizeof(Item));
-  queue.bucket_of_each.truncate(queue.bucket_of_each.size() - (most - posted) * sizeof(u32));
-  sent_.count += posted;
-}
 
-/// It calls nothing, so that all it needs stays in registers.
-template <class Item>
-[[gnu::noinline]] std::size_t Outbox::post_to_known_blocks(std::span<const u32> sent_words, Reach reached,
-                                                           Item* messages, u32* bucket_of_each) {
-  constexpr std::size_t kWords = 1 + sizeof(Item) / sizeof(u32);
-  u32* const counts = queue_of(Contents::cell_messages).counts.data();
-  const auto* const splits = splits_.data();
-  std::size_t posted = 0;
-  u64 hashes = 0;
-  for (const u32 *words = sent_words.data(), *end = words + sent_words.size(); words < end; words += kWords) {
-    const u32 x = words[0];
-    const u32 y = words[1];
-    const Shortcut& shortcut = shortcut_for(x, y);
-    if (!reached.contains(x, y) || shortcut.corner != corner_of(read_value<u64>(reinterpret_cast<const std::byte*>(words))))
-        [[unlikely]]
-      break;
-    // It is hashed first, and stored in parts: reading back two stores as one word would stall the processor.
-    Item message{place_of(x, y)};
-    std::memcpy(message.payload.data(), words + 2, sizeof message.payload);
+  static const auto convert_all = simd::level() >= simd::Level::avx2 ? convert_quickly<Item> : convert<Item>;
+  if (convert_all(sent_words.data(), most, corner, messages) >= span) refuse_beyond_reach(step, {}, reach);
+
+  // These move when a block is first met. They are copied, since the compiler must assume that any store moves them.
+  u32* counts = queue.counts.data();
+  const auto* splits = splits_.data();
+  Ledger sent;
+  for (std::size_t n = 0; n < most; ++n) {
+    const auto target = read_value<u64>(reinterpret_cast<const std::byte*>(&sent_words[n * kWords]));
+    const Shortcut& shortcut = shortcuts_[(target >> 9 & 31) | (target >> 36 & 0x3e0)];
+    if (shortcut.corner != (target & 0xfffffe00fffffe00)) [[unlikely]] {
+      if (!on_map(std::bit_cast<Point>(target))) continue;
+      buckets_at(std::bit_cast<Point>(target));
+      counts = queue.counts.data();
+      splits = splits_.data();
+    }
+    const Item message = messages[n];
     const u32 bucket = shortcut.buckets.first + splits[shortcut.buckets.split][message.place >> kCellBits];
-    hashes += message.hash(shortcut.buckets.block);
-    messages[posted].place = message.place;
-    messages[posted].payload = message.payload;
-    bucket_of_each[posted++] = bucket;
+    sent.hash += message.hash(shortcut.buckets.block);
+    if (sent.count != n) [[unlikely]] messages[sent.count] = message;
+    bucket_of_each[sent.count++] = bucket;
     ++counts[bucket];
   }
-  sent_.hash += hashes;
-  return posted;
+  queue.items.truncate(queue.items.size() - (most - sent.count) * sizeof(Item));
+  queue.bucket_of_each.truncate(queue.bucket_of_each.size() - (most - sent.count) * sizeof(u32));
+  sent_ += sent;
 }
 
 Outbox::BlockBuckets Outbox::find_buckets(TileKey block) {

@@ -56,23 +56,18 @@ class Outbox {
     Buffer bucket_of_each;    ///< a u32 for each item
     std::vector<u32> counts;  ///< by bucket
   };
-  /// The square that a tile's messages may fly to.
-  struct Reach {
-    Point corner;
-    u64 side = 0;
 
-    bool contains(u32 x, u32 y) const { return x - corner.x < side && y - corner.y < side; }
-  };
-
-  /// The first cell of the target's block. Both are a Point as one word.
-  static u64 corner_of(u64 target) { return target & ~std::bit_cast<u64>(Point{kBlockSide - 1, kBlockSide - 1}); }
-  Shortcut& shortcut_for(u32 x, u32 y) {
-    return shortcuts_[y / kBlockSide % kShortcutSide * kShortcutSide + x / kBlockSide % kShortcutSide];
+  /// The first cell of the target's block, as one word.
+  static u64 corner_of(Point target) {
+    return std::bit_cast<u64>(target) & ~std::bit_cast<u64>(Point{kBlockSide - 1, kBlockSide - 1});
+  }
+  Shortcut& shortcut_for(Point target) {
+    return shortcuts_[target.y / kBlockSide % kShortcutSide * kShortcutSide + target.x / kBlockSide % kShortcutSide];
   }
   const BlockBuckets& buckets_at(Point target) {
-    Shortcut& shortcut = shortcut_for(target.x, target.y);
-    if (const u64 corner = corner_of(std::bit_cast<u64>(target)); shortcut.corner != corner) [[unlikely]]
-      shortcut = {corner, find_buckets(block_of(key_of(target)))};
+    Shortcut& shortcut = shortcut_for(target);
+    if (shortcut.corner != corner_of(target)) [[unlikely]]
+      shortcut = {corner_of(target), find_buckets(block_of(key_of(target)))};
     return shortcut.buckets;
   }
   BlockBuckets find_buckets(TileKey block);
@@ -81,9 +76,6 @@ class Outbox {
   void post_halo_strip(const TileRecord& tile, const std::byte* cells, Direction towards, u64 active);
   template <class Item>
   void post_cell_messages_as(const TileStep& step, std::span<const u32> sent_words);
-  /// Stops at a message that is beyond reach, or whose block has no shortcut. Returns how many it has posted.
-  template <class Item>
-  std::size_t post_to_known_blocks(std::span<const u32> sent_words, Reach reached, Item* messages, u32* bucket_of_each);
   void scatter(Contents kind, std::span<std::byte*> cursors);
 
   const BatchFormat& format_;
