@@ -14,3 +14,6 @@ If no whole part comes within one to five seconds it asks the next store, and wh
 3000388 now has another story and passes, but an overdue copy is still asked for at only about 0.6 MB/s.
 
 **What a fix needs.** The worker could stay with a store whose bytes are still arriving. But it cannot tell whose link is slow, and would then stay with a slow store for minutes, where it now leaves in a second. It has not been built.
+
+**A trial.** After a silence, a loading worker asks for an eighth as much. `AWorkerThatLoadsOverASlowLinkIsSentEachByteAboutOnce` then passes, as do the protocol's unit tests.
+The seeds and the other scenarios have not run on it. If they pass, that test should leave the known issues.

@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kChunksAtOnce = 3;
 constexpr u64 kUrgentPartBytes = 512 * KiB;
 constexpr u64 kUrgentAheadBytes = 2 * MiB;
+constexpr u64 kCautionAfterSilence = 8;
 constexpr Duration kAskAgainAfter = 100ms;
 /// A window of one part leaves a slow link idle whenever a packet is lost. So once a copy of a checkpoint has been
 /// missing for this long, a few parts may be in flight, even if they queue.
@@ -241,12 +242,14 @@ void Fetcher::request_parts(Instant now, Wanted& wanted, Effects& effects) {
       is_overdue
           ? std::max(kOverdueWindowBytes, source.window.window_for_rate(kOverdueBytesPerSecond, kMostOverdueQueueing))
           : 0;
+  // A silence may mean that this machine's own link is slow. What was asked for still comes, so less is asked for next.
+  const u64 caution = wanted.silences > 0 ? kCautionAfterSilence : 1;
   while (wanted.requested != ref.size) {
     const u64 offset = std::max<u64>(wanted.requested.value_or(0), wanted.bytes.size());
     const u64 ahead = offset - wanted.bytes.size();
     const u64 room = urgency_ == Urgency::background ? source.window.next_part_bytes(kMachineBulkBytes / 8, floor_bytes)
-                     : ahead < kUrgentAheadBytes     ? kUrgentPartBytes
-                                                     : 0;
+                     : ahead < kUrgentAheadBytes / caution ? kUrgentPartBytes / caution
+                                                           : 0;
     if (room == 0) {
       // Time spent waiting for space in the window does not count towards the store's timeout.
       if (ahead == 0) wanted.due = now + timeout(wanted.silences);
