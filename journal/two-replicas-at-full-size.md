@@ -72,6 +72,20 @@ The other run has the same chain: worker 4 waited 160 ms a tick, fell 3 s behind
 Neither the naming of machines nor the forced move explains it: 55/56 ship full slices after tick 608, also once 56's machine is named.
 A lesser cause may be that `SampleCollector` forgets a replica's handicap whenever one of its profiles is in time. Worker 4, whose host took 3.3 cores, shipped nothing in 23 of the 48 ticks from 608, though its steps took two to three times as long as its partner's.
 
+### A replica no longer waits for its checkpoint
+
+A worker that has a partner now leaves out that wait. Its overdue part is still sent at any time, with a growing window. These figures are **simulated**: a minute of four pairs whose links are all capped, with three seeds.
+
+| cap | | ticks | replicas dropped | the first save, s after the cap | the tick saved at the end |
+| --- | --- | --- | --- | --- | --- |
+| 2 MB/s | before | 174, 232, 266 | 1, 1, 1 | 35, 35, 33 | 192, 225, 239 |
+| | after | 268, 342, 364 | none | 35, 32, 42 | 107, 273, 245 |
+| 1 MB/s | before | 90, 100, 126 | 1, 2, 1 | 48, over 60, 40 | 118, none, 133 |
+| | after | 144, 164, 184 | none | over 60, 51, 52 | none, 102, 103 |
+
+So the saved tick can be older. With only three of the links capped at 2 MB/s, two replicas are dropped either way. It does not mend ticks 630 to 750 above, and a shard that has lost a replica still waits.
+`FullLinks.GetNoReplicaDroppedForWritingACheckpoint` fails without it.
+
 ## Wrong guesses
 
 - **That it was a regression.** In turn on 24 and on 16 machines of 8 cores, 7f33610e did better than 1759953. Only the slow mending is new, and only with over 100 machines.
@@ -90,4 +104,4 @@ more probes. Pieces now take the way of the last probe if there is no other.
 ## What is left
 
 - One path can stall for 190 to 275 ms. The other side hides that only if the receiver's partner is on time, and it was not in the gap of 214 ms. The gap of 213 ms was such a stall too, while a zone's shards were still unprotected.
-- Once a run is behind, overdue checkpoints hold their writers back, by 50 ms in a tenth of the steps. That keeps it behind.
+- Once a run is behind, overdue checkpoints hold back the writers that have no partner. That keeps it behind.

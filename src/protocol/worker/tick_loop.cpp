@@ -284,8 +284,11 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
     return queries_.has_query_for(tick_) ? std::min(due, now + kPollUnsentAnswersEvery) : due;
   }
   // Frames that fill the link leave no time between ticks, so a tick that is late already waits a little longer.
-  if (!boundary.held_until)
-    boundary.held_until = now + (now - due > frames_took_ / 2 ? checkpoint_.time_claimed(now, frames_took_) : 0s);
+  // A replica would only fall behind its partner by that, until it was dropped and its part was lost.
+  if (!boundary.held_until) {
+    const bool waits = now - due > frames_took_ / 2 && context_.partner() == nullptr;
+    boundary.held_until = now + (waits ? checkpoint_.time_claimed(now, frames_took_) : 0s);
+  }
   if (now < *boundary.held_until && checkpoint_.presses(now)) return *boundary.held_until;
   if (!model_.for_tick(tick_ + 1)) {
     timing_.waited_for = Wait::inputs;

@@ -79,6 +79,16 @@ TEST(FullLinks, DoNotStarveTheSavingWhileTilesMove) {
   EXPECT_THAT(run.named, IsEmpty());
 }
 
+TEST(FullLinks, GetNoReplicaDroppedForWritingACheckpoint) {
+  Plan plan = steady_plan(8, 200);
+  plan.run.replicas = 2;
+  CappedRun run(plan);
+  for (NodeId node = 0; node < 8; ++node) run.cap(node, 2e6);
+  EXPECT_TRUE(run.saves_soon());
+  EXPECT_EQ(run.events["dropping_replica"], 0);
+  EXPECT_THAT(run.evicted, IsEmpty());
+}
+
 TEST(FullLinks, OfTheLastingMachinesAreSaidToBeTooFew) {
   Plan plan = steady_plan(9, 100, 50);
   plan.spot_stores = 6;
