@@ -76,7 +76,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [What the simulator found](simulator.md), [the spin model](spin-model.md), and [what an audit from outside found](audit.md)
 - [What keeps each promise](what-keeps-each-promise.md), and [how each was audited](audit-of-the-promises.md)
 - [The audit after the replicas were merged](audit-of-the-merge.md), and [after the router](audit-of-the-router.md)
-- [The audit of the fixes that made the tests steady](audit-of-the-last-fixes.md)
+- [The audit of the fixes that made the tests steady](audit-of-the-last-fixes.md), and [with rebuilding as the default](audit-of-the-release.md)
 - [Trials of rebuilding by default, blame, local links and routing](trials-of-the-last-changes.md)
 - [Simulating machines that have one core](one-core-simulation.md), and the checkers for late workers and for balance
 - [Transcripts that survive changes to the protocol](transcripts.md)
