@@ -727,3 +727,16 @@ A second model that wrote none of them read these. No existing transcript, plant
 | The cipher of TLS 1.3 (39e582c5), a shard of few chunks (d86e2a34) | Stricter. Each adds an assertion. |
 
 One change of source narrows the tests. Since 3f671d6f, the sanitizers run a plainer loop of hotspot's rounds than the one that is shipped. The golden runs check that one's results.
+
+## From 4fdc69b8 to a1e99fae
+
+A third model that wrote none of them read these, and did not run them. No limit, seed or fire was changed. Three transcripts and a router's test are new.
+
+| Change | Verdict |
+| --- | --- |
+| The workers are counted once the lost ones are given up (e0fcfbda) | As strict. The count is the same, and the new wait names both workers. |
+| Four workers are three shards and a spare (9c4aaaeb) | The original contradicted the new default. Stricter, since it counts the spares too. |
+| A series asks for rollbacks (3760bcef) | As strict. It tests the harness, and needs faults that hold up the ticks. |
+| A hung worker may be rebuilt instead of named (d069abd9) | As strict. Only a rebuild of that worker counts, where any rollback does. It could be one on a suspicion just before the fault. |
+| A second attempt after a rebuild (d069abd9) | **Looser**, and wholly taken back by 714ceabd. |
+| A checkpoint survives its leader, and ticks go round a cut path, only with rollbacks (714ceabd) | As strict as on 7f33610e, but **narrower than the guarantees**. Neither trial now runs with `init`'s default, under which a rebuild on suspicion can void that checkpoint or empty one end of the path. [The audit](audit-of-the-release.md) cuts paths and kills leaders with that default, but does not ask that the same checkpoint is saved. |
