@@ -1,7 +1,8 @@
 # The journal
 
 One file for each key decision: the problem and how we knew, the options with their numbers, the choice, and what we had
-guessed wrong. [baseline.md](baseline.md) has the figures of the first whole version, and [earlier-runs.md](earlier-runs.md) those of later ones.
+guessed wrong. [baseline.md](baseline.md) has the figures of the first whole version, [earlier-runs.md](earlier-runs.md) those of later ones,
+and [one-machine-record.md](one-machine-record.md) those of the finished source on one machine.
 
 **The grid**
 
