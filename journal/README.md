@@ -321,6 +321,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [One link that was far too slow stopped the saving](bug-slow-link-stops-saving.md)
 - [A slow link outlasts the simulator's patience (open)](bug-slow-links-outlast-the-simulator.md)
 - [Five seeds of 50,000 made no progress (one is open)](bug-five-seeds-of-fifty-thousand.md)
+- [Seeds that failed after many changes to the protocol met (three causes are open)](bug-seeds-after-the-merge.md)
 - [Some limits on slow links and frozen machines are met with little margin](bug-slow-link-margins.md)
 - [Relief from a slow machine misses its targets with some seeds](bug-slow-machine-margins.md)
 - [One name that did not resolve held up every connection](bug-slow-name-lookup.md)

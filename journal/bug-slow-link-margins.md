@@ -9,7 +9,8 @@
 | `FullLinks.MakeAnOrderWaitForANewerTickButNotBeyondItsSpread` | 1 of 8 | an order's spread ends 2 ms late |
 | both of `OneCoreMachines.AFrozenMachineReceivesLittle*` | 1 of 8 | the machine gets 14 and 13 needless messages, where 11 and 10 are allowed |
 
-We have not traced the causes.
+We have not traced the causes. At bc2b7978, `AFrozenMachineReceivesLittleFromRouters` fails with seeds 3, 4 and 5 of the first eight.
+With seed 3 the machine gets 91 messages besides its frames while it is not frozen, where 42 are allowed.
 
 An earlier build also evicted a sound machine as lagging, in an unpaced run with two replicas and the router (`simulate --replay 20027 --only-replicas 2 --routed`).
 That seed now tells another story, so its passing proves nothing.

@@ -77,6 +77,7 @@ def test_a_move_just_after_a_cap_is_sized_for_the_slow_link():
         ("BetweenTheOnlyTwoWorkersIsDropped", 2),
         ("MakeAnOrderWaitForANewerTickButNotBeyondItsSpread", 3),
         ("AFrozenMachineReceivesLittleThatItDoesNotNeed", 7),
+        ("AFrozenMachineReceivesLittleFromRouters", 3),
         ("AFrozenMachineReceivesLittleFromRouters", 7),
     ],
 )
@@ -98,5 +99,24 @@ def test_a_run_with_a_lasting_fault_ends_in_time(seed):
 def test_a_repair_leaves_a_slow_source_in_time():
     """A change to the protocol gives this seed another story."""
     command = [Path(TICKGRID).with_name("simulate"), "--replay", "3115212"]
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace")
+    assert result.returncode == 0, result.stdout[-200:]
+
+
+def fails_because(reason, *arguments):
+    return pytest.param(arguments, id=arguments[0], marks=pytest.mark.xfail(strict=False, reason=reason))
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        fails_because("a thawed aggregator shows a new leader a dead worker", "5002384", "--spot-stores"),
+        fails_because("a stuck writer behind a slow link is given the checkpoint's whole timeout", "5008192"),
+        fails_because("no tick runs during the save before workers are paired anew", "5011869", "--branches"),
+    ],
+)
+def test_a_run_gets_on_within_a_minute_of_its_faults(arguments):
+    """A change to the protocol gives these seeds other stories."""
+    command = [Path(TICKGRID).with_name("simulate"), "--replay", *arguments]
     result = subprocess.run(command, capture_output=True, text=True, errors="replace")
     assert result.returncode == 0, result.stdout[-200:]
