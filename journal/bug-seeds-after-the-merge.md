@@ -19,10 +19,19 @@ We also thought of keeping a worker evicted for as long as the saving is in arre
 
 ## The sweep
 
-Over 30,000 seeds from 5,000,001 ran, in blocks of 100 with all the themes.
+**32,400 seeds ran, of the 50,000 that we had planned,** since the host was busy. Five failed.
+They are blocks of 100 between 5,000,001 and 5,033,500. Those up to 5,021,300 ran at bc2b7978, and the rest at ca34211f, which only adds the fix for 5018816.
+
+| theme | seeds |
+| --- | --- |
+| none | 13,100 |
+| `--rebuilds`, `--routed` | 3,900 each |
+| `--indirect`, `--branches`, `--log-loss` | 2,600 each |
+| `--spot-stores` | 1,300 |
+| `--large-inputs`, `--many-stores` | 1,200 each |
 
 We replayed each failure in a build that waits 900 s rather than 60 s for a new tick. All but 5018816 then pass.
-They are expected failures in `tests/known_issues/test_simulated.py`, one seed for each cause.
+Those four are only slow, and are expected failures in `tests/known_issues/test_simulated.py`, one seed for each cause.
 The older seeds in that file pass today, but only because their stories have changed, so they stay.
 
 ### The run rests for a slow save
@@ -36,7 +45,7 @@ A fix would keep ticking while saves are slow, and would not pair with a worker 
 
 In 5008192 and 5027461 `--many-stores`, a worker's chunks never reach the stores, and its machine is also named for a slow link.
 `Checkpoints::stuck_writers` blames no such writer, since one part may take longer than a probe waits. So the checkpoint is given up only at its timeout.
-That is 40 s, doubled by an earlier attempt that had lost its quorum. The next attempt, without that worker, ends the runs at 140 and 92 s.
+That is 40 s, doubled by an earlier attempt that had lost its quorum. The next attempt, in which that worker has nothing to write, ends the runs at 140 and 92 s.
 A fix would give the checkpoint up as soon as a stuck writer has handed over all its tiles.
 
 ### A thawed aggregator misleads a new leader
