@@ -1,7 +1,8 @@
 # The journal
 
 One file for each key decision: the problem and how we knew, the options with their numbers, the choice, and what we had
-guessed wrong. [baseline.md](baseline.md) has the figures of the first whole version, and [earlier-runs.md](earlier-runs.md) those of later ones.
+guessed wrong. [baseline.md](baseline.md) has the figures of the first whole version, [earlier-runs.md](earlier-runs.md) those of later ones,
+and [one-machine-record.md](one-machine-record.md) those of the finished source on one machine.
 
 **The grid**
 
@@ -76,7 +77,7 @@ guessed wrong. [baseline.md](baseline.md) has the figures of the first whole ver
 - [What the simulator found](simulator.md), [the spin model](spin-model.md), and [what an audit from outside found](audit.md)
 - [What keeps each promise](what-keeps-each-promise.md), and [how each was audited](audit-of-the-promises.md)
 - [The audit after the replicas were merged](audit-of-the-merge.md), and [after the router](audit-of-the-router.md)
-- [The audit of the fixes that made the tests steady](audit-of-the-last-fixes.md)
+- [The audit of the fixes that made the tests steady](audit-of-the-last-fixes.md), and [with rebuilding as the default](audit-of-the-release.md)
 - [Trials of rebuilding by default, blame, local links and routing](trials-of-the-last-changes.md)
 - [Simulating machines that have one core](one-core-simulation.md), and the checkers for late workers and for balance
 - [Transcripts that survive changes to the protocol](transcripts.md)
@@ -321,6 +322,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [One link that was far too slow stopped the saving](bug-slow-link-stops-saving.md)
 - [A slow link outlasts the simulator's patience (open)](bug-slow-links-outlast-the-simulator.md)
 - [Five seeds of 50,000 made no progress (one is open)](bug-five-seeds-of-fifty-thousand.md)
+- [Seeds that failed after many changes to the protocol met (three causes are open)](bug-seeds-after-the-merge.md)
 - [Some limits on slow links and frozen machines are met with little margin](bug-slow-link-margins.md)
 - [Relief from a slow machine misses its targets with some seeds](bug-slow-machine-margins.md)
 - [One name that did not resolve held up every connection](bug-slow-name-lookup.md)

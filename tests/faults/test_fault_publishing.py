@@ -172,7 +172,8 @@ def test_a_checkpoint_survives_its_leader(tmp_path, monkeypatch):
         trial.is_whole_again()
 
     monkeypatch.setenv("TICKGRID_LOG", "debug")
-    with under_load(tmp_path, layout=LAYOUT, tick_ms=100, defaults=True, options=["--checkpoint-every=0.1"]) as trial:
+    options = ["--checkpoint-every=0.1"]
+    with under_load(tmp_path, layout=LAYOUT, tick_ms=100, defaults=True, options=options, rolls_back=True) as trial:
         trial.wait_for_move()
         for _ in range(3):
             with trial.fault("the leader is killed in a checkpoint"):

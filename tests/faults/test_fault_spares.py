@@ -146,7 +146,7 @@ def test_a_random_mixture_while_spares_join(tmp_path):
 @pytest.mark.parametrize("one_way", [False, True], ids=["both-ways", "one-way"])
 def test_ticks_go_on_around_a_cut_path(tmp_path, one_way):
     """The disc's embers fly far enough for the owners of its largest parts to exchange some in every tick."""
-    with with_spares(tmp_path, scenario=DISC, options=["--threads=1"]) as trial:
+    with with_spares(tmp_path, scenario=DISC, options=["--threads=1"], rolls_back=True) as trial:
         pair = owners_by_cells(wait_for_eight_in_use(trial))[-2:]
         first, second = (trial.machine_of(worker) for worker in pair)
         with trial.fault(f"the path from {first} to {second} is cut"), cut([first], [second], one_way):
