@@ -94,8 +94,10 @@ TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryB
 
 void TickLoop::handle(Instant now, const Address& from, Message message) {
   const auto to_fetcher = [&](const auto& answer) {
+    // What a rebuild fetches is no progress of this worker's own tick.
+    if (fetcher() == nullptr) return;
     ++received_;
-    if (fetcher() != nullptr) fetcher()->handle(now, answer);
+    fetcher()->handle(now, answer);
   };
   std::visit(Overloaded{
                  [&](Frame& frame) { receive(now, std::move(frame), from); },
