@@ -19,8 +19,7 @@ We also thought of keeping a worker evicted for as long as the saving is in arre
 
 ## The sweep
 
-**32,400 seeds ran, of the 50,000 that we had planned,** since the host was busy. Five failed.
-They are blocks of 100 between 5,000,001 and 5,033,500. Those up to 5,021,300 ran at bc2b7978, and the rest at ca34211f, which only adds the fix for 5018816.
+**50,000 seeds ran, and six failed.** The first 32,400, of which five failed, are blocks of 100 between 5,000,001 and 5,033,500. Those up to 5,021,300 ran at bc2b7978, and the rest at ca34211f, which only adds the fix for 5018816.
 
 | theme | seeds |
 | --- | --- |
@@ -33,6 +32,11 @@ They are blocks of 100 between 5,000,001 and 5,033,500. Those up to 5,021,300 ra
 We replayed each failure in a build that waits 900 s rather than 60 s for a new tick. All but 5018816 then pass.
 Those four are only slow, and are expected failures in `tests/known_issues/test_simulated.py`, one seed for each cause.
 The older seeds in that file pass today, but only because their stories have changed, so they stay.
+
+The other 17,600 are those from 6,000,001, with no theme, at a1e99fae. Only 6014022 failed, and it showed **a second lasting hang**, which b1195d90 mends.
+A worker was barred from the others, on a machine so short of processor time that suspicions kept coming and lapsing. Each abandoned rebuild had its crew fetch chunks.
+Those counted as progress of the crew's own tick, so the 25 s before an eviction began again, over 70 times. A chunk now counts only while the worker itself is loading.
+The seed ends at 44 s, and is the test `simulation_6014022`. The sweep was not repeated after that fix.
 
 ### The run rests for a slow save
 
