@@ -13,8 +13,8 @@ One machine of 32 cores cannot answer these, for [the same reasons as before](fu
 
 ## How they were run
 
-All but the audit are runs of 4fdc69b8 on one set of machines (AMD family 26), made [as before](full-size-proofs.md#how-they-were-run). **Every published tick was right, and only the power cut caused a rollback.**
-The bare lockstep's mean, p99 and worst tick were 30, 58 and 70 ms at the start, and 35, 138 and 181 after 26 minutes. The hosts took 0.3 to 0.5 cores from the mean machine, and up to 4 from the worst.
+All but the audit are runs of 4fdc69b8 on one set of machines (AMD family 26), made [as before](full-size-proofs.md#how-they-were-run). **Every published tick was right, and in those runs only the power cut caused a rollback.**
+The last runs' hosts were noisier: the bare lockstep's mean, p99 and worst tick were 30, 58 and 70 ms at the start, and 35, 138 and 181 after 26 minutes. The hosts took 0.3 to 0.5 cores from the mean machine, and up to 4 from the worst.
 Four runs were skipped through a mistake in our script, and made afterwards.
 
 ## Two replicas
@@ -68,7 +68,7 @@ Each cell below has the worst gap from that fault until the next, in ms, and the
 | with `--recovery rollback` | those | 447; **524** | **31** | 50; 74 | 13; 19 | 1,788 |
 | `storm-2b`, with the two faults below | 50 | 328; 3,952 | 15 | 29; 49 | 6; 15 | 2,962 |
 
-- **`storm-2b` does not fit in 200 cores**, though under half of them were busy. Saves are always overdue there, and hold up the ticks.
+- **`storm-2b` does not fit in 200 cores**, though under half of them were busy. At the peak, saves are overdue there, and hold up the ticks.
 - Rebuilding made the mean step 10 to 15% longer, of which the spare explains 4, and took 2.4 times the memory. It fell further behind on one set and less far on the other.
 - **A machine that was destroyed at tick 480 cost 3.95 s** (target 4): 0.2 to notice, 0.7 to load, 0.9 to replay 146 ticks, 1.8 to hand over, and 0.3 for the first tick. [Two earlier runs](large-machines.md#at-full-size) had 3.8 and **4.7**.
 - One that was capped at 200 Mbit/s at tick 780 was evicted after 3.0 s, and rebuilt elsewhere after **8.3 s** (target 5). The worst gap was 3.6 s. No query failed.
@@ -86,3 +86,29 @@ This repeats [the earlier trial](full-size-proofs.md#the-wildfire-with-default-o
 | inputs in the log, with none lost | 228 |
 | `snapshot`, which `verify` found sound and `reference --from` continued | 1,780 MiB in 10 s |
 | the forecasters' queries | 81,965 answered; 2,232 failed, nearly all as refused connections or with 503; no tick went back |
+
+## The audit
+
+This repeats [the earlier audit](full-size-proofs.md#the-audit-on-160-one-core-machines) at 279c0b50, on 160 to 162 one-core machines (AMD family 25), whose lockstep took 36, 93 and 144 ms. A model that wrote none of the product made it.
+The run that rebuilds had no `--use-all-workers`, so that it kept spares. Its discs had 640 rounds in place of 16, which put all the other machines to work.
+
+**All 20 checks held in all three runs.** Each had over 1,600 ticks, 7,900 windows and 400 inputs. No status lacked a reason once a tick was 5 s overdue, and no forecaster's tick went back.
+Each cell has the worst gap in seconds, and an asterisk marks a rollback.
+
+| fault, in this order | rollback | rebuild | two replicas |
+| --- | --- | --- | --- |
+| none yet | **0.73** | 0.20 | 0.12 |
+| a machine is destroyed | 3.9\* | **2.1** | 0.14 |
+| one is frozen for 5 s | 3.6\* | 0.77 | 0.13 |
+| one's outgoing traffic is lost for 8 s | 3.7\* | 1.3 | 0.12 |
+| one loses power for 4 s | 3.1\* | 1.5 | 0.11 |
+| a coordinator's machine is cut off for 8 s | **0.35** | **0.23** | 0.11 |
+| the other's, which then leads, loses power for 4 s | **0.23** | **0.36** | 0.12 |
+| 16 machines, which with two replicas are a zone, are cut off for 12 s | 4.1\* | 5.9\* | 0.14 |
+| all lose power for 5 s, and 8 more machines never return | 18.5\* | 19.4\* | 19.7\* |
+
+- **Each single loss was rebuilt with no rollback.** Sixteen at once are more than there were spares.
+- With two replicas, protection was back within 6 s each time.
+- **Guarantee 25 held with two replicas, and is not shown with one.** Of three takeovers there, two had a gap of 0.22 and 0.35 s within a second of the new leader's start. The other late gaps came 9 s after one, or as a standby was cut off.
+- The gap of 0.73 s came at tick 63, about when the first checkpoint began. We have no trace of it.
+- A worker's machine was linked to at most 90 others, and a head to 122.

@@ -11,7 +11,7 @@ One machine of 32 cores holds a sixteenth of the full size, and has no real netw
 5. Asked after the runs on 50 machines of 8 cores, whose links were full while their cores were not: do the same cores keep the pace as machines of 4? If 400 do not, do 640?
 6. Does the audit of 3 still hold on the finished source?
 
-[Later runs](large-machines.md) followed up what these left open.
+[Later runs](large-machines.md) followed up what these left open, and [the last ones](final-proofs.md) repeated them.
 
 ## How they were run
 
