@@ -90,7 +90,7 @@ This repeats [the earlier trial](full-size-proofs.md#the-wildfire-with-default-o
 ## The audit
 
 This repeats [the earlier audit](full-size-proofs.md#the-audit-on-160-one-core-machines) at 279c0b50, on 160 to 162 one-core machines (AMD family 25), whose lockstep took 36, 93 and 144 ms. A model that wrote none of the product made it.
-The run that rebuilds had no `--use-all-workers`, so that it kept spares. Its discs had 640 rounds in place of 16, which put all the other machines to work.
+One fix of three lines, b1195d90, came after it. The run that rebuilds had no `--use-all-workers`, so that it kept spares. Its discs had 640 rounds in place of 16, which put all the other machines to work.
 
 **All 20 checks held in all three runs.** Each had over 1,600 ticks, 7,900 windows and 400 inputs. No status lacked a reason once a tick was 5 s overdue, and no forecaster's tick went back.
 Each cell has the worst gap in seconds, and an asterisk marks a rollback.
