@@ -40,3 +40,42 @@ One save of `storm-120m` held it up for at most 1.1 s.
 | worst gap, ms | 137, 127, 124 | 125, 122, 145 | 200 |
 
 The load's client checks each answer's status and length, and that its tick does not go back. It does not read the cells, nor say why a query failed.
+
+## In turn with 3d33922
+
+a1e99fae, which differs from 4fdc69b8 only in how it recovers, ran all the rest on a second such machine. Each commit used its own `bench/measure.py` on `flash-100m`, and every tick had the golden totals.
+3d33922 had `--workers 24`, and a1e99fae `--workers 4 --threads 6`. The host withheld 325 s in the run with a star, and at most 34 s in any other.
+
+| | 3d33922 | a1e99fae |
+| --- | --- | --- |
+| `--tick-ms 0`: time to finish, s | 39.1\*, 22.6, 22.8 | 14.9, 14.2, 14.1 |
+| checkpoints | 7, 4, 4 | 2, 2, 2 |
+| processor seconds of all roles | 516, 445, 436 | 435, 430, 428 |
+| `--ticks 250`, with 4 checkpoints: processor seconds | 180, 179, 180 | 145, 142, 142 |
+| gap p99, ms | 132, 131, 128 | 110, 111, 107 |
+| worst gap, ms | 144, 146, 139 | 111, 114, 108 |
+
+`light-120m` ran again there, with the `peer`'s saves all within its time. Both saved twice. tickgrid took 13.3, 13.5 and 12.4 s, and the `peer` 15.0, 13.7 and 14.1. That is **0.94**, for a target of 0.9.
+
+## Faults
+
+| a rebuild's gap, s | killed; target 1 | frozen; target 1.3 | ticks since the saved one |
+| --- | --- | --- | --- |
+| `storm-120m` | 0.82, 0.79, 0.97 | 1.19, 1.12, 1.02 | 67 or 68 |
+| `fire-125m` | 0.32, 0.32, 0.36 | 0.58, 0.59, 0.61 | 56 to 59 |
+
+No tick was published twice. Each run's 197 to 206 paced ticks were right: storm's by the golden totals, and the fire's by `reference`'s totals and digests.
+
+`bench/failover.py --forecasters` passed three times, with worst gaps of 113, 113 and 110 ms. No query failed, and their p99 was 55, 49 and 50 ms.
+An input took at most 1.42 s to show, and 3.27 s while the leader was being replaced.
+
+## Wildfires
+
+These four ran side by side in `reference`, and each ended with the same digest all three times. 897f3e2 did not run again; [its runs](wildfire-stalls.md#the-runs) were on another machine.
+
+| | processor seconds | MiB |
+| --- | --- | --- |
+| Santa Ana | 95, 103, 109 | 432, 426, 427 |
+| `fire-125m` | 64, 71, 74 | 284, 282, 283 |
+| `ordinary` | 7.4, 9.2, 9.3 | 39 |
+| `ordinary-bare-300s` | 2.60, **3.24**, **3.20** | 38 or 39 |
