@@ -50,10 +50,12 @@ Scenario read_scenario(const std::string& source, std::string text, std::span<co
   PageReader pages;
   const auto import_and_keep = [&](const Import& import) {
     ensure(importer && !imported, "a model imports twice, or where that is not offered");
-    imported = std::make_shared<PagedFile>(importer(import, fmt::format("{}: {}", source, model.name)));
+    auto file = std::make_shared<PagedFile>(importer(import, fmt::format("{}: {}", source, model.name)));
+    // Nothing is kept of an import that is refused, so the model may try another.
+    Imported result{Document::from_json(source, file->facts()).root(acceptance), std::string(file->attachment())};
+    imported = std::move(file);
     pages.use(imported, nullptr);
-    return Imported{Document::from_json(source, imported->facts()).root(acceptance),
-                    std::string(imported->attachment())};
+    return result;
   };
   std::unique_ptr<Kernel> kernel = model.create({.seed = u32(root["seed"].integer(0, std::numeric_limits<u32>::max())),
                                                  .ticks = scenario.ticks,
