@@ -1,6 +1,6 @@
 # The audit of the fixes that made the tests steady
 
-Many small fixes had been tried only by their authors. Somebody who wrote none of them ran the outside audit and the 130 scripts of old defects again,
+Many small fixes had been tried only by their authors. A model that wrote none of them ran the outside audit and the 130 scripts of old defects again,
 and added trials for those fixes. Each machine was a `node` in a network namespace, with TLS. Clients recorded every tick, window, status, input and order,
 and the record was judged against `reference`. **No trial showed a wrong tick or window, an answer that went back, or a lost input or saved tick.**
 

@@ -2,7 +2,7 @@
 
 ## The list of promises, and its audit at 17350fc
 
-The list below is all that the requirements and these documents promised at b246a04. It is frozen, so a weaker promise is no fix. Its trials were written by somebody who had
+The list below is all that the requirements and these documents promised at b246a04. It is frozen, so a weaker promise is no fix. Its trials were written by a model that had
 the documents and the program, and not the source. Every node was a process of its own in a network namespace, and the clients' record of 119 trials with
 601 episodes of faults was judged. The checks caught all 41 kinds of forged record. No trial showed lost data or a wrong tick, window or table.
 The trials broke twelve promises, and one more was broken by hand. 60 held, and three were not checked.
@@ -263,7 +263,7 @@ There were three findings on that build. None of them changed an answer.
 
 ## Tests that were themselves wrong, and replaced
 
-Somebody who did not make these changes has [checked them](replaced-tests.md).
+A model that did not make these changes has [checked them](replaced-tests.md).
 
 - `test_without_a_good_copy_...` first demanded a halt, which no document promises. The system falls back to the checkpoint
   before and recomputes. The test now demands that it notices, goes on and is right; only `saved_ticks_are_never_lost` is waived.

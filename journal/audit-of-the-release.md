@@ -1,6 +1,6 @@
 # The audit with rebuilding as the default
 
-Somebody who wrote none of the code repeated [the last audit](audit-of-the-last-fixes.md), by the same method and with the same seeds, on 2927e63b and again on the final source, a1e99fae.
+A model that wrote none of the code repeated [the last audit](audit-of-the-last-fixes.md), by the same method and with the same seeds, on 2927e63b and again on a1e99fae, [one change before the final source](#the-last-change-b1195d90).
 **No trial showed a wrong tick or window, a lost input or saved tick, a crash or a lasting hang.**
 
 The first pass used up to 10 of a busy host's cores, at a load of 50 to 250. The second was confined to 6, for seven to nine clusters at once, at a load of 105 to 570. Cases that ask to run alone did not.
@@ -64,3 +64,24 @@ A checkpoint is ordered a few ticks ahead. If all processes die just then, the n
 with "a copyset has lost its quorum", before the stores have greeted it. That sets `stores_have_failed_`, which `Checkpoints::restart` leaves
 and only the next save clears. Nothing else is affected. `tests/known_issues/test_stores_blamed_after_a_restart.py` showed it in 3 runs of 3 on a1e99fae.
 A first version, which crashed after the checkpoint's tick, showed nothing.
+
+## The last change, b1195d90
+
+After it, a worker counts a chunk as progress only while it loads its own shard. A model that did not write it read it and found no fault: a rollback's load counts as before, and a rebuild reports its progress apart.
+It then had twelve minutes for trials, three at once, with the same seeds, at a load of 88 to 192. **None showed a wrong tick or window, a lost input or saved tick, a crash or a lasting hang.**
+
+| on b1195d90 | result |
+| --- | --- |
+| 28 of the frozen audit's 44 cases: every fault case but `slow-processor` | 49 promises held, in 80,944 tick records and 14,644 windows. P52 broke as before. The link of 2 Mbit/s cost no rollback this once. 40 kinds of forged record of 41 were caught, and the check that the leader stays was not shown to fail. |
+| 10 of the added trials: rebuilds, rollbacks, queries during both, two mixtures, routed bad links and a lost pair of replicas | All held. None of the 18 losses of guarantee 24 rolled back, and their worst gap was 0.8 s. One mixture was ended as it began, to make room for the comparison below, and was run later. |
+| New, with `init`'s defaults: a worker stutters while barred from all other workers (3 trials), or two do while barred from each other (1) | All held, with no rollback. |
+| New: two workers are each barred from all other workers, and stutter in turn | Both trials held, but **no tick came for 23 s with stalls of 0.6 s, and for 28 s with stalls of 1.3 s.** 32 and 13 rebuilds were abandoned, until evictions ended it. The second cost a rollback. |
+
+**These trials do not show that the change is needed.** With stalls of 0.6 s, a1e99fae went on too, in one run, after 29 s and four evictions where b1195d90 made two. The evidence for the hang is the simulator's seed 6014022, which was not run here.
+
+Not repeated on b1195d90:
+
+- `slow-processor` and the 15 cases of requests: `interface`, `strangers`, `folders`, `builds`, `full-input-log`, `spares-come-and-go`, `local`, `query-floods`, `too-small`, and both of `input-bursts`, `full-cluster` and `migration`.
+  So P8, P18, P20, P36, P38, P50, P51, P56 and P60 to P72 were not checked, besides the five that never are. Nor were the earlier failures of P40 in `builds` and of P54 with a starved worker.
+- The other added trials, among them two slow links, snapshots, old folders, observations and 150 machines.
+- The 130 scripts of old defects, the demo and the packages.

@@ -1,6 +1,6 @@
 # What an audit from outside found
 
-Somebody who had the documents and the program, but not the source, listed the promises, failed real processes under load,
+A model that had the documents and the program, but not the source, listed the promises, failed real processes under load,
 and checked what clients saw (`tests/faults/`). The simulator was passing thousands of seeds at the time. Each finding lay
 where it does not look.
 
@@ -41,7 +41,7 @@ A worker that cannot *load* from the stores after a rollback was left open then,
 
 ## The second audit
 
-Somebody else, again without the source, went for what was new or had not been checked: chutes, mail as memory, stops, saves, `step`,
+Another model, again without the source, went for what was new or had not been checked: chutes, mail as memory, stops, saves, `step`,
 `reduce` and `export`. The 95 old tests passed on 9bf44dc. Nine new ones found two faults, in every run. Both were mended by da3ce44, and
 those tests then passed unchanged.
 

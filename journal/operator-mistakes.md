@@ -1,6 +1,6 @@
 # What an operator is told after a mistake
 
-Somebody who tried the commands as a new user met these cases. There was nothing to measure, so the options have no numbers.
+A model that tried the commands as a new user met these cases. There was nothing to measure, so the options have no numbers.
 
 **`verify` on a stopped cluster** said "NOT SOUND", because etcd did not answer. Exit status 0 would let the systemd timer, and the fault
 tests, take a check that cannot see a missing chunk for a complete one. Starting etcd, as `verify --dir` does, needs the disks of
