@@ -44,7 +44,8 @@ STAGES = [
     Stage("tsan", after="tsan-build"),
     Stage("fuzz-build", after="tsan-build", only_computes=True),
     Stage("fuzz", after="fuzz-build"),
-    Stage("lint", after="test-planted", only_computes=True),
+    Stage("lint", after="test-planted", only_computes=True, apart=("lint-clang",)),
+    Stage("lint-clang", after="test-planted", only_computes=True),
 ]
 # If one of these fails, the later stages try its work again. They must then take turns.
 SHARED_WORK = ("ci-packages", "test-build")

@@ -41,6 +41,12 @@ tickgrid_unit_tests(models tickgrid_models tickgrid_grid)
 add_executable(faulty_model cluster/faulty_model.cpp)
 target_link_libraries(faulty_model PRIVATE tickgrid_cli)
 
+add_executable(brittle_model cluster/brittle_model.cpp)
+target_link_libraries(brittle_model PRIVATE tickgrid_cli)
+
+add_executable(painter_model cluster/painter_model.cpp)
+target_link_libraries(painter_model PRIVATE tickgrid_cli)
+
 add_executable(sink_model cluster/sink_model.cpp)
 target_link_libraries(sink_model PRIVATE tickgrid_cli)
 

@@ -8,6 +8,7 @@ import fcntl
 import os
 import shutil
 import time
+from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext, suppress
 
 import pytest
@@ -32,6 +33,16 @@ def slots_taken(path, slots, wanted):
             time.sleep(0.02)
         fcntl.lockf(file, fcntl.LOCK_UN, 1, slots)
         yield
+
+
+@pytest.fixture
+def first_call_on_processors() -> Iterator[None]:
+    """For a test of what holds only while a run gets processor time. Other tests then yield to it and its processes."""
+    usual = os.getpriority(os.PRIO_PROCESS, 0)
+    with suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, usual - 5)  # three times the share; far more would starve the others
+    yield
+    os.setpriority(os.PRIO_PROCESS, 0, usual)
 
 
 # It is the outermost wrapper, so that waiting does not count towards the test's timeout.

@@ -32,24 +32,46 @@ hostnames() { scontrol show hostnames "$1" | sort; }
 lacks_any_of() { [ -n "$(comm -23 <(hostnames "$1") <(hostnames "$SLURM_JOB_NODELIST"))" ]; }
 
 init() {
+  local anywhere
+  mapfile -t anywhere < <(sinfo --noheader --Node --format='%N %o' | sed 's/.* /--may-move-to=/' | sort --unique)
   "$TICKGRID" init --dir "$dir" --machines "$(cut -d' ' -f2 <<<"$TICKGRID_ADDRESSES" | paste -sd,)" \
-    --snapshots "$dir/snapshots" "$@"
+    --snapshots "$dir/snapshots" "${anywhere[@]}" "$@"
   echo "$SLURM_JOB_NODELIST" >"$dir/slurm-nodes"
+}
+
+is_needed_again() {
+  local option=$1 earlier=$2
+  case $option in
+    --from) false ;;
+    --inputs | --force-upgrade | --accept-incomplete | --may-move-to) true ;;
+    # Fewer nodes cannot inherit the roles.
+    --etcd | --coordinators | --gateways | --no-workers | --no-store | --lasting)
+      [ ! -s "$earlier/slurm-nodes" ] ||
+        (($(wc -l <<<"$TICKGRID_ADDRESSES") < $(hostnames "$(cat "$earlier/slurm-nodes")" | wc -l)))
+      ;;
+    *) [ ! -e "$earlier/cluster.toml" ] ;;
+  esac
 }
 
 # Makes DIR that of a new run on this job's nodes. If the job dies meanwhile, the next one does all of it again.
 init_from_final_snapshot() {
-  local options=() earlier=$dir/earlier-run
-  while (($#)); do
-    case $1 in --from) shift ;; --from=*) ;; *) options+=("$1") ;; esac
-    shift
-  done
+  local options=() option='' word earlier=$dir/earlier-run
   mkdir -p "$earlier"
-  for part in cluster.toml credentials scenario-copy slurm-nodes; do
-    if [ -e "$dir/$part" ]; then rm -rf "${earlier:?}/$part" && mv "$dir/$part" "$earlier"; fi
+  # Without cluster.toml, which `init` writes last, the rest is only a draft.
+  if [ -e "$dir/cluster.toml" ]; then
+    for part in slurm-nodes credentials scenario-copy cluster.toml; do
+      if [ -e "$dir/$part" ]; then rm -rf "${earlier:?}/$part" && mv "$dir/$part" "$earlier"; fi
+    done
+  fi
+  # A requeued job repeats its first options, which must not undo the edits of cluster.toml.
+  for word in "$@"; do
+    [[ $word != --* ]] || option=${word%%=*}
+    if is_needed_again "$option" "$earlier"; then options+=("$word"); fi
   done
-  init --from "$dir/snapshots/final" "${options[@]}"
-  [ ! -d "$earlier/credentials" ] || find "$earlier/credentials" \( -name '*.token' -o -name 'gateway.*' \) -exec cp -p {} "$dir/credentials" \;
+  # It has the run's `ticks`, which may have been raised since the snapshot.
+  [ ! -d "$earlier/scenario-copy" ] || options=("$earlier/scenario-copy" "${options[@]}")
+  [ ! -e "$earlier/cluster.toml" ] || options+=(--moved-from "$earlier")
+  init --from "$dir/snapshots/final" --keep-pause "${options[@]}"
 }
 
 if [ ! -e "$dir/cluster.toml" ] && [ ! -e "$dir/snapshots/final" ]; then
@@ -92,7 +114,9 @@ fi
 rm -f "$dir/snapshots/final"
 
 out_of_time=false
-trap 'out_of_time=true; "$TICKGRID" stop --keep-pause --cluster "$dir" || true' USR1
+# An order that comes at the same moment outruns a stop, but the job must end all the same.
+stop() { "$TICKGRID" stop --keep-pause --cluster "$dir"; }
+trap 'out_of_time=true; asked=$SECONDS; until stop || ((SECONDS > asked + 3)); do sleep 1; done' USR1
 # On preemption Slurm sends every node SIGTERM, and they save. This shell only has to wait for them.
 trap : TERM
 

@@ -37,10 +37,20 @@ class Watching {
   virtual PlaceHistory history(std::size_t place, std::span<const std::byte> memo, Tick tick) const = 0;
 };
 
+/// For an ensemble's members, whose inputs were accepted by a run that was not varied.
+class Varying {
+ public:
+  virtual ~Varying() = default;
+
+  /// Throws a UserError if the model cannot follow what its inputs and its variation make together.
+  virtual void check_variation() const = 0;
+};
+
 /// Those that a model has. They live as long as its kernel.
 struct Extras {
   const Condensing* condensing = nullptr;
   const Watching* watching = nullptr;
+  const Varying* varying = nullptr;
 };
 
 /// A kernel that may have some.

@@ -148,6 +148,7 @@ class KernelOf final : public Kernel, public Waking, public WithExtras {
     Extras found;
     if constexpr (std::is_base_of_v<Condensing, M>) found.condensing = &model_;
     if constexpr (std::is_base_of_v<Watching, M>) found.watching = &model_;
+    if constexpr (std::is_base_of_v<Varying, M>) found.varying = &model_;
     return found;
   }
 

@@ -63,10 +63,13 @@ class Before {
   }
 
   /// before[row][column]. Column 0 of each row is aligned for any vector.
-  const T* operator[](int row) const { return &rows_[kRowsAbove + row][kPad]; }
+  const T* operator[](int row) const {
+    return &rows_[std::min<unsigned>(kRowsAbove + row, std::size(rows_) - 1)][kPad];
+  }
 
  private:
-  /// The rim's row, and spare rows that only `tickgrid check` writes. There are as many below the tile.
+  /// The rim's row, and spare rows that only `tickgrid check` writes. There are as many below the tile, and
+  /// the last stands for any row further out.
   static constexpr int kRowsAbove = 8;
   static constexpr int kPad = 64 / sizeof(T);
 

@@ -98,7 +98,7 @@ class Hotspot {
       : seed_(setup.seed),
         ember_rate_(setup.settings["ember_rate"].integer(0, 65536)),
         ember_reach_(setup.settings["ember_reach"].integer(0, 32767)),
-        spots_(ember_reach_, setup.ticks - 1) {
+        spots_(ember_reach_) {
     if (const auto spots = setup.settings.find("spots")) {
       for (const Settings& spot : spots->list()) spots_.add(spot, 0);
     }

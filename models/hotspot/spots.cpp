@@ -86,7 +86,7 @@ Extent Spots::Spot::extent() const {
   return extent;
 }
 
-IgnitionSite Spots::Spot::site(Tick last_tick) const {
+IgnitionSite Spots::Spot::site() const {
   const Ring first = at(keys.front().tick);
   IgnitionSite site{keys.front().tick, first.bounds()};
   const auto weigh = [&](Tick tick) {
@@ -96,9 +96,9 @@ IgnitionSite Spots::Spot::site(Tick last_tick) const {
     // Without embers, a fire spreads by one cell in a tick.
     site.grown_by = tick + ring.radius;
   };
-  for (std::size_t key = 1; key < keys.size() && keys[key - 1].tick < last_tick; ++key) {
+  for (std::size_t key = 1; key < keys.size(); ++key) {
     const Tick from = keys[key - 1].tick;
-    const Tick to = std::min(keys[key].tick, last_tick);
+    const Tick to = keys[key].tick;
     weigh(to);
     // A ring whose hole overtakes its radius is largest between two keys, and may be so very near to either.
     for (Tick part = (to - from) / 2; part > 0; part = part * 3 / 4) {
@@ -122,7 +122,7 @@ IgnitionSite Spots::add(const Settings& spot, Tick offset) {
   const Extent extent = added.extent();
   const Ring first = added.at(extent.first);
   ignitions_.add({first.bounds(), extent.first, extent.first}, first);
-  const IgnitionSite site = added.site(last_tick_);
+  const IgnitionSite site = added.site();
   spots_.add(extent, std::move(added));
   rings_tick_ = -1;
   return site;

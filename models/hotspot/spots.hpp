@@ -30,7 +30,7 @@ struct Ring {
 
 class Spots {
  public:
-  Spots(std::int64_t ember_reach, Tick last_tick) : ember_reach_(ember_reach), last_tick_(last_tick) {}
+  explicit Spots(std::int64_t ember_reach) : ember_reach_(ember_reach) {}
 
   /// `offset` is added to the tick of each of its keys.
   IgnitionSite add(const Settings& spot, Tick offset);
@@ -51,14 +51,13 @@ class Spots {
     Ring at(Tick tick) const;
     /// All that it ever covers.
     Extent extent() const;
-    /// Where it ignites, and how large it grows by `last_tick`.
-    IgnitionSite site(Tick last_tick) const;
+    /// Where it ignites, and how large it ever grows.
+    IgnitionSite site() const;
   };
 
   Key read_key(const Settings& key, Tick offset) const;
 
   std::int64_t ember_reach_;
-  Tick last_tick_;
   InputIndex<Spot> spots_;
   InputIndex<Ring> ignitions_;  ///< each spot as it stands in its first tick
 

@@ -41,6 +41,7 @@ bool Patch::is_clear() const {
 
 AirGrid::AirGrid(const Options& options, const Georeference& grid, double variance_m2, double most_variance)
     : cell_m_(options.cell_m),
+      wind_to_20ft_(options.wind_to_20ft),
       tick_ms_(options.tick_ms),
       spacing_bits_(std::countr_zero(unsigned{Haze::kLeastSpacing})),
       least_level_shown_(std::uint32_t(options.smoke.threshold_ug_m3 * Levels::kInOneUgM3)),
@@ -66,8 +67,8 @@ void AirGrid::expect_wind(Milliseconds from_ms, const Weather& weather) {
 }
 
 void AirGrid::lay_axes(Milliseconds start_ms, const Weather& weather) {
-  const Vector start_m = drift_.metres_by(start_ms, weather);
-  const Vector end_m = drift_.metres_by(start_ms + tick_ms_, weather);
+  const Vector start_m = drift_.metres_by(start_ms, weather) * wind_to_20ft_;
+  const Vector end_m = drift_.metres_by(start_ms + tick_ms_, weather) * wind_to_20ft_;
   across_ = axis_between(across_.cells, start_m.x, end_m.x);
   down_ = axis_between(down_.cells, start_m.y, end_m.y);
   start_ms_ = start_ms;

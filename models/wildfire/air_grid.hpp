@@ -118,6 +118,7 @@ class AirGrid {
   void tell_painter(Point origin, Bounds nodes, std::vector<Sent>& sent) const;
 
   double cell_m_;
+  double wind_to_20ft_;
   Milliseconds tick_ms_;
   int spacing_bits_;
   int district_bits_;

@@ -74,6 +74,24 @@ std::optional<date::sys_days> read_date(const std::string& text, DateOrder order
   return std::nullopt;
 }
 
+/// The days on which clocks are changed in a zone, or in any zone: in North America, Europe, Australia and New Zealand.
+std::vector<date::sys_days> days_of_change(date::year year, std::optional<minutes> ahead) {
+  using date::last, date::Sunday;
+  std::vector<date::sys_days> days;
+  const auto add = [&](minutes least, minutes most, date::sys_days one, date::sys_days other) {
+    if (!ahead || (*ahead >= least && *ahead <= most)) days.insert(days.end(), {one, other});
+  };
+  if (year >= date::year(2007)) {
+    add(hours(-9), minutes(-150), year / 3 / Sunday[2], year / 11 / Sunday[1]);
+  } else {
+    add(hours(-9), minutes(-150), year / 4 / Sunday[1], year / 10 / Sunday[last]);
+  }
+  add(hours(0), hours(3), year / 3 / Sunday[last], year / 10 / Sunday[last]);
+  add(minutes(570), hours(11), year / 4 / Sunday[1], year / 10 / Sunday[1]);
+  add(hours(12), hours(13), year / 4 / Sunday[1], year / 9 / Sunday[last]);
+  return days;
+}
+
 }  // namespace
 
 std::string Moment::text() const { return date::format(has_zone ? "%FT%TZ" : "%FT%T", time); }
@@ -81,6 +99,7 @@ std::string Moment::text() const { return date::format(has_zone ? "%FT%TZ" : "%F
 Calendar::Calendar(const Settings& wildfire) {
   if (const auto zone = wildfire.find("time_zone")) {
     usual_offset_ = read_zone(capitals(zone->text()));
+    is_utc_ = capitals(zone->text()) == "UTC" || capitals(zone->text()) == "Z";
     if (!usual_offset_ || std::chrono::abs(*usual_offset_) > hours(14))
       zone->refuse(R"(must be "UTC", or an offset from it such as "-07:00")");
   }
@@ -107,7 +126,8 @@ std::optional<Moment> Calendar::read(const std::string& text, DateOrder order) c
   const seconds clock = hours(hour) + minutes(number_in(parts[kMinute])) + seconds(number_in(parts[kSecond]));
   static const std::regex kPeriod(R"(.* \d\d?:\d\d-\d\d?:\d\d)");
   const minutes ahead = offset.value_or(minutes(0));
-  return Moment{*day + clock - ahead, offset.has_value(), ahead, clock < -ahead && std::regex_match(written, kPeriod)};
+  return Moment{*day + clock - ahead, offset.has_value(), ahead, clock < -ahead && std::regex_match(written, kPeriod),
+                parts[kZone].length() > 0};
 }
 
 Moment Calendar::read(const Settings& value) const {
@@ -133,10 +153,24 @@ double Calendar::seconds_until(const Settings& value) const {
   }
   if (const auto doubt = doubt_about_zone(moment)) value.refuse_if_new(*doubt);
   if (may_be_period(moment)) value.refuse_if_new(std::string("may be a period; ") + kPeriodOrZone);
+  if (const auto doubt = doubt_about_daylight_saving(*start_, moment)) value.refuse_if_new(*doubt);
   if (moment.time < start_->time)
     value.refuse("is before the run starts, at " + start_->text() + "; move it, or set an earlier wildfire.start" +
                  or_at_start);
   return double((moment.time - start_->time).count());
+}
+
+std::optional<std::string> Calendar::doubt_about_daylight_saving(Moment earlier, Moment later) const {
+  if (later.names_its_zone || is_utc_) return std::nullopt;
+  const date::year year = date::year_month_day(date::floor<date::days>(later.on_clock())).year();
+  for (const date::sys_days day : days_of_change(year, usual_offset_)) {
+    if (earlier.time >= later.time || earlier.time + later.offset >= day + hours(4) ||
+        later.on_clock() <= day + hours(1))
+      continue;
+    return "may be an hour off, as daylight saving begins or ends on " + date::format("%F", day) +
+           "; write the offset in each time, as in 2024-08-01T14:00-07:00";
+  }
+  return std::nullopt;
 }
 
 bool Calendar::may_be_period(Moment moment) const {

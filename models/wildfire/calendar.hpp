@@ -17,7 +17,10 @@ struct Moment {
   std::chrono::minutes offset{0};
   /// It is written as a period would be, as in 2024-08-01 08:00-09:00.
   bool looks_like_period = false;
+  /// Its zone is written in it, and is not just the scenario's `time_zone`.
+  bool names_its_zone = false;
 
+  std::chrono::sys_seconds on_clock() const { return time + offset; }
   bool operator==(const Moment& other) const { return time == other.time && has_zone == other.has_zone; }
   /// Such as 2024-08-01T21:00:00Z.
   std::string text() const;
@@ -44,6 +47,8 @@ class Calendar {
 
   /// A cause and a mend, if its zone is unreal, or only one of this moment and the start has a zone.
   std::optional<std::string> doubt_about_zone(Moment moment) const;
+  /// A cause and a mend, if `later` names no zone, and its clock may have been changed since `earlier`.
+  std::optional<std::string> doubt_about_daylight_saving(Moment earlier, Moment later) const;
   /// Whether it looks like one, and neither the start nor `time_zone` has the zone that it would otherwise have.
   bool may_be_period(Moment moment) const;
 
@@ -55,6 +60,7 @@ class Calendar {
 
  private:
   std::optional<std::chrono::minutes> usual_offset_;
+  bool is_utc_ = false;
   std::optional<Moment> start_;
 };
 

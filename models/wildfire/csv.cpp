@@ -74,7 +74,8 @@ Csv::Csv(std::string_view text, std::span<const std::string_view> known) {
   const bool may_trail = std::ranges::count(plain_names(known), plain_headings_.back()) > 0;
   while (next < lines.size()) {
     if (is_skipped(lines[next])) {
-      ++next;
+      std::vector<std::string> values = values_of(lines[next++], separator_);
+      if (values.size() >= headings_.size() && values != headings_) skipped_rows_.push_back({next, std::move(values)});
       continue;
     }
     const std::size_t number = next + 1;

@@ -19,6 +19,11 @@ std::string plain_name(std::string_view name);
 /// only such a line has the headings.
 class Csv {
  public:
+  struct Line {
+    std::size_t number = 0;
+    std::vector<std::string> values;
+  };
+
   /// The headings are in the line that has most of those `known`, and what is above them is skipped. Throws a UserError
   /// unless each line below has one value for each heading.
   Csv(std::string_view text, std::span<const std::string_view> known);
@@ -27,6 +32,8 @@ class Csv {
   const std::vector<std::string>& headings() const { return headings_; }
   /// The lines above the headings, comments too.
   const std::vector<std::string>& titles() const { return titles_; }
+  /// The lines below the headings that were skipped, though they have a value under each.
+  const std::vector<Line>& skipped_rows() const { return skipped_rows_; }
   std::size_t rows() const { return lines_.size(); }
   bool has(std::string_view heading) const;
   /// The first that is a heading to the letter, or else the first whose plain name is a heading's.
@@ -55,11 +62,6 @@ class Csv {
   std::string quoted(std::size_t row, std::string_view heading) const;
 
  private:
-  struct Line {
-    std::size_t number = 0;
-    std::vector<std::string> values;
-  };
-
   /// Returns the index of the line below them.
   std::size_t find_headings(const std::vector<std::string>& lines, std::span<const std::string_view> known,
                             bool in_comments);
@@ -72,6 +74,7 @@ class Csv {
   std::vector<std::string> plain_headings_;
   std::vector<std::string> units_;
   std::vector<Line> lines_;
+  std::vector<Line> skipped_rows_;
 };
 
 }  // namespace tickgrid::models::fire

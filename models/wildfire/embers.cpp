@@ -33,8 +33,9 @@ Shower::Shower(const Options& options, double intensity_kw_m, double flame_m, co
       downwind_(weather.wind_m_s * (1 / length(weather.wind_m_s))),
       chance_(chance_of_ignition(weather.moisture_pct[kDead1h])),
       delay_s_(2 * rise_s(flame_m) + std::max(options_.delay_s, SpeedLimit::kTicksOfEmber * options.tick_s())) {
-  const double mean_m = options_.distance_m * maths::pow(intensity_kw_m, kIntensityExponent) *
-                        maths::pow(length(weather.wind_m_s) * options.wind_to_20ft, kWindExponent);
+  const double carried = maths::pow(length(weather.wind_m_s) * options.wind_to_20ft, kWindExponent);
+  const double mean_m = options_.distance_m * maths::pow(intensity_kw_m, kIntensityExponent) * carried;
+  options_.crosswind_m *= std::min(1.0, carried);
   const double variance = maths::log(1 + kVarianceOverMean_m / mean_m);
   mean_ = maths::log(mean_m) - variance / 2;
   deviation_ = std::sqrt(variance);

@@ -23,7 +23,7 @@ class Shower {
   double delay_s() const { return delay_s_; }
 
  private:
-  const Options::Embers& options_;
+  Options::Embers options_;
   Vector downwind_;
   /// Of the logarithm of the distance downwind.
   double mean_ = 0;

@@ -3,13 +3,15 @@
 #include <algorithm>
 #include <sstream>
 
+#include "wildfire/nesting.hpp"
 #include "wildfire/positions.hpp"
+#include "wildfire/ring_text.hpp"
+#include "wildfire/slivers.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
 
-/// A line of this half width leaves no gap between cells, not even at their corners.
-constexpr double kThinnestHalfWidth = 0.75;
+constexpr std::int64_t kAside = Firebreaks::kFarthestAside;
 /// An edge of this half width takes only cells that it passes through, and none that it merely borders.
 constexpr double kHalfWidthOfRim = 0.49;
 constexpr double kWidest_m = 20'000;
@@ -17,38 +19,27 @@ constexpr double kUsualFirebreak_m = 10;
 constexpr std::size_t kMostCondensedLetters = 4 << 20;
 /// Tracing takes a few seconds for so many cells.
 constexpr double kLongestOutline = 50e6;
+/// So many take a few seconds.
+constexpr double kMostSliverChecks = 500e6;
+/// No perimeter is of this very moment, but what has burnt since it was seen is erased.
+constexpr double kOldestObservation_s = 15 * 60;
 constexpr const char* kMissesLandscape =
     "has no polygon on the landscape, and would put out the whole fire; send that fire's perimeter";
 
-/// Whether the ring might fit between the cells that a rim takes. Twice the area over the length is 0.5 for a whole
-/// cell, and at most 0.22 for what fits there.
-bool is_sliver(const std::vector<Vector>& ring) {
-  double twice_area = 0;
-  double around = 0;
-  for (std::size_t n = 1; n < ring.size(); ++n) {
-    twice_area += cross(ring[n - 1] - ring[0], ring[n] - ring[0]);
-    around += length(ring[n] - ring[n - 1]);
+/// Draws a sliver's corners off the borders of cells, along which a rim takes none, and its first to a cell's centre.
+void settle_in_cells(std::vector<Vector>& sliver) {
+  constexpr double kOffCentre = kHalfWidthOfRim - kSlack;
+  Vector middle;
+  for (const Vector corner : sliver) middle = middle + (corner - sliver[0]) * (1 / double(sliver.size()));
+  middle = middle + sliver[0];
+  Vector centre;
+  for (Vector& corner : sliver) {
+    const Vector within = corner + (middle - corner) * 1e-6;
+    centre = {std::floor(within.x) + 0.5, std::floor(within.y) + 0.5};
+    corner = {std::clamp(corner.x, centre.x - kOffCentre, centre.x + kOffCentre),
+              std::clamp(corner.y, centre.y - kOffCentre, centre.y + kOffCentre)};
   }
-  return std::abs(twice_area) <= 0.4 * around;
-}
-
-bool encloses(const std::vector<Vector>& ring, Vector point) {
-  bool is_inside = false;
-  for (std::size_t n = 1; n < ring.size(); ++n) {
-    const Vector from = ring[n - 1] - point;
-    const Vector to = ring[n] - point;
-    if ((from.y > 0) != (to.y > 0) && (cross(from, to) > 0) == (to.y > 0)) is_inside = !is_inside;
-  }
-  return is_inside;
-}
-
-/// Whether a part of the perimeter might take no cell. A hole in its first ring, however small, is no such part.
-bool may_miss_every_cell(const Rings& rings) {
-  const auto is_sliver_beside = [&](const std::vector<Vector>& ring) {
-    // A hole may touch the outer ring, but then with only one of its corners.
-    return is_sliver(ring) && !encloses(rings[0], ring[0]) && !encloses(rings[0], ring[1]);
-  };
-  return is_sliver(rings[0]) || std::any_of(rings.begin() + 1, rings.end(), is_sliver_beside);
+  sliver.front() = sliver.back() = centre;
 }
 
 Rings closed(Rings rings) {
@@ -56,16 +47,32 @@ Rings closed(Rings rings) {
   return rings;
 }
 
-double half_width_of_rim(const Rings& rings) {
-  return may_miss_every_cell(rings) ? kThinnestHalfWidth : kHalfWidthOfRim;
+/// Closes the rings, and settles each part that might take no cell.
+Rings completed(Rings rings) {
+  rings = closed(std::move(rings));
+  if (is_sliver(rings[0])) settle_in_cells(rings[0]);
+  for (const std::size_t ring : slivers_outside_first(rings)) settle_in_cells(rings[ring]);
+  return rings;
+}
+
+/// Whether the cells of a road might hide it. One that is drawn around whole cells, as a run's own is, means just
+/// those.
+bool is_thin(const std::vector<Vector>& ring) {
+  const auto is_on_border = [](Vector at) {
+    return std::min(std::abs(at.x - double(nearest_to(at.x))), std::abs(at.y - double(nearest_to(at.y)))) < 0.01 &&
+           std::abs(2 * (at.x + at.y) - double(nearest_to(2 * (at.x + at.y)))) < 0.04;
+  };
+  return breadth_of(ring) <= 2 && !std::ranges::all_of(ring, is_on_border);
 }
 
 Shape polygon_of(const Rings& rings, double radius) {
-  return {Polyline(rings), true, std::max(radius, half_width_of_rim(rings))};
+  std::vector<bool> thin;
+  for (const std::vector<Vector>& ring : rings) thin.insert(thin.end(), ring.size(), is_thin(ring));
+  return {Polyline(rings), true, std::max(radius, kHalfWidthOfRim), std::move(thin)};
 }
 
-/// A condensed observation has a stencil for each polygon, with dots after it. A short one has many, so that the memory
-/// that is set aside for its text has room for its shape.
+/// A condensed observation has a stencil for each polygon, then its thin rings, and dots. A short one has many, so that
+/// the memory that is set aside for its text has room for its shape.
 std::size_t dots_after(const std::string& stencil) { return 88 - std::min<std::size_t>(stencil.size() / 3, 87); }
 
 Bounds cells_of(const Georeference& grid) { return {0, 0, grid.width - 1, grid.height - 1}; }
@@ -116,12 +123,37 @@ void Events::require_cells(const Settings& shape, const std::vector<Settings>& c
   if (const auto doubt = doubt_about_positions(points, radius, grid_)) shape.refuse_if_new(*doubt);
 }
 
+void Events::require_rings_of_cells(const Settings& perimeter, double radius) const {
+  require_cells(perimeter, perimeter.list(), radius);
+  if (const auto ring = overlapping_ring(closed(read_rings(perimeter, 1)))) {
+    perimeter.list()[*ring].refuse_if_new(
+        "overlaps another ring, so it may be a hole or more fire; join them, or give them as polygons of GeoJSON");
+  }
+}
+
+void Events::require_present(const Settings& perimeter, std::span<const double> seen_s, Tick tick) const {
+  const auto date_at = [&](double time_s) {
+    Moment moment = calendar_.start().value_or(Moment{});
+    moment.time += std::chrono::seconds(std::int64_t(time_s));
+    return moment.text();
+  };
+  const double tick_s = tick_ms_ / 1000.0;
+  const double now_s = double(tick) * tick_s;
+  for (const double time_s : seen_s) {
+    if (std::abs(time_s - now_s) <= std::max(kOldestObservation_s, tick_s)) continue;
+    perimeter.refuse_if_new("has the time " + date_at(time_s) + ", but the run is at " + date_at(now_s) + "; " +
+                            (time_s < now_s ? "start a run from it, or send it to a branch of that time"
+                                            : "send it when the run has got there") +
+                            ", or remove its time if it shows the fire of now");
+  }
+}
+
 void Events::require_cells(const Settings& ignition) const {
   const double radius = number_or(ignition, "radius_m", 0, 0, kWidest_m) / grid_.cell_m;
   if (const auto line = ignition.find("line")) {
     require_cells(*line, {*line}, radius);
   } else if (const auto rings = ignition.find("perimeter")) {
-    require_cells(*rings, rings->list(), radius);
+    require_rings_of_cells(*rings, radius);
   } else if (const auto doubt = doubt_about_positions(std::array{anywhere(ignition["x"], ignition["y"])}, 0, grid_)) {
     ignition.refuse_if_new(*doubt);
   }
@@ -155,22 +187,38 @@ Shape Events::read_shape(const Settings& table, double cells_per_unit) const {
   if (const auto line = table.find("line")) {
     return {Polyline({read_points(*line, cells_per_unit)}), false, std::max(radius, kThinnestHalfWidth)};
   }
-  if (const auto rings = table.find("perimeter")) return polygon_of(closed(read_rings(*rings, cells_per_unit)), radius);
-  const auto cell = [&](std::string_view key, std::int64_t cells) {
+  if (const auto rings = table.find("perimeter"))
+    return polygon_of(completed(read_rings(*rings, cells_per_unit)), radius);
+  const auto along = [&](std::string_view key, std::int64_t cells) {
     const double at = table[key].number(0, double(cells) / cells_per_unit) * cells_per_unit;
-    return std::uint32_t(std::min(at, double(cells - 1)));
+    // A whole number names a cell.
+    return std::min(at == std::floor(at) ? at + 0.5 : at, double(cells) - kSlack);
   };
-  const Vector centre = centre_of({cell("x", grid_.width), cell("y", grid_.height)});
-  return {Polyline({std::vector{centre, centre}}), false, radius};
+  return {Vector{along("x", grid_.width), along("y", grid_.height)}, radius};
+}
+
+Milliseconds Events::time_of(const Settings& ignition) const {
+  constexpr double kLatest_s = (kNeverMs - 1000) / 1000.0;
+  double at_s = number_or(ignition, "time_s", 0, 0, kLatest_s);
+  if (const auto time = ignition.find("time")) at_s = std::min(calendar_.seconds_until(*time), kLatest_s);
+  return Milliseconds(at_s * 1000);
+}
+
+void Events::add_rim_ages(const Settings& rim) {
+  const Milliseconds lit_ms = time_of(rim);
+  std::istringstream numbers(rim["ages"].text());
+  for (double east_m = 0, south_m = 0, age_s = 0; numbers >> east_m >> south_m >> age_s;) {
+    const Vector at{east_m / grid_.cell_m, south_m / grid_.cell_m};
+    if (std::min(at.x, at.y) >= 0 && at.x < double(grid_.width) && at.y < double(grid_.height))
+      rim_ages_->add(lit_ms, {{std::uint32_t(at.x), std::uint32_t(at.y)}, age_s * 1000});
+  }
 }
 
 Ignition Events::schedule_ignition(const Settings& table, double cells_per_unit) {
-  constexpr double kLatest_s = (kNeverMs - 1000) / 1000.0;
-  double at_s = number_or(table, "time_s", 0, 0, kLatest_s);
-  if (const auto time = table.find("time")) at_s = std::min(calendar_.seconds_until(*time), kLatest_s);
-  const auto at_ms = Milliseconds(at_s * 1000);
+  const Milliseconds at_ms = time_of(table);
   Ignition ignition{read_shape(table, cells_per_unit), at_ms, ignitions_added_};
   add_ignition(ignition.shape, at_ms / tick_ms_, at_ms);
+  scheduled_ = ignitions_added_;
   return ignition;
 }
 
@@ -181,10 +229,14 @@ IgnitionSite Events::ignite(const Settings& input, Tick tick) {
 
 /// Their rings are closed.
 std::vector<Rings> Events::read_observed(const Settings& perimeter) const {
-  if (perimeter.is_list()) require_cells(perimeter, perimeter.list(), 0);
+  if (perimeter.is_list()) require_rings_of_cells(perimeter, 0);
   std::vector<Rings> polygons =
       perimeter.is_list() ? std::vector(1, read_rings(perimeter, 1)) : read_polygons(perimeter, grid_);
-  for (Rings& rings : polygons) rings = closed(std::move(rings));
+  double checks = 0;
+  for (const Rings& rings : polygons) checks += sliver_checks(closed(rings));
+  if (checks > kMostSliverChecks)
+    perimeter.refuse_if_new("has too many specks for so jagged an outline; remove the rings smaller than a cell");
+  for (Rings& rings : polygons) rings = completed(std::move(rings));
   return polygons;
 }
 
@@ -198,15 +250,18 @@ std::vector<std::string> Events::condense_observation(const Settings& input, std
   std::string text;
   bool is_on_landscape = false;
   for (const Rings& rings : polygons) {
-    const std::string one =
-        Stencil::trace(rings, half_width_of_rim(rings), around_tiles_of(grid_), kMostCondensedLetters);
+    const std::string one = Stencil::trace(rings, kHalfWidthOfRim, around_tiles_of(grid_), kMostCondensedLetters);
     if (one.empty()) continue;
     is_on_landscape = is_on_landscape || polygon_of(rings, 0).bounds().overlaps(cells_of(grid_));
-    text += one + std::string(dots_after(one), '.');
+    text += one;
+    for (const std::vector<Vector>& ring : rings) {
+      if (is_thin(ring)) append_ring(ring, text);
+    }
+    text.append(dots_after(one), '.');
     if (text.size() > kMostCondensedLetters) perimeter.refuse(too_long);
   }
   if (!is_on_landscape) perimeter.refuse(kMissesLandscape);
-  return ObservedParts::inputs_for(text, most_bytes);
+  return ObservedParts::inputs_for(text, times_seen_s(perimeter, calendar_), most_bytes);
 }
 
 std::vector<Shape> Events::take_condensed(const Settings& input, Tick tick) {
@@ -215,11 +270,13 @@ std::vector<Shape> Events::take_condensed(const Settings& input, Tick tick) {
   std::size_t letters = 0;
   for (std::string one; std::getline(text, one, '.');) {
     if (one.empty()) continue;
-    std::optional<Stencil> stencil = Stencil::read(one, around_tiles_of(grid_));
-    letters += one.size() + dots_after(one);
-    if (!stencil || letters > text.view().size())
+    const std::string cells = one.substr(0, one.find(kBeforeRing));
+    std::optional<Stencil> stencil = Stencil::read(cells, around_tiles_of(grid_));
+    const std::optional<Rings> thin_rings = rings_in(std::string_view(one).substr(cells.size()));
+    letters += one.size() + dots_after(cells);
+    if (!stencil || !thin_rings || letters > text.view().size())
       input["cells"].refuse("is damaged, or of another landscape; copy the log's line as it is");
-    shapes.emplace_back(*std::move(stencil));
+    shapes.emplace_back(*std::move(stencil), *thin_rings);
   }
   return shapes;
 }
@@ -228,43 +285,76 @@ IgnitionSite Events::observe(const Settings& input, Tick tick) {
   const bool is_condensed = input.find("cells").has_value();
   const Settings perimeter = input[is_condensed ? "cells" : "perimeter"];
   std::vector<Shape> shapes;
+  std::vector<double> seen_s = times_seen_s(perimeter, calendar_);
   if (is_condensed) {
+    if (const auto times = input.find("seen_s")) {
+      for (const Settings& time : times->list()) seen_s.push_back(time.number(-1e12, 1e12));
+    }
     shapes = take_condensed(input, tick);
   } else {
     for (const Rings& rings : read_observed(perimeter)) shapes.push_back(polygon_of(rings, 0));
   }
   if (std::ranges::none_of(shapes, [&](const Shape& shape) { return shape.bounds().overlaps(cells_of(grid_)); }))
     perimeter.refuse(kMissesLandscape);
-  for (Shape& shape : shapes) add_ignition(std::move(shape), tick, Milliseconds(tick) * tick_ms_);
-  observations_.replace({.first = tick, .last = tick}, tick);
+  require_present(perimeter, seen_s, tick);
+  observations_.replace({.first = tick, .last = tick}, {tick, ignitions_added_});
+  for (Shape& shape : shapes) add_ignition(std::move(shape), tick, Milliseconds(tick) * tick_ms_, true);
   return {tick, cells_of(grid_)};
 }
 
-Mask Events::enclosed(Point origin, Tick tick) const {
+Mask Events::cells_lit(Point origin, Milliseconds at_ms) const {
   Mask inside{};
-  for (const Ignition* ignition : ignitions({origin.x, origin.y, kTileSide}, tick)) {
-    if (ignition->at_ms != tick * tick_ms_) continue;
-    const Shape::Cover cover = ignition->shape.cover(origin);
-    for (int r = 0; r < kTileSide; ++r) inside[r] |= cover.all[r] & ~cover.rim[r];
+  for (const Ignition* ignition : ignitions({origin.x, origin.y, kTileSide}, at_ms / tick_ms_)) {
+    if (ignition->at_ms != at_ms) continue;
+    const Mask cells = ignition->shape.cover(origin).all;
+    for (int r = 0; r < kTileSide; ++r) inside[r] |= cells[r];
   }
   return inside;
 }
 
-IgnitionSite Events::add_ignition(Shape shape, Tick tick, Milliseconds at_ms) {
+Shape::Cover Events::cover(const Ignition& ignition, Point origin) const {
+  Shape::Cover cover = ignition.shape.cover(origin);
+  const Square tile{origin.x, origin.y, kTileSide};
+  const Firebreaks::Nearby firebreaks(firebreaks_, tile, 4 * kAside, ignition.at_ms / tick_ms_);
+  if (!firebreaks.any()) return cover;
+  const Square around = widened(tile, kAside);
+  for (const Vector point :
+       ignition.is_observed ? ignition.shape.points_of_thin_rings(around) : ignition.shape.points_if_thin(around)) {
+    const std::optional<Point> cell = firebreaks.cell_in_place_of(point);
+    if (!cell || std::max(cell->x - origin.x, cell->y - origin.y) >= kTileSide) continue;
+    const std::uint64_t added = std::uint64_t{1} << (cell->x - origin.x) & ~cover.all[cell->y - origin.y];
+    cover.all[cell->y - origin.y] |= added;
+    cover.rim[cell->y - origin.y] |= added;
+  }
+  return cover;
+}
+
+IgnitionSite Events::add_ignition(Shape shape, Tick tick, Milliseconds at_ms, bool is_observed) {
   const Bounds bounds = shape.bounds();
-  ignitions_.add({bounds, tick, tick}, {std::move(shape), at_ms, ignitions_added_++});
+  const Bounds wider{bounds.west - kAside, bounds.north - kAside, bounds.east + kAside, bounds.south + kAside};
+  ignitions_.add({wider, tick, tick}, {std::move(shape), at_ms, ignitions_added_++, is_observed});
   return {tick, bounds};
+}
+
+/// An observation overrules the live inputs that came before it in its tick.
+bool Events::may_light(const Ignition& ignition, Square square, Tick tick) const {
+  if (observes(tick) && ignition.number >= scheduled_ &&
+      ignition.number < observations_.latest_by(tick)->first_ignition)
+    return false;
+  if (ignition.shape.may_touch(square)) return true;
+  return ignition.shape.may_touch(widened(square, kAside)) &&
+         Firebreaks::Nearby(firebreaks_, square, 4 * kAside, tick).any();
 }
 
 bool Events::ignites(Square square, Tick tick) const {
   return ignitions_.any_of({surroundings(square, 0), tick, tick},
-                           [&](const Ignition& ignition) { return ignition.shape.may_touch(square); });
+                           [&](const Ignition& ignition) { return may_light(ignition, square, tick); });
 }
 
 std::vector<const Ignition*> Events::ignitions(Square square, Tick tick) const {
   std::vector<const Ignition*> found;
   ignitions_.for_each({surroundings(square, 0), tick, tick}, [&](const Ignition& ignition) {
-    if (ignition.shape.may_touch(square)) found.push_back(&ignition);
+    if (may_light(ignition, square, tick)) found.push_back(&ignition);
   });
   std::ranges::sort(found, {}, &Ignition::number);
   return found;
@@ -277,13 +367,11 @@ double Events::half_width_of(const Settings& firebreak) const {
 void Events::cut_firebreak(const Settings& input, Tick tick) {
   const double half_width = half_width_of(input);
   require_cells(input["line"], {input["line"]}, half_width);
-  firebreaks_.add(Polyline::grouped_by_place(read_points(input["line"], 1)), std::max(half_width, kThinnestHalfWidth),
-                  tick);
+  firebreaks_.add(Polyline::grouped_by_place(read_points(input["line"], 1)), half_width, tick);
 }
 
 void Events::add_barrier(const Settings& table, double cells_per_unit) {
-  firebreaks_.add(Polyline::grouped_by_place(read_points(table["line"], cells_per_unit)),
-                  std::max(half_width_of(table), kThinnestHalfWidth), 0);
+  firebreaks_.add(Polyline::grouped_by_place(read_points(table["line"], cells_per_unit)), half_width_of(table), 0);
 }
 
 }  // namespace tickgrid::models::fire

@@ -8,6 +8,7 @@
 #include "wildfire/geojson.hpp"
 #include "wildfire/observed_parts.hpp"
 #include "wildfire/options.hpp"
+#include "wildfire/rim_ages.hpp"
 #include "wildfire/shape.hpp"
 
 namespace tickgrid::models::fire {
@@ -16,6 +17,7 @@ struct Ignition {
   Shape shape;
   Milliseconds at_ms = 0;
   std::size_t number = 0;  ///< how many were added before it
+  bool is_observed = false;
 };
 
 class Events {
@@ -26,6 +28,8 @@ class Events {
   void require_cells(const Settings& ignition) const;
   /// One of the scenario's, whose positions are in units of `cells_per_unit` cells.
   Ignition schedule_ignition(const Settings& table, double cells_per_unit);
+  /// One of the import's `earlier_rims`.
+  void add_rim_ages(const Settings& rim);
   IgnitionSite ignite(const Settings& input, Tick tick);
   /// Lights an observed perimeter, and puts out all that is beyond it.
   IgnitionSite observe(const Settings& input, Tick tick);
@@ -39,16 +43,29 @@ class Events {
   bool ignites(Square square, Tick tick) const;
   /// Those of the tick that may touch the square, in the order in which they were added.
   std::vector<const Ignition*> ignitions(Square square, Tick tick) const;
-  bool observes(Tick tick) const {
-    const Tick* last = observations_.latest_by(tick);
-    return last != nullptr && *last == tick;
+  /// The cells of a tile that it takes. One that lies beside a firebreak burns on its own side, however wide the cells.
+  Shape::Cover cover(const Ignition& ignition, Point origin) const;
+  std::optional<Tick> latest_observation(Tick by) const {
+    const Observed* last = observations_.latest_by(by);
+    return last != nullptr ? std::optional(last->tick) : std::nullopt;
   }
-  /// The cells of a tile that lie inside the rims of the tick's ignitions, which an observation leaves as they are.
-  Mask enclosed(Point origin, Tick tick) const;
+  bool observes(Tick tick) const { return latest_observation(tick) == tick; }
+  /// The cells of a tile that an observation or an ignition of that moment holds.
+  Mask cells_lit(Point origin, Milliseconds at_ms) const;
+  const RimAges& rim_ages() const { return *rim_ages_; }
   const Firebreaks& firebreaks() const { return firebreaks_; }
 
  private:
+  struct Observed {
+    Tick tick = 0;
+    std::size_t first_ignition = 0;
+  };
+
+  Milliseconds time_of(const Settings& ignition) const;
+  bool may_light(const Ignition& ignition, Square square, Tick tick) const;
   void require_cells(const Settings& shape, const std::vector<Settings>& chains, double radius) const;
+  void require_rings_of_cells(const Settings& perimeter, double radius) const;
+  void require_present(const Settings& perimeter, std::span<const double> seen_s, Tick tick) const;
   Vector read_position(const Settings& x, const Settings& y, double cells_per_unit) const;
   std::vector<Vector> read_points(const Settings& points, double cells_per_unit) const;
   Rings read_rings(const Settings& rings, double cells_per_unit) const;
@@ -56,15 +73,17 @@ class Events {
   std::vector<Rings> read_observed(const Settings& perimeter) const;
   std::vector<Shape> take_condensed(const Settings& input, Tick tick);
   double half_width_of(const Settings& firebreak) const;
-  IgnitionSite add_ignition(Shape shape, Tick tick, Milliseconds at_ms);
+  IgnitionSite add_ignition(Shape shape, Tick tick, Milliseconds at_ms, bool is_observed = false);
 
   Georeference grid_;
   Milliseconds tick_ms_;
   Calendar calendar_;
   InputIndex<Ignition> ignitions_;
-  InputIndex<Tick> observations_;
+  InputIndex<Observed> observations_;
   ObservedParts parts_;
+  std::shared_ptr<RimAges> rim_ages_ = std::make_shared<RimAges>();  ///< No input changes them.
   std::size_t ignitions_added_ = 0;
+  std::size_t scheduled_ = 0;  ///< how many are the scenario's, which come first
   Firebreaks firebreaks_;
 };
 

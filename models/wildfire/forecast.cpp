@@ -7,6 +7,7 @@
 
 #include "wildfire/forecast_times.hpp"
 #include "wildfire/station.hpp"
+#include "wildfire/table_signs.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
@@ -118,6 +119,17 @@ void drop_row_of_units(Csv& csv, const std::vector<std::string_view>& keys) {
   csv.take_first_row_as_units();
 }
 
+/// plain_name() deletes such a letter as the Nordic one for east.
+void check_points_of_compass(const Csv& csv, const Doubt& doubt) {
+  const auto is_foreign = [](char letter) { return std::uint8_t(letter) > 127 || letter == '?'; };
+  for (std::size_t row = 0; row < csv.rows(); ++row) {
+    const std::string& point = csv.text(row, kDirectionKey);
+    if (std::ranges::count(kCompass, plain_name(point)) == 0 || std::ranges::none_of(point, is_foreign)) continue;
+    doubt(sentence(csv.place(row, kDirectionKey), " is ", csv.quoted(row, kDirectionKey),
+                   ", which is no English point of the compass; write one, or degrees"));
+  }
+}
+
 bool may_be_radians(const std::vector<double>& directions) {
   return std::ranges::max(directions) <= 2 * std::numbers::pi + 0.02 &&
          std::ranges::any_of(directions, [](double one) { return 2 * one != std::floor(2 * one); });
@@ -130,14 +142,15 @@ struct File {
   /// A table that may hold the moistures which the file lacks.
   std::optional<Settings> beside;
   double expected_m_s = 0;
-  bool has_wind_height = false;  ///< in the scenario
-  std::optional<double> run_s;   ///< as read_times_s() takes it
+  std::string wind_height;  ///< the scenario's, if it has one
+  bool is_news = false;
 };
 
 /// Those that have no column: for each row, by key.
 using OtherMoistures = std::map<std::string_view, std::vector<double>>;
 
-OtherMoistures other_moistures(const File& file, const Csv& csv, const std::vector<double>& times_s) {
+OtherMoistures other_moistures(const File& file, const Csv& csv, const std::vector<double>& times_s,
+                               const Doubt& doubt) {
   OtherMoistures others;
   for (std::size_t kind = 0; kind < kMoistureKeys.size(); ++kind) {
     const std::string_view key = kMoistureKeys[kind];
@@ -147,10 +160,10 @@ OtherMoistures other_moistures(const File& file, const Csv& csv, const std::vect
     if (csv.has(key)) continue;
     if (given) {
       others[key].assign(csv.rows(), given->number(0, 400));
-    } else if (const auto air = kind <= kDead100h ? read_air(csv, times_s) : std::vector<Air>(); !air.empty()) {
+    } else if (const auto air = kind <= kDead100h ? read_air(csv, times_s, doubt) : std::vector<Air>(); !air.empty()) {
       for (const auto& dead_pct : dead_moistures_pct(air)) others[key].push_back(dead_pct[kind]);
     } else {
-      const char* const example = !file.run_s ? R"("mherb_pct": 60)" : "weather = { file = ..., mherb_pct = 60, ... }";
+      const char* const example = file.is_news ? R"("mherb_pct": 60)" : "weather = { file = ..., mherb_pct = 60, ... }";
       throw UserError(sentence("there is no column ", key, "; add it",
                                kind <= kDead100h ? ", or temp_c and rh_pct" : "",
                                ", or give that fuel's moisture beside the file, as in ", example));
@@ -168,13 +181,15 @@ std::map<Milliseconds, Reading> read_file(const File& file, Calendar& calendar, 
       doubt(sentence("a line begins with a spreadsheet's error, ", error, "; correct it, or remove the line"));
   }
   Csv csv(text, keys_with(kSpeedKeys));
-  if (!csv.has(kMoistureKeys[kDead1h])) csv = read_station(text, file.has_wind_height);
+  if (!csv.has(kMoistureKeys[kDead1h])) csv = read_station(text, !file.wind_height.empty());
   const std::string_view speed_key = find_speed_key(csv);
   if (!csv.has(kDirectionKey)) throw UserError(sentence("there is no column ", kDirectionKey, "; add it"));
   drop_row_of_units(csv, keys_with(std::array{speed_key}));
   if (csv.rows() == 0) throw UserError("there is no line of weather below the headings; add one");
-  const std::vector<double> times_s = read_times_s(csv, calendar, doubt, file.run_s);
-  const OtherMoistures others = other_moistures(file, csv, times_s);
+  check_points_of_compass(csv, doubt);
+  check_signs(csv, speed_key, file.wind_height, doubt);
+  const std::vector<double> times_s = read_times_s(csv, calendar, doubt, file.is_news);
+  const OtherMoistures others = other_moistures(file, csv, times_s, doubt);
   std::map<Milliseconds, Reading> readings;
   std::vector<double> directions;
   for (std::size_t row = 0; row < csv.rows(); ++row) {
@@ -218,6 +233,10 @@ Source source_of(const Settings& table) {
 Reading read_table(const Settings& table, double expected_m_s) {
   const auto* key = std::ranges::find_if(kSpeedKeys, [&](std::string_view one) { return table.find(one).has_value(); });
   if (key == kSpeedKeys.end()) table.refuse("has no wind_mph, wind_km_h or wind_m_s; add one");
+  for (const std::string_view other : kSpeedKeys) {
+    if (other != *key && table.find(other))
+      table.refuse_if_new(sentence("has both ", *key, " and ", other, "; keep one"));
+  }
   const Source source = source_of(table);
   const Reading reading = read_reading(source, *key, expected_m_s);
   if (may_be_radians({reading.wind.from_deg})) source.doubt(kDirectionKey, kRadians);
@@ -246,18 +265,17 @@ std::map<Milliseconds, Reading> read_forecast(const Setup& setup, Calendar& cale
   const Settings weather = setup.settings["weather"];
   const std::optional<Settings> path = weather.is_text() ? weather : weather.find("file");
   if (!path) return {{0, read_table(weather, expected_m_s)}};
-  // Nobody is listening when the ticks that are added to a run are vetted, and its hours were settled when it began.
-  const double run_s = setup.warn ? double(setup.ticks) * setup.settings["tick_s"].number(0, HUGE_VAL) : 0;
+  const auto height = setup.settings.find("wind_height");
   const File file{setup.read_file(*path), weather.is_text() ? std::nullopt : std::optional(weather), expected_m_s,
-                  setup.settings.find("wind_height").has_value(), run_s};
+                  height ? height->text() : ""};
   return read_or_refuse(file, calendar, *path, path->text() + ", ");
 }
 
 std::map<Milliseconds, Reading> read_news(const Settings& input, const Calendar& calendar, double strongest_m_s,
-                                          bool has_wind_height) {
+                                          const std::string& wind_height) {
   const Settings text = input["text"];
   Calendar dated = calendar;
-  auto readings = read_or_refuse({text.text(), input, kHurricane_m_s, has_wind_height, std::nullopt}, dated, text, "");
+  auto readings = read_or_refuse({text.text(), input, kHurricane_m_s, wind_height, true}, dated, text, "");
   if (dated.start() != calendar.start()) text.refuse("has dates, but the run has none; give hours_since_start");
   if (readings.empty()) text.refuse("begins over 49 days after the run's start; correct its times");
   for (const auto& [start_ms, reading] : readings) {

@@ -32,7 +32,7 @@ std::map<Milliseconds, Reading> read_forecast(const Setup& setup, Calendar& cale
 
 /// Those of a live input, of which the first may be later. None may have a wind over `strongest_m_s`.
 std::map<Milliseconds, Reading> read_news(const Settings& input, const Calendar& calendar, double strongest_m_s,
-                                          bool has_wind_height);
+                                          const std::string& wind_height);
 
 /// Those of a list of the three dead fuels, and the live ones of the weather's table.
 ByClass with_live_moistures(const Settings& dead_pct, const Settings& table);

@@ -22,7 +22,6 @@ constexpr const char* kRegionsZone =
     R"(|(?:US|Canada)/(?:Pacific|Mountain|Central|Eastern|Atlantic|Alaska|Arizona|Hawaii))"
     R"(|(?:Pacific|Mountain|Central|Eastern|Atlantic|Alaska|European) (?:Standard |Daylight |Summer )?Time)";
 constexpr double kMostHours = 1e5;
-constexpr double kOneMinute_days = 1.0 / 24 / 60;
 constexpr std::size_t kLongestTitle = 300;
 /// A spreadsheet dates a time of day that has no date to 1899, 1900 or 1904.
 constexpr std::chrono::sys_days kFirstRealDay{std::chrono::year(1904) / 1 / 3};
@@ -82,8 +81,11 @@ bool are_hours_and_minutes(const std::vector<double>& hours) {
 bool may_be_the_clocks(const std::vector<double>& hours, const Csv& csv, const Calendar& calendar) {
   const std::string& first = csv.text(0, "hour");
   if (are_hours_and_minutes(hours) || (first.size() == 4 && is_digits(first))) return true;
-  return has_dates(csv, calendar) &&
-         !(std::ranges::is_sorted(hours) && counts_from_start(hours.front(), csv, calendar));
+  if (has_dates(csv, calendar))
+    return !(std::ranges::is_sorted(hours) && counts_from_start(hours.front(), csv, calendar));
+  const auto& start = calendar.start();
+  return start && start->on_clock() != std::chrono::floor<std::chrono::days>(start->on_clock()) &&
+         std::ranges::min(hours) >= 0 && std::ranges::max(hours) <= 24 && std::ranges::max(hours) > 0;
 }
 
 /// Whether a column of dates and times moves on by so many days from the first row to the last.
@@ -99,30 +101,15 @@ bool dates_span(double days, const Csv& csv, const Calendar& calendar) {
   return false;
 }
 
-/// Whether the last line, or the time that it would hold for, ends just as the run does. A spreadsheet's times of one
-/// day are at most 1, and most of its others would be no whole minutes.
-bool were_written_for_the_run(const std::vector<double>& hours, double run_s) {
-  const auto is_whole_minutes = [](double one) { return std::abs(std::remainder(one, 1.0 / 60)) < 0.001; };
-  const auto ends_the_run = [&](double one) { return std::abs(one * 3600 - run_s) < 1; };
-  const double step = hours.back() - hours.rbegin()[1];
-  return hours.back() > 1 && (ends_the_run(hours.back()) || ends_the_run(hours.back() + step)) &&
-         (step < kOneMinute_days / 2 || std::ranges::all_of(hours, is_whole_minutes));
-}
-
-/// A spreadsheet keeps 06:00 as 0.25. So fractions that would make a table of weather as days may be days, unless
-/// the dates beside them or the run's end show that they are hours.
-bool may_be_days(const std::vector<double>& numbers, const Csv& csv, const Calendar& calendar,
-                 std::optional<double> run_s) {
-  if (run_s == 0) return false;
+/// A spreadsheet keeps 06:00 as 0.25. So fractions may be days, unless the dates beside them show that they are hours.
+bool may_be_days(const std::vector<double>& numbers, const Csv& csv, const Calendar& calendar) {
   const double span = numbers.back() - numbers.front();
   if (dates_span(span, csv, calendar)) return true;
-  const bool make_a_table = span > 4.5 * kOneMinute_days && span < double(numbers.size() - 1);
-  return make_a_table && std::ranges::any_of(numbers, [](double one) { return one != std::floor(one); }) &&
-         !dates_span(span / 24, csv, calendar) && !(run_s && were_written_for_the_run(numbers, *run_s));
+  return std::ranges::any_of(numbers, [](double one) { return one != std::floor(one); }) &&
+         !dates_span(span / 24, csv, calendar);
 }
 
-std::vector<double> read_hours_s(const Csv& csv, std::string_view clock, const Calendar& calendar, const Doubt& doubt,
-                                 std::optional<double> run_s) {
+std::vector<double> read_hours_s(const Csv& csv, std::string_view clock, const Calendar& calendar, const Doubt& doubt) {
   const std::string mend =
       "the column hour may be the clock's. If so, rename it to time, beside a column date or columns year, month and "
       "day; if it counts from the run's start, rename it to hours_since_start";
@@ -132,7 +119,7 @@ std::vector<double> read_hours_s(const Csv& csv, std::string_view clock, const C
     hours.push_back(csv.number(row, clock, "h"));
     if (std::abs(hours.back()) > kMostHours) csv.refuse(row, clock, "must count the hours from the run's start");
   }
-  if (clock == "hour" && may_be_days(hours, csv, calendar, run_s)) {
+  if (clock == "hour" && may_be_days(hours, csv, calendar)) {
     doubt(
         "the column hour may hold fractions of a day, as a spreadsheet keeps times. If so, multiply it by 24. Once it "
         "counts the hours from the run's start, rename it to hours_since_start");
@@ -332,24 +319,83 @@ std::vector<double> read_dates_s(const Csv& csv, std::string_view clock, Calenda
   }
   if (follow_as_periods) doubt(periods);
   check_last_date(moments.back(), start, doubt);
+  if (has_run_out(times_s)) {
+    doubt("its lines end at " + moments.back().text() + ", long before the run starts at " + start.text() +
+          "; give newer weather. If it is meant, add a line for the start");
+  }
+  // Lines that are an hour apart or less would show a change of the clocks, by skipping an hour or repeating one.
+  for (std::size_t row = 1; row < moments.size(); ++row) {
+    Moment unchanged = moments[row];
+    unchanged.time += std::chrono::hours(1);
+    if (const auto mend = calendar.doubt_about_daylight_saving(moments[row - 1], unchanged);
+        mend && times_s[row] <= times_s[row - 1])
+      doubt(csv.place(row, clock) + " " + *mend);
+    if (times_s[row] - times_s[row - 1] <= 3600 || times_s[row] <= 0) continue;
+    if (const auto mend = calendar.doubt_about_daylight_saving(moments[row - 1], moments[row]))
+      doubt(csv.place(row, clock) + " " + *mend +
+            ". If the clock was not changed, you may instead give a line for each hour of that night");
+  }
   return times_s;
+}
+
+/// A bare date or a bare time of day takes the other half from the whole time.
+std::string completed(const std::string& text, const std::string& whole) {
+  const std::size_t before_hour = whole.substr(0, whole.find(':')).find_last_not_of("0123456789");
+  if (before_hour == std::string::npos) return text;
+  if (text.find(':') == std::string::npos) return text + ' ' + whole.substr(before_hour + 1);
+  return text.find(':') <= 2 ? whole.substr(0, before_hour + 1) + text : text;
+}
+
+/// A forecast's table may have the time of its issue as well as that at which each line holds.
+void check_valid_times(const Csv& csv, std::string_view clock, const Calendar& calendar, const Doubt& doubt) try {
+  constexpr std::array kOrders{DateOrder::day_first, DateOrder::month_first};
+  static const std::regex kValid("(valid(ity)?(date)?(time|from|at)?|(forecast|fcst)(date)?time)(utc)?");
+  const std::vector<std::string> times = written_times(csv, clock);
+  for (const std::string& heading : csv.headings()) {
+    const std::string name = plain_name(heading).substr(0, kLongestTitle);
+    if (name == plain_name(clock) || !std::regex_match(name, kValid)) continue;
+    for (std::size_t row = 0; row < csv.rows(); ++row) {
+      const std::string& valid = csv.text(row, heading);
+      const std::string whole = completed(valid, times[row]);
+      const auto is_read = [&](DateOrder order) { return calendar.read(whole, order).has_value(); };
+      const auto agrees = [&](DateOrder order) {
+        const auto own = calendar.read(times[row], order);
+        const auto is_own = [&](const std::string& text) { return own == calendar.read(text, order); };
+        return own && (is_own(valid) || is_own(whole) || is_own(whole + 'Z'));
+      };
+      const bool says_when =
+          valid.find(':') != std::string::npos || (!valid.empty() && std::ranges::any_of(kOrders, is_read));
+      if (!says_when || valid == csv.text(row, clock) || std::ranges::any_of(kOrders, agrees)) continue;
+      doubt(csv.place(row, clock) + " is " + csv.quoted(row, clock) + ", but " + heading + " is " +
+            csv.quoted(row, heading) + "; keep only the column that says when each line holds, and call it time");
+      return;
+    }
+  }
+} catch (const UserError& error) {
+  doubt(error.what());
 }
 
 }  // namespace
 
-std::vector<double> read_times_s(const Csv& csv, Calendar& calendar, const Doubt& doubt, std::optional<double> run_s) {
+bool has_run_out(std::span<const double> times_s) {
+  constexpr double kPersists_s = 6 * 3600;
+  return times_s.size() > 1 && -times_s.back() > std::max(kPersists_s, times_s.back() - times_s.rbegin()[1]);
+}
+
+std::vector<double> read_times_s(const Csv& csv, Calendar& calendar, const Doubt& doubt, bool is_news) {
   auto clock = csv.first_of(kClocks);
   if (!clock) clock = csv.first_of(kOtherClocks);
   if (!clock)
     throw UserError("there is no column time or hours_since_start; add one, or rename the one that has the times");
-  std::vector<double> times_s = clock->starts_with("hour") ? read_hours_s(csv, *clock, calendar, doubt, run_s)
+  if (!clock->starts_with("hour")) check_valid_times(csv, *clock, calendar, doubt);
+  std::vector<double> times_s = clock->starts_with("hour") ? read_hours_s(csv, *clock, calendar, doubt)
                                                            : read_dates_s(csv, *clock, calendar, doubt);
   const std::string hint = clock == "hour" ? ". An hour of the clock belongs in a column time, with its date" : "";
   for (std::size_t row = 1; row < times_s.size(); ++row) {
     if (times_s[row] <= times_s[row - 1])
       csv.refuse(row, *clock, "must be later than the line before; sort the lines, and keep one for each time" + hint);
   }
-  if (times_s.front() > 0 && run_s)
+  if (times_s.front() > 0 && !is_news)
     csv.refuse(0, *clock, "is after the start of the run; add the weather at the start" + hint);
   return times_s;
 }

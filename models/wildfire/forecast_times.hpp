@@ -12,8 +12,10 @@ namespace tickgrid::models::fire {
 using Doubt = std::function<void(const std::string&)>;
 
 /// The seconds from the run's start to each row, which rise. The first date becomes the start if there is none.
-/// `run_s` is the run's length, or 0 if that is to raise no doubt, or nothing if the file is news, which need not have
-/// the weather at the start.
-std::vector<double> read_times_s(const Csv& csv, Calendar& calendar, const Doubt& doubt, std::optional<double> run_s);
+/// News need not have the weather at the start.
+std::vector<double> read_times_s(const Csv& csv, Calendar& calendar, const Doubt& doubt, bool is_news);
+
+/// Whether the last of these times, which count from the run's start, is too old to say what the weather then is.
+bool has_run_out(std::span<const double> times_s);
 
 }  // namespace tickgrid::models::fire

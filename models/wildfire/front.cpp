@@ -22,29 +22,28 @@ Milliseconds rounded(double time_ms) { return time_ms < kNeverMs - 1 ? Milliseco
 
 double on_step(double cells) { return double(nearest_to(cells * Path::kStepsInCell)) / Path::kStepsInCell; }
 
-/// Of the runs from a cell to another a few cells ahead, the one that keeps closest to this direction.
-Vector nearest_leap(Vector direction) {
-  const Vector step = direction * (1 / std::max(std::abs(direction.x), std::abs(direction.y)));
-  const double aside = std::min(std::abs(step.x), std::abs(step.y));
-  int best = 0;
-  double least_miss = HUGE_VAL;
-  for (int steps = Front::kLongestLeap / 3; steps <= Front::kLongestLeap; ++steps) {
-    const double past = aside * steps - double(int(aside * steps));
-    const double miss = std::min(past, 1 - past);
-    best = miss < least_miss ? steps : best;
-    least_miss = std::min(miss, least_miss);
+/// How much of an open line fire runs in that time.
+double share_run(Behaviour& behaviour, const Segment& line, Milliseconds left_ms, double for_ms) {
+  constexpr int kHalvings = 11;
+  double share = 0;
+  for (int halving = 1; halving <= kHalvings; ++halving) {
+    const double further = share + 1.0 / (1 << halving);
+    const auto timing = behaviour.time_along({line.from, line.from + (line.to - line.from) * further}, left_ms);
+    if (timing && timing->due_ms <= left_ms + for_ms) share = further;
   }
-  return {double(nearest_to(step.x * best)), double(nearest_to(step.y * best))};
+  return share;
 }
 
 }  // namespace
 
 Front::Front(const Options& options, Behaviour& behaviour, SpeedLimit& limit, const Events& events,
-             const Weather& weather, Tick tick, Point origin, Cells& cells, Halo& halo, Lists& lists)
+             Observation& observation, const Weather& weather, Tick tick, Point origin, Cells& cells, Halo& halo,
+             Lists& lists)
     : options_(options),
       behaviour_(behaviour),
       limit_(limit),
       events_(events),
+      observation_(observation),
       weather_(weather),
       tick_(tick),
       tick_ends_ms_(options.start_of(tick + 1)),
@@ -86,14 +85,63 @@ void Front::enter_period(Milliseconds from_ms) {
 
 void Front::receive(std::span<const Waiting> paths) {
   woken_.clear();
-  if (firebreak_is_new_) {
+  if (const bool is_observed = events_.observes(tick_); is_observed || firebreak_is_new_) {
     for (Waiting waiting : paths) {
-      if (halo_.is_unburnt(waiting) && passes_new_firebreaks(waiting)) sort_out({&waiting, 1});
+      if (!halo_.is_unburnt(waiting) || (firebreak_is_new_ && !passes_new_firebreaks(waiting))) continue;
+      const Point cell = cell_of(waiting);
+      const bool may_be_of_erased_cell =
+          is_observed && (halo_.has_erased_near(cell, kLongestLeap) || !observation_.comes_within(kLongestLeap, cell));
+      if (!is_observed || !is_refuted({cell, waiting.path}, may_be_of_erased_cell)) sort_out({&waiting, 1});
     }
   } else {
     sort_out(paths);
   }
   for (const Letter& letter : woken_) take_up(letter);
+}
+
+/// Whether the latest observation shows that there is no such fire: it would by then have burnt a cell on its way that
+/// lies beyond the perimeter. A later path may start from an older trail, so each is asked when it is timed.
+/// Even a true path may pass a cell that is lit late, so it may lead the perimeter by a few. But near erased fire,
+/// no older path may go beyond the cells that border it. None anywhere may start beyond those.
+[[gnu::noinline]] bool Front::is_refuted(const Letter& letter, bool may_be_of_erased_cell) {
+  const Path& path = letter.path;
+  if (path.is_ember()) {
+    const std::optional<Point> thrower = path.thrower(letter.to);
+    return !thrower || !observation_.holds(*thrower);
+  }
+  constexpr std::uint32_t kLongestLead = 4;
+  const bool is_in_doubt = may_be_of_erased_cell || halo_.has_erased_around(letter.to);
+  const Segment line = line_of(letter);
+  const Vector run = line.to - line.from;
+  const int steps = int(std::max(std::abs(run.x), std::abs(run.y))) + 1;
+  for (int step = 0; step <= steps; ++step) {
+    const Vector at = line.from + run * (double(step) / steps);
+    const Point cell{std::uint32_t(floor_of(at.x)), std::uint32_t(floor_of(at.y))};
+    if (observation_.holds(cell)) continue;
+    const auto had_reached = [&](Vector to) { return arrives_before({line.from, to}, path, observation_.at_ms()); };
+    if (step == 0 && !observation_.comes_within(1, cell)) return true;
+    if (line.from == centre_of(cell) && steps <= kLongestLeap + 1) return true;
+    if (is_in_doubt) {
+      if (!observation_.comes_within(1, cell) || had_reached(centre_of(cell))) return true;
+    } else if (!observation_.comes_within(kLongestLead, cell)) {
+      return had_reached(at);
+    }
+  }
+  return false;
+}
+
+/// For fire that sets out with that path.
+bool Front::arrives_before(const Segment& line, const Path& like, Milliseconds by_ms) {
+  if (line.from == line.to) return like.left_ms < by_ms;
+  const std::optional<Timing> straight = behaviour_.time_along(line, like.left_ms);
+  if (!straight || firebreaks_.block(line)) return false;
+  if (rounded(straight->due_ms) < by_ms) return true;
+  if (behaviour_.span_at(like.left_ms).end_ms >= by_ms) return false;
+  const std::uint32_t bearing = guess_bearing(line, like.left_ms, like.bearing());
+  const double soonest_ms = behaviour_.time_front(line, normal_of(bearing), like.left_ms).value().due_ms;
+  return soonest_ms < by_ms &&
+         rounded(Tacking(behaviour_, firebreaks_, line, like.left_ms).quickest(bearing, soonest_ms).timing.due_ms) <
+             by_ms;
 }
 
 /// A path to which nothing happens in this tick stays as it is, in each tile that has it. A copy of any other lasts for
@@ -157,7 +205,7 @@ bool Front::is_near_new_firebreak(Point cell) const {
 /// An ember goes out on fuel that is too wet when it is due, or on none. All other fire waits for its fuel to dry.
 void Front::land(const Letter& ember) {
   const bool is_due = is_near(ember.to) && ember.path.due_ms < end_ms_;
-  if (!is_due || behaviour_.can_burn(centre_of(ember.to), ember.path.left_ms)) route(ember);
+  if (!is_due || behaviour_.can_burn(centre_of(ember.to), ember.path.due_ms)) route(ember);
 }
 
 bool Front::can_ever_burn(Point cell) {
@@ -168,7 +216,7 @@ bool Front::can_ever_burn(Point cell) {
 /// The fire of a perimeter is at its rim. What lies within has burnt already.
 void Front::light(const Ignition& ignition, Point origin) {
   if (count(Halo::burnt_cells(reported_.rows())) == kTileSide * kTileSide) return;
-  const Shape::Cover cover = ignition.shape.cover(origin);
+  const Shape::Cover cover = events_.cover(ignition, origin);
   for (int r = 0; r < kTileSide; ++r) {
     for_each_column(cover.all[r], [&](int c) {
       const Point cell{origin.x + c, origin.y + r};
@@ -182,13 +230,55 @@ void Front::light(const Ignition& ignition, Point origin) {
   }
 }
 
+/// Like an ignition, this is the same for each tile that works it out, so it need not wait for the top speed.
+[[gnu::noinline]] void Front::take_up_earlier_fire(Milliseconds at_ms) {
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Mask> lit;
+  const auto is_lit = [&](Point cell) {
+    const Point origin{cell.x / kTileSide * kTileSide, cell.y / kTileSide * kTileSide};
+    const auto [tile, is_new] = lit.try_emplace({origin.x, origin.y});
+    if (is_new) tile->second = events_.cells_lit(origin, at_ms);
+    return (tile->second[cell.y - origin.y] >> (cell.x - origin.x) & 1) != 0;
+  };
+  now_ms_ = at_ms;
+  events_.rim_ages().for_each_around(origin_, at_ms, [&](const RimAges::Aged& rim) {
+    if (steps_to(rim.cell) <= Halo::kWidth + RimAges::kReach && is_lit(rim.cell)) go_on_from(rim, is_lit);
+  });
+}
+
+/// The cell's fire has spread for as long as its age, in weather like the present. But whatever the weather was, it has
+/// reached no cell beyond the perimeter.
+void Front::go_on_from(const RimAges::Aged& rim, auto&& is_lit) {
+  constexpr std::uint32_t kSide = 2 * RimAges::kReach + 1;
+  constexpr double kLeastShareLeft = 1.0 / Path::kStepsInCell;
+  std::vector<std::pair<Point, double>> takes_ms;
+  double spread_ms = rim.age_ms;
+  for (std::uint32_t n = 0; n < kSide * kSide; ++n) {
+    const Point cell{rim.cell.x + n % kSide - RimAges::kReach, rim.cell.y + n / kSide - RimAges::kReach};
+    const Segment line{centre_of(rim.cell), centre_of(cell)};
+    if ((cell.x | cell.y) >= kMapSide || is_lit(cell) || firebreaks_.block(line)) continue;
+    if (const std::optional<Timing> timing = behaviour_.time_along(line, now_ms_))
+      spread_ms = std::min(spread_ms, takes_ms.emplace_back(cell, timing->due_ms - now_ms_).second);
+  }
+  for (const auto& [cell, whole_ms] : takes_ms) {
+    if (!awaits_fire(cell) || whole_ms == HUGE_VAL) continue;
+    const Segment line{centre_of(rim.cell), centre_of(cell)};
+    const double left = std::max(1 - share_run(behaviour_, line, now_ms_, spread_ms), kLeastShareLeft);
+    const Vector back = (line.from - line.to) * (left * Path::kStepsInCell);
+    const Offset from{std::int32_t(nearest_to(back.x)), std::int32_t(nearest_to(back.y))};
+    const Path path{Path::start_of(from), now_ms_, now_ms_,
+                    Path::way_of(Course::steady, 0, std::uint32_t(Hold::plain))};
+    route({cell, path, !is_mine(cell)});
+  }
+}
+
 void Front::advance() {
   std::ranges::stable_sort(ignitions_, {}, [](const auto& scheduled) { return scheduled.first->at_ms; });
-  for (;;) {
+  for (Milliseconds lit_ms = kNeverMs;;) {
     for (const auto& [ignition, origin] : ignitions_) {
       if (ignition->at_ms < start_ms_ || ignition->at_ms >= end_ms_) continue;
       // Until an ignition is due, other fire may cross the ground that it will take.
       follow_paths(ignition->at_ms);
+      if (std::exchange(lit_ms, ignition->at_ms) != ignition->at_ms) take_up_earlier_fire(lit_ms);
       light(*ignition, origin);
     }
     follow_paths(end_ms_);
@@ -264,6 +354,7 @@ void Front::release(const Letter& letter) {
   const Segment line = line_of(letter);
   if (firebreaks_.block(line)) return;
   const Path& path = letter.path;
+  if (path.left_ms < observation_.at_ms() && is_refuted(letter)) return;
   if (path.left_ms >= present_.start_ms) {
     if (const auto timing = behaviour_.time_along(line, path.left_ms))
       woken_.add(timed(letter, Course::steady, 0, *timing));
@@ -347,7 +438,7 @@ void Front::record(Point cell, Phase phase, Milliseconds at_ms, const Flames& fl
 Flames Front::flames_of(const Letter& letter) {
   const Vector centre = centre_of(letter.to);
   Vector run = centre - start_of(letter);
-  if (letter.path.is_ember()) return behaviour_.flames(centre, {}, letter.path.left_ms);
+  if (letter.path.is_ember()) return behaviour_.flames(centre, {}, letter.path.due_ms);
   // A path that is due just as the weather changes has run in the weather before.
   Milliseconds burns_ms = std::max(now_ms_, 1U) - 1;
   if (!behaviour_.can_burn(centre, burns_ms)) {
@@ -371,7 +462,7 @@ void Front::catch_fire(const Letter& letter) {
   } else {
     halo_.burn(letter.to);
   }
-  spread_from(letter);
+  spread_from(letter.path.is_ember() ? Letter{letter.to, {.due_ms = letter.path.due_ms}} : letter);
 }
 
 std::optional<Front::Trail> Front::trail_of(const Letter& letter) {
@@ -409,13 +500,18 @@ void Front::spread_from(const Letter& letter) {
     offer(letter, east, south, {}, letter.path.due_ms);
     if (trail) offer(letter, east, south, from_trail, trail->left_ms);
   });
-  if (!trail) return;
-  const Vector leap = nearest_leap(centre - trail->start);
-  const Vector ahead = centre + leap;
+  const auto leap_by = [&](Vector run) {
+    offer_leap(letter, run, from_trail, trail ? trail->left_ms : letter.path.due_ms);
+  };
+  if (trail) leap_by(nearest_leap(centre - trail->start));
+  for_each_shortcut(behaviour_.ellipse_at(centre, now_ms_), leap_by);
+}
+
+void Front::offer_leap(const Letter& parent, Vector leap, Offset from, Milliseconds left_ms) {
+  const Vector ahead = centre_of(parent.to) + leap;
   if (ahead.x <= 0 || ahead.y <= 0) return;
   const Point cell{std::uint32_t(ahead.x), std::uint32_t(ahead.y)};
-  if (is_own ? !has_burnt(cell) : awaits_fire(cell))
-    offer(letter, int(leap.x), int(leap.y), from_trail, trail->left_ms);
+  if (is_mine(parent.to) ? !has_burnt(cell) : awaits_fire(cell)) offer(parent, int(leap.x), int(leap.y), from, left_ms);
 }
 
 void Front::throw_embers(Point cell, const Flames& flames) {
@@ -434,7 +530,8 @@ void Front::throw_embers(Point cell, const Flames& flames) {
     const Vector landing = centre_of(cell) + *flight_m * (1 / options_.cell_m);
     if (std::min(landing.x, landing.y) < 0) continue;
     ++caught_.embers;
-    route({{std::uint32_t(landing.x), std::uint32_t(landing.y)}, Path{.left_ms = due_ms, .due_ms = due_ms}});
+    const Point to{std::uint32_t(landing.x), std::uint32_t(landing.y)};
+    route({to, Path::ember(cell, to, due_ms)});
   }
 }
 

@@ -1,7 +1,7 @@
 // How the fire advances through one tile in one tick.
 //
 // A cell catches when the first path reaches it, and then offers more: to each neighbour, from itself and from its
-// trail, a point some way back along its own path; and from the trail to a cell a short leap straight ahead. Steps from
+// trail, a point some way back along its own path; and from the trail to cells a leap away (leaps.hpp). Steps from
 // cell to cell let the fire turn. Trails and leaps keep it straight in any direction, without which a long ellipse
 // would lose most of its area (journal/fire-spread.md).
 //
@@ -17,13 +17,13 @@
 #include "wildfire/behaviour.hpp"
 #include "wildfire/events.hpp"
 #include "wildfire/halo.hpp"
+#include "wildfire/leaps.hpp"
+#include "wildfire/observation.hpp"
 #include "wildfire/speed_limit.hpp"
 #include "wildfire/state.hpp"
 #include "wildfire/tacking.hpp"
 
 namespace tickgrid::models::fire {
-
-inline Square widened(Square square, std::int64_t by) { return {square.x - by, square.y - by, square.side + 2 * by}; }
 
 /// What is new in one tick.
 struct Catch {
@@ -33,9 +33,8 @@ struct Catch {
 
 class Front {
  public:
-  /// In cells: how far behind a burning cell its paths may start, and how far ahead of it they may end.
+  /// In cells: how far behind a burning cell its paths may start.
   static constexpr int kTrail = 32;
-  static constexpr int kLongestLeap = 12;
   /// It reads the ground no further than this from its tile.
   static constexpr int kMargin = int(Halo::kWidth) + kTrail + kLongestLeap + Tacking::kWidestTack + 4;
 
@@ -50,8 +49,8 @@ class Front {
   };
 
   /// The tile's cells that burn are marked in `halo` too.
-  Front(const Options& options, Behaviour& behaviour, SpeedLimit& limit, const Events& events, const Weather& weather,
-        Tick tick, Point origin, Cells& cells, Halo& halo, Lists& lists);
+  Front(const Options& options, Behaviour& behaviour, SpeedLimit& limit, const Events& events, Observation& observation,
+        const Weather& weather, Tick tick, Point origin, Cells& cells, Halo& halo, Lists& lists);
 
   void receive(std::span<const Waiting> paths);
   /// For as much of the tile at `origin` as this tile and its halo hold. The ignition must be due in this tick.
@@ -92,9 +91,13 @@ class Front {
   }
   void enter_period(Milliseconds from_ms);
   bool passes_new_firebreaks(Waiting& waiting) const;
+  bool is_refuted(const Letter& letter, bool may_be_of_erased_cell = false);
+  bool arrives_before(const Segment& line, const Path& like, Milliseconds by_ms);
   void sort_out(std::span<const Waiting> paths);
   [[gnu::always_inline]] inline void take_up(const Letter& letter);
   void light(const Ignition& ignition, Point origin);
+  void take_up_earlier_fire(Milliseconds at_ms);
+  void go_on_from(const RimAges::Aged& rim, auto&& is_lit);
   void follow_paths(Milliseconds until_ms);
   bool is_near_new_firebreak(Point cell) const;
   void land(const Letter& ember);
@@ -115,12 +118,14 @@ class Front {
   void catch_fire(const Letter& letter);
   std::optional<Trail> trail_of(const Letter& letter);
   void spread_from(const Letter& letter);
+  void offer_leap(const Letter& parent, Vector leap, Offset from, Milliseconds left_ms);
   void throw_embers(Point cell, const Flames& flames);
 
   const Options& options_;
   Behaviour& behaviour_;
   SpeedLimit& limit_;
   const Events& events_;
+  Observation& observation_;
   const Weather& weather_;
   Period present_;
   double dither_ = 0;  ///< by which progress is rounded in that period

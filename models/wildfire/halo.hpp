@@ -21,6 +21,9 @@ class Halo {
   /// A bit for each cell that is unburnt.
   using Row = std::array<std::uint32_t, kSide / kWidth>;
 
+  /// A bit for each square of kWidth cells, row by row.
+  using Quarters = std::uint16_t;
+
   /// Where a copy is sent, to tell of a cell.
   struct Address {
     Point to;
@@ -56,14 +59,18 @@ class Halo {
   }
 
   /// Nothing has burnt if there are no rows.
-  void begin(Point origin, std::span<const Row> rows) {
+  void begin(Point origin, std::span<const Row> rows, Quarters erased = 0) {
     corner_ = corner_of(origin);
+    erased_ = erased;
     if (rows.data() != unburnt_.data()) std::ranges::copy(rows, unburnt_.begin());
     if (rows.empty()) unburnt_.fill(kAllUnburnt);
   }
   std::span<const Row> rows() const { return unburnt_; }
-  bool any_has_burnt() const {
-    return std::ranges::any_of(unburnt_, [](const Row& row) { return row != kAllUnburnt; });
+  bool is_partly_burnt() const {
+    const auto any_but = [&](Row whole) {
+      return std::ranges::any_of(unburnt_, [&](const Row& row) { return row != whole; });
+    };
+    return any_but(kAllUnburnt) && any_but({});
   }
 
   void receive(Point first_cell, Report report) {
@@ -93,15 +100,38 @@ class Halo {
     const Point at = within(cell);
     unburnt_[at.y][at.x / kWidth] &= ~(1U << at.x % kWidth);
   }
+  void burn_all() { unburnt_ = {}; }
+  void put_out(Point cell) {
+    const Point at = within(cell);
+    unburnt_[at.y][at.x / kWidth] |= 1U << at.x % kWidth;
+  }
+
+  /// Where an observation has found fire beyond its perimeter, and touching it.
+  Quarters erased() const { return erased_; }
+  void note_erased(Point cell) { erased_ |= quarter_of(within(cell)); }
+  /// In the four quarters around the nearest corner of tiles. Only those are known to all that follow the cell.
+  bool has_erased_around(Point cell) const {
+    constexpr Quarters kTwoByTwo = 0b11'0011;
+    return (erased_ & kTwoByTwo * quarter_of({within(cell).x & kTileSide, within(cell).y & kTileSide})) != 0;
+  }
+  /// As far as the halo shows. The distance is at most half a quarter.
+  bool has_erased_near(Point cell, std::uint32_t distance) const {
+    return std::ranges::any_of(std::array{0U, 1U, 2U, 3U}, [&](std::uint32_t n) {
+      const Point at = within({cell.x - distance + n % 2 * 2 * distance, cell.y - distance + n / 2 * 2 * distance});
+      return (at.x | at.y) < kSide && (erased_ & quarter_of(at)) != 0;
+    });
+  }
 
  private:
   static constexpr Row kAllUnburnt{UINT32_MAX, UINT32_MAX, UINT32_MAX, UINT32_MAX};
 
   static std::uint32_t across_nearest_border(std::uint32_t at) { return at - kTileSide + 4 * (at & kWidth); }
   static std::uint32_t across_farthest_border(std::uint32_t at) { return at + kTileSide - 4 * (at & kWidth); }
+  static Quarters quarter_of(Point at) { return Quarters(1U << (at.y / kWidth * (kSide / kWidth) + at.x / kWidth)); }
   Point within(Point cell) const { return {cell.x - corner_.x, cell.y - corner_.y}; }
 
   Point corner_;
+  Quarters erased_ = 0;
   std::array<Row, kSide> unburnt_ = {};
 };
 

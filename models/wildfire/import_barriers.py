@@ -2,7 +2,18 @@
 
 from collections.abc import Callable
 
-from import_ignitions import Points, Refusal, Table, crs_of, is_empty, load, number_of, plain_keys, shapes_of
+from import_ignitions import (
+    Points,
+    Refusal,
+    Table,
+    check_description,
+    crs_of,
+    is_empty,
+    load,
+    number_of,
+    plain_keys,
+    shapes_of,
+)
 from import_messages import note
 from osgeo import ogr
 
@@ -34,6 +45,7 @@ def width_of(feature: Table) -> Table:
     for key in properties:
         if "width" in key:
             raise Refusal(f'"{key}" looks like its width; give that in metres as "width_m", or remove it')
+    check_description(properties, "width")
     return {}
 
 
@@ -43,7 +55,7 @@ def read(path: str, place: Callable[[Points, str | None], Points], columns: int,
     barriers: list[Table] = []
     try:
         for number, feature in enumerate(document.get("features", [document]), 1):
-            where, crs = f"{path}, feature {number}", crs_of(document) or crs_of(feature)
+            where, crs = f"{path}, feature {number}", crs_of(document, feature)
             if not (shapes := shapes_of(feature.get("geometry", feature), lambda points: place(points, crs))):
                 note(f"{path} has features with no geometry, which stop no fire")
             for shape in shapes:

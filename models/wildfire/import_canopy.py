@@ -11,15 +11,14 @@ DENSEST_KG_M3 = 2
 TIMBER_FUELS = [8, 9, 10, *range(161, 190)]
 # The middles of its classes of height, before 2016 and since.
 LANDFIRES_HEIGHTS_DM = [{25, 75, 175, 375, 500}, set(range(30, 511, 40))]
-LANDFIRES_HIGHEST_BASE_DM = 100
 HEIGHT_UNITS = '"m", "ft", or "dm" for metres x 10 as in LANDFIRE,'
 
 
-def are_landfires_trees(layer: Layer, heights: Array) -> bool:
-    """All are its classes. One or two might be by chance, unless they bear its name and as feet would all be giants."""
+def are_landfires_trees(heights: Array) -> bool:
+    """All are its classes. One or two might be by chance, and low ones might be classes of feet."""
     found = set(np.unique(heights[heights > 0])[:20].tolist())
-    is_no_chance = len(found) >= 3 or (layer.name.split()[-1] == "ch" and min(found) >= 150)
-    return is_no_chance and any(found <= classes for classes in LANDFIRES_HEIGHTS_DM)
+    cannot_be_feet = max(found, default=0) * METRES["ft"] > import_values.TALLEST_STAND_M
+    return len(found) >= 3 and cannot_be_feet and any(found <= classes for classes in LANDFIRES_HEIGHTS_DM)
 
 
 def unit_of_trees(layer: Layer, values: Array, options: Options) -> str:
@@ -33,8 +32,8 @@ def unit_of_trees(layer: Layer, values: Array, options: Options) -> str:
     if layer.vertical_unit and unit in ("m", "ft") and tallest > 60:
         layer.refuse(f'may have "{unit}" only from its vertical coordinate system; set canopy_height_unit')
     import_values.check_trees(values * METRES[unit or "dm"], unit or "dm", layer.refuse)
-    if not unit and not are_landfires_trees(layer, values):
-        ask_for_unit(layer, HEIGHT_UNITS, options)
+    if not unit and not are_landfires_trees(values):
+        ask_for_unit(layer, HEIGHT_UNITS)
     elif not unit:
         note(f'{layer.path} names no unit, so it is taken to be in "dm"; set canopy_height_unit if it is not')
     return unit or "dm"
@@ -56,40 +55,29 @@ def read_cover(layer: Layer, values: Array, fuel: Array, options: Options) -> Ar
     return whole(import_values.cover_in_percent(np.nan_to_num(values), unit), 100)
 
 
-def read_base_m(layer: Layer, values: Array, trees_m: Array, unit_in_file: str, options: Options) -> tuple[Array, str]:
-    """And its unit, for the plots with trees. `unit_in_file` is that of their heights, if in the same file."""
+def read_base_m(layer: Layer, values: Array, trees_m: Array, options: Options) -> Array:
+    """For the plots that have trees."""
     unit = unit_of_heights(layer, options, "CBH_UNIT_NAME")
     if not unit and layer.scale != 1:
         layer.refuse(f"has a scale of {layer.scale:g}; set canopy_base_height_unit to the unit that it then has")
-    highest, are_whole = np.nanmax(values, initial=0), not (np.nan_to_num(values) % 1).any()
-    if not unit and unit_in_file in ("", "dm") and highest < 25 and not are_whole:
-        layer.refuse("has small numbers with fractions, as metres would be; set canopy_base_height_unit")
-    if not unit:
-        are_landfires = (
-            are_whole and highest == LANDFIRES_HIGHEST_BASE_DM and (values * METRES["ft"] > trees_m + 1).any()
-        )
-        if not (unit := "dm" if are_landfires or highest == 0 else unit_in_file):
-            ask_for_unit(layer, HEIGHT_UNITS, options)
-            unit = "dm"
-        note(f'{layer.path} names no unit, so it is taken to be in "{unit}"; set canopy_base_height_unit if it is not')
+    if not unit and np.nan_to_num(values).any():
+        ask_for_unit(layer, HEIGHT_UNITS)
     import_values.check_for_marks(values, layer.refuse)
-    base_m = values * METRES[unit]
+    base_m: Array = values * METRES[unit or "m"]
     import_values.check_range(base_m, 0, import_values.TALLEST_M, "base of a crown", layer.refuse)
     # LANDFIRE gives 10 m to broadleaves of any height, so that their crowns do not catch.
     if (share := (base_m > np.maximum(trees_m + 1, 10.5)).mean()) > 0.1:
         layer.refuse(f'is above the tops of {share:.0%} of the trees if it is in "{unit}"; set canopy_base_height_unit')
-    return base_m, unit
+    return base_m
 
 
-def read_density_kg_m3(layer: Layer, values: Array, base_unit: str, options: Options) -> Array:
-    """For the plots that have trees. With no unit they are metric only if the crowns' bases are."""
+def read_density_kg_m3(layer: Layer, values: Array, options: Options) -> Array:
+    """For the plots that have trees."""
     stated = layer.stated_unit("CBD_UNIT_NAME").replace("^", "").replace("\u00b3", "3")
     unit = choice(options, "canopy_bulk_density_unit", KG_M3, stated)
-    if not unit:
-        if base_unit.startswith("ft"):
-            ask_for_unit(layer, " or ".join(f'"{one}"' for one in KG_M3), options)
-        unit = "kg/m3 x 100" if np.nanmax(values) > DENSEST_KG_M3 or not (np.nan_to_num(values) % 1).any() else "kg/m3"
-        note(f'{layer.path} names no unit, so it is taken to be in "{unit}"; set canopy_bulk_density_unit if it is not')
+    if not unit and not layer.is_landfires:
+        ask_for_unit(layer, '"kg/m3", "kg/m3 x 100" as in LANDFIRE, "lb/ft3" or "lb/ft3 x 1000"')
+    unit = unit or "kg/m3 x 100"
     if unit not in KG_M3:
         layer.refuse(f'is in "{unit}", which is not known; set canopy_bulk_density_unit to one of: ' + ", ".join(KG_M3))
     most = DENSEST_KG_M3 / KG_M3[unit]
@@ -97,7 +85,7 @@ def read_density_kg_m3(layer: Layer, values: Array, base_unit: str, options: Opt
     return values * KG_M3[unit]
 
 
-def lay_crowns(ground: Array, layers: dict[str, Layer], values: Array, unit_in_file: str, options: Options) -> None:
+def lay_crowns(ground: Array, layers: dict[str, Layer], values: Array, options: Options) -> None:
     """A plot that lacks either value has no crowns."""
     trees = burnable(ground["fuel"]) & (ground["cover"] > 0)
     for key in CROWNS:
@@ -105,8 +93,8 @@ def lay_crowns(ground: Array, layers: dict[str, Layer], values: Array, unit_in_f
     base, density = (values[key][trees] for key in CROWNS)
     if not np.nan_to_num(density).any():
         return
-    base_m, unit = read_base_m(layers["canopy_base_height"], base, ground["height"][trees], unit_in_file, options)
-    density_kg_m3 = read_density_kg_m3(layers["canopy_bulk_density"], density, unit, options)
+    base_m = read_base_m(layers["canopy_base_height"], base, ground["height"][trees], options)
+    density_kg_m3 = read_density_kg_m3(layers["canopy_bulk_density"], density, options)
     ground["base"][trees] = whole(base_m * 10, 255)
     ground["density"][trees] = whole(density_kg_m3 * 100, 255) * ~np.isnan(base_m)
 
@@ -125,13 +113,11 @@ def lay_canopy(ground: Array, layers: dict[str, Layer], values: Array, options: 
         return
     fuel = burnable(ground["fuel"])
     ground["cover"] = read_cover(layers["canopy_cover"], values["canopy_cover"], fuel, options)
-    units_by_file = {}
     if "canopy_height" in layers:
         layer, heights = layers["canopy_height"], values["canopy_height"][fuel]
         check_cover(layer, values["canopy_height"], fuel & (ground["cover"] > 0))
         import_values.check_for_marks(heights, layer.refuse)
-        units_by_file[layer.path] = unit_of_trees(layer, heights, options)
-        metres = METRES[units_by_file[layer.path]]
+        metres = METRES[unit_of_trees(layer, heights, options)]
         # Heights from lidar dip a little below the ground.
         least, most = -2 / metres, import_values.TALLEST_M / metres
         import_values.check_range(heights, least, most, "tree", layer.refuse, "set canopy_height_unit or ")
@@ -140,4 +126,4 @@ def lay_canopy(ground: Array, layers: dict[str, Layer], values: Array, options: 
         note("there is no canopy height, so trees are taken to be 15 m tall")
         ground["height"] = 15
     if "canopy_bulk_density" in layers:
-        lay_crowns(ground, layers, values, units_by_file.get(layers["canopy_base_height"].path, ""), options)
+        lay_crowns(ground, layers, values, options)

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from import_kml import DAY_ONLY
-from import_vectors import is_geojson, read_as_geojson
+from import_vectors import SEVERAL_TIMES, is_geojson, is_same_crs, read_as_geojson
 
 Table = dict[str, Any]
 Points = list[list[float]]
@@ -109,6 +109,15 @@ def plain_keys(properties: Table) -> Table:
     return {"_".join(re.findall(r"[^\W_]+", key.lower())): value for key, value in properties.items()}
 
 
+def check_description(properties: Table, name: str, unit: str = "m") -> None:
+    """ArcGIS writes a KML's properties only as a table in each description."""
+    text = re.sub(r"<[^<>]*>", " ", str(properties.get("description", "")))
+    if stated := re.search(rf"\b{name}[ _(]+{unit}\b[\s):=]*\d+", text, re.IGNORECASE):
+        raise Refusal(
+            f'its description says "{" ".join(stated[0].split())}"; give that as the property "{name}_{unit}"'
+        )
+
+
 def settings_of(feature: Table, time_s: float | None) -> Table:
     """The properties that mean something. A feature whose time goes by another name must not be lit at the start."""
     written = {key: value for key, value in (feature.get("properties") or {}).items() if not is_empty(value)}
@@ -117,8 +126,15 @@ def settings_of(feature: Table, time_s: float | None) -> Table:
     for key in properties:
         if not radius and re.search("radius|diameter", key):
             raise Refusal(f'"{key}" looks like its radius; give that in metres as "radius_m", or remove it')
+    if not radius:
+        check_description(properties, "radius")
     if time_s is not None:
         return {"time_s": time_s} | radius
+    if SEVERAL_TIMES in written:
+        raise Refusal(
+            f'its points have times from {written[SEVERAL_TIMES]}; save it as lines that each have one "time", or set '
+            "wildfire.ignitions_time_s = 0 to light every feature as the run starts"
+        )
     if DAY_ONLY in written:
         raise Refusal(
             f'the TimeSpan or TimeStamp of this placemark, or of its folder, is "{written[DAY_ONLY]:.40}", with no time '
@@ -139,6 +155,8 @@ def settings_of(feature: Table, time_s: float | None) -> Table:
         )
     if "time_s" in properties:
         times["time_s"] = number_of(properties["time_s"], "time_s")
+    if not times:
+        check_description(properties, "time", "s")
     members = {key: value for key, value in feature.items() if key not in GEOJSON_MEMBERS}
     for key, value in (members | written).items():
         if not times and is_a_time(key, value):
@@ -149,13 +167,19 @@ def settings_of(feature: Table, time_s: float | None) -> Table:
     return times | radius
 
 
-def crs_of(document: Table) -> str | None:
-    """Old programs give a code, and not a name."""
-    if not (named := (document.get("crs") or {}).get("properties")):
-        return None
-    if "name" not in named and "code" not in named:
-        raise Refusal('its crs has no name; write "crs": {"type": "name", "properties": {"name": "EPSG:32611"}}')
-    return named["name"] if "name" in named else f"EPSG:{named['code']}"
+def crs_of(document: Table, feature: Table) -> str | None:
+    """The file, the feature and its geometry may each name one. Old programs give a code, and not a name."""
+    names = set()
+    parts: list[Table] = [document, feature, feature.get("geometry") or {}]
+    for crs in (part["crs"] for part in parts if part.get("crs")):
+        named = crs.get("properties") or {} if isinstance(crs, dict) else {}
+        if "name" not in named and "code" not in named:
+            raise Refusal('its crs has no name; write "crs": {"type": "name", "properties": {"name": "EPSG:32611"}}')
+        names.add(named["name"] if "name" in named else f"EPSG:{named['code']}")
+    for other in sorted(names)[1:]:
+        if not is_same_crs(min(names), other):
+            raise Refusal(f'its crs is both "{min(names):.60}" and "{other:.60}"; keep one')
+    return min(names, default=None)
 
 
 def check_collection(document: Table, features: list[Table]) -> None:
@@ -180,6 +204,20 @@ def cut_off_of(feature: Table, lit_s: float | None) -> Table | None:
     return {"time": time_of(facts["reached_edge_at"], None)} if "reached_edge_at" in facts else {}
 
 
+def rim_ages_of(feature: Table) -> Points | None:
+    """An export's longitudes, latitudes and ages. None if they are cut short, as in a shapefile."""
+    text = str((feature.get("properties") or {}).get("rim_ages") or ".")
+    if not text.endswith("."):
+        return None
+    cells, lon, lat = [], 0, 0
+    for cell in text[:-1].split():
+        if not (numbers := re.fullmatch(r"(-?\d{1,10}),(-?\d{1,10}),(\d{1,10})", cell)):
+            raise Refusal(f'its rim_ages has "{cell:.40}", which no export writes; remove that property')
+        lon, lat = lon + int(numbers[1]), lat + int(numbers[2])
+        cells.append([lon / 1e7, lat / 1e7, int(numbers[3])])
+    return cells
+
+
 def load(path: str) -> Any:
     try:
         if not is_geojson(path):
@@ -196,31 +234,43 @@ def load(path: str) -> Any:
 
 
 def read(
-    path: str, time_s: float | None, place: Callable[[Points, str | None], Points], note: Callable[[str], None]
+    path: str,
+    time_s: float | None,
+    plot_m: float,
+    place: Callable[[Points, str | None], Points],
+    note: Callable[[str], None],
 ) -> Table:
-    """The import's facts `ignitions` and, if any of them was cut off, `earlier_cut_offs`.
+    """The import's facts `ignitions` and, for those that were exported, `earlier_cut_offs` and `earlier_rims`.
 
     `time_s` replaces every feature's own time. `place` makes plots of points in the CRS that the file names.
     """
     document, where = load(path), path
     ignitions: list[Table] = []
     cut_offs: list[Table] = []
+    rims: dict[str, list[str]] = {}
+    lacks_ages = False
     empty = []
     try:
-        usual_crs = crs_of(document)
         features = document.get("features", [document])
         for number, feature in enumerate(features, 1):
-            where, crs = f"{path}, feature {number}", usual_crs or crs_of(feature)
+            where, crs = f"{path}, feature {number}", crs_of(document, feature)
             if shapes := shapes_of(feature.get("geometry", feature), lambda points: place(points, crs)):
                 settings = settings_of(feature, time_s)
                 ignitions += [shape | settings for shape in shapes]
                 cut_off = cut_off_of(feature, None if "time" in settings else settings.get("time_s"))
                 if cut_off is not None and cut_off not in cut_offs:
                     cut_offs.append(cut_off)
+                if ages := rim_ages_of(feature):
+                    when = json.dumps({key: value for key, value in settings.items() if key != "radius_m"})
+                    for (x, y), (*_, age_s) in zip(place([cell[:2] for cell in ages], None), ages):
+                        rims.setdefault(when, []).append(f"{x * plot_m:.2f} {y * plot_m:.2f} {age_s}")
+                lacks_ages |= ages is None
             else:
                 empty.append(number)
         where = path
         check_collection(document, ignitions)
+        if lacks_ages:
+            note(f"{path} has lost part of its rim_ages, so the front may start up to a cell behind; use the GeoJSON")
         if cut_offs:
             note(f"{path} is of a fire that the landscape's edge had cut off, so it lacks whatever burnt beyond that")
     except Refusal as refusal:
@@ -228,7 +278,13 @@ def read(
     except (ValueError, LookupError, TypeError, AttributeError, RuntimeError) as error:
         cause = f"it has no {error}" if isinstance(error, KeyError) else error
         raise Refusal(f"{where} is not GeoJSON of points, lines or polygons, as ogr2ogr -f GeoJSON makes ({cause})")
+    if not ignitions:
+        raise Refusal(f"{path} has no point, line or polygon; add one, or leave ignitions out of the scenario")
     if empty:
         count = f"{len(empty)} of its {len(features)} features"
         note(f"{path} has no geometry in {count}, which light nothing; the first is number {empty[0]}")
-    return {"ignitions": ignitions} | ({"earlier_cut_offs": cut_offs} if cut_offs else {})
+    earlier = {
+        "earlier_cut_offs": cut_offs,
+        "earlier_rims": [json.loads(when) | {"ages": " ".join(cells)} for when, cells in rims.items()],
+    }
+    return {"ignitions": ignitions} | {key: facts for key, facts in earlier.items() if facts}

@@ -29,14 +29,23 @@ def parse(text: bytes) -> Element:
     return tree.close()
 
 
+def check_links(documents: list[Element], names: list[str]) -> list[Element]:
+    """A link may lead only to one of `names`, which are read anyway."""
+    for link in (link for document in documents for link in document.iter("NetworkLink")):
+        if (target := link.findtext(".//href", "").strip()).removeprefix("./") not in names:
+            raise RuntimeError(f'it links to "{target:.80}"; save the shapes themselves, not a link to them')
+    return documents
+
+
 def documents_of(path: str) -> list[Element]:
     try:
         if not zipfile.is_zipfile(path):
-            return [parse(Path(path).read_bytes())]
+            return check_links([parse(Path(path).read_bytes())], [])
         with zipfile.ZipFile(path) as archive:
             # macOS packs each file's attributes beside it, as ._doc.kml.
             names = [name for name in archive.namelist() if not Path(name).name.startswith("._")]
-            return [parse(archive.read(name)) for name in names if name.lower().endswith(".kml")]
+            names = [name for name in names if name.lower().endswith(".kml")]
+            return check_links([parse(archive.read(name)) for name in names], names)
     except (expat.ExpatError, zipfile.BadZipFile) as error:
         raise RuntimeError(f"it is damaged or cut short ({error}); save it again")
 
@@ -57,13 +66,37 @@ def placemarks_in(element: Element, when: str | None = None) -> Iterator[tuple[E
     yield element, properties
 
 
+def check_hidden(document: Element) -> None:
+    """Google Earth saves what is switched off too. If that is everything, it is plainly meant."""
+    switched_off = [one for one in document.iter() if one.findtext("visibility", "").strip() in ("0", "false")]
+    hidden = [placemark for one in switched_off for placemark in one.iter("Placemark")]
+    if 0 < len(set(hidden)) < len(list(document.iter("Placemark"))):
+        raise RuntimeError(f'its placemark "{hidden[0].findtext("name", ""):.40}" is hidden; show it, or delete it')
+
+
+def geometry_of(placemark: Element) -> list[Element]:
+    """One at most. GDAL keeps only the last geometry of a placemark, and the last ring of a boundary."""
+    for polygon in placemark.iter("Polygon"):
+        if len(polygon.findall("outerBoundaryIs/LinearRing")) > 1:
+            raise RuntimeError("one of its polygons has several outer rings; make a polygon of each")
+        for boundary in polygon.findall("innerBoundaryIs"):
+            polygon.remove(boundary)
+            for ring in boundary.findall("LinearRing"):
+                SubElement(polygon, "innerBoundaryIs").append(ring)
+    if len(parts := [child for child in placemark if child.tag in GEOMETRIES]) < 2:
+        return parts
+    (whole := Element("MultiGeometry")).extend(parts)
+    return [whole]
+
+
 def flattened(path: str) -> bytes:
     """A KML of one layer, in which each placemark has only its geometry and, as its name, its properties in JSON."""
     layer = SubElement(root := Element("kml", NAMESPACES), "Document")
     for document in documents_of(path):
+        check_hidden(document)
         for placemark, properties in placemarks_in(document):
             SubElement(copy := SubElement(layer, "Placemark"), "name").text = json.dumps(properties)
-            copy.extend(child for child in placemark if child.tag in GEOMETRIES)
+            copy.extend(geometry_of(placemark))
     if len(layer) == 0:
         raise RuntimeError("it has no placemark; save the shapes themselves, not a link to them or a picture")
     return bytes(tostring(root))

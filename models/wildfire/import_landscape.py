@@ -72,7 +72,8 @@ def join_barriers(fuel, layer, grid):
 def require_american_codes(layer, codes, grid):
     present = {int(code) for code in np.unique(codes)}
     [middle] = grid.lon_lat([(grid.columns / 2, grid.rows / 2)])
-    if doubt := import_fuels.doubt_about(present, layer.name, *middle):
+    doubt = import_fuels.doubt_about_labels(present, layer.source.GetRasterBand(layer.band))
+    if doubt := doubt or import_fuels.doubt_about(present, layer.name, *middle):
         layer.refuse(
             f"has codes ({', '.join(map(str, sorted(present)[:12]))}) that may not be Anderson's or Scott and Burgan's, "
             f'as {doubt}; reclassify them to those, or set fuel_codes = "us" if that is what they are'
@@ -154,7 +155,7 @@ def read_ignitions(options, grid):
 
     time_s = float(options["ignitions_time_s"]) if "ignitions_time_s" in options else None
     try:
-        return import_ignitions.read(options["ignitions"], time_s, place, note)
+        return import_ignitions.read(options["ignitions"], time_s, grid.plot_m, place, note)
     except Refusal as refusal:
         refuse("ignitions", str(refusal))
 
@@ -266,6 +267,8 @@ def contents(options):
     facts = facts_of(grid) | overview_facts | lit | {"steepest": steepest_of(ground)}
     # The facts are part of a run's identity, which a landscape that is all mapped keeps from earlier releases.
     facts |= {} if ground["fuel"].all() else {"margin": margin}
+    if (turns := grid.north_turns_deg()) is not None:
+        facts["north_turns_deg"] = turns.tolist()
     weather_facts, weather_pages = read_weather(options, grid, burnable(ground["fuel"]))
     yield from (json.dumps(facts | weather_facts).encode(), overview)
     yield from pages_of(ground)

@@ -36,9 +36,10 @@ UNIT_NAMES = {
     "percent": "per ?cent|pct|%",
 }
 # Such as LC20_Elev_220, LF2022_CH_230 and US_220CBH.
-LANDFIRES_NAME = re.compile(r"(?<![a-z])(l[acfhv](20)?\d\d|us|ak|hi)_\d*(elev|dem|ch|cbh)_?\d*(?![a-z])")
+LANDFIRES_NAME = re.compile(r"(?<![a-z])(l[acfhv](20)?\d\d|us|ak|hi)_\d*(elev|dem|ch|cbh|cbd)_?\d*(?![a-z])")
 # As in dem_30_m and one_meter_dem. It may be the heights' unit too, so it can raise a doubt but settles none.
 PIXELS_SIDE = re.compile(r"(\d|(?<![a-z])(half|one|two|three|five|ten|thirty))[\W_]+(m|met(er|re)s?)(?![a-z])")
+ASSIGN_CRS = "make a copy that has its own, with gdal_translate -a_srs EPSG:NUMBER FILE copy.tif"
 
 
 def parse_crs(text: str, key: str) -> osr.SpatialReference:
@@ -97,10 +98,18 @@ class Grid:
         raster.SetGeoTransform(self.geotransform())
         return raster
 
-    def true_north_deg(self) -> float:
-        [(lon, lat)] = self.lon_lat([(self.columns / 2, self.rows / 2)])
+    def true_north_deg(self, across: float = 0.5, down: float = 0.5) -> float:
+        """Clockwise from the top of the map, at those shares of its width and its height."""
+        [(lon, lat)] = self.lon_lat([(self.columns * across, self.rows * down)])
         (x, y), (north_x, north_y) = self.plots([(lon, lat), (lon, lat + 0.001)], lon_lat_crs())
         return round(math.degrees(math.atan2(north_x - x, y - north_y)), 3)
+
+    def north_turns_deg(self) -> Array | None:
+        """How far north is turned from the middle's at each control point, unless that is nowhere half a degree."""
+        shares = np.linspace(0, 1, CONTROL_POINTS)
+        norths = np.array([[self.true_north_deg(across, down) for across in shares] for down in shares])
+        turns: Array = np.round((norths - self.true_north_deg() + 180) % 360 - 180, 2) + 0.0
+        return turns if np.abs(turns).max() >= 0.5 else None
 
 
 class Layer:
@@ -110,7 +119,7 @@ class Layer:
         self.key, self.path, self.band = setting_of(key), path, band
         if band > dataset.RasterCount:
             self.refuse(f"has no band {band}, only {dataset.RasterCount}")
-        if dataset.GetGeoTransform(can_return_null=True) is None:
+        if not (place := dataset.GetGeoTransform(can_return_null=True)) or not gdal.InvGeoTransform(place):
             self.refuse("does not say where it lies or how large its cells are; georeference it")
         if min(dataset.RasterXSize, dataset.RasterYSize) < 2:
             self.refuse("must be at least two cells wide and high")
@@ -119,6 +128,10 @@ class Layer:
         self.scale, self.offset = values.GetScale() or 1, values.GetOffset() or 0
         self.unbelievable = (-9999.0, 32767.0)  # These values, and those beyond them, mean no data.
         self.name = f"{os.path.basename(path)} {values.GetDescription()}".lower()
+        # Packing uses every number that the type has, but for the one that is declared to mean no data.
+        self.is_packed = (self.scale, self.offset) != (1, 0) and values.GetNoDataValue() is not None
+        # LANDFIRE's values are whole. A reading that finds fractions shows that they have been converted.
+        self.is_landfires = self.scale == 1 and bool(LANDFIRES_NAME.search(self.name))
         # A stack's own name says nothing of one band.
         self.units_in_name = import_bands.units_in(values.GetDescription() if dataset.RasterCount > 2 else self.name)
         self.source = dataset  # The views read through it.
@@ -135,6 +148,13 @@ class Layer:
 
     def refuse(self, mend: str) -> NoReturn:
         refuse(self.key, f"{self.path} {mend}")
+
+    def has_axes_in_degrees(self) -> bool:
+        """In the CF conventions, longitudes and latitudes need no coordinate system."""
+        units = [unit.lower() for key, unit in self.source.GetMetadata().items() if key.endswith("#units")]
+        west, _, _, north, _, _ = self.view.GetGeoTransform()
+        sides = [any(re.fullmatch(f"degrees?_?({side})", unit) for unit in units) for side in ("e|east", "n|north")]
+        return all(sides) and abs(west) <= 360 and abs(north) <= 95
 
     def shares_grid_with(self, other: "Layer") -> bool:
         sizes = [(layer.view.RasterXSize, layer.view.RasterYSize) for layer in (self, other)]
@@ -167,6 +187,8 @@ class Layer:
         """Its value at each plot, or with no grid at each of its own pixels, and NaN where it has none."""
         stored = self.read_stored(grid, resampling)
         self.readings.append((grid, resampling, zlib.crc32(stored.data)))
+        if self.is_landfires and resampling == "near":
+            self.is_landfires = not (stored > np.floor(stored)).any()
         return self.unpack(stored)
 
     def read_stored(self, grid: Grid | None, resampling: str) -> Array:
@@ -199,7 +221,8 @@ class Layer:
         values = stored * np.float32(self.scale) + np.float32(self.offset)
         # These mean no data even where the file forgets to say so.
         low, high = self.unbelievable
-        values[np.isin(stored, [-32768, -9999, 32767, 65535]) | (values <= low) | (values >= high)] = math.nan
+        marks = [] if self.is_packed else [-32768, -9999, 32767, 65535]
+        values[np.isin(stored, marks) | (values <= low) | (values >= high)] = math.nan
         return values
 
     def stated_unit(self, header: str) -> str:
@@ -227,14 +250,13 @@ def unit_of_heights(layer: Layer, options: Options, header: str) -> str:
     if setting not in options and (others := signs - {unit or usual}):
         layer.refuse(f'would be read in "{unit or usual}", but its name or its CRS says "{min(others)}"; set {setting}')
     is_named = signs & import_bands.units_in(PIXELS_SIDE.sub(" ", layer.name))
-    return unit or (usual if layer.scale == 1 and (is_named or LANDFIRES_NAME.search(layer.name)) else "")
+    return unit or (usual if layer.scale == 1 and (is_named or layer.is_landfires) else "")
 
 
-def ask_for_unit(layer: Layer, units: str, options: Options) -> None:
-    """It returns only for a run that an earlier release began with the usual one."""
-    if "has_begun" not in options:
-        setting = layer.key.removeprefix("landscape.") + "_unit"
-        layer.refuse(f"names no unit, and may be in feet; set {setting} = {units} in the landscape's table")
+def ask_for_unit(layer: Layer, units: str) -> NoReturn:
+    setting = layer.key.removeprefix("landscape.") + "_unit"
+    other = "pounds" if "density" in setting else "feet"
+    layer.refuse(f"names no unit, and may be in {other}; set {setting} = {units} in the landscape's table")
 
 
 def warp(view: gdal.Dataset, grid: Grid, resampling: str) -> Array:
@@ -301,10 +323,12 @@ def supply_missing_crs(layers: dict[str, Layer], options: Options) -> None:
     for layer in layers.values():
         if layer.view.GetProjection():
             continue
-        twins = [other for other in layers.values() if other.view.GetProjection() and other.shares_grid_with(layer)]
-        if "crs" in options:
-            layer.view.SetSpatialRef(parse_crs(options["crs"], "landscape.crs"))
-        elif twins:
+        given = parse_crs(options["crs"], "landscape.crs") if "crs" in options else None
+        if not (given and given.IsGeographic()) and layer.has_axes_in_degrees():
+            given = lon_lat_crs()
+        if given:
+            layer.view.SetSpatialRef(given)
+        elif twins := [one for one in layers.values() if one.view.GetProjection() and one.shares_grid_with(layer)]:
             layer.view.SetProjection(twins[0].view.GetProjection())
         else:
             key = "file" if layer.path == options.get("file") else layer.key.removeprefix("landscape.")
@@ -316,7 +340,7 @@ def choose_grid(fuel: Layer) -> Grid:
     """The fuel's own grid if distances on it are true metres, and otherwise a finer one in the local UTM zone."""
     view, crs = fuel.view, parse_crs(fuel.view.GetProjection(), fuel.key)
     if not crs.IsProjected() and not crs.IsGeographic():
-        fuel.refuse("is not tied to the Earth; assign it a coordinate system with gdal_edit.py -a_srs")
+        fuel.refuse(f"is not tied to the Earth by its coordinate system; {ASSIGN_CRS}")
     west, across, skew_x, north, skew_y, down = view.GetGeoTransform()
     columns, rows = view.RasterXSize, view.RasterYSize
     own = Grid(crs, min(west, west + across * columns), max(north, north + down * rows), abs(across), columns, rows)

@@ -11,7 +11,7 @@ def read(path: str, place: Callable[[Points, str | None], Points]) -> list[Table
     places: list[Table] = []
     try:
         for number, feature in enumerate(document.get("features", [document]), 1):
-            where, crs = f"{path}, feature {number}", crs_of(document) or crs_of(feature)
+            where, crs = f"{path}, feature {number}", crs_of(document, feature)
             shapes = shapes_of(feature.get("geometry", feature), lambda points: place(points, crs))
             if len(shapes) != 1 or "x" not in shapes[0]:
                 raise Refusal("a place is one point; give its centroid, or remove the feature")

@@ -11,6 +11,7 @@ from typing import Any
 from xml.etree import ElementTree
 
 import import_bands
+import import_netcdf
 from import_messages import Options, refuse, setting_of
 from import_vectors import files_of_vectors
 from osgeo import gdal
@@ -144,6 +145,8 @@ def require_whole(dataset: gdal.Dataset) -> None:
     band = dataset.GetRasterBand(1)
     bits = int(band.GetMetadataItem("NBITS", "IMAGE_STRUCTURE") or gdal.GetDataTypeSize(band.DataType))
     needed = start + math.prod(sides) * dataset.RasterCount * bits // 8
+    if driver == "netCDF":
+        needed = max(needed, import_netcdf.length_of(lambda offset, count: bytes_at(name, offset, count)))
     if not bytes_at(name, needed - 1, 1):
         refuse("landscape", f"{name} is cut short of the {needed} bytes that its header describes; copy it again")
 

@@ -152,6 +152,17 @@ def slope_in_degrees(layer: Layer, values: Array, measured_deg: Array, options: 
     return slopes_deg[unit]
 
 
+def north_turns_of_plots(grid: Grid) -> Array | None:
+    """Grid.north_turns_deg() at each plot, in whole degrees."""
+    if (mesh := grid.north_turns_deg()) is None:
+        return None
+    turns = mesh.astype("f4")
+    for count in (grid.rows, grid.columns):
+        before, share = np.divmod((np.arange(count) + 0.5) / count * (len(mesh) - 1), 1)
+        turns = (turns[before.astype(int)] + np.diff(turns, axis=0)[before.astype(int)] * share[:, None].astype("f4")).T
+    return np.asarray(np.rint(turns))
+
+
 def aspect_on_grid(layer: Layer, values: Array, measured_slope: Array, measured_aspect: Array, grid: Grid) -> Array:
     """A file's north may be the true one, its grid's, or that of a grid that it once had. The elevations tell."""
     if layer.metadata.get("ASPECT_UNIT", "2") != "2":
@@ -159,37 +170,32 @@ def aspect_on_grid(layer: Layer, values: Array, measured_slope: Array, measured_
     if layer.stated_unit("").startswith("rad"):
         layer.refuse("has aspects in radians; write them as degrees clockwise from north")
     steep = (measured_slope > 3) & (values >= 0)
+    turns = north_turns_of_plots(grid)
+    from_true_north = values if turns is None else values + turns
+
+    def agreement_of(aspects: Array) -> complex:
+        return complex(np.exp(1j * np.radians(measured_aspect[steep] - aspects[steep])).mean(dtype="c16"))
+
     if steep.sum() < 100:
-        turn, reason = round(grid.true_north_deg()), "taking them to be from true north"
+        aspects, turn, reason = from_true_north, round(grid.true_north_deg()), "taking them to be from true north"
     else:
-        agreement = np.exp(1j * np.radians(measured_aspect[steep] - values[steep])).mean()
+        aspects = values if turns is None else max(values, from_true_north, key=lambda one: abs(agreement_of(one)))
+        agreement = agreement_of(aspects)
         turn, reason = round(np.angle(agreement, deg=True)), "to agree with the elevations"
         if abs(agreement) < 0.4 or abs(turn) > 60:
             layer.refuse("does not agree with the elevations; write degrees clockwise from north, or leave it out")
         import_values.check_aspects_reach_west(values[steep], measured_aspect[steep], layer.refuse)
     if turn:
         note(f"the aspects of {layer.path} are turned by {turn} degrees, {reason}")
-    return (values + turn) % 360
-
-
-def is_one_plane(slope_deg: Array, aspect_deg: Array) -> bool:
-    """No survey is, so such elevations were made by a formula, most likely in the grid's own unit."""
-    rises = import_values.known(slope_deg * np.exp(1j * np.radians(aspect_deg)))
-    return bool((np.abs(rises - rises[:1]) < 0.05).all())
+    return (aspects + turn) % 360
 
 
 def check_elevation_unit(layer: Layer, given_deg: Array | None, measured: list[Array], options: Options) -> None:
     """Elevations with no unit were read as metres, which something must bear out."""
     if unit_of_heights(layer, options, ELEVATION_HEADER) or not (measured[0] >= 0.5).any():
         return
-    if given_deg is not None:
-        are_metres = import_values.steepness_ratio(given_deg, measured[0]) >= 0.7
-    else:
-        are_metres = layer.view.GetSpatialRef().GetLinearUnits() == 1 and is_one_plane(*measured)
-    if not are_metres:
-        ask_for_unit(layer, '"m" or "ft"', options)
-    elif given_deg is None:
-        note(f'{layer.path} names no unit, so its one plane is taken to be in "m"; set elevation_unit if it is not')
+    if given_deg is None or import_values.steepness_ratio(given_deg, measured[0]) < 0.7:
+        ask_for_unit(layer, '"m" or "ft"')
 
 
 def lay_terrain(

@@ -15,8 +15,9 @@ Refuse = Callable[[str], NoReturn]
 
 STEEPEST_DEG = 80
 TALLEST_M = 120
+TALLEST_STAND_M = 75
 COVER_UNITS = ["percent", "fraction", "classes"]
-DECLARE_NODATA = "if that means no data, declare it with gdal_edit.py -a_nodata"
+DECLARE_NODATA = "if that means no data, declare it in a copy, with gdal_translate -a_nodata"
 
 
 def known(values: Values) -> Values:
@@ -92,8 +93,8 @@ def cover_unit(values: Values, stated: str, refuse: Refuse) -> str:
     top, are_whole = known(values).max(initial=0), bool((known(values) % 1 == 0).all())
     if top == 0:
         return "percent"
-    fitting = "classes" if are_whole and top <= 4 else "fraction" if top <= 1 else "percent"
-    if fitting != stated and (stated or fitting == "classes"):
+    fitting = "percent" if top > 4 else "fraction" if top <= 1.005 and not are_whole else "classes"
+    if (stated and fitting != stated) or (fitting == "classes" and not (stated and are_whole)):
         header = f", though its header says {stated}" if stated else ", which may be classes or a mask"
         refuse(f'has covers up to {top:g}{header}; set canopy_cover_unit = "percent", "fraction" or "classes"')
     return fitting
@@ -114,5 +115,5 @@ def check_trees(metres: Values, unit: str, refuse: Refuse) -> None:
         refuse(
             f'has hardly a tree over 6 m if it is in "{unit}"; set canopy_height_unit = "m", or "{unit}" if it is so'
         )
-    if np.percentile(trees, 90) > 75:
+    if np.percentile(trees, 90) > TALLEST_STAND_M:
         refuse(f'has many trees over 75 m if it is in "{unit}"; set canopy_height_unit to the unit that it has')

@@ -6,10 +6,11 @@ from dataclasses import replace
 from typing import Any
 
 import numpy as np
-from import_layers import Array, Grid, Layer, PAGE_SIDE, band_names, supply_missing_crs
-from import_messages import Options, refuse
+from import_layers import ASSIGN_CRS, Array, Grid, Layer, PAGE_SIDE, band_names, supply_missing_crs
+from import_messages import Options, note, refuse
 from import_sources import open_raster
-from import_weather_labels import check_speed_unit, is_at_10_m, shared_times
+from import_weather_labels import check_labels, factor_for_height
+from import_weather_times import shared_times
 
 M_S = {"wind_m_s": 1, "wind_km_h": 1 / 3.6, "wind_mph": 0.44704}
 MOISTURES = ["m1_pct", "m10_pct", "m100_pct"]
@@ -30,13 +31,10 @@ def open_bands(key: str, options: Options) -> list[Layer]:
     if count > MOST_BANDS:
         refuse(f"weather.{key}", f"{path} has {count} bands; keep {MOST_BANDS} at most")
     bands = [Layer(f"weather.{key}", path, dataset, n + 1, count < dataset.RasterCount) for n in range(count)]
-    if not dataset.GetProjection() and "crs" not in options:
-        bands[0].refuse("has no coordinate system; assign it one with gdal_edit.py -a_srs")
+    if not dataset.GetProjection() and "crs" not in options and not bands[0].has_axes_in_degrees():
+        bands[0].refuse(f"has no coordinate system; {ASSIGN_CRS}")
     supply_missing_crs({str(layer.band): layer for layer in bands}, options)
-    if key in M_S:
-        check_speed_unit(key, bands[0])
-    if bands[0].metadata.get("standard_name") == "wind_to_direction":
-        bands[0].refuse("says where the wind blows to; give the direction that it comes from")
+    check_labels(key, bands)
     return bands
 
 
@@ -80,10 +78,13 @@ def check_values(key: str, values: Array) -> None:
 
 
 def facts_of_band(weather: Array) -> dict[str, Any]:
-    speeds_m_s, bearings = weather["speed"] / 100, np.radians(weather["bearing"] / 10)
+    speeds_m_s, bearings = weather["speed"] / 100, weather["bearing"]
+    # numpy's sines depend on the processor.
+    angles = [math.radians(tenths / 10) for tenths in range(int(bearings.max()) + 1)]
+    sines, cosines = (np.array(list(map(function, angles)))[bearings] for function in (math.sin, math.cos))
     return {
-        "east_m_s": round(float((speeds_m_s * np.sin(bearings)).mean()), 3) + 0.0,
-        "south_m_s": round(float((speeds_m_s * -np.cos(bearings)).mean()), 3) + 0.0,
+        "east_m_s": round(float((speeds_m_s * sines).mean()), 3) + 0.0,
+        "south_m_s": round(float((speeds_m_s * -cosines).mean()), 3) + 0.0,
         "strongest_m_s": float(speeds_m_s.max()),
         "mean_pct": np.round(weather["moistures"].mean(axis=0) / 10, 2).tolist(),
         "driest_pct": (weather["moistures"].min(axis=0) / 10).tolist(),
@@ -122,15 +123,17 @@ def read_weather(options: Options, grid: Grid, fuel: Array) -> tuple[dict[str, A
         return values
 
     weather = np.zeros((bands, *needed.shape), LOCAL_WEATHER)
-    weather["speed"] = np.rint(values_of(keys[0]) * M_S[keys[0]] * 100)
+    to_height = factor_for_height(rasters.get(keys[0], []), options)
+    weather["speed"] = np.rint(values_of(keys[0]) * M_S[keys[0]] * to_height * 100)
     weather["bearing"] = np.rint((values_of("wind_from_deg") + 180 + grid.true_north_deg()) * 10) % 3600
     for n, key in enumerate(MOISTURES):
         weather["moistures"][..., n] = np.rint(values_of(key) * 10)
     bands_in_page = MOST_PAGE_BYTES // (side * side * LOCAL_WEATHER.itemsize)
     facts = {"zone_bits": zone_bits, "bands_in_page": bands_in_page}
     facts_of_bands = [facts_of_band(band[needed]) for band in weather]
-    for band, time in zip(facts_of_bands, shared_times(list(rasters.values()))):
+    times = shared_times(list(rasters.values()), float(options["band_s"]) if "band_s" in options else None)
+    if bands > 1 and not times:
+        note("the weather's bands have no dates, so the first holds from the run's start")
+    for band, time in zip(facts_of_bands, times):
         band["time"] = time
-    if keys[0] in rasters and is_at_10_m(rasters[keys[0]][0]):
-        facts_of_bands[0]["is_at_10_m"] = True
     return facts | {"weather_bands": facts_of_bands}, pages_of(weather, side, bands_in_page)

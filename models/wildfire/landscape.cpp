@@ -49,6 +49,9 @@ constexpr const char* kImporter =
     "add_module('import_values', r'''"
 #include "wildfire/import_values.py.inc"
     "''')\n"
+    "add_module('import_netcdf', r'''"
+#include "wildfire/import_netcdf.py.inc"
+    "''')\n"
     "add_module('import_sources', r'''"
 #include "wildfire/import_sources.py.inc"
     "''')\n"
@@ -60,6 +63,12 @@ constexpr const char* kImporter =
     "''')\n"
     "add_module('import_canopy', r'''"
 #include "wildfire/import_canopy.py.inc"
+    "''')\n"
+    "add_module('import_coordinates', r'''"
+#include "wildfire/import_coordinates.py.inc"
+    "''')\n"
+    "add_module('import_weather_times', r'''"
+#include "wildfire/import_weather_times.py.inc"
     "''')\n"
     "add_module('import_weather_labels', r'''"
 #include "wildfire/import_weather_labels.py.inc"
@@ -74,7 +83,8 @@ constexpr std::size_t kMostGeneratedPages = 128;
 constexpr std::int64_t kMostOverviewPixels = 1024;
 
 /// The wind and the dead fuels' moistures, if any of them is a raster.
-std::vector<std::string> arguments_for_weather(const Settings& weather) {
+std::vector<std::string> arguments_for_weather(const Settings& wildfire) {
+  const Settings weather = wildfire["weather"];
   std::vector<std::string> arguments;
   if (!weather.is_table()) return arguments;
   bool has_rasters = false;
@@ -86,7 +96,11 @@ std::vector<std::string> arguments_for_weather(const Settings& weather) {
     arguments.push_back(value->is_text() ? "weather." + key + "=" + value->text()
                                          : "weather_everywhere." + key + "=" + std::to_string(value->number(0, 400)));
   }
-  return has_rasters ? arguments : std::vector<std::string>();
+  if (!has_rasters) return {};
+  if (const auto height = wildfire.find("wind_height")) arguments.push_back("wind_height=" + height->text());
+  if (const auto band_s = weather.find("band_s"))
+    arguments.push_back("band_s=" + std::to_string(band_s->number(-HUGE_VAL, HUGE_VAL)));
+  return arguments;
 }
 
 Import plan_import(const Settings& wildfire) {
@@ -102,7 +116,7 @@ Import plan_import(const Settings& wildfire) {
   }
   if (const auto barriers = wildfire.find("barriers")) add_file("barriers", *barriers);
   if (const auto places = wildfire.find("places"); places && places->is_text()) add_file("places", *places);
-  for (const std::string& argument : arguments_for_weather(wildfire["weather"])) {
+  for (const std::string& argument : arguments_for_weather(wildfire)) {
     if (!landscape.is_text() && landscape.find("generate"))
       wildfire["weather"].refuse("has rasters, which need a landscape of rasters; write numbers without quotes");
     import.arguments.push_back(argument);
@@ -221,37 +235,22 @@ Georeference made_up_place(std::int64_t plots) {
   return place;
 }
 
-/// Nobody is listening when the ticks that are added to a run are vetted.
-bool has_begun(const Setup& setup) try {
-  setup.settings.refuse_if_new("");
-  return true;
-} catch (const UserError&) {
-  return !setup.warn;
-}
-
-/// An earlier release may have assumed a unit that must now be given. The run's fingerprint shows that it is the same.
-Imported run_import(Import import, const Setup& setup) try { return setup.import(import); } catch (const UserError&) {
-  if (!has_begun(setup)) throw;
-  import.arguments.emplace_back("has_begun=yes");
-  return setup.import(import);
-}
-
 }  // namespace
 
 Site read_site(const Setup& setup) {
   const Settings table = setup.settings["landscape"];
   Import import = plan_import(setup.settings);
   if (table.is_text() || !table.find("generate")) {
-    const Imported imported = run_import(import, setup);
+    const Imported imported = setup.import(import);
     const Settings& facts = imported.facts;
-    return {Landscape(imported), facts["ignitions"], facts.find("barriers"), facts.find("places"),
-            facts.find("weather_bands")};
+    return {Landscape(imported),  facts["ignitions"],         facts.find("barriers"),
+            facts.find("places"), facts.find("earlier_rims"), facts.find("weather_bands")};
   }
   const Landscape made_up(table, setup.seed);
   if (import.arguments.empty()) return {made_up};
   import.arguments.push_back("made_up_plots=" + std::to_string(made_up.place().width));
   const Settings facts = setup.import(import).facts;
-  return {made_up, facts["ignitions"], facts.find("barriers"), facts.find("places")};
+  return {made_up, facts["ignitions"], facts.find("barriers"), facts.find("places"), facts.find("earlier_rims")};
 }
 
 Landscape::Landscape(const Settings& table, std::uint32_t seed) {
@@ -291,6 +290,10 @@ Landscape::Landscape(const Imported& imported) {
     bands_ = int(bands->list().size());
     zone_bits_ = int(facts["zone_bits"].integer(1, std::countr_zero(unsigned{kPageSide})));
     bands_in_page_ = count("bands_in_page");
+  }
+  if (const auto turns = facts.find("north_turns_deg")) {
+    north_turns_ = std::make_shared<const NorthTurns>(*turns);
+    zone_bits_ = std::min(zone_bits_, std::countr_zero(unsigned{kPageSide}));
   }
   const auto margin = facts.find("margin");
   margin_ = std::make_shared<const Boxes>(margin ? read_boxes(*margin) : margins_of(overview));
@@ -368,6 +371,14 @@ LocalWeather Landscape::weather_in(std::uint32_t zone, int band) const {
   LocalWeather weather;
   std::memcpy(&weather, bytes.data() + at, sizeof weather);
   return weather;
+}
+
+Vector Landscape::turned_for(std::uint32_t zone, Vector wind) const {
+  if (!north_turns_) return wind;
+  const auto share = [&](std::uint32_t zones, std::int64_t plots) {
+    return (zones + 0.5) * double(std::int64_t{1} << zone_bits_) / double(plots);
+  };
+  return north_turns_->turned(wind, {share(zone & 0xffff, place_.width), share(zone >> 16, place_.height)});
 }
 
 void Landscape::open(PageNumber number) {

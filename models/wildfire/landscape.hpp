@@ -11,6 +11,7 @@
 #include "tickgrid/description.hpp"
 #include "tickgrid/pages.hpp"
 #include "wildfire/ground.hpp"
+#include "wildfire/north_turns.hpp"
 #include "wildfire/valleys.hpp"
 
 namespace tickgrid::models::fire {
@@ -26,7 +27,7 @@ class Landscape {
 
   /// Its cells are the plots.
   const Georeference& place() const { return place_; }
-  /// Where north lies, clockwise from the top of the map.
+  /// Where north lies in the middle, clockwise from the top of the map.
   double true_north_deg() const { return true_north_deg_; }
   Overview overview() const;
   /// For each fuel, ground on which it burns as fast as anywhere in the landscape.
@@ -57,12 +58,14 @@ class Landscape {
   }
 
   /// The number of the square of plots that shares this one's weather. It is 0 everywhere if there are no rasters of
-  /// that.
+  /// that, and one north will do for the whole landscape.
   std::uint32_t zone_of(std::int64_t column, std::int64_t row) const {
     return std::uint32_t(row >> zone_bits_ << 16 | column >> zone_bits_);
   }
   /// Bands count from 1.
   LocalWeather weather_in(std::uint32_t zone, int band) const;
+  /// A wind that was laid on the map by true_north_deg(), as it blows by that zone's own north.
+  Vector turned_for(std::uint32_t zone, Vector wind) const;
 
  private:
   using Rasters = std::shared_ptr<const Overview>;
@@ -85,6 +88,7 @@ class Landscape {
   std::variant<Rasters, Valleys, Uniform> source_;
   Georeference place_;
   double true_north_deg_ = 0;
+  std::shared_ptr<const NorthTurns> north_turns_;  ///< none on a narrow landscape
   std::int64_t plot_bytes_ = sizeof(Ground);
   /// A zone is 2 to this power plots wide. Each page of ground has pages of weather, which follow all of the ground's.
   /// Each of those holds some bands, one after another.
@@ -107,6 +111,7 @@ struct Site {
   std::optional<Settings> ignitions = {};
   std::optional<Settings> barriers = {};
   std::optional<Settings> places = {};
+  std::optional<Settings> earlier_rims = {};  ///< in metres
   std::optional<Settings> weather_bands = {};
 };
 

@@ -18,7 +18,8 @@ std::string checksum_of(std::string_view text) {
 
 }  // namespace
 
-std::vector<std::string> ObservedParts::inputs_for(std::string_view text, std::size_t most_bytes) {
+std::vector<std::string> ObservedParts::inputs_for(std::string_view text, std::span<const double> seen_s,
+                                                   std::size_t most_bytes) {
   std::vector<std::string> inputs;
   std::string names;
   for (const std::size_t letters = most_bytes - kBytesBesideText; text.size() > letters; text.remove_prefix(letters)) {
@@ -26,7 +27,12 @@ std::vector<std::string> ObservedParts::inputs_for(std::string_view text, std::s
     inputs.push_back(R"({"kind":"part","cells":")" + part + "\"}");
     names += (names.empty() ? "\"" : ",\"") + checksum_of(part) + '"';
   }
-  inputs.push_back(R"({"kind":"observed","parts":[)" + names + R"(],"cells":")" + std::string(text) + "\"}");
+  std::string times;
+  for (const double time_s : seen_s)
+    times += (times.empty() ? R"("seen_s":[)" : ",") + std::to_string(std::int64_t(time_s));
+  if (!times.empty()) times += "],";
+  inputs.push_back(R"({"kind":"observed",)" + times + R"("parts":[)" + names + R"(],"cells":")" + std::string(text) +
+                   "\"}");
   return inputs;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "tickgrid/settings.hpp"
 
@@ -11,7 +12,8 @@ namespace tickgrid::models::fire {
 class ObservedParts {
  public:
   /// The text must need no escapes in JSON.
-  static std::vector<std::string> inputs_for(std::string_view text, std::size_t most_bytes);
+  static std::vector<std::string> inputs_for(std::string_view text, std::span<const double> seen_s,
+                                             std::size_t most_bytes);
 
   void add(const Settings& part, Tick tick);
   /// Uses up the parts that it names, so that it takes no more memory than has been set aside for them.

@@ -49,7 +49,7 @@ Options::Options(const Setup& setup, double ground_m) {
     table["tick_s"].refuse("a run can simulate 49 days at most; lower tick_s or ticks");
   }
   if (const auto height = table.find("wind_height")) {
-    has_wind_height = true;
+    wind_height = height->text();
     wind_is_midflame = height->text() == "midflame";
     wind_to_20ft = height->text() == "10m" ? 1 / 1.15 : 1;
     if (!wind_is_midflame && height->text() != "10m" && height->text() != "20ft") {

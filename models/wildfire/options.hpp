@@ -32,7 +32,7 @@ struct Options {
 
   double cell_m = 0;
   Milliseconds tick_ms = 0;
-  bool has_wind_height = false;
+  std::string wind_height;  ///< empty unless the scenario gives it
   bool wind_is_midflame = false;
   double wind_to_20ft = 1;
   /// Gains agreement with tools that apply Rothermel's cap on the wind; what it changes in a whole fire was not

@@ -63,24 +63,27 @@ Places::Places(const Setup& setup, const std::optional<Settings>& imported, doub
   }
 }
 
-std::span<const DiaryEntry> Places::note(std::span<const DiaryEntry> diary, Point origin, Tick tick,
-                                         const Plane<float>& arrival_s, const Haze& haze) {
+DiaryPieces Places::note(std::span<const DiaryEntry> diary, Point origin, Tick tick, const Plane<float>& arrival_s,
+                         const Haze& haze) {
   const auto here = lists_->by_tile.find(tile_of(origin));
-  if (here == lists_->by_tile.end()) return diary;
+  if (here == lists_->by_tile.end()) return {diary};
   const std::vector<std::uint16_t>& places = here->second;
-  diary_.assign(diary.begin(), diary.end());
-  for (std::size_t n = diary.size(); n < places.size(); ++n) diary_.push_back({.place = places[n]});
+  const std::span before = diary.first(std::min(diary.size(), places.size()));
+  latest_.assign(before.begin(), before.end());
+  for (std::size_t n = before.size(); n < places.size(); ++n) latest_.push_back({.place = places[n]});
+  changes_.clear();
   bool has_changed = false;
   for (std::size_t n = 0; n < places.size(); ++n) {
     const Point cell = lists_->all[places[n]].cell;
     const int r = int(cell.y - origin.y);
     const int c = int(cell.x - origin.x);
     const DiaryEntry now{std::bit_cast<std::uint32_t>(arrival_s[r][c]), places[n], pm25_at(r, c, haze)};
-    if (now.pm25 != diary_[n].pm25) diary_.push_back({std::uint32_t(tick), now.place, now.pm25});
-    has_changed |= now != diary_[n];
-    diary_[n] = now;
+    if (now.pm25 != latest_[n].pm25) changes_.push_back({std::uint32_t(tick), now.place, now.pm25});
+    has_changed |= now != latest_[n];
+    latest_[n] = now;
   }
-  return has_changed ? diary_ : diary;
+  if (!has_changed) return {diary};
+  return {latest_, diary.subspan(before.size()), changes_};
 }
 
 PlaceHistory Places::history(std::size_t place, std::span<const DiaryEntry> diary, Tick tick) {

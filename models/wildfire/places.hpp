@@ -18,6 +18,10 @@ struct DiaryEntry {
   friend bool operator==(const DiaryEntry&, const DiaryEntry&) = default;
 };
 
+/// A diary in three pieces, so that a step need not copy the long one: the places as they are now, the earlier changes,
+/// and this tick's.
+using DiaryPieces = std::array<std::span<const DiaryEntry>, 3>;
+
 class Places {
  public:
   /// `imported` are those of the scenario's file, in units of `cells_per_plot` cells.
@@ -25,8 +29,8 @@ class Places {
 
   std::span<const NamedPlace> all() const { return lists_->all; }
   /// A tile's diary after a step. It lasts until the next call.
-  std::span<const DiaryEntry> note(std::span<const DiaryEntry> diary, Point origin, Tick tick,
-                                   const Plane<float>& arrival_s, const Haze& haze);
+  DiaryPieces note(std::span<const DiaryEntry> diary, Point origin, Tick tick, const Plane<float>& arrival_s,
+                   const Haze& haze);
   static PlaceHistory history(std::size_t place, std::span<const DiaryEntry> diary, Tick tick);
 
  private:
@@ -36,7 +40,8 @@ class Places {
   };
 
   std::shared_ptr<const Lists> lists_;
-  std::vector<DiaryEntry> diary_;
+  std::vector<DiaryEntry> latest_;
+  std::vector<DiaryEntry> changes_;
 };
 
 }  // namespace tickgrid::models::fire

@@ -70,6 +70,10 @@ class Polyline {
 
   /// Whether holds(edge) for any edge. It skips each run for which enter(run) is false.
   bool any_edge(auto&& enter, auto&& holds) const {
+    return any_numbered_edge(enter, [&](const Segment& edge, std::uint32_t /*end*/) { return holds(edge); });
+  }
+  /// Also passes the place of the edge's end among all the chains' points.
+  bool any_numbered_edge(auto&& enter, auto&& holds) const {
     return search(1, run(1, 0, std::uint32_t(points_.size() - 1)), enter, holds);
   }
   void for_each_edge(auto&& enter, auto&& visit) const {
@@ -112,7 +116,7 @@ class Polyline {
     }
     for (std::uint32_t n = here.first + 1; n <= here.last; ++n) {
       const std::uint32_t end = end_of(n);
-      if (!starts_chain_[end] && holds(Segment{points_[end - 1], points_[end]})) return true;
+      if (!starts_chain_[end] && holds(Segment{points_[end - 1], points_[end]}, end)) return true;
     }
     return false;
   }

@@ -4,6 +4,7 @@
 #include <array>
 #include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
+#include <regex>
 
 #include "tickgrid/settings.hpp"
 
@@ -20,6 +21,7 @@ struct Column {
   std::string heading;
   std::string unit;
   std::span<const double> times_s;
+  const Doubt& doubt;
   std::vector<double> mm;
 };
 
@@ -64,6 +66,13 @@ bool springs_back(const Column& total, std::size_t row) {
   return old_mm > kDownpour_mm || (was_dry && total.times_s[next] - total.times_s[row] <= kShortestTotal_s);
 }
 
+/// Whether all that the gauge shows in `row` could have fallen since the line before.
+bool may_be_all_new(const Column& total, std::size_t row) {
+  constexpr double kCloudburst_mm_h = 50;
+  return total.mm[row] <=
+         kCloudburst_mm_h * std::clamp((total.times_s[row] - total.times_s[row - 1]) / kHour_s, 1.0, 4.0);
+}
+
 /// A total begins anew where it falls. But a weighing gauge sinks a little as its water evaporates.
 std::vector<double> so_far(Column total) {
   constexpr double kLeftByEvaporation = 0.95;
@@ -76,6 +85,13 @@ std::vector<double> so_far(Column total) {
                            "falls, but may be a gap or a gauge's flicker rather than a reset; remove the lines that "
                            "are too low, or give the rain since the line before, as rain_since_last_" +
                                total.unit);
+    }
+    if (!is_reset && written.mm[row] < written.mm[row - 1] && may_be_all_new(written, row)) {
+      total.doubt(total.station.place(row, total.heading) + " falls a little, to " +
+                  total.station.quoted(row, total.heading) +
+                  ", which may be evaporation, or new rain after a reset; give the rain since the line before, as "
+                  "rain_since_last_" +
+                  total.unit);
     }
     const double before_mm = is_reset ? 0 : total.mm[row - 1];
     total.mm[row] = std::max(total.mm[row], before_mm);
@@ -120,12 +136,32 @@ bool may_be_rain(const std::string& heading) {
   return std::ranges::any_of(std::array{" rain", "_rain", "lyrain", "precip", "prcp", "pcp"}, holds);
 }
 
+/// By a short or foreign name for rain, or by a unit of depth in its heading or below it.
+bool is_like_rain(const Csv& station, const std::string& heading) {
+  static const std::regex kName(
+      "(prec|ppt|qpf|nieders|nedb|neersl|pluie|lluvia|chuva|piogg|regen).*|rr+\\d*|tp|pr|p\\d\\d[im]|.*rain(fall)?");
+  static const std::regex kDepth(R"((.*[ _(\[])(mm(/h.*)?|millimet.*|in|inch|inches)[)\]]?)", std::regex::icase);
+  static const std::regex kOther(".*(snow|evap|pres|alti|baro|terrain).*|([sl]w|ppfd|et[or0]?|bar|temp|hum|rh|dew)in");
+  constexpr std::size_t kLongestHeading = 100;
+  const std::string unit = station.units().empty() ? "" : station.unit(heading);
+  const std::string labelled = (unit.empty() ? heading : heading + " " + unit).substr(0, kLongestHeading);
+  const std::string name = plain_name(heading).substr(0, kLongestHeading);
+  if (std::regex_match(name, kOther)) return false;
+  return std::regex_match(name, kName) || std::regex_match(labelled, kDepth);
+}
+
+std::string not_understood(const std::string& heading) {
+  return "the column " + heading +
+         " is not understood; give the rain since the line before the heading rain_since_last_mm, or a "
+         "running total rain_so_far_mm, with _in for inches, or remove it";
+}
+
 }  // namespace
 
-std::vector<double> read_rain_mm(const Csv& station, std::span<const double> times_s) {
+std::vector<double> read_rain_mm(const Csv& station, std::span<const double> times_s, const Doubt& doubt) {
   for (const Gauge& gauge : kGauges) {
     for (const std::string unit : {"in", "mm"}) {
-      Column column{station, gauge.name + unit, unit, times_s, {}};
+      Column column{station, gauge.name + unit, unit, times_s, doubt, {}};
       if (!station.has(column.heading)) continue;
       for (std::size_t row = 0; row < station.rows(); ++row)
         column.mm.push_back((unit == "in" ? 25.4 : 1) * station.number_within(row, column.heading, 0, kWettestYear_mm));
@@ -134,10 +170,9 @@ std::vector<double> read_rain_mm(const Csv& station, std::span<const double> tim
       return std::move(column.mm);
     }
   }
-  if (const auto other = std::ranges::find_if(station.headings(), may_be_rain); other != station.headings().end()) {
-    throw UserError("the column " + *other +
-                    " is not understood; give the rain since the line before the heading rain_since_last_mm, or a "
-                    "running total rain_so_far_mm, with _in for inches, or remove it");
+  for (const std::string& heading : station.headings()) {
+    if (may_be_rain(heading)) throw UserError(not_understood(heading));
+    if (is_like_rain(station, heading)) doubt(not_understood(heading));
   }
   return std::vector<double>(station.rows());
 }

@@ -50,6 +50,22 @@ Shape::Cover cover_of(const Rows& holds) {
   return cover;
 }
 
+std::vector<Vector> points_along(const Polyline& edges, Square square, const std::vector<bool>& only = {}) {
+  std::vector<Vector> points;
+  const auto is_nearby = [&](const Polyline::Run& run) { return may_come_within(run.hull, 0, square); };
+  edges.any_numbered_edge(is_nearby, [&](const Segment& edge, std::uint32_t end) {
+    if (!only.empty() && !only[end]) return false;
+    const double steps = std::floor(2 * length(edge.to - edge.from)) + 1;
+    const Vector step = (edge.to - edge.from) * (1 / steps);
+    const double nearest = steps > 1 ? dot(middle_of(square) - edge.from, step) / dot(step, step) : 0;
+    const double reach = 4 * half_diagonal(square);
+    for (auto n = std::int64_t(std::max(0.0, nearest - reach)); double(n) <= std::min(steps, nearest + reach); ++n)
+      points.push_back(edge.from + step * double(n));
+    return false;
+  });
+  return points;
+}
+
 }  // namespace
 
 bool may_come_within(const Segment& segment, double distance, Square square) {
@@ -64,7 +80,18 @@ Bounds surroundings(Square square, double distance) {
   return Capsule{{middle_of(square), middle_of(square)}, distance + half_diagonal(square)}.bounds();
 }
 
-Shape::Shape(Polyline edges, bool filled, double radius) : form_(std::move(edges)), filled_(filled), radius_(radius) {}
+Shape::Shape(Polyline edges, bool filled, double radius, std::vector<bool> is_of_thin_ring)
+    : form_(std::move(edges)),
+      filled_(filled),
+      radius_(radius),
+      is_of_thin_ring_(
+          is_of_thin_ring.empty() ? nullptr : std::make_shared<const std::vector<bool>>(std::move(is_of_thin_ring))) {}
+
+Shape::Shape(Vector point, double radius)
+    : form_(Polyline({std::vector(2, Vector{std::floor(point.x) + 0.5, std::floor(point.y) + 0.5})})),
+      filled_(false),
+      radius_(radius),
+      point_(point) {}
 
 Bounds Shape::bounds() const { return stencil() != nullptr ? stencil()->bounds() : edges().bounds(radius_); }
 
@@ -102,6 +129,20 @@ bool Shape::rim_may_touch(Square square) const {
   };
   const auto has_nearby = [&](const Polyline::Run& run) { return is_nearby(run.hull); };
   return edges().any_edge(has_nearby, is_nearby) && !edges().any_edge(has_nearby, holds_all);
+}
+
+std::vector<Vector> Shape::points_if_thin(Square square) const {
+  constexpr int kThin = 2;
+  if (stencil() != nullptr || radius_ > kThin) return {};
+  if (point_) return {*point_};
+  if (const Bounds box = edges().bounds(0); filled_ && std::max(box.east - box.west, box.south - box.north) > 3 * kThin)
+    return points_of_thin_rings(square);
+  return points_along(edges(), square);
+}
+
+std::vector<Vector> Shape::points_of_thin_rings(Square square) const {
+  if (thin_rings_) return points_along(*thin_rings_, square);
+  return is_of_thin_ring_ ? points_along(edges(), square, *is_of_thin_ring_) : std::vector<Vector>();
 }
 
 Shape::Cover Shape::cover(Point origin) const {

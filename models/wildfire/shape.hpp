@@ -1,18 +1,26 @@
 // Where a fire is lit.
 #pragma once
 
+#include <memory>
 #include <variant>
 
 #include "wildfire/stencil.hpp"
 
 namespace tickgrid::models::fire {
 
+inline Square widened(Square square, std::int64_t by) { return {square.x - by, square.y - by, square.side + 2 * by}; }
+
 /// All that is within `radius` of some edges and, if they are the rings of a polygon, all that they enclose.
 class Shape {
  public:
-  Shape(Polyline edges, bool filled, double radius);
-  /// Or just those cells.
-  explicit Shape(Stencil cells) : form_(std::move(cells)) {}
+  /// `is_of_thin_ring` has a flag for each of the edges' points, or none.
+  Shape(Polyline edges, bool filled, double radius, std::vector<bool> is_of_thin_ring = {});
+  /// Or all that is within `radius` of the centre of the cell that holds a point.
+  Shape(Vector point, double radius);
+  /// Or just those cells, with the thin rings of the polygon that they stand for.
+  explicit Shape(Stencil cells, const std::vector<std::vector<Vector>>& thin_rings = {})
+      : form_(std::move(cells)),
+        thin_rings_(thin_rings.empty() ? nullptr : std::make_shared<const Polyline>(thin_rings)) {}
 
   /// The cells that it may hold.
   Bounds bounds() const;
@@ -27,6 +35,10 @@ class Shape {
     Mask rim = {};
   };
   Cover cover(Point origin) const;
+  /// Points along it, among them all that are in the square, if it is so thin that the cells of a road may hide it.
+  std::vector<Vector> points_if_thin(Square square) const;
+  /// The same for just its thin rings.
+  std::vector<Vector> points_of_thin_rings(Square square) const;
 
  private:
   /// Of `count` cells in a row, the first of which has its centre at `start`, those that the rings enclose.
@@ -38,6 +50,9 @@ class Shape {
   std::variant<Polyline, Stencil> form_;
   bool filled_ = true;
   double radius_ = 0;
+  std::optional<Vector> point_;
+  std::shared_ptr<const std::vector<bool>> is_of_thin_ring_;
+  std::shared_ptr<const Polyline> thin_rings_;  ///< of a stencil
 };
 
 /// Whether any point of the segment may be within `distance` of the square.

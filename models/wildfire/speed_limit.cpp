@@ -108,6 +108,21 @@ void SpeedLimit::admit_news(const std::map<Milliseconds, Reading>& news, double 
   for (const auto& [start_ms, reading] : news) lower_live_wind_for(reading.moisture_pct);
 }
 
+void SpeedLimit::check_variation(const Weather& weather, Milliseconds end_ms) const {
+  const auto check = [&](const Period& period, Milliseconds /*until_ms*/) {
+    const auto [moisture_pct, wind_m_s] = weather.extremes(period);
+    if (can_follow(moisture_pct, wind_m_s)) return false;
+    std::ostringstream mend;
+    mend << "a member's wind of " << wind_m_s << " m/s, " << period.start_ms / 3'600'000.0
+         << " hours after the start, could drive the fire further in a tick than the model can follow; "
+            "vary the wind and the moisture less";
+    throw UserError(mend.str());
+  };
+  if (weather.variation().from_ms() >= end_ms) return;
+  weather.any_past_period(weather.variation().from_ms(), end_ms - 1, check);
+  check(weather.at(end_ms - 1), end_ms);
+}
+
 /// How long a run of so many ticks could be made before its tick would be refused.
 Milliseconds SpeedLimit::latest_end_ms(const Weather& weather, Tick ticks) const {
   std::map<ByClass, double> followed_m_s;

@@ -26,6 +26,8 @@ class SpeedLimit {
   void check_live_wind(const Settings& speed_m_s, const Weather& weather) const;
   /// Likewise for a new forecast, under which a live wind of up to `live_m_s` blows on.
   void admit_news(const std::map<Milliseconds, Reading>& news, double live_m_s, const Settings& text);
+  /// Likewise for all that holds from when the variation begins, whichever inputs it came from.
+  void check_variation(const Weather& weather, Milliseconds end_ms) const;
 
   /// How long the top speed takes for a step to any of a cell's eight neighbours.
   Milliseconds step_ms(const Weather& weather, const Period& period);

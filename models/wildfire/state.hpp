@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <optional>
 
 #include "tickgrid/geometry.hpp"
 #include "wildfire/crowns.hpp"
@@ -92,6 +93,10 @@ struct Path {
   static std::uint32_t way_of(Course course, std::uint32_t bearing, std::uint32_t progress) {
     return std::uint32_t(course) << 1 | bearing << 3 | progress << 13;
   }
+  /// An ember has no use for a time of leaving or a way. It keeps the cell that threw it in their place.
+  static Path ember(Point thrower, Point to, Milliseconds due_ms) {
+    return {0, thrower.x - to.x, due_ms, way_of(Course::straight, 0, 0) | (thrower.y - to.y) << 3};
+  }
   static Path mark_of(Beyond beyond) { return {.start = std::uint32_t(beyond) << 30}; }
 
   Offset from() const { return {std::int32_t(start << 17) >> 17, std::int32_t(start << 2) >> 17}; }
@@ -106,6 +111,11 @@ struct Path {
   /// A held path is due when its hold ends. It counts as steady, and keeps the hold in place of its progress.
   Hold hold() const { return course() == Course::steady ? Hold(progress()) : Hold::none; }
   bool is_ember() const { return start << 2 == 0; }
+  /// Of an ember. An ignition has none, nor has an ember that storage version 10 or an earlier one saved.
+  std::optional<Point> thrower(Point to) const {
+    return course() == Course::straight ? std::optional(Point{to.x + left_ms, to.y + (std::int32_t(way) >> 3)})
+                                        : std::nullopt;
+  }
   bool is_firm() const { return hold() == Hold::none && course() != Course::open; }
 };
 

@@ -111,15 +111,19 @@ Csv read_station(const std::string& text, bool has_wind_height) {
   }
   const bool is_stream = plain_name(text.substr(0, 1000)).find("rawsunits") != std::string::npos;
   Csv csv(is_stream ? stream_as_table(text, has_wind_height) : text, Names(spellings.begin(), spellings.end()));
+  // WindNinja lists the choices in the heading, as in Speed_Units(mph,kph,mps,kts).
+  for (const std::string& heading : std::vector(csv.headings())) {
+    if (boost::icontains(heading, "units(")) csv.rename(heading, heading.substr(0, heading.find('(')));
+  }
   if (csv.first_row_has_no_number()) csv.take_first_row_as_units();
   for (const Quantity& quantity : quantities()) rename_column(csv, quantity);
   return csv;
 }
 
-std::vector<Air> read_air(const Csv& station, std::span<const double> times_s) {
+std::vector<Air> read_air(const Csv& station, std::span<const double> times_s, const Doubt& doubt) {
   std::vector<Air> readings;
   if (!station.has("rh_pct") || !(station.has("temp_c") || station.has("temp_f"))) return readings;
-  const std::vector<double> rain_mm = read_rain_mm(station, times_s);
+  const std::vector<double> rain_mm = read_rain_mm(station, times_s, doubt);
   for (std::size_t row = 0; row < station.rows(); ++row) {
     Air& air = readings.emplace_back(Air{times_s[row]});
     air.temperature_c = station.has("temp_c") ? station.number_within(row, "temp_c", -50, 55)

@@ -3,6 +3,7 @@
 
 #include "wildfire/csv.hpp"
 #include "wildfire/dead_fuel.hpp"
+#include "wildfire/forecast_times.hpp"
 
 namespace tickgrid::models::fire {
 
@@ -10,6 +11,6 @@ namespace tickgrid::models::fire {
 Csv read_station(const std::string& text, bool has_wind_height);
 
 /// Nothing unless the table has the temperature and the humidity.
-std::vector<Air> read_air(const Csv& station, std::span<const double> times_s);
+std::vector<Air> read_air(const Csv& station, std::span<const double> times_s, const Doubt& doubt);
 
 }  // namespace tickgrid::models::fire

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wildfire/forecast_times.hpp"
+
 namespace tickgrid::models::fire {
 namespace {
 
@@ -27,6 +29,10 @@ std::vector<double> times_of_bands_s(const Settings& table, const std::vector<Se
   if (times_s.front() > 0 || times_s.back() < -86'400) {
     table.refuse("its bands are from " + first.text() + " to " + bands.back()["time"].text() +
                  ", but the run starts at " + start.text() + "; correct wildfire.start, or name other rasters");
+  }
+  if (has_run_out(times_s)) {
+    table.refuse_if_new("its bands end at " + bands.back()["time"].text() + ", long before the run starts at " +
+                        start.text() + "; correct wildfire.start, or name newer rasters");
   }
   return times_s;
 }
@@ -54,8 +60,6 @@ Weather::Forecast Weather::read_bands(const Settings& wildfire, const Settings& 
   const Settings table = wildfire["weather"];
   const std::vector<Settings> listed = bands.list();
   if (listed.empty()) bands.refuse("has no band");
-  if (listed.front().find("is_at_10_m") && !wildfire.find("wind_height"))
-    table.refuse(R"(its raster says that the winds are those at 10 m; set wildfire.wind_height = "10m")");
   const std::vector<double> times_s = times_of_bands_s(table, listed, calendar_);
   const double likely_m_s = std::max(kStrongestLikelyWind_m_s, strongest_wind_m_s_);
   Forecast forecast;

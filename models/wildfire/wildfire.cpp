@@ -1,25 +1,18 @@
 // A fire and its smoke on a real landscape. docs/wildfire.md says what is modelled and what is not.
+#include <functional>
+
 #include "bundled.hpp"
 #include "tickgrid/model.hpp"
 #include "wildfire/appearance.hpp"
 #include "wildfire/burning.hpp"
 #include "wildfire/front.hpp"
 #include "wildfire/memo.hpp"
+#include "wildfire/mesh.hpp"
 #include "wildfire/smoke.hpp"
 #include "wildfire/speed_limit.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
-
-Georeference divided_into_cells(Georeference place, double cell_m) {
-  const auto cells = [&](std::int64_t plots) {
-    return std::int64_t(std::ceil(double(plots) * place.cell_m / cell_m - 1e-6));
-  };
-  place.width = cells(place.width);
-  place.height = cells(place.height);
-  place.cell_m = cell_m;
-  return place;
-}
 
 void paint_pm25(std::span<const std::byte> memo, Selection cells, Plane<std::uint16_t>& values) {
   const Haze haze = Memo::read(memo).haze;
@@ -42,7 +35,7 @@ void compute_fire_type(const Cells& cells, Selection selection, Plane<std::uint8
   });
 }
 
-class Wildfire : public Waking, public Condensing, public Watching {
+class Wildfire : public Waking, public Condensing, public Watching, public Varying {
  public:
   static constexpr std::string_view name = "wildfire";
 
@@ -78,8 +71,7 @@ class Wildfire : public Waking, public Condensing, public Watching {
 
   std::uint32_t reach() const {
     const double embers = options_.embers.per_hectare > 0 ? options_.embers.farthest_m / options_.cell_m : 0;
-    return std::uint32_t(std::max(embers, smoke_.reach(weather_.strongest_wind_m_s()))) + Front::kLongestLeap +
-           kTileSide;
+    return std::uint32_t(std::max(embers, smoke_.reach(weather_.strongest_wind_m_s()))) + kLongestLeap + kTileSide;
   }
 
   bool ignites(Square square, Tick tick) { return is_lit(square, tick); }
@@ -93,6 +85,12 @@ class Wildfire : public Waking, public Condensing, public Watching {
 
   std::optional<IgnitionSite> add_input(const Settings& input, Tick tick) {
     const std::string kind = input["kind"].text();
+    if (tick >= kNeverMs / options_.tick_ms) {
+      input.refuse_if_new("its tick is later than the 49 days that a run can simulate; write ticks, not seconds");
+      input.ignore();
+      return std::nullopt;
+    }
+    observation_.forget();
     if (kind == "ignite") return events_.ignite(input, tick);
     if (kind == "observed") return events_.observe(input, tick);
     if (kind == "firebreak") {
@@ -105,10 +103,10 @@ class Wildfire : public Waking, public Condensing, public Watching {
     } else if (kind == "lift_wind") {
       change_weather(tick, [&](Milliseconds from_ms) { weather_.lift_wind(from_ms); });
     } else if (kind == "forecast") {
-      const auto news =
-          read_news(input, weather_.calendar(), weather_.strongest_given_wind_m_s(), options_.has_wind_height);
+      auto news = read_news(input, weather_.calendar(), weather_.strongest_given_wind_m_s(), options_.wind_height);
       if (news.begin()->first > std::uint64_t{options_.start_of(tick)} + kLongestForesight_ms)
         input["text"].refuse_if_new("begins over 10 days from now, so it would change nothing; correct its dates");
+      while (news.size() > 1 && std::next(news.begin())->first <= options_.start_of(tick)) news.erase(news.begin());
       speed_limit_.admit_news(weather_.variation().worst_of(news),
                               weather_.strongest_live_wind_m_s(options_.start_of(tick)), input["text"]);
       change_weather(tick, [&](Milliseconds from_ms) { weather_.revise(news, from_ms); });
@@ -122,6 +120,8 @@ class Wildfire : public Waking, public Condensing, public Watching {
     if (input["kind"].text() != "observed") return {};
     return events_.condense_observation(input, most_bytes);
   }
+
+  void check_variation() const override { speed_limit_.check_variation(weather_, options_.start_of(ticks_)); }
 
   std::span<const NamedPlace> places() const override { return places_.all(); }
 
@@ -148,26 +148,27 @@ class Wildfire : public Waking, public Condensing, public Watching {
     const bool hears_of_fire = take_in_smoke(tile) || is_lit(tile.square(), tile.tick());
     const bool is_of_version_9 = tile.memo().empty() && !tile.was_blank_from(&Cells::motion);
     const bool is_observed = events_.observes(tile.tick());
+    if (is_of_version_9) {
+      take_over(tile, memo);
+      report_anew(tile, memo);
+    }
     if (is_observed) put_out_beyond_perimeter(tile, memo);
-    if (is_of_version_9) take_over(tile, memo);
-    if (is_observed || is_of_version_9) report_anew(tile, memo);
 
     const std::uint32_t burnt_before = memo.burnt_cells;
     burning_.begin(memo.alight);
-    const bool may_catch = memo.burnt_cells < kTileCells && (hears_of_fire || !memo.waiting.empty());
+    const bool may_catch = !memo.has_all_burnt() && (hears_of_fire || !memo.waiting.empty());
     const std::uint64_t embers = may_catch ? spread(tile, memo) : 0;
     const bool has_aged = burning_.burn(options_.start_of(tile.tick()) / 1000.0,
                                         options_.start_of(tile.tick() + 1) / 1000.0, smoke_, tile.cells().phase);
     memo.alight = burning_.cells();
     blow(tile, memo);
-    if (!places_.all().empty())
-      memo.diary = places_.note(memo.diary, tile.origin(), tile.tick(), tile.cells().arrival_s, memo.haze);
+    const DiaryPieces diary = places_.note(memo.diary, tile.origin(), tile.tick(), tile.cells().arrival_s, memo.haze);
 
     tile.add(kCells, mark_active(tile.active(), memo, vectors));
     tile.add(kBurntCells, memo.burnt_cells);
     tile.add(kBurningCells, memo.alight.size());
     tile.add(kEmbers, embers);
-    memo.keep_with(tile);
+    memo.keep_with(tile, diary);
     if (!is_of_version_9 && !is_observed && !has_aged && memo.burnt_cells == burnt_before)
       tile.leave_planes_unchanged();
     if (memo.burnt_cells == 0) tile.leave_blank_from(&Cells::motion);
@@ -213,6 +214,8 @@ class Wildfire : public Waking, public Condensing, public Watching {
   void schedule_imported(const Settings& path, const Site& site, const Setup& setup) try {
     for (const Settings& ignition : site.ignitions.value().list())
       schedule(ignition, site.landscape.place().cell_m / options_.cell_m, setup);
+    for (const Settings& rim : site.earlier_rims ? site.earlier_rims->list() : std::vector<Settings>())
+      events_.add_rim_ages(rim);
   } catch (const UserError& error) {
     throw UserError(std::string(error.what()) + " (that ignition is in " + path.text() + ")");
   }
@@ -226,7 +229,9 @@ class Wildfire : public Waking, public Condensing, public Watching {
 
   /// Also wherever the new fire can get within the tick.
   bool is_lit(Square square, Tick tick) {
-    if (!habitable(square, tick) || !events_.ignites(widened(square, Halo::kWidth), tick)) return false;
+    if (!habitable(square, tick)) return false;
+    if (!events_.rim_ages().empty()) square = widened(square, RimAges::kReach);
+    if (!events_.ignites(widened(square, Halo::kWidth), tick)) return false;
     return events_.ignites(widened(square, options_.tick_ms / speed_limit_.least_step_ms(weather_, tick)), tick);
   }
 
@@ -242,27 +247,31 @@ class Wildfire : public Waking, public Condensing, public Watching {
     }
     Behaviour behaviour = behaviour_;  // The model's own must not keep these pages.
     behaviour.use_pages(*setup.pages_for_warnings);
-    if (!has_fuel_at_rim(ignition.shape, {0, 0, kMapSide}, behaviour)) {
-      setup.warn(which + "starts no fire, because the ground there does not burn");
-    }
+    const Square map{0, 0, kMapSide};
+    const Firebreaks::Nearby firebreaks(events_.firebreaks(), map, 0, 0);
+    const auto is_on_landscape = [&](Vector at) { return at.x < double(grid_.width) && at.y < double(grid_.height); };
+    const auto has_fuel = [&](Vector at) { return find_fuel_model(behaviour.ground(at).fuel) != nullptr; };
+    if (any_at_rim(ignition, map, [&](Vector at) { return has_fuel(at) && !firebreaks.block({at, at}); })) return;
+    setup.warn(which + "starts no fire, because " +
+               (any_at_rim(ignition, map, has_fuel)          ? "it lies on a barrier"
+                : any_at_rim(ignition, map, is_on_landscape) ? "the ground there does not burn"
+                                                             : "its rim lies off the landscape"));
   }
 
-  bool has_fuel_at_rim(const Shape& shape, Square square, Behaviour& behaviour) const {
-    if (!habitable(square, 0) || !shape.rim_may_touch(square)) return false;
+  bool any_at_rim(const Ignition& ignition, Square square, const std::function<bool(Vector)>& holds) const {
+    if (!habitable(square, 0) || !ignition.shape.rim_may_touch(widened(square, Firebreaks::kFarthestAside)))
+      return false;
     if (const std::int64_t half = square.side / 2; half >= kTileSide) {
       return std::ranges::any_of(std::array{0, 1, 2, 3}, [&](int quarter) {
-        return has_fuel_at_rim(shape, {square.x + quarter % 2 * half, square.y + quarter / 2 * half, half}, behaviour);
+        return any_at_rim(ignition, {square.x + quarter % 2 * half, square.y + quarter / 2 * half, half}, holds);
       });
     }
     const Point origin{std::uint32_t(square.x), std::uint32_t(square.y)};
-    const Mask rim = shape.cover(origin).rim;
-    bool has_fuel = false;
-    for (int r = 0; r < kTileSide; ++r) {
-      for_each_column(rim[r], [&](int c) {
-        has_fuel |= find_fuel_model(behaviour.ground(centre_of({origin.x + c, origin.y + r})).fuel) != nullptr;
-      });
-    }
-    return has_fuel;
+    const Mask rim = events_.cover(ignition, origin).rim;
+    bool any = false;
+    for (int r = 0; r < kTileSide; ++r)
+      for_each_column(rim[r], [&](int c) { any |= holds(centre_of({origin.x + c, origin.y + r})); });
+    return any;
   }
 
   /// Returns whether anything else has arrived.
@@ -316,12 +325,21 @@ class Wildfire : public Waking, public Condensing, public Watching {
     memo.alight = still_alight_;
   }
 
-  /// Its rim is put out too, and then lit like any other. No path is left, so no fire comes but from there.
+  /// First takes in what has arrived, which is of the fire as it was. The front then judges the paths.
   [[gnu::noinline]] void put_out_beyond_perimeter(Tile<Wildfire>& tile, Memo& memo) {
-    memo.waiting = {};
+    begin_fire(tile, memo);
+    arrived_.clear();
+    for (const Waiting& waiting : memo.waiting) arrived_.add(waiting);
+    take_in_fire(tile);
+    arrived_.erase_if([&](const Waiting& waiting) { return !halo_.is_unburnt(waiting); });
+    still_waiting_.assign(arrived_.begin(), arrived_.end());
+    memo.waiting = still_waiting_;
+    observation_.put_out(tile.origin(), halo_);
+    memo.erased = halo_.erased();
+    const Mask kept = Halo::burnt_cells(halo_.rows());
+    note_burnt(tile, kept, memo);
     if (tile.was_blank_from(&Cells::phase)) return;
     Cells& cells = tile.cells();
-    const Mask kept = events_.enclosed(tile.origin(), tile.tick());
     for (int r = 0; r < kTileSide; ++r) for_each_column(~kept[r], [&](int c) { cells.erase(r, c); });
     still_alight_.assign(memo.alight.begin(), memo.alight.end());
     std::erase_if(still_alight_, [&](const Alight& cell) { return cells.phase[cell.row][cell.column] == kUnburnt; });
@@ -368,7 +386,9 @@ class Wildfire : public Waking, public Condensing, public Watching {
 
   void begin_fire(const Tile<Wildfire>& tile, const Memo& memo) {
     behaviour_.begin_step(tile.pages(), weather_, weather_.at(options_.start_of(tile.tick())));
-    halo_.begin(tile.origin(), memo.unburnt);
+    observation_.begin_step(events_, options_, tile.tick());
+    halo_.begin(tile.origin(), memo.unburnt, memo.erased);
+    if (memo.has_all_burnt()) halo_.burn_all();
   }
 
   /// Returns how many embers the tile has thrown.
@@ -377,11 +397,10 @@ class Wildfire : public Waking, public Condensing, public Watching {
     begin_fire(tile, memo);
     const Mask burnt_before = Halo::burnt_cells(halo_.rows());
     arrived_.clear();
-    // What was sent before an observation is of a fire that has been put out.
     if (!events_.observes(tile.tick())) take_in_fire(tile);
 
-    Front front(options_, behaviour_, speed_limit_, events_, weather_, tile.tick(), origin, tile.cells(), halo_,
-                paths_);
+    Front front(options_, behaviour_, speed_limit_, events_, observation_, weather_, tile.tick(), origin, tile.cells(),
+                halo_, paths_);
     front.receive(memo.waiting);
     front.receive(arrived_);
     if (events_.ignites(widened(tile.square(), kTileSide), tile.tick())) schedule_ignitions(tile, front);
@@ -419,13 +438,14 @@ class Wildfire : public Waking, public Condensing, public Watching {
     }
   }
 
-  /// Tells the memo and the tiles around of the cells that have burnt. No fire matters to a tile that is all burnt.
+  /// Tells the memo and the tiles around of the cells that have burnt. A tile that is all burnt still follows its halo,
+  /// as an observation may put its cells out.
   void note_burnt(Tile<Wildfire>& tile, const Mask& before, Memo& memo) const {
     constexpr std::uint32_t kHalf = Halo::kWidth;
     const Mask burnt = Halo::burnt_cells(halo_.rows());
     memo.burnt_cells = count(burnt);
-    memo.unburnt = memo.burnt_cells < kTileCells && halo_.any_has_burnt() ? halo_.rows() : std::span<const Halo::Row>();
-    if (memo.burnt_cells == kTileCells) memo.waiting = {};
+    memo.unburnt = halo_.is_partly_burnt() ? halo_.rows() : std::span<const Halo::Row>();
+    if (memo.has_all_burnt()) memo.waiting = {};
     if (burnt == before) return;
     for (const std::uint32_t left : {0U, kHalf}) {
       const auto unburnt = [&](const Mask& cells, std::uint32_t row) { return ~std::uint32_t(cells[row] >> left); };
@@ -478,6 +498,7 @@ class Wildfire : public Waking, public Condensing, public Watching {
   Georeference grid_;
   Weather weather_;
   Events events_;
+  Observation observation_;
   Behaviour behaviour_;
   SpeedLimit speed_limit_;  ///< before the smoke, as the tick that its refusal names suits both
   Smoke smoke_;
@@ -490,6 +511,7 @@ class Wildfire : public Waking, public Condensing, public Watching {
   Front::Lists paths_;
   List<Waiting> arrived_;
   std::vector<Alight> still_alight_;
+  std::vector<Waiting> still_waiting_;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 """Requests to a run's gateways, repeated until one of them answers."""
 
 import http.client
+import io
 import json
 import queue
 import re
@@ -13,14 +14,17 @@ import urllib.request
 from .keep_alive import KeepAlive
 
 BROKEN = (OSError, http.client.HTTPException)
-# A gateway holds a query for at most two minutes, and sends something on a quiet stream far more often.
+# A gateway holds a query for at most two minutes, and sends something on a quiet stream every 2 s.
 SILENCE_S = 130
+STREAM_SILENCE_S = 5
 LEAST_TRY_S = 1
 BRIEF_STATUS = "/v1/status?workers=false"
-# Both the time between probes of a gateway and the time that each may take.
+# Both the time between probes of a gateway and the time that the first may take.
 PROBE_INTERVAL_S = 0.2
 # These refuse the request itself. The others, such as 401, are the word of one gateway alone.
 VERDICTS = (400, 409, 413)
+# A gateway hangs up on a stranger who sends much more than this, and the refusal is then lost.
+LARGE_BODY_BYTES = 2**20
 
 
 class Refused(Exception):
@@ -29,6 +33,9 @@ class Refused(Exception):
     def __init__(self, status, detail):
         super().__init__(f"{status}: {detail}")
         self.status, self.detail = status, detail
+
+    def __reduce__(self) -> tuple:
+        return type(self), (self.status, self.detail), self.__dict__
 
 
 class Unavailable(TimeoutError):
@@ -84,10 +91,13 @@ class Connection:
         self.urls = [checked_url(url) for url in ([urls] if self._discovers else urls)]
         if not self.urls:
             raise ValueError("give the URL of a gateway, such as http://127.0.0.1:8700, or a list of them")
+        self._given = frozenset(self.urls)
         self.patience_s = patience_s
         self._token = checked_token(token or "")
         # Names the first run that answers, so that one which takes its address refuses what is meant for this.
         self._meant_for = {}
+        # The run whose status has named the gateways that the user did not give.
+        self._learnt_from = None
         transport = KeepAlive(context=ssl.create_default_context(cafile=authority))
         self._opener = urllib.request.build_opener(transport, NoRedirects)
 
@@ -95,13 +105,15 @@ class Connection:
         """The headers and the body of the answer. It is a POST if there is a `body`, and must be safe to repeat.
 
         An answer may rightly take minutes, so no timeout can tell a slow request from a dead gateway. While a request
-        waits, its gateway is therefore probed with a cheap one. If a probe goes unanswered, the next gateway gets the
-        request as well, and the first answer counts.
+        waits, its gateway is therefore probed with a cheap one. If it misses a probe that another gateway answers in
+        half the time, that one gets the request as well, and the first answer counts. If they all miss it, the client's
+        own link may be slow or full, so the next probe is given twice as long.
         """
         patience = patience or Patience(self.patience_s)
         if self._discovers and not path.startswith("/v1/status"):
             self.learn_gateways(self.glance(BRIEF_STATUS, patience))
         outcomes, pending, may_have_acted = queue.SimpleQueue(), set(), False
+        probe_s = PROBE_INTERVAL_S
         while True:
             if (url := self.urls[0]) not in pending and outcomes.empty():
                 pending.add(url)
@@ -110,15 +122,19 @@ class Connection:
             try:
                 url, outcome = outcomes.get(timeout=PROBE_INTERVAL_S)
             except queue.Empty:
-                if set(self.urls) - pending and not self._answers_probe(url):
-                    self.turn_to_next()
+                others = [other for other in self.urls if other not in pending]
+                if others and not self._answers_probe(url, probe_s):
+                    quick = (other for other in others if outcomes.empty() and self._answers_probe(other, probe_s / 2))
+                    if other := next(quick, None):
+                        self._turn_to(other)
+                    else:
+                        probe_s = min(2 * probe_s, max(patience.left_s() / 8, PROBE_INTERVAL_S))
                 continue
             pending.remove(url)
-            urls = self.urls
-            self.urls = urls[urls.index(url) :] + urls[: urls.index(url)]
+            self._turn_to(url)
             if not isinstance(outcome, Exception):
                 return outcome
-            obstacle = self._obstacle_in(outcome, may_have_acted or bool(body and pending))
+            obstacle = self._obstacle_in(url, outcome, may_have_acted or bool(body and pending))
             if body and not isinstance(getattr(outcome, "reason", None), ConnectionRefusedError):
                 may_have_acted = True
             self.turn_to_next(patience, f"{path}: {obstacle}")
@@ -126,6 +142,7 @@ class Connection:
     def learn_gateways(self, status):
         """Adds those that the first status names, unless the user has given a list."""
         if self._discovers and status:
+            self._learnt_from = status.get("run")
             # A token that was meant for HTTPS never goes out in the clear.
             scheme = self.urls[0].lower().split(":")[0] + ":"
             others = [url for url in status.get("other_gateways", []) if url.startswith(scheme)]
@@ -147,14 +164,16 @@ class Connection:
         """
         try:
             # If it is silent, there must be time left to ask why.
-            with self._open(url, path, None, {"Accept": "text/event-stream"}, self.patience_s / 2) as stream:
+            with self._open(
+                url, path, None, {"Accept": "text/event-stream"}, min(STREAM_SILENCE_S, self.patience_s / 2)
+            ) as stream:
                 for line in stream:
                     if line.startswith(b"data:") and line.endswith(b"\n"):
                         yield json.loads(line[5:])
                     elif line.startswith(b":"):
                         yield None
         except BROKEN as error:
-            self._obstacle_in(error)
+            self._obstacle_in(url, error)
 
     def turn_to_next(self, patience=None, obstacle=""):
         """After a pause, if there is `patience` to spend."""
@@ -163,16 +182,24 @@ class Connection:
         if patience:
             patience.pause(left + obstacle)
 
-    def _attempt(self, outcomes, url, *request):
+    def _turn_to(self, url: str) -> None:
+        urls = self.urls
+        self.urls = urls[urls.index(url) :] + urls[: urls.index(url)]
+
+    def _attempt(self, outcomes, url, path, body, headers, most_s):
         try:
-            with self._open(url, *request) as answer:
+            if body and len(body) > LARGE_BODY_BYTES:
+                self._open(url, BRIEF_STATUS, most_s=most_s).close()
+                # A file is sent in blocks, so the timeout holds for each, and not for all together.
+                body, headers = io.BytesIO(body), (headers or {}) | {"Content-Length": len(body)}
+            with self._open(url, path, body, headers, most_s) as answer:
                 outcomes.put((url, (answer.headers, answer.read())))
         except Exception as error:
             outcomes.put((url, error))
 
-    def _answers_probe(self, url):
+    def _answers_probe(self, url, most_s):
         try:
-            with self._open(url, BRIEF_STATUS, most_s=PROBE_INTERVAL_S):
+            with self._open(url, BRIEF_STATUS, most_s=most_s):
                 return True
         except BROKEN:
             return False
@@ -192,9 +219,15 @@ class Connection:
         if "Tickgrid-Run" in headers:
             self._meant_for.setdefault("Tickgrid-Run", headers["Tickgrid-Run"])
 
-    def _obstacle_in(self, error, may_have_acted=False):
-        """What stands in the way for now. Raises what another attempt would not mend."""
-        if not isinstance(error, BROKEN) or isinstance(getattr(error, "reason", None), ssl.SSLCertVerificationError):
+    def _obstacle_in(self, url, error, may_have_acted=False):
+        """What stands in the way for now. Raises what another attempt would not mend.
+
+        An address that the user did not give may lead anywhere from here, so its word counts only if it names the run.
+        """
+        if not isinstance(error, BROKEN):
+            raise error
+        counts = url in self._given or getattr(error, "headers", {}).get("Tickgrid-Run") in self._meant_for.values()
+        if counts and isinstance(getattr(error, "reason", None), ssl.SSLCertVerificationError):
             raise error
         if not isinstance(error, urllib.error.HTTPError):
             return self._without_token(error)
@@ -204,7 +237,13 @@ class Connection:
             detail = self._without_token(error.reason)
         if error.code >= 500 or error.code == 429 or (may_have_acted and error.code not in VERDICTS):
             return detail
-        raise Refused(error.code, detail) from None
+        if counts or self._serves_the_run(url):
+            raise Refused(error.code, detail) from None
+        return detail
+
+    def _serves_the_run(self, url: str) -> bool:
+        status = self.glance(BRIEF_STATUS, url=url)
+        return bool(status and self._learnt_from and status.get("run") == self._learnt_from)
 
     def _without_token(self, words):
         """A proxy may quote the request."""

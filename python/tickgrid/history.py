@@ -12,14 +12,16 @@ def table_of(history: dict[str, Any], model: dict[str, Any]) -> Any:
     import xarray  # Slow to load, and needed only here.
 
     ticks = np.arange(history["tick"] + 1)
-    coordinates = {"tick": ticks, "time_s": ("tick", ticks * model["tick_s"], {"units": "s"})}
+    coordinates: dict[str, Any] = {"tick": ticks}
+    if model["tick_s"]:
+        coordinates["time_s"] = ("tick", ticks * model["tick_s"], {"units": "s"})
     variables = {
         field["name"]: ("tick", np.array(history[field["name"]], field["type"]), {"units": field["unit"]})
         for field in model["fields"]
         if isinstance(history.get(field["name"]), list)
     }
     attributes = {key: history[key] for key in ("name", "x", "y", "arrival_s")}
-    if start := model.get("start"):
+    if model["tick_s"] and (start := model.get("start")):
         since = np.rint(ticks * model["tick_s"] * 1000).astype("timedelta64[ms]")
         coordinates["time"] = ("tick", np.datetime64(start.rstrip("Z"), "ns") + since)
         arrival_s = history["arrival_s"]

@@ -16,12 +16,14 @@ from .place import cell_at_lon_lat
 
 def last_tick_in(status):
     """A run may be resumed with another last tick, so only a gateway that hears a leader knows it."""
-    return math.inf if status["leader"] is None else max(status["last_tick"], status["tick"] or 0)
+    if status["leader"] is None or status.get("ticks_needed"):
+        return math.inf
+    return max(status["last_tick"], status["tick"] or 0)
 
 
 def why_no_tick(status, tick):
     """None if `tick` is still to come from the gateway whose status this is, as when the run is paused."""
-    if status["leader"] is None or status["alarm"]:
+    if status["leader"] is None or status["alarm"] or status.get("ticks_needed"):
         return status["alarm"] or status["reason"]
     if status["tick"] is not None and (tick is None or tick <= status["tick"]):
         return f"tick {status['tick'] if tick is None else tick} is published, but does not arrive"
@@ -88,7 +90,7 @@ class Run:
         """Yields each tick's record once and in order, from `start` or else the latest, until the run's last.
 
         It waits for as long as the run is paused or slow, but only for `patience_s` while no gateway can serve it.
-        It follows two gateways at once, so that losing one delays no tick.
+        It follows two gateways at once, so that losing one delays no tick. A branch has no ticks before its first.
         """
         tick, run, patience = start, None, Patience(self._connection.patience_s)
         while True:
@@ -97,6 +99,8 @@ class Run:
                 raise Refused(409, "another run has taken this one's address; make a new Run to follow that")
             if tick is None and status["leader"] is not None and status["tick"] is not None:
                 tick = max(self.min_tick, status["tick"])
+            if tick is not None and status.get("origin"):
+                tick = max(tick, status["origin"]["tick"] + 1)
             if tick is not None and tick > last_tick_in(status):
                 return
             if not why_no_tick(status, tick):

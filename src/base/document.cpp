@@ -21,6 +21,7 @@ struct Document::Tree {
   /// For each table, the keys that were looked up, whether or not they were there.
   std::map<const json::value*, std::set<std::string, std::less<>>> asked;
   std::set<const json::value*> ignored;
+  std::set<std::string> waived;
 };
 
 struct Settings::Node {
@@ -113,6 +114,8 @@ Document Document::from_json(const std::string& source, std::string_view text, s
   }
 }
 
+const std::set<std::string>& Document::waived() const { return tree_->waived; }
+
 Settings Document::root(Acceptance acceptance) const { return view({tree_, &tree_->root, "", acceptance}); }
 
 void Document::refuse_unread_keys() const { refuse_unread({tree_, &tree_->root, ""}); }
@@ -172,6 +175,7 @@ void Settings::refuse(std::string_view fix) const { refuse_at(*node_, fix); }
 
 void Settings::refuse_if_new(std::string_view fix) const {
   if (node_->acceptance == Acceptance::offered) refuse(fix);
+  node_->tree->waived.insert(fmt::format("{}: {}", node_->path, fix));
 }
 
 }  // namespace tickgrid

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -19,6 +20,8 @@ class Document {
   static Document from_json(const std::string& source, std::string_view text, std::size_t wrappers = 0);
 
   Settings root(Acceptance acceptance = Acceptance::offered) const;
+  /// The refusals that it was spared by having been accepted, each with its key.
+  const std::set<std::string>& waived() const;
 
   /// Throws a UserError for the first key that nobody has looked up, which is usually a misspelling.
   void refuse_unread_keys() const;

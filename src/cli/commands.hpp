@@ -46,6 +46,9 @@ struct InitArguments {
   cluster::ClusterFile cluster;
   /// Each is NAME=MACHINES.
   std::vector<std::string> zones;
+  cluster::Names may_move_to;
+  /// The folder of the cluster whose place this one takes, if any.
+  Path moved_from;
 };
 
 /// Which run an operator means. One of `dir`, `cluster` and `urls` is given.

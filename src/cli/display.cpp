@@ -105,6 +105,7 @@ std::string loss_lines(const cluster::RunStatus& status) {
   std::string lines;
   if (status.missing_copies > 0) lines += fmt::format("missing     {} copies of chunks\n", status.missing_copies);
   if (status.given_up_tick != kNoTick) lines += fmt::format("given up    saved tick {}\n", status.given_up_tick);
+  if (!status.snapshot_problem.empty()) lines += fmt::format("snapshot    has failed: {}\n", status.snapshot_problem);
   return lines;
 }
 

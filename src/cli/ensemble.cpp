@@ -12,6 +12,7 @@
 #include "data/start.hpp"
 #include "http/views.hpp"
 #include "os/resources.hpp"
+#include "tickgrid/extras.hpp"
 #include "tickgrid/random.hpp"
 
 namespace tickgrid::cli {
@@ -113,9 +114,11 @@ int run(const EnsembleArguments& arguments, scenario::Models models) {
   in_parallel(arguments.members, at_once, [&](u32 n) {
     const std::unique_ptr<Kernel> model = varied(start.scenario, members[n], first, ticks, models).kernel->clone();
     for (const protocol::Input& input : beginning.founding.planned_inputs)
-      grid::add_input(*model, input.json, input.tick, Acceptance::offered);
+      grid::add_input(*model, input.json, input.tick, input.tick < first ? Acceptance::accepted : Acceptance::offered);
+    if (const Varying* const varying = extras_of(*model).varying) varying->check_variation();
   });
   os::create_output_folder(arguments.out);
+  cells.require_no_export_in(arguments.out);
 
   data::Progress progress(fmt::format("running {} members", arguments.members), arguments.members * (ticks - first));
   in_parallel(arguments.members, at_once, [&](u32 n) {
@@ -127,8 +130,8 @@ int run(const EnsembleArguments& arguments, scenario::Models models) {
   });
 
   const Description description = start.scenario.kernel->describe();
-  cells.write(http::model_json(start.scenario, description, {.last_tick = ticks - 1}), ticks - 1, arguments.out);
-  os::replace_file(arguments.out / "members.csv", table_of(members), os::Durability::durable);
+  cells.write(http::model_json(start.scenario, description, {.last_tick = ticks - 1}), ticks - 1, table_of(members),
+              arguments.out);
   std::ranges::sort(members, {}, &Member::area_ha);
   fmt::print("wrote tick {} of {} members to {}; they burn from {:.0f} to {:.0f} ha\n", ticks - 1, members.size(),
              arguments.out.string(), members.front().area_ha, members.back().area_ha);

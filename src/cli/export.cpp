@@ -10,6 +10,7 @@
 #include "data/folder_source.hpp"
 #include "data/snapshot_source.hpp"
 #include "data/tick_reader.hpp"
+#include "grid/description.hpp"
 #include "grid/reference.hpp"
 #include "grid/snapshot.hpp"
 #include "http/problem_types.hpp"
@@ -80,7 +81,7 @@ std::vector<grid::Window> edge_windows(std::string_view model, i64 step) {
 }
 
 std::string model_of(const Scenario& scenario) {
-  return http::model_json(scenario, scenario.kernel->describe(), {.last_tick = scenario.ticks - 1});
+  return http::model_json(scenario, grid::checked_description(*scenario.kernel), {.last_tick = scenario.ticks - 1});
 }
 
 Tick export_scenario(const ExportArguments& arguments, scenario::Models models) {

@@ -8,8 +8,9 @@ namespace tickgrid::cli {
 namespace {
 
 struct GuardArguments {
-  Address listen;
-  Path socket;
+  Address peers;
+  Address clients;
+  Path sockets;
   Path folder;
   std::size_t own_index = 0;
   /// Each one's name and beacon.
@@ -19,7 +20,9 @@ struct GuardArguments {
 [[noreturn]] int run(const GuardArguments& guard) {
   etcd::EtcdServiceOptions member{.own_index = guard.own_index, .folder = guard.folder};
   for (const auto& [name, beacon] : guard.seats) member.members.push_back({.name = name, .status = beacon});
-  const etcd::MemberProxy proxy(guard.listen, guard.socket, std::nullopt, cluster::guard_of_log(member));
+  const etcd::MemberProxy peers(guard.peers, guard.sockets / "peers:0", std::nullopt, cluster::guard_of_log(member),
+                                true);
+  const etcd::MemberProxy clients(guard.clients, guard.sockets / "clients:0", std::nullopt, {}, true);
   while (true) ::pause();
 }
 
@@ -27,8 +30,9 @@ struct GuardArguments {
 
 void add_etcd_guard(CommandLine& line) {
   auto [command, guard] = line.add<GuardArguments>("", "etcd-guard", "Listen for a member of etcd; `node` starts this");
-  command.add_option("--listen", guard.listen)->check(host_and_port())->required();
-  command.add_option("--socket", guard.socket)->required();
+  command.add_option("--peers", guard.peers)->check(host_and_port())->required();
+  command.add_option("--clients", guard.clients)->check(host_and_port())->required();
+  command.add_option("--sockets", guard.sockets)->required();
   command.add_option("--data", guard.folder)->required();
   command.add_option("--id", guard.own_index)->required();
   command.add_option("--seat", guard.seats)->required();

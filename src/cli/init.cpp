@@ -4,6 +4,7 @@
 
 #include "cli/commands.hpp"
 #include "cluster/begun_mark.hpp"
+#include "cluster/moved_cluster.hpp"
 #include "cluster/worker_layout.hpp"
 #include "data/start.hpp"
 #include "os/resources.hpp"
@@ -19,19 +20,20 @@ cluster::Zone parse_zone(const std::string& text) {
   return {text.substr(0, equals), cluster::expand_names({text.substr(equals + 1)})};
 }
 
-/// The first machine of each zone, then the second of each, and so on. Without zones, the machines keep their order.
-cluster::Names across_zones(const cluster::ClusterFile& cluster) {
+/// The first lasting machine of each zone, then the second of each, and so on. Without zones, they keep their order.
+cluster::Names lasting_across_zones(const cluster::ClusterFile& cluster) {
   std::map<std::string, u32> seen_in_zone;
   std::multimap<u32, std::string> by_turn;
-  for (const std::string& machine : cluster.machines)
-    by_turn.emplace(seen_in_zone[cluster.zone_of(machine)]++, machine);
+  for (const std::string& machine : cluster.machines) {
+    if (cluster.is_lasting(machine)) by_turn.emplace(seen_in_zone[cluster.zone_of(machine)]++, machine);
+  }
   cluster::Names order;
   for (const auto& [turn, machine] : by_turn) order.push_back(machine);
   return order;
 }
 
-/// Expands the patterns of machine names. A role for which no machine was named goes to the first machines, taken from
-/// the zones in turn.
+/// Expands the patterns of machine names. A role for which no machine was named goes to the first lasting machines,
+/// taken from the zones in turn.
 cluster::ClusterFile complete(const InitArguments& init) {
   cluster::ClusterFile cluster = init.cluster;
   for (const std::string& zone : init.zones) cluster.zones.push_back(parse_zone(zone));
@@ -39,7 +41,10 @@ cluster::ClusterFile complete(const InitArguments& init) {
                                 &cluster.no_workers, &cluster.no_store, &cluster.lasting}) {
     *names = cluster::expand_names(*names);
   }
-  const cluster::Names order = across_zones(cluster);
+  if (!init.moved_from.empty()) cluster::inherit_roles(cluster, cluster::ClusterFile::load(init.moved_from));
+  const cluster::Names order = lasting_across_zones(cluster);
+  if (!cluster.lasting.empty() && order.size() < protocol::kCopies)
+    throw UserError("--lasting: name at least 3 machines that have a store, and are among --machines");
   const auto fill = [&](cluster::Names& role, int from, int to) {
     if (role.empty() && std::ssize(order) >= to) role.assign(order.begin() + from, order.begin() + to);
   };
@@ -50,6 +55,19 @@ cluster::ClusterFile complete(const InitArguments& init) {
   if (!cluster.snapshots.folder.empty()) cluster.snapshots.folder = std::filesystem::absolute(cluster.snapshots.folder);
   cluster.name = fmt::format("cluster-{:016x}", os::random_word());
   return cluster;
+}
+
+/// After a reboot, etcd waits for every member. Of the other roles, one is enough.
+void require_lasting_roles(const cluster::ClusterFile& cluster) {
+  const auto lasts = [&](const std::string& machine) { return cluster.is_lasting(machine); };
+  if (const auto member = std::ranges::find_if_not(cluster.etcd, lasts); member != cluster.etcd.end())
+    throw UserError(fmt::format("--etcd: {} may vanish; name only machines that are among --lasting", *member));
+  const auto require_one = [&](std::string_view option, const cluster::Names& machines) {
+    if (std::ranges::none_of(machines, lasts))
+      throw UserError(fmt::format("{}: all of them may vanish; name a machine that is among --lasting", option));
+  };
+  require_one("--coordinators", cluster.coordinators);
+  require_one("--gateways", cluster.gateways);
 }
 
 /// Writes the files for Prometheus's file-based service discovery. Unless the cluster file says otherwise, each machine
@@ -99,18 +117,20 @@ bool lengthen_run(const Path& dir, const data::Start& start, scenario::Models mo
 }  // namespace
 
 int run(const InitArguments& init, scenario::Models models) {
-  const data::Start start = data::Start::read(init.start, init.dir, init.cluster.run.ticks, models);
+  const cluster::ClusterFile wanted = complete(init);
+  const Path file = init.dir / cluster::kClusterFileName;
+  const data::Start start = data::Start::read(init.start, init.dir, wanted.run.ticks, models);
   const Scenario& scenario = start.scenario;
   if (init.cluster.threads && init.cluster.worker_memory_bytes != 0)
     cluster::require_room_for_threads(init.cluster.worker_memory_bytes, *init.cluster.threads);
-  const Path file = init.dir / cluster::kClusterFileName;
-  const std::string text = complete(init).text();
+  const std::string text = wanted.text();
   const cluster::ClusterFile cluster = cluster::ClusterFile::parse(file, text);
   if (std::filesystem::exists(file)) {
     if (lengthen_run(init.dir, start, models)) return 0;
     throw UserError(fmt::format("{}: already there, and a run may depend on it; use another --dir", file.string()));
   }
 
+  require_lasting_roles(cluster);
   os::create_writable_folder(init.dir);
   scenario::holds_scenario(init.dir, scenario);
   if (!cluster.snapshots.folder.empty()) os::create_writable_folder(cluster.snapshots.folder);
@@ -119,7 +139,9 @@ int run(const InitArguments& init, scenario::Models models) {
   if (!cluster.insecure) {
     cluster::Names servers = cluster.etcd;
     servers.insert(servers.end(), cluster.gateways.begin(), cluster.gateways.end());
-    cluster::CredentialsFolder{cluster.credentials()}.create(cluster.name, servers);
+    const cluster::CredentialsFolder secrets{cluster.credentials()};
+    secrets.create(cluster.name, servers, cluster::expand_names(init.may_move_to));
+    if (!init.moved_from.empty()) secrets.inherit({init.moved_from / secrets.path.filename()}, cluster.gateways);
   }
   write_prometheus_targets(cluster);
   std::filesystem::remove(cluster::begun_mark_in(init.dir));

@@ -20,6 +20,9 @@ namespace {
 
 using cluster::NodeMachine;
 
+constexpr int kTriesToDepart = 3;
+constexpr Duration kLastPollTimeout = 3s;
+
 /// Every machine polls the run's status, so each starts with a gateway that its name picks.
 std::vector<net::HttpServer> gateways_for(const cluster::NodeArguments& node, const cluster::ClusterFile& cluster) {
   std::vector<net::HttpServer> gateways =
@@ -37,6 +40,7 @@ NodeMachine::Options options_for(const cluster::NodeArguments& node, const clust
           .grace = cluster::from_seconds(node.grace_s),
           .has_store = roles.has_store(),
           .is_lasting = roles.is_lasting(),
+          .coordinates = roles.coordinates(),
           .polls_gateways = roles.may_poll_gateways(),
           .remembers_run = !cluster::refusal_to_begin(roles.begun_marks()).empty(),
           .obeyed_stop = std::strtoull(os::read_file(stop_file).value_or("").c_str(), nullptr, 10),
@@ -52,16 +56,22 @@ class Node {
         roles_(node, cluster, scenario, notify_),
         snapshots_(cluster.snapshots, roles_.coordinates(), gateways_for(node, cluster), scenario, notify_) {}
 
-  int run() {
+  /// Returns the exit status, or nothing if the machine must join again.
+  std::optional<int> run() {
     while (!roles_.start()) {
       if (signals_.wait(500ms)) return 0;
     }
     NodeMachine machine(options_for(node_, roles_), std::chrono::steady_clock::now());
     NodeMachine::Step step;
     while (!std::holds_alternative<NodeMachine::Exit>(step.task)) {
+      if (!is_leaving_ && roles_.has_moved()) {
+        notify_("this machine has a new address, so its roles are started again");
+        return std::nullopt;
+      }
       NodeMachine::Outcome outcome = std::visit([this](const auto& task) { return perform(task); }, step.task);
-      const NodeMachine::Roles roles{cluster::read_ending(roles_.data().ending()), roles_.any_worker_runs(),
-                                     is_draining_ && roles_.drain_store()};
+      const NodeMachine::Roles roles{
+          cluster::read_ending(roles_.data().ending()), roles_.any_worker_runs(), is_draining_ && roles_.drain_store(),
+          cluster::does_coordinator_answer(roles_.data().ending()), cluster::do_roles_ask(roles_.data().ending())};
       step = machine.handle(std::chrono::steady_clock::now(), std::move(outcome), roles);
       carry_out(step);
     }
@@ -69,25 +79,47 @@ class Node {
   }
 
  private:
+  /// Empty if this machine has never heard it.
+  std::string run_name() const {
+    std::string run = status_.run.empty() ? data::run_witnessed_in(roles_.data().store()) : status_.run;
+    for (const Path& mark : roles_.begun_marks()) {
+      if (run.empty()) run = cluster::run_in_begun_mark(mark);
+    }
+    return run;
+  }
+
   void carry_out(const NodeMachine::Step& step) {
     if (step.excuses_roles) cluster::excuse_from_asking(roles_.data().ending(), *step.excuses_roles);
     if (step.marks_run_as_begun && !std::exchange(has_marked_, true)) mark_run_as_begun();
-    if (step.sees_run_go_on) snapshots_.note_that_run_goes_on();
+    if (step.sees_run_go_on) snapshots_.note_that_run_goes_on(status_);
     if (step.obeyed_stop != 0) remember_stop(step.obeyed_stop);
     std::ranges::for_each(step.notices, notify_);
     if (!step.drains_roles) return;
     is_draining_ = true;
+    cluster::watch_questions(roles_.data().ending());
     roles_.drain_store();
     roles_.drain_workers();
   }
 
   NodeMachine::Outcome perform(NodeMachine::Wait wait) {
-    return NodeMachine::Waited{signals_.wait(wait.length).has_value()};
+    const bool is_signalled = signals_.wait_for_interrupt(wait.length).has_value();
+    is_leaving_ |= is_signalled;
+    return NodeMachine::Waited{is_signalled};
   }
 
   NodeMachine::Outcome perform(NodeMachine::Poll) { return NodeMachine::Polled{poll_status()}; }
 
-  NodeMachine::Outcome perform(NodeMachine::Save) { return NodeMachine::Saved{order("/v1/save"), poll_status()}; }
+  NodeMachine::Outcome perform(NodeMachine::Depart depart) {
+    const std::string path = fmt::format("/v1/stop?departs={}", depart.stop);
+    // A gateway holds an order for as long as nobody leads, so each try is short.
+    for (int tries = 0; tries < kTriesToDepart; ++tries) {
+      const std::optional<cluster::RunStatus> status = gateway_.brief_status(kLastPollTimeout);
+      if (!status || !status->leader) break;
+      const auto answer = gateway_.post(path, NodeMachine::kPollTimeout).status;
+      if (answer == 200 || answer == 409) return NodeMachine::Departed{answer == 409};
+    }
+    return NodeMachine::Departed{};
+  }
 
   NodeMachine::Outcome perform(NodeMachine::Lift lift) {
     return NodeMachine::Lifted{order(fmt::format("/v1/resume?holder={}", lift.stop))};
@@ -95,14 +127,32 @@ class Node {
 
   NodeMachine::Outcome perform(NodeMachine::Snapshot snapshot) {
     NodeMachine::Snapshotted outcome;
-    const auto waits = [&](Duration wait) { return outcome.is_signalled |= signals_.wait(wait).has_value(); };
-    outcome.is_there = snapshots_.conclude({snapshot.saved_tick, snapshot.is_at_rest}, waits);
+    const protocol::Ending awaited = cluster::read_ending(roles_.data().ending());
+    const auto is_undone = [&] {
+      return is_end_undone(snapshot.saved_tick, awaited.is_over() ? awaited.stop : status_.stop_id);
+    };
+    const auto waits = [&](Duration wait) {
+      if (snapshot.heeds_signals) return outcome.is_signalled |= signals_.wait(wait).has_value();
+      std::this_thread::sleep_for(wait);
+      return false;
+    };
+    outcome.is_there = snapshots_.conclude({snapshot.saved_tick, snapshot.patience, run_name()}, waits, is_undone);
+    is_leaving_ |= outcome.is_signalled;
     return outcome;
   }
 
-  NodeMachine::Outcome perform(NodeMachine::StepDown) { return NodeMachine::SteppedDown{roles_.step_down()}; }
+  NodeMachine::Outcome perform(NodeMachine::StepDown) {
+    return NodeMachine::SteppedDown{roles_.step_down(), roles_.is_etcd_silent()};
+  }
 
   NodeMachine::Outcome perform(NodeMachine::Exit) const { throw Violation("an exit has no outcome"); }
+
+  /// The final snapshot of such an end is gone, or will never come.
+  bool is_end_undone(Tick saved_tick, u64 stop) {
+    const protocol::Ending now = cluster::read_ending(roles_.data().ending());
+    const bool is_lifted = now.kind == protocol::Ending::Kind::goes_on && stop != 0 && now.stop == stop;
+    return !roles_.coordinates() && (is_lifted || now.saved_tick > saved_tick);
+  }
 
   bool order(const std::string& path) { return gateway_.post(path, NodeMachine::kOrderTimeout).status == 200; }
 
@@ -110,8 +160,7 @@ class Node {
   std::optional<cluster::RunStatus> poll_status() {
     auto status = gateway_.brief_status(NodeMachine::kPollTimeout);
     if (!status) return status;
-    if (std::exchange(gateway_build_, status->gateway_build) != status->gateway_build) warn_of_other_build();
-    run_ = status->run;
+    if (std::exchange(status_, *status).gateway_build != status->gateway_build) warn_of_other_build();
     display_.show(*status);
     return status;
   }
@@ -119,18 +168,18 @@ class Node {
   void mark_run_as_begun() {
     // A store that still has another run's data is left out, and the status says so.
     if (store_was_empty_) {
-      for (const Path& mark : roles_.begun_marks()) cluster::refuse_mark_of_other_run(mark, run_);
+      for (const Path& mark : roles_.begun_marks()) cluster::refuse_mark_of_other_run(mark, status_.run);
     }
-    for (const Path& mark : roles_.begun_marks()) cluster::write_begun_mark(mark, run_, notify_);
+    for (const Path& mark : roles_.begun_marks()) cluster::write_begun_mark(mark, status_.run, notify_);
   }
 
   /// This machine's roles are refused in that case, but only their own logs say so, and the run's status may look well.
   void warn_of_other_build() {
-    if (gateway_build_ == os::build_id()) return;
+    if (status_.gateway_build == os::build_id()) return;
     notify_(
         fmt::format("this machine runs build {}, and the gateway at {} runs build {}; different builds "
                     "refuse each other, so install the same program on every machine",
-                    os::build_id(), gateway_.url(), gateway_build_));
+                    os::build_id(), gateway_.url(), status_.gateway_build));
   }
 
   void remember_stop(u64 stop) try {
@@ -147,11 +196,11 @@ class Node {
   cluster::MachineRoles roles_;
   data::SnapshotSeries snapshots_;
   const bool store_was_empty_ = !os::read_file(roles_.data().store() / protocol::kWitnessFile);
-  /// These two are from the last status.
-  std::string gateway_build_;
-  std::string run_;
+  /// The last that a gateway has given.
+  cluster::RunStatus status_;
   bool has_marked_ = false;
   bool is_draining_ = false;
+  bool is_leaving_ = false;
 };
 
 }  // namespace
@@ -161,9 +210,10 @@ int run(const cluster::NodeArguments& node, scenario::Models models) {
   const cluster::ClusterFile cluster = cluster::ClusterFile::load(node.cluster);
   const Scenario scenario = scenario::load_scenario(scenario::scenario_copy_in(cluster.folder), models);
   cluster::ticks_to_run(scenario, cluster.run.ticks);
-  const int exit_status = Node(node, cluster, scenario).run();
+  std::optional<int> exit_status;
+  while (!exit_status) exit_status = Node(node, cluster, scenario).run();
   const bool is_retracted = data::retract_final_if_behind(cluster.snapshots.folder, node.data, notify_at_exit);
-  return is_retracted ? std::max(exit_status, 1) : exit_status;
+  return is_retracted ? NodeMachine::kEndedBadly : *exit_status;
 }
 
 }  // namespace tickgrid::cli

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
+#include <future>
 #include <thread>
 
 #include "cli/display.hpp"
@@ -27,6 +28,28 @@ cluster::RunStatus status_from(const std::string& body) {
 std::string status_page(cluster::GatewayClient& gateway, bool as_json) {
   const std::string body = body_of(gateway, gateway.get("/v1/status", kStatusTimeout));
   return as_json ? body + "\n" : status_table(status_from(body));
+}
+
+/// What an order is tied to, however late it arrives. It is blank if no gateway answers.
+cluster::RunStatus present_state(cluster::GatewayClient& gateway) {
+  return gateway.brief_status(kStatusTimeout).value_or(cluster::RunStatus{});
+}
+
+/// The first gateway to answer may be one that has just been cut off, so the others get a moment too.
+std::string fence_of(cluster::GatewayClient& gateway, const std::vector<net::HttpServer>& all, std::string_view order) {
+  cluster::RunStatus seen = present_state(gateway);
+  if (order == "trust-log") return fmt::format("?roll_call={}", seen.roll_call);
+  std::vector<std::future<std::optional<cluster::RunStatus>>> others;
+  for (const net::HttpServer& other : all) {
+    if (other.url == gateway.url()) continue;
+    others.push_back(std::async(std::launch::async,
+                                [&other] { return cluster::GatewayClient(std::vector{other}).brief_status(1s); }));
+  }
+  for (auto& other : others) {
+    if (const auto status = other.get(); status && status->run == seen.run)
+      seen.last_order = std::max(seen.last_order, status->last_order);
+  }
+  return seen.last_order ? fmt::format("?after={}", *seen.last_order) : "";
 }
 
 }  // namespace
@@ -80,9 +103,12 @@ int run(const StatusArguments& status) {
 int run(const OrderArguments& order) {
   static const std::map<std::string, std::string_view> outcomes{
       {"pause", "pausing at tick"}, {"save", "saved tick"}, {"stop", "saving and stopping at tick"}};
-  cluster::GatewayClient gateway(gateways_of(order.where));
+  const std::vector<net::HttpServer> gateways = gateways_of(order.where);
+  cluster::GatewayClient gateway(gateways);
   gateway.keep_to_one_run();
-  const std::string target = "/v1/" + order.order + (order.keep_pause ? "?keep_pause=true" : "");
+  std::string target = "/v1/" + order.order;
+  if (order.order != "save") target += fence_of(gateway, gateways, order.order);
+  if (order.keep_pause) target += target.ends_with(order.order) ? "?keep_pause=true" : "&keep_pause=true";
   // The operator has vouched for the log as it is now. A repetition might reach a leader that has read another.
   const std::string answer = order.order == "trust-log" ? body_of(gateway, gateway.post_once(target, kWordPatience))
                                                         : send_order(gateway, target);
@@ -102,7 +128,8 @@ int run(const ForgetArguments& forget) {
   }
   cluster::GatewayClient gateway(gateways_of(forget.where));
   const std::string target =
-      fmt::format("/v1/forget?machines={}&trust_log={}", fmt::join(machines, ","), forget.trust_log);
+      fmt::format("/v1/forget?machines={}&trust_log={}{}", fmt::join(machines, ","), forget.trust_log,
+                  forget.trust_log ? fmt::format("&roll_call={}", present_state(gateway).roll_call) : "");
   require_success(gateway, gateway.post_once(target, kWordPatience));
   fmt::print("the run has no store on {} any more\n", fmt::join(machines, ", "));
   return 0;

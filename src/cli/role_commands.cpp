@@ -2,6 +2,7 @@
 #include "cli/command_line.hpp"
 #include "cli/guard_command.hpp"
 #include "cluster/roles.hpp"
+#include "data/snapshot_series.hpp"
 
 namespace tickgrid::cli {
 namespace {
@@ -103,6 +104,10 @@ void add_gateway(CommandLine& line) {
   add_follower(command, gateway.role);
   add_address(command, "--http", gateway.http, "For clients; HTTPS and tokens with --credentials")
       ->capture_default_str();
+  command.add_option("--snapshots", gateway.snapshots, "Remove the link `final` there once the run goes on")
+      ->type_name("DIR");
+  command.add_flag("--supervised", gateway.is_supervised)->group("");
+  gateway.remove_ends = data::remove_ends;
   command.add_flag("--owner-only", gateway.owner_only,
                    "Plain HTTP with no tokens; on loopback, only for this user and root");
   command

@@ -7,8 +7,10 @@
 #include "cli/record_printer.hpp"
 #include "cli/upgrade.hpp"
 #include "cluster/begun_mark.hpp"
+#include "cluster/first_command.hpp"
 #include "cluster/gateway_client.hpp"
 #include "cluster/local_cluster.hpp"
+#include "data/snapshot_links.hpp"
 #include "data/snapshot_series.hpp"
 #include "data/start.hpp"
 #include "os/process.hpp"
@@ -51,9 +53,9 @@ class Up {
         status_{.last_tick = last_tick} {}
 
   int run() {
+    const Path& source = up_.start.from.empty() ? up_.start.scenario : up_.start.from;
     display_.notify(fmt::format("{} {} in {}; the map is at {}/", cluster_.resumes() ? "resuming" : "starting",
-                                (up_.start.from.empty() ? up_.start.scenario : up_.start.from).string(),
-                                up_.dir.string(), gateways_[0].url));
+                                source.empty() ? "the run" : source.string(), up_.dir.string(), gateways_[0].url));
     // The status is read once before any worker starts, to tell the ticks of this launch from those published earlier.
     // A tick that was about to be saved will not be published again, so that must be settled too.
     while (up_.json && cluster_.resumes() && !(refresh() && status_.leader && !status_.save_pending)) {
@@ -62,7 +64,7 @@ class Up {
     if (up_.json) printer_.emplace(gateways_, status_);
     cluster_.start_workers();
     while (true) {
-      if (const auto signal = signals_.wait(kPollEvery)) return interrupt(*signal);
+      if (const auto signal = signals_.wait_for_interrupt(kPollEvery)) return interrupt(*signal);
       if (printer_ && printer_->reader_is_gone()) return interrupt(SIGPIPE);
       cluster_.serve_scale_request();
       refresh();
@@ -105,10 +107,13 @@ class Up {
       return 1;
     }
     if (!status_.stopped() && !status_.finished()) {
-      if (status_.goes_on()) snapshots_.note_that_run_goes_on();
+      if (status_.goes_on()) snapshots_.note_that_run_goes_on(status_);
       return std::nullopt;
     }
     const bool has_snapshot = leave_snapshot();
+    // The run may have been resumed while that was written.
+    if (!is_snapshot_interrupted_ && !up_.snapshots.folder.empty()) refresh(kShutdownTimeout);
+    if (status_.goes_on()) return std::nullopt;
     if (!status_.stopped() && up_.stay && !is_snapshot_interrupted_) return std::nullopt;
     if (has_unprinted_records()) return await_reader();
     if (!status_.finished()) say_how_to_resume();
@@ -118,7 +123,9 @@ class Up {
 
   /// Returns false if the run is to leave a final snapshot, and has not.
   bool leave_snapshot() {
-    return snapshots_.conclude({status_.saved_tick}, [this](Duration wait) {
+    // It may still lack the tick and the inputs that it is to start from.
+    if (!has_begun_ && status_.saved_tick == kNoTick) return true;
+    return snapshots_.conclude({.saved_tick = status_.saved_tick, .run = status_.run}, [this](Duration wait) {
       return is_snapshot_interrupted_ |= signals_.wait(wait).has_value();
     });
   }
@@ -152,8 +159,10 @@ class Up {
 
   bool is_worth_stopping(bool has_answered) const {
     if (status_.finished()) return false;
-    const bool may_soon_run = has_begun_ && !status_.at_rest && !status_.alarmed();
-    return (has_answered && status_.state == "running") || (may_soon_run && owes_snapshot());
+    // The last tick may be saved, with the stores' word on its copies still to come.
+    const bool is_under_way =
+        status_.state == "running" || (status_.state == "finished" && status_.missing_copies == 0);
+    return (has_answered && is_under_way) || (has_begun_ && !status_.alarmed() && owes_snapshot());
   }
 
   /// Unlike a save, a stop leaves no published tick unsaved, which the next build would have to reproduce.
@@ -167,7 +176,8 @@ class Up {
       return waited < kShutdownTimeout || (waited < patience && !signals_.wait(0s));
     };
     while (true) {
-      if (status_.intent != "stop") gateway_.post("/v1/stop?keep_pause=true", kShutdownTimeout);
+      if (status_.intent != "stop" && status_.state != "finished")
+        gateway_.post("/v1/stop?keep_pause=true", kShutdownTimeout);
       refresh(kShutdownTimeout);
       if (status_.stopped() || status_.finished() || !has_time()) return;
       std::this_thread::sleep_for(kPollEvery);
@@ -177,7 +187,7 @@ class Up {
   /// Handles a signal. It reads the status again first, because a short run can start and finish between two polls.
   int interrupt(int signal) {
     if (is_worth_stopping(refresh(kShutdownTimeout))) stop_the_run();
-    const bool is_saved = status_.at_rest || status_.finished();
+    const bool is_saved = status_.stopped() || status_.finished();
     if (!is_saved && owes_snapshot())
       display_.notify(data::no_final_snapshot(up_.snapshots.folder, "it had not yet stopped"));
     const bool has_snapshot = is_saved && leave_snapshot();
@@ -225,7 +235,9 @@ class Up {
 
 int run(const cluster::UpArguments& up, scenario::Models models) {
   os::raise_descriptor_limit();
-  const data::Start start = data::Start::read(up.start, up.dir, up.run.ticks, models);
+  const data::SnapshotLinks links(up.snapshots.folder, cluster::run_in_begun_mark(cluster::begun_mark_in(up.dir)));
+  const auto is_as_left = [&](const std::string& link) { return links.is_as_it_was_left(link); };
+  const data::Start start = data::Start::read(cluster::start_of_launch(up, is_as_left), up.dir, up.run.ticks, models);
   if (!up.snapshots.folder.empty()) os::create_writable_folder(up.snapshots.folder);
   const int exit_status = Up(up, start, cluster::ticks_to_run(start.scenario, up.run.ticks) - 1).run();
   const bool is_retracted = data::retract_final_if_behind(up.snapshots.folder, up.dir, notify_at_exit);

@@ -112,7 +112,7 @@ void force_upgrade(const std::vector<net::HttpServer>& gateways, const cluster::
   notify(fmt::format("the run goes on with build {}, unchecked; its status records that", upgrade.to));
   if (upgrade.through_tick <= status.saved_tick) return;
   notify(fmt::format(
-      "ticks {} to {} were published but not saved; the run will halt if this build computes them differently",
+      "ticks {} to {} were published but not saved; this build computes them anew, so clients should read them again",
       status.saved_tick + 1, upgrade.through_tick));
 }
 

@@ -1,6 +1,7 @@
 // The options of the commands in commands.hpp.
 #include "cli/command_line.hpp"
 #include "cli/commands.hpp"
+#include "cluster/moved_cluster.hpp"
 
 namespace tickgrid::cli {
 namespace {
@@ -28,6 +29,7 @@ void add_start(CLI::App& command, cluster::StartArguments& start) {
   CLI::Option* from = add_path(command, "--from", "FOLDER", start.from, "Start after this snapshot's tick");
   add_path(command, "--inputs", "FILE", start.inputs,
            "Inputs that are bound to their ticks, as GET /v1/inputs gives them");
+  command.add_flag("--keep-pause", start.keep_pause, "Begin paused if the snapshot's run was paused")->needs(from);
   command.add_flag("--force-upgrade", start.force_upgrade,
                    "Go on from another build's tick without checking that this computes the same");
   add_accept_incomplete(command, start.accept_incomplete)->needs(from);
@@ -129,6 +131,13 @@ void add_init(CommandLine& line) {
   };
   add_start(command, init.start);
   add_path(command, "--dir", "DIR", init.dir, "The folder to write, which every machine gets")->required();
+  // Options take effect in the order in which they are declared, so those below overrule the earlier cluster.
+  add_path(command, "--moved-from", "DIR", init.moved_from,
+           "Keep this earlier cluster's credentials, and each setting that is not given")
+      ->each([&given = init](const std::string& earlier) {
+        const std::string text = os::read_required_file(Path(earlier) / cluster::kClusterFileName);
+        given.cluster = cluster::settings_of(cluster::ClusterFile::parse(given.dir / cluster::kClusterFileName, text));
+      });
   add_names("--machines", cluster.machines, "Host names or addresses, such as head,node[1-99]")->required();
   add_names("--zone", init.zones, "Machines that may fail together, such as rack1=node[1-40]; give it for each zone")
       ->type_name("ZONE=NAMES");
@@ -138,6 +147,7 @@ void add_init(CommandLine& line) {
   add_names("--no-workers", cluster.no_workers, "Machines that run no workers");
   add_names("--no-store", cluster.no_store, "Machines that run no store");
   add_names("--lasting", cluster.lasting, "Machines that are relied on to keep the run; by default all of --machines");
+  add_names("--may-move-to", init.may_move_to, "Machines on which --moved-from can keep the clients' authority.pem");
   add_names("--external-etcd", cluster.external_etcd, "Use this etcd instead")
       ->type_name("HOST:PORT,...")
       ->delimiter(',');

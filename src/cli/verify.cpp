@@ -1,10 +1,13 @@
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "cli/operate.hpp"
 #include "cluster/machine_roles.hpp"
 #include "data/run_storage.hpp"
 #include "data/snapshot_index.hpp"
 #include "data/snapshot_source.hpp"
+#include "data/store_remains.hpp"
 #include "os/process.hpp"
 #include "os/resources.hpp"
 
@@ -66,10 +69,16 @@ data::AuditReport with_imported_pages(data::AuditReport report, const Scenario& 
   return report;
 }
 
+void report_essentials(const data::StoreFolders& folders, const Scenario& scenario, scenario::Models models,
+                       data::AuditReport& report) {
+  for (const auto& [machine, folder] : folders) data::audit_essentials(folder, scenario, models, report);
+}
+
 data::AuditReport audit_local_run(const Path& dir, scenario::Models models) {
   const data::RunStorage run(dir, models);
   data::AuditReport report =
       run.has_etcd() ? audit(run.etcd(), run.folders(), run.scenario()) : data::audit_files(run.folders());
+  report_essentials(run.folders(), run.scenario(), models, report);
   run.require_undisturbed();
   const data::AuditReport disks = run.etcd_disks();
   report.lines.insert(report.lines.end(), disks.lines.begin(), disks.lines.end());
@@ -80,8 +89,15 @@ data::AuditReport audit_local_run(const Path& dir, scenario::Models models) {
 /// Only a leader that hears the other machines can tell that they still exist.
 data::AuditReport with_unseen_chunks(data::AuditReport report, const RunLocation& where) {
   if (report.unseen_chunks == 0) return report;
-  const std::optional<cluster::RunStatus> status =
-      cluster::GatewayClient(gateways_of(where)).brief_status(kStatusTimeout);
+  cluster::GatewayClient gateway(gateways_of(where));
+  const Instant deadline = std::chrono::steady_clock::now() + kStatusTimeout;
+  std::optional<cluster::RunStatus> status = gateway.brief_status(kStatusTimeout);
+  // The stores speak of a tick that has just been saved in their next heartbeats.
+  while (status && !status->saved_tick_is_held && status->missing_copies == 0 &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(50ms);
+    status = gateway.brief_status(kStatusTimeout);
+  }
   if (!status || !status->leader || !status->saved_tick_is_held || status->missing_copies > 0) {
     report.doubt(
         fmt::format("unknown: whether {} chunks have any copy; none is here, and no leader vouches for all the others",
@@ -102,6 +118,7 @@ data::AuditReport audit_machines(const VerifyArguments& verify, scenario::Models
   const Scenario scenario = scenario::load_scenario(scenario::scenario_copy_in(cluster.folder), models);
   data::AuditReport report =
       with_unseen_chunks(audit(cluster.etcd_options(), folders, scenario), {.cluster = verify.cluster});
+  report_essentials(folders, scenario, models, report);
   return with_imported_pages(std::move(report), scenario, coordinates);
 }
 

@@ -24,6 +24,8 @@ struct StartArguments {
   /// Gains a run back from too few stores' folders, which is nothing to measure. Off, since an acknowledged input may
   /// be missing. Turn it on if the other folders are gone for good (journal/snapshots.md).
   bool accept_incomplete = false;
+  /// For a run that only moves to other machines. A branch is usually taken from a paused run in order to go on.
+  bool keep_pause = false;
 };
 
 struct UpArguments {

@@ -6,6 +6,8 @@
 
 namespace tickgrid::cluster {
 
+inline constexpr const char* kUnknownBuild = "unknown";
+
 /// A beginning whose chunks are still in their snapshot.
 struct OfferedBeginning {
   protocol::Beginning beginning;
@@ -16,7 +18,7 @@ Path beginning_in(const Path& run_folder);
 
 /// For a folder that holds no run yet. The chunks are linked if they can be, and otherwise copied.
 void write_beginning(const Path& run_folder, const std::optional<OfferedBeginning>& offered);
-/// For a folder that holds a run. Throws a UserError if that began otherwise.
+/// For a folder that holds a run. Throws a UserError if that began otherwise, and mends a damaged plan if not.
 void require_same_beginning(const Path& run_folder, const OfferedBeginning& offered);
 
 /// These throw a UserError that names the file if it is missing or damaged.

@@ -22,8 +22,10 @@ void write_begun_mark(const Path& mark, const std::string& run, const supervisor
   if (!is_there(mark)) notify(fmt::format("cannot note that the run has begun: {}", error.what()));
 }
 
+std::string run_in_begun_mark(const Path& mark) { return os::read_file(mark).value_or(""); }
+
 void refuse_mark_of_other_run(const Path& mark, const std::string& run) {
-  const std::string begun = os::read_file(mark).value_or("");
+  const std::string begun = run_in_begun_mark(mark);
   if (begun.empty() || run.empty() || begun == run) return;
   throw UserError(
       fmt::format("{}: run {} had begun here, but the cluster has begun again at tick 0, as run {}; stop it and bring "

@@ -14,6 +14,9 @@ inline Path begun_mark_in(const Path& folder) { return folder / "begun"; }
 /// nothing.
 void write_begun_mark(const Path& mark, const std::string& run, const supervisor::Notify& notify);
 
+/// Empty if the mark is not there, or names no run.
+std::string run_in_begun_mark(const Path& mark);
+
 /// Throws a UserError if the mark is of another run, as when coordinators that have lost theirs have begun again.
 void refuse_mark_of_other_run(const Path& mark, const std::string& run);
 

@@ -229,6 +229,14 @@ std::size_t ClusterFile::count_lasting_stores() const {
                                [&](const std::string& machine) { return !place_of(machine, no_store); });
 }
 
+bool ClusterFile::keeps_imported_pages(const std::string& machine) const {
+  Names stores = lasting.empty() ? machines : lasting;
+  std::erase_if(stores, [&](const std::string& one) { return place_of(one, no_store).has_value(); });
+  // The others may be meant to join later.
+  std::ranges::stable_partition(stores, [&](const std::string& one) { return place_of(one, machines).has_value(); });
+  return place_of(machine, stores).value_or(protocol::kCopies) < protocol::kCopies;
+}
+
 Address ClusterFile::address(const std::string& host, Port port, u32 offset) const {
   return net::join_address({host, std::uint16_t(base_port + raw(port) + offset)});
 }

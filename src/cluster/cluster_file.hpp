@@ -79,6 +79,8 @@ struct ClusterFile {
   std::string zone_of(const std::string& machine) const;
   bool is_lasting(const std::string& machine) const;
   std::size_t count_lasting_stores() const;
+  /// Imported pages may be large, so only the first three lasting stores keep them.
+  bool keeps_imported_pages(const std::string& machine) const;
   Address address(const std::string& host, Port port, u32 offset = 0) const;
   std::vector<Address> addresses(const Names& hosts, Port port) const;
   /// Empty if the cluster is insecure.

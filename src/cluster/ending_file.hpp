@@ -13,6 +13,15 @@ protocol::Ending read_ending(const Path& file);
 /// not ask the leader. They begin again within seconds if it stops saying so, as when it is frozen.
 void excuse_from_asking(const Path& file, bool knows);
 bool is_excused_from_asking(const Path& file);
+
+/// Call before the roles start.
+void forget_ending(const Path& file);
+
+/// From now on the roles leave the marks that the next two read.
+void watch_questions(const Path& file);
+bool do_roles_ask(const Path& file);
+/// Whether any has just answered the roles, even one that does not lead.
+bool does_coordinator_answer(const Path& file);
 /// Nothing while the machine's roles are excused.
 std::optional<protocol::AskEnding> ending_question(const Path& file, std::span<const Path> begun_marks);
 

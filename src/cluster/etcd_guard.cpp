@@ -10,10 +10,14 @@ etcd::RequestGuard guard_of_log(const etcd::EtcdServiceOptions& member) {
   return {etcd::kRequestToReplaceLog, [member] { return may_log_be_replaced(member); }};
 }
 
-std::unique_ptr<supervisor::Service> etcd_guard_job(const etcd::EtcdServiceOptions& member, const Address& listen,
-                                                    const Path& socket) {
-  std::vector<std::string> words{"etcd-guard", "--listen=" + listen, "--socket=" + socket.string(),
-                                 "--data=" + member.folder.string(), fmt::format("--id={}", member.own_index)};
+std::unique_ptr<supervisor::Service> etcd_guard_job(const etcd::EtcdServiceOptions& member, const Address& peers,
+                                                    const Address& clients) {
+  std::vector<std::string> words{"etcd-guard",
+                                 "--peers=" + peers,
+                                 "--clients=" + clients,
+                                 "--sockets=" + member.socket_folder.string(),
+                                 "--data=" + member.folder.string(),
+                                 fmt::format("--id={}", member.own_index)};
   for (const etcd::EtcdMemberConfig& seat : member.members)
     words.insert(words.end(), {"--seat", seat.name, seat.status});
   return supervisor::plain_service(

@@ -1,4 +1,4 @@
-// What stands before the peer port of a member of etcd, so that no old quorum can replace its log.
+// What stands before the ports of a member of etcd. It also keeps an old quorum from replacing its log.
 #pragma once
 
 #include "etcd/member_proxy.hpp"
@@ -9,7 +9,7 @@ namespace tickgrid::cluster {
 etcd::RequestGuard guard_of_log(const etcd::EtcdServiceOptions& member);
 
 /// For a member without TLS: a process that listens for it. So it goes on working while its `node` is paused.
-std::unique_ptr<supervisor::Service> etcd_guard_job(const etcd::EtcdServiceOptions& member, const Address& listen,
-                                                    const Path& socket);
+std::unique_ptr<supervisor::Service> etcd_guard_job(const etcd::EtcdServiceOptions& member, const Address& peers,
+                                                    const Address& clients);
 
 }  // namespace tickgrid::cluster

@@ -11,7 +11,6 @@ using net::HttpAnswer;
 using net::HttpClient;
 
 constexpr const char* kBriefStatus = "/v1/status?workers=false";
-/// Both the time between probes and the time that each may take.
 constexpr Duration kProbeInterval = 200ms;
 constexpr Duration kLookForLeaderTimeout = 2s;
 constexpr Duration kLookForInterruptionEvery = 100ms;
@@ -29,13 +28,14 @@ Service service_in(const HttpAnswer& answer, bool is_status) {
   return answer.status == 503 || (status && !status->leader) ? Service::cannot_serve : Service::served;
 }
 
-bool answers_next_probe(HttpClient& gateway, const std::stop_token& stop) {
-  return supervisor::sleep_for(kProbeInterval, stop) && gateway.get(kBriefStatus, kProbeInterval, stop).status != 0;
+bool answers_next_probe(HttpClient& gateway, Duration timeout, const std::stop_token& stop) {
+  return supervisor::sleep_for(kProbeInterval, stop) && gateway.get(kBriefStatus, timeout, stop).status != 0;
 }
 
 }  // namespace
 
-GatewayClient::GatewayClient(const std::vector<net::HttpServer>& gateways) {
+GatewayClient::GatewayClient(const std::vector<net::HttpServer>& gateways, Duration probe_timeout)
+    : probe_timeout_(probe_timeout) {
   for (const net::HttpServer& gateway : gateways) {
     gateways_.push_back({HttpClient(gateway), HttpClient(gateway)});
     if (run_.empty()) run_ = gateway.run;
@@ -102,7 +102,8 @@ std::vector<HttpAnswer> GatewayClient::ask_in_turn(const Request& request, bool 
       return answer;
     }));
     const std::stop_callback by_another(done.get_token(), [&] { settled.request_stop(); });
-    while (attempts.size() < gateways_.size() && answers_next_probe(gateway.probes, settled.get_token()) && goes_on()) {
+    while (attempts.size() < gateways_.size() &&
+           answers_next_probe(gateway.probes, probe_timeout_, settled.get_token()) && goes_on()) {
     }
   }
   std::vector<HttpAnswer> answers;

@@ -14,7 +14,8 @@ namespace tickgrid::cluster {
 /// request as well, and the first that serves it counts.
 class GatewayClient {
  public:
-  explicit GatewayClient(const std::vector<net::HttpServer>& gateways);
+  /// A client whose answers may fill its link needs a long `probe_timeout`, since the probes queue behind them.
+  explicit GatewayClient(const std::vector<net::HttpServer>& gateways, Duration probe_timeout = 200ms);
 
   /// From now on a request asks this several times a second, and throws a std::runtime_error once it is true.
   void give_up_when(std::function<bool()> is_interrupted) { is_interrupted_ = std::move(is_interrupted); }
@@ -49,6 +50,7 @@ class GatewayClient {
   std::vector<net::HttpAnswer> ask_in_turn(const Request& request, bool is_status);
 
   std::vector<Connections> gateways_;
+  Duration probe_timeout_;
   std::size_t current_ = 0;
   bool has_answered_ = false;
   bool keeps_to_one_run_ = false;

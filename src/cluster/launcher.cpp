@@ -53,12 +53,16 @@ void Launcher::start(const StoreArguments& store) {
 void Launcher::start(const GatewayArguments& gateway, const std::vector<std::string>& urls) {
   std::vector<std::string> more{"--http=" + gateway.http};
   if (gateway.owner_only) more.emplace_back("--owner-only");
+  if (!gateway.snapshots.empty())
+    more.push_back("--snapshots=" + std::filesystem::absolute(gateway.snapshots).string());
   const RoleArguments& role = gateway.role;
   // Each gateway's list begins with the next gateway, so that the clients of different gateways fail over to different
   // ones.
   for (std::size_t after = 1; after < urls.size(); ++after)
     more.push_back("--other-gateways=" + urls[(role.id + after) % urls.size()]);
-  start({.role = "gateway", .url = urls.at(role.id)}, role, std::move(more));
+  const int memory = ::memfd_create("published", MFD_CLOEXEC);
+  if (memory != -1) more.emplace_back("--supervised");
+  start({.role = "gateway", .url = urls.at(role.id)}, role, std::move(more), 0, memory);
 }
 
 void Launcher::start(supervisor::ProcessInfo info, const RoleArguments& role, std::vector<std::string> more,

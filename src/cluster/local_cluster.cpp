@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "cluster/begun_mark.hpp"
+#include "cluster/first_command.hpp"
 #include "cluster/store_folder.hpp"
 #include "etcd/executable.hpp"
 #include "os/resources.hpp"
@@ -119,7 +120,10 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario,
       http_(reserve_http()),
       name_(fmt::format("{}/{:016x}", identity_.name, os::random_word())),
       supervisor_(folder_.path, lock_, notify_) {
-  if (!resumes_) write_beginning(folder_.path, beginning);
+  if (!resumes_) {
+    write_beginning(folder_.path, beginning);
+    remember_first_command(up);
+  }
   if (resumes_ && beginning) require_same_beginning(folder_.path, *beginning);
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) os::create_writable_folder(folder_.etcd(id));
   for (u32 id = 0; id < RunFolder::kStores; ++id) os::create_private_folder(folder_.store(id));
@@ -151,7 +155,9 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario,
     launcher_.start(StoreArguments{role(id, RunFolder::machine_of_store(id)), folder_.store(id)});
   }
   for (u32 id = 0; id < http_.size(); ++id)
-    launcher_.start(GatewayArguments{.role = role(id), .http = http_[id], .owner_only = true}, urls);
+    launcher_.start(
+        GatewayArguments{.role = role(id), .http = http_[id], .owner_only = true, .snapshots = up_.snapshots.folder},
+        urls);
 }
 
 std::vector<Address> LocalCluster::reserve_http() {

@@ -8,7 +8,9 @@
 #include "cluster/namesake.hpp"
 #include "cluster/seats.hpp"
 #include "cluster/store_folder.hpp"
+#include "etcd/disk.hpp"
 #include "etcd/executable.hpp"
+#include "etcd/scrubber.hpp"
 #include "net/tls_context.hpp"
 #include "os/resources.hpp"
 #include "protocol/log/etcd_scrub.hpp"
@@ -19,6 +21,7 @@ namespace {
 
 constexpr std::string_view kMachineRole = "machine ";
 constexpr Duration kEtcdTimeout = 4s;
+constexpr Duration kEtcdStatusTimeout = 2500ms;
 /// A machine keeps its name while one of its roles is being started again.
 constexpr Duration kNameIsKeptFor = 10s;
 
@@ -61,9 +64,18 @@ WorkerLayout own_workers(const NodeArguments& node, const ClusterFile& cluster, 
                               os::usable_cores(), os::usable_numa_nodes());
 }
 
-/// From each member that takes a write now, and then has an undamaged log. The one in `own_index` is not asked.
-std::vector<protocol::Head> heads_of_sound_members(etcd::EtcdOptions etcd, std::optional<u32> own_index) {
-  if (own_index) etcd.endpoints.erase(etcd.endpoints.begin() + *own_index);
+/// A status needs no disk, so it tells a member that is cut off from one whose slow write is worth the wait.
+etcd::EtcdOptions others_that_answer(etcd::EtcdOptions etcd, std::optional<u32> own_index) {
+  for (std::size_t each = etcd.endpoints.size(); each-- > 0;) {
+    if (each == own_index || !etcd::EtcdAdmin(etcd, kEtcdStatusTimeout).status(each))
+      etcd.endpoints.erase(etcd.endpoints.begin() + std::ptrdiff_t(each));
+  }
+  return etcd;
+}
+
+/// From each member that takes a write now, and then has an undamaged log.
+std::vector<protocol::Head> heads_of_sound_members(const etcd::EtcdOptions& etcd) {
+  if (etcd.endpoints.empty()) return {};
   const auto members = etcd::EtcdAdmin(etcd, kEtcdTimeout).sample();
   std::vector<protocol::Head> heads;
   for (std::size_t each = 0; each < members.size(); ++each) {
@@ -71,6 +83,21 @@ std::vector<protocol::Head> heads_of_sound_members(etcd::EtcdOptions etcd, std::
     if (const auto head = protocol::head_in(members[each]->second_head)) heads.push_back(*head);
   }
   return heads;
+}
+
+/// etcd keeps its members' URLs in its data, and would dial the old ones for ever.
+void refuse_changed_peer_url(const ClusterFile& cluster, const Path& etcd_folder) {
+  const std::optional<std::string> url = etcd::EtcdDisk(etcd_folder).peer_url();
+  if (!url) return;
+  const auto require_same = [&](std::string_view setting, auto now, auto before) {
+    if (now == before) return;
+    throw UserError(fmt::format(
+        "{}: `{}` cannot change once etcd has data; set it back to {}, or start a new cluster from a snapshot",
+        (cluster.folder / kClusterFileName).string(), setting, before));
+  };
+  const u32 port = net::parse_address(url->substr(url->rfind('/') + 1)).port;
+  require_same("base_port", cluster.base_port, port - raw(Port::etcd_peer));
+  require_same("insecure", cluster.insecure, url->starts_with("http://"));
 }
 
 }  // namespace
@@ -97,6 +124,8 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
       data_{os::create_writable_folder(node.data)},
       lock_(data_.path),
       supervisor_(data_.path, lock_, notify_) {
+  const std::optional<supervisor::FolderOwner> owner = supervisor::read_owner(data_.path);
+  if (owner && owner->run == run_) refuse_changed_peer_url(cluster, data_.etcd());
   os::require_own_folder(cluster.folder / ".");
   for (const Path& folder : {cluster.credentials(), cluster.etcd_credentials()}) {
     if (const auto tls = tls_from(folder)) {
@@ -104,13 +133,14 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
       os::require_own_folder(folder);
     }
   }
-  if (cluster.has_beginning && coordinates()) read_beginning(beginning_in(cluster.folder));
+  if (cluster.has_beginning && coordinates() && refusal_to_begin(begun_marks()).empty())
+    read_beginning(beginning_in(cluster.folder));
   const CredentialsFolder secrets{cluster.credentials()};
   if (!cluster.insecure && place_of(name_, cluster.gateways) && std::filesystem::exists(secrets.public_certificate()))
     net::load_credentials({secrets.tls().authority, secrets.public_certificate(), secrets.public_key()});
   reserve_ports();
   supervisor::claim_folder(data_.path, {std::string(kMachineRole) + name_, run_}, notify_);
-  std::filesystem::remove(data_.ending());
+  forget_ending(data_.ending());
 }
 
 void MachineRoles::reserve_ports() {
@@ -122,11 +152,11 @@ void MachineRoles::reserve_ports() {
     keep(listen(port, offset));
     keep(metrics(port, offset));
   };
-  // The node listens on these itself. Without TLS it leaves two to etcd and its guard, which cannot share a port.
+  // The node listens on these itself, but without TLS it leaves two to a guard.
   if (place_of(name_, cluster_.etcd)) {
-    ports_.reserve(listen(Port::etcd_client));
+    for (const Port port : {Port::etcd_client, Port::etcd_peer})
+      cluster_.insecure ? keep(listen(port)) : ports_.reserve(listen(port));
     ports_.reserve(metrics(Port::etcd_client));
-    ports_.reserve(listen(Port::etcd_peer));
     ports_.reserve(listen(Port::etcd_status));
   }
   if (place_of(name_, cluster_.gateways)) {
@@ -144,6 +174,7 @@ bool MachineRoles::start() {
   const auto machine = number();
   if (!machine) return false;
   seat_ = *machine;
+  if (!place_of(name_, cluster_.machines)) own_address_.emplace(name_, cluster_.etcd_options().endpoints);
   shared_cluster_file_ = share_with_roles(cluster_);
   const std::optional<u32> etcd_index = place_of(name_, cluster_.etcd);
   // The roles would refuse these folders themselves. But they would then be restarted for ever, and the store would
@@ -162,7 +193,10 @@ bool MachineRoles::start() {
   if (etcd_index) start_etcd(*etcd_index);
   if (const auto id = place_of(name_, cluster_.coordinators)) start_coordinator(*id);
   if (const auto id = place_of(name_, cluster_.gateways)) {
-    launcher_.start(GatewayArguments{role(*id, Port::gateway), listen(Port::http)}, cluster_.gateway_urls());
+    launcher_.start(
+        GatewayArguments{
+            .role = role(*id, Port::gateway), .http = listen(Port::http), .snapshots = cluster_.snapshots.folder},
+        cluster_.gateway_urls());
   }
   if (has_store())
     launcher_.start(
@@ -185,7 +219,9 @@ std::optional<std::string> MachineRoles::step_down() {
   // A majority that has gone back takes writes too. This comes first, so that a passing election cannot hide it.
   if (had_ended && etcd_member_ && !etcd::do_others_hold_its_log(*etcd_member_))
     return "the other members of etcd may lack what it has";
-  const std::vector<protocol::Head> heads = heads_of_sound_members(cluster_.etcd_options(), etcd_index);
+  const etcd::EtcdOptions others = others_that_answer(cluster_.etcd_options(), etcd_index);
+  is_etcd_silent_ = 2 * others.endpoints.size() <= cluster_.etcd.size();
+  const std::vector<protocol::Head> heads = heads_of_sound_members(others);
   if (etcd_index && 2 * heads.size() <= cluster_.etcd.size()) return "etcd has no sound majority without it";
   // Only what the others do from now on counts, or two machines that leave at once would each rely on the other.
   supervisor_.retire("etcd");
@@ -206,7 +242,7 @@ std::optional<u32> MachineRoles::number() try {
   if (const auto listed = place_of(name_, cluster_.machines)) return listed;
   etcd::EtcdOptions etcd = cluster_.etcd_options();
   for (auto candidate = u32(cluster_.machines.size());; ++candidate) {
-    etcd.prefix = fmt::format("/tickgrid-machines/{}/{}/", cluster_.name, candidate);
+    etcd.prefix = fmt::format("{}{}/{}/", etcd::kMachinesPrefix, cluster_.name, candidate);
     if (etcd::EtcdAdmin(etcd).claim(name_)) return candidate;
   }
 } catch (const etcd::EtcdError& error) {
@@ -251,7 +287,7 @@ Port MachineRoles::lasting_port() const {
 void MachineRoles::watch_for_ending() {
   ending_watcher_.emplace(
       host::HostOptions{.listen = listen(Port::store),
-                        .advertised_host = name_,
+                        .advertised_host = advertised(),
                         .cluster = cluster_.name,
                         .scenario_fingerprint = scenario_fingerprint_,
                         .credentials = tls_from(cluster_.credentials()),
@@ -263,11 +299,11 @@ void MachineRoles::watch_for_ending() {
 
 // Debian resolves a machine's own name to loopback, so listening on the name would shut the others out.
 Address MachineRoles::listen(Port port, u32 offset) const {
-  const bool ipv6 = name_.find(':') != std::string::npos;
+  const bool is_ipv4 = net::is_ip_address(name_) && name_.find(':') == std::string::npos;
   const std::string host = name_ == "localhost"      ? "127.0.0.1"
                            : net::is_loopback(name_) ? name_
-                           : ipv6                    ? "::"
-                                                     : "0.0.0.0";
+                           : is_ipv4                 ? "0.0.0.0"
+                                                     : net::every_address();
   return cluster_.address(host, port, offset);
 }
 
@@ -286,7 +322,7 @@ RoleArguments MachineRoles::role(u32 id, Port port, u32 offset) const {
           .id = id,
           .cluster = cluster_.name,
           .listen = listen(port, offset),
-          .advertise = name_,
+          .advertise = advertised(),
           .metrics = metrics(port, offset),
           .machine = name_,
           .zone = zone_,
@@ -310,7 +346,7 @@ void MachineRoles::start_etcd(u32 etcd_index) {
       .cluster = cluster_.name,
       .prefix = cluster_.etcd_options().prefix,
       .listen_peer_url = cluster_.insecure ? "unix://peers:0" : "unixs://peers:0",
-      .listen_client_url = scheme + listen(Port::etcd_client),
+      .listen_client_url = cluster_.insecure ? "unix://clients:0" : "unixs://clients:0",
       .listen_status = listen(Port::etcd_status),
       .listen_metrics_url = "unix://metrics:0",
       .socket_folder = data_.sockets(),
@@ -327,13 +363,12 @@ void MachineRoles::start_etcd(u32 etcd_index) {
   }
   // etcd has no bound on what strangers may cost it, and even loopback is open to the machine's other users.
   if (options.credentials) {
-    options.listen_client_url = "unixs://clients:0";
     etcd_client_proxy_.emplace(listen(Port::etcd_client), data_.sockets() / "clients:0", *options.credentials);
     etcd_peer_proxy_.emplace(listen(Port::etcd_peer), data_.sockets() / "peers:0", *options.credentials,
                              guard_of_log(options));
   } else {
     supervisor_.start({.role = "etcd-guard", .id = etcd_index, .address = cluster_.address(name_, Port::etcd_peer)},
-                      etcd_guard_job(options, listen(Port::etcd_peer), data_.sockets() / "peers:0"));
+                      etcd_guard_job(options, listen(Port::etcd_peer), listen(Port::etcd_client)));
   }
   if (!std::ranges::all_of(cluster_.etcd, net::is_ip_address))
     options.dialler_url =

@@ -9,6 +9,7 @@
 #include "etcd/member_service.hpp"
 #include "host/ending_watcher.hpp"
 #include "net/metrics_relay.hpp"
+#include "net/own_address.hpp"
 #include "net/ports.hpp"
 #include "protocol/codec.hpp"
 #include "supervisor/folder_owner.hpp"
@@ -42,6 +43,8 @@ class MachineRoles {
   bool start();
 
   const DataFolder& data() const { return data_; }
+  /// Whether its roles go by an address from which it no longer reaches the others.
+  bool has_moved() const { return own_address_ && own_address_->has_changed(); }
   void drain_workers();
   bool any_worker_runs() const { return supervisor_.any_worker_runs(); }
   bool coordinates() const { return place_of(name_, cluster_.coordinators).has_value(); }
@@ -55,10 +58,13 @@ class MachineRoles {
   /// Ends its member of etcd and its coordinator. It must be called until it returns nothing, which means that the
   /// others have been seen to go on without them. Until then it says what is lacking.
   std::optional<std::string> step_down();
+  /// Whether too few other members answered at the last such call.
+  bool is_etcd_silent() const { return is_etcd_silent_; }
 
  private:
   std::optional<u32> number();
   bool is_name_taken();
+  const std::string& advertised() const { return own_address_ ? own_address_->host() : name_; }
   void reserve_ports();
   Address listen(Port port, u32 offset = 0) const;
   Address on_loopback(Port port, u32 offset = 0) const;
@@ -75,6 +81,8 @@ class MachineRoles {
   u64 scenario_fingerprint_;
   supervisor::Notify notify_;
   std::string name_;
+  /// Only for a machine that the cluster file does not list.
+  std::optional<net::OwnAddress> own_address_;
   std::string zone_;
   u32 seat_ = 0;
   Path shared_cluster_file_;
@@ -93,6 +101,7 @@ class MachineRoles {
   std::optional<host::EndingWatcher> ending_watcher_;
   supervisor::Supervisor supervisor_;
   Launcher launcher_{supervisor_};
+  bool is_etcd_silent_ = false;
   bool said_it_waits_ = false;
   Instant name_taken_until_{};
   /// The first head of the log that was read after its coordinator had ended.

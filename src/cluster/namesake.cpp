@@ -1,10 +1,10 @@
 #include "cluster/namesake.hpp"
 
 #include "etcd/member_server.hpp"
+#include "net/dial.hpp"
 #include "net/links/wire.hpp"
 
 #include <array>
-#include <boost/asio/connect.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
@@ -29,12 +29,14 @@ std::string greet(const Address& address, const std::optional<net::Credentials>&
     });
   };
   net::resolve(context, address, [&](const std::vector<net::Tcp::endpoint>& endpoints) {
-    asio::async_connect(call.socket(), endpoints, [&](net::ErrorCode not_connected, const net::Tcp::endpoint&) {
-      if (not_connected) return;
-      call.handshake(asio::ssl::stream_base::client, [&](net::ErrorCode refused) {
-        if (!refused) call.use(exchange);
-      });
-    });
+    net::dial(context.get_executor(), endpoints, net::clock_now() + kTimeout,
+              [&](net::ErrorCode not_connected, net::Tcp::socket socket) {
+                if (not_connected) return;
+                call.socket() = std::move(socket);
+                call.handshake(asio::ssl::stream_base::client, [&](net::ErrorCode refused) {
+                  if (!refused) call.use(exchange);
+                });
+              });
   });
   context.run_for(kTimeout);
   return answer;

@@ -20,10 +20,16 @@ constexpr Duration kTimeToHearOfLeavers = 2 * kSignalSpread;
 constexpr Duration kTimeToObey = 2 * kLinger;
 /// Several times what an election in etcd and a takeover need.
 constexpr Duration kTimeToStepDown = 10s;
+constexpr Duration kAloneAfter = 30s;
 constexpr Duration kBetweenLooks = 200ms;
 /// On slow disks each look at etcd takes seconds, and so do those. It takes this many before it gives up, within its
 /// grace.
 constexpr u32 kLooksToStepDown = 10;
+
+/// A run that has not begun may still lack the tick and the inputs that it is to start from.
+bool leaves_snapshot(const Ending& ending) {
+  return ending.is_over() && (ending.has_begun || ending.saved_tick != kNoTick) && !ending.is_alarmed;
+}
 
 }  // namespace
 
@@ -47,9 +53,14 @@ NodeMachine::Step NodeMachine::handle(Instant now, Outcome outcome, const Roles&
 
 /// A gateway that hears no leader knows less than this machine's roles may have heard.
 Ending NodeMachine::ending_by(bool is_answered) const {
-  if (is_answered && status_.stopped()) return {{}, Ending::Kind::stopped, status_.saved_tick, status_.stop_id};
-  if (is_answered && status_.finished()) return {{}, Ending::Kind::finished, status_.saved_tick};
-  return is_answered && status_.leader ? Ending{} : roles_.ending;
+  const bool has_ended = status_.stopped() || status_.ending == Ending::Kind::finished;
+  if (!is_answered || !(status_.leader || has_ended)) return roles_.ending;
+  return {.kind = status_.ending,
+          .saved_tick = status_.saved_tick,
+          .stop = status_.stopped() ? status_.stop_id : 0,
+          .leavers = status_.leavers,
+          .has_begun = status_.generation > 0,
+          .is_alarmed = status_.alarmed()};
 }
 
 bool NodeMachine::ends_this_launch(const Ending& ending) const {
@@ -59,7 +70,7 @@ bool NodeMachine::ends_this_launch(const Ending& ending) const {
 
 Task NodeMachine::exit_for(u64 stop) {
   step_.obeyed_stop = stop;
-  return Exit{lacks_snapshot_ ? 1 : 0};
+  return Exit{has_failed_ ? kEndedBadly : 0};
 }
 
 // ---- Watching ----
@@ -76,18 +87,27 @@ Task NodeMachine::handle(Watching&, const Waited& waited) {
 Task NodeMachine::handle(Watching&, const Polled& polled) { return watch(polled.status.has_value()); }
 
 Task NodeMachine::watch(bool is_answered) {
+  if (is_answered && status_.leader) feels_alone_at_ = now_ + kAloneAfter;
+  if (feels_alone_at_ && now_ >= *feels_alone_at_ && !roles_.ending.is_over()) {
+    feels_alone_at_.reset();
+    say("no gateway tells of a leader, so this machine waits; if the run has ended meanwhile, send it SIGTERM");
+  }
   // Its roles' questions also carry its refusal to let a new run begin.
-  const bool is_led_on = is_answered && status_.leader && status_.intent != "stop";
+  const bool is_led_on =
+      is_answered && status_.leader && status_.intent != "stop" && status_.leavers < Ending::Leavers::all;
   step_.excuses_roles = is_led_on && (status_.generation > 0 || !options_.remembers_run);
   const Ending ending = ending_by(is_answered);
   const bool is_stopped = ending.kind == Ending::Kind::stopped;
   step_.marks_run_as_begun = status_.generation > 0 || ending.has_begun || ending.saved_tick != kNoTick;
   if (ends_this_launch(ending))
-    return linger({ending.saved_tick}, is_stopped ? std::optional(ending.stop) : std::nullopt);
+    return linger(ending, Duration::max(), is_stopped ? std::optional(ending.stop) : std::nullopt);
 
-  step_.sees_run_go_on =
-      status_.goes_on() || (!options_.polls_gateways && ending.kind == Ending::Kind::goes_on && ending.has_begun);
+  step_.sees_run_go_on = (is_answered && status_.goes_on()) ||
+                         (!options_.polls_gateways && ending.kind == Ending::Kind::goes_on && ending.has_begun);
   if (ending.kind == Ending::Kind::finished) return Snapshot{ending.saved_tick};
+  // Those that leave wait for the snapshot, whether or not its writers leave too.
+  if (ending.leavers == Ending::Leavers::everybody && options_.coordinates && leaves_snapshot(ending))
+    return Snapshot{.saved_tick = ending.saved_tick, .patience = options_.grace, .heeds_signals = false};
   // It has exited for that stop once, and has been started again. The leader has not lifted the stop by itself, since
   // some machine has missed it and still has its old workers. One that is still lingering is let go first.
   if (is_stopped && now_ >= may_lift_at_) return Lift{ending.stop};
@@ -95,7 +115,7 @@ Task NodeMachine::watch(bool is_answered) {
 }
 
 Task NodeMachine::handle(Watching&, const Snapshotted& snapshot) {
-  lacks_snapshot_ = !snapshot.is_there;
+  has_failed_ = !snapshot.is_there;
   return snapshot.is_signalled ? exit_for(0) : Wait{kPollEvery};
 }
 
@@ -107,15 +127,7 @@ Task NodeMachine::handle(Watching&, const Lifted& lifted) {
 
 // ---- Leaving and draining ----
 
-Task NodeMachine::handle(Leaving&, const Polled& polled) {
-  if (polled.status) note_tick_to_save();
-  return begin_to_drain();
-}
-
-/// The last tick that was seen before all the workers were leaving. Whichever node first asks for a save covers it.
-void NodeMachine::note_tick_to_save() {
-  if (status_.leader && (!tick_to_save_ || !all_are_leaving())) tick_to_save_ = status_.highest_tick;
-}
+Task NodeMachine::handle(Leaving&, const Polled&) { return begin_to_drain(); }
 
 Task NodeMachine::begin_to_drain() {
   step_.marks_run_as_begun = status_.generation > 0;
@@ -137,7 +149,6 @@ Task NodeMachine::handle(Draining& draining, const Waited& waited) {
 }
 
 Task NodeMachine::handle(Draining& draining, const Polled& polled) {
-  if (polled.status) note_tick_to_save();
   // A store has nothing to wait for while nobody leads.
   if (polled.status && (status_.leader || roles_.any_worker_runs)) draining.last_answer = now_;
   return review_drain(draining, polled.status.has_value(), false);
@@ -145,42 +156,23 @@ Task NodeMachine::handle(Draining& draining, const Polled& polled) {
 
 Task NodeMachine::review_drain(Draining& draining, bool is_answered, bool is_quiet) {
   const Ending ending = ending_by(is_answered);
-  if (ends_this_launch(ending)) {
-    step_.obeyed_stop = ending.stop;
-    return linger({ending.saved_tick});
-  }
-  // If no gateway hears the leader, its word comes through this machine's roles.
-  if (ending.leavers >= Ending::Leavers::all_and_saved && is_store_done()) return linger_after_save(ending.saved_tick);
-  const Ending::Leavers leavers = is_answered ? Ending::Leavers::none : ending.leavers;
-  if (leavers != Ending::Leavers::none) draining.last_answer = now_;
-  if (leavers >= Ending::Leavers::all || is_quiet) return go_on_draining(draining);
-  if (draining.is_saved) return after_save(draining);
-  if (is_answered && all_are_leaving()) return Save{};
+  const bool have_all_signals_come = now_ > draining.began + kSignalSpread;
+  const bool is_spared =
+      ending.leavers == Ending::Leavers::all_and_saved && roles_.store_has_left && have_all_signals_come;
+  if (ends_this_launch(ending)) step_.obeyed_stop = ending.stop;
+  if (ends_this_launch(ending) || ending.leavers == Ending::Leavers::everybody || is_spared)
+    return linger(ending, std::max(draining.began + options_.grace - now_, kLinger));
+  // The silence of a store that stands still shows nothing about the coordinators.
+  if (roles_.hear_coordinator || (!roles_.are_asking && !roles_.store_has_left)) draining.last_answer = now_;
+  if (ending.leavers >= Ending::Leavers::all || is_quiet) return go_on_draining(draining);
   if (is_answered && status_.everyone_is_leaving && !roles_.any_worker_runs) {
     say("every machine is stopping, and so does this one; keep its disk");
     phase_ = Lingering{};
     return Wait{kLinger};
   }
   // Only a leader can tell that the others do not need this machine for a save. A store waits for one by itself.
-  const bool may_go = now_ > draining.began + kSignalSpread && (options_.has_store || (is_answered && status_.leader));
+  const bool may_go = have_all_signals_come && (options_.has_store || (is_answered && status_.leader));
   return may_go && is_drained() ? end_drain(draining) : go_on_draining(draining);
-}
-
-/// An answer of its own may take a second checkpoint, for which the others would not stay, so any save will do.
-Task NodeMachine::handle(Draining& draining, const Saved& saved) {
-  const bool is_covered =
-      status_.leader && status_.saved_tick_is_held && tick_to_save_ && status_.saved_tick >= *tick_to_save_;
-  draining.is_saved = saved.status && (saved.is_confirmed || is_covered);
-  return draining.is_saved ? after_save(draining) : go_on_draining(draining);
-}
-
-Task NodeMachine::after_save(const Draining& draining) {
-  return is_store_done() ? linger_after_save(status_.saved_tick) : go_on_draining(draining);
-}
-
-/// Its chunks have gone, or have nowhere to go.
-bool NodeMachine::is_store_done() const {
-  return roles_.store_has_left || status_.everyone_is_leaving || roles_.ending.leavers == Ending::Leavers::everybody;
 }
 
 bool NodeMachine::is_drained() const {
@@ -209,7 +201,8 @@ Task NodeMachine::handle(SteppingDown& stepping, const SteppedDown& look) {
     return Exit{0};
   }
   stepping.obstacle = *look.obstacle;
-  const bool has_looks_left = ++stepping.looks < kLooksToStepDown && now_ < stepping.end_of_grace;
+  const bool has_looks_left =
+      ++stepping.looks < kLooksToStepDown && !look.is_etcd_silent && now_ < stepping.end_of_grace;
   return has_looks_left || now_ < stepping.deadline ? Wait{kBetweenLooks} : give_up(stepping);
 }
 
@@ -224,19 +217,18 @@ Task NodeMachine::give_up(const SteppingDown& stepping) {
 
 // ---- Lingering ----
 
-Task NodeMachine::linger(Snapshot snapshot, std::optional<u64> stop) {
-  say(fmt::format("the run is saved through tick {}; this machine stops", snapshot.saved_tick));
+Task NodeMachine::linger(const Ending& ending, Duration patience, std::optional<u64> stop) {
+  if (!ends_this_launch(ending) && is_disk_needed())
+    say("too few machines stay to take over this one's chunks; keep its disk");
+  say(fmt::format("the run is saved through tick {}; this machine stops", ending.saved_tick));
   phase_ = Lingering{stop};
-  return snapshot;
-}
-
-Task NodeMachine::linger_after_save(Tick saved_tick) {
-  if (is_disk_needed()) say("too few machines stay to take over this one's chunks; keep its disk");
-  return linger({.saved_tick = saved_tick, .is_at_rest = false});
+  has_failed_ = ending.is_over() && ending.is_alarmed;
+  if (has_failed_) say("an alarm has halted the run, so later ticks are not saved; keep its disk");
+  return leaves_snapshot(ending) ? Task(Snapshot{ending.saved_tick, patience}) : Wait{kLinger};
 }
 
 Task NodeMachine::handle(Lingering& lingering, const Snapshotted& snapshot) {
-  lacks_snapshot_ = !snapshot.is_there;
+  has_failed_ = !snapshot.is_there;
   return snapshot.is_signalled ? exit_for(lingering.stop.value_or(0)) : Wait{kLinger};
 }
 
@@ -249,9 +241,20 @@ Task NodeMachine::handle(Lingering& lingering, const Polled& polled) {
   return end_lingering(lingering.stop.value(), polled.status && status_.leader);
 }
 
+/// Without an answer, the others have gone already.
+Task NodeMachine::handle(Lingering& lingering, const Departed& departed) {
+  const u64 stop = lingering.stop.value_or(0);
+  return departed.is_refused ? go_on() : exit_for(stop != 0 ? stop : status_.stop_id);
+}
+
 Task NodeMachine::end_lingering(u64 stop, bool is_led) {
   const bool is_lifted = roles_.ending.kind == Ending::Kind::goes_on && stop != 0 && roles_.ending.stop == stop;
-  if (is_led ? status_.intent == "stop" : !is_lifted) return exit_for(is_led ? status_.stop_id : stop);
+  if (!is_led && is_lifted) return go_on();
+  if (!is_led) return options_.polls_gateways && stop != 0 ? Depart{stop} : exit_for(stop);
+  return status_.intent == "stop" && (stop == 0 || status_.stop_id == stop) ? Depart{status_.stop_id} : go_on();
+}
+
+Task NodeMachine::go_on() {
   say("the run has been resumed, so this machine goes on");
   phase_ = Watching{};
   return Wait{kPollEvery};

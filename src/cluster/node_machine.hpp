@@ -24,6 +24,8 @@ class NodeMachine {
     Duration grace{};
     bool has_store = true;
     bool is_lasting = true;
+    /// It has a coordinator, and so writes the snapshots.
+    bool coordinates = false;
     /// If not, it learns of the run's end through its roles.
     bool polls_gateways = true;
     /// It has known a run that had begun.
@@ -45,12 +47,6 @@ class NodeMachine {
   struct Polled {
     std::optional<RunStatus> status;
   };
-  /// Asks for a save, and then polls.
-  struct Save {};
-  struct Saved {
-    bool is_confirmed = false;
-    std::optional<RunStatus> status;
-  };
   /// Resumes the run, if this stop is what holds it.
   struct Lift {
     u64 stop = 0;
@@ -58,10 +54,20 @@ class NodeMachine {
   struct Lifted {
     bool is_confirmed = false;
   };
+  /// See protocol::Command::Depart.
+  struct Depart {
+    u64 stop = 0;
+  };
+  struct Departed {
+    bool is_refused = false;
+  };
   /// Writes or awaits the run's last snapshot, if it is to have one.
   struct Snapshot {
     Tick saved_tick = kNoTick;
-    bool is_at_rest = true;
+    /// For how long it waits if no machine is seen to write it.
+    Duration patience = Duration::max();
+    /// If not, a signal is left for the next task.
+    bool heeds_signals = true;
   };
   struct Snapshotted {
     bool is_there = true;
@@ -71,12 +77,13 @@ class NodeMachine {
   struct StepDown {};
   struct SteppedDown {
     std::optional<std::string> obstacle;
+    bool is_etcd_silent = false;
   };
   struct Exit {
     int status = 0;
   };
-  using Task = std::variant<Wait, Poll, Save, Lift, Snapshot, StepDown, Exit>;
-  using Outcome = std::variant<Waited, Polled, Saved, Lifted, Snapshotted, SteppedDown>;
+  using Task = std::variant<Wait, Poll, Lift, Depart, Snapshot, StepDown, Exit>;
+  using Outcome = std::variant<Waited, Polled, Lifted, Departed, Snapshotted, SteppedDown>;
 
   /// What the machine knows without asking anybody.
   struct Roles {
@@ -84,6 +91,8 @@ class NodeMachine {
     protocol::Ending ending;
     bool any_worker_runs = true;
     bool store_has_left = false;
+    bool hear_coordinator = false;
+    bool are_asking = true;
   };
 
   /// All else is done before the task, in this order.
@@ -100,6 +109,8 @@ class NodeMachine {
     Task task = Wait{kPollEvery};
   };
 
+  /// The run is over, but with an alarm or without its final snapshot. To restart this node would resume the run.
+  static constexpr int kEndedBadly = 3;
   static constexpr Duration kPollEvery = 2s;
   static constexpr Duration kPollTimeout = 1s;
   static constexpr Duration kOrderTimeout = 2s;
@@ -117,7 +128,6 @@ class NodeMachine {
   struct Draining {
     Instant began;
     Instant last_answer;
-    bool is_saved = false;
   };
   /// It has no tiles and no chunks, and waits to see the others go on without its coordinator and its member of etcd.
   struct SteppingDown {
@@ -140,31 +150,27 @@ class NodeMachine {
   Task handle(Leaving& leaving, const Polled& polled);
   Task handle(Draining& draining, const Waited& waited);
   Task handle(Draining& draining, const Polled& polled);
-  Task handle(Draining& draining, const Saved& saved);
   Task handle(SteppingDown& stepping, const SteppedDown& look);
   Task handle(SteppingDown& stepping, const Waited& waited);
   Task handle(Lingering& lingering, const Snapshotted& snapshot);
   Task handle(Lingering& lingering, const Waited& waited);
   Task handle(Lingering& lingering, const Polled& polled);
+  Task handle(Lingering& lingering, const Departed& departed);
 
   Task watch(bool is_answered);
   Task begin_to_drain();
   Task go_on_draining(const Draining& draining);
   Task review_drain(Draining& draining, bool is_answered, bool is_quiet);
-  Task after_save(const Draining& draining);
   Task end_drain(const Draining& draining);
   Task give_up(const SteppingDown& stepping);
-  Task linger(Snapshot snapshot, std::optional<u64> stop = {});
-  Task linger_after_save(Tick saved_tick);
+  Task linger(const protocol::Ending& ending, Duration patience, std::optional<u64> stop = {});
   Task end_lingering(u64 stop, bool is_led);
+  Task go_on();
   Task exit_for(u64 stop);
-  void note_tick_to_save();
   void say(std::string notice) { step_.notices.push_back(std::move(notice)); }
 
   protocol::Ending ending_by(bool is_answered) const;
   bool ends_this_launch(const protocol::Ending& ending) const;
-  bool all_are_leaving() const { return status_.worker_count > 0 && status_.leaving_count == status_.worker_count; }
-  bool is_store_done() const;
   bool is_drained() const;
   bool is_disk_needed() const { return options_.is_lasting && !roles_.store_has_left; }
 
@@ -173,8 +179,9 @@ class NodeMachine {
   Phase phase_{Watching{}};
   /// The last that a gateway has given.
   RunStatus status_;
-  std::optional<Tick> tick_to_save_;
-  bool lacks_snapshot_ = false;
+  /// When it will say that it knows of no leader, if it has known one.
+  std::optional<Instant> feels_alone_at_;
+  bool has_failed_ = false;
   bool said_it_cannot_lift_ = false;
   /// These three are of the call that is under way.
   Instant now_;

@@ -1,7 +1,9 @@
 #include "cluster/roles.hpp"
 #include "base/hash.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -22,11 +24,13 @@
 #include "net/ports.hpp"
 #include "os/build.hpp"
 #include "os/child.hpp"
+#include "os/forked_call.hpp"
 #include "os/log.hpp"
 #include "os/process.hpp"
 #include "os/resources.hpp"
 #include "os/threads.hpp"
 #include "protocol/memory/margins.hpp"
+#include "protocol/store/files.hpp"
 #include "protocol/store/store.hpp"
 #include "runtime/spare_memory.hpp"
 
@@ -99,6 +103,14 @@ void use_supervisors_memory(protocol::StoreOptions& store) {
   };
 }
 
+std::span<protocol::PublishedMark> marks_in_supervisors_memory() {
+  constexpr std::size_t kMarks = 4096;
+  constexpr std::size_t kBytes = kMarks * sizeof(protocol::PublishedMark);
+  if (::posix_fallocate(os::kSharedDescriptor, 0, kBytes) != 0) return {};
+  void* const memory = ::mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED, os::kSharedDescriptor, 0);
+  return {static_cast<protocol::PublishedMark*>(memory), memory != MAP_FAILED ? kMarks : 0};
+}
+
 }  // namespace
 
 int run(const WorkerArguments& worker, scenario::Models models) {
@@ -142,6 +154,7 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
     refuse_unprotected(endpoint, coordinator.etcd_credentials, "--etcd-credentials", role.insecure);
   }
   host::HostOptions hosting = host_options(role, scenario, Kind::central);
+  hosting.remembers_owners = true;
   hosting.threads = protocol::kCoordinatorThreads;
   hosting.etcd = {coordinator.etcd, coordinator.etcd_prefix, tls_from(coordinator.etcd_credentials),
                   coordinator.etcd_sockets};
@@ -149,8 +162,10 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
   protocol::CoordinatorOptions options = coordinator.run.for_coordinator(scenario);
   if (coordinator.run.as_large) behave_as_large(options);
   options.id = protocol::CoordinatorId{role.id};
+  options.sandbox = [](const auto& work, std::span<std::byte> result) { os::call_in_fork(work, result); };
   options.incarnation = new_incarnation();
   options.address = host.address();
+  options.machine = machine_of(role);
   options.coordinators = role.coordinators;
   options.run_name = supervisor::RunIdentity::of_cluster(role.cluster, scenario.fingerprint).name;
   options.router = host.router();
@@ -159,8 +174,23 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
   options.expected_workers = coordinator.workers;
   options.refusal_to_begin = refusal_to_begin(role.begun_marks);
   if (!role.begun_marks.empty()) options.wait_for_refusals = host::kAskForEndingEvery * 3 / 2;
+  if (!role.cluster_file.empty()) {
+    const ClusterFile cluster = ClusterFile::load(role.cluster_file);
+    // Those that are not in `all` may be meant to join later.
+    options.expected_witnesses = std::ranges::count_if(cluster.machines, [&](const std::string& machine) {
+      return cluster.is_lasting(machine) && !place_of(machine, cluster.no_store);
+    });
+    options.later_witnesses =
+        std::max(cluster.count_lasting_stores(), options.expected_witnesses) - options.expected_witnesses;
+    options.expects_whole_etcd = cluster.external_etcd.empty();
+  }
   if (!coordinator.beginning.empty()) {
-    options.beginning = std::make_shared<const protocol::Beginning>(read_beginning(coordinator.beginning));
+    try {
+      options.beginning = std::make_shared<const protocol::Beginning>(read_beginning(coordinator.beginning));
+    } catch (const UserError& error) {
+      options.beginning = std::make_shared<const protocol::Beginning>();
+      options.beginning_error = error.what();
+    }
     options.read_first_chunk = std::bind_front(read_chunk, coordinator.beginning);
   }
   options.machines = coordinator.machines;
@@ -182,13 +212,12 @@ int run(const StoreArguments& store, scenario::Models models) {
   supervisor::claim_folder(store.data, owner, [](const std::string& text) {
     os::write_log(protocol::LogEvent::Level::warning, "owner_damaged", text);
   });
+  const bool keeps_pages = role.cluster_file.empty()
+                               ? role.id < protocol::kCopies
+                               : ClusterFile::load(role.cluster_file).keeps_imported_pages(machine_of(role));
   // A slow or full disk must not keep the store from serving what it has.
-  const std::jthread copying([&] {
-    try {
-      if (store.is_lasting) keep_scenario_in_store(store.data, role.id, scenario);
-    } catch (const UserError& error) {
-      os::write_log(protocol::LogEvent::Level::warning, "scenario_not_kept", error.what());
-    }
+  const std::jthread copying([&](const std::stop_token& stop) {
+    if (store.is_lasting) keep_scenario_in_store(store.data, owner, keeps_pages, scenario, stop);
   });
   protocol::StoreOptions options{
       .self = {protocol::StoreId{role.id}, host.address(), machine_of(role), store.is_lasting, role.zone},
@@ -196,6 +225,7 @@ int run(const StoreArguments& store, scenario::Models models) {
       .coordinators = role.coordinators,
       .files = host.files(),
       .ending_question = question_left_to_role(hosting)};
+  options.is_copy = os::is_copy(store.data / protocol::kWitnessFile);
   if (store.is_supervised) use_supervisors_memory(options);
   bool is_dismissed = false;
   options.on_dismissal = [&] { is_dismissed = true; };
@@ -214,10 +244,13 @@ int run(const GatewayArguments& gateway, scenario::Models models) {
                          .insecure = role.insecure,
                          .other_gateways = gateway.other_gateways,
                          .scenario_files = scenario::files_of_copy(scenario)};
+  if (!gateway.snapshots.empty()) http.remove_ends = std::bind_front(gateway.remove_ends, gateway.snapshots);
   if (!role.credentials.empty() && !gateway.owner_only) {
     const CredentialsFolder secrets{role.credentials};
     http.certificate_file = secrets.tls().certificate;
     http.key_file = secrets.tls().key;
+    if (const Path own = secrets.gateway_identity(machine_of(role)); os::read_file(own))
+      http.certificate_file = http.key_file = own;
     if (std::filesystem::exists(secrets.public_certificate())) {
       http.public_certificate_file = secrets.public_certificate();
       http.public_key_file = secrets.public_key();
@@ -228,7 +261,11 @@ int run(const GatewayArguments& gateway, scenario::Models models) {
   host::Host host(host_options(role, scenario, Kind::central));
   return http::run_gateway(
       host, scenario,
-      {.incarnation = new_incarnation(), .coordinators = role.coordinators, .machine = machine_of(role)}, http);
+      {.incarnation = new_incarnation(),
+       .coordinators = role.coordinators,
+       .machine = machine_of(role),
+       .lasting_memory = gateway.is_supervised ? marks_in_supervisors_memory() : std::span<protocol::PublishedMark>()},
+      http);
 }
 
 }  // namespace tickgrid::cluster

@@ -79,6 +79,13 @@ struct GatewayArguments {
   /// machine; `up` turns it on (journal/bug-other-user-joins-up.md).
   bool owner_only = false;
   std::vector<std::string> other_gateways;
+  /// kSharedDescriptor is memory of its supervisor's. It gains no speed, but an alarm that a restart would lose. Off,
+  /// since a gateway that is started by hand has none; `up` and `node` turn it on
+  /// (journal/bug-restart-hides-a-wrong-tick.md).
+  bool is_supervised = false;
+  /// The folder of the run's snapshots, if it has one, and how to remove the links there that say that a run has ended.
+  Path snapshots;
+  void (*remove_ends)(const Path& folder, const std::string& run) = nullptr;
 };
 
 /// A run keeps its fingerprint when it is made longer, but its processes must agree on how long it is.

@@ -55,6 +55,18 @@ void read_storage(const json::value& root, RunStatus& status) {
   }
 }
 
+template <class Enum>
+void read_name(const json::value& root, const char* key, std::span<const std::string_view> names, Enum& value) {
+  const auto found = std::ranges::find(names, member<std::string>(root, key));
+  if (found != names.end()) value = Enum(found - names.begin());
+}
+
+std::optional<u64> find_number(const boost::json::value& root, std::string_view pointer) {
+  boost::json::error_code error;
+  const boost::json::value* found = root.find_pointer(pointer, error);
+  return found != nullptr && found->is_number() ? std::optional(found->to_number<u64>()) : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
@@ -75,11 +87,14 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
                    .at_rest = member<bool>(root, "at_rest"),
                    .intent = member<std::string>(root, "intent"),
                    .stop_id = member<u64>(root, "stop_id"),
+                   .last_order = find_number(root, "/last_order"),
+                   .roll_call = member<u64>(root, "roll_call"),
                    .alarm = member<std::string>(root, "alarm"),
                    .missing_copies = member<u64>(root, "missing_copies"),
                    .saved_tick_is_held = member(root, "saved_tick_is_held", true),
                    .given_up_tick = member(root, "given_up_tick", kNoTick),
                    .everyone_is_leaving = member<bool>(root, "everyone_is_leaving"),
+                   .snapshot_problem = member<std::string>(root, "snapshot_problem"),
                    .gateway_build = member<std::string>(root, "gateway_build"),
                    .replicas = member<u32>(root, "replicas", 1),
                    .unprotected_shards = member<u32>(root, "unprotected_shards"),
@@ -88,8 +103,9 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
                    .balance = member(root, "balance", 1.0),
                    .worker_count = member<u32>(root, "worker_count"),
                    .leaving_count = member<u32>(root, "leaving_count")};
-  if (const Tick highest = member(root, "tick", kNoTick); highest != kNoTick) status.highest_tick = highest;
   read_storage(root, status);
+  read_name(root, "ending", protocol::Ending::kKindNames, status.ending);
+  read_name(root, "leavers", protocol::Ending::kLeaversNames, status.leavers);
   if (const json::value* upgrade = root.as_object().if_contains("pending_upgrade"); upgrade && !upgrade->is_null()) {
     status.upgrade = {member<std::string>(*upgrade, "from"), member<std::string>(*upgrade, "to"),
                       member(*upgrade, "through_tick", kNoTick), status.origin_tick + 1};

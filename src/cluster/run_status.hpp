@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "protocol/halt_reason.hpp"
-#include "protocol/ids.hpp"
+#include "protocol/messages.hpp"
 
 namespace tickgrid::cluster {
 
@@ -36,8 +36,6 @@ struct RunStatus {
   std::string run;          ///< empty until the gateway knows its run
   /// Where the workers are, which after a rollback is behind the newest tick published.
   Tick tick = kNoTick;
-  /// No later tick has been published. A gateway may not know that yet.
-  std::optional<Tick> highest_tick;
   Tick saved_tick = kNoTick;
   bool save_pending = false;
   Tick last_tick = kNoTick;  ///< unknown until there is a leader
@@ -51,11 +49,16 @@ struct RunStatus {
   bool at_rest = false;
   std::string intent;
   u64 stop_id = 0;
+  std::optional<u64> last_order;
+  u64 roll_call = 0;
   std::string alarm;
   u64 missing_copies = 0;
   bool saved_tick_is_held = true;
   Tick given_up_tick = kNoTick;
   bool everyone_is_leaving = false;
+  protocol::Ending::Kind ending = protocol::Ending::Kind::undecided;
+  protocol::Ending::Leavers leavers = protocol::Ending::Leavers::none;
+  std::string snapshot_problem;
   std::string gateway_build;
   std::optional<PendingUpgrade> upgrade;
   u32 replicas = 1;
@@ -85,13 +88,11 @@ struct RunStatus {
     return last_tick != kNoTick && saved_tick >= last_tick && saved_tick_is_held && !upgrade && ticks_needed == 0;
   }
   /// Whether an operator's `stop` has brought it to rest, and saved all that this launch can.
-  bool stopped() const {
-    const bool can_replay = !upgrade && ticks_needed == 0;
-    return intent == "stop" && at_rest && (saved_tick >= tick || !can_replay) && saved_tick_is_held &&
-           (state == "halted" || state == "finished");
-  }
+  bool stopped() const { return ending == protocol::Ending::Kind::stopped; }
   /// Unlike the lack of finished() and stopped(), this does not hold while the machines of a run that has ended exit.
-  bool goes_on() const { return leader && intent != "stop" && saved_tick < last_tick && state != "starting"; }
+  bool goes_on() const {
+    return leader && ending == protocol::Ending::Kind::goes_on && saved_tick < last_tick && state != "starting";
+  }
   /// Whether an alarm is what halts the run. One that is left in the log from before the cluster started does not.
   bool alarmed() const {
     return !alarm.empty() && (is(protocol::HaltReason::Kind::alarm) || is(protocol::HaltReason::Kind::log_lost));

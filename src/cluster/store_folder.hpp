@@ -18,7 +18,8 @@ void require_readable_format(const Path& folder);
 /// snapshot.
 inline constexpr std::string_view kScenarioPrefix = "scenario-";
 
-/// Imported pages may be large, so only the first three stores keep those.
-void keep_scenario_in_store(const Path& folder, u32 id, const Scenario& scenario);
+/// Writes those files, and mends them until it is stopped.
+void keep_scenario_in_store(const Path& folder, const supervisor::FolderOwner& owner, bool with_pages,
+                            const Scenario& scenario, const std::stop_token& stop);
 
 }  // namespace tickgrid::cluster

@@ -103,7 +103,12 @@ void audit_checkpoint(std::string_view kind, const protocol::Manifest& manifest,
 
 std::optional<Bytes> Audit::check_chunk(const protocol::ChunkRef& chunk, bool needed, AuditReport& report) const {
   std::optional<Bytes> found;
-  std::size_t left = chunk.stores.size();
+  // A retired store whose copy has been replaced is only a last resort.
+  const std::size_t listed = std::ranges::count_if(chunk.stores, [&](protocol::StoreId store) {
+    return std::ranges::count(metadata_.stores, store, &protocol::StoreLocation::id) > 0;
+  });
+  const std::size_t expected = listed >= protocol::kCopies ? listed : chunk.stores.size();
+  std::size_t left = expected;
   const std::size_t unseen = left - copies_.at(chunk.name).size();
   for (const Copy& copy : copies_.at(chunk.name)) {
     if (!copy.file && needed) report.lines.push_back(fmt::format("missing: {}", copy.path.string()));
@@ -116,7 +121,7 @@ std::optional<Bytes> Audit::check_chunk(const protocol::ChunkRef& chunk, bool ne
   if (needed && left < protocol::kQuorum) {
     report.fail(
         fmt::format("{}: {}", left == 0 ? "lost" : "only one copy left", protocol::chunk_file_name(key_of(chunk))));
-  } else if (needed && left < chunk.stores.size() && left - unseen < protocol::kQuorum) {
+  } else if (needed && left < expected && left - unseen < protocol::kQuorum) {
     report.doubt(fmt::format("unknown: whether other machines have two copies of {}", chunk_file_name(key_of(chunk))));
   }
   if (unseen > 0) report.complete = false;

@@ -4,6 +4,7 @@
 
 #include <boost/json.hpp>
 
+#include "grid/description.hpp"
 #include "grid/shard.hpp"
 #include "grid/window.hpp"
 
@@ -23,7 +24,7 @@ std::string field_of(u32 percentile) {
 }
 
 /// The same place and times, with the ensemble's fields in place of the model's.
-std::string with_own_fields(std::string_view model, double earliest_s) {
+json::object with_own_fields(std::string_view model, double earliest_s) {
   json::array fields;
   json::array layers;
   const auto add = [&](const std::string& name, std::string_view unit, const std::string& title) {
@@ -38,16 +39,16 @@ std::string with_own_fields(std::string_view model, double earliest_s) {
     add(field_of(percentile), "s",
         percentile == 0 ? "Earliest arrival" : fmt::format("Time by which {}% of the members arrive", percentile));
   }
-  json::value described = json::parse(model);
+  json::object described = json::parse(model).as_object();
   described.at("fields") = std::move(fields);
   described.at("layers") = std::move(layers);
-  return json::serialize(described);
+  return described;
 }
 
 }  // namespace
 
 EnsembleCells::EnsembleCells(const Scenario& scenario) : schema_(scenario.kernel->schema()) {
-  const Description description = scenario.kernel->describe();
+  const Description description = grid::checked_description(*scenario.kernel);
   const auto layer = std::ranges::find_if(description.layers, &Layer::outlined);
   if (description.place && description.tick_s && layer != description.layers.end() && !layer->stops.empty()) {
     place_ = *description.place;
@@ -85,8 +86,20 @@ double EnsembleCells::add(Replay& member) {
   return double(reached) * place_.cell_m * place_.cell_m / 1e4;
 }
 
-void EnsembleCells::write(std::string_view model, Tick tick, const Path& folder) {
-  RasterWriter writer(with_own_fields(model, earliest_s_), tick, 1, folder);
+void EnsembleCells::require_no_export_in(const Path& folder) const {
+  for (const FieldLayout& field : schema_.fields) {
+    if (const Path file = folder / (field.name + ".tif"); std::filesystem::exists(file))
+      throw UserError(
+          fmt::format("{} is of an export, whose perimeters would be lost; give another --out", file.string()));
+  }
+}
+
+void EnsembleCells::write(std::string_view model, Tick tick, std::string_view members, const Path& folder) {
+  json::object described = with_own_fields(model, earliest_s_);
+  described["tables"] = json::object{{"members.csv", members}};
+  json::array& rivals = described["rivals"].emplace_array();
+  for (const FieldLayout& field : schema_.fields) rivals.emplace_back(field.name);
+  RasterWriter writer(json::serialize(described), tick, 1, folder);
   for (auto& [corner, arrivals] : squares_) write_square(writer, {corner.second, corner.first}, arrivals);
   writer.finish();
 }

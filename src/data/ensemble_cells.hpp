@@ -17,8 +17,10 @@ class EnsembleCells {
   /// Returns the hectares that this member has reached. Any number of threads may call it at once.
   double add(Replay& member);
 
-  /// `model` is as GET /v1/model gives it.
-  void write(std::string_view model, Tick tick, const Path& folder);
+  /// write() would refuse such a folder, but only once every member has run.
+  void require_no_export_in(const Path& folder) const;
+  /// `model` is as GET /v1/model gives it, and `members` is the text of members.csv.
+  void write(std::string_view model, Tick tick, std::string_view members, const Path& folder);
 
  private:
   struct Arrival {

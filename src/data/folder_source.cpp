@@ -150,14 +150,10 @@ std::string FolderSource::records(Tick first, Tick last) {
   std::string lines;
   // A tick that was replayed is given its original record.
   const auto add = [&](const protocol::Entry& entry) {
-    for (const protocol::MetadataChange& change : entry.metadata) {
-      const auto* published = std::get_if<protocol::Records>(&change);
-      if (published == nullptr) continue;
-      for (const protocol::TickRecord& record : published->records) {
-        if (record.tick < first || record.tick > last) continue;
-        lines += http::record_json(scenario_.kernel->schema(), record) + '\n';
-        first = record.tick + 1;
-      }
+    for (const protocol::TickRecord& record : standing_records(catalogue_.run.builds, entry)) {
+      if (record.tick < first || record.tick > last) continue;
+      lines += http::record_json(scenario_.kernel->schema(), record) + '\n';
+      first = record.tick + 1;
     }
   };
   for (const protocol::ArchiveRef& archive : catalogue_.archives) {

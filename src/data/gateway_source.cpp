@@ -14,6 +14,7 @@ namespace tickgrid::data {
 namespace {
 
 constexpr Duration kTimeout = 120s;
+constexpr Duration kProbeTimeoutBesideChunks = 10s;
 
 net::HttpAnswer ask(cluster::GatewayClient& client, const std::string& target) {
   return retry_while_unavailable(client, [&] { return client.get(target, kTimeout); });
@@ -62,7 +63,8 @@ protocol::Excerpt GatewaySource::excerpt(Tick tick) {
 std::list<cluster::GatewayClient> GatewaySource::borrow_client() {
   std::list<cluster::GatewayClient> one;
   const std::scoped_lock lock(mutex_);
-  if (idle_clients_.empty()) idle_clients_.emplace_back(gateways_).give_up_when(is_interrupted_);
+  if (idle_clients_.empty())
+    idle_clients_.emplace_back(gateways_, kProbeTimeoutBesideChunks).give_up_when(is_interrupted_);
   one.splice(one.end(), idle_clients_, idle_clients_.begin());
   return one;
 }

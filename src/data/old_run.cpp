@@ -12,6 +12,7 @@
 #include "data/folder_source.hpp"
 #include "etcd/disk.hpp"
 #include "etcd/executable.hpp"
+#include "etcd/majority.hpp"
 #include "grid/batch.hpp"
 #include "grid/sparse.hpp"
 #include "os/child.hpp"
@@ -237,15 +238,19 @@ class OldFolders {
 
   OldLog newest_log(const os::ScratchFolder& scratch, RunSource::Gaps& gaps) const {
     std::vector<OldLog> logs;
+    std::vector<Path> sound;
     for (const Path& member : members_) {
-      if (std::optional<OldLog> log = read_member(member, scratch)) logs.push_back(*std::move(log));
+      if (std::optional<OldLog> log = read_member(member, scratch)) {
+        logs.push_back(*std::move(log));
+        sound.push_back(member);
+      }
     }
     if (logs.empty())
       throw UserError(fmt::format(
           "a run of format {} has its inputs in etcd alone, and none of these folders has a sound member", format_));
     OldLog& newest = *std::ranges::max_element(logs, {}, [](const OldLog& log) { return log.position.index; });
     // A member by itself drops the last entry unless it had noted that as committed. Nothing rested on that one yet.
-    if (2 * logs.size() <= std::max<std::size_t>(members_.size(), 3) || witnessed_ > successor(newest.position.index))
+    if (!etcd::are_most_members(sound) || witnessed_ > successor(newest.position.index))
       gaps.in_inputs.emplace_back(
           "the members of etcd that are here and sound may be behind; add the other machines' folders");
     return std::move(newest);

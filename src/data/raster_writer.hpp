@@ -14,6 +14,8 @@ class RasterWriter {
   static constexpr u32 kSquareSide = 256;
 
   /// `model` is as GET /v1/model gives it. The rows will be those of a window with this `step` from cell (0, 0).
+  /// It may also have `tables`, the texts of more files by their names, and `rivals`, the fields whose rasters show
+  /// that the folder holds another kind of result. By default those are an ensemble's.
   RasterWriter(std::string_view model, Tick tick, i64 step, const Path& folder);
 
   /// Rows as in grid/window.hpp, in any order.

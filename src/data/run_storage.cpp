@@ -169,12 +169,17 @@ std::optional<etcd::WalSummary> RunStorage::copy_member(u32 id, const cluster::R
 void RunStorage::compare_logs(const std::map<u32, etcd::WalSummary>& logs) {
   etcd::RaftPosition committed;
   for (const auto& [id, log] : logs) committed = std::max(committed, log.committed);
+  // etcd itself ends a file after a record when it mends a torn write, but its database then has no later entry.
+  const auto has_applied_more = [&](u32 id, const etcd::WalSummary& log) {
+    return fs::file_size(log.end.file) == log.end.frame &&
+           etcd::EtcdDisk(run_.etcd(id)).applied_index() > log.position.index;
+  };
   std::size_t whole = 0;
   for (const auto& [id, log] : logs) {
     const std::string name = "the write-ahead log in " + run_.etcd(id).string();
     if (log.position >= committed) {
       ++whole;
-    } else if (etcd::looks_truncated(log)) {
+    } else if (etcd::looks_truncated(log) || has_applied_more(id, log)) {
       etcd_disks_.fail(fmt::format("damaged: {} has lost its end", name));
     } else {
       etcd_disks_.lines.push_back(

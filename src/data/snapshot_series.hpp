@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <thread>
 
 #include "cluster/run_options.hpp"
@@ -19,26 +20,34 @@ class SnapshotSeries {
   SnapshotSeries(cluster::SnapshotOptions options, bool is_writer, std::vector<net::HttpServer> gateways,
                  const Scenario& scenario, supervisor::Notify notify);
 
-  /// Call whenever the run is seen not to have ended.
-  void note_that_run_goes_on();
+  /// Call whenever the run is seen not to have ended. The status is blank on a machine that polls no gateway.
+  void note_that_run_goes_on(const cluster::RunStatus& status);
 
   /// What this machine has heard of the run's end.
   struct End {
     Tick saved_tick = kNoTick;
-    /// A run whose machines all leave goes on and saves until they have gone, so others may have heard of another tick.
-    bool is_at_rest = true;
+    /// The longest that this machine can wait while no other is seen to write.
+    Duration patience = Duration::max();
+    /// The run's name. It is empty on a machine that has never heard it, and so holds nothing of the run.
+    std::string run;
   };
   /// Returns once the run has a final snapshot, or false if that has failed. `is_interrupted` waits for up to the time
-  /// that it is given.
-  bool conclude(End end, const std::function<bool(Duration)>& is_interrupted);
+  /// that it is given. `is_undone` tells whether the run has gone on, in which case the next end is awaited afresh.
+  bool conclude(const End& end, const std::function<bool(Duration)>& is_interrupted,
+                const std::function<bool()>& is_undone = {});
 
  private:
-  void write_periodically(const std::stop_token& stop);
-  bool write_final(End end, const std::stop_token& stop);
-  /// Returns false if another machine is writing.
-  bool write(bool is_final, const std::stop_token& stop);
+  /// A writer's work while the run goes on.
+  void tend(const cluster::RunStatus& run, const std::stop_token& stop);
+  /// For the status. An empty problem takes back an earlier one.
+  void tell_gateways(std::string_view problem, const std::stop_token& stop) const;
+  bool write_final(const End& end, const std::stop_token& stop);
+  /// Returns false if another machine is writing, or the gateway had yet to hear of the end.
+  bool write(std::optional<End> end, const std::stop_token& stop);
+  /// Whether the run still is as that snapshot has it. Sets `is_undone_` if it goes on.
+  bool has_ended_on(const protocol::Excerpt& written, const End& end, GatewaySource& source);
   /// Whether the link leads to a snapshot of this end, and no other is being written.
-  bool is_of(End end, const char* link) const;
+  bool is_of(const End& end, const char* link) const;
 
   const cluster::SnapshotOptions options_;
   const bool is_writer_;
@@ -46,17 +55,25 @@ class SnapshotSeries {
   const Scenario& scenario_;
   const supervisor::Notify notify_;
   bool may_have_final_ = true;
-  /// The tick of a final snapshot that is left from an earlier end.
-  std::optional<Tick> earlier_final_;
   std::optional<bool> conclusion_;
+  Tick concluded_tick_ = kNoTick;
+  std::atomic<bool> is_undone_ = false;
+  /// If this machine has set it. A gateway removes it if the run goes on, however briefly.
+  Path final_link_;
   std::jthread writer_;
 };
+
+/// Removes the links that say that the run has ended.
+void remove_ends(const Path& folder, const std::string& run);
 
 /// What the operator is told if there is none.
 std::string no_final_snapshot(const Path& folder, std::string_view cause);
 
-/// Call once a store has exited. If it has witnessed an input since the final snapshot was written, that is not final.
-/// Returns whether that was so.
+/// The name of the run that the store in this folder has witnessed, or empty.
+std::string run_witnessed_in(const Path& store);
+
+/// Call once a store has exited. If it has witnessed an input or a save that the final snapshot lacks, that is not
+/// final. Returns whether that was so.
 bool retract_final_if_behind(const Path& folder, const Path& store, const supervisor::Notify& notify);
 
 }  // namespace tickgrid::data

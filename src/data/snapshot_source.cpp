@@ -8,9 +8,7 @@
 #include "protocol/codec.hpp"
 
 namespace tickgrid::data {
-namespace {
-
-boost::json::object check_files(const Path& folder) {
+boost::json::object check_snapshot_files(const Path& folder) {
   boost::json::object index = read_index(folder);
   const boost::json::object& files = index.at("files").as_object();
   Progress progress("checking the snapshot", files.size());
@@ -25,11 +23,9 @@ boost::json::object check_files(const Path& folder) {
   return index;
 }
 
-}  // namespace
-
 SnapshotSource::SnapshotSource(const Path& folder, scenario::Models models)
     : folder_(std::filesystem::weakly_canonical(folder)),
-      index_(check_files(folder_)),
+      index_(check_snapshot_files(folder_)),
       scenario_(scenario::load_scenario(scenario::scenario_copy_in(folder_), models)) {}
 
 void SnapshotSource::require_complete() const {

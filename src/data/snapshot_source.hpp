@@ -6,6 +6,9 @@
 
 namespace tickgrid::data {
 
+/// Returns the index. Throws a UserError that names a file which is missing or damaged.
+boost::json::object check_snapshot_files(const Path& folder);
+
 class SnapshotSource final : public RunSource {
  public:
   /// Checks every file, and throws a UserError that names the first that is missing or damaged.

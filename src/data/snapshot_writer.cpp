@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 
-#include <charconv>
-
 #include "data/snapshot_index.hpp"
 #include "data/tick_reader.hpp"
 #include "http/input_log_text.hpp"
@@ -32,14 +30,6 @@ class Draft {
     if (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
       throw UserError(fmt::format("{}: another tickgrid is writing a snapshot there", folder.string()));
     require_room_for_snapshot(folder);
-  }
-
-  /// That of an earlier attempt, if there was one.
-  std::optional<Tick> unfinished_tick() const {
-    const std::string text = os::read_file(folder_ / kUnfinishedFile).value_or("");
-    Tick tick = kNoTick;
-    std::from_chars(text.data(), text.data() + text.size(), tick);
-    return tick >= 0 ? std::optional(tick) : std::nullopt;
   }
 
   void begin(Tick tick) const {
@@ -116,13 +106,6 @@ protocol::Excerpt attempt(RunSource& source, std::optional<Tick> tick, Draft& dr
   return reader.excerpt();
 }
 
-/// A live run will have saved a later tick since, but its gateway holds on to the earlier one for a while.
-std::optional<Tick> tick_to_resume(RunSource& source, const Draft& draft) {
-  const std::optional<Tick> tick = source.is_live() ? draft.unfinished_tick() : std::nullopt;
-  const std::optional<protocol::Manifest> checkpoint = tick ? source.excerpt(*tick).checkpoint : std::nullopt;
-  return checkpoint && checkpoint->tick == tick ? tick : std::nullopt;
-}
-
 }  // namespace
 
 void require_room_for_snapshot(const Path& folder) {
@@ -136,7 +119,7 @@ protocol::Excerpt write_snapshot(RunSource& source, std::optional<Tick> tick, co
   if (const std::string damage = scenario::find_import_damage(source.scenario()); !damage.empty())
     throw UserError(damage + "; name a whole scenario-copy with --scenario, such as a coordinator's");
   Draft draft(folder);
-  std::optional<Tick> next = tick ? tick : tick_to_resume(source, draft);
+  std::optional<Tick> next = tick;
   protocol::Excerpt written;
   retry_if_checkpoint_goes([&] { written = attempt(source, std::exchange(next, tick), draft); });
   return written;

@@ -7,7 +7,6 @@
 #include "cluster/local_cluster.hpp"
 #include "cluster/machine_roles.hpp"
 #include "cluster/store_folder.hpp"
-#include "os/scratch_folder.hpp"
 
 namespace tickgrid::data {
 namespace {
@@ -64,21 +63,57 @@ void hear_witness(const Path& folder, StoreRemains& remains) {
 
 /// Nothing unless the folder has a whole and sound copy, whose files' names have this prefix.
 std::optional<Scenario> scenario_in(const Path& folder, std::string_view prefix, scenario::Models models) {
-  const os::ScratchFolder links;
-  std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(fs::absolute(folder), error)) {
-    const std::string name = entry.path().filename();
-    if (name.starts_with(prefix)) fs::create_symlink(entry.path(), links.path() / name.substr(prefix.size()), error);
-  }
   try {
-    Scenario found = scenario::load_scenario(links.path(), models);
+    Scenario found = scenario::read_copy(folder, prefix, models);
     return scenario::find_import_damage(found).empty() ? std::optional(std::move(found)) : std::nullopt;
   } catch (const UserError&) {
     return std::nullopt;
   }
 }
 
+protocol::Essentials essentials_named_in(const Path& folder) {
+  const Bytes file = Bytes::copy_of(os::read_file(folder / protocol::kWitnessFile).value_or(""));
+  return protocol::parse_witness_file(file.span()) ? protocol::essentials_in_witness_file(file.span())
+                                                   : protocol::Essentials{};
+}
+
 }  // namespace
+
+void audit_essentials(const Path& folder, const Scenario& scenario, scenario::Models models, AuditReport& report) {
+  const protocol::Essentials named = essentials_named_in(folder);
+  if (named == protocol::Essentials{}) return;
+  StoreRemains remains;
+  gather_pieces(folder, remains);
+  // A running store deletes the pieces that it no longer names.
+  const std::vector<u64> still_named = protocol::chains_of(remains.pieces, essentials_named_in(folder));
+  for (const u64 hash : protocol::chains_of(remains.pieces, named)) {
+    if (remains.pieces.contains(hash) || std::ranges::count(still_named, hash) == 0) continue;
+    const Path file = folder / protocol::piece_file_name(hash);
+    if (fs::exists(file))
+      report.fail("damaged: " + file.string());
+    else
+      report.doubt(fmt::format("missing: {}; a rescue needs it from another store", file.string()));
+  }
+  // Not every store keeps the scenario, or its pages.
+  const std::string prefix = (folder / cluster::kScenarioPrefix).string();
+  const auto files = scenario::files_of_copy(scenario);
+  const auto is_kept = [&](const auto& file) { return fs::exists(prefix + file.first); };
+  if (std::ranges::none_of(files, is_kept)) return;
+  if (!std::ranges::all_of(files, is_kept)) {
+    for (const auto& [name, contents] : files) {
+      if (name == "imported.pages") continue;
+      const std::optional<std::string> text = os::read_file(prefix + name);
+      if (!text) report.doubt(fmt::format("missing: {}{}; a rescue needs it from another store", prefix, name));
+      if (text && text != contents.text()) report.doubt(fmt::format("damaged or out of date: {}{}", prefix, name));
+    }
+    return;
+  }
+  const std::optional<Scenario> kept = scenario_in(folder, cluster::kScenarioPrefix, models);
+  if (!kept || kept->fingerprint != scenario.fingerprint)
+    report.fail(fmt::format("damaged: {}*", prefix));
+  else if (kept->ticks != scenario.ticks)
+    report.doubt(fmt::format("damaged or out of date: {}ticks", prefix));
+}
 
 std::multimap<protocol::ChunkKey, Path> chunk_files_in(const Path& folder) {
   std::multimap<protocol::ChunkKey, Path> files;
@@ -104,11 +139,13 @@ StoreRemains StoreRemains::read(std::span<const Path> paths) {
 }
 
 Scenario StoreRemains::find_scenario(scenario::Models models) const {
-  // A stale folder may be from before the run was made longer.
+  // A run only gets longer, so a folder with fewer ticks is stale or damaged.
   std::vector<Path> newest_first = folders;
   std::ranges::stable_sort(newest_first, std::greater(), [&](const Path& folder) {
     const auto heard = std::ranges::find(testimonies, folder.string(), &protocol::Testimony::folder);
-    return heard != testimonies.end() ? heard->position.index : protocol::LogIndex{};
+    const std::string ticks = os::read_file(folder / fmt::format("{}ticks", cluster::kScenarioPrefix)).value_or("");
+    return std::pair(std::strtoll(ticks.c_str(), nullptr, 10),
+                     heard != testimonies.end() ? heard->position.index : protocol::LogIndex{});
   });
   for (const Path& folder : newest_first) {
     std::optional<Scenario> found = scenario_in(folder, cluster::kScenarioPrefix, models);

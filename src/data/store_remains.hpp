@@ -1,6 +1,7 @@
 // What is left in the folders of a run's stores. Reading changes nothing in them.
 #pragma once
 
+#include "data/audit.hpp"
 #include "protocol/salvage.hpp"
 #include "protocol/store/files.hpp"
 #include "scenario/scenario_files.hpp"
@@ -10,6 +11,10 @@ namespace tickgrid::data {
 
 /// None if the folder cannot be read.
 std::multimap<protocol::ChunkKey, Path> chunk_files_in(const Path& folder);
+
+/// What a restart or a rescue would miss in a store's folder, besides chunks: a line for each piece that its file
+/// `witness` names and that is not sound, and one if its copy of the scenario is not. The store may be running.
+void audit_essentials(const Path& folder, const Scenario& scenario, scenario::Models models, AuditReport& report);
 
 struct StoreRemains {
   /// Each path is a store's folder, the data folder of a `node`, or the folder of an `up`. Throws a UserError if one is

@@ -80,7 +80,9 @@ void TickReader::replay() {
                     "After a forced upgrade, a replay needs a checkpoint that was kept since",
                     tick_));
   }
-  if (!is_same_build) excerpt_.builds.push_back({os::build_id(), tick_ + 1, protocol::Build::Basis::verified});
+  // Two models may agree in a few steps, though they would have come to another checkpoint.
+  if (!is_same_build && !excerpt_.checkpoint)
+    excerpt_.builds.push_back({os::build_id(), tick_ + 1, protocol::Build::Basis::verified});
 }
 
 void TickReader::read(u32 threads, const Take& take, const Has& has) {

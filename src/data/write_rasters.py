@@ -14,6 +14,7 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import datetime, timedelta
+from functools import cached_property
 
 
 def refuse(fix):
@@ -33,6 +34,7 @@ EDGE_FOLLOWS, SQUARE_FOLLOWS = b"edge", b"square"  # They are shorter than any r
 CORES = len(os.sched_getaffinity(0))
 HOUR_S = 3600
 MOST_PERIMETERS = 240
+ENSEMBLE_FIELDS = ["burn_probability", *(f"arrival_{rank}_s" for rank in ("earliest", "p10", "p50", "p90"))]
 OPTIONS = ["TILED=YES", "SPARSE_OK=YES", "COMPRESS=DEFLATE", "ZLEVEL=1", "BIGTIFF=IF_SAFER", f"NUM_THREADS={CORES}"]
 
 
@@ -61,6 +63,60 @@ class Edge:
             self.reached_s = float(reached_s[inside].min(initial=self.reached_s))
 
 
+class Rim:
+    """The outlined cells that touch others, and how long ago each was reached. A later run goes on from them."""
+
+    def __init__(self, export: "Export", until_s: float) -> None:
+        self.export, self.until_s = export, until_s
+        raster = gdal.Open(os.path.join(export.folder, export.outlined["field"] + ".tif"))
+        keys, reached_s = map(np.concatenate, zip(*(self.in_block(raster, *at) for at in export.blocks_by(until_s))))
+        order = np.argsort(keys)
+        self.keys, reached_s = keys[order], reached_s[order].astype("f8")
+        now_s = min(until_s, export.moment_of(export.outlined["field"])["time_s"])
+        self.ages_s = now_s - reached_s
+        for earlier, cells in export.earlier_rims:
+            x, y = (cells[:, :2] / export.geotransform[1]).astype("i8").T
+            at, is_kept = self.find(y << 32 | x)
+            if not is_kept.any():
+                continue
+            lit_s = export.seconds_until({"time": earlier["time"]}) if "time" in earlier else earlier.get("time_s", 0)
+            if lit_s is None:
+                # Only the model reads every form of time. It lit the whole rim then.
+                lit_s = np.median(reached_s[at[is_kept]])
+            is_kept &= np.isclose(reached_s[at], lit_s, rtol=2e-7, atol=0.002)
+            self.ages_s[at[is_kept]] = now_s - lit_s + cells[is_kept, 2]
+
+    def in_block(self, raster: gdal.Dataset, west: int, north: int) -> tuple[np.ndarray, np.ndarray]:
+        left, top = max(west - 1, 0), max(north - 1, 0)
+        right, bottom = min(west + BLOCK + 1, raster.RasterXSize), min(north + BLOCK + 1, raster.RasterYSize)
+        values = raster.ReadAsArray(left, top, right - left, bottom - top)
+        around = np.pad(drawn := self.export.drawn(values) & (values <= self.until_s), 1)
+        around = around[:-2] & around[1:-1] & around[2:]
+        y, x = np.nonzero(drawn & ~(around[:, :-2] & around[:, 1:-1] & around[:, 2:]))
+        is_own = ((x + left) // BLOCK == west // BLOCK) & ((y + top) // BLOCK == north // BLOCK)
+        return ((y + top) << 32 | (x + left))[is_own], values[y, x][is_own]
+
+    def find(self, keys: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        at = np.searchsorted(self.keys, keys).clip(max=len(self.keys) - 1)
+        return at, self.keys[at] == keys
+
+    def facts_of(self, *patches: ogr.Geometry) -> dict[str, str]:
+        """Each cell has its longitude and latitude, in 1e-7 degrees from the last one's, and its age in seconds."""
+        west_m, side_m, _, north_m, *_ = self.export.geotransform
+        corners = []
+        for ring in (ring for patch in patches for ring in patch):
+            turns = np.rint((np.array(ring.GetPoints()) - (west_m, north_m)) / (side_m, -side_m)).astype("i8")
+            runs = np.diff(turns, axis=0)
+            corners.append(turns[0] + np.sign(runs).repeat(np.abs(runs).sum(axis=1), axis=0).cumsum(axis=0))
+        x, y = np.concatenate(corners).T
+        at, is_at_rim = self.find(np.unique((y << 32 | x)[:, None] - (0, 1, 1 << 32, (1 << 32) + 1)))
+        y, x = np.divmod(self.keys[at := at[is_at_rim]], 1 << 32)
+        centres = np.column_stack([west_m + (x + 0.5) * side_m, north_m - (y + 0.5) * side_m])
+        places = np.rint(np.array(self.export.to_degrees.TransformPoints(centres.tolist()))[:, :2] * 1e7)
+        cells = np.column_stack([np.diff(places, axis=0, prepend=0), np.rint(self.ages_s[at]).clip(0)])
+        return {"rim_ages": " ".join(f"{lon},{lat},{age_s}" for lon, lat, age_s in cells.astype("i8").tolist()) + "."}
+
+
 class Export:
     def __init__(self, model, tick, step, folder):
         self.step, self.folder, place = step, folder, model["place"]
@@ -81,7 +137,17 @@ class Export:
         self.first_in_block = {}  # The least value that is outlined, by the block's corner.
         self.edge = Edge(model["edge"]) if model.get("edge") and self.outlined and self.tick_s else None
         self.earlier_cut_offs = model.get("earlier_cut_offs", [])
+        self.earlier_rims = [
+            (rim, np.array(rim["ages"].split(), "f8").reshape(-1, 3)) for rim in model.get("earlier_rims", [])
+        ]
         self.checksums = {name: {} for name in self.fields}
+
+    @cached_property
+    def to_degrees(self) -> osr.CoordinateTransformation:
+        lon_lat = osr.SpatialReference()
+        lon_lat.SetWellKnownGeogCS("WGS84")
+        lon_lat.SetAxisMappingStrategy(osr.OAMS_TRADITIONAL_GIS_ORDER)
+        return osr.CoordinateTransformation(self.crs, lon_lat)
 
     def moment_of(self, name):
         ticks_run = self.tick + (name not in self.at_tick_start)
@@ -186,13 +252,20 @@ class Export:
     def drawn(self, values):
         return values >= self.outlined["stops"][0]["value"]
 
+    def blocks_by(self, until: float) -> set[tuple[int, int]]:
+        return {corner for corner, first in self.first_in_block.items() if first <= until}
+
+    def perimeter(self, until: float) -> tuple[list[ogr.Geometry], Rim | None]:
+        patches = self.outlines(until)
+        return patches, Rim(self, until) if patches and self.edge and self.step == 1 else None
+
     def outlines(self, until: float) -> list[ogr.Geometry]:
         """A polygon around each patch of the outlined values that are no higher. Any thread may call it."""
         # GDAL 3.11 has renamed the driver.
         source = ogr.GetDriverByName("MEM" if int(gdal.VersionInfo()) >= 3_11_00_00 else "Memory").CreateDataSource("")
         layer = source.CreateLayer("patches", None, ogr.wkbPolygon)
         raster = gdal.Open(os.path.join(self.folder, self.outlined["field"] + ".tif"))
-        for blocks in groups_that_touch({corner for corner, first in self.first_in_block.items() if first <= until}):
+        for blocks in groups_that_touch(self.blocks_by(until)):
             mask = self.mask_of(raster, blocks, until)
             gdal.Polygonize(mask.GetRasterBand(1), mask.GetRasterBand(1), layer, -1)
         return [patch.geometry().Clone() for patch in layer]
@@ -211,10 +284,7 @@ class Export:
 
     def write_features(self, name: str, features: Iterable[tuple[ogr.Geometry, dict]]) -> None:
         """As RFC 7946 has it. GDAL's own driver is several times slower, and ignores a write that fails."""
-        lon_lat = osr.SpatialReference()
-        lon_lat.SetWellKnownGeogCS("WGS84")
-        lon_lat.SetAxisMappingStrategy(osr.OAMS_TRADITIONAL_GIS_ORDER)
-        to_degrees = ogr.GeomTransformer(osr.CoordinateTransformation(self.crs, lon_lat), ["WRAPDATELINE=YES"])
+        to_degrees = ogr.GeomTransformer(self.to_degrees, ["WRAPDATELINE=YES"])
         with open(os.path.join(self.folder, f"{name}.geojson"), "w") as file:
             file.write(f'{{"type": "FeatureCollection", "name": "{name}", "features": [')
             for number, (geometry, facts) in enumerate(features):
@@ -240,10 +310,15 @@ class Export:
         """A model that has an edge outlines the times at which its cells were reached, so it has hourly ones too."""
         hours_s = self.hours_s() if self.edge else []
         with ThreadPoolExecutor(CORES) as pool:
-            outlines = pool.map(self.outlines, [math.inf, *hours_s])
+            perimeters = pool.map(self.perimeter, [math.inf, *hours_s])
             facts = self.moment_of(self.outlined["field"]) | self.edge_facts()
-            self.write_features("perimeter", ((patch, facts) for patch in next(outlines)))
-            hourly = ((united(patches), self.facts_at(at_s)) for at_s, patches in zip(hours_s, outlines) if patches)
+            patches, rim = next(perimeters)
+            self.write_features("perimeter", ((one, facts | (rim.facts_of(one) if rim else {})) for one in patches))
+            hourly = (
+                (united(patches), self.facts_at(at_s) | (rim.facts_of(*patches) if rim else {}))
+                for at_s, (patches, rim) in zip(hours_s, perimeters)
+                if patches
+            )
             if self.edge:
                 self.write_features("hourly_perimeters", hourly)
 
@@ -348,9 +423,25 @@ def await_turn():
             time.sleep(0.05)
 
 
+def require_own_folder(model: dict) -> None:
+    """An export and an ensemble give their perimeters the same names."""
+    for name in sorted(set(model.get("rivals", ENSEMBLE_FIELDS)) - {field["name"] for field in model["fields"]}):
+        if os.path.exists(f"{name}.tif"):
+            refuse(f"the folder has {name}.tif, and an export and an ensemble cannot share one; give another --out")
+
+
+def write_tables(tables: dict[str, str], folder: str) -> None:
+    for name, text in tables.items():
+        with open(os.path.join(folder, name), "w") as file:
+            file.write(text)
+        sync(file.name)
+
+
 def main(tick, step):
     with os.fdopen(3, "rb") as channel, tempfile.TemporaryDirectory(prefix=".unfinished-", dir=".") as drafts:
-        export = Export(json.loads(read_record(channel)), int(tick), int(step), drafts)
+        model = json.loads(read_record(channel))
+        require_own_folder(model)
+        export = Export(model, int(tick), int(step), drafts)
         while record := read_record(channel):
             if record == SQUARE_FOLLOWS:
                 export.add_square(*struct.unpack("<3I", read_record(channel)), read_record(channel))
@@ -359,9 +450,15 @@ def main(tick, step):
             elif (rows := read_record(channel)) and export.edge:
                 export.add_edge(np.frombuffer(rows, export.row_type))
         export.finish()
+        write_tables(model.get("tables", {}), drafts)
         await_turn()
+        require_own_folder(model)
         for name in os.listdir(drafts):
             remove_sidecars(name)
+            with suppress(FileNotFoundError):
+                os.remove(name)
+        # All the old files have gone first, so that an export that is killed leaves those of one tick.
+        for name in os.listdir(drafts):
             os.replace(os.path.join(drafts, name), name)
     # Not every file system can sync a folder, and one that cannot has kept either the old files or the new.
     with suppress(OSError):

@@ -1,5 +1,6 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value_to.hpp>
+#include <ranges>
 
 #include "etcd/admin.hpp"
 #include "etcd/endpoint.hpp"
@@ -59,6 +60,14 @@ std::vector<EtcdMember> members_in(const json::object& answer) {
 
 std::string naming(u64 member) { return json::serialize(json::object{{"ID", std::to_string(member)}}); }
 
+/// A damaged copy still has either the value or the checksum. One sound copy alone proves nothing, since a member that
+/// has lost the key takes any claim.
+bool bears_out(std::string_view copy, std::string_view sound) {
+  const std::size_t value_size = sound.size() - protocol::with_checksum("").size();
+  return copy.size() == sound.size() &&
+         (copy.starts_with(sound.substr(0, value_size)) || copy.ends_with(sound.substr(value_size)));
+}
+
 }  // namespace
 
 bool EtcdAdmin::healthy() const {
@@ -117,11 +126,15 @@ void EtcdAdmin::move_leadership(u64 member) const {
 
 bool EtcdAdmin::claim(const std::string& value) const {
   const std::string head = protocol::with_checksum(value);
-  std::map<std::string, std::size_t> votes;
+  std::vector<std::string> copies;
   for (std::size_t member = 0; member < options_.endpoints.size(); ++member) {
     const auto answer = transact(member, {.puts = {{"head", head}}});
-    if (!answer || !answer->head || !protocol::has_valid_checksum(*answer->head)) continue;
-    if (++votes[*answer->head] == protocol::members_needed(options_.endpoints.size())) return answer->head == head;
+    if (!answer || !answer->head) continue;
+    copies.push_back(*answer->head);
+    for (const std::string& sound : copies | std::views::filter(protocol::has_valid_checksum)) {
+      const std::size_t votes = std::ranges::count_if(copies, [&](const auto& copy) { return bears_out(copy, sound); });
+      if (votes >= protocol::members_needed(options_.endpoints.size())) return sound == head;
+    }
   }
   throw EtcdError("too few of its members answer, or agree");
 }

@@ -13,7 +13,9 @@ constexpr std::array<std::string_view, 3> kOutcomeNames{"applied", "refused", "u
 std::string complaint_in(const std::string& error) {
   if (error.find("database space exceeded") != std::string::npos)
     return error + "; compact and defragment it, and then run `etcdctl alarm disarm`";
-  if (error.find("larger than max") != std::string::npos) return error + "; use etcd 3.4.17 or later";
+  if (error.find("larger than max") != std::string::npos) return error + "; use etcd 3.4.21 or later";
+  if (error.find("CommonName") != std::string::npos || error.find("user name is empty") != std::string::npos)
+    return error + "; tickgrid cannot log in, so use an etcd without `auth enable`";
   return {};
 }
 

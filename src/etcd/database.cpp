@@ -5,6 +5,7 @@
 
 #include <unistd.h>
 
+#include <boost/json/parse.hpp>
 #include <stdexcept>
 
 namespace tickgrid::etcd {
@@ -66,13 +67,29 @@ class Database {
  public:
   explicit Database(const Path& path) : file_(os::open_to_read(path)) {}
 
-  std::string get(std::string_view bucket_name, std::string_view key) const {
-    const std::string bucket = find(page(root()), bucket_name);
-    const u64 bucket_root = value_at<BucketHeader>(bucket).root;
-    return find(bucket_root == 0 ? bucket.substr(sizeof(BucketHeader)) : page(bucket_root), key);
+  std::string get(std::string_view bucket_name, std::string_view key) const { return find(root_of(bucket_name), key); }
+
+  /// Of a bucket that has only one leaf.
+  std::vector<std::string> values(std::string_view bucket_name) const {
+    const std::string node = root_of(bucket_name);
+    const auto header = value_at<PageHeader>(node);
+    if (header.kind != kLeaf) throw std::out_of_range("the bucket is too large");
+    std::vector<std::string> all;
+    for (u64 index = 0; index < header.elements; ++index) {
+      const u64 at = sizeof(PageHeader) + index * sizeof(LeafElement);
+      const auto element = value_at<LeafElement>(node, at);
+      all.push_back(node.substr(at + element.key_offset + element.key_bytes, element.value_bytes));
+    }
+    return all;
   }
 
  private:
+  std::string root_of(std::string_view bucket_name) const {
+    const std::string bucket = find(page(root()), bucket_name);
+    const u64 bucket_root = value_at<BucketHeader>(bucket).root;
+    return bucket_root == 0 ? bucket.substr(sizeof(BucketHeader)) : page(bucket_root);
+  }
+
   std::string read(u64 first_page, u64 pages) const {
     std::string bytes(pages * kPageBytes, '\0');
     if (::pread(file_.get(), bytes.data(), bytes.size(), off_t(first_page * kPageBytes)) != std::ssize(bytes))
@@ -123,6 +140,17 @@ u64 read_applied_index(const Path& database) try {
   return __builtin_bswap64(value_at<u64>(Database(database).get("meta", "consistent_index")));
 } catch (const std::exception&) {
   return 0;  // That proves nothing, and etcd will judge the file for itself.
+}
+
+std::map<u64, std::string> read_peer_urls(const Path& database) try {
+  std::map<u64, std::string> urls;
+  for (const std::string& text : Database(database).values("members")) {
+    const boost::json::value member = boost::json::parse(text);
+    urls[member.at("id").to_number<u64>()] = member.at("peerURLs").at(0).as_string().c_str();
+  }
+  return urls;
+} catch (const std::exception&) {
+  return {};
 }
 
 }  // namespace tickgrid::etcd

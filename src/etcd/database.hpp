@@ -1,5 +1,7 @@
-// The only code that knows the format of etcd's database, which is the same in 3.4 and 3.5.
+// The only code that knows the format of etcd's database.
 #pragma once
+
+#include <map>
 
 #include "os/files.hpp"
 
@@ -8,5 +10,7 @@ namespace tickgrid::etcd {
 /// The last entry of Raft's log that the database claims to have applied, which etcd calls its consistent index. It is
 /// 0 if that cannot be read, for whatever reason. etcd must not be running.
 u64 read_applied_index(const Path& database);
+/// Of the members that it lists, by their ids. There are none if that cannot be read.
+std::map<u64, std::string> read_peer_urls(const Path& database);
 
 }  // namespace tickgrid::etcd

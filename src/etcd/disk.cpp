@@ -12,6 +12,7 @@
 #include <system_error>
 
 #include "etcd/database.hpp"
+#include "etcd/term_history.hpp"
 #include "os/resources.hpp"
 
 namespace tickgrid::etcd {
@@ -19,6 +20,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kPeerUrlFile = "peer-url";
 constexpr std::string_view kSetAside = "set-aside-";
 /// etcd allocates one file of its log, and the next, in advance.
 constexpr u64 kWalBytes = 128 * MiB;
@@ -74,6 +76,12 @@ bool EtcdDisk::has_database() const { return fs::exists(database_in(folder_)) &&
 
 u64 EtcdDisk::applied_index() const { return read_applied_index(database_in(folder_)); }
 
+WalSummary EtcdDisk::read_log() const {
+  WalSummary log = read_wal(folder_);
+  recall_term_starts(folder_, log);
+  return log;
+}
+
 std::string EtcdDisk::find_rot() const {
   for (const Path& file : wal_files(folder_)) ::posix_fadvise(os::open_to_read(file).get(), 0, 0, POSIX_FADV_DONTNEED);
   // A write that is under way looks like damage only once.
@@ -121,6 +129,17 @@ u64 EtcdDisk::run() const {
 
 void EtcdDisk::note_run(u64 run) const {
   os::replace_file(run_file_in(folder_), run_file_contents(run), os::Durability::durable);
+}
+
+// It is written twice, so that a damaged file is not taken for another URL.
+std::optional<std::string> EtcdDisk::peer_url() const {
+  const std::string text = os::read_file(run_file_in(folder_).replace_filename(kPeerUrlFile)).value_or("");
+  const std::string url = text.substr(0, text.find('\n'));
+  return text == url + "\n" + url ? std::optional(url) : std::nullopt;
+}
+
+void EtcdDisk::note_peer_url(const std::string& url) const {
+  os::update_file(run_file_in(folder_).replace_filename(kPeerUrlFile), url + "\n" + url);
 }
 
 u64 EtcdDisk::lot() const {

@@ -16,7 +16,7 @@ class EtcdDisk {
   /// The last entry that the database claims to have applied, or 0. etcd must not be running.
   u64 applied_index() const;
   /// A member without a quorum answers no request, so this is the only way to learn how far its log goes.
-  WalSummary read_log() const { return read_wal(folder_); }
+  WalSummary read_log() const;
   void follow_log(WalSummary& reading) const { follow_wal(folder_, reading); }
   void append_to_log(std::span<const RaftEntry> entries) const { append_to_wal(folder_, entries); }
   void commit_whole_log() const { commit_whole_wal(folder_); }
@@ -37,6 +37,9 @@ class EtcdDisk {
   /// The id of the run whose log this is, or 0 if that is not known. It is kept inside etcd's data, and goes with that.
   u64 run() const;
   void note_run(u64 run) const;
+  /// The peer URL under which it has served, if that is known. It goes with etcd's data too.
+  std::optional<std::string> peer_url() const;
+  void note_peer_url(const std::string& url) const;
 
   /// A random number that makes the cluster which it founds differ from every other. It is drawn now, unless one is
   /// kept.

@@ -9,6 +9,7 @@
 #include <boost/beast/ssl.hpp>
 #include <boost/json/parse.hpp>
 
+#include "net/dial.hpp"
 #include "net/socket_file.hpp"
 
 namespace tickgrid::etcd {
@@ -33,7 +34,8 @@ EtcdAnswer interpret(const http::response<http::string_body>& response) {
   }
   const boost::json::value* message = body != nullptr ? body->if_contains("message") : nullptr;
   if (message != nullptr && message->is_string()) return {fmt::format("{:.500}", message->get_string().c_str()), true};
-  return {fmt::format("an answer that is not etcd's, with status {}", response.result_int())};
+  return {fmt::format("an answer that is not etcd's, with status {}: {:?}", response.result_int(),
+                      response.body().substr(0, 200))};
 }
 
 asio::ssl::context share_with_asio(const net::TlsContext& tls) {
@@ -85,7 +87,11 @@ class EtcdEndpoint::Exchange : public std::enable_shared_from_this<Exchange> {
   void connect(const std::vector<net::Tcp::endpoint>& found) {
     if (found.empty()) return finish({"its name does not resolve"});
     begin_connection();
-    connection_->tcp.async_connect(found, then(&Exchange::secure));
+    net::dial(endpoint_.context_.get_executor(), found, deadline_,
+              [this, next = then(&Exchange::secure)](net::ErrorCode error, net::Tcp::socket socket) {
+                connection_->tcp.socket() = std::move(socket);
+                next(error);
+              });
   }
 
   void connect_to_socket() {

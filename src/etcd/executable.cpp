@@ -33,12 +33,13 @@ Path search_for_etcd() {
   throw UserError("etcd is not on the PATH; install it (apt install etcd-server), or name it in TICKGRID_ETCD");
 }
 
-void require_large_answers(const Path& program, const std::string& printed_version) {
-  constexpr int kFirstGoodPatch = 17;
+/// Older ones apply entries before they have synced them, so that a sound database could be ahead of its log.
+void require_recent_patch(const Path& program, const std::string& printed_version) {
+  constexpr int kFirstGoodPatch = 21;
   for (int patch = 0; patch < kFirstGoodPatch; ++patch) {
     if (printed_version.find(fmt::format("etcd Version: 3.4.{}\n", patch)) == std::string::npos) continue;
     throw UserError(
-        fmt::format("{} is etcd 3.4.{}, which cannot serve a log of over 4 MiB; install 3.4.{} or later, or name it in "
+        fmt::format("{} is etcd 3.4.{}, which is too old; install 3.4.{} or later, or name it in "
                     "TICKGRID_ETCD",
                     program.string(), patch, kFirstGoodPatch));
   }
@@ -56,7 +57,7 @@ Path find_etcd() {
   if (exit->status != 0) return program;
   const std::string version(os::map_file(printed).text());
   require_known_wal_format(program, version);
-  require_large_answers(program, version);
+  require_recent_patch(program, version);
   return program;
 }
 

@@ -45,7 +45,9 @@ EtcdLead::Finding EtcdLead::check() {
     slow_checks_ = 0;
     return Finding::nothing;
   }
+  round_trips_.clear();
   if (is_stuck_at(status->committed)) return Finding::stuck;
+  if (passes_on_for_its_link()) return Finding::passed_on_for_link;
   return passes_on_for_its_disk() ? Finding::passed_on : Finding::nothing;
 }
 
@@ -68,14 +70,30 @@ bool EtcdLead::is_stuck_at(u64 committed) {
 
 /// A link that loses only large packets can leave it one follower to commit small entries with, while coordinators
 /// hear from neither it nor the other follower.
-bool EtcdLead::reaches_a_majority() const {
-  std::vector<std::future<bool>> calls;
-  for (std::size_t other = 0; other < etcd_.endpoints.size(); ++other) {
-    const auto answers = [this, other] { return admin_of(other).status(0).has_value(); };
-    if (other != member_) calls.push_back(std::async(std::launch::async, answers));
+bool EtcdLead::reaches_a_majority() {
+  std::vector<std::future<std::optional<Duration>>> calls;
+  calls.reserve(etcd_.endpoints.size());
+  for (std::size_t member = 0; member < etcd_.endpoints.size(); ++member) {
+    calls.push_back(std::async(std::launch::async, [this, member]() -> std::optional<Duration> {
+      const Instant began = std::chrono::steady_clock::now();
+      if (!admin_of(member).status(0) && member != member_) return std::nullopt;
+      return std::chrono::steady_clock::now() - began;
+    }));
   }
-  const auto reached = 1 + std::ranges::count_if(calls, [](std::future<bool>& call) { return call.get(); });
-  return std::cmp_greater_equal(reached, protocol::members_needed(etcd_.endpoints.size()));
+  round_trips_.clear();
+  for (std::size_t member = 0; member < calls.size(); ++member) {
+    if (const std::optional<Duration> took = calls[member].get()) round_trips_.emplace_back(*took, member);
+  }
+  std::ranges::sort(round_trips_);
+  return round_trips_.size() >= protocol::members_needed(etcd_.endpoints.size());
+}
+
+bool EtcdLead::passes_on_for_its_link() {
+  const Instant now = std::chrono::steady_clock::now();
+  const std::optional<std::size_t> heir = link_.find_heir(now, round_trips_);
+  if (!heir || !pass_to(*heir)) return false;
+  link_.note_passed(now);
+  return true;
 }
 
 /// While members rejoin, as after a refounding, the others may have too few votes to elect anybody.

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "etcd/admin.hpp"
+#include "etcd/slow_link.hpp"
 
 namespace tickgrid::etcd {
 
@@ -15,6 +16,8 @@ class EtcdLead {
     nothing,
     /// Its disk is much slower than another member's, which now leads.
     passed_on,
+    /// All the other members are slow to reach from it, and one of them now leads.
+    passed_on_for_link,
     /// It commits nothing, or most members are out of its reach. The lead can only be passed to a member that has every
     /// entry, so it must stop for a while.
     stuck
@@ -28,9 +31,11 @@ class EtcdLead {
  private:
   Finding check();
   bool is_stuck_at(u64 committed);
-  bool reaches_a_majority() const;
+  /// Also notes `round_trips_`.
+  bool reaches_a_majority();
   bool can_be_replaced() const;
   bool passes_on_for_its_disk();
+  bool passes_on_for_its_link();
   /// The mean since it was last asked. It is nothing if the member does not answer, or has not synced meanwhile.
   std::optional<Duration> sync_time_of(std::size_t member);
   bool pass_to(std::size_t heir) const;
@@ -38,7 +43,9 @@ class EtcdLead {
 
   EtcdOptions etcd_;
   std::size_t member_;
-  /// These four belong to the check's thread.
+  /// These six belong to the check's thread.
+  RoundTrips round_trips_;
+  SlowLink link_{member_};
   std::vector<std::optional<EtcdSyncs>> syncs_;
   u32 slow_checks_ = 0;
   u32 times_stuck_ = 0;

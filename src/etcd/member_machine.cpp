@@ -92,8 +92,7 @@ bool MemberMachine::note_exit(bool blames_its_data) {
 /// For a disk that is empty or damaged, that may be old, or on which etcd has not served.
 bool MemberMachine::must_consult(const Disk& disk) const {
   const bool is_in_doubt = options_.may_refound || is_rotten_ || may_end_turn() || disk.is_joining;
-  return is_in_doubt || last_stop_ == Attempt::Stop::to_take_over || !is_cleared_ || !disk.is_sound ||
-         disk.is_ahead_of(disk.log_end);
+  return is_in_doubt || last_stop_ == Attempt::Stop::to_take_over || !is_cleared_ || !disk.is_sound;
 }
 
 /// Under `up` all the supervisors come and go together.
@@ -151,12 +150,10 @@ Action MemberMachine::decide_beside_quorum(const Disk& disk, const Findings& fou
   const std::optional<Leader>& leader = *found.leader;
   if (leader && has_lost(leader->status, found.statuses.value()[options_.own_index].value()))
     return Wait{kHasWhatOthersLost};
-  // Only committed entries are applied, and the leader has them all.
-  const bool is_refuted = leader && disk.is_ahead_of(disk.log_end) && disk.is_ahead_of(leader->status.position);
-  const bool cannot_start = !disk.is_sound || is_refuted || (leader && !leader->lists_member_as_voter);
+  const bool cannot_start = !disk.is_sound || (leader && !leader->lists_member_as_voter);
   if (!cannot_start && !is_rotten_ && failures_.on_data < kMostFailedStarts) return Follow{};
   if (!found.obstacle) return Question::obstacle;
-  if (found.obstacle->empty()) return Rejoin{is_refuted && disk.is_sound};
+  if (found.obstacle->empty()) return Rejoin{};
   const std::string delay = "has no sound data, and waits to rejoin until " + *found.obstacle;
   return cannot_start ? Action(Wait{delay}) : Follow{delay};
 }
@@ -193,8 +190,10 @@ MemberMachine::Wait MemberMachine::explain_wait(MemberStatuses all) const {
     if (!all[index]) silent.push_back(options_.names[index]);
   }
   if (!are_enough_to_compare(all)) {
-    return {fmt::format("cannot tell whether its disk is old, and waits for a quorum, or for {} to compare it with",
-                        fmt::join(silent, " and "))};
+    return {fmt::format(
+        "cannot tell whether its disk is old, and waits for a quorum, or for {} to compare it with{}",
+        fmt::join(silent, " and "),
+        options_.remembers_disk ? "; if that is gone and no disk was restored, use --trust-etcd-disk" : "")};
   }
   if (is_an_entry_lost(all)) return {"lacks entries that only a damaged log has, and waits for a newer disk"};
   return {"is behind, and lets the other members elect a leader without it"};

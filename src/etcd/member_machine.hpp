@@ -27,10 +27,6 @@ class MemberMachine {
     bool is_sound = false;
     bool is_joining = false;
     RaftPosition log_end;
-    /// The last entry that the database claims to have applied.
-    u64 applied_index = 0;
-
-    bool is_ahead_of(RaftPosition end) const { return applied_index > end.index; }
   };
 
   /// Raft's leader, which has just taken a write.
@@ -65,10 +61,7 @@ class MemberMachine {
   };
   struct Bootstrap {};
   struct Refound {};
-  struct Rejoin {
-    /// Only because its database claims more than the leader's log has.
-    bool is_refuted = false;
-  };
+  struct Rejoin {};
   /// Starts from its disk beside a quorum, whose leader may replace its log.
   struct Follow {
     /// Why it does not rejoin, if it should.

@@ -4,9 +4,8 @@
 
 #include <fmt/format.h>
 #include <netinet/tcp.h>
-#include <poll.h>
+#include <openssl/crypto.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
@@ -14,8 +13,9 @@
 #include <boost/beast/http/parser.hpp>
 #include <future>
 
-#include "net/local_user.hpp"
+#include "net/dial.hpp"
 #include "net/socket_file.hpp"
+#include "os/resources.hpp"
 
 namespace tickgrid::etcd {
 namespace {
@@ -30,9 +30,12 @@ constexpr int kKeepAliveSeconds = 30;
 constexpr Duration kDialTimeout = 2s;
 constexpr Duration kAskGuardEvery = 10ms;
 constexpr std::string_view kConnected = "HTTP/1.1 200 OK\r\n\r\n";
-/// SOCKS 5, as in RFC 1928, with no authentication. A request goes on with a name's length, the name and a port.
-constexpr std::string_view kSocksHello = "\5\1\0"sv;
-constexpr std::string_view kSocksWelcome = "\5\0"sv;
+constexpr std::string_view kEndOfHead = "\r\n\r\n";
+/// SOCKS 5 with a password, as in RFCs 1928 and 1929. A request goes on with a name's length, the name and a port.
+constexpr std::string_view kSocksHello = "\5\2\0\2"sv;
+constexpr std::string_view kSocksChallenge = "\5\2"sv;
+constexpr std::string_view kSocksUser = "etcd";
+constexpr std::string_view kSocksWelcome = "\1\0"sv;
 constexpr std::string_view kSocksConnect = "\5\1\0\3"sv;
 constexpr std::string_view kSocksConnected = "\5\0\0\1\0\0\0\0\0\0"sv;
 
@@ -42,12 +45,8 @@ void keep_alive(net::Tcp::socket& socket) {
     net::set_option(socket, IPPROTO_TCP, option, kKeepAliveSeconds);
 }
 
-/// The kernel names no user for a connection that has been hung up, or whose socket is bound to a device. Some
-/// sandboxes name none at all, and etcd must still dial there.
-bool may_be_our_own_user(net::Tcp::socket& socket) {
-  if (const std::optional<uid_t> user = net::local_user_of(socket)) return *user == ::geteuid();
-  pollfd hung_up{.fd = socket.native_handle(), .events = POLLRDHUP};
-  return !net::kernel_knows(socket) && ::poll(&hung_up, 1, 0) == 0;
+std::string socks_login(std::string_view password) {
+  return fmt::format("\1{}{}{}{}", char(kSocksUser.size()), kSocksUser, char(password.size()), password);
 }
 
 /// One member's connection, and ours to the target. When either ends, so does the other.
@@ -71,18 +70,19 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
   void open_as_asked() {
     close_after(kDialTimeout);
     member_->use([this](auto& stream) {
-      asio::async_read_until(stream, asio::dynamic_buffer(request_, sizeof(Buffer)), "\r\n\r\n",
+      asio::async_read_until(stream, asio::dynamic_buffer(request_, sizeof(Buffer)), kEndOfHead,
                              then([this](std::size_t) { read_http_target(); }));
     });
   }
 
   /// The same in SOCKS. No certificate was shown, so no other port than this can be reached.
-  void open_as_asked_in_socks(std::uint16_t port) {
+  void open_as_asked_in_socks(const std::string& login, std::uint16_t port) {
     close_after(kDialTimeout);
-    receive(kSocksHello.size(), [this, port] {
-      if (request_ != kSocksHello) return close();
-      say(kSocksWelcome,
-          [this, port] { receive(kSocksConnect.size() + 1, [this, port] { read_socks_target(port); }); });
+    expect(std::string(kSocksHello), kSocksChallenge, [this, login, port] {
+      expect(login, kSocksWelcome, [this, port] {
+        member_->unproven.reset();
+        receive(kSocksConnect.size() + 1, [this, port] { read_socks_target(port); });
+      });
     });
   }
 
@@ -122,6 +122,12 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
     });
   }
 
+  void expect(const std::string& words, std::string_view reply, const std::function<void()>& next) {
+    receive(words.size(), [this, words, reply, next] {
+      CRYPTO_memcmp(request_.data(), words.data(), words.size()) == 0 ? say(reply, next) : close();
+    });
+  }
+
   void read_http_target() {
     namespace http = boost::beast::http;
     http::request_parser<http::empty_body> parser;
@@ -148,10 +154,12 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
 
   void dial(const std::vector<net::Tcp::endpoint>& endpoints) {
     if (!member_->socket().is_open()) return;
-    asio::async_connect(target_.socket(), endpoints,
-                        [self = shared_from_this()](net::ErrorCode error, const net::Tcp::endpoint&) {
-                          error ? self->close() : self->answer();
-                        });
+    net::dial(deadline_.get_executor(), endpoints, deadline_.expiry(),
+              [self = shared_from_this()](net::ErrorCode error, net::Tcp::socket socket) {
+                if (error || !self->member_->socket().is_open()) return self->close();
+                self->target_.socket() = std::move(socket);
+                self->answer();
+              });
   }
 
   void answer() {
@@ -162,22 +170,33 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
   void handshake() {
     target_.handshake(asio::ssl::stream_base::client, then([this](std::size_t) {
                         deadline_.cancel();
-                        copy(*member_, target_, inward_);
+                        member_->unproven ? await_first_head(0) : copy(*member_, target_, inward_);
                         copy(target_, *member_, outward_);
                       }));
   }
 
+  /// etcd would set aside a megabyte for a head that never ends.
+  void await_first_head(std::size_t held) {
+    if (std::string_view(inward_.data(), held).find(kEndOfHead) != std::string_view::npos)
+      return pass_on(*member_, target_, inward_, held);
+    if (held == inward_.size()) return close();
+    member_->socket().async_read_some(asio::buffer(inward_) + held,
+                                      then([this, held](std::size_t bytes) { await_first_head(held + bytes); }));
+  }
+
   void copy(MemberStream& from, MemberStream& to, Buffer& buffer) {
+    const auto next = [this, &from, &to, &buffer](std::size_t bytes) { pass_on(from, to, buffer, bytes); };
+    from.use([&](auto& stream) { stream.async_read_some(asio::buffer(buffer), then(next)); });
+  }
+
+  void pass_on(MemberStream& from, MemberStream& to, Buffer& buffer, std::size_t bytes) {
     const auto again = [this, &from, &to, &buffer](std::size_t) { copy(from, to, buffer); };
-    const auto write = [this, &to, &buffer, again](std::size_t bytes) {
+    const auto write = [this, &to, &buffer, bytes, again] {
       to.use([&](auto& stream) { asio::async_write(stream, asio::buffer(buffer, bytes), then(again)); });
     };
-    const auto check = [this, &buffer, write](std::size_t bytes) {
-      // A request is sent only once the last has been answered, so it begins a read.
-      if (!guard_.allows || !std::string_view(buffer.data(), bytes).starts_with(guard_.beginning)) return write(bytes);
-      once_allowed(std::async(std::launch::async, guard_.allows), [write, bytes] { write(bytes); });
-    };
-    from.use([&](auto& stream) { stream.async_read_some(asio::buffer(buffer), then(check)); });
+    // A request is sent only once the last has been answered, so it begins a read.
+    if (!guard_.allows || !std::string_view(buffer.data(), bytes).starts_with(guard_.beginning)) return write();
+    once_allowed(std::async(std::launch::async, guard_.allows), write);
   }
 
   /// The other tunnels go on meanwhile, or Raft's leader would miss this member's heartbeats.
@@ -207,23 +226,23 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
 }  // namespace
 
 MemberProxy::MemberProxy(const Address& listen, const Path& target, const std::optional<net::Credentials>& credentials,
-                         const RequestGuard& guard) {
+                         const RequestGuard& guard, bool port_is_kept) {
   const net::TlsContext tls = credentials ? net::load_credentials(*credentials) : nullptr;
-  server_ = std::make_unique<MemberServer>(listen, tls, [target, tls, guard](std::shared_ptr<MemberStream> member) {
+  const auto serve = [target, tls, guard](std::shared_ptr<MemberStream> member) {
     net::Tcp::socket socket = net::connect_to_socket_file(member->socket().get_executor(), target);
     std::make_shared<Tunnel>(std::move(member), std::move(socket), tls, guard)->open();
-  });
+  };
+  server_ = std::make_unique<MemberServer>(listen, tls, serve, port_is_kept);
 }
 
 MemberProxy::~MemberProxy() = default;
 
 MemberDialler::MemberDialler(const std::optional<net::Credentials>& credentials, std::uint16_t peer_port)
-    : is_secure_(credentials.has_value()) {
-  const auto serve = [is_secure = is_secure_, peer_port](std::shared_ptr<MemberStream> member) {
-    if (!is_secure && !may_be_our_own_user(member->socket())) return;
+    : password_(credentials ? "" : fmt::format("{:016x}{:016x}", os::random_word(), os::random_word())) {
+  const auto serve = [password = password_, peer_port](std::shared_ptr<MemberStream> member) {
     net::Tcp::socket socket(member->socket().get_executor());
     const auto tunnel = std::make_shared<Tunnel>(std::move(member), std::move(socket), nullptr);
-    is_secure ? tunnel->open_as_asked() : tunnel->open_as_asked_in_socks(peer_port);
+    password.empty() ? tunnel->open_as_asked() : tunnel->open_as_asked_in_socks(socks_login(password), peer_port);
   };
   server_ =
       std::make_unique<MemberServer>("127.0.0.1:0", credentials ? net::load_credentials(*credentials) : nullptr, serve);
@@ -232,7 +251,8 @@ MemberDialler::MemberDialler(const std::optional<net::Credentials>& credentials,
 MemberDialler::~MemberDialler() = default;
 
 std::string MemberDialler::url() const {
-  return fmt::format("{}://{}:{}", is_secure_ ? "https" : "socks5", server_->bound().host, server_->bound().port);
+  const Address address = net::join_address(server_->bound());
+  return password_.empty() ? "https://" + address : fmt::format("socks5://{}:{}@{}", kSocksUser, password_, address);
 }
 
 }  // namespace tickgrid::etcd

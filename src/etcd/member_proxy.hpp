@@ -25,7 +25,7 @@ class MemberProxy {
  public:
   /// `target` is a Unix socket. Throws a UserError if it cannot listen.
   MemberProxy(const Address& listen, const Path& target, const std::optional<net::Credentials>& credentials,
-              const RequestGuard& guard = {});
+              const RequestGuard& guard = {}, bool port_is_kept = false);
   ~MemberProxy();
 
  private:
@@ -35,7 +35,7 @@ class MemberProxy {
 /// Dials for etcd, which remembers no address, and so could not reach its peers again while the name server is down.
 /// It is an HTTPS proxy on loopback that only members can use. It passes on their own TLS without reading it.
 /// Without TLS it speaks SOCKS, since etcd would send an HTTP proxy the requests for all its peers on one connection.
-/// It then serves only this process's user.
+/// It then serves only those who have the password in its URL.
 class MemberDialler {
  public:
   /// Throws a UserError if it cannot listen.
@@ -45,7 +45,8 @@ class MemberDialler {
   std::string url() const;
 
  private:
-  bool is_secure_;
+  /// Empty under TLS.
+  std::string password_;
   std::unique_ptr<MemberServer> server_;
 };
 

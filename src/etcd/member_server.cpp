@@ -35,8 +35,12 @@ struct MemberServer::Stranger {
   std::optional<net::Admission::Ticket> ticket;
 };
 
-MemberServer::MemberServer(const Address& address, net::TlsContext tls, Handler serve)
-    : tls_(std::move(tls)), serve_(std::move(serve)), admission_(most_strangers()), listener_(context_, address) {
+MemberServer::MemberServer(const Address& address, net::TlsContext tls, Handler serve, bool port_is_kept)
+    : tls_(std::move(tls)),
+      serve_(std::move(serve)),
+      admission_(most_strangers()),
+      unproven_(most_strangers()),
+      listener_(context_, address, port_is_kept) {
   listener_.accept([this](net::Tcp::socket socket) {
     accept(std::move(socket));
     // There is no pause between accepts. No role needs this thread, and a pause would leave the cluster's own
@@ -56,6 +60,7 @@ void MemberServer::accept(net::Tcp::socket socket) {
   const auto handshake_budget = std::make_shared<net::HandshakeBudget>(
       admission_, source, tls_ ? net::kTlsConnectionCost : net::kPlainConnectionCost);
   stranger->stream = std::make_shared<MemberStream>(std::move(socket), tls_, handshake_budget);
+  if (!tls_) stranger->stream->unproven = unproven_.add(source, [&stream = *stranger->stream] { stream.close(); });
   stranger->deadline.async_wait([weak = std::weak_ptr(stranger)](net::ErrorCode /*cancelled*/) {
     if (const auto late = weak.lock()) late->stream->close();
   });

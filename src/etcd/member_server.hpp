@@ -24,6 +24,9 @@ class MemberStream {
   void use(auto operation) { secure_ ? operation(*secure_) : operation(socket()); }
   void close();
 
+  /// Held by a connection that has not shown itself to be a member's, as none can without TLS.
+  net::ConnectionTable::Slot unproven;
+
  private:
   net::TlsContext tls_;
   net::TolledSocket socket_;
@@ -31,13 +34,14 @@ class MemberStream {
 };
 
 /// Accepts connections on a thread of its own. Each is under an Admission until it has shown the cluster's certificate.
+/// Without TLS all are served, but only so many at a time.
 class MemberServer {
  public:
   using Handler = std::function<void(std::shared_ptr<MemberStream>)>;
 
   /// `serve` gets each member's connection, on that thread. If it throws, only that connection is lost.
   /// Throws a UserError if it cannot listen.
-  MemberServer(const Address& address, net::TlsContext tls, Handler serve);
+  MemberServer(const Address& address, net::TlsContext tls, Handler serve, bool port_is_kept = false);
   ~MemberServer() { context_.stop(); }
 
   const net::HostAndPort& bound() const { return listener_.bound(); }
@@ -50,8 +54,9 @@ class MemberServer {
 
   net::TlsContext tls_;
   Handler serve_;
-  /// Declared before the context, whose handlers hold its tickets.
+  /// Declared before the context, whose handlers hold their tickets and slots.
   net::Admission admission_;
+  net::ConnectionTable unproven_;
   asio::io_context context_{1};
   net::Listener listener_;
   std::jthread thread_;

@@ -15,6 +15,8 @@
 #include "etcd/member_machine.hpp"
 #include "etcd/scrubber.hpp"
 #include "etcd/status_port.hpp"
+#include "etcd/term_history.hpp"
+#include "os/resources.hpp"
 #include "protocol/log/log_copy.hpp"
 #include "protocol/timing.hpp"
 #include "tickgrid/settings.hpp"
@@ -26,6 +28,7 @@ namespace fs = std::filesystem;
 
 constexpr Duration kListenEvery = 1s;
 constexpr Duration kCallTimeout = 500ms;
+constexpr int kInquiriesOfRotten = 5;
 /// A write waits for the members' disks. It is given as long as a coordinator gives one, since the run goes on with
 /// that.
 constexpr Duration kWritePatience = 2s;
@@ -36,9 +39,6 @@ constexpr Duration kBootstrapStagger = 80ms;
 constexpr std::size_t kSpareCopies = 3;
 /// The term of the entries that a founder writes before any election.
 constexpr u64 kFoundingTerm = 1;
-/// Some releases of etcd apply a batch of committed entries while they are still writing it to the log, so a crash can
-/// leave a sound database ahead. A batch has at most 1 MB, and so fewer entries than this.
-constexpr u64 kMostAppliedAhead = 1 << 16;
 
 /// A beacon first says whose it is. Another member may have the address that its name last had, and must not count
 /// twice.
@@ -55,9 +55,14 @@ MemberStatus status_by(const WalSummary& log) {
   return {.position = log.position, .committed = log.committed, .term_starts = log.term_starts};
 }
 
+/// What lies beyond damage is unknown, so no other log can be said to hold it.
+bool is_known_to_hold(const MemberStatus& holder, const WalSummary& log) {
+  return log.damage.empty() && !has_lost(holder, status_by(log));
+}
+
 /// The member's own log, and those that it has set aside.
-std::vector<MemberStatus> what_can_be_read(const EtcdDisk& disk) {
-  std::vector<MemberStatus> logs;
+std::vector<WalSummary> what_can_be_read(const EtcdDisk& disk) {
+  std::vector<WalSummary> logs;
   const auto attempt = [](const auto& read) {
     try {
       read();
@@ -65,9 +70,9 @@ std::vector<MemberStatus> what_can_be_read(const EtcdDisk& disk) {
       // A dead disk has nothing left to lose.
     }
   };
-  attempt([&] { logs.push_back(status_by(disk.read_log())); });
+  attempt([&] { logs.push_back(disk.read_log()); });
   attempt([&] {
-    for (const Path& copy : disk.copies()) attempt([&] { logs.push_back(status_by(read_wal_of_copy(copy))); });
+    for (const Path& copy : disk.copies()) attempt([&] { logs.push_back(read_wal_of_copy(copy)); });
   });
   return logs;
 }
@@ -93,7 +98,7 @@ class EtcdService final : public supervisor::Service {
         scrubber_(every_member(), options_.own_index, disk_),
         lead_(every_member(), options_.own_index),
         machine_(machine_for(options_)),
-        lots_heard_(options_.members.size()),
+        sightings_(std::vector<u64>(options_.members.size())),
         status_port_(options_.listen_status, options_.credentials,
                      [this] { return heading_of(self_) + to_text(own_status()); }) {}
 
@@ -115,7 +120,16 @@ class EtcdService final : public supervisor::Service {
       stamp(os::Durability::durable);
     }
     Inquiry inquiry;
-    const MemberMachine::Action action = inquire(inquiry);
+    MemberMachine::Action action = inquire(inquiry);
+    // It was stopped because nothing stood in its way. One late answer must not put it back on its damaged data.
+    const auto turns_back = [&] {
+      return machine().is_rotten() && std::holds_alternative<MemberMachine::Follow>(action);
+    };
+    for (int asked = 1; asked < kInquiriesOfRotten && turns_back() && supervisor::sleep_for(kListenEvery, stop);
+         ++asked) {
+      inquiry = {};
+      action = inquire(inquiry);
+    }
     std::optional<os::Invocation> invocation = carry_out(action, inquiry, stop);
     if (invocation && inquiry.found.statuses) machine_->note_company(clock_now());
     return invocation;
@@ -159,6 +173,7 @@ class EtcdService final : public supervisor::Service {
     if (stamp_ms_ || has_served) stamp(stamp_ms_ ? os::Durability::transient : os::Durability::durable);
     if (!has_served) return !machine().is_long_left_out();
     if (!has_noted_run_) note_run();
+    note_terms();
     if (options_.remembers_disk) listen_to_the_others();
     return machine().is_cleared() && !must_rejoin();
   }
@@ -173,6 +188,8 @@ class EtcdService final : public supervisor::Service {
   bool must_step_down() {
     const EtcdLead::Finding finding = lead_.poll();
     if (finding == EtcdLead::Finding::passed_on) report("has a slow disk, and has passed the lead to another member");
+    if (finding == EtcdLead::Finding::passed_on_for_link)
+      report("is slow to reach the other members, and has passed the lead to one of them");
     if (finding != EtcdLead::Finding::stuck) return false;
     if (!machine_->steps_down(clock_now())) return false;
     report("leads, but gets its writes to too few members, and stops so that the others elect another leader");
@@ -198,16 +215,13 @@ class EtcdService final : public supervisor::Service {
   }
 
   /// etcd skips every entry that its database claims to have applied. With a false claim it would vote and lead, serve
-  /// nobody, and send that database to any member that is behind.
+  /// nobody, and send that database to any member that is behind. A sound one is never ahead of its log.
   void check_database(const WalSummary& log) {
-    applied_index_ = disk_.applied_index();
-    const bool is_false = log.damage.empty() && applied_index_ > log.position.index + kMostAppliedAhead;
-    if (!has_false_database_.exchange(is_false) && is_false) report(false_claim("its log", log.position));
-  }
-
-  std::string false_claim(std::string_view whose_log, RaftPosition end) const {
-    return fmt::format("has a damaged database, which claims to have applied entry {} though {} ends at {}",
-                       applied_index_, whose_log, end.index);
+    const u64 applied = disk_.applied_index();
+    const bool is_false = log.damage.empty() && applied > log.position.index;
+    if (has_false_database_.exchange(is_false) || !is_false) return;
+    report(fmt::format("has a damaged database, which claims to have applied entry {} though its log ends at {}",
+                       applied, log.position.index));
   }
 
   /// Throws until the log has been checked, so that the others are told nothing rather than something wrong.
@@ -224,8 +238,7 @@ class EtcdService final : public supervisor::Service {
         .has_data = has_data,
         .is_sound = has_data && reading.damage.empty() && !has_false_database_ && reading.position != RaftPosition{},
         .is_joining = disk_.is_joining(),
-        .log_end = reading.position,
-        .applied_index = applied_index_};
+        .log_end = reading.position};
   }
 
   void forget_the_data() {
@@ -255,11 +268,16 @@ class EtcdService final : public supervisor::Service {
     return true;
   }
 
+  void note_terms() const try { keep_term_starts(options_.folder, log()); } catch (const std::exception&) {
+    // The disk may be full, and the next look tries again.
+  }
+
   void note_run() try {
     const auto stored = EtcdAdmin(every_member(), kWritePatience).head(options_.own_index);
     const std::optional<protocol::Head> head = stored ? protocol::decode_head(*stored) : std::nullopt;
     if (!head) return;
     if (disk_.run() != raw(head->run)) disk_.note_run(raw(head->run));
+    disk_.note_peer_url(self_.peer_url);
     has_noted_run_ = true;
   } catch (const std::exception&) {
     // The disk may be full. That must not keep the member from being checked, and the next look tries again.
@@ -276,7 +294,7 @@ class EtcdService final : public supervisor::Service {
     const AllStatuses all = answers_.get();
     machine_->hear_while_serving(all);
     for (std::size_t index = 0; index < all.size(); ++index) {
-      lots_heard_[index] = all[index] ? all[index]->lot : 0;
+      sightings_->at(index) = all[index] ? all[index]->process : 0;
       if (index != options_.own_index && all[index] && all[index]->served)
         memory_.keep_heard(index, all[index]->committed);
     }
@@ -307,7 +325,8 @@ class EtcdService final : public supervisor::Service {
                          .lot = lot_,
                          .tail = reading.tail,
                          .heard = memory_.recall_heard(options_.members.size()),
-                         .lots_heard = std::vector<u64>(lots_heard_.begin(), lots_heard_.end())});
+                         .process = process_,
+                         .sightings = sightings_.get()});
   }
 
   AllStatuses ask_everybody() const {
@@ -379,11 +398,7 @@ class EtcdService final : public supervisor::Service {
                    },
                    [&](MemberMachine::Bootstrap) { invocation = bootstrap(inquiry.found.statuses.value(), stop); },
                    [&](MemberMachine::Refound) { invocation = refound(); },
-                   [&](MemberMachine::Rejoin decision) {
-                     const Leader& leader = inquiry.leader.value();
-                     if (decision.is_refuted) report(false_claim("the leader's log", leader.own_status.position));
-                     invocation = rejoin(leader);
-                   },
+                   [&](MemberMachine::Rejoin) { invocation = rejoin(inquiry.leader.value()); },
                    [&](const MemberMachine::Follow& follow) {
                      if (!follow.delay.empty()) report_waiting(follow.delay);
                      invocation = follow_the_quorum(inquiry.leader);
@@ -406,7 +421,7 @@ class EtcdService final : public supervisor::Service {
     const std::vector<Path> copies = disk_.copies();
     for (const Path& copy : copies | std::views::drop(kSpareCopies)) {
       try {
-        if (!has_lost(holder, status_by(read_wal_of_copy(copy)))) disk_.discard(copy);
+        if (is_known_to_hold(holder, read_wal_of_copy(copy))) disk_.discard(copy);
       } catch (const std::exception&) {
         // So does one that cannot be read just now.
       }
@@ -440,14 +455,40 @@ class EtcdService final : public supervisor::Service {
   std::string obstacle_to_rejoining(const std::optional<Leader>& leader) const {
     if (!leader) return "it can reach the other members' leader";
     // A machine that has been replaced would remove its replacement. Its own idea of its name proves nothing.
-    const std::vector<u64>& lots = leader->own_status.lots_heard;
-    const u64 lot_heard = options_.own_index < lots.size() ? lots[options_.own_index] : 0;
-    if (options_.remembers_disk && lot_heard != lot_)
-      return lot_heard == 0 ? "their leader reaches it" : "its name leads to it, and not to another machine";
-    const auto is_other_learner = [&](const EtcdMember& member) { return member.learner && !is_self(member); };
-    if (disk_.has_data() && std::ranges::any_of(leader->members, is_other_learner))
-      return "another member has rejoined";
+    if (options_.remembers_disk) {
+      const std::vector<u64>& sightings = leader->own_status.sightings;
+      const u64 reached = options_.own_index < sightings.size() ? sightings[options_.own_index] : 0;
+      if (reached == 0) return "their leader reaches it";
+      const auto voters = std::size_t(std::ranges::count(leader->members, false, &EtcdMember::learner));
+      if (reached != process_ || !is_vouched_for(ask_everybody(), options_.own_index, voters))
+        return "its name leads most of the members to it, and not to another machine";
+    }
+    // A member that serves keeps its vote for as long as another seat has none.
+    const auto goes_first = [&](const EtcdMember& member) {
+      return member.learner && !is_self(member) && (machine().has_served() || !is_abandoned(member, *leader));
+    };
+    if (disk_.has_data() && std::ranges::any_of(leader->members, goes_first)) return "another member has rejoined";
     return disk_.has_room_for_member(leader->database_bytes) ? "" : "its disk has room for a new copy";
+  }
+
+  /// Whether it is a learner whose supervisor answers neither this one nor the leader's, so that nobody will promote
+  /// it.
+  bool is_abandoned(const EtcdMember& member, const Leader& leader) const {
+    const auto config = std::ranges::find(options_.members, member.peer_urls.at(0), &EtcdMemberConfig::peer_url);
+    if (!member.learner || is_self(member) || config == options_.members.end()) return false;
+    const auto index = std::size_t(config - options_.members.begin());
+    const std::vector<u64>& sightings = leader.own_status.sightings;
+    return index < sightings.size() && sightings[index] == 0 && !status_of(*config, options_.credentials);
+  }
+
+  /// etcd takes one learner at a time. Should that one's machine return, it rejoins as any unlisted member does.
+  void remove_abandoned_learner(const Leader& leader) const {
+    for (const EtcdMember& member : leader.members) {
+      const auto still_learns = [&](const EtcdMember& now) { return now.id == member.id && now.learner; };
+      if (!is_abandoned(member, leader) || std::ranges::none_of(leader.admin.members(), still_learns)) continue;
+      leader.admin.remove(member.id);
+      report(fmt::format("has removed the learner at {}, whose machine is silent", member.peer_urls.at(0)));
+    }
   }
 
   EtcdAdmin admin_of(const EtcdMemberConfig& config, Duration patience = kCallTimeout) const {
@@ -514,6 +555,7 @@ class EtcdService final : public supervisor::Service {
   /// Replaces this member by a learner with an empty disk. After any step, prepare() can begin again. The old data is
   /// kept until the old member has been removed.
   os::Invocation rejoin(const Leader& leader) {
+    remove_abandoned_learner(leader);
     const std::optional<EtcdMember> old_self = find_self(leader.members);
     disk_.set_joining(true);
     if (old_self) leader.admin.remove(old_self->id);
@@ -552,7 +594,8 @@ class EtcdService final : public supervisor::Service {
       waits_for_.clear();
       return;
     }
-    if (!disk_.is_joining()) {
+    // A learner may take any time to catch up, but one that has begun no log is not doing that.
+    if (!disk_.is_joining() || log().member == 0) {
       if (others_have_quorum()) machine_->note_left_out();
       return;
     }
@@ -603,8 +646,6 @@ class EtcdService final : public supervisor::Service {
   EtcdScrubber scrubber_;
   EtcdLead lead_;
   ElectionTimeout election_timeout_;
-  /// What the database claimed when etcd last was not running.
-  u64 applied_index_ = 0;
   /// It was this supervisor that ended the running etcd.
   bool is_stopped_ = false;
   bool has_refounded_ = false;
@@ -617,7 +658,8 @@ class EtcdService final : public supervisor::Service {
   boost::synchronized_value<MemberMachine, std::mutex> machine_;
   /// Its claim is far beyond the log. The member then counts as one whose log is damaged.
   std::atomic<bool> has_false_database_ = false;
-  std::vector<std::atomic<u64>> lots_heard_;
+  const u64 process_ = os::random_word();
+  boost::synchronized_value<std::vector<u64>, std::mutex> sightings_;
   std::future<AllStatuses> answers_;
   StatusPort status_port_;
 };
@@ -629,12 +671,13 @@ std::unique_ptr<supervisor::Service> etcd_service(EtcdServiceOptions options) {
 }
 
 bool do_others_hold_its_log(const EtcdServiceOptions& member) {
-  const std::vector<MemberStatus> logs = what_can_be_read(EtcdDisk(member.folder));
+  const std::vector<WalSummary> logs = what_can_be_read(EtcdDisk(member.folder));
   std::size_t holders = 0;
   for (std::size_t index = 0; index < member.members.size(); ++index) {
     if (index == member.own_index) continue;
     const std::optional<MemberStatus> other = status_of(member.members[index], member.credentials);
-    if (other && std::ranges::none_of(logs, [&](const MemberStatus& log) { return has_lost(*other, log); })) ++holders;
+    if (other && std::ranges::all_of(logs, [&](const WalSummary& log) { return is_known_to_hold(*other, log); }))
+      ++holders;
   }
   return holders > member.members.size() / 2;
 }

@@ -9,7 +9,7 @@ namespace tickgrid::etcd {
 namespace {
 
 /// It changes with the fields, so that a supervisor of another build counts as silent, and is not misread.
-constexpr std::string_view kFormat = "standing-3";
+constexpr std::string_view kFormat = "standing-4";
 
 bool is_voter(const std::optional<MemberStatus>& member) {
   return member && !member->joining && member->position != RaftPosition{};
@@ -59,8 +59,8 @@ std::string to_text(const MemberStatus& status) {
   text += fmt::format(" {} {}", status.run, status.lot);
   text += fmt::format(" {:d} {}", status.is_excused, status.heard.size());
   for (const RaftPosition& entry : status.heard) text += fmt::format(" {} {}", entry.term, entry.index);
-  text += fmt::format(" {}", status.lots_heard.size());
-  for (const u64 lot : status.lots_heard) text += fmt::format(" {}", lot);
+  text += fmt::format(" {} {}", status.process, status.sightings.size());
+  for (const u64 seen : status.sightings) text += fmt::format(" {}", seen);
   for (const TermStart& start : status.term_starts)
     text += fmt::format(" {} {} {}", start.term, start.index, start.mark);
   text += "\n";
@@ -81,8 +81,8 @@ std::optional<MemberStatus> parse_member_status(const std::string& text) {
   words >> members;
   for (RaftPosition entry; status.heard.size() < members && words >> entry.term >> entry.index;)
     status.heard.push_back(entry);
-  words >> members;
-  for (u64 lot = 0; status.lots_heard.size() < members && words >> lot;) status.lots_heard.push_back(lot);
+  words >> status.process >> members;
+  for (u64 seen = 0; status.sightings.size() < members && words >> seen;) status.sightings.push_back(seen);
   for (TermStart start; words >> start.term >> start.index >> start.mark;) status.term_starts.push_back(start);
   if (to_text(status) != line) return std::nullopt;
   status.tail = parse_tail(text.substr(line.size()));
@@ -112,6 +112,14 @@ void disregard_foreign_logs(std::span<std::optional<MemberStatus>> all) {
 bool shows_restored(const MemberStatus& observer, const std::optional<MemberStatus>& member, std::size_t index) {
   if (!is_voter(member) || !member->cleared || member->is_excused || member->run != observer.run) return false;
   return index < observer.heard.size() && !may_hold(member->position, observer.heard[index]);
+}
+
+bool is_vouched_for(MemberStatuses all, std::size_t index, std::size_t voters) {
+  const auto vouches = [&](const auto& observer) {
+    return &observer != &all[index] && observer && observer->served && index < observer->sightings.size() &&
+           observer->sightings[index] == all[index]->process;
+  };
+  return std::size_t(std::ranges::count_if(all, vouches)) > voters / 2;
 }
 
 bool are_enough_to_compare(MemberStatuses all) {
@@ -217,9 +225,10 @@ bool has_lost(const MemberStatus& leader, const MemberStatus& member) {
   for (const TermStart& start : leader.term_starts) {
     if (start.index <= committed.index) leaders_term = start.term;
     const auto is_its_double = [&](const TermStart& own) {
-      return own.term == start.term && own.index <= committed.index && own.mark != 0 && own.mark != start.mark;
+      return own.index <= committed.index && own.mark != 0 && own.mark != start.mark;
     };
-    if (start.mark != 0 && std::ranges::any_of(member.term_starts, is_its_double)) return true;
+    const auto namesakes = std::ranges::equal_range(member.term_starts, start.term, {}, &TermStart::term);
+    if (start.mark != 0 && std::ranges::any_of(namesakes, is_its_double)) return true;
   }
   return leaders_term != committed.term || !may_hold(leader.position, committed);
 }

@@ -28,7 +28,7 @@ struct MemberStatus {
   std::vector<TermStart> term_starts;
   /// The id of the run whose log it has, or 0 if it does not know.
   u64 run = 0;
-  /// Its share of the token of a cluster that is yet to be founded. It also tells apart two machines of one name.
+  /// Its share of the token of a cluster that is yet to be founded.
   u64 lot = 0;
   /// As in WalReading, but only from a member that has failed its turn, or was joining when most disks were lost. It
   /// may be incomplete.
@@ -37,8 +37,10 @@ struct MemberStatus {
   bool is_excused = false;
   /// By index, the last entry that it has heard each member call committed.
   std::vector<RaftPosition> heard;
-  /// By index, the lot of the supervisor that answered under that name when it last asked, or 0.
-  std::vector<u64> lots_heard;
+  /// Random. It tells apart two supervisors of one name, even on copies of one disk.
+  u64 process = 0;
+  /// By index, the process that answered under that name when it last asked, or 0.
+  std::vector<u64> sightings;
 };
 
 std::string to_text(const MemberStatus& status);
@@ -58,6 +60,10 @@ void disregard_foreign_logs(std::span<std::optional<MemberStatus>> all);
 /// Whether the member at this index takes its disk for current, though it lacks an entry that the observer has heard it
 /// call committed. Its machine has then been restored together with its memory.
 bool shows_restored(const MemberStatus& observer, const std::optional<MemberStatus>& member, std::size_t index);
+
+/// Whether a majority of so many voters serves, and finds this very supervisor under its name. Two machines of one name
+/// cannot both have that, whoever is silent.
+bool is_vouched_for(MemberStatuses all, std::size_t index, std::size_t voters);
 
 /// An acknowledged write is on a majority, of which all but one may have forgotten it. So it takes every member to be
 /// sure of meeting it.

@@ -7,6 +7,18 @@ constexpr Duration kCheckEvery = 5s;
 /// Large files are checked less often, so that the disk is left to etcd.
 constexpr u64 kFileBytesPerSecond = 2 * MiB;
 
+constexpr std::string_view kDamagedNumber = "has a damaged copy of a machine's number";
+
+/// Nothing if the member does not answer.
+std::optional<bool> has_sound_numbers(EtcdOptions etcd, std::size_t member) {
+  etcd.prefix = kMachinesPrefix;
+  const std::optional<protocol::LogCopy> claims = EtcdAdmin(etcd).read_copy(member);
+  if (!claims) return std::nullopt;
+  return std::ranges::all_of(*claims, [](const auto& claim) {
+    return !claim.first.ends_with("/head") || protocol::has_valid_checksum(claim.second);
+  });
+}
+
 }  // namespace
 
 void EtcdScrubber::check_files() try {
@@ -23,7 +35,8 @@ std::optional<EtcdScrubber::Finding> EtcdScrubber::check() {
   const EtcdAdmin admin(etcd_);
   const auto damage_in = [&](protocol::MemberSamples members) {
     if (!members[member_]) return std::string();
-    return rot_.empty() ? find_damage(members, member_) : rot_;
+    const std::string found = rot_.empty() ? find_damage(members, member_) : rot_;
+    return found.empty() && has_sound_numbers(etcd_, member_) == false ? std::string(kDamagedNumber) : found;
   };
   if (damage_in(admin.sample(member_)).empty()) return std::nullopt;
 
@@ -32,6 +45,7 @@ std::optional<EtcdScrubber::Finding> EtcdScrubber::check() {
   const std::string damage = damage_in(members);
   if (damage.empty()) return std::nullopt;
   const std::optional<std::size_t> donor = choose_donor(members, member_);
+  if (donor && damage == kDamagedNumber && has_sound_numbers(etcd_, *donor) != true) return Finding{damage};
   if (donor) admin.move_leadership(members[*donor].value().identity);
   return Finding{damage, donor.has_value()};
 }

@@ -7,6 +7,9 @@
 
 namespace tickgrid::etcd {
 
+/// Under this, each machine that is not in its cluster file has claimed a number.
+constexpr std::string_view kMachinesPrefix = "/tickgrid-machines/";
+
 /// Checks one member's copy of the log, and its files, every few seconds, so that damage is found before a coordinator
 /// needs the copy, and before the other members are damaged too. The checks run on a thread of their own, since a
 /// member may be slow.

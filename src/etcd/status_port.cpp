@@ -1,9 +1,9 @@
 #include "etcd/status_port.hpp"
 
 #include "etcd/member_server.hpp"
+#include "net/dial.hpp"
 
 #include <array>
-#include <boost/asio/connect.hpp>
 #include <boost/asio/write.hpp>
 
 namespace tickgrid::etcd {
@@ -51,12 +51,14 @@ std::string StatusPort::read(const Address& address, const std::optional<net::Cr
       });
     });
   };
-  asio::async_connect(call.socket(), endpoints, [&](net::ErrorCode not_connected, const net::Tcp::endpoint&) {
-    if (not_connected) return;
-    call.handshake(asio::ssl::stream_base::client, [&](net::ErrorCode refused) {
-      if (!refused) listen();
-    });
-  });
+  net::dial(context.get_executor(), endpoints, net::clock_now() + kTimeout,
+            [&](net::ErrorCode not_connected, net::Tcp::socket socket) {
+              if (not_connected) return;
+              call.socket() = std::move(socket);
+              call.handshake(asio::ssl::stream_base::client, [&](net::ErrorCode refused) {
+                if (!refused) listen();
+              });
+            });
   context.restart();
   for (int wait = 0; wait < kMostWaits && !context.stopped(); ++wait) {
     const std::size_t heard = text.size();

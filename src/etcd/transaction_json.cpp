@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
+#include "etcd/wal.hpp"
 #include "protocol/log/log_copy.hpp"
 
 namespace tickgrid::etcd {
@@ -109,6 +110,8 @@ std::optional<protocol::TransactionResult> transaction_result(const protocol::Tr
   if (!transaction.read_all && transaction.read_after) result.contents = read(2);
   if (const json::value* id = answer.at("header").as_object().if_contains("member_id"))
     result.identity = std::stoull(std::string(id->as_string()));
+  if (const json::value* term = answer.at("header").as_object().if_contains("raft_term"))
+    result.era = std::stoull(std::string(term->as_string())) / kTermsOfAnEra;
   return result;
 } catch (const std::logic_error&) {
   return std::nullopt;

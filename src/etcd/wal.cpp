@@ -20,7 +20,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array<std::string_view, 2> kKnownVersions{"3.4", "3.5"};
+constexpr std::string_view kKnownVersion = "3.4";
 
 enum class RecordType : u64 { metadata = 1, entry = 2, hard_state = 3, checksum_seed = 4, snapshot = 5 };
 
@@ -34,9 +34,6 @@ constexpr u64 kSizeMask = UINT64_MAX >> 8;
 /// No election comes near this term. The ids of members, which other records hold in its place, are random 64-bit
 /// words.
 constexpr u64 kMostTerm = UINT32_MAX;
-/// More terms than a cluster goes through in its life.
-constexpr u64 kTermsOfAnEra = 1 << 20;
-constexpr std::size_t kMostTermStarts = 64;
 /// Each term begins with an entry that has no command.
 constexpr std::size_t kMostEmptyEntryBytes = 24;
 constexpr u64 kWindowBytes = 64 * KiB;
@@ -229,7 +226,6 @@ void note_last_entry(RaftPosition entry, WalSummary& inspection) {
   while (!starts.empty() && starts.back().index >= entry.index) starts.pop_back();
   if (starts.empty() || starts.back().term != entry.term)
     starts.push_back({.term = entry.term, .index = entry.index, .awaits_mark = !starts.empty()});
-  if (starts.size() > kMostTermStarts) starts.erase(starts.begin());
   while (!inspection.tail.empty() && inspection.tail.back().position.index >= entry.index) inspection.tail.pop_back();
   inspection.position = entry;
 }
@@ -246,9 +242,8 @@ void note(const Record& record, WalSummary& inspection) {
   }
   if (record.type == RecordType::hard_state) {
     const u64 index = std::min(third, inspection.position.index);
-    for (const TermStart& start : inspection.term_starts) {
-      if (start.index <= index) inspection.committed = {.term = start.term, .index = index};
-    }
+    const auto next = std::ranges::upper_bound(inspection.term_starts, index, {}, &TermStart::index);
+    if (next != inspection.term_starts.begin()) inspection.committed = {.term = std::prev(next)->term, .index = index};
     std::erase_if(inspection.tail, [&](const RaftEntry& entry) { return entry.position.index <= index; });
     inspection.current_term = first;
     inspection.commit_index = third;
@@ -424,14 +419,11 @@ void remove_spare_wal_files(const Path& data_dir) {
 }
 
 void require_known_wal_format(const Path& program, std::string_view printed_version) {
-  const auto is_named = [&](std::string_view version) {
-    return printed_version.find(fmt::format("etcd Version: {}.", version)) != std::string_view::npos;
-  };
-  if (std::ranges::any_of(kKnownVersions, is_named)) return;
-  throw UserError(fmt::format(
-      "{} says \"{}\", but tickgrid reads etcd's write-ahead log, and knows its format only for etcd {}; "
-      "install one of those, or name it in TICKGRID_ETCD",
-      program.string(), printed_version.substr(0, printed_version.find('\n')), fmt::join(kKnownVersions, " and ")));
+  if (printed_version.find(fmt::format("etcd Version: {}.", kKnownVersion)) != std::string_view::npos) return;
+  throw UserError(
+      fmt::format("{} says \"{}\", but tickgrid reads etcd's write-ahead log, and knows its format only for etcd {}; "
+                  "install that, or name it in TICKGRID_ETCD",
+                  program.string(), printed_version.substr(0, printed_version.find('\n')), kKnownVersion));
 }
 
 }  // namespace tickgrid::etcd

@@ -10,6 +10,9 @@
 
 namespace tickgrid::etcd {
 
+/// More terms than a cluster goes through in its life. One that is founded again begins so many later.
+inline constexpr u64 kTermsOfAnEra = 1 << 20;
+
 /// The last entry of a member's Raft log. The greater of two logs holds every committed entry that the lesser does.
 struct RaftPosition {
   u64 term = 0;
@@ -41,7 +44,7 @@ struct WalSummary {
   RaftPosition position;
   /// The last entry that the member knew a majority to have.
   RaftPosition committed;
-  /// Of the last few terms.
+  /// As far back as the log goes, in order.
   std::vector<TermStart> term_starts;
   /// The entries after `committed`. Any of them may have been acknowledged.
   std::vector<RaftEntry> tail;

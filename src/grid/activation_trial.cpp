@@ -17,19 +17,21 @@ std::shared_ptr<ShardStepper> empty_grid(const Kernel& model) {
 }
 
 /// Messages for other tiles are weighed as their receivers would weigh them, and thrown away.
-u64 most_sent_in_a_tick(const Model& model, Tick first, Tick last, const Ranges& tiles) {
+TrialLoad most_in_a_tick(const Model& model, Tick first, Tick last, const Ranges& tiles) {
   const auto route = [&](TileKey key) {
     const auto next = std::ranges::upper_bound(tiles, key, {}, &Range::end);
     if (next == tiles.end()) return Route{1, kEndKey};
     return key < next->from ? Route{1, next->from} : Route{0, next->end};
   };
   const std::shared_ptr<ShardStepper> stepper = empty_grid(*model);
-  u64 most = 0;
+  const u64 whole_bytes = tiles.size() * tile_bytes(model->schema());
+  TrialLoad most;
   for (Tick tick = first; tick <= last; ++tick) {
     const SteppedTick stepped = step_and_wait(*stepper, {.tick = tick, .model = model, .owned = tiles, .route = route});
     u64 weight = stepped.outcome.local_bytes;
     for (const SendBuffer& buffer : stepped.sent) weight += weight_of(buffer.batches.span());
-    most = std::max(most, weight);
+    most.sent_bytes = std::max(most.sent_bytes, weight);
+    most.memo_bytes = std::max(whole_bytes + most.memo_bytes, stepped.outcome.tile_bytes) - whole_bytes;
   }
   return most;
 }
@@ -54,11 +56,16 @@ double mean_of(const Kernel& model, std::span<const TileKey> tiles, auto&& measu
 
 }  // namespace
 
-u64 estimate_sent_bytes(const Kernel& model, Tick first, Tick last, std::span<const TileKey> tiles) {
+TrialLoad estimate_load(const Kernel& model, Tick first, Tick last, std::span<const TileKey> tiles) {
+  if (tiles.empty()) return {};
+  u64 memo_bytes = 0;
   const auto sent = [&](const Model& clone, const Ranges& part) {
-    return most_sent_in_a_tick(clone, first, last, part);
+    const TrialLoad load = most_in_a_tick(clone, first, last, part);
+    memo_bytes += load.memo_bytes;
+    return load.sent_bytes;
   };
-  return u64(mean_of(model, tiles, sent) * double(tiles.size()));
+  const auto sent_bytes = u64(mean_of(model, tiles, sent) * double(tiles.size()));
+  return {sent_bytes, memo_bytes / std::min(tiles.size(), kMostSampledTiles) * tiles.size()};
 }
 
 double estimate_lit_share(const Kernel& model, Tick tick, std::span<const TileKey> tiles) {

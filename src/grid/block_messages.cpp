@@ -207,7 +207,12 @@ std::span<const u32> BlockMessages::sorted_cell_messages(u32 n) {
   const u32 skipped = first_message_[copied_from_];
   const std::span<Item> messages =
       messages_in<Item>(message_words_, first_message_[n + 1] - skipped).subspan(first_message_[n] - skipped);
-  const std::span<const Item> sorted = sort_messages(messages, messages_in<Item>(scratch_words_, messages.size()));
+  std::span<const Item> sorted = messages;
+  // The quicker sorts need a second copy.
+  if (messages.size_bytes() > kMostCopiedBytes)
+    sort_by_comparing(messages);
+  else
+    sorted = sort_messages(messages, messages_in<Item>(scratch_words_, messages.size()));
   return {&sorted.front().place, sorted.size_bytes() / sizeof(u32)};
 }
 

@@ -97,7 +97,7 @@ bool PagedFile::is_sound(PageNumber number, const Bytes& packed) const {
 
 Bytes PagedFile::unpack(PageNumber number, const Bytes& packed) const {
   if (!is_sound(number, packed)) {
-    throw Violation(fmt::format("page {} of {}.pages is missing or damaged", number, files_.name));
+    throw DamagedPage(fmt::format("page {} of {}.pages is missing or damaged", number, files_.name));
   }
   const int size = int(entries_[number].bytes);
   Buffer page;

@@ -10,6 +10,11 @@
 
 namespace tickgrid::grid {
 
+class DamagedPage : public Violation {
+ public:
+  using Violation::Violation;
+};
+
 /// The two files that an import leaves.
 struct ImportFiles {
   std::string name;  ///< of both, without ".index" or ".pages"

@@ -21,7 +21,7 @@ void Reference::add_input(std::string_view json, Tick tick) {
 TickSummary Reference::step() { return step_and_wait(*stepper_, {next_tick_++, model_}, runner_).outcome.summary; }
 
 Bytes Reference::capture(const Window& window) const {
-  return grid::capture(shard_->tiles(), model_->schema(), window);
+  return grid::capture(shard_->tiles(), model_->schema(), window, {extras_of(*model_).watching, next_tick_ - 1});
 }
 
 }  // namespace tickgrid::grid

@@ -67,6 +67,7 @@ Scenario read_scenario(const std::string& source, std::string text, std::span<co
   kernel->imported = imported;
   scenario.kernel = std::move(kernel);
   document.refuse_unread_keys();
+  scenario.waived = document.waived();
   scenario.fingerprint = fingerprint_of(scenario);
   return scenario;
 }

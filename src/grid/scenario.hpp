@@ -27,6 +27,10 @@ struct Scenario {
   Acceptance acceptance = Acceptance::offered;
   /// By how much `ticks` exceeds what the text says. The fingerprint leaves it out, so a run can be made longer.
   Tick added_ticks = 0;
+  /// Names the program that made the imported data, if that is known. The fingerprint leaves it out.
+  std::string importer;
+  /// What the model would refuse, had no run accepted it.
+  std::set<std::string> waived;
 };
 
 /// The contents of a file, by a path relative to the scenario; nothing if it cannot be read.

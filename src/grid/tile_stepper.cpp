@@ -5,6 +5,8 @@
 namespace tickgrid::grid {
 namespace {
 
+/// A thread keeps this much room for the messages that a tile sends, from one step to the next.
+constexpr std::size_t kSentScratchBytes = 1 * MiB;
 /// Tiles are shipped in buffers of about this size, so that the first leave early and the receiver's threads share
 /// them.
 constexpr std::size_t kShipmentBytes = 512 * KiB;
@@ -87,8 +89,10 @@ void TileStepper::step_tile(u32 n) {
   if (before == nullptr) return;
   run_model(*before, prefetch_tile(n));
   outbox_.post_cell_messages(step_);
+  if (step_.sent_messages.size() * sizeof(u32) > kSentScratchBytes) step_.sent_messages = std::vector<u32>();
   if (!step_.sleeps) outbox_.post_halo_strips(*before, step_.cells);
   TileRecord* const tile = store(*before, block == nullptr || block->tiles[n] == nullptr);
+  if (step_.memo_after.size() > kMemoScratchBytes) step_.memo_after = std::vector<std::byte>();
 
   const Instant stepped = stopwatch_();
   if (tile == nullptr || !writer_.measure(*tile, step_.planes_are_unchanged)) {
@@ -116,6 +120,8 @@ void TileStepper::run_model(TileRecord& tile, const TileRecord* next) {
   step_.planes_are_unchanged = false;
   step_.memo_before = memo_of(tile, schema);
   step_.kept_bytes = 0;
+  // Growing it would make yet another copy. Only the pages that are written take memory.
+  if (tile.memo_bytes > kMemoScratchBytes) step_.memo_after.reserve(2 * std::size_t{tile.memo_bytes});
   step_.coming_cost = 1;
   model_->step(step_);
   tile.totals = step_.totals;

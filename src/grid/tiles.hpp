@@ -47,6 +47,9 @@ inline std::span<const std::byte> memo_of(const TileRecord& tile, const Schema& 
   return {tile.cells() + schema.cells_bytes - tile.blank_bytes, tile.memo_bytes};
 }
 
+/// A thread keeps room for a memo of this size from one step to the next.
+inline constexpr std::size_t kMemoScratchBytes = 1 * MiB;
+
 /// How large the tiles of one model are.
 class TileSizes {
  public:
@@ -61,9 +64,12 @@ class TileSizes {
     return whole_ - blank_bytes / 8 * 8 + memo_bytes;
   }
   std::size_t stored(const TileRecord& tile) const { return stored(tile.blank_bytes, tile.memo_bytes); }
-  /// The memory that a tile takes.
+  /// The memory that a tile takes. A worker has room for each tile twice, and a large memo has a third copy while it is
+  /// stepped, so it counts half as much again.
   std::size_t held(std::size_t stored_bytes) const {
-    return !varies_ || stored_bytes == whole_ ? whole_ : TileArena::loose_bytes(stored_bytes);
+    if (!varies_ || stored_bytes == whole_) return whole_;
+    const std::size_t beyond_scratch = stored_bytes - std::min(stored_bytes, whole_ + kMemoScratchBytes);
+    return TileArena::loose_bytes(stored_bytes + beyond_scratch / 2);
   }
   std::size_t held(const TileRecord& tile) const { return held(stored(tile)); }
 

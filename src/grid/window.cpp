@@ -1,7 +1,7 @@
 #include "grid/window.hpp"
 
 #include "grid/maxima.hpp"
-#include "grid/memo_rows.hpp"
+#include "grid/place_rows.hpp"
 #include "grid/samples.hpp"
 #include "grid/tiles_in_box.hpp"
 
@@ -13,8 +13,8 @@ bool takes_maxima(const Window& window) { return window.reduce == Reduce::max &&
 
 }  // namespace
 
-WindowCapture::WindowCapture(const Tiles& tiles, const Schema& schema, const Window& window)
-    : schema_(schema), window_(window) {
+WindowCapture::WindowCapture(const Tiles& tiles, const Schema& schema, const Window& window, Historian historian)
+    : schema_(schema), window_(window), historian_(historian) {
   for_each_block_in(tiles, window.box, [&](const Tiles::Index::value_type& block) { parts_.push_back({&block}); });
 }
 
@@ -23,8 +23,9 @@ void WindowCapture::count(std::size_t block) {
   const auto never_packed = [&](u64 rows) { return RowCount{rows, rows * row_bytes(schema_)}; };
   if (takes_maxima(window_)) {
     parts_[block].count = never_packed(count_maxima(key, tiles, window_));
-  } else if (window_.reduce == Reduce::memo) {
-    parts_[block].count = never_packed(count_memo_rows(tiles, schema_, window_));
+  } else if (window_.reduce == Reduce::place) {
+    history_rows_ = history_rows(tiles, schema_, window_, historian_);
+    parts_[block].count = never_packed(history_rows_.size() / row_bytes(schema_));
   } else {
     parts_[block].count = count_samples(key, tiles, schema_, window_);
   }
@@ -52,13 +53,13 @@ void WindowCapture::copy(std::size_t block) const {
   const Part& part = parts_[block];
   if (part.count.rows == 0) return;
   const auto& [key, tiles] = *part.block;
-  if (window_.reduce == Reduce::memo) return copy_memo_rows(tiles, schema_, window_, part.destination);
+  if (window_.reduce == Reduce::place) return void(std::ranges::copy(history_rows_, part.destination));
   if (takes_maxima(window_)) return copy_maxima(key, tiles, schema_, window_, part.destination);
   copy_samples(key, tiles, schema_, window_, part.count, form_, part.destination);
 }
 
-Bytes capture(const Tiles& tiles, const Schema& schema, const Window& window) {
-  WindowCapture capture(tiles, schema, window);
+Bytes capture(const Tiles& tiles, const Schema& schema, const Window& window, Historian historian) {
+  WindowCapture capture(tiles, schema, window, historian);
   for (std::size_t block = 0; block < capture.blocks(); ++block) capture.count(block);
   Bytes rows = capture.allocate(RowForm::plain);
   for (std::size_t block = 0; block < capture.blocks(); ++block) capture.copy(block);

@@ -3,6 +3,7 @@
 
 #include "base/bytes.hpp"
 #include "grid/tiles.hpp"
+#include "tickgrid/extras.hpp"
 #include "tickgrid/kernel.hpp"
 
 namespace tickgrid::grid {
@@ -11,7 +12,7 @@ namespace tickgrid::grid {
 enum class Reduce : u8 {
   sample,  ///< its north-west cell, if that is active
   max,     ///< a row at its north-west cell with each field's greatest value, if any of its cells is active
-  memo,    ///< for a window of one cell: the memo of its tile. See memo_rows.hpp
+  place,   ///< the history of the named place whose number is `step` - 1. See place_rows.hpp
 };
 
 inline constexpr u64 kSmallWindowCells = u64{512} * 512;
@@ -31,8 +32,11 @@ struct Window {
   constexpr u64 most_blocks_visited() const {
     return u64(box.width / kBlockSide + 2) * u64(box.height / kBlockSide + 2);
   }
-  /// The most work that capturing it can be, counted in cells.
-  constexpr u64 cost() const { return std::max(most_cells_read(), most_blocks_visited() * kCellsPerBlockVisit); }
+  /// The most work that capturing it can be, counted in cells. A history is cut out of a memo of any size.
+  constexpr u64 cost() const {
+    if (reduce == Reduce::place) return kSmallWindowCells;
+    return std::max(most_cells_read(), most_blocks_visited() * kCellsPerBlockVisit);
+  }
   /// Whether capturing it may take more than a millisecond or two.
   constexpr bool is_large() const { return cost() > kSmallWindowCells; }
 
@@ -64,6 +68,12 @@ struct RowCount {
   u64 packed_bytes = 0;
 };
 
+/// What a window with Reduce::place needs: the model, and the tick that the tiles are of.
+struct Historian {
+  const Watching* model = nullptr;
+  Tick tick = 0;
+};
+
 /// Copies a window's rows out of some tiles, one block at a time, so that several threads can share the work.
 ///
 /// First count() every block, then allocate(), and then copy() every block. Calls for different blocks may overlap.
@@ -71,11 +81,11 @@ struct RowCount {
 /// bytes for each block, and at most 300 KiB for each call that is running.
 class WindowCapture {
  public:
-  WindowCapture(const Tiles& tiles, const Schema& schema, const Window& window);
+  WindowCapture(const Tiles& tiles, const Schema& schema, const Window& window, Historian historian = {});
 
   /// How many blocks overlap the window.
   std::size_t blocks() const { return parts_.size(); }
-  /// Reads only activity masks.
+  /// Reads only activity masks, unless it has to make a history.
   void count(std::size_t block);
   /// The rows that have been counted.
   u64 rows() const;
@@ -93,12 +103,14 @@ class WindowCapture {
 
   const Schema& schema_;
   Window window_;
+  Historian historian_;
+  std::vector<std::byte> history_rows_;
   RowForm form_ = RowForm::plain;
   std::vector<Part> parts_;
 };
 
 /// All the steps of a WindowCapture, on the calling thread. The rows are plain.
-Bytes capture(const Tiles& tiles, const Schema& schema, const Window& window);
+Bytes capture(const Tiles& tiles, const Schema& schema, const Window& window, Historian historian = {});
 
 /// Joins what several owners have captured into rows that are sorted by y, then x, with one for each patch.
 Bytes join_rows(std::span<const Bytes> parts, const Schema& schema, const Window& window);

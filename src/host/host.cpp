@@ -41,6 +41,7 @@ net::LinkOptions HostOptions::for_links() const {
           .credentials = credentials,
           .threads = threads,
           .most_handshakes = most_handshakes,
+          .remembers_owners = remembers_owners,
           .ports_are_kept = ports_are_kept,
           .aliases = aliases};
 }

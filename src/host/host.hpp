@@ -40,6 +40,8 @@ struct HostOptions {
   std::optional<net::Credentials> credentials;
   /// How many connections may be in the middle of a TLS handshake, which takes about 50 KiB.
   std::size_t most_handshakes = 192;
+  /// A process keeps its address even once its links have closed, since it may still be heard through an aggregator.
+  bool remembers_owners = false;
   /// How many threads run the state machine's jobs.
   u32 threads = 0;
   /// How many cores this process can count on. Its threads busy-poll only if each of them has a core.

@@ -2,8 +2,10 @@
 #pragma once
 
 #include "http/access.hpp"
+#include "http/end_remover.hpp"
 #include "http/gateway_metrics.hpp"
 #include "http/input_log_text.hpp"
+#include "http/rehearsed_keys.hpp"
 #include "http/response_budget.hpp"
 #include "http/tick_streams.hpp"
 
@@ -23,10 +25,13 @@ struct Services {
   asio::thread_pool& renderers;
   /// One thread, since a large input takes many times its size while it is read.
   asio::thread_pool& condenser;
+  EndRemover& end_remover;
   ResponseBudget responses;
-  InputLogText input_log;  ///< only within GatewayQueue::inspect()
+  InputLogText input_log;        ///< only within GatewayQueue::inspect()
+  std::string snapshot_problem;  ///< likewise
   std::once_flag backdrop_rendered;
   Response backdrop;
+  RehearsedKeys rehearsed;
 };
 
 /// Answers one request, with a Problem if need be.

@@ -3,7 +3,7 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
-#include "grid/memo_rows.hpp"
+#include "grid/place_rows.hpp"
 #include "http/cells_format.hpp"
 #include "http/handlers.hpp"
 #include "http/pictures.hpp"
@@ -86,11 +86,12 @@ Task<Response> get_places(Services& services, const Request& request) {
   const auto place = std::ranges::find(places, name->second, &NamedPlace::name);
   if (place == places.end()) throw Problem(404, "the scenario has no place of that name; /v1/places lists them");
 
-  const gateway::AskCells ask{{{place->cell.x, place->cell.y, 1, 1}, 1, grid::Reduce::memo},
+  const gateway::AskCells ask{grid::window_of_place(*model, place - places.begin()),
                               request.find_integer("min_tick", 0, kLastPossibleTick).value_or(0)};
   const Render render = [&](const gateway::Cells& cells) {
-    const std::vector<std::byte> memo = grid::join_memo(cells.parts, services.scenario.kernel->schema(), ask.window);
-    return respond_with_json(history_json(*place, model->history(place - places.begin(), memo, cells.tick)));
+    const Schema& schema = services.scenario.kernel->schema();
+    return respond_with_json(
+        history_json(*place, grid::join_history(cells.parts, schema, ask.window, {model, cells.tick})));
   };
   const std::string format = "place " + place->name;
   co_return co_await query(services, request, ask, format, render);

@@ -1,5 +1,7 @@
 #include "http/cells_format.hpp"
 
+#include <boost/locale/encoding_utf.hpp>
+
 #include <fmt/compile.h>
 
 #include "grid/field_type.hpp"
@@ -20,11 +22,22 @@ void append_value(fmt::memory_buffer& text, const FieldLayout& field, const std:
   });
 }
 
+/// NumPy reads the header as Python in Latin-1.
+std::string escaped_for_python(const std::string& name) {
+  std::string escaped;
+  for (const char32_t letter : boost::locale::conv::utf_to_utf<char32_t>(name)) {
+    const bool is_plain = letter >= ' ' && letter <= '~' && letter != '\'' && letter != '\\';
+    escaped += is_plain ? std::string(1, char(letter)) : fmt::format("\\U{:08x}", u32(letter));
+  }
+  return escaped;
+}
+
 /// Its size does not depend on the number of rows.
 std::string npy_header(const Schema& schema, std::size_t rows) {
   std::string header = "{'descr': [('x', '<u4'), ('y', '<u4')";
   for (const FieldLayout& field : schema.fields) {
-    header += fmt::format(", ('{}', '<{}{}')", field.name, type_name(field).front(), field.value_bytes);
+    header +=
+        fmt::format(", ('{}', '<{}{}')", escaped_for_python(field.name), type_name(field).front(), field.value_bytes);
   }
   header += fmt::format("], 'fortran_order': False, 'shape': {:<26}", fmt::format("({},), }}", rows));
   constexpr std::string_view kMagic("\x93NUMPY\x01\x00", 8);

@@ -1,6 +1,7 @@
 #include "http/connection.hpp"
 
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <atomic>
@@ -57,7 +58,9 @@ void check_read(const beast::error_code& error) {
     throw Problem(413, fmt::format("a body with no Content-Length may hold {} bytes", kMaxBodyBytes));
   if (error == header_limit)
     throw Problem(431, fmt::format("there may be {} headers, of {} bytes in all", kMaxHeaders, kMaxHeaderBytes));
-  if (error.category() == make_error_code(bad_method).category() && error != end_of_stream) {
+  // A request that ends early gets no verdict. A proxy may have ended it, or this gateway as it stops.
+  const bool has_ended = error == end_of_stream || error == partial_message;
+  if (error.category() == make_error_code(bad_method).category() && !has_ended) {
     throw Problem(400, "this is not HTTP/1.1: " + error.message());
   }
   throw beast::system_error(error);
@@ -67,6 +70,15 @@ void check_read(const beast::error_code& error) {
 std::string as_chunk(std::string_view text) {
   if (text.empty()) return beast::buffers_to_string(beast::http::make_chunk_last());
   return beast::buffers_to_string(beast::http::make_chunk(asio::buffer(text.data(), text.size())));
+}
+
+/// At least this long has passed since the peer last sent anything, or connected.
+Duration silence_of(int socket) {
+  constexpr Duration kCoarsestClockOfKernel = 10ms;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::max<Duration>(std::chrono::milliseconds(info.tcpi_last_data_recv) - kCoarsestClockOfKernel, 0s);
 }
 
 /// Sets a connection's deadline for as long as it lives.
@@ -94,6 +106,8 @@ class ConnectionOver final : public Connection {
     const bool is_first = !std::exchange(reusable_, false);
     wants_body_ = true;
     const TimeLimit limit(deadline_, is_first ? kTimeForRequest : kTimeBetweenRequests);
+    // A client's first request waits for as long as its handshake does.
+    const Duration held_back = kUsesTls && is_first ? silence_of(descriptor_) : Duration{};
     if constexpr (kUsesTls) {
       if (is_first) co_await stream_.async_handshake(asio::ssl::stream_base::server, use_awaitable);
     }
@@ -101,6 +115,10 @@ class ConnectionOver final : public Connection {
     chunked_ = parser_->get().version() >= 11;
     wants_body_ = parser_->get().method() != beast::http::verb::head;
     Request request = head_of_request(parser_->get());
+    if (request.method == "POST") {
+      const Duration age = silence_of(descriptor_) + held_back;
+      request.arrived_at = std::chrono::steady_clock::now() - age;
+    }
     request.declared_bytes = parser_->content_length().value_or(0);
     parser_->body_limit(std::max(kMaxBodyBytes, request.declared_bytes));
     co_return request;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "base/utf8.hpp"
 #include "http/problem_types.hpp"
 
 namespace tickgrid::http {
@@ -28,14 +29,17 @@ inline Response respond_with_json(std::string text) { return respond_with("appli
 class Problem : public std::runtime_error {
  public:
   Problem(unsigned status, const std::string& detail, Headers headers = {})
-      : std::runtime_error(detail), status_(status), headers_(std::move(headers)) {}
+      : std::runtime_error(shortened(detail, kMostDetailBytes)), status_(status), headers_(std::move(headers)) {}
 
   Problem(const ProblemType& type, const std::string& detail)
-      : std::runtime_error(detail), status_(type.status), type_(type) {}
+      : std::runtime_error(shortened(detail, kMostDetailBytes)), status_(type.status), type_(type) {}
 
   Response response() const;
 
  private:
+  /// A detail may quote the request, and no room is reserved for a refusal that waits to be read.
+  static constexpr std::size_t kMostDetailBytes = 4096;
+
   unsigned status_;
   std::optional<ProblemType> type_;
   Headers headers_;
@@ -56,6 +60,8 @@ struct Request {
   std::string source;
   /// Whether only the owner is served, and the client is somebody else.
   bool from_other_user = false;
+  /// Of a POST: it had reached this machine by then, even if this process was standing still.
+  Instant arrived_at = Instant::max();
   /// Whether the client has gone, so that nobody would read the response.
   std::function<bool()> is_abandoned;
 

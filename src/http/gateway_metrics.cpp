@@ -16,25 +16,32 @@ void add_run(os::MetricsPage& page, const gateway::Overview& run) {
   page.gauge("tickgrid_run_epoch", "The latest tick's epoch.", double(raw(run.epoch)));
   page.gauge("tickgrid_run_generation", "Rises with each rollback.", double(raw(run.generation)));
   page.gauge("tickgrid_run_term", "Rises with each new leader.", double(raw(run.term)));
-  page.gauge("tickgrid_run_cells", "Active cells.", double(run.cells));
-  page.gauge("tickgrid_run_workers", "Workers in the roster.", run.roster ? double(run.roster->size()) : 0);
-  page.gauge("tickgrid_run_replicas", "How many replicas each shard should have.", run.status.replicas);
-  page.gauge("tickgrid_run_unprotected_shards", "How many shards lack a replica.", run.unprotected_shards);
   page.gauge("tickgrid_run_period_seconds", "A tick's budget; 0 if unpaced.", os::in_seconds(run.status.period));
   page.counter("tickgrid_run_moves_total", "Moves that this gateway has seen sealed.", double(run.moves));
   page.counter("tickgrid_run_slow_ticks_total", "Slow ticks that this gateway has seen.", double(run.slow_ticks));
+  page.gauge("tickgrid_run_given_up_tick", "The highest saved tick that was ever given up, or -1.",
+             double(run.status.given_up_tick));
+}
+
+void add_etcd_damage(os::MetricsPage& page, const gateway::Overview& run) {
   page.gauge("tickgrid_run_damaged_etcd_members", "How many members of etcd are known to be damaged.",
              double(run.status.damaged_etcd_members.size()));
   for (const Address& member : run.status.damaged_etcd_members) {
     page.gauge("tickgrid_run_etcd_member_damaged", "1 for each of them, by its address.", 1,
                os::label("member", member));
   }
+}
+
+/// These hold only while a leader is heard. An old value would hide an alert, or keep one firing.
+void add_condition(os::MetricsPage& page, const gateway::Overview& run) {
+  page.gauge("tickgrid_run_cells", "Active cells.", double(run.cells));
+  page.gauge("tickgrid_run_workers", "Workers in the roster.", run.roster ? double(run.roster->size()) : 0);
+  page.gauge("tickgrid_run_replicas", "How many replicas each shard should have.", run.status.replicas);
+  page.gauge("tickgrid_run_unprotected_shards", "How many shards lack a replica.", run.unprotected_shards);
   page.gauge("tickgrid_run_missing_etcd_members", "How many members of etcd are down, cut off or without a vote.",
              double(run.status.missing_etcd_members.size()));
   page.gauge("tickgrid_run_missing_copies", "Copies that the saved tick's chunks and the archives lack, of three each.",
              double(run.status.missing_copies));
-  page.gauge("tickgrid_run_given_up_tick", "The highest saved tick that was ever given up, or -1.",
-             double(run.status.given_up_tick));
   page.gauge("tickgrid_run_cores_needed", "0, or how many cores a cluster that is too small for the pace needs.",
              run.status.cores_needed);
   page.gauge("tickgrid_run_slow_machines", "How many machines or workers are in quarantine, or slow in etcd.",
@@ -92,6 +99,9 @@ std::string GatewayMetrics::page(const gateway::Overview& run, u64 response_byte
 
   os::MetricsPage page;
   add_run(page, run);
+  // A coordinator that cannot lead for want of etcd still tells of the damage.
+  if (run.leader || run.status.reason.kind == protocol::HaltReason::Kind::etcd_unavailable) add_etcd_damage(page, run);
+  if (run.leader) add_condition(page, run);
   page.histogram("tickgrid_gateway_gap_seconds", "Time between two new ticks.", gaps);
   page.gauge("tickgrid_gateway_waiting_queries", "Queries that have no answer yet.", double(run.waiting_queries));
   page.gauge("tickgrid_gateway_response_bytes", "Responses that are being rendered or have not been read yet.",

@@ -17,7 +17,7 @@ Handler get_table, get_status, get_model, get_moves, get_slow_ticks, get_trace, 
 Handler post_input, post_repartition, post_drain, post_pause, post_resume, post_save, post_stop, post_upgrade;
 Handler post_trust_log;
 Handler post_forget;
-Handler get_excerpt, get_chunk, get_records, get_scenario;
+Handler get_excerpt, get_chunk, get_records, get_scenario, post_snapshot_problem;
 Handler get_health, get_readiness;
 
 u64 most_body_bytes(const Services& services, const Request& request);

@@ -56,17 +56,22 @@ Task<Response> post_input(Services& services, const Request& request) {
   for (std::size_t n = 0; n < inputs.size(); ++n) {
     protocol::Command::AddInput input{key, std::move(inputs[n])};
     if (!key.empty() && n + 1 < inputs.size()) input.key = fmt::format("part-{:016x}-{}", hash_text(key), n);
+    if (n == 0 && inputs.size() > 1 && services.rehearsed.insert(key))
+      input.sequel.assign(inputs.begin() + 1, inputs.end());
     const gateway::Request add = std::move(input);
     const auto reply = co_await services.gateway.ask(add, request.is_abandoned);
     tick = reply->get<gateway::Done>().tick;
   }
+  co_await services.end_remover.remove_if_run_goes_on();
   co_return respond_with_json(json_text(json::object{{"tick", json_tick(tick)}}));
 }
 
 Task<Response> post_large_input(Services& services, Connection& connection, Request& request) {
   const ResponseBudget::Reservation for_body(services.responses, request.source, request.declared_bytes);
-  request.body = co_await connection.read_body();
-  co_return co_await post_input(services, request);
+  // The body must not outlive its reservation.
+  Request whole = request;
+  whole.body = co_await connection.read_body();
+  co_return co_await post_input(services, whole);
 }
 
 }  // namespace tickgrid::http

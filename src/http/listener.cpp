@@ -7,6 +7,7 @@
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
+#include <boost/asio/ip/v6_only.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/url/authority_view.hpp>
@@ -51,6 +52,7 @@ net::Tcp::acceptor listen_on(const Address& address, bool port_is_kept, const as
   const auto found = net::Tcp::resolver(executor).resolve(parts.host_address(), std::string(parts.port()));
   net::Tcp::acceptor acceptor(executor, found.begin()->endpoint().protocol());
   acceptor.set_option(net::Tcp::acceptor::reuse_address(true));
+  if (found.begin()->endpoint().address().is_v6()) acceptor.set_option(asio::ip::v6_only(false));
   const int shares = port_is_kept ? 1 : 0;
   ::setsockopt(acceptor.native_handle(), SOL_SOCKET, SO_REUSEPORT, &shares, sizeof shares);
   acceptor.bind(found.begin()->endpoint());

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/split.hpp>
 #include <charconv>
 
+#include "base/hash.hpp"
 #include "host/host.hpp"
 #include "http/handlers.hpp"
 #include "http/json.hpp"
@@ -26,11 +27,18 @@ Task<Response> command(Services& services, const Request& request, gateway::Requ
   co_return respond_with_json(json_text(json::object{{"tick", json_tick(reply->get<gateway::Done>().tick)}}));
 }
 
-/// An order may have lain unread for any time, as in a frozen gateway. If its client has gone, it might undo a later
-/// one.
-void require_waiting_client(const Request& request) {
+/// An order may have lain unread for any time, as in a frozen gateway, while the run has come to another state. So its
+/// client must still be there, and may say what it had seen. It must if a late order could lose inputs.
+Task<Response> order(Services& services, const Request& request, protocol::Command::Action action,
+                     std::optional<u64> number = std::nullopt) {
   if (request.is_abandoned && request.is_abandoned())
     throw Problem(503, "the order is dropped, since its client has closed the connection, or its sending half");
+  const bool is_word = protocol::vouches_for_log(action);
+  if (const auto seen = request.find_integer(is_word ? "roll_call" : "after", 0, std::numeric_limits<i64>::max()))
+    return command(services, request, gateway::FencedCommand{std::move(action), u64(*seen)});
+  if (is_word) throw Problem(400, "`roll_call` is missing; give the one from /v1/status for which you vouch");
+  return command(services, request,
+                 gateway::FencedCommand{std::move(action), std::nullopt, request.arrived_at, number});
 }
 
 Task<Response> set_intent(Services& services, const Request& request, protocol::Intent intent) {
@@ -38,9 +46,8 @@ Task<Response> set_intent(Services& services, const Request& request, protocol::
   // To lift one's own pause or stop undoes nobody's order, however late.
   if (holder && intent == protocol::Intent::run)
     return command(services, request, protocol::Command::Hold{u64(*holder), true});
-  require_waiting_client(request);
-  if (holder) return command(services, request, protocol::Command::Hold{u64(*holder), false});
-  return command(services, request, intent);
+  if (holder) return order(services, request, protocol::Command::Hold{u64(*holder), false});
+  return order(services, request, intent);
 }
 
 }  // namespace
@@ -68,11 +75,16 @@ Task<Response> get_readiness(Services& services, const Request&) {
 
 Task<Response> get_status(Services& services, const Request& request) {
   const bool with_workers = request.choice("workers", {"true", "false"}) == "true";
-  const gateway::Overview run = co_await overview(services);
+  std::string snapshot_problem;
+  const auto read = [&](const Gateway& gateway) {
+    snapshot_problem = services.snapshot_problem;
+    return gateway.overview();
+  };
+  const gateway::Overview run = co_await services.gateway.inspect(read);
   std::vector<protocol::StoreLocation> stores;
   const auto look = [](const Gateway& gateway) { return gateway.stores(); };
   if (with_workers) stores = co_await services.gateway.inspect(look);
-  co_return respond_with_json(status_json(run, with_workers, services.other_gateways, stores));
+  co_return respond_with_json(status_json(run, with_workers, services.other_gateways, stores, snapshot_problem));
 }
 
 Task<Response> get_model(Services& services, const Request&) {
@@ -138,9 +150,8 @@ Task<Response> get_metrics(Services& services, const Request&) {
 }
 
 Task<Response> post_drain(Services& services, const Request& request) {
-  return command(
-      services, request,
-      protocol::Command::Drain{protocol::WorkerId(request.integer("id", 0, std::numeric_limits<u32>::max()))});
+  return order(services, request,
+               protocol::Command::Drain{protocol::WorkerId(request.integer("id", 0, std::numeric_limits<u32>::max()))});
 }
 
 Task<Response> post_forget(Services& services, const Request& request) {
@@ -149,8 +160,7 @@ Task<Response> post_forget(Services& services, const Request& request) {
     throw Problem(400, "`machines` must name the machines that are gone, with commas between");
   protocol::Command::Forget forget{.trusts_log = request.choice("trust_log", {"false", "true"}) == "true"};
   boost::split(forget.machines, machines->second, [](char letter) { return letter == ','; });
-  require_waiting_client(request);
-  return command(services, request, std::move(forget));
+  return order(services, request, std::move(forget));
 }
 
 Task<Response> post_upgrade(Services& services, const Request& request) {
@@ -166,29 +176,35 @@ Task<Response> post_upgrade(Services& services, const Request& request) {
   const char* end = fingerprint.data() + fingerprint.size();
   const auto [rest, error] = std::from_chars(fingerprint.data(), end, upgrade.fingerprint, 16);
   if (error != std::errc{} || rest != end) throw Problem(400, "`fingerprint` must be up to 16 hex digits");
-  return command(services, request, upgrade);
+  return order(services, request, upgrade);
 }
 
 Task<Response> post_repartition(Services& services, const Request& request) {
-  return command(services, request, protocol::Command::Repartition{});
+  const std::string_view key = request.header("idempotency-key");
+  return order(services, request, protocol::Command::Repartition{},
+               key.empty() ? std::nullopt : std::optional(hash_text(key)));
 }
 Task<Response> post_pause(Services& services, const Request& request) {
   return set_intent(services, request, protocol::Intent::pause);
 }
 Task<Response> post_resume(Services& services, const Request& request) {
-  return set_intent(services, request, protocol::Intent::run);
+  Response response = co_await set_intent(services, request, protocol::Intent::run);
+  co_await services.end_remover.remove_if_run_goes_on();
+  co_return response;
 }
 Task<Response> post_trust_log(Services& services, const Request& request) {
-  return command(services, request, protocol::Command::TrustLog{});
+  return order(services, request, protocol::Command::TrustLog{});
 }
 Task<Response> post_save(Services& services, const Request& request) {
   return command(services, request, protocol::Command::Save{});
 }
 Task<Response> post_stop(Services& services, const Request& request) {
-  if (request.choice("keep_pause", {"false", "true"}) == "true")
-    return command(services, request, protocol::Command::Suspend{});
-  require_waiting_client(request);
-  return command(services, request, protocol::Intent::stop);
+  if (const auto stop = request.find_integer("departs", 1, std::numeric_limits<i64>::max()))
+    return command(services, request, protocol::Command::Depart{u64(*stop)});
+  if (request.choice("keep_pause", {"false", "true"}) == "false")
+    return order(services, request, protocol::Intent::stop);
+  if (request.parameters.contains("after")) return order(services, request, protocol::Command::Suspend{});
+  return command(services, request, protocol::Command::Suspend{});
 }
 
 }  // namespace tickgrid::http

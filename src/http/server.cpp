@@ -2,14 +2,19 @@
 
 #include <thread>
 
+#include "grid/description.hpp"
 #include "host/host.hpp"
 #include "http/api.hpp"
 #include "http/listener.hpp"
+#include "os/resources.hpp"
 
 namespace tickgrid::http {
 namespace {
 
 std::size_t threads_for_clients() { return std::clamp(std::thread::hardware_concurrency() / 2, 2U, 12U); }
+
+/// Readers can keep them all busy, so they leave half of the cores to any worker beside them.
+std::size_t threads_for_rendering() { return std::clamp(os::usable_cores() / 2, 1U, 12U); }
 
 /// The gateway's state machine, extended to pass its answers and ticks to the HTTP threads after each step.
 class Server final : public gateway::Gateway {
@@ -21,8 +26,9 @@ class Server final : public gateway::Gateway {
         access_(http, listener_.on_loopback()),
         queue_(*this, [this] { host_.post([this] { queue_.serve(); }); }),
         streams_(scenario.kernel->schema(), queue_),
+        end_remover_(http.remove_ends, queue_),
         services_{scenario,
-                  scenario.kernel->describe(),
+                  grid::checked_description(*scenario.kernel),
                   http.other_gateways,
                   http.scenario_files,
                   host,
@@ -30,7 +36,8 @@ class Server final : public gateway::Gateway {
                   streams_,
                   meters_,
                   renderers_,
-                  condenser_} {
+                  condenser_,
+                  end_remover_} {
     listener_.start(access_, [this](Connection& connection, Request request) {
       return answer(services_, access_, connection, std::move(request));
     });
@@ -71,8 +78,9 @@ class Server final : public gateway::Gateway {
   GatewayQueue queue_;
   TickStreams streams_;
   GatewayMetrics meters_;
-  asio::thread_pool renderers_{threads_for_clients()};
+  asio::thread_pool renderers_{threads_for_rendering()};
   asio::thread_pool condenser_{1};
+  EndRemover end_remover_;
   Services services_;
   std::optional<gateway::StreamHead> head_;
   std::string problem_;

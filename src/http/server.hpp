@@ -2,6 +2,7 @@
 // what it serves.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,9 @@ class Host;
 }  // namespace tickgrid::host
 
 namespace tickgrid::http {
+
+/// Removes whatever says that the named run has ended. It may wait for a file system for any time.
+using RemoveEnds = std::function<void(const std::string& run)>;
 
 struct HttpOptions {
   Address listen = "127.0.0.1:8700";
@@ -35,6 +39,7 @@ struct HttpOptions {
   /// PEM files from another authority than the cluster's. A client gets this certificate if it asks for a name in it.
   std::string public_certificate_file;
   std::string public_key_file;
+  RemoveEnds remove_ends;
 };
 
 /// Returns what Host::run() returns. Throws a UserError if it cannot listen, or if the options would leave it

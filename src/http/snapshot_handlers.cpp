@@ -51,4 +51,14 @@ Task<Response> get_scenario(Services& services, const Request& request) {
       {"fingerprint", fmt::format("{:016x}", services.scenario.fingerprint)}, {"files", std::move(list)}}));
 }
 
+Task<Response> post_snapshot_problem(Services& services, const Request& request) {
+  const auto text = request.parameters.find("text");
+  const auto note = [&](const gateway::Gateway&) {
+    services.snapshot_problem = text != request.parameters.end() ? text->second : "";
+    return true;
+  };
+  co_await services.gateway.inspect(note);
+  co_return respond_with_json("{}");
+}
+
 }  // namespace tickgrid::http

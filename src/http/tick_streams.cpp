@@ -52,6 +52,11 @@ void TickStreams::hold(const gateway::Publication& publication) {
 }
 
 void TickStreams::expect(Tick tick) {
+  // A forced upgrade has withdrawn some of the held records.
+  if (tick < end_held_tick_) {
+    first_event_ += std::exchange(events_, {}).size();
+    withdrawals_.push_back(tick);
+  }
   if (tick != end_held_tick_) first_held_tick_ = end_held_tick_ = tick;
 }
 
@@ -83,6 +88,8 @@ Task<void> TickStreams::stream(Connection& connection, Subscription subscription
   Instant last_write = std::chrono::steady_clock::now();
   for (;;) {
     if (!cursor) cursor = cursor_for(subscription);
+    for (; cursor && cursor->replays && cursor->withdrawals < withdrawals_.size(); cursor->next_event.reset())
+      cursor->next_tick = std::min(cursor->next_tick, withdrawals_[cursor->withdrawals++]);
     if (head_ && cursor) cursor->next_tick = std::max(cursor->next_tick, head_->first_tick);
     std::string text;
     if (head_ && cursor && cursor->next_tick < first_held_tick_) {
@@ -123,7 +130,7 @@ std::string TickStreams::obstacle_to(const std::optional<Cursor>& cursor) const 
 std::optional<TickStreams::Cursor> TickStreams::cursor_for(Subscription subscription) const {
   if (!head_) return std::nullopt;
   const Tick from = subscription.from.value_or(std::max<Tick>(head_->announced, 0));
-  return Cursor{from, subscription.replays, end_event(), from};
+  return Cursor{from, subscription.replays, end_event(), from, {}, {}, withdrawals_.size()};
 }
 
 std::string TickStreams::held_events(Cursor& cursor) const {

@@ -50,6 +50,8 @@ class TickStreams {
     std::optional<u64> next_event;
     /// Why its next tick could not be had from the archives, or empty.
     std::string obstacle;
+    /// How many of `withdrawals_` it has followed.
+    std::size_t withdrawals = 0;
   };
 
   std::string render(const gateway::Publication& publication) const;
@@ -77,6 +79,8 @@ class TickStreams {
   Tick first_held_tick_ = 0;
   Tick end_held_tick_ = 0;
   std::optional<gateway::StreamHead> head_;
+  /// The first tick that each forced upgrade has withdrawn.
+  std::vector<Tick> withdrawals_;
   std::string problem_;
   bool closed_ = false;
 };

@@ -21,13 +21,12 @@ json::array array_of(const auto& elements, auto&& convert) {
 std::string key_text(TileKey key) { return fmt::format("{:016x}", key << grid::kCellBits); }
 
 /// The import's fact of that name. Facts can be large, and few have it.
-json::value earlier_cut_offs_of(const Scenario& scenario) {
-  constexpr std::string_view kName = "earlier_cut_offs";
+json::value imported_list(const Scenario& scenario, std::string_view name) {
   const auto& imported = scenario.kernel->imported;
-  if (!imported || imported->facts().find(kName) == std::string_view::npos) return json::array();
+  if (!imported || imported->facts().find(name) == std::string_view::npos) return json::array();
   json::error_code error;
   const json::value facts = json::parse(imported->facts(), error);
-  const json::value* listed = facts.is_object() ? facts.get_object().if_contains(kName) : nullptr;
+  const json::value* listed = facts.is_object() ? facts.get_object().if_contains(name) : nullptr;
   return listed != nullptr ? *listed : json::array();
 }
 
@@ -191,7 +190,7 @@ std::string_view name_of(protocol::SlowCause cause) {
 }
 
 std::string status_json(const gateway::Overview& run, bool with_workers, std::span<const std::string> other_gateways,
-                        std::span<const protocol::StoreLocation> stores) {
+                        std::span<const protocol::StoreLocation> stores, std::string_view snapshot_problem) {
   const gateway::Effort effort = run.timing ? gateway::effort_of(run.timing->workers) : gateway::Effort{};
   const double balance = effort.mean_busy.count() > 0 ? in_ms(effort.max_busy) / in_ms(effort.mean_busy) : 1;
   const std::vector<Address>& damaged = run.status.damaged_etcd_members;
@@ -216,6 +215,8 @@ std::string status_json(const gateway::Overview& run, bool with_workers, std::sp
        {"at_rest", run.status.at_rest},
        {"intent", std::array{"run", "pause", "stop"}.at(raw(run.intent))},
        {"stop_id", run.stop_id != 0 ? json::value(run.stop_id) : json::value()},
+       {"last_order", run.last_order ? json::value(raw(*run.last_order)) : json::value()},
+       {"roll_call", run.status.roll_call},
        {"alarm", run.alarm.empty() ? json::value() : json::value(run.alarm)},
        {"damaged_etcd_members", json::array(damaged.begin(), damaged.end())},
        {"missing_etcd_members", json::array(missing.begin(), missing.end())},
@@ -223,6 +224,9 @@ std::string status_json(const gateway::Overview& run, bool with_workers, std::sp
        {"saved_tick_is_held", run.status.saved_tick_is_held},
        {"given_up_tick", json_tick(run.status.given_up_tick)},
        {"everyone_is_leaving", run.status.everyone_is_leaving},
+       {"ending", protocol::Ending::kKindNames.at(raw(run.status.ending.kind))},
+       {"leavers", protocol::Ending::kLeaversNames.at(raw(run.status.ending.leavers))},
+       {"snapshot_problem", snapshot_problem.empty() ? json::value() : json::value(snapshot_problem)},
        {"gateway_build", os::build_id()},
        {"builds", array_of(run.builds, build_of)},
        {"pending_upgrade", pending_upgrade_of(run)},
@@ -268,7 +272,8 @@ std::string model_json(const Scenario& scenario, const Description& description,
                     {"backdrop", description.backdrop ? backdrop_of(*description.backdrop) : json::value()},
                     {"layers", array_of(description.layers, layer_of)},
                     {"edge", array_of(description.edge, box_of)},
-                    {"earlier_cut_offs", earlier_cut_offs_of(scenario)},
+                    {"earlier_cut_offs", imported_list(scenario, "earlier_cut_offs")},
+                    {"earlier_rims", imported_list(scenario, "earlier_rims")},
                     {"winds", array_of(description.winds, wind_of)},
                     {"inputs", json::array(description.inputs.begin(), description.inputs.end())}});
 }

@@ -16,7 +16,7 @@ std::string_view name_of(protocol::SlowCause cause);
 /// Null if there is none.
 boost::json::value origin_of(const std::optional<protocol::Origin>& origin);
 std::string status_json(const gateway::Overview& run, bool with_workers, std::span<const std::string> other_gateways,
-                        std::span<const protocol::StoreLocation> stores = {});
+                        std::span<const protocol::StoreLocation> stores = {}, std::string_view snapshot_problem = {});
 std::string model_json(const Scenario& scenario, const Description& description, const protocol::Status& status);
 std::string table_json(const gateway::EpochTable& epoch);
 std::string moves_json(std::span<const gateway::MoveRecord> moves);

@@ -2,6 +2,8 @@
 
 #include <sys/resource.h>
 
+#include "net/local_user.hpp"
+
 namespace tickgrid::net {
 namespace {
 
@@ -25,9 +27,13 @@ Source source_of(const asio::ip::address& address) {
 }
 
 Source source_of(const Tcp::socket& socket) {
-  ErrorCode gone;
-  const Tcp::endpoint endpoint = socket.remote_endpoint(gone);
-  return gone ? Source() : source_of(endpoint.address());
+  const asio::ip::address theirs = far_end(socket).address();
+  if (theirs.is_unspecified()) return {};
+  const asio::ip::address ours = near_end(socket).address();
+  if (theirs != ours && !theirs.is_loopback() && !ours.is_loopback()) return source_of(theirs);
+  const std::optional<uid_t> user = local_user_of(socket);
+  if (!user) return "an unknown user";
+  return *user == ::geteuid() ? source_of(theirs) : "user " + std::to_string(*user);
 }
 
 struct ConnectionTable::Entry {

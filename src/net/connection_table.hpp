@@ -14,7 +14,7 @@ namespace tickgrid::net {
 using Source = std::string;
 
 Source source_of(const asio::ip::address& address);
-/// Empty if the peer has gone already.
+/// Each other user of this machine is a source too, whichever address it dials from. Empty if the peer has gone.
 Source source_of(const Tcp::socket& socket);
 
 /// How many files the process may have open.

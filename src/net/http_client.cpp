@@ -2,13 +2,13 @@
 
 #include <fmt/format.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/url/parse.hpp>
 
+#include "net/dial.hpp"
 #include "tickgrid/settings.hpp"
 
 namespace tickgrid::net {
@@ -136,7 +136,13 @@ class HttpClient::Connection {
     asio::ip::make_address(host_, is_name);
     if (server.is_public && is_name)
       SSL_ctrl(stream_->native_handle(), SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name, host_.data());
-    await([&](auto&, auto done) { asio::async_connect(stream_->next_layer(), endpoints, done); });
+    await([&](auto&, auto done) {
+      stop_dialling_ = dial(context_.get_executor(), {endpoints.begin(), endpoints.end()}, deadline_,
+                            [this, done](error_code error, Tcp::socket socket) {
+                              stream_->next_layer() = std::move(socket);
+                              done(error);
+                            });
+    });
     if (secure_) await([&](auto&, auto done) { stream_->async_handshake(asio::ssl::stream_base::client, done); });
   }
 
@@ -153,6 +159,7 @@ class HttpClient::Connection {
     while (!outcome && !stop_.stop_requested() && context_.run_one_until(deadline_) > 0) {
     }
     if (!outcome) {
+      stop_dialling_();
       stream_->next_layer().close();
       context_.restart();
       context_.run();
@@ -165,6 +172,7 @@ class HttpClient::Connection {
   std::string host_header_;
   std::string port_;
   bool secure_ = false;
+  std::function<void()> stop_dialling_;
   asio::io_context context_;
   asio::ssl::context tls_{asio::ssl::context::tls_client};
   std::optional<asio::ssl::stream<asio::ip::tcp::socket>> stream_;

@@ -45,19 +45,13 @@ std::optional<inet_diag_msg> describe_socket(const Tcp::endpoint& from, const Tc
 }  // namespace
 
 std::optional<uid_t> local_user_of(const Tcp::socket& socket) {
-  ErrorCode gone;
-  const Tcp::endpoint ours = socket.local_endpoint(gone);
-  const std::optional<inet_diag_msg> theirs = describe_socket(socket.remote_endpoint(gone), ours);
+  const std::optional<inet_diag_msg> theirs = describe_socket(far_end(socket), near_end(socket));
   // A socket that has been closed is reported as root's. For one that is gone, a listener on its port is reported.
   if (!theirs || theirs->idiag_inode == 0 || theirs->idiag_state == TCP_LISTEN) return std::nullopt;
   // If the connection has been reset, its port may be somebody else's by now.
+  ErrorCode gone;
   socket.remote_endpoint(gone);
   return gone ? std::nullopt : std::optional(theirs->idiag_uid);
-}
-
-bool kernel_knows(const Tcp::socket& socket) {
-  ErrorCode gone;
-  return describe_socket(socket.local_endpoint(gone), socket.remote_endpoint(gone)).has_value();
 }
 
 }  // namespace tickgrid::net

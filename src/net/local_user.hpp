@@ -12,7 +12,4 @@ namespace tickgrid::net {
 /// As the kernel tells it. Nothing if the other end is on another machine, or has been closed.
 std::optional<uid_t> local_user_of(const Tcp::socket& socket);
 
-/// Whether the kernel can describe our own end of this connection. That of some sandboxes describes no socket.
-bool kernel_knows(const Tcp::socket& socket);
-
 }  // namespace tickgrid::net

@@ -31,7 +31,8 @@ os::UniqueFd bind_socket(const HostAndPort& where) {
   }
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, ::freeaddrinfo);
   os::UniqueFd socket(::socket(found->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const int yes = 1;
+  const int yes = 1, no = 0;
+  ::setsockopt(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, &no, sizeof no);
   ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
   const bool opened = socket && ::bind(socket.get(), found->ai_addr, found->ai_addrlen) == 0;
   return opened ? std::move(socket) : os::UniqueFd();
@@ -63,6 +64,8 @@ bool is_loopback(const std::string& host) {
   return host == "localhost" || host == "::1" ||
          (::inet_pton(AF_INET, host.c_str(), &ip) == 1 && ntohl(ip.s_addr) >> 24 == IN_LOOPBACKNET);
 }
+
+std::string every_address() { return bind_socket({"::", 0}) ? "::" : "0.0.0.0"; }
 
 PortReservations::PortReservations() : next_(os::random_word() % kPortCount) {}
 

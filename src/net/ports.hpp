@@ -15,6 +15,9 @@ HostAndPort parse_address(const Address& address);
 /// Whether it is "localhost", or an IP address of the loopback interface.
 bool is_loopback(const std::string& host);
 
+/// The host to listen on for IPv4, and for IPv6 too if this machine has it.
+std::string every_address();
+
 /// Reserves ports for as long as it lives, whether or not something listens on them. Other instances in the same
 /// network namespace, in any process, respect the reservations.
 class PortReservations {

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/asio/ip/v6_only.hpp>
 #include <boost/asio/post.hpp>
 
 #include "net/resolver.hpp"
@@ -19,7 +20,22 @@ std::vector<Tcp::endpoint> ipv4_first(const Tcp::resolver::results_type& results
   return endpoints;
 }
 
+Tcp::endpoint unmapped(const Tcp::endpoint& end) {
+  if (end.address().is_v4() || !end.address().to_v6().is_v4_mapped()) return end;
+  return {make_address_v4(asio::ip::v4_mapped, end.address().to_v6()), end.port()};
+}
+
 }  // namespace
+
+Tcp::endpoint near_end(const Tcp::socket& socket) {
+  ErrorCode gone;
+  return unmapped(socket.local_endpoint(gone));
+}
+
+Tcp::endpoint far_end(const Tcp::socket& socket) {
+  ErrorCode gone;
+  return unmapped(socket.remote_endpoint(gone));
+}
 
 void resolve(asio::io_context& context, const Address& address, std::function<void(std::vector<Tcp::endpoint>)> done) {
   resolve(context, address, Haste::none,
@@ -58,6 +74,7 @@ Listener::Listener(asio::io_context& context, const Address& address, bool port_
     const Tcp::endpoint endpoint = ipv4_first(results).front();
     acceptor_.open(endpoint.protocol());
     acceptor_.set_option(Tcp::acceptor::reuse_address(true));
+    if (endpoint.address().is_v6()) acceptor_.set_option(asio::ip::v6_only(false));
     const int shares = port_is_kept ? 1 : 0;
     ::setsockopt(acceptor_.native_handle(), SOL_SOCKET, SO_REUSEPORT, &shares, sizeof shares);
     acceptor_.bind(endpoint);

@@ -33,6 +33,10 @@ enum class Haste : u8 { none, may_guess };
 void resolve(asio::io_context& context, const Address& address, Haste haste,
              std::function<void(std::vector<Tcp::endpoint>, bool is_guess)> done);
 
+/// A connection's ends, or unspecified ones if it is gone. They are IPv4 if it is, though an IPv6 socket accepted it.
+Tcp::endpoint near_end(const Tcp::socket& socket);
+Tcp::endpoint far_end(const Tcp::socket& socket);
+
 /// Best effort, because older kernels lack some options.
 void set_option(Tcp::socket& socket, int level, int name, int value);
 

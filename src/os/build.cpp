@@ -6,9 +6,11 @@
 
 #include <algorithm>
 #include <atomic>
+#include <deque>
 #include <set>
 
 #include "base/hash.hpp"
+#include "os/library_file.hpp"
 #include "os/loaded_objects.hpp"
 
 namespace tickgrid::os {
@@ -64,31 +66,22 @@ Objects objects_of_build() {
   return build;
 }
 
-std::string id_of_library(const LoadedObject& library) {
-  if (!library.gnu_build_id.empty()) return library.gnu_build_id;
-  const Bytes file = map_file(open_to_read(library.path));
-  if (file.empty()) {
-    throw std::runtime_error(
-        fmt::format("{}: has no build id, and cannot be read; link it with -Wl,--build-id", library.path.string()));
-  }
-  return fmt::format("{:016x}", hash_text(file.text()));
-}
-
 struct FixedBuild {
   FixedBuild() : objects(objects_of_build()), id(objects.front().gnu_build_id) {
     ensure(!id.empty(), "this program has no build id: link it with -Wl,--build-id");
     std::string library_ids;
     for (const LoadedObject& library : std::span(objects).subspan(1)) {
-      const std::string library_id = id_of_library(library);
+      const std::string library_id = files.emplace_back(library).id();
       library_ids += library_id + " ";
       library_list += fmt::format("\n  {} {}", library_id, library.path.string());
     }
-    if (!library_ids.empty()) id += fmt::format("-{:016x}", hash_text(library_ids));
+    id += fmt::format("-{:016x}", hash_pair(hash_loaded_parts(open_to_read("/proc/self/exe")), hash_text(library_ids)));
   }
 
   Objects objects;
   std::string id;
   std::string library_list;
+  std::deque<LibraryFile> files;
 };
 
 const FixedBuild& fixed_build() {
@@ -96,16 +89,19 @@ const FixedBuild& fixed_build() {
   return build;
 }
 
+[[noreturn]] void refuse_library(const Path& path) {
+  throw std::runtime_error(
+      fmt::format("the library {} was loaded or overwritten while the model was running, so the code is no longer "
+                  "that of build {}; a model must load its libraries in its constructor",
+                  path.string(), build_id()));
+}
+
 void require_all_among(const Objects& objects, const Objects& others) {
   for (const LoadedObject& object : objects) {
     const auto is_same = [&](const LoadedObject& other) {
       return other.path == object.path && other.gnu_build_id == object.gnu_build_id;
     };
-    if (std::ranges::any_of(others, is_same)) continue;
-    throw std::runtime_error(
-        fmt::format("the library {} was loaded, unloaded or overwritten while the model was running, so the code is no "
-                    "longer that of build {}; a model must load its libraries in its constructor, and keep them",
-                    object.path.string(), build_id()));
+    if (std::ranges::none_of(others, is_same)) refuse_library(object.path);
   }
 }
 
@@ -116,6 +112,9 @@ const std::string& build_id() { return fixed_build().id; }
 std::string list_build_libraries() { return fixed_build().library_list; }
 
 void require_unchanged_build() {
+  for (const LibraryFile& file : fixed_build().files) {
+    if (file.has_changed()) refuse_library(file.path());
+  }
   static std::atomic<u64> accepted_hash = 0;
   const u64 hash = hash_loaded_objects();
   if (hash == accepted_hash) return;

@@ -38,6 +38,10 @@ bool prepare_child(const Invocation& invocation, pid_t parent, int output, int i
   ::fcntl(kInheritedAs, F_SETFD, 0);
   if (shared != -1) ::dup2(shared, kSharedDescriptor);
   ::closefrom(shared != -1 ? kSharedDescriptor + 1 : kSharedDescriptor);
+  // Until the exec, a signal would go to a handler of the parent's.
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
+    if (std::signal(number, SIG_DFL) == SIG_IGN) std::signal(number, SIG_IGN);
+  }
   sigset_t none;
   ::sigemptyset(&none);
   ::pthread_sigmask(SIG_SETMASK, &none, nullptr);

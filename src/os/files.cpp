@@ -87,6 +87,14 @@ void replace_file(const Path& path, std::string_view contents, Durability durabi
   if (::fsync(folder.get()) != 0) refuse(path, "sync its folder");
 }
 
+bool is_copy(const Path& file) {
+  constexpr unsigned kDates = STATX_BTIME | STATX_MTIME;
+  struct statx found {};
+  if (::statx(AT_FDCWD, file.c_str(), 0, kDates, &found) != 0 || (found.stx_mask & kDates) != kDates) return false;
+  return std::pair(found.stx_btime.tv_sec, found.stx_btime.tv_nsec) >
+         std::pair(found.stx_mtime.tv_sec, found.stx_mtime.tv_nsec);
+}
+
 void update_file(const Path& path, std::string_view contents) {
   const UniqueFd file = open_to_read(path);
   if (!file || map_file(file).text() != contents) replace_file(path, contents, Durability::durable);

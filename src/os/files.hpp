@@ -21,6 +21,10 @@ std::string read_required_file(const Path& path);
 /// The whole of an open file, which takes memory only as it is read. Empty if that cannot be done.
 Bytes map_file(const os::UniqueFd& file);
 
+/// Whether the file was made later than it was last written, as is one that was copied with its dates. False if the
+/// file system cannot tell.
+bool is_copy(const Path& file);
+
 enum class Durability {
   transient,  ///< may be lost with the power
   durable,

@@ -10,13 +10,39 @@
 namespace tickgrid::os {
 namespace {
 
+/// The dynamic linker's list of its namespaces. `_r_debug` is only a copy of the first.
+const r_debug_extended* first_namespace() {
+  const Elf64_Dyn* entry = _DYNAMIC;
+  while (entry->d_tag != DT_DEBUG && entry->d_tag != DT_NULL) ++entry;
+  return entry->d_tag == DT_DEBUG ? reinterpret_cast<const r_debug_extended*>(entry->d_un.d_ptr) : nullptr;
+}
+
 template <class Visit>
-void for_each_object(Visit visit) {
+void for_each_in_own_namespace(Visit visit) {
   const auto call = [](dl_phdr_info* object, std::size_t, void* function) {
     (*static_cast<Visit*>(function))(*object);
     return 0;
   };
   ::dl_iterate_phdr(call, &visit);
+}
+
+/// With those that dlmopen has put into other namespaces.
+template <class Visit>
+void for_each_object(Visit visit) {
+  for_each_in_own_namespace(visit);
+  const r_debug_extended* space = first_namespace();
+  if (space == nullptr || space->base.r_version < 2) return;
+  // This only serves to hold the lock on the lists.
+  for_each_in_own_namespace([&](const dl_phdr_info&) {
+    while (space->r_next != nullptr) {
+      space = space->r_next;
+      for (const link_map* object = space->base.r_map; object != nullptr; object = object->l_next) {
+        const auto* header = reinterpret_cast<const Elf64_Ehdr*>(object->l_addr);
+        const auto* segments = reinterpret_cast<const Elf64_Phdr*>(object->l_addr + header->e_phoff);
+        visit(dl_phdr_info{object->l_addr, object->l_name, segments, header->e_phnum});
+      }
+    }
+  });
 }
 
 std::span<const Elf64_Phdr> segments_of(const dl_phdr_info& object) { return {object.dlpi_phdr, object.dlpi_phnum}; }
@@ -120,3 +146,6 @@ u64 hash_loaded_objects() {
 }
 
 }  // namespace tickgrid::os
+
+/// A library that has been used stays loaded, as POSIX allows, so that it is never missing from the list.
+extern "C" [[gnu::visibility("default")]] int dlclose(void* /*library*/) noexcept { return 0; }

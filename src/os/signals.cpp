@@ -1,6 +1,7 @@
 #include "os/signals.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <csignal>
 
@@ -18,11 +19,20 @@ sigset_t stop_signals() {
   return signals;
 }
 
+std::atomic<pthread_t> collector;
+
+/// A model's library may have started threads that do not block the signal.
+void pass_on(int number) { ::pthread_kill(collector, number); }
+
 }  // namespace
 
 StopSignals::StopSignals() {
   const sigset_t signals = stop_signals();
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  collector = ::pthread_self();
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
+    if (::sigismember(&signals, number) == 1) std::signal(number, pass_on);
+  }
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGCHLD, SIG_DFL);  // if our parent ignored it, we could not learn how a child ended
 }
@@ -38,6 +48,15 @@ std::optional<int> StopSignals::wait(Duration timeout) const {
     // Being paused and resumed interrupts the wait too.
     if (errno != EINTR) return std::nullopt;
   }
+}
+
+std::optional<int> StopSignals::wait_for_interrupt(Duration timeout) const {
+  constexpr Duration kEchoesLast = 250ms;
+  const std::optional<int> first = wait(timeout);
+  const Instant end = std::chrono::steady_clock::now() + kEchoesLast;
+  while (first && wait(end - std::chrono::steady_clock::now())) {
+  }
+  return first;
 }
 
 }  // namespace tickgrid::os

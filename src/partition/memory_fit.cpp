@@ -20,4 +20,15 @@ u32 MemoryFit::workers_needed(double target_fullness) const {
   return static_cast<u32>(std::clamp(std::ceil(workers_ * fullness() / target_fullness), workers_ + 1, 1e9));
 }
 
+void share_headroom(std::span<const RangeLoad> load, double share, std::span<WorkerCapacity> workers) {
+  u64 heaviest = 0;
+  for (const RangeLoad& piece : load)
+    heaviest = std::max(heaviest, piece.bytes / std::max<u64>(piece.range.width(), 1));
+  for (WorkerCapacity& worker : workers) {
+    // Twice, since the worker has other tiles too, and the planner fills nobody to the brim.
+    const u64 least = std::min(worker.capacity_bytes, 2 * heaviest);
+    worker.capacity_bytes = std::max(least, static_cast<u64>(share * static_cast<double>(worker.capacity_bytes)));
+  }
+}
+
 }  // namespace tickgrid::partition

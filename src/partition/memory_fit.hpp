@@ -32,4 +32,9 @@ class MemoryFit {
   double workers_ = 0;
 };
 
+/// A cut for even work fills some workers nearly to their capacity while others have room. For a load that is only
+/// roughly known, this scales all the capacities by `share`, so that every worker keeps a similar part free. A tile
+/// cannot be divided, so none is lowered so far that the worker could no longer be given the heaviest.
+void share_headroom(std::span<const RangeLoad> load, double share, std::span<WorkerCapacity> workers);
+
 }  // namespace tickgrid::partition

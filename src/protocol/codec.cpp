@@ -20,8 +20,34 @@ constexpr bool is_a = false;
 template <template <class...> class Template, class... Arguments>
 constexpr bool is_a<Template<Arguments...>, Template> = true;
 
+/// How many members a struct has in kPlainStorageVersion, or alternatives a variant. Later members are left out while
+/// they have their defaults.
+template <class T>
+constexpr std::size_t kPlainSize = SIZE_MAX;
+template <>
+constexpr std::size_t kPlainSize<MetadataChange> = 23;
+template <>
+constexpr std::size_t kPlainSize<Head> = 12;
+template <>
+constexpr std::size_t kPlainSize<StoreHeartbeat> = 16;
+template <>
+constexpr std::size_t kPlainSize<Build> = 3;
+template <>
+constexpr std::size_t kPlainSize<Alarm> = 1;
+template <>
+constexpr std::size_t kPlainSize<Retirement> = 2;
+template <>
+constexpr std::size_t kPlainSize<Founding> = 2;
+template <>
+constexpr std::size_t kPlainSize<Beginning> = 2;
+template <>
+constexpr std::size_t kPlainSize<Excerpt> = 6;
+template <>
+constexpr std::size_t kPlainSize<RunMetadata> = 29;
+
 class Writer {
  public:
+  bool is_plain() const { return is_plain_; }
   std::string take() { return std::move(text_); }
 
   template <class T>
@@ -47,23 +73,47 @@ class Writer {
     } else if constexpr (is_a<T, std::variant>) {
       put(mp_encode_array, 2);
       write(value.index());
+      is_plain_ &= value.index() < kPlainSize<T>;
       std::visit([this](const auto& alternative) { this->write(alternative); }, value);
     } else if constexpr (std::ranges::range<T>) {
       put(mp_encode_array, value.size());
       for (const auto& element : value) write(element);
     } else {
-      put(mp_encode_array, boost::pfr::tuple_size_v<T>);
-      boost::pfr::for_each_field(value, [this](const auto& member) { this->write(member); });
+      write_struct(value);
     }
   }
 
  private:
+  template <class T>
+  static std::string later_members(const T& value) {
+    Writer writer;
+    boost::pfr::for_each_field(value, [&](const auto& member, std::size_t index) {
+      if (index >= kPlainSize<T>) writer.write(member);
+    });
+    return writer.take();
+  }
+
+  template <class T>
+  void write_struct(const T& value) {
+    std::size_t members = boost::pfr::tuple_size_v<T>;
+    if constexpr (kPlainSize<T> != SIZE_MAX) {
+      const bool has_defaults = later_members(value) == later_members(T{});
+      if (has_defaults) members = kPlainSize<T>;
+      is_plain_ &= has_defaults;
+    }
+    put(mp_encode_array, members);
+    boost::pfr::for_each_field(value, [&](const auto& member, std::size_t index) {
+      if (index < members) this->write(member);
+    });
+  }
+
   void put(auto encoder, auto... value) {
     std::array<char, 9> item;
     text_.append(item.data(), encoder(item.data(), value...));
   }
 
   std::string text_;
+  bool is_plain_ = true;
 };
 
 /// Treats its input as untrusted, and allocates memory only for elements that are really present.
@@ -165,7 +215,7 @@ class Reader {
   template <class T>
   void read_struct(T& value) {
     constexpr std::size_t kMembers = boost::pfr::tuple_size_v<T>;
-    const std::size_t stored = array(allows_older_structs_ ? 0 : kMembers, kMembers);
+    const std::size_t stored = array(allows_older_structs_ ? 0 : std::min(kMembers, kPlainSize<T>), kMembers);
     boost::pfr::for_each_field(value, [&](auto& member, std::size_t index) {
       if (index < stored) this->read(member);
     });
@@ -249,7 +299,10 @@ std::string encode(const Stored& value) {
   Writer writer;
   writer.write(kStorageVersion);
   writer.write(value);
-  return writer.take();
+  std::string bytes = writer.take();
+  static_assert(kStorageVersion < 128, "a version takes one byte");
+  if (writer.is_plain()) bytes.front() = kPlainStorageVersion;
+  return bytes;
 }
 
 template <class Stored>
@@ -258,11 +311,11 @@ Stored decode(std::string_view bytes) {
   const auto version = reader.next<u32>();
   if (version && !can_read_storage(*version))
     throw Violation("the run was stored in " + describe_unreadable_storage(*version));
-  if (version != kStorageVersion) reader.allow_older_structs();
+  if (version < kPlainStorageVersion) reader.allow_older_structs();
   auto value = version ? reader.next<Stored>() : std::nullopt;
   ensure(value && reader.finished(), "a stored value is damaged");
   if constexpr (std::is_same_v<Stored, Entry>) {
-    if (version != kStorageVersion) value->stored_hash = hash_text(bytes);
+    if (version < kPlainStorageVersion) value->stored_hash = hash_text(bytes);
   }
   return std::move(*value);
 }

@@ -10,14 +10,17 @@
 namespace tickgrid::protocol {
 
 /// Raised with every change to a message. Processes of different versions refuse each other.
-inline constexpr u32 kWireVersion = 16;
+inline constexpr u32 kWireVersion = 17;
 /// Raised with every change to what is kept in etcd or in a chunk.
-inline constexpr u32 kStorageVersion = 10;
+inline constexpr u32 kStorageVersion = 11;
+/// Whatever needs nothing newer is written in this version. So a run that waits for its upgrade is not converted, and
+/// its old build still opens it.
+inline constexpr u32 kPlainStorageVersion = 10;
 /// Since this version, stored structs have only gained members at their ends, and variants alternatives.
 inline constexpr u32 kOldestStorageVersion = 9;
 
 constexpr bool can_read_storage(u64 version) { return kOldestStorageVersion <= version && version <= kStorageVersion; }
-/// "format 6, and this build reads only formats 9 to 10"
+/// "format 6, and this build reads only formats 9 to 11"
 std::string describe_unreadable_storage(u64 version);
 
 /// The value of "head" in etcd: who leads, and where the log ends.
@@ -39,6 +42,8 @@ struct Head {
   /// Both are set by the first claim, and never change.
   std::string run_name;
   RunId run{};
+  /// The TransactionResult::era in which a leader last trusted this log.
+  u64 trusted_era = 0;
 };
 
 /// A message's bulk data travels after its head, so that it is never copied.
@@ -59,7 +64,7 @@ std::optional<Message> decode_message(std::string_view head, Bytes body);
 Bytes encode_delta(const ScheduleDelta& delta);
 ScheduleDelta decode_delta(const Bytes& bytes);
 
-/// For the types that the end of codec.cpp lists. The encoding starts with kStorageVersion.
+/// For the types that the end of codec.cpp lists. The encoding starts with its storage version.
 template <class Stored>
 std::string encode(const Stored& value);
 

@@ -18,7 +18,10 @@ Excerpt excerpt_of(const RunState& log, std::optional<Manifest> checkpoint) {
           .builds = metadata.builds,
           .inputs = std::move(inputs),
           .checkpoint = std::move(checkpoint),
-          .highest_tick = metadata.highest_recorded};
+          .highest_tick = metadata.highest_recorded,
+          .refused_inputs = metadata.refused_inputs,
+          .is_paused =
+              metadata.commanded.keeps_pause || (metadata.intent == Intent::pause && metadata.commanded.holder == 0)};
 }
 
 }  // namespace tickgrid::protocol

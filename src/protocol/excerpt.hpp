@@ -17,6 +17,9 @@ struct Excerpt {
   std::optional<Manifest> checkpoint;
   /// The run has published the ticks through this one, so no input can be added to them.
   Tick highest_tick = kNoTick;
+  std::vector<RefusedInput> refused_inputs;
+  /// Whether the operator's pause would hold if the run were started again.
+  bool is_paused = false;
 };
 
 /// The latest checkpoint at or before the tick, and the first of equals.

@@ -359,6 +359,14 @@ struct LoadOrder {
   std::vector<StoreId> silent_stores;
 };
 
+/// A store's word that it has synced a chunk. It does not bind the store's next process, which may have another disk.
+struct SyncedCopy {
+  StoreId store{};
+  Incarnation process{};
+
+  friend bool operator==(const SyncedCopy&, const SyncedCopy&) = default;
+};
+
 /// Every chunk of this worker's part of a checkpoint is durable.
 struct PartStored {
   LogIndex order{};
@@ -368,6 +376,8 @@ struct PartStored {
   /// tick.
   u64 digest = 0;
   grid::Ledger pending;
+  /// The words on which the chunks' quorums rest.
+  std::vector<SyncedCopy> synced;
 };
 
 /// The leader has not received a worker's PartStored, which may have been lost, or have gone to an earlier leader.
@@ -385,6 +395,16 @@ struct Leave {
 struct Probe {
   u64 id = 0;
   Bytes padding;
+};
+
+/// Goes from the leader to a worker, on to `far_end` if there is one, and back the same way.
+struct PathProbe {
+  u64 id = 0;
+  bool is_for_stores = false;
+  Address far_end;
+  Address leader;
+  bool is_echo = false;
+  std::string padding;
 };
 
 /// To any coordinator or PageMirror, for pages of the model's imported data. Each gets a reply of its own.
@@ -540,6 +560,10 @@ struct StoreHeartbeat {
   bool lacks_essentials = false;
   bool keeps_catalogue = false;
   u64 sequence = 0;  ///< as in a WorkerHeartbeat
+  /// It is not current, and its folder is known to be a copy.
+  bool is_copy = false;
+  /// Some of the chunks of which it has a file, though they are not assigned to it.
+  std::vector<ChunkName> unassigned;
 };
 
 /// Asks a store for a heartbeat at once. Any other may have been on its way since before the leader was cut off.
@@ -608,6 +632,8 @@ struct ChunkAssignment {
   RunId run{};
   /// The stores on machines that are in quarantine. The ticks need all of a slow link, so repairs avoid them.
   std::vector<StoreId> slow_stores;
+  /// Of the store's unassigned chunks, those that have all their copies elsewhere. It deletes them.
+  std::vector<ChunkName> surplus;
 };
 
 /// Some bytes of a chunk on their way to a store, or on their way from one in answer to a ChunkRequest.
@@ -629,6 +655,7 @@ struct ChunkAck {
   State state = State::receiving;
   u64 received = 0;
   u64 hash = 0;
+  Incarnation process{};  ///< the store's
 };
 
 struct ChunkRequest {
@@ -717,6 +744,33 @@ enum class RunPhase : u8 { starting, running, recovering, halted, finished };
 /// What the stores say of a leader's log. Gateways are sent none of it unless it is confirmed.
 enum class LogCredit : u8 { confirmed, unconfirmed, contradicted };
 
+/// Whether the run is over, which the leader alone decides. It is in the status, and is the answer to an AskEnding.
+struct Ending {
+  /// It is `undecided` between going on and being over, while the whole cluster leaves, and if nobody leads.
+  enum class Kind : u8 { goes_on, stopped, finished, undecided };
+  /// Which workers are leaving. If all are, they have nowhere to drain to, and the leader saves the run instead.
+  /// After that it is `all_and_saved` while their stores can still hand over their chunks. If too few stores stay for
+  /// that, the run is first brought to rest, and `everybody` says that it is over.
+  enum class Leavers : u8 { none, some, all, all_and_saved, everybody };
+  static constexpr std::array<std::string_view, 4> kKindNames{"goes_on", "stopped", "finished", "undecided"};
+  static constexpr std::array<std::string_view, 5> kLeaversNames{"none", "some", "all", "all_and_saved", "everybody"};
+
+  Term term{};
+  Kind kind = Kind::goes_on;
+  Tick saved_tick = kNoTick;
+  /// With `stopped`: the Command::Hold::holder that lifts this stop, and no other.
+  u64 stop = 0;
+  Leavers leavers = Leavers::none;
+  /// The run has had a first generation.
+  bool has_begun = false;
+  /// An alarm has halted it.
+  bool is_alarmed = false;
+
+  /// No later tick will be saved, and no input taken.
+  bool is_over() const { return kind == Kind::stopped || kind == Kind::finished || leavers == Leavers::everybody; }
+  friend bool operator==(const Ending&, const Ending&) = default;
+};
+
 struct Status {
   struct Spare {
     WorkerId id{};
@@ -743,6 +797,8 @@ struct Status {
   bool caught_up = false;
   /// The workers have stopped on `tick` (paused, halted or finished), and no later one is sealed for them to run.
   bool at_rest = false;
+  /// The run is at rest, but some shard has no live worker that holds that tick.
+  bool lacks_owners = false;
   Tick last_tick = 0;
   /// If not 0, the run cannot end on `last_tick`, since this many ticks may have been published already.
   Tick ticks_needed = 0;
@@ -765,12 +821,17 @@ struct Status {
   Tick given_up_tick = kNoTick;
   /// Every store and worker that is up has been asked to drain, so there is nowhere to drain to.
   bool everyone_is_leaving = false;
+  Ending ending{.kind = Ending::Kind::undecided};
   LogCredit credit = LogCredit::confirmed;
+  /// Names the leader's present roll call of the stores, for which the operator may vouch.
+  u64 roll_call = 0;
   /// How many replicas each shard should have.
   u32 replicas = 1;
   /// The leader has raised an alarm, or has seen evidence that etcd lost part of the log, so the gateways must not
   /// publish by themselves either.
   bool withholds_ticks = false;
+  /// The log has yet to get the inputs and the checkpoint with which the run is to begin.
+  bool awaits_founding = false;
   /// The stores that the log lists, and that are silent, cannot write, or are leaving.
   std::vector<AilingStore> ailing_stores;
   std::vector<Address> etcd_members;
@@ -838,6 +899,8 @@ struct Command {
   struct AddInput {
     std::string key;  ///< never empty: the gateway makes one up, so that it can retry
     std::string json;
+    /// The inputs that will follow, if this is the first part of a larger one. It is refused if any of those would be.
+    std::vector<std::string> sequel;
   };
   struct Repartition {};
   struct Drain {
@@ -867,16 +930,24 @@ struct Command {
     /// It is a TrustLog too, for which those machines need not be heard.
     bool trusts_log = false;
   };
+  /// A `node` is about to exit for this stop. It is refused if that has been lifted. If not, only a start lifts it now.
+  struct Depart {
+    u64 stop = 0;
+  };
   /// An Alarm comes from the gateway itself, when one of its own checks has failed.
   using Action =
-      std::variant<AddInput, Repartition, Drain, Save, Intent, Hold, Alarm, Upgrade, TrustLog, Suspend, Forget>;
+      std::variant<AddInput, Repartition, Drain, Save, Intent, Hold, Alarm, Upgrade, TrustLog, Suspend, Forget, Depart>;
 
   u64 request = 0;  ///< repeated until it is answered
   Action action;
-  /// How far the gateway had the log when it sent this.
+  /// How far the gateway had the log when it sent this. If it `overrules()`: how far its sender knew the log at first.
   LogIndex log_end{};
   /// The last tick that the gateway had published then. Its reports may not have reached the leader yet.
   Tick published = kNoTick;
+  /// If it vouches for the log: the Status::roll_call for which it does.
+  u64 roll_call = 0;
+  /// If it is an Alarm: the generation in which it was raised.
+  Generation raised_in{};
 };
 
 inline constexpr std::size_t kMaxInputBytes = 64 * KiB;
@@ -893,8 +964,15 @@ inline bool vouches_for_log(const Command::Action& action) {
   return std::holds_alternative<Command::TrustLog>(action) || (forget != nullptr && forget->trusts_log);
 }
 
+/// Whether it could undo a later order. To lift one's own pause undoes nobody's, and a Suspend is due in any case.
+inline bool overrules(const Command::Action& action) {
+  const auto* hold = std::get_if<Command::Hold>(&action);
+  return std::holds_alternative<Intent>(action) || (hold != nullptr && !hold->lifts);
+}
+
 struct CommandReply {
-  enum class Outcome : u8 { done, invalid, not_found, conflict, unavailable };
+  /// `outrun`: it was given for a state of the run that has passed.
+  enum class Outcome : u8 { done, invalid, not_found, conflict, unavailable, outrun };
 
   u64 request = 0;
   Term term{};
@@ -917,7 +995,7 @@ struct Query {
 };
 
 struct QueryPart {
-  enum class Outcome : u8 { rows, late, too_large, no_room };
+  enum class Outcome : u8 { rows, late, too_large, no_room, failed };
 
   u64 request = 0;
   ShardId shard{};
@@ -929,7 +1007,7 @@ struct QueryPart {
   u64 cells = 0;          ///< with `too_large`: how many the owner has in the window
   /// For how long large windows have so far kept the owner from a tick that is due.
   Duration tick_delay{};
-  Bytes rows;
+  Bytes rows;  ///< with `failed`: the text of what the model threw
 };
 
 // ---- Supervisors ----
@@ -940,31 +1018,12 @@ struct AskEnding {
   std::string refusal_to_begin;
 };
 
-/// The leader's answer. It gives none while the run is between going on and being over.
-struct Ending {
-  enum class Kind : u8 { goes_on, stopped, finished };
-  /// Which workers are leaving. If all are, they have nowhere to drain to, and the leader saves the run instead.
-  /// After that it is `all_and_saved` while their stores can still hand over their chunks, and `everybody` if too few
-  /// stores stay for that.
-  enum class Leavers : u8 { none, some, all, all_and_saved, everybody };
-
-  Term term{};
-  Kind kind = Kind::goes_on;
-  Tick saved_tick = kNoTick;
-  /// With `stopped`: the Command::Hold::holder that lifts this stop, and no other.
-  u64 stop = 0;
-  /// With `goes_on`. `saved_tick` is then set only from `all_and_saved` on.
-  Leavers leavers = Leavers::none;
-  /// The run has had a first generation.
-  bool has_begun = false;
-};
-
-using Message =
-    std::variant<Frame, Receipt, Report, ScheduleUpdate, WorkerHeartbeat, LoadOrder, ProfileReport, PartStored, Leave,
-                 StoreHeartbeat, Witness, ChunkAssignment, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing,
-                 GatewayHeartbeat, LogUpdate, Published, Command, CommandReply, RebuildOrder, RebuildProgress,
-                 ReplayChunks, ReplayPart, Query, QueryPart, Ping, Relay, Probe, PageRequest, PageReply, CannotLead,
-                 AskEnding, Ending, RollCall, TickFinished, FrameRequest, HeadWritten, ToAggregator, HeartbeatBatch,
-                 BatchReply, FromAggregator, PartRequest, HeartbeatRequest, PieceRequest, PieceReply, Greeting, Parcel>;
+using Message = std::variant<Frame, Receipt, Report, ScheduleUpdate, WorkerHeartbeat, LoadOrder, ProfileReport,
+                             PartStored, Leave, StoreHeartbeat, Witness, ChunkAssignment, ChunkPart, ChunkAck,
+                             ChunkRequest, ChunkMissing, GatewayHeartbeat, LogUpdate, Published, Command, CommandReply,
+                             RebuildOrder, RebuildProgress, ReplayChunks, ReplayPart, Query, QueryPart, Ping, Relay,
+                             Probe, PageRequest, PageReply, CannotLead, AskEnding, Ending, RollCall, TickFinished,
+                             FrameRequest, HeadWritten, ToAggregator, HeartbeatBatch, BatchReply, FromAggregator,
+                             PartRequest, HeartbeatRequest, PieceRequest, PieceReply, Greeting, Parcel, PathProbe>;
 
 }  // namespace tickgrid::protocol

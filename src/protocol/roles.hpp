@@ -51,12 +51,16 @@ struct Beginning {
   Founding founding;
   /// The origin's tick, as the snapshot has it.
   std::optional<Manifest> checkpoint;
+  bool is_paused = false;
 };
+
+using Sandbox = std::function<void(const std::function<void()>& work, std::span<std::byte> result)>;
 
 struct CoordinatorOptions {
   CoordinatorId id{};
   Incarnation incarnation{};
   Address address;
+  std::string machine;
   /// All the coordinators, if they are known. Standbys that are not among them only poll etcd more often.
   std::vector<Address> coordinators;
   /// It refuses a log that was begun under another name.
@@ -92,11 +96,22 @@ struct CoordinatorOptions {
   std::string refusal_to_begin;
   /// No new run begins until this process has listened for so long for other machines that refuse.
   Duration wait_for_refusals{};
+  /// Nor until it has heard most of this many lasting stores, of which one would have witnessed any earlier run.
+  std::size_t expected_witnesses = 0;
+  /// The further lasting stores that the cluster file names, which may join at any time.
+  std::size_t later_witnesses = 0;
+  std::size_t planned_witnesses() const { return expected_witnesses + later_witnesses; }
+  /// Nor until every member of etcd has served. One that has missed the founding is as good as a lost disk.
+  bool expects_whole_etcd = false;
   /// A larger manifest is spread over several entries. This many chunks take about one of etcd's transactions.
   u32 most_chunks_in_entry = 768;
   std::shared_ptr<const Beginning> beginning;
+  /// Why the beginning could not be read. It is then empty, and this coordinator founds no run.
+  std::string beginning_error;
   /// Reads a chunk of the beginning's checkpoint, in a job. It throws what the operator should be told.
   std::function<Bytes(const ChunkRef&)> read_first_chunk;
+  /// Tries a live input where a crash does no harm, and throws if it fails. Without one, the job itself tries it.
+  Sandbox sandbox;
   Tick keep_every = 0;  ///< 0: no checkpoint is kept for going back to
   /// The most that one copy of all the kept checkpoints may take.
   u64 keep_bytes = 16 * 1024 * MiB;

@@ -159,6 +159,8 @@ struct TransactionResult {
   Duration took{};
   /// Why etcd would not answer, in words for the operator, if no repetition can help.
   std::string complaint;
+  /// How often etcd has been founded again from one disk.
+  u64 era = 0;
 };
 
 struct DiskResult {

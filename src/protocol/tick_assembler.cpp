@@ -24,6 +24,11 @@ void add_to(ShardResult& sum, const ShardResult& result) {
 
 }  // namespace
 
+Alarm alarm_for(const Violation& violation) {
+  const auto* dispute = dynamic_cast<const Dispute*>(&violation);
+  return {violation.what(), dispute != nullptr ? dispute->first_in_doubt : Alarm::kNoDoubt};
+}
+
 void TickAssembler::skip_through(Tick tick, const grid::TickSummary& summary) {
   const Place place{state_.schedule().generation(), tick};
   if (place <= Place{generation_, tick_}) return;
@@ -35,7 +40,7 @@ void TickAssembler::add(Report report) {
   const Schedule& schedule = state_.schedule();
   const Place place{report.generation, report.tick};
   const Place recorded{schedule.generation(), schedule.recorded()};
-  reports_.erase(reports_.begin(), reports_.upper_bound(recorded));
+  forget_recorded();
   for (const ReplicaReport& replica : report.replicas)
     last_reported_[replica.timing.worker] = std::max(last_reported_[replica.timing.worker], place);
   const bool is_sealed = place < Place{schedule.generation(), schedule.horizon()};
@@ -53,15 +58,40 @@ void TickAssembler::add(Report report) {
         known.pop_back();
       }
       if (second_reports_.size() < kMostSecondReports) second_reports_.push_back(replica.timing);
-      if (first.result != replica.result && reports.difference.empty()) {
-        const auto [one, other] = std::minmax(first.timing.worker, replica.timing.worker);
-        reports.difference = fmt::format("the replicas of shard {} (workers {} and {}) differ in tick {}",
-                                         raw(replica.timing.shard), raw(one), raw(other), report.tick);
-      }
+      if (first.result != replica.result && !reports.difference)
+        reports.difference = describe_difference(report.tick, first, replica);
     }
     known.push_back(reports.all.size());
     reports.all.push_back(std::move(replica));
   }
+}
+
+void TickAssembler::forget_recorded() {
+  const auto end = reports_.upper_bound({state_.schedule().generation(), state_.schedule().recorded()});
+  for (auto at = reports_.begin(); at != end; at = reports_.erase(at)) {
+    if (overtaken_ || !at->second.difference) continue;
+    overtaken_ = std::move(at->second.difference);
+    // A later generation that began before those ticks has computed them anew.
+    const Schedule& schedule = state_.schedule();
+    if (at->first.first < schedule.generation() && schedule.generation_first_tick() <= overtaken_->first_in_doubt)
+      overtaken_->first_in_doubt = Alarm::kNoDoubt;
+  }
+}
+
+Tick TickAssembler::first_in_doubt(Tick tick, bool began_alike) const {
+  return began_alike ? tick : std::min(tick, state_.schedule().generation_first_tick());
+}
+
+Alarm TickAssembler::describe_difference(Tick tick, const ReplicaReport& first, const ReplicaReport& second) const {
+  const auto [one, other] = std::minmax(first.timing.worker, second.timing.worker);
+  const Tick from = first_in_doubt(tick, first.result.inherited_digest == second.result.inherited_digest &&
+                                             first.result.summary.applied == second.result.summary.applied);
+  // No last tick is named, since later ones may be sealed, and published elsewhere, before the alarm stops the run.
+  return {
+      fmt::format("the replicas of shard {} (workers {} and {}) differ in tick {}, so any published tick from {} on "
+                  "may be wrong. Either the model is not deterministic, or one of the two machines computes wrongly",
+                  raw(first.timing.shard), raw(one), raw(other), tick, from),
+      from};
 }
 
 const TickAssembler::Reports* TickAssembler::reports_of(Tick tick) const {
@@ -71,15 +101,14 @@ const TickAssembler::Reports* TickAssembler::reports_of(Tick tick) const {
 
 std::optional<Published> TickAssembler::take_next() {
   const Schedule& schedule = state_.schedule();
+  forget_recorded();
+  if (overtaken_) throw Dispute(*overtaken_);
   if (generation_ != schedule.generation() || tick_ < schedule.recorded()) return std::nullopt;
   const Tick next = tick_ + 1;
   for (Tick tick = schedule.recorded() + 1; tick <= next && tick < schedule.horizon(); ++tick) {
     const Reports* reports = reports_of(tick);
-    if (reports == nullptr || reports->difference.empty()) continue;
-    // No last tick is named, since later ones may be sealed, and published elsewhere, before the alarm stops the run.
-    refuse(tick, fmt::format("{}, so any published tick from {} on may be wrong, and none of them is saved. Either "
-                             "the model is not deterministic, or one of the two machines computes wrongly",
-                             reports->difference, tick));
+    if (reports == nullptr || !reports->difference) continue;
+    refuse(tick, *reports->difference);
     return std::nullopt;
   }
   const Reports* reports = reports_of(next);
@@ -96,7 +125,8 @@ std::optional<Published> TickAssembler::take_next() {
     published.workers.push_back(replica.timing);
   }
   if (const std::string why = check(sum); !why.empty()) {
-    refuse(next, fmt::format("tick {} was not published: {}", next, why));
+    const bool follows = sum.summary.applied == summary_.sent && sum.inherited_digest == summary_.digest;
+    refuse(next, {fmt::format("tick {} was not published: {}", next, why), first_in_doubt(next, follows)});
     return std::nullopt;
   }
   tick_ = next;
@@ -126,11 +156,11 @@ std::string TickAssembler::check(const ShardResult& sum) const {
   return {};
 }
 
-void TickAssembler::refuse(Tick tick, const std::string& why) const {
+void TickAssembler::refuse(Tick tick, const Alarm& alarm) const {
   for (Tick earlier = state_.schedule().recorded() + 1; earlier <= tick; ++earlier) {
     if (!is_fully_reported(earlier)) return;
   }
-  throw Violation(why);
+  throw Dispute(alarm);
 }
 
 bool TickAssembler::is_fully_reported(Tick tick) const { return missing_replicas(tick).empty(); }
@@ -154,7 +184,7 @@ std::vector<const Member*> TickAssembler::missing_replicas(Tick tick) const {
 
 Tick TickAssembler::agreed() const {
   Tick tick = state_.schedule().recorded();
-  while (tick < tick_ && is_fully_reported(tick + 1) && reports_of(tick + 1)->difference.empty()) ++tick;
+  while (tick < tick_ && is_fully_reported(tick + 1) && !reports_of(tick + 1)->difference) ++tick;
   return tick;
 }
 

@@ -6,6 +6,15 @@
 
 namespace tickgrid::protocol {
 
+/// Two accounts of a tick contradict each other.
+struct Dispute : Violation {
+  explicit Dispute(const Alarm& alarm) : Violation(alarm.reason), first_in_doubt(alarm.first_in_doubt) {}
+
+  Tick first_in_doubt;
+};
+
+Alarm alarm_for(const Violation& violation);
+
 /// Puts ticks together from the workers' reports, and checks them. The leader and every gateway run one, and since a
 /// sealed tick is a pure function of the log, they all get the same records without any agreement among them.
 ///
@@ -23,7 +32,8 @@ class TickAssembler {
   /// The next tick, if it is whole and nothing is wrong. Its term and lateness are not set.
   ///
   /// If replicas differ, or a tick does not add up, nothing more is returned. A wrong result spreads to the neighbours
-  /// with every tick, so the Violation is thrown only once the reports that show where it began are all in.
+  /// with every tick, so the Dispute is thrown only once the reports that show where it began are all in, or a record
+  /// or a rollback has ended the wait for them.
   std::optional<Published> take_next();
 
   /// The last whole tick, or the one that the generation started from.
@@ -44,21 +54,28 @@ class TickAssembler {
     /// For each shard, the places in `all` of its reports.
     std::map<ShardId, boost::container::static_vector<std::size_t, kMostReplicas>> by_shard;
     /// Says which replicas differ, if any do.
-    std::string difference;
+    std::optional<Alarm> difference;
   };
 
+  void forget_recorded();
+  /// An error that is older than the tick may be in any record of the generation, since a dropped replica is not
+  /// compared.
+  Tick first_in_doubt(Tick tick, bool began_alike) const;
+  Alarm describe_difference(Tick tick, const ReplicaReport& first, const ReplicaReport& second) const;
   const Reports* reports_of(Tick tick) const;
   bool is_fully_reported(Tick tick) const;
   /// Says what is wrong with the sum of the next tick's results. It is empty if nothing is.
   std::string check(const ShardResult& sum) const;
   /// Throws if all the reports through `tick` are in.
-  void refuse(Tick tick, const std::string& why) const;
+  void refuse(Tick tick, const Alarm& alarm) const;
 
   const RunState& state_;
   Generation generation_{};
   Tick tick_ = kNoTick;
   grid::TickSummary summary_;
   std::map<Place, Reports> reports_;
+  /// The first difference among the reports that were forgotten.
+  std::optional<Alarm> overtaken_;
   std::vector<WorkerTick> second_reports_;
   std::map<WorkerId, Place> last_reported_;
 };

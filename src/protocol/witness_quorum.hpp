@@ -20,11 +20,11 @@ constexpr std::size_t assured_quorum(std::size_t witnesses) {
   return majority_of(witnesses) + (witnesses >= 20 ? witnesses / 16 : 0);
 }
 
-/// Any minority of the disks may have gone back together with etcd. Without them, those that are heard must still share
-/// a store with every quorum.
-constexpr bool outweighs_old_disks(std::size_t witnesses, std::size_t quorum, std::size_t heard,
-                                   std::size_t may_be_old) {
-  return heard == witnesses || heard - std::min(may_be_old, (witnesses - 1) / 2) + quorum > witnesses;
+/// Any minority of the disks may have gone back together with etcd, or all that are `suspect`, if those are more.
+/// Without them, those that are heard must still share a store with every quorum.
+constexpr bool outweighs_old_disks(std::size_t witnesses, std::size_t quorum, std::size_t heard, std::size_t may_be_old,
+                                   std::size_t suspect = 0) {
+  return heard - std::max(suspect, std::min(may_be_old, (witnesses - 1) / 2)) + quorum > witnesses;
 }
 
 }  // namespace tickgrid::protocol

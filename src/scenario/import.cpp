@@ -37,11 +37,11 @@ std::string cache_name(const Import& import, const Path& folder) {
 }
 
 /// `listed` is an import's first record.
-std::optional<SourceStamp> stamp_listed(const Path& folder, const std::string& listed) {
+std::vector<Path> paths_listed(const Path& folder, const std::string& listed) {
   std::vector<Path> sources;
   std::istringstream paths(listed);
   for (std::string path; std::getline(paths, path, '\0');) sources.push_back(folder / path);
-  return stamp_sources(sources);
+  return sources;
 }
 
 /// The file `.sources`: a line that ties the output and its notes to the state of its sources, and then their list.
@@ -51,6 +51,22 @@ std::string sources_file(const grid::ImportFiles& files, const std::string& prin
   return fmt::format("{:016x}\n{}", hash_pair(output, stamp.hash), listed);
 }
 
+/// What the import of this entry in the cache has read.
+std::vector<Path> sources_of(const Path& stem, const Path& folder) {
+  const std::string recorded = os::read_file(with_suffix(stem, "sources")).value_or("");
+  return paths_listed(folder, recorded.substr(recorded.find('\n') + 1));
+}
+
+/// Whether the cache's entry says that the sources in `folder`, as they are now, gave these files.
+bool vouches_for(const Path& stem, const grid::ImportFiles& files, const Path& folder) {
+  const std::optional<std::string> recorded = os::read_file(with_suffix(stem, "sources"));
+  if (!recorded) return false;
+  const std::string listed = recorded->substr(recorded->find('\n') + 1);
+  const std::optional<SourceStamp> stamp = stamp_sources(paths_listed(folder, listed));
+  const std::string printed = os::read_file(with_suffix(stem, "notes")).value_or("");
+  return stamp && sources_file(files, printed, *stamp, listed) == recorded;
+}
+
 std::optional<grid::ImportFiles> find_in_cache(const Path& stem, const Path& folder, Notes notes) {
   try {
     os::require_own_folder(stem.parent_path());
@@ -58,17 +74,12 @@ std::optional<grid::ImportFiles> find_in_cache(const Path& stem, const Path& fol
     return std::nullopt;  // Keeping the import there will fail too, and say why.
   }
   std::optional<grid::ImportFiles> files = find_import(stem);
-  const std::optional<std::string> recorded = os::read_file(with_suffix(stem, "sources"));
-  if (!files || !recorded) return std::nullopt;
+  if (!files || !vouches_for(stem, *files, folder)) return std::nullopt;
   if (const std::string damage = grid::find_damage(*files); !damage.empty()) {
     fmt::print(stderr, "{}, so the import is run again\n", damage);
     return std::nullopt;
   }
-  const std::string listed = recorded->substr(recorded->find('\n') + 1);
-  const std::optional<SourceStamp> stamp = stamp_listed(folder, listed);
-  const std::string printed = os::read_file(with_suffix(stem, "notes")).value_or("");
-  if (!stamp || sources_file(*files, printed, *stamp, listed) != recorded) return std::nullopt;
-  if (notes == Notes::show) fmt::print(stderr, "{}", printed);
+  if (notes == Notes::show) fmt::print(stderr, "{}", os::read_file(with_suffix(stem, "notes")).value_or(""));
   return files;
 }
 
@@ -89,6 +100,18 @@ void keep_import(const grid::ImportFiles& files, const Path& stem) {
   os::replace_file(with_suffix(stem, "index"), files.index, os::Durability::durable);
 }
 
+bool was_imported_from(const grid::ImportFiles& files, const Import& import, const Path& folder) {
+  const Path real_folder = fs::canonical(folder / ".");
+  const Path cache = cache_folder().value_or("");
+  // Only the importer knows which files a name stands for. Another scenario's entry may be about others.
+  const std::vector<Path> read = sources_of(cache / cache_name(import, real_folder), real_folder);
+  std::error_code absent;
+  return !read.empty() && std::ranges::any_of(fs::directory_iterator(cache, absent), [&](Path entry) {
+    return entry.extension() == ".sources" && vouches_for(entry.replace_extension(), files, real_folder) &&
+           stamp_covers(sources_of(entry, real_folder), read);
+  });
+}
+
 grid::ImportFiles run_import(const Import& import, const Path& folder, const std::string& table, Notes notes) {
   const Path real_folder = fs::canonical(folder / ".");
   const std::optional<Path> cache = cache_folder();
@@ -105,10 +128,10 @@ grid::ImportFiles run_import(const Import& import, const Path& folder, const std
   grid::ImportFiles files = grid::pack_import(stem, records);
 
   // The output is not cached if a source is not a local file, or if one changed while the program was reading it.
-  const std::optional<SourceStamp> stamp = stamp_listed(real_folder, listed);
+  const std::optional<SourceStamp> stamp = stamp_sources(paths_listed(real_folder, listed));
   if (!cache || !stamp || stamp->changed_at > began) return files;
   try {
-    os::create_writable_folder(*cache);
+    os::create_private_folder(*cache);
     keep_import(files, stem);
     os::replace_file(with_suffix(stem, "notes"), printed, os::Durability::durable);
     os::replace_file(with_suffix(stem, "sources"), sources_file(files, printed, *stamp, listed),

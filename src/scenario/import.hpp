@@ -10,6 +10,9 @@ namespace tickgrid::scenario {
 std::optional<grid::ImportFiles> find_import(const Path& stem);
 void keep_import(const grid::ImportFiles& files, const Path& stem);
 
+/// Whether the user's cache shows that some importer made these of the import's sources, as those are now.
+bool was_imported_from(const grid::ImportFiles& files, const Import& import, const Path& folder);
+
 /// Whether to print an importer's notes and a model's warnings.
 enum class Notes : u8 { show, skip };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "base/document.hpp"
@@ -14,8 +15,40 @@ namespace {
 constexpr std::string_view kHowToReplay =
     ". To repeat a run that accepted it, name the run's scenario-copy as the scenario";
 
-bool would_replay(const Scenario& scenario, const std::string& line, Tick tick) try {
-  grid::add_input(*scenario.kernel->clone(), text_of_member(line, "input"), tick, Acceptance::accepted);
+struct Line {
+  std::string place;
+  Tick tick = 0;
+  /// The input's own text.
+  std::string input;
+};
+
+/// In the order in which a run takes them.
+std::vector<Line> read_lines(const std::string& source, const std::string& log) {
+  if (log.find('\0') < 4)
+    throw UserError(fmt::format("{}: is not UTF-8 text, but perhaps UTF-16; save it as UTF-8", source));
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  std::istringstream text(log);
+  if (log.starts_with(kByteOrderMark)) text.ignore(kByteOrderMark.size());
+  std::vector<Line> lines;
+  std::size_t number = 0;
+  for (std::string line; std::getline(text, line);) {
+    ++number;
+    if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
+    const std::string place = fmt::format("{}:{}", source, number);
+    const Document document = Document::from_json(place, line, 1);
+    const Settings root = document.root();
+    const Tick tick = root["tick"].integer(0, std::numeric_limits<std::int32_t>::max());
+    root["input"].ignore();
+    if (const auto key = root.find("key")) key->ignore();
+    document.refuse_unread_keys();
+    lines.push_back({place, tick, std::string(text_of_member(line, "input"))});
+  }
+  std::ranges::stable_sort(lines, {}, &Line::tick);
+  return lines;
+}
+
+bool would_replay(const Scenario& scenario, const std::string& input, Tick tick) try {
+  grid::add_input(*scenario.kernel->clone(), input, tick, Acceptance::accepted);
   return true;
 } catch (const UserError&) {
   return false;
@@ -34,28 +67,20 @@ std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::s
 }
 
 std::vector<protocol::Input> add_inputs(Kernel& model, const Scenario& scenario, const std::string& source,
-                                        const std::string& log, Acceptance acceptance) {
+                                        const std::string& log, Acceptance acceptance,
+                                        const std::function<bool(const protocol::Input&)>& is_repeat) {
   std::vector<protocol::Input> inputs;
-  std::istringstream lines(log);
-  std::size_t number = 0;
-  for (std::string line; std::getline(lines, line);) {
-    ++number;
-    if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
-    const std::string place = fmt::format("{}:{}", source, number);
-    const Document document = Document::from_json(place, line, 1);
-    const Settings root = document.root();
-    const Tick tick = root["tick"].integer(0, std::numeric_limits<std::int32_t>::max());
-    root["input"].ignore();
-    if (const auto key = root.find("key")) key->ignore();
-    document.refuse_unread_keys();
+  for (const auto& [place, tick, text] : read_lines(source, log)) {
+    protocol::Input input{.tick = tick, .json = http::minify(text)};
     // The input is read from its own text, by the function that the workers use.
     try {
-      grid::add_input(model, text_of_member(line, "input"), tick, acceptance);
+      if (is_repeat && is_repeat(input)) continue;
+      grid::add_input(model, text, tick, acceptance);
     } catch (const UserError& error) {
-      const bool replays = would_replay(scenario, line, tick);
+      const bool replays = would_replay(scenario, text, tick);
       throw UserError(fmt::format("{}: {}{}", place, error.what(), replays ? kHowToReplay : ""));
     }
-    inputs.push_back({.tick = tick, .json = http::minify(text_of_member(line, "input"))});
+    inputs.push_back(std::move(input));
   }
   return inputs;
 }

@@ -11,9 +11,15 @@ namespace tickgrid::scenario {
 using Models = std::span<const ModelEntry>;
 
 /// `path` is a TOML file, or the folder of a copy. For a TOML file it prints the import's notes and the model's
-/// warnings.
+/// warnings. `runs_copy` is that of the run which the file is to carry on. Reading says when its data are kept.
 Scenario load_scenario(const Path& path, Models models, Acceptance acceptance = Acceptance::offered,
-                       Notes notes = Notes::show);
+                       Notes notes = Notes::show, const Path& runs_copy = {});
+
+/// A copy whose files have this prefix to their names.
+Scenario read_copy(const Path& path, std::string_view prefix, Models models);
+
+/// Added ticks are new, so this throws what the model refuses in `longer` alone. Both were read as accepted.
+void vet_added_ticks(const Scenario& longer, const Scenario& begun, const Path& path);
 
 /// Where a run's folder, or a cluster's, has its copy.
 Path scenario_copy_in(const Path& folder);

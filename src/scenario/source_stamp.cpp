@@ -86,4 +86,12 @@ std::optional<SourceStamp> stamp_sources(std::span<const Path> sources) try {
   return std::nullopt;
 }
 
+bool stamp_covers(std::span<const Path> sources, std::span<const Path> files) {
+  std::error_code absent;
+  std::set<Path> stamped;
+  for (const Path& file : with_companions(sources)) stamped.insert(fs::weakly_canonical(file, absent));
+  return std::ranges::all_of(files,
+                             [&](const Path& file) { return stamped.contains(fs::weakly_canonical(file, absent)); });
+}
+
 }  // namespace tickgrid::scenario

@@ -20,4 +20,7 @@ struct SourceStamp {
 /// reader looks for those, so one that appears matters although it was never read. Nothing if a source does not exist.
 std::optional<SourceStamp> stamp_sources(std::span<const Path> sources);
 
+/// Whether the stamp of the sources shows a change to any of these files.
+bool stamp_covers(std::span<const Path> sources, std::span<const Path> files);
+
 }  // namespace tickgrid::scenario

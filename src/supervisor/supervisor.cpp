@@ -158,7 +158,7 @@ class Supervisor::Supervised {
 
 Supervisor::Supervisor(Path folder, const os::FolderLock& lock, Notify notify)
     : folder_(std::move(folder)), lock_descriptor_(lock.descriptor()), notify_(std::move(notify)) {
-  os::create_writable_folder(folder_ / "logs");
+  os::create_private_folder(folder_ / "logs");
   write_process_list();
 }
 

@@ -63,7 +63,7 @@ def machines(tmp_path):
     with ExitStack() as stack:
 
         def init(scenario, count, **options):
-            made = Machines(scenario, count, folder, **options)
+            made = Machines(scenario, count, folder, **{"gateways": None} | options)
             stack.callback(made.forget_disks)
             stack.callback(clear_away, folder)
             stack.callback(made.crash)

@@ -13,6 +13,7 @@ from osgeo import gdal, osr
 gdal.UseExceptions()
 
 CALM = dict(wind_m_s=0, wind_from_deg=0, m1_pct=4, m10_pct=5, m100_pct=6, mherb_pct=30, mwoody_pct=60)
+CROWN_UNITS = dict(canopy_base_height_unit="dm", canopy_bulk_density_unit="kg/m3 x 100")
 
 
 def data_folder():
@@ -27,8 +28,8 @@ def toml(value):
     return "[" + ", ".join(map(toml, value)) + "]" if isinstance(value, list) else json.dumps(value)
 
 
-def write_scenario(folder, ticks, **settings):
-    lines = ['model = "wildfire"', "seed = 1", f"ticks = {ticks}", "[wildfire]"]
+def write_scenario(folder, ticks, seed=1, **settings):
+    lines = ['model = "wildfire"', f"seed = {seed}", f"ticks = {ticks}", "[wildfire]"]
     (folder / "fire.toml").write_text("\n".join(lines + [f"{key} = {toml(value)}" for key, value in settings.items()]))
     return folder / "fire.toml"
 
@@ -59,7 +60,7 @@ class Landscape:
             "aspect": np.rint(np.degrees(np.arctan2(-eastwards, southwards)) % 360),
             "fuel": fuel,
             "canopy_cover": np.where(rows > 72, 40, 0),
-            "canopy_height": np.select([rows > 125, rows > 120, rows > 72], [70, 110, 150]),  # LANDFIRE's classes
+            "canopy_height": np.select([rows > 125, rows > 120, rows > 72], [270, 110, 150]),  # LANDFIRE's classes
         }
 
     def crs(self, name=CRS):

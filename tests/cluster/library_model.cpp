@@ -2,6 +2,7 @@
 #include <dlfcn.h>
 
 #include <stdexcept>
+#include <utility>
 
 #include "tickgrid/main.hpp"
 #include "tickgrid/model.hpp"
@@ -23,7 +24,7 @@ class Heat {
   static constexpr std::array totals{Total{"heat"}};
   static constexpr std::array omits{Optional::habitable, Optional::add_input, Optional::pages};
 
-  /// The plugin is opened in the step of tick `open_in_tick`, or here if that is -1.
+  /// The plugin is opened in the step of tick `open_in_tick`, or here if that is -1. Its name says how.
   explicit Heat(const Setup& setup)
       : plugin_(setup.settings["plugin"].text()), open_in_tick_(setup.settings["open_in_tick"].integer(-1, 1000)) {
     if (!plugin_.empty() && open_in_tick_ < 0) open_plugin();
@@ -34,7 +35,7 @@ class Heat {
   void step(Tile<Heat>& tile) {
     if (tile.tick() == open_in_tick_) open_plugin();
     std::uint32_t& heat = tile.cells().heat[0][0];
-    heat = warm_(heat);
+    heat = warm_ != nullptr ? warm_(heat) : heat + degrees_;
     tile.add(0, heat);
     tile.activate_where(tile.cells().heat);
   }
@@ -46,13 +47,22 @@ class Heat {
 
  private:
   void open_plugin() {
-    void* const library = ::dlopen(plugin_.c_str(), RTLD_NOW);
+    void* const library = plugin_ == "apart.so" ? open_apart() : ::dlopen(plugin_.c_str(), RTLD_NOW);
     if (library == nullptr) throw std::runtime_error(::dlerror());
     warm_ = reinterpret_cast<decltype(warm_)>(::dlsym(library, "warm"));
+    if (plugin_ != "closed.so") return;
+    degrees_ = std::exchange(warm_, nullptr)(0);
+    ::dlclose(library);
+  }
+
+  static void* open_apart() {
+    static void* const library = ::dlmopen(LM_ID_NEWLM, "apart.so", RTLD_NOW);
+    return library;
   }
 
   std::string plugin_;
   Tick open_in_tick_;
+  std::uint32_t degrees_ = 0;
   decltype(&warm) warm_ = &warm;
 };
 

@@ -21,6 +21,7 @@ class Machines:
     await_status = Cluster.await_status
     await_tick = Cluster.await_tick
     await_workers = Cluster.await_workers
+    vouch_for_log = Cluster.vouch_for_log
 
     def __init__(self, scenario, count, folder, **options):
         self.folder, self.cluster, self.nodes = folder, folder / "cluster", {}

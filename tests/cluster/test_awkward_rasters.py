@@ -168,7 +168,7 @@ def test_the_unit_of_a_vertical_coordinate_system_is_not_given_to_the_trees(land
     stack = land.write("stack.tif", np.array(list(land.values.values()), "i2"), crs=f"{land.CRS}+{vertical}")
     layers = {"file": stack, "slope_unit": "degrees"}
     assert "set canopy_height_unit" in refusal(land.scenario(layers))
-    assert imported_ground(land, layers | {"canopy_height_unit": "dm"})["height"].max() == 15
+    assert imported_ground(land, layers | {"canopy_height_unit": "dm"})["height"].max() == 27
 
 
 @pytest.mark.parametrize("unit", ["", "meters x 10"])
@@ -225,7 +225,9 @@ def test_a_west_wind_drives_the_fire_east_in_a_mirrored_coordinate_system(land):
     edit(land, name).SetGeoTransform((1_050_000, 30, 0, 740_000, 0, -30))
     lit = gdal.Warp("", str(land.folder / name), format="VRT", dstSRS="EPSG:4326")
     lon, lat = gdal.ApplyGeoTransform(lit.GetGeoTransform(), lit.RasterXSize / 2, lit.RasterYSize / 2)
-    fire = exported(land.folder, "--scenario", land.scenario({"fuel": name}, point=[lon, lat], ticks=30))["fire"]
+    fire = exported(
+        land.folder, "--scenario", land.scenario({"fuel": name, "fuel_codes": "us"}, point=[lon, lat], ticks=30)
+    )["fire"]
     fire = gdal.Warp("", fire, format="MEM", dstSRS="EPSG:4326")
     rows, columns = np.nonzero(fire.ReadAsArray())
     east, north = np.subtract(gdal.ApplyGeoTransform(fire.GetGeoTransform(), columns.mean(), rows.mean()), (lon, lat))

@@ -1,5 +1,6 @@
 """Runs that start from a snapshot or with inputs, and runs that are given more ticks."""
 
+import json
 import shutil
 
 import pytest
@@ -62,6 +63,20 @@ def test_a_live_input_does_not_wait_behind_a_planned_one_and_both_outlive_etcd(u
     last = live["tick"] + 5
     expected = golden.reference(scenario, "--ticks", last + 1, "--inputs", tmp_path / "salvaged/inputs.jsonl")
     assert_complete(up(scenario, 1, **options).stream(last, first_tick=20), expected[20:])
+
+
+def test_a_damaged_beginning_stops_no_run_that_has_stored_it(machines, parent, tmp_path):
+    scenario = with_ticks(parent / "scenario.toml", ENDLESS, tmp_path / "endless.toml")
+    cluster = machines(scenario, 3, tick_ms=50, threads=1, inputs=parent / "inputs.jsonl")
+    cluster.start(0, 1, 2)
+    cluster.await_tick(5, "saved_tick")
+    tick = cluster.await_status("a tick", lambda now: now["tick"])["tick"]
+    cluster.crash()
+    plan = cluster.cluster / "beginning-copy/plan"
+    plan.write_bytes(plan.read_bytes()[:-1] + b"?")
+    cluster.start(0, 1, 2)
+    expected = golden.reference(scenario, "--ticks", tick + 41, "--inputs", parent / "inputs.jsonl")
+    assert_complete(cluster.stream(tick + 40), expected)
 
 
 def test_machines_start_from_a_snapshot_and_can_be_given_more_ticks(machines, parent, tmp_path):
@@ -145,3 +160,41 @@ def test_a_branch_from_another_model_does_not_make_up_its_past(up, parent, tmp_p
     before = other("snapshot", "--dir", cluster.run_dir, "--tick", 7, "--out", tmp_path / "before")
     assert before.returncode == 2 and "before this run branched" in before.stderr
     assert other("snapshot", "--dir", cluster.run_dir, "--tick", 25, "--out", tmp_path / "after").returncode == 0
+
+
+def test_a_branch_that_has_yet_to_start_rests_on_the_tick_of_its_snapshot(up, machines, tmp_path):
+    scenario = steady_fire(ENDLESS, radius=20).write(tmp_path)
+    up(scenario, 1, tick_ms=0, ticks=10, snapshots=tmp_path / "shared").finish()
+    branch = machines(scenario, 3, from_=tmp_path / "shared/final")
+    branch.start(0, 1, 2, workers=0)
+    status = branch.await_tick(9, "saved_tick")
+    assert (status["tick"] or 0) <= (status["runnable_tick"] or 0)
+    assert branch.gateway.request_with_retries("POST", "/v1/pause").json() == {"tick": 9}
+    assert branch.order("stop").split()[-1] == "9"
+
+
+def test_a_branch_takes_the_inputs_of_its_snapshot_though_they_fill_the_log(up, tmp_path):
+    def far_away(keys):
+        return {"spot": {"rounds": 1, "keys": [[900_000 + n, 1 << 30, 1 << 30, 1, 0] for n in range(keys)]}}
+
+    def size(document):
+        return len(json.dumps(document, separators=(",", ":")))
+
+    room, planned, last = 16 << 20, [], far_away(1)
+    for document in map(far_away, [1500, 50, 1]):
+        while room - (needed := size(document) + len(f"\nplanned {len(planned)}")) > size(last):
+            room -= needed
+            planned.append({"tick": 1, "input": document})
+    inputs, final = write_inputs(tmp_path / "inputs.jsonl", planned), tmp_path / "shared/final"
+    run = up(steady_fire(ENDLESS, radius=20).write(tmp_path), 1, inputs=inputs, snapshots=final.parent)
+    run.await_tick(2)
+    run.finish_after(run.gateway.add_input(last, "k" * (room - size(last))))
+    succeed("reference", "--from", final, "--inputs", final / "inputs.jsonl", "--ticks", index_of(final)["tick"] + 2)
+
+
+def test_a_moved_copy_of_a_cluster_leaves_its_snapshots_where_it_is_told_to(tmp_path):
+    scenario = steady_fire(10, radius=20).write(tmp_path)
+    for name, more in ("old", []), ("copy", ["--moved-from", tmp_path / "old"]):
+        folder = tmp_path / name
+        succeed("init", scenario, "--dir", folder, "--machines", "a,b,c", "--snapshots", folder / "snapshots", *more)
+        assert f'snapshots = "{folder}/snapshots"' in (folder / "cluster.toml").read_text()

@@ -9,8 +9,12 @@ from fires import Landscape, exported
 
 pytestmark = pytest.mark.usefixtures("own_cache")
 
-WITHOUT_MARGIN = """#!/bin/bash
-exec /usr/bin/python3 "${@/'"margin": margin'/}"
+WITHOUT_MARGIN = """#!/usr/bin/python3
+import json, sys
+dumps = json.dumps
+json.dumps = lambda facts: dumps({key: fact for key, fact in facts.items() if key != "margin"})
+del sys.argv[: sys.argv.index("-c") + 1]
+exec(sys.argv[0])
 """
 
 

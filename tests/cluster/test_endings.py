@@ -1,5 +1,6 @@
 """Every `node` learns that the run is over, and a stop ends one launch only."""
 
+import functools
 import os
 import re
 import shutil
@@ -38,12 +39,19 @@ def signal_machine(cluster, number, what):
             os.kill(process["pid"], what)
 
 
+@pytest.fixture
+def machines(machines):
+    """With one gateway, so that the loss of machine 0 leaves none."""
+    return functools.partial(machines, gateways=machine_name(0))
+
+
 def test_nodes_exit_at_the_last_tick_without_a_gateway(machines):
     cluster = machines(TINY, 5, tick_ms=100, threads=1)
     cluster.start(*range(5))
     cluster.await_tick(10)
     cluster.kill(0)
-    cluster.await_exit()
+    for node in cluster.nodes.values():
+        assert node.wait(60) == 0
 
 
 def test_a_signal_to_every_node_saves_without_a_gateway(machines, endless):
@@ -77,15 +85,14 @@ def test_a_signal_to_every_other_node_ends_well_beside_a_gateway_that_hears_no_l
     cluster.await_exit(1, 2, 3)
 
 
-def test_a_node_that_runs_only_etcd_exits_without_a_gateway(machines):
+def test_a_node_that_runs_only_etcd_exits_without_a_gateway(first_call_on_processors, machines):
     bare = {"no_workers": machine_name(1), "no_store": machine_name(1), "coordinators": machine_name(2)}
     cluster = machines(TINY, 5, tick_ms=20, threads=1, **bare)
     cluster.start(*range(5))
     cluster.await_tick(10)
     cluster.kill(0)
     cluster.await_exit(2, 3, 4)
-    # Nobody is left to tell it, so it exits only if it has heard by now.
-    cluster.await_exit(1)
+    assert cluster.nodes[1].wait(5) == 0
 
 
 def test_machines_that_miss_a_stop_neither_stay_nor_stop_the_next_launch(machines, endless):
@@ -133,6 +140,27 @@ def test_a_resume_just_after_a_stop_keeps_the_nodes(machines, endless, gateway_a
     cluster.nodes[2].send_signal(signal.SIGCONT)
     eventually("it to go on", lambda: "this machine goes on" in cluster.said(2) or cluster.nodes[2].poll() is not None)
     assert cluster.nodes[2].poll() is None
+
+
+def test_a_resume_is_refused_once_a_node_has_exited_for_the_stop(machines, endless):
+    cluster = machines(endless, 5, tick_ms=20, threads=1, insecure=True)
+    cluster.start(*range(5))
+    cluster.await_workers(5)
+    cluster.await_tick(5)
+    for number in range(3):
+        cluster.nodes[number].send_signal(signal.SIGSTOP)
+    cluster.order("stop")
+    cluster.await_exit(3, 4)
+    for order in ("resume", "pause"):
+        assert answer_to(cluster, order) == 409
+
+
+def answer_to(cluster, order):
+    def settled():
+        status = cluster.gateway.request("POST", f"/v1/{order}").status
+        return status != 503 and status
+
+    return eventually("an answer", settled)
 
 
 def test_a_node_that_is_restarted_just_after_a_stop_does_not_undo_it(machines, endless):

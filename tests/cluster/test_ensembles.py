@@ -1,11 +1,13 @@
 """`tickgrid ensemble`, against single runs."""
 
 import csv
+from collections.abc import Callable
+from pathlib import Path
 
 import numpy as np
 import pytest
-from cluster import TINY, tickgrid
-from fires import CALM, Landscape, exported
+from cluster import TINY, Cluster, tickgrid
+from fires import CALM, Landscape, exported, write_scenario
 from osgeo import gdal
 from snapshots import succeed, write_inputs
 
@@ -95,3 +97,25 @@ def test_what_can_have_no_ensemble_is_refused_before_anything_is_written(land):
     longest_s = int(refusal(breeze).split("lower tick_s to ")[1].split()[0])
     breeze.write_text(breeze.read_text().replace("tick_s = 3600", f"tick_s = {longest_s}"))
     assert "times the wind" in refusal(breeze, "--members=4", "--wind-percent=100")
+
+
+@pytest.mark.parametrize("kind", ["forecast", "wind"])
+@pytest.mark.parametrize("is_over", [True, False])
+def test_a_gale_bars_an_ensemble_only_while_it_blows(
+    up: Callable[..., Cluster], tmp_path: Path, kind: str, is_over: bool
+) -> None:
+    def weather(wind_m_s: int) -> dict[str, object]:
+        if kind == "wind":
+            return dict(kind=kind, speed_m_s=wind_m_s, from_deg=0)
+        return dict(kind=kind, text=f"hours_since_start,{','.join(CALM)}\n0,{wind_m_s},0,4,5,6,30,60\n")
+
+    settings = dict(landscape=dict(generate="uniform", fuel=145, side_m=3000), ignitions=[dict(x=100, y=10)], cell_m=10)
+    too_long = write_scenario(tmp_path, 8, weather=CALM | dict(wind_m_s=14), tick_s=600, **settings)
+    longest_s = int(tickgrid("reference", too_long).stderr.split("lower tick_s to ")[1].split()[0])
+    scenario = write_scenario(tmp_path, 8, weather=CALM, tick_s=longest_s, **settings)
+    inputs = [dict(tick=1, input=weather(14)), dict(tick=2, input=weather(3 if is_over else 14))]
+    cluster = up(scenario, 1, tick_ms=0, ticks=4, stay=True, inputs=write_inputs(tmp_path / "news.jsonl", inputs))
+    cluster.await_state("finished")
+    succeed("snapshot", "--dir", cluster.run_dir, "--out", tmp_path / "noon")
+    result = tickgrid("ensemble", "--from", tmp_path / "noon", "--members=6", "--out", tmp_path / "odds")
+    assert (result.returncode, "further in a tick" in result.stderr) == ((0, False) if is_over else (2, True))

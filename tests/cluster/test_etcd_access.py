@@ -85,11 +85,10 @@ def test_it_listens_on_no_port_itself(etcd):
 
 def test_a_stranger_is_not_waited_for_with_a_long_hello(etcd):
     host, _, port = etcd.all_members()[0]["address"].rpartition(":")
-    given_up_at = time.monotonic() + 10  # as any handshake is
     with socket.create_connection((host, int(port)), TIMEOUT_S) as link:
         link.sendall(b"\x16\x03\x01\x00\x04\x01" + (60000).to_bytes(3, "big"))
-        eventually("it to be closed", lambda: is_closed(link))
-        assert time.monotonic() < given_up_at
+        time.sleep(3)  # any handshake is given up after 10 s
+        assert is_closed(link)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")

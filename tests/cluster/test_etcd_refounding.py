@@ -48,8 +48,14 @@ def test_nodes_go_on_from_one_disk_with_their_inputs(machines, endless):
     for number in sorted(range(3), key=lambda number: last_entry(cluster.data(number) / "etcd")[0])[:2]:
         shutil.rmtree(cluster.data(number) / "etcd")
     cluster.start(0, 1, 2, refound_etcd=True)
+    cluster.vouch_for_log()
     cluster.await_tick(saved, "saved_tick")
     assert_goes_on_rightly(cluster, endless, inputs)
+    # The word is needed only once.
+    await_seated(cluster.data(number) / "etcd" for number in range(3))
+    cluster.crash()
+    cluster.start(0, 1, 2)
+    cluster.await_tick(saved)
 
 
 def test_no_acknowledged_write_is_dropped_and_the_lost_disks_never_vote_again(up, tmp_path):
@@ -72,6 +78,7 @@ def test_no_acknowledged_write_is_dropped_and_the_lost_disks_never_vote_again(up
     lose(lost, tmp_path)
     etcd.cluster = start_tiny(up, refound_etcd=True)
     etcd.assert_nothing_lost()
+    etcd.cluster.vouch_for_log()
     etcd.cluster.await_state("finished")
 
     etcd.cluster.crash()

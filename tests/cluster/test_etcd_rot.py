@@ -1,11 +1,11 @@
 """Bits flip in the databases of etcd's members. No answer changes, and the damaged members are named and rebuilt."""
 
+import time
 import base64
 import mmap
 import os
 import re
 import signal
-import time
 from contextlib import contextmanager
 
 import pytest
@@ -19,6 +19,14 @@ from test_etcd_members import Etcd, call, encode, freeze
 # Each input has a marker, after which comes its radius. A flipped bit there leaves the input valid.
 EARLY, LATE = b"606060,", b"707070,"
 KEEPS_ITS_DATA = re.compile(r"etcd (\d) .*keeps its data")
+
+
+def within(seconds, probe):
+    """Waits for something that need not happen, and returns whether it did."""
+    deadline = time.monotonic() + seconds
+    while not (has_happened := probe()) and time.monotonic() < deadline:
+        time.sleep(0.02)
+    return has_happened
 
 
 @pytest.fixture
@@ -58,14 +66,6 @@ def keep_rotting(folder, marker, until):
 def values_in(member, folder):
     found = call(member, "kv/range", key=encode(f"{folder}/"), range_end=encode(f"{folder}0")) or {}
     return b"".join(base64.b64decode(pair.get("value", "")) for pair in found.get("kvs", []))
-
-
-def within(seconds, probe):
-    """Waits for something that need not happen, and returns whether it did."""
-    deadline = time.monotonic() + seconds
-    while not (has_happened := probe()) and time.monotonic() < deadline:
-        time.sleep(0.02)
-    return has_happened
 
 
 @contextmanager
@@ -121,21 +121,12 @@ def paused(up, endless):
 
 
 def replace_leader_until_named(cluster, addresses):
-    """A new leader checks the members once, and an election in etcd can lose that request. Returns the one left."""
-
-    def is_named_by(heir):
-        status = cluster.gateway.status()
-        return status["leader"] == heir["id"] and damaged(status) == addresses
-
-    def replace():
-        leading = cluster.gateway.status()["leader"]
-        heir, leader = sorted(cluster.processes("coordinator"), key=lambda process: process["id"] == leading)
-        with frozen(leader["pid"]):
-            if within(10, lambda: is_named_by(heir)):
-                os.kill(leader["pid"], signal.SIGKILL)
-                return heir
-
-    return eventually("both to be named", replace)
+    """One takeover must be enough. Returns the coordinator that is left."""
+    leading = cluster.await_status("a leader", lambda status: status["leader"] is not None)["leader"]
+    heir, leader = sorted(cluster.processes("coordinator"), key=lambda process: process["id"] == leading)
+    os.kill(leader["pid"], signal.SIGKILL)
+    cluster.await_status("both to be named", lambda now: now["leader"] == heir["id"] and damaged(now) == addresses)
+    return heir
 
 
 def test_two_members_with_damage_in_different_keys_are_read_around_named_and_rebuilt(up, endless):

@@ -27,6 +27,7 @@ FAULTS = {
     "exits": "exit 0",
     "full": """echo '{"level":"fatal","error":"no space left on device"}'; exit 1""",
     "hangs": "exec sleep 600",
+    "hangs once": 'rm "$fault"; exec sleep 600',
 }
 
 
@@ -102,6 +103,15 @@ def test_a_member_that_cannot_start_keeps_its_vote_and_is_named(etcd, fault):
     etcd.cluster.await_status("no name", lambda status: not status["missing_etcd_members"])
 
 
+def test_a_learner_that_hangs_before_it_has_a_log_is_started_again(etcd):
+    victim = etcd.leader_last()[0]
+    with etcd.killed(victim):
+        shutil.rmtree(Path(victim["data_dir"]) / "member")
+        etcd.fail_starts(victim, "hangs once")
+    eventually("its start", etcd.failed_starts)
+    etcd.await_whole()
+
+
 @pytest.mark.parametrize("fault", ["killed", "exits", "hangs"])
 def test_a_member_that_cannot_serve_gives_its_turn_to_a_sound_one(etcd, fault):
     """Of the two that are behind only one may start, and the useless one is the less behind."""
@@ -174,11 +184,12 @@ def test_a_member_whose_database_claims_entries_that_nobody_has_is_rebuilt(etcd,
     etcd.assert_nothing_lost()
 
 
-def test_a_member_whose_database_is_far_beyond_its_log_is_not_started_to_make_a_quorum(etcd):
+@pytest.mark.parametrize("bit", [15, 32])
+def test_a_member_whose_database_is_beyond_its_log_is_not_started_to_make_a_quorum(etcd, bit):
     """It might be elected, and send that database to the one that is away."""
     away, damaged, _ = etcd.all_members()
     etcd.cluster.crash()
-    raise_applied_index(damaged, 32)
+    raise_applied_index(damaged, bit)
     etcd.fail_starts(away, "killed")
     etcd.start()
     eventually("it to wait", lambda: f"etcd {damaged['id']} cannot start from its data" in etcd.cluster.complaints())

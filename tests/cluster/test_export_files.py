@@ -40,6 +40,20 @@ def test_a_field_that_has_no_layer_is_exported(tmp_path):
     assert gdal.Open(str(tmp_path / "depth.tif")).ReadAsArray()[2, 1] == 77
 
 
+def test_an_export_that_is_killed_leaves_no_file_of_the_older_tick_beside_a_new_one(tmp_path):
+    place = dict(crs="EPSG:32611", west_m=450_000, north_m=3_740_000, cell_m=30, width=4, height=4)
+    fields = [dict(name=name, type="uint32", unit="") for name in "ab"]
+    model = json.dumps(dict(place=place, fields=fields, layers=[], tick_s=None)).encode()
+    dies = "import os; move = os.replace; os.replace = lambda *paths: (move(*paths), os._exit(9))\n"
+    for value, prelude, status in (1, "", 0), (2, dies, 9):
+        program = prelude + (ROOT / "src/data/write_rasters.py").read_text()
+        records = [model, np.array([0, 0, value, value], "<u4").tobytes(), b""]
+        framed = b"".join(struct.pack("<I", len(record)) + record for record in records)
+        command = ["sh", "-c", '"$@" 3<&0', "sh", sys.executable, "-c", program, str(value), "1"]
+        assert subprocess.run(command, input=framed, cwd=tmp_path, timeout=TIMEOUT_S).returncode == status
+    assert {gdal.Open(str(path)).ReadAsArray()[0, 0] for path in tmp_path.glob("*.tif")} == {2}
+
+
 def test_a_perimeter_that_cannot_be_written_whole_replaces_nothing(tmp_path):
     place = dict(crs="EPSG:32611", west_m=450_000, north_m=3_740_000, cell_m=30, width=64, height=64)
     layer = dict(field="fire", title="Fire", outlined=True, stops=[dict(value=1)])
@@ -117,3 +131,30 @@ def test_a_raster_is_whole_and_synced_before_it_replaces_another(tmp_path):
     for failing in range(1, calls.count("write") + 1):
         write("-e", f"inject=write:error=EIO:when={failing}")
         assert gdal.Open(str(tmp_path / "depth.tif")).ReadAsArray()[2, 1] == 77
+
+
+def test_an_export_and_an_ensemble_refuse_each_others_folder(tmp_path):
+    landscape = dict(generate="uniform", fuel=102, side_m=3000)
+    scenario = write_scenario(tmp_path, 3, landscape=landscape, weather=CALM, ignitions=[dict(x=50, y=50)], tick_s=60)
+    commands = [("export", "--scenario", scenario), ("ensemble", scenario, "--members", 2)]
+    for first, second in commands, commands[::-1]:
+        out = tmp_path / first[0]
+        for _ in range(2):
+            assert tickgrid(*first, "--out", out).returncode == 0
+        files = {path: path.read_bytes() for path in out.iterdir()}
+        refused = tickgrid(*second, "--out", out)
+        assert refused.returncode != 0 and "give another --out" in refused.stderr
+        assert {path: path.read_bytes() for path in out.iterdir()} == files
+
+
+def test_an_ensemble_that_is_killed_leaves_no_table_of_earlier_members(tmp_path):
+    place = dict(crs="EPSG:32611", west_m=450_000, north_m=3_740_000, cell_m=30, width=4, height=4)
+    model = dict(place=place, fields=[dict(name="a", type="uint32", unit="")], layers=[], tick_s=None)
+    records = [json.dumps(model | dict(tables={"members.csv": "new"})).encode(), b""]
+    framed = b"".join(struct.pack("<I", len(record)) + record for record in records)
+    dies = "import os; move = os.replace; os.replace = lambda *paths: (move(*paths), os._exit(9))\n"
+    program = dies + (ROOT / "src/data/write_rasters.py").read_text()
+    (tmp_path / "members.csv").write_text("old")
+    command = ["sh", "-c", '"$@" 3<&0', "sh", sys.executable, "-c", program, "0", "1"]
+    assert subprocess.run(command, input=framed, cwd=tmp_path, timeout=TIMEOUT_S).returncode == 9
+    assert {path.read_text() for path in tmp_path.glob("*.csv")} <= {"new"}

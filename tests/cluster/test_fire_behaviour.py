@@ -3,12 +3,13 @@
 import json
 import math
 import zipfile
+from pathlib import Path
 from xml.etree import ElementTree
 
 import numpy as np
 import pytest
 from cluster import tickgrid
-from fires import CALM, Landscape, data_folder, exported, write_scenario
+from fires import CALM, CROWN_UNITS, Landscape, data_folder, exported, write_scenario
 from osgeo import gdal, ogr
 from test_landscapes import FLAMMAPS_WEATHER, last_record, refusal, worcester
 
@@ -107,7 +108,7 @@ def test_a_raster_of_wind_is_read_whole_and_in_the_unit_that_it_names(tmp_path):
     assert '"kt"; convert it' in refusal(scenario(labels=lambda band: dict(units="kt")))
     assert "name it as wind_km_h" in refusal(scenario(labels=lambda band: dict(GRIB_UNIT="[km/hr]")))
     assert "name it as wind_mph" in refusal(scenario("wind_mph.tif"))
-    assert "set wildfire.wind_height" in refusal(scenario(labels=lambda band: dict(GRIB_SHORT_NAME="10-HTGL")))
+    assert "set wildfire.wind_height" in refusal(scenario(labels=lambda band: dict(GRIB_SHORT_NAME="2-HTGL")))
     assert "is a hurricane's" in refusal(scenario(speeds=(3, 60)))
     assert "band_s: must be a number from 60" in refusal(winds.scenario(dict(wind_m_s=winds.raster(), band_s=1)))
 
@@ -125,7 +126,7 @@ def test_bands_that_have_dates_hold_from_those(tmp_path):
     dated = dict(wind_m_s=netcdf)
     assert "dates of their own" in refusal(winds.scenario(dated | dict(band_s=180)))
     assert "from 2024-08-01T11:00:00Z to" in refusal(winds.scenario(dated, start="2024-08-01T10:00Z"))
-    later = winds.raster(labels=lambda band: dict(GRIB_VALID_TIME=str(1722510000 + 3600 * band)))
+    later = winds.raster("m1.tif", labels=lambda band: dict(GRIB_VALID_TIME=str(1722510000 + 3600 * band)))
     assert "has bands of other times" in refusal(winds.scenario(dated | dict(m1_pct=later)))
 
 
@@ -140,9 +141,9 @@ def test_the_import_says_when_a_forest_has_no_crowns(tmp_path):
     assert "there is no crown fire" in notes()
     trees = land.values["canopy_cover"] > 0
     land.values |= dict(canopy_base_height=trees * 25, canopy_bulk_density=trees * 25)
-    assert "no crown fire" not in notes(canopy_base_height_unit="dm")
+    assert "no crown fire" not in notes(**CROWN_UNITS)
     land.values["canopy_base_height"] = trees * 2.5
-    assert "as metres would be" in refusal(land.scenario(land.layers()))
+    assert "set canopy_base_height_unit" in refusal(land.scenario(land.layers()))
 
 
 def test_an_lcp_has_the_crowns_of_its_layers(tmp_path):
@@ -152,7 +153,7 @@ def test_an_lcp_has_the_crowns_of_its_layers(tmp_path):
     land.values |= dict(canopy_base_height=trees * 15, canopy_bulk_density=trees * 25)
     stack = str(tmp_path / land.stack("eight.tif", land.values))
     gdal.Translate(str(tmp_path / "land.lcp"), stack, format="LCP", creationOptions=["LINEAR_UNIT=METER"])
-    layers = land.layers() | dict(canopy_base_height_unit="dm")
+    layers = land.layers() | CROWN_UNITS
     assert last_record(land.scenario("land.lcp")) == last_record(land.scenario(layers)) != without_crowns
 
 
@@ -311,3 +312,21 @@ def test_a_perimeter_is_cut_at_the_antimeridian_and_only_its_holes_run_clockwise
         for number, ring in enumerate(polygon):
             x, y = (np.array(ring) - ring[0]).T
             assert np.ptp(x) < 1 and (x[:-1] @ y[1:] < x[1:] @ y[:-1]) == (number > 0)
+
+
+def in_chaparral(folder: Path, wind_m_s: float, **more: object) -> Path:
+    settings = dict(landscape=dict(generate="uniform", fuel=4, side_m=9000), ignitions=[dict(x=100, y=150)])
+    return write_scenario(folder, 480, tick_s=30, weather=CALM | dict(wind_m_s=wind_m_s), **settings | more)
+
+
+def test_a_breath_of_wind_spreads_embers_little_further_than_a_calm(tmp_path: Path) -> None:
+    calm, breath = (np.count_nonzero(arrivals(in_chaparral(tmp_path, wind))) for wind in (0, 0.001))
+    assert calm <= breath < 1.1 * calm
+
+
+def test_the_same_wind_carries_smoke_alike_at_whatever_height_it_is_given(tmp_path: Path) -> None:
+    def smoke(wind_m_s: float, height: str) -> np.ndarray:
+        scenario = in_chaparral(tmp_path, wind_m_s, wind_height=height, embers=dict(per_hectare=0))
+        return exported(tmp_path, "--scenario", scenario)["pm25"].ReadAsArray()
+
+    assert smoke(2 * 1.15, "10m").sum() == pytest.approx(smoke(2, "20ft").sum(), rel=0.01)

@@ -131,6 +131,7 @@ def assert_newest_log_mends_the_run(cluster, inputs):
     for number in OLD:
         shutil.rmtree(cluster.data(number) / "etcd")
     cluster.start(0, 1, 2, refound_etcd=True)
+    cluster.vouch_for_log()
     status = cluster.await_status(
         "a verdict", lambda status: "etcd has lost" in status["reason"] or status["state"] == "running"
     )
@@ -267,6 +268,15 @@ def run_beside_a_lost_log(cluster):
 def test_a_machine_is_not_drained_while_it_has_set_aside_what_the_others_have_lost(machines, tmp_path):
     cluster = start_three(machines, tmp_path)
     run_beside_a_lost_log(cluster)
+    assert_is_needed(cluster, NEWEST, "the other members of etcd may lack what it has")
+
+
+def test_a_machine_is_not_drained_while_damage_hides_what_it_has_set_aside(machines, tmp_path):
+    cluster = start_three(machines, tmp_path)
+    run_beside_a_lost_log(cluster)
+    for segment in cluster.data(NEWEST).glob("etcd/set-aside-*/wal/*.wal"):
+        with open(segment, "r+b") as log:
+            log.write(b"\x10" + bytes(7) + b"rot" * 100)
     assert_is_needed(cluster, NEWEST, "the other members of etcd may lack what it has")
 
 

@@ -13,14 +13,15 @@ from fires import exported
 from harness import golden
 from harness.local import ROOT
 from osgeo import gdal
+from local_etcd import last_entry
 
 # The rest of a record is timings, which only the gateway that saw the tick has.
 STORED = ["tick", "totals", "digest", "cells", "messages", "epoch", "generation", "moved_bytes"]
 FURTHER_TICKS = 20
 
 
-def frozen(pattern):
-    archives = sorted((ROOT / "tests/frozen").glob(f"format-*/{pattern}.tar.xz"))
+def frozen(pattern, formats="*"):
+    archives = sorted((ROOT / "tests/frozen").glob(f"format-{formats}/{pattern}.tar.xz"))
     assert archives
     return pytest.mark.parametrize("archive", archives, ids=lambda one: f"{one.parent.name}-{one.name.split('.')[0]}")
 
@@ -52,8 +53,12 @@ def is_hotspot(archive):
     return archive.name.startswith("hotspot")
 
 
+def has_unsaved_ticks(archive):
+    return "killed" in archive.name or "nodes-terminated" in archive.name
+
+
 def needs_force(archive):
-    return "killed" in archive.name or not is_hotspot(archive)
+    return has_unsaved_ticks(archive) or not is_hotspot(archive)
 
 
 def assert_goes_on(cluster, scenario, archive, told):
@@ -98,8 +103,6 @@ def test_a_folder_of_up_opens_and_goes_on(folder, up, tmp_path, archive):
     assert_sound("--dir", run)
     if not is_hotspot(archive):
         assert_same_rasters(exported(tmp_path, "--dir", run, "--force"), folder / "export")
-        if "killed" in archive.name:
-            return  # Another model cannot replay the ticks that were published but not saved.
 
     if "killed" in archive.name:
         refused = up(scenario, 2)
@@ -107,6 +110,42 @@ def test_a_folder_of_up_opens_and_goes_on(folder, up, tmp_path, archive):
     force = {"force_upgrade": True} if needs_force(archive) else {}
     assert_goes_on(up(scenario, 2, tick_ms=20, **force), scenario, archive, told)
     assert_sound("--dir", run)
+
+
+@frozen("hotspot-up-killed", formats="10")
+def test_the_word_for_a_refounded_log_is_stored_only_with_the_upgrade(folder, up, archive):
+    """The old build could not read it."""
+    told, scenario = thaw(archive, folder), folder / "run/scenario-copy"
+    members = sorted((folder / "run/etcd").glob("[0-2]"), key=lambda member: last_entry(member)[0])
+    for lost in members[:2]:
+        shutil.rmtree(lost)
+    for options in {"refound_etcd": True}, {}:
+        refused = up(scenario, 2, **options)
+        refused.vouch_for_log()
+        assert refused.up.wait(TIMEOUT_S) == 2 and "--force-upgrade" in refused.complaints()
+
+    forced = up(scenario, 2, tick_ms=20, force_upgrade=True)
+    forced.vouch_for_log()
+    saved = forced.await_tick(told["saved_tick"] + FURTHER_TICKS, "saved_tick")["saved_tick"]
+    forced.crash()
+    up(scenario, 2, tick_ms=20).await_tick(saved + 1)
+
+
+@frozen("*", formats="1?")
+def test_a_snapshot_exports_and_a_branch_goes_on_from_it(up, tmp_path, archive):
+    told, snapshot = thaw(archive, tmp_path / "frozen"), tmp_path / "frozen/snapshot"
+    assert_sound("--from", snapshot)
+    if not is_hotspot(archive):
+        assert_same_rasters(exported(tmp_path, "--from", snapshot, "--force"), tmp_path / "frozen/export")
+    tick = json.loads((snapshot / "snapshot.json").read_text())["tick"]
+    force = {} if is_hotspot(archive) else {"force_upgrade": True}
+    branch = up(snapshot / "scenario-copy", 2, tick_ms=20, from_=snapshot, **force)
+    builds = [(one["first_tick"], one["basis"]) for one in branch.await_tick(tick + FURTHER_TICKS)["builds"]]
+    assert builds == [(0, "first"), (tick + 1, "forced" if force else "verified")]
+    first = golden.parse_lines(told["inputs"])[0]
+    assert branch.gateway.add_input(first["input"], "key-0") == first["tick"]
+    assert branch.gateway.get("/v1/inputs").body.decode() == told["inputs"]
+    shutil.rmtree(tmp_path / "frozen")
 
 
 @pytest.fixture
@@ -141,7 +180,7 @@ def test_the_folders_of_three_machines_open_and_go_on(own_addresses, monkeypatch
     cluster.await_status("every member", lambda _: not silence.search(tickgrid("verify", *disks).stdout))
     assert_sound(*disks)
     cluster.order("upgrade", *["--force"] * needs_force(archive))
-    if not is_hotspot(archive):
+    if not is_hotspot(archive) and "paused" in archive.name:
         assert_same_rasters(exported(tmp_path, "--cluster", cluster.cluster), cluster.folder / "export")
     assert_goes_on(cluster, cluster.cluster / "scenario-copy", archive, told)
     assert_sound(*disks)

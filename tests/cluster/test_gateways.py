@@ -92,7 +92,7 @@ def test_the_python_client_learns_the_other_gateway_and_carries_on_with_it(pair,
 
 
 def test_the_python_client_waits_for_a_slow_gateway_while_the_other_is_gone(pair, monkeypatch, dead_address):
-    monkeypatch.setattr(client.connection.Connection, "_answers_probe", lambda self, url: False)
+    monkeypatch.setattr(client.connection.Connection, "_answers_probe", lambda *_: False)
     wanted = pair.gateway.status()["tick"] + 100
     run = client.Run([pair.gateway.url, f"http://{dead_address}"], patience_s=TIMEOUT_S)
     assert run.cells(0, 0, 1, 1, min_tick=wanted)[0] >= wanted

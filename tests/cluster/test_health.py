@@ -31,6 +31,26 @@ def test_a_gateway_is_ready_only_while_it_can_answer(up, tmp_path):
         await_readiness(503)
 
 
+def test_a_gateway_that_answers_for_a_halted_run_is_ready(up, tmp_path):
+    cluster = up(steady_fire(ENDLESS, radius=20).write(tmp_path), 1, tick_ms=20)
+    cluster.await_tick(1, "saved_tick")
+    with frozen([process["pid"] for process in cluster.processes("store")[1:]]):
+        cluster.await_state("halted")
+        eventually(
+            "a window", lambda: cluster.gateway.request("GET", "/v1/cells?x=0&y=0&width=1&height=1").status == 200
+        )
+        eventually("readiness", lambda: cluster.gateway.request("GET", "/readyz").status == 200)
+
+
+def test_a_run_at_rest_is_not_ready_without_its_workers(up, tmp_path):
+    cluster = up(steady_fire(5, radius=20).write(tmp_path), 1, tick_ms=0, stay=True)
+    cluster.await_state("finished")
+    eventually("readiness", lambda: cluster.gateway.request("GET", "/readyz").status == 200)
+    with frozen([cluster.up.pid, cluster.processes("worker")[0]["pid"]]):
+        eventually("its end", lambda: cluster.gateway.request("GET", "/readyz").status == 503)
+    eventually("its return", lambda: cluster.gateway.request("GET", "/readyz").status == 200)
+
+
 def test_an_event_source_is_told_that_a_finished_run_has_no_more(up, tmp_path):
     cluster = up(steady_fire(5, radius=20).write(tmp_path), 1, tick_ms=0, stay=True)
     cluster.await_state("finished")

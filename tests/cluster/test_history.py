@@ -5,14 +5,15 @@ import re
 import shutil
 import subprocess
 import textwrap
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
-from cluster import TIMEOUT_S, tickgrid
+from cluster import Cluster, TIMEOUT_S, tickgrid
 from fires import CALM, Landscape, exported, write_scenario
 from harness.local import ROOT, TICKGRID
 from hotspot import steady_fire
-from snapshots import ENDLESS, assert_true_snapshot, succeed, take_snapshot
+from snapshots import ENDLESS, assert_true_snapshot, new_fire, succeed, take_snapshot
 
 
 def assert_same_export(one, other):
@@ -117,3 +118,13 @@ def test_the_guide_goes_back_an_hour_and_cuts_a_firebreak(tmp_path):
     printed = subprocess.check_output(command, cwd=tmp_path, env=settings, text=True, timeout=TIMEOUT_S)
     without, with_break = map(int, re.findall(r'"burnt_cells":(\d+)', printed))
     assert 0 < with_break < 0.9 * without
+
+
+def test_a_snapshot_of_a_past_tick_has_every_input_that_was_sent_before_it_was_taken(
+    up: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = up(steady_fire(ENDLESS, radius=20).write(tmp_path), 1, tick_ms=20)
+    cluster.await_tick(5)
+    assert take_snapshot(tmp_path / "before", "--dir", cluster.run_dir, "--tick", 3)["inputs"] == 0
+    cluster.gateway.add_input(new_fire(0), "later")
+    assert take_snapshot(tmp_path / "after", "--dir", cluster.run_dir, "--tick", 3)["inputs"] == 1

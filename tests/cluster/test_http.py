@@ -45,17 +45,28 @@ def connect(gateway):
 
 def test_the_server_does_what_its_openapi_document_says(burning):
     gateway = burning.gateway
-    document = gateway.get("/openapi.json").json()
+
+    def forbid_other_members(part):
+        return {"additionalProperties": False, **part} if "properties" in part else part
+
+    document = json.loads(gateway.get("/openapi.json").body, object_hook=forbid_other_members)
 
     def validate(value, schema):
         jsonschema.validate(value, {**schema, "components": document["components"]}, jsonschema.Draft202012Validator)
 
     def call(path, method, operation):
         examples = {one["name"]: one["example"] for one in operation.get("parameters", []) if one.get("required")}
+        if "roll_call" in examples:
+            examples["roll_call"] = gateway.status()["roll_call"]
         query = urlencode({name: value for name, value in examples.items() if f"{{{name}}}" not in path})
         body = json.dumps(SPOT) if "requestBody" in operation else None
         reply = gateway.request(method.upper(), f"{path.format(**examples)}?{query}", body)
         response = operation["responses"].get(str(reply.status), document["components"]["responses"]["Problem"])
+        assert {name for name in reply.headers if name.startswith("Tickgrid-")} <= response.get("headers", {}).keys()
+        if "security" not in operation:
+            refusal = gateway.request(method.upper(), f"{path.format(**examples)}?unknown=1").json()["detail"]
+            described = {one["name"] for one in operation.get("parameters", []) if one["in"] == "query"}
+            assert set(refusal.split("there are: ")[1].split(", ")) == (described or {"none"})
         content = response["content"][reply.headers.get_content_type()]
         if "schema" in content:
             validate(reply.json(), content["schema"])
@@ -64,9 +75,11 @@ def test_the_server_does_what_its_openapi_document_says(burning):
     gateway.post("/v1/repartition")
     eventually("a move", lambda: gateway.get("/v1/moves").json()["moves"])
     validate(burning.stream(1)[1], {"$ref": "#/components/schemas/TickRecord"})
+    assert gateway.status().keys() == document["components"]["schemas"]["Status"]["properties"].keys()
     paths = document["paths"]
     del paths["/v1/ticks"]
     for path in sorted(paths, key=lambda path: {"/readyz": -1, "/v1/stop": 1}.get(path, 0)):
+        paths[path].pop("parameters", None)
         for method, operation in paths[path].items():
             # A route may be unavailable for a moment, as when the leader changes. That answer is validated too.
             status = eventually(f"{method} {path}", lambda: (code := call(path, method, operation)) != 503 and code)

@@ -1,14 +1,13 @@
 """Valid inputs that are many, large or costly are taken without harm, or refused with a reason."""
 
-import itertools
 import json
 import math
 import os
 import random
 import signal
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
+import pytest
 from cluster import assert_published, assert_undisturbed, eventually
 from fires import CALM, write_scenario
 from harness.local import victim
@@ -45,11 +44,6 @@ def replace_the_leader(cluster):
     os.kill(next(one["pid"] for one in cluster.processes("coordinator") if one["id"] == leader), signal.SIGKILL)
 
 
-def event_loop_seconds(pid):
-    """The processor time of its first thread."""
-    return int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
-
-
 def test_a_burst_of_intricate_inputs_rolls_nothing_back(up, tmp_path):
     path = small_wildfire(tmp_path)
     cluster = up(path, 2, tick_ms=50, worker_memory="512MiB")
@@ -68,25 +62,16 @@ def test_a_burst_of_intricate_inputs_rolls_nothing_back(up, tmp_path):
     assert_published(records, reference_with_logged_inputs(cluster, path, len(records)))
 
 
+@pytest.mark.usefixtures("first_call_on_processors")
 def test_thousands_of_strikes_before_the_first_sample_depose_no_leader(up, tmp_path, reference):
     dice = random.Random(1)
     strikes = [dict(x=dice.randrange(99_000), y=dice.randrange(99_000), time_s=2) for _ in range(5000)]
     landscape = dict(generate="uniform", fuel=102, side_m=100_000)
     path = write_scenario(tmp_path, 6, cell_m=1, tick_s=1, landscape=landscape, weather=CALM, ignitions=strikes)
-    numbers = itertools.count()
-
-    def starts_with_one_leader():
-        cluster = up(path, 4, name=f"cluster-{next(numbers)}", worker_memory="2GiB", stay=True)
-        records = cluster.stream(5)
-        terms = sum(log.read_text().count('"leading"') for log in cluster.run_dir.glob("logs/coordinator-*.log"))
-        # It takes half a second of silence. A leader that has not worked for as long in all was kept waiting by the machine.
-        assert terms == 1 or max(event_loop_seconds(each["pid"]) for each in cluster.processes("coordinator")) < 0.3
-        cluster.stop()
-        assert_undisturbed(records, reference(path))
-        return terms == 1
-
-    # An event loop that waits for another thread uses no processor time, but is deposed in every run.
-    eventually("a start in which the machine stalls no leader", starts_with_one_leader)
+    cluster = up(path, 4, worker_memory="2GiB", stay=True)
+    records = cluster.stream(5)
+    assert sum(log.read_text().count('"leading"') for log in cluster.run_dir.glob("logs/coordinator-*.log")) == 1
+    assert_undisturbed(records, reference(path))
 
 
 def test_the_input_log_stays_within_the_workers_memory(up, tmp_path):
@@ -169,7 +154,7 @@ def scattering_embers(folder):
     return Hotspot([spot((0, 90_000, 90_000, 10, 0))], ENDLESS, ember_rate=6000, ember_reach=30_000).write(folder)
 
 
-def ignite_the_largest_discs(cluster, most):
+def ignite_the_largest_discs(cluster, most, radius=1200, least_radius=250):
     """Each is tried smaller until it is accepted, and the run must then have room for it."""
 
     def assert_it_reaches(tick):
@@ -177,8 +162,8 @@ def ignite_the_largest_discs(cluster, most):
         assert status["tick"] >= tick, status["reason"]
 
     cluster.await_tick(3)
-    radius, ticks = 1200, []
-    while radius >= 250 and len(ticks) < most:
+    ticks = []
+    while radius >= least_radius and len(ticks) < most:
         disc = spot((0, 200_000 * (len(ticks) + 1), 500_000, radius, 0))
         reply = submit(cluster, {"spot": disc}, f"disc-{len(ticks)}-{radius}")
         if reply.status == 200:
@@ -192,3 +177,42 @@ def ignite_the_largest_discs(cluster, most):
 
 def test_an_ignition_must_fit_with_embers_that_scatter_later(up, tmp_path):
     ignite_the_largest_discs(up(scattering_embers(tmp_path), 2, worker_memory="96MiB"), most=1)
+
+
+def test_an_ignition_beyond_the_scenarios_end_must_fit_since_its_ticks_may_be_raised(up, tmp_path):
+    cluster = up(steady_fire(ENDLESS, radius=30).write(tmp_path), 2, worker_memory="80MiB")
+    cluster.await_tick(3)
+    assert submit(cluster, {"spot": spot((ENDLESS, 500_000, 500_000, 100_000, 0))}, "late").status == 400
+
+
+def circle(x: float, radius: float) -> list[list[int]]:
+    return [[round(x + radius * f(n * math.pi / 50)) for f in (math.cos, math.sin)] for n in range(100)]
+
+
+def test_a_fire_that_fills_most_of_the_room_can_be_observed_but_not_doubled(up, tmp_path):
+    landscape = dict(generate="uniform", fuel=183, side_m=80_000)
+    fire = dict(ignitions=[dict(x=2000, y=2000, radius_m=11_000)], smoke=dict(g_per_kg=0))
+    path = write_scenario(tmp_path, ENDLESS, cell_m=10, tick_s=1, landscape=landscape, weather=CALM, **fire)
+    cluster = up(path, 2, worker_memory="128MiB")
+    cluster.await_tick(30)
+    assert submit(cluster, {"kind": "ignite", "perimeter": [circle(6000, 1070)]}, "beside").status == 400
+    reply = submit(cluster, {"kind": "observed", "perimeter": [circle(2000, 1070)]}, "inside")
+    assert reply.status == 200, reply.body
+    assert cluster.await_tick(reply.json()["tick"] + 10)["generation"] == 1
+
+
+def test_a_refused_observation_leaves_none_of_its_parts_in_the_log(up, tmp_path):
+    landscape = dict(generate="uniform", fuel=102, side_m=80_000)
+    ignitions = [dict(x=900, y=900, radius_m=40)]
+    path = write_scenario(
+        tmp_path, ENDLESS, cell_m=10, tick_s=1, landscape=landscape, weather=CALM, ignitions=ignitions
+    )
+    cluster = up(path, 2, worker_memory="96MiB")
+    cluster.await_tick(3)
+    turns = [n * math.tau / 20_000 for n in range(20_000)]
+    star = [
+        [round(4000 + (3000 + 600 * math.sin(200 * turn)) * f(turn)) for f in (math.cos, math.sin)] for turn in turns
+    ]
+    reply = submit(cluster, {"kind": "observed", "perimeter": [star]}, "vast")
+    assert reply.status == 400 and "room" in reply.json()["detail"]
+    assert b'"part"' not in cluster.gateway.request("GET", "/v1/inputs").body[:1000]

@@ -257,7 +257,7 @@ def test_the_import_assumes_no_unit_for_gentle_land_or_tall_trees(tmp_path, laye
     assert in_feet != metric
 
 
-def test_a_run_that_began_with_the_usual_units_goes_on_without_naming_them(up, tmp_path):
+def test_a_run_whose_files_are_now_refused_goes_on_from_its_copy(up, tmp_path):
     land = Landscape(tmp_path)
     del land.values["slope"], land.values["aspect"]
     land.values["canopy_height"][:] = 160
@@ -267,7 +267,9 @@ def test_a_run_that_began_with_the_usual_units_goes_on_without_naming_them(up, t
         raster.GetRasterBand(1).SetUnitType(unit)
     del raster
     expected = last_record(land.scenario(layers, ticks=20))["digest"]
-    up(land.scenario(layers, ticks=10), 1, tick_ms=0).finish()
-    longer = land.scenario(land.layers(), ticks=20)
-    assert "names no unit" in refusal(longer)
-    assert up(longer, 1, tick_ms=0, stay=True).stream(19)[-1]["digest"] == expected
+    first = up(land.scenario(layers, ticks=20), 1, tick_ms=0, ticks=10)
+    first.finish()
+    refused = tickgrid("up", land.scenario(land.layers(), ticks=20), "--dir", first.run_dir, "--workers", 1)
+    copy = first.run_dir / "scenario-copy"
+    assert "names no unit" in refused.stderr and f"name {copy} as the scenario" in refused.stderr
+    assert up(copy, 1, tick_ms=0, stay=True).stream(19)[-1]["digest"] == expected

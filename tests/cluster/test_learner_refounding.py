@@ -71,6 +71,7 @@ def test_etcd_is_founded_again_beside_a_learner_with_a_longer_log(machines, tmp_
     cluster.forget_disks()
     shutil.rmtree(cluster.data(leader) / "etcd")
     cluster.start(0, 1, 2, refound_etcd=True)
+    cluster.vouch_for_log()
     cluster.await_tick(tick + 20, "saved_tick")
     assert cluster.gateway.get("/v1/inputs").body == inputs
     await_seated(cluster.data(number) / "etcd" for number in range(3))

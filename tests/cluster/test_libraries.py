@@ -17,6 +17,7 @@ from machines import machine_name
 from test_upgrades import ENDLESS, assert_refused
 
 PROGRAM = str(Path(TICKGRID).with_name("library_model"))
+SAME_ID = "-Wl,--build-id=0x0123456789abcdef"
 
 
 def run(*words, program=PROGRAM):
@@ -60,13 +61,19 @@ def libraries(tmp_path, monkeypatch):
     return tmp_path / "lib"
 
 
-@pytest.mark.parametrize("way", ["linked", "without_build_id", "indirect", "opened", "preloaded"])
+@pytest.mark.parametrize(
+    "way", ["linked", "without_build_id", "indirect", "opened", "preloaded", "apart", "closed", "same_id"]
+)
 def test_a_run_does_not_resume_with_a_changed_library(up, tmp_path, libraries, monkeypatch, way):
     def install(degrees):
         if way == "indirect":
             physics(libraries / "libinner.so", degrees, name="inner")
             source = "unsigned inner(unsigned); unsigned warm(unsigned heat) { return inner(heat); }"
             compile_library(libraries / "libphysics.so", source, f"-L{libraries}", "-linner")
+        elif way in ("apart", "closed"):
+            physics(libraries / f"{way}.so", degrees)
+        elif way == "same_id":
+            physics(libraries / "libphysics.so", degrees, SAME_ID)
         elif way in ("opened", "preloaded"):
             physics(libraries / "other.so", degrees)
         else:
@@ -75,7 +82,9 @@ def test_a_run_does_not_resume_with_a_changed_library(up, tmp_path, libraries, m
     install(2)
     if way == "preloaded":
         monkeypatch.setenv("LD_PRELOAD", str(libraries / "other.so"))
-    scenario = write_scenario(tmp_path, plugin="other.so" if way == "opened" else "")
+    scenario = write_scenario(
+        tmp_path, plugin={"opened": "other.so", "apart": "apart.so", "closed": "closed.so"}.get(way, "")
+    )
     assert up(scenario, 1, tick_ms=0, ticks=20, program=PROGRAM).finish()[0]["totals"] == {"heat": 2}
     install(5)
     assert_refused(up(scenario, 1, tick_ms=0, program=PROGRAM), 0)
@@ -163,11 +172,19 @@ def test_a_module_of_the_name_service_may_be_loaded_at_any_time(up, tmp_path, li
     assert up(scenario, 1, tick_ms=0, program=PROGRAM).finish()[-1]["totals"] == {"heat": 60}
 
 
-def test_a_library_that_is_overwritten_in_place_halts_the_run(machines, tmp_path, libraries, monkeypatch):
+def test_stripping_a_library_leaves_the_build_as_it_is(libraries):
+    library = physics(libraries / "libphysics.so", 2, "-g")
+    before = build_id()
+    subprocess.run(["strip", library], check=True)
+    assert build_id() == before
+
+
+@pytest.mark.parametrize("link", ["-Wl,--build-id", SAME_ID], ids=["new_id", "same_id"])
+def test_a_library_that_is_overwritten_in_place_halts_the_run(machines, tmp_path, libraries, monkeypatch, link):
     # With no data and no relocations, the new code simply runs where the old did.
     source = "unsigned warm(unsigned heat) { return heat + %d; }"
-    original = compile_library(libraries / "libphysics.so", source % 2, "-nostdlib")
-    other = compile_library(tmp_path / "other.so", source % 5, "-nostdlib")
+    original = compile_library(libraries / "libphysics.so", source % 2, "-nostdlib", link)
+    other = compile_library(tmp_path / "other.so", source % 5, "-nostdlib", link)
     monkeypatch.setattr("cluster.TICKGRID", PROGRAM)
     heads = ",".join(map(machine_name, range(3)))
     cluster = machines(write_scenario(tmp_path, ENDLESS), 4, tick_ms=10, no_workers=heads)

@@ -8,6 +8,7 @@ import re
 import subprocess
 from pathlib import Path
 
+import numpy as np
 import pytest
 from osgeo import ogr
 from PIL import Image
@@ -51,6 +52,13 @@ def outline_in(path):
     return features[0]["properties"] | {"area_ha": round(area_ha, 2)}, shapes.Buffer(0)
 
 
+def rim_in(path):
+    """A longitude, a latitude and an age for each cell."""
+    texts = [feature["properties"]["rim_ages"] for feature in json.loads(path.read_text())["features"]]
+    rims = [np.array(re.findall(r"-?\d+", text), int).reshape(-1, 3) for text in texts]
+    return np.unique(np.vstack([np.column_stack([rim[:, :2].cumsum(axis=0), rim[:, 2]]) for rim in rims]), axis=0)
+
+
 def test_the_figures_and_downloads_of_any_time_agree_with_the_exports(up, tmp_path, own_cache):
     land = Landscape(tmp_path)
     scenario = land.scenario(land.layers(), ticks=90, start="2024-08-01T14:00-07:00")
@@ -62,6 +70,9 @@ def test_the_figures_and_downloads_of_any_time_agree_with_the_exports(up, tmp_pa
         )
         for key in ("tick", "time_s", "time", "start", "cut_off", "area_ha"):
             assert facts[key] == true_facts[key]
+        assert true_shape.Buffer(1e-5).Contains(shape)
+        ages, true_ages = map(rim_in, [tmp_path / f"{name}.geojson", folder / "perimeter.geojson"])
+        assert len(ages) == len(true_ages) and np.abs(ages[:, None] - true_ages).max(axis=2).min(axis=1).max() <= 2
         # The page's outline cuts the corners of the cells.
         assert shape.SymDifference(true_shape).Area() < 0.05 * true_shape.Area()
         headline = (tmp_path / f"{name}.txt").read_text()
@@ -69,6 +80,20 @@ def test_the_figures_and_downloads_of_any_time_agree_with_the_exports(up, tmp_pa
         hectares = float(re.search(r"([\d,.]+) ha", headline)[1].replace(",", ""))
         assert hectares == pytest.approx(true_facts["area_ha"], rel=0.005, abs=0.051)
     assert len(Image.open(tmp_path / "map.png").getcolors(1 << 24)) > 1000
+
+
+def test_a_download_keeps_the_ages_of_a_converted_perimeter(up, tmp_path: Path, own_cache: None) -> None:
+    land = Landscape(tmp_path)
+    first = exported(tmp_path, "--scenario", land.scenario(land.layers(), ticks=15, start="2024-08-01T13:55-07:00"))
+    perimeter = json.loads((first["folder"] / "perimeter.geojson").read_text())
+    for feature in perimeter["features"]:
+        feature["properties"]["time"] = "2024-08-01 14:09:00-07:00"
+    (tmp_path / "first.geojson").write_text(json.dumps(perimeter))
+    scenario = land.scenario(land.layers(), ticks=90, start="2024-08-01T14:00-07:00", ignitions="first.geojson")
+    visit(up(scenario, 2, tick_ms=0, stay=True), "forecaster.cjs", 29, tmp_path, state="finished")
+    true_ages = rim_in(exported(tmp_path, "--scenario", scenario, "--ticks=30")["folder"] / "perimeter.geojson")
+    assert true_ages[:, 2].max() > 60
+    np.testing.assert_allclose(np.sort(rim_in(tmp_path / "earlier.geojson")[:, 2]), np.sort(true_ages[:, 2]), atol=1)
 
 
 def test_a_download_says_if_an_observation_has_corrected_it(up, tmp_path):
@@ -128,6 +153,13 @@ def test_the_page_outlives_the_gateway_that_served_it(up, signal):
     with frozen([cluster.up.pid]):
         visit(cluster, "failover.cjs", first["pid"], signal)
     assert len(Gateway(second["url"]).get("/v1/inputs").body.splitlines()) == 1
+
+
+def test_the_page_leaves_a_gateway_that_hears_no_leader(up, tmp_path):
+    cluster = up(steady_fire(ticks=1_000_000, radius=20).write(tmp_path), 1, gateways=2)
+    cluster.await_tick(0)
+    assert tickgrid("pause", "--dir", cluster.run_dir).returncode == 0
+    visit(cluster, "cut_off.cjs", state="halted")
 
 
 def test_the_page_and_the_commands_show_an_unprotected_shard(up):

@@ -54,3 +54,21 @@ def test_the_last_figures_outlive_the_gateway(up, tmp_path):
 
 def test_a_finished_run_is_neither_paused_nor_resumed(up, tmp_path):
     visit(up(burning_plain(tmp_path), 1, ticks=5, stay=True), "statements.cjs", "finished", state="finished")
+
+
+@pytest.mark.parametrize("case", ["edge", "pin_in_a_cut"])
+def test_a_finished_fire_at_the_edge_is_described(up, tmp_path, case):
+    landscape = dict(generate="uniform", fuel=GRASS, side_m=30_000)
+    scenario = write_scenario(
+        tmp_path, 200, landscape=landscape, weather=CALM, tick_s=40, ignitions=[dict(x=1.5, y=500)]
+    )
+    cluster = up(scenario, 1, tick_ms=0, stay=True)
+    visit(cluster, "statements.cjs", case, state="finished")
+
+
+@pytest.mark.parametrize("case", ["queued_wind", "double_confirmation", "small_screens"])
+def test_a_paused_fire_can_be_steered_and_read(up, tmp_path, case):
+    cluster = up(plain(tmp_path, ignitions=[dict(x=500, y=500, radius_m=3000)]), 1)
+    cluster.await_tick(1)
+    cluster.gateway.post("/v1/pause")
+    visit(cluster, "statements.cjs", case, state="halted")

@@ -5,7 +5,7 @@ import importlib
 import numpy as np
 import pytest
 from cluster import tickgrid
-from fires import Landscape
+from fires import CROWN_UNITS, Landscape
 from harness.local import ROOT
 from osgeo import gdal
 from test_landscapes import last_record, refusal
@@ -104,12 +104,13 @@ def test_a_header_that_the_values_contradict_is_refused(land):
 def test_crowns_are_read_in_each_unit_or_refused(land):
     trees = land.values["canopy_cover"] > 0
     usual = land.but(canopy_base_height=trees * 12, canopy_bulk_density=trees * 16)
-    ground = land.ground(usual | {"canopy_base_height_unit": "dm"})
+    ground = land.ground(usual | CROWN_UNITS)
     assert (ground["base"].max(), ground["density"].max()) == (12, 16)
     metric = land.but(canopy_base_height=trees * 1.2, canopy_bulk_density=trees * 0.16)
-    assert (land.ground(metric | {"canopy_base_height_unit": "m"}) == ground).all()
+    assert (land.ground(metric | {"canopy_base_height_unit": "m", "canopy_bulk_density_unit": "kg/m3"}) == ground).all()
     stack = land.named((), trees * 12, trees * 16)
-    assert (land.ground(stack) == ground).all()
+    assert "set canopy_base_height_unit" in land.refusal(stack)
+    assert (land.ground(stack | CROWN_UNITS) == ground).all()
     gdal.Translate("land.lcp", stack["file"], format="LCP", creationOptions=["LINEAR_UNIT=METER"])
     assert (land.ground({"file": "land.lcp"}) == ground).all()
     assert land.is_right(stack | {"unused_bands": "7 8"})
@@ -134,13 +135,13 @@ def test_elevations_with_no_unit_are_refused_at_any_sign_of_feet(land):
     assert 'set elevation_unit = "m" or "ft"' in land.refusal(state_plane)
 
 
-def test_elevations_with_no_unit_and_no_slopes_are_metres_only_if_they_are_one_plane(land):
+def test_elevations_with_no_unit_and_no_slopes_are_refused(land):
     def alone(heights):
         return {"fuel": land.layers()["fuel"], "elevation": land.write("dem.tif", heights)}
 
     ramp = np.tile(100 + 30 * np.tan(np.radians(20)) * np.arange(150), (130, 1))
-    assert set(land.ground(alone(ramp))["slope"].flat) == {20}
-    for surveyed in (land.values["elevation"] / 10, ramp + land.values["elevation"] / 50):
+    assert set(land.ground(alone(ramp) | {"elevation_unit": "m"})["slope"].flat) == {20}
+    for surveyed in (ramp, land.values["elevation"] / 10, ramp + land.values["elevation"] / 50):
         assert 'set elevation_unit = "m" or "ft"' in land.refusal(alone(surveyed))
 
 
@@ -153,20 +154,50 @@ def test_the_size_of_the_pixels_in_a_name_is_not_the_elevations_unit(land):
     assert (land.ground(named("dem_30_m_in_metres.tif")) == land.ground(named("zone_m.tif"))).all()
 
 
-def test_the_import_names_each_unit_that_it_judges_by_the_values(land):
-    del land.values["slope"], land.values["aspect"]
-    trees = land.values["canopy_cover"] > 0
-    crowns = dict(canopy_base_height=trees * np.resize([3, 12, 100], 150), canopy_bulk_density=trees * 16)
-    layers = land.but(elevation=np.tile(10 * np.arange(150), (130, 1)), **crowns)
-    units = dict(elevation="m", canopy_height="dm", canopy_base_height="dm", canopy_bulk_density="kg/m3 x 100")
-    said = tickgrid("reference", land.scenario(layers, ticks=1)).stderr
-    for key, unit in units.items():
-        assert f'taken to be in "{unit}"; set {key}_unit' in said
-    told = tickgrid("reference", land.scenario(layers | {f"{key}_unit": unit for key, unit in units.items()}, ticks=1))
+def test_landfires_classes_of_height_are_named_when_they_give_the_unit(land):
+    said = tickgrid("reference", land.scenario(land.layers(), ticks=1)).stderr
+    assert 'taken to be in "dm"; set canopy_height_unit' in said
+    told = tickgrid("reference", land.scenario(land.layers() | {"canopy_height_unit": "dm"}, ticks=1))
     assert told.returncode == 0 and "names no unit" not in told.stderr
 
 
-@pytest.mark.parametrize("feet", [[100], [70, 110], [20, 60, 100, 140], range(10, 150), [150], range(300)], ids=str)
+def test_plausible_values_prove_no_unit(land):
+    trees = land.values["canopy_cover"] > 0
+    even = land.layers() | {"canopy_height": land.write("trees.tif", trees * 150, descriptions=["CH"])}
+    assert "set canopy_height_unit" in land.refusal(even)
+    for density, unit in [(0.02, "lb/ft3"), (20, "lb/ft3 x 1000")]:
+        pounds = land.but(canopy_base_height=trees * 5, canopy_bulk_density=trees * density)
+        pounds["canopy_base_height_unit"] = "dm"
+        assert "may be in pounds; set canopy_bulk_density_unit" in land.refusal(pounds)
+        assert land.ground(pounds | {"canopy_bulk_density_unit": unit})["density"].max() == 32
+
+
+def test_landfires_name_gives_no_unit_to_values_that_were_converted(land):
+    def named(base, density):
+        trees = land.values["canopy_cover"] > 0
+        return land.layers() | {
+            "canopy_base_height": land.write("LC22_CBH_230.tif", trees * base),
+            "canopy_bulk_density": land.write("LC22_CBD_230.tif", trees * density),
+        }
+
+    right = land.ground(named(45, 16))
+    assert (right["base"].max(), right["density"].max()) == (45, 16)
+    assert "set canopy_base_height_unit" in land.refusal(named(4.5, 16))
+    assert (land.ground(named(4.5, 16) | {"canopy_base_height_unit": "m"}) == right).all()
+    assert "set canopy_bulk_density_unit" in land.refusal(named(45, 0.16))
+
+
+def test_a_fraction_of_cover_that_was_rounded_up_is_still_a_fraction(land):
+    cover = land.values["canopy_cover"] / 100
+    cover[100, 100] = 1.002
+    assert set(land.ground(land.but(canopy_cover=cover))["cover"].flat) == {0, 40, 100}
+
+
+@pytest.mark.parametrize(
+    "feet",
+    [[100], [70, 110], [30, 70, 110], [25, 75, 175], [20, 60, 100, 140], range(10, 150), [150], range(300)],
+    ids=str,
+)
 def test_trees_in_feet_are_not_taken_for_decimetres(land, feet):
     layers = land.but(canopy_height=np.resize(feet, (130, 150)))
     assert "may be in feet; set canopy_height_unit" in land.refusal(layers)
@@ -178,10 +209,10 @@ def test_a_crowns_base_does_not_take_the_unit_of_another_file(land):
     feet = land.but(canopy_base_height=trees * 10, canopy_bulk_density=trees * 16)
     assert "may be in feet; set canopy_base_height_unit" in land.refusal(feet)
     feet["canopy_base_height_unit"] = "ft"
-    assert "may be in feet; set canopy_bulk_density_unit" in land.refusal(feet)
+    assert "may be in pounds; set canopy_bulk_density_unit" in land.refusal(feet)
     assert land.ground(feet | {"canopy_bulk_density_unit": "lb/ft3 x 1000"})["base"].max() == 30
     landfires = land.but(canopy_base_height=trees * np.resize([3, 12, 100], 150), canopy_bulk_density=trees * 16)
-    assert land.ground(landfires)["base"].max() == 100
+    assert "set canopy_base_height_unit" in land.refusal(landfires)
     measured = land.but(canopy_height=np.resize(range(400), (130, 150)))
     assert "set canopy_height_unit" in land.refusal(measured)
     assert land.ground(measured | {"canopy_height_unit": "dm"})["height"].max() == 40
@@ -198,7 +229,7 @@ def test_classes_of_cover_are_not_taken_for_percent(land):
 def test_a_name_that_says_otherwise_is_heeded(land):
     feet = land.layers() | {"canopy_height": land.write("trees_ft.tif", land.values["canopy_height"] / 1.524)}
     assert "set canopy_height_unit" in land.refusal(feet)
-    assert land.ground(feet | {"canopy_height_unit": "ft"})["height"].max() == 30
+    assert land.ground(feet | {"canopy_height_unit": "ft"})["height"].max() == 54
     base = land.write("LC22_CBH_230.tif", land.values["canopy_height"] / 2)
     assert "canopy base height" in land.refusal(land.layers() | {"canopy_height": base})
     assert land.is_right(land.layers() | {"canopy_height": land.write("ch_30m.tif", land.values["canopy_height"])})
@@ -210,11 +241,12 @@ def test_a_name_that_says_otherwise_is_heeded(land):
     + [("slope", -99), ("aspect", 999), ("elevation", -999)],
 )
 def test_a_mark_for_no_data_is_not_taken_for_a_value(land, key, mark):
-    marked = land.values[key].copy()
+    marked = land.values[key].clip(max=150 if mark == 255 else np.inf)
     marked[5:9, 5:9] = mark
-    assert f"gdal_edit.py -a_nodata {mark}" in land.refusal(land.but(**{key: marked}))
-    declared = land.ground(land.layers() | {key: land.write("declared.tif", marked, nodata=mark)})
-    assert (declared == land.ground(land.but(**{key: np.where(marked == mark, np.nan, marked)}))).all()
+    assert f"gdal_translate -a_nodata {mark}" in land.refusal(land.but(**{key: marked}))
+    unit = {"canopy_height_unit": "dm"}
+    declared = land.ground(land.layers() | unit | {key: land.write("declared.tif", marked, nodata=mark)})
+    assert (declared == land.ground(land.but(**{key: np.where(marked == mark, np.nan, marked)}) | unit)).all()
 
 
 def test_a_mask_does_not_hide_a_declared_mark(land):
@@ -259,7 +291,37 @@ def test_the_codes_of_another_kind_of_map_are_refused(land, codes, north):
     assert land.ground(fuel | {"fuel_codes": "us"})["fuel"][0, 0] == codes[0]
 
 
-@pytest.mark.parametrize("codes, north", [([2, 3, 11], 4e6), ([101, 102], 4e6), ([2, 8, 98], 6e6), ([102, 165], 6e6)])
+@pytest.mark.parametrize("codes, north", [([2, 3, 11], 4e6), ([101, 102], 4e6), ([2, 8, 98], 4e6), ([102, 165], 6e6)])
 def test_american_codes_are_taken_as_they_are(land, codes, north):
     land.NORTH = north
     assert set(land.ground({"fuel": land.write("map.tif", np.resize(codes, (20, 20)))})["fuel"].flat) == set(codes)
+
+
+@pytest.mark.parametrize("crs", ["EPSG:32630", "EPSG:32755"], ids=["Spain", "Australia"])
+def test_another_countrys_codes_do_not_burn_as_andersons(land, crs):
+    land.NORTH, codes = 4_500_000, np.resize([2, 8, 9], (20, 20))
+    fuel = {"fuel": land.write("map.tif", codes, crs)}
+    assert "outside the United States" in land.refusal(fuel)
+    for said in (fuel | {"fuel_codes": "us"}, {"fuel": land.write("fbfm13.tif", codes, crs)}):
+        assert (land.ground(said)["fuel"] == codes).all()
+
+
+def test_codes_that_their_file_calls_something_else_are_refused(land):
+    assert "conversion file" in land.refusal(land.lcp("FUEL_MODEL_OPTION=NO_CUSTOM_AND_FILE"))
+
+    def with_legend(*names):
+        raster = gdal.Open(land.write("classes.tif", np.resize([1, 2], (20, 20))), gdal.GA_Update)
+        raster.GetRasterBand(1).SetCategoryNames(["", *names])
+        return {"fuel": "classes.tif"}
+
+    assert 'its legend calls 1 "TL3"' in land.refusal(with_legend("TL3", "GR2"))
+    assert set(land.ground(with_legend("FBFM1", "FBFM2"))["fuel"].flat) == {1, 2}
+
+
+@pytest.mark.parametrize("form", ["NC", "NC2"])
+def test_a_netcdf_that_lacks_its_last_bytes_is_refused(land, form):
+    gdal.Translate("fuel.nc", land.layers()["fuel"], creationOptions=[f"FORMAT={form}"])
+    scenario = land.scenario({"fuel": "fuel.nc"}, ticks=1)
+    assert last_record(scenario)
+    (land.folder / "fuel.nc").write_bytes((land.folder / "fuel.nc").read_bytes()[:-8])
+    assert "is cut short" in refusal(scenario)

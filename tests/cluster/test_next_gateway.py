@@ -2,18 +2,16 @@
 
 import json
 import threading
-import time
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from cluster import TINY, eventually, tickgrid
+import pytest
+from cluster import TINY, tickgrid
 from machines import BASE_PORT, machine_name
-
-SILENT_AFTER_S = 0.4
 
 
 @contextmanager
-def scripted_gateway(number, leader):
+def scripted_gateway(number, leader, **status):
     """Gives the list of the orders that it gets."""
     orders = []
 
@@ -27,7 +25,9 @@ def scripted_gateway(number, leader):
             self.wfile.write(body)
 
         def do_GET(self):
-            self.answer(200, {"state": "halted" if leader is None else "running", "leader": leader, "workers": []})
+            self.answer(
+                200, {"state": "halted" if leader is None else "running", "leader": leader, "workers": []} | status
+            )
 
         def do_POST(self):
             orders.append(self.path)
@@ -41,6 +41,7 @@ def scripted_gateway(number, leader):
             server.shutdown()
 
 
+@pytest.mark.usefixtures("first_call_on_processors")
 def test_the_commands_leave_a_gateway_that_hears_no_leader(tmp_path):
     names, cluster = ",".join(map(machine_name, range(3))), tmp_path / "cluster"
     options = ["--machines", names, "--gateways", names, "--base-port", BASE_PORT, "--insecure"]
@@ -49,17 +50,8 @@ def test_the_commands_leave_a_gateway_that_hears_no_leader(tmp_path):
         assert json.loads(tickgrid("status", "--cluster", cluster, "--json").stdout)["state"] == "halted"
         with scripted_gateway(2, leader=1) as well:
             assert json.loads(tickgrid("status", "--cluster", cluster, "--json").stdout)["state"] == "running"
-
-            def save_at_one_gateway():
-                cut_off.clear(), well.clear()
-                began = time.monotonic()
-                assert tickgrid("save", "--cluster", cluster).returncode == 0
-                # If this process stalls for so long, its gateway seems silent, and the other is rightly asked too.
-                assert not cut_off or time.monotonic() - began > SILENT_AFTER_S
-                return not cut_off
-
-            eventually("a save during which no gateway seems silent", save_at_one_gateway)
-            assert well == ["/v1/save"]
+            assert tickgrid("save", "--cluster", cluster).returncode == 0
+            assert (cut_off, well) == ([], ["/v1/save"])
 
 
 def test_the_operators_word_is_given_once(tmp_path):
@@ -68,4 +60,14 @@ def test_the_operators_word_is_given_once(tmp_path):
     assert tickgrid("init", TINY, "--dir", cluster, *options).returncode == 0
     with scripted_gateway(1, leader=None) as one, scripted_gateway(2, leader=None) as another:
         assert tickgrid("trust-log", "--cluster", cluster).returncode == 1
-        assert one + another == ["/v1/trust-log"]
+        assert one + another == ["/v1/trust-log?roll_call=0"]
+
+
+@pytest.mark.usefixtures("first_call_on_processors")
+def test_an_order_names_the_last_one_that_any_gateway_knows(tmp_path):
+    names, cluster = ",".join(map(machine_name, range(3))), tmp_path / "cluster"
+    options = ["--machines", names, "--gateways", names, "--base-port", BASE_PORT, "--insecure"]
+    assert tickgrid("init", TINY, "--dir", cluster, *options).returncode == 0
+    with scripted_gateway(0, 1, last_order=5) as behind, scripted_gateway(1, 1, last_order=9) as ahead:
+        assert tickgrid("stop", "--keep-pause", "--cluster", cluster).returncode == 0
+        assert behind + ahead == ["/v1/stop?after=9&keep_pause=true"]

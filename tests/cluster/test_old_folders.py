@@ -1,5 +1,8 @@
 """`snapshot` converts the folders of formats that nothing else opens. tests/frozen/README.md says how they were made."""
 
+import shutil
+from pathlib import Path
+
 import pytest
 from cluster import assert_undisturbed, tickgrid
 from fires import exported
@@ -35,6 +38,14 @@ def test_an_old_folder_gives_a_snapshot(up, tmp_path, archive):
         succeed("verify", "--from", snapshot)
         assert "differently" in tickgrid("reference", "--from", snapshot).stderr
         assert_same_rasters(exported(tmp_path, "--from", snapshot, "--force"), folder / "export")
+
+
+def test_copies_of_one_member_are_no_majority(tmp_path: Path) -> None:
+    thaw(next(one for one in ARCHIVES if "nodes" in one.name), tmp_path)
+    folders = [tmp_path / "data-0", shutil.copytree(tmp_path / "data-0", tmp_path / "copy")]
+    scenario = tmp_path / "cluster/scenario-copy"
+    result = tickgrid("snapshot", "--stores", *folders, "--scenario", scenario, "--out", tmp_path / "snapshot")
+    assert result.returncode != 0 and "may be behind" in result.stderr
 
 
 def test_up_says_how_to_open_an_old_folder(tmp_path):

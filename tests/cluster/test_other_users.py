@@ -7,7 +7,7 @@ import subprocess
 from contextlib import suppress
 
 import pytest
-from cluster import TIMEOUT_S, TINY, eventually
+from cluster import TICKGRID, TIMEOUT_S, TINY, eventually
 
 NOBODY = 65534
 # Sends its second argument to the address in its first, and prints the answer's status unless it is to hang up.
@@ -85,3 +85,25 @@ def test_no_other_user_can_listen_in_the_place_of_a_dead_gateway(up):
         cluster.up.send_signal(signal.SIGCONT)
     assert "Address already in use" in squatter.stderr
     cluster.await_state("finished")
+
+
+def test_what_a_run_writes_by_itself_is_closed_to_other_users(tmp_path):
+    run, snapshots = tmp_path / "run", tmp_path / "snapshots"
+    command = [
+        TICKGRID,
+        "up",
+        TINY,
+        "--dir",
+        run,
+        "--snapshots",
+        snapshots,
+        "--workers",
+        "1",
+        "--ticks",
+        "5",
+        "--listen",
+        "127.0.0.1:0",
+    ]
+    subprocess.run(command, umask=0o022, check=True, timeout=TIMEOUT_S)
+    for folder in run / "logs", run / "scenario-copy", snapshots / "final":
+        assert folder.stat().st_mode & 0o077 == 0, folder

@@ -1,8 +1,10 @@
 """The Python client, against scripted gateways where a real one would be hard to bring into the state."""
 
 import json
+import pickle
 import socket
 import threading
+import time
 import traceback
 from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -285,3 +287,83 @@ def test_silent_gateways_do_not_stretch_the_patience(gateway, monkeypatch, place
     with pytest.raises(client.Unavailable):
         next(run.ticks())
     assert clock.now < 65
+
+
+def test_a_refusal_can_leave_a_process_of_a_pool(gateway):
+    with pytest.raises(client.Refused) as raised:
+        client.Run(gateway(input_code=400).url).send({}, key="mine")
+    copy = pickle.loads(pickle.dumps(raised.value))
+    assert (copy.status, copy.key, str(copy)) == (400, "mine", str(raised.value))
+
+
+def test_the_ticks_of_a_branch_begin_at_its_first(gateway):
+    branch = gateway(held=range(5, 10), origin=dict(run="trunk", tick=4))
+    assert ticks_of(client.Run(branch.url, patience_s=5).ticks(0)) == [5, 6, 7, 8, 9]
+
+
+def test_a_learnt_address_that_leads_elsewhere_refuses_nothing(gateway):
+    stranger = gateway(moved_to="http://127.0.0.1:1")
+    run = client.Run(gateway(other_gateways=[stranger.url]).url)
+    run.status()
+    run._connection.turn_to_next()
+    assert run.status()["run"] == "a" and stranger.tokens
+
+
+def test_an_input_is_not_sent_to_every_gateway_because_the_link_is_slow(gateway):
+    class Distant(Handler):
+        def answer(self, *what):
+            time.sleep(3 if self.command == "POST" else 0.5)
+            with suppress(OSError):
+                super().answer(*what)
+
+    gateways = [gateway() for _ in range(3)]
+    for one in gateways:
+        one.RequestHandlerClass = Distant
+    assert client.Run([one.url for one in gateways]).send({}) == 7
+    assert [len(one.keys) for one in gateways] == [1, 0, 0]
+
+
+def test_a_large_input_without_a_token_is_refused_at_once(machines, tmp_path):
+    cluster = machines(steady_fire(3, radius=20).write(tmp_path), 3, tick_ms=0, threads=1)
+    cluster.start(0, 1, 2, stay=True)
+    cluster.await_status("the end", lambda now: now["state"] == "finished")
+    run = client.Run(cluster.gateway.url, authority=str(cluster.credentials / "authority.pem"), patience_s=10)
+    with pytest.raises(client.Refused, match="401"):
+        run.send({"text": "x" * 20_000_000})
+
+
+def test_a_refusal_does_not_quote_a_huge_request(up, tmp_path):
+    landscape = dict(generate="uniform", fuel=102, side_m=3000)
+    cluster = up(write_scenario(tmp_path, 1_000_000, landscape=landscape, weather=CALM, tick_s=1), 1)
+    cluster.await_tick(1)
+    with pytest.raises(client.Refused) as raised:
+        client.Run(cluster.gateway.url).send(
+            {"kind": "observed", "perimeter": [[[1, 1], [9, 1], [9, 9]]], "x" * 2_000_000: 1}
+        )
+    assert raised.value.status == 400 and len(raised.value.detail) < 5000
+
+
+def test_ticks_do_not_end_where_a_launch_with_too_few_would(gateway):
+    halted = gateway(held=range(5), state="halted", reason="raise --ticks", tick=None, last_tick=4, ticks_needed=10)
+    with pytest.raises(client.Unavailable):
+        ticks_of(client.Run(halted.url, patience_s=1).ticks(0))
+
+
+def test_a_silent_stream_is_left_however_patient_the_client_is(gateway):
+    class Rebooted(Handler):
+        def do_GET(self):
+            if not self.path.startswith("/v1/ticks") or not first.acquire(blocking=False):
+                return super().do_GET()
+            self.answer(200)
+            self.server.closed.wait()
+
+    one, first = gateway(), threading.Lock()
+    one.RequestHandlerClass = Rebooted
+    assert ticks_of(client.Run(one.url, patience_s=TIMEOUT_S).ticks(0)) == list(range(10))
+
+
+def test_a_learnt_gateway_of_the_same_run_is_believed_though_its_refusal_names_no_run(gateway):
+    learnt = gateway(input_code=413)
+    run = client.Run(gateway(input_code=503, other_gateways=[learnt.url]).url, patience_s=30)
+    with pytest.raises(client.Refused):
+        run.send({})

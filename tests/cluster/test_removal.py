@@ -38,7 +38,7 @@ def test_a_paused_run_outlives_every_machine_that_held_its_tick(machines, tmp_pa
     scenario = steady_fire(ticks=1_000_000).write(tmp_path)
     heads, first, later = (0, 1, 2), (3, 4, 5), (6, 7, 8)
     options = {"no_store": ",".join(map(machine_name, heads)), "no_workers": ",".join(map(machine_name, first))}
-    options["lasting"] = ",".join(map(machine_name, first + later))
+    options["lasting"] = ",".join(map(machine_name, heads + first + later))
     cluster = machines(scenario, 6, tick_ms=50, checkpoint_every=0, threads=1, **options)
     cluster.start(*heads, *first)
     cluster.await_tick(5)

@@ -98,9 +98,17 @@ def test_a_job_saves_and_resumes_when_out_of_time_and_when_preempted(slurm, tmp_
 
     # Preempted, and given a node that has none of its data in place of one that is gone.
     slurm("scontrol", "update", "NodeName=n1", "State=DRAIN", "Reason=test")
+    shutil.copytree(tmp_path / "cluster/credentials", tmp_path / "client")
+    settings = tmp_path / "cluster/cluster.toml"
+    settings.write_text(settings.read_text().replace("tick_ms = 20", "tick_ms = 21"))
     slurm("scontrol", "requeue", job)
     third = await_running(1, other_than=second["run"])
     assert third["origin"]["run"] == second["run"] and third["origin"]["tick"] >= second["tick"] > second["saved_tick"]
+
+    assert "tick_ms = 21" in settings.read_text()
+    as_before = ["--authority=client/authority.pem", "--token-file=client/read.token"]
+    for url in "https://127.0.1.2:8700", "https://127.0.1.4:8700":
+        eventually("an answer", lambda: third["run"] in slurm(TICKGRID, "status", "--json", "--url", url, *as_before))
 
     # Without a final snapshot it goes back to the nodes that have its disks.
     slurm("scontrol", "update", "NodeName=n1", "State=RESUME")

@@ -20,11 +20,11 @@ STAND_INS = {
 }
 
 
-def submit(folder, stand_ins=None, **settings):
+def submit(folder, stand_ins=None, options=(), **settings):
     for name, body in (STAND_INS | (stand_ins or {})).items():
         (folder / name).write_text(f"#!/bin/bash\n{body}\n")
         (folder / name).chmod(0o755)
-    command = ["bash", ROOT / "deploy/slurm/tickgrid.sbatch", "fire.toml", folder]
+    command = ["bash", ROOT / "deploy/slurm/tickgrid.sbatch", "fire.toml", folder, *options]
     settings |= {"PATH": f"{folder}:{os.environ['PATH']}", "SLURM_JOB_NODELIST": "node1", "SLURMD_NODENAME": "node1"}
     return subprocess.run(command, env=settings, cwd=folder, capture_output=True, text=True, timeout=TIMEOUT_S)
 
@@ -56,6 +56,14 @@ def test_a_job_that_is_submitted_again_with_other_disks_is_refused(tmp_path, at_
     disks = submit(tmp_path, **at_first).stdout.split()[-1]
     job = submit(tmp_path, TICKGRID_DISK="/disks/other")
     assert (job.returncode, job.stdout) == (2, "") and disks in job.stderr
+
+
+def test_a_job_that_has_moved_does_not_repeat_the_zones_of_its_old_nodes(tmp_path):
+    (tmp_path / "cluster.toml").write_text('name = "fire"\n')
+    (tmp_path / "snapshots/final").mkdir(parents=True)
+    stand_ins = {"tickgrid": STAND_INS["tickgrid"] + '; echo "$@"'}
+    job = submit(tmp_path, stand_ins, ["--zone", "east=old1"], TICKGRID_DISK="/disks")
+    assert "--moved-from" in job.stdout and "old1" not in job.stdout
 
 
 def test_a_node_that_cannot_learn_its_name_does_not_start(tmp_path):

@@ -11,6 +11,7 @@ from cluster import TIMEOUT_S, Cluster, eventually, tickgrid
 from harness import golden
 from harness.local import frozen
 from hotspot import steady_fire
+from machines import machine_name
 from snapshots import ENDLESS, assert_true_snapshot, index_of, new_fire, succeed, take_snapshot, write_inputs
 
 
@@ -60,11 +61,11 @@ def test_an_interrupted_snapshot_resumes_though_the_run_has_saved_other_ticks(up
     cluster.await_tick(5, "saved_tick")
     out = tmp_path / "snapshot"
 
-    def attempt(chunks):
+    def attempt(chunks, *options):
         with ThreadingHTTPServer(("127.0.0.1", 0), FailingRelay) as relay:
             relay.gateway, relay.room = cluster.gateway, threading.Semaphore(chunks)
             threading.Thread(target=relay.serve_forever, args=[0.02], daemon=True).start()
-            result = tickgrid("snapshot", "--url", f"http://127.0.0.1:{relay.server_port}", "--out", out)
+            result = tickgrid("snapshot", "--url", f"http://127.0.0.1:{relay.server_port}", "--out", out, *options)
             relay.shutdown()
         return result
 
@@ -74,10 +75,13 @@ def test_an_interrupted_snapshot_resumes_though_the_run_has_saved_other_ticks(up
     tick = saved = int((out / "unfinished-snapshot").read_text())
     for _ in range(4):
         saved = cluster.await_tick(saved + 1, "saved_tick")["saved_tick"]
-    resumed = attempt(2)
+    shutil.copytree(out, tmp_path / "newest")
+    resumed = attempt(2, "--tick", tick)
     assert resumed.returncode == 0, resumed.stderr
     assert index_of(out)["tick"] == tick and len(list(out.glob("chunks/*"))) == 3
     assert_true_snapshot(out, scenario)
+    assert take_snapshot(tmp_path / "newest", "--dir", cluster.run_dir)["tick"] >= saved
+    assert_true_snapshot(tmp_path / "newest", scenario)
 
 
 @pytest.fixture(scope="module")
@@ -191,7 +195,7 @@ def test_machines_leave_a_final_snapshot(machines, tmp_path, ending):
 
 def test_machines_that_poll_no_gateway_withdraw_a_final_snapshot_and_stay_for_the_next(machines, tmp_path):
     scenario, shared = steady_fire(ENDLESS, radius=40).write(tmp_path), tmp_path / "shared"
-    cluster = machines(scenario, 5, tick_ms=20, threads=1, snapshots=shared, as_large=True)
+    cluster = machines(scenario, 5, tick_ms=20, threads=1, snapshots=shared, as_large=True, gateways=machine_name(0))
     cluster.start(0, 1, 2, 3)
     cluster.await_tick(0)
     eventually("the first machines to see it run", lambda: all((cluster.data(n) / "begun").exists() for n in range(4)))
@@ -227,5 +231,5 @@ def test_a_snapshot_is_not_final_if_an_input_has_come_since(machines, tmp_path):
         cluster.gateway.add_input(new_fire(0), "late")
         cluster.gateway.post("/v1/stop")
     statuses = {number: node.wait(TIMEOUT_S) for number, node in cluster.nodes.items()}
-    assert statuses == {number: int("taken an input since" in cluster.said(number)) for number in statuses}
+    assert statuses == {number: 3 * ("taken an input since" in cluster.said(number)) for number in statuses}
     assert index_of(shared / "final")["inputs"] == 1 if (shared / "final").exists() else any(statuses.values())

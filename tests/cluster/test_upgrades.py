@@ -4,30 +4,34 @@ import json
 import re
 import signal
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from cluster import TIMEOUT_S, TINY, assert_complete, assert_published, eventually, tickgrid
+from cluster import Cluster, TIMEOUT_S, TINY, assert_complete, assert_published, eventually, tickgrid
 from harness import golden
 from harness.local import TICKGRID
 from hotspot import Hotspot, spot, steady_fire
 
 ENDLESS = 1_000_000
+BUILD_ID = r"build ([\w-]+)"
 MULTIPLIER_OF_MIX = (0xC2B2AE35).to_bytes(4, "little")
 
 
 class Build:
     """The program under another build id, and perhaps with a hotspot model whose cells take other values."""
 
-    def __init__(self, path, changes_model):
-        self.first_id = re.search(r"build (\w+)", tickgrid("--version").stdout)[1]
-        self.id, self.path = self.first_id[2:] + ("01" if changes_model else "00"), str(path)
-        program = Path(TICKGRID).read_bytes().replace(bytes.fromhex(self.first_id), bytes.fromhex(self.id))
+    def __init__(self, path, changes_model, keeps_gnu_id=False):
+        self.first_id, self.path = re.search(BUILD_ID, tickgrid("--version").stdout)[1], str(path)
+        program, gnu_id = Path(TICKGRID).read_bytes(), bytes.fromhex(self.first_id.partition("-")[0])
+        if not keeps_gnu_id:
+            program = program.replace(gnu_id, gnu_id[1:] + bytes([changes_model]))
         if changes_model:
             assert MULTIPLIER_OF_MIX in program
             program = program.replace(MULTIPLIER_OF_MIX, b"\x37" + MULTIPLIER_OF_MIX[1:])
         path.write_bytes(program)
         path.chmod(0o755)
+        self.id = re.search(BUILD_ID, self("--version").stdout)[1]
 
     def __call__(self, *words):
         return subprocess.run([self.path, *map(str, words)], capture_output=True, text=True, timeout=TIMEOUT_S)
@@ -73,6 +77,18 @@ def test_another_model_is_refused_and_leaves_the_run_as_it_was(up, reference, ot
     cluster = up(TINY, 2, tick_ms=0, stay=True)
     assert_complete(cluster.stream(199), reference(TINY))
     assert [build["basis"] for build in cluster.await_state("finished")["builds"]] == ["first"]
+
+
+def test_a_program_that_is_patched_under_its_old_build_id_is_another_build(
+    up: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    up(TINY, 2, tick_ms=0, ticks=5).finish()
+    assert_refused(up(TINY, 2, tick_ms=0, program=Build(tmp_path / "patched", True, keeps_gnu_id=True).path), 0)
+
+
+def test_a_stripped_program_is_the_same_build(tmp_path: Path) -> None:
+    subprocess.run(["strip", TICKGRID, "-o", tmp_path / "stripped"], check=True)
+    assert subprocess.check_output([tmp_path / "stripped", "--version"], text=True) == tickgrid("--version").stdout
 
 
 def test_a_difference_that_shows_only_after_a_live_input_is_found(up, tmp_path, same_model, other_model):
@@ -125,14 +141,45 @@ def test_the_operator_can_force_another_model_and_the_run_records_it(up, tmp_pat
     assert cluster.await_tick(resumed_at + 10)["builds"] == other_model.history(resumed_at, "forced")
 
 
-def test_a_forced_model_never_contradicts_a_published_tick(up, tmp_path, other_model):
+def test_a_forced_model_keeps_the_saved_ticks_and_computes_the_others_anew(up, tmp_path, other_model):
     scenario = steady_fire(ENDLESS, radius=30).write(tmp_path)
+    old = up(scenario, 2, tick_ms=0, ticks=20).finish()
+    assert tickgrid("snapshot", "--dir", tmp_path / "cluster/run", "--out", tmp_path / "saved").returncode == 0
     cluster = up(scenario, 2, tick_ms=10, checkpoint_every=0)
     cluster.await_tick(200)
+    # These fill the log, so that some of the unsaved ticks' records are in an archive.
+    ballast = {"spot": {"rounds": 1, "keys": [[900_000 + n, 1 << 30, 1 << 30, 1, 0] for n in range(1500)]}}
+    while len(list(cluster.run_dir.glob("stores/*/archive-*.chunk"))) < 3:
+        cluster.gateway.post("/v1/inputs", ballast)
+    last = cluster.await_tick(cluster.await_tick(0)["tick"] + 30)["tick"] + 20
     cluster.crash()
+
     cluster = up(scenario, 2, tick_ms=10, force_upgrade=True, program=other_model.path)
-    assert cluster.up.wait(TIMEOUT_S) == 1 and "differs from the original" in cluster.complaints()
-    assert not cluster.records()
+    assert cluster.await_tick(last, "saved_tick")["builds"] == other_model.history(20, "forced")
+    assert "ticks 20 to" in cluster.complaints()
+    new = other_model("reference", "--from", tmp_path / "saved", "--force-upgrade", "--ticks", last + 1)
+    expected = old + golden.parse_lines(new.stdout)
+    assert_complete(cluster.stream(last), expected)
+    stop(cluster)
+    printed = {record["tick"]: record["digest"] for record in cluster.records()}
+    assert [printed.get(record["tick"]) for record in expected[20:]] == [record["digest"] for record in expected[20:]]
+    assert other_model("snapshot", "--dir", cluster.run_dir, "--out", tmp_path / "mixed").returncode == 0
+    assert_complete(golden.read(tmp_path / "mixed/records.jsonl")[: last + 1], expected)
+    assert_complete(up(scenario, 2, tick_ms=10, program=other_model.path).stream(last), expected)
+
+
+def test_a_paused_run_that_was_forced_goes_on_from_its_snapshot(up, tmp_path, other_model):
+    scenario = steady_fire(ENDLESS, radius=30).write(tmp_path)
+    cluster = up(scenario, 1, tick_ms=10)
+    cluster.await_tick(5)
+    tick = cluster.gateway.post("/v1/pause").json()["tick"]
+    cluster.await_tick(tick, "saved_tick")
+    cluster.crash()
+    cluster = up(scenario, 1, tick_ms=10, force_upgrade=True, program=other_model.path)
+    cluster.await_status("the upgrade", lambda now: len(now["builds"]) == 2)
+    assert other_model("snapshot", "--url", cluster.gateway.url, "--out", tmp_path / "final").returncode == 0
+    moved = other_model("reference", "--from", tmp_path / "final", "--ticks", tick + 3)
+    assert moved.returncode == 0, moved.stderr
 
 
 def test_an_interrupt_that_saves_leaves_no_tick_to_replay(up, tmp_path):

@@ -36,6 +36,31 @@ def test_a_stopped_run_is_left_as_it_was_and_can_be_read_twice_at_once(run):
     assert files_in(run) == before
 
 
+def test_a_machine_is_verified_with_no_temporary_folder(machines):
+    """The packaged timer may write nowhere."""
+    cluster = machines(TINY, 3, tick_ms=0, ticks=20)
+    cluster.start(0, 1, 2)
+    cluster.await_exit()
+    where = "--cluster", cluster.cluster, "--data", *map(cluster.data, range(3))
+    result = tickgrid("verify", *where, env=os.environ | {"TMPDIR": "/proc"})
+    assert result.stdout.endswith("UNKNOWN\n"), result.stderr
+
+
+def test_a_store_that_has_lost_its_scenarios_fingerprint_is_named(run):
+    lost = next(run.glob("stores/*/scenario-fingerprint"))
+    lost.unlink()
+    assert f"missing: {lost}" in tickgrid("verify", "--dir", run).stdout
+
+
+def test_a_running_store_mends_its_scenario(up):
+    cluster = up(TINY, 1, tick_ms=0, ticks=20, stay=True)
+    mark = eventually("a copy", lambda: next(cluster.run_dir.glob("stores/*/scenario-fingerprint"), None))
+    text = mark.with_name("scenario-scenario.toml")
+    sound = text.read_bytes()
+    text.write_bytes(sound[::-1])
+    eventually("its repair", lambda: text.read_bytes() == sound)
+
+
 def test_a_run_without_etcd_is_not_sound_and_gets_no_new_one(run):
     shutil.rmtree(run / "etcd")
     assert verdict("--dir", run) == (1, "NOT SOUND")
@@ -117,6 +142,19 @@ def test_one_member_may_be_behind_but_not_two(up):
     assert verdict("--dir", first.run_dir) == (1, "NOT SOUND")
 
 
+def test_a_log_that_is_cut_between_two_records_is_damaged(up):
+    first = up(TINY, 1, tick_ms=20, ticks=100, stay=True)
+    finish_whole(first)
+    (wal,) = first.run_dir.glob("etcd/1/**/wal/*.wal")
+    with open(wal, "r+b") as file:
+        ends = []
+        while any(header := file.read(8)):
+            ends.append(file.seek(int.from_bytes(header[:7], "little") + (header[7] & 7), 1))
+        file.truncate(ends[20])
+    result = tickgrid("verify", "--dir", first.run_dir)
+    assert result.returncode == 1 and "has lost its end" in result.stdout, result.stdout
+
+
 def test_members_that_are_slow_to_start_are_waited_for(run, tmp_path, monkeypatch):
     slow = tmp_path / "etcd"
     slow.write_text(f'#!/bin/sh\n[ "$1" = --version ] || sleep 12\nexec {shutil.which("etcd")} "$@"\n')
@@ -124,3 +162,29 @@ def test_members_that_are_slow_to_start_are_waited_for(run, tmp_path, monkeypatc
     monkeypatch.setenv("TICKGRID_ETCD", str(slow))
     status, words = verdict("--dir", run)
     assert status == 0 and words.startswith("sound")
+
+
+@pytest.mark.parametrize("files", ["*.piece", "scenario-*"])
+def test_damage_to_what_a_rescue_reads_is_not_sound(run, files):
+    for path in run.glob(f"stores/*/{files}"):
+        path.write_bytes(b"rot")
+    assert verdict("--dir", run) == (1, "NOT SOUND")
+
+
+def test_a_store_whose_scenario_has_too_few_ticks_is_named_and_not_rescued_from(up, tmp_path):
+    scenario = steady_fire(1000, radius=20).write(tmp_path)
+    for ticks in 1000, 3000:
+        scenario.write_text(scenario.read_text().replace("ticks = 1000", f"ticks = {ticks}"))
+        cluster = up(scenario, 1, tick_ms=0, ticks=ticks // 200)
+        cluster.finish()
+    copies = sorted(cluster.run_dir.glob("stores/*/scenario-ticks"))
+    for copy in copies[:-1]:
+        copy.write_text("2000\n")
+    result = tickgrid("verify", "--dir", cluster.run_dir)
+    assert result.returncode != 0 and str(copies[0]) in result.stdout
+    tickgrid("snapshot", "--stores", cluster.run_dir, "--out", tmp_path / "rescued")
+    assert (tmp_path / "rescued/scenario-copy/ticks").read_text() == "3000\n"
+
+    text = copies[-1].with_name("scenario-scenario.toml")
+    text.unlink()
+    assert f"missing: {text}" in tickgrid("verify", "--dir", cluster.run_dir).stdout

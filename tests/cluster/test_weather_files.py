@@ -3,10 +3,8 @@
 import json
 
 import pytest
-from cluster import tickgrid, with_ticks
+from cluster import tickgrid
 from fires import CALM, write_scenario
-from harness import golden
-from snapshots import take_snapshot
 
 KEYS = "wind_mph,wind_from_deg,m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct"
 READINGS = ["10.5,270,4.5,5,7,40,70", "0,0,4.5,5,7,40,70", "12,247.5,3.5,5,7,40,70"]
@@ -247,11 +245,9 @@ def test_fractions_of_a_day_are_not_taken_for_hours(tmp_path, weather):
     assert fire(tmp_path, weather.replace("hour", "hours_since_start"))
 
 
-@pytest.mark.parametrize("hours", [[0, 0.003], [0, 0.5, 2], [0, 1, 4 / 3], [0, 0.5, 5 / 3]], ids=str)
-def test_fractions_of_an_hour_are_read(tmp_path, hours):
-    """As days the first two would be no table of weather. The others end with the run."""
-    short = dict(tick_s=200)
-    assert fire(tmp_path, table("hour", hours), **short) == fire(tmp_path, table("hours_since_start", hours), **short)
+@pytest.mark.parametrize("days", [[0, 0.003], [0, 0.5, 2], [0, 1, 4 / 3], [0, 0.5, 5 / 3]], ids=str)
+def test_days_are_not_taken_for_hours_though_they_are_far_apart_or_end_with_the_run(tmp_path, days):
+    assert "fractions of a day" in refusal(tmp_path, table("hour", days), tick_s=200)
 
 
 @pytest.mark.parametrize("hours", [[0, 0.25, 0.5], [0, 0.17, 0.33], [0, 0.0833, 0.1667]], ids=str)
@@ -263,20 +259,6 @@ def test_times_of_a_day_are_refused_however_long_the_run_is(tmp_path, hours):
         assert "rename it to hours_since_start" in refusal(tmp_path, table("hour", hours), **run_of)
 
 
-def test_more_ticks_raise_no_doubt_about_the_hours_of_a_run_that_has_begun(up, tmp_path):
-    weather, settings = table("hour", [0, 0.75, 1.5]), dict(tick_s=810, embers=dict(per_hectare=0))
-    settings["landscape"] = dict(generate="uniform", fuel=181, side_m=3000)
-    expected = fire(tmp_path, weather.replace("hour", "hours_since_start"), **settings)["digest"]
-    refused = run(tmp_path, weather, **settings)
-    assert "fractions of a day" in refused.stderr
-    long = tmp_path / refused.args[-1]
-    cluster = up(with_ticks(long, 10, tmp_path / "short.toml"), 1, tick_ms=0)
-    cluster.finish()
-    take_snapshot(tmp_path / "snapshot", "--dir", cluster.run_dir)
-    assert golden.reference(long, "--from", tmp_path / "snapshot")[-1]["digest"] == expected
-    assert up(long, 1, tick_ms=0, stay=True).stream(29)[-1]["digest"] == expected
-
-
 def test_fractions_of_an_hour_are_read_where_they_cannot_be_days(tmp_path):
     def lasting(hours, weather):
         return fire(tmp_path, weather, tick_s=120 * hours, embers=dict(per_hectare=0), landscape=slow)
@@ -284,8 +266,6 @@ def test_fractions_of_an_hour_are_read_where_they_cannot_be_days(tmp_path):
     slow = dict(generate="uniform", fuel=181, side_m=3000)
     dated = table("valid,hour", [f"2024-08-01 8:{15 * n:02},{n / 4}" for n in range(3)])
     assert lasting(8, dated) == lasting(8, table("hours_since_start", [0, 0.25, 0.5]))
-    for hours, times in [(8, [0, 0.25, 5]), (30, [0, 0.25, 13.25])]:
-        assert lasting(hours, table("hour", times)) == lasting(hours, table("hours_since_start", times))
 
 
 def station(folder, heading, rain, minutes=60):

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 import tickgrid as client
 from cluster import assert_complete, assert_moved, assert_published, tickgrid
-from fires import CALM, Landscape, data_folder, exported, write_scenario
+from fires import CALM, CROWN_UNITS, Landscape, data_folder, exported, write_scenario
 from harness import golden
 from harness.local import ROOT, victim
 from osgeo import ogr
@@ -71,7 +71,7 @@ def test_the_days_news_replays_exactly_through_moves_and_a_death(up, land):
     land.values |= dict(canopy_base_height=trees * 5, canopy_bulk_density=trees * 25)
     winds = land.write("winds.tif", 6 + np.indices((3, 13, 15)).sum(axis=0) % 5, plot_m=300)
     weather = CALM | dict(wind_m_s=winds, wind_from_deg=290, band_s=200)
-    layers = land.layers() | dict(canopy_base_height_unit="dm")
+    layers = land.layers() | CROWN_UNITS
     scenario = land.scenario(layers, ticks=ENDLESS, weather=weather, tick_s=4, embers=dict(delay_s=60))
     cluster = up(scenario, 3, tick_ms=10, repartition_every=0.3, checkpoint_every=0.5)
     run = client.Run(cluster.gateway.url, patience_s=240)

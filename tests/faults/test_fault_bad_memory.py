@@ -107,7 +107,8 @@ def without_doubtful_answers(history, halts, flipped_s, stopped_s):
             return False
         status = entry["answer"]
         is_halted = status["state"] == "halted" and entry["asked_s"] < stopped_s
-        is_starting = status["state"] == "starting" and status["tick"] is None and entry["got_s"] > stopped_s
+        awaits_its_log = status["state"] == "starting" or status["reason_kind"] in ("etcd_unavailable", "no_leader")
+        is_starting = awaits_its_log and status["tick"] is None and entry["got_s"] > stopped_s
         is_the_same = all(status[key] == halt[key] for halt in halts.values() for key in ("alarm", "generation"))
         return (is_halted or is_starting) and is_the_same
 

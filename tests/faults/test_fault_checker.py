@@ -233,6 +233,14 @@ def test_each_doctored_history_is_caught(tmp_path):
     assert history.repeated_ticks(2), "a rollback would pass for a new generation that replays nothing"
     assert_caught(history, set(checker.CHECKS) - OF_FURTHER_CLIENTS)
 
+    # Without any log, the acknowledgements alone tell a right tick from a wrong one.
+    unclosed = History([entry for entry in history.entries if not entry["kind"].endswith("input_log")])
+    truth, end = Truth.compute(HOTSPOT, unclosed), unclosed.first_uncertain_tick()
+    checker.require_no_wrong_tick(unclosed, truth)
+    [record for record in unclosed.answers("tick") if record["tick"] < end][-1]["digest"] = "0" * 16
+    with pytest.raises(AssertionError, match="1 wrong ticks"):
+        checker.require_no_wrong_tick(unclosed, truth)
+
 
 def assert_caught(good, checks):
     for check, doctor in (each for each in DOCTORS if each[0] in checks):

@@ -4,7 +4,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from faultlab.machine import Machine, wait_until
+from faultlab.machine import Machine, cut, wait_until
 from faultlab.trial import is_outside_the_protocol, under_load
 
 LAYOUT = [
@@ -68,3 +68,28 @@ def test_a_replaced_machine_that_boots_again_leaves_its_replacement_in_etcd(tmp_
             assert_starts_without_rejoining(old)
             with third.down():
                 trial.goes_on()
+
+
+@is_outside_the_protocol
+def test_a_replaced_machine_stays_out_of_etcd_though_the_leader_has_its_old_address(tmp_path):
+    with under_load(tmp_path, names=True) as trial:
+        first_leader = trial.etcd_leader()
+        old, stale = (member for member in trial.having("etcd") if member is not first_leader)
+        old.power_off()
+        new = give_its_name_to_another(trial, old)
+        new.start()
+        wait_until("it votes", lambda: "votes again" in Path(f"{new.disk}.log").read_text())
+        stale.hosts_file = old.hosts_file
+        stale.restart()
+
+        def leads():
+            if (leader := trial.etcd_leader()) is not stale:
+                if status := trial.ask_etcd(stale, "maintenance/status"):
+                    trial.ask_etcd(leader, "maintenance/transfer-leadership", targetID=status["header"]["member_id"])
+            return leader is stale
+
+        wait_until(f"{stale} leads etcd", leads)
+        assert_starts_without_rejoining(old)
+        old.power_off()
+        with cut([first_leader], [new]):  # so nobody hears the replacement's supervisor
+            assert_starts_without_rejoining(old)

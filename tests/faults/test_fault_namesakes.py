@@ -65,3 +65,16 @@ def test_a_stale_name_that_leads_to_a_machine_of_another_name_holds_nobody_back(
             new.hosts_file.read_text().replace(f"{new.address} ", f"{trial.machines[0].address} ")
         )
         assert " is machine 3 of " in boot(new)
+
+
+def test_a_replaced_machine_with_its_name_in_its_own_hosts_file_does_no_harm(tmp_path):
+    with replaced_machine(tmp_path) as (trial, old, new):
+        old.hosts_file = tmp_path / "own-hosts"
+        old.hosts_file.write_text(new.hosts_file.read_text().replace(f"{new.address} ", "127.0.1.1 "))
+        boot(old)
+        wait_until(
+            "the old machine is refused",
+            lambda: any("its name leads to another machine" in machine.logged("*") for machine in trial.machines),
+        )
+        for _ in range(3):
+            trial.goes_on()

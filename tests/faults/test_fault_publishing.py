@@ -13,9 +13,9 @@ from tickgrid import Run
 from faultlab.history import History
 from faultlab.machine import LIMIT_S, cut, wait_until
 from faultlab.network import send
-from faultlab.program import json_lines, tickgrid
+from faultlab.program import tickgrid
 from faultlab.trial import has_its_own_replicas, in_each_mode, under_load
-from test_fault_replicas import outages, pairs
+from test_fault_replicas import outages, pairs, ticks_logged
 from test_fault_spares import HEADS
 
 LAYOUT = HEADS + [("worker",)] * 3
@@ -152,10 +152,6 @@ def test_the_machines_of_both_leaders_and_of_a_gateway_fail_at_once(tmp_path, na
 
 def test_a_checkpoint_survives_its_leader(tmp_path, monkeypatch):
     """The workers take their snapshots while the leader that ordered them is frozen, and it never wakes."""
-
-    def ticks_logged(machines, role, event):
-        lines = [line for machine in machines for line in json_lines(machine.logged(role).rpartition("\n")[0])]
-        return {int(line["text"].split()[1].rstrip(",")) for line in lines if line["event"] == event}
 
     def unsaved_snapshots():
         saving = ticks_logged(trial.machines, "coordinator", "saving")

@@ -12,7 +12,7 @@ from faultlab.history import History
 from faultlab.machine import LIMIT_S, crash_together, cut, down_together
 from faultlab.mixture import SEEDS, draw_fault
 from faultlab.network import address_of
-from faultlab.program import DISC, HEAVY, HOTSPOT, SHOWERS, WILDFIRE, tickgrid
+from faultlab.program import DISC, HEAVY, HOTSPOT, SHOWERS, WILDFIRE, tickgrid, json_lines
 from faultlab.trial import has_its_own_replicas, in_each_mode, is_protected, shards, spares, under_load
 from test_fault_memory import FIRE_TICKS, LIMIT_MIB, assert_within_memory, light_fire, workers_asked_for
 from test_fault_spares import HEADS
@@ -93,7 +93,9 @@ def recorded_statuses(folder):
     [(HOTSPOT, "slices", None), (HOTSPOT, "pause", None), (WILDFIRE, "slices", None), (HEAVY, "slices", 0)],
     ids=["hotspot-slices", "hotspot-pause", "wildfire-slices", "unpaced"],
 )
-def test_one_replica_fails_and_protection_returns(tmp_path, scenario, mode, tick_ms):
+def test_one_replica_fails_and_protection_returns(tmp_path, request, scenario, mode, tick_ms):
+    if scenario is WILDFIRE:  # it grows, and a run that is behind for half a minute gives up its pairs
+        request.getfixturevalue("first_call_on_processors")
     with replicated(tmp_path, mode=mode, scenario=scenario, tick_ms=tick_ms) as trial:
         for turn, name in enumerate(OUTAGES):
             victim = pairs(trial)[0][turn % 2]
@@ -285,13 +287,21 @@ def test_replicas_are_given_up_before_the_run_halts(tmp_path, mode):
     assert any(status["unprotected_shards"] for status in recorded_statuses(tmp_path)), "no replica was given up"
 
 
-def assert_resumed_from_saves(folder, saves):
+def ticks_logged(machines, role, event):
+    lines = [line for machine in machines for line in json_lines(machine.logged(role).rpartition("\n")[0])]
+    return {int(line["text"].split()[1].rstrip(",")) for line in lines if line["event"] == event}
+
+
+def assert_resumed_from_saves(trial, folder, saves):
     """`saves` has, by generation, a tick that was acknowledged as saved in it just before a rollback."""
     history = History.read(folder / "history.jsonl")
     for generation, saved in saves.items():
         records = [record for record in history.answers("tick") if record["generation"] > generation]
         first = min(records, key=lambda record: record["tick"])
-        assert first["tick"] - 1 == first["saved_tick"] >= saved, first
+        assert first["tick"] - 1 >= first["saved_tick"] >= saved, first
+        # With five stores, a later checkpoint may be in the log, and not count as saved until its third copies exist.
+        assert first["tick"] - 1 == first["saved_tick"] or len(trial.having("store")) >= 5, first
+        assert first["tick"] - 1 in ticks_logged(trial.machines, "coordinator", "saved"), first
 
 
 def test_both_replicas_are_destroyed_with_their_disks_just_after_a_save(tmp_path):
@@ -306,7 +316,7 @@ def test_both_replicas_are_destroyed_with_their_disks_just_after_a_save(tmp_path
                 with trial.destroyed(*both):
                     trial.wait_for("it has rolled back", lambda status: status["generation"] > generation)
                     trial.goes_on()
-    assert_resumed_from_saves(tmp_path, saves)
+    assert_resumed_from_saves(trial, tmp_path, saves)
 
 
 def held_only_by(pair, stores):
@@ -334,7 +344,7 @@ def test_both_replicas_are_destroyed_just_after_a_save_that_a_third_store_has_mi
                         loss.enter_context(trial.destroyed(*both))
                         trial.wait_for("it rolls back", lambda status: status["generation"] > generation)
                     trial.goes_on()
-    assert_resumed_from_saves(tmp_path, saves)
+    assert_resumed_from_saves(trial, tmp_path, saves)
 
 
 def test_one_of_only_two_pairs_is_destroyed_just_after_a_save_that_a_store_has_missed(tmp_path):
@@ -357,7 +367,7 @@ def test_one_of_only_two_pairs_is_destroyed_just_after_a_save_that_a_store_has_m
                         loss.enter_context(trial.destroyed(*both))
                     trial.halts("stores")
                 trial.wait_for("it rolls back", lambda status: status["generation"] > generation)
-    assert_resumed_from_saves(tmp_path, saves)
+    assert_resumed_from_saves(trial, tmp_path, saves)
 
 
 @in_each_mode

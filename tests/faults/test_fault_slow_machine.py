@@ -38,7 +38,7 @@ def test_a_machine_behind_a_capped_link_is_named_and_relieved(tmp_path):
 
 @pytest.mark.not_in("restless", "replicas", "indirect")
 def test_a_machine_behind_a_capped_link_is_relieved_in_a_run_that_rebuilds(tmp_path):
-    """It may be rebuilt on a suspicion before its link is judged. Then it is idle, and shows no symptom."""
+    """It may be rebuilt on a suspicion before its link is judged. Then it is idle, and its link is tested."""
     with under_load(tmp_path, layout=FIVE_TOGETHER, scenario=DISC, tick_ms=100) as trial:
         working = [worker["machine"] for worker in in_use(trial.wait_for("it answers"))]
         victim = [machine for machine in trial.machines if machine.address in working][-1]
@@ -47,11 +47,11 @@ def test_a_machine_behind_a_capped_link_is_relieved_in_a_run_that_rebuilds(tmp_p
         def is_relieved(status):
             its = [worker for worker in in_use(status) if worker["machine"] == victim.address]
             is_named = any(
-                slow["machine"] == victim.address and slow["cause"] == "link" and 0 < slow["share"] <= 0.25
+                slow["machine"] == victim.address and slow["cause"] == "link" and slow["share"] <= 0.25
                 for slow in status["slow_machines"]
             )
-            return not its or (is_named and sum(worker["cells"] for worker in its) < status["cells"] * fair_share / 2)
+            return is_named and sum(worker["cells"] for worker in its) < status["cells"] * fair_share / 2
 
         with trial.fault(f"{victim} is capped"), victim.network.capped(mbit=round(40 * fair_share)):
-            trial.wait_for("it is idle, or named and has handed over most of its cells", is_relieved)
+            trial.wait_for("it is named, and has handed over most of its cells", is_relieved)
             trial.goes_on()

@@ -48,7 +48,7 @@ def threaded(folder, scenario, mode, tick_ms, *options, threads=THREADS, **more)
 def test_threaded_workers_are_struck_in_moves_and_checkpoints(tmp_path, scenario, mode, tick_ms):
     strikes = [("tiles_shipped:2", "kill"), ("snapshot_begun:2", "stop"), ("snapshot_begun:2", "kill")]
     strikes += [("tiles_shipped:2", "stop")]
-    with threaded(tmp_path, scenario, mode, tick_ms, rolls_back=True) as trial:
+    with threaded(tmp_path, scenario, mode, tick_ms, rolls_back=True, needs_spares=scenario == WILDFIRE) as trial:
         for machine, (event, action) in zip(2 * trial.having("worker"), strikes):
             with trial.fault(f"{action} {machine} at {event}", may_roll_back=WITH_ONE_REPLICA):
                 with struck(trial, machine, event, action):
@@ -117,8 +117,11 @@ def test_a_worker_whose_threads_hang_is_named(tmp_path):
 
 
 def test_threaded_workers_keep_to_a_tight_memory_limit(tmp_path):
-    """Each has the room that docs/operating/sizing.md asks for its threads, and little more."""
-    limit_mib, threads = 80, (4, 2, 3)
+    """Each has the room that docs/operating/sizing.md asks for its threads, and little more.
+
+    The fire needs a third more than that. One that just fits would halt the run only if the forecast overshot.
+    """
+    limit_mib, threads = 72, (4, 2, 3)
 
     def is_short(status):
         return workers_asked_for(status) > trial.workers()

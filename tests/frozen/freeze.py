@@ -14,6 +14,7 @@ from fires import CALM, Landscape, write_scenario
 from hotspot import steady_fire
 
 ENDLESS = 100_000
+ENDINGS = ["stopped", "killed", "paused", "finished", "terminated"]
 PACE = dict(tick_ms=50, checkpoint_every=2, threads=1)
 # Logs and these other files hold paths, and credentials hold keys. No run needs them to go on.
 LEFT_OUT = ["logs", "*.log", "processes.json", "home", "credentials", "stdout", "stderr"]
@@ -27,6 +28,10 @@ FIRE_INPUTS = [
     {"kind": "firebreak", "line": [[160, 60], [170, 250]], "width_m": 20},
     {"kind": "wind", "speed_m_s": 3, "from_deg": 315},
 ]
+
+
+def storage_version():
+    return int(re.search(r"storage format (\d+)", tickgrid("--version").stdout)[1])
 
 
 def scenario_and_inputs(model, folder):
@@ -60,14 +65,14 @@ def play(start, order, folder, inputs, ending, wants_archive):
         cluster.await_tick(5 * number)
         bound = cluster.gateway.add_input(one, f"key-{number}")
     tick = cluster.await_tick(bound, "saved_tick")["saved_tick"]
-    if ending == "killed":
+    if ending in ("killed", "terminated"):
         # Only the log has this one.
-        cluster.gateway.add_input(inputs[0], "last-words")
+        cluster.await_tick(cluster.gateway.add_input(inputs[0], "last-words") + 5)
     told = {"inputs": cluster.gateway.get("/v1/inputs").body.decode(), "records": cluster.stream(tick)}
     if ending == "paused":
         tick = order("pause")
         cluster.await_tick(tick, "saved_tick")
-    elif ending != "killed":
+    elif ending not in ("killed", "terminated"):
         tick = order("stop")
     return cluster, told | {"saved_tick": tick}
 
@@ -75,7 +80,7 @@ def play(start, order, folder, inputs, ending, wants_archive):
 def freeze(name, folder, sources, at_end):
     model, launcher, ending = name.split("-")
     scenario, inputs = scenario_and_inputs(model, sources)
-    subnet = ["stopped", "killed", "paused", "finished"].index(ending) if model == "hotspot" else 4
+    subnet = 10 * storage_version() + ENDINGS.index(ending) + len(ENDINGS) * (model != "hotspot")
     names = [f"127.63.{subnet}.{n}" for n in (1, 2, 3)]
     where = ["--dir", folder / "run"] if launcher == "up" else ["--cluster", folder / "cluster"]
     if launcher == "nodes":
@@ -98,12 +103,14 @@ def freeze(name, folder, sources, at_end):
         return int(tickgrid(command, *where, check=True).stdout.split()[-1])
 
     def await_exit(cluster):
+        if (launcher, ending) == ("up", "terminated"):
+            return cluster.up.wait()
         return cluster.finish() if launcher == "up" else cluster.await_exit()
 
     cluster, told = play(start, order, folder, inputs, ending, model != "wildfire_long_ticks")
-    if launcher == "nodes" and model != "hotspot":
-        assert ending == "paused", "a cluster is exported only while it is up"
-        tickgrid("export", *where, "--out", folder / "export", check=True)
+    if ending == "terminated":
+        for supervisor in [cluster.up] if launcher == "up" else cluster.nodes.values():
+            supervisor.terminate()
     if ending in ("killed", "paused"):
         cluster.crash()
         eventually("the lock", lambda: not machines.is_held(folder / "run/lock"))
@@ -112,8 +119,10 @@ def freeze(name, folder, sources, at_end):
     if ending == "finished":
         told["saved_tick"] += 20
         await_exit(start(ticks=told["saved_tick"] + 1))
-    if launcher == "up" and model != "hotspot":
-        tickgrid("export", *where, "--out", folder / "export", check=True)
+    stored = where if launcher == "up" else ["--stores", *map(nodes.data, range(3))]
+    tickgrid("snapshot", *stored, "--out", folder / "snapshot", check=True)
+    if model != "hotspot":
+        tickgrid("export", "--from", folder / "snapshot", "--out", folder / "export", check=True)
     (folder / "told.json").write_text(json.dumps(told | {"machines": names}))
 
 
@@ -126,8 +135,8 @@ def pack(folder, archive):
 
 
 if __name__ == "__main__":
-    version = re.search(r"storage format (\d+)", tickgrid("--version").stdout)[1]
-    target = Path(__file__).resolve().parent / ("old" if int(version) < 9 else "") / f"format-{version}"
+    version = storage_version()
+    target = Path(__file__).resolve().parent / ("old" if version < 9 else "") / f"format-{version}"
     target.mkdir(parents=True, exist_ok=True)
     if "--threads" not in tickgrid("up", "--help").stdout:
         del PACE["threads"]

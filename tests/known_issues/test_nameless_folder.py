@@ -6,7 +6,11 @@ from test_lost_owner import lose_every_name
 from test_restored_while_away import says_within
 
 
-@pytest.mark.xfail(strict=False, reason="the folder may be another run's, and two restarted stores may have old disks")
+@pytest.mark.xfail(
+    shows="assert says_within",
+    strict=False,
+    reason="the folder may be another run's, and two restarted stores may have old disks",
+)
 def test_the_run_resumes_though_one_store_has_lost_every_name(three_machines):
     cluster = three_machines
     cluster.start(0, 1, 2)

@@ -1,34 +1,20 @@
-"""etcd is founded again from a member that was behind, and the stores that knew better are as old as it is."""
+"""Most disks are old, and nothing on them shows it."""
 
 import shutil
 
 import pytest
-from test_etcd_rot import EARLY, add_input
-from test_etcd_votes import await_seated
+from machines import Machines
+from test_suspect_disks import cut_power_after_an_input, restore
 
 
-@pytest.mark.xfail(strict=False, reason="no disk that is left has ever heard of the input")
-def test_a_survivor_that_was_behind_is_noticed_though_most_stores_are_old(three_machines, tmp_path):
-    cluster = three_machines
-    cluster.start(0, 1, 2)
-    await_seated(cluster.data(number) / "etcd" for number in range(3))
-    cluster.await_tick(20, "saved_tick")
-    cluster.crash()
-    for number in (0, 1):
-        shutil.copytree(cluster.data(number) / "store", tmp_path / f"backup-{number}")
-    shutil.copytree(cluster.data(2), tmp_path / "behind", ignore=shutil.ignore_patterns("*.tmp"))
-    cluster.start(0, 1, 2)
-    cluster.await_tick(0)
-    add_input(cluster, EARLY)
-    cluster.crash()
-    cluster.forget_disks()
+class InputLostInSilence(Exception):
+    pass
 
-    shutil.rmtree(cluster.data(2))
-    (tmp_path / "behind").rename(cluster.data(2))
-    for number in (0, 1):
-        for folder in ("etcd", "store"):
-            shutil.rmtree(cluster.data(number) / folder)
-        (tmp_path / f"backup-{number}").rename(cluster.data(number) / "store")
-    cluster.start(0, 1, 2, refound_etcd=True)
-    status = cluster.await_status("a verdict", lambda status: "etcd has lost" in status["reason"] or status["tick"])
-    assert status["state"] == "halted"
+
+@pytest.mark.xfail(strict=False, raises=InputLostInSilence, reason="no disk that is left has ever heard of the input")
+def test_old_disks_that_look_like_the_originals_are_noticed(three_machines: Machines) -> None:
+    cluster = cut_power_after_an_input(three_machines)
+    restore(cluster, [0, 1], shutil.copy)
+    status = cluster.await_status("a verdict", lambda now: " lost" in now["reason"] or now["tick"])
+    if status["tick"] and not cluster.gateway.get("/v1/inputs").body:
+        raise InputLostInSilence

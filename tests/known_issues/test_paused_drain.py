@@ -4,7 +4,9 @@ import pytest
 from cluster import TINY
 
 
-@pytest.mark.xfail(strict=False, reason="tiles are handed over only between ticks, and a paused run has none")
+@pytest.mark.xfail(
+    shows="assert drained", strict=False, reason="tiles are handed over only between ticks, and a paused run has none"
+)
 def test_a_drain_of_a_paused_run_keeps_the_generation(start):
     cluster = start(TINY.read_text(), 2, tick_ms=200, threads=1)
     cluster.await_workers(2)

@@ -19,7 +19,11 @@ def says_within(machines, seconds, holds):
     return False
 
 
-@pytest.mark.xfail(strict=False, reason="the old member and the one that lagged make a quorum, and outvote the newest")
+@pytest.mark.xfail(
+    shows="assert says_within",
+    strict=False,
+    reason="the old member and the one that lagged make a quorum, and outvote the newest",
+)
 def test_the_run_resumes_once_the_newest_disk_is_back(three_machines):
     cluster = three_machines
     cluster.start(0, 1, 2)

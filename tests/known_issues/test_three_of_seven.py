@@ -24,7 +24,11 @@ expect no etcd commits Alarm
 """
 
 
-@pytest.mark.xfail(strict=False, reason="it may have an old disk, and too few stores are up to confirm the log")
+@pytest.mark.xfail(
+    shows="commits Retirement: it did not happen",
+    strict=False,
+    reason="it may have an old disk, and too few stores are up to confirm the log",
+)
 @pytest.mark.parametrize("store", ["store0", "store3"])
 def test_three_stores_of_seven_carry_on_though_a_listed_one_restarts(tmp_path, store):
     story = tmp_path / "story.txt"

@@ -17,7 +17,11 @@ from test_machines import resume, run_and_crash
 from test_trusted_log import await_saving, await_witnesses
 
 
-@pytest.mark.xfail(strict=False, reason="a store that has restarted may have an old disk, so the third is awaited")
+@pytest.mark.xfail(
+    shows="assert_saves_beyond",
+    strict=False,
+    reason="a store that has restarted may have an old disk, so the third is awaited",
+)
 @pytest.mark.parametrize("rebooted", [False, True])
 def test_two_restarted_machines_of_three_resume(three_machines, rebooted):
     cluster = three_machines
@@ -32,7 +36,11 @@ def test_two_restarted_machines_of_three_resume(three_machines, rebooted):
     assert_saves_beyond(cluster, tick)
 
 
-@pytest.mark.xfail(strict=False, reason="the machine that kept running cannot know that it was not merely cut off")
+@pytest.mark.xfail(
+    shows="assert_saves_beyond",
+    strict=False,
+    reason="the machine that kept running cannot know that it was not merely cut off",
+)
 def test_the_run_resumes_after_the_leaders_node_was_killed_while_another_is_down(three_machines):
     cluster = three_machines
     cluster.start(0, 1, 2)
@@ -47,7 +55,11 @@ def test_the_run_resumes_after_the_leaders_node_was_killed_while_another_is_down
     assert_saves_beyond(cluster, tick)
 
 
-@pytest.mark.xfail(strict=False, reason="the leader cannot know that its own machine was not suspended meanwhile")
+@pytest.mark.xfail(
+    shows="assert_saves_beyond",
+    strict=False,
+    reason="the leader cannot know that its own machine was not suspended meanwhile",
+)
 def test_a_node_can_be_stopped_and_started_while_another_is_down(three_machines):
     cluster = three_machines
     cluster.start(0, 1, 2, grace=1)
@@ -60,7 +72,11 @@ def test_a_node_can_be_stopped_and_started_while_another_is_down(three_machines)
     assert_saves_beyond(cluster, tick)
 
 
-@pytest.mark.xfail(strict=False, reason="a store that has just returned vouches for nothing until it has caught up")
+@pytest.mark.xfail(
+    shows="assert_saves_beyond",
+    strict=False,
+    reason="a store that has just returned vouches for nothing until it has caught up",
+)
 def test_the_leader_can_be_killed_as_soon_as_the_third_machine_is_back(three_machines):
     cluster = run_and_crash(three_machines)
     resume(cluster, 0, 1)
@@ -71,7 +87,11 @@ def test_the_leader_can_be_killed_as_soon_as_the_third_machine_is_back(three_mac
     assert_saves_beyond(cluster, cluster.await_tick(0)["tick"])
 
 
-@pytest.mark.xfail(strict=False, reason="a store whose supervisor has restarted too may have an old disk")
+@pytest.mark.xfail(
+    shows="commits StoreLocation: it did not happen",
+    strict=False,
+    reason="a store whose supervisor has restarted too may have an old disk",
+)
 def test_new_stores_are_listed_once_a_crashed_one_of_three_is_back(tmp_path):
     """Transcript 57, in which that store is only killed."""
     stories = ROOT / "tests/transcripts"

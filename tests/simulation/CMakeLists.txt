@@ -64,11 +64,13 @@ endif()
 
 # Long runs of large or overloaded clusters, likewise.
 add_executable(scenario_tests scenarios/blame_test.cpp scenarios/busy_cluster_test.cpp scenarios/finished_run_test.cpp
+                              scenarios/bulky_work_test.cpp scenarios/full_memory_test.cpp
                               scenarios/one_core_test.cpp scenarios/refusals_test.cpp scenarios/slow_links_test.cpp
                               scenarios/cut_paths_test.cpp scenarios/eviction_test.cpp scenarios/large_parts_test.cpp
                               scenarios/late_worker_test.cpp scenarios/stall_test.cpp scenarios/full_links_test.cpp
                               scenarios/replica_test.cpp scenarios/large_cluster_test.cpp scenarios/takeover_test.cpp
-                              scenarios/cold_network_test.cpp)
+                              scenarios/cold_network_test.cpp scenarios/slow_spares_test.cpp
+                              scenarios/stuck_saving_test.cpp scenarios/upgrade_test.cpp)
 target_link_libraries(scenario_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 if(NOT TICKGRID_SANITIZE)
   gtest_discover_tests(scenario_tests TEST_FILTER "-KnownIssue.*:AThousandMachines.*" DISCOVERY_MODE PRE_TEST
@@ -80,7 +82,7 @@ add_custom_target(test_a_thousand_machines scenario_tests --gtest_filter=AThousa
 add_executable(rebuild_tests scenarios/rebuild_test.cpp)
 target_link_libraries(rebuild_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 if(NOT TICKGRID_SANITIZE)
-  gtest_discover_tests(rebuild_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
+  gtest_discover_tests(rebuild_tests TEST_FILTER "-KnownIssue.*" DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 endif()
 
 # Stores that are lost, removed or unreadable, in a run that rests.
@@ -88,11 +90,27 @@ add_executable(custody_tests scenarios/custody_test.cpp scenarios/cold_start_tes
 target_link_libraries(custody_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 gtest_discover_tests(custody_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 
+# The scenarios again, with the recovery that `init` chooses. Two replicas never rebuild, and a crew loads once for each
+# attempt. In the next two that are left out,
+# a move then meets a link that has just been capped, as in KnownIssue.AMoveJustAfterTheLinksAreCapped*.
+# The last two are in tests/known_issues/test_rebuilding_scenarios.py.
+if(NOT TICKGRID_SANITIZE)
+  string(JOIN ":" left_out KnownIssue.* AThousandMachines.* Replicas.* SlowLink.CarriesEachByteOfALoadAboutOnce
+         FreeLinks.KeepTheTicksOnTimeThoughACheckpointIsOverdue
+         Eviction.ALinkThatMakesEachTickTakeASecondIsEvictedWithinFive
+         FarTooSlowLink.ThatTheGridNeedsGoesOnSavingWhileAnotherStaysEvicted
+         OneCoreMachines.AFrozenMachineReceivesLittle*)
+  foreach(scenarios slow_machine_tests scenario_tests custody_tests)
+    gtest_discover_tests(${scenarios} TEST_PREFIX rebuilding. TEST_FILTER "-${left_out}" DISCOVERY_MODE PRE_TEST
+                         PROPERTIES TIMEOUT 3000 ENVIRONMENT TICKGRID_REBUILDS=1)
+  endforeach()
+endif()
+
 # The state machines of `node`, and of the supervisor of a member of etcd.
 add_executable(supervisor_tests scenarios/nodes_test.cpp scenarios/etcd_members_test.cpp)
 target_link_libraries(supervisor_tests PRIVATE simulated_cluster tickgrid_cluster GTest::gmock GTest::gtest_main)
 if(NOT TICKGRID_SANITIZE)
-  gtest_discover_tests(supervisor_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
+  gtest_discover_tests(supervisor_tests TEST_FILTER "-KnownIssue.*" DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 endif()
 
 file(GLOB world_test_sources CONFIGURE_DEPENDS world_tests/*.cpp)

@@ -48,4 +48,10 @@ void make_branch(Random& random, Plan& plan) {
   plan.copies_checkpoints = true;
 }
 
+void branch_from(Plan& plan, Tick tick) {
+  Beginning beginning{.checkpoint = take_snapshot(plan, {}, tick, kUsualChunkBytes)};
+  beginning.founding.origin = {RunId{1}, tick};
+  plan.run.beginning = std::make_shared<const Beginning>(std::move(beginning));
+}
+
 }  // namespace tickgrid::sim

@@ -144,6 +144,7 @@ std::unique_ptr<StateMachine> Cluster::make_machine(Post& post, const Address& a
       options.id = CoordinatorId{post.id};
       options.incarnation = incarnation;
       options.address = address;
+      options.machine = machines_.at(post.process.name());
       options.coordinators = coordinators_;
       options.router = router;
       options.ids_per_machine = forwarding.ids_per_machine;

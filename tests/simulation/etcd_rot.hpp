@@ -21,6 +21,10 @@ class EtcdRot {
 
   /// Names a member that its supervisor should have repaired and has not. It is empty if there is none.
   std::string unrepaired() const;
+  /// A supervisor scrubs for ever, but this stops once all are sound. A renamed key can count as damage only later.
+  void scrub_if_damaged() {
+    if (!unrepaired().empty()) scrub_later();
+  }
 
  private:
   bool damage_log(void (EtcdRot::*damage)(Etcd::Contents&, const std::string& key));

@@ -18,6 +18,7 @@ class FaultInjector {
   static std::set<std::string_view> fault_names();
   const std::map<std::string_view, u64>& fired() const { return fired_; }
 
+  EtcdRot& etcd_rot() { return etcd_rot_; }
   const EtcdRot& etcd_rot() const { return etcd_rot_; }
 
   /// No fault lasts longer, but for the stranding of a chunk, a dead disk, the barring of a worker, and a slow machine.

@@ -241,6 +241,16 @@ Plan one_core_plan(u32 workers, u32 neighbours) {
   return plan;
 }
 
+Plan brief_growth_plan() {
+  Plan plan = steady_plan(2, 140);
+  const std::string settings = fmt::format(
+      "ember_rate = 20\nember_reach = 64\n[[hotspot.spots]]\nrounds = 1\n"
+      "keys = [[0, {0}, {0}, 300, 0], [40, {0}, {0}, 300, 0], [70, {0}, {0}, 600, 0], [{1}, {0}, {0}, 600, 0]]\n",
+      kSeam, kEndlessTicks);
+  plan.scenario = make_scenario("hotspot", 1, kEndlessTicks, settings);
+  return plan;
+}
+
 Plan crowded_growth_plan() {
   constexpr Tick kTicks = 140;
   constexpr i64 kLastRadius = 6200;

@@ -97,6 +97,9 @@ Plan one_core_plan(u32 workers, u32 neighbours);
 /// A calm run in which sixty workers share six cores, so that all are busy and every shipment is slow. Two fires spread
 /// fast, one of them from almost nothing, until a worker has several hundred tiles.
 Plan crowded_growth_plan();
+
+/// Two workers, and a fire whose area grows fourfold from tick 40 to tick 70, and then stays.
+Plan brief_growth_plan();
 /// Like steady_plan(), but embers fly across several workers' regions, and there are only three stores. The workers
 /// that would share their nodes are not expected.
 Plan full_links_plan();

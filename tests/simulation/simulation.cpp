@@ -63,6 +63,7 @@ void Simulation::run() {
       clients_.front().trust_log();
       progressed_at = timeline.now();
     }
+    injector_.etcd_rot().scrub_if_damaged();
     const Tick before = checker_.state().schedule().recorded();
     const u64 repairs_before = count_of("chunk_repaired");
     pass(kLookEvery);

@@ -27,6 +27,9 @@
 #ifndef SAVES
 #define SAVES 1 /* with 2, the saved tick may lose its copies, and is saved again if the run rests on it */
 #endif
+#ifndef NEW_DISKS
+#define NEW_DISKS 0 /* with 1, a store that has synced a chunk of an unsaved checkpoint comes back without it */
+#endif
 #define GENERATIONS 2
 #define NONE 0
 
@@ -57,6 +60,7 @@ typedef Step {
 typedef Chunk {
   bit holds_range;
   byte ignited;
+  bit has_void_copy; /* a store that has synced it has been heard to start again */
   byte synced /* by how many stores */
 }
 
@@ -122,8 +126,10 @@ inline copy(to, from) {
 
 #ifdef BUG_PARTS_OF_FIRST_SAVE_COUNT
 #define counts(worker) (chunk(1, worker).synced >= QUORUM)
-#else
+#elif defined(BUG_VOID_COPY_COUNTS)
 #define counts(worker) (chunk(mine.order, worker).synced >= QUORUM)
+#else
+#define counts(worker) (chunk(mine.order, worker).synced >= QUORUM && !chunk(mine.order, worker).has_void_copy)
 #endif
 
 #ifdef BUG_SECOND_SAVE_OF_A_TICK_LEFT
@@ -206,6 +212,10 @@ end:
        mine.saved_order = mine.order;
        write()
      }
+  :: d_step {
+       NEW_DISKS && etcd.saved_order == NONE && chunk(1, 0).synced && !chunk(1, 0).has_void_copy ->
+       chunk(1, 0).has_void_copy = true
+     }
   :: d_step { SAVES > 1 && !copies_lost && etcd.generation == 1 && etcd.saved_order == 1 -> copies_lost = true }
   :: d_step {
        may_write && mine.generation == 1 && mine.order == 1 && saved_is_in_danger && rests_on_saved_tick ->
@@ -236,7 +246,7 @@ end:
 #define sent step(view.generation, tick, me)
 #define owes_snapshot (tick != NONE && tick == view.checkpoint_tick && !chunk(view.order, me).synced)
 #define saved(worker) chunk(view.saved_order, worker)
-#define survives(worker) (saved(worker).synced - 1 > 0 && !(copies_lost && view.saved_order == 1))
+#define survives(worker) (saved(worker).synced - saved(worker).has_void_copy - 1 > 0 && !(copies_lost && view.saved_order == 1))
 
 inline load() {
   tick = view.restarted_after;

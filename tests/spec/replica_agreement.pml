@@ -96,7 +96,7 @@ bit partner_dropped;
 bit evidence_lost; /* a gateway restarted after it had published a wrong tick */
 
 /* These mean nothing between steps. */
-hidden byte each, this_tick, own, taken, first_report, second_report, sum;
+hidden byte each, this_tick, own, taken, first_report, second_report, sum, doubt;
 hidden byte record_is_right, checkpoint_is_right;
 
 /* What clients have seen. */
@@ -124,13 +124,18 @@ inline copy(to, from) {
 #define adds_up(first, second, before) (follows(first, 0, before) && follows(second, 1, before))
 #endif
 #define differ(one, other) ((one) != NONE && (other) != NONE && (one) != (other))
+#define began_apart(one, other) (differ(one, other) && (((one) ^ (other)) & (BEGAN_WRONG | APPLIED_WRONG)))
 
-/* An error may be older than the difference that shows it, and other publishers may be further on than the one that
- * saw it. */
-#ifdef BUG_DOUBT_FROM_THE_DIFFERENCE
-#define first_in_doubt(tick, log) (tick)
+/* If the two results did not begin alike, the error is older than the tick that shows it. It may then be in the
+ * records, which nobody compares once a replica is dropped. Other publishers may be further on than the one that saw
+ * it. */
+#define first_tick_of(log) (log.generation -> restarted_after + 1 : 1)
+#if defined(BUG_DOUBT_FROM_THE_DIFFERENCE)
+#define first_in_doubt(tick, began_alike, log) (tick)
+#elif defined(BUG_RECORDS_ARE_BEYOND_DOUBT)
+#define first_in_doubt(tick, began_alike, log) ((tick) <= log.recorded -> (tick) : log.recorded + 1)
 #else
-#define first_in_doubt(tick, log) ((tick) <= log.recorded -> (tick) : log.recorded + 1)
+#define first_in_doubt(tick, began_alike, log) ((began_alike) -> (tick) : first_tick_of(log))
 #endif
 #ifdef BUG_DOUBT_ENDS_AT_THE_DIFFERENCE
 #define last_in_doubt(tick) (tick)
@@ -145,11 +150,7 @@ inline log_alarm(from, tick) {
   record_is_right = from > etcd.recorded || !is_wrong(records[from]);
   assert(record_is_right);
 #endif
-#ifdef BUG_ONLY_THE_FIRST_ALARM_COUNTS
-  doubted_from = (doubted_from == NONE -> from : doubted_from);
-#else
   doubted_from = (doubted_from == NONE || from < doubted_from -> from : doubted_from);
-#endif
   doubted_through = larger(doubted_through, last_in_doubt(tick))
 }
 
@@ -214,7 +215,9 @@ inline record() {
   if
   :: disputed(0) || disputed(2) || !adds_up(first_report, second_report, records[this_tick - 1]) ||
      differ(sum, records[this_tick]) ->
-     log_alarm(this_tick, this_tick)
+     doubt = first_in_doubt(this_tick, !began_apart(awaited(0), awaited(1)) && !began_apart(awaited(2), awaited(3)) &&
+                            adds_up(first_report, second_report, records[this_tick - 1]), etcd);
+     log_alarm(doubt, this_tick)
   :: else ->
      records[this_tick] = sum;
      record_is_right = !is_wrong(sum);
@@ -236,13 +239,23 @@ inline record() {
 #else
 #define matches_record(one, other) (summary(chunk(one), chunk(other)) == records[tick_to_save])
 #endif
-#define may_save(one, other) (running && !calm && etcd.generation == 0 && saved_tick < tick_to_save && \
+/* A design that is not built: after a drop, a tick is saved only if spares compute it alike from the saved tick. */
+#ifdef RECOMPUTE_BEFORE_SAVING
+#define is_confirmed (dropped == ABSENT || \
+                      records[tick_to_save] == summary(reference(tick_to_save), reference(tick_to_save)))
+#else
+#define is_confirmed true
+#endif
+#define may_save(one, other) (is_confirmed && running && !calm && etcd.generation == 0 && saved_tick < tick_to_save && \
   tick_to_save < TICKS && chunk(one) != NONE && chunk(other) != NONE && matches_record(one, other))
 
 inline save(one, other) {
   sum = summary(chunk(one), chunk(other));
   saved_tick = tick_to_save;
   checkpoint_is_right = !is_wrong(sum);
+#ifdef CLAIM_NO_WRONG_TICK_IS_SAVED
+  assert(checkpoint_is_right);
+#endif
   assert(checkpoint_is_right || partner_dropped)
 }
 
@@ -312,9 +325,9 @@ typedef Gateway {
 
 Gateway gateway;
 
-inline raise_alarm(differing) {
+inline raise_alarm(differing, began_alike) {
   gateway.halted = true;
-  gateway.alarm_from = first_in_doubt(differing, gateway.view);
+  gateway.alarm_from = first_in_doubt(differing, began_alike, gateway.view);
   gateway.alarm_tick = differing
 }
 
@@ -342,7 +355,12 @@ inline answer() {
 
 #define next_report(w) report(gateway.view.generation, gateway.tick + 1, w)
 #define is_sealed (gateway.tick + 1 < gateway.view.horizon)
+/* A design that was set aside, since every tick would wait for the slower replica and for the leader. */
+#ifdef PUBLISH_ONLY_RECORDS
+#define may_publish(one, other) false
+#else
 #define may_publish(one, other) (!gateway.halted && is_sealed && next_report(one) != NONE && next_report(other) != NONE)
+#endif
 
 inline publish(one, other) {
   this_tick = gateway.tick + 1;
@@ -351,7 +369,7 @@ inline publish(one, other) {
   sum = summary(first_report, second_report);
   if
   :: !adds_up(first_report, second_report, gateway.shown[this_tick - 1]) || differ(sum, gateway.shown[this_tick]) ->
-     raise_alarm(this_tick)
+     raise_alarm(this_tick, adds_up(first_report, second_report, gateway.shown[this_tick - 1]))
   :: else -> gateway.tick = this_tick; tell_clients(this_tick, sum); answer()
   fi
 }
@@ -383,7 +401,7 @@ inline hear(log) {
   forget_old_generation();
   for (this_tick : 1 .. log.highest_recorded) {
     if
-    :: !gateway.halted && contradicts(this_tick) -> raise_alarm(this_tick)
+    :: !gateway.halted && contradicts(this_tick) -> raise_alarm(this_tick, true)
     :: !gateway.halted && gateway.shown[this_tick] == NONE -> tell_clients(this_tick, records[this_tick])
     :: else
     fi
@@ -392,12 +410,15 @@ inline hear(log) {
   answer()
 }
 
+/* Its supervisor remembers what it has published, unless their whole machine restarts. */
 inline restart_gateway() {
   gateway_restarts++;
   evidence_lost = (first_wrong != NONE);
   gateway.view.term = 0; gateway.view.generation = 0; gateway.view.horizon = 0; gateway.view.replay_through = 0;
   gateway.view.recorded = 0; gateway.view.highest_recorded = 0;
+#ifndef GATEWAY_REMEMBERS
   for (this_tick : 1 .. TICKS) { gateway.shown[this_tick] = NONE }
+#endif
   gateway.has_log = false; gateway.halted = false; gateway.has_answered_last_tick = false;
   gateway.tick = 0; gateway.earliest_answer = 0; gateway.alarm_from = NONE; gateway.alarm_tick = NONE
 }
@@ -438,15 +459,21 @@ end:
                               (differ(report(log.generation, at, 0), report(log.generation, at, 1)) || \
                                differ(report(log.generation, at, 2), report(log.generation, at, 3))))
 
+#define replicas_began_alike(log) (!began_apart(report(log.generation, at, 0), report(log.generation, at, 1)) && \
+                                   !began_apart(report(log.generation, at, 2), report(log.generation, at, 3)))
+
 /* A publisher may see a difference in any tick that is not recorded yet, or may never get the second report. */
 proctype compare(byte at) {
 end:
   do
   :: d_step {
-       !calm && running && replicas_differ(etcd) -> this_tick = first_in_doubt(at, etcd); log_alarm(this_tick, at)
+       !calm && running && replicas_differ(etcd) ->
+       doubt = first_in_doubt(at, replicas_began_alike(etcd), etcd);
+       log_alarm(doubt, at)
      }
   :: d_step {
-       !calm && !gateway.halted && at < gateway.view.horizon && replicas_differ(gateway.view) -> raise_alarm(at)
+       !calm && !gateway.halted && at < gateway.view.horizon && replicas_differ(gateway.view) ->
+       raise_alarm(at, replicas_began_alike(gateway.view))
      }
   od
 }
@@ -461,8 +488,15 @@ end:
 #define may_escape (partner_dropped || (corrupt_one_left && evidence_lost))
 #endif
 
+/* Whether a start of all processes would clear the alarm, and go on from the saved tick. */
+#ifdef BUG_RESUME_FROM_A_DOUBTED_TICK
+#define would_resume (!running)
+#else
+#define would_resume (!running && saved_tick < doubted_from)
+#endif
+
 init {
-  bool wrong_ticks_are_doubted, reaches_the_end;
+  bool wrong_ticks_are_doubted, resumes_rightly, reaches_the_end;
   atomic {
     for (each : 0 .. 3) { run replica(each) }
     for (each : 1 .. TICKS) { run compare(each) }
@@ -475,6 +509,8 @@ init {
     wrong_ticks_are_doubted = (first_wrong == NONE ||
                                (!running && doubted_from <= first_wrong && last_wrong <= doubted_through));
     assert(wrong_ticks_are_doubted || may_escape);
+    resumes_rightly = !would_resume || !is_wrong(records[saved_tick]);
+    assert(resumes_rightly);
     reaches_the_end = etcd.recorded == TICKS && gateway.has_answered_last_tick;
     assert(reaches_the_end || !running)
   }

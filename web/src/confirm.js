@@ -5,10 +5,14 @@ const DOUBLE_CLICK = { ms: 600, pixels: 8 };
 
 /** The second half of a double click, or a key that is held down, must not answer a question that the first has raised. */
 let lastPress, isRepeated;
-function onPress({ timeStamp, clientX: x, clientY: y }) {
+function onPress(press) {
+  const { timeStamp, clientX: x, clientY: y, target } = press;
   const isSoon = timeStamp - lastPress?.timeStamp < DOUBLE_CLICK.ms;
   isRepeated = isSoon && Math.hypot(x - lastPress.x, y - lastPress.y) < DOUBLE_CLICK.pixels;
-  lastPress = { timeStamp, x, y };
+  const isOnMap = byId("map").contains(target);
+  lastPress = { timeStamp, x, y, beganOnMap: isRepeated ? lastPress.beganOnMap : isOnMap };
+  // Nor may it reach the map, once the first has closed what lay above that.
+  if (isOnMap && !lastPress.beganOnMap) press.stopPropagation();
 }
 document.addEventListener("pointerdown", onPress, { capture: true });
 document.addEventListener("keydown", (key) => (isRepeated = key.repeat), { capture: true });

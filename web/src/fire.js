@@ -12,9 +12,10 @@ export const isFire = ({ place, tick_s, fields, totals }) =>
 export const hectaresOf = ({ place }, cells) => (cells * place.cell_m ** 2) / 1e4;
 
 /** Returns a function that says whether a row of the answer had burnt by the end of that tick. */
-function burntBy(model, { columns: { arrival_s } }, tick) {
-  const end_s = Math.fround(secondsAfter(model, tick));
-  return (row) => arrival_s(row) > 0 && arrival_s(row) <= end_s;
+function burntBy(model, { columns: { arrival_s }, tick: latest }, tick) {
+  // What is lit just as a tick ends belongs to the next.
+  const end_s = tick >= latest ? Infinity : Math.fround(secondsAfter(model, tick));
+  return (row) => arrival_s(row) > 0 && arrival_s(row) < end_s;
 }
 
 /**

@@ -18,10 +18,15 @@ export const VERDICTS = [400, 409, 413];
 
 /** The gateways' base URLs. The one that answered last is first. */
 let gateways = [""];
+/** Those that heard no leader when another did. They are asked last, however readily they answer. */
+const cutOff = new Set();
 /** The highest tick that a window has shown. No gateway may answer with an earlier one. */
 let minTick = 0;
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+const prefer = (gateway) => (gateways = [gateway, ...gateways.filter((other) => other !== gateway)]);
+const bestFirst = () => [...gateways].sort((a, b) => cutOff.has(a) - cutOff.has(b));
 
 export class Problem extends Error {
   constructor(status, detail) {
@@ -68,11 +73,11 @@ export async function request(path, { timeoutMs = LONGEST_ANSWER_MS, ...options 
     const target = typeof path === "function" ? path() : path;
     const own = requestFrom(gateway, target, { ...options, signal }).then(async (response) => {
       const whole = new Response(await response.blob(), response);
-      gateways = [gateway, ...gateways.filter((other) => other !== gateway)];
-      return whole;
+      prefer(gateway);
+      return Object.assign(whole, { gateway });
     });
     if (!others.length) return own;
-    // After a 503 a command may have been carried out, and only an input is safe to send twice.
+    // After a 503 a command may have been carried out, and only one with a key is safe to send twice.
     const isRepeatable = options.method !== "POST" || options.headers?.["Idempotency-Key"];
     let hasFailed = false;
     const passing = own.catch((error) => {
@@ -94,7 +99,7 @@ export async function request(path, { timeoutMs = LONGEST_ANSWER_MS, ...options 
     return Promise.race([next, passing.then((late) => late ?? next)]);
   };
   try {
-    return await ask(gateways);
+    return await ask(bestFirst());
   } finally {
     clearTimeout(timer);
     over.abort();
@@ -102,6 +107,25 @@ export async function request(path, { timeoutMs = LONGEST_ANSWER_MS, ...options 
 }
 
 export const getJson = async (path, options) => (await request(path, options)).json();
+
+/** The status of a gateway that hears a leader or, if none does, of the first that answered. */
+export async function getStatus(path = BRIEF_STATUS, options = {}) {
+  let first = null;
+  for (let response = await request(path, options); response; ) {
+    const [{ gateway }, status] = [response, await response.json()];
+    if (status.leader !== null) {
+      cutOff.delete(gateway);
+      return status;
+    }
+    if (!first) cutOff.clear();
+    first ??= { gateway, status };
+    if (cutOff.has(gateway) || cutOff.add(gateway).size === gateways.length) break;
+    response = await request(path, options).catch(() => null);
+  }
+  cutOff.clear();
+  prefer(first.gateway);
+  return first.status;
+}
 
 /** Resolves to the status of the page's own gateway, which names the others. */
 export async function discoverGateways() {
@@ -127,6 +151,7 @@ export async function getInputLog() {
   return lines.filter(Boolean).map((line) => JSON.parse(line));
 }
 
+export const withNewKey = () => ({ "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") });
 export const post = async (path, options) => (await request(path, { method: "POST", ...options })).json();
 
 /** Resolves to what `attempt` gives when it first succeeds. */
@@ -167,7 +192,7 @@ async function readTicks(gateway, from, stream, onRecord) {
 /** The record of a published tick, or the first one after it that the run has. */
 export function getRecord(tick) {
   const stream = new AbortController();
-  const first = new Promise((resolve, reject) => readTicks(gateways[0], tick, stream, resolve).then(reject, reject));
+  const first = new Promise((resolve, reject) => readTicks(bestFirst()[0], tick, stream, resolve).then(reject, reject));
   return first.finally(() => stream.abort());
 }
 

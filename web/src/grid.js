@@ -28,17 +28,24 @@ export function isInWorld(model, [x, y]) {
 
 const wrapped = (degrees) => degrees - 360 * Math.round(degrees / 360);
 
-/** A cell's longitude and latitude, interpolated in the model's square mesh of control points. */
+/** The nearest four points of a line of the mesh, each with its weight in the cubic through them. */
+function cubicAt(share, side) {
+  const [at, length] = [share * (side - 1), Math.min(side, 4)];
+  const first = Math.max(0, Math.min(Math.floor(at) - 1, side - length));
+  const points = Array.from({ length }, (_, n) => first + n);
+  const weightOf = (n) => points.reduce((all, other) => (other === n ? all : (all * (at - other)) / (n - other)), 1);
+  return points.map((n) => [n, weightOf(n)]);
+}
+
+/** A cell's longitude and latitude, interpolated in the model's square mesh of control points as the model does. */
 export function lonLatOf({ lon_lat: mesh, width, height }, [x, y]) {
   const side = Math.sqrt(mesh.length);
-  const [east, south] = [x / width, y / height].map((share) => share * (side - 1));
-  const [column, row] = [east, south].map((at) => Math.min(Math.floor(at), side - 2));
-  const blend = ([lon, lat], [toLon, toLat], share) => [
-    wrapped(lon + wrapped(toLon - lon) * share),
-    lat + (toLat - lat) * share,
-  ];
-  const along = (line) => blend(mesh[line * side + column], mesh[line * side + column + 1], east - column);
-  return blend(along(row), along(row + 1), south - row);
+  const near = cubicAt(y / height, side).flatMap(([row, down]) =>
+    cubicAt(x / width, side).map(([column, across]) => [mesh[row * side + column], down * across]),
+  );
+  const mean = (of) => near.reduce((sum, [point, weight]) => sum + of(point) * weight, 0);
+  const [[[base]]] = near;
+  return [wrapped(base + mean(([lon]) => wrapped(lon - base))), mean(([, lat]) => lat)];
 }
 
 export function createMap(model) {

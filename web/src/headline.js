@@ -1,9 +1,10 @@
 // The figures at the top of the page. They are all of one tick, which is the latest unless the slider says otherwise.
 import { brief, byId, clock, element, showFigures, whole } from "./dom.js";
-import { hectaresOf, isFire } from "./fire.js";
+import { correctionOf, hectaresOf, isFire } from "./fire.js";
 import { getRecord, repeat } from "./gateway.js";
+import { fetchPast } from "./perimeter.js";
 import { fullDate, secondsAfter } from "./times.js";
-import { compassPoint, windIn } from "./wind.js";
+import { compassPoint, queuedWind, windIn } from "./wind.js";
 
 const REST_MS = 150;
 /** If the stream of ticks is further behind the status than this, the latest record is asked for. */
@@ -23,20 +24,29 @@ function describeWind(wind) {
   return [`wind, ${source}`, vane, words, aside(`${Math.round(speed_m_s * MPH_PER_M_S)} mph`)];
 }
 
-function describeBurnt(model, totals) {
-  if (!totals) return ["burnt", "not known"];
-  const hectares = hectaresOf(model, totals.burnt_cells);
-  return ["burnt", `${area(hectares)} ha`, aside(`${area(hectares * ACRES_PER_HECTARE)} acres`)];
+function describeBurnt(model, label, cells) {
+  if (cells === undefined) return [label, "not known"];
+  const hectares = hectaresOf(model, cells);
+  return [label, `${area(hectares)} ha`, aside(`${area(hectares * ACRES_PER_HECTARE)} acres`)];
 }
 
-function figuresOf(model, run, { tick, totals, cells }) {
+/** The map and its downloads show an earlier tick as a later observation has corrected it, so its area must be that too. */
+const correctionFor = (run, tick) => (run.chosen === null ? undefined : correctionOf(run.log?.entries ?? [], tick, run.tick));
+
+function figuresOf(model, run, { tick, totals, cells, corrected }) {
   const seconds = secondsAfter(model, tick);
   const times = {
     ...(model.start && { date: ["date and time", fullDate(model, seconds)] }),
     ...(model.tick_s ? { elapsed: ["since the start", clock(seconds)] } : { step: ["tick", whole(tick)] }),
   };
   if (!isFire(model)) return { ...times, active: ["active cells", brief(cells)] };
-  return { ...times, burnt: describeBurnt(model, totals), wind: describeWind(windIn(model, run.log, tick)) };
+  const correction = correctionFor(run, tick);
+  const burnt = correction
+    ? describeBurnt(model, "burnt, as corrected", corrected?.[correction])
+    : describeBurnt(model, "burnt", totals?.burnt_cells);
+  const [label, ...wind] = describeWind(windIn(model, run.log, tick));
+  const willChange = run.chosen === null && queuedWind(run.log, tick);
+  return { ...times, burnt, wind: [willChange ? "wind, with a change queued" : label, ...wind] };
 }
 
 /** Returns the function to call with each tick's record. */
@@ -49,6 +59,14 @@ export function showHeadline(model, run) {
     showFigures(byId("headline"), figuresOf(model, run, record));
     byId("headline").classList.toggle("earlier", run.chosen !== null);
   };
+  let past = null;
+  repeat(REST_MS, async () => {
+    const shown = record;
+    const correction = shown && isFire(model) && correctionFor(run, shown.tick);
+    if (!correction || shown.corrected?.[correction] !== undefined) return;
+    if (!past || past.tick < correction) past = await fetchPast(model);
+    if (past.tick >= correction) shown.corrected = { [correction]: past.cellsBy(shown.tick) };
+  });
   repeat(REST_MS, async () => {
     draw();
     if (document.hidden || !run.hasTick || (record && isWanted(record))) return;

@@ -3,10 +3,11 @@ import "uplot/dist/uPlot.min.css";
 import "./style.css";
 
 import { TICKS_SHOWN, showCharts } from "./charts.js";
-import { byId, toast, warn } from "./dom.js";
+import { byId, toast } from "./dom.js";
 import { offerDownloads } from "./downloads.js";
+import { watchEdge } from "./edge.js";
 import { createFinder } from "./finder.js";
-import { burntPatches, isFire, touchesEdge } from "./fire.js";
+import { isFire } from "./fire.js";
 import { showFrames } from "./frames.js";
 import { discoverGateways, followTicks, getJson, retry, request, sleep } from "./gateway.js";
 import { canvasLayer, createMap, drawOnGrid, recallView, rememberView } from "./grid.js";
@@ -46,13 +47,6 @@ async function chooseFirstView(map, find, firstFrame) {
   await firstFrame;
   while (isWanted && !(await retry(() => find(false, () => isWanted)))) await sleep(SEARCH_EVERY_MS);
   settle();
-}
-
-let isEdgeReported = false;
-function reportEdge(model, frame) {
-  if (isEdgeReported || !touchesEdge(model, frame, burntPatches(model, frame, frame.tick))) return;
-  isEdgeReported = true;
-  warn("The fire is at the edge of the landscape’s data. Nothing burns beyond it, so the area is too small.");
 }
 
 offerPanel(false);
@@ -98,8 +92,8 @@ showFrames(map, model, layersOf(model), run, async (frame) => {
   await updateOwners(frame);
   updateProbe();
   run.dispatchEvent(new Event("frame"));
-  if (isFire(model)) reportEdge(model, frame);
 });
+if (isFire(model)) firstFrame.then(() => watchEdge(model, run));
 const updateOwners = showOwners(map, model, run);
 const updateProbe = showProbe(map, model, run, offerInputs(map, model, run));
 offerDownloads(map, model, run);

@@ -1,5 +1,7 @@
 const KINDS = { u: "Uint", i: "Int", f: "Float" };
 
+const unescaped = (name) => name.replace(/\\U(\w{8})/g, (_, hex) => String.fromCodePoint(parseInt(hex, 16)));
+
 /** Reads a one-dimensional structured array. `columns[name](row)` is a value. */
 export function parseNpy(buffer) {
   const view = new DataView(buffer);
@@ -12,7 +14,7 @@ export function parseNpy(buffer) {
   for (const [, name, kind, bytes] of fields) {
     const get = view[`get${bytes === "8" && kind !== "f" ? "Big" : ""}${KINDS[kind]}${8 * bytes}`].bind(view);
     const first = next;
-    columns[name] = (row) => Number(get(first + row * rowBytes, true));
+    columns[unescaped(name)] = (row) => Number(get(first + row * rowBytes, true));
     next += Number(bytes);
   }
   return { rows: (buffer.byteLength - start) / rowBytes, columns };

@@ -1,11 +1,11 @@
 // Inputs on their way. Each is sent with one key until its fate is known, and none overtakes another.
 import { notice } from "./dom.js";
-import { post, sleep, VERDICTS } from "./gateway.js";
+import { post, sleep, VERDICTS, withNewKey } from "./gateway.js";
 
 const RETRY_MS = 1000;
 
 async function deliver(input, onDoubt) {
-  const headers = { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  const headers = withNewKey();
   for (let attempt = 1; ; attempt++) {
     try {
       return (await post("v1/inputs", { headers, body: JSON.stringify(input) })).tick;

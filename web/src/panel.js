@@ -2,7 +2,7 @@
 import { recall, reloadAfresh, remember } from "./address.js";
 import { ask } from "./confirm.js";
 import { brief, byId, element, isPressed, mebibytes, press, showFigures, toast, whole } from "./dom.js";
-import { forgetTicksAfter, getJson, post, repeat } from "./gateway.js";
+import { forgetTicksAfter, getJson, getStatus, post, repeat, withNewKey } from "./gateway.js";
 import { colourOf } from "./owners.js";
 import { markOld, showState, showUnreachable } from "./state.js";
 
@@ -123,8 +123,8 @@ function showMoves(moves) {
   );
 }
 
-function operate(command, describe) {
-  post(`v1/${command}`).then(
+function operate(command, describe, headers = {}) {
+  post(`v1/${command}`, { headers }).then(
     ({ tick }) => toast(describe(whole(tick))),
     (error) => toast(error.message),
   );
@@ -137,9 +137,10 @@ async function drain(id) {
 
 /** A finished run takes these orders too, but they would only act on a later, longer launch. */
 async function setIntent(command, describe) {
-  const hasFinished = async () => (await getJson("v1/status?workers=false")).state === "finished";
   try {
-    const answer = (await hasFinished()) ? null : await post(`v1/${command}`);
+    const { state, last_order: last } = await getStatus();
+    const target = last === null ? `v1/${command}` : `v1/${command}?after=${last}`;
+    const answer = state === "finished" ? null : await post(target);
     toast(answer ? describe(answer.tick) : "The run has finished");
   } catch (error) {
     toast(error.message);
@@ -173,7 +174,7 @@ export function showPanel(model, run) {
   byId("model").textContent = model.model;
   byId("pause").onclick = () => (isPaused ? setIntent("resume", () => "Resumed") : setIntent("pause", describePause));
   byId("save").onclick = () => operate("save", (tick) => `Tick ${tick} is saved`);
-  byId("repartition").onclick = () => operate("repartition", () => "Repartitioning");
+  byId("repartition").onclick = () => operate("repartition", () => "Repartitioning", withNewKey());
   // Gateways may be a tick apart, so the tick that is shown goes back only if the run has.
   let latest = null;
   const hasGoneBack = watchForGoingBack();
@@ -184,7 +185,7 @@ export function showPanel(model, run) {
   const poll = async () => {
     const [options, tickWhenAsked] = [{ timeoutMs: 2 * OLD_STATUS_MS }, run.tick];
     const askedAt = (run.askedAt = performance.now());
-    const answers = Promise.all([getJson("v1/status", options), getJson("v1/moves", options)]);
+    const answers = Promise.all([getStatus("v1/status", options), getJson("v1/moves", options)]);
     const [status, { moves }] = await answers.finally(() => (run.askedAt = Infinity));
     run.id ??= status.run;
     if ((status.run ?? run.id) !== run.id) return reloadAfresh();

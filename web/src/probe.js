@@ -4,10 +4,11 @@ import { Overlay } from "ol";
 import { recallNumbers, remember } from "./address.js";
 import { byId, clock, element, whole } from "./dom.js";
 import { cellsAsOf, isFire } from "./fire.js";
-import { getCells } from "./gateway.js";
+import { getCells, retry } from "./gateway.js";
 import { cellAt, coordinateOf, isInWorld, lonLatOf } from "./grid.js";
 import { dayAndTime, secondsAfter } from "./times.js";
 
+const CLEAR_PIXELS = 20;
 const precise = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 }).format;
 
 function whereOnEarth(place, [x, y]) {
@@ -42,6 +43,17 @@ function describe(model, [x, y], latest, chosen) {
   return [...head, element("dl", {}, ...values)];
 }
 
+/** Moves the map if the card covers the pin: to beside the card if there is room, and otherwise to above it. */
+function uncover(map, position) {
+  const pixel = map.getPixelFromCoordinate(position);
+  if (!pixel) return;
+  const [card, frame] = ["probe", "map"].map((id) => byId(id).getBoundingClientRect());
+  const [left, top] = [card.left - frame.left - CLEAR_PIXELS, card.top - frame.top - CLEAR_PIXELS];
+  const [x, y] = pixel;
+  if (x < left || y < top || x > card.right - frame.left || y > card.bottom - frame.top) return;
+  map.getView().centerOn(position, map.getSize(), left > top ? [left, y] : [x, top]);
+}
+
 /** Returns the function to call with each frame. */
 export function showProbe(map, model, run, isBusy) {
   const pin = new Overlay({ element: element("i", { id: "pin" }), positioning: "center-center", stopEvent: false });
@@ -52,17 +64,22 @@ export function showProbe(map, model, run, isBusy) {
     byId("probe").hidden = content.length === 0;
   };
   const draw = () => answer && show(...describe(model, cell, answer, run.chosen));
+  let awaited;
   const update = async () => {
     const asked = cell;
-    if (!asked) return;
-    try {
-      const latest = await getCells({ x: asked[0], y: asked[1], width: 1, height: 1 });
-      if (cell !== asked) return;
-      answer = latest;
-      draw();
-    } catch (error) {
-      if (cell === asked) show(error.message);
-    }
+    if (!asked || asked === awaited) return;
+    const latest = await retry(
+      () => cell === asked && getCells({ x: asked[0], y: asked[1], width: 1, height: 1 }),
+      (error) => {
+        awaited = asked;
+        if (cell === asked) show(error.message);
+      },
+    );
+    if (cell !== asked) return;
+    const isFirst = !answer;
+    [answer, awaited] = [latest, null];
+    draw();
+    if (isFirst) uncover(map, pin.getPosition());
   };
   const place = (point) => {
     [cell, answer] = [point && isInWorld(model, point) ? point.map(Math.floor) : null, null];

@@ -20,6 +20,10 @@ export function windIn(model, log, tick) {
   return forecast ? { ...forecast, source: "as forecast" } : null;
 }
 
+/** The log's last change of wind, if that comes after the tick. */
+export const queuedWind = (log, tick) =>
+  log?.entries.findLast((one) => one.tick > tick && ["wind", "lift_wind"].includes(one.input.kind));
+
 /** Returns the function to call whenever the log has been read. */
 export function showWindTool(model, run) {
   const form = byId("wind-options");
@@ -38,6 +42,11 @@ export function showWindTool(model, run) {
     byId("wind-now").textContent = wind
       ? `In tick ${whole(tick)}: ${windInWords(wind)}, ${wind.source}.`
       : "The wind is not known.";
+    const queued = queuedWind(run.log, tick);
+    if (queued) {
+      const words = queued.input.kind === "wind" ? windInWords(queued.input) : "the forecast’s";
+      byId("wind-now").append(` Queued for tick ${whole(queued.tick)}: ${words}.`);
+    }
     // A field follows its default until it is edited. A change under the cursor would mix with what is typed next.
     const coming = windIn(model, run.log, Math.max(tick, entries.at(-1)?.tick ?? 0));
     for (const field of [form.from_deg, form.speed_m_s])

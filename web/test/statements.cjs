@@ -172,6 +172,72 @@ const CASES = {
     assert.deepEqual(await inputLog(page), []);
   },
 
+  /** The fire reaches the edge far outside the view. */
+  async edge(page) {
+    await page.goto(`${url}/#view=800,200,50`);
+    await says(page, "#frame", "tick");
+    const warning = page.locator("#notices p", { hasText: "edge of the landscape" });
+    await warning.waitFor({ timeout: PATIENCE_MS / 4 });
+    await page.fill("#time", "1");
+    await warning.waitFor({ state: "detached" });
+  },
+
+  async pin_in_a_cut(page) {
+    await open(page);
+    await page.route("**/v1/cells?*width=1&*", (route) => route.abort());
+    await page.mouse.click(500, 350);
+    await says(page, "#probe-values", "Failed to fetch");
+    await page.unrouteAll();
+    await says(page, "#probe-values b", "°");
+  },
+
+  async queued_wind(page) {
+    await open(page);
+    await page.click("#wind");
+    await page.fill("[name=from_deg]", "330");
+    await page.fill("[name=speed_m_s]", "5");
+    await page.click("text=Turn the wind");
+    await agree(page);
+    await says(page, "#toast", "Wind: takes effect");
+    await page.reload();
+    await says(page, "#figure-wind", /change queued.*calm/);
+    await page.click("#wind");
+    await says(page, "#wind-now", /calm, as forecast. Queued for tick [\d,]+: 5 m\/s from 330°/);
+  },
+
+  async double_confirmation(page) {
+    await open(page);
+    await page.click("#ignite");
+    await page.mouse.click(400, 300);
+    await page.locator("#confirm-yes").waitFor();
+    await page.evaluate(() => document.querySelector("#map").addEventListener("pointerdown", () => (window.reached = true)));
+    const { x, y } = await page.locator("#confirm-yes").boundingBox();
+    // The presses bring their own time, so they are a double click however busy the machine is.
+    const [input, timestamp] = [await page.context().newCDPSession(page), Date.now() / 1000];
+    for (const clickCount of [1, 2]) {
+      for (const type of ["mousePressed", "mouseReleased"])
+        await input.send("Input.dispatchMouseEvent", { type, x: x + 9, y: y + 9, button: "left", clickCount, timestamp });
+    }
+    await says(page, "#toast", "Ignite: takes effect");
+    assert.equal(await page.evaluate(() => window.reached), undefined);
+  },
+
+  async small_screens(page) {
+    for (const [width, height] of [[360, 640], [667, 340]]) {
+      await page.goto("about:blank");
+      await page.setViewportSize({ width, height });
+      await page.goto(`${url}/#view=500.5,500.5,20`);
+      await says(page, "#frame", "tick");
+      await page.mouse.click(width * 0.6, height * 0.55);
+      await page.locator("#probe dl").waitFor();
+      await page.waitForFunction(() => {
+        const [pin, card, list] = ["#pin", "#probe", "#messages"].map((id) => document.querySelector(id).getBoundingClientRect());
+        const isWhole = card.top >= list.top && card.bottom <= list.bottom + 1;
+        return isWhole && pin.width > 0 && (pin.right < card.left || pin.bottom < card.top);
+      }, null, { polling: 200 });
+    }
+  },
+
   async finished(page) {
     await open(page);
     await page.click("#cluster");

@@ -35,10 +35,7 @@ class Channel {
 
 /// The socket stays the caller's.
 std::unique_ptr<Channel> make_plain_channel(int socket);
-/// Both ends always show their certificates. If they have the same `local_name`, which is not empty, what the dialler
-/// sends after the handshake is not encrypted. The context must come from load_link_credentials().
-std::unique_ptr<Channel> make_tls_channel(int socket, const TlsContext& context, Channel::End end,
-                                          std::string local_name = {});
-TlsContext load_link_credentials(const Credentials& credentials);
+/// Both ends show their certificates.
+std::unique_ptr<Channel> make_tls_channel(int socket, const TlsContext& context, Channel::End end);
 
 }  // namespace tickgrid::net

@@ -26,9 +26,9 @@ void tune_either_end(Tcp::socket& socket, std::chrono::seconds probe_every) {
 
 }  // namespace
 
-std::unique_ptr<Channel> LinkCommon::make_channel(Tcp::socket& socket, Channel::End end, bool always_encrypted) const {
+std::unique_ptr<Channel> LinkCommon::make_channel(Tcp::socket& socket, Channel::End end) const {
   if (!tls) return make_plain_channel(socket.native_handle());
-  return make_tls_channel(socket.native_handle(), tls, end, always_encrypted ? "" : local_connection_name(socket));
+  return make_tls_channel(socket.native_handle(), tls, end);
 }
 
 void LinkCommon::note_refusal(std::string_view direction, std::string_view peer, const Refusal& refusal) {

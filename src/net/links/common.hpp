@@ -35,8 +35,7 @@ struct LinkCommon {
   std::array<LaneCounts, kLanes> lanes{};
   u64 refusals = 0;
 
-  /// Unless `always_encrypted` is set at either end, TLS only authenticates a connection within the machine.
-  std::unique_ptr<Channel> make_channel(Tcp::socket& socket, Channel::End end, bool always_encrypted = false) const;
+  std::unique_ptr<Channel> make_channel(Tcp::socket& socket, Channel::End end) const;
   void note_refusal(std::string_view direction, std::string_view peer, const Refusal& refusal);
 };
 

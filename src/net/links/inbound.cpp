@@ -2,25 +2,17 @@
 
 #include <boost/asio/post.hpp>
 
-#include "net/local_user.hpp"
 #include "net/resolver.hpp"
 
 namespace tickgrid::net {
 namespace {
 
 constexpr std::size_t kMostStrangers = 4096;
-
-/// Other users of this machine can dial from the members' address, and must not use up its share.
-Source source_or_other_users(const Tcp::socket& socket) {
-  ErrorCode gone;
-  const asio::ip::address theirs = socket.remote_endpoint(gone).address();
-  const bool is_local = theirs.is_loopback() || theirs == socket.local_endpoint(gone).address();
-  return is_local && local_user_of(socket) != ::geteuid() ? "other users" : source_of(socket);
-}
+/// A process that has lost its address dials again as soon as its link ends, and each dispute costs a call.
+constexpr Duration kKeepDismissedFor = 1s;
 
 HostAndPort remote_end(const Tcp::socket& socket) {
-  ErrorCode gone;
-  const Tcp::endpoint endpoint = socket.remote_endpoint(gone);
+  const Tcp::endpoint endpoint = far_end(socket);
   return {endpoint.address().to_string(), endpoint.port()};
 }
 
@@ -42,13 +34,23 @@ struct Inbound::Connection {
   bool member = false;
   Address peer;  ///< where it dialled from, until its hello says where it listens
   protocol::Lane lane = protocol::Lane::control;
+  u64 process = 0;
+  /// A member is read only while it has this.
+  std::shared_ptr<const u64> ownership;
+  bool is_dismissed = false;
+  std::vector<std::byte> after_hello;
   MessageReader messages;
   /// When LinkReceiving is next due for the message that is arriving.
   std::optional<Instant> report_at;
 };
 
-Inbound::Inbound(LinkCommon& common, Listener& listener, std::size_t most_handshakes)
-    : common_(common), admission_(kMostStrangers), handshakes_(most_handshakes) {
+Inbound::Inbound(LinkCommon& common, Listener& listener, std::size_t most_handshakes, bool remembers_owners,
+                 std::function<void(const Address&)> on_dispute)
+    : common_(common),
+      remembers_owners_(remembers_owners),
+      on_dispute_(std::move(on_dispute)),
+      admission_(kMostStrangers),
+      handshakes_(most_handshakes) {
   listener.accept([this](Tcp::socket socket) {
     accept(std::move(socket));
     return std::max(admission_.accept_at(), pace_.ready_at()) - clock_now();
@@ -57,13 +59,43 @@ Inbound::Inbound(LinkCommon& common, Listener& listener, std::size_t most_handsh
 
 void Inbound::close_late_strangers(Instant now) {
   while (!strangers_.empty() && now - strangers_.front()->accepted_at > kGreetingTimeout) strangers_.pop_front();
+  std::erase_if(owners_, [this](const auto& owner) { return !is_held(owner.second); });
+}
+
+void Inbound::give_address(const Address& address, std::optional<u64> process) {
+  std::vector<std::shared_ptr<Connection>> claims;
+  std::ranges::copy_if(members_, std::back_inserter(claims),
+                       [&](const auto& member) { return member->peer == address && !member->is_dismissed; });
+  if (claims.empty()) return;
+  const u64 owner = process.value_or(claims.back()->process);
+  for (const auto& claim : claims) {
+    if (claim->process != owner) dismiss(*claim);
+  }
+  for (const auto& claim : claims) {
+    if (claim->is_dismissed || claim->ownership) continue;
+    begin_to_hear(*claim);
+    serve(*claim);
+  }
+}
+
+void Inbound::dismiss(Connection& member) {
+  // One that was heard until now may just have died unnoticed.
+  if (!member.ownership)
+    common_.note_refusal("from", member.peer,
+                         Refusal("its name leads to another machine; if it was replaced, switch it off"));
+  member.is_dismissed = true;
+  member.ownership.reset();
+  member.delay.expires_after(kKeepDismissedFor);
+  member.delay.async_wait([this, weak = std::weak_ptr(*member.place)](ErrorCode) {
+    if (const auto alive = weak.lock()) members_.erase(alive->place);
+  });
 }
 
 void Inbound::accept(Tcp::socket socket) {
   const Duration began = thread_time();
   const auto connection = std::make_shared<Connection>(std::move(socket));
   Connection& stranger = *connection;
-  stranger.ticket = admission_.admit(clock_now(), source_or_other_users(stranger.socket),
+  stranger.ticket = admission_.admit(clock_now(), source_of(stranger.socket),
                                      [this, &stranger] { strangers_.erase(stranger.place); });
   if (!stranger.ticket) return;
   tune_accepted(stranger.socket);
@@ -76,6 +108,7 @@ void Inbound::accept(Tcp::socket socket) {
 }
 
 void Inbound::serve(Connection& connection) {
+  if (connection.is_dismissed) return;
   const auto again = [this, weak = std::weak_ptr(*connection.place)](auto... /*error*/) {
     if (const auto alive = weak.lock()) serve(*alive);
   };
@@ -89,6 +122,7 @@ void Inbound::serve(Connection& connection) {
   const Duration began = connection.member ? Duration{} : thread_time();
   try {
     const bool more = connection.member ? receive(connection) : greet(connection);
+    if (connection.member && !connection.ownership) return on_dispute_(connection.peer);
     more ? asio::post(common_.context, again) : connection.socket.async_wait(Tcp::socket::wait_read, again);
     if (!connection.member) charge(connection, began);
   } catch (const LinkError& error) {
@@ -130,7 +164,7 @@ bool Inbound::greet(Connection& stranger) {
   std::span<const std::byte> bytes(overflow_.data(), transfer.bytes);
   if (const std::optional<Hello> theirs = stranger.hello.feed(bytes)) {
     admit(stranger, *theirs);
-    copy_in(stranger, bytes);
+    stranger.ownership ? copy_in(stranger, bytes) : stranger.after_hello.assign(bytes.begin(), bytes.end());
   }
   return !transfer.blocked;
 }
@@ -145,20 +179,29 @@ void Inbound::admit(Connection& stranger, const Hello& theirs) {
 
   if (!theirs.address.empty()) stranger.peer = theirs.address;
   require_alike(ours, theirs);
-  ErrorCode gone;
-  const asio::ip::address origin = stranger.socket.remote_endpoint(gone).address();
-  if (const auto named = split_address(theirs.address); named && !gone)
-    asio::use_service<Resolver>(common_.context).note_caller(named->host, origin);
+  stranger.process = theirs.process;
   stranger.member = true;
   stranger.lane = theirs.lane;
   members_.splice(members_.end(), strangers_, stranger.place);
   stranger.handshake.reset();
   pace_.refund(stranger.ticket->charged);
   admission_.authenticate(*std::exchange(stranger.ticket, std::nullopt));
+  const std::shared_ptr<const u64>& owner = owners_[stranger.peer];
+  if (!is_held(owner) || *owner == stranger.process) begin_to_hear(stranger);
+}
+
+void Inbound::begin_to_hear(Connection& member) {
+  std::shared_ptr<const u64>& owner = owners_[member.peer];
+  if (!owner || *owner != member.process) owner = std::make_shared<const u64>(member.process);
+  member.ownership = owner;
+  const asio::ip::address origin = far_end(member.socket).address();
+  if (const auto named = split_address(member.peer); named && !origin.is_unspecified())
+    asio::use_service<Resolver>(common_.context).note_caller(named->host, origin);
 }
 
 /// Whether there may be more to read.
 bool Inbound::receive(Connection& member) {
+  copy_in(member, std::exchange(member.after_hello, {}));
   for (std::size_t total = 0; total < kTurnBytes;) {
     std::span<std::byte> space = member.messages.space();
     const bool rest_fits = space.size() <= kTurnBytes;

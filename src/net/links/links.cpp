@@ -5,6 +5,7 @@
 
 #include "base/hash.hpp"
 #include "os/build.hpp"
+#include "os/resources.hpp"
 
 namespace tickgrid::net {
 namespace {
@@ -17,7 +18,8 @@ Hello hello_of(const LinkOptions& options, HostAndPort bound) {
   return {.build = os::build_id(),
           .cluster = hash_text(options.cluster),
           .scenario = options.scenario_fingerprint,
-          .address = join_address(bound)};
+          .address = join_address(bound),
+          .process = os::random_word()};
 }
 
 }  // namespace
@@ -27,10 +29,11 @@ Links::Links(asio::io_context& context, std::vector<protocol::Event>& events, co
       common_{context,
               events,
               hello_of(options, listener_.bound()),
-              options.credentials ? load_link_credentials(*options.credentials) : nullptr,
+              options.credentials ? load_credentials(*options.credentials) : nullptr,
               std::max(options.threads, 1U),
               options.aliases},
-      inbound_(common_, listener_, options.most_handshakes),
+      inbound_(common_, listener_, options.most_handshakes, options.remembers_owners,
+               [this](const Address& peer) { find_owner(peer); }),
       poll_timer_(context),
       sweep_timer_(context) {
   sweep();
@@ -53,6 +56,19 @@ void Links::send(std::vector<protocol::Send> sends) {
     touched.at(raw(lane)).push_back(link.get());
   }
   for (Outbound* link : touched | std::views::join) link->flush();
+}
+
+void Links::find_owner(const Address& peer) {
+  std::shared_ptr<Outbound>& call = calls_[peer];
+  if (call) return;
+  call = std::make_shared<Outbound>(common_, peer, protocol::Lane::control);
+  call->ask_who_answers([this, peer](std::optional<u64> owner) {
+    calls_.erase(peer);
+    for (auto& links : outbound_) {
+      if (const auto link = links.find(peer); owner && link != links.end()) link->second->break_unless_to(*owner);
+    }
+    inbound_.give_address(peer, owner);
+  });
 }
 
 void Links::poll_soon() {

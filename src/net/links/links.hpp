@@ -20,6 +20,7 @@ struct LinkOptions {
   std::optional<Credentials> credentials;
   u32 threads = 0;
   std::size_t most_handshakes = 0;
+  bool remembers_owners = false;
   bool ports_are_kept = false;
   std::vector<Address> aliases;
 };
@@ -39,6 +40,8 @@ class Links {
   void add_metrics(os::MetricsPage& page) const;
 
  private:
+  /// An address that two processes claim belongs to the one that a new call reaches.
+  void find_owner(const Address& peer);
   void poll_soon();
   void poll();
   void sweep();
@@ -47,6 +50,7 @@ class Links {
   LinkCommon common_;
   Inbound inbound_;
   std::array<std::map<Address, std::shared_ptr<Outbound>>, kLanes> outbound_;
+  std::map<Address, std::shared_ptr<Outbound>> calls_;
   /// The links that await an acknowledgement. They are polled for as long as there are any.
   std::set<std::shared_ptr<Outbound>> polled_;
   asio::steady_timer poll_timer_;

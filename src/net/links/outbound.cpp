@@ -75,6 +75,17 @@ void Outbound::stop_probing() {
   if (!std::exchange(unprobed_, true) && socket_.is_open()) set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 0);
 }
 
+void Outbound::ask_who_answers(std::function<void(std::optional<u64>)> tell) {
+  tell_who_answers_ = std::move(tell);
+  haste_ = Haste::none;
+  attempting_ = true;
+  dial();
+}
+
+void Outbound::break_unless_to(u64 process) {
+  if (reached_process_.value_or(process) != process) fail(LinkError("its address now leads to another process"));
+}
+
 Outbound::Condition Outbound::poll(Instant now) {
   const u64 bytes = channel_ && channel_->established() ? count_of(socket_, SIOCOUTQ) : 0;
   if (bytes < std::exchange(unacknowledged_bytes_, bytes)) {
@@ -100,7 +111,7 @@ bool Outbound::is_clear(Instant now) const {
 }
 
 void Outbound::flush() {
-  if (queue_.empty() || write_scheduled_) return;
+  if ((queue_.empty() && !tell_who_answers_) || write_scheduled_) return;
   if (!attempting_) {
     attempting_ = true;
     timer_.expires_at(next_dial_);
@@ -144,7 +155,7 @@ void Outbound::greet() {
   hello.lane = lane_;
   writable().push_hello(hello);
   tune_connected(socket_, lane_, common_.threads);
-  channel_ = common_.make_channel(socket_, Channel::End::dialler, lane_ == protocol::Lane::control);
+  channel_ = common_.make_channel(socket_, Channel::End::dialler);
   answer_.emplace();
   time_out_after(kGreetingTimeout);
   watch();
@@ -184,6 +195,8 @@ bool Outbound::read_answer() {
     introduction_.reset();
     answer_.reset();
     timer_.expires_at(kNever);
+    reached_process_ = theirs->process;
+    if (tell_who_answers_) throw LinkError("the call is over");
   }
   if (!bytes.empty()) throw Refusal("it sent more than a hello");
   return !transfer.blocked;
@@ -215,6 +228,7 @@ void Outbound::write() {
 }
 
 void Outbound::fail(const LinkError& error) {
+  if (tell_who_answers_) return tell_who_answers_(reached_process_);
   const auto* refusal = dynamic_cast<const Refusal*>(&error);
   if (refusal != nullptr) common_.note_refusal("to", peer_, *refusal);
   os::write_log(protocol::LogEvent::Level::debug, "link_broken",
@@ -227,6 +241,7 @@ void Outbound::fail(const LinkError& error) {
   queue_ = {};
   unacknowledged_bytes_ = 0;
   channel_.reset();
+  reached_process_.reset();
   timer_.cancel();
   // With a reset, so that the kernel does not go on sending what has been given up.
   ErrorCode ignored;

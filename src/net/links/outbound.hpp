@@ -24,6 +24,10 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   /// Stops probing the peer until the next push(). In a large cluster most links are idle, and their probes add up.
   void stop_probing();
 
+  /// Instead of any push(). It dials, and later tells the Hello::process that has answered, if any.
+  void ask_who_answers(std::function<void(std::optional<u64>)> tell);
+  void break_unless_to(u64 process);
+
   /// Asks the kernel what the peer has acknowledged since the last call.
   Condition poll(Instant now);
 
@@ -84,6 +88,8 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   std::optional<HelloReader> answer_;  ///< until the peer's hello has come
   /// Holds the hello alone until the answer has shown that the peer is there, since a guess or a name may be stale.
   std::optional<SendQueue> introduction_;
+  std::optional<u64> reached_process_;
+  std::function<void(std::optional<u64>)> tell_who_answers_;
   bool is_guess_ = false;
   /// A peer that is dialled by an alias answers with another name, so it can be reached only without guessing.
   Haste haste_ = Haste::may_guess;

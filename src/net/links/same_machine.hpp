@@ -9,8 +9,4 @@ namespace tickgrid::net {
 bool stays_on_machine(const asio::ip::address& one, const asio::ip::address& other);
 bool stays_on_machine(const Tcp::socket& socket);
 
-/// Names the kernel, its network namespace and both ends of a connection. Two sockets so have the same name only if
-/// they are its two ends, and not if a proxy is between them. It is empty unless the connection stays on the machine.
-std::string local_connection_name(const Tcp::socket& socket);
-
 }  // namespace tickgrid::net

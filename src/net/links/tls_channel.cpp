@@ -17,31 +17,18 @@ constexpr std::size_t kBatchBytes = 128 * KiB;
 
 class TlsChannel final : public Channel {
  public:
-  TlsChannel(int socket, SSL_CTX* context, End end, std::string local_name)
-      : socket_(make_plain_channel(socket)), ssl_(SSL_new(context)), end_(end), local_name_(std::move(local_name)) {
+  TlsChannel(int socket, SSL_CTX* context, End end) : socket_(make_plain_channel(socket)), ssl_(SSL_new(context)) {
     BIO* const bio = BIO_new(bio_method());
     if (ssl_ == nullptr || bio == nullptr) throw std::bad_alloc();
     BIO_set_data(bio, this);
     SSL_set_bio(ssl_.get(), bio, bio);
     end == End::dialler ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
     if (end == End::listener) intake_.emplace(ssl_.get());
-    if (end == End::dialler && !local_name_.empty()) offer_local_name();
-  }
-
-  /// The listener's side of ALPN. The handshake authenticates both the offer and the choice.
-  static int choose_protocol(SSL* ssl, const u8** chosen, u8* size, const u8* offers, unsigned bytes, void* /*data*/) {
-    const TlsChannel& channel = of(SSL_get_rbio(ssl));
-    if (channel.local_name_.empty() || !std::ranges::equal(channel.local_offer(), std::span(offers, bytes)))
-      return SSL_TLSEXT_ERR_NOACK;
-    *size = offers[0];
-    *chosen = offers + 1;
-    return SSL_TLSEXT_ERR_OK;
   }
 
   Transfer read(std::span<std::byte> first, std::span<std::byte> second) override {
     socket_drained_ = false;
     if (!established() && !handshake()) return {.blocked = true};
-    if (is_local_ && end_ == End::listener) return read_unencrypted(first, second);
     Transfer transfer;
     for (std::span<std::byte> space : {first, second}) {
       while (!space.empty()) {
@@ -62,13 +49,10 @@ class TlsChannel final : public Channel {
   bool established() const override { return SSL_is_init_finished(ssl_.get()) == 1; }
 
   /// The peer can read nothing of a record until it has all of it.
-  std::size_t withheld_bytes() const override {
-    return records_.size() - records_written_ + (is_local_ ? 0 : kRecordBytes);
-  }
+  std::size_t withheld_bytes() const override { return records_.size() - records_written_ + kRecordBytes; }
 
   Transfer write(std::span<const iovec> pieces) override {
     if (!flush()) return {.blocked = true};
-    if (is_local_ && end_ == End::dialler) return socket_->write(pieces);
     Transfer transfer;
     // Short pieces share a record. The rest is encrypted from where it lies.
     Buffer record;
@@ -111,32 +95,6 @@ class TlsChannel final : public Channel {
 
   static TlsChannel& of(BIO* bio) { return *static_cast<TlsChannel*>(BIO_get_data(bio)); }
 
-  std::vector<u8> local_offer() const {
-    ensure(local_name_.size() <= UINT8_MAX, "a connection's name is too long");
-    std::vector<u8> offer(local_name_.begin(), local_name_.end());
-    offer.insert(offer.begin(), u8(local_name_.size()));
-    return offer;
-  }
-
-  void offer_local_name() {
-    const std::vector<u8> offer = local_offer();
-    if (SSL_set_alpn_protos(ssl_.get(), offer.data(), unsigned(offer.size())) != 0) throw std::bad_alloc();
-  }
-
-  bool has_agreed_on_local_name() const {
-    const u8* chosen = nullptr;
-    unsigned size = 0;
-    SSL_get0_alpn_selected(ssl_.get(), &chosen, &size);
-    return size > 0 && local_name_ == std::string_view(reinterpret_cast<const char*>(chosen), size);
-  }
-
-  /// The first bytes may have been read together with the end of the handshake.
-  Transfer read_unencrypted(std::span<std::byte> first, std::span<std::byte> second) {
-    if (unread_.empty()) return socket_->read(first, second);
-    const std::size_t bytes = fetch(first);
-    return {bytes + (unread_.empty() ? 0 : fetch(second))};
-  }
-
   /// OpenSSL's own read-ahead would move all that it holds to the front of its buffer, once for each record.
   std::size_t fetch(std::span<std::byte> space) {
     if (unread_.empty()) read_ahead();
@@ -175,7 +133,6 @@ class TlsChannel final : public Channel {
     if (overfed_) throw Refusal("TLS: its handshake is too long");
     if (status != 1) require_only_blocked(status);
     if (status == 1) intake_.reset();
-    is_local_ = status == 1 && has_agreed_on_local_name();
     return status == 1;
   }
 
@@ -212,9 +169,6 @@ class TlsChannel final : public Channel {
 
   std::unique_ptr<Channel> socket_;
   std::unique_ptr<SSL, FreeSsl> ssl_;
-  const End end_;
-  const std::string local_name_;
-  bool is_local_ = false;
   std::optional<Intake> intake_;  ///< at the listening end, until the peer has shown its certificate
   bool overfed_ = false;
   Buffer fetched_;
@@ -227,15 +181,8 @@ class TlsChannel final : public Channel {
 
 }  // namespace
 
-std::unique_ptr<Channel> make_tls_channel(int socket, const TlsContext& context, Channel::End end,
-                                          std::string local_name) {
-  return std::make_unique<TlsChannel>(socket, context.get(), end, std::move(local_name));
-}
-
-TlsContext load_link_credentials(const Credentials& credentials) {
-  TlsContext context = load_credentials(credentials);
-  SSL_CTX_set_alpn_select_cb(context.get(), TlsChannel::choose_protocol, nullptr);
-  return context;
+std::unique_ptr<Channel> make_tls_channel(int socket, const TlsContext& context, Channel::End end) {
+  return std::make_unique<TlsChannel>(socket, context.get(), end);
 }
 
 }  // namespace tickgrid::net

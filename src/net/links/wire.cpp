@@ -30,7 +30,8 @@ Hello parse_hello(const std::string& line) {
   require_hello(static_cast<bool>(words >> hello.version));
   if (hello.version != protocol::kWireVersion) return hello;
   std::string lane, checksum;
-  words >> hello.build >> std::hex >> hello.cluster >> hello.scenario >> lane >> hello.address >> checksum;
+  words >> hello.build >> std::hex >> hello.cluster >> hello.scenario >> lane >> hello.address >> hello.process >>
+      checksum;
   const auto* named = std::ranges::find(kLaneNames, lane);
   require_hello(!words.fail() && words.eof() && named != kLaneNames.end());
   if (line != with_checksum(line.substr(0, line.rfind(' ')))) throw Refusal("its hello was damaged on its way");
@@ -57,8 +58,9 @@ void require_intact(bool holds) {
 }  // namespace
 
 std::string hello_line(const Hello& hello) {
-  const std::string words = fmt::format("{}{} {} {:x} {:x} {} {}", kMagic, hello.version, hello.build, hello.cluster,
-                                        hello.scenario, kLaneNames.at(raw(hello.lane)), hello.address);
+  const std::string words =
+      fmt::format("{}{} {} {:x} {:x} {} {} {:x}", kMagic, hello.version, hello.build, hello.cluster, hello.scenario,
+                  kLaneNames.at(raw(hello.lane)), hello.address, hello.process);
   return with_checksum(words) + "\n";
 }
 

@@ -40,6 +40,8 @@ struct Hello {
   u64 scenario = 0;
   protocol::Lane lane = protocol::Lane::control;
   Address address;
+  /// Random. It tells apart two processes that claim one address.
+  u64 process = 0;
 };
 
 std::string hello_line(const Hello& hello);

@@ -23,8 +23,8 @@ struct LeaderContext {
   /// The seal limit that was in the log when this leader took over, until it starts a generation. Entries that etcd has
   /// lost may have sealed that far.
   Tick inherited_seal_limit = metadata().seal_limit;
-  Quarantine quarantine{effects};
-  ChunkCopyCounts copy_counts{};
+  Quarantine quarantine{effects, options.machine};
+  ChunkCopyCounts copy_counts{options.planned_witnesses()};
   mutable PlannedInputScale planned_inputs{};
 
   const RunState& state() const { return log.state(); }
@@ -33,6 +33,12 @@ struct LeaderContext {
   bool begun() const { return schedule().generation() != Generation{}; }
   /// Whether the run is to start from a snapshot or with inputs, and the log does not have them yet.
   bool awaits_founding() const { return options.beginning && !metadata().is_founded && !begun(); }
+  /// That of the log or, until the log has one, that with which the run is to begin.
+  Intent standing_intent() const {
+    const bool begins_paused =
+        awaits_founding() && options.beginning->is_paused && metadata().commanded.entry == LogIndex{};
+    return begins_paused ? Intent::pause : metadata().intent;
+  }
   /// Whether another build has computed the run so far. Its model may differ, so this one must not compute any tick.
   bool awaits_upgrade() const { return !metadata().builds.empty() && metadata().builds.back().id != options.build; }
   Tick last_tick() const { return options.ticks - 1; }

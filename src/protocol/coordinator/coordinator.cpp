@@ -94,6 +94,8 @@ class Coordinator final : public StateMachine {
       if (leader != nullptr) downlink_.offer_aggregator(now, received.from);
     }
     if (leader != nullptr) return leader->handle(now, std::move(received));
+    if (std::holds_alternative<AskEnding>(received.message))
+      return downlink_.send(received.from, Ending{.kind = Ending::Kind::undecided});
     if (auto* written = std::get_if<HeadWritten>(&received.message))
       return std::get<Standby>(role_).handle(now, std::move(*written));
     if (const auto* gateway = std::get_if<GatewayHeartbeat>(&received.message)) {

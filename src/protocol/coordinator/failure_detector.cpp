@@ -117,6 +117,7 @@ bool FailureDetector::enrol(const Heard<StoreHeartbeat>& heard) {
   }
   strangers_.erase(store.address);
   stores_[store.id] = heard;
+  store_processes_[store.id] = heard.heartbeat.incarnation;
   if (heard.heartbeat.problem.empty())
     disks_failing_since_.erase(store.id);
   else

@@ -66,6 +66,10 @@ class FailureDetector {
   std::optional<double> message_share() const { return message_share_; }
   Instant last_arrival() const { return last_arrival_; }
 
+  /// Whether the process that was last heard as this store is another.
+  bool is_replaced(StoreId store, Incarnation process) const {
+    return store_processes_.contains(store) && store_processes_.at(store) != process;
+  }
   /// Alive, at this address, and able to write.
   bool is_usable(const StoreLocation& store) const;
   /// It is false for a moment after the first store has asked, since all the others may be about to ask too.
@@ -121,6 +125,7 @@ class FailureDetector {
   /// The sequence number of the last heartbeat of each such worker.
   std::map<Incarnation, u64> last_beats_;
   std::map<StoreId, Instant> stores_last_heard_;
+  std::map<StoreId, Incarnation> store_processes_;
   std::map<StoreId, Instant> disks_failing_since_;
 };
 

@@ -21,7 +21,7 @@ Leader::Leader(LeaderContext context, Instant now)
       checkpoints_(context_, context_.quarantine, publisher_, now),
       archiver_(context_),
       broadcaster_(context_, publisher_, sealer_),
-      alarm_(context_.metadata().alarm),
+      alarm_(logged_alarm()),
       next_draft_(now),
       reviewed_at_(now),
       next_review_(now) {
@@ -72,6 +72,7 @@ void Leader::handle(Instant now, Received received) {
                    if (!part.bytes.empty()) recovery_.hear_part(now, received.from);
                  },
                  [&](ChunkMissing& missing) { placement_.hear(received.from, missing); },
+                 [&](PathProbe& echo) { context_.quarantine.paths().handle(now, echo); },
                  [&](Probe& reply) { context_.quarantine.handle(now, reply); },
                  [&](GatewayHeartbeat& heartbeat) {
                    trust_.cross_check(heartbeat.position);
@@ -79,12 +80,7 @@ void Leader::handle(Instant now, Received received) {
                    broadcaster_.hear(received.from, heartbeat);
                  },
                  [&](Command& command) { accept(now, received.from, command); },
-                 [&](AskEnding&) {
-                   std::optional<Ending> answer = ending(now);
-                   if (!answer) return;
-                   answer->has_begun = context_.begun();
-                   context_.downlink.send(received.from, *answer);
-                 },
+                 [&](AskEnding&) { context_.downlink.send(received.from, ending(now)); },
                  [](auto&) {},
              },
              received.message);
@@ -119,7 +115,7 @@ void Leader::hear(Instant now, const WorkerHeartbeat& heartbeat) {
                            publisher_.tick() >= context_.schedule().generation_first_tick();
   if (awaits_pace && context_.options.period > Duration{}) publisher_.set_pace(now);
   if (!heartbeat.alarm.empty() && heartbeat.generation == context_.schedule().generation()) {
-    raise(fmt::format("worker {}: {}", raw(heartbeat.member.id), heartbeat.alarm));
+    raise({fmt::format("worker {}: {}", raw(heartbeat.member.id), heartbeat.alarm)});
   }
   broadcaster_.answer(now, heartbeat, sent_at);
   checkpoints_.hear(heartbeat);
@@ -149,7 +145,7 @@ void Leader::publish(Instant now) {
       just_published_ = true;
     }
   } catch (const Violation& violation) {
-    raise(violation.what());
+    raise(alarm_for(violation));
   }
 }
 
@@ -166,16 +162,19 @@ void Leader::watch_health(Instant now, const Published& published) {
   health_ = *std::move(health);
 }
 
-void Leader::raise(std::string alarm) {
+void Leader::raise(Alarm alarm) {
+  // With one replica, no second result of a saved tick was ever about.
+  if (context_.options.replicas > 1) alarm_.first_in_doubt = std::min(alarm_.first_in_doubt, alarm.first_in_doubt);
   if (alarmed()) return;
-  context_.effects.error("alarm", alarm);
-  alarm_ = std::move(alarm);
+  context_.effects.error("alarm", alarm.reason);
+  alarm_.reason = std::move(alarm.reason);
 }
 
 bool Leader::handle(Instant now, const TransactionResult& result) {
   const bool has_lapsed = now - context_.log.confirmed_at() > kDeadAfter;
   const StoredLog::Progress progress = context_.log.handle(now, result);
   trust_.note_write();
+  if (has_lapsed) loss_guard_.note_lapse();
   if (has_lapsed && progress != StoredLog::Progress::none) call_roll(now);
   if (progress == StoredLog::Progress::committed) committed(now, context_.log.links().back().entry);
   if (progress == StoredLog::Progress::committed || progress == StoredLog::Progress::confirmed)
@@ -214,6 +213,8 @@ Instant Leader::advance(Instant now) {
     else if (checkpoints_.arrears(now) >= kLongArrears)
       context_.quarantine.note_arrears(now);
     context_.quarantine.review(now, context_.detector, context_.schedule(), sealer_.is_short_of_memory());
+    path_waits_.test_suspects(now, context_.quarantine);
+    recovery_.note_failed_links(path_waits_.failed_links());
     if (const std::optional<PathWaits::Verdict> verdict = path_waits_.judge(now)) recovery_.do_without(now, *verdict);
     recovery_.examine(now, sealer_.has_gained_memory(), protection_.needs_restart());
     context_.quarantine.note_rebuild(rebuilds_.is_under_way());
@@ -263,9 +264,9 @@ Leader::Phase Leader::phase(Instant now) const {
     if (context_.ends_too_soon()) return BeyondLastTick{};
     if (context_.awaits_upgrade()) return AwaitingUpgrade{};
   }
-  // A start of the whole cluster clears an alarm and the count of rollbacks.
+  if (is_halted_by_alarm()) return Alarmed{};
+  // A start of the whole cluster clears the count of rollbacks.
   const bool may_be_cold = recovery_.may_be_cold();
-  if (alarmed() && !may_be_cold) return Alarmed{};
   if (!recovery_.cause())
     return InGeneration{started_cold_ && publisher_.tick() < context_.schedule().generation_first_tick()};
   if (rollback_limit_.halts(now) && !may_be_cold) return AtRollbackLimit{};
@@ -283,11 +284,16 @@ void Leader::draft(Instant now, Entry& entry) {
   try {
     if (!alarmed()) checkpoints_.save(now, entry);
   } catch (const Violation& violation) {
-    raise(violation.what());
+    raise(alarm_for(violation));
   }
-  if (const auto basis = std::exchange(takes_charge_, std::nullopt))
-    entry.metadata.emplace_back(Build{context_.options.build, context_.state().saved_tick() + 1, *basis});
+  if (const auto basis = std::exchange(takes_charge_, std::nullopt)) {
+    const LogIndex forced_at =
+        basis == Build::Basis::forced ? successor(context_.state().position().index) : LogIndex{};
+    entry.metadata.emplace_back(Build{context_.options.build, context_.state().saved_tick() + 1, *basis, forced_at});
+  }
   founder_.propose(entry);
+  // A machine that is leaving does not restart a worker that crashes.
+  rollback_limit_.note_ending(is_ending(), context_.detector.all_workers_are_leaving() ? 0 : 1);
   if (!rebuilds_.is_under_way()) rollback_limit_.count(now, recovery_.cause_since(), entry);
   const Phase current = phase(now);
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
@@ -296,7 +302,7 @@ void Leader::draft(Instant now, Entry& entry) {
   if (may_restart && recovery_.propose(now, entry)) {
     close_generation();
   } else {
-    std::set<StoreId> receiving = checkpoints_.receiving_stores();
+    std::set<StoreId> receiving = alarmed() ? std::set<StoreId>{} : checkpoints_.receiving_stores();
     for (const StoreId store : archiver_.receiving_stores()) receiving.insert(store);
     placement_.propose(entry, receiving);
     if (may_compute(current) && context_.begun()) draft_ticks(now, entry);
@@ -304,20 +310,20 @@ void Leader::draft(Instant now, Entry& entry) {
   recovery_.propose_impasse(entry);
   inputs_.propose_refusals(entry);
   loss_guard_.propose(entry);
-  for (const StoreId store : stores_to_forget_) entry.metadata.emplace_back(Retirement{store, true});
+  propose_forgetting(entry);
   rollback_limit_.propose(entry);
   context_.quarantine.propose(context_.metadata(), entry);
   intents_.propose(entry, recovery_.may_be_cold());
   if (sealer_.owes_repartition() != context_.metadata().owes_repartition)
     entry.metadata.emplace_back(Repartition{sealer_.owes_repartition()});
-  if (alarm_ != context_.metadata().alarm) entry.metadata.emplace_back(Alarm{alarm_});
+  if (alarm_ != logged_alarm()) entry.metadata.emplace_back(alarm_);
 }
 
 void Leader::close_generation() {
   publisher_.close();
   started_cold_ = recovery_.is_cold_start();
   if (!started_cold_) return;
-  alarm_.clear();
+  alarm_ = {};
   rollback_limit_.reset();
   intents_.begin_launch();
 }
@@ -330,7 +336,9 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
   if (is_sound && !rebuilds_.propose(entry)) {
     if (!replica_monitor_.propose(now, entry) && !recovery_.propose_drops(entry)) protection_.propose(now, entry);
     propose_spares(context_, entry);
-    inputs_.propose(entry);
+    // An input whose vetting outlasts the last save would be missing from the final snapshot.
+    if (!is_ending() || context_.state().saved_tick() < std::max(limit - 1, context_.rest_tick()))
+      inputs_.propose(entry);
     const bool could_go_on = context_.state().saved_tick() == context_.rest_tick() && schedule.horizon() < limit;
     if (could_go_on && sealer_.doubts_forecast(now) && recovery_.next_tick_may_fit().value_or(false))
       sealer_.try_next_tick();
@@ -348,23 +356,24 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
   loss_guard_.move_seal_limit(seal.horizon, alarmed() || sealer_.workers_needed() > 0 ? seal.horizon : limit, tick,
                               entry);
   if (seal.horizon != schedule.horizon() || seal.recorded != schedule.recorded()) entry.schedule.emplace_back(seal);
-  if (is_sound) inputs_.vet_next(entry);
+  if (is_sound) inputs_.vet_next(entry, sealer_.known_load());
 }
 
 bool Leader::stores_have_quorum() const { return can_form_copyset(context_); }
 
 bool Leader::is_stopped_at_start() const {
   const bool owes_ticks = context_.metadata().witnessed.saved_tick < context_.last_owed_tick();
-  const bool can_replay = !context_.awaits_upgrade() && !context_.ends_too_soon();
+  const bool can_replay = !context_.awaits_upgrade() && !context_.ends_too_soon() && !doubts_saved_tick();
   return intents_.stops_this_launch() && recovery_.may_be_cold() && !(owes_ticks && can_replay);
 }
 
 Tick Leader::furthest_horizon() const {
-  const Tick end = std::min(context_.options.ticks, recovery_.barrier().value_or(context_.options.ticks));
+  const Tick ticks = context_.options.ticks;
+  const Tick end = std::min({ticks, recovery_.barrier().value_or(ticks), rollback_limit_.barrier().value_or(ticks)});
   if (!stores_have_quorum() || protection_.needs_restart()) return context_.schedule().horizon();
   // Queries never go back, so a run that is to rest after a rollback first replays what has been published.
   const Tick rest = std::max(context_.must_reach(), context_.metadata().promised_rest);
-  return intents_.intent() == Intent::run ? end : std::min(end, rest + 1);
+  return intents_.intent() == Intent::run && !is_cluster_leaving() ? end : std::min(end, rest + 1);
 }
 
 void Leader::committed(Instant now, const Entry& entry) {

@@ -93,7 +93,8 @@ class Leader {
   void publish(Instant now);
   void watch_health(Instant now, const Published& published);
   void call_roll(Instant now);
-  void raise(std::string alarm);
+  /// The first alarm keeps its text. A later one can only widen the doubt.
+  void raise(Alarm alarm);
 
   void write(Instant now);
   void draft(Instant now, Entry& entry);
@@ -101,7 +102,12 @@ class Leader {
   void draft_ticks(Instant now, Entry& entry);
   void committed(Instant now, const Entry& entry);
 
-  bool alarmed() const { return !alarm_.empty(); }
+  bool alarmed() const { return !alarm_.reason.empty(); }
+  Alarm logged_alarm() const { return {context_.metadata().alarm, context_.metadata().first_in_doubt}; }
+  bool doubts_saved_tick() const { return alarm_.first_in_doubt <= context_.state().saved_tick(); }
+  /// A start of the whole cluster clears an alarm, unless the run would then go on from a tick that may be wrong.
+  bool is_halted_by_alarm() const { return alarmed() && (!recovery_.may_be_cold() || doubts_saved_tick()); }
+  Tick tick_to_rest_on() const { return std::max(context_.last_owed_tick(), context_.metadata().promised_rest); }
   bool stores_have_quorum() const;
   /// Whether the run was stopped while it was starting, and has nothing that this launch could replay or save.
   bool is_stopped_at_start() const;
@@ -111,8 +117,6 @@ class Leader {
   // leader_commands.cpp
   /// No later tick has been published, by this leader or an earlier one.
   Tick tick_to_save() const;
-  void save_if_all_workers_leave();
-  bool is_ending() const;
   void accept(Instant now, const Address& gateway, const Command& command);
   void serve_requests(Instant now);
   void answer_again(const Address& gateway);
@@ -131,8 +135,26 @@ class Leader {
   bool is_leaving(const WorkerHeartbeat& heartbeat) const;
   std::optional<CommandReply> upgrade(const Command::Upgrade& asked);
 
+  // leader_ending.cpp
+  void save_if_all_workers_leave();
+  /// Whether every worker is leaving, and so many stores that the run cannot go on. It then comes to rest.
+  bool is_cluster_leaving() const;
+  /// The run takes no new input meanwhile.
+  bool is_ending() const;
+  /// Whether published ticks must stay unsaved, so that it is of no use to wait for them.
+  bool can_save_no_more() const;
+  bool can_replay_no_more() const;
+  /// Whether a run that is told to stop has done all that it can, so that it ends on its saved tick.
+  bool has_stopped(Instant now) const;
+  /// The same for a run whose cluster is leaving.
+  bool may_cluster_leave() const;
+  Ending::Leavers leavers() const;
+  Ending::Kind kind_of_ending(Instant now) const;
+  Ending ending(Instant now) const;
+
   // leader_forget.cpp
   std::optional<CommandReply> forget(Request& request, const Command::Forget& asked);
+  void propose_forgetting(Entry& entry) const;
 
   // leader_status.cpp
   Status status(Instant now) const;
@@ -146,10 +168,6 @@ class Leader {
   HaltReason explain_rest(Instant now) const;
   /// Whether no further tick is coming as things stand.
   bool rests(RunPhase phase) const;
-  /// Whether a run that is told to stop has done all that it can, so that it ends on its saved tick.
-  bool has_stopped(Instant now) const;
-  std::optional<Ending> ending(Instant now) const;
-  Ending::Leavers leavers() const;
   std::string describe_strangers() const;
   HaltReason describe_health() const;
   std::string describe_unrecorded_ticks() const;
@@ -163,10 +181,10 @@ class Leader {
   LeaderModel model_;
   InputQueue inputs_;
   ReplicaMonitor replica_monitor_;
-  Protection protection_{context_};
+  Protection protection_{context_, context_.quarantine.paths()};
   Sealer sealer_;
   TableCutter cutter_{context_.effects};
-  Rebuilds rebuilds_{context_, publisher_, sealer_};
+  Rebuilds rebuilds_{context_, context_.quarantine, publisher_, sealer_};
   Recovery recovery_;
   RollbackLimit rollback_limit_;
   Checkpoints checkpoints_;
@@ -180,7 +198,7 @@ class Leader {
 
   IntentKeeper intents_{context_};
   /// As it will be once the next entry is in the log.
-  std::string alarm_;
+  Alarm alarm_;
   /// Why this build may take over the run. It is set from when that is known until it is put in an entry.
   std::optional<Build::Basis> takes_charge_;
 

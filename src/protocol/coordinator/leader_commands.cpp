@@ -19,27 +19,26 @@ bool relies_on_saved_tick(const Command::Action& action) {
   return std::holds_alternative<Command::Save>(action) || is_stop(action);
 }
 
+/// A gateway may deliver an alarm long after a later generation has computed all its ticks anew.
+Alarm as_it_stands(Alarm alarm, Generation raised_in, const Schedule& schedule) {
+  if (raised_in < schedule.generation() && schedule.generation_first_tick() <= alarm.first_in_doubt)
+    alarm.first_in_doubt = Alarm::kNoDoubt;
+  return alarm;
+}
+
+/// A branch has its snapshot's tick even before its log says so.
+Tick inherited_tick(const LeaderContext& context) {
+  const auto& origin =
+      context.awaits_founding() ? context.options.beginning->founding.origin : context.metadata().origin;
+  return origin ? origin->tick : kNoTick;
+}
+
 }  // namespace
 
 /// Before any tick is published, a save waits for the first.
 Tick Leader::tick_to_save() const {
   const Tick before = std::min(published_before_, context_.last_owed_tick());
   return std::max({publisher_.tick(), context_.metadata().highest_recorded, before, Tick{0}});
-}
-
-/// Their supervisors would ask for that save, but there may be no gateway to ask.
-void Leader::save_if_all_workers_leave() {
-  if (!context_.detector.all_workers_are_leaving()) return parting_tick_.reset();
-  if (!parting_tick_) parting_tick_ = tick_to_save();
-  checkpoints_.request(*parting_tick_);
-}
-
-bool Leader::is_ending() const {
-  // A start from cold may still have the stop that ended the launch before.
-  if (intents_.intent() == Intent::stop && !recovery_.may_be_cold()) return true;
-  // Workers that leave without their machines go on until others come.
-  const auto leaves = [](const auto& store) { return store.second.heartbeat.leaving; };
-  return context_.detector.all_workers_are_leaving() && std::ranges::any_of(context_.detector.stores(), leaves);
 }
 
 void Leader::accept(Instant now, const Address& gateway, const Command& command) {
@@ -49,7 +48,24 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
     if (known->second.is_told) context_.effects.send(gateway, Lane::control, *known->second.reply);
     return;
   }
-  if (requests_.size() >= kMostRequests || intents_.is_outrun(command)) return;
+  if (requests_.size() >= kMostRequests) return;
+  const auto refuse = [&](const char* why) {
+    context_.effects.send(gateway, Lane::control,
+                          CommandReply{command.request, context_.log.term(), Outcome::outrun, kNoTick, why});
+  };
+  if (vouches_for_log(command.action) && command.roll_call != loss_guard_.roll_call_id())
+    return refuse("the leader or a store has changed since the word was given; see /v1/status, and check the disks");
+  // The final snapshot may be written already, and would lack the order.
+  const auto* wanted = std::get_if<Intent>(&command.action);
+  if (wanted != nullptr && *wanted != Intent::stop && leavers() == Ending::Leavers::everybody) return;
+  const bool undoes_stop = wanted != nullptr && *wanted != Intent::stop && !intents_.has_logged(command.request);
+  if (undoes_stop && intents_.has_any_departed() && !recovery_.may_be_cold()) {
+    return context_.effects.send(gateway, Lane::control,
+                                 CommandReply{command.request, context_.log.term(), Outcome::conflict, kNoTick,
+                                              "the run is stopped, and its nodes are exiting; start them again"});
+  }
+  if (intents_.is_outrun(command))
+    return refuse("another order has come meanwhile, so this one is dropped; see /v1/status");
   const Tick published = std::max(tick_to_save(), command.published);
   awaited_write_ = context_.log.writes_begun() + 1;
   requests_.emplace(key, Request{command.action, now, published, context_.state().position().index, awaited_write_,
@@ -58,7 +74,8 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
     placement_.inspect();
   std::visit(Overloaded{
                  [&](const Command::Repartition&) {
-                   if (context_.rest_tick() < context_.last_tick()) sealer_.request_repartition();
+                   if (context_.rest_tick() < context_.last_tick() && intents_.remember(command.request))
+                     sealer_.request_repartition();
                  },
                  [&](const Command::Save&) { checkpoints_.request(published); },
                  [&](Intent intent) {
@@ -67,7 +84,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
                  },
                  [&](const Command::Hold& hold) { intents_.obey(command.request, hold); },
                  [&](const Command::Suspend&) { intents_.suspend(command.request, recovery_.may_be_cold()); },
-                 [&](const Alarm& alarm) { raise(alarm.reason); },
+                 [&](const Alarm& alarm) { raise(as_it_stands(alarm, command.raised_in, context_.schedule())); },
                  [](const auto&) {},
              },
              command.action);
@@ -97,10 +114,10 @@ std::optional<CommandReply> Leader::serve(Instant now, u64 number, Request& requ
   using Reply = std::optional<CommandReply>;
   const Tick saved = context_.metadata().witnessed.saved_tick;
   const auto repartition = [&](const Command::Repartition&) -> Reply {
+    if (intents_.has_logged(number)) return CommandReply{};
     if (context_.rest_tick() >= context_.last_tick())
       return CommandReply{.outcome = Outcome::conflict, .detail = "every tick of the run is sealed already"};
-    const bool is_logged = !context_.log.appending() && context_.metadata().owes_repartition;
-    return is_logged || !sealer_.owes_repartition() ? Reply(CommandReply{}) : std::nullopt;
+    return std::nullopt;
   };
   const auto save = [&](const Command::Save&) -> Reply {
     // A log that has gone back does not know what was published.
@@ -113,13 +130,13 @@ std::optional<CommandReply> Leader::serve(Instant now, u64 number, Request& requ
       return CommandReply{.outcome = Outcome::conflict, .detail = "a later command has overruled this one"};
     if (!is_intent_witnessed() || !rollback_limit_.is_logged()) return std::nullopt;
     const std::optional<Tick> tick = tick_to_name(now, request);
-    return tick ? Reply(CommandReply{.tick = *tick}) : std::nullopt;
+    return tick ? Reply(CommandReply{.tick = std::max(*tick, inherited_tick(context_))}) : std::nullopt;
   };
   return std::visit(
       Overloaded{
           [&](const Command::AddInput& input) { return inputs_.submit(input, request.log_end, is_ending()); },
           [&](const Command::Drain& asked) { return drain(asked.worker); },
-          [&](const Alarm&) { return context_.metadata().alarm.empty() ? std::nullopt : Reply(CommandReply{}); },
+          [&](const Alarm&) { return alarmed() && alarm_ == logged_alarm() ? Reply(CommandReply{}) : std::nullopt; },
           [&](const Command::Upgrade& asked) { return upgrade(asked); },
           [&](const Command::TrustLog&) { return trust_log(request); },
           [&](const Command::Forget& asked) { return forget(request, asked); },
@@ -128,6 +145,11 @@ std::optional<CommandReply> Leader::serve(Instant now, u64 number, Request& requ
           [&](Intent intent) { return settle(intent != intents_.intent()); },
           [&](const Command::Hold& hold) { return settle(!hold.lifts && intents_.intent() == Intent::run); },
           [&](const Command::Suspend&) { return settle(intents_.intent() != Intent::stop); },
+          [&](const Command::Depart& asked) -> Reply {
+            if (!intents_.note_departure(asked.stop))
+              return CommandReply{.outcome = Outcome::conflict, .detail = "that stop no longer stands"};
+            return intents_.is_logged() ? Reply(CommandReply{.tick = saved}) : std::nullopt;
+          },
       },
       request.action);
 }
@@ -135,10 +157,11 @@ std::optional<CommandReply> Leader::serve(Instant now, u64 number, Request& requ
 /// A pause waits for room if a tick does not fit, but a stop ends the run there. So a stop is answered only when its
 /// tick has been computed, or the run has ended short of it. After an alarm no further tick comes.
 std::optional<Tick> Leader::tick_to_name(Instant now, const Request& request) const {
+  if (is_stop(request.action) && !context_.saved_is_held()) return std::nullopt;
   if (is_stopped_at_start()) return std::min(context_.last_owed_tick(), context_.metadata().witnessed.saved_tick);
-  if (alarmed() && !recovery_.may_be_cold())
+  if (is_halted_by_alarm())
     return std::max({publisher_.tick(), context_.metadata().highest_recorded, request.published_by_gateway});
-  const Tick goal = std::max(context_.last_owed_tick(), context_.metadata().promised_rest);
+  const Tick goal = tick_to_rest_on();
   if (!is_stop(request.action) || context_.schedule().recorded() >= goal) return goal;
   return has_stopped(now) ? std::optional(context_.metadata().witnessed.saved_tick) : std::nullopt;
 }

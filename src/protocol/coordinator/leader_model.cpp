@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 namespace tickgrid::protocol {
-namespace {
 
 std::shared_ptr<const Kernel> with_inputs(const Kernel& bare, std::span<const Input> inputs) {
   std::unique_ptr<Kernel> model = bare.clone();
@@ -18,8 +17,6 @@ std::shared_ptr<const Kernel> with_inputs(const Kernel& bare, std::span<const In
   }
   return model;
 }
-
-}  // namespace
 
 LeaderModel::LeaderModel(const LeaderContext& context)
     : context_(context),

@@ -5,6 +5,9 @@
 
 namespace tickgrid::protocol {
 
+/// Leaves out any input that the model refuses.
+std::shared_ptr<const Kernel> with_inputs(const Kernel& bare, std::span<const Input> inputs);
+
 /// The leader's copy of the model, with every input that is in the log or on its way there. Model code may take any
 /// time, so only jobs run it, each on a clone. The leader's own thread just holds the copy, and what the jobs found.
 class LeaderModel {

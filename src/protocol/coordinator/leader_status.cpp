@@ -21,6 +21,15 @@ constexpr const char* kEmptyStores =
     "back the stores' disks, or run `tickgrid trust-log` if they are lost and etcd has not gone back";
 constexpr const char* kStopped = "stopped by the operator";
 
+std::string describe_suspect_log(std::string_view grounds, const RunState& log) {
+  const std::string saved =
+      log.saved_tick() == kNoTick ? "no saved tick" : fmt::format("saved tick {}", log.saved_tick());
+  return fmt::format(
+      "{}, so the stores cannot confirm the log; it has {} and {} inputs, and anything later may be lost; bring back a "
+      "newer disk, or run `tickgrid trust-log` to go on from there",
+      grounds, saved, log.schedule().inputs().size());
+}
+
 /// Those in quarantine, and then any other whose member of etcd is slow.
 std::vector<SlowMachine> slow_machines(const Quarantine& quarantine, const EtcdQuorum& etcd) {
   std::vector<SlowMachine> slow = quarantine.list();
@@ -48,6 +57,22 @@ std::vector<Status::AilingStore> ailing_stores(const LeaderContext& context) {
       ailing.push_back({store.id, store.machine, leaving});
   }
   return ailing;
+}
+
+/// What to add to the reason for a halt, once stores have been away for longer than a restart takes.
+std::string describe_lost_witnesses(const LeaderContext& context) {
+  constexpr std::size_t kMostNamed = 8;
+  std::vector<std::string_view> machines;
+  for (const StoreLocation& store : context.metadata().stores) {
+    if (store.is_lasting && context.detector.has_given_up_on(store.id)) machines.push_back(store.machine);
+  }
+  if (machines.empty()) return {};
+  if (machines.size() > kMostNamed) {
+    machines.resize(kMostNamed);
+    machines.back() = "and others";
+  }
+  return fmt::format("; bring back {}, or `tickgrid forget` the machines that are gone for good",
+                     fmt::join(machines, ", "));
 }
 
 bool is_loading(const LeaderContext& context) {
@@ -91,11 +116,15 @@ Status Leader::status(Instant now) const {
                 .missing_copies = context_.copy_counts.missing_copies(),
                 .saved_tick_is_held = context_.saved_is_held(),
                 .everyone_is_leaving = context_.detector.everyone_is_leaving(),
+                .ending = ending(now),
                 .credit = trust_.credit(),
+                .roll_call = loss_guard_.roll_call_id(),
                 .replicas = context_.options.replicas,
                 .withholds_ticks = alarmed() || trust_.is_in_doubt() || context_.awaits_upgrade(),
+                .awaits_founding = context_.awaits_founding(),
                 .ailing_stores = ailing_stores(context_),
                 .etcd_members = context_.options.etcd_members};
+  status.lacks_owners = status.at_rest && context_.begun() && !explain_missing_state(now, context_, publisher_).empty();
   if (run_phase == RunPhase::starting) status.awaited_machines = unheard_machines(context_.options, context_.detector);
   for (const GivenUp& lost : context_.metadata().given_up)
     status.given_up_tick = std::max(status.given_up_tick, lost.tick);
@@ -110,47 +139,13 @@ Status Leader::status(Instant now) const {
 }
 
 bool Leader::rests(RunPhase phase) const {
+  // A branch saves the tick of its snapshot first, or it would have none to end on.
+  const bool awaits_copies = !context_.saved_is_witnessed() && context_.copy_counts.obstacle().empty();
+  if (founder_.is_getting_on() || (!context_.begun() && awaits_copies)) return false;
   if (recovery_.may_be_cold()) return is_stopped_at_start() && is_intent_witnessed();
   const bool held =
       phase == RunPhase::halted || sealer_.workers_needed() > 0 || context_.schedule().horizon() >= furthest_horizon();
-  return (publisher_.tick() == context_.rest_tick() || recovery_.is_out_of_memory()) && held;
-}
-
-bool Leader::has_stopped(Instant now) const {
-  const RunMetadata& metadata = context_.metadata();
-  const bool is_saved = metadata.witnessed.saved_tick >= publisher_.tick();
-  const bool can_save_no_more = is_saved || recovery_.is_out_of_memory() || is_stopped_at_start();
-  if (metadata.intent != Intent::stop || !can_save_no_more || !context_.saved_is_held()) return false;
-  const RunPhase phase = diagnose(now).phase;
-  return rests(phase) && (phase == RunPhase::halted || phase == RunPhase::finished);
-}
-
-Ending::Leavers Leader::leavers() const {
-  using enum Ending::Leavers;
-  if (!context_.detector.all_workers_are_leaving()) {
-    const auto leaves = [](const auto& worker) { return worker.second.heartbeat.leaving; };
-    return std::ranges::any_of(context_.detector.workers(), leaves) ? some : none;
-  }
-  const bool is_saved = parting_tick_ && context_.metadata().witnessed.saved_tick >= *parting_tick_;
-  if (!is_saved || !context_.saved_is_held()) return all;
-  return do_enough_stores_stay(context_.metadata(), context_.detector) ? all_and_saved : everybody;
-}
-
-std::optional<Ending> Leader::ending(Instant now) const {
-  if (!trust_.is_trusted()) return std::nullopt;
-  const RunMetadata& metadata = context_.metadata();
-  const Term term = context_.log.term();
-  const Tick saved = metadata.witnessed.saved_tick;
-  const bool is_finished = saved >= context_.last_tick() && !context_.awaits_upgrade() && !context_.ends_too_soon();
-  if (!is_finished && metadata.intent != Intent::stop) {
-    const Ending::Leavers who = leavers();
-    return Ending{.term = term, .saved_tick = who >= Ending::Leavers::all_and_saved ? saved : kNoTick, .leavers = who};
-  }
-  if (!context_.saved_is_held()) return std::nullopt;
-  // A stop comes first, since it also ends the machines that stay after the last tick.
-  if (has_stopped(now) && !owes_answer_to_stop())
-    return Ending{term, Ending::Kind::stopped, saved, metadata.commanded.holder};
-  return is_finished ? std::optional(Ending{term, Ending::Kind::finished, saved}) : std::nullopt;
+  return (publisher_.tick() == context_.rest_tick() || can_replay_no_more()) && held;
 }
 
 void Leader::add_metrics(std::vector<Metric>& metrics) const {
@@ -248,7 +243,14 @@ Leader::Diagnosis Leader::diagnose_phase(Instant now, const Phase& current) cons
                             context_.metadata().builds.back().id, context_.options.build, fix));
           },
           [&](Alarmed) {
-            return Diagnosis{RunPhase::halted, reason_for_alarm(alarm_)};
+            HaltReason reason = reason_for_alarm(alarm_.reason);
+            if (doubts_saved_tick()) {
+              reason.text += fmt::format(
+                  ". Saved tick {} may be wrong too, so no restart resumes this run; go on from a snapshot that "
+                  "passes `tickgrid verify`, or from one before tick {}",
+                  context_.state().saved_tick(), alarm_.first_in_doubt);
+            }
+            return Diagnosis{RunPhase::halted, std::move(reason)};
           },
           [&](AtRollbackLimit) {
             return diagnose_common(now, false).value_or(halted(Kind::rollback_limit, rollback_limit_.describe()));
@@ -265,6 +267,8 @@ std::optional<Leader::Diagnosis> Leader::diagnose_common(Instant now, bool is_co
   if (now - context_.log.confirmed_at() > kReportEtcdSilenceAfter)
     return Diagnosis{halted, {Kind::etcd_unavailable, "etcd does not answer, or has no quorum"}};
   if (loss_guard_.finds_stores_empty()) return Diagnosis{halted, {Kind::log_unconfirmed, kEmptyStores}};
+  if (const std::string_view grounds = loss_guard_.grounds_for_suspicion(); !grounds.empty())
+    return Diagnosis{halted, {Kind::log_unconfirmed, describe_suspect_log(grounds, context_.state())}};
   if (const std::vector<u32> awaited = loss_guard_.stores_awaited(); !awaited.empty()) {
     return Diagnosis{
         is_cold_start ? starting : halted,
@@ -276,7 +280,8 @@ std::optional<Leader::Diagnosis> Leader::diagnose_common(Instant now, bool is_co
   if (!loss_guard_.has_witnesses() || !stores_have_quorum())
     return Diagnosis{is_cold_start ? starting : halted,
                      {Kind::too_few_stores, "too few stores are up and able to write" +
-                                                describe_lasting_shortage(context_.metadata(), context_.detector)}};
+                                                describe_lasting_shortage(context_.metadata(), context_.detector) +
+                                                describe_lost_witnesses(context_)}};
   return std::nullopt;
 }
 

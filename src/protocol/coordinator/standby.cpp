@@ -88,7 +88,7 @@ void Standby::handle(Instant now, HeadWritten written) {
   if (!written.entry.empty()) told_entries_[key_prefix("log", head->position.index)] = std::move(written.entry);
   if (told_entries_.size() > kMostToldEntries) told_entries_.erase(told_entries_.begin());
   if (head->writes <= head_.writes) return;
-  if (!can_stand_for_poll(*head)) {
+  if (!can_stand_for_poll(now, *head)) {
     send_at_ = std::min(send_at_, put_off_from_.value_or(kNever));
     return;
   }
@@ -106,8 +106,9 @@ void Standby::handle(Instant now, HeadWritten written) {
 }
 
 /// Only between polls, when nothing is amiss, and if it has every entry up to that head.
-bool Standby::can_stand_for_poll(const Head& head) const {
-  if (send_at_ == kNever || claiming_ || !log_ || reading_ == Reading::ahead || hears_more_than(head)) return false;
+bool Standby::can_stand_for_poll(Instant now, const Head& head) const {
+  if (send_at_ == kNever || claiming_ || !log_ || reading_ == Reading::ahead || hears_more_than(now, head))
+    return false;
   for (LogIndex index = log_->head().position.index; index < head.position.index;) {
     index = successor(index);
     if (!told_entries_.contains(key_prefix("log", index))) return false;
@@ -117,8 +118,14 @@ bool Standby::can_stand_for_poll(const Head& head) const {
 
 /// In a large cluster some link is nearly always stalled, and an aggregator's carries a whole group until they bypass
 /// it.
-bool Standby::hears_more_than(const Head& head) const {
-  const u32 margin = is_large_cluster(detector_, options_) ? options_.aggregator_group * 3 / 2 : 0;
+bool Standby::hears_more_than(Instant now, const Head& head) const {
+  // Heartbeats that trickle through a slow link reach the coordinators in turn, which says nothing of the leader.
+  const auto trickles = [&](const auto& worker) {
+    const Duration silence = now - worker.second.at;
+    return silence >= kLeaderDeafAfter && silence < kHeardLately;
+  };
+  const u32 margin = is_large_cluster(detector_, options_) ? options_.aggregator_group * 3 / 2
+                                                           : u32(std::ranges::count_if(detector_.workers(), trickles));
   return detector_.heard_lately() > head.heard + margin;
 }
 
@@ -169,7 +176,7 @@ void Standby::see(const std::optional<std::string>& head) {
 void Standby::consider(Instant now, bool has_changed) {
   const TakeoverTiming timing = takeover_timing(options_.replicas, options_.period);
   silent_.note_poll(sent_at_, now, !has_changed, timing.suspect_after);
-  deaf_.note_poll(now, now, hears_more_than(head_), kLeaderDeafAfter);
+  deaf_.note_poll(now, now, hears_more_than(now, head_), kLeaderDeafAfter);
   const u32 late_polls = std::max(silent_.late_polls, deaf_.late_polls);
   // The head may name an earlier process with this id, which cannot be alive. One that has deposed this one can.
   const bool is_later = led_ && head_.term > *led_ && head_.incarnation != options_.incarnation;
@@ -203,7 +210,8 @@ void Standby::prepare_claim(Instant now, bool is_deaf) {
                    .base_hash = head_.base_hash,
                    .scenario = scenario_,
                    .run_name = head_.run_name,
-                   .run = head_.run};
+                   .run = head_.run,
+                   .trusted_era = head_.trusted_era};
   silent_ = deaf_ = {};
   send_at_ = now;
 }

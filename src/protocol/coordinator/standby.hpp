@@ -46,8 +46,8 @@ class Standby {
 
   /// What stands in for the head of a run that has yet to be founded.
   Head first_head() const;
-  bool can_stand_for_poll(const Head& head) const;
-  bool hears_more_than(const Head& head) const;
+  bool can_stand_for_poll(Instant now, const Head& head) const;
+  bool hears_more_than(Instant now, const Head& head) const;
   void see(const std::optional<std::string>& head);
   void consider(Instant now, bool has_changed);
   void prepare_claim(Instant now, bool is_deaf);

@@ -9,9 +9,11 @@ constexpr std::size_t kMostWaiters = 1024;
 constexpr std::size_t kOpenArchives = 8;
 constexpr Duration kLookEvery = 250ms;
 
-const ArchiveRef* archive_of(const ArchiveReader::Subject& subject, const std::vector<ArchiveRef>& archives) {
+const ArchiveRef* archive_of(const ArchiveReader::Subject& subject, const RunMetadata& metadata) {
+  const std::vector<ArchiveRef>& archives = metadata.archives;
+  const auto last_tick = [&](const ArchiveRef& archive) { return last_standing_tick(metadata.builds, archive); };
   const auto found = std::visit(
-      Overloaded{[&](Tick tick) { return std::ranges::lower_bound(archives, tick, {}, &ArchiveRef::last_tick); },
+      Overloaded{[&](Tick tick) { return std::ranges::lower_bound(archives, tick, {}, last_tick); },
                  [&](Epoch epoch) { return std::ranges::lower_bound(archives, epoch, {}, &ArchiveRef::last_epoch); }},
       subject);
   return found == archives.end() ? nullptr : &*found;
@@ -26,8 +28,9 @@ void ArchiveReader::ask(Instant now, RequestId request, Subject subject, Answers
 }
 
 Instant ArchiveReader::advance(Instant now, const RunMetadata& metadata, Effects& effects, Answers& answers) {
+  if (std::exchange(builds_, metadata.builds.size()) != metadata.builds.size()) opened_.clear();
   for (const Fetcher::Fetched& fetched : fetcher_.take_fetched()) {
-    opened_.push_back(open(fetched));
+    opened_.push_back(open(fetched, metadata.builds));
     next_look_ = now;
   }
   if (now >= next_look_) {
@@ -44,7 +47,7 @@ Instant ArchiveReader::advance(Instant now, const RunMetadata& metadata, Effects
 }
 
 bool ArchiveReader::answer(const Waiter& waiter, const RunMetadata& metadata, Answers& answers) {
-  const ArchiveRef* ref = archive_of(waiter.subject, metadata.archives);
+  const ArchiveRef* ref = archive_of(waiter.subject, metadata);
   if (!ref) return false;
   const auto archive = std::ranges::find(opened_, ref->chunk.name, &Opened::name);
   if (archive == opened_.end()) {
@@ -55,16 +58,12 @@ bool ArchiveReader::answer(const Waiter& waiter, const RunMetadata& metadata, An
   return true;
 }
 
-ArchiveReader::Opened ArchiveReader::open(const Fetcher::Fetched& fetched) {
+ArchiveReader::Opened ArchiveReader::open(const Fetcher::Fetched& fetched, std::span<const Build> builds) {
   const auto archive = decode<Archive>(fetched.bytes.text());
   Opened opened{fetched.name, {}, EpochLog(archive.before)};
   for (const Entry& entry : archive.entries) {
     for (const ScheduleChange& change : entry.schedule) opened.epochs.follow(change);
-    for (const MetadataChange& change : entry.metadata) {
-      const auto* published = std::get_if<Records>(&change);
-      if (!published) continue;
-      for (const TickRecord& record : published->records) opened.records.try_emplace(record.tick, record);
-    }
+    for (const TickRecord& record : standing_records(builds, entry)) opened.records.try_emplace(record.tick, record);
   }
   return opened;
 }

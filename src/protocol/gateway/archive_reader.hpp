@@ -34,7 +34,7 @@ class ArchiveReader {
     EpochLog epochs;
   };
 
-  static Opened open(const Fetcher::Fetched& fetched);
+  static Opened open(const Fetcher::Fetched& fetched, std::span<const Build> builds);
   static Result read(const Opened& archive, const Subject& subject);
   /// Returns false, and asks for the archive, if it is not here yet.
   bool answer(const Waiter& waiter, const RunMetadata& metadata, Answers& answers);
@@ -42,6 +42,8 @@ class ArchiveReader {
   Fetcher fetcher_;
   std::vector<Waiter> waiters_;
   std::deque<Opened> opened_;
+  /// How many the run had when those were opened. A further one may have withdrawn some of their records.
+  std::size_t builds_ = 0;
   Instant next_look_ = kNever;
 };
 

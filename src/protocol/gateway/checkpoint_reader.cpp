@@ -28,7 +28,11 @@ void CheckpointReader::renew(Instant now, const Manifest& manifest) {
 }
 
 std::optional<Manifest> CheckpointReader::pin(Instant now, const RunMetadata& metadata, Tick tick) {
-  std::optional<Manifest> nearest = nearest_checkpoint(readable(metadata), tick);
+  std::vector<const Manifest*> offered = readable(metadata);
+  // One that is yet to be announced may lack its copies.
+  if (const LogIndex announced = metadata.witnessed.checkpoint; announced != LogIndex{})
+    std::erase_if(offered, [&](const Manifest* one) { return one->order > announced; });
+  std::optional<Manifest> nearest = nearest_checkpoint(offered, tick);
   if (nearest) renew(now, *nearest);
   return nearest;
 }
@@ -61,10 +65,23 @@ void CheckpointReader::answer(const ChunkName& name, Result result, Answers& ans
     answers.push_back({std::move(waiting.mapped().requests), std::move(result)});
 }
 
+Bytes CheckpointReader::lend(const ChunkName& name, Bytes bytes) {
+  const auto lent = std::make_shared<const Bytes>(std::move(bytes));
+  for (Pin& pin : pins_) {
+    if (pin.manifest.order == name.entry) pin.unread.emplace_back(lent);
+  }
+  return {lent, lent->span()};
+}
+
 Instant CheckpointReader::advance(Instant now, Effects& effects, Answers& answers) {
+  for (Pin& pin : pins_) {
+    if (!pin.unread.empty()) pin.used_at = now;
+    std::erase_if(pin.unread, [](const auto& chunk) { return chunk.expired(); });
+  }
   std::erase_if(pins_, [&](const Pin& pin) { return now > pin.used_at + kPinnedFor; });
   if (waiters_.empty()) return kNever;
-  for (Fetcher::Fetched& fetched : fetcher_.take_fetched()) answer(fetched.name, std::move(fetched.bytes), answers);
+  for (Fetcher::Fetched& fetched : fetcher_.take_fetched())
+    answer(fetched.name, lend(fetched.name, std::move(fetched.bytes)), answers);
   for (const ChunkName& name : fetcher_.lost()) {
     std::erase_if(pins_, [&](const Pin& pin) { return pin.manifest.order == name.entry; });
     answer(name, Refusal{Refusal::Kind::not_found, "no store has that chunk any more"}, answers);

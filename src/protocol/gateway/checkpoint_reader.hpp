@@ -28,6 +28,8 @@ class CheckpointReader {
   struct Pin {
     Manifest manifest;
     Instant used_at;
+    /// The chunks that clients are still being sent.
+    std::vector<std::weak_ptr<const Bytes>> unread;
   };
   struct Waiters {
     std::vector<RequestId> requests;
@@ -37,6 +39,8 @@ class CheckpointReader {
   /// Those of the log come first, since it knows where their chunks are now.
   std::vector<const Manifest*> readable(const RunMetadata& metadata) const;
   void renew(Instant now, const Manifest& manifest);
+  /// The checkpoint is in use for as long as anybody holds the result.
+  Bytes lend(const ChunkName& name, Bytes bytes);
   void answer(const ChunkName& name, Result result, Answers& answers);
 
   Fetcher fetcher_;

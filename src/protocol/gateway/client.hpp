@@ -52,8 +52,20 @@ struct AskChunk {
 
 inline constexpr Tick kRecordsInAnswer = 128;  ///< at most
 
+/// A command whose client says what it had seen: a Status::roll_call if it vouches for the log, or else the
+/// Commanded::entry of the last order.
+struct FencedCommand {
+  Command::Action action;
+  std::optional<u64> fence;
+  /// When it reached this machine, where it may have lain unread. Its client knew of no later order.
+  Instant arrived_at = Instant::max();
+  /// If its client has named it, this takes the place of the gateway's own number, by which the log knows a repeat.
+  std::optional<u64> number;
+};
+
 /// An action is answered with Done. An input without a key is given one.
-using Request = std::variant<AskCells, AskTable, AskRecords, AskNews, Command::Action, AskExcerpt, AskChunk>;
+using Request =
+    std::variant<AskCells, AskTable, AskRecords, AskNews, Command::Action, AskExcerpt, AskChunk, FencedCommand>;
 
 // ---- Answers ----
 

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kLeastBetweenHeartbeats = 10ms;
 /// By then a tick that stands still must have a reason. The leader has had half a second to send its own.
 constexpr Duration kOverdue = 4s;
+/// No client's request has this id.
+constexpr RequestId kOwnRequest{std::numeric_limits<u64>::max()};
 
 /// Replies that were meant for an earlier process at this address must match no request of this one.
 u64 first_number(Incarnation incarnation) { return hash_pair(raw(incarnation), 1) >> 1; }
@@ -78,6 +80,8 @@ void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
   leader_address_ = from;
   // It comes from the leader's options, so it holds whatever becomes of the rest.
   status_.last_tick = update.status.last_tick;
+  status_.roll_call = update.status.roll_call;
+  commands_.note_roll_call(status_.roll_call);
   if (update.status.credit != LogCredit::confirmed) return note_doubt(now, update);
 
   const Tick before = ticks_.current();
@@ -85,9 +89,10 @@ void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
   if (update.image && update.image->position.index > state_.position().index) adopt(*std::move(update.image));
   for (const Entry& entry : update.entries) {
     if (entry.index != successor(state_.position().index)) continue;
-    if (entry.previous_hash != state_.position().hash) return raise_alarm(now, std::string(kLogForkAlarm));
+    if (entry.previous_hash != state_.position().hash) return raise_alarm(now, {std::string(kLogForkAlarm)});
     apply(entry);
   }
+  if (state_.position().index != LogIndex{}) commands_.note_last_order(now, state_.metadata().commanded.entry);
   if (ticks_.current() > before) queries_.note_progress(now);
   if (ticks_.current() != before || state_.schedule().generation() != generation) figures_.reset();
 
@@ -143,30 +148,31 @@ void Gateway::note_doubt(Instant now, LogUpdate& update) {
 }
 
 void Gateway::adopt(RunImage image) {
+  ticks_.withdraw_after(last_standing_tick(image.metadata.builds, state_.position().index));
   epochs_ = EpochLog(image.schedule);
   state_ = RunState(std::move(image));
+  paired_ = PairedTicks(state_.schedule());
   if (!alarm_.empty()) return;
   ticks_.skip_through(state_.metadata().highest_recorded);
   ticks_.reach(state_.schedule().generation(), state_.schedule().recorded());
 }
 
 void Gateway::apply(const Entry& entry) {
+  const LogIndex before = state_.position().index;
   state_.apply(entry);
+  paired_.follow(state_.schedule());
+  ticks_.withdraw_after(last_standing_tick(state_.metadata().builds, before));
   for (const ScheduleChange& change : entry.schedule) epochs_.follow(change);
   // After its own alarm a gateway follows the log for the sake of orders, but publishes no tick from it.
   if (!alarm_.empty()) return;
   ticks_.skip_through(state_.metadata().first_tick() - 1);
-  for (const MetadataChange& change : entry.metadata) {
-    const auto* published = std::get_if<Records>(&change);
-    if (!published) continue;
-    for (const TickRecord& record : published->records) ticks_.offer(record);
-  }
+  for (const TickRecord& record : standing_records(state_.metadata().builds, entry)) ticks_.offer(record);
   for (const ScheduleChange& change : entry.schedule) {
     moves_.follow(change, state_.schedule().generation(), ticks_.current());
     if (const auto* restart = std::get_if<Restart>(&change)) ticks_.reach(restart->generation, restart->first_tick - 1);
   }
   if (const auto& archives = state_.metadata().archives; !archives.empty()) {
-    ticks_.trim(archives.back().last_tick);
+    ticks_.trim(last_standing_tick(state_.metadata().builds, archives.back()));
     epochs_.trim(archives.back().last_epoch);
   }
 }
@@ -178,6 +184,7 @@ void Gateway::receive(Instant now, Published& published) {
   // A tick is published only if its table is known here. A record that arrives before its seal is dropped, and comes
   // again through the log.
   if (record.generation != schedule.generation() || record.tick > schedule.horizon()) return;
+  sent_by_leader_ = std::max(sent_by_leader_, record.tick);
   publish(now, std::move(published));
 }
 
@@ -192,7 +199,7 @@ void Gateway::publish_whole_ticks(Instant now) try {
     publish(now, *std::move(published));
   }
 } catch (const Violation& violation) {
-  raise_alarm(now, violation.what());
+  raise_alarm(now, alarm_for(violation));
 }
 
 void Gateway::publish(Instant now, Published published) {
@@ -203,16 +210,42 @@ void Gateway::publish(Instant now, Published published) {
   effort.checkpointing = order && state_.saved_tick() < order->tick && order->tick <= record.tick;
   // The leader may have taken this tick from another replica. If they differ, their reports show in which shard, so
   // the two records are compared only once the log has one.
-  if (record.tick > ticks_.current()) ticks_.offer(record, effort);
+  if (record.tick > ticks_.current()) {
+    unrecorded_.note(run_, record);
+    ticks_.offer(record, effort);
+  }
   queries_.note_progress(now);
   moves_.credit(published.all_reports());
   if (auto why = timings_.add(now, std::move(published), status_.period)) effects_.warn("slow_tick", *std::move(why));
 }
 
-void Gateway::raise_alarm(Instant now, std::string reason) {
-  effects_.error("alarm", reason);
-  commands_.raise(now, Alarm{reason});
-  alarm_ = std::move(reason);
+void Gateway::raise_alarm(Instant now, Alarm alarm) {
+  effects_.error("alarm", alarm.reason);
+  alarm_ = alarm.reason;
+  commands_.raise(now, std::move(alarm), state_.schedule().generation());
+}
+
+/// If both replicas of every shard agree with the log, it was the other result that was wrong.
+void Gateway::note_divergence(Instant now, Tick tick) {
+  if (!alarm_.empty()) return;
+  const bool is_log_checked = tick <= state_.schedule().recorded() && paired_.covers(tick);
+  raise_alarm(now, {fmt::format("a gateway saw tick {} published twice with different results", tick),
+                    is_log_checked ? Alarm::kNoDoubt : tick});
+}
+
+Instant Gateway::read_archives(Instant now) {
+  if (const std::optional<Tick> tick = unrecorded_.first_archived(); tick && now >= next_own_read_) {
+    next_own_read_ = now + kArchiveTimeout;
+    archives_.ask(now, kOwnRequest, *tick, answers_);
+  }
+  const Instant next = archives_.advance(now, state_.metadata(), effects_, answers_);
+  std::erase_if(answers_, [&](const Answer& answer) {
+    if (std::ranges::count(answer.requests, kOwnRequest) == 0) return false;
+    const auto* found = std::get_if<Records>(&answer.result);
+    if (const auto wrong = found ? unrecorded_.compare(found->records) : std::nullopt) note_divergence(now, *wrong);
+    return true;
+  });
+  return next;
 }
 
 void Gateway::heartbeat(Instant now) {
@@ -238,9 +271,9 @@ Instant Gateway::advance(Instant now) {
   if (now - *last_update_at_ > kGatewayOutOfTouchAfter && !std::exchange(out_of_touch_, true)) {
     effects_.warn("out_of_touch", problem());
   }
-  if (ticks_.diverged() && alarm_.empty()) {
-    raise_alarm(now, fmt::format("a gateway saw tick {} published twice with different results", *ticks_.diverged()));
-  }
+  std::optional<Tick> diverged = unrecorded_.compare(run_, state_);
+  if (const std::optional<Tick> own = ticks_.diverged()) diverged = std::min(*own, diverged.value_or(*own));
+  if (diverged) note_divergence(now, *diverged);
   if (leader_) watch_stall(now);
   if (now >= next_heartbeat_) heartbeat(now);
   if (problem()) queries_.refuse_all(problem().text, answers_);
@@ -248,9 +281,9 @@ Instant Gateway::advance(Instant now) {
   // Until the log is up to date, the status is a placeholder. Queries would mistake its `last_tick` of 0 for the end of
   // the run.
   const Instant queries = leader_ ? queries_.advance(now, run_view(), effects_, answers_) : kNever;
-  return std::min(
-      {next_heartbeat_, queries, commands_.advance(now, leader_address_, state_, ticks_.highest(), effects_, answers_),
-       archives_.advance(now, state_.metadata(), effects_, answers_), checkpoints_.advance(now, effects_, answers_)});
+  return std::min({next_heartbeat_, queries,
+                   commands_.advance(now, leader_address_, state_, ticks_.highest(), effects_, answers_),
+                   read_archives(now), checkpoints_.advance(now, effects_, answers_)});
 }
 
 // ---- Serving clients ----
@@ -263,7 +296,8 @@ RunView Gateway::run_view() const {
 void Gateway::ask(Instant now, RequestId request, Request what) {
   if (is_contradicted()) {
     // No repetition can make up for a lost entry, so the operator's word gets a refusal that is final.
-    const auto* action = std::get_if<Command::Action>(&what);
+    const auto* fenced = std::get_if<FencedCommand>(&what);
+    const auto* action = fenced != nullptr ? &fenced->action : std::get_if<Command::Action>(&what);
     const bool is_final = action != nullptr && vouches_for_log(*action);
     const Refusal::Kind kind = is_final ? Refusal::Kind::conflict : Refusal::Kind::unavailable;
     return answers_.push_back({{request}, Refusal{kind, problem().text}});
@@ -276,7 +310,8 @@ void Gateway::ask(Instant now, RequestId request, Request what) {
           [&](AskNews) { ask_news(now, request); },
           [&](AskExcerpt excerpt) { ask_excerpt(now, request, excerpt.tick); },
           [&](const AskChunk& chunk) { checkpoints_.ask(now, request, chunk.name, state_.metadata(), answers_); },
-          [&](Command::Action action) { commands_.ask(now, request, std::move(action), answers_); },
+          [&](Command::Action action) { commands_.ask(now, request, {std::move(action)}, answers_); },
+          [&](FencedCommand one) { commands_.ask(now, request, std::move(one), answers_); },
       },
       std::move(what));
 }
@@ -316,7 +351,8 @@ void Gateway::ask_news(Instant now, RequestId request) {
 void Gateway::ask_excerpt(Instant now, RequestId request, Tick tick) {
   if (const auto log = inputs(); std::holds_alternative<Refusal>(log))
     return answers_.push_back({{request}, std::get<Refusal>(log)});
-  if (state_.schedule().layouts().empty()) return answers_.push_back(unavailable(request, "the run has not begun"));
+  if (state_.schedule().layouts().empty() && state_.metadata().witnessed.saved_tick == kNoTick)
+    return answers_.push_back(unavailable(request, "the run has not begun"));
   Excerpt excerpt = excerpt_of(state_, checkpoints_.pin(now, state_.metadata(), tick));
   excerpt.run = run_;
   excerpt.highest_tick = ticks_.highest();
@@ -345,12 +381,10 @@ HaltReason Gateway::problem() const {
 }
 
 bool Gateway::can_answer_queries() const {
-  if (!leader_ || problem() || !leader_caught_up_) return false;
-  if (ticks_.current() < std::max<Tick>({ticks_.highest(), first_new_tick_.value(), 0})) return false;
-  if (status_.phase == RunPhase::finished)
-    return !status_.reason || status_.reason.kind == HaltReason::Kind::etcd_damaged;
-  const bool is_paused = status_.phase == RunPhase::halted && status_.reason.kind == HaltReason::Kind::requested;
-  return is_paused || (status_.phase == RunPhase::running && !(standstill_ && standstill_->is_overdue));
+  if (!leader_ || problem() || !queries_.can_answer(run_view())) return false;
+  if (status_.at_rest) return !status_.lacks_owners;
+  const bool is_pausing = status_.phase == RunPhase::halted && status_.reason.kind == HaltReason::Kind::requested;
+  return (is_pausing || status_.phase == RunPhase::running) && !(standstill_ && standstill_->is_overdue);
 }
 
 Epoch Gateway::current_epoch() const {
@@ -374,6 +408,7 @@ Overview Gateway::overview() const {
                     .run = run_,
                     .intent = state_.metadata().intent,
                     .stop_id = state_.metadata().intent == Intent::stop ? state_.metadata().commanded.holder : 0,
+                    .last_order = leader_ ? std::optional(state_.metadata().commanded.entry) : std::nullopt,
                     .alarm = alarm_.empty() ? state_.metadata().alarm : alarm_,
                     .leader = out_of_touch_ ? std::nullopt : leader_,
                     .term = term_,
@@ -384,7 +419,8 @@ Overview Gateway::overview() const {
                     .save_pending = state_.saved_tick() > state_.metadata().witnessed.saved_tick,
                     .horizon = schedule.horizon(),
                     .highest_recorded = state_.metadata().highest_recorded,
-                    .highest_runnable = state_.highest_runnable(),
+                    .highest_runnable = std::max(
+                        {state_.highest_runnable(), state_.metadata().highest_recorded, announced_, sent_by_leader_}),
                     .builds = leader_ ? state_.metadata().builds : std::vector<Build>{},
                     .cells = (highest ? highest->summary : state_.metadata().last_summary).cells,
                     .roster = schedule.layouts().empty() ? nullptr : schedule.layouts().front().roster,
@@ -424,7 +460,7 @@ HaltReason Gateway::describe_stall() const {
 
 std::variant<Refusal, std::span<const Input>> Gateway::inputs() const {
   if (problem()) return Refusal{Refusal::Kind::unavailable, problem().text};
-  if (!leader_ || status_.credit != LogCredit::confirmed)
+  if (!leader_ || status_.credit != LogCredit::confirmed || status_.awaits_founding)
     return Refusal{Refusal::Kind::unavailable, status_.reason.text};
   return state_.witnessed_inputs();
 }

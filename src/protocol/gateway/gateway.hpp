@@ -9,8 +9,10 @@
 #include "protocol/gateway/news_requests.hpp"
 #include "protocol/gateway/options.hpp"
 #include "protocol/gateway/overview.hpp"
+#include "protocol/gateway/paired_ticks.hpp"
 #include "protocol/gateway/queries.hpp"
 #include "protocol/gateway/timings.hpp"
+#include "protocol/gateway/unrecorded_ticks.hpp"
 #include "protocol/tick_assembler.hpp"
 #include "protocol/tick_clock.hpp"
 
@@ -39,7 +41,10 @@ class Gateway : public StateMachine {
   /// Like an event, this must be followed by advance().
   void ask(Instant now, RequestId request, Request what);
   /// The client has gone. A query is dropped; any other request is carried out, since a command cannot be taken back.
-  void cancel(RequestId request) { queries_.cancel(request); }
+  void cancel(RequestId request) {
+    queries_.cancel(request);
+    commands_.cancel(request);
+  }
   Answers take_answers() { return std::exchange(answers_, {}); }
   std::vector<Publication> take_published() { return ticks_.take_published(); }
 
@@ -73,7 +78,9 @@ class Gateway : public StateMachine {
   void publish(Instant now, Published published);
   void adopt(RunImage image);
   void apply(const Entry& entry);
-  void raise_alarm(Instant now, std::string reason);
+  void raise_alarm(Instant now, Alarm alarm);
+  void note_divergence(Instant now, Tick tick);
+  Instant read_archives(Instant now);
   void heartbeat(Instant now);
   void beat_soon();
   bool lacks_figures() const;
@@ -118,6 +125,8 @@ class Gateway : public StateMachine {
   RunState state_;
   Status status_;
   Tick announced_ = kNoTick;  ///< the highest tick in any status
+  /// The record of a tick can come just before the seal that lets it run.
+  Tick sent_by_leader_ = kNoTick;
   /// Whether the leader has reported Status::caught_up. Until it has, an earlier process of this gateway may have
   /// published ticks that this one has not heard of.
   bool leader_caught_up_ = false;
@@ -127,6 +136,9 @@ class Gateway : public StateMachine {
   TickAssembler assembler_{state_};
   TickClock clock_;
   TickLog ticks_;
+  PairedTicks paired_{state_.schedule()};
+  Instant next_own_read_;
+  UnrecordedTicks unrecorded_{options_.lasting_memory};
   EpochLog epochs_;
   MoveLog moves_;
   Timings timings_;

@@ -10,7 +10,8 @@ struct Overview {
   Status status;
   RunId run{};  ///< 0 until a leader has been heard
   Intent intent = Intent::run;
-  u64 stop_id = 0;  ///< 0 unless the intent is to stop
+  u64 stop_id = 0;                     ///< 0 unless the intent is to stop
+  std::optional<LogIndex> last_order;  ///< nothing until the log is known
   std::string alarm;
   std::optional<CoordinatorId> leader;
   Term term{};

@@ -25,13 +25,14 @@ u64 first_share(const grid::Window& window, std::size_t owners, u64 most_cells) 
   return window.patches() <= most_cells ? most_cells : grid::kSmallWindowCells / std::max<std::size_t>(owners, 1);
 }
 
+double scanned(const grid::Window& window) {
+  return window.reduce == grid::Reduce::max ? double(window.box.width) * double(window.box.height) : 0;
+}
+
 /// To compute maxima, an owner reads every cell in the box. Large boxes that overlap take turns, so that an owner reads
 /// each cell about once in a tick however many maps are open. Adjacent map tiles do not overlap, and so do not take
 /// turns.
 bool must_take_turns(const grid::Window& a, const grid::Window& b) {
-  const auto scanned = [](const grid::Window& w) {
-    return w.reduce == grid::Reduce::max ? double(w.box.width) * double(w.box.height) : 0;
-  };
   const double smaller = std::min(scanned(a), scanned(b));
   if (smaller <= double(grid::kSmallWindowCells)) return false;
   const i64 width = std::min(a.box.x + a.box.width, b.box.x + b.box.width) - std::max(a.box.x, b.box.x);
@@ -84,7 +85,16 @@ Epoch epoch_at(Tick tick, const RunView& run) {
   return record ? record->epoch : run.state.metadata().saved.value().epoch;
 }
 
+/// No answer may be of an earlier tick than this.
+Tick first_answerable(const RunView& run) {
+  return std::max({Tick{0}, run.status.tick, run.ticks.highest(), run.state.metadata().replay_through, run.earliest});
+}
+
 }  // namespace
+
+bool Queries::can_answer(const RunView& run) const {
+  return silent_.is_empty() && first_answerable(run) <= run.ticks.current();
+}
 
 void Queries::ask(Instant now, RequestId request, const AskCells& query, Answers& answers) {
   if (waiting_ >= kMostWaiting) return answers.push_back(unavailable(request, "too many queries are waiting"));
@@ -119,10 +129,12 @@ void Queries::cancel(RequestId request) {
 
 std::optional<Tick> Queries::choose_tick(Instant now, const Waiter& waiter, const RunView& run) const {
   const Tick latest = std::min(run.state.schedule().horizon() - 1, run.status.last_tick);
-  const Tick earliest = std::max({Tick{0}, waiter.query.min_tick, waiter.earliest, run.status.tick, run.ticks.highest(),
-                                  run.state.metadata().replay_through, run.earliest});
+  const Tick earliest = std::max({waiter.query.min_tick, waiter.earliest, first_answerable(run)});
   if (earliest > latest) return std::nullopt;
   if (run.status.at_rest) return earliest == run.status.tick ? std::optional(earliest) : std::nullopt;
+  // A tick's turn is given out only when that tick is next, and so by priority, not to whoever asks furthest ahead.
+  const bool needs_turn = must_take_turns(waiter.query.window, waiter.query.window);
+  if (needs_turn && waiter.query.min_tick > run.ticks.current() + 1) return std::nullopt;
   // An owner that gets a query too late replies with its current tick. If that has happened twice, ticks pass faster
   // than the query travels, so the query is bound to a tick further ahead.
   const Tick head_start = (Tick{1} << std::clamp(waiter.times_outrun - 1, 0, 8)) - 1;
@@ -242,6 +254,7 @@ void Queries::handle(Instant now, const QueryPart& part, Answers& answers) {
   const Duration delay = std::clamp<Duration>(part.tick_delay, 0s, kLongestLargeWindowPause / kPausePerDelay);
   large_windows_resume_ = std::max(large_windows_resume_, now + kPausePerDelay * delay);
 
+  silent_.hear(part.shard);
   const auto place = flight_keys_.find(part.request);
   if (place == flight_keys_.end()) return;
   const auto at = flights_.find(place->second);
@@ -252,6 +265,10 @@ void Queries::handle(Instant now, const QueryPart& part, Answers& answers) {
   if (part.outcome == QueryPart::Outcome::no_room) {
     const char* why = "a worker is too short of memory for so large an answer; narrow the window, or add workers";
     return answer(at, Refusal{Refusal::Kind::no_room, why}, answers);
+  }
+  if (part.outcome == QueryPart::Outcome::failed) {
+    const std::string why(reinterpret_cast<const char*>(part.rows.data()), part.rows.size());
+    return answer(at, Refusal{Refusal::Kind::conflict, "the model cannot show these cells: " + why}, answers);
   }
   if (part.outcome == QueryPart::Outcome::too_large) {
     flight.cells += part.cells;
@@ -314,8 +331,9 @@ Instant Queries::advance(Instant now, const RunView& run, Effects& effects, Answ
   if (now >= next_expiry_) expire(now, run, answers);
   bind_all(now, run, effects, answers);
   if (now >= next_send_) send_due(now, run, effects);
+  const Instant next_probe = silent_.probe(now, run.state.schedule(), effects);
   if (!landed_.empty()) return now;
-  return waiting_ == 0 ? kNever : std::min(next_send_, next_expiry_);
+  return waiting_ == 0 ? next_probe : std::min({next_send_, next_expiry_, next_probe});
 }
 
 void Queries::unbind_stranded(const RunView& run) {
@@ -378,8 +396,16 @@ void Queries::expire(Instant now, const RunView& run, Answers& answers) {
   next_expiry_ = now + kExpireQueriesEvery;
   // The time that the pace itself leaves between two ticks is no delay.
   const Duration pace = run.status.phase == RunPhase::running ? run.status.period : Duration{};
+  const auto is_overdue = [&](const Waiter& waiter) {
+    return now >= std::min(waiter.deadline + pace, waiter.asked + kFutureQueryTimeout);
+  };
+  for (const auto& [place, flight] : flights_) {
+    const bool has_had_time = flight.published && now - *flight.published >= kQueryTimeout / 2;
+    if (!has_had_time || std::ranges::none_of(flight.waiters, is_overdue)) continue;
+    for (const auto& [owner, asked] : flight.awaited) silent_.add(owner, next_number_++);
+  }
   const auto give_up = [&](const Waiter& waiter) {
-    if (now < std::min(waiter.deadline + pace, waiter.asked + kFutureQueryTimeout)) return false;
+    if (!is_overdue(waiter)) return false;
     const std::string why = run.status.reason ? ": " + run.status.reason.text : "";
     answers.push_back(unavailable(waiter.request, "no whole tick came in time for this query" + why));
     return true;

@@ -8,6 +8,7 @@
 
 #include "protocol/gateway/client.hpp"
 #include "protocol/gateway/recent_answers.hpp"
+#include "protocol/gateway/silent_owners.hpp"
 #include "protocol/gateway/tick_log.hpp"
 #include "protocol/state_machine.hpp"
 #include "protocol/tick_assembler.hpp"
@@ -45,6 +46,8 @@ class Queries {
 
   Instant advance(Instant now, const RunView& run, Effects& effects, Answers& answers);
 
+  /// Whether the published tick is fit for an answer, and no owner is known to give none.
+  bool can_answer(const RunView& run) const;
   std::size_t waiting() const { return waiting_; }
   const Rebindings& rebound() const { return rebound_; }
 
@@ -145,6 +148,7 @@ class Queries {
   /// The flights, by Query::request, that have all their parts and whose tick is published.
   std::vector<u64> landed_;
   RecentAnswers recent_;
+  SilentOwners silent_;
   std::size_t waiting_ = 0;
   Backlogs backlogs_;
   Tick published_ = kNoTick;

@@ -21,8 +21,15 @@ void TickLog::skip_through(Tick tick) {
   first_held_ = tick + 1;
 }
 
+void TickLog::withdraw_after(Tick tick) {
+  if (tick >= highest()) return;
+  first_held_ = std::min(first_held_, tick + 1);
+  held_.resize(tick + 1 - first_held_);
+}
+
 void TickLog::offer(const TickRecord& record, std::optional<Effort> effort) {
-  if (const TickRecord* first = find(record.tick); first && first->summary != record.summary) diverged_ = record.tick;
+  if (const TickRecord* first = find(record.tick); first && first->summary != record.summary)
+    diverged_ = std::min(record.tick, diverged_.value_or(record.tick));
   const Place place{record.generation, record.tick};
   if (place <= current_) return;
   early_.try_emplace(place, Publication{record, false, effort});

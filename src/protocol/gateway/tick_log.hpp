@@ -15,6 +15,8 @@ class TickLog {
   void reach(Generation generation, Tick tick);
   /// Skips the ticks through `tick`, whose records are in archives.
   void skip_through(Tick tick);
+  /// Forgets the ticks after this one, which another build is to compute anew.
+  void withdraw_after(Tick tick);
 
   /// Publishes the record if it is next, holds it if it is early, and ignores it otherwise.
   void offer(const TickRecord& record, std::optional<Effort> effort = {});

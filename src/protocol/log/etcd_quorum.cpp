@@ -194,16 +194,18 @@ std::optional<TransactionResult> EtcdQuorum::decide(const TransactionResult& lat
   for (MemberState& member : members_) member.preferred = false;
   for (const auto& vote : votes) members_[vote.first].preferred = agrees(vote);
   agreed_ = head;
+  era_ = latest.era;
   obstacle_.clear();
   complaint_.clear();
   pending_.reset();
   return result;
 }
 
-// Only the operator is told of what this finds. No decision depends on it.
+// Only the operator is told of the damage that this finds. No decision depends on it.
 void EtcdQuorum::examine(const Request& request, const TransactionResult& answer) {
   MemberState& member = members_[request.member];
   member.awaited_since.reset();
+  member.has_answered = true;
   const bool was_damaged = !member.damage().empty();
   const std::optional<Head> head = head_in(answer.head);
   member.head_damage = !head ? kDamagedHead : is_older(*head, request.agreed) ? kDivergedHead : "";
@@ -248,6 +250,14 @@ std::vector<Address> EtcdQuorum::missing_members() const {
     if (member.is_missing()) missing.push_back(member.address);
   }
   return missing;
+}
+
+std::vector<Address> EtcdQuorum::unheard_members() const {
+  std::vector<Address> unheard;
+  for (const MemberState& member : members_) {
+    if (!member.has_answered) unheard.push_back(member.address);
+  }
+  return unheard;
 }
 
 std::vector<Address> EtcdQuorum::slow_members() const {

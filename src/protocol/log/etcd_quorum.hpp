@@ -44,8 +44,12 @@ class EtcdQuorum {
   std::string describe_damage() const;
   /// Those that have served no request for several seconds. A learner serves none.
   std::vector<Address> missing_members() const;
+  /// Those that have served no request of this process yet.
+  std::vector<Address> unheard_members() const;
   /// Those that have for some seconds answered much more slowly than a majority.
   std::vector<Address> slow_members() const;
+  /// As of the last result.
+  u64 era() const { return era_; }
   /// Why the last transaction failed, if damage may be the cause.
   const std::string& obstacle() const { return obstacle_; }
 
@@ -67,6 +71,7 @@ class EtcdQuorum {
     LogDamage log_damage;
     /// When it was first asked after its last answer.
     std::optional<Instant> awaited_since;
+    bool has_answered = false;
     /// How long its last answer took, unless that was to a large read.
     Duration answer_time{};
     /// It rises while its answers are slow, and falls while they are not.
@@ -129,6 +134,7 @@ class EtcdQuorum {
   u64 next_request_ = 1;
   std::optional<Pending> pending_;
   Head agreed_;
+  u64 era_ = 0;
   std::string obstacle_;
   /// A member's, since a transaction last ended.
   std::string complaint_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/hash.hpp"
@@ -13,7 +14,6 @@ namespace {
 /// Bounds the fingerprints that are kept for a run that never saves. An error in the replay of an older tick shows in
 /// the later ticks.
 constexpr std::size_t kMostOriginals = 32'768;
-constexpr std::size_t kMostRefusals = 16'384;
 constexpr std::size_t kMostReasons = 512;
 /// No header of a request can hold a line break.
 constexpr std::string_view kPlannedKey = "\nplanned ";
@@ -27,11 +27,44 @@ u64 fingerprint(const grid::TickSummary& summary) {
 
 std::vector<Input> plan_inputs(std::vector<Input> inputs) {
   std::ranges::stable_sort(inputs, {}, &Input::tick);
-  for (std::size_t n = 0; n < inputs.size(); ++n) inputs[n].key = std::string(kPlannedKey) + std::to_string(n);
+  for (std::size_t n = 0; n < inputs.size(); ++n) {
+    const std::string sent(clients_key(inputs[n]));
+    inputs[n].key = std::string(kPlannedKey) + std::to_string(n) + (sent.empty() ? "" : "\n" + sent);
+  }
   return inputs;
 }
 
 bool is_planned(const Input& input) { return input.key.starts_with(kPlannedKey); }
+
+std::string_view clients_key(const Input& input) {
+  if (!is_planned(input)) return input.key;
+  const std::size_t end_of_number = input.key.find('\n', 1);
+  return end_of_number == std::string::npos ? "" : std::string_view(input.key).substr(end_of_number + 1);
+}
+
+Tick last_standing_tick(std::span<const Build> builds, LogIndex entry) {
+  Tick last = std::numeric_limits<Tick>::max();
+  for (const Build& build : builds) {
+    if (build.forced_at > entry) last = std::min(last, build.first_tick - 1);
+  }
+  return last;
+}
+
+Tick last_standing_tick(std::span<const Build> builds, const ArchiveRef& archive) {
+  return std::min(archive.last_tick, last_standing_tick(builds, archive.chunk.name.entry));
+}
+
+std::vector<TickRecord> standing_records(std::span<const Build> builds, const Entry& entry) {
+  const Tick last = last_standing_tick(builds, entry.index);
+  std::vector<TickRecord> standing;
+  for (const MetadataChange& change : entry.metadata) {
+    const auto* published = std::get_if<Records>(&change);
+    if (published == nullptr) continue;
+    std::ranges::copy_if(published->records, std::back_inserter(standing),
+                         [&](const TickRecord& record) { return record.tick <= last; });
+  }
+  return standing;
+}
 
 std::vector<const Manifest*> RunMetadata::checkpoints() const {
   std::vector<const Manifest*> all;
@@ -68,6 +101,9 @@ void RunState::apply(const Entry& entry) {
       for (const ShardId shard : cutover->leaving) metadata_.departures.push_back({shard, cutover->first_tick - 1});
     }
     schedule_.apply(change);
+  }
+  for (const ScheduleChange& change : entry.schedule) {
+    if (const auto* order = std::get_if<CheckpointOrder>(&change)) note_order(*order);
   }
   ensure(planned <= std::ssize(metadata_.planned_inputs), "a planned input is scheduled twice");
   metadata_.planned_inputs.erase(metadata_.planned_inputs.begin(), metadata_.planned_inputs.begin() + planned);
@@ -107,7 +143,8 @@ void RunState::apply(const MetadataChange& change) {
                  },
                  [&](const ArchiveRef& archive) { metadata_.archives.push_back(archive); },
                  [&](const StoreLocation& store) {
-                   std::erase_if(metadata_.stores, [&](const StoreLocation& known) { return known.id == store.id; });
+                   for (auto* list : {&metadata_.stores, &metadata_.retired_stores, &metadata_.absent_stores})
+                     std::erase_if(*list, [&](const StoreLocation& known) { return known.id == store.id; });
                    metadata_.stores.push_back(store);
                  },
                  [&](const Rehome& move) { rehome(move); },
@@ -117,14 +154,17 @@ void RunState::apply(const MetadataChange& change) {
                    metadata_.promised_rest = kNoTick;
                  },
                  [&](const Commanded& commanded) { metadata_.commanded = commanded; },
-                 [&](const Alarm& alarm) { metadata_.alarm = alarm.reason; },
+                 [&](const Alarm& alarm) {
+                   metadata_.alarm = alarm.reason;
+                   metadata_.first_in_doubt = alarm.first_in_doubt;
+                 },
                  [&](SealLimit seal_limit) { metadata_.seal_limit = seal_limit.tick; },
                  [&](Replay replay) { metadata_.replay_through = std::max(metadata_.replay_through, replay.through); },
                  [&](OverflowedTick overflowed_tick) { note_overflowed_tick(overflowed_tick); },
                  [&](const Witnessed& witnessed) { metadata_.witnessed = witnessed; },
                  [&](const SlowMachines& slow) { metadata_.slow_machines = slow.machines; },
                  [&](Repartition asked) { metadata_.owes_repartition = asked.is_owed; },
-                 [&](const Build& build) { metadata_.builds.push_back(build); },
+                 [&](const Build& build) { take_over(build); },
                  [&](Reservation reservation) { metadata_.reservations.push_back(reservation); },
                  [&](const RefusedInput& refused) { remember(refused); },
                  [&](const FailedAttempts& failures) { metadata_.failures = failures; },
@@ -136,12 +176,21 @@ void RunState::apply(const MetadataChange& change) {
 
 void RunState::record(const TickRecord& record) {
   metadata_.last_summary = record.summary;
+  if (schedule_.checkpoint() && schedule_.checkpoint()->tick == record.tick) metadata_.checkpoint_record = record;
   if (record.tick <= metadata_.highest_recorded) return;
   ensure(record.tick == metadata_.highest_recorded + 1, "a tick's record is missing");
   metadata_.highest_recorded = record.tick;
   metadata_.originals.push_back(fingerprint(record.summary));
   if (metadata_.originals.size() > 2 * kMostOriginals) {
     metadata_.originals.erase(metadata_.originals.begin(), metadata_.originals.end() - kMostOriginals);
+  }
+}
+
+void RunState::take_over(const Build& build) {
+  metadata_.builds.push_back(build);
+  if (build.forced_at == LogIndex{}) return;
+  for (; metadata_.highest_recorded >= build.first_tick; --metadata_.highest_recorded) {
+    if (!metadata_.originals.empty()) metadata_.originals.pop_back();
   }
 }
 
@@ -157,7 +206,10 @@ void RunState::save(const Manifest& manifest) {
   // The tick from which a run has branched has no record.
   if (manifest.tick == metadata_.highest_recorded && metadata_.originals.empty())
     metadata_.originals = {fingerprint(manifest.summary)};
-  metadata_.previous = std::exchange(metadata_.saved, manifest);
+  // A checkpoint that was never announced does not displace the one that was.
+  if (!metadata_.previous || metadata_.previous->order != metadata_.witnessed.checkpoint)
+    metadata_.previous = metadata_.saved;
+  metadata_.saved = manifest;
   std::vector<CheckpointChunk> staged = std::exchange(metadata_.staged_chunks, {});
   // A manifest that is whole begins with the first key. What was staged is then of a checkpoint that was abandoned.
   if (!staged.empty() && manifest.chunks.at(0).range.from == staged.back().range.end) {
@@ -173,7 +225,8 @@ void RunState::save(const Manifest& manifest) {
 
 void RunState::restore_previous() {
   const std::optional<Manifest> lost = std::exchange(metadata_.saved, metadata_.previous);
-  if (lost && lost->tick > saved_tick()) metadata_.given_up.push_back({lost->order, lost->tick});
+  if (lost && lost->tick > saved_tick())
+    metadata_.given_up.push_back({lost->order, lost->order == metadata_.witnessed.checkpoint ? lost->tick : kNoTick});
   std::erase_if(metadata_.kept, [&](const Manifest& kept) { return lost && kept.order == lost->order; });
 }
 
@@ -183,6 +236,11 @@ void RunState::found(const Founding& founding) {
   metadata_.origin = founding.origin;
   metadata_.planned_inputs = founding.planned_inputs;
   metadata_.highest_recorded = metadata_.first_tick() - 1;
+  if (!founding.builds.empty()) metadata_.builds = founding.builds;
+  for (RefusedInput refused : founding.refused_inputs) {
+    refused.entry = successor(position_.index);
+    remember(refused);
+  }
 }
 
 void RunState::retain(const Retention& retention) {
@@ -196,7 +254,6 @@ void RunState::remember(const RefusedInput& refused) {
   std::vector<RefusedInput>& all = metadata_.refused_inputs;
   all.push_back(refused);
   if (all.size() > kMostReasons) all.rbegin()[kMostReasons].reason = std::string();
-  if (all.size() > 2 * kMostRefusals) all.erase(all.begin(), all.end() - kMostRefusals);
 }
 
 void RunState::rehome(const Rehome& rehome) {
@@ -208,8 +265,26 @@ void RunState::rehome(const Rehome& rehome) {
 }
 
 void RunState::retire(Retirement gone) {
-  std::erase_if(metadata_.stores, [&](const StoreLocation& known) { return known.id == gone.store; });
+  std::erase_if(metadata_.absent_stores, [&](const StoreLocation& store) { return store.id == gone.store; });
+  if (const auto listed = std::ranges::find(metadata_.stores, gone.store, &StoreLocation::id);
+      listed != metadata_.stores.end()) {
+    metadata_.retired_stores.push_back(*listed);
+    if (gone.may_return && listed->is_lasting) metadata_.absent_stores.push_back(*listed);
+    metadata_.stores.erase(listed);
+  }
   if (gone.is_gone_for_good) for_each_chunk(metadata_, [&](ChunkRef& chunk) { std::erase(chunk.stores, gone.store); });
+  std::set<StoreId> unnamed;
+  for (const StoreLocation& store : metadata_.retired_stores) unnamed.insert(store.id);
+  for_each_chunk(metadata_, [&](const ChunkRef& chunk) {
+    for (const StoreId store : chunk.stores) unnamed.erase(store);
+  });
+  if (const std::optional<CheckpointOrder>& order = schedule_.checkpoint(); order && order->id > saved_order()) {
+    for (const Copyset& copyset : order->copysets) {
+      for (const StoreLocation& store : copyset) unnamed.erase(store.id);
+    }
+  }
+  if (gone.is_gone_for_good) unnamed.insert(gone.store);
+  std::erase_if(metadata_.retired_stores, [&](const StoreLocation& store) { return unnamed.contains(store.id); });
 }
 
 /// A pause or a stop lowers the ceiling to just above the tick that it names. After a takeover that is beyond the
@@ -221,7 +296,15 @@ void RunState::note_overflowed_tick(OverflowedTick overflowed_tick) {
   metadata_.overflowed_tick = overflowed_tick;
 }
 
+/// A run at rest has recorded its last tick before that is ordered to be saved.
+void RunState::note_order(const CheckpointOrder& order) {
+  if (order.tick != schedule_.recorded() || order.tick < schedule_.generation_first_tick()) return;
+  metadata_.checkpoint_record = {
+      .tick = order.tick, .epoch = schedule_.layout_at(order.tick).epoch, .summary = metadata_.last_summary};
+}
+
 void RunState::note_restart() {
+  metadata_.checkpoint_record.reset();
   metadata_.replay_through = highest_runnable();
   metadata_.overflowed_tick = {};
   metadata_.departures.clear();

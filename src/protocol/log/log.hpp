@@ -47,18 +47,21 @@ struct Rehome {
 struct Retirement {
   StoreId store{};
   bool is_gone_for_good = false;
+  /// It has not asked to leave, so it still belongs to the cluster.
+  bool may_return = false;
 };
 
 /// What happens to the older of the two checkpoints that are kept.
 enum class Previous : u8 {
   released,  ///< the saved one has all its copies
-  restored,  ///< a chunk of the saved one is gone from all its stores, so the previous one, or none, takes its place
+  restored,  ///< a chunk of the saved one cannot be had, so the previous one, or none, takes its place
 };
 
 /// A checkpoint that was saved, until a chunk of it was gone from all its stores. Its files are kept until the run has
 /// saved that far again.
 struct GivenUp {
   LogIndex order{};
+  /// None if it was never announced as saved.
   Tick tick = kNoTick;
 };
 
@@ -82,9 +85,15 @@ struct Commanded {
 };
 
 /// A check has failed, and going on would break one of the guarantees in docs/guarantees.md. The run stays halted until
-/// all its processes are started again.
+/// all its processes are started again, and for good if its saved tick is in doubt.
 struct Alarm {
+  static constexpr Tick kNoDoubt = std::numeric_limits<Tick>::max();
+
   std::string reason;
+  /// This tick and all later ones may be wrong.
+  Tick first_in_doubt = kNoDoubt;
+
+  friend bool operator==(const Alarm&, const Alarm&) = default;
 };
 
 /// The horizon may go this far once the entry is witnessed. A new leader cannot know whether etcd has lost the last few
@@ -130,6 +139,9 @@ struct Build {
   std::string id;
   Tick first_tick = 0;
   Basis basis = Basis::first;
+  /// The entry with which a forced build took over. It withdraws the records of the ticks that were not saved, since
+  /// the build may compute those differently.
+  LogIndex forced_at{};
 };
 
 /// Room for the tiles that a live input activates in this tick, and for their messages. Until the tiles exist, this
@@ -219,6 +231,10 @@ struct Founding {
   /// In the order of their ticks. Each enters the schedule just before its tick is sealed, so that the schedule stays
   /// in that order and a live input need not wait behind them.
   std::vector<Input> planned_inputs;
+  /// Those that computed the origin's tick, and then the one that goes on from it.
+  std::vector<Build> builds;
+  /// The origin's. Their keys keep their answers.
+  std::vector<RefusedInput> refused_inputs;
 };
 
 /// Keeps the saved checkpoint for going back to, and gives up older ones to make room for it.
@@ -302,12 +318,28 @@ struct RunMetadata {
   std::vector<Manifest> kept;
   /// Those after the saved tick, in this generation.
   std::vector<Departure> departures;
+  /// The tick, epoch and summary of this generation's last checkpoint whose tick is recorded. A new leader needs them
+  /// to finish it.
+  std::optional<TickRecord> checkpoint_record;
+  /// Those that a chunk, or the checkpoint under way, named at the last retirement. The run may wait for them.
+  std::vector<StoreLocation> retired_stores;
+  /// The alarm's.
+  Tick first_in_doubt = Alarm::kNoDoubt;
+  /// The lasting stores that are retired, but have neither left nor been forgotten.
+  std::vector<StoreLocation> absent_stores;
 
   /// All that the stores must hold, each once, newest first.
   std::vector<const Manifest*> checkpoints() const;
   /// The first tick that this run publishes.
   Tick first_tick() const { return origin ? origin->tick + 1 : 0; }
 };
+
+/// Of the records in this entry and before it, a forced build has withdrawn those after the returned tick.
+Tick last_standing_tick(std::span<const Build> builds, LogIndex entry);
+/// The last tick whose record is to be taken from the archive.
+Tick last_standing_tick(std::span<const Build> builds, const ArchiveRef& archive);
+/// The entry's records, but for those that were withdrawn.
+std::vector<TickRecord> standing_records(std::span<const Build> builds, const Entry& entry);
 
 /// Visits the ChunkRefs of a RunMetadata: the saved tick's, the previous one's, the kept ones', and the archives'.
 void for_each_chunk(auto& metadata, auto&& visit) {
@@ -339,6 +371,8 @@ u64 fingerprint(const grid::TickSummary& summary);
 /// Sorts inputs by their ticks, and gives them keys that no client can send.
 std::vector<Input> plan_inputs(std::vector<Input> inputs);
 bool is_planned(const Input& input);
+/// The key with which a client sent the input, to this run or to one from which it has branched. Empty if none did.
+std::string_view clients_key(const Input& input);
 
 /// The state that results from applying the log's entries in order.
 class RunState {
@@ -375,6 +409,7 @@ class RunState {
  private:
   void apply(const MetadataChange& change);
   void record(const TickRecord& record);
+  void take_over(const Build& build);
   void stage(const ManifestPart& part);
   void save(const Manifest& manifest);
   void restore_previous();
@@ -385,6 +420,7 @@ class RunState {
   void retire(Retirement gone);
   void note_overflowed_tick(OverflowedTick overflowed_tick);
   void note_restart();
+  void note_order(const CheckpointOrder& order);
 
   LogPosition position_;
   Schedule schedule_;

@@ -5,6 +5,8 @@
 
 #include "protocol/memory/inputs.hpp"
 
+#include "base/hash.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 
@@ -31,14 +33,15 @@ const ReplicaSet& Layout::replicas_of(ShardId shard) const {
 }
 
 const Copyset& CheckpointOrder::copyset_of(const Member& writer) const {
-  // A machine can be in several copysets, and its workers then take different ones.
-  const auto rank = [&](const Copyset& stores) {
-    const std::size_t turn =
-        (&stores - copysets.data() + copysets.size() - raw(writer.id) % copysets.size()) % copysets.size();
-    return std::pair(std::ranges::count(stores, writer.machine, &StoreLocation::machine) == 0, turn);
-  };
   ensure(!copysets.empty(), "a checkpoint has no copysets");
-  return *std::ranges::min_element(copysets, {}, rank);
+  // The writers take turns, as far as their machines leave a choice.
+  const std::size_t rank = std::ranges::lower_bound(writers, writer.id) - writers.begin();
+  for (std::size_t tried = 0; tried < copysets.size(); ++tried) {
+    const Copyset& stores = copysets[(rank + tried) % copysets.size()];
+    if (std::ranges::count(stores, writer.machine, &StoreLocation::machine) > 0) return stores;
+  }
+  // There may be fewer writers than copysets, so each checkpoint begins elsewhere.
+  return copysets[(rank + hash_pair(raw(id), 0) % copysets.size()) % copysets.size()];
 }
 
 Layout Layout::after(const Cutover& cutover) const {

@@ -56,7 +56,8 @@ struct Input {
 };
 
 /// Asks one replica of each shard to store the state after `tick`. Tiles that move have been shipped by then, so the
-/// shards and their ranges are those of tick+1. It replaces any order before it.
+/// shards and their ranges are those of tick+1. It replaces any order before it, and one without writers does only
+/// that.
 struct CheckpointOrder {
   LogIndex id{};
   Tick tick = 0;

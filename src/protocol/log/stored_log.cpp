@@ -154,6 +154,7 @@ std::optional<Transaction> StoredLog::next_transaction(u32 heard) {
   if (!transaction.expected_head) {
     head.writes = head_.writes + 1;
     head.heard = heard;
+    head.trusted_era = trusted_era_.value_or(head_.trusted_era);
     transaction.id = transaction_id(head);
     transaction.expected_head = encode_head(head_);
     transaction.puts.emplace_back("head", encode_head(head));

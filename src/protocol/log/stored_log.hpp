@@ -70,6 +70,8 @@ class StoredLog {
   /// Each needs !writing(). With a new base, the entries up to it leave etcd.
   void append(Entry entry, std::optional<RunImage> new_base);
   void touch();
+  /// Each write that begins from now on says so.
+  void note_trusted_in(u64 era) { trusted_era_ = era; }
 
   /// Names the next new base in advance. A base holds every input, and would hold up its entry for long, so one part of
   /// it is written with each append and each touch from now on.
@@ -101,6 +103,7 @@ class StoredLog {
   void commit(Instant now);
 
   Head head_;
+  std::optional<u64> trusted_era_;
   RunImage base_;
   u64 base_bytes_ = 0;
   std::deque<Link> links_;

@@ -16,7 +16,6 @@ constexpr Duration kGreetEvery = 12s;
 constexpr Duration kStaysUpFor = 25s;
 constexpr Duration kInUseFor = kLinkSilenceTimeout;
 constexpr Duration kFirstRetry = 100ms;
-constexpr Duration kIntroduceEvery = 2s;
 /// The pause after sending the list of guests, for each guest in it.
 constexpr Duration kPausePerGuest = 100us;
 constexpr std::size_t kToldOfNews = 4;
@@ -90,7 +89,10 @@ bool Contacts::learn(Instant now, const Seated& process) {
 void Contacts::handle(Instant now, Greeting greeting) {
   bool has_news = learn(now, greeting.sender);
   for (const Seated& guest : greeting.guests) has_news |= learn(now, guest);
-  if (has_news) {
+  const bool has_grown = seating_.count(now, greeting);
+  // A process that has only just begun has no links to go on with.
+  if (has_grown) old_links_until_ = now + std::min(now - began_at_.value_or(now), kTimeForLinks);
+  if (has_news || has_grown) {
     want_links();
     spread_news(now);
   }
@@ -222,6 +224,7 @@ u64 Contacts::news(Instant now) const {
 void Contacts::send(Instant now, const Address& peer, Greeting greeting) {
   if (const auto contact = contacts_.find(peer); contact != contacts_.end()) contact->second.told = news(now);
   greeting.sender = seating_.self();
+  greeting.is_large = seating_.is_large();
   greeting.guests_hash = seating_.guests().hash();
   if (greeting.sender.is_hub()) greeting.missing_seats = missing_seats(now);
   const Lane lane = greeting.lane;

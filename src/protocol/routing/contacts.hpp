@@ -59,8 +59,10 @@ class Contacts {
 
   /// Whether so many of its links have come up that others will find a way to it. Once true, it stays so.
   bool has_settled() const { return has_settled_; }
-  /// When it last learnt of a guest.
-  Instant learnt_at() const { return learnt_at_; }
+  /// Whether the cluster has grown large so lately that the links to and between hubs are still being made.
+  bool keeps_old_links(Instant now) const { return now < old_links_until_; }
+  /// When it last began to route to some peer.
+  Instant switched_at() const { return std::max(learnt_at_, old_links_until_); }
   std::size_t size() const { return contacts_.size(); }
   std::vector<u32> missing_seats(Instant now) const;
 
@@ -115,6 +117,7 @@ class Contacts {
   std::optional<Instant> began_at_;
   Instant last_came_up_at_ = Instant::min();
   Instant learnt_at_ = Instant::min();
+  Instant old_links_until_ = Instant::min();
   Instant next_at_ = Instant::min();
   Instant next_greeting_at_ = Instant::min();
   Instant next_list_at_ = Instant::min();

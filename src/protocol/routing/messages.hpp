@@ -41,6 +41,8 @@ struct Greeting {
   std::vector<Seated> guests;
   /// The sender needs the room for other links, so both ends close this one.
   bool is_farewell = false;
+  /// See Seating::is_large().
+  bool is_large = false;
 };
 
 /// What a shortcut is for: many bytes, or a small frame in every tick.

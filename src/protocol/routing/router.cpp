@@ -54,8 +54,8 @@ Router::Router(RouterOptions options)
       contacts_(seating_, std::move(options.coordinators), sends_),
       last_flow_(hash_pair(raw(options.incarnation), 0)) {}
 
-bool Router::is_routed(const Address& peer) const {
-  const Machine* machine = is_routing() ? seating_.find(peer) : nullptr;
+bool Router::is_routed(Instant now, const Address& peer) const {
+  const Machine* machine = is_routing() && !contacts_.keeps_old_links(now) ? seating_.find(peer) : nullptr;
   return machine != nullptr && seating_.hops_to(*machine) > 0;
 }
 
@@ -68,7 +68,7 @@ Router::Peer& Router::peer_at(const Address& address) {
 // ---- Sending ----
 
 void Router::send(Instant now, Send send) {
-  if (!is_routed(send.to)) return sends_.push_back(std::move(send));
+  if (!is_routed(now, send.to)) return sends_.push_back(std::move(send));
   // A ping asks for a link ahead of need. Only frames are worth a shortcut for that.
   const bool is_ping = std::holds_alternative<Ping>(send.message);
   if (is_ping) contacts_.note_use(now, send.to);
@@ -221,7 +221,7 @@ void Router::give_up(Peer& peer, Lane lane) {
 }
 
 void Router::note_break(Instant now, LinkBroken broken) {
-  if (!is_routed(broken.peer)) return events_.push_back(std::move(broken));
+  if (!is_routed(now, broken.peer)) return events_.push_back(std::move(broken));
   contacts_.doubt(now, broken.peer);
   for (auto& [address, peer] : peers_) {
     const auto found = peer.sending.find(broken.lane);
@@ -230,11 +230,11 @@ void Router::note_break(Instant now, LinkBroken broken) {
     pump(now, peer, found->second);
   }
   // Until lately it may have sent that peer its messages as they were.
-  if (now < contacts_.learnt_at() + 3 * kLinkSilenceTimeout) events_.emplace_back(std::move(broken));
+  if (now < contacts_.switched_at() + 3 * kLinkSilenceTimeout) events_.emplace_back(std::move(broken));
 }
 
 void Router::note_stall(Instant now, LinkStalled stalled) {
-  if (!is_routed(stalled.peer)) return events_.push_back(std::move(stalled));
+  if (!is_routed(now, stalled.peer)) return events_.push_back(std::move(stalled));
   contacts_.handle(now, stalled);
   const auto peer = peers_.find(stalled.peer);
   if (peer == peers_.end()) return;

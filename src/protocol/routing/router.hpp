@@ -93,7 +93,7 @@ class Router {
   };
 
   /// Messages go as they are within a machine, in a small cluster, and to processes that have no seat.
-  bool is_routed(const Address& peer) const;
+  bool is_routed(Instant now, const Address& peer) const;
   Peer& peer_at(const Address& address);
 
   void note_break(Instant now, LinkBroken broken);

@@ -28,6 +28,13 @@ Seating::Seating(Seated self, std::shared_ptr<const SeatList> listed, partition:
 
 bool Seating::learn(const Seated& process) { return listed_->find(process.address) == nullptr && guests_.add(process); }
 
+bool Seating::count(Instant now, const Greeting& greeting) {
+  if (is_large()) return false;
+  if (greeting.sender.seat >= listed_->machines()) present_[greeting.sender.seat] = now;
+  std::erase_if(present_, [&](const auto& guest) { return now - guest.second > 3 * kIntroduceEvery; });
+  return has_grown_large_ = greeting.is_large || listed_->machines() + present_.size() > plan_.most_fully_linked;
+}
+
 const Machine* Seating::find(const Address& address) const {
   const Machine* listed = listed_->find(address);
   return listed != nullptr ? listed : guests_.find(address);

@@ -11,6 +11,9 @@
 
 namespace tickgrid::protocol::routing {
 
+/// How often a guest that has no hub greets the coordinators.
+inline constexpr Duration kIntroduceEvery = 2s;
+
 struct Machine {
   u32 seat = 0;
   /// It has a coordinator or a gateway.
@@ -54,11 +57,14 @@ class Seating {
 
   /// Returns whether it was a new guest.
   bool learn(const Seated& process);
+  /// Counts the machines that are there together, since seats are never given out again. Returns whether the cluster
+  /// has just turned out to be large.
+  bool count(Instant now, const Greeting& greeting);
   const Machine* find(const Address& address) const;
 
   bool has_hub_on(u32 seat) const { return listed_->has_hub_on(seat) || guests_.has_hub_on(seat); }
   /// Whether there are too many machines for all to be linked. Once true, it stays so.
-  bool is_large() const { return was_listed_large() || guests_.last_seat() >= plan_.most_fully_linked; }
+  bool is_large() const { return was_listed_large() || has_grown_large_; }
   bool was_listed_large() const { return listed_->machines() > plan_.most_fully_linked; }
   bool is_guest() const { return listed_->find(self_.address) == nullptr; }
   /// Central machines are also linked to each other, since they must be able to talk when no hub is up.
@@ -77,6 +83,9 @@ class Seating {
   partition::SeatPlan plan_;
   SeatList guests_;
   Machine own_;
+  /// When each guest's seat was last heard from, while the cluster is small.
+  std::unordered_map<u32, Instant> present_;
+  bool has_grown_large_ = false;
 };
 
 }  // namespace tickgrid::protocol::routing

@@ -6,7 +6,16 @@ Aggregator::Aggregator(const std::vector<Address>& coordinators, Effects& effect
   for (const Address& coordinator : coordinators) coordinators_[coordinator];
 }
 
+/// After so long a freeze, the senders have turned elsewhere, and some may have died.
+void Aggregator::pass_time(Instant now) {
+  if (now - std::exchange(ran_at_, now).value_or(now) <= kDeadAfter) return;
+  stale_until_ = now + kHeartbeatInterval;
+  for (auto& [address, destination] : coordinators_) destination = {.answered_at = destination.answered_at};
+}
+
 void Aggregator::handle(Instant now, const Address& sender, const ToAggregator& message) {
+  pass_time(now);
+  if (now < stale_until_) return;
   for (auto& [address, destination] : coordinators_) {
     if (!message.coordinator.empty() && message.coordinator != address) continue;
     destination.batch.items.push_back({sender, {}, message.message});
@@ -35,6 +44,7 @@ void Aggregator::handle(Instant now, const Address& coordinator, BatchReply repl
 }
 
 Instant Aggregator::advance(Instant now) {
+  pass_time(now);
   Instant next = kNever;
   for (auto& [address, destination] : coordinators_) {
     if (now >= destination.send_at) {

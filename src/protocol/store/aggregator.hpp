@@ -12,6 +12,7 @@ class Aggregator {
 
   void handle(Instant now, const Address& sender, const ToAggregator& message);
   void handle(Instant now, const Address& coordinator, BatchReply reply);
+  /// Must be called at least once in each interval between heartbeats.
   Instant advance(Instant now);
 
  private:
@@ -28,12 +29,16 @@ class Aggregator {
     std::vector<Address> reached;
   };
 
+  void pass_time(Instant now);
   std::vector<Address> reached(Instant now) const;
   void tell(Instant now, const Address& sender, FromAggregator news);
 
   Effects& effects_;
   std::map<Address, Destination> coordinators_;
   std::map<Address, Confirmation> confirmations_;
+  std::optional<Instant> ran_at_;
+  /// Until then it is reading what has lain in its sockets while it was frozen.
+  Instant stale_until_ = Instant::min();
 };
 
 }  // namespace tickgrid::protocol::store

@@ -11,6 +11,9 @@ constexpr std::size_t kMaxReadersOfFile = 1024;
 constexpr u64 kMaxCachedBytes = 320 * MiB;
 constexpr Duration kCacheFor = 1s;
 constexpr Duration kScrubAfter = 30s;
+/// One round of the scrub reads no further file once it has reached either of these.
+constexpr std::size_t kMostScrubbedFiles = 16;
+constexpr u64 kMostScrubbedBytes = MiB;
 
 }  // namespace
 
@@ -82,6 +85,10 @@ void ChunkFiles::advance() {
     if (condition(unchecked_.back()) == Condition::unchecked) enqueue(unchecked_.back());
     unchecked_.pop_back();
   }
+  while (under_way_ == 0 && queue_.empty() && !to_scrub_.empty() && read_bytes_ < kMostScrubbedBytes) {
+    const ChunkKey key = to_scrub_.extract(to_scrub_.begin()).mapped();
+    if (files_.contains(key)) enqueue(key);
+  }
   while (under_way_ < kRequestsAtOnce && !queue_.empty()) {
     const ChunkKey key = queue_.front();
     queue_.pop_front();
@@ -95,9 +102,14 @@ void ChunkFiles::scrub(Instant now) {
     if (stale) cached_bytes_ -= each.second.chunk.size();
     return stale;
   });
-  if (under_way_ > 0 || files_.empty()) return;
-  const auto oldest = std::ranges::min_element(files_, {}, [](const auto& each) { return each.second.checked_at; });
-  if (now >= oldest->second.checked_at + kScrubAfter) enqueue(oldest->first);
+  to_scrub_.clear();
+  read_bytes_ = 0;
+  if (under_way_ > 0) return;
+  for (const auto& [key, file] : files_) {
+    if (now < file.checked_at + kScrubAfter) continue;
+    to_scrub_.emplace(file.checked_at, key);
+    if (to_scrub_.size() > kMostScrubbedFiles) to_scrub_.erase(std::prev(to_scrub_.end()));
+  }
 }
 
 void ChunkFiles::enqueue(const ChunkKey& key) {
@@ -126,6 +138,7 @@ void ChunkFiles::start(const ChunkKey& key) {
 
 void ChunkFiles::finish_read(Instant now, const ChunkKey& key, const DiskResult& result) {
   File& file = files_.at(key);
+  read_bytes_ += result.bytes.size();
   const std::string damage = result.not_found ? "it is gone" : chunk_file_damage(key, result.bytes.span());
   std::optional<Bytes> chunk;
   if (!result.not_found && !result.error.empty()) {

@@ -42,7 +42,7 @@ class ChunkFiles {
 
   /// Submits the queued requests to the disk. When there are none, it verifies the files that were found at startup.
   void advance();
-  /// Checks one file that has not been read for long, and frees the memory of those that nobody reads any more.
+  /// Checks a few files that have not been read for long, and frees the memory of those that nobody reads any more.
   void scrub(Instant now);
 
  private:
@@ -81,6 +81,9 @@ class ChunkFiles {
   std::size_t under_way_ = 0;
   u64 unwritten_bytes_ = 0;
   std::vector<ChunkKey> unchecked_;
+  /// The rest of this round of the scrub, by the time of each file's last check, and what has been read during it.
+  std::multimap<Instant, ChunkKey> to_scrub_;
+  u64 read_bytes_ = 0;
   /// A chunk is asked for in many parts, and read once.
   std::map<ChunkKey, Cached> cache_;
   u64 cached_bytes_ = 0;

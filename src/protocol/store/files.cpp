@@ -21,7 +21,7 @@ constexpr std::size_t kEssentialsOffset = kProvenanceOffset + sizeof(Provenance)
 
 struct ChunkHeader {
   Magic magic = kChunkMagic;
-  u32 version = kStorageVersion;
+  u32 version = kPlainStorageVersion;
   u32 kind = 0;
   LogIndex entry{};
   WorkerId worker{};
@@ -68,7 +68,7 @@ std::optional<ChunkKey> parse_chunk_file_name(std::string_view file) {
 
 Buffer begin_chunk_file(const ChunkKey& key, u64 size) {
   Buffer file(kChunkHeaderBytes + std::min(size, kLargeChunkBytes));
-  file.append_value(header_of(key, size, kStorageVersion));
+  file.append_value(header_of(key, size, kPlainStorageVersion));
   return file;
 }
 
@@ -78,6 +78,7 @@ std::string chunk_file_damage(const ChunkKey& key, std::span<const std::byte> fi
   const auto chunk = file.subspan(kChunkHeaderBytes);
   if (header.magic != kChunkMagic) return "it is not a chunk's file";
   if (!can_read_storage(header.version)) return "it is in " + describe_unreadable_storage(header.version);
+  if (header.version > kPlainStorageVersion) return "no chunk has its version";
   if (header != header_of(key, header.size, header.version)) return "its header names another chunk";
   if (header.size != chunk.size()) return fmt::format("it holds {} bytes of {}", chunk.size(), header.size);
   if (hash_bytes(chunk) != key.hash) return "its bytes do not match their hash";
@@ -87,7 +88,7 @@ std::string chunk_file_damage(const ChunkKey& key, std::span<const std::byte> fi
 Bytes witness_file(LogPosition position, Provenance provenance, const Essentials& essentials) {
   Buffer file;
   file.append_value(kWitnessMagic);
-  file.append_value(u64{kStorageVersion});
+  file.append_value(u64{kPlainStorageVersion});
   file.append_value(position);
   file.append_value(provenance);
   if (essentials != Essentials{}) file.append_value(essentials);

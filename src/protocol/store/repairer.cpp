@@ -10,6 +10,7 @@ namespace {
 /// A writer whose copy of a listed chunk has been arriving for this long has a slow link, which the stores that have
 /// the chunk may not.
 constexpr Duration kCrawlsAfter = 5s;
+constexpr std::size_t kMostUnassignedAtOnce = 64;
 
 }  // namespace
 
@@ -32,8 +33,27 @@ void Repairer::follow(Instant now, ChunkAssignment assignment) {
   review(now);
 }
 
+void Repairer::prune() {
+  // The leader's word that a chunk is elsewhere holds for this moment only.
+  const std::vector<ChunkName> surplus = std::exchange(assignment_.surplus, {});
+  const std::vector<ChunkName> before = std::exchange(unassigned_, {});
+  std::set<ChunkName> assigned;
+  for (const ChunkRef& ref : assignment_.chunks) assigned.insert(ref.name);
+  chunks_.prune([&](const ChunkKey& key) {
+    const ChunkName& name = key.name;
+    if (is_dead(key)) return true;
+    if (assigned.contains(name)) return false;
+    if (std::ranges::count(surplus, name) > 0) return true;
+    const bool may_be_listed =
+        name.kind == ChunkName::Kind::archive || std::ranges::count(assignment_.live, name.entry) > 0;
+    const bool has_its_turn = before.size() < kMostUnassignedAtOnce || before.back() < name;
+    if (may_be_listed && has_its_turn && unassigned_.size() < kMostUnassignedAtOnce) unassigned_.push_back(name);
+    return false;
+  });
+}
+
 void Repairer::review(Instant now) {
-  chunks_.prune([this](const ChunkKey& key) { return is_dead(key); });
+  prune();
 
   std::map<ChunkName, Gap> gaps;
   for (const ChunkRef& ref : assignment_.chunks) {

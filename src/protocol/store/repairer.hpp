@@ -20,6 +20,8 @@ class Repairer {
   LogIndex version() const { return assignment_.version; }
   u64 inspection() const { return assignment_.inspection; }
   std::vector<Shortfall> shortfalls() const;
+  /// A few of the chunks whose files are neither assigned nor dead. Each review goes on to the next ones.
+  const std::vector<ChunkName>& unassigned() const { return unassigned_; }
 
   /// A ChunkPart from another store is a reply to the fetcher. One from any other process is an upload.
   bool is_store(const Address& address) const;
@@ -33,6 +35,7 @@ class Repairer {
   };
 
   bool is_dead(const ChunkKey& key) const;
+  void prune();
   void fetch(const ChunkRef& ref);
 
   StoreId self_;
@@ -41,6 +44,7 @@ class Repairer {
   Effects& effects_;
   ChunkAssignment assignment_;
   std::map<ChunkName, Gap> gaps_;
+  std::vector<ChunkName> unassigned_;
   /// The checkpoints and their writers whose uploads are too slow to wait for.
   std::set<std::pair<LogIndex, WorkerId>> crawling_;
   Fetcher fetcher_;

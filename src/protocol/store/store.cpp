@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/routing/path_probe.hpp"
 #include "protocol/store/aggregator.hpp"
 #include "protocol/store/essentials_copy.hpp"
 #include "protocol/store/repairer.hpp"
@@ -12,6 +13,7 @@ namespace tickgrid::protocol {
 namespace {
 
 constexpr Duration kReadAgainAfter = 1s;
+constexpr Duration kScrubWitnessAfter = 30s;
 
 class Store final : public StateMachine {
  public:
@@ -19,7 +21,7 @@ class Store final : public StateMachine {
       : options_(std::move(options)),
         disk_(effects_),
         chunks_(disk_, effects_, options_.files),
-        uploads_(options_.self.id, chunks_, effects_),
+        uploads_(options_.self.id, options_.incarnation, chunks_, effects_),
         repairer_(options_.self, chunks_, uploads_, effects_),
         essentials_(options_.self.id, disk_, effects_, options_.files) {}
 
@@ -45,6 +47,7 @@ class Store final : public StateMachine {
       repairer_.review(now);
       chunks_.scrub(now);
       essentials_.scrub(now);
+      scrub_witness(now);
       if (witnessed_) uplink_.send_heartbeat(now, next_heartbeat(), effects_);
       uplink_.ask_for_ending(options_.ending_question, effects_);
     }
@@ -76,6 +79,8 @@ class Store final : public StateMachine {
                             if (assignment.run == checked_by_) repairer_.follow(now, std::move(assignment));
                           },
                           [&](const Ending& ending) { effects_.ending = ending; },
+                          [&](const Probe& probe) { effects_.send(from, Lane::tick, probe); },
+                          [&](PathProbe& probe) { pass_probe_on(from, std::move(probe), effects_); },
                           [&](const ToAggregator& upward) { aggregator_.handle(now, from, upward); },
                           [&](BatchReply& reply) { aggregator_.handle(now, from, std::move(reply)); },
                           [&](const FromAggregator& news) {
@@ -134,7 +139,9 @@ class Store final : public StateMachine {
             .roll_call = roll_call,
             .lacks_essentials = essentials_.is_lacking(),
             .keeps_catalogue = essentials_.keeps_catalogue(),
-            .sequence = ++heartbeats_};
+            .sequence = ++heartbeats_,
+            .is_copy = options_.is_copy && !is_current(),
+            .unassigned = repairer_.unassigned()};
   }
 
   bool is_current() const { return witnessed_ && current_from_ && witnessed_->index >= *current_from_; }
@@ -158,12 +165,30 @@ class Store final : public StateMachine {
       const auto position = parse_witness_file(result.bytes.span());
       if (!position && !result.not_found)
         effects_.warn("witness_damaged", "the record of the log's end is damaged, and starts afresh");
+      if (position) witness_bytes_ = result.bytes;
+      scrub_at_ = now + kScrubWitnessAfter;
       witnessed_ = position.value_or(LogPosition{});
       provenance_ = provenance_in_witness_file(result.bytes.span()).value_or(Provenance{});
       essentials_.start_from(*witnessed_, position ? essentials_in_witness_file(result.bytes.span()) : Essentials{});
       if (options_.remembered != LogIndex{} && witnessed_->index >= options_.remembered)
         current_from_ = options_.remembered;
       heartbeat_at_ = now;
+    });
+  }
+
+  /// A run that rests does not write the file again, so damage to it would otherwise last.
+  void scrub_witness(Instant now) {
+    if (witness_at_disk_ || witness_bytes_.empty() || now < scrub_at_) return;
+    witness_at_disk_ = true;
+    scrub_at_ = now + kScrubWitnessAfter;
+    disk_.read(std::string(kWitnessFile), [this](Instant, const DiskResult& result) {
+      if (result.error.empty() && result.bytes.text() == witness_bytes_.text()) {
+        witness_at_disk_ = false;
+        return;
+      }
+      effects_.warn("witness_damaged", "the record of the log's end is damaged, and is written again");
+      disk_.write(std::string(kWitnessFile), witness_bytes_,
+                  [this](Instant, const DiskResult&) { witness_at_disk_ = false; });
     });
   }
 
@@ -188,18 +213,21 @@ class Store final : public StateMachine {
   }
 
   void write_witness(Instant now) {
-    if (writing_witness_ || !essentials_.is_ready()) return;
+    if (witness_at_disk_ || !essentials_.is_ready()) return;
     const bool urgent = !awaiting_witness_.empty() && disk_.problem().empty();
     if (!urgent && now < witness_at_) return;
-    writing_witness_ = true;
+    witness_at_disk_ = true;
     witness_at_ = now + kWitnessEvery;
     const Witness written = essentials_.begin_write();
-    disk_.write(std::string(kWitnessFile), witness_file(written.position, written.provenance, written.essentials),
-                [this, written, waiting = awaiting_witness_](Instant, const DiskResult& result) {
-                  writing_witness_ = false;
+    scrub_at_ = now + kScrubWitnessAfter;
+    const Bytes file = witness_file(written.position, written.provenance, written.essentials);
+    disk_.write(std::string(kWitnessFile), file,
+                [this, written, file, waiting = awaiting_witness_](Instant, const DiskResult& result) {
+                  witness_at_disk_ = false;
                   essentials_.end_write(result.error.empty());
                   if (result.error.empty()) {
                     witnessed_ = written.position;
+                    witness_bytes_ = file;
                     provenance_ = written.provenance;
                   }
                   for (const Address& leader : waiting) heartbeat(leader);
@@ -227,6 +255,9 @@ class Store final : public StateMachine {
   /// The furthest position on the disk, once that has been read.
   std::optional<LogPosition> witnessed_;
   Provenance provenance_;
+  /// What the file should hold. Empty until there has been a sound one.
+  Bytes witness_bytes_;
+  Instant scrub_at_ = kNever;
   /// The run whose leader has found no fault with the witness on this disk.
   RunId checked_by_{};
   /// With this entry synced, the disk lacks nothing that the store has ever witnessed.
@@ -234,7 +265,7 @@ class Store final : public StateMachine {
   Instant read_at_ = Instant::min();
   bool read_has_failed_ = false;
   std::set<Address> awaiting_witness_;
-  bool writing_witness_ = false;
+  bool witness_at_disk_ = false;
   Instant witness_at_ = Instant::min();
 };
 

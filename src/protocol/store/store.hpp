@@ -21,6 +21,8 @@ struct StoreOptions {
   std::function<void()> on_dismissal = [] {};
   /// If set, it asks the coordinators this every second. See Effects::ending.
   std::function<std::optional<AskEnding>()> ending_question;
+  /// Its folder was copied, as from a backup, since it last witnessed anything.
+  bool is_copy = false;
 };
 
 std::unique_ptr<StateMachine> make_store(StoreOptions options);

@@ -95,7 +95,7 @@ void UploadReceiver::acknowledge(const Address& to, const ChunkKey& key, State s
     return;
   }
   withheld_.erase(key);
-  effects_.send(to, Lane::control, ChunkAck{key.name, self_, state, received, key.hash});
+  effects_.send(to, Lane::control, ChunkAck{key.name, self_, state, received, key.hash, process_});
 }
 
 }  // namespace tickgrid::protocol::store

@@ -8,8 +8,8 @@ namespace tickgrid::protocol::store {
 /// withholds acknowledgements, which applies backpressure to the senders.
 class UploadReceiver {
  public:
-  UploadReceiver(StoreId self, ChunkFiles& chunks, Effects& effects)
-      : self_(self), chunks_(chunks), effects_(effects) {}
+  UploadReceiver(StoreId self, Incarnation process, ChunkFiles& chunks, Effects& effects)
+      : self_(self), process_(process), chunks_(chunks), effects_(effects) {}
 
   void handle(Instant now, const Address& from, const ChunkPart& part);
   /// While a part is arriving, its sender's uploads are not abandoned, and the sender is told so, lest it send it
@@ -48,6 +48,7 @@ class UploadReceiver {
   void acknowledge(const Address& to, const ChunkKey& key, ChunkAck::State state, u64 received = 0);
 
   StoreId self_;
+  Incarnation process_;
   ChunkFiles& chunks_;
   Effects& effects_;
   std::map<ChunkKey, Partial> partials_;

@@ -8,8 +8,9 @@ namespace tickgrid::protocol {
 namespace {
 
 constexpr std::size_t kChunksAtOnce = 3;
-constexpr u64 kUrgentPartBytes = 512 * KiB;
-constexpr u64 kUrgentAheadBytes = 2 * MiB;
+constexpr u64 kLeastUrgentPartBytes = 4 * KiB;
+constexpr u64 kMostUrgentPartBytes = 512 * KiB;
+constexpr u64 kUrgentPartsAhead = 4;
 constexpr Duration kAskAgainAfter = 100ms;
 /// A window of one part leaves a slow link idle whenever a packet is lost. So once a copy of a checkpoint has been
 /// missing for this long, a few parts may be in flight, even if they queue.
@@ -60,6 +61,10 @@ void Fetcher::cancel_all() {
 }
 
 void Fetcher::handle(Instant now, const ChunkPart& part) {
+  // If two stores in a row seem silent while bytes arrive, the answers are probably queued behind those.
+  for (auto& [name, other] : wanted_) {
+    if (other.source && other.is_starved) other.due = now + timeout(other.silences);
+  }
   const auto found = wanted_.find(part.name);
   if (found == wanted_.end()) return;
   Wanted& wanted = found->second;
@@ -71,10 +76,12 @@ void Fetcher::handle(Instant now, const ChunkPart& part) {
   wanted.bytes.reserve(wanted.ref.size);
   wanted.bytes.append(part.bytes.span().subspan(have - part.offset));
   wanted.stuck = wanted.lost = false;
+  wanted.is_starved &= end == have;
   if (wanted.source) {
     sources_.at(*wanted.source).window.arrived(now, part.name, end);
     sources_.at(*wanted.source).has_answered = true;
     wanted.ask_again_at = kNever;
+    if (part.bytes.size() >= urgent_part_bytes_) size_urgent_parts(now - wanted.due + timeout(wanted.silences));
     wanted.due = now + timeout(wanted.silences);
   }
   if (end < wanted.ref.size) return;
@@ -118,7 +125,8 @@ Instant Fetcher::advance(Instant now, Effects& effects) {
     if (wanted.source && now >= wanted.due) {
       effects.debug("fetch_redirected", "the store at " + sources_.at(*wanted.source).location.address + " is silent");
       suspect(now, *wanted.source);
-      ++wanted.silences;
+      size_urgent_parts(timeout(wanted.silences++));
+      wanted.is_starved = urgency_ == Urgency::urgent;
       leave_source(now, wanted);
     }
     if (wanted.source && has_far_quicker_source(now, wanted)) suspect(now, *wanted.source);
@@ -149,6 +157,14 @@ std::vector<ChunkName> Fetcher::lost() const {
 
 bool Fetcher::stuck() const {
   return std::ranges::any_of(wanted_, [](const auto& each) { return each.second.stuck; });
+}
+
+/// A part that outlasts the timeout is asked of the next store too, so on a slow link they must be small.
+void Fetcher::size_urgent_parts(Duration wait_for_last) {
+  if (wait_for_last < kFirstFetchTimeout / 8)
+    urgent_part_bytes_ = std::min(2 * urgent_part_bytes_, kMostUrgentPartBytes);
+  if (wait_for_last > kFirstFetchTimeout / 2)
+    urgent_part_bytes_ = std::max(urgent_part_bytes_ / 2, kLeastUrgentPartBytes);
 }
 
 /// The saved tick has a slow link to itself. The checkpoint that it has replaced keeps the bytes that have come, and
@@ -241,11 +257,12 @@ void Fetcher::request_parts(Instant now, Wanted& wanted, Effects& effects) {
       is_overdue
           ? std::max(kOverdueWindowBytes, source.window.window_for_rate(kOverdueBytesPerSecond, kMostOverdueQueueing))
           : 0;
+  const u64 most_ahead = (wanted.is_starved ? 1 : kUrgentPartsAhead) * urgent_part_bytes_;
   while (wanted.requested != ref.size) {
     const u64 offset = std::max<u64>(wanted.requested.value_or(0), wanted.bytes.size());
     const u64 ahead = offset - wanted.bytes.size();
     const u64 room = urgency_ == Urgency::background ? source.window.next_part_bytes(kMachineBulkBytes / 8, floor_bytes)
-                     : ahead < kUrgentAheadBytes     ? kUrgentPartBytes
+                     : ahead < most_ahead            ? urgent_part_bytes_
                                                      : 0;
     if (room == 0) {
       // Time spent waiting for space in the window does not count towards the store's timeout.

@@ -55,6 +55,8 @@ class Fetcher {
     bool stuck = false;
     bool lost = false;
     u32 silences = 0;
+    /// No new byte has come since the last silence. What was asked for before may still be on its way.
+    bool is_starved = false;
 
     /// The store that is being asked, and when to give up on it. With none, when to begin the next round.
     std::optional<StoreId> source;
@@ -77,6 +79,9 @@ class Fetcher {
     std::optional<double> ms_per_byte;  ///< of the last chunk that it has completed
   };
 
+  static constexpr u64 kFirstUrgentPartBytes = 64 * KiB;
+
+  void size_urgent_parts(Duration wait_for_last);
   LogIndex newest_within_reach() const;
   bool has_far_quicker_source(Instant now, const Wanted& wanted) const;
   void begin_more(Instant now, std::size_t places);
@@ -87,6 +92,7 @@ class Fetcher {
   std::string machine_;
   Urgency urgency_;
   bool expects_stale_links_ = false;
+  u64 urgent_part_bytes_ = kFirstUrgentPartBytes;
   std::map<ChunkName, Wanted> wanted_;
   std::map<StoreId, Source> sources_;
   std::vector<Fetched> fetched_;

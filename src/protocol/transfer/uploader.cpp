@@ -60,6 +60,7 @@ void Uploader::hurry() {
 void Uploader::cancel_all() {
   while (!uploads_.empty()) release(uploads_.begin());
   durable_chunks_ = 0;
+  counted_.clear();
   arrived_bytes_ = 0;
   // What a link could carry during the last checkpoint says little about it now.
   for (auto& [id, route] : routes_) {
@@ -83,6 +84,7 @@ void Uploader::handle(Instant now, const ChunkAck& ack) {
   switch (ack.state) {
     case ChunkAck::State::receiving:
       route.window.arrived(now, ack.name, ack.received);
+      if (std::exchange(copy->is_refused, false)) copy->finished = false;
       copy->received = std::min<u64>(ack.received, upload->bytes.size());
       copy->sent = std::max(copy->sent, copy->received);
       note_received(*upload, ack.store, copy->received);
@@ -90,12 +92,15 @@ void Uploader::handle(Instant now, const ChunkAck& ack) {
     case ChunkAck::State::failed:
       route.window.forget(ack.name);
       route.resume_at = now + kResendUploadAfterFailure;
-      *copy = {upload, copy->is_last, copy->may_be_last};
+      *copy = {.upload = upload, .is_last = copy->is_last, .may_be_last = copy->may_be_last, .is_refused = true};
       do_without(route);
       break;
     case ChunkAck::State::synced:
       route.window.forget(ack.name);
       route.copies.erase(copy);
+      if (const SyncedCopy word{ack.store, ack.process};
+          upload->synced < kQuorum && std::ranges::count(counted_, word) == 0)
+        counted_.push_back(word);
       if (++upload->synced == kQuorum) {
         upload->release_at = now + kLeaveCopyToRepairAfter;
         ++durable_chunks_;
@@ -250,14 +255,14 @@ void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& eff
       if (copy.is_last && copy.sent == 0 && take_over_for_quorum(route))
         return send_parts(now, route, cap_bytes, effects);
       if (copy.is_last && copy.sent == 0 && makes_way_for_quorum(now, route)) return;
-      const u64 length = std::min(room, size - copy.sent);
+      const u64 length = copy.is_refused ? 0 : std::min(room, size - copy.sent);
       effects.send(route.address, Lane::bulk,
                    ChunkPart{upload.name, size, upload.hash, copy.sent, upload.bytes.slice(copy.sent, length)});
       copy.sent += length;
       sent_bytes_ += length;
       route.effort.began = std::min(route.effort.began, now);
       route.effort.sent_bytes += length;
-      copy.finished = copy.sent == size;
+      copy.finished = copy.is_refused || copy.sent == size;
       if (route.window.idle()) route.timeout_at = now + kUploadAckTimeout;
       route.window.sent(now, upload.name, copy.sent, length);
     }

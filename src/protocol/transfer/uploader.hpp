@@ -39,6 +39,8 @@ class Uploader {
   bool all_durable() const;
   /// How many of them kQuorum stores have synced.
   u32 durable_chunks() const { return durable_chunks_; }
+  /// The stores' processes that have made up those quorums, each named once.
+  const std::vector<SyncedCopy>& counted() const { return counted_; }
   /// How many of their bytes have reached kQuorum stores. Those that must be sent again count only once.
   u64 arrived_bytes() const { return arrived_bytes_; }
   /// How many chunks are due and not wholly sent to the store that is furthest behind.
@@ -74,6 +76,9 @@ class Uploader {
     u64 received = 0;
     /// The store has been sent the last part, which may be empty, and owes an answer.
     bool finished = false;
+    /// The store also refuses each part that was on its way by then. So it is sent only an empty first part, which
+    /// follows those, until it has accepted one.
+    bool is_refused = false;
 
     bool is_due() const { return !finished && (!is_last || !upload->last_copy_at); }
   };
@@ -115,6 +120,7 @@ class Uploader {
   Duration overdue_{};
   u64 sent_bytes_ = 0;
   u32 durable_chunks_ = 0;
+  std::vector<SyncedCopy> counted_;
   u64 arrived_bytes_ = 0;
   std::list<Upload> uploads_;
   std::map<StoreId, Route> routes_;

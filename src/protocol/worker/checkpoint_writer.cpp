@@ -155,6 +155,7 @@ Instant CheckpointWriter::advance(Instant now, bool may_send) {
   stuck_ = unanswered_since_ && now - *unanswered_since_ > kStoresUnreachableAfter;
   if (!stored_ && part_.order != LogIndex{} && !snapshot_ && queued_.empty() && uploader_.all_durable()) {
     stored_ = true;
+    part_.synced = uploader_.counted();
     effects_.debug("part_stored", fmt::format("{} chunks", part_.chunks.size()));
     resend();
   }

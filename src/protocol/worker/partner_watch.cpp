@@ -12,7 +12,10 @@ constexpr std::size_t kMostRequests = 4;
 }  // namespace
 
 void PartnerWatch::finish(Instant now, Tick tick, Hop hop, Instant next_due) {
-  if (hop == Hop::first) is_on_schedule_ = now < next_due;
+  if (hop == Hop::first) {
+    const Instant before = std::exchange(finished_at_, now).value_or(now);
+    late_tick_ = now < next_due ? Duration{} : now - before;
+  }
   const Member* partner = context_.partner();
   if (partner == nullptr) return;
   effects_.send(partner->address, Lane::tick, TickFinished{context_.schedule.generation(), tick, context_.id(), hop});
@@ -47,10 +50,10 @@ Instant PartnerWatch::advance(Instant now) {
 
 Instant PartnerWatch::request_frames(Instant now, Tick tick, std::span<const ShardId> missing, Instant since) {
   // If the partner is waiting too, both senders are more likely to be late than both paths to have failed. A run that
-  // is behind has such waits in every tick, and requests would only slow it further.
+  // is behind has such waits in every tick, so there only a wait that outlasts a whole tick counts.
   const bool partner_has_them = partner_.tick > tick;
-  if (missing.size() > kMostRequests || (!partner_has_them && !is_on_schedule_)) return kNever;
-  const Duration wait = partner_has_them ? kRequestFramesAfter : kRequestFramesBothLackAfter;
+  if (missing.size() > kMostRequests) return kNever;
+  const Duration wait = partner_has_them ? kRequestFramesAfter : kRequestFramesBothLackAfter + late_tick_;
   const Instant due = std::max(since + wait, next_request_);
   if (now < due) return due;
   for (const ShardId shard : missing) {

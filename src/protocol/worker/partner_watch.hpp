@@ -52,8 +52,9 @@ class PartnerWatch {
   /// The last hop that the partner has finished, and the last that this replica has covered.
   Progress partner_;
   Progress covered_;
-  /// Whether it finished its last tick before the next was due.
-  bool is_on_schedule_ = false;
+  std::optional<Instant> finished_at_;
+  /// How long its last tick took, if the next was due by then.
+  Duration late_tick_{};
   u64 covered_ticks_ = 0;
   /// The hops that only this replica has finished, and has not covered yet.
   std::deque<Unmatched> unmatched_;

@@ -10,6 +10,7 @@ constexpr std::size_t kMostAnswered = 4096;
 constexpr Duration kJobTime = 2ms;
 constexpr std::size_t kMostCapturesPerThread = 64;
 constexpr u64 kFewestRowsToPack = 64;
+constexpr std::size_t kMostFailureBytes = 4096;
 /// Work on less land than this, in cells, is over sooner than another thread could be woken for it.
 constexpr u64 kCountedAtOnce = u64{512} * 512;
 constexpr u64 kCopiedAtOnce = u64{256} * 256;
@@ -23,6 +24,7 @@ struct Capture {
   Query query;
   std::optional<u64> rows;
   std::optional<QueryPart> answer;
+  bool has_failed = false;  ///< The first thread to set it writes the answer.
 };
 
 /// A job's output.
@@ -36,6 +38,7 @@ struct Captured {
 class Captures {
  public:
   std::shared_ptr<const grid::Shard> shard;
+  grid::Historian historian;
   Stopwatch stopwatch;
   std::shared_ptr<std::atomic<u64>> unsent_bytes;
   u64 budget_bytes = 0;
@@ -65,14 +68,15 @@ class Captures {
     end_batch();
     if (result.took >= kJobTime) stopped_ = true;
     while (!stopped_ && windows_.size() < end) {
-      windows_.emplace_back(shard->tiles(), shard->format().schema(), result.captures[windows_.size()].query.window);
+      windows_.emplace_back(shard->tiles(), shard->format().schema(), result.captures[windows_.size()].query.window,
+                            historian);
       add_pieces(windows_.size() - 1);
     }
     return divide_into_tasks(kCountedAtOnce);
   }
 
   void count(std::size_t task) {
-    for (const Piece& piece : tasks_[task]) windows_[piece.window].count(piece.block);
+    for (const Piece& piece : tasks_[task]) attempt(piece, [&] { windows_[piece.window].count(piece.block); });
   }
 
   /// Allocates the batch's answers for as long as there is room, and returns the number of tasks that copy them.
@@ -80,6 +84,7 @@ class Captures {
     pieces_.clear();
     for (; !stopped_ && admitted_ < windows_.size(); ++admitted_) {
       Capture& capture = result.captures[admitted_];
+      if (capture.answer) continue;
       capture.rows = windows_[admitted_].rows();
       capture.answer = answer(capture.query, windows_[admitted_]);
       stopped_ = !capture.answer;
@@ -88,8 +93,8 @@ class Captures {
     return divide_into_tasks(kCopiedAtOnce);
   }
 
-  void copy(std::size_t task) const {
-    for (const Piece& piece : tasks_[task]) windows_[piece.window].copy(piece.block);
+  void copy(std::size_t task) {
+    for (const Piece& piece : tasks_[task]) attempt(piece, [&] { windows_[piece.window].copy(piece.block); });
   }
 
   /// Reads the stopwatch, unless it has been read since the last batch.
@@ -106,6 +111,23 @@ class Captures {
     std::size_t block = 0;
   };
 
+  /// Reading calls the model, to paint a field or tell a place's history. It changes no cell, so only its query fails.
+  void attempt(const Piece& piece, auto&& read) {
+    try {
+      read();
+    } catch (const std::exception& error) {
+      fail(piece.window, error.what());
+    } catch (...) {
+      fail(piece.window, "it threw something that is not a std::exception");
+    }
+  }
+
+  void fail(std::size_t window, std::string_view why) {
+    if (std::atomic_ref(result.captures[window].has_failed).exchange(true)) return;
+    const auto text = std::make_shared<const std::string>(why.substr(0, kMostFailureBytes));
+    result.captures[window].answer = {.outcome = Outcome::failed, .rows = {text, std::as_bytes(std::span(*text))}};
+  }
+
   void add_pieces(std::size_t window) {
     for (std::size_t block = 0; block < windows_[window].blocks(); ++block) pieces_.push_back({window, block});
   }
@@ -120,7 +142,9 @@ class Captures {
         cells = 0;
       }
       tasks_.back() = {tasks_.back().data(), tasks_.back().size() + 1};
-      const grid::Box& box = result.captures[piece.window].query.window.box;
+      const grid::Window& window = result.captures[piece.window].query.window;
+      if (window.reduce == grid::Reduce::place) cells += window.cost();
+      const grid::Box& box = window.box;
       cells += std::clamp(u64(box.width) * u64(box.height) / windows_[piece.window].blocks(), grid::kCellsPerBlockVisit,
                           u64{grid::kBlockSide} * grid::kBlockSide);
     }
@@ -200,6 +224,7 @@ bool PendingQueries::capture(const std::shared_ptr<const grid::Shard>& shard, Ti
 
   const auto job = std::make_shared<Captures>();
   job->shard = shard;
+  job->historian = {extras_of(*context_.kernel).watching, tick};
   job->stopwatch = context_.options.stopwatch;
   job->unsent_bytes = unsent_bytes_;
   job->budget_bytes = budget.unsent_bytes;

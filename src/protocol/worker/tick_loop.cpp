@@ -265,9 +265,10 @@ void TickLoop::reach_boundary() {
   limit_received(last_outcome_.sent_bytes);
   whole_tick_ = tick_;
   waiting_message_bytes_ = shard_->inbox().weight();
+  // Tiles that vary in size come from the heap, and pages that were warmed for them would only take their room.
+  const u64 slab_bytes = shard_->tiles().sizes().varies() ? 0 : shard_->tiles().bytes();
   if (const auto& expect_memory = context_.options.expect_memory)
-    expect_memory(
-        budget_.warm_bytes(shard_->tiles().bytes(), shard_->tiles().stored_bytes() + shard_->inbox().bytes()));
+    expect_memory(budget_.warm_bytes(slab_bytes, shard_->tiles().stored_bytes() + shard_->inbox().bytes()));
   const Schedule& schedule = context_.schedule;
   if (schedule.awaits_commit() && schedule.horizon() == tick_ + 1) {
     effects_.debug("cutover_prepared", fmt::format("epoch {}", raw(schedule.newest().epoch)));

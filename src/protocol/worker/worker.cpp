@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "protocol/codec.hpp"
+#include "protocol/routing/path_probe.hpp"
 #include "protocol/routing/router.hpp"
 #include "protocol/worker/link_warmer.hpp"
 #include "protocol/worker/page_mirror.hpp"
@@ -159,6 +160,8 @@ class Worker final : public StateMachine {
     if (const auto* update = std::get_if<ScheduleUpdate>(&received.message)) return follow(now, *update);
     if (const auto* leave = std::get_if<Leave>(&received.message)) return obey(*leave);
     if (auto* probe = std::get_if<Probe>(&received.message)) return effects_.send(received.from, Lane::tick, *probe);
+    if (auto* probe = std::get_if<PathProbe>(&received.message))
+      return pass_probe_on(received.from, std::move(*probe), effects_);
     if (const auto* request = std::get_if<PageRequest>(&received.message))
       return page_mirror_.handle(now, received.from, *request);
     if (const auto* page = std::get_if<PageReply>(&received.message)) page_mirror_.handle(*page);

@@ -267,6 +267,14 @@ def judge(history, truth, waived=()):
     return {each.__name__: found for each in CHECKS if each not in waived and (found := list(each(history, truth)))}
 
 
+def require_no_wrong_tick(history, truth, waived=()):
+    """Also of a record that was never closed, as far as its inputs are certain."""
+    end = history.first_uncertain_tick()
+    certain = History([entry for entry in history.answered("tick") if entry["answer"]["tick"] < end])
+    wrong = [] if ticks_equal_one_machine in waived else list(ticks_equal_one_machine(certain, truth))
+    assert not wrong, f"{len(wrong)} wrong ticks, the first: {wrong[0]}"
+
+
 def describe(breaches):
     return "\n".join(f"{name}: {len(found)} breaches, the first: {found[0]}" for name, found in breaches.items())
 

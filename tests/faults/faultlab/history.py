@@ -37,6 +37,34 @@ class History:
         """The lines of the final log, or of the longest one seen if the record was never closed."""
         return max(self.answers("final_input_log") or self.answers("input_log"), key=len, default=[])
 
+    def _unlogged_inputs(self):
+        """The attempts to send each input that was sent too late for the log of a record that was never closed."""
+        logged = [json.loads(line)["input"] for line in self.input_log()]
+        attempts = [] if self.answered("final_input_log") else [e for e in self.entries if e["kind"] == "input"]
+        return [one for one in grouped(attempts, lambda entry: entry["key"]).values() if one[0]["body"] not in logged]
+
+    def known_inputs(self):
+        """The lines of the log, and then those that were only acknowledged."""
+        ticks = {entry["key"]: entry["answer"]["tick"] for entry in self.answered("input")}
+        later = [
+            dict(tick=ticks[one["key"]], input=one["body"])
+            for one, *_ in self._unlogged_inputs()
+            if one["key"] in ticks
+        ]
+        return self.input_log() + [json.dumps(line) for line in sorted(later, key=lambda line: line["tick"])]
+
+    def first_uncertain_tick(self):
+        """Before it, `known_inputs` are all the inputs in their order, so a tick that differs is wrong."""
+        ticks = {entry["key"]: entry["answer"]["tick"] for entry in self.answered("input")}
+        firsts = [attempts[0] for attempts in self._unlogged_inputs()]
+        bound = [ticks[one["key"]] for one in firsts if one["key"] in ticks]
+        doubts = [tick for tick in bound if bound.count(tick) > 1]
+        for one in firsts:
+            if one["key"] not in ticks:
+                seen = [entry["answer"]["tick"] for entry in self.answered("tick") if entry["got_s"] < one["asked_s"]]
+                doubts.append(max(seen, default=-1) + 1)
+        return min(doubts, default=float("inf"))
+
     def last_tick(self):
         return max((answer["tick"] for answer in self.answers("tick", "window", "patches")), default=0)
 
@@ -85,11 +113,11 @@ class Truth:
     def compute(cls, scenario, history):
         ticks = history.last_tick() + 1
         with tempfile.NamedTemporaryFile("w") as log:
-            print(*history.input_log(), sep="\n", file=log, flush=True)
+            print(*history.known_inputs(), sep="\n", file=log, flush=True)
             reference = json_lines(tickgrid("reference", scenario, "--ticks", ticks, "--inputs", log.name).stdout)
         truth = cls([record["digest"] for record in reference], [record["totals"] for record in reference])
         if tomllib.loads(scenario.read_text())["model"] == "hotspot":
-            model = Hotspot(scenario.read_text(), map(json.loads, history.input_log()))
+            model = Hotspot(scenario.read_text(), map(json.loads, history.known_inputs()))
             if not is_small(model):
                 truth.windows = {(t, *WHOLE_MAP): (of["cells"], of["checksum"]) for t, of in enumerate(truth.totals)}
                 return truth

@@ -51,7 +51,7 @@ class Machine:
     def __init__(self, number, roles, folder, workers=1):
         self.roles = roles
         self.workers = workers if "worker" in roles else 0
-        self.name = f"m{number}-{'-'.join(roles)}"
+        self.name = self.name_for(number, roles)
         self.network = Namespace(number)
         self.address = self.network.address
         self.host = self.address  # as the cluster's file has it
@@ -63,6 +63,10 @@ class Machine:
         self.has_further_workers = False
         self.dropped = set()  # addresses from which nothing arrives
         self.idleness = {}  # by worker id, as last seen in the status: 0 has cells, 1 has none, and 2 is a spare
+
+    @staticmethod
+    def name_for(number: int, roles: tuple[str, ...]) -> str:
+        return f"m{number}-{'-'.join(roles)}"
 
     def __repr__(self):
         return self.name

@@ -218,11 +218,11 @@ class Trial:
         found = code == 200 and re.search(rf"(?m)^{name} (\S+)$", body.decode())
         return float(found[1]) if found else None
 
-    def ask_etcd(self, machine, path):
+    def ask_etcd(self, machine, path, **body):
         """Its member's answer, or None."""
         secure = urllib.request.HTTPSHandler(context=self.member_tls())
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}), secure)
-        request = urllib.request.Request(f"https://{machine.address}:{PORT + 4}/v3/{path}", b"{}")
+        request = urllib.request.Request(f"https://{machine.address}:{PORT + 4}/v3/{path}", json.dumps(body).encode())
         with contextlib.suppress(*recorder.NO_ANSWER), direct.open(request, timeout=2) as answer:
             return json.load(answer)
 
@@ -360,7 +360,7 @@ def clients_of(folder, scenario, urls, *access):
 
 @contextlib.contextmanager
 def recording(folder, scenario, urls, *access, waived=()):
-    """Keeps clients busy meanwhile, and then judges their record. After a failure the verdict is only printed."""
+    """Keeps clients busy meanwhile, and then judges their record. A wrong tick outranks any other failure."""
     path = folder / "history.jsonl"
     with clients_of(folder, scenario, urls, *access) as clients:
         try:
@@ -373,10 +373,14 @@ def recording(folder, scenario, urls, *access, waived=()):
             clients.kill()
             clients.wait()
             history = History.read(path, *folder.glob("operator.jsonl"))
-            breaches = checker.judge(history, Truth.compute(scenario, history), waived)
+            truth = Truth.compute(scenario, history)
+            breaches = checker.judge(history, truth, waived)
             print(f"{path}: {history.summary()}\n{checker.describe(breaches)}")
             if not history.answered("final_input_log"):
-                print(f"The record was not closed, so it was judged without any input after {history.input_log()[-1:]}")
+                print(
+                    f"The record was not closed. Its inputs are certain before tick {history.first_uncertain_tick()}."
+                )
+            checker.require_no_wrong_tick(history, truth, waived)
     assert not breaches, checker.describe(breaches)
 
 
@@ -392,7 +396,8 @@ def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=No
     `more` may have `workers` to a machine, `options` for `tickgrid init`, the recorder's further `clients`, and the
     `threads` of each machine's workers. With `defaults`, no configuration adds the restless options. A trial that
     names its `replicas` gets exactly the machines and the workers that it asks for, in any configuration. With
-    `names`, machines go by host names. `rolls_back` overrides the configuration's.
+    `names`, machines go by host names. `rolls_back` overrides the configuration's. `needs_spares` says that the fire
+    soon grows to take the spares in.
     """
     skip_without_rights()
     with network.hub():
@@ -414,9 +419,12 @@ def under_load(folder, mode="slices", layout=APART, scenario=HOTSPOT, tick_ms=No
             access += "--token-file", trial.credentials / "operator.token"
             access += ("--also", *more.get("clients", ()))
             with recording(folder, scenario, [gateway.url for gateway in trial.gateways], *access, waived=waived):
+                has_spares = chosen.has_spares and "replicas" not in more
+                if has_spares and more.get("needs_spares"):
+                    trial.wait_for("it begins with spares", lambda now: now["tick"] is not None and spares(now))
                 trial.is_whole_again()
                 trial.wait_for_etcd()  # a member that was late for the founding has no vote yet
-                if chosen.has_spares and "replicas" not in more:
+                if has_spares and not more.get("needs_spares"):
                     trial.wait_for("there are spares", spares)
                 if chosen.is_as_large:
                     trial.behaves_as_large()

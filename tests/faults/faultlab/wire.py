@@ -13,7 +13,9 @@ def checksum(data):
 
 def hello_like(answer, rest):
     """The hello of a member of the same cluster as the one that gave this answer. `rest` is its lane and address."""
-    words = b" ".join([*answer.split()[:5], rest.encode()])
+    lane, address, *more = rest.encode().split(b" ")
+    process = b"1"
+    words = b" ".join([*answer.split()[:5], lane, address, process, *more])
     return b"%s %016x\n" % (words, checksum(words))
 
 

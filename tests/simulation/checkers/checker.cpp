@@ -149,7 +149,9 @@ void Checker::see_entry(const Entry& entry, bool writer_lives) {
                           },
                           [&](const ArchiveRef& archive) { copies_.check_counts(archive.chunk); },
                           [&](Previous fate) {
-                            demand(fate == Previous::released || checkpoint_destroyed, "saved",
+                            const bool was_pending = saves_on_three(state().metadata(), plan_.run.expected_witnesses) &&
+                                                     state().saved_tick() >= called_saved_;
+                            demand(fate == Previous::released || checkpoint_destroyed || was_pending, "saved",
                                    "a saved tick is given up though each of its chunks has a copy");
                           },
                           [&](const Alarm& alarm) {

@@ -26,7 +26,7 @@ CopiesChecker::CopiesChecker(Cluster& cluster, const RunState& log) : cluster_(c
         return;
       }
       synced_[file].erase(store);
-      if (!log_is_true) return;
+      if (!log_is_true || is_surplus(store, file)) return;
       const auto is_of = [&](const Manifest* manifest) { return manifest->order == key->name.entry; };
       demand(
           key->name.kind == ChunkName::Kind::checkpoint && std::ranges::none_of(log_.metadata().checkpoints(), is_of),
@@ -58,6 +58,17 @@ void CopiesChecker::check_counts(const ChunkRef& chunk) const {
   demand(copies >= kQuorum, "saved", "{} counts with {} durable copies", file, copies);
   const auto lasts = [&](StoreId store) { return cluster_.is_lasting(store); };
   demand(std::ranges::any_of(synced->second, lasts), "saved", "{} counts with no copy on a lasting store", file);
+}
+
+bool CopiesChecker::is_surplus(StoreId holder, const std::string& file) const {
+  std::set<StoreId> stores;
+  for_each_chunk(log_.metadata(), [&](const ChunkRef& chunk) {
+    if (chunk_file_name(key_of(chunk)) == file) stores.insert(chunk.stores.begin(), chunk.stores.end());
+  });
+  if (stores.contains(holder)) return false;
+  std::erase_if(stores, [&](StoreId store) { return !synced_.at(file).contains(store); });
+  const std::size_t lasting = std::ranges::count_if(stores, [&](StoreId store) { return cluster_.is_lasting(store); });
+  return stores.size() >= kCopies && lasting >= kQuorum;
 }
 
 void CopiesChecker::note_witness(StoreId store) {

@@ -29,6 +29,7 @@ class CopiesChecker {
   bool log_is_true = true;
 
  private:
+  bool is_surplus(StoreId holder, const std::string& file) const;
   void note_witness(StoreId store);
   std::vector<ChunkRef> relied_on() const;
   bool would_be_asked(StoreId store, const std::string& file) const;

@@ -23,25 +23,27 @@ void LateWorkerChecker::see_send(Duration now, const Address& from, const Send& 
   if (const auto* report = std::get_if<Report>(&send.message); report && report->sender == workers_[from].id)
     workers_[from].reported = std::max(workers_[from].reported, {report->generation, report->tick});
   if (send.lane != Lane::tick) return;
-  std::visit(
-      Overloaded{[&](const Frame& frame) { see_frame(from, send.to, frame, false); },
-                 [&](const Relay& relay) {
-                   if (const auto* frame = std::get_if<Frame>(&relay.message))
-                     return see_frame(from, relay.to, *frame, true);
-                   if (const auto* report = std::get_if<Report>(&relay.message))
-                     return see_relayed(from, relay.to, *report);
-                   forbid_if_late(from, relay.to, describe(send.message));
-                 },
-                 [&](const Report& report) {
-                   // What a relay passes on was judged when it was sent to the relay.
-                   if (report.sender == workers_[from].id) forbid_if_late(from, send.to, describe(send.message));
-                 },
-                 [&](const TickFinished& finished) { see_finished(from, send.to, finished); },
-                 [&](const FrameRequest&) { see_request(now, from, send.to); },
-                 [&](const Ping&) { see_ping(now, from, send.to); }, [](const Receipt&) {},
-                 [&](const ReplayPart& part) { see_replayed(from, send.to, part); }, [](const PageRequest&) {},
-                 [](const PageReply&) {}, [&](const auto&) { forbid_if_late(from, send.to, describe(send.message)); }},
-      send.message);
+  std::visit(Overloaded{[&](const Frame& frame) { see_frame(from, send.to, frame, false); },
+                        [&](const Relay& relay) {
+                          if (const auto* frame = std::get_if<Frame>(&relay.message))
+                            return see_frame(from, relay.to, *frame, true);
+                          if (const auto* report = std::get_if<Report>(&relay.message))
+                            return see_relayed(from, relay.to, *report);
+                          forbid_if_late(from, relay.to, describe(send.message));
+                        },
+                        [&](const Report& report) {
+                          // What a relay passes on was judged when it was sent to the relay.
+                          if (report.sender == workers_[from].id) forbid_if_late(from, send.to, describe(send.message));
+                        },
+                        [&](const TickFinished& finished) { see_finished(from, send.to, finished); },
+                        [&](const FrameRequest&) { see_request(now, from, send.to); },
+                        [&](const Ping&) { see_ping(now, from, send.to); }, [](const Receipt&) {},
+                        [&](const PathProbe& probe) { see_probe(now, from, send.to, probe); },
+                        [&](const ReplayPart& part) { see_replayed(from, send.to, part); },
+                        [&](const PageRequest& request) { see_page_request(now, from, send.to, request); },
+                        [&](const PageReply& reply) { see_page(from, send.to, reply.number); },
+                        [&](const auto&) { forbid_if_late(from, send.to, describe(send.message)); }},
+             send.message);
 }
 
 void LateWorkerChecker::see_link_problem(const Address& from, const Address& to) {
@@ -113,9 +115,39 @@ void LateWorkerChecker::see_request(Duration now, const Address& from, const Add
     forbid_if_late(from, to, "a needless request for frames");
 }
 
+void LateWorkerChecker::see_page_request(Duration now, const Address& from, const Address& to,
+                                         const PageRequest& request) {
+  for (const PageNumber number : request.numbers) {
+    AskedPage& page = asked_pages_[{from, to, number}];
+    ++page.unanswered;
+    std::erase_if(page.times, [&](Duration at) { return now - at >= kFirstPageTimeout - 1ms; });
+    page.times.push_back(now);
+    if (page.times.size() > 2) forbid_if_late(from, to, fmt::format("a needless request for page {}", number));
+  }
+}
+
+void LateWorkerChecker::see_page(const Address& from, const Address& to, PageNumber number) {
+  AskedPage& page = asked_pages_[{to, from, number}];
+  if (page.unanswered == 0) return forbid_if_late(from, to, fmt::format("page {}, unasked", number));
+  --page.unanswered;
+  page.times.clear();
+}
+
 void LateWorkerChecker::see_ping(Duration now, const Address& from, const Address& to) {
   const std::optional<Duration> before = std::exchange(workers_[from].links[to].pinged_at, now);
   if (before && now - *before < 10s) forbid_if_late(from, to, "a second ping within ten seconds");
+}
+
+void LateWorkerChecker::see_probe(Duration now, const Address& from, const Address& to, const PathProbe& probe) {
+  if (probe.is_echo) {
+    if (--workers_[to].links[from].unanswered_probes < 0) forbid_if_late(from, to, "an echo, unasked");
+    return;
+  }
+  auto& link = workers_[from].links[to];
+  ++link.unanswered_probes;
+  std::erase_if(link.probed_at, [&](Duration at) { return now - at >= kHeartbeatInterval; });
+  link.probed_at.push_back(now);
+  if (link.probed_at.size() > 2) forbid_if_late(from, to, "a needless probe");
 }
 
 void LateWorkerChecker::forbid_if_late(const Address& from, const Address& to, std::string_view what) {

@@ -14,7 +14,8 @@ using namespace protocol;
 /// the occasional ping that keeps the link open. With two replicas it is also told once of each hop that its partner
 /// finishes, and may get a request for frames as often as a heartbeat is sent. A frame may be repeated, directly or
 /// through a relay, only if the sender's host has reported that link as broken or stalled. In a rebuild, each part
-/// of a stream but the first must bring something new.
+/// of a stream but the first must bring something new. A page is sent once for each request, and is asked for at most
+/// twice in a timeout: for the worker itself, and for those whose mirror it is.
 class LateWorkerChecker {
  public:
   LateWorkerChecker(u32 replicas, u32 most_direct_neighbours)
@@ -49,6 +50,11 @@ class LateWorkerChecker {
     u64 sequence = 0;
     Tick through = kNoTick;
   };
+  struct AskedPage {
+    u32 unanswered = 0;
+    /// When it was asked for, since it was last sent.
+    std::vector<Duration> times;
+  };
   struct Link {
     SentFrames sent;
     std::optional<Replay> replay;
@@ -59,6 +65,8 @@ class LateWorkerChecker {
     std::optional<Moment> failed_after;
     std::optional<Moment> reports_excused_through;
     std::optional<Duration> pinged_at;
+    std::vector<Duration> probed_at;
+    int unanswered_probes = 0;
     Moment repeats_excused_through{Generation{}, kNoTick};
   };
   struct Worker {
@@ -76,6 +84,9 @@ class LateWorkerChecker {
   void see_relayed(const Address& from, const Address& to, const Report& report);
   void see_finished(const Address& from, const Address& to, const TickFinished& finished);
   void see_request(Duration now, const Address& from, const Address& to);
+  void see_page_request(Duration now, const Address& from, const Address& to, const PageRequest& request);
+  void see_page(const Address& from, const Address& to, PageNumber number);
+  void see_probe(Duration now, const Address& from, const Address& to, const PathProbe& probe);
   void see_ping(Duration now, const Address& from, const Address& to);
   void forbid_if_late(const Address& from, const Address& to, std::string_view what);
 
@@ -83,6 +94,8 @@ class LateWorkerChecker {
   u32 most_direct_neighbours_;
   std::unordered_map<Address, Worker> workers_;
   std::unordered_map<Address, Heir> heirs_;
+  /// By reader, mirror and page.
+  std::map<std::tuple<Address, Address, PageNumber>, AskedPage> asked_pages_;
 };
 
 }  // namespace tickgrid::sim

@@ -6,11 +6,10 @@
 namespace tickgrid::sim {
 namespace {
 
-/// The `balance` checker makes the assertion.
+/// The `balance` checker makes the assertion. Too little relief does not show with every seed.
 TEST(BusyCluster, NoWorkerRunsAwayWhileFiresSpreadFast) {
   const Plan plan = crowded_growth_plan();
-  WatchedRun run(plan);
-  run.run_ticks(plan.run.ticks);
+  for (const u64 seed : {seed_asked_for(), seed_asked_for() + 1}) WatchedRun(plan, seed).run_ticks(plan.run.ticks);
 }
 
 TEST(BusyCluster, ARunThatGotAheadUnpacedDoesNotWaitForItsOldPace) {
@@ -34,7 +33,8 @@ TEST(BusyCluster, SparesThatJoinedForAPassingLoadLeaveAgain) {
   plan.run.use_all_workers = false;
   WatchedRun run(plan);
   run.run_ticks(50);
-  ASSERT_EQ(run.ticks.back().workers, 12);
+  const u32 heirs = run.plan().run.rebuilds() ? 1 : 0;
+  ASSERT_EQ(run.ticks.back().workers, 12 - heirs);
   for (Post* worker : run.cluster().posts_of(Role::worker)) worker->process.slowest_step /= 20;
   run.run_ticks(400);
   EXPECT_EQ(run.ticks.back().workers, plan.run.always_used_workers);

@@ -59,7 +59,8 @@ class Custody : public testing::Test {
       if (const auto* reply = std::get_if<CommandReply>(&send.message)) answered |= reply->request == request;
     };
     for (Post* coordinator : cluster().posts_of(Role::coordinator))
-      coordinator->process.deliver(Received{gateway().process.endpoint().address, Command{requests_, action, end}});
+      coordinator->process.deliver(
+          Received{gateway().process.endpoint().address, Command{requests_, action, end, kNoTick, status().roll_call}});
   }
 
   void destroy(StoreId id) {
@@ -186,9 +187,20 @@ TEST_F(Custody, ACopyThatIsNoLongerListedSavesTheTick) {
   start(5);
   const ChunkRef chunk = saved_chunk();
   const StoreId away = chunk.stores.front();
-  store(away).process.pause(40s);
+  // It has yet to hear that its copy is surplus.
+  auto& deliver = store(away).process.endpoint().deliver;
+  deliver = [usual = deliver](Event event) {
+    auto* arrival = std::get_if<Received>(&event);
+    if (auto* assignment = arrival != nullptr ? std::get_if<ChunkAssignment>(&arrival->message) : nullptr)
+      assignment->surplus.clear();
+    usual(std::move(event));
+  };
+  store(away).drive->dead = true;
+  command(Command::Save{});
   ASSERT_TRUE(within(39s, [&] { return std::ranges::count(saved_chunk().stores, away) == 0; }));
-  ASSERT_TRUE(within(40s, [&] { return !is_listed(away); }) && within(40s, [&] { return is_listed(away); }));
+  ASSERT_TRUE(within(40s, [&] { return !is_listed(away); }));
+  store(away).drive->dead = false;
+  ASSERT_TRUE(within(40s, [&] { return is_listed(away); }));
   for (const StoreId holder : saved_chunk().stores) {
     Drive::Files files = store(holder).drive->durable();
     files.erase(chunk_file_name(key_of(chunk)));
@@ -280,6 +292,27 @@ TEST_F(Custody, NewStoresDoNotStandInForOneOfTheTwoThatStayed) {
   for (const u32 late : {3U, 4U}) bring_in(StoreId{late});
   EXPECT_FALSE(within(30s, [&] { return is_listed(StoreId{3}) || is_listed(StoreId{4}); }));
   EXPECT_TRUE(within(30s, [&] { return fewest_copies() == kCopies; }));
+}
+
+class StandIn : public Custody, public testing::WithParamInterface<u32> {};
+INSTANTIATE_TEST_SUITE_P(DrainedOrNew, StandIn, testing::Values(0, 3));
+
+TEST_P(StandIn, TakesThePlaceOfOneOfTheTwoThatStayedAtTheOperatorsWord) {
+  start(4, 1, 3);
+  store(StoreId{0}).process.deliver(Terminate{.for_good = true});
+  ASSERT_TRUE(within(15s, [&] { return store(StoreId{0}).retired; }));
+  destroy(StoreId{1});
+  pass(5s);
+  bring_in(StoreId{GetParam()});
+  pass(30s);
+  EXPECT_THAT(status().reason.text, testing::HasSubstr("bring back node1, or `tickgrid forget`"));
+  EXPECT_FALSE(is_listed(StoreId{GetParam()}));
+  command(Command::Forget{{"node1"}, true});
+  ASSERT_TRUE(within(5s, [&] { return !is_listed(StoreId{1}); }));
+  EXPECT_TRUE(is_listed(StoreId{GetParam()}));
+  EXPECT_TRUE(within(15s, [&] { return fewest_copies() == kQuorum; }));
+  expect_to_go_on();
+  EXPECT_EQ(status().given_up_tick, kNoTick);
 }
 
 TEST_F(Custody, ARestingTickIsSavedAgainWhenItsStoresAreGone) {
@@ -474,6 +507,49 @@ TEST_F(Custody, MostWitnessesAreForgottenOnlyWithTheOperatorsWordForTheLog) {
     EXPECT_EQ(metadata().stores.size(), trusts_log ? 2U : 5U);
   }
   expect_to_go_on();
+}
+
+TEST_F(Custody, AStoreThatComesBackDeletesTheCopiesThatHaveMoved) {
+  start(5);
+  const StoreId away = saved_chunk().stores.front();
+  store(away).process.deliver(Terminate{.for_good = true});
+  ASSERT_TRUE(within(15s, [&] { return store(away).retired; }));
+  const auto chunk_files = [&] {
+    return std::ranges::count_if(store(away).drive->durable(),
+                                 [](const auto& file) { return parse_chunk_file_name(file.first).has_value(); });
+  };
+  ASSERT_GT(chunk_files(), 0);
+  bring_in(away);
+  EXPECT_TRUE(within(15s, [&] { return chunk_files() == 0; }));
+  EXPECT_EQ(status().missing_copies, 0);
+}
+
+TEST_F(Custody, RetiredStoresThatAChunkStillNamesCanBeForgotten) {
+  start(16);
+  excuse_lost_checkpoint();
+  const ChunkRef chunk = saved_chunk();
+  std::set<StoreId> lost(chunk.stores.begin(), chunk.stores.end());
+  for (u32 id = 15; lost.size() < 7; --id) lost.insert(StoreId{id});
+  Command::Forget forget;
+  for (const StoreLocation& location : metadata().stores) {
+    if (lost.contains(location.id)) forget.machines.push_back(location.machine);
+  }
+  for (const StoreId id : chunk.stores) destroy(id);
+  roll_back();
+  pass(2s);
+  for (const StoreId id : lost) {
+    if (!store(id).retired) destroy(id);
+  }
+  pass(30s);
+  const auto is_retired = [&](StoreId id) {
+    return std::ranges::count(metadata().stores, id, &StoreLocation::id) == 0;
+  };
+  ASSERT_TRUE(std::ranges::any_of(saved_chunk().stores, is_retired));
+  command(forget);
+  ASSERT_TRUE(within(10s, [&] { return answered; }));
+  for_each_chunk(metadata(), [&](const ChunkRef& ref) {
+    for (const StoreId id : ref.stores) EXPECT_FALSE(lost.contains(id));
+  });
 }
 
 }  // namespace

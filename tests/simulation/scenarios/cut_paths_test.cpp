@@ -1,7 +1,7 @@
-// Whole simulated clusters in which several paths stay cut, while any two machines still have others that both reach.
+// Whole simulated clusters in which paths between workers stay cut.
 #include <gtest/gtest.h>
 
-#include "scenarios/watched_run.hpp"
+#include "scenarios/capped_run.hpp"
 
 namespace tickgrid::sim {
 namespace {
@@ -39,6 +39,47 @@ TEST(CutPaths, AreRelayedRoundPromptlyThoughFramesAreForwardedAndTilesMove) {
     for (int tick = 0; tick < kTicks; ++tick) long_gaps += run.run_ticks(1) > in_ms(kPathCutAfter) ? 1 : 0;
     EXPECT_LT(in_ms(run.now() - began) / kTicks, 280);
     EXPECT_LE(long_gaps, 2);
+  }
+}
+
+TEST(CutPaths, BetweenAllWorkersAreGivenTimeToHeal) {
+  CappedRun run(steady_plan(6, 10));
+  run.world().network.should_drop = [](const Endpoint& from, const Send& send) {
+    return from.address.starts_with("worker") && send.to.starts_with("worker");
+  };
+  run.world().timeline.run_until(run.now() + 20s, [] { return false; });
+  EXPECT_EQ(run.events["generation_over"], 0);
+  EXPECT_EQ(run.evicted, std::set<std::string>{});
+}
+
+TEST(CutPaths, AroundTwoWorkersKeepBothOutThoughTheyReachEachOther) {
+  CappedRun run(steady_plan(6, 10));
+  run.allow_rollbacks();
+  run.world().network.should_drop = [](const Endpoint& from, const Send& send) {
+    const auto is_apart = [](const Address& one) { return one.starts_with("worker4") || one.starts_with("worker5"); };
+    return from.address.starts_with("worker") && send.to.starts_with("worker") &&
+           is_apart(from.address) != is_apart(send.to);
+  };
+  run.run_ticks(100);
+  EXPECT_LT(run.run_ticks(900), 1000);
+}
+
+TEST(CutPaths, ToAllOtherWorkersCostOneShortHaltAndTheWorkerReturnsOnceTheyHeal) {
+  for (const bool is_outward : {true, false}) {
+    SCOPED_TRACE(is_outward);
+    CappedRun run(steady_plan(6, 10));
+    run.allow_rollbacks();
+    run.world().network.should_drop = [is_outward](const Endpoint& from, const Send& send) {
+      return from.address.starts_with("worker") && send.to.starts_with("worker") &&
+             (is_outward ? from.address : send.to).starts_with("worker4");
+    };
+    EXPECT_LT(run.run_ticks(100), 8000);
+    EXPECT_LT(run.run_ticks(900), 1000);
+    EXPECT_EQ(run.evicted, std::set<std::string>{"node4"});
+    run.world().network.should_drop = [](const Endpoint&, const Send&) { return false; };
+    EXPECT_EQ(run.events["quarantine_eased"], 0);
+    run.run_ticks(50);
+    EXPECT_EQ(run.events["quarantine_eased"], 1);
   }
 }
 

@@ -174,7 +174,7 @@ class Members {
   MemberMachine::Action inquire(const Seat& seat, MemberMachine::Findings& found) {
     using enum MemberMachine::Question;
     const Data& data = seat.data;
-    const MemberMachine::Disk disk{!data.log.empty(), !data.log.empty(), data.is_joining, data.end(), data.committed};
+    const MemberMachine::Disk disk{!data.log.empty(), !data.log.empty(), data.is_joining, data.end()};
     while (true) {
       MemberMachine::Action action = seat.machine->decide(now_, disk, found);
       const auto* question = std::get_if<MemberMachine::Question>(&action);
@@ -266,6 +266,38 @@ TEST(EtcdMembers, DoLoseWritesIfTheOperatorVouchesForOldDisks) {
   bool is_lost = false;
   for (u64 seed = 0; seed < kSeeds && !is_lost; ++seed) is_lost = Members(seed, true).run() == "a write is lost";
   EXPECT_TRUE(is_lost);
+}
+
+TEST(KnownIssue, AMemberThatHangsOnItsDataRejoins) {
+  MemberMachine machine({.names = {"a", "b", "c"}});
+  machine.find_disk(true);
+  for (int start = 0; start < 10; ++start) {
+    machine.begin_attempt();
+    while (!machine.is_long_left_out()) machine.note_left_out();
+    machine.note_exit(false);
+  }
+  const MemberStatus serving{.cleared = true, .served = true, .position = {2, 90}, .committed = {2, 90}};
+  const MemberMachine::Findings found{.statuses = Statuses{machine.status({.position = {2, 20}}), serving, serving},
+                                      .quorum = true,
+                                      .leader = MemberMachine::Leader{serving, true},
+                                      .obstacle = ""};
+  const auto action = machine.decide({}, {.has_data = true, .is_sound = true, .log_end = {2, 20}}, found);
+  EXPECT_TRUE(std::holds_alternative<MemberMachine::Rejoin>(action)) << "it stays out";
+}
+
+TEST(KnownIssue, FiveAreFoundedAgainThoughOnlyALearnerHasTheLastCommittedEntries) {
+  const MemberStatus voter{.position = {2, 20}, .committed = {2, 20}};
+  const MemberStatus learner{.joining = true, .position = {2, 22}, .committed = {2, 21}, .tail = {{{2, 22}}}};
+  const Statuses all{voter, voter, learner, MemberStatus{.blank = true}, MemberStatus{.blank = true}};
+  bool acts = false;
+  for (std::size_t index = 0; index < 3; ++index) {
+    const MemberMachine machine({.names = std::vector<std::string>(5), .own_index = index, .may_refound = true});
+    const MemberStatus& own = all[index].value();
+    const auto action = machine.decide({}, {true, true, own.joining, own.position}, {.statuses = all, .quorum = false});
+    acts |= std::holds_alternative<MemberMachine::Refound>(action) ||
+            std::holds_alternative<MemberMachine::TakeOver>(action);
+  }
+  EXPECT_TRUE(acts) << "it stays out";
 }
 
 }  // namespace

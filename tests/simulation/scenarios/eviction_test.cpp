@@ -143,7 +143,7 @@ TEST(KnownIssue, ManyLinksThatAreEachALittleTooSlowDoNotKeepTheRunBehind) {
   EXPECT_LT(in_ms(run.ticks.back().lag), 10'000);
 }
 
-TEST(KnownIssue, TwoUnequallyHopelessLinksStopTheSavingForUnderAMinute) {
+TEST(Eviction, TwoUnequallyHopelessLinksStopTheSavingForUnderAMinute) {
   NoisyRun run(steady_plan(10, 40));
   run.run_ticks(50);
   run.plan().severity = Severity::rough;

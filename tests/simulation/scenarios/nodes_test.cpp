@@ -31,11 +31,11 @@ class SimulatedNode {
   void signal() { is_signalled_ = true; }
   void order(Command::Action action) {
     order_ = run_.world().random.next();
-    is_obeyed_ = false;
     send_to_leader(Command{order_, std::move(action), run_.checker().state().position().index});
   }
 
   std::optional<int> exit_status;
+  std::optional<Tick> final_tick;
   std::string said;
 
  private:
@@ -56,13 +56,12 @@ class SimulatedNode {
     const auto* received = std::get_if<Received>(&event);
     if (received == nullptr) return;
     if (const auto* ending = std::get_if<Ending>(&received->message);
-        ending != nullptr && ending->term >= ending_.term) {
+        ending != nullptr && ending->term >= ending_.term &&
+        (ending->kind != Ending::Kind::undecided || !ending_.is_over())) {
       const u64 stop = ending->kind == Ending::Kind::goes_on ? ending_.stop : ending->stop;
       ending_ = *ending;
       ending_.stop = stop;
     }
-    if (const auto* reply = std::get_if<CommandReply>(&received->message))
-      is_obeyed_ |= reply->request == order_ && reply->outcome == CommandReply::Outcome::done;
   }
 
   bool has(Role role) const {
@@ -84,7 +83,6 @@ class SimulatedNode {
       post->leaving = true;
       post->process.deliver(Terminate{.for_good = post->role == Role::store});
     }
-    if (std::holds_alternative<NodeMachine::Save>(step.task)) order(Command::Save{});
     work_on(step.task, timeline_.now());
   }
 
@@ -102,12 +100,12 @@ class SimulatedNode {
       if (spent < wait->length && !is_signalled_) return std::nullopt;
       return NodeMachine::Waited{std::exchange(is_signalled_, false)};
     }
-    if (std::holds_alternative<NodeMachine::Save>(task)) {
-      if (spent < NodeMachine::kOrderTimeout && !is_obeyed_) return std::nullopt;
-      return NodeMachine::Saved{is_obeyed_, poll()};
-    }
     if (std::holds_alternative<NodeMachine::Poll>(task)) return NodeMachine::Polled{poll()};
-    if (std::holds_alternative<NodeMachine::Snapshot>(task)) return NodeMachine::Snapshotted{};
+    if (const auto* snapshot = std::get_if<NodeMachine::Snapshot>(&task)) {
+      final_tick = snapshot->saved_tick;
+      return NodeMachine::Snapshotted{};
+    }
+    if (std::holds_alternative<NodeMachine::Depart>(task)) return NodeMachine::Departed{};
     ensure(std::holds_alternative<NodeMachine::StepDown>(task), "a node lifts a stop that it has never obeyed");
     return NodeMachine::SteppedDown{};
   }
@@ -128,7 +126,6 @@ class SimulatedNode {
   Ending ending_;
   bool is_signalled_ = false;
   u64 order_ = 0;
-  bool is_obeyed_ = false;
 };
 
 /// The seed decides how many machines there are, which of them poll the gateway, and all timing.
@@ -167,6 +164,7 @@ class Nodes : public testing::TestWithParam<u64> {
            [&] { return std::ranges::all_of(nodes, [](const auto& node) { return node.exit_status.has_value(); }); });
     for (const SimulatedNode& node : nodes) EXPECT_EQ(node.exit_status, 0) << node.said;
     EXPECT_GE(log().witnessed.saved_tick, saved_tick);
+    for (const SimulatedNode& node : nodes) EXPECT_EQ(node.final_tick, published()) << node.said;
   }
 
   Simulation run{plan(), GetParam() + 1000 * seed_asked_for(), detail_asked_for()};

@@ -69,7 +69,7 @@ TEST(OneCoreMachines, HideStallsOfSinglePaths) {
 }
 
 struct Intake {
-  /// Messages on the tick lane, beyond one of each frame and the receipts.
+  /// Messages on the tick lane, beyond one of each frame, the receipts, and what it passes on as a hub.
   i64 extra = 0;
   i64 neighbours = 0;
   /// The part of `extra` that is greetings and acknowledgements.
@@ -98,18 +98,21 @@ Intake intake_of_a_worker(const Plan& plan, bool is_frozen, std::size_t ticks = 
     }
   };
   i64 upkeep = 0;
+  i64 passed_on = 0;
   victim.endpoint().deliver = [&, deliver = victim.endpoint().deliver](Event event) {
     const auto* arrival = std::get_if<Received>(&event);
     const auto* greeting = arrival != nullptr ? std::get_if<Greeting>(&arrival->message) : nullptr;
     const auto* parcel = arrival != nullptr ? std::get_if<Parcel>(&arrival->message) : nullptr;
     if (greeting != nullptr && greeting->lane == Lane::tick) ++upkeep;
     if (parcel != nullptr && parcel->lane == Lane::tick && parcel->kind == Parcel::Kind::acks_only) ++upkeep;
+    const bool is_piece = parcel != nullptr && parcel->lane == Lane::tick && parcel->kind == Parcel::Kind::piece;
+    if (is_piece && parcel->to != victim.endpoint().address) ++passed_on;
     deliver(std::move(event));
   };
   if (is_frozen) freeze(run, victim.node(), 4 * kStall);
   const Duration began = run.now();
   run.run_ticks(ticks);
-  return {i64(received - received_before) - i64(frames.size() + receipts), std::ssize(neighbours), upkeep,
+  return {i64(received - received_before) - i64(frames.size() + receipts) - passed_on, std::ssize(neighbours), upkeep,
           run.now() - began};
 }
 

@@ -127,6 +127,23 @@ TEST(Rebuild, AnotherWorkerIsDrainedToBeTheNextHeir) {
   run.expect_right_ticks_without_rollback();
 }
 
+TEST(Rebuild, OneLossJustAfterMostWorkersHaveLeftCostsNoRollback) {
+  Plan plan = rebuilding(steady_plan(9, 12));
+  plan.run.checkpoint_every = 60s;
+  RebuildingRun run(plan);
+  for (u32 worker = 4; worker < 9; ++worker) {
+    Post& post = run.cluster().worker(WorkerId{worker});
+    post.retired = true;
+    post.process.deliver(Terminate{});
+  }
+  run.run_until([&] { return run.roster().size() == 3; });
+  run.run_ticks(20);
+  run.stepping(0).process.kill();
+  run.run_ticks(20);
+  EXPECT_EQ(run.rebuilds(), 1);
+  run.expect_right_ticks_without_rollback();
+}
+
 /// Every third shard heads a branch of the tree, and every shard forwards.
 TEST(Rebuild, FindsAndReplacesAnyNodeOfTheTreeAmongForwardersAndAggregators) {
   Plan plan = rebuilding(one_core_plan(61, 40));
@@ -216,6 +233,27 @@ TEST(Rebuild, AReplayThatDiffersEndsInARollbackWithoutAnAlarm) {
   EXPECT_EQ(run.rebuilds(), 0);
   EXPECT_EQ(run.schedule().generation(), Generation{2});
   run.checker().conclude();
+}
+
+/// What the leader logs when one of four workers with this much memory is killed.
+auto events_after_a_kill(u64 memory_bytes) {
+  Plan plan = rebuilding(steady_plan(4, 400));
+  plan.run.use_all_workers = true;
+  plan.run.checkpoint_every = 1s;
+  plan.scarce_memory_bytes = memory_bytes;
+  RebuildingRun run(plan);
+  run.checker().worker_lost = true;
+  run.stepping(1).process.kill();
+  run.run_until([&] { return run.rebuilds() > 0 || run.schedule().generation() == Generation{2}; });
+  return run.events;
+}
+
+TEST(Rebuild, TheHeirMakesUpForRoomThatTheOthersLack) {
+  EXPECT_EQ(events_after_a_kill(68 * MiB)["shard_rebuilt"].size(), 1);
+}
+
+TEST(Rebuild, ARollbackForLackOfRoomIsExplained) {
+  EXPECT_THAT(events_after_a_kill(48 * MiB)["rebuild_failed"], Contains(HasSubstr("the workers can spare")));
 }
 
 TEST(Rebuild, ALogThatHasGivenWayEndsInARollback) {
@@ -331,6 +369,17 @@ TEST(Rebuild, ACutPathWithinTheCrewOrToTheHeirCostsOneAttempt) {
   }
 }
 
+TEST(KnownIssue, ACutPathWithinTheCrewIsSoonFound) {
+  RebuildingRun run(rebuilding(steady_plan(9, 12)), 70);
+  run.plan().severity = Severity::gentle;
+  run.world().network.cut(5, 8);
+  run.world().network.cut(8, 5);
+  run.run_ticks(40);
+  run.stepping(3).process.kill();
+  const double gap_ms = run.run_ticks(10);
+  EXPECT_LT(gap_ms, 1000);
+}
+
 /// Kills the worker, and returns the crew of the first attempt as soon as that has begun.
 std::set<WorkerId> kill_and_see_crew(RebuildingRun& run, std::size_t place) {
   const auto crew = std::make_shared<std::set<WorkerId>>();
@@ -367,6 +416,29 @@ TEST(Rebuild, ARestartedWorkerThatFreezesInTheCrewIsSoonLeftOut) {
     EXPECT_THAT(run.events["rebuild_abandoned"], Contains(HasSubstr("cannot help")));
     run.expect_right_ticks_without_rollback();
   }
+}
+
+/// After the longer delay it has finished its tick, so nobody but the crew waits for it.
+TEST(Rebuild, AHelperThatFreezesIsSoonLeftOutOfTheCrew) {
+  for (const Duration delay : {20ms, 150ms}) {
+    RebuildingRun run(rebuilding(steady_plan(8, 24)), 90);
+    Process& helper = run.stepping(5).process;
+    ASSERT_EQ(kill_and_see_crew(run, 3).size(), 8);
+    run.pass(delay);
+    helper.pause(kForGood);
+    EXPECT_LT(run.run_ticks(10), 2000);
+    run.expect_right_ticks_without_rollback();
+  }
+}
+
+TEST(KnownIssue, ALargeShardIsRebuiltBehindThinLinksWithinTwoSeconds) {
+  Plan plan = rebuilding(steady_plan(5, 300, 50));
+  plan.network.node_bytes_per_s = 5e6;
+  RebuildingRun run(plan);
+  run.run_until_saved();
+  run.stepping(3).process.kill();
+  const double gap_ms = run.run_ticks(10);
+  EXPECT_LT(gap_ms, 2000);
 }
 
 /// The restarted worker is then the heir.

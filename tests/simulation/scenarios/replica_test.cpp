@@ -103,6 +103,21 @@ TEST(Replicas, HideLostMachinesAtAnyPointOfATick) {
   EXPECT_EQ(run.shards().size(), 9);
 }
 
+/// No tick is recorded while a replica is silent, so the new leader begins by publishing ticks that are seconds old.
+TEST(Replicas, ANewLeaderKeepsThePaceThoughReportsComeBeforeHeartbeats) {
+  Plan plan = light_plan(6, 0);
+  plan.coordinators = 1;
+  ReplicatedRun run(plan);
+  run.cluster().slowest_restart = 20ms;
+  run.worker(run.shards().back().members.back()).pause(2s);
+  run.pass(1500ms);
+  run.world().network.should_drop = [&, until = run.now() + 300ms](const Endpoint&, const Send& send) {
+    return run.now() < until && std::holds_alternative<WorkerHeartbeat>(send.message);
+  };
+  run.cluster().posts_of(Role::coordinator).front()->process.kill();
+  EXPECT_LT(run.pass(4s), 500);
+}
+
 /// The gateway's client checks, at random moments, that the status never goes back.
 TEST(Replicas, ANewGatewayDoesNotGoBackToTheLeadersTick) {
   ReplicatedRun run(light_plan(6, 0));
@@ -143,6 +158,44 @@ TEST(Replicas, ANewGatewayAnswersNoQueryFromATickThatOnlyLaggardsHold) {
   run.client().query({run.plan().land, 16}, 0);
   run.pass(3s);
   EXPECT_GE(run.client().highest_answered(), published);
+}
+
+TEST(Replicas, HideLossesOnBothSidesJustAfterTheyHaveFinishedInARunThatIsBehind) {
+  ReplicatedRun run(with_replicas(steady_plan(4, 12)));
+  for (Post* post : run.cluster().posts_of(Role::worker)) post->process.pause(900ms);
+  run.pass(950ms);
+  const Tick last = std::ssize(run.ticks) + 3;
+  const std::array lost{&run.worker(&run.shards().at(0).on_side(0)), &run.worker(&run.shards().at(1).on_side(1))};
+  run.world().network.should_drop = [&](const Endpoint& from, const Send& send) {
+    const auto sender = std::ranges::find(lost, &from, [](Process* process) { return &process->endpoint(); });
+    if (sender == lost.end()) return false;
+    const auto* finished = std::get_if<TickFinished>(&send.message);
+    if (finished != nullptr && finished->tick == last) (*sender)->pause(kForGood);
+    const auto* frame = std::get_if<Frame>(&send.message);
+    const auto* report = std::get_if<Report>(&send.message);
+    return (frame != nullptr && frame->tick >= last) || (report != nullptr && report->tick >= last);
+  };
+  EXPECT_LT(run.pass(2s), 500);
+}
+
+TEST(KnownIssue, ALargeShardBehindThinLinksIsProtectedAgainWithinHalfAMinute) {
+  Plan plan = with_replicas(steady_plan(6, 300, 50));
+  plan.network.node_bytes_per_s = 5e6;
+  ReplicatedRun run(plan);
+  run.silence(run.worker(run.shards().back().members.back()).node());
+  run.pass(30s);
+  EXPECT_EQ(run.unprotected(), 0);
+}
+
+TEST(KnownIssue, BothPathsBetweenTwoPairsAreCutWithoutALateTick) {
+  ReplicatedRun run(with_replicas(steady_plan(8, 12)));
+  const ReplicaSets shards = run.shards();
+  for (const Member* one : shards.at(1).members) {
+    for (const Member* other : shards.at(2).members)
+      run.world().network.stall_path(run.worker(one).node(), run.worker(other).node(), kForGood);
+  }
+  const double gap_ms = run.pass(5s);
+  EXPECT_LT(gap_ms, kLateGapMs);
 }
 
 TEST(Replicas, HideLossesOnBothSidesAndInTheTreeAtOnce) {

@@ -1,55 +1,13 @@
 // Whole simulated clusters whose links are full, or far too slow, and which must go on saving.
 #include <gmock/gmock.h>
 
-#include "scenarios/watched_run.hpp"
+#include "scenarios/capped_run.hpp"
 
 namespace tickgrid::sim {
 namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
-
-constexpr Duration kLongestWithoutSaving = 60s;
-
-/// A cluster that has saved once. A rollback fails the test, unless it has been allowed.
-class CappedRun : public WatchedRun {
- public:
-  explicit CappedRun(Plan plan) : WatchedRun(std::move(plan)) {
-    watch_sends([this](const Process&, const Send& send) {
-      const auto* feed = std::get_if<LogUpdate>(&send.message);
-      if (feed == nullptr) return;
-      for (const SlowMachine& slow : feed->status.slow_machines) {
-        named.insert(slow.machine);
-        if (slow.share == 0) evicted.insert(slow.machine);
-      }
-    });
-    world().on_log_event = [this, others = world().on_log_event](Process& process, const LogEvent& note) {
-      others(process, note);
-      ++events[note.event];
-    };
-    run_ticks(80);
-  }
-
-  void cap(NodeId node, double bytes_per_s) {
-    checker().slow_nodes.insert(node);
-    world().network.impair(node, {.bytes_per_s = bytes_per_s});
-  }
-
-  void allow_rollbacks() { plan().severity = Severity::rough; }
-
-  bool saves_beyond(Tick tick, Duration limit = kLongestWithoutSaving) {
-    const auto is_saved = [&] { return checker().state().saved_tick() > tick; };
-    return world().timeline.run_until(now() + limit, is_saved);
-  }
-
-  /// Whether a tick that has not been sealed yet is saved in time.
-  bool saves_soon() { return saves_beyond(std::ssize(ticks) + 10); }
-
-  /// Every machine that has been in quarantine.
-  std::set<std::string> named;
-  std::set<std::string> evicted;
-  std::map<std::string_view, int> events;
-};
 
 TEST(FullLinks, DoNotStarveTheSaving) {
   CappedRun run(steady_plan(4, 400));
@@ -177,6 +135,20 @@ TEST(FarTooSlowLink, BetweenTheOnlyTwoWorkersIsDropped) {
   EXPECT_TRUE(run.saves_soon());
 }
 
+TEST(FarTooSlowLink, BetweenTheOnlyTwoWorkersIsBlamedOnItsOwnEnd) {
+  for (const NodeId slow : {0, 1}) {
+    SCOPED_TRACE(slow);
+    Plan plan = steady_plan(2, 400);
+    plan.stores = 3;
+    CappedRun run(plan);
+    run.allow_rollbacks();
+    run.cap(slow, 3'000);
+    EXPECT_TRUE(run.saves_soon());
+    EXPECT_LT(run.run_ticks(600), 5'000);
+    EXPECT_THAT(run.evicted, ElementsAre(fmt::format("node{}", slow)));
+  }
+}
+
 TEST(FarTooSlowLink, IsDroppedThoughNoCheckpointIsDue) {
   Plan plan = steady_plan(6, 400);
   plan.stores = 3;
@@ -197,7 +169,24 @@ TEST(FarTooSlowLink, IsDroppedIfItTakesLongOverEachPartOfALoad) {
   EXPECT_TRUE(run.saves_soon());
 }
 
-TEST(KnownIssue, AWorkerThatLoadsOverASlowLinkIsSentEachByteAboutOnce) {
+/// The rebuild's messages fill the link. Its heartbeats then trickle in, and tell of the old generation for minutes.
+TEST(FarTooSlowLink, InACrewStopsNoSavingAndDeposesNoLeader) {
+  for (const std::size_t ticks_before : {0, 1, 2, 3, 4, 5}) {
+    SCOPED_TRACE(ticks_before);
+    Plan plan = steady_plan(6, 40);
+    plan.stores = 3;
+    plan.run.recovery = RecoveryMode::rebuild;
+    CappedRun run(plan);
+    run.run_ticks(ticks_before);
+    run.allow_rollbacks();
+    run.cap(4, 2'000);
+    run.cluster().posts_of(Role::worker).back()->process.kill(true);
+    EXPECT_TRUE(run.saves_soon());
+    EXPECT_EQ(run.events["deposed"], 0);
+  }
+}
+
+TEST(SlowLink, CarriesEachByteOfALoadAboutOnce) {
   Plan plan = steady_plan(5, 400);
   plan.stores = 3;
   CappedRun run(plan);
@@ -216,6 +205,28 @@ TEST(KnownIssue, AWorkerThatLoadsOverASlowLinkIsSentEachByteAboutOnce) {
   u64 needed_bytes = 0;
   for (const auto& [name, size] : chunks) needed_bytes += size;
   EXPECT_LE(sent_bytes, needed_bytes * 3 / 2);
+}
+
+TEST(FarTooSlowLink, ThatTheGridNeedsCarriesALoadToItsEnd) {
+  Plan plan = steady_plan(4, 40);
+  plan.scarce_memory_bytes = 6500 * KiB;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  run.cap(2, 15'000);
+  ASSERT_TRUE(run.saves_soon());
+  const int loads = run.events["loaded"];
+  u64 sent_bytes = 0;
+  run.watch_sends([&](const Process&, const Send& send) {
+    const auto* part = std::get_if<ChunkPart>(&send.message);
+    if (part != nullptr && send.to.starts_with("worker2")) sent_bytes += part->bytes.size();
+  });
+  Post& lost = run.cluster().worker(WorkerId{1});
+  lost.retired = true;
+  lost.process.kill();
+  EXPECT_TRUE(run.world().timeline.run_until(run.now() + 1200s, [&] { return run.events["loaded"] == loads + 3; }));
+  // A run that rebuilds first loads for its crew, and then again for the rollback.
+  const u64 loadings = run.plan().run.recovery == RecoveryMode::rebuild ? 2 : 1;
+  EXPECT_LT(sent_bytes, loadings * run.checker().state().metadata().saved->bytes()) << "it loads a third of that";
 }
 
 TEST(FarTooSlowLink, IsDroppedIfItHoldsUpALoad) {

@@ -116,5 +116,44 @@ TEST(Stall, AfterAnAlarmAPauseNamesATickThatOnlyTheGatewayHasPublished) {
   EXPECT_EQ(named, gateway.overview().tick);
 }
 
+bool restart_clears_alarm(Tick first_in_doubt, Generation raised_in = Generation{1}) {
+  WatchedRun run(wide_plan(4, 1, 2));
+  run.run_ticks(5);
+  // The referee would object to the alarm.
+  World& world = run.world();
+  Address gateway_address;
+  bool has_resumed = false;
+  world.on_log_event = [&](Process&, const LogEvent& note) { has_resumed |= note.event == "generation_begun"; };
+  world.on_send = [](Process&, const Send&) {};
+  world.etcd.on_commit = [](const Endpoint&, const Transaction&) {};
+  world.network.should_drop = [&](const Endpoint& from, const Send& send) {
+    if (std::holds_alternative<GatewayHeartbeat>(send.message)) gateway_address = from.address;
+    return send.to.starts_with("gateway");
+  };
+  const auto wait = [&](Duration time) {
+    return world.timeline.run_until(run.now() + time, [&] { return has_resumed; });
+  };
+  const auto command = [&](u64 number, const Command::Action& action) {
+    for (Post* post : run.cluster().posts_of(Role::coordinator))
+      post->process.deliver(
+          Received{gateway_address, Command{.request = number, .action = action, .raised_in = raised_in}});
+    EXPECT_FALSE(wait(3s));
+  };
+  wait(300ms);
+  command(1, Command::Save{});
+  command(2, Alarm{"the replicas differ", first_in_doubt});
+  for (Post& post : run.cluster().posts()) post.process.kill();
+  return wait(30s);
+}
+
+TEST(Stall, NoRestartResumesFromASavedTickThatAnAlarmDoubts) {
+  EXPECT_TRUE(restart_clears_alarm(1000));
+  EXPECT_FALSE(restart_clears_alarm(3));
+}
+
+TEST(Stall, AnAlarmOfAnEarlierGenerationDoubtsNoTickThatWasComputedSince) {
+  EXPECT_TRUE(restart_clears_alarm(3, Generation{0}));
+}
+
 }  // namespace
 }  // namespace tickgrid::sim

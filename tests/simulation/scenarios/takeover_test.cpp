@@ -211,7 +211,7 @@ TEST(LargeCluster, OneStalledLinkDoesNotChangeTheLeader) {
   EXPECT_EQ(run.term, before);
 }
 
-bool saves_without_a_worker_that_cannot_load(bool leaders_change) {
+bool saves_without_a_worker_that_cannot_load(bool leaders_change, Duration term = 15s) {
   Plan plan = plan_with(1, 6);
   plan.stores = 3;
   TakeoverRun run(plan);
@@ -223,8 +223,8 @@ bool saves_without_a_worker_that_cannot_load(bool leaders_change) {
   };
   run.cluster().posts_of(Role::worker).back()->process.kill(true);
   const Tick later = std::ssize(run.ticks) + 10;
-  for (int round = 0; round < 12; ++round) {
-    run.pass(15s);
+  for (int round = 0; round < 180s / term; ++round) {
+    run.pass(term);
     if (run.checker().state().saved_tick() > later) return true;
     if (leaders_change) run.silence_leader();
   }
@@ -234,6 +234,14 @@ bool saves_without_a_worker_that_cannot_load(bool leaders_change) {
 TEST(Blame, AWorkerThatCannotLoadIsEvictedThoughLeadersChange) {
   ASSERT_TRUE(saves_without_a_worker_that_cannot_load(false));
   EXPECT_TRUE(saves_without_a_worker_that_cannot_load(true));
+}
+
+TEST(Blame, AWorkerThatCannotLoadLosesItsTurnThoughNoLeaderLastsLongEnoughToProbeTheStores) {
+  for (const Duration term : {5s, 8s}) EXPECT_TRUE(saves_without_a_worker_that_cannot_load(true, term)) << term / 1s;
+}
+
+TEST(KnownIssue, TicksAreSavedWithoutAWorkerThatReachesNoStoreThoughTheLeaderChangesEveryThreeSeconds) {
+  EXPECT_TRUE(saves_without_a_worker_that_cannot_load(true, 3s));
 }
 
 /// The damaged member is silent until the new leader checks the members, so only that check can show its damage.

@@ -20,6 +20,12 @@ inline u64 seed_asked_for() {
   return other != nullptr ? std::stoull(other) : 1;
 }
 
+/// ctest runs each scenario as it is written, and again with TICKGRID_REBUILDS set.
+inline Plan with_recovery_asked_for(Plan plan) {
+  if (std::getenv("TICKGRID_REBUILDS") != nullptr) plan.run.recovery = RecoveryMode::rebuild;
+  return plan;
+}
+
 /// A simulated cluster under all the checkers, and the ticks that its leader publishes. Ticks may be late, since the
 /// test judges that for itself.
 class WatchedRun {
@@ -32,7 +38,8 @@ class WatchedRun {
     std::size_t workers = 0;
   };
 
-  explicit WatchedRun(Plan plan) : simulation_(std::move(plan), seed_asked_for(), detail_asked_for()) {
+  explicit WatchedRun(Plan plan, u64 seed = seed_asked_for())
+      : simulation_(with_recovery_asked_for(std::move(plan)), seed, detail_asked_for()) {
     simulation_.checker().ticks_may_be_late = true;
     watch_sends([this](const Process&, const Send& send) {
       const auto* tick = std::get_if<Published>(&send.message);

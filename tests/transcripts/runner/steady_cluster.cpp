@@ -250,6 +250,11 @@ void SteadyCluster::empty_disk(const std::string& name) {
   find(name).drive->overwrite({});
 }
 
+void SteadyCluster::fill_disk(const std::string& name) {
+  if (!find(name).drive) throw std::runtime_error(fmt::format("{} has no disk", name));
+  find(name).drive->health = sim::Drive::Health::full;
+}
+
 // ---- The client ----
 
 void SteadyCluster::ask(gateway::Request request) {

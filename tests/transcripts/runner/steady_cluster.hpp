@@ -50,6 +50,7 @@ class SteadyCluster {
   /// The store must not be running.
   void restore_disk(const std::string& name);
   void empty_disk(const std::string& name);
+  void fill_disk(const std::string& name);
 
   /// As a client of the first gateway.
   void ask(gateway::Request request);

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "branch_plan.hpp"
 #include "bundled.hpp"
 #include "test_model.hpp"
 
@@ -63,6 +64,8 @@ void set_option(sim::Plan& plan, std::string_view option) {
     plan.coordinators = u32(parse_number(value));
   else if (name == "replicas")
     plan.run.replicas = u32(parse_number(value));
+  else if (name == "expected-stores")
+    plan.run.expected_witnesses = u32(parse_number(value));
   else if (name == "direct-senders")
     plan.run.most_direct_senders = u32(parse_number(value));
   else if (name == "forwarding-group")
@@ -79,6 +82,8 @@ void set_option(sim::Plan& plan, std::string_view option) {
     plan.run.checkpoint_every = parse_duration(value);
   else if (name == "archive-every")
     plan.run.archive_every = u32(parse_number(value));
+  else if (name == "from-tick")
+    sim::branch_from(plan, Tick(parse_number(value)));
   else if (option == "balance=on")
     plan.run.balance = true;
   else if (option == "cutover=pause")
@@ -249,6 +254,8 @@ bool Story::obey_fault(std::string_view verb, std::string_view rest) {
     cluster().back_up_disk(text);
   else if (verb == "restore-disk")
     cluster().restore_disk(text);
+  else if (verb == "fill-disk")
+    cluster().fill_disk(text);
   else if (verb == "empty-disk")
     cluster().empty_disk(text);
   else

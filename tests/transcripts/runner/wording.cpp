@@ -148,9 +148,9 @@ class Writer {
   void add(const Command::Drain& drain) { say(name_of(drain.worker)); }
   void add(const CommandReply& reply) {
     if (reply.tick == kNoTick) line_.words.pop_back();
-    say(one_of(reply.outcome, {"done", "invalid", "not_found", "conflict", "unavailable"}));
+    say(one_of(reply.outcome, {"done", "invalid", "not_found", "conflict", "unavailable", "outrun"}));
   }
-  void add(const QueryPart& part) { say(one_of(part.outcome, {"rows", "late", "too_large", "no_room"})); }
+  void add(const QueryPart& part) { say(one_of(part.outcome, {"rows", "late", "too_large", "no_room", "failed"})); }
 
   // ---- Changes in the log ----
 

@@ -96,5 +96,18 @@ TEST(WorkerMemory, HasUnitsAndALeast) {
   }
 }
 
+TEST(ClusterFile, TheFirstThreeLastingStoresKeepImportedPages) {
+  ClusterFile cluster{.machines = {"head1", "head2", "head3", "a", "b", "c", "d"}};
+  const auto keepers = [&] {
+    Names names = cluster.machines;
+    std::erase_if(names, [&](const std::string& name) { return !cluster.keeps_imported_pages(name); });
+    return names;
+  };
+  cluster.no_store = {"head1", "head2", "head3"};
+  EXPECT_THAT(keepers(), ElementsAre("a", "b", "c"));
+  cluster.lasting = {"head1", "later", "b", "c", "d"};
+  EXPECT_THAT(keepers(), ElementsAre("b", "c", "d"));
+}
+
 }  // namespace
 }  // namespace tickgrid::cluster

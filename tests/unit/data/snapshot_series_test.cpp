@@ -23,7 +23,7 @@ class FinalSnapshot : public testing::Test {
     write_index(os::create_writable_folder(shared_.path() / "snapshots" / link), {{"tick", tick}});
   }
 
-  static bool is_there(SnapshotSeries& series, SnapshotSeries::End end) {
+  static bool is_there(SnapshotSeries& series, const SnapshotSeries::End& end) {
     return series.conclude(end, [](Duration) { return true; });
   }
 
@@ -32,7 +32,7 @@ class FinalSnapshot : public testing::Test {
   Scenario scenario_;
 };
 
-TEST_F(FinalSnapshot, OfARunAtRestIsOfItsSavedTick) {
+TEST_F(FinalSnapshot, IsOfTheSavedTick) {
   for (const Tick written : {19, 20, 21}) {
     SnapshotSeries series = start();
     write_final(written);
@@ -40,18 +40,18 @@ TEST_F(FinalSnapshot, OfARunAtRestIsOfItsSavedTick) {
   }
 }
 
-TEST_F(FinalSnapshot, OfMachinesThatAllLeaveMayBeOfAnyTickThatOneHasHeardOf) {
-  for (const Tick written : {19, 20, 21}) {
-    SnapshotSeries series = start();
-    write_final(written);
-    EXPECT_TRUE(is_there(series, {.saved_tick = 20, .is_at_rest = false})) << written;
-  }
-}
-
 TEST_F(FinalSnapshot, IsNotOneThatIsLeftFromAnEarlierEnd) {
   write_final(10);
   SnapshotSeries series = start();
-  EXPECT_FALSE(is_there(series, {.saved_tick = 20, .is_at_rest = false}));
+  EXPECT_FALSE(is_there(series, {.saved_tick = 20}));
+}
+
+TEST_F(FinalSnapshot, IsNotThatOfAnotherRunWithTheSameTick) {
+  for (const char* link : {"final", "final-other"}) write_final(20, link);
+  for (const std::string run : {"other", "own"}) {
+    SnapshotSeries series = start();
+    EXPECT_EQ(is_there(series, {.saved_tick = 20, .run = run}), run == "other");
+  }
 }
 
 TEST_F(FinalSnapshot, IsNotAwaitedOnceItHasBeenWithdrawn) {
@@ -59,6 +59,15 @@ TEST_F(FinalSnapshot, IsNotAwaitedOnceItHasBeenWithdrawn) {
   write_final(20, "withdrawn");
   EXPECT_FALSE(series.conclude({.saved_tick = 20}, [](Duration) { return false; }));
   EXPECT_TRUE(said.ends_with("it has taken an input since the last one")) << said;
+}
+
+TEST_F(FinalSnapshot, IsAwaitedAfreshIfTheRunEndsAgainOnTheSameTick) {
+  SnapshotSeries series = start();
+  EXPECT_FALSE(series.conclude(
+      {.saved_tick = 20}, [](Duration) { return false; }, [] { return true; }));
+  EXPECT_TRUE(said.starts_with("the run has gone on")) << said;
+  write_final(20);
+  EXPECT_TRUE(is_there(series, {.saved_tick = 20}));
 }
 
 }  // namespace

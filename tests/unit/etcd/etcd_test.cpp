@@ -6,7 +6,13 @@
 #include <boost/algorithm/string/split.hpp>
 #include <csignal>
 #include <fstream>
+#include <protozero/pbf_writer.hpp>
 
+#include "etcd/disk.hpp"
+#include "etcd/majority.hpp"
+#include "etcd/member_status.hpp"
+#include "etcd/scrubber.hpp"
+#include "etcd/term_history.hpp"
 #include "etcd/wal.hpp"
 #include "net/sockets.hpp"
 #include "protocol/log/etcd_quorum.hpp"
@@ -242,6 +248,16 @@ TEST(Etcd, CarriesOnWithoutAnyOneMemberAndKnowsNothingWithoutAQuorum) {
   EXPECT_FALSE(EtcdAdmin(etcd.options(), 200ms).healthy());
 }
 
+TEST(Etcd, TwoFoldersOfFiveAreNoMajorityHoweverOftenTheyAreGiven) {
+  const EtcdCluster etcd(5);
+  const auto are_most = [&](auto... members) { return are_most_members(std::vector{etcd.data_dir(members)...}); };
+  ASSERT_TRUE(eventually([&] {
+    return has_wal(etcd.data_dir(0)) && has_wal(etcd.data_dir(1)) && has_wal(etcd.data_dir(2)) && are_most(0, 1, 2);
+  }));
+  EXPECT_FALSE(are_most(0, 1));
+  EXPECT_FALSE(are_most(0, 1, 1, 0));
+}
+
 TEST(Etcd, OnlyTheFirstClaimOfAKeyHoldsAndADamagedClaimHoldsForNobody) {
   const EtcdCluster etcd(1);
   const EtcdAdmin admin(etcd.options(), kTestTimeout);
@@ -254,6 +270,33 @@ TEST(Etcd, OnlyTheFirstClaimOfAKeyHoldsAndADamagedClaimHoldsForNobody) {
   damaged[4] ^= 1;
   transact(client, {0, protocol::with_checksum("node7"), {{"head", damaged}}});
   EXPECT_THROW(admin.claim("node6"), EtcdError);
+}
+
+/// Each member is a cluster by itself, so that their copies can differ.
+TEST(Etcd, ADamagedClaimBearsOutOnlyItsOwnSoundCopyAndIsFoundByTheScrubber) {
+  const EtcdCluster rotten(1);
+  const EtcdCluster sound(1);
+  const EtcdCluster keyless(1);
+  EtcdOptions options = rotten.options();
+  options.prefix = std::string(kMachinesPrefix) + "cluster/5/";
+  TestHost client({.etcd = options});
+  std::string damaged = protocol::with_checksum("node7");
+  damaged[0] ^= 1;
+  transact(client, {.puts = {{"head", damaged}}});
+
+  const auto beside = [&](const EtcdCluster& other) {
+    options.endpoints = {rotten.options().endpoints[0], other.options().endpoints[0], "down"};
+    return options;
+  };
+  ASSERT_TRUE(eventually_claims(beside(sound), "node7"));
+  EXPECT_FALSE(EtcdAdmin(beside(sound), kTestTimeout).claim("node6"));
+  EXPECT_THROW(EtcdAdmin(beside(keyless), kTestTimeout).claim("node6"), EtcdError);
+
+  EtcdScrubber scrubber(rotten.options(), 0, EtcdDisk(rotten.data_dir(0)));
+  std::optional<EtcdScrubber::Finding> finding;
+  ASSERT_TRUE(eventually([&] { return (finding = scrubber.poll()).has_value(); }));
+  EXPECT_EQ(finding.value().damage, "has a damaged copy of a machine's number");
+  EXPECT_FALSE(finding.value().may_rejoin);
 }
 
 TEST(Etcd, TakesOurCertificatesAndNoOthers) {
@@ -434,6 +477,76 @@ TEST_F(EtcdWal, FollowingALogReadsWhatReadingItAfreshDoes) {
   EXPECT_GE(afresh.committed.index + 1, whole_.index);
   EXPECT_NE(afresh.term_starts.back().mark, 0U);
   EXPECT_FALSE(afresh.has_gap);
+}
+
+TEST_F(EtcdWal, ShowsAForkAfterManyElections) {
+  const WalSummary before = read_wal(folder_.path());
+  std::vector<RaftEntry> elections;
+  for (u64 later = 1; later <= 100; ++later) {
+    RaftEntry& entry = elections.emplace_back(RaftEntry{{before.position.term + later, before.position.index + later}});
+    protozero::pbf_writer fields(entry.data);
+    fields.add_uint64(1, 0);
+    fields.add_uint64(2, entry.position.term);
+    fields.add_uint64(3, entry.position.index);
+  }
+  append_to_wal(folder_.path(), elections);
+  const WalSummary after = read_wal(folder_.path());
+  ASSERT_EQ(after.position, elections.back().position);
+  const MemberStatus leader{.position = after.position, .term_starts = after.term_starts};
+  EXPECT_FALSE(has_lost(leader, {.committed = before.position}));
+  EXPECT_TRUE(has_lost(leader, {.committed = {before.position.term, before.position.index + 1}}));
+}
+
+/// An old quorum's log, which no longer reaches back to where another log differs from it.
+class EtcdForkedWal : public EtcdWal {
+ protected:
+  /// The new term goes into a second file. The first is then deleted, as etcd would in time.
+  void fork_and_purge() {
+    const Path& folder = folder_.path();
+    RaftEntry entry{{whole_.term + 1, whole_.index + 1}};
+    protozero::pbf_writer fields(entry.data);
+    fields.add_uint64(1, 0);
+    fields.add_uint64(2, entry.position.term);
+    fields.add_uint64(3, entry.position.index);
+    os::update_file(copy_.parent_path() / "0000000000000001-0000000000000001.wal", "");
+    append_to_wal(folder, std::span(&entry, 1));
+    keep_term_starts(folder, read_wal(folder));
+    std::filesystem::remove(copy_);
+    ASSERT_EQ(read_wal(folder).term_starts.size(), 1U);
+  }
+
+  bool is_seen_to_lack(RaftPosition committed) const {
+    const WalSummary log = EtcdDisk(folder_.path()).read_log();
+    return has_lost({.position = log.position, .term_starts = log.term_starts}, {.committed = committed});
+  }
+
+  /// An entry that another log has in the place of one that was in the first file.
+  RaftPosition rival() const { return {whole_.term - 1, whole_.index}; }
+  Path history() const { return folder_.path() / "member" / "term-starts"; }
+};
+
+TEST_F(EtcdForkedWal, ShowsTheForkOnceItsOldFilesAreGone) {
+  fork_and_purge();
+  EXPECT_FALSE(is_seen_to_lack(whole_));
+  EXPECT_TRUE(is_seen_to_lack(rival()));
+}
+
+TEST_F(EtcdForkedWal, ADamagedHistoryAccusesNobody) {
+  fork_and_purge();
+  const std::string sound = os::read_required_file(history());
+  for (std::size_t at = 0; at < sound.size(); ++at) {
+    std::string damaged = sound;
+    damaged[at] ^= 1;
+    std::ofstream(history()) << damaged;
+    EXPECT_FALSE(is_seen_to_lack(whole_)) << at;
+  }
+}
+
+// A known issue, which tests/known_issues/test_forgotten_fork.py runs. A member that joined later has no history.
+TEST_F(EtcdForkedWal, DISABLED_ShowsAForkFromBeforeItsMemberJoined) {
+  fork_and_purge();
+  std::filesystem::remove(history());
+  EXPECT_TRUE(is_seen_to_lack(rival())) << "the fork is not seen";
 }
 
 }  // namespace

@@ -25,6 +25,7 @@ enum class Flaw {
   acts_early,
   reads_unnamed_page,
   reads_beyond_rim,
+  reads_far_beyond_rim,
   reads_corner,
   divides_by_zero,
   disowns_block
@@ -68,6 +69,7 @@ class Flawed {
     if (tile.tick() >= warm_from_) heat = 20;
     if (shows(Flaw::reads_unnamed_page)) tile.pages().page(3);
     if (shows(Flaw::reads_beyond_rim)) heat = tile.before(&Cells::heat)[-2][5];
+    if (shows(Flaw::reads_far_beyond_rim)) heat = tile.before(&Cells::heat)[-40 * int(tile.tick())][5];
     if (shows(Flaw::reads_corner)) heat = tile.before(&Cells::heat)[-1][-1];
     if (shows(Flaw::divides_by_zero)) tile.cells().share[2][3] = std::numeric_limits<float>::quiet_NaN();
     if (shows(Flaw::disowns_block)) tile.send({kBlockSide, 0}, Far{});
@@ -140,6 +142,7 @@ TEST(Check, FindsAPageThatWasNotNamed) {
 
 TEST(Check, FindsAReadBeyondTheRim) {
   EXPECT_THAT(verdict<Flaw::reads_beyond_rim>(), HasSubstr("with noise beyond the rim"));
+  EXPECT_THAT(verdict<Flaw::reads_far_beyond_rim>(), HasSubstr("with noise beyond the rim"));
   EXPECT_THAT(verdict<Flaw::reads_corner>(), HasSubstr("with noise beyond the rim"));
 }
 

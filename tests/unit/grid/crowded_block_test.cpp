@@ -46,6 +46,8 @@ struct Funnel {
   }
 };
 
+i64 allocated() { return i64(::mallinfo2().uordblks + ::mallinfo2().hblkhd); }
+
 struct CrowdedBlock : testing::Test {
   static constexpr u32 kThreads = 3;
 
@@ -77,12 +79,23 @@ TEST_F(CrowdedBlock, AThreadCopiesOnlyAFewOfItsMessagesAtATime) {
   step(0);
   const auto snapshot = shard->snapshot({kAllKeys}, 4 * MiB);
   const std::span groups = snapshot->messages().groups(whole_block(0));
-  const auto allocated = [] { return i64(::mallinfo2().uordblks + ::mallinfo2().hblkhd); };
   const i64 before = allocated();
   BlockMessages messages(shard->format());
   messages.split_by_tile(groups);
   TileStep tile;
   EXPECT_GT(messages.deliver(kBlockTiles - 1, tile).count, 0);
+  EXPECT_LT(allocated() - before, i64(3 * MiB));
+}
+
+TEST_F(CrowdedBlock, TheMessagesOfACrowdedTileAreCopiedOnlyOnce) {
+  step(0);
+  const auto snapshot = shard->snapshot({kAllKeys}, 4 * MiB);
+  const i64 before = allocated();
+  BlockMessages messages(shard->format());
+  messages.split_by_tile(snapshot->messages().groups(whole_block(0)));
+  TileStep tile;
+  messages.deliver(u32(key_of({448, 0})), tile);
+  EXPECT_GT(tile.received_messages.size_bytes(), 2 * MiB);
   EXPECT_LT(allocated() - before, i64(3 * MiB));
 }
 

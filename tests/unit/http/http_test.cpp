@@ -8,10 +8,17 @@
 #include "http/input_log_text.hpp"
 #include "http/json.hpp"
 #include "http/map_tile.hpp"
+#include "http/rehearsed_keys.hpp"
 #include "http/response_budget.hpp"
 
 namespace tickgrid::http {
 namespace {
+
+TEST(RehearsedKeys, OnlyARetryGoesWithoutARehearsal) {
+  RehearsedKeys keys;
+  for (const char* key : {"", "", "morning", "noon"}) EXPECT_TRUE(keys.insert(key));
+  for (const char* key : {"morning", "noon"}) EXPECT_FALSE(keys.insert(key));
+}
 
 TEST(Minify, KeepsStringsAndNumbersAsTheyWereSpelt) {
   EXPECT_EQ(minify("{ \"a \\\" b\\\\\" :\n[0.10, 1e2 ] }"), R"({"a \" b\\":[0.10,1e2]})");

@@ -103,7 +103,9 @@ TEST(CondensedObservation, GivesTheSameTicksAsItsGeoJson) {
 }
 
 TEST(CondensedObservation, NeedsEachOfItsPartsOnceAndInTime) {
-  const std::vector<std::string> parts = condensed(observation(3, 300, 0.0005));
+  std::vector<std::string> parts;
+  for (int patches = 50; patches <= 300 && parts.size() < 2; patches += 50)
+    parts = condensed(observation(3, patches, 0.0005));
   ASSERT_EQ(parts.size(), 2);
   const auto model = new_model();
   const auto observing_in = [&](Tick tick) { return [&, tick] { add_input(*model->clone(), parts[1], tick); }; };
@@ -114,6 +116,36 @@ TEST(CondensedObservation, NeedsEachOfItsPartsOnceAndInTime) {
   EXPECT_THAT(observing_in(4), misses_it);
   add_input(*model, parts[1], 5);
   EXPECT_THAT(observing_in(6), misses_it);
+}
+
+/// An outline of 100,000 corners, every other one `tooth` cells further out, around specks that are smaller than a
+/// cell.
+std::string speckled(int specks, double tooth) {
+  std::vector<std::string> outline;
+  for (int n = 0; n < 100'000; ++n) {
+    const double radius = 100 + n % 2 * tooth;
+    const double turn = 6.2831853 * n / 100'000;
+    outline.push_back(fmt::format("[{:.3f},{:.3f}]", 225 + radius * std::cos(turn), 225 + radius * std::sin(turn)));
+  }
+  std::string rings = fmt::format("[{}]", fmt::join(outline, ","));
+  for (int n = 0; n < specks; ++n) {
+    const Vector at{165 + n % 240 * 0.5, 165 + 120.0 * n / specks};
+    rings += fmt::format(",[[{0},{1:.3f}],[{2},{1:.3f}],[{0},{3:.3f}]]", at.x, at.y, at.x + 0.0625, at.y + 0.05);
+  }
+  return R"({"kind":"observed","perimeter":[)" + rings + "]}";
+}
+
+TEST(SpeckledPerimeter, CostsLittleMoreThanItsOutline) {
+  const auto processor_time = [](const std::string& json) {
+    const std::clock_t before = std::clock();
+    EXPECT_FALSE(condensed(json).empty());
+    return std::clock() - before;
+  };
+  EXPECT_LT(processor_time(speckled(40'000, 0)), 10 * processor_time(speckled(0, 0)));
+}
+
+TEST(SpeckledPerimeter, IsRefusedIfEachSpeckIsLevelWithMuchOfTheOutline) {
+  EXPECT_THAT([] { condensed(speckled(80'000, 100)); }, ThrowsMessage<std::exception>(HasSubstr("specks")));
 }
 
 }  // namespace

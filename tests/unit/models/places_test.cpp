@@ -1,9 +1,11 @@
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include "bundled.hpp"
-#include "grid/memo_rows.hpp"
+#include "grid/place_rows.hpp"
 #include "grid/reference.hpp"
 #include "grid/scenario.hpp"
+#include "grid/shard_stepper.hpp"
 #include "tickgrid/extras.hpp"
 
 namespace tickgrid::models {
@@ -49,9 +51,9 @@ TEST(Places, AHistoryIsWhatItsCellShowedInEveryTickAndChangesNoFire) {
     for (std::size_t n = 0; n < shown.size(); ++n) {
       const Point cell = watching.places()[n].cell;
       shown[n].push_back(value_at<std::uint16_t>(cell, "pm25", run, schema));
-      const Window window{{cell.x, cell.y, 1, 1}, 1, Reduce::memo};
+      const Window window = window_of_place(watching, n);
       const std::array parts{run.capture(window)};
-      const PlaceHistory history = watching.history(n, join_memo(parts, schema, window), tick);
+      const PlaceHistory history = join_history(parts, schema, window, {&watching, tick});
       ASSERT_EQ(history.values, shown[n]) << tick;
       ASSERT_EQ(history.arrival_s.value_or(0), value_at<float>(cell, "arrival_s", run, schema));
       ticks_burnt[n] += history.arrival_s ? 1 : 0;
@@ -62,6 +64,57 @@ TEST(Places, AHistoryIsWhatItsCellShowedInEveryTickAndChangesNoFire) {
     EXPECT_EQ(std::ranges::max(shown[n]) > 0, n < 3) << n;
     EXPECT_EQ(shown[n].back(), 0) << n;
   }
+}
+
+std::shared_ptr<const Kernel> town_of(int places) {
+  std::string list;
+  for (int n = 0; n < places; ++n) list += "{ name = '" + std::to_string(n) + "', x = 70, y = 100 },";
+  return model_with("places = [" + list + "]");
+}
+
+TEST(Places, NoCopyOfALongDiaryOutlastsItsStep) {
+  const auto heap_beside_tiles = [](int places) {
+    const auto heap_bytes = [] { return i64(::mallinfo2().uordblks + ::mallinfo2().hblkhd); };
+    const auto model = town_of(places);
+    const i64 before = heap_bytes();
+    const auto shard = Shard::create(model->schema(), 1);
+    const auto stepper = ShardStepper::create(shard);
+    for (Tick tick = 0; tick < 60; ++tick) step_and_wait(*stepper, {.tick = tick, .model = model});
+    return heap_bytes() - before - i64(shard->tiles().bytes());
+  };
+  const i64 with_one = heap_beside_tiles(1);
+  EXPECT_LT(heap_beside_tiles(10'000), with_one + i64{MiB});
+}
+
+TEST(Places, AnAnswerIsNoLargerForTheOtherPlacesInItsTile) {
+  const auto answer_among = [](int places) {
+    const auto model = town_of(places);
+    Reference run(*model);
+    for (Tick tick = 0; tick < 20; ++tick) run.step();
+    return run.capture(window_of_place(*extras_of(*model).watching, 0)).size();
+  };
+  EXPECT_GT(answer_among(1), 0U);
+  EXPECT_EQ(answer_among(1000), answer_among(1));
+}
+
+TEST(Places, AnErrorInTheModelsHistoryReachesOnlyTheReader) {
+  struct Failing : Watching {
+    std::span<const NamedPlace> places() const override { return {&place, 1}; }
+    PlaceHistory history(std::size_t /*place*/, std::span<const std::byte> /*memo*/, Tick /*tick*/) const override {
+      throw std::runtime_error("no diary");
+    }
+    NamedPlace place{"alight", {40, 100}};
+  } const failing;
+  const auto model = model_with("");
+  const auto shard = Shard::create(model->schema(), 1);
+  step_and_wait(*ShardStepper::create(shard), {.tick = 0, .model = model});
+  const Window window = window_of_place(failing, 0);
+  const std::array parts{capture(shard->tiles(), model->schema(), window, {&failing, 0})};
+  EXPECT_THAT(
+      [&] {
+        join_history(parts, model->schema(), window, {&failing, 0});
+      },
+      testing::ThrowsMessage<std::logic_error>(testing::StrEq("no diary")));
 }
 
 TEST(Places, BadOnesAreRefused) {

@@ -569,12 +569,15 @@ TEST(Wildfire, FireAndSmokeConvergeAsTheTickShrinks) {
   const auto after_two_minutes = [](double tick_s) {
     Fire fire({.wind_m_s = 3, .from_deg = 250, .tick_s = tick_s, .more = "embers.per_hectare = 0"});
     const double burnt_cells = double(fire.run(std::lround(120 / tick_s)).total("burnt_cells"));
-    return Result{burnt_cells, double(fire.total("cells")) - burnt_cells, double(fire.total("smoke_airborne_ug")),
-                  double(std::ranges::max(fire.cells(), {}, &Cell::pm25).pm25)};
+    const auto airborne_ug = double(fire.total("smoke_airborne_ug"));
+    // A tick shows the smoke of its start.
+    const std::vector<Cell> cells = fire.run(1).cells();
+    return Result{burnt_cells, double(std::ranges::count_if(cells, &Cell::pm25)), airborne_ug,
+                  double(std::ranges::max(cells, {}, &Cell::pm25).pm25)};
   };
   const Result finest = after_two_minutes(0.025);
   EXPECT_GT(finest.smoky_cells, 1000);
-  for (const auto& [tick_s, tolerance] : {std::pair{10.0, 0.3}, {1.0, 0.06}, {0.1, 0.02}}) {
+  for (const auto& [tick_s, tolerance] : {std::pair{10.0, 0.07}, {1.0, 0.02}, {0.1, 0.02}}) {
     const Result result = after_two_minutes(tick_s);
     EXPECT_EQ(result.burnt_cells, finest.burnt_cells) << tick_s;
     EXPECT_NEAR(result.smoky_cells / finest.smoky_cells, 1, tolerance) << tick_s;
@@ -746,12 +749,23 @@ TEST(Wildfire, AForecastThatTheRunCannotFollowIsRefused) {
   expect_refusal(wind_input(7, 0), "or less");
 }
 
+TEST(Wildfire, AForecastIsNotRefusedForLinesThatArePast) {
+  Fire fire({.tick_s = 21.25 / Plan{7}.head_cells_s()});
+  fire.run(2).input(forecast_input("0,8,0,2,3,4,30,40\\n0.001,1,0,4,5,6,30,60"));
+  EXPECT_NO_THROW(fire.input(wind_input(7, 0)));
+}
+
 /// It lies across the scar's western end, and holds some land that has not burnt.
 constexpr const char* kObserved = "[[[960, 980], [1040, 980], [1040, 1030], [960, 1030]]]";
 
 TEST(Wildfire, AfterAnObservationTheFireIsThatOfThePerimeterAlone) {
-  for (const int tick_s : {5, 50}) {
-    Plan plan{.wind_m_s = 5, .tick_s = double(tick_s), .more = "embers = { per_hectare = 3, delay_s = 100 }"};
+  for (const auto& [tick_s, has_embers] : {std::pair{5, false}, {50, false}, {5, true}, {50, true}}) {
+    Plan plan{.wind_m_s = 5, .tick_s = double(tick_s), .more = "embers.per_hectare = 0"};
+    if (has_embers) {
+      // Embers from within the perimeter would rightly fly on, so all that land must have burnt long before.
+      plan.ignition = "x = 920, y = 1000, radius_m = 300";
+      plan.more = "embers = { per_hectare = 3, delay_s = 100 }";
+    }
     Fire fire(plan);
     EXPECT_GT(fire.run(1500 / tick_s).total("burnt_cells"), 20'000);
     const auto before = fire.arrivals_s();
@@ -769,9 +783,74 @@ TEST(Wildfire, AfterAnObservationTheFireIsThatOfThePerimeterAlone) {
       if (place.first > -40 && place.first < 39 && place.second > -20 && place.second < 29)
         expected.at(place) = arrival_s;
     }
-    EXPECT_TRUE(fire.arrivals_s() == expected) << tick_s;
+    // The scar of the point crosses the rim, where one cell agrees with the observation and keeps its lead.
+    const float lead_s = has_embers ? 0 : 1500 - before.at({24, 29});
+    for (const auto& [place, arrival_s] : fire.arrivals_s()) {
+      ASSERT_LE(arrival_s, expected.at(place)) << tick_s;
+      ASSERT_GE(arrival_s, expected.at(place) - (expected.at(place) < 1500 ? 0 : lead_s)) << tick_s;
+    }
     EXPECT_EQ(fire.total("burnt_cells"), expected.size());
   }
+}
+
+std::string box(double west, double north, double east, double south) {
+  return fmt::format("[[{0},{1}],[{2},{1}],[{2},{3}],[{0},{3}]]", kMiddle + west, kMiddle + north, kMiddle + east,
+                     kMiddle + south);
+}
+
+std::string observed(const std::string& rings) { return R"({"kind":"observed","perimeter":[)" + rings + "]}"; }
+
+TEST(Wildfire, AnObservationThatAgreesLeavesTheFireAsItIs) {
+  for (const Plan& plan : {Plan{.wind_m_s = 1, .tick_s = 60, .fuel = 183}, Plan{.wind_m_s = 5, .from_deg = 112},
+                           Plan{.wind_m_s = 2,
+                           .from_deg = 200,
+                           .more = "embers.per_hectare = 5\nembers.delay_s = 100\nsmoke.g_per_kg = 0"}}) {
+    Fire told(plan);
+    for (int times = 0; times < 12; ++times) {
+      std::string rings;
+      for (const auto& [at, arrival_s] : told.run(5).arrivals_s())
+        rings += (rings.empty() ? "" : ",") + box(at.first, at.second, at.first + 1, at.second + 1);
+      told.input(observed(rings));
+    }
+    EXPECT_TRUE(told.run(20).arrivals_s() == Fire(plan).run(80).arrivals_s()) << plan.wind_m_s;
+  }
+}
+
+TEST(Wildfire, AnObservationOverrulesEarlierInputsOfItsTick) {
+  Fire corrected(Plan{});
+  Fire right(Plan{});
+  corrected.input(observed(box(50, 50, 90, 90)), 5);
+  corrected.input(R"({"kind":"ignite","x":900,"y":900})", 5);
+  for (Fire* fire : {&corrected, &right}) fire->input(observed(box(-5, -5, 5, 5)), 5);
+  EXPECT_EQ(corrected.run(20).arrivals_s(), right.run(20).arrivals_s());
+}
+
+TEST(Wildfire, AnObservationPutsOutTheEmbersOfTheFireThatItErases) {
+  Plan plan{.wind_m_s = 5, .more = "embers = { per_hectare = 3, delay_s = 100 }"};
+  Fire erased(plan);
+  plan.ignition += ", time_s = 9000";
+  Fire unlit(plan);
+  for (Fire* fire : {&erased, &unlit}) fire->input(observed(box(-300, -300, -290, -290)), 60);
+  EXPECT_EQ(erased.run(110).arrivals_s(), unlit.run(110).arrivals_s());
+}
+
+TEST(Wildfire, ASliverWidensNoOtherRing) {
+  Fire fire(Plan{});
+  fire.input(observed(box(-5, -5, 5, 5) + "," + box(30, 30, 30.6, 30.6)));
+  EXPECT_EQ(fire.run(1).total("burnt_cells"), 101U);
+}
+
+TEST(Wildfire, AnIgnitionBesideAFirebreakBurnsOnItsOwnSide) {
+  for (const double side : {-1, 1}) {
+    Fire fire(Plan{.ignition = fmt::format("x = {}, y = 1000", 1000.5 + 0.3 * side)});
+    fire.input(R"({"kind":"firebreak","line":[[1000.5,900],[1000.5,1100]],"width_m":3})");
+    EXPECT_GT(fire.run(200).total("burnt_cells"), 20U);
+    EXPECT_EQ(fire.extent({-side, 0}), 0);
+  }
+}
+
+TEST(Wildfire, AnInputBeyondTheLongestRunIsRefused) {
+  EXPECT_THAT([] { Fire(Plan{}).input(wind_input(0, 0), 429'500); }, ThrowsMessage<UserError>(HasSubstr("49 days")));
 }
 
 TEST(Wildfire, AnObservationPutsOutAScarThatSleeps) {
@@ -915,6 +994,28 @@ TEST(Wildfire, AWindThatSwingsBurnsTheSumOfItsEllipses) {
       EXPECT_NEAR(double(cells) / area_of_sum(plan.spread(), swing_deg, kRun / 2), 1, 0.03)
           << wind_m_s << " m/s, in spells of " << spell;
     }
+  }
+}
+
+TEST(Wildfire, AWindThatTurnsFarBurnsTheSumOfItsEllipsesAtAnyAngleToTheGrid) {
+  constexpr double kRun = 200;
+  constexpr Tick kTicks = 40;
+  for (const double turn_deg : {90, 120, 150, 180, 190}) {
+    for (int from_deg = 180; from_deg < 270; from_deg += 7) {
+      Plan plan{9, double(from_deg)};
+      plan.tick_s = std::round(kRun / plan.head_cells_s() / kTicks * 1000) / 1000;
+      const u64 cells = Fire(swinging(plan, turn_deg / 2, kTicks / 2, kTicks)).run(kTicks).total("burnt_cells");
+      EXPECT_NEAR(double(cells) / area_of_sum(plan.spread(), turn_deg / 2, kRun / 2), 1, 0.03)
+          << "by " << turn_deg << " about " << from_deg;
+    }
+  }
+}
+
+TEST(Wildfire, AYoungNarrowFireKeepsUpAtAnyAngleToTheGrid) {
+  for (int from_deg = 180; from_deg <= 225; from_deg += 3) {
+    Plan plan{12, double(from_deg)};
+    plan.tick_s = 1 / plan.head_cells_s();
+    EXPECT_NEAR(Fire(plan).run(14).extent(heading(from_deg + 180)), 13, 1.5) << from_deg;
   }
 }
 
@@ -1067,12 +1168,14 @@ TEST(Wildfire, ASmallRingBesideAPerimeterIsLit) {
   Fire fire({.tick_s = 1,
              .ignition = "perimeter = [[[900, 900], [910, 900], [910, 910], [900, 910]], "
                          "[[919.9, 905], [920.1, 904.9], [920, 905.1]]]"});
-  EXPECT_EQ(fire.run(1).total("burnt_cells"), 12 * 12 + 4);
+  EXPECT_EQ(fire.run(1).total("burnt_cells"), 10 * 10 + 1);
+  EXPECT_EQ(fire.cells({{919, 904, 2, 2}}).size(), 1);
 }
 
-TEST(Wildfire, APerimeterThatHoldsNoCellLightsThoseAroundIt) {
+TEST(Wildfire, APerimeterThatHoldsNoCellLightsOneThatItTouches) {
   Fire fire({.tick_s = 1, .ignition = "perimeter = [[[899.9, 900], [900.1, 899.9], [900, 900.1]]]"});
-  EXPECT_EQ(fire.run(1).total("burnt_cells"), 4);
+  EXPECT_EQ(fire.run(1).total("burnt_cells"), 1);
+  EXPECT_EQ(fire.cells({{899, 899, 2, 2}}).size(), 1);
 }
 
 TEST(Wildfire, AWholeNumberOfDegreesMayHaveADecimalPoint) {

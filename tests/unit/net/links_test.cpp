@@ -110,6 +110,49 @@ TEST_P(LinksTest, AnotherMemberThatANameLeadsToGetsNothingUnlessTheNameMayBeAnAl
   EXPECT_EQ(other.next_message<protocol::Receipt>().tick, 2);
 }
 
+TEST_P(LinksTest, AnAddressBelongsToTheProcessThatItLeadsTo) {
+  TestHost receiver(options());
+  TestHost owner(options());
+  host::HostOptions replaced = options(fmt::format("127.0.0.2:{}", net::split_address(owner.address())->port));
+  replaced.advertised_host = "127.0.0.1";
+  TestHost namesake(replaced);
+  expect_link_works(namesake, receiver);
+  expect_link_works(owner, receiver);
+  EXPECT_EQ(namesake.next<protocol::LinkBroken>().peer, receiver.address());
+  namesake.send(receiver.address(), protocol::Lane::control, protocol::Receipt{.tick = 1});
+  EXPECT_EQ(namesake.next<protocol::LinkBroken>().peer, receiver.address());
+  expect_link_works(owner, receiver);
+}
+
+TEST(Links, ACoordinatorKeepsAnAddressForAProcessWithNoLinkToIt) {
+  TestHost coordinator({.remembers_owners = true});
+  TestHost owner;
+  for (const u32 process : {1U, 2U}) {
+    const Stranger member(coordinator.address());
+    // The damaged envelope ends a link that is read.
+    member.say(
+        net::hello_line(
+            {.build = os::build_id(), .cluster = hash_text(""), .address = owner.address(), .process = process}) +
+        net::put_in_envelope(protocol::Receipt{.tick = process}).head + std::string(sizeof(net::Envelope), 'x'));
+    member.listen();
+  }
+  EXPECT_EQ(coordinator.next_message<protocol::Receipt>().tick, 1);
+  expect_link_works(owner, coordinator);
+}
+
+TEST(Links, AnAddressThatLeadsNowhereGoesToItsLastClaimant) {
+  TestHost receiver;
+  const Address address = free_address();
+  std::deque<Stranger> members;
+  for (const u32 process : {1U, 2U}) {
+    members.emplace_back(receiver.address())
+        .say(net::hello_line(
+                 {.build = os::build_id(), .cluster = hash_text(""), .address = address, .process = process}) +
+             net::put_in_envelope(protocol::Receipt{.tick = process}).head);
+    EXPECT_EQ(receiver.next_message<protocol::Receipt>().tick, process);
+  }
+}
+
 TEST_P(LinksTest, AnIdleLinkBreaksWithItsPeerAndIsMadeAgain) {
   TestHost sender(options());
   std::optional<TestHost> receiver(std::in_place, options(free_address()));

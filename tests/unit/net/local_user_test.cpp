@@ -1,6 +1,9 @@
 #include "net/local_user.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/fsuid.h>
+
+#include "net/connection_table.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -16,6 +19,23 @@ struct LocalUser : testing::Test {
   net::Tcp::socket client{context};
   net::Tcp::socket accepted{context};
 };
+
+TEST_F(LocalUser, SharesItsSourceWithNoOtherUser) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can act as another user";
+  // A socket belongs to whoever would own a file that its thread made.
+  const auto source_for = [&](uid_t user, const char* from) {
+    net::Tcp::socket socket(acceptor.get_executor());
+    ::setfsuid(user);
+    socket.open(net::Tcp::v4());
+    ::setfsuid(0);
+    socket.bind({asio::ip::make_address(from), 0});
+    socket.connect(acceptor.local_endpoint());
+    return net::source_of(acceptor.accept());
+  };
+  EXPECT_NE(source_for(1000, "127.0.0.1"), source_for(0, "127.0.0.1"));
+  EXPECT_NE(source_for(1000, "127.0.0.1"), source_for(1001, "127.0.0.1"));
+  EXPECT_EQ(source_for(1000, "127.0.0.1"), source_for(1000, "127.0.0.2"));
+}
 
 TEST_F(LocalUser, IsWhoeverDialled) { EXPECT_EQ(net::local_user_of(accepted), ::geteuid()); }
 

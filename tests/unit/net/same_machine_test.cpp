@@ -70,20 +70,13 @@ class SameMachine : public testing::Test {
   Credentials credentials_ = folder_.add_credentials();
   asio::io_context context_;
   std::vector<protocol::Event> events_;
-  LinkCommon member_{.context = context_, .events = events_, .tls = load_link_credentials(credentials_)};
+  LinkCommon member_{.context = context_, .events = events_, .tls = load_credentials(credentials_)};
   Connection direct_{context_};
   std::unique_ptr<Channel> listener_ = member_.make_channel(direct_.listener, Channel::End::listener);
 };
 
-TEST_F(SameMachine, WhatStaysInTheKernelIsNotEncrypted) {
+TEST_F(SameMachine, WhatStaysInTheKernelIsEncrypted) {
   const auto dialler = member_.make_channel(direct_.dialler, Channel::End::dialler);
-  const bool kernel_is_named =
-      std::filesystem::exists("/proc/sys/kernel/random/boot_id") && std::filesystem::exists("/proc/thread-self/ns/net");
-  EXPECT_EQ(send_secret(*dialler, *listener_, direct_.listener) == kSecret, kernel_is_named);
-}
-
-TEST_F(SameMachine, ADiallerMayInsistOnEncryption) {
-  const auto dialler = member_.make_channel(direct_.dialler, Channel::End::dialler, true);
   EXPECT_THAT(send_secret(*dialler, *listener_, direct_.listener), Not(HasSubstr(kSecret)));
 }
 
@@ -102,7 +95,7 @@ TEST_F(SameMachine, ADiallerStillNeedsAMembersCertificate) {
   const TemporaryFolder elsewhere;
   Credentials foreign = elsewhere.add_credentials();
   foreign.authority = credentials_.authority;
-  const LinkCommon stranger{.context = context_, .events = events_, .tls = load_link_credentials(foreign)};
+  const LinkCommon stranger{.context = context_, .events = events_, .tls = load_credentials(foreign)};
   const auto dialler = stranger.make_channel(direct_.dialler, Channel::End::dialler);
   EXPECT_THROW(send_secret(*dialler, *listener_, direct_.listener), Refusal);
   EXPECT_TRUE(dialler->established());

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <latch>
 #include <thread>
 
 namespace tickgrid::runtime {
@@ -27,6 +28,21 @@ TEST(StopSignals, APauseDoesNotCutAWaitShort) {
     }
   }
   EXPECT_EQ(status, 0);
+}
+
+TEST(StopSignals, AThreadThatWasStartedEarlierPassesTheSignalOn) {
+  const auto stop_beside_a_thread = [] {
+    std::latch is_ready(1);
+    std::thread earlier([&] {
+      is_ready.wait();
+      std::raise(SIGTERM);
+    });
+    const os::StopSignals signals;
+    is_ready.count_down();
+    earlier.join();
+    ::_exit(signals.wait(60s).value_or(0));
+  };
+  EXPECT_EXIT(stop_beside_a_thread(), testing::ExitedWithCode(SIGTERM), "");
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "arbitrary.hpp"
 #include "partition/balancer.hpp"
+#include "partition/memory_fit.hpp"
 
 namespace tickgrid::partition {
 namespace {
@@ -79,6 +80,16 @@ TEST(Cut, GivesEachTileItsOwnWorkerIfThereAreEnough) {
   std::vector<OwnedLoad> pieces;
   for (const TileKey key : {7, 8, 900}) pieces.push_back({{{key, key + 1}, 0, 100}});
   EXPECT_EQ(most_held(cut(pieces, capacities_for(8)), pieces, &RangeLoad::bytes), 100);
+}
+
+TEST(Cut, PartsTwoTilesThatAreEachHeavierThanTheSharedHeadroomAllows) {
+  const std::vector<RangeLoad> load{
+      {{50, 60}, 200'000, MiB}, {{1134, 1135}, 0, 60 * MiB}, {{1339, 1340}, 110'000, 60 * MiB}};
+  std::vector<WorkerCapacity> workers = capacities_for(4, 100 * MiB);
+  share_headroom(load, 0.5, workers);
+  const std::vector<OwnedLoad> pieces{{load[0], ShardId{1}}, {load[1], ShardId{0}}, {load[2], ShardId{0}}};
+  const Table table = cut(pieces, workers);
+  EXPECT_NE(table.owner_of(1134), table.owner_of(1339));
 }
 
 TEST(Cut, KeepsToMemoryWhereCheapTilesAreMany) {

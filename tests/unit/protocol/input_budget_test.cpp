@@ -48,17 +48,17 @@ struct RoomForInputs : testing::Test {
 TEST_F(RoomForInputs, IsNotJudgedWhileTilesThatCountTwiceWouldFillIt) {
   hear(0, kIgnition - 1);
   hear(1, kIgnition - 1);
-  EXPECT_GT(find_input_budget(context).value().free_bytes, 32 * MiB);
+  EXPECT_GT(find_input_budget(context, {}).value().free_bytes, 32 * MiB);
   hear(0, 2 * kIgnition);
-  EXPECT_FALSE(find_input_budget(context));
+  EXPECT_FALSE(find_input_budget(context, {}));
   hear(1, 2 * kIgnition);
-  EXPECT_GT(find_input_budget(context).value().free_bytes, 32 * MiB);
+  EXPECT_GT(find_input_budget(context, {}).value().free_bytes, 32 * MiB);
 }
 
 TEST_F(RoomForInputs, IsNoneInWorkersThatReallyAreFull) {
   hear(0, kIgnition, kCapacityBytes);
   hear(1, 2 * kIgnition, kCapacityBytes);
-  EXPECT_EQ(find_input_budget(context).value().free_bytes, 0);
+  EXPECT_EQ(find_input_budget(context, {}).value().free_bytes, 0);
 }
 
 }  // namespace

@@ -66,10 +66,10 @@ class LargeLog : public testing::Test {
     for (Post* coordinator : cluster.posts_of(Role::coordinator)) coordinator->process.kill();
   }
 
-  /// A large one that ignites nothing.
-  void add_input(u64 number) {
+  /// It ignites nothing.
+  void add_input(u64 number, int key_frames = 2000) {
     std::vector<std::string> keys;
-    for (int n = 0; n < 2000; ++n) keys.push_back(fmt::format("[{},1000000,1000000,0,0]", 10'000'000 + n));
+    for (int n = 0; n < key_frames; ++n) keys.push_back(fmt::format("[{},1000000,1000000,0,0]", 10'000'000 + n));
     const std::string json = fmt::format(R"({{"spot":{{"rounds":1,"keys":[{}]}}}})", fmt::join(keys, ","));
     Post& post = gateway();
     post.process.post([&](Instant at) {
@@ -80,6 +80,7 @@ class LargeLog : public testing::Test {
     const auto* refusal = std::get_if<gateway::Refusal>(&answers.front().result);
     ASSERT_EQ(refusal, nullptr) << refusal->detail;
     log_bytes += json.size();
+    bound_ticks.push_back(std::get<gateway::Done>(answers.front().result).tick);
   }
 
   /// One after another.
@@ -100,6 +101,7 @@ class LargeLog : public testing::Test {
   std::map<std::string_view, u32> log_events;
   Process* leader = nullptr;
   u64 log_bytes = 0;
+  std::vector<Tick> bound_ticks;
   u64 ticks = 0;
   Duration last_tick_at{};
   Duration longest_gap{};
@@ -191,6 +193,46 @@ TEST_F(LargeLog, ANewLeaderSendsALargeEntryOnlyOnce) {
   ASSERT_TRUE(happens_within(4s, "leading"));
   EXPECT_FALSE(happens_within(3s, "leading"));
   EXPECT_EQ(copies[leader->endpoint().address], 1);
+}
+
+TEST_F(LargeLog, EachLargeInputOfABurstHasATickOfItsOwnAndSmallOnesShareIt) {
+  ASSERT_NO_FATAL_FAILURE(add_inputs(1 * MiB));
+  EXPECT_EQ(std::ranges::adjacent_find(bound_ticks), bound_ticks.end());
+  const Tick last = bound_ticks.back();
+  ASSERT_NO_FATAL_FAILURE(add_input(1000, 1));
+  EXPECT_EQ(bound_ticks.back(), last);
+}
+
+class LargeLogOnSharedLinks : public LargeLog {
+ protected:
+  static Plan with_three_workers_each(Plan base) {
+    base.workers_per_node = 3;
+    base.workers = base.run.expected_workers = 3 * kWorkers;
+    return base;
+  }
+
+  LargeLogOnSharedLinks() : LargeLog(with_three_workers_each(slow_plan())) {}
+};
+
+TEST_F(LargeLogOnSharedLinks, ABurstIsTakenNoFasterThanTheSlowestLinkCarriesIt) {
+  ASSERT_TRUE(goes_on_within(20s));
+  world.network.impair(kLastNode, {.bytes_per_s = 500e3});
+  std::string json = R"({"spot":{"rounds":1,"keys":[[10000000,1000000,1000000,0,0]]}})";
+  json.resize(kMaxInputBytes, ' ');
+  constexpr u64 kInputs = 200;
+  Post& post = gateway();
+  for (u64 n = 1; n <= kInputs; ++n) {
+    post.process.post([&, n](Instant at) {
+      post.gateway->ask(at, gateway::RequestId{n}, Command::AddInput{std::to_string(n), json});
+    });
+    within(20ms, [] { return false; });
+  }
+  for (int save = 0; save < 20 && log_events["input_bound"] < kInputs; ++save)
+    ASSERT_TRUE(happens_within(30s, "saved"));
+  EXPECT_EQ(log_events["input_bound"], kInputs);
+  EXPECT_TRUE(happens_within(30s, "saved"));
+  EXPECT_TRUE(goes_on_within(30s));
+  EXPECT_EQ(log_events["generation_begun"], 1);
 }
 
 /// The last worker is a spare, which gets its updates in answer to its heartbeats.

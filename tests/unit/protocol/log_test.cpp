@@ -5,6 +5,7 @@
 #include "base/hash.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/log/stored_log.hpp"
+#include "protocol/roles.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -136,11 +137,20 @@ TEST(Codec, AnEntryOfVersion9KeepsItsHashWhereverItIsSent) {
   EXPECT_THROW(decode<Entry>(char(kOldestStorageVersion - 1) + stored.substr(1)), Violation);
 }
 
+TEST(Codec, OnlyAValueThatNeedsTheNewestVersionIsWrittenInIt) {
+  // The version, and then: no origin, no planned inputs, no checkpoint.
+  EXPECT_EQ(encode(Beginning{}), "\x0a\x92\x92\x90\x90\x90");
+  const std::string paused = encode(Beginning{.is_paused = true});
+  EXPECT_EQ(paused.front(), char(kStorageVersion));
+  EXPECT_TRUE(decode<Beginning>(paused).is_paused);
+  EXPECT_FALSE(decode<Beginning>(encode(Beginning{})).is_paused);
+}
+
 TEST(Codec, RefusesAnotherVersionAndEveryTruncation) {
   std::string bytes = encode(Entry{.schedule = {restart(1, 1, 0), cutover(2, 4)}});
   EXPECT_EQ(encode(decode<Entry>(bytes)), bytes);
   for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_THROW(decode<Entry>(bytes.substr(0, size)), Violation);
-  ++bytes[0];
+  bytes[0] = kStorageVersion + 1;
   EXPECT_THROW(decode<Entry>(bytes), Violation);
 }
 

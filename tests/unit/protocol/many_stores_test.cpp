@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "base/hash.hpp"
+#include "protocol/coordinator/durability/archiver.hpp"
+#include "protocol/coordinator/durability/checkpoints.hpp"
 #include "protocol/coordinator/durability/chunk_placement.hpp"
 #include "protocol/coordinator/durability/copysets.hpp"
 
@@ -78,6 +80,63 @@ struct ManyStores : testing::Test {
   LeaderContext context{options, scenario, detector, etcd, downlink, effects, StoredLog(now, {}, {})};
   std::vector<StoreHeartbeat> stores;
 };
+
+TEST_F(ManyStores, AChunkThatLacksAZoneMissesACopyAndIsGivenOneThere) {
+  LogLossGuard guard(context, now);
+  answer_roll_call(guard);
+  Entry archived;
+  archived.metadata.emplace_back(
+      ArchiveRef{{{ChunkName::Kind::archive, LogIndex{1}}, 1, 1, {StoreId{0}, StoreId{3}, StoreId{1}}}});
+  commit(archived);
+  for (StoreHeartbeat& store : stores) store.assignment = context.state().position().index;
+  hear_stores();
+  ChunkPlacement placement(context, context.copy_counts, guard);
+  context.copy_counts.take(now, context.metadata(), detector);
+  EXPECT_EQ(context.copy_counts.missing_copies(), 1);
+  Entry entry;
+  placement.propose(entry, {});
+  const auto* rehome = find_change<Rehome>(entry.metadata);
+  ASSERT_NE(rehome, nullptr);
+  const auto& [name, homes] = rehome->chunks.at(0);
+  EXPECT_EQ(raw(homes.back()) % 3, 2);
+}
+
+TEST_F(ManyStores, AnArchiveIsNotLoggedOnTheWordOfAStoreThatHasStartedAgain) {
+  options.archive_every = 1;
+  Entry large;
+  large.schedule.emplace_back(Input{.tick = 5, .json = std::string(2 * MiB, ' ')});
+  context.log.append(large, std::nullopt);
+  const auto write_all = [&] {
+    while (context.log.writing() || context.log.preparing_base()) {
+      if (!context.log.writing()) context.log.touch();
+      const Transaction write = context.log.next_transaction(0).value();
+      context.log.handle(now, {write.id, TransactionResult::Outcome::applied, write.puts.back().second});
+    }
+  };
+  write_all();
+  Archiver archiver(context);
+  const auto sync_all = [&] {
+    for (const Send& send : std::exchange(effects.sends, {})) {
+      const auto& part = std::get<ChunkPart>(send.message);
+      for (const StoreHeartbeat& store : stores)
+        archiver.handle(now, ChunkAck{part.name, store.location.id, ChunkAck::State::synced, part.size, part.hash,
+                                      store.incarnation});
+    }
+  };
+  archiver.advance(now);
+  sync_all();
+  Entry entry;
+  ASSERT_FALSE(archiver.propose(entry)) << "the large base is written first";
+  write_all();
+  commit({});
+  for (StoreHeartbeat& store : stores) store.incarnation = Incarnation{100 + raw(store.location.id)};
+  hear_stores();
+  archiver.advance(now);
+  EXPECT_FALSE(archiver.propose(entry));
+  sync_all();
+  archiver.advance(now);
+  EXPECT_TRUE(archiver.propose(entry));
+}
 
 TEST_F(ManyStores, ANewProcessIsCalledEvenIfItHasWitnessedEverything) {
   LogLossGuard guard(context, now);
@@ -260,11 +319,43 @@ TEST_F(ManyStores, EveryCopysetSpansTwoZonesThoughOneZoneHasMostStores) {
 
 TEST_F(ManyStores, WorkersOfAMachineThatIsInTwoCopysetsUseBoth) {
   const auto at = [&](u32 id) { return stores[id].location; };
-  const CheckpointOrder order{.copysets = {{at(0), at(1), at(5)}, {at(3), at(4), at(0)}}};
-  for (const u32 worker : {0, 1}) {
-    EXPECT_EQ(order.copyset_of({.id = WorkerId{worker}, .machine = "0"}), order.copysets[worker]);
-    EXPECT_EQ(order.copyset_of({.id = WorkerId{worker}, .machine = "4"}), order.copysets[1]);
+  const CheckpointOrder order{.copysets = {{at(0), at(1), at(5)}, {at(3), at(4), at(0)}},
+                              .writers = {WorkerId{0}, WorkerId{1}}};
+  EXPECT_NE(order.copyset_of({.id = WorkerId{0}, .machine = "0"}),
+            order.copyset_of({.id = WorkerId{1}, .machine = "0"}));
+  for (const WorkerId worker : order.writers)
+    EXPECT_EQ(order.copyset_of({.id = worker, .machine = "4"}), order.copysets[1]);
+}
+
+TEST_F(ManyStores, WritersWithoutAStoreShareTheCopysetsWhateverTheirIds) {
+  const auto at = [&](u32 id) { return stores[id].location; };
+  CheckpointOrder order{.copysets = {{at(0), at(1), at(2)}, {at(3), at(4), at(5)}},
+                        .writers = {WorkerId{0}, WorkerId{1000}}};
+  std::set<StoreId> used_by_first;
+  for (; order.id < LogIndex{200}; order.id = LogIndex{raw(order.id) + 10}) {
+    EXPECT_NE(order.copyset_of({.id = WorkerId{0}}), order.copyset_of({.id = WorkerId{1000}}));
+    used_by_first.insert(order.copyset_of({.id = WorkerId{0}}).front().id);
   }
+  EXPECT_EQ(used_by_first.size(), 2);
+}
+
+TEST_F(ManyStores, AnAbandonedCheckpointIsDeletedThoughItHasFilledEveryStore) {
+  LogLossGuard guard(context, now);
+  answer_roll_call(guard);
+  Entry ordered;
+  const LogIndex order = successor(context.state().position().index);
+  ordered.schedule.emplace_back(
+      CheckpointOrder{.id = order, .copysets = choose_copysets(context, 0), .writers = {WorkerId{0}}});
+  commit(ordered);
+  const Publisher publisher(context, now);
+  Checkpoints checkpoints(context, context.quarantine, publisher, now);
+  for (StoreHeartbeat& store : stores) store.problem = "no space left on device";
+  hear_stores();
+  Entry entry;
+  for (int review = 0; review < 2; ++review) checkpoints.save(now, entry);
+  commit(entry);
+  ChunkPlacement(context, context.copy_counts, guard).hear(stores.front());
+  EXPECT_GT(take<ChunkAssignment>().at(0).dead_before, order);
 }
 
 TEST_F(ManyStores, ANewHomeIsInAFurtherZoneAndNotBesideAPartner) {

@@ -309,6 +309,35 @@ TEST_F(Routers, BeginToRouteWhenGuestsMakeTheClusterLarge) {
   EXPECT_FALSE(queues.contains({1, 14}) || queues.contains({14, 1}));
 }
 
+TEST_F(Routers, AddNothingInASmallClusterHoweverManyHaveComeAndGone) {
+  start_all(3);
+  for (u32 guest = 3; guest < 16; ++guest) {
+    start(guest);
+    pass(10s);
+    if (guest != 5 && guest != 15) end(guest);
+  }
+  for (const auto& [seat, router] : routers) EXPECT_FALSE(router->is_routing()) << seat;
+  send(5, 15, 1);
+  send(15, 5, 2);
+  pass(2ms);
+  EXPECT_EQ(arrived.size(), 2);
+}
+
+TEST_F(Routers, KeepUsingTheirLinksWhileTheyDialTheirHubs) {
+  start_all(6);
+  const auto is_new = [](u32 from, u32 to) { return Link(from, to) != Link(2, 5) && Link(from, to) != Link(0, 6); };
+  start(6);
+  while (!routers.at(2)->is_routing()) pass(1ms);
+  is_held = [&](Link link) { return is_new(link.first, link.second) && is_new(link.second, link.first); };
+  for (u64 id = 1; id <= 100; ++id) {
+    if (id == 20) is_held = [](Link) { return false; };
+    send(2, 5, id);
+    pass(10ms);
+    ASSERT_EQ((arrived[{2, 5}].size()), id);
+    pass(90ms);
+  }
+}
+
 TEST_F(Routers, SettleThoughTheirFewLinksKeepComingUpAgain) {
   list(16);
   start(0);

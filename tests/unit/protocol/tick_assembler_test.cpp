@@ -93,5 +93,29 @@ TEST_F(TickAssemblerTest, TheAlarmNamesTheEarliestDifferenceEvenIfALaterOneIsSee
   EXPECT_EQ(assembler.agreed(), kNoTick);
 }
 
+auto doubts_from(Tick tick) { return testing::Throws<Dispute>(testing::Field(&Dispute::first_in_doubt, tick)); }
+
+TEST_F(TickAssemblerTest, ADifferenceOutlivesTheRecordThatOvertakesIt) {
+  for (const u32 worker : {0, 1, 2}) report(worker, 0, worker);
+  EXPECT_FALSE(assembler.take_next());
+  commit({Drop{WorkerId{1}}, Seal{3, 0}});
+  EXPECT_THAT([&] { assembler.take_next(); }, doubts_from(0));
+}
+
+TEST_F(TickAssemblerTest, ADifferenceOutlivesARollbackButDoubtsNoTickThatIsComputedAnew) {
+  for (const u32 worker : {0, 1, 2}) report(worker, 0, worker);
+  EXPECT_FALSE(assembler.take_next());
+  commit({Restart{Generation{2}, Epoch{2}, 0, log.schedule().newest().table, *log.schedule().newest().roster}});
+  EXPECT_THAT([&] { assembler.take_next(); }, doubts_from(Alarm::kNoDoubt));
+}
+
+TEST_F(TickAssemblerTest, ReplicasThatBeganATickApartCastDoubtOnTheRecords) {
+  commit({Drop{WorkerId{1}}, Seal{3, 1}});
+  assembler.skip_through(1, {});
+  for (const u32 worker : {0, 2, 3}) report(worker, 2);
+  assembler.add({Generation{1}, 2, WorkerId{1}, {{{.inherited_digest = 7}, {.worker = WorkerId{1}}}}});
+  EXPECT_THAT([&] { assembler.take_next(); }, doubts_from(0));
+}
+
 }  // namespace
 }  // namespace tickgrid::protocol

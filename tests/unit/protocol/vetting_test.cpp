@@ -41,8 +41,7 @@ InputBudget room_for_tiles(u64 tiles) {
           .most_input_memory_bytes = kAmpleBytes,
           .capacity_bytes = kAmpleBytes,
           .free_bytes = bytes,
-          .workers = 2,
-          .needed_through = kLastTick};
+          .workers = 2};
 }
 
 std::vector<Outcome> outcomes(const VettedBatch& batch) {
@@ -57,12 +56,81 @@ TEST(Vetting, EachActivationTakesFromWhatThoseBeforeItLeaveHoweverLateItIs) {
   const VettedBatch batch = vet(*hotspot(), inputs, room_for_tiles(11), kLastTick);
   // The fourth activates no tile that the second does not, and the fifth comes after the run's end.
   EXPECT_THAT(outcomes(batch),
-              ElementsAre(Outcome::done, Outcome::done, Outcome::invalid, Outcome::done, Outcome::done));
+              ElementsAre(Outcome::done, Outcome::done, Outcome::invalid, Outcome::done, Outcome::invalid));
   ASSERT_EQ(batch.reservations.size(), 2);
   EXPECT_EQ(batch.reservations[0].tick, 500'010);
   EXPECT_EQ(batch.reservations[0].bytes, room_for_tiles(4).free_bytes);
   EXPECT_EQ(batch.activations.at(10).count, 4);
   EXPECT_EQ(batch.activations.at(17).count, 0) << "a refused input has stayed in the model";
+}
+
+/// An input lights the first tile, which keeps a memo as large as it says. The step fails on a second.
+struct Hoard {
+  static constexpr std::string_view name = "hoard";
+  struct Cells {
+    Plane<u32> unused;
+  };
+  static constexpr std::tuple fields{Field{"unused", &Cells::unused}};
+  static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
+  static constexpr TileSize tile_size = TileSize::varying;
+  static constexpr std::array totals{Total{"nothing"}};
+  static constexpr std::array omits{Optional::habitable, Optional::pages, Optional::describe};
+
+  explicit Hoard(const Setup& /*setup*/) {}
+  bool ignites(Square square, Tick tick) const { return inputs > 0 && tick == 10 && square.x == 0 && square.y == 0; }
+  void add_input(const Settings& input, Tick tick) {
+    if (std::exchange(latest, tick) > tick) throw UserError("the ticks must rise");
+    if (memo_bytes > 0) throw UserError("there is a hoard already");
+    memo_bytes = std::size_t(input["mib"].number(0, 64)) * MiB;
+    inputs += tick <= 11 ? 1 : 0;
+  }
+  void step(Tile<Hoard>& tile) const {
+    if (inputs > 1) throw std::runtime_error("two hoards in one tile");
+    tile.active()[0] = 1;
+    tile.keep<u8>(std::vector<u8>(memo_bytes));
+  }
+
+  u64 inputs = 0;
+  Tick latest = 0;
+  std::size_t memo_bytes = 0;
+};
+
+std::shared_ptr<const Kernel> hoard() {
+  return grid::read_scenario("test", "model = 'hoard'\nseed = 1\nticks = 99\n[hoard]", std::array{model<Hoard>()}, {})
+      .kernel;
+}
+
+TEST(Vetting, ATrialHasTheEarlierInputsOfItsTick) {
+  const InputBudget room = room_for_tiles(100);
+  const std::vector inputs(2, Input{10, "key", R"({"mib":0})"});
+  EXPECT_THAT(outcomes(vet(*hoard(), inputs, room, kLastTick)), ElementsAre(Outcome::done, Outcome::invalid));
+}
+
+TEST(Vetting, ALiveInputComesBeforeThoseThatArePlannedForLater) {
+  const std::array planned{Input{50, "planned", R"({"mib":0})"}};
+  const std::array inputs{Input{10, "a", R"({"mib":1})"}, Input{10, "b", R"({"mib":0})"}};
+  const VettedBatch batch = vet(*hoard(), inputs, room_for_tiles(1000), kLastTick, {}, {}, planned);
+  ASSERT_THAT(outcomes(batch), ElementsAre(Outcome::invalid, Outcome::done));
+  EXPECT_THAT(batch.refusals[0]->detail, HasSubstr("planned for tick 50"));
+}
+
+TEST(Vetting, ATrialHasTheInputsThatArePlannedForItsTicks) {
+  const std::array planned{Input{11, "planned", R"({"mib":0})"}};
+  const std::array inputs{Input{10, "a", R"({"mib":0})"}};
+  EXPECT_THAT(outcomes(vet(*hoard(), inputs, room_for_tiles(1000), kLastTick, {}, {}, planned)),
+              ElementsAre(Outcome::invalid));
+}
+
+TEST(Vetting, AMemoMustFitInTheFreeRoomAndInOneWorker) {
+  const auto outcome_with = [](u64 free_bytes, u64 workers) {
+    InputBudget room = room_for_tiles(0);
+    room.free_bytes = free_bytes;
+    room.workers = workers;
+    return outcomes(vet(*hoard(), std::array{Input{10, "key", R"({"mib":4})"}}, room, kLastTick))[0];
+  };
+  EXPECT_EQ(outcome_with(8 * MiB, 2), Outcome::done);
+  EXPECT_EQ(outcome_with(3 * MiB, 2), Outcome::invalid);
+  EXPECT_EQ(outcome_with(8 * MiB, kAmpleBytes / (3 * MiB)), Outcome::invalid);
 }
 
 constexpr u32 kEveryCell = 65536;
@@ -93,11 +161,11 @@ TEST(Vetting, AnInputIsWeighedAtItsLargest) {
       spot("[1,5000000,5000000,1000000,0]"),           // a vast disc
       spot("[1,5000000,5000000,100000,99999]"),        // few cells in many tiles
       spot("[900000,5000000,5000000,100000,100000]"),  // a vast ring that has gone out by its last key
-      spot("[2000000000,5000000,5000000,1000000,0]"),  // the run ends while its radius is 500
+      spot("[2000000000,5000000,5000000,1000000,0]"),  // vast only in a run with more ticks
       spot("[50,5000000,5000000,1000,0]"),             // about 830 tiles
       spot("[50,5000000,5000000,1000,0]")};
   const VettedBatch batch = vet(*hotspot(), inputs, room, kLastTick);
-  EXPECT_THAT(outcomes(batch), ElementsAre(Outcome::invalid, Outcome::invalid, Outcome::invalid, Outcome::done,
+  EXPECT_THAT(outcomes(batch), ElementsAre(Outcome::invalid, Outcome::invalid, Outcome::invalid, Outcome::invalid,
                                            Outcome::done, Outcome::invalid));
   ASSERT_FALSE(batch.reservations.empty());
   EXPECT_NEAR(double(batch.reservations.back().growth_bytes) / double(grid::tile_bytes(hotspot()->schema())), 830, 20);
@@ -140,7 +208,7 @@ TEST(Vetting, ASampleOfTheTilesGivesNearlyTheMessagesOfAll) {
   const auto stepper = grid::ShardStepper::create(grid::Shard::create(model->schema(), 1));
   const double sent_bytes = double(grid::step_and_wait(*stepper, {.tick = 10, .model = model}).outcome.sent_bytes);
   const u64 estimate =
-      grid::estimate_sent_bytes(*model, 10, 10, grid::activating_tiles(*model, 10, {&grid::kAllKeys, 1}));
+      grid::estimate_load(*model, 10, 10, grid::activating_tiles(*model, 10, {&grid::kAllKeys, 1})).sent_bytes;
   EXPECT_NEAR(double(estimate), sent_bytes, 0.05 * sent_bytes);
 }
 
@@ -216,6 +284,23 @@ TEST(ActivationLookahead, AJobThatBeganBeforeAnInputSaysNothingOfTheTicksFromTha
   EXPECT_FALSE(lookahead.at(13, newer, kAmpleBytes));
   finish_job();
   EXPECT_THAT(lookahead.at(13, newer, kAmpleBytes), testing::Pointee(testing::Field(&ActivatedTiles::count, 4)));
+}
+
+TEST(Burst, SharesItsSandboxesAndGetsTheSameAnswers) {
+  std::vector<Input> inputs;
+  for (int place = 0; place < 20; ++place) inputs.push_back(four_tiles(place));
+  int sandboxes = 0;
+  const Sandbox counted = [&](const std::function<void()>& work, std::span<std::byte>) {
+    ++sandboxes;
+    work();
+  };
+  const auto answers = [&](const Sandbox& sandbox) {
+    return outcomes(vet(*hotspot(), inputs, room_for_tiles(50), kLastTick, sandbox));
+  };
+  EXPECT_EQ(answers(counted), answers({}));
+  EXPECT_EQ(sandboxes, 2);
+  inputs[3].json = "{}";
+  EXPECT_EQ(answers(counted), answers({}));
 }
 
 }  // namespace

@@ -8,18 +8,23 @@ namespace tickgrid::protocol {
 class IntentKeeper {
  public:
   explicit IntentKeeper(const LeaderContext& context)
-      : context_(context), intent_(context.metadata().intent), commanded_(context.metadata().commanded) {}
+      : context_(context), intent_(context.standing_intent()), commanded_(context.metadata().commanded) {}
 
   /// As it will be in the log.
   Intent intent() const { return intent_; }
 
-  /// Whether it was sent before its gateway knew of the last such command. It may have been held up for any time, so it
-  /// is ignored. If its client is still waiting, the gateway sends it again.
+  /// Whether it would undo an order of which its sender did not know. It may have been held up for any time.
   bool is_outrun(const Command& command) const;
   /// Returns false if it has been obeyed before. `may_be_cold` is that of Recovery.
   bool obey(u64 request, Intent intent, bool may_be_cold);
   void obey(u64 request, Command::Hold hold);
   void suspend(u64 request, bool may_be_cold);
+  /// For a command that is to be obeyed once too, but sets no intent and so outruns no order. False if it is a repeat.
+  bool remember(u64 request);
+  /// Returns false if that stop does not stand.
+  bool note_departure(u64 stop);
+  /// Whether a machine has been let go for the stop that stands.
+  bool has_any_departed() const;
   bool has_logged(u64 request) const;
   /// Whether the log has every command that has been obeyed.
   bool is_logged() const {
@@ -41,6 +46,7 @@ class IntentKeeper {
   const LeaderContext& context_;
   Intent intent_;
   Commanded commanded_;
+  std::optional<u64> last_order_;
 };
 
 }  // namespace tickgrid::protocol

@@ -1,6 +1,7 @@
 // Decides which of a batch of live inputs can be taken: the model must accept each, and the workers must have room.
 #pragma once
 
+#include "partition/load_map.hpp"
 #include "protocol/coordinator/context.hpp"
 #include "protocol/coordinator/ticks/activation_lookahead.hpp"
 
@@ -25,24 +26,31 @@ struct InputBudget {
   u64 growth_bytes = UINT64_MAX;
   /// The MemoryBudget::message_share() for which that capacity allows.
   double message_share = kUsualMessageShare;
-  /// The scenario's last tick. A later launch may go that far, so every ignition until then needs room.
-  Tick needed_through = std::numeric_limits<Tick>::max();
+  /// Where the grid lies, which is taken from `free_bytes` already.
+  std::shared_ptr<const partition::LoadMap> held;
 };
 
 /// According to the log and the workers' heartbeats. Nothing until every worker has said what it holds.
-std::optional<InputBudget> find_input_budget(const LeaderContext& context);
+std::optional<InputBudget> find_input_budget(const LeaderContext& context, std::span<const RangeLoad> known_load);
+
+/// Command::AddInput::sequel, by the inputs' keys.
+using Sequels = std::map<std::string, std::vector<std::string>>;
 
 struct VettedBatch {
   /// For each input in turn: why it is refused, or nothing.
   std::vector<std::optional<CommandReply>> refusals;
   /// The rest is set only if an input was accepted. The model has those that were.
   std::shared_ptr<const Kernel> model;
+  /// The same, without the inputs of later ticks.
+  std::shared_ptr<const Kernel> model_so_far;
   std::vector<Reservation> reservations;
   /// The new model's activations, from the inputs' tick on.
   ActivationsByTick activations;
 };
 
-/// All the inputs have the same tick. This is model code, so only jobs call it.
-VettedBatch vet(const Kernel& model, std::span<const Input> inputs, InputBudget room, Tick last_tick);
+/// The inputs ascend by tick. `later` are planned for ticks after theirs, and the model lacks them, since every
+/// process must add inputs in the order of their ticks. This is model code, so only jobs call it.
+VettedBatch vet(const Kernel& model, std::span<const Input> inputs, const InputBudget& room, Tick last_tick,
+                const Sandbox& sandbox = {}, const Sequels& sequels = {}, std::span<const Input> later = {});
 
 }  // namespace tickgrid::protocol

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/hash.hpp"
-#include "protocol/coordinator/durability/copysets.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -24,17 +23,17 @@ void Archiver::handle(Instant now, const ChunkAck& ack) {
 Instant Archiver::advance(Instant now) {
   const StoredLog& log = context_.log;
   // An upload that makes no progress is begun again, perhaps with other stores.
-  if (current_ && !uploader_.all_durable() && now - current_->progressed_at > kArchiveTimeout) current_.reset();
+  const bool is_stuck = current_ && !uploader_.all_durable() && now - current_->progressed_at > kArchiveTimeout;
+  if (is_stuck || (current_ && is_any_void(context_, uploader_.counted()))) upload(now);
   const bool due = log.links().size() >= context_.options.archive_every || log.bytes_after_base() >= kMostLogBytes;
-  if (due && !current_ && !log.writing() && context_.begun()) begin(now);
+  // The run's own build may be unable to read a base that this one writes.
+  if (due && !current_ && !log.writing() && context_.begun() && !context_.awaits_upgrade()) begin(now);
   return uploader_.advance(now, false, context_.effects);
 }
 
 void Archiver::begin(Instant now) {
-  const std::vector<Copyset> copysets = choose_copysets(context_, 0);
-  if (copysets.empty()) return;
+  if (!can_form_copyset(context_)) return;
   const LogIndex end = context_.state().position().index;
-  const Copyset& copyset = copysets[raw(end) % copysets.size()];
 
   Archive archive{.before = context_.log.base().schedule};
   archive.before.inputs.clear();
@@ -46,17 +45,30 @@ void Archiver::begin(Instant now) {
                          [](const MetadataChange& change) { return std::holds_alternative<Records>(change); });
   }
   const Bytes bytes = Bytes::copy_of(encode(archive));
-  ChunkRef chunk{.name = {ChunkName::Kind::archive, end}, .size = bytes.size(), .hash = hash_bytes(bytes.span())};
-  for (const StoreLocation& store : copyset) chunk.stores.push_back(store.id);
+  const ChunkRef chunk{.name = {ChunkName::Kind::archive, end}, .size = bytes.size(), .hash = hash_bytes(bytes.span())};
+  current_ = {.ref = {chunk, context_.metadata().highest_recorded, context_.schedule().newest().epoch},
+              .image = context_.state().image(),
+              .bytes = bytes};
+  upload(now);
+}
 
+/// Each attempt is of the same archive, since the log may have begun to write its base.
+void Archiver::upload(Instant now) {
+  if (!can_form_copyset(context_)) return;
+  ChunkRef& chunk = current_->ref.chunk;
+  if (current_->attempts > 0) current_->flapping.note_failure(context_, uploader_.counted());
+  const std::vector<Copyset> copysets = current_->flapping.leave_out_of(context_, choose_copysets(context_, 0));
+  const Copyset& copyset = copysets[(raw(chunk.name.entry) + current_->attempts++) % copysets.size()];
+  chunk.stores.clear();
+  for (const StoreLocation& store : copyset) chunk.stores.push_back(store.id);
   uploader_.cancel_all();
-  uploader_.add(chunk, bytes, copyset);
-  current_ = {
-      {chunk, context_.metadata().highest_recorded, context_.schedule().newest().epoch}, context_.state().image(), now};
+  uploader_.add(chunk, current_->bytes, copyset);
+  current_->progressed_at = now;
+  current_->received.clear();
 }
 
 std::optional<RunImage> Archiver::propose(Entry& entry) {
-  if (!current_ || !uploader_.all_durable()) return std::nullopt;
+  if (!current_ || !uploader_.all_durable() || is_any_void(context_, uploader_.counted())) return std::nullopt;
   context_.log.prepare_base(current_->image);
   if (context_.log.preparing_base()) return std::nullopt;
   context_.effects.debug("archived", fmt::format("through entry {}", raw(current_->ref.chunk.name.entry)));

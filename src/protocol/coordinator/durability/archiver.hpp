@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/coordinator/context.hpp"
+#include "protocol/coordinator/durability/copysets.hpp"
 #include "protocol/transfer/uploader.hpp"
 
 namespace tickgrid::protocol {
@@ -27,9 +27,13 @@ class Archiver {
     Instant progressed_at;
     /// The most that each store has ever had of it.
     std::map<StoreId, u64> received;
+    Bytes bytes;
+    u32 attempts = 0;
+    FlappingStores flapping;
   };
 
   void begin(Instant now);
+  void upload(Instant now);
 
   LeaderContext& context_;
   Uploader uploader_{1};

@@ -4,7 +4,6 @@
 
 #include "base/backoff.hpp"
 #include "base/hash.hpp"
-#include "protocol/coordinator/durability/copysets.hpp"
 #include "protocol/coordinator/durability/retention.hpp"
 
 namespace tickgrid::protocol {
@@ -12,12 +11,15 @@ namespace {
 
 constexpr std::string_view kQuorumLost = "a copyset has lost its quorum";
 constexpr std::string_view kWriterGone = "a worker is gone with its part";
+constexpr std::string_view kStoreRestarted = "a store has left or started again, and its copies may be lost";
+constexpr std::string_view kStoreLeaves = "a store is leaving, and the tick is not recorded yet";
 constexpr std::string_view kWriterSlow = "a writer is slow, so its partner is tried";
 /// Progress is a further chunk that counts, or this many bytes at stores that keep up. If they do not, others may.
 constexpr u64 kLeastProgressBytes = 128 * KiB;
 constexpr Duration kSlow = 30s;
-/// A save that has taken this long was bound by its links, and so are its last copies.
-constexpr Duration kLongSave = 5s;
+/// A save that has outlasted both its spread and this was bound by its links, and so are its last copies.
+constexpr Duration kLongSave = 3s;
+constexpr Duration kLongestWaitForLastCopies = 5s;
 constexpr Duration kAfterStoresRecover = 5s;
 /// A replay may put the saving this far in arrears before a checkpoint is ordered.
 constexpr Duration kLongestDelayForReplay = kLongArrears / 3;
@@ -48,27 +50,31 @@ Checkpoints::Checkpoints(const LeaderContext& context, Quarantine& quarantine, c
       ordered_at_(now),
       progressed_at_(now),
       due_at_(now) {
+  // The leader that wrote the manifest may have died before etcd answered.
+  if (!context.saved_is_witnessed())
+    context.effects.info("saved", fmt::format("tick {}", context.state().saved_tick()));
   const std::optional<CheckpointOrder>& order = context.schedule().checkpoint();
-  // An order of storage version 9 names no writers.
   if (!order || order->id <= context.state().saved_order() || order->writers.empty()) return;
   if (std::ranges::count(context.metadata().given_up, order->id, &GivenUp::order) > 0) return;
   current_ = UnderWay{*order};
   observe_saved_tick();
-  for (const StoredLog::Link& link : context.log.links_after(order->id)) {
-    const Records* logged = find_change<Records>(link.entry.metadata);
-    if (logged != nullptr) std::ranges::for_each(logged->records, [&](const TickRecord& one) { observe(one); });
-  }
-  // The tick's summary cannot be found: it was recorded before the checkpoint was ordered, or its record has been
-  // archived.
-  if (!current_->summary && order->tick <= context.schedule().recorded()) current_.reset();
+  if (const std::optional<TickRecord>& record = context.metadata().checkpoint_record) observe(*record);
+  if (!current_->summary && order->tick <= context.schedule().recorded())
+    abandon("an older build has archived its record");
   if (current_) owed_at_ = now + order->spread;
+}
+
+void Checkpoints::abandon(std::string_view why) {
+  if (current_) context_.effects.warn("checkpoint_abandoned", fmt::format("tick {}: {}", current_->order.tick, why));
+  current_.reset();
 }
 
 void Checkpoints::restart(Instant now) {
   saved_at_ = now;
-  current_.reset();
+  abandon("its generation is over");
   trial_.clear();
   blame_.clear();
+  stores_have_failed_ = false;
   slow_writers_.clear();
   put_off_since_.reset();
   last_copies_until_ = now;
@@ -142,34 +148,54 @@ bool Checkpoints::has_lost_its_part(WorkerId writer) const {
          heartbeat.activity.stepped > current_->order.tick;
 }
 
+/// The stores keep a checkpoint's files until the log has a later order, since a new leader might finish it. If those
+/// files have filled them, no real order can follow.
+void Checkpoints::withdraw_abandoned_order(Entry& entry) const {
+  const std::optional<CheckpointOrder>& last = context_.schedule().checkpoint();
+  if (!last || last->writers.empty() || last->id <= context_.state().saved_order() || can_form_copyset(context_))
+    return;
+  entry.schedule.emplace_back(CheckpointOrder{.id = successor(context_.state().position().index), .tick = last->tick});
+}
+
 void Checkpoints::save(Instant now, Entry& entry) {
-  if (!current_) return;
+  if (!current_) return withdraw_abandoned_order(entry);
+  // Nothing bounds the wait for a tick, and little has been uploaded before it is recorded.
+  if (publisher_.recorded() < current_->order.tick && holds_back_a_store()) {
+    due_at_ = now;
+    return abandon(kStoreLeaves);
+  }
   note_progress(now);
   note_trouble(now);
   probe_stores(now);
-  if (current_->summary && current_->parts.size() == current_->order.writers.size()) {
-    if (!context_.saved_is_witnessed() || publisher_.recorded() < current_->order.tick) return;
+  if (current_->summary && current_->parts.size() == current_->order.writers.size() &&
+      !is_any_void(context_, counted())) {
+    // One that has lost its copies before it was announced may never be.
+    const bool is_spoilt =
+        saves_on_three(context_.metadata(), context_.options.planned_witnesses()) && context_.saved_is_in_danger();
+    if (!(context_.saved_is_witnessed() || is_spoilt) || publisher_.recorded() < current_->order.tick) return;
     if (!write_manifest(entry)) return;
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
     const Duration every = context_.options.checkpoint_every;
-    const Duration for_last_copies = age(now) > kLongSave ? std::min(age(now) / 2, kLongSave) : 0s;
+    const Duration for_last_copies =
+        age(now) > std::max(current_->order.spread, kLongSave) ? std::min(age(now), kLongestWaitForLastCopies) : 0s;
     last_copies_until_ = now + for_last_copies;
     owed_at_ = every > Duration{}
                    ? std::clamp(last_copies_until_, due_at_, due_at_ + for_last_copies) + spread_of(every)
                    : kNever;
+    flapping_ = {};
     current_.reset();
     saved_at_ = ordered_at_;
     failures_ = 0;
     stores_have_failed_ = false;
     blame_.clear();
   } else if (const std::string_view why = hopeless(now); !why.empty()) {
-    context_.effects.warn("checkpoint_abandoned", fmt::format("tick {}: {}", current_->order.tick, why));
     blame(now, stuck_writers(now));
     if (why == kWriterSlow) slow_writers_.insert(find_slow_writer(now).value());
+    flapping_.note_failure(context_, why == kStoreRestarted ? counted() : std::vector<SyncedCopy>{});
     due_at_ = now;
-    current_.reset();
+    abandon(why);
     ++failures_;
-    stores_have_failed_ |= why != kWriterGone && why != kWriterSlow;
+    stores_have_failed_ |= why != kWriterGone && why != kWriterSlow && why != kStoreRestarted;
   }
 }
 
@@ -248,13 +274,21 @@ Roster Checkpoints::stuck_writers(Instant now) const {
     const WorkerHeartbeat* heartbeat = heartbeat_of(writer);
     if (heartbeat == nullptr || heartbeat->stuck_order != current_->order.id) return {};
     // A link that is known to be slow can take longer over one part than any probe waits.
-    if (quarantine_.doubts_link_of(heartbeat->member.machine)) return {};
+    if (quarantine_.doubts_link_of(heartbeat->member.machine) && !current_->cut_off.contains(writer)) return {};
     stuck.push_back(heartbeat->member);
   }
   return stuck;
 }
 
 void Checkpoints::probe_stores(Instant now) {
+  current_->cut_off.clear();
+  for (const WorkerId writer : current_->order.writers) {
+    const WorkerHeartbeat* heartbeat = awaits(writer) ? heartbeat_of(writer) : nullptr;
+    if (heartbeat != nullptr && heartbeat->stuck_order == current_->order.id &&
+        quarantine_.doubts_link_of(heartbeat->member.machine) &&
+        quarantine_.paths().to_stores(now, heartbeat->member, context_.detector) == PathTests::Reach::none)
+      current_->cut_off.insert(writer);
+  }
   std::vector<Copyset> silent;
   for (const Member& writer : stuck_writers(now)) {
     const Copyset& stores = current_->order.copyset_of(writer);
@@ -307,6 +341,7 @@ void Checkpoints::blame(Instant now, Roster stuck) {
 
 std::string Checkpoints::problem(Instant now) const {
   if (!blame_.empty()) return blame_;
+  if (!context_.copy_counts.obstacle().empty()) return context_.copy_counts.obstacle();
   const bool slow = current_ && age(now) > current_->order.spread + kSlow;
   return slow || stores_have_failed_ ? "the last checkpoint is not reaching the stores" : "";
 }
@@ -343,10 +378,17 @@ std::optional<WorkerId> Checkpoints::find_slow_writer(Instant now) const {
   return id;
 }
 
+std::vector<SyncedCopy> Checkpoints::counted() const {
+  std::vector<SyncedCopy> copies;
+  for (const auto& [writer, part] : current_->parts) std::ranges::copy(part.synced, std::back_inserter(copies));
+  return copies;
+}
+
 std::string_view Checkpoints::hopeless(Instant now) const {
   for (const Copyset& stores : current_->order.copysets) {
     if (!has_quorum(context_, stores)) return kQuorumLost;
   }
+  if (is_any_void(context_, counted())) return kStoreRestarted;
   if (!current_->summary) return {};
   if (std::ranges::any_of(current_->order.writers, [&](WorkerId writer) { return has_lost_its_part(writer); }))
     return kWriterGone;
@@ -386,12 +428,20 @@ bool Checkpoints::holds(WorkerId worker, Tick tick) const {
   return heartbeat != nullptr && heartbeat->whole_tick == tick;
 }
 
+bool Checkpoints::holds_back_a_store() const {
+  return std::ranges::any_of(current_->order.copysets, [&](const Copyset& stores) {
+    return std::ranges::any_of(stores,
+                               [&](const StoreLocation& store) { return context_.copy_counts.may_leave(store.id); });
+  });
+}
+
 bool Checkpoints::is_waited_for() const {
   const auto waits_to_exit = [&](const auto& worker) {
     const WorkerHeartbeat& heartbeat = worker.second.heartbeat;
     return heartbeat.leaving && !context_.is_needed(heartbeat.member) && awaits(worker.first);
   };
-  return requested_ > context_.state().saved_tick() || std::ranges::any_of(context_.detector.workers(), waits_to_exit);
+  return requested_ > context_.state().saved_tick() || holds_back_a_store() ||
+         std::ranges::any_of(context_.detector.workers(), waits_to_exit);
 }
 
 void Checkpoints::hurry_if_waited_for(Entry& entry) {
@@ -441,7 +491,7 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
   const Duration waited = is_routine ? std::min(now - put_off_since_.value_or(now), longest_wait_of(every)) : 0s;
   CheckpointOrder order{.id = successor(context_.state().position().index),
                         .tick = tick,
-                        .copysets = choose_copysets(context_, failures_),
+                        .copysets = flapping_.leave_out_of(context_, choose_copysets(context_, failures_)),
                         .spread = is_urgent ? Duration{} : spread_of(every) - waited};
   for (const ReplicaSet& shard : *next.shards) order.writers.push_back(choose_writer(shard, order));
   std::ranges::sort(order.writers);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/coordinator/durability/copysets.hpp"
 #include "protocol/coordinator/health/store_probe.hpp"
 #include "protocol/coordinator/ticks/publisher.hpp"
 
@@ -20,7 +21,7 @@ class Checkpoints {
   void restart(Instant now);
   /// A Rebuild has made the order void. Until the next save, its heir has no log for another.
   void note_rebuild(Instant now) {
-    current_.reset();
+    abandon("a shard is being rebuilt");
     due_at_ = std::min(due_at_, now);
     last_copies_until_ = now;
   }
@@ -77,6 +78,8 @@ class Checkpoints {
     bool is_trial = false;
     /// For as long as writers are stuck.
     std::optional<StoreProbe> probe;
+    /// Stuck writers whose links are known to be slow, but that have been seen to reach no store at all.
+    std::set<WorkerId> cut_off;
     u32 probes = 0;
   };
 
@@ -84,7 +87,9 @@ class Checkpoints {
   Instant next_owed_at() const;
   /// Whether the worker rests on this tick, so that it could save it again.
   bool holds(WorkerId worker, Tick tick) const;
-  /// Whether a save, or a worker that could otherwise exit, is waiting for the checkpoint under way.
+  /// Whether the checkpoint under way goes to a store that could otherwise leave.
+  bool holds_back_a_store() const;
+  /// Whether a save, or a process that could otherwise exit, is waiting for the checkpoint under way.
   bool is_waited_for() const;
   /// Gives the same order again, with no time to be spread over.
   void hurry_if_waited_for(Entry& entry);
@@ -96,6 +101,8 @@ class Checkpoints {
   bool ticks_are_slow() const;
   bool waits_for_last_copies(Instant now) const;
   bool waits_for_newer_tick(Instant now);
+  void abandon(std::string_view why);
+  void withdraw_abandoned_order(Entry& entry) const;
   void begin(Instant now, CheckpointOrder order);
   /// A tick that is saved again keeps its summary and its epoch.
   void observe_saved_tick();
@@ -110,6 +117,8 @@ class Checkpoints {
   std::vector<Copyset> working_copysets() const;
   void blame(Instant now, Roster stuck);
   std::optional<WorkerId> find_slow_writer(Instant now) const;
+  /// The words on which the parts rest.
+  std::vector<SyncedCopy> counted() const;
   std::string_view hopeless(Instant now) const;
   Manifest assemble() const;
   /// Adds as much of the manifest as one entry takes. Returns whether that was the last of it.
@@ -140,6 +149,7 @@ class Checkpoints {
   /// The copysets that took a part when a failure may have been the stores' fault. The next attempt is a trial on these
   /// alone.
   std::vector<Copyset> trial_;
+  FlappingStores flapping_;
   /// For the rest of the generation, their partners write instead.
   std::set<WorkerId> slow_writers_;
   /// Of the last failure, if writers were stuck.

@@ -31,20 +31,19 @@ class ChunkCopyCounts {
     StoreId store{};
     /// The first ChunkAssignment that asks for it.
     LogIndex asked_in{};
-    /// This leader has seen the chunk count, and the store has not spoken of it since.
-    bool is_fresh = false;
     State state = State::untold;
     Standing standing = Standing::staying;
     /// Equal for the stores of one failure_domain(), so all the machines that are not lasting count as one.
     std::size_t machine = 0;
+    std::size_t zone = 0;
     /// When it was last held, or had nowhere to come from, or its store was seen to catch up.
     Instant excused_at = kNever;
     /// Its store has long failed to fetch it.
     bool is_overdue = false;
   };
 
-  /// A store keeps the files of a chunk for which it is no longer listed, even once it is retired. So if none of a
-  /// chunk's own stores can supply it, all the others are asked.
+  /// A store may still have the file of a chunk for which it is no longer listed, even once it is retired. So if none
+  /// of a chunk's own stores can supply it, all the others are asked.
   struct Search {
     /// The processes that have no such file. The next may have another disk.
     std::set<Incarnation> denials;
@@ -66,14 +65,16 @@ class ChunkCopyCounts {
     u64 hash = 0;
     std::vector<Copy> copies;
     Search search;
-    /// It has all its copies, and each is held by a store that stays. Only news from one of those can change that.
+    /// It has all its copies, in enough zones, and each is held by a store that stays.
     bool is_settled = false;
 
     /// On how many separate machines there is a copy that passes the test.
-    std::size_t machines(auto&& test) const {
+    std::size_t machines(auto&& test) const { return places(&Copy::machine, test); }
+    std::size_t zones(auto&& test) const { return places(&Copy::zone, test); }
+    std::size_t places(std::size_t Copy::*place, auto&& test) const {
       std::size_t count = 0;
       for (auto copy = copies.begin(); copy != copies.end(); ++copy) {
-        const auto is_beside = [&](const Copy& other) { return other.machine == copy->machine && test(other); };
+        const auto is_beside = [&](const Copy& other) { return other.*place == (*copy).*place && test(other); };
         count += test(*copy) && std::none_of(copies.begin(), copy, is_beside);
       }
       return count;
@@ -82,8 +83,10 @@ class ChunkCopyCounts {
 
   using NamedChunk = std::pair<ChunkName, Chunk>;
 
-  /// Call when the log has changed the chunks or their stores. `counted` is the order of a manifest that it has added.
-  void list(const RunState& log, LogIndex counted = {});
+  explicit ChunkCopyCounts(std::size_t expected_witnesses) : expected_witnesses_(expected_witnesses) {}
+
+  /// Call when the log has changed the chunks or their stores.
+  void list(const RunState& log);
   /// The next take() is not put off.
   void hasten() { due_at_ = Instant::min(); }
   /// From now on, a store vouches for the saved tick only once it has carried out this ChunkAssignment::inspection.
@@ -98,25 +101,30 @@ class ChunkCopyCounts {
   auto unsettled_chunks() const {
     return unsettled_ | std::views::transform([this](std::size_t at) -> const NamedChunk& { return chunks_[at]; });
   }
+  /// False if the log does not list it.
+  bool is_settled(const ChunkName& name) const;
   /// Whether the store has asked to leave, and enough others stay for it to be let go.
   bool may_leave(StoreId store) const { return leavers_.contains(store); }
+  /// zones_to_span() of the lasting stores that can take a copy. Each zone that a chunk lacks is a missing copy.
+  std::size_t zones_wanted() const { return zones_wanted_; }
   /// Rises each time that the census is taken.
   u64 round() const { return round_; }
   /// Of three for each chunk of the saved tick and each archive.
   u64 missing_copies() const { return missing_copies_; }
   /// Whether every chunk of this checkpoint is known to be on two machines that are up.
   bool vouches_for(LogIndex order) const { return !unproven_.contains(order); }
+  /// Whether this checkpoint is the saved one, and would outlast the loss of two disks if those are a minority.
+  bool may_announce(LogIndex order) const { return order == announceable_; }
   /// In words for the operator, if a chunk of the saved tick is known not to be. Otherwise empty.
   const std::string& danger() const { return danger_; }
+  /// In words for the operator, if the announcement waits for stores that fetch nothing. Otherwise empty.
+  const std::string& obstacle() const { return obstacle_; }
   /// Whether, for some chunk of the saved tick, its own stores have no sound copy, and the search has found none.
   bool has_lost_saved_tick() const { return has_lost_saved_tick_; }
+  /// Whether this checkpoint, which awaits its third copies, cannot be loaded now, while the announced one can.
+  bool is_stranded(LogIndex order) const { return order == stranded_; }
 
  private:
-  struct Progress {
-    u64 missing_chunks = 0;
-    Instant at = Instant::min();
-  };
-
   /// What a store has last said, and what is expected of it.
   struct Testimony {
     /// Unless it is silent.
@@ -124,6 +132,7 @@ class ChunkCopyCounts {
     Standing standing = Standing::gone;
     bool has_hung_disk = false;
     std::size_t machine = 0;
+    std::size_t zone = 0;
     LogIndex assignment{};
     bool has_inspected = false;
     std::map<ChunkName, Shortfall::Cause> shortfalls;
@@ -144,25 +153,37 @@ class ChunkCopyCounts {
   News adopt(Testimonies testimonies);
   const Testimony& testimony_of(StoreId store) const;
   void unsettle(const boost::unordered_flat_set<StoreId>& stores);
-  void recount(Instant now, const ChunkName& name, Chunk& chunk);
+  void recount(Instant now, const ChunkName& name, Chunk& chunk, bool is_awaited);
   void review_searches(const RunMetadata& metadata, const FailureDetector& detector, bool reopens);
+  /// Whether some chunk of the saved tick is held on fewer machines.
+  bool lacks_copies(std::size_t wanted) const;
+  bool can_load_only_previous() const;
+  /// For how long the copy has been due while its store has fetched nothing.
+  Duration idle_for(Instant now, const Copy& copy) const;
+  std::string describe_obstacle(Instant now, Tick tick, std::size_t wanted) const;
   void sum_up(const RunMetadata& metadata);
 
+  std::size_t expected_witnesses_;
   std::vector<NamedChunk> chunks_;
   /// Their places in `chunks_`, ascending.
   std::vector<std::size_t> unsettled_;
   /// No copy was asked for in a later entry.
   LogIndex listed_in_{};
   Testimonies testimonies_;
-  boost::unordered_flat_map<StoreId, Progress> progress_;
+  /// When each store last came to hold a chunk that it had said it lacked.
+  boost::unordered_flat_map<StoreId, Instant> fetched_at_;
   Instant taken_at_;
   std::set<StoreId> leavers_;
   Instant due_at_ = Instant::min();
   u64 inspection_ = 0;
   u64 round_ = 0;
+  std::size_t zones_wanted_ = 0;
   u64 missing_copies_ = 0;
   std::set<LogIndex> unproven_;
+  LogIndex announceable_{};
+  std::optional<LogIndex> stranded_;
   std::string danger_;
+  std::string obstacle_;
   bool has_lost_saved_tick_ = false;
 };
 

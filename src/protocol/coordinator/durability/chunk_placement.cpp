@@ -26,6 +26,17 @@ bool is_home(const Copy& copy) { return copy.standing == Standing::staying && !c
 
 bool is_settled(const Copy& copy) { return is_held(copy) && is_home(copy); }
 
+/// Including the retired ones that a chunk still names.
+std::set<StoreId> lasting_stores(const RunMetadata& metadata) {
+  std::set<StoreId> lasting;
+  for (const auto* list : {&metadata.stores, &metadata.retired_stores}) {
+    for (const StoreLocation& store : *list) {
+      if (store.is_lasting) lasting.insert(store.id);
+    }
+  }
+  return lasting;
+}
+
 }  // namespace
 
 ChunkPlacement::ChunkPlacement(const LeaderContext& context, ChunkCopyCounts& copy_counts,
@@ -39,8 +50,25 @@ ChunkPlacement::ChunkPlacement(const LeaderContext& context, ChunkCopyCounts& co
 }
 
 void ChunkPlacement::hear(const StoreHeartbeat& heartbeat) {
-  if (heartbeat.assignment < nothing_.version || heartbeat.inspection < nothing_.inspection)
-    context_.downlink.send(heartbeat.location.address, assignment_of(heartbeat.location.id));
+  std::vector<ChunkName> surplus = surplus_of(heartbeat);
+  if (heartbeat.assignment >= nothing_.version && heartbeat.inspection >= nothing_.inspection && surplus.empty())
+    return;
+  ChunkAssignment assignment = assignment_of(heartbeat.location.id);
+  assignment.surplus = std::move(surplus);
+  context_.downlink.send(heartbeat.location.address, std::move(assignment));
+}
+
+std::vector<ChunkName> ChunkPlacement::surplus_of(const StoreHeartbeat& store) const {
+  if (store.unassigned.empty() || store.leaving || !loss_guard_.is_witnessed(rearranged_in_)) return {};
+  std::vector<ChunkName> surplus;
+  std::ranges::copy_if(store.unassigned, std::back_inserter(surplus), [&](const ChunkName& name) {
+    // A snapshot may be reading it from the stores that it used to have.
+    const auto pins_it = [&](const auto& gateway) {
+      return std::ranges::count(gateway.second.heartbeat.pinned_checkpoints, name.entry) > 0;
+    };
+    return copy_counts_.is_settled(name) && std::ranges::none_of(context_.detector.gateways(), pins_it);
+  });
+  return surplus;
 }
 
 void ChunkPlacement::hear(const Address& from, const ChunkPart& part) {
@@ -67,16 +95,14 @@ void ChunkPlacement::committed(const Entry& entry) {
     return !std::holds_alternative<Records>(change) && !std::holds_alternative<SealLimit>(change) &&
            !std::holds_alternative<Witnessed>(change) && !std::holds_alternative<ManifestPart>(change);
   };
-  const auto* manifest = find_change<Manifest>(entry.metadata);
-  if (has_any<Manifest, Previous, ArchiveRef, Rehome, Retirement>(entry))
-    list_chunks(manifest != nullptr ? manifest->order : LogIndex{});
+  if (has_any<Manifest, Previous, ArchiveRef, Rehome, Retirement>(entry)) list_chunks();
   if (std::ranges::any_of(entry.metadata, bears_on_stores) || find_change<CheckpointOrder>(entry.schedule) != nullptr)
     revise_assignments();
   if (std::exchange(is_changing_witnesses_, false) || has_any<Rehome, Retirement>(entry)) rearranged_in_ = entry.index;
 }
 
-void ChunkPlacement::list_chunks(LogIndex counted) {
-  copy_counts_.list(context_.state(), counted);
+void ChunkPlacement::list_chunks() {
+  copy_counts_.list(context_.state());
   chunks_of_.clear();
   const auto add = [&](const ChunkRef& chunk) {
     for (const StoreId holder : chunk.stores) chunks_of_[holder].push_back(&chunk);
@@ -234,14 +260,19 @@ Rehome ChunkPlacement::find_homes(std::span<const StoreLocation> hosts) const {
   if (!context_.begun()) return {};
   const HomeFinder finder(context_.schedule().newest(), hosts);
   const std::size_t left_behind = copies_to_leave_behind(hosts);
+  const std::size_t zones = copy_counts_.zones_wanted();
+  const std::set<StoreId> lasting = lasting_stores(context_.metadata());
   Rehome rehome;
   for (const auto& [name, chunk] : copy_counts_.unsettled_chunks()) {
-    const auto is_surplus = [&, settled = chunk.machines(is_settled)](const Copy& copy) {
+    const auto is_surplus = [&, use = chunk.use, settled = chunk.machines(is_settled)](const Copy& copy) {
+      // A silent store keeps its file, which may yet become the last copy.
+      if (use == Use::saved && copy.state == State::out_of_reach && lasting.contains(copy.store)) return false;
       return !is_home(copy) && settled >= (copy.standing == Standing::leaving ? left_behind : kCopies);
     };
     const bool has_surplus = std::ranges::any_of(chunk.copies, is_surplus);
     const bool has_source = std::ranges::count(chunk.copies, State::held, &Copy::state) > 0;
-    if (!has_surplus && (chunk.machines(is_home) >= kCopies || !has_source)) continue;
+    const bool is_placed = chunk.machines(is_home) >= kCopies && chunk.zones(is_home) >= zones;
+    if (!has_surplus && (is_placed || !has_source)) continue;
 
     std::vector<StoreId> stores;
     std::vector<const StoreLocation*> homes;
@@ -249,7 +280,7 @@ Rehome ChunkPlacement::find_homes(std::span<const StoreLocation> hosts) const {
       if (is_home(copy) && stores_.contains(copy.store)) homes.push_back(&stores_.at(copy.store));
       if (!is_surplus(copy)) stores.push_back(copy.store);
     }
-    finder.add_homes(std::move(homes), stores);
+    finder.add_homes(std::move(homes), stores, zones);
     if (has_surplus || stores.size() != chunk.copies.size()) rehome.chunks.push_back({name, std::move(stores)});
     if (rehome.chunks.size() == kMostRehomedAtOnce) break;
   }
@@ -289,7 +320,10 @@ void ChunkPlacement::retire(Entry& entry, std::span<const StoreLocation> hosts,
   bool is_next_turn = loss_guard_.is_witnessed(rearranged_in_);
   for (const StoreLocation& store : context_.metadata().stores) {
     const bool is_silent = detector.has_given_up_on(store.id);
-    const bool is_lost = is_silent || detector.has_dead_disk(store.id);
+    // A store that says that it cannot write is given time to recover only if the run can go on meanwhile.
+    const auto heard = detector.stores().find(store.id);
+    const bool cannot_write = heard != detector.stores().end() && !heard->second.heartbeat.problem.empty();
+    const bool is_lost = is_silent || detector.has_dead_disk(store.id) || (is_urgent && cannot_write);
     const bool may_leave = copy_counts_.may_leave(store.id) && is_next_turn;
     if (!is_lost && !may_leave) continue;
     if (store.is_lasting && lasting.size() < (may_leave ? copies_to_leave_behind(lasting) : kCopies)) continue;
@@ -297,7 +331,9 @@ void ChunkPlacement::retire(Entry& entry, std::span<const StoreLocation> hosts,
     const bool is_in_use = needed->contains(store.id) || (!is_silent && receiving.contains(store.id));
     if (is_in_use && !(is_lost && is_urgent)) continue;
     context_.effects.warn("store_retired", fmt::format("the run does without store {}", raw(store.id)));
-    entry.metadata.emplace_back(Retirement{store.id});
+    // Until an upgrade is approved, the log must stay in a form that the run's own build reads.
+    const bool may_return = !copy_counts_.may_leave(store.id) && !context_.awaits_upgrade();
+    entry.metadata.emplace_back(Retirement{.store = store.id, .may_return = may_return});
     if (store.is_lasting && may_leave) return;
     is_next_turn &= !store.is_lasting;
   }

@@ -5,7 +5,8 @@
 namespace tickgrid::protocol {
 
 /// Looks after the stores. It tells each what to hold, and gives a chunk more homes until it is on three machines that
-/// are staying. Only then does the chunk cease to name a store that is gone or leaving.
+/// are staying. Only then does the chunk cease to name a store that is gone or leaving. The saved tick goes on
+/// naming a lasting store that is silent.
 class ChunkPlacement {
  public:
   ChunkPlacement(const LeaderContext& context, ChunkCopyCounts& copy_counts, const LogLossGuard& loss_guard);
@@ -21,9 +22,10 @@ class ChunkPlacement {
   void propose(Entry& entry, const std::set<StoreId>& receiving);
 
  private:
-  void list_chunks(LogIndex counted = {});
+  void list_chunks();
   void revise_assignments();
   ChunkAssignment assignment_of(StoreId store) const;
+  std::vector<ChunkName> surplus_of(const StoreHeartbeat& store) const;
   void enlist(Entry& entry) const;
   /// Lists a store anew that has become lasting, or has ceased to be. Returns whether it has done so.
   bool change_a_witness(Entry& entry);

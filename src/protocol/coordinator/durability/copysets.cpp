@@ -63,17 +63,6 @@ std::vector<StoreLocation> stores_to_use(const LeaderContext& context) {
   return stores;
 }
 
-/// A chunk counts once two stores have it, so even two in one zone are avoided. But the last few stores of a third zone
-/// could not take a copy of everything.
-std::size_t zones_to_span(const std::vector<StoreLocation>& stores) {
-  constexpr std::size_t kMostOverload = 4;
-  std::map<std::string_view, std::size_t> sizes;
-  std::size_t largest = 0;
-  for (const StoreLocation& store : stores) largest = std::max(largest, ++sizes[store.zone]);
-  const auto is_able = [&](const auto& zone) { return kMostOverload * zone.second >= largest; };
-  return std::clamp<std::size_t>(std::ranges::count_if(sizes, is_able), std::min(sizes.size(), kQuorum), kCopies);
-}
-
 /// Every store is in some copyset. One that would be short is filled up with stores that are in another already.
 /// Stores from a further zone come first, since skipping a partner would otherwise lead back to the same zone. If none
 /// is left, one is used again, so that no copyset is lost with a zone.
@@ -151,6 +140,33 @@ bool has_quorum(const LeaderContext& context, const Copyset& copyset) {
   return std::cmp_greater_equal(std::ranges::count_if(copyset, is_usable), kQuorum);
 }
 
+bool is_any_void(const LeaderContext& context, std::span<const SyncedCopy> copies) {
+  return std::ranges::any_of(copies, [&](const SyncedCopy& copy) {
+    const FailureDetector& detector = context.detector;
+    const bool may_be_retired = !detector.stores().contains(copy.store) || detector.is_leaving(copy.store);
+    return detector.is_replaced(copy.store, copy.process) ||
+           (may_be_retired && std::ranges::count(context.metadata().stores, copy.store, &StoreLocation::id) == 0);
+  });
+}
+
+void FlappingStores::note_failure(const LeaderContext& context, std::span<const SyncedCopy> copies) {
+  std::set<StoreId> stores;
+  for (const SyncedCopy& copy : copies) {
+    if (is_any_void(context, {&copy, 1})) stores.insert(copy.store);
+  }
+  if (stores.empty()) voided_by_.clear();
+  voided_by_.merge(stores);
+}
+
+std::vector<Copyset> FlappingStores::leave_out_of(const LeaderContext& context, std::vector<Copyset> copysets) const {
+  for (Copyset& stores : copysets) {
+    Copyset steady = stores;
+    std::erase_if(steady, [&](const StoreLocation& store) { return voided_by_.count(store.id) > 1; });
+    if (has_quorum(context, steady)) stores = std::move(steady);
+  }
+  return copysets;
+}
+
 void assign_missing_copies(const LeaderContext& context, ChunkRef& chunk) {
   if (chunk.size == 0 || chunk.stores.size() >= kCopies) return;
   const std::vector<StoreLocation>& known = context.metadata().stores;
@@ -171,7 +187,8 @@ HomeFinder::HomeFinder(const Layout& layout, std::span<const StoreLocation> host
   for (const StoreLocation& host : hosts) zones_.insert(host.zone);
 }
 
-void HomeFinder::add_homes(std::vector<const StoreLocation*> homes, std::vector<StoreId>& stores) const {
+void HomeFinder::add_homes(std::vector<const StoreLocation*> homes, std::vector<StoreId>& stores,
+                           std::size_t zones) const {
   // The chunks of one copyset stay together, and those of different ones go to different stores.
   const std::size_t first = hash_bytes(std::as_bytes(std::span(stores))) % std::max<std::size_t>(lasting_, 1);
   std::set<std::string_view> machines;
@@ -181,6 +198,12 @@ void HomeFinder::add_homes(std::vector<const StoreLocation*> homes, std::vector<
     if (host == nullptr) return;
     homes.push_back(host);
     stores.push_back(host->id);
+  }
+  std::set<std::string_view> spanned;
+  for (const StoreLocation* home : homes) spanned.insert(home->zone);
+  for (std::size_t tried = 0; tried < lasting_ && spanned.size() < zones; ++tried) {
+    const StoreLocation& host = hosts_[(first + tried) % lasting_];
+    if (std::ranges::count(stores, host.id) == 0 && spanned.insert(host.zone).second) stores.push_back(host.id);
   }
 }
 

@@ -15,6 +15,15 @@ bool do_enough_stores_stay(const RunMetadata& metadata, const FailureDetector& d
   return machines.size() >= kCopies || (machines.size() >= kQuorum && are_quorum(staying, metadata));
 }
 
+std::size_t zones_to_span(const std::vector<StoreLocation>& stores) {
+  constexpr std::size_t kMostOverload = 4;
+  std::map<std::string_view, std::size_t> sizes;
+  std::size_t largest = 0;
+  for (const StoreLocation& store : stores) largest = std::max(largest, ++sizes[store.zone]);
+  const auto is_able = [&](const auto& zone) { return kMostOverload * zone.second >= largest; };
+  return std::clamp<std::size_t>(std::ranges::count_if(sizes, is_able), std::min(sizes.size(), kQuorum), kCopies);
+}
+
 std::vector<Copyset> spread_copysets(std::vector<StoreLocation> stores, u32 rotation) {
   const auto others = std::ranges::stable_partition(stores, &StoreLocation::is_lasting);
   const std::span lasting(stores.begin(), others.begin());

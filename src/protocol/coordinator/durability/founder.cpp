@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "protocol/coordinator/durability/copysets.hpp"
 #include "protocol/coordinator/durability/retention.hpp"
 
 namespace tickgrid::protocol {
@@ -26,11 +25,22 @@ void Founder::handle(Instant now, const ChunkAck& ack) {
 
 Instant Founder::advance(Instant now) {
   if (!context_.awaits_founding()) return uploader_.advance(now, false, context_.effects);
+  if (is_any_void(context_, counted_) || is_any_void(context_, uploader_.counted())) {
+    std::ranges::copy(uploader_.counted(), std::back_inserter(counted_));
+    flapping_.note_failure(context_, counted_);
+    stored_.clear();
+    counted_.clear();
+    uploading_.clear();
+    uploader_.cancel_all();
+    reading_.cancel();
+  }
   if (uploader_.all_durable()) {
     std::ranges::move(std::exchange(uploading_, {}), std::back_inserter(stored_));
   } else if (now - progressed_at_ > kArchiveTimeout) {
     // The batch is begun again, perhaps with other stores.
     ++failures_;
+    flapping_ = {};
+    std::ranges::copy(uploader_.counted(), std::back_inserter(counted_));
     uploading_.clear();
     uploader_.cancel_all();
   }
@@ -62,7 +72,7 @@ void Founder::handle(Instant now, JobOutput& output) {
   if (batch == nullptr) return;
   if (batch->error != std::exchange(error_, batch->error) && !error_.empty())
     context_.effects.error("snapshot_unreadable", error_);
-  const std::vector<Copyset> copysets = choose_copysets(context_, failures_);
+  const std::vector<Copyset> copysets = flapping_.leave_out_of(context_, choose_copysets(context_, failures_));
   if (!error_.empty() || copysets.empty()) {
     read_at_ = now + kReadAgainAfter;
     return;
@@ -84,7 +94,8 @@ void Founder::handle(Instant now, JobOutput& output) {
 
 void Founder::propose(Entry& entry) {
   if (!context_.awaits_founding() || !remaining().empty() || !can_form_copyset(context_)) return;
-  const auto& [founding, checkpoint] = *context_.options.beginning;
+  if (!context_.options.beginning_error.empty()) return;
+  const auto& [founding, checkpoint, is_paused] = *context_.options.beginning;
   entry.metadata.emplace_back(founding);
   // A generation's first tick is sealed as it starts.
   const Tick first_tick = checkpoint ? checkpoint->tick + 1 : 0;
@@ -100,7 +111,14 @@ void Founder::propose(Entry& entry) {
     entry.metadata.emplace_back(*retention);
 }
 
+bool Founder::is_getting_on() const {
+  return context_.awaits_founding() && context_.options.beginning->checkpoint && failures_ == 0 && error_.empty() &&
+         context_.options.beginning_error.empty() && can_form_copyset(context_);
+}
+
 HaltReason Founder::describe() const {
+  if (const std::string& error = context_.options.beginning_error; !error.empty())
+    return {HaltReason::Kind::chunk_lost, "the leader could not read the run's beginning as it started: " + error};
   if (!error_.empty()) return {HaltReason::Kind::chunk_lost, "the leader cannot read the snapshot: " + error_};
   return {HaltReason::Kind::in_progress,
           fmt::format("the leader has yet to copy {} chunks of the snapshot to the stores", remaining().size())};

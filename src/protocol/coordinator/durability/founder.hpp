@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/coordinator/context.hpp"
+#include "protocol/coordinator/durability/copysets.hpp"
 #include "protocol/job_handle.hpp"
 #include "protocol/transfer/uploader.hpp"
 
@@ -23,6 +23,8 @@ class Founder {
 
   /// Adds the founding to the entry, once every chunk counts.
   void propose(Entry& entry);
+  /// Whether a snapshot is still to be copied, and nothing has shown that this may never end.
+  bool is_getting_on() const;
   /// What it is waiting for, in words for the operator.
   HaltReason describe() const;
 
@@ -40,10 +42,13 @@ class Founder {
   JobHandle reading_;
   Uploader uploader_{1};
   std::vector<CheckpointChunk> stored_;
+  /// Uploader::counted(), from before the uploader was last cancelled.
+  std::vector<SyncedCopy> counted_;
   std::vector<CheckpointChunk> uploading_;
   Instant progressed_at_;
   Instant read_at_ = Instant::min();
   u32 failures_ = 0;
+  FlappingStores flapping_;
   std::string error_;
 };
 

@@ -42,7 +42,7 @@ bool was_ever_witnessed(const RunMetadata& metadata) {
 
 }  // namespace
 
-LogLossGuard::LogLossGuard(const LeaderContext& context, Instant now) : context_(context) {
+LogLossGuard::LogLossGuard(LeaderContext& context, Instant now) : context_(context) {
   note_claims();
   call_roll(now);
 }
@@ -105,8 +105,15 @@ bool LogLossGuard::take_operators_word(const std::set<StoreId>& lost) {
 
 void LogLossGuard::confirm() {
   trust_.confirm();
+  has_watched_etcd_ = true;
+  trusted_era_ = context_.etcd.era();
+  record_era();
   vouch_for_newcomers();
   if (!claims_.empty()) call_witnesses();
+}
+
+void LogLossGuard::record_era() {
+  if (!context_.awaits_upgrade()) context_.log.note_trusted_in(trusted_era_);
 }
 
 bool LogLossGuard::hears_enough(const std::set<StoreId>& lost) const {
@@ -127,10 +134,21 @@ bool LogLossGuard::hears_enough(const std::set<StoreId>& lost) const {
   return 2 * count_answers(LogIndex{1}) > all || (enough && heard + gone == all);
 }
 
+/// If all are copies, the run has been moved as a whole. Folders that are moved while etcd runs on say nothing of its
+/// disks.
+std::size_t LogLossGuard::count_replaced_disks() const {
+  if (has_watched_etcd_) return 0;
+  const std::size_t copies = count_stores(context_, [&](const StoreLocation& store) {
+    const StoreHeartbeat* answer = answer_of(store.id);
+    return answer != nullptr && answer->is_copy && answer->witnessed.index != LogIndex{};
+  });
+  const std::size_t with_data = count_answers(LogIndex{1});
+  return copies == 0 || copies == with_data ? 0 : copies + count_answers() - with_data;
+}
+
 bool LogLossGuard::allows_for_old_disks() const {
   const std::size_t all = count_witnesses(context_.metadata());
   const std::size_t heard = count_answers();
-  if (heard == all) return true;
   const std::size_t may_be_old = count_stores(context_, [&](const StoreLocation& store) {
     const StoreHeartbeat* answer = answer_of(store.id);
     return answer != nullptr && !answer->is_current;
@@ -138,7 +156,8 @@ bool LogLossGuard::allows_for_old_disks() const {
   // A log that ends in an older format may have gone on in it, with a bare majority.
   const auto& links = context_.log.links();
   const bool is_older = links.empty() || links.back().entry.stored_hash;
-  return outweighs_old_disks(all, is_older ? majority_of(all) : assured_quorum(all), heard, may_be_old);
+  return outweighs_old_disks(all, is_older ? majority_of(all) : assured_quorum(all), heard, may_be_old,
+                             is_refounded() ? may_be_old : count_replaced_disks());
 }
 
 /// An empty store agrees with any log, even another run's. The rest must share a store with every majority.
@@ -151,6 +170,13 @@ bool LogLossGuard::finds_stores_empty() const {
   const std::size_t empty = count_answers() - count_answers(LogIndex{1});
   return trust_.is_confirming() && hears_enough() && !has_evidence() &&
          2 * empty > count_witnesses(context_.metadata());
+}
+
+std::string_view LogLossGuard::grounds_for_suspicion() const {
+  if (!trust_.is_confirming() || !hears_enough() || allows_for_old_disks()) return {};
+  if (is_refounded()) return "etcd was founded again from one disk";
+  const bool are_many = 2 * count_replaced_disks() >= count_witnesses(context_.metadata());
+  return are_many ? "too many of the stores' folders are copies or empty" : "";
 }
 
 std::vector<u32> LogLossGuard::stores_awaited() const {
@@ -189,6 +215,9 @@ bool LogLossGuard::is_new(const StoreHeartbeat& heartbeat) const {
 bool LogLossGuard::keeps_waiting(Instant now, const StoreHeartbeat& heartbeat) {
   if (!is_new(heartbeat) || !trust_.is_trusted() || !context_.begun()) return false;
   if (std::ranges::count(context_.metadata().stores, heartbeat.location.id, &StoreLocation::id) > 0) return false;
+  // One of two cannot carry on anyway, and the operator may want this one in the other's place.
+  const auto is_lost = [&](const StoreLocation& store) { return context_.detector.has_given_up_on(store.id); };
+  if (count_witnesses(context_.metadata()) == kQuorum && count_stores(context_, is_lost) > 0) return false;
   // Stores that have just been lost are still on the roll.
   const Instant since = waiting_since_.try_emplace(heartbeat.location.id, now).first->second;
   const auto& detector = context_.detector.stores();
@@ -244,6 +273,7 @@ void LogLossGuard::vouch_for_newcomers() {
 }
 
 void LogLossGuard::committed(const Entry& entry) {
+  record_era();
   essentials_.follow_log();
   note_claims();
   const bool is_news = !claims_.empty() && claims_.back().entry == entry.index;
@@ -283,11 +313,17 @@ Witnessed LogLossGuard::witnessed() const {
   Witnessed facts = context_.metadata().witnessed;
   for (const Claim& claim : std::ranges::subrange(claims_.begin(), open)) {
     const Witnessed before = std::exchange(facts, claim.facts);
-    if (facts.checkpoint == before.checkpoint || essentials_.is_catalogue_kept(claim.entry)) continue;
+    if (facts.checkpoint == before.checkpoint) continue;
+    const bool has_copies = !saves_on_three(context_.metadata(), context_.options.planned_witnesses()) ||
+                            context_.copy_counts.may_announce(facts.checkpoint);
+    if (has_copies && essentials_.is_catalogue_kept(claim.entry)) continue;
     // Only the saved tick waits for its manifest, which may be large.
     facts.saved_tick = before.saved_tick;
     facts.checkpoint = before.checkpoint;
   }
+  // Claims queue behind a checkpoint that waits, and the last is then replaced even if it has been logged.
+  facts.inputs = std::max(facts.inputs, context_.metadata().witnessed.inputs);
+  facts.seal_limit = std::max(facts.seal_limit, context_.metadata().witnessed.seal_limit);
   return facts;
 }
 

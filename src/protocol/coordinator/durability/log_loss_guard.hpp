@@ -12,7 +12,7 @@ namespace tickgrid::protocol {
 /// on what the log lists as Witnessed.
 class LogLossGuard {
  public:
-  LogLossGuard(const LeaderContext& context, Instant now);
+  LogLossGuard(LeaderContext& context, Instant now);
 
   LogTrust& trust() { return trust_; }
   /// Trusts the log if so many stores have answered the roll call that one would have contradicted a log that has gone
@@ -22,9 +22,15 @@ class LogLossGuard {
   std::vector<u32> stores_awaited() const;
   /// Whether the log is not trusted because most stores have witnessed nothing, so that none that is away could help.
   bool finds_stores_empty() const;
+  /// What shows that most disks may be bad, if that is why the log is not trusted.
+  std::string_view grounds_for_suspicion() const;
   /// Call if another may have led until now, since etcd may have gone back after that. What the stores have said so far
   /// no longer confirms the log.
   void call_roll(Instant now);
+  /// etcd has not answered for so long that it may have been restored meanwhile.
+  void note_lapse() { has_watched_etcd_ = false; }
+  /// Names the present roll call. It is short enough for readers of JSON that keep numbers as doubles.
+  u64 roll_call_id() const { return roll_call_.number % (u64{1} << 52); }
   /// Whether a new process may have its roll call now. Until then it is not asked to witness, and confirms nothing.
   bool may_call_roll(Instant now) const;
   /// Whether the log is not trusted, but the roll was called so lately that the answers may just be on their way.
@@ -82,6 +88,13 @@ class LogLossGuard {
   /// How many of the listed stores have answered, and have witnessed this entry.
   std::size_t count_answers(LogIndex witnessed = {}) const;
   bool hears_enough(const std::set<StoreId>& lost = {}) const;
+  /// Most of etcd's disks have failed since the log was last trusted, so most of the stores' may have too.
+  bool is_refounded() const { return context_.etcd.era() != trusted_era_; }
+  /// Not while the run awaits its upgrade, since the old build could no longer read the head.
+  void record_era();
+  /// Of the stores that have answered, those whose folders are copies or empty. has_evidence() judges if none is a
+  /// copy.
+  std::size_t count_replaced_disks() const;
   bool allows_for_old_disks() const;
   bool has_evidence() const;
   void confirm();
@@ -93,11 +106,14 @@ class LogLossGuard {
   void call_witness(const StoreHeartbeat& heartbeat, bool urgent) const;
   Witnessed witnessed() const;
 
-  const LeaderContext& context_;
+  LeaderContext& context_;
   EssentialsSource essentials_{context_};
   LogTrust trust_{context_};
   RollCall roll_call_;
   Instant called_at_;
+  u64 trusted_era_ = context_.log.head().trusted_era;
+  /// This leader has trusted the log, and has had no lapse since.
+  bool has_watched_etcd_ = false;
   /// When each store last answered it.
   boost::unordered_flat_map<StoreId, Instant> answered_;
   std::deque<Claim> claims_;

@@ -20,6 +20,7 @@ constexpr u32 kPatienceWhileReceiving = 10;
 constexpr Duration kProbeEvery = 2s;
 /// A worker asks again within this time, however long its stores have been silent.
 constexpr Duration kLoadersTurn = 6s;
+constexpr std::size_t kMostTested = 4;
 constexpr std::size_t kMostLosses = 10'000;
 constexpr Backoff kTurns{.first = kDeadline, .most_doublings = 5};
 
@@ -27,6 +28,7 @@ constexpr Backoff kTurns{.first = kDeadline, .most_doublings = 5};
 
 void BlockedWorkers::restart(u32 rounds) {
   waits_.clear();
+  cut_off_.clear();
   turn_ = kTurns.after(rounds);
 }
 
@@ -68,7 +70,10 @@ Lane BlockedWorkers::lane_of(Need need) {
 /// The way to a new leader may be better than that to the last, so the other waits begin anew.
 Duration BlockedWorkers::inherited(WorkerId worker, Need need, const Wait& wait) const {
   if (need != Need::chunks && need != Need::frames) return {};
-  Duration length = std::min(context_.detector.workers().at(worker).standstill, kMostInherited);
+  const Duration standstill = context_.detector.workers().at(worker).standstill;
+  // No leader has lasted long enough to probe the stores. The worker's turn ends all the same, which blames nobody.
+  if (need == Need::chunks && standstill >= std::max(turn_, kDeadline) + kDeadline) return standstill;
+  Duration length = std::min(standstill, kMostInherited);
   for (const WorkerId sender : wait.senders)
     length = std::min(length, context_.detector.workers().at(sender).standstill);
   return length;
@@ -149,7 +154,41 @@ bool BlockedWorkers::stores_are_cleared(Instant now) const {
       });
 }
 
-std::optional<BlockedWorkers::Verdict> BlockedWorkers::judge(Instant now) const {
+void BlockedWorkers::test_paths(Instant now, PathTests& paths) {
+  cut_off_.clear();
+  const Roster suspects = chief_suspects(kPathCutAfter);
+  bool is_any_tested = false;
+  for (const Member& suspect : suspects | std::views::take(kMostTested)) {
+    // Probes would wait behind a long frame.
+    const auto is_arriving = [&](const auto& each) {
+      const TimedWait& timed = each.second;
+      return timed.silence < timed.length / 2 &&
+             (timed.worker.id == suspect.id || std::ranges::count(timed.wait.senders, suspect.id) > 0);
+    };
+    if (std::ranges::any_of(waits_, is_arriving)) continue;
+    is_any_tested = true;
+    if (paths.to_workers(now, suspect, context_.detector) == PathTests::Reach::none) cut_off_.push_back(suspect);
+  }
+  if (is_any_tested && !do_others_get_through(now, suspects, paths)) cut_off_.clear();
+}
+
+bool BlockedWorkers::do_others_get_through(Instant now, const Roster& suspects, PathTests& paths) {
+  const auto is_suspect = [&](const Member& one) {
+    return std::ranges::count(suspects, one.machine, &Member::machine) > 0;
+  };
+  for (const auto& heard : context_.detector.workers() | std::views::values) {
+    const Member& other = heard.heartbeat.member;
+    if (is_suspect(other) || context_.quarantine.is_evicted(other)) continue;
+    if (paths.to_workers(now, other, context_.detector, is_suspect) == PathTests::Reach::some) {
+      if (now > got_through_at_ + kPathCutAfter) gets_through_since_ = now;
+      got_through_at_ = now;
+    }
+    break;
+  }
+  return now <= got_through_at_ + kPathCutAfter && got_through_at_ >= gets_through_since_ + kPathCutAfter;
+}
+
+std::optional<BlockedWorkers::Verdict> BlockedWorkers::judge_overdue_waits(Instant now) const {
   const auto is_overdue = [](const TimedWait& timed) { return timed.length >= kDeadline; };
   if (std::ranges::none_of(waits_ | std::views::values, is_overdue)) return std::nullopt;
   std::optional<Verdict> verdict =
@@ -157,11 +196,17 @@ std::optional<BlockedWorkers::Verdict> BlockedWorkers::judge(Instant now) const 
   if (!verdict) verdict = judge_links_to_leader(stuck_for({Need::own_report}), SlowCause::reports_lost);
   if (!verdict) verdict = judge_loaders(now);
   if (!verdict) verdict = judge_neighbours();
+  return verdict;
+}
+
+std::optional<BlockedWorkers::Verdict> BlockedWorkers::judge(Instant now) const {
+  std::optional<Verdict> verdict = judge_overdue_waits(now);
+  if (!verdict && !cut_off_.empty()) verdict = Verdict{SlowCause::workers_unreachable, {cut_off_, {cut_off_.front()}}};
   if (!verdict) return std::nullopt;
   // A bad link is usually the whole machine's, and its spares would only block the next generation.
   verdict->remedies.insert(verdict->remedies.begin(), whole_machines_of(verdict->remedies.front()));
   const auto is_silent = [](const TimedWait& timed) { return timed.silence >= kDeadline; };
-  verdict->is_only_slow = std::ranges::none_of(waits_ | std::views::values, is_silent);
+  verdict->is_only_slow = cut_off_.empty() && std::ranges::none_of(waits_ | std::views::values, is_silent);
   return verdict;
 }
 
@@ -201,12 +246,12 @@ std::optional<BlockedWorkers::Verdict> BlockedWorkers::judge_loaders(Instant now
 }
 
 /// A silent path is the fault of the end that has more of them. With as many at each end, either may be at fault.
-std::optional<BlockedWorkers::Verdict> BlockedWorkers::judge_neighbours() const {
+Roster BlockedWorkers::chief_suspects(Duration least_wait) const {
   std::map<std::string, u32> by_machine;
   std::map<WorkerId, u32> by_worker;
   Roster ends;
   for (const TimedWait& timed : waits_ | std::views::values) {
-    if (timed.length < kDeadline / 2) continue;
+    if (timed.length < least_wait) continue;
     for (const WorkerId id : timed.wait.senders) {
       const Member* sender = member_of(id);
       if (sender == nullptr) continue;
@@ -216,10 +261,16 @@ std::optional<BlockedWorkers::Verdict> BlockedWorkers::judge_neighbours() const 
       }
     }
   }
-  if (ends.empty()) return std::nullopt;
+  if (ends.empty()) return ends;
   const auto evidence = [&](const Member& end) { return std::pair(by_machine[end.machine], by_worker[end.id]); };
   const auto most = evidence(std::ranges::max(ends, {}, evidence));
   std::erase_if(ends, [&](const Member& end) { return evidence(end) < most; });
+  return ends;
+}
+
+std::optional<BlockedWorkers::Verdict> BlockedWorkers::judge_neighbours() const {
+  const Roster ends = chief_suspects(kDeadline / 2);
+  if (ends.empty()) return std::nullopt;
   return Verdict{SlowCause::workers_unreachable, {ends, {ends.front()}}};
 }
 

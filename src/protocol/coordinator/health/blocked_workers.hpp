@@ -27,7 +27,10 @@ class BlockedWorkers {
   /// While workers have long waited for chunks, the leader asks the stores for a part too, to see whether they serve.
   void probe_stores(Instant now);
   void hear_part(Instant now, const Address& store) { served_at_.try_emplace(store, now); }
-  /// Nothing until some worker has waited in vain for longer than relays and new connections take to help.
+  /// While frames are overdue, tests whether the chief suspects reach any other worker. If not, no relay can help.
+  void test_paths(Instant now, PathTests& paths);
+  /// Nothing until some worker has failed that test, or has waited in vain for longer than relays and new connections
+  /// take to help.
   std::optional<Verdict> judge(Instant now) const;
 
   /// The generation is ending. This notes which of its workers have been taken for dead.
@@ -73,12 +76,22 @@ class BlockedWorkers {
   std::optional<Verdict> judge_links_to_leader(Roster stuck, SlowCause cause) const;
   std::optional<Verdict> judge_loaders(Instant now) const;
   std::optional<Verdict> judge_neighbours() const;
+  std::optional<Verdict> judge_overdue_waits(Instant now) const;
+  /// Those that are most likely at fault for the paths between workers that have been silent for so long.
+  Roster chief_suspects(Duration least_wait) const;
+  /// Whether the probes of a worker on another machine have been getting through for some time. If not, the fault is no
+  /// suspect's.
+  bool do_others_get_through(Instant now, const Roster& suspects, PathTests& paths);
   /// The workers, with all others on their machines.
   Roster whole_machines_of(const Roster& workers) const;
 
   const LeaderContext& context_;
   const Publisher& publisher_;
   std::map<std::pair<WorkerId, Need>, TimedWait> waits_;
+  /// Those that reach the leader, but no other worker.
+  Roster cut_off_;
+  Instant got_through_at_ = Instant::min();
+  Instant gets_through_since_ = Instant::min();
   /// The workers that this leader has heard.
   std::set<WorkerId> heard_;
   /// When each store first answered the probe, since workers have been stuck.

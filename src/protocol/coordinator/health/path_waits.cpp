@@ -18,6 +18,7 @@ constexpr double kHiddenOutlier = 2;
 /// So much of the wait for the next part of a chunk is put down to the worker's link. That alone makes no culprit.
 constexpr Duration kLongestPart = 8s;
 static_assert(kLongestPart < kOutlier * kUsualWait);
+constexpr std::size_t kMostTested = 16;
 constexpr Backoff kTimeToHandOver{.first = 10s, .most_doublings = 10};
 /// A longer gap between heartbeats is not counted, since the worker or the leader may not have been running.
 constexpr Duration kLongestBeatGap = 4 * kHeartbeatInterval;
@@ -34,6 +35,7 @@ void PathWaits::forget() {
   heard_at_.clear();
   arrivals_.clear();
   waits_.clear();
+  has_passed_.clear();
   culprits_.clear();
 }
 
@@ -61,13 +63,15 @@ void PathWaits::note_saved_tick(Instant now) {
   if (is_new || context_.schedule().recorded() <= saved_tick_ || now < unsaved_since_) unsaved_since_ = now;
   if (!is_new) return;
   waits_.clear();
+  has_passed_.clear();
   // A save that the culprits have held up does not cut short their time to hand over.
   if (culprits_.empty()) drops_ = 0;
 }
 
 void PathWaits::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   note_saved_tick(now);
-  if (heartbeat.generation != context_.schedule().generation()) return;
+  const bool is_current = heartbeat.generation == context_.schedule().generation();
+  if (!is_current && !context_.is_needed(heartbeat.member)) return;
   Instant& heard_at = heard_at_.try_emplace(heartbeat.member.id, now).first->second;
   const Duration passed = std::min(now - std::exchange(heard_at, now), kLongestBeatGap);
   if (checkpoints_.arrears(now) == Duration{}) return;
@@ -80,6 +84,8 @@ void PathWaits::hear(Instant now, const WorkerHeartbeat& heartbeat) {
     Wait& wait = waits_[{self.id, self.id}];
     wait = {{self.machine}, wait.length + passed, wait.blamed + passed};
   }
+  // Its other waits are those of a generation that is over.
+  if (!is_current) return;
   if (uploads || heartbeat.activity.awaits_stores) {
     // A fault of the stores is never blamed on the workers, not even after it is over.
     const bool stores_are_sound = uploads ? checkpoints_.stores_are_proven(now, self) : is_being_served(now, heartbeat);
@@ -161,6 +167,25 @@ PathWaits::Machines PathWaits::find_culprits() const {
   return {};
 }
 
+void PathWaits::test_suspects(Instant now, Quarantine& quarantine) {
+  if (longest_wait_without({}) <= kUsualWait) return;
+  const auto ranked = rank_suspects({}, {});
+  for (const auto& [name, suspect] : ranked | std::views::take(kMostTested)) {
+    if (has_passed_.contains(name)) continue;
+    if (const std::optional<bool> passed = quarantine.test_link(now, name, context_.detector))
+      has_passed_[name] = *passed;
+  }
+}
+
+/// If most have failed, the leader's link may be the slow one, or all may be full.
+PathWaits::Machines PathWaits::failed_links() const {
+  Machines failed;
+  for (const auto& [name, has_passed] : has_passed_) {
+    if (!has_passed) failed.insert(name);
+  }
+  return 2 * failed.size() <= has_passed_.size() ? failed : Machines{};
+}
+
 /// The run waits for at least as long as a rollback would set it back. And since a fault may follow the tiles, each
 /// rollback that has not led to a save gives the next culprits twice as long.
 bool PathWaits::is_out_of_time(Instant now) const {
@@ -179,8 +204,9 @@ std::optional<PathWaits::Verdict> PathWaits::judge(Instant now) {
     // Unless a rollback has already been in vain, their time to hand over begins no later than the saving's deadline.
     if (drops_ == 0) blamed_at_ -= std::max(checkpoints_.arrears(now) - kSavingDeadline, Duration{});
   }
-  // One that shows later leaves with the same rollback.
+  // One that shows later, or only in a test, leaves with the same rollback.
   if (Machines found = find_culprits(); std::ranges::includes(found, culprits_)) culprits_ = std::move(found);
+  if (!culprits_.empty()) culprits_.merge(failed_links());
   Verdict verdict{.is_out_of_time = is_out_of_time(now)};
   for (const auto& heard : context_.detector.workers() | std::views::values) {
     if (culprits_.contains(heard.heartbeat.member.machine)) verdict.workers.push_back(heard.heartbeat.member);

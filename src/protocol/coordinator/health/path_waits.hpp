@@ -24,6 +24,9 @@ class PathWaits {
   void hear(Instant now, const WorkerHeartbeat& heartbeat);
   /// Nothing unless the saving is long in arrears, and a few machines are far more to blame than the rest.
   std::optional<Verdict> judge(Instant now);
+  /// A wait has two ends, and one slow link hides another. So after a long wait, the chief suspects' links are tested.
+  void test_suspects(Instant now, Quarantine& quarantine);
+  std::set<std::string> failed_links() const;
 
  private:
   using Machines = std::set<std::string>;
@@ -68,6 +71,7 @@ class PathWaits {
   /// The saved tick to which the waits belong.
   Tick saved_tick_ = kNoTick;
   /// They stay so until they have no tiles, or the saving has caught up.
+  std::map<std::string, bool> has_passed_;
   Machines culprits_;
   Instant blamed_at_;
   /// Since when the run has been doing the work that a rollback would undo.

@@ -7,6 +7,8 @@ namespace {
 
 constexpr double kSmallShare = 1.0 / 8;
 constexpr std::size_t kMachinesPerEviction = 10;
+/// If so many machines at work fail the test that a spare has failed, the slow link is probably the leader's.
+constexpr std::size_t kFailuresThatAcquit = 3;
 
 /// How many ticks' budgets a slow link spends on tiles in one tick. If its messages alone make most ticks late, ticks
 /// are on time again soonest if there are few of them, each with many tiles.
@@ -113,21 +115,24 @@ void Quarantine::add_unable_to_save(Instant now, const Member& worker, SlowCause
   Sanction& sanction = impose(now, {worker.machine, worker.id}, cause);
   sanction.share = 0;
   sanction.incarnation = worker.incarnation;
+  sanction.must_pass_probe = cause == SlowCause::stores_unreachable || cause == SlowCause::workers_unreachable;
   effects_.warn("worker_evicted", describe({worker.machine, worker.id, sanction.cause, 0}));
 }
 
-void Quarantine::add_too_slow_to_save(Instant now, const std::string& machine) {
-  Sanction& sanction = impose(now, {machine}, SlowCause::link);
-  sanction.hurried_until = sanction.until;
-  sanction.urgent = sanction.must_pass_probe = true;
+Quarantine::Sanction& Quarantine::evict(Instant now, const std::string& machine, SlowCause cause) {
+  Sanction& sanction = impose(now, {machine}, cause);
   if (std::exchange(sanction.share, 0) > 0)
-    effects_.warn("machine_evicted", describe({machine, std::nullopt, sanction.cause, 0}));
+    effects_.warn("machine_evicted", describe({machine, std::nullopt, cause, 0}));
+  return sanction;
 }
 
-void Quarantine::add_laggard(Instant now, const Member& worker) {
-  impose(now, {worker.machine}, SlowCause::lag).share = 0;
-  effects_.warn("machine_evicted", describe({worker.machine, std::nullopt, SlowCause::lag, 0}));
+void Quarantine::add_too_slow_to_save(Instant now, const std::string& machine) {
+  Sanction& sanction = evict(now, machine, SlowCause::link);
+  sanction.hurried_until = sanction.until;
+  sanction.urgent = sanction.must_pass_probe = true;
 }
+
+void Quarantine::add_laggard(Instant now, const Member& worker) { evict(now, worker.machine, SlowCause::lag); }
 
 void Quarantine::note_saved(WorkerId worker) {
   std::erase_if(sanctions_, [&](const auto& each) {
@@ -153,6 +158,21 @@ void Quarantine::note_halt_for_memory() {
   for (auto& [subject, sanction] : sanctions_) sanction.must_pass_probe = false;
 }
 
+void Quarantine::note_no_remedy() {
+  for (auto& [subject, sanction] : sanctions_) sanction.must_pass_probe &= !subject.worker;
+}
+
+bool Quarantine::is_still_cut_off(Instant now, const Subject& subject, const Sanction& sanction,
+                                  const FailureDetector& detector) {
+  if (!subject.worker || !sanction.must_pass_probe) return false;
+  const Member& worker = detector.workers().at(*subject.worker).heartbeat.member;
+  const auto is_out = [&](const Member& other) { return is_evicted(other); };
+  const PathTests::Reach reach = sanction.cause == SlowCause::stores_unreachable
+                                     ? paths_.to_stores(now, worker, detector)
+                                     : paths_.to_workers(now, worker, detector, is_out);
+  return reach != PathTests::Reach::some;
+}
+
 void Quarantine::review(Instant now, const FailureDetector& detector, const Schedule& schedule,
                         bool is_short_of_memory) {
   std::erase_if(sanctions_, [&](const auto& each) {
@@ -170,16 +190,53 @@ void Quarantine::review(Instant now, const FailureDetector& detector, const Sche
     };
     const auto uses = [&](const Layout& layout) { return std::ranges::any_of(*layout.roster, covers); };
     if (sanction.share == 0 && std::ranges::any_of(schedule.layouts(), uses)) sanction.until = now + sanction.wait;
-    if (now < sanction.until) continue;
+    if (now < sanction.until || is_still_cut_off(now, subject, sanction, detector)) continue;
     // A machine that is gone cannot be probed, and a slow one is better than a run that has halted for memory.
     const auto is_there = [&](const auto& worker) { return covers(worker.second.heartbeat.member); };
     const bool needs_probe = sanction.share == 0 && may_be_the_link(sanction.cause) &&
                              (!is_short_of_memory || sanction.must_pass_probe) &&
                              std::ranges::any_of(detector.workers(), is_there);
-    const std::optional<bool> passed = needs_probe ? probe_.test(now, subject.machine, detector) : true;
+    const std::optional<bool> passed =
+        needs_probe ? probe_.test(now, subject.machine, detector, LinkProbe::Presumed::slow) : true;
     if (passed == true) ease(now, subject, sanction);
     if (passed == false) sanction.until = now + kQuarantineTrialStep;
   }
+  test_idle_links(now, detector, schedule);
+}
+
+void Quarantine::test_idle_links(Instant now, const FailureDetector& detector, const Schedule& schedule) {
+  const auto is_settled = [&](Untested& untested) {
+    const Member& worker = untested.worker;
+    if (detector.heartbeat_of(worker) == nullptr) return detector.workers().contains(worker.id);
+    // The ticks show how good a link is that they use, and an evicted machine is tested before it returns.
+    const auto uses_link = [&](const Roster* roster) {
+      return std::ranges::count(*roster, worker.machine, &Member::machine) > 0;
+    };
+    if (is_evicted(worker) || std::ranges::any_of(schedule.rosters(), uses_link)) return true;
+    return !is_rebuilding_ && test_idle_link(now, untested, detector, *schedule.newest().roster);
+  };
+  for (auto at = untested_.begin(); at != untested_.end();)
+    at = is_settled(at->second) ? untested_.erase(at) : std::next(at);
+}
+
+bool Quarantine::test_idle_link(Instant now, Untested& untested, const FailureDetector& detector,
+                                const Roster& at_work) {
+  using Step = Untested::Step;
+  if (untested.step == Step::other_machine) {
+    const auto other =
+        std::ranges::find_if(at_work, [&](const Member& one) { return !untested.failed_too.contains(one.machine); });
+    if (other == at_work.end() || untested.failed_too.size() == kFailuresThatAcquit) return true;
+    const std::optional<bool> passed = test_link(now, other->machine, detector);
+    if (passed == true) untested.step = Step::second_test;
+    if (passed == false) untested.failed_too.insert(other->machine);
+    return false;
+  }
+  const std::optional<bool> passed =
+      probe_.test(now, untested.worker.machine, detector, LinkProbe::Presumed::sound, LinkProbe::kProbes / 2);
+  if (passed != false) return passed.has_value();
+  if (std::exchange(untested.step, Step::other_machine) == Step::first_test) return false;
+  evict(now, untested.worker.machine, SlowCause::link);
+  return true;
 }
 
 void Quarantine::ease(Instant now, const Subject& subject, Sanction& sanction) {
@@ -209,6 +266,12 @@ bool Quarantine::is_unable_to_save(const Member& worker) const {
 bool Quarantine::is_evicted(const Member& worker) const {
   const Sanction* sanction = sanction_of({worker.machine});
   return (sanction != nullptr && sanction->share == 0) || is_unable_to_save(worker);
+}
+
+bool Quarantine::may_take_tiles(const Member& worker) const {
+  const auto untested = untested_.find(worker.id);
+  return !is_evicted(worker) &&
+         (untested == untested_.end() || untested->second.worker.incarnation != worker.incarnation);
 }
 
 bool Quarantine::doubts_link_of(const std::string& machine) const {

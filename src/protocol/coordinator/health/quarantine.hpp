@@ -9,12 +9,14 @@
 #include "partition/load.hpp"
 #include "protocol/coordinator/health/health_monitor.hpp"
 #include "protocol/coordinator/health/link_probe.hpp"
+#include "protocol/coordinator/health/path_tests.hpp"
 
 namespace tickgrid::protocol {
 
 class Quarantine {
  public:
-  explicit Quarantine(Effects& effects) : effects_(effects) {}
+  explicit Quarantine(Effects& effects, std::string own_machine = {})
+      : effects_(effects), probe_(effects, std::move(own_machine)) {}
 
   /// Takes over what an earlier leader has put in the log.
   void adopt(Instant now, std::span<const SlowMachine> machines);
@@ -30,6 +32,14 @@ class Quarantine {
   void add_too_slow_to_save(Instant now, const std::string& machine);
   /// Evicts the machine of a replica that has been dropped because it could not keep up with its partner.
   void add_laggard(Instant now, const Member& worker);
+  /// The worker has been replaced though it may be alive, or could not be sent a shard. An idle worker shows no
+  /// symptom, so its link is tested.
+  void ask_for_test(const Member& worker) { untested_[worker.id] = {worker}; }
+  /// Begins or continues the test of a link that the run may be waiting for, and returns whether it has passed.
+  std::optional<bool> test_link(Instant now, const std::string& machine, const FailureDetector& detector) {
+    return probe_.test(now, machine, detector, LinkProbe::Presumed::sound);
+  }
+  PathTests& paths() { return paths_; }
   /// The worker has stored a part of a checkpoint after all.
   void note_saved(WorkerId worker);
   /// A worker that could not reach the stores sits a replay out, or it might spoil the save at the end of every one.
@@ -39,6 +49,8 @@ class Quarantine {
   void note_arrears(Instant now);
   /// The run has halted for memory, so even a machine that has held up the saving is better than none.
   void note_halt_for_memory();
+  /// The run is blocked and has nobody else to turn to, so workers that were cut off return without a test.
+  void note_no_remedy();
   /// While a rebuild may yet take a slow link's tiles from it, none are sent through that link in a hurry.
   void note_rebuild(bool is_under_way) { is_rebuilding_ = is_under_way; }
   void handle(Instant now, const Probe& reply) { probe_.handle(now, reply); }
@@ -48,6 +60,8 @@ class Quarantine {
 
   bool is_evicted(const Member& worker) const;
   bool is_unable_to_save(const Member& worker) const;
+  /// It is neither evicted, nor waiting for the test of its link.
+  bool may_take_tiles(const Member& worker) const;
   /// Whether checkpoints should go to other machines' stores.
   bool avoids_stores_of(const std::string& machine) const { return sanction_of({machine}) != nullptr; }
   /// Whether the machine is in quarantine for its link, or has lately been.
@@ -91,20 +105,37 @@ class Quarantine {
     bool must_pass_probe = false;
   };
 
+  struct Untested {
+    Member worker;
+    /// The probes cross the leader's link too, which may slow or heal at any time. So the worker must fail both before
+    /// and after a machine that is at work has passed.
+    enum class Step : u8 { first_test, other_machine, second_test } step = Step::first_test;
+    /// The machines at work that have failed as well.
+    std::set<std::string> failed_too;
+  };
+
   /// Null unless one is in force.
   const Sanction* sanction_of(const Subject& subject) const;
   Sanction& impose(Instant now, const Subject& subject, SlowCause cause);
+  Sanction& evict(Instant now, const std::string& machine, SlowCause cause);
   void tighten(Instant now, const std::string& name, const ClusterHealth& health, bool may_evict);
   /// Whether fewer than a tenth of the machines are evicted, and the rest could carry the load without this one.
   /// No cores are worth a link that makes most ticks very late.
   bool can_spare(const std::string& name, const ClusterHealth& health) const;
   static void size_slices(Instant now, Sanction& sanction, const MachineHealth& machine, const ClusterHealth& health);
+  /// Whether an evicted worker that was cut off has yet to show that this is over.
+  bool is_still_cut_off(Instant now, const Subject& subject, const Sanction& sanction, const FailureDetector& detector);
   void ease(Instant now, const Subject& subject, Sanction& sanction);
+  /// Returns whether the test is over.
+  bool test_idle_link(Instant now, Untested& untested, const FailureDetector& detector, const Roster& at_work);
+  void test_idle_links(Instant now, const FailureDetector& detector, const Schedule& schedule);
 
   Effects& effects_;
   std::map<Subject, Sanction> sanctions_;
+  std::map<WorkerId, Untested> untested_;
   bool is_rebuilding_ = false;
-  LinkProbe probe_{effects_};
+  LinkProbe probe_;
+  PathTests paths_{effects_};
 };
 
 /// A sentence for the operator that says which machine, why, and what has been done.

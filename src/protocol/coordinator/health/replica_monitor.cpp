@@ -10,6 +10,19 @@ constexpr Duration kLongestLagInCatchingUp = 20s;
 /// Healthy machines differ by a factor of two.
 constexpr Tick kMostTimesSlower = 3;
 
+/// Whether it is waiting for another machine, whose link is known to be slow.
+bool awaits_slow_link(const LeaderContext& context, const Member& replica) {
+  const auto is_slow = [&](WorkerId sender) {
+    const auto heard = context.detector.workers().find(sender);
+    if (heard == context.detector.workers().end()) return false;
+    const std::string& machine = heard->second.heartbeat.member.machine;
+    return machine != replica.machine && context.quarantine.doubts_link_of(machine);
+  };
+  const WorkerHeartbeat* heartbeat = context.current_heartbeat(replica);
+  return heartbeat != nullptr && !context.quarantine.doubts_link_of(replica.machine) &&
+         std::ranges::any_of(heartbeat->activity.awaited_workers, is_slow);
+}
+
 }  // namespace
 
 void drop_replica(const Member& replica, std::string_view why, Entry& entry, Effects& effects) {
@@ -36,7 +49,8 @@ bool ReplicaMonitor::propose(Instant now, Entry& entry) {
     drop(*laggard, "has fallen behind its partner");
     // A replica that was merely frozen may join again at once. One that is running, but cannot keep up, would only lag
     // again.
-    if (context_.detector.was_heard_lately(*laggard)) quarantine_.add_laggard(now, *laggard);
+    if (context_.detector.was_heard_lately(*laggard) && !awaits_slow_link(context_, *laggard))
+      quarantine_.add_laggard(now, *laggard);
   }
   if (!dropped.empty()) published_at_.clear();
   return !dropped.empty();

@@ -5,6 +5,11 @@
 #include "protocol/tree.hpp"
 
 namespace tickgrid::protocol {
+namespace {
+
+constexpr int kSuspicionsThatLast = 5;
+
+}  // namespace
 
 bool Suspicion::has_answered(const Member& worker) const {
   const auto asked = asked_at_.find(worker.incarnation);
@@ -12,10 +17,11 @@ bool Suspicion::has_answered(const Member& worker) const {
          context_.detector.workers().at(worker.id).at > asked->second;
 }
 
-std::vector<const Member*> Suspicion::awaited_workers() const {
+std::vector<const Member*> Suspicion::awaited_workers(const Roster& helpers) const {
   const Tick next = publisher_.tick() + 1;
   const Layout& layout = context_.schedule().layout_at(next);
   std::set<WorkerId> awaited;
+  for (const Member& helper : helpers) awaited.insert(helper.id);
   const std::vector<const ReplicaSet*> heads = top_of_tree(*layout.shards, context_.options.ids_per_machine);
   for (const Member* missing : publisher_.reports().missing_replicas(next)) {
     if (std::ranges::count(heads, missing->shard, &ReplicaSet::shard) > 0) awaited.insert(missing->id);
@@ -44,18 +50,19 @@ std::vector<const Member*> Suspicion::awaited_workers() const {
   return workers;
 }
 
-Instant Suspicion::review(Instant now) {
+Instant Suspicion::review(Instant now, const Roster& helpers) {
   const bool is_sealed = publisher_.tick() < context_.rest_tick();
   if (std::exchange(since_, publisher_.published_at()) != publisher_.published_at() || !is_sealed) {
     asked_at_.clear();
     suspects_.clear();
+    suspicions_.clear();
   }
   if (!is_sealed) return kNever;
   const Instant overdue_at = since_ + std::max(context_.options.period, publisher_.interval()) + kAskOverdueAfter;
   if (now < overdue_at) return overdue_at;
 
   Instant next = kNever;
-  const std::vector<const Member*> awaited = awaited_workers();
+  const std::vector<const Member*> awaited = awaited_workers(helpers);
   const std::set<Incarnation> before = std::exchange(suspects_, {});
   for (const Member* worker : awaited) {
     const auto [asked, is_new] = asked_at_.try_emplace(worker->incarnation, now);
@@ -69,10 +76,27 @@ Instant Suspicion::review(Instant now) {
       continue;
     }
     suspects_.insert(worker->incarnation);
-    if (!before.contains(worker->incarnation))
-      context_.effects.debug("worker_suspected", fmt::format("worker {} does not answer", raw(worker->id)));
+    if (before.contains(worker->incarnation)) continue;
+    if (std::ranges::count(suspicions_, worker->incarnation, &Member::incarnation) < kSuspicionsThatLast)
+      suspicions_.push_back(*worker);
+    context_.effects.debug("worker_suspected", fmt::format("worker {} does not answer", raw(worker->id)));
   }
+  keep_repeated_suspects();
   return next;
+}
+
+/// A worker that always answers just before its rebuild is done could hold the tick up for long. If most are like that,
+/// or one has been replaced in vain, the cluster may only be busy.
+void Suspicion::keep_repeated_suspects() {
+  std::map<Incarnation, int> counts;
+  for (const Member& worker : suspicions_) {
+    if (!context_.is_needed(worker)) return;
+    ++counts[worker.incarnation];
+  }
+  if (2 * counts.size() > context_.schedule().newest().roster->size()) return;
+  for (const auto& [worker, count] : counts) {
+    if (count == kSuspicionsThatLast) suspects_.insert(worker);
+  }
 }
 
 }  // namespace tickgrid::protocol

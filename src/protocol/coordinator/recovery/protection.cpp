@@ -88,6 +88,7 @@ void Protection::decide_on_pairs(Instant now, const Layout& layout, Load load) {
   const auto may_be_heard_again = [&](const Member& worker) {
     return !context_.detector.was_heard_lately(worker) && !context_.detector.is_dead(worker);
   };
+  if (in_doubt_since_ && now - reviewed_at_ > kLongestWindow) *in_doubt_since_ += now - reviewed_at_;
   const Instant since = in_doubt_since_.value_or(now);
   const bool may_pass = !fits && wants_pairs_ && now - since < kLongestDoubt &&
                         (fits_memory || std::ranges::any_of(*layout.roster, may_be_heard_again));
@@ -96,6 +97,8 @@ void Protection::decide_on_pairs(Instant now, const Layout& layout, Load load) {
 }
 
 void Protection::note_free_workers(Instant now, const Roster& free) {
+  reviewed_at_ = now;
+  free_ = free;
   free_pair_since_ = most_pairs(free) > 0 ? std::optional(free_pair_since_.value_or(now)) : std::nullopt;
   awaits_pair_ = free_pair_since_ && now - *free_pair_since_ < kLongestWaitForPair;
 }
@@ -138,7 +141,11 @@ void Protection::note_blocked_drains(const ReplicaSets& shards) {
   drains_are_blocked_ = true;
   if (in_doubt_since_ || awaits_pair_) return;
   const u32 unpaired = count_unpaired(shards);
-  needs_restart_ |= wants_pairs_ && unpaired > 0 && possible_pairs_ > shards.size() - unpaired;
+  if (needs_restart_ || !wants_pairs_ || unpaired == 0 || possible_pairs_ <= shards.size() - unpaired) return;
+  // The ticks rest until the restart, which is in vain if no new partner can load.
+  needs_restart_ = free_.empty() || std::ranges::any_of(free_, [&](const Member& worker) {
+                     return paths_.to_stores(reviewed_at_, worker, context_.detector) == PathTests::Reach::some;
+                   });
 }
 
 void Protection::propose(Instant now, Entry& entry) {

@@ -19,7 +19,7 @@ class Protection {
     double by_memory = 0;
   };
 
-  explicit Protection(const LeaderContext& context) : context_(context) {}
+  Protection(const LeaderContext& context, PathTests& paths) : context_(context), paths_(paths) {}
 
   /// A generation has begun with this layout.
   void restart(Instant now, const Layout& layout);
@@ -51,6 +51,10 @@ class Protection {
   void note_free_workers(Instant now, const Roster& free);
 
   const LeaderContext& context_;
+  PathTests& paths_;
+  /// The time of the last review, and the workers that were free then.
+  Instant reviewed_at_;
+  Roster free_;
   bool wants_pairs_ = context_.options.replicas > 1;
   /// Pairs that have proved too small are not tried again before this.
   Instant next_attempt_ = Instant::min();

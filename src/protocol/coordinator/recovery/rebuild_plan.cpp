@@ -1,5 +1,7 @@
 #include "protocol/coordinator/recovery/rebuild_plan.hpp"
 
+#include <fmt/format.h>
+
 #include <ranges>
 
 #include "protocol/coordinator/recovery/crew_windows.hpp"
@@ -46,7 +48,8 @@ bool is_at_hand(const LeaderContext& context, const WorkerHeartbeat& one) {
 /// been lost together with that worker.
 const Member* choose_heir(const LeaderContext& context, const Member& lost, u64 bytes, const Roster& taken) {
   const auto drawbacks = [&](const WorkerHeartbeat& one) {
-    return std::tuple(one.member.machine == lost.machine && one.member.id != lost.id, !one.links_ready,
+    return std::tuple(one.member.machine == lost.machine && one.member.id != lost.id,
+                      !context.quarantine.may_take_tiles(one.member), !one.links_ready,
                       context.quarantine.share_of(one.member) < 1, -i64{one.member.threads});
   };
   const WorkerHeartbeat* best = nullptr;
@@ -101,13 +104,20 @@ std::vector<const WorkerHeartbeat*> choose_replayed(const LeaderContext& context
   return sources;
 }
 
+/// With fewer, a rollback is quicker, in which each worker replays one shard. It too must replay those that have left.
+std::size_t least_crew(const LeaderContext& context, const RebuildOrder& order) {
+  const Roster& roster = *context.schedule().layout_at(order.last_tick + 1).roster;
+  return std::max<std::size_t>(
+      1, std::ranges::count_if(roster, [&](const Member& one) { return order.replays(one.shard); }));
+}
+
 /// Every replayed tick waits for the slowest member, so machines in quarantine only make up the number, and those
 /// that are short of processor time come last. They have the most room, since the balancer has relieved them.
 std::vector<const WorkerHeartbeat*> choose_crew(const LeaderContext& context, std::vector<const WorkerHeartbeat*> crew,
                                                 const RebuildOrder& order, u64 bytes, const Roster& behind_cuts) {
   std::erase_if(crew, [&](const WorkerHeartbeat* one) { return one->rebuild_means.first_tick > order.saved_tick + 1; });
   const auto do_without = [&](auto&& is_unwanted) {
-    if (crew.size() - std::ranges::count_if(crew, is_unwanted) >= order.replayed.size())
+    if (crew.size() - std::ranges::count_if(crew, is_unwanted) >= least_crew(context, order))
       std::erase_if(crew, is_unwanted);
   };
   do_without([&](const WorkerHeartbeat* one) { return has(behind_cuts, one->member); });
@@ -134,20 +144,23 @@ bool may_be_lost_too(const LeaderContext& context, const Roster& lost, const Mem
   });
 }
 
+/// An idle worker replays in half of its memory, beside the parts of its inheritance that are still packed.
+u64 room_of_idle(const WorkerHeartbeat& worker) { return worker.capacity_bytes / 2; }
+
 /// The heirs fill up a crew that has `size` members, and so do as many other idle workers. Any more would be more that
 /// may fail, and a run that has many has little to replay.
 std::vector<const WorkerHeartbeat*> choose_idle_crew(const LeaderContext& context, const RebuildPlan& plan,
-                                                     std::size_t size, u64 bytes) {
+                                                     std::size_t size, u64 least_room_bytes) {
   std::vector<const WorkerHeartbeat*> idle;
   std::size_t others = 0;
   for (const auto& [id, heard] : context.detector.workers()) {
     const WorkerHeartbeat& one = heard.heartbeat;
     if (size + idle.size() == kMostCrew) break;
     if (!is_at_hand(context, one) || context.is_needed(one.member)) continue;
-    const bool is_quick = context.quarantine.share_of(one.member) >= 1 &&
+    const bool is_quick = context.quarantine.may_take_tiles(one.member) &&
+                          context.quarantine.share_of(one.member) >= 1 &&
                           (one.links_ready || context.schedule().input_log_bytes() <= kMostInputBytesForNewcomer);
-    // It replays in half of its memory, beside the parts of its inheritance that are still packed.
-    if (!is_quick || one.capacity_bytes / 4 < kAmpleCopies * bytes / size) continue;
+    if (!is_quick || room_of_idle(one) < least_room_bytes) continue;
     if (has(plan.order.heirs, one.member) ||
         (!may_be_lost_too(context, plan.lost, one.member) && ++others <= plan.order.heirs.size()))
       idle.push_back(&one);
@@ -178,17 +191,21 @@ std::vector<TileKey> windows_for(const LeaderContext& context, std::span<const W
 
 std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster lost, Tick agreed,
                                         std::span<const RangeLoad> load, const Roster& behind_cuts,
-                                        const PastTables& past_tables) {
+                                        const PastTables& past_tables, std::string& obstacle) {
+  const auto refuse = [&](std::string why) {
+    obstacle = std::move(why);
+    return std::nullopt;
+  };
   const Tick saved = context.state().saved_tick();
   // A rollback undoes nothing in these cases.
-  if (agreed < context.schedule().generation_first_tick() || saved >= context.rest_tick()) return std::nullopt;
+  if (agreed < context.schedule().generation_first_tick() || saved >= context.rest_tick()) return refuse("");
   // A lost worker may have reported a tick whose frames it never sent, so its heir steps that one again.
   RebuildPlan plan{.order = {.generation = context.schedule().generation(),
                              .saved_tick = saved,
                              .last_tick = std::max(saved, agreed - 1)},
                    .lost = std::move(lost)};
   RebuildOrder& order = plan.order;
-  if (!choose_heirs(context, load, plan)) return std::nullopt;
+  if (!choose_heirs(context, load, plan)) return refuse("no worker can inherit what was lost");
   const std::vector<const WorkerHeartbeat*> sources = choose_replayed(context, plan);
   const std::vector<RangeLoad> pieces = load_of(load, context.schedule().layout_at(order.last_tick + 1).table,
                                                 [&](ShardId shard) { return order.replays(shard); });
@@ -196,17 +213,26 @@ std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster los
   std::vector<const WorkerHeartbeat*> crew = choose_crew(context, sources, order, bytes, behind_cuts);
   u64 room_bytes = 0;
   for (const WorkerHeartbeat* member : crew) room_bytes += member->rebuild_means.room_bytes;
-  // In a rollback each worker replays one shard.
-  if (crew.size() < order.replayed.size() || room_bytes < kCopiesInCrew * bytes) return std::nullopt;
+  if (crew.size() < least_crew(context, order)) return refuse("too few workers are left that can replay");
+  // An idle worker that would only add speed must have ample room.
+  const bool lacks_room = room_bytes < kCopiesInCrew * bytes;
+  const u64 least_room_bytes =
+      lacks_room ? kCopiesInCrew * bytes / (crew.size() + 1) : 2 * kAmpleCopies * bytes / crew.size();
 
   plan.helpers = order.heirs;
-  if (order.last_tick > saved) plan.tables = past_tables.between(saved + 1, order.last_tick + 1);
+  if (order.last_tick > saved || lacks_room) plan.tables = past_tables.between(saved + 1, order.last_tick + 1);
   if (!plan.tables.empty()) {
-    for (const WorkerHeartbeat* idle : choose_idle_crew(context, plan, crew.size(), bytes)) {
+    for (const WorkerHeartbeat* idle : choose_idle_crew(context, plan, crew.size(), least_room_bytes)) {
+      room_bytes += room_of_idle(*idle);
       crew.push_back(idle);
       plan.idle_crew.push_back(idle->member);
       if (!has(plan.helpers, idle->member)) plan.helpers.push_back(idle->member);
     }
+  }
+  if (room_bytes < kCopiesInCrew * bytes) {
+    return refuse(
+        fmt::format("the replay needs {} MiB, and the workers can spare {}; add workers, or raise --worker-memory",
+                    kCopiesInCrew * bytes / MiB + 1, room_bytes / MiB));
   }
   for (const WorkerHeartbeat* one : crew) order.crew.push_back({one->member.id, one->member.address});
   order.windows = windows_for(context, sources, crew, pieces);

@@ -65,12 +65,22 @@ Rebuilds::Losses Rebuilds::find_losses(const Roster& blockers) const {
   return losses;
 }
 
+Roster Rebuilds::silent_helpers() const {
+  Roster silent;
+  if (!attempt_) return silent;
+  for (const Helper& helper : attempt_->helpers | std::views::values) {
+    if (!helper.summary && !context_.detector.was_heard_lately(helper.member)) silent.push_back(helper.member);
+  }
+  return silent;
+}
+
 void Rebuilds::review(Instant now, const Roster& blockers) {
   next_review_ = kNever;
+  obstacle_.clear();
   awaits_heartbeats_ = false;
   if (!context_.options.rebuilds() || !context_.begun() || is_being_logged_) return;
   past_tables_.note(context_.schedule(), context_.state().saved_tick(), publisher_.tick());
-  next_review_ = suspicion_.review(now);
+  next_review_ = suspicion_.review(now, silent_helpers());
   const Losses losses = find_losses(blockers);
   const std::pair at{context_.schedule().generation(), publisher_.tick()};
   if (std::exchange(failed_at_, at) != at) {
@@ -88,12 +98,12 @@ void Rebuilds::review(Instant now, const Roster& blockers) {
   awaits_heartbeats_ = !attempt_ && are_few && context_.detector.uptime() < kHeardLately;
 }
 
-std::optional<RebuildPlan> Rebuilds::plan_for(const Roster& lost) const {
+std::optional<RebuildPlan> Rebuilds::plan_for(const Roster& lost, std::string& obstacle) const {
   if (lost.empty()) return std::nullopt;
   const PastTables no_tables;
   const auto plan_without = [&](const Roster& workers) {
     return plan_rebuild(context_, lost, publisher_.reports().agreed(), sealer_.known_load(), workers,
-                        trusts_idle_ ? past_tables_ : no_tables);
+                        trusts_idle_ ? past_tables_ : no_tables, obstacle);
   };
   std::optional<RebuildPlan> plan = plan_without(behind_cuts_);
   // The rest may lack the memory, and a link that has broken once may work again.
@@ -106,8 +116,9 @@ void Rebuilds::begin(Instant now, const Losses& losses) {
   const Roster silent = joined(losses.certain, losses.suspected);
   std::optional<RebuildPlan> plan;
   for (const Roster& lost : {joined(silent, slow), silent, losses.certain}) {
-    if (!plan) plan = plan_for(lost);
+    if (!plan) plan = plan_for(lost, obstacle_);
   }
+  if (plan || losses.certain.empty()) obstacle_.clear();
   if (!plan) return;
   plan->order.id = {context_.log.term(), ++orders_};
   attempt_ = {.order = std::move(plan->order),
@@ -173,9 +184,12 @@ std::string Rebuilds::find_change(const Losses& losses) const {
   }
   const auto holds_it_up = [&](const Member& suspect) {
     const auto helper = attempt_->helpers.find(suspect.incarnation);
-    return helper != attempt_->helpers.end() && (!helper->second.has_answered || attempt_->ends_at);
+    return helper != attempt_->helpers.end() &&
+           (!helper->second.has_answered || attempt_->ends_at || has(silent_helpers(), suspect));
   };
-  if (std::ranges::any_of(losses.suspected, holds_it_up) && plan_for(joined(losses.certain, losses.suspected)))
+  std::string obstacle;
+  if (std::ranges::any_of(losses.suspected, holds_it_up) &&
+      plan_for(joined(losses.certain, losses.suspected), obstacle))
     return "a further worker is silent";
   for (const Member& worker : attempt_->lost) {
     if (has(losses.certain, worker) || has(losses.slow, worker)) continue;
@@ -261,6 +275,7 @@ void Rebuilds::fail(Instant now, const std::string& why, bool may_try_again) {
   for (const Member& worker : attempt_->lost) {
     if (tried_slow_.contains(worker.incarnation)) tried_slow_.insert(worker.incarnation);
   }
+  for (const Member& heir : attempt_->order.heirs) quarantine_.ask_for_test(heir);
   failures_ = may_try_again ? failures_ + 1 : kMostFailures;
   attempt_->ends_at = failures_ < kMostFailures ? now + kPausesAfterFailures.at(failures_ - 1) : now;
 }
@@ -276,6 +291,10 @@ void Rebuilds::abandon(std::string_view why) {
   attempt_.reset();
 }
 
+void Rebuilds::explain_rollback() const {
+  if (!obstacle_.empty()) context_.effects.warn("rebuild_failed", obstacle_);
+}
+
 bool Rebuilds::propose(Entry& entry) {
   if (!attempt_ || !attempt_->is_ready) return false;
   for (std::size_t at = 0; at < attempt_->lost.size(); ++at)
@@ -287,6 +306,7 @@ bool Rebuilds::propose(Entry& entry) {
 void Rebuilds::committed() {
   const Attempt attempt = std::exchange(attempt_, std::nullopt).value();
   is_being_logged_ = false;
+  for (const Member& worker : attempt.lost) quarantine_.ask_for_test(worker);
   const Duration handing_over = std::max(attempt.progressed_at - attempt.begun_at - attempt.replayed_after, 0ns);
   context_.effects.warn(
       "shard_rebuilt",

@@ -13,8 +13,12 @@ namespace tickgrid::protocol {
 /// simply begins again. See journal/rebuild.md.
 class Rebuilds {
  public:
-  Rebuilds(const LeaderContext& context, const Publisher& publisher, const Sealer& sealer)
-      : context_(context), publisher_(publisher), sealer_(sealer), suspicion_(context, publisher) {}
+  Rebuilds(const LeaderContext& context, Quarantine& quarantine, const Publisher& publisher, const Sealer& sealer)
+      : context_(context),
+        quarantine_(quarantine),
+        publisher_(publisher),
+        sealer_(sealer),
+        suspicion_(context, publisher) {}
 
   /// Begins, repeats or gives up a rebuild. The run cannot go on with the `blockers`, any more than with the dead.
   void review(Instant now, const Roster& blockers);
@@ -22,6 +26,8 @@ class Rebuilds {
   Instant next_review() const { return next_review_; }
   void handle(Instant now, const RebuildProgress& progress);
   void abandon(std::string_view why);
+  /// Logs why no rebuild has begun, if a worker is lost.
+  void explain_rollback() const;
 
   bool is_under_way() const { return attempt_ || awaits_heartbeats_; }
   bool covers(const Member& worker) const;
@@ -76,24 +82,28 @@ class Rebuilds {
   };
 
   Losses find_losses(const Roster& blockers) const;
-  std::optional<RebuildPlan> plan_for(const Roster& lost) const;
+  std::optional<RebuildPlan> plan_for(const Roster& lost, std::string& obstacle) const;
   void begin(Instant now, const Losses& losses);
   void send_orders(bool is_first);
   /// Why the attempt is of no more use, if it is not.
   std::string find_change(const Losses& losses) const;
   /// An idle member of the crew that it had better do without, or null.
   const Member* find_absent_member(Instant now) const;
+  /// Those that still owe their work, and whose heartbeats have stopped.
+  Roster silent_helpers() const;
   void supervise(Instant now, const Losses& losses);
   void avoid_path(const Member& sender, const std::string& failure);
   void verify(Instant now);
   void fail(Instant now, const std::string& why, bool may_try_again);
 
   const LeaderContext& context_;
+  Quarantine& quarantine_;
   const Publisher& publisher_;
   const Sealer& sealer_;
   Suspicion suspicion_;
   PastTables past_tables_;
   std::optional<Attempt> attempt_;
+  std::string obstacle_;
   u64 orders_ = 0;
   bool is_being_logged_ = false;
   /// Workers are lost, and this process has started so lately that it may not have heard their heirs and the crew.

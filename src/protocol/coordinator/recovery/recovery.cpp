@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include "protocol/coordinator/recovery/first_start.hpp"
 
 #include "protocol/coordinator/balance/spares.hpp"
 #include "protocol/coordinator/health/replica_monitor.hpp"
@@ -18,13 +19,14 @@ using Kind = HaltReason::Kind;
 
 constexpr const char* kCuttingTable = "the leader is dividing the grid among the workers";
 
-/// A cut for even work fills some workers nearly to their capacity while others have room. The load of a tick that has
-/// never run whole is only roughly known, so this lowers all the capacities until every worker keeps a similar share
-/// free.
-void share_headroom(const partition::MemoryFit& fit, std::span<partition::WorkerCapacity> capacities) {
-  const double share = std::max(fit.fullness(), kCrowdedFullness);
-  for (partition::WorkerCapacity& worker : capacities)
-    worker.capacity_bytes = u64(share * double(worker.capacity_bytes));
+/// Whether a worker says that it has yet to load the generation's checkpoint.
+bool is_loading(const LeaderContext& context) {
+  const Schedule& schedule = context.schedule();
+  if (!context.begun() || schedule.recorded() >= schedule.generation_first_tick()) return false;
+  return std::ranges::any_of(*schedule.layouts().front().roster, [&](const Member& member) {
+    const WorkerHeartbeat* heartbeat = context.current_heartbeat(member);
+    return heartbeat != nullptr && !heartbeat->whole_tick;
+  });
 }
 
 }  // namespace
@@ -38,7 +40,7 @@ void Recovery::restart() {
   cutter_.clear();
   overflowed_.clear();
   impasse_.restart();
-  if (overflow_) overflow_->cut_for = context_.schedule().generation_first_tick() >= overflow_->tick;
+  if (overflow_) overflow_->cut_for = !only_loads_ && context_.schedule().generation_first_tick() >= overflow_->tick;
   added_loads_.erase(added_loads_.begin(), added_loads_.lower_bound(context_.schedule().generation_first_tick()));
 }
 
@@ -94,7 +96,9 @@ void Recovery::propose_impasse(Entry& entry) const {
 }
 
 bool Recovery::is_out_of_memory() const {
-  return obstacle_.lasting && overflow_ && overflow_->tick == context_.metadata().witnessed.saved_tick + 1;
+  if (!obstacle_.lasting || !overflow_) return false;
+  return obstacle_.reason.kind == Kind::out_of_memory ||
+         overflow_->tick == context_.metadata().witnessed.saved_tick + 1;
 }
 
 std::optional<Tick> Recovery::barrier() const {
@@ -106,6 +110,7 @@ void Recovery::examine(Instant now, bool outgrown, bool unpaired) {
   outgrown_ = outgrown;
   // A worker may have asked only the stores that the chunk used to have.
   chunk_lost_ &= context_.copy_counts.has_lost_saved_tick();
+  chunk_lost_ |= context_.copy_counts.is_stranded(context_.state().saved_order()) && (cause_ || is_loading(context_));
   if (overflow_ && context_.state().saved_tick() >= overflow_->tick) {
     overflow_.reset();
     workers_advised_ = attempts_ = overflowed_generations_ = 0;
@@ -118,6 +123,7 @@ void Recovery::examine(Instant now, bool outgrown, bool unpaired) {
   if (!cause) obstacle_ = {};
   if (cause && !cause_) {
     cause_since_ = now;
+    if (!may_be_cold()) rebuilds_.explain_rollback();
     if (context_.begun()) context_.effects.warn("generation_over", cause);
     blocked_workers_.note_losses();
     for (const auto& [id, heard] : context_.detector.workers())
@@ -138,12 +144,18 @@ void Recovery::evict_blockers(Instant now) {
     rounds_ = 0;
   }
   blocked_workers_.probe_stores(now);
+  blocked_workers_.test_paths(now, quarantine_.paths());
   const std::optional<BlockedWorkers::Verdict> verdict = blocked_workers_.judge(now);
   if (!verdict || !plan_generation(Leavers::excluded)) return;
+  Roster measured = verdict->remedies.front();
+  std::erase_if(measured, [&](const Member& one) { return !failed_links_.contains(one.machine); });
+  if (!measured.empty()) do_without(now, {.workers = std::move(measured), .is_out_of_time = true});
+  if (!blockers_.empty()) return;
   const auto remedy = std::ranges::find_if(verdict->remedies, [&](const Roster& workers) {
     return verdict->is_only_slow ? can_do_without_slow(workers) : can_do_without(workers, Leavers::included);
   });
   if (remedy == verdict->remedies.end()) {
+    if (!verdict->is_only_slow) quarantine_.note_no_remedy();
     // Once all have had their turn, the first may have theirs again.
     if (!verdict->is_only_slow && !std::exchange(passed_over_, {}).empty()) ++rounds_;
     return;
@@ -204,6 +216,8 @@ HaltReason Recovery::find_cause() const {
     }
   }
   if (heir_failed_) return {Kind::worker_lost, "a shard that has been rebuilt lacks what it needs to go on"};
+  if (chunk_lost_ && !context_.saved_is_witnessed())
+    return {Kind::chunk_lost, "the newest checkpoint lost its stores before it counted as saved"};
   if (chunk_lost_) return {Kind::chunk_lost, "a chunk of the saved tick is gone from all its stores"};
   if (overflow_ && overflow_->generation == schedule.generation()) {
     return {Kind::out_of_memory, fmt::format("tick {} does not fit in a worker's memory", overflow_->tick)};
@@ -266,7 +280,7 @@ Roster Recovery::available_workers(Leavers leavers) const {
     // A worker that has never heard a leader may be unable to, and exits at once if it is told to stop.
     if (heard.heartbeat.term == Term{} || !context_.can_hold_inputs(heard.heartbeat)) continue;
     const Member& member = heard.heartbeat.member;
-    const bool is_leaver = heard.heartbeat.leaving || context_.quarantine.is_evicted(member) || is_blocker(member);
+    const bool is_leaver = heard.heartbeat.leaving || !context_.quarantine.may_take_tiles(member) || is_blocker(member);
     if (leavers == Leavers::included || !is_leaver) roster.push_back(member);
   }
   return roster;
@@ -275,10 +289,15 @@ Roster Recovery::available_workers(Leavers leavers) const {
 /// A log that shows no run may have been lost, and any machine may be the one that remembers.
 bool Recovery::may_begin() {
   if (context_.begun()) return true;
-  if (obstacle_.reason.kind == Kind::log_lost) obstacle_ = {};
+  if (std::exchange(is_kept_from_beginning_, false)) obstacle_ = {};
   const auto& refusals = context_.detector.refusals_to_begin();
-  if (refusals.empty()) return context_.detector.uptime() >= context_.options.wait_for_refusals;
-  obstacle_ = {{Kind::log_lost, fmt::format("{} says: {}", refusals.begin()->first, refusals.begin()->second)}, true};
+  if (!refusals.empty())
+    obstacle_ = {{Kind::log_lost, fmt::format("{} says: {}", refusals.begin()->first, refusals.begin()->second)}, true};
+  else if (HaltReason wait = wait_before_first_start(context_))
+    obstacle_ = {std::move(wait)};
+  else
+    return context_.detector.uptime() >= context_.options.wait_for_refusals;
+  is_kept_from_beginning_ = true;
   return false;
 }
 
@@ -476,12 +495,13 @@ u32 Recovery::workers_to_ask_for(const partition::MemoryFit& fit) {
 /// Whether the next generation would only replay up to the barrier, on workers that have just run those ticks. An
 /// overflow lowers their capacities, so the estimate may say that the ticks do not fit. They are replayed all the same,
 /// since they have been published and would otherwise stay unsaved. Each such replay is saved or moves the barrier
-/// back.
+/// back. If they are all saved, the last is still loaded, or no query could be answered.
 bool Recovery::repeats_ticks_that_fitted(const NextGeneration& next) const {
   const Schedule& schedule = context_.schedule();
   const auto stays = [&](const Member& member) { return find_member(next.roster, member.id) != nullptr; };
   return overflow_ && overflow_->generation == schedule.generation() && !chunk_lost_ &&
-         next.first_tick < overflow_->tick && std::ranges::all_of(*schedule.newest().roster, stays);
+         (next.first_tick < overflow_->tick || (starting_point() && !only_loads_)) &&
+         std::ranges::all_of(*schedule.newest().roster, stays);
 }
 
 bool Recovery::propose(Instant now, Entry& entry) {
@@ -501,8 +521,11 @@ bool Recovery::propose(Instant now, Entry& entry) {
     next_attempt_ = now + kHeartbeatInterval;
     return false;
   }
-  if (overflow_) share_headroom(next.fit(), next.capacities);
-  const std::shared_ptr<const partition::Table> table = cutter_.table(next.load, next.roster, next.capacities);
+  const bool only_loads = !next.fit().fits() && overflow_ && next.first_tick >= overflow_->tick;
+  if (only_loads) next.load = cutter_.resting_load(starting_point().value());
+  if (overflow_ && next.load)
+    partition::share_headroom(next.load->pieces, std::max(next.fit().fullness(), kCrowdedFullness), next.capacities);
+  const auto table = next.load ? cutter_.table(next.load, next.roster, next.capacities) : nullptr;
   if (!table) {
     obstacle_ = {{Kind::in_progress, kCuttingTable}};
     return false;
@@ -517,6 +540,7 @@ bool Recovery::propose(Instant now, Entry& entry) {
                                       .table = *table,
                                       .roster = std::move(next.roster)});
   load_of_cut_ = std::move(next.load);
+  only_loads_ = only_loads;
   return true;
 }
 

@@ -40,6 +40,8 @@ class Recovery {
   /// Evicts the machines if the rest can do without them, and ends the generation if one is out of time and cannot be
   /// dropped.
   void do_without(Instant now, const PathWaits::Verdict& verdict);
+  /// Of the workers that block a tick, those on these machines are at fault.
+  void note_failed_links(std::set<std::string> machines) { failed_links_ = std::move(machines); }
   /// Why the generation must end, if it must.
   const HaltReason& cause() const { return cause_; }
   /// Since when there has been a cause.
@@ -69,7 +71,7 @@ class Recovery {
 
   /// Adds to the entry where an overflow has ended the generation, unless the log has that already.
   void propose_impasse(Entry& entry) const;
-  /// Whether the tick after the saved one has overflowed, and no generation can be begun for it.
+  /// Whether a tick has overflowed, and no generation can be begun that would save any before it.
   bool is_out_of_memory() const;
 
   /// A tick that overflowed a worker is not run again until the one before it is saved and the grid is cut anew.
@@ -141,6 +143,7 @@ class Recovery {
   BlockedWorkers blocked_workers_;
   /// The workers that have been found to block this generation and are still in it, and how they do.
   Roster blockers_;
+  std::set<std::string> failed_links_;
   std::string blocked_by_;
   /// Workers that could not load, perhaps by the stores' fault. Others are preferred until a generation has loaded.
   std::set<Incarnation> passed_over_;
@@ -150,6 +153,7 @@ class Recovery {
   Instant cause_since_;
   Instant next_attempt_ = Instant::min();
   Obstacle obstacle_;
+  bool is_kept_from_beginning_ = false;
   bool chunk_lost_ = false;
   bool heir_failed_ = false;
   bool outgrown_ = false;
@@ -157,6 +161,8 @@ class Recovery {
   std::shared_ptr<const StartingLoad> load_of_cut_;
   /// Kept until its tick is saved.
   std::optional<Overflow> overflow_;
+  /// The last generation that was proposed has no room for its first tick. It loads the saved one to answer queries.
+  bool only_loads_ = false;
   Impasse impasse_{context_};
   /// How many workers the operator has been asked for because of that overflow.
   u32 workers_advised_ = 0;

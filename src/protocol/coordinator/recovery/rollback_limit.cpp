@@ -8,6 +8,7 @@ namespace tickgrid::protocol {
 namespace {
 
 constexpr Backoff kHalts{.first = kFirstRollbackBackoff, .most_doublings = 7};
+constexpr u32 kMostLastReplays = 3;
 
 }  // namespace
 
@@ -20,8 +21,8 @@ void RollbackLimit::hear(const WorkerHeartbeat& heartbeat) {
 void RollbackLimit::count(Instant now, Instant stands_since, const Entry& entry) {
   const Schedule& schedule = context_.schedule();
   const Records* published = find_change<Records>(entry.metadata);
-  const Tick tick = 1 + std::max(context_.metadata().highest_recorded,
-                                 published != nullptr ? published->records.back().tick : kNoTick);
+  const Tick tick = 1 + std::max({context_.metadata().highest_recorded, schedule.recorded(),
+                                  published != nullptr ? published->records.back().tick : kNoTick});
   if (failures_.tick != tick) reset();
   if (!context_.begun() || (failures_.tick == tick && failures_.generation == schedule.generation())) return;
 
@@ -40,11 +41,30 @@ void RollbackLimit::count(Instant now, Instant stands_since, const Entry& entry)
   if (halts(now)) context_.effects.error("rollback_limit_reached", describe());
 }
 
+void RollbackLimit::reset() {
+  failures_.count = 0;
+  gives_up_at_.reset();
+}
+
+void RollbackLimit::note_ending(bool is_ending, u32 further_attempts) {
+  if (!is_ending) return gives_up_at_.reset();
+  if (!gives_up_at_) gives_up_at_ = std::max(failures_.count + further_attempts, kMostAttempts);
+}
+
+std::optional<Tick> RollbackLimit::barrier() const {
+  return gives_up_at_ && failures_.count >= *gives_up_at_ ? std::optional(failures_.tick) : std::nullopt;
+}
+
+bool RollbackLimit::has_given_up_replay() const {
+  return gives_up_at_ && failures_.count >= *gives_up_at_ + kMostLastReplays;
+}
+
 void RollbackLimit::propose(Entry& entry) const {
   if (!is_logged()) entry.metadata.emplace_back(failures_);
 }
 
 bool RollbackLimit::halts(Instant now) const {
+  if (gives_up_at_) return has_given_up_replay();
   return failures_.count >= kMostAttempts && now < failed_at_ + halt_length();
 }
 

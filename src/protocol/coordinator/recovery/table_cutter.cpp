@@ -95,6 +95,11 @@ std::shared_ptr<const StartingLoad> TableCutter::least_load(const std::optional<
   });
 }
 
+std::shared_ptr<const StartingLoad> TableCutter::resting_load(const Manifest& saved) {
+  return resting_load_.get(saved.order,
+                           [&] { return serial_job("sum_load", [saved] { return sum_load(saved, {}, {}); }); });
+}
+
 std::shared_ptr<const partition::Table> TableCutter::table(const std::shared_ptr<const StartingLoad>& load,
                                                            const Roster& roster,
                                                            std::span<const partition::WorkerCapacity> workers) {
@@ -111,18 +116,21 @@ std::shared_ptr<const partition::Table> TableCutter::table(const std::shared_ptr
 void TableCutter::clear() {
   load_.clear();
   least_load_.clear();
+  resting_load_.clear();
   table_.clear();
 }
 
 void TableCutter::handle(JobOutput& output) {
   load_.handle(output);
   least_load_.handle(output);
+  resting_load_.handle(output);
   table_.handle(output);
 }
 
 void TableCutter::handle(const JobDone& done) {
   load_.job.ends(done);
   least_load_.job.ends(done);
+  resting_load_.job.ends(done);
   table_.job.ends(done);
 }
 

@@ -20,7 +20,8 @@ using OverflowReports = std::vector<std::shared_ptr<const std::vector<RangeLoad>
 /// jobs do the work. Each call gives null until its job has ended: then ask again with the same arguments.
 class TableCutter {
  public:
-  explicit TableCutter(Effects& effects) : load_(effects), least_load_(effects), table_(effects) {}
+  explicit TableCutter(Effects& effects)
+      : load_(effects), least_load_(effects), resting_load_(effects), table_(effects) {}
 
   /// `activations` and `overflows` are those of the tick after the saved one.
   std::shared_ptr<const StartingLoad> load(const std::optional<Manifest>& saved,
@@ -32,6 +33,8 @@ class TableCutter {
                                                  const std::shared_ptr<const ActivatedTiles>& activations,
                                                  const OverflowReports& overflows,
                                                  const std::shared_ptr<const Kernel>& model);
+  /// The saved tick's alone.
+  std::shared_ptr<const StartingLoad> resting_load(const Manifest& saved);
   /// The workers are told apart by their processes alone, since their capacities may change with every heartbeat.
   std::shared_ptr<const partition::Table> table(const std::shared_ptr<const StartingLoad>& load, const Roster& roster,
                                                 std::span<const partition::WorkerCapacity> workers);
@@ -71,6 +74,7 @@ class TableCutter {
   /// The key is the checkpoint's order, the hash of the activations, and the number of overflows.
   Cached<std::tuple<LogIndex, u64, std::size_t>, StartingLoad> load_;
   Cached<std::tuple<LogIndex, u64, std::size_t>, StartingLoad> least_load_;
+  Cached<LogIndex, StartingLoad> resting_load_;
   Cached<std::pair<std::shared_ptr<const StartingLoad>, std::map<Incarnation, ShardId>>, partition::Table> table_;
 };
 

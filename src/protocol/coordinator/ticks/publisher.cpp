@@ -18,7 +18,9 @@ std::optional<Published> Publisher::take_next(Instant now) {
   published->term = context_.log.term();
   published->lateness = clock_.running() ? now - clock_.due(tick()) : Duration{};
   interval_ += (std::min<Duration>(now - std::exchange(published_at_, now), 4 * interval_ + 1ms) - interval_) / 8;
-  if (!clock_.running()) set_pace(now);
+  // Reports can reach a new leader before any heartbeat, and only those tell of a pace that the workers have already.
+  const auto is_heard = [&](const Member& worker) { return context_.detector.heartbeat_of(worker) != nullptr; };
+  if (!clock_.running() && std::ranges::any_of(*context_.schedule().newest().roster, is_heard)) set_pace(now);
   unrecorded_.push_back(published->record);
   return published;
 }

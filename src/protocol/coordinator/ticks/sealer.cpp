@@ -67,6 +67,20 @@ Sealer::Sealer(const LeaderContext& context, const Publisher& publisher, LeaderM
       protection_(protection),
       next_repartition_(now + context.options.repartition_every) {
   restart(std::make_shared<const std::vector<RangeLoad>>(saved_load(context.metadata().saved)), false);
+  owes_repartition_ = context.metadata().owes_repartition;
+  if (!owes_repartition_) return;
+  // An earlier leader may have sealed the move already.
+  const ScheduleImage schedule = context.schedule().image();
+  for (const Cutover& cutover : schedule.cutovers) {
+    if (cutover.first_tick > context.schedule().recorded()) note_requested_moves(cutover);
+  }
+  if (!repartitioned_at_) request_repartition();
+}
+
+void Sealer::note_requested_moves(const Cutover& cutover) {
+  if (!repartitioned_at_ &&
+      std::ranges::count(cutover.moves, partition::MoveReason::requested, &partition::Move::reason) > 0)
+    repartitioned_at_ = cutover.first_tick;
 }
 
 void Sealer::restart(std::shared_ptr<const std::vector<RangeLoad>> load, bool has_barrier) {
@@ -203,17 +217,15 @@ void Sealer::seal_through(Instant now, Tick wanted, Entry& entry) {
     Roster joining = choose_workers(now, tick);
     // A run that was short of memory has no witnessed seal limit to go on with, so it resumes in a later entry.
     const bool was_short = workers_needed_ > 0;
-    check_memory(now, tick, !joining.empty());
-    if (was_short || workers_needed_ > 0) return;
+    const bool has_room = check_memory(now, tick, !joining.empty());
+    if (!has_room || was_short || workers_needed_ > 0) return;
     awaits_plan_ = should_await_plan(tick, wanted);
     if (awaits_plan_) return;
 
     const std::optional<Cutover> cutover = next_cutover(std::move(joining));
     horizon_ = tick;
     if (!cutover) continue;
-    if (!repartitioned_at_ &&
-        std::ranges::count(cutover->moves, partition::MoveReason::requested, &partition::Move::reason) > 0)
-      repartitioned_at_ = tick;
+    note_requested_moves(*cutover);
     layout_ = layout_.after(*cutover);
     entry.schedule.emplace_back(*cutover);
     if (cutover->pauses) return;
@@ -265,7 +277,7 @@ Roster Sealer::idle_spares() const {
     const auto has_id = [id = id](const Roster* roster) { return find_member(*roster, id) != nullptr; };
     if (heartbeat.phase == WorkerHeartbeat::Phase::idle && follows && (heartbeat.links_ready || is_short_of_memory()) &&
         context_.can_hold_inputs(heartbeat) && !heartbeat.leaving &&
-        context_.detector.was_heard_lately(heartbeat.member) && !context_.quarantine.is_evicted(heartbeat.member) &&
+        context_.detector.was_heard_lately(heartbeat.member) && context_.quarantine.may_take_tiles(heartbeat.member) &&
         !has_id(layout_.roster.get()) && std::ranges::none_of(rosters, has_id)) {
       members.push_back(heartbeat.member);
     }
@@ -339,7 +351,7 @@ bool Sealer::is_small(u64 activated_bytes, Tick tick) const {
   return double(activated_bytes) <= (1 - partition::kMostFill) * double(bytes_each);
 }
 
-void Sealer::check_memory(Instant now, Tick tick, bool has_joiners) {
+bool Sealer::check_memory(Instant now, Tick tick, bool has_joiners) {
   // A drain waits while the others have no room for its tiles.
   partition::MemoryFit fit = balancer_->plan().memory_fit(tick, workers_);
   const bool drains_are_blocked = !fit.fits() || total_capacity_bytes(workers_) == 0;
@@ -359,16 +371,21 @@ void Sealer::check_memory(Instant now, Tick tick, bool has_joiners) {
   if (has_gained_memory_ && !has_joiners) workers_needed_ = 0;
   crowded_ = is_crowded(fit);
   filling_ = fit.fullness() > kFillingFullness;
-  if (!fit.fits() && !has_barrier_ && tick != tried_tick_) workers_needed_ = fit.workers_needed(kAdvisedFullness);
+  const bool has_room = fit.fits() || has_barrier_ || tick == tried_tick_;
+  // The ticks that are sealed may yet refute the trend, so the run halts only once it has seen them.
+  const bool may_learn_more = publisher_.tick() < horizon_ - 1 || balancer_->lacks_sample();
+  if (!has_room && !may_learn_more) workers_needed_ = fit.workers_needed(kAdvisedFullness);
   // Newcomers get their share in a new generation, since the full workers have no room to step a tick that ships it.
   if (tick == tried_tick_ && has_joiners) {
     workers_needed_ = u32(workers_.size());
     has_gained_memory_ = true;
   }
-  if (!fit.fits() && !short_since_) short_since_ = now;
-  if (!has_gained_memory_ || workers_needed_ > 0) return;
-  short_since_.reset();
-  tried_tick_.reset();
+  if (!fit.fits() && !may_learn_more && !short_since_) short_since_ = now;
+  if (has_gained_memory_ && workers_needed_ == 0) {
+    short_since_.reset();
+    tried_tick_.reset();
+  }
+  return has_room;
 }
 
 std::optional<Cutover> Sealer::next_cutover(std::vector<Member> joining) {

@@ -51,6 +51,7 @@ class Sealer {
   bool is_short_of_memory() const { return crowded_ || workers_needed_ > 0; }
 
  private:
+  void note_requested_moves(const Cutover& cutover);
   Tick lookahead_ticks() const;
   bool cutover_prepared() const;
   void take_sample(Instant now);
@@ -65,7 +66,8 @@ class Sealer {
   bool should_await_plan(Tick tick, Tick wanted) const;
   Roster choose_workers(Instant now, Tick tick);
   bool is_small(u64 activated_bytes, Tick tick) const;
-  void check_memory(Instant now, Tick tick, bool has_joiners);
+  /// Returns whether the forecast lets the tick be sealed.
+  bool check_memory(Instant now, Tick tick, bool has_joiners);
   std::optional<Cutover> next_cutover(std::vector<Member> joining);
 
   const LeaderContext& context_;
@@ -81,7 +83,7 @@ class Sealer {
   /// The shards as they were when sealing was last tried, with any that were to join.
   std::vector<partition::WorkerCapacity> workers_;
   bool awaits_plan_ = false;
-  bool owes_repartition_ = context_.metadata().owes_repartition;
+  bool owes_repartition_ = false;
   /// The first tick that has been sealed with a move for that request.
   std::optional<Tick> repartitioned_at_;
   /// The generation only replays up to a tick that has overflowed, to save what came before. No forecast halts it.

@@ -43,5 +43,30 @@ TEST_F(DifferingReplicas, WithoutTheSecondReportTheLogsRecordRaisesTheAlarm) {
   EXPECT_THAT(gateway.overview().alarm, HasSubstr("tick 0 published twice"));
 }
 
+/// The gateway has published a wrong tick 2, and has slept through a rollback.
+class ThawedGateway : public Stage {
+ protected:
+  Tick first_in_doubt_after(Restart next) {
+    publish({0, 1});
+    TickRecord wrong = record(2);
+    ++wrong.summary.digest;
+    hear(Published{term, wrong});
+    update({append({}, {std::move(next)}), append({Records{{record(0), record(1), record(2)}}}, {Seal{5, 2}})});
+    return std::get<Alarm>(take_sent<Command>().at(0).action).first_in_doubt;
+  }
+};
+
+TEST_F(ThawedGateway, DoubtsNoTickThatTwoReplicasHaveComputedAnew) {
+  Restart pair = restart(2, 2, 0);
+  pair.table = partition::Table{{{0, kWest}}};
+  pair.roster.back().shard = kWest;
+  pair.roster.back().side = 1;
+  EXPECT_EQ(first_in_doubt_after(pair), Alarm::kNoDoubt);
+}
+
+TEST_F(ThawedGateway, DoubtsATickThatOneReplicaHasComputedAnew) {
+  EXPECT_EQ(first_in_doubt_after(restart(2, 2, 0)), 2);
+}
+
 }  // namespace
 }  // namespace tickgrid::protocol::gateway

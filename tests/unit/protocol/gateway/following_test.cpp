@@ -1,3 +1,5 @@
+#include "base/hash.hpp"
+#include "protocol/codec.hpp"
 #include "stage.hpp"
 
 namespace tickgrid::protocol::gateway {
@@ -166,6 +168,83 @@ TEST_F(GatewayFollows, AnInputIsRepeatedUnderOneKeyAndShownOnceItIsWitnessed) {
   commit({Witnessed{.inputs = 1}}, {});
   EXPECT_EQ(std::get<std::span<const Input>>(gateway.inputs()).size(), 1U);
   EXPECT_EQ(take_answer<Done>().tick, 6);
+}
+
+TEST_F(GatewayFollows, ATickThatTheLeaderHasPublishedIsRunnable) {
+  publish({0, 1, 2, 3, 4, 5});
+  EXPECT_EQ(gateway.overview().highest_runnable, 5);
+}
+
+TEST_F(GatewayFollows, AnOrderKnowsOfNoneThatWasHeardOfAfterItArrived) {
+  const Instant before = now;
+  wait(100ms);
+  const LogIndex order = successor(log.position().index);
+  commit({Commanded{.requests = {1}, .entry = order}}, {});
+  ask(FencedCommand{.action = Intent::pause, .arrived_at = before});
+  EXPECT_LT(take_sent<Command>().at(0).log_end, order);
+  ask(FencedCommand{.action = Intent::pause, .arrived_at = now});
+  EXPECT_EQ(take_sent<Command>().at(0).log_end, order);
+}
+
+TEST_F(GatewayFollows, ATickThatAnEarlierProcessPublishedIsComparedWithTheLog) {
+  const auto alarm_after_publishing = [&](u64 digest) {
+    std::array<PublishedMark, 4> memory{};
+    const auto start = [&](const RunState& state) {
+      auto process = std::make_unique<Gateway>(Schema{}, GatewayOptions{kIncarnation, {"leader"}, "", memory});
+      LogUpdate news{kIncarnation, term, {}, state.image(), {}, state.position(), status};
+      news.run = RunId{9};
+      process->handle(now, Received{"leader", std::move(news)});
+      process->advance(now);
+      return process;
+    };
+    TickRecord told = record(0);
+    told.summary.digest = digest;
+    start(log)->handle(now, Received{"leader", Published{term, told}});
+    RunState later(log.image());
+    later.apply({successor(log.position().index), term, log.position().hash, {Records{{record(0)}}}, {Seal{5, 0}}});
+    return start(later)->overview().alarm;
+  };
+  EXPECT_EQ(alarm_after_publishing(0), "");
+  EXPECT_THAT(alarm_after_publishing(1), testing::HasSubstr("tick 0 published twice"));
+}
+
+TEST_F(GatewayFollows, SuchATickIsComparedWithTheArchiveOnceTheLogHasForgottenIt) {
+  const auto alarm_after_publishing = [&](u64 digest) {
+    TickRecord told = record(0);
+    told.summary.digest = digest;
+    std::array<PublishedMark, 4> memory{{{0, fingerprint(told.summary), RunId{9}}}};
+    const Entry entry{successor(log.position().index), term, log.position().hash, {Records{{record(0)}}}, {Seal{5, 0}}};
+    const Bytes archive = Bytes::copy_of(encode(Archive{log.schedule().image(), {entry}}));
+    const ChunkRef chunk{{.entry = entry.index}, archive.size(), hash_text(archive.text()), {StoreId{0}}};
+    RunState later(log.image());
+    later.apply(entry);
+    LogUpdate news{kIncarnation, term, {}, later.image(), {}, later.position(), status};
+    news.run = RunId{9};
+    news.image->metadata.originals.clear();
+    news.image->metadata.archives = {{chunk, 0}};
+    news.image->metadata.stores = {{.address = "store"}};
+
+    Gateway process(Schema{}, {kIncarnation, {"leader"}, "", memory});
+    process.handle(now, Received{"leader", std::move(news)});
+    process.advance(now);
+    process.handle(now, Received{"store", ChunkPart{chunk.name, chunk.size, chunk.hash, 0, archive}});
+    process.advance(now);
+    EXPECT_THAT(process.take_answers(), IsEmpty());
+    return process.overview().alarm;
+  };
+  EXPECT_EQ(alarm_after_publishing(0), "");
+  EXPECT_THAT(alarm_after_publishing(1), testing::HasSubstr("tick 0 published twice"));
+}
+
+TEST_F(GatewayFollows, ARepartitionGoesByTheNumberOfItsKeyAtEveryTry) {
+  const FencedCommand keyed{.action = Command::Repartition{}, .number = 17};
+  ask(keyed);
+  EXPECT_EQ(take_sent<Command>().at(0).request, 17U);
+  ask(keyed);
+  EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::unavailable);
+  EXPECT_EQ(take_sent<Command>().at(0).request, 17U);
+  hear(CommandReply{17, term});
+  take_answer<Done>();
 }
 
 TEST_F(GatewayFollows, AnUnansweredCommandHasAnUnknownOutcome) {

@@ -47,6 +47,14 @@ TEST_F(GatewayQueries, AnAnswerWaitsForAllPartsAndForItsTick) {
   EXPECT_EQ(take_answer<Cells>().parts.size(), 2U);
 }
 
+TEST_F(GatewayQueries, TheInputsOfABranchAreUnavailableUntilItIsFounded) {
+  for (const bool awaits : {true, false}) {
+    status.awaits_founding = awaits;
+    update();
+    EXPECT_EQ(std::holds_alternative<Refusal>(gateway.inputs()), awaits);
+  }
+}
+
 TEST_F(GatewayQueries, EqualWindowsShareOneQuery) {
   ask(AskCells{kBothOwners});
   ask(AskCells{kBothOwners});
@@ -377,6 +385,38 @@ TEST_F(GatewayQueries, MapsOfTheSameLandTakeTurns) {
   answer(take_query(), {kWest, kEast});
   publish({0});
   EXPECT_EQ(take_query().tick, 1);
+}
+
+TEST_F(GatewayQueries, NoMapTakesATurnBeforeItsTickIsNext) {
+  ask(AskCells{{{0, 0, 4000, 4000}, 8, grid::Reduce::max}, 0, "recorder"});
+  ask(AskCells{{{0, 0, 4000, 4000}, 16, grid::Reduce::max}, 0, "map"});
+  wait(10ms);
+  ask(AskCells{{{0, 0, 4000, 4000}, 8, grid::Reduce::max}, 1, "recorder"});
+  answer(take_query(), {kWest, kEast});
+  publish({0});
+  EXPECT_EQ(take_query().window.step, 16);
+}
+
+TEST_F(GatewayQueries, AnOwnerThatLeavesAQueryUnansweredEndsReadinessUntilItAnswersAProbe) {
+  commit({}, {Seal{200, kNoTick}});
+  Tick tick = 0;
+  const auto run_until = [&](Tick last) {
+    for (; tick <= last; ++tick) {
+      wait(100ms);
+      update();
+      publish({tick});
+    }
+  };
+  run_until(30);
+  EXPECT_TRUE(gateway.can_answer_queries());
+  ask(AskCells{kBothOwners});
+  answer(take_query(), {kWest});
+  run_until(100);
+  EXPECT_FALSE(gateway.can_answer_queries());
+  take_sent<Query>();
+  run_until(110);
+  say_late(take_sent<Query>().at(0), kEast, tick);
+  EXPECT_TRUE(gateway.can_answer_queries());
 }
 
 TEST_F(GatewayQueries, SourcesGetEqualSharesOfTheTurnsHoweverManyMapsEachKeepsWaiting) {

@@ -228,6 +228,35 @@ TEST_F(StoreTest, FetchesWhatItLacksOnceNoUploadCanBeComing) {
   EXPECT_THAT(wait(40s), testing::Contains("s1: request 0+10")) << "a scrub finds rot that nobody reads";
 }
 
+TEST_F(StoreTest, FindsRotAmongManySmallFilesWithinAMinute) {
+  ChunkAssignment assignment{.version = LogIndex{999}, .stores = kStores};
+  for (u64 entry = 1; entry <= 500; ++entry) {
+    const Chunk chunk("0123456789", entry);
+    files[chunk.file_name()] = chunk.file();
+    assignment.chunks.push_back(chunk.ref);
+  }
+  start();
+  receive("leader", assignment);
+  wait(1s);
+  ASSERT_EQ(heartbeat->missing_chunks, 0u);
+  for (u64 entry = 1; entry <= 500; ++entry) files[Chunk("0123456789", entry).file_name()] = Bytes::copy_of("rot");
+  wait(60s);
+  EXPECT_EQ(heartbeat->missing_chunks, 500u);
+}
+
+TEST_F(StoreTest, AWitnessThatRotsOrVanishesIsWrittenAgainThoughTheLogStandsStill) {
+  const std::string name(kWitnessFile);
+  const Bytes sound = files[name] = witness_file({LogIndex{5}, 55});
+  start();
+  work_disk();
+  files[name] = Bytes::copy_of("rot");
+  wait(31s);
+  EXPECT_EQ(files[name].text(), sound.text());
+  files.clear();
+  wait(31s);
+  EXPECT_EQ(files[name].text(), sound.text());
+}
+
 TEST_F(StoreTest, AWitnessThatCannotBeReadIsNotEmpty) {
   files[std::string(kWitnessFile)] = witness_file({LogIndex{5}, 55});
   witness_read_error = "input/output error";

@@ -69,7 +69,9 @@ TEST_F(UploaderTest, ResumesAfterABreakStartsOverAfterAFailureAndAsksAfterASilen
   uploader.handle(now, chunk.ack(1, receiving, 10));
   uploader.handle(now, chunk.ack(1, failed));
   uploader.handle(now, chunk.ack(2, receiving, 10));
-  EXPECT_EQ(after(500ms), (Lines{"s0: part 4+6", "s1: part 0+10"}));
+  EXPECT_EQ(after(500ms), (Lines{"s0: part 4+6", "s1: part 0+0"}));
+  uploader.handle(now, chunk.ack(1, receiving, 0));
+  EXPECT_EQ(after(0ms), Lines{"s1: part 0+10"});
   EXPECT_EQ(after(1s), Lines{"s2: part 10+0"});
 }
 
@@ -92,7 +94,25 @@ TEST_F(UploaderTest, AsksASilentStoreWhatItHasAndSendsAgainOnlyWhatItLacks) {
   EXPECT_EQ(after(2s), (Lines{"s0: part 204800+0", "s1: part 204800+0", "s2: part 204800+0"}));
   uploader.handle(now, large.ack(0, receiving, 204800));
   uploader.handle(now, large.ack(1, ChunkAck::State::failed, 0));
-  EXPECT_EQ(after(500ms), Lines{"s1: part 0+204800"});
+  EXPECT_EQ(after(500ms), Lines{"s1: part 0+0"});
+  uploader.handle(now, large.ack(1, receiving, 0));
+  EXPECT_EQ(after(0ms), Lines{"s1: part 0+204800"});
+}
+
+TEST_F(UploaderTest, StartsOverOnceThoughEachPartInFlightIsRefused) {
+  const Chunk large{std::string(200 * KiB, 'x')};
+  uploader.keep_windows_open(200 * KiB);
+  uploader.add(large.ref, large.bytes, {kStores[0]});
+  const std::size_t parts = after(0ms).size();
+  ASSERT_EQ(parts, 3);
+  uploader.take_sent_bytes();
+  for (std::size_t part = 0; part < parts; ++part) {
+    uploader.handle(now, large.ack(0, failed));
+    after(kResendUploadAfterFailure);
+  }
+  uploader.handle(now, large.ack(0, receiving, 0));
+  after(0ms);
+  EXPECT_NEAR(double(uploader.take_sent_bytes()), 200 * KiB, KiB);
 }
 
 class FetcherTest : public testing::Test {
