@@ -62,7 +62,7 @@ The other checkouts were hidden. The host already had Debian's packages and a wa
 The last audit saw "the last checkpoint is not reaching the stores" after a restart of everything, and did not trace it.
 A checkpoint is ordered a few ticks ahead. If all processes die just then, the next leader inherits the order, and abandons it 10 ms later
 with "a copyset has lost its quorum", before the stores have greeted it. That sets `stores_have_failed_`, which `Checkpoints::restart` leaves
-and only the next save clears. Nothing else is affected. `tests/known_issues/test_stores_blamed_after_a_restart.py` showed it in 3 runs of 3 on a1e99fae.
+and only the next save clears. Nothing else is affected. `tests/cluster/test_stores_blamed_after_a_restart.py` showed it in 3 runs of 3 on a1e99fae.
 A first version, which crashed after the checkpoint's tick, showed nothing.
 
 ## The last change, b1195d90

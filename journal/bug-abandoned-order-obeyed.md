@@ -9,7 +9,10 @@ Found by a tester of the clients, in reading the code.
 
 **Test.** `test_a_thawed_gateway_drops_the_orders_of_clients_that_have_gone`.
 
-**What is left.** If the connection stays open, as when the client's machine is lost, the order cannot be told from one that is still awaited: `tests/known_issues/test_late_order.py`. A request would have to
-name the last order that its client knew of. An order that was read in time is still repeated for up to 8 s after its client has gone. In both cases the client was given no answer, so the outcome was unknown to it.
+**If the connection stays open**, the kernel still knows when the request arrived: `TCP_INFO` gives the time since the last byte, to within 20 ms. An order is fenced by what the gateway knew then.
+See `test_a_thawed_gateway_dates_an_order_by_its_arrival`.
+
+**What cannot be fixed.** An order that a proxy or the network holds up arrives as the same bytes, at the same time, as a new one that must be obeyed: `tests/known_issues/test_late_order.py`.
+Only its client can tell them apart, [with `after`](bug-old-order-overrules-a-newer.md).
 
 **Cost.** A client that closes its sending half straight after such an order may get 503, where it used to be obeyed.

@@ -32,6 +32,10 @@ three machines for 30 s, there were four elections, and the longest wait for a t
 A member that starts just as another is lost may serve no client for 5.6 s, until etcd repeats its announcement. The run halted for 6 s then. For a time the leader was
 [stopped for it too](bug-leader-stopped-for-a-starter.md).
 
-**Still open.** A leader whose link is slow but answers within 2 s keeps the lead, and is not named: at 0.5 Mbit/s the run made 6 ticks a second.
-From where it stands, that looks the same as slow links of the others, so the followers would have to judge. (`test_slow_link_leads_etcd.py`)
-Nobody moves the lead of an etcd that you run yourself.
+**A slow link (K63).** A leader whose link was slow but answered within 2 s kept the lead: at 0.5 Mbit/s the run made 6 ticks a second.
+From where it stands, that looks the same as slow links of all the others. But one slow link is likelier, and a wrong move costs little. So `SlowLink` passes the lead on
+if, in five checks in a row, every other member took 150 ms or more, and three times as long as the leader itself. It then waits a minute, and twice as long each time.
+Behind 0.5 Mbit/s the calls took 440 to 1,800 ms, against 35 to 55 ms for its own, and the lead moved after the fifth. In another trial it had not moved within 10 s.
+`SlowLinkOfEtcdsLeader.*` tests the rule. We dropped the trial with real processes: given long enough for a busy host, it also passed without the fix.
+
+**Still open.** Nobody moves the lead of an etcd that you run yourself.

@@ -8,7 +8,7 @@
 | `pages`, `describe`, `habitable` or `add_input` without `const`, private, or with other arguments | a compile error, if a member of that name exists but cannot be called |
 | an input that acts before its tick | with `--inputs`, one more way, which learns of each input only at its tick |
 | reading a page that `pages()` did not name | `check` offers only the named ones |
-| a read beyond the rim of `before()` | one more way, with noise there. It misses a read that changes nothing, or is over seven rows out |
+| a read beyond the rim of `before()` | one more way, with noise there. It misses a read that changes nothing |
 | a NaN in a cell | `check` looks after each step |
 | a `habitable()` that is true of a tile but not of its block | `check` asks about each tile of a barren block |
 

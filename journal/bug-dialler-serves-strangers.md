@@ -10,6 +10,8 @@ That user could also have any name looked up, and reach the port of etcd's peers
 At first a stranger was still served if its socket was bound to the loopback device, since the kernel did not find that. Found by a tester of this fix.
 A connection of no known user is now served only if the kernel cannot describe the dialler's own end of it either.
 
-**Test.** `InsecureDialler.ServesNoOtherUser`, which needs root.
+That left a sandbox whose kernel names no user, where the dialler served anybody. So the question to the kernel has given way to a random SOCKS password, which etcd gets in its environment.
 
-**Cost.** One question to the kernel for each connection. In a sandbox whose kernel names no user, the dialler serves anybody as before, since etcd could not otherwise reach its peers.
+**Test.** `InsecureDialler.ServesNobodyElse`.
+
+**Cost.** One more round trip on loopback for each connection.

@@ -17,3 +17,4 @@ store is retired and new ones are not held back.
 
 It costs availability while only two stores are listed. If one of those is lost, the run waits for a store under its id, even if the
 drained machine comes back or another is added. The files of a drained store count again only once it has been listed again.
+[`forget` ends that wait](bug-one-of-two-witnesses-lost.md).

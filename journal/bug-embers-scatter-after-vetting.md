@@ -30,3 +30,13 @@ for an input of up to a sixteenth of the capacity, if the tiles do. A series of 
 
 **The cost.** `WorkerBeat` has a new field. The trial takes twice as long. A sample's messages share fewer blocks than the whole input's, so some inputs that would have fitted are refused:
 in one setting that had run well, the largest radius fell by half.
+
+**Two later attempts, both undone.**
+
+- A small input was spared only the margin on the grid's messages, and not the messages themselves. A series of discs of radius 150 still halted the run. And all eight cases of
+  `test_fault_memory.py` failed, since a full run refused the smallest inputs.
+- A worker that had only loaded reported the messages that it had loaded as sent. The room that a paused run offered still grew at a restart, from 2.7 million cells to 3.7,
+  against 4.6 without the change. The likely rest is that fresh workers state their capacity for the usual share of messages.
+
+**A halt on the forecast alone** also failed `test_the_sent_log_gives_way_to_tiles` once, two ticks after its fire had stopped growing. The leader extends the trend by the age of its last sample plus 8 ticks.
+That fire's forecast came within 4% of the room: with 92 MiB for 96 it halted there at the first try. It grew by nearly 3% a tick, so a sample that was two ticks late would be enough. [That has its own page](bug-halt-on-a-stale-trend.md).

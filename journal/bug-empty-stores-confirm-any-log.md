@@ -26,8 +26,8 @@ more command. A store is listed one write to its disk later. `Command` has one m
 (transcript 110). With one store of three empty and one away, the status called most of them empty, and did not name the one to bring back (transcript 111).
 And the second run's coordinators [kept the first from leading](bug-second-run-keeps-the-lead.md).
 
-**Old stores, for which no fix is possible.** Let machine C fail at time t, with A and B going on. Then A and B lose etcd's disks, and their stores
+**Old stores, which cannot be detected.** Let machine C fail at time t, with A and B going on. Then A and B lose etcd's disks, and their stores
 are put back to t, or one is and the other is empty. Compare that with a power cut at t that costs A and B the same disks. Every byte that is left is
 the same, so any rule does the same in both. The second is the very case that `--refound-etcd` is for, and a rule that halts in the first never
 founds etcd again. Machines that have not rebooted do remember that etcd's log was longer, but so it is beside most sound survivors, and they
-cannot tell whether what is missing was acknowledged. `tests/known_issues/test_old_witnesses.py` shows it.
+cannot tell whether what is missing was acknowledged. So [the run now halts in both](bug-refounded-log-goes-on.md).

@@ -21,10 +21,11 @@ interface, in a form that the gRPC library of some releases of 3.5 may refuse.
 Now they have only sockets there too, in `etcd/`. The coordinators, the supervisor and the commands that read the log dial those. `up` guards and keeps the ports that
 `processes.json` lists, for other tools, so these do not answer while it is paused. That costs it six threads. `tests/cluster/test_etcd_access.py` and `test_kept_ports.py` fail without it.
 
-**Still open** (`tests/known_issues/test_insecure_etcd.py`). With `--insecure` nothing tells a stranger from a member, so no guard could turn away the one and serve the other.
-We tried to keep the ports of a member that is down with a socket that is bound and does not listen. With `SO_REUSEADDR` both etcd and another user can bind beside it, and without that neither can.
-`SO_REUSEPORT` would tell them apart, but etcd 3.4 cannot set it. The `node` could listen in etcd's place, but would then hold two descriptors for each stranger's connection, and
-[a flood would stop it too](bug-dialler-serves-strangers.md). A bound on those would shut out the members with the strangers.
+**With `--insecure`** the clients' port stayed etcd's own for longer. We tried to keep it, while the member is down, with a socket that is bound and does not listen.
+With `SO_REUSEADDR` both etcd and another user can bind beside that, and etcd 3.4 cannot set `SO_REUSEPORT`.
+Now the process that guards the peers' port guards the clients' too, and shares both with the `node`, which keeps them. No connection can prove itself there, so each counts against its source
+for as long as it lasts, and in a full table the source with the most loses its oldest. etcd is sent nothing until a first head of at most 16 KiB is whole.
+That costs each request one more hop. Whoever can connect may still send etcd valid requests, as that option says. `tests/cluster/test_insecure_etcd.py` fails without the fix.
 
 **What that broke.** Found by a tester of the fix. Each guarded port could hold a quarter of the supervisor's descriptors, and `up` now had six. With a hard limit of 4,096 a stranger
 used them all up, and the next scrape of etcd's metrics aborted `up`. Each port now holds at most a sixteenth, and such a scrape is answered with 503.

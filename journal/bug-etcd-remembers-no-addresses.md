@@ -12,7 +12,7 @@ in its log, so a machine could no longer change its address.
 **Test.** `tests/faults/test_fault_names.py`, which fails without the fix.
 
 **Cost.** What a member sends on connections that it has dialled passes through its `node`, as what it receives already did, and under a second layer of TLS.
-Another user of the machine who floods that port from 127.0.0.1 can hold up that member's new connections. Clusters that go by addresses are unchanged.
+Another user of the machine who floods that port from 127.0.0.1 could hold up that member's new connections, until [a later fix](bug-floods-shut-others-out.md). Clusters that go by addresses are unchanged.
 An etcd of your own is not started by a `node`, and still needs the name server to connect again.
 
 **Without TLS.** etcd then honours `HTTP_PROXY`, but would send an HTTP proxy the requests for all its peers on one connection. So the dialler speaks SOCKS there.

@@ -7,27 +7,18 @@ was lost. Found by a tester of the core, who aimed the bit.
 **Cause.** That index says which entries the database has applied, and etcd skips all up to it. The scrubber judges only a member that serves,
 and etcd never exited, so nothing proved the data bad.
 
-**Fix.** Before each start the supervisor reads the index from the database (`etcd_database.cpp`). An applied entry was committed, so some log
-must have it. The end of the member's own log, which counts the snapshots that it has been sent, is not proof enough: some releases of etcd
-apply a batch while they are still writing it. So either of these is needed, and neither depends on timing:
+**Fix.** Before each start the supervisor reads the index from the database. If it is beyond the member's own log, which counts the snapshots that it
+has been sent, the member counts as one whose log is damaged. It is not started, and rejoins when the others have a quorum. That takes etcd 3.4.21,
+which syncs entries before it applies them. A database that cannot be parsed proves nothing, and is left to etcd.
 
-- The index is more than 65,536 beyond the member's own log, which is more than a batch can hold. The member counts as one whose log is
-  damaged. It is not started, and rejoins when the others have a quorum.
-- The index is beyond both the member's log and that of Raft's leader, who has every committed entry. The member rejoins.
+**Failed attempt.** To allow for older releases, the first fix left a margin of 65,536 entries, within which only Raft's leader could refute the claim.
+A second tester started such a member while there was no leader. With 16 to 1,024 entries too many it skipped writes, served, and passed its database on.
+Two members of three then agreed on an old head, and the status named the sound one as damaged.
 
-A database that cannot be parsed proves nothing, and is left to etcd.
+**Tests.** `test_a_member_whose_database_claims_entries_that_nobody_has_is_rebuilt`,
+`test_a_member_whose_database_is_beyond_its_log_is_not_started_to_make_a_quorum`, and `tests/cluster/test_false_applied_index.py`.
 
-**Tests.** `test_a_member_whose_database_claims_entries_that_nobody_has_is_rebuilt` and
-`test_a_member_whose_database_is_far_beyond_its_log_is_not_started_to_make_a_quorum`.
+**Cost.** A few pages are read before each start, and tickgrid knows one more private format of etcd's. While one of the other two machines is down,
+a member that is refused leaves the run without a quorum. A log that has lost synced entries from its end is refused in the same way.
 
-**Cost.** A few pages are read before each start, and tickgrid knows one more private format of etcd's. If the index is less far ahead and the
-others have no leader, as after a power cut, the member starts. It is replaced only when it is started again for not serving, which took
-86 s in a trial. Until then it could still pass its database on.
-While one of the other two machines is down, a member that is refused leaves the run without a quorum.
-
-**Still open.** A second tester showed that gap on three machines, one of which had been away. With 32,768 entries too many, the run halted for
-over a minute. With 16 to 1,024 it is worse. The member skips entries that it had acknowledged and then serves, and once it has passed its
-database on, two members of three agree on an old head. In four trials of five the run stayed halted because etcd had lost an entry, and the
-status named the sound member as damaged. That member kept its data, since its log was the longest. In the fifth it was rebuilt from the others,
-and nothing that a client had been told was lost. `tests/known_issues/test_false_applied_index.py` shows the spread. A margin of 0 for the
-releases of etcd that write a batch before they apply it would narrow the gap, and has not been tried.
+**What is left.** A false index that is still within the log, by the few entries that were not yet applied, is left to the scrubber.

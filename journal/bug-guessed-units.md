@@ -1,6 +1,6 @@
 # Four kinds of file gave a wrong fire in silence
 
-[An analyst's trial](analyst-on-the-days-news.md#left-open) left them open.
+[An analyst's trial](analyst-on-the-days-news.md#left-open) left them open. The exceptions below have since been deleted, for [hours](bug-days-pass-for-hours.md) and for [rasters](bug-plausible-values-gave-units.md).
 
 ## Rain that is a running total
 

@@ -31,6 +31,5 @@ With one of two workers behind 3 kB/s, a tick took 33 s and nothing was saved. F
 `Holdups` too counts such bytes as arriving.
 `FarTooSlowLink.BetweenTheOnlyTwoWorkersIsDropped`, `IsDroppedThoughNoCheckpointIsDue` and `IsDroppedIfItTakesLongOverEachPartOfALoad` fail without that.
 
-**Still open.** If only the way into one of two workers is slow, the sender is left out first. The slow worker cannot load either, and is passed over, but with `--use-all-workers`
+**Left open, and [mended later](bug-one-slow-link-hides-another.md).** If only the way into one of two workers is slow, the sender is left out first. The slow worker cannot load either, and is passed over, but with `--use-all-workers`
 it is soon given tiles again, and the round begins anew. That was so before these fixes too. We tried to blame a worker to which the saved tick trickles, and it did not help.
-`tests/known_issues/test_one_way_trickle.py` shows it.

@@ -13,8 +13,8 @@ name. Arc tangents come from a series, and projected positions are rounded.
 **Test.** `tests/cluster/test_awkward_rasters.py`.
 
 **Cost.** Digests change where any of this applies. Some slope files now need `slope_unit`. Elevations that are smoothed by
-the same factor everywhere cannot be told from steeper slopes in percent, so [that is now refused](bug-import-guesses-slope-unit.md). A projection's last bits still come from the
-C library, so rounding makes a difference between processors rare there, not impossible.
+the same factor everywhere cannot be told from steeper slopes in percent, so [that is now refused](bug-import-guesses-slope-unit.md). A projection's last bits
+had [another cause](bug-import-depends-on-the-processor.md).
 
 **Three more cases.** GDAL gives the unit of a vertical coordinate system to every band, so LANDFIRE's trees of 15 m became trees of
 150 m or 46 m in such a stack. A scale of 0.1 on the trees' heights was applied on top of "metres x 10", so 70 m became 7. Both are now

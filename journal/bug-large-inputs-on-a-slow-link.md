@@ -20,5 +20,15 @@ The third copy to a restarted worker was the checker's mistake: the first two ha
 
 **Cost.** A large entry that really was missed is repeated half a second later. A worker whose link is hopeless for the inputs is dropped when the saving is 36 s late, and not after 25 s.
 
-**Still open.** Each worker of a machine is sent copies of its own. In seed 163, three workers were each sent 17 MB, which made the saving 36 s late, and their machine was dropped
-as far too slow. One seed failed in each of two sweeps, of 1,000 and 400, and the first of those has been fixed. `tests/known_issues/test_simulated.py` runs the second. That seed now has another story and passes, but nothing has changed the cause.
+## A burst had no budget (K64)
+
+**How it showed.** In seed 163, three workers behind one slow link were each sent 17 MB. The saving was 36 s late, and their machine was dropped, with a rollback.
+
+**Cause.** The leader took inputs as fast as etcd did, and every seal and order queued behind them.
+
+**Fix.** Large inputs are not vetted while a worker of the roster lacks 1 MiB of those before. Small ones pass.
+
+**Test.** `LargeLogOnSharedLinks.ABurstIsTakenNoFasterThanTheSlowestLinkCarriesIt` sends 200 inputs of 64 KiB to three workers behind 500 kB/s. Without the fix, the ticks stood still
+for 52 s, the leader changed twice, and the run rolled back. With it the longest gap is 14 s, and the machine hands over its tiles.
+
+**Cost.** A large input that waits for 8 s gets 503, and is safe to send again with its key.

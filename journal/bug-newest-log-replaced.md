@@ -38,8 +38,15 @@ still catches up. `test_the_newest_log_outlasts_an_old_quorum_whose_leaders_node
 What made us read was a failure of these tests with the same message, and most likely another cause. They paused the newest machine while the run went on, so the other two
 could still commit entries that it lacked.
 
+**A fifth way.** A supervisor kept only the last 64 terms, so enough elections hid the fork. It now keeps all that its log has had. `EtcdWal.ShowsAForkAfterManyElections` fails without that.
+
+**A sixth way**, known only from reading. etcd keeps two files of its log, so after 128 MB of writes and a restart the old quorum's logs no longer reached back to the fork.
+Once a log has a second file, its supervisor now keeps the starts of the terms in `member/term-starts`, with a hash, and reads them with the log.
+`EtcdForkedWal.ShowsTheForkOnceItsOldFilesAreGone` tests the file. No test takes a real cluster through such a fork.
+
 **What is left.** The run then halts, but [the stores keep its inputs and its saved tick](essentials.md).
 
 - An etcd of your own has no supervisor of ours, so no fix is possible there.
-- The comparison needs the old quorum's logs to reach back to the fork. They may not once they have been through 64 terms, or have been restarted after some 128 MB of writes.
-  We know this only from reading the code. The evidence is then gone, and the newest member looks like any that is far behind.
+- A member that joined after the fork, or was sent its leader's database since, knows no earlier terms. If such members make a majority with the newest one, its log can still be replaced.
+  It could borrow the terms from the others' statuses. We did not try that, since a fork can give two terms one number, and a wrong history would keep an honest member out.
+  `tests/known_issues/test_forgotten_fork.py` shows that such a log hides a fork.

@@ -12,8 +12,8 @@ At first a `node` ignored that word if a gateway answered, even one that heard n
 
 **Tests.** `test_a_signal_to_every_node_saves_without_a_gateway`, and the one after it.
 
-**What is left.** The leader saves when the last worker begins to leave. If that was long before the signal, as when the worker's own process was sent SIGTERM, nothing tells the leader of the signal.
-The run then resumes from its last checkpoint, which each `node` names as it exits. And if the stores freeze for 14 s at the signal, some nodes hear nothing
-and give up before the save. A tester of the fix found both, we tried to mend neither, and `tests/known_issues/test_nodes.py` shows them.
+**Two more cases.** A tester of the fix found that nothing was saved if the last worker had been leaving long before the signal, and that nodes gave up if the stores froze for 14 s.
+The leader now [brings the run to rest and saves it](bug-final-lacks-the-saved-tick.md) once the stores leave too. Every coordinator answers, even one that does not lead or cannot decide,
+and a `node` waits out its `--grace` while any does, or while its own store stands still and cannot ask. `tests/cluster/test_hard_endings.py` has both.
 
-**Cost.** `Ending` has a new field, so the wire version is 13. If the leader dies during such a drain and none follows, a `node` without a gateway waits out its grace, and not 10 s.
+**Cost.** A cluster without a quorum takes its whole grace to stop, and not 10 s. A second signal ends the wait.

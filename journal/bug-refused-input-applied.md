@@ -13,8 +13,7 @@ a gateway looks just like a deliberate retry.
 **Test.** Transcript `71-refused-input`. The simulator's clients check that no refused key is in the log.
 
 **Cost.** The log has a new entry, `RefusedInput`. After adding workers, an input must be sent with a new key. Without etcd or a
-majority of the stores, a bad input gets 503 instead of 400. The log keeps at least the latest 16,384 refusals, so an attempt that
-is held up for longer than that many is weighed afresh.
+majority of the stores, a bad input gets 503 instead of 400. [The log holds only so many refusals](bug-old-refusal-forgotten.md).
 
 **Refusals then grew without bound.** Only an archive on the stores shortens the log. While the stores were full, every bad input
 added up to 600 bytes to etcd and to the leader's memory. Now no input is vetted while the log is past 4 MiB and has over 1,024

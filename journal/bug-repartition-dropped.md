@@ -9,5 +9,5 @@ got 200, and killed the leader a moment later. Found by the review of b246a04.
 
 **Test.** Transcript 47 fails without the fix.
 
-**Cost.** The log has a new change, `Repartition`. A takeover or a rollback just after the move can bring a second one. A leader that doubts
+**Cost.** The log has a new change, `Repartition`. A takeover [could then bring a second one](bug-repartition-done-twice.md). A leader that doubts
 its log no longer acknowledges the request. If nothing can be moved, as with one worker, the move may come only after a later rollback or takeover.

@@ -25,3 +25,7 @@ reboot, the last to start could stay out for good. It now joins a quorum as any 
 Only a halt is safe then. The inputs and the saved tick's manifest are in etcd alone: a store's witness proves that something is missing, but does not hold
 it. It is on B's disk, and [the operator](../docs/operating/recovering-etcd.md) must found etcd again from that. We have not let the supervisors do so by
 themselves. They would set aside the logs of a majority on the word of one member, which is wrong whenever the run has gone on without that member.
+
+**A second reader's check.** The argument stands. To C, an A that is restored with its memory is an A that was paused, so the two must go on while B is away, and may acknowledge inputs and publish ticks.
+B may hold other inputs for the same ticks. No log then has all that was acknowledged, and a rule that chose one would lose some in silence.
+The status says that etcd has lost an entry and must be restored from its newest disk, and B's `node` says that it has that disk.

@@ -22,5 +22,14 @@ the stores that it waits for.
 
 **Test.** Transcripts 160 to 163, and `Custody.AStoreThatDiesInTheSearchForALostChunkIsNotWaitedForWithoutEnd`. All fail without the fix.
 
-**Cost.** A tick that really is lost is given up as much as 20 s later if some other store has just died. A copy is still missed if its store is neither
-listed for it nor heard, and has been retired or away for longer than that. The leader now sends `ChunkRequest`s, but no message has changed.
+**Cost.** A tick that really is lost is given up as much as 20 s later if some other store has just died. The leader now sends `ChunkRequest`s, but no message has changed.
+
+## A store that was retired in silence
+
+**Found by** a review of the known limits. Once a silent store's copy had been replaced, the chunk ceased to name it. If the three other copies were then lost, the tick was given up while that store was only away.
+
+**Fix.** The saved tick goes on naming a lasting store that is silent, until it is heard again, or forgotten, or the next tick is saved. The store is retired as before, and `verify` does not count on its copy.
+
+**Test.** Transcript 374. `Custody.ACopyThatIsNoLongerListedSavesTheTick` had made its unlisted copy by pausing a store. It now makes that store's disk fail for a while.
+
+**Cost.** After the loss of all three other copies, the run waits for that machine, or for `forget`, where it used to replay.

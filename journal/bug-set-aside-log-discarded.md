@@ -13,4 +13,5 @@ is discarded only if Raft's leader has those entries, or, where no leader is hea
 
 **Cost.** A copy with entries that the run has lost takes its room, and keeps its machine from being drained, until the operator deletes it.
 
-**Limit.** A copy whose log is damaged is judged by the part before the damage. etcd could not be founded from it, and a disk that kept rotting would otherwise fill up.
+**Damaged logs.** At first these were judged by the part before the damage, which a review of the known limits found to hide the rest. No other log is now taken to
+hold a damaged one, so it costs the same. `test_a_machine_is_not_drained_while_damage_hides_what_it_has_set_aside` shows it.

@@ -20,12 +20,12 @@ A member that is silent or has no leader still costs 500 ms.
 | --- | --- | --- |
 | `test_a_member_whose_head_rots_is_outvoted_and_rebuilt[key]` | The fault could undo itself. The leader was frozen with a write under way, and repeated it afterwards. That gave the member the very head that it had lost, so there was nothing to rebuild. | The member now [loses two heads](replaced-tests.md). |
 | `test_two_members_with_damage_in_different_keys_…` | Before its fault it waits for a base image, which takes 1,024 entries. Each write took half a second, and the test waits for 240 s. | Nothing. The system was right, and this needs writes of over 230 ms for four minutes. |
-| `test_heads_stay_for_the_save_when_every_process_gets_sigterm` | See below. | It is a known issue. |
+| `test_heads_stay_for_the_save_when_every_process_gets_sigterm` | See below. | It is fixed. |
 
 On a busy host `test_after_a_power_cut_…` failed too, since a new `node` found its folder locked for over 2 s. The tests' crash waited only until no process showed its
 environment, which a dying one stops doing before it lets go of its files. It now waits for the locks too.
 
-## What is still open
+## Machines gave up before the save
 
 After SIGTERM to every process, a machine does not know how long the others will need it. It makes two guesses, and slow disks defeat both.
 
@@ -35,7 +35,8 @@ After SIGTERM to every process, a machine does not know how long the others will
   which [stay for only 5 s](bug-each-node-wants-its-own-save.md) after their save. It then exits 1, although the run has been saved.
 
 No saved tick is lost. At worst, the next launch repeats the ticks since the last checkpoint. A rule without guesses needs the leader to say that it has saved the run
-since all began to leave. It [now does](bug-no-save-without-a-gateway.md), but a `node` heeds that only if its gateway does not answer or hears no leader, and we have not tried more. `tests/known_issues/test_stop_on_slow_disks.py` shows the bug.
+since all began to leave. It [now does](bug-no-save-without-a-gateway.md), and both guesses are gone: a `node` goes by that word alone, and waits for it while any coordinator answers.
+The test is `test_heads_stay_for_the_save_though_each_sync_takes_a_quarter_of_a_second`.
 
 ## A signal that nobody sent
 

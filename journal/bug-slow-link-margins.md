@@ -11,6 +11,7 @@
 
 We have not traced the causes. At bc2b7978, `AFrozenMachineReceivesLittleFromRouters` fails with seeds 3, 4 and 5 of the first eight.
 With seed 3 the machine gets 91 messages besides its frames while it is not frozen, where 42 are allowed.
+A later failure, with 57 for 44, was traced. The worker that the test had drawn was a hub, and 22 of those messages were parcels for other workers. The test now leaves such parcels out, and keeps its limits.
 
 An earlier build also evicted a sound machine as lagging, in an unpaced run with two replicas and the router (`simulate --replay 20027 --only-replicas 2 --routed`).
 That seed now tells another story, so its passing proves nothing.

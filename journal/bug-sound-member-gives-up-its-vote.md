@@ -11,7 +11,7 @@ The loss of one other disk then ended the run. Found by the review of b246a04.
 - Proof. The member has no data, its log or its database is found damaged, the cluster no longer lists its identity, or etcd has twice
   exited and blamed its data. `etcd_exit.cpp` reads that from etcd's output: a panic or a fatal error that names no trouble of the machine.
 - A way back. Raft's leader answers from here, no other member is a learner, and the disk has room for a new copy.
-- No loss. The leader's log has the last entry that the member knew to be committed. Each supervisor tells where its last 64 terms
+- No loss. The leader's log has the last entry that the member knew to be committed. Each supervisor tells where its terms
   began, with a checksum of each one's first command, so this holds however far a forked log has grown.
 
 The status, a metric and an alert name a member that has not served the leader for 5 s.

@@ -12,6 +12,4 @@ Found by a developer, while fixing [another](bug-other-user-joins-up.md).
 
 **Cost.** The supervisor has two more descriptors for each role.
 
-**Still open.** etcd 3.4 can neither share a port nor inherit one, so without TLS its own ports can still be taken while its member is down
-(`tests/known_issues/test_insecure_etcd.py`). Under TLS, `node` and [`up`](bug-etcd-on-loopback.md) listen on them in its place. Doing so without TLS would let
-anybody use up the supervisor's descriptors, and whoever can take the port can rewrite the log through it anyway.
+**etcd** 3.4 can neither share a port nor inherit one, so [a guard listens in its place](bug-etcd-on-loopback.md).

@@ -11,10 +11,18 @@ then says so, and waits until that one has been silent for 10 s. Only that proof
 
 **Test.** `test_a_replaced_machine_starts_no_role_until_it_has_its_name_back`, in `tests/faults/test_fault_namesakes.py`.
 
-**What is left.** The old machine is not held back if its name still leads to itself, as Debian's `/etc/hosts` has it; if its replacement does not answer when it starts; or if it was only cut off or frozen.
-One that waits also starts its roles 10 s after the run has been stopped, and is then there at the next launch. Found by a tester of the fix.
-`tests/known_issues/test_unseen_namesake.py` shows the first. For these the leader would have to prefer the process that shows that it hears the leader. We did not try that, since it
-changes how every restart is noticed. Switching the old machine off ends the trouble.
+**What that left.** The old machine was not held back if its name still led to itself, as Debian's `/etc/hosts` has it; if its replacement did not answer when it started; or if it was only cut off or frozen.
+Found by a tester of the fix.
+
+**Second fix.** A hello names its process by a random number, and only one process at a time is heard under an address. When a second claims it, the receiver calls that address, and hears whichever answers.
+The other's links end, in both directions, with a warning. If nobody answers, the last claim wins. A coordinator remembers an owner whose links have closed, since it may hear that one through an aggregator.
+We did not put this in the protocol, where workers, stores, gateways and aggregators would each need it.
+
+The tests are `AnAddressBelongsToTheProcessThatItLeadsTo`, `ACoordinatorKeepsAnAddressForAProcessWithNoLinkToIt` and `test_a_replaced_machine_with_its_name_in_its_own_hosts_file_does_no_harm`.
+A coordinator now hears a restarted process one handshake later, or 1.2 s later if its call is dropped.
+
+By reading, a cluster with aggregators has two gaps, in which no one process is dialled by both: the old machine was cut off and has kept another aggregator than the new one's,
+or a coordinator has restarted and has heard the new one only through its aggregator. So the manual still says to switch the old machine off.
 
 **Cost.** A `node` starts up to 2 s later if its own name is slow to resolve, or its call is dropped. A new machine that is started while its name still leads to the running old one waits until 10 s after that has ended.
 The role that is called logs and counts a refused connection, as if from another cluster.

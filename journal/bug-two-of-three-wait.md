@@ -40,6 +40,10 @@ next hears a restarted A. It hears just that if it is cut off at t, B returns, A
 That history could be forbidden, by logging that B is away, so that A and C must witness everything until both have witnessed its return. But this only
 moves the wait. If C failed and B returned, A's leader could not go on, as it can now. One of the two must wait, whatever the rule.
 
+**A second reader tried to refute this**, and failed. A mark of a clean exit, or of a `stop` that all three have witnessed, does not help: A and B may have resumed since, and
+A's snapshot holds the mark. To make that resumption wait for C is the same wait. A lease would need clocks, which may jump. A boot's id is in the snapshot of a whole machine.
+The same two histories hold for [three stores of seven](bug-frozen-leader.md). The status names the missing machines and the command that ends each wait, as a waiting `node` does for etcd.
+
 **Tests.** Transcripts 107 and 108; `test_trusted_log.py`. The simulated operator no longer steps in for stores that were merely killed.
 `tests/known_issues/test_two_of_three.py` has what is left.
 

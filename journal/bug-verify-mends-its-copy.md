@@ -10,7 +10,7 @@ Found by a tester of the operator's tools.
 a member whose data etcd has twice blamed, before it replaces that.
 
 Any stop can leave one member behind, so that alone is named as `behind` and fails nothing. It is damage if the log's file has also been cut within a record, and two members that are behind leave only one copy.
-A log that was cut exactly between two records cannot be told from one that is behind.
+A log that was cut between two records [shows by its database](bug-log-cut-between-records.md).
 
 **Tests.** `test_a_member_is_judged_as_it_lies_and_not_as_etcd_would_mend_it` and `test_one_member_may_be_behind_but_not_two`, in `tests/cluster/test_verify_verdicts.py`.
 

@@ -24,3 +24,10 @@ In the simulator, one leader evicts the worker after 25.5 s. With a takeover eve
 
 A standby hears the same heartbeats, so its `FailureDetector` now times each worker's standstill, and nothing more is sent. A new leader starts from that, for chunks and for frames.
 It takes over at most 16 s, since it needs the other 9 to probe the stores. So terms of under 9 s still evict nobody. Waits for the leader itself begin anew, since the way to it is new.
+
+## Terms of under 9 s
+
+A wait for chunks that has outlasted the worker's turn by another 25 s is now taken over whole. The new leader has not probed the stores, so it blames nobody, and only tries other workers.
+`Blame.AWorkerThatCannotLoadLosesItsTurnThoughNoLeaderLastsLongEnoughToProbeTheStores` has terms of 5 and 8 s, and fails without this.
+
+With terms of 3 s the recovery ends too, after 100 s. But the worker is then given tiles again, and nothing is saved. That is an expected failure in `test_simulated.py`.

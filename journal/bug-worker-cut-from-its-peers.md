@@ -14,3 +14,23 @@ The planted bug `no-resend` no longer hangs a run that can do without a worker. 
 
 **Cost.** Such a cut costs 25 s and a rollback, and again at each relapse. The deadline is that long because relays have taken 14 s to get round
 several cut paths, with no rollback. `slow_machines` has the new cause `workers_unreachable`.
+
+## Measuring the cut
+
+The 25 s and the relapses were a bug of their own (K62). The deadline waited for relays that could not exist, and a timer forgave the worker.
+
+`PathTests` now measures it. Once frames are 2 s overdue, the leader sends probes through the chief suspects to the other machines' workers, and back.
+A round counts only if the suspect has just echoed a probe of the same size to the leader, so neither a freeze nor a slow link looks like a cut.
+If six rounds have tried every other worker in vain, no relay can help, and the run goes on without that one. It returns only once a probe gets through.
+If the run is blocked again and has nobody else to turn to, the timer alone lets it return.
+
+| one worker of six is cut off | before | after |
+| --- | --- | --- |
+| the first gap | 25 s | under 8 s |
+| the longest gap in the next 900 ticks | 25 s | under 1 s |
+
+We did not shorten the deadline, since guarantee 23 needs it for cuts that relays can get round. A path that carries the probes of 2 KiB but loses frames still gets the 25 s.
+
+**Cost.** There is a new message, `PathProbe`. The checker `late-worker` allows two between heartbeats on each path, and one echo of each.
+
+**Test.** `CutPaths.ToAllOtherWorkersCostOneShortHaltAndTheWorkerReturnsOnceTheyHeal`.

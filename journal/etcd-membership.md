@@ -85,7 +85,7 @@ This is the manual's text at 06e14771.
 - A member whose write-ahead log is damaged is not started. One that does not serve while another waits, whatever the reason, lets
   that one have its turn. The others do not go on without it if it has committed entries that they lack. Any entries after those
   are first added to the log of one of them, since they may have been acknowledged too.
-- A member is not started if its database [claims to have applied entries](bug-false-applied-index.md) far beyond its log, or beyond the leader's.
+- A member is not started if its database [claims to have applied entries](bug-false-applied-index.md) beyond its log.
 - A member gives up its vote only if its log or its database is damaged, or if etcd has twice exited and blamed its data. Kills, stalls,
   a full disk and a broken link do not count. It also waits until it and Raft's leader reach each other by name, and it has room for a new copy.
 - A member that has not served the leader for 5 s is named in the status (`missing_etcd_members`), and counted in the metric

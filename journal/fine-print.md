@@ -1,7 +1,7 @@
 # The manual's fine print
 
 These details left [the manual](../README.md#the-manual) when it was [shortened](a-shorter-manual.md), because few readers need them.
-They held at 5054ec69.
+Unlike the rest of the journal, this page describes today's program.
 
 ## The wildfire
 
@@ -10,10 +10,10 @@ The import takes these units:
 | key | values | if the file does not say |
 | --- | --- | --- |
 | `slope_unit` | `"degrees"`, `"percent"` | judged by its values, its name and the elevations |
-| `elevation_unit` | `"m"`, `"dm"`, `"cm"`, `"ft"`, `"ft/10"` | `"m"` if it has LANDFIRE's name, agrees with the slopes, or is one plane |
-| `canopy_height_unit` | the same | `"dm"` if it has LANDFIRE's name or classes |
-| `canopy_base_height_unit` | the same | `"dm"` if it has LANDFIRE's name or values; in one file with the height, the height's |
-| `canopy_bulk_density_unit` | `"kg/m3"`, `"kg/m3 x 100"`, `"lb/ft3"`, `"lb/ft3 x 1000"` | `"kg/m3 x 100"` for whole numbers, unless the bases are in feet |
+| `elevation_unit` | `"m"`, `"dm"`, `"cm"`, `"ft"`, `"ft/10"` | `"m"` if it has LANDFIRE's name, or agrees with the slopes |
+| `canopy_height_unit` | the same | `"dm"` if it has LANDFIRE's name, or its classes up to one that is too tall to be feet |
+| `canopy_base_height_unit` | the same | `"dm"` if it has LANDFIRE's name |
+| `canopy_bulk_density_unit` | `"kg/m3"`, `"kg/m3 x 100"`, `"lb/ft3"`, `"lb/ft3 x 1000"` | `"kg/m3 x 100"` if it has LANDFIRE's name |
 | `canopy_cover_unit` | `"percent"`, `"fraction"`, FARSITE's `"classes"` | a fraction if it is never above 1, or else percent |
 
 | if | then |
@@ -109,7 +109,7 @@ paint only the rows and columns that are selected.
 - `fields` lists each plane once, under a name of its own other than `x`, `y`, `column`, `row` and `active`.
 - If `setup.warn` is set, use it for a setting that is valid but probably not meant.
 - `step` sees all the planes of a tile that varies in size. The memory limit and the balancer weigh what the tile really holds.
-- Before it accepts an input with an `IgnitionSite`, the leader steps some tiles there on an empty grid, for two ticks, to see how many messages
+- Before it accepts an input with an `IgnitionSite`, a copy of the leader steps some tiles there on an empty grid, for two ticks, to see how many messages
   they send. If the input decides how far its cells spread, set the site's `most_tiles` and `grown_by`, so that one which no cluster could hold is refused.
 - Each worker sets aside 768 bytes, plus six times the size of its JSON, for the model's form of an input.
 - `check` steps the model on one worker, on five that trade tiles in every tick, on a new worker for every tick, on 2 and 7 threads, with
@@ -143,7 +143,7 @@ paint only the rows and columns that are selected.
 - A `node` exits with 1 in place of `drained` when `--grace` runs out, when etcd cannot do without its member, or when no other coordinator takes the lead.
 - A run that was only forecast not to fit in memory goes on after 10 s, and saves every tick until it is really full.
 - The status calls a cluster too small if it keeps falling behind while its mean worker steps for over 70% of the period.
-- For rebuilds, a run keeps one worker in a hundred as a spare, and with four machines or more at least one machine's worth.
+- For rebuilds, a paced run keeps one worker in a hundred as a spare, and with four machines or more at least one machine's worth.
 - Replicas are given up if the pairs would fill over 90% of their memory. They are paired again when the grid would take at most 70% of their time and memory.
 - A gateway shows `gateway.pem` to clients that ask for a host name in it. Under TLS, etcd listens only on Unix sockets, in `sockets.tmp` below `--data`.
 - Below a folder that only you can enter, permissions do not matter. A group of which you are the only member may write in a run's folder, and so may a user who
@@ -158,7 +158,7 @@ The first Slurm job notes `TICKGRID_DISK` in the file `slurm-disk`, and later jo
 | if the next job has | then |
 | --- | --- |
 | the same nodes | It resumes from their disks. |
-| other nodes, and a final snapshot | It starts a branch from the snapshot, with the same tokens and a new `authority.pem`. You may then delete the earlier run's snapshots and disks. |
+| other nodes, and a final snapshot | It starts a branch from the snapshot, with the same tokens, and [usually the same `authority.pem`](../docs/operating/deploying.md#slurm). You may then delete the earlier run's snapshots and disks. |
 | other nodes, and no final snapshot | It queues again for those of its old nodes that are not down, since only they have the newest inputs. |
 
 ### Metrics
@@ -199,24 +199,19 @@ The first Slurm job notes `TICKGRID_DISK` in the file `slurm-disk`, and later jo
 
 1. `Quarantine` first takes a slow machine out of the copysets.
 2. If [the run is better off without the machine](who-holds-the-run-up.md#the-rule), it is evicted. At most a tenth of the machines are evicted, and only if the rest have room.
-   Otherwise the machine keeps an eighth of its share.
+   One that should go but cannot be spared keeps an eighth of its share. One that is only named keeps all of it.
 3. If it takes twice as long as the rest, its shard is rebuilt elsewhere. Failing that, its tiles leave as fast as the link allows, and ticks take seconds until it is empty.
 4. After 20 s it returns with an eighth of its share, which doubles every 10 s. Each relapse doubles the wait, up to 320 s.
 
-If all links are full, nobody is evicted, and an overdue checkpoint delays ticks by up to 2 s until it is stored.
+If all links are full, nobody is evicted, and an overdue checkpoint makes late ticks up to 2 s later until it is stored.
 
 ## What a build leaves out
 
-The executable and each library are known by their GNU build ids, or else by hashes of their files. These do not count, so they may differ between machines:
+The executable and each library are known by their GNU build ids, and by a hash of their files' loaded parts. These do not count, so they may differ between machines:
 
 - glibc, and a preloaded library that only replaces functions of `libc.so`;
 - the modules that the name service, `iconv` and OpenSSL load;
 - `libm`, unless one of the build's own libraries needs it.
-
-These changes are not noticed unless a replay differs:
-
-- a library that is opened with `dlmopen`, or closed before the constructor or step that opened it has ended;
-- a file that changes without getting a new build id, or that has none and is overwritten while it is loaded.
 
 ## Internals
 

@@ -93,7 +93,7 @@ We expected six windows each to gain 0.2 s. They evened the shares, but the usua
 
 - **One rule of blame.** `HealthMonitor`, `BlockedWorkers` and `PathWaits` still give their own verdicts, with their own delays. Only what follows has changed: a rebuild is tried before a rollback or urgent draining.
   A worker that the leader hears, but that is cut off from its neighbours, therefore still costs 25 s.
-- **A cut path between two helpers** is found only when its link breaks, which takes 1.2 to 3 s. A helper that freezes in mid-rebuild is waited for until it is dead, 2.5 s later.
+- **A cut path between two helpers** is found only when its link breaks, which takes 1.2 to 3 s.
 - **With the router,** a lost worker that was a hub of the streams has cost 1 to 2 s.
 - **The hand-over goes through one link**, which [takes 0.8 to 2 s at full size](rebuild-crew.md).
 - **It needs an idle worker.** [The ways around that](rebuild-gap.md#the-default) are listed with the comparison.

@@ -43,6 +43,10 @@ On full links nothing is gained: 37.8 s before, and 38.4 s after. There two of f
 In the last run the balancer moved 800 KB to join two ranges, 2 s after the cap, and moved most of it on again two ticks later. No checkpoint was overdue yet, so
 [nothing had lowered the budget](lasting-machines.md) of the fast link. That is still open.
 
+We tried forgetting every link's speed after ten ticks without a shipment, or after two, as TCP does when idle. The gap of 251 ms with 640 tiles stayed the same:
+those two slices had only 234 KB each, which is already the size for a link that has never been timed. And no sizing helps a move that was sealed before its link slowed.
+Only a move that could be called off, or tiles that were copied ahead of their tick, would cure that.
+
 ## The fifteen conflicts of meaning
 
 These are the places where both sides were right by themselves, and wrong together. Numbers are transcripts.

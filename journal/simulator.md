@@ -150,8 +150,6 @@ Seed 326545 passes with these two changes.
   send 22 MB out. A periodic checkpoint takes 38 s, and the last one begins only after it. Each store has its own queue, which goes on to third copies while other
   queues still hold copies for the quorum. So 28 MB have been sent, beside 5 MB of answers to queries, and there is no quorum yet when 60 s have passed since the last tick.
   A fix would hold back third copies across a machine's workers, or let the last checkpoint replace one that is under way.
-- **One refusal restarts an upload several times.** When a store has discarded a partial chunk, it refuses each part that is still in flight, and each refusal
-  makes the uploader start again. In seed 326545 that sent 22 MB for a worker's 6 MB. A refusal would have to say which attempt it answers.
 - **A replica's machine is evicted for lag that its senders' link has caused.** Seed 322015 fails `healthy` at 11e7838, and passes by chance at f0c058d. Four workers are on a
   machine with a capped link. A fifth, on a healthy machine, joins as the partner of one of them. Its frames and tiles all cross the capped link, which also carries
   answers to queries, while its partner gets the same frames without leaving the machine. So it falls behind, and is rightly dropped. But `ReplicaMonitor` also evicts the

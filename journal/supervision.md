@@ -52,7 +52,7 @@ Under `node`, a machine's roles send the coordinators an `AskEnding` every secon
 
 Under TLS etcd itself has no port. It listens on Unix sockets in `sockets.tmp`, in the `--data` folder, and its `node` passes on the members'
 connections and a copy of its metrics. If that folder is deleted, the member is started again. A backup does not need it.
-Without TLS etcd listens for its clients itself, and a process called `etcd-guard` listens for its peers.
+Without TLS a process called `etcd-guard` listens for its clients and its peers.
 If etcd's machines go by host names, it dials its peers through its `node` too, at a port on 127.0.0.1 that the system chooses. The `node` remembers their
 addresses while the name server is down. An etcd of your own needs the name server whenever it connects, unless its members go by addresses.
 

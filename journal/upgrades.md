@@ -55,5 +55,5 @@ for executables only. We did not wrap `dlopen`, because it finds libraries by it
   but needs a generation that starts from tick 0 while the saved tick is kept, and a way back if a tick differs. Starting from the
   checkpoint before would be cheaper, but that is option 4 of the first table, and it needs the whole grid in one process too.
 - Ticks that a crashed leader published and had not yet logged cannot be compared.
-- A forced build may still not contradict a logged tick: the usual comparison of replays halts the run. An interrupted `up` used to
+- A forced build [replaces the unsaved ticks](bug-forced-upgrade-halts.md). An interrupted `up` used to
   save and run on for a few ticks, which would have made that the usual outcome. It now stops on the tick that it saves.

@@ -92,11 +92,9 @@ No run of those two, on one machine or on eleven with real power losses, showed 
 - **Losing most of etcd's disks needs [the operator](../docs/operating/recovering-etcd.md)**, and ends the run if those that are left were
   behind. If most of the stores are lost too, nothing can confirm what is left, and the run goes on only on the operator's word. What the stores keep [can be recovered](../docs/operating/recovering-etcd.md#no-whole-log-is-left) as a snapshot, from which a new run starts. With `--refound-etcd`, a
   log that was behind goes unnoticed if half of the stores or more have lost what it lacks, and some of those are old and not empty.
-- **One damaged database of etcd's can spread** if the damage is a slightly raised index of what it has applied, and another member was away.
-  The run may then halt, and [name the sound member as damaged](bug-false-applied-index.md).
 - **An etcd that you run yourself is read around and named, but not repaired**, and its lead is not moved from a member with a bad disk or link. Give all of its members as endpoints: with one
   or two, damage is still noticed by its checksums, but a member that has gone back is caught only as etcd going back is.
-- **An old quorum can [overwrite the newest log of etcd](bug-newest-log-replaced.md)** if you run etcd yourself, or after 64 elections, or 128 MB of writes and a restart.
+- **An old quorum can [overwrite the newest log of etcd](bug-newest-log-replaced.md)** if you run etcd yourself, or after 128 MB of writes and a restart.
   The run halts, and the stores still have its inputs.
 - **A flood can stop etcd where it is reached directly**: in an `--insecure` cluster, or if you run it yourself.
 - **A quorum of the stores is not always enough.** A store whose `node` has restarted, or that was restarted by hand, may have an

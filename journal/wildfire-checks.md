@@ -11,7 +11,9 @@
 | FlamMap there with crowns: 1,518 passive and 7 active cells besides | the same fire type in every cell; spread rate and flame length within 1% | `test_fire_behaviour.py` |
 | the analytic ellipse's area and head, after 300 cells, in 7 wind directions, with length to width up to 8, and on a slope | within 3% | `wildfire_test.cpp` |
 | the sum of the ellipses of a wind that swings by 15 or 45 degrees, from twice for each cell of the head's run to once in 40 cells | within 3% | `wildfire_test.cpp` |
-| the same fire and smoke as `tick_s` shrinks, against 0.025 s | the smoke's area, mass and peak within 2% at 0.1 s, 6% at 1 s and 30% at 10 s | `wildfire_test.cpp` |
+| the same for a strong wind that turns once, by 90 to 190 degrees, at 13 angles to the grid | within 3% | `wildfire_test.cpp` |
+| the unbroken run, for fires that are sent their own perimeters, Tubbs among them | the same arrivals and flames | `test_going_on.py` |
+| the same fire and smoke as `tick_s` shrinks, against 0.025 s | the smoke's area, mass and peak within 2% at 1 s and 7% at 10 s | `wildfire_test.cpp` |
 | arrival times at short ticks and at the longest, with embers, changing weather, firebreaks and live inputs | the same bits | `wildfire_test.cpp` |
 | intensity, against the front's speed as the arrival times show it, also on a slope and in a wind that turns | within 10% in over 90% of the cells | `wildfire_test.cpp` |
 | a plume's peak in winds at other angles to the grid, at cells of 5 to 30 m and ticks of 2 to 120 s | within 5% | `wildfire_test.cpp` |

@@ -1,0 +1,15 @@
+# Classes of feet passed for LANDFIRE's
+
+Found by a model that tried [the remaining guesses](bug-plausible-values-gave-units.md). Stands of 30, 70 and 110 feet
+with no unit were read as 3, 7 and 11 m.
+
+**Cause.** Any three of LANDFIRE's classes gave its unit, and its low ones are round numbers of feet too.
+
+**Fix.** The tallest must also be over 75 m if read as feet. Otherwise the import asks. The sign was not deleted, since
+the released scenarios of Santa Ana, Tubbs and Camp rely on it.
+
+**Left open.** Slopes that were worked out from elevations in feet, as if those were metres, agree with them. No value
+tells that pair from a sound one, so only asking for every unit would catch it, and the same scenarios give none.
+Gaps in the slopes over a plain's one hill were tried too, and are refused.
+
+**Test.** `test_trees_in_feet_are_not_taken_for_decimetres`.

@@ -1,0 +1,16 @@
+# A run began again at tick 0 while its stores were late
+
+**How it showed.** Of seven lasting machines, the three with etcd were set up anew. The other four booted 20 s later, by which time a new run had saved ticks and acknowledged an input.
+Found by a model that tried suspicions from the code on the real programs.
+
+**Cause.** A leader with an empty log listened for objections for 1.5 s, however few machines it had heard.
+
+**Fix.** It also waits for a majority of the lasting stores in the cluster file's `all`. One of those has witnessed any earlier run, unless most disks are lost, and one is enough to halt the new run.
+To wait for all would let one dead machine in a thousand hold up a first start.
+
+**Test.** `test_new_machines_begin_no_run_while_most_lasting_ones_are_late`.
+
+**Cost.** A first start needs most of the lasting machines, where three did. To begin with fewer, name those in `lasting`.
+
+**What is left.** If most lasting machines and their copies of the cluster's folder are new, they hold the very bytes of a first start.
+To wait for every machine would not close that, since all may be new. Only a word for each first start would. A store that comes later is left out and named, and keeps its data.

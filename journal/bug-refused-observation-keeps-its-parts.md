@@ -1,0 +1,16 @@
+# A refused observation kept the room of its parts
+
+**Found by** a model that tried the product as an analyst.
+
+**How it showed.** On workers of 96 MiB, an observation was refused after 9 of its 14 parts. Those stayed in every worker, and later inputs found no room.
+
+**Cause.** Each part was vetted and logged before the leader knew of the next.
+
+**Fix.** The first part's command carries the rest, and the leader rehearses them all before it logs any. They are still logged one by one,
+since an entry of 4 MiB would hold up the seals.
+
+**Cost.** The later parts reach the leader twice, and are tried twice.
+
+**What is left.** The room is not reserved. Parts stay if another input or the fire takes it between two of them, or if the client leaves and never repeats its request.
+
+**Test.** `test_a_refused_observation_leaves_none_of_its_parts_in_the_log`.

@@ -1,0 +1,47 @@
+# A run resumed from a saved tick that its alarm doubted
+
+**Found by** spin, and by a model that compared its counterexamples with guarantee 32. It needs a replica that computes wrongly, and a drop.
+
+**How it showed.** The sound replica is dropped, so the wrong one's tick is recorded and saved. A gateway that has both reports
+raises the alarm, which said "none of them is saved". The manual's restart cleared the alarm, and went on from the wrong tick.
+
+**Causes.**
+
+- An alarm was only a text, so no leader could compare it with the saved tick.
+- Doubt began after the last record. But replicas that begin a tick apart show an older error, which a drop may have let into the records.
+- A publisher that saw a difference waited for the other reports, and forgot it if a record or a rollback came first. The spin model never forgot one.
+- Of several ticks that the log contradicted in one update, a gateway named the last.
+
+**Fix.** An alarm carries its first tick in doubt, and the log keeps it. That is the tick that differs if both results began alike, and
+otherwise the generation's first. A restart clears no alarm that doubts the saved tick. No difference is forgotten.
+With that rule spin finds no harm in counting only the first alarm, so that planted mistake is gone.
+
+**Cost.** The saved tick may be right after all. It then takes `verify` and a branch to go on.
+
+**Tests.** `resumes_rightly` in `replica_agreement.pml`, with the two old rules as planted mistakes; three in `tick_assembler_test.cpp`; and
+`Stall.NoRestartResumesFromASavedTickThatAnAlarmDoubts`.
+
+## What cannot be fixed
+
+A wrong result shows only beside a second computation. Take two histories in which a shard's other replica is frozen or dead. In one the remaining
+replica computes rightly, and in the other wrongly. No process can tell them apart without computing the tick again. Guarantee 31 demands that the
+tick be published at once in the first, so it is in the second. The same holds for every tick of a run with one replica.
+A checksum of the memory does not help, since a bit can flip after it is checked and before it is used.
+
+If the wrong replica and the machine of the gateway that published its tick then both die, the processes that are left are as they would be had it never reported, so no alarm can ring.
+Telling the leader first only adds a third process that must die. Telling etcd first stops the ticks at every takeover, against guarantee 25.
+
+`PUBLISH_ONLY_RECORDS` is the design that gives up both guarantees. Spin confirms that only a dropped partner then hides an error.
+So even it publishes wrong ticks, unless the run also halts whenever a shard has one replica.
+
+## What could be fixed, and is not
+
+That argument does not cover saving, which no guarantee hurries. A wrong tick is still saved if the sound replica is dropped: `CLAIM_NO_WRONG_TICK_IS_SAVED` has a counterexample.
+With `RECOMPUTE_BEFORE_SAVING`, spin finds none. There a save after a drop waits until spares have computed the same tick from the saved one.
+
+The program has no such shadow run. Waiting for a new partner is not enough, since that is copied from the survivor. A rollback at each drop would do, against guarantees 23 and 31.
+A replay of the one shard needs its neighbours' kept messages, as a rebuild has them, and a spare: without one, a cluster that has lost a machine could never save or stop.
+
+**An attempt.** We had the leader roll back once before the first save after a drop, since a replay is compared with the records. With two workers, one of them frozen, a flipped bit then halted the run with an alarm.
+Without the flip the save succeeded, but in generation 2. So every lost replica would cost a rollback, which guarantees 23 and 31 rule out, and which two replicas are there to spare. It was not kept.
+To ask the gateways before each save would not do either: the one whose alarm comes too late is the one that cannot be reached.
