@@ -464,6 +464,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [The map hid a queued wind](bug-map-queued-wind.md)
 - [The map stayed with a gateway that was cut off](bug-map-stays-with-a-cut-off-gateway.md)
 - [An input whose memo could not fit was accepted](bug-memo-of-an-input-not-weighed.md)
+- [The trial of mending failed on a crowded host](bug-mending-trial-expects-old-names.md)
 - [Copies that had moved were never deleted](bug-moved-copies-stay.md)
 - [A moved copy of a run wrote its snapshots into the original](bug-moved-copy-writes-into-the-original.md)
 - [A Slurm job with zones failed when it moved](bug-moved-job-repeats-its-zones.md)

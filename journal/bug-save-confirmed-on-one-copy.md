@@ -12,3 +12,6 @@ and that one which has found its disk empty is still heard. To trust only the st
 **Tests.** Transcripts 361 and 371.
 
 **Cost.** Those three come about a heartbeat, 250 ms, later. `verify` waits for that heartbeat too, and so does an `up` that is interrupted just as its run finishes.
+
+**A bug of that wait**, found by CI. Both waited only if no copy was missing. With one store late or away, an `up` whose reader left in that heartbeat said that its finished run would resume.
+The condition is deleted. `test_stalled_reader.py` has the case with a frozen store.

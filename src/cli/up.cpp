@@ -160,8 +160,7 @@ class Up {
   bool is_worth_stopping(bool has_answered) const {
     if (status_.finished()) return false;
     // The last tick may be saved, with the stores' word on its copies still to come.
-    const bool is_under_way =
-        status_.state == "running" || (status_.state == "finished" && status_.missing_copies == 0);
+    const bool is_under_way = status_.state == "running" || status_.state == "finished";
     return (has_answered && is_under_way) || (has_begun_ && !status_.alarmed() && owes_snapshot());
   }
 

@@ -92,13 +92,15 @@ data::AuditReport with_unseen_chunks(data::AuditReport report, const RunLocation
   cluster::GatewayClient gateway(gateways_of(where));
   const Instant deadline = std::chrono::steady_clock::now() + kStatusTimeout;
   std::optional<cluster::RunStatus> status = gateway.brief_status(kStatusTimeout);
+  const auto vouches = [&] {
+    return status && status->leader && status->saved_tick_is_held && status->missing_copies == 0;
+  };
   // The stores speak of a tick that has just been saved in their next heartbeats.
-  while (status && !status->saved_tick_is_held && status->missing_copies == 0 &&
-         std::chrono::steady_clock::now() < deadline) {
+  while (status && !vouches() && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(50ms);
     status = gateway.brief_status(kStatusTimeout);
   }
-  if (!status || !status->leader || !status->saved_tick_is_held || status->missing_copies > 0) {
+  if (!vouches()) {
     report.doubt(
         fmt::format("unknown: whether {} chunks have any copy; none is here, and no leader vouches for all the others",
                     report.unseen_chunks));

@@ -93,19 +93,29 @@ def test_old_ticks_and_inputs_outlive_their_disks(tmp_path, mode):
             trial.command("resume")
 
 
+def damage_a_copy_of_each(stores, chance):
+    """Returns what each damaged file held."""
+    sound = {path: path.read_bytes() for path in map(chance.choice, chunks.saved_files(stores).values())}
+    chunks.spoil(sound, chance)
+    return sound
+
+
 def test_running_stores_mend_damaged_files(tmp_path):
     with under_load(tmp_path) as trial:
         stores, chance = trial.having("store"), random.Random(1)
         with trial.fault("a copy of each chunk is damaged", may_roll_back=True):
             contents = rest_and_save(trial)
+            damage_a_copy_of_each(stores, chance)
+            wait_for_copies(stores, contents)
+            # The leader may save the tick anew after a long standstill, so this comes last, and needs no mending.
             with contextlib.ExitStack() as pauses:
                 for store in stores:
                     pauses.enter_context(store.at_a_standstill())
-                damaged = [chance.choice(paths) for paths in chunks.saved_files(stores).values()]
-                chunks.spoil(damaged, chance)
+                damaged = damage_a_copy_of_each(stores, chance)
                 verdict = trial.verify()
+                for path, content in damaged.items():
+                    path.write_bytes(content)
             assert verdict.returncode == 1 and all(path.name in verdict.stdout + verdict.stderr for path in damaged)
-            wait_for_copies(stores, contents)
             trial.command("resume")
 
 
