@@ -436,6 +436,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A snapshot that was run again was of an older tick](bug-interrupted-snapshot-keeps-an-old-tick.md)
 - [Machines whose names had only IPv6 addresses never started](bug-ipv6-names.md)
 - [A joined machine is not followed to a new address](bug-joiner-keeps-its-old-address.md)
+- [A machine that joined undid the end of a run](bug-joining-machine-undoes-the-end.md)
 - [A killed export left files of two ticks](bug-killed-export-mixes-ticks.md)
 - [A KML lost its unburnt islands](bug-kml-loses-islands.md)
 - [A large input without a token never saw its 401](bug-large-body-misses-its-401.md)

@@ -137,7 +137,8 @@ class Leader {
 
   // leader_ending.cpp
   void save_if_all_workers_leave();
-  /// Whether every worker is leaving, and so many stores that the run cannot go on. It then comes to rest.
+  /// Whether every worker is leaving, and so many stores that the run cannot go on. It then comes to rest, until
+  /// enough stores stay. A worker that joins changes nothing, since the other machines may have begun to exit.
   bool is_cluster_leaving() const;
   /// The run takes no new input meanwhile.
   bool is_ending() const;
@@ -217,6 +218,7 @@ class Leader {
   u64 awaited_write_ = 0;
   /// What there was to save when the last worker began to leave.
   std::optional<Tick> parting_tick_;
+  bool was_cluster_leaving_ = false;
   /// The highest tick that may have been published under an earlier leader, in an earlier generation, or by an earlier
   /// process of a gateway. Nobody may remember that it was.
   Tick published_before_ = std::max(context_.must_reach(), context_.metadata().highest_recorded);

@@ -22,13 +22,13 @@ void Leader::save_if_all_workers_leave() {
 }
 
 bool Leader::is_cluster_leaving() const {
-  return do_all_workers_machines_leave(context_.detector) &&
+  return (was_cluster_leaving_ || do_all_workers_machines_leave(context_.detector)) &&
          !do_enough_stores_stay(context_.metadata(), context_.detector);
 }
 
 bool Leader::is_ending() const {
   // A start from cold may still have the stop that ended the launch before.
-  return (intents_.intent() == Intent::stop && !recovery_.may_be_cold()) ||
+  return (intents_.intent() == Intent::stop && !recovery_.may_be_cold()) || is_cluster_leaving() ||
          do_all_workers_machines_leave(context_.detector);
 }
 
