@@ -85,6 +85,8 @@ FaultInjector::FaultInjector(World& world, Cluster& cluster, Checker& checker, c
 void FaultInjector::inject_next() {
   world_.timeline.after(random_.between(0s, 2 * plan_.mean_fault_gap), [this] {
     if (!is_active()) return;
+    // Many faults pick a store, and the last may have gone before its replacement has come.
+    if (cluster_.posts_of(Role::store).empty()) return inject_next();
     if (plan_.loses_many_workers && plan_.severity >= Severity::rough && random_.one_in(3)) fail_stepping_worker();
     const Kind& kind = random_.pick_from(chosen_);
     world_.timeline.trace("FAULT", "{}", kind.name);
