@@ -16,7 +16,8 @@ function(tickgrid_unit_tests folder)
   if(NOT folder MATCHES "^(base|partition|protocol|models)$")
     set(properties PROPERTIES LABELS real_time)
   endif()
-  gtest_discover_tests(${folder}_tests DISCOVERY_MODE PRE_TEST ${properties})
+  # tests/known_issues runs those that are left out.
+  gtest_discover_tests(${folder}_tests TEST_FILTER "-KnownIssue.*" DISCOVERY_MODE PRE_TEST ${properties})
 endfunction()
 
 add_library(host_harness STATIC unit/host/harness.cpp)

@@ -542,8 +542,10 @@ TEST_F(EtcdForkedWal, ADamagedHistoryAccusesNobody) {
   }
 }
 
-// A known issue, which tests/known_issues/test_forgotten_fork.py runs. A member that joined later has no history.
-TEST_F(EtcdForkedWal, DISABLED_ShowsAForkFromBeforeItsMemberJoined) {
+using KnownIssue = EtcdForkedWal;
+
+/// A member that joined later has no history.
+TEST_F(KnownIssue, ALogShowsAForkFromBeforeItsMemberJoined) {
   fork_and_purge();
   std::filesystem::remove(history());
   EXPECT_TRUE(is_seen_to_lack(rival())) << "the fork is not seen";
