@@ -608,7 +608,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A refused upgrade locked the old build out of a run that had been founded again](bug-word-converts-an-old-run.md)
 - [A zip's shapes were passed over](bug-zip-hides-shapes.md)
 - [A second reading of the changed fault tests](second-reading-of-the-fault-tests.md)
-- [A second reading of the tests that changed between bac5e56e and d030e85d](second-reading-of-the-later-fault-tests.md)
+- [A second reading of later changes to the tests](second-reading-of-the-later-fault-tests.md)
 
 ## Old names
 

@@ -9,3 +9,5 @@
 **What is left.** The thread that steps the tile still holds one step's messages outside the budget, so enough of them exceed any limit. To mend that, `send` has to post them while the step runs.
 
 **The test.** `CrowdedBlock.TheMessagesOfACrowdedTileAreCopiedOnlyOnce`, for the receiver.
+
+**Expected failure.** `KnownIssue.OneTilesMessagesStayWithinTheBudget`: the step takes 64 MiB, with a budget of 1 MiB.

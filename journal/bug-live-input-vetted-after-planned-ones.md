@@ -12,3 +12,5 @@
 
 **Cost.** Each batch adds the later inputs twice more. A tester of the fix planned 150 perimeters of 50 kB: a live input was then bound 45 to 88 ticks ahead, against 9 to 11 before. That is open.
  The first version did so for each input, and a simulated run with a slow model then answered nobody for a minute.
+
+**Expected failure.** `KnownIssue.PlannedInputsDoNotDelayALiveOne`: 104 ticks ahead with 8,000 planned inputs, against 8 with one. The simulator charges for each input, and not for its bytes.

@@ -11,3 +11,5 @@
 **What is left.** A memo that grows later is not foreseen. If one tile outgrows a worker, the run asks for more workers and keeps rolling back, when only more `--worker-memory` helps.
 
 **Test.** `Vetting.AMemoMustFitInTheFreeRoomAndInOneWorker`.
+
+**Expected failure.** `KnownIssue.ATileThatOutgrowsAWorkerAsksForLargerWorkers`: after twelve rollbacks, the run asks for seven workers for its one tile.

@@ -12,3 +12,5 @@ At first the control ran for any suspect, and probed the suspect's link too. `Fa
 **Test.** `CutPaths.BetweenAllWorkersAreGivenTimeToHeal` and `CutPaths.AroundTwoWorkersKeepBothOutThoughTheyReachEachOther`. Both fail without the fix.
 
 **What is left.** One worker that is cut off for 6 to 25 s now costs a rollback, where it used to cost a longer halt and none.
+
+**Expected failure.** `KnownIssue.AWorkerThatIsCutOffForFifteenSecondsCostsNoRollback`.

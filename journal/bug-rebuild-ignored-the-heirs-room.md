@@ -9,3 +9,5 @@
 **What is left.** In one of four runs of that case the replay was put at 200 MiB, which the crew still lacked. Windows are cut by threads. Cutting them by room would let the heir take more, and is untried.
 
 **The tests.** `Rebuild.TheHeirMakesUpForRoomThatTheOthersLack` and `Rebuild.ARollbackForLackOfRoomIsExplained`.
+
+**Expected failure.** `KnownIssue.AShardIsRebuiltOnWorkersThatAreHalfEmpty`: the replay needs 43 MiB, and workers with 40 MiB each spare 12.

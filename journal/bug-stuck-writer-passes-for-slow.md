@@ -11,3 +11,6 @@
 **Left.** A path that carries probes of 2 KiB but no part of a chunk still looks like a slow link, and so does a worker that reaches just one store.
 
 **Test.** `StuckWriter.IsNotExcusedByALinkThatWasSlow`. The next save comes after 14 s, not 21 s, and the status names the true cause.
+
+**Expected failure.** `KnownIssue.APathThatCarriesProbesButNoChunksStopsTheSavingNoLongerThanACutOne`: 20 s against 13 s.
+With a link that stayed at 30 kB/s, the saving stopped for 42 s with or without the probes. We found no fixed scenario that stops it for over a minute.

@@ -27,3 +27,5 @@ or a coordinator has restarted and has heard the new one only through its aggreg
 **Cost.** A `node` starts up to 2 s later if its own name is slow to resolve, or its call is dropped. A new machine that is started while its name still leads to the running old one waits until 10 s after that has ended.
 The role that is called logs and counts a refused connection, as if from another cluster.
 A `node` whose credentials are damaged now exits 2 and names the file, where one without a member of etcd used to start its roles again and again.
+
+**Expected failure.** `KnownIssue.AReplacedMachineBehindAnotherAggregatorDisplacesNoWorker` shows the first gap: the old worker's heartbeats, handed to another aggregator, cost a rollback. It has not been shown on real processes.

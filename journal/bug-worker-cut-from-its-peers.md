@@ -34,3 +34,6 @@ We did not shorten the deadline, since guarantee 23 needs it for cuts that relay
 **Cost.** There is a new message, `PathProbe`. The checker `late-worker` allows two between heartbeats on each path, and one echo of each.
 
 **Test.** `CutPaths.ToAllOtherWorkersCostOneShortHaltAndTheWorkerReturnsOnceTheyHeal`.
+
+**Expected failures.** `KnownIssue.APathThatCarriesProbesButNoFramesCostsOneShortHalt` and `KnownIssue.PathsThatAreCutOneWayUnderTheRouterCostOneShortHalt` halt for 25 s, against 8 s.
+In the second, a machine is cut from three of the other five, and it passes without the router. Our first attempt cut it from all five, which the probes find within 8 s.

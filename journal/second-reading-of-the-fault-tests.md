@@ -1,7 +1,7 @@
 # A second reading of the changed fault tests
 
 When a fault test fails, the system is to be fixed. A test that is itself wrong may be replaced only by one as strict, and somebody else must check that.
-So a model that wrote none of them read every change to an existing test between 1e806276 and 30a4f30b, in `tests/faults`, `simulation`, `spec`, `known_issues`, `cluster` and `transcripts`.
+So a model that wrote none of them read every change that the first fixes after 1e806276 made to an existing test, in `tests/faults`, `simulation`, `spec`, `known_issues`, `cluster` and `transcripts`.
 The Makefile is unchanged. It ran nothing, so it does not know whether the restored tests would pass. It did not judge new tests.
 
 ## Weaker than before

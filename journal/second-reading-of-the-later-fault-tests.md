@@ -1,7 +1,7 @@
-# A second reading of the tests that changed between bac5e56e and d030e85d
+# A second reading of later changes to the tests
 
 A test that is itself wrong may be replaced only by one as strict, and somebody else must check that. So, [as before](second-reading-of-the-fault-tests.md),
-a model that wrote none of them read every change to an existing test in that range. The Makefile and `.ci` are unchanged.
+a model that wrote none of them read every change that the next fixes made to an existing test. The Makefile and `.ci` are unchanged.
 It ran nothing, so it does not know whether the restored tests would pass. It judged new tests only where they replace old ones.
 
 ## Weaker than before
@@ -12,7 +12,7 @@ The worst come first.
 | --- | --- | --- |
 | `test_large_wildfire_inputs_hold_up_no_tick` | This expected failure was deleted with [its fix](bug-large-inputs-in-one-tick.md). Its successor demands only that simulated inputs get different ticks. It has no wildfire, no pause and no limit of time. A worker that is still held up by adding all ten perimeters to its model would pass. | The old test, as one that must pass, with its 1.5 s for each tick that has an input. |
 | `Vetting.ATrialDoesNotStepAllTheEarlierInputsOfItsTickAgain` | It was rightly dropped, since it demanded [an unsafe shortcut](bug-second-input-of-a-tick-untried.md). But [the slow vetting](bug-sound-input-on-a-busy-host.md) is back wherever inputs still share a tick: in an unpaced run, in the last tick, and for inputs of up to 4 KiB. No test shows that. | The count of steps as an expected failure, and a known issue. |
-| `test_a_repartition_is_done_once_whichever_gateway_gets_its_key` | It came and went within this range. The unit test in its place is handed the number, so nothing would notice if the `Idempotency-Key` header were ignored. | A test over HTTP that sends one key twice. |
+| `test_a_repartition_is_done_once_whichever_gateway_gets_its_key` | It came and went among these changes. The unit test in its place is handed the number, so nothing would notice if the `Idempotency-Key` header were ignored. | A test over HTTP that sends one key twice. |
 
 ## Easier or different, with a reason
 
@@ -33,7 +33,7 @@ The worst come first.
 - **As strict:** trials look for spares after the warm-up, but for one wildfire that needs them sooner. The other importer's test has a second case. The filter of `rebuild_tests` leaves out only two new expected failures.
 - **Following the product:** the uploader's empty part after a refusal, and the build's id in `test_upgrades`.
 
-## From d030e85d to e55b90d6
+## The changes after those
 
 Another model that wrote none of them read these changes, and also ran nothing. The Makefile and `.ci` are unchanged. Two tests are weaker, and one is only partly restored.
 
@@ -55,3 +55,23 @@ Another model that wrote none of them read these changes, and also ran nothing. 
 - **Following the product:** the tests' landscape has trees of 27 m for 7 m, since [low classes no longer give a unit](bug-classes-of-feet.md). The test of marks for no data keeps its trees below the mark 255, and states their unit once the mark is declared.
 
 The expected failure of etcd's leader behind a slow link was then restored. The other verdicts stand.
+
+## Three more, against 1e806276
+
+A third model that wrote none of these changes read them, and ran the two scenarios.
+
+| test | verdict |
+| --- | --- |
+| `OneCoreMachines.AFrozenMachineReceivesLittleFromRouters` | **Weaker.** It was right not to blame its victim for being a hub: the 22 parcels are of three flows that begin after a move, in the run with no freeze. But it then counted no hub's parcels at all. Copies of them, detours that the freeze causes, and [markers that all go through hubs](one-core-costs.md) would have passed. |
+| `BusyCluster.NoWorkerRunsAwayWhileFiresSpreadFast` | **Stricter.** The plan, the checker and the first seed are the same, and the second must pass too. It catches its planted bug. |
+| `test_fault_cut_paths.py` | **As strict.** The file is unchanged, and so are the helpers that it imports. The harness now also reports a wrong tick in a trial that has failed otherwise. |
+
+## What was then restored
+
+- **The frozen machine** is excused only the first copy of each parcel that it passes on, and is charged the mean of all workers instead, which is 3. The old comparison with the run that has no freeze is back, with nothing excused.
+  We first excused only flows that the victim had carried before the freeze, which failed on those three. The margin is still thin: seed 1 has 4 more messages when frozen, and 5 fail it, as with seeds 2 and 4.
+- **`saved`** demands that the checkpoint which remains is the announced one, and that some chunk of the other was out of reach. Each of that chunk's stores must have been silent to the leader, restarted, or said that it lacks the chunk.
+  Only 2 of 2,300 seeds with `--many-stores` get there. So `LateThirdCopy.ARollbackResumesFromTheCheckpointThatAwaitsIt` has a checkpoint that must be kept, and catches the planted bug `sound-checkpoint-given-up`.
+- **`test_large_wildfire_inputs_get_a_tick_each`** has ten perimeters again, and 1.5 s for each tick with an input. That is now each worker's processor time, of which a tick takes up to 0.32 s. It would miss a worker that only waits.
+
+The model that made these three changes is the only one to have read them.

@@ -151,3 +151,32 @@ def test_ticks_go_on_during_a_slow_save_before_a_pairing():
 def test_ticks_are_saved_though_the_leader_changes_every_three_seconds() -> None:
     scenario = "TicksAreSavedWithoutAWorkerThatReachesNoStoreThoughTheLeaderChangesEveryThreeSeconds"
     assert_passes("scenario_tests", scenario, 1)
+
+
+@pytest.mark.xfail(shows=r"\(gap_ms\)", reason="some probe gets through, so the leader waits for its deadline")
+@pytest.mark.parametrize(
+    "scenario",
+    ["APathThatCarriesProbesButNoFramesCostsOneShortHalt", "PathsThatAreCutOneWayUnderTheRouterCostOneShortHalt"],
+)
+def test_a_path_that_is_partly_cut_costs_one_short_halt(scenario):
+    assert_passes("scenario_tests", scenario, 1)
+
+
+@pytest.mark.xfail(shows=r"\(pause_in_saving_ms\(true\)\) <", reason="it looks like a slow link")
+def test_a_path_that_loses_only_chunks_is_found_as_soon_as_a_cut_one():
+    assert_passes("scenario_tests", "APathThatCarriesProbesButNoChunksStopsTheSavingNoLongerThanACutOne", 1)
+
+
+@pytest.mark.xfail(shows="it has rolled back", reason="the run goes on without it after 6 s")
+def test_a_worker_that_is_cut_off_for_a_while_costs_no_rollback():
+    assert_passes("scenario_tests", "AWorkerThatIsCutOffForFifteenSecondsCostsNoRollback", 1)
+
+
+@pytest.mark.xfail(shows="the live input is late", reason="its trial adds every planned input again")
+def test_planned_inputs_do_not_delay_a_live_one():
+    assert_passes("scenario_tests", "PlannedInputsDoNotDelayALiveOne", 1)
+
+
+@pytest.mark.xfail(shows="the replacement is displaced", reason="no one process has links from both")
+def test_a_replaced_machine_behind_another_aggregator_displaces_no_worker():
+    assert_passes("scenario_tests", "AReplacedMachineBehindAnotherAggregatorDisplacesNoWorker", 1)

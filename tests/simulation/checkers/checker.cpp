@@ -24,7 +24,7 @@ Checker::Checker(World& world, Cluster& cluster, const Plan& plan)
     repeats_.see_queued(from, send, place);
   };
   world.etcd.on_commit = [this](const Endpoint& writer, const Transaction& transaction) {
-    if (const auto entry = log_.commit(transaction)) see_entry(*entry, writer.open);
+    if (const auto entry = log_.commit(transaction)) see_entry(*entry, writer);
   };
 }
 
@@ -88,6 +88,7 @@ void Checker::turn_back(LogChecker older, std::vector<LogPosition> witnessed) {
 void Checker::see_event(const Address& at, const Event& event) {
   if (const auto* received = std::get_if<Received>(&event)) {
     if (const auto* update = std::get_if<LogUpdate>(&received->message)) repeats_.see_fed(at, update->term);
+    if (at.starts_with("coordinator")) reach_.see_received(world_.timeline.now(), at, received->message);
   }
   if (const auto* broken = std::get_if<LinkBroken>(&event); broken && broken->lane == Lane::tick)
     late_worker_.see_link_problem(at, broken->peer);
@@ -132,7 +133,14 @@ void Checker::see_quarantine(const SlowMachine& slow) const {
          slow.machine);
 }
 
-void Checker::see_entry(const Entry& entry, bool writer_lives) {
+void Checker::see_given_up(const Address& leader) const {
+  if (checkpoint_destroyed) return;
+  demand(saves_on_three(state().metadata(), plan_.run.expected_witnesses) && state().saved_tick() >= called_saved_,
+         "saved", "a saved tick is given up though each of its chunks has a copy");
+  if (log()) reach_.check_given_up(world_.timeline.now(), leader, state().metadata());
+}
+
+void Checker::see_entry(const Entry& entry, const Endpoint& writer) {
   std::erase(missed_, state().position());
   if (world_.timeline.traces(Timeline::Detail::log_events)) world_.timeline.trace("etcd", "{}", describe(entry));
   for (const MetadataChange& change : entry.metadata) {
@@ -149,10 +157,7 @@ void Checker::see_entry(const Entry& entry, bool writer_lives) {
                           },
                           [&](const ArchiveRef& archive) { copies_.check_counts(archive.chunk); },
                           [&](Previous fate) {
-                            const bool was_pending = saves_on_three(state().metadata(), plan_.run.expected_witnesses) &&
-                                                     state().saved_tick() >= called_saved_;
-                            demand(fate == Previous::released || checkpoint_destroyed || was_pending, "saved",
-                                   "a saved tick is given up though each of its chunks has a copy");
+                            if (fate == Previous::restored) see_given_up(writer.address);
                           },
                           [&](const Alarm& alarm) {
                             if (!alarm.reason.empty()) see_alarm("the log", reason_for_alarm(alarm.reason));
@@ -160,6 +165,7 @@ void Checker::see_entry(const Entry& entry, bool writer_lives) {
                           [](const auto&) {}},
                change);
   }
+  reach_.see_log(world_.timeline.now(), state().metadata());
   for (const ScheduleChange& change : entry.schedule) {
     if (const auto* rebuild = std::get_if<Rebuild>(&change))
       late_worker_.see_heir(rebuild->heir.address, state().schedule().generation(), state().schedule().horizon());
@@ -170,7 +176,7 @@ void Checker::see_entry(const Entry& entry, bool writer_lives) {
       entry.schedule, [](const ScheduleChange& change) { return std::holds_alternative<Restart>(change); });
   // After losing entries, etcd may apply a dead leader's delayed write a second time. No process resumes from such a
   // write.
-  const bool is_echo = !positions_seen_.insert(state().position().hash).second && !writer_lives;
+  const bool is_echo = !positions_seen_.insert(state().position().hash).second && !writer.open;
   demand(!restarts || is_echo || state().saved_tick() >= called_saved_ || checkpoint_destroyed, "saved",
          "the run resumes from tick {}, though tick {} was called saved", state().saved_tick(), called_saved_);
   // A new generation that starts where the old one rests undoes nothing.

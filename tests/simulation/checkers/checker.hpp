@@ -5,6 +5,7 @@
 #include "checkers/late_worker.hpp"
 #include "checkers/links.hpp"
 #include "checkers/log.hpp"
+#include "checkers/reach.hpp"
 #include "checkers/repeats.hpp"
 #include "checkers/truth.hpp"
 
@@ -58,7 +59,8 @@ class Checker {
  private:
   void see_send(const Process& from, const Send& send);
   void see_event(const Address& at, const Event& event);
-  void see_entry(const Entry& entry, bool writer_lives);
+  void see_entry(const Entry& entry, const Endpoint& writer);
+  void see_given_up(const Address& leader) const;
   void see_republished(const TickRecord& record);
   void see_published(const Published& published);
   void see_status(Instant now, const LogUpdate& update);
@@ -70,6 +72,7 @@ class Checker {
   LogChecker log_;
   TruthChecker truth_;
   CopiesChecker copies_;
+  ReachChecker reach_;
   LateWorkerChecker late_worker_;
   RepeatsChecker repeats_;
   BalanceChecker balance_;

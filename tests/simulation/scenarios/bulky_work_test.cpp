@@ -72,15 +72,20 @@ TEST(KnownIssue, ALargeShardLeavesASlowedLinkWithoutALateTick) {
   EXPECT_LT(gap_ms, 200);
 }
 
-TEST(KnownIssue, LosingTheLeaderOfARunWithManyInputsDelaysNoTick) {
+/// The leader's model takes 200 us for each.
+Plan plan_with_inputs(std::size_t planned) {
   Plan plan = steady_plan(3, 4);
   plan.etcd_members = 3;
   plan.slowest_model_call = 1ms;
   const Input input{.tick = 1000, .json = R"({"spot":{"rounds":1,"keys":[[10000000,1000000,1000000,0,0]]}})"};
   Beginning beginning;
-  beginning.founding.planned_inputs = plan_inputs(std::vector(8000, input));
+  beginning.founding.planned_inputs = plan_inputs(std::vector(planned, input));
   plan.run.beginning = std::make_shared<const Beginning>(std::move(beginning));
-  WatchedRun run(plan);
+  return plan;
+}
+
+TEST(KnownIssue, LosingTheLeaderOfARunWithManyInputsDelaysNoTick) {
+  WatchedRun run(plan_with_inputs(8000));
   Process* leader = nullptr;
   run.world().on_log_event = [&, others = run.world().on_log_event](Process& process, const LogEvent& note) {
     others(process, note);
@@ -91,6 +96,31 @@ TEST(KnownIssue, LosingTheLeaderOfARunWithManyInputsDelaysNoTick) {
   leader->pause(5s);
   const double gap_ms = run.run_ticks(30);
   EXPECT_LT(gap_ms, 700) << "the sealed ticks have run out";
+}
+
+/// How many ticks after it is sent a live input takes effect.
+Tick delay_of_a_live_input(std::size_t planned) {
+  Plan plan = plan_with_inputs(planned);
+  plan.clients = false;
+  WatchedRun run(plan);
+  run.run_ticks(30);
+  Post& post = *run.cluster().posts_of(Role::gateway).front();
+  std::optional<Tick> bound;
+  post.process.after_advance = [&] {
+    for (const gateway::Answer& answer : post.gateway->take_answers())
+      if (const auto* done = std::get_if<gateway::Done>(&answer.result)) bound = done->tick;
+  };
+  post.process.post([&](Instant at) {
+    post.gateway->ask(at, gateway::RequestId{1'000'000},
+                      Command::AddInput{"live", R"({"spot":{"rounds":1,"keys":[[0,640,640,9,0]]}})"});
+  });
+  const Tick sent_at = std::ssize(run.ticks);
+  ensure(run.world().timeline.run_until(run.now() + 60s, [&] { return bound.has_value(); }), "it is not taken");
+  return bound.value() - sent_at;
+}
+
+TEST(KnownIssue, PlannedInputsDoNotDelayALiveOne) {
+  EXPECT_LT(delay_of_a_live_input(8000), delay_of_a_live_input(1) + 10) << "the live input is late";
 }
 
 }  // namespace

@@ -83,5 +83,35 @@ TEST(CutPaths, ToAllOtherWorkersCostOneShortHaltAndTheWorkerReturnsOnceTheyHeal)
   }
 }
 
+TEST(KnownIssue, APathThatCarriesProbesButNoFramesCostsOneShortHalt) {
+  CappedRun run(steady_plan(6, 10));
+  run.allow_rollbacks();
+  run.world().network.should_drop = [](const Endpoint& from, const Send& send) {
+    return from.address.starts_with("worker4") && send.to.starts_with("worker") &&
+           !std::holds_alternative<PathProbe>(send.message);
+  };
+  const double gap_ms = run.run_ticks(20);
+  EXPECT_LT(gap_ms, 8000);
+}
+
+/// Two of the other five machines still hear it. Without the router, this passes.
+TEST(KnownIssue, PathsThatAreCutOneWayUnderTheRouterCostOneShortHalt) {
+  Plan plan = steady_plan(6, 10);
+  plan.forwarding.seats = {.most_fully_linked = 0, .group_size = 2};
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  for (const NodeId other : {0, 2, 5}) run.world().network.cut(4, other);
+  const double gap_ms = run.run_ticks(20);
+  EXPECT_LT(gap_ms, 8000);
+}
+
+TEST(KnownIssue, AWorkerThatIsCutOffForFifteenSecondsCostsNoRollback) {
+  CappedRun run(steady_plan(6, 10));
+  run.allow_rollbacks();
+  for (const NodeId other : {0, 1, 2, 3, 5}) run.world().network.stall_path(4, other, 15s);
+  run.run_ticks(20);
+  EXPECT_EQ(run.events["generation_over"], 0) << "it has rolled back";
+}
+
 }  // namespace
 }  // namespace tickgrid::sim

@@ -240,5 +240,42 @@ TEST(ControlPlane, HasAmpleRoomAtAThousandMachines) {
   EXPECT_LT(large.store.messages(), 500);
 }
 
+/// The old machine is played by heartbeats. They go only to an aggregator that never hears
+/// the replacement, so the real links' check of addresses would have nothing to compare.
+TEST(KnownIssue, AReplacedMachineBehindAnotherAggregatorDisplacesNoWorker) {
+  Plan plan = steady_plan(30, 1, 20);
+  plan.run.most_direct_senders = plan.run.aggregator_group = 16;
+  WatchedRun run(plan);
+  run.run_ticks(40);
+  std::map<Address, Address> aggregators;
+  std::map<Address, WorkerHeartbeat> heartbeats;
+  run.watch_sends([&](const Process& from, const Send& send) {
+    const auto* wrapped = std::get_if<ToAggregator>(&send.message);
+    const auto message = wrapped != nullptr ? unwrap(wrapped->message) : std::nullopt;
+    if (!message || !std::holds_alternative<WorkerHeartbeat>(*message) || send.to == from.endpoint().address) return;
+    aggregators[from.endpoint().address] = send.to;
+    heartbeats[from.endpoint().address] = std::get<WorkerHeartbeat>(*message);
+  });
+  run.run_ticks(10);
+  ASSERT_FALSE(aggregators.empty());
+  const std::pair<Address, Address> replacement = *aggregators.rbegin();
+  const auto other = std::ranges::find_if(aggregators, [&](const auto& one) {
+    return one.second != replacement.second && one.second != replacement.first;
+  });
+  ASSERT_NE(other, aggregators.end());
+  const Address aggregator = other->second;
+  run.plan().severity = Severity::rough;
+  WorkerHeartbeat old{.member = heartbeats.at(replacement.first).member};
+  old.member.incarnation = Incarnation{1};
+  for (; old.sequence < 40; ++old.sequence) {
+    for (Post& post : run.cluster().posts()) {
+      if (post.process.endpoint().address == aggregator)
+        post.process.deliver(Received{replacement.first, ToAggregator{.message = wrap(old)}});
+    }
+    run.world().timeline.run_until(run.now() + kHeartbeatInterval, [] { return false; });
+  }
+  EXPECT_EQ(raw(run.checker().state().schedule().generation()), 1) << "the replacement is displaced";
+}
+
 }  // namespace
 }  // namespace tickgrid::sim

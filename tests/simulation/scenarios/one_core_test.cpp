@@ -69,13 +69,21 @@ TEST(OneCoreMachines, HideStallsOfSinglePaths) {
 }
 
 struct Intake {
-  /// Messages on the tick lane, beyond one of each frame, the receipts, and what it passes on as a hub.
+  /// Messages on the tick lane, beyond one of each frame, the receipts, and `passed_on`.
   i64 extra = 0;
   i64 neighbours = 0;
   /// The part of `extra` that is greetings and acknowledgements.
   i64 upkeep = 0;
   Duration took{};
+  /// The parcels that it gets as a hub, without their copies; and the mean of all workers, with the copies.
+  i64 passed_on = 0;
+  double mean_passed_on = 0;
 };
+
+bool is_to_pass_on(const Parcel* parcel, const Address& receiver) {
+  return parcel != nullptr && parcel->lane == Lane::tick && parcel->kind == Parcel::Kind::piece &&
+         parcel->to != receiver;
+}
 
 /// What one worker gets in so many ticks, at whose start its machine may be frozen.
 Intake intake_of_a_worker(const Plan& plan, bool is_frozen, std::size_t ticks = 10) {
@@ -98,22 +106,32 @@ Intake intake_of_a_worker(const Plan& plan, bool is_frozen, std::size_t ticks = 
     }
   };
   i64 upkeep = 0;
-  i64 passed_on = 0;
+  std::set<std::tuple<Address, Address, u64, u64>> passed_on;
+  double all_passed_on = 0;
+  Network& network = run.world().network;
+  network.on_queued = [&, others = network.on_queued](const Endpoint& from, const Send& send, Network::Place place) {
+    others(from, send, place);
+    if (is_to_pass_on(std::get_if<Parcel>(&send.message), send.to)) ++all_passed_on;
+  };
   victim.endpoint().deliver = [&, deliver = victim.endpoint().deliver](Event event) {
     const auto* arrival = std::get_if<Received>(&event);
     const auto* greeting = arrival != nullptr ? std::get_if<Greeting>(&arrival->message) : nullptr;
     const auto* parcel = arrival != nullptr ? std::get_if<Parcel>(&arrival->message) : nullptr;
     if (greeting != nullptr && greeting->lane == Lane::tick) ++upkeep;
     if (parcel != nullptr && parcel->lane == Lane::tick && parcel->kind == Parcel::Kind::acks_only) ++upkeep;
-    const bool is_piece = parcel != nullptr && parcel->lane == Lane::tick && parcel->kind == Parcel::Kind::piece;
-    if (is_piece && parcel->to != victim.endpoint().address) ++passed_on;
+    if (is_to_pass_on(parcel, victim.endpoint().address))
+      passed_on.emplace(parcel->from, parcel->to, parcel->flow, parcel->number);
     deliver(std::move(event));
   };
   if (is_frozen) freeze(run, victim.node(), 4 * kStall);
   const Duration began = run.now();
   run.run_ticks(ticks);
-  return {i64(received - received_before) - i64(frames.size() + receipts) - passed_on, std::ssize(neighbours), upkeep,
-          run.now() - began};
+  return {i64(received - received_before) - i64(frames.size() + receipts + passed_on.size()),
+          std::ssize(neighbours),
+          upkeep,
+          run.now() - began,
+          std::ssize(passed_on),
+          all_passed_on / plan.workers};
 }
 
 /// The checker excuses a copy of a frame if its link has stalled, and all the links to a frozen machine have.
@@ -125,15 +143,18 @@ TEST(OneCoreMachines, AFrozenMachineReceivesLittleThatItDoesNotNeed) {
 }
 
 /// Routers greet each other and acknowledge parcels whether or not it is frozen, so those are counted apart.
+/// Which workers are hubs is chance, so the victim is charged the mean of all.
 TEST(OneCoreMachines, AFrozenMachineReceivesLittleFromRouters) {
   // The test above has 45 neighbours in the same fire, and so allows as many. Groups of seats leave only 20.
   constexpr i64 kMostNeedless = 45 / 4;
   const Intake frozen = intake_of_a_worker(one_core_plan(kMachines / 2, kNeighbours), true);
   const Intake usual = intake_of_a_worker(one_core_plan(kMachines / 2, kNeighbours), false, frozen.took / kUsualPeriod);
-  EXPECT_LT(frozen.extra - frozen.upkeep, kMostNeedless);
+  EXPECT_LT(double(frozen.extra - frozen.upkeep) + frozen.mean_passed_on, kMostNeedless);
   EXPECT_LE(frozen.upkeep, 2 * frozen.neighbours);
   EXPECT_LT(frozen.extra - usual.extra, frozen.neighbours / 4);
-  EXPECT_LE(usual.extra, 2 * frozen.neighbours) << "a greeting and its answer on each link";
+  EXPECT_LT(frozen.extra + frozen.passed_on - usual.extra - usual.passed_on, frozen.neighbours / 4);
+  EXPECT_LE(double(usual.extra) + usual.mean_passed_on, 2 * frozen.neighbours)
+      << "a greeting and its answer on each link";
 }
 
 /// Fails the test if a frame has to wait for its link to come up. Only the first tick's may, since the pace starts

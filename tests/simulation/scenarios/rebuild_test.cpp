@@ -256,6 +256,11 @@ TEST(Rebuild, ARollbackForLackOfRoomIsExplained) {
   EXPECT_THAT(events_after_a_kill(48 * MiB)["rebuild_failed"], Contains(HasSubstr("the workers can spare")));
 }
 
+TEST(KnownIssue, AShardIsRebuiltOnWorkersThatAreHalfEmpty) {
+  auto events = events_after_a_kill(40 * MiB);
+  EXPECT_EQ(events["shard_rebuilt"].size(), 1) << testing::PrintToString(events["rebuild_failed"]);
+}
+
 TEST(Rebuild, ALogThatHasGivenWayEndsInARollback) {
   Plan plan = rebuilding(steady_plan(4, 24, 30'000));
   plan.run.checkpoint_every = 0s;

@@ -23,6 +23,29 @@ TEST(StuckWriter, IsEvictedWhileItsLinkIsSlow) {
   EXPECT_TRUE(run.saves_soon());
 }
 
+/// How long the saving stops once a worker whose link was slow loses its chunks, and perhaps its probes.
+double pause_in_saving_ms(bool carries_probes) {
+  Plan plan = steady_plan(6, 10);
+  plan.stores = 3;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  run.cap(4, 160'000);
+  ensure(run.world().timeline.run_until(run.now() + 60s, [&] { return run.named.contains("node4"); }),
+         "it is not named");
+  run.cap(4, 1e8);
+  run.world().network.should_drop = [=](const Endpoint& from, const Send& send) {
+    return from.address.starts_with("worker4") && send.to.starts_with("store") && send.lane == Lane::bulk &&
+           !(carries_probes && std::holds_alternative<PathProbe>(send.message));
+  };
+  const Duration began = run.now();
+  ensure(run.saves_beyond(std::ssize(run.ticks) + 10, 3 * kLongestWithoutSaving), "it never saves");
+  return in_ms(run.now() - began);
+}
+
+TEST(KnownIssue, APathThatCarriesProbesButNoChunksStopsTheSavingNoLongerThanACutOne) {
+  EXPECT_LT(pause_in_saving_ms(true), pause_in_saving_ms(false) + 3000);
+}
+
 TEST(StuckWriter, IsNotExcusedByALinkThatWasSlow) {
   Plan plan = steady_plan(6, 40);
   plan.stores = 3;
@@ -79,6 +102,29 @@ TEST(LateThirdCopy, TakesBackNothingThatIsWitnessed) {
     return limit < std::exchange(highest, limit);
   };
   EXPECT_FALSE(run.world().timeline.run_until(run.now() + 100s, has_fallen));
+}
+
+/// The `saved` checker objects if it is given up.
+TEST(LateThirdCopy, ARollbackResumesFromTheCheckpointThatAwaitsIt) {
+  Plan plan = steady_plan(1, 4);
+  plan.stores = 5;
+  plan.clients = false;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  const auto is_third = [](const Address& one) { return one.starts_with("store") && one >= "store2"; };
+  run.world().network.should_drop = [&](const Endpoint&, const Send& send) {
+    return send.lane == Lane::bulk && is_third(send.to);
+  };
+  const RunState& state = run.checker().state();
+  ASSERT_TRUE(run.saves_soon());
+  run.run_ticks(10);
+  const Tick pending = state.saved_tick();
+  ASSERT_LT(state.metadata().witnessed.saved_tick, pending);
+  const Generation generation = state.schedule().generation();
+  run.cluster().worker(WorkerId{0}).process.kill();
+  ASSERT_TRUE(
+      run.world().timeline.run_until(run.now() + 60s, [&] { return state.schedule().generation() > generation; }));
+  EXPECT_EQ(state.schedule().generation_first_tick(), pending + 1);
 }
 
 TEST(KnownIssue, ANewPartnerHoldsUpNoTicksOfASlowReplica) {

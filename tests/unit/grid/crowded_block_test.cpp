@@ -118,5 +118,33 @@ TEST_F(CrowdedBlock, WhatOneTileSendsLeavesInBuffersOfBoundedSize) {
   EXPECT_LE(std::ranges::max(router.sizes), 8 * MiB);
 }
 
+/// One tile sends 48 MB of messages, and notes how much memory is in use by then.
+struct Geyser {
+  static constexpr std::string_view name = "geyser";
+  using Cells = Funnel::Cells;
+  using Far = Funnel::Far;
+  static constexpr auto fields = Funnel::fields;
+  static constexpr auto neighbourhood = Funnel::neighbourhood;
+  static constexpr auto totals = Funnel::totals;
+  static constexpr auto omits = Funnel::omits;
+  static inline i64 allocated_by_then = 0;
+
+  explicit Geyser(const Setup& /*setup*/) {}
+  static u32 reach() { return 512; }
+  static bool ignites(Square square, Tick tick) { return tick == 0 && square.x == 0 && square.y == 0; }
+  static void step(Tile<Geyser>& tile) {
+    for (u32 n = 0; n < 2'000'000; ++n) tile.send({100, 100}, Far{n});
+    allocated_by_then = allocated();
+  }
+};
+
+TEST(KnownIssue, OneTilesMessagesStayWithinTheBudget) {
+  const std::shared_ptr<const Kernel> kernel = model<Geyser>().create({.seed = 1, .settings = Settings(nullptr)});
+  const auto stepper = ShardStepper::create(Shard::create(kernel->schema(), 1));
+  const i64 before = allocated();
+  step_and_wait(*stepper, {.model = kernel, .most_sent_bytes = [](u64) { return MiB; }});
+  EXPECT_LT(Geyser::allocated_by_then - before, i64(16 * MiB)) << "the messages are in no budget";
+}
+
 }  // namespace
 }  // namespace tickgrid::grid
