@@ -16,6 +16,23 @@ std::string target_of(const Path& link) {
   return fs::read_symlink(link, absent);
 }
 
+/// As its name says, or else 0.
+std::size_t inputs_in(const std::string& snapshot) {
+  constexpr std::string_view kLabel = "-inputs-";
+  const std::size_t at = snapshot.find(kLabel);
+  return at == std::string::npos ? 0 : std::strtoull(snapshot.c_str() + at + kLabel.size(), nullptr, 10);
+}
+
+/// Unlike target_of(), it does not take a folder that fails for one that has no such link.
+std::string certain_target_of(const Path& link) {
+  using enum std::errc;
+  std::error_code failed;
+  std::string target = fs::read_symlink(link, failed);
+  if (failed && failed != no_such_file_or_directory && failed != not_a_directory && failed != invalid_argument)
+    os::refuse_path(link, "read it", failed.value());
+  return target;
+}
+
 }  // namespace
 
 std::string snapshot_prefix(std::string_view run) { return fmt::format("run-{}-tick-", run); }
@@ -57,6 +74,18 @@ std::vector<Path> SnapshotLinks::false_ends(const cluster::RunStatus& status) co
     if (!target.empty() && !is_foreign) links.push_back(link);
   }
   return links;
+}
+
+void SnapshotLinks::remove_ends(std::size_t least_inputs) const {
+  FinalReservation::cancel(*this);
+  if (fs::exists(own(kEnding))) fs::remove_all(own(kEnding));
+  for (const Path& link : {folder_ / kFinal, own(kFinal), folder_ / kWithdrawn, own(kWithdrawn)}) {
+    const std::string target = certain_target_of(link);
+    const bool is_foreign = target.starts_with("run-") && !target.starts_with(snapshot_prefix(run_));
+    if (!target.empty() && !is_foreign && inputs_in(target) < least_inputs && fs::remove(link) &&
+        ::fsync(os::open_to_read(folder_).get()) != 0)
+      os::refuse_path(folder_, "sync it", errno);
+  }
 }
 
 void SnapshotLinks::withdraw_final() const {

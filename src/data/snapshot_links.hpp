@@ -27,6 +27,8 @@ class SnapshotLinks {
   bool is_as_it_was_left(const std::string& link) const;
   /// Those that say that the run has ended, though it goes on. It may have ended as the run that it was started from.
   std::vector<Path> false_ends(const cluster::RunStatus& status) const;
+  /// Cancels a reservation, and removes those of them that have fewer inputs than so many. Throws unless it is sure.
+  void remove_ends(std::size_t least_inputs) const;
   void withdraw_final() const;
 
  private:

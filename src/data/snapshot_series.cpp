@@ -81,10 +81,8 @@ void remove_older(const Path& folder, std::string_view run, std::string_view new
 
 }  // namespace
 
-void remove_ends(const Path& folder, const std::string& run) {
-  const SnapshotLinks links(folder, run);
-  FinalReservation::cancel(links);
-  remove_links(links.false_ends({}));
+void remove_ends(const Path& folder, const std::string& run, std::size_t least_inputs) {
+  SnapshotLinks(folder, run).remove_ends(least_inputs);
 }
 
 std::string no_final_snapshot(const Path& folder, std::string_view cause) {
@@ -169,7 +167,7 @@ bool SnapshotSeries::write(std::optional<End> end, const std::stop_token& stop) 
   links.set_latest(name_of(newest, scenario_));
   if (end) {
     if (!has_ended_on(newest, *end, source)) return false;
-    // A gateway does not wait for a folder that hangs, so it may have acknowledged an input all the same.
+    // A run can go on without a word from any gateway.
     if (!reservation->redeem(name_of(newest, scenario_)) || !has_ended_on(newest, *end, source)) {
       remove_links(links.false_ends({}));
       return false;

@@ -63,8 +63,8 @@ class SnapshotSeries {
   std::jthread writer_;
 };
 
-/// Removes the links that say that the run has ended.
-void remove_ends(const Path& folder, const std::string& run);
+/// See SnapshotLinks::remove_ends().
+void remove_ends(const Path& folder, const std::string& run, std::size_t least_inputs = SIZE_MAX);
 
 /// What the operator is told if there is none.
 std::string no_final_snapshot(const Path& folder, std::string_view cause);

@@ -62,7 +62,14 @@ Task<Response> post_input(Services& services, const Request& request) {
     const auto reply = co_await services.gateway.ask(add, request.is_abandoned);
     tick = reply->get<gateway::Done>().tick;
   }
-  co_await services.end_remover.remove_if_run_goes_on();
+  const std::string obstacle = co_await services.end_remover.remove_false_ends(protocol::kCommandTimeout);
+  if (!obstacle.empty()) {
+    throw Problem(
+        503, fmt::format("the input is logged for tick {}, but a final snapshot without it may be left: {}; {}", tick,
+                         obstacle,
+                         key.empty() ? "as it has no Idempotency-Key, each retry adds it once more"
+                                     : "a retry with the same Idempotency-Key is safe"));
+  }
   co_return respond_with_json(json_text(json::object{{"tick", json_tick(tick)}}));
 }
 

@@ -189,7 +189,9 @@ Task<Response> post_pause(Services& services, const Request& request) {
 }
 Task<Response> post_resume(Services& services, const Request& request) {
   Response response = co_await set_intent(services, request, protocol::Intent::run);
-  co_await services.end_remover.remove_if_run_goes_on();
+  // The run goes on whatever the answer is, and no input is acknowledged until this has succeeded.
+  constexpr Duration kPatience = 2s;
+  co_await services.end_remover.remove_false_ends(kPatience);
   co_return response;
 }
 Task<Response> post_trust_log(Services& services, const Request& request) {

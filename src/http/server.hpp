@@ -15,8 +15,9 @@ class Host;
 
 namespace tickgrid::http {
 
-/// Removes whatever says that the named run has ended. It may wait for a file system for any time.
-using RemoveEnds = std::function<void(const std::string& run)>;
+/// Removes whatever says that the named run has ended with fewer inputs than so many. It may wait for a file system for
+/// any time, and throws if that fails.
+using RemoveEnds = std::function<void(const std::string& run, std::size_t least_inputs)>;
 
 struct HttpOptions {
   Address listen = "127.0.0.1:8700";

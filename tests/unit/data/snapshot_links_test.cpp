@@ -25,6 +25,15 @@ TEST(FinalReservation, AnotherRunThatGoesOnDoesNotUndoTheEnd) {
     EXPECT_EQ(std::filesystem::read_symlink(shared.path() / link), "run-own-tick-9");
 }
 
+TEST(FinalReservation, ARunThatHasEndedAgainKeepsOnlyAnEndWithAllItsInputs) {
+  const os::ScratchFolder shared;
+  ASSERT_TRUE(FinalReservation({shared.path(), "own"}).redeem("run-own-tick-9-inputs-2-00000000"));
+  remove_ends(shared.path(), "own", 2);
+  EXPECT_TRUE(std::filesystem::is_symlink(shared.path() / "final"));
+  remove_ends(shared.path(), "own", 3);
+  for (const char* link : {"final", "final-own"}) EXPECT_FALSE(std::filesystem::is_symlink(shared.path() / link));
+}
+
 TEST(FinalReservation, ABuildThatAwaitsItsUpgradeAddsNoLinkThatTheOldOneWouldLeaveStale) {
   const os::ScratchFolder shared;
   const SnapshotLinks links(shared.path(), "own", true);
