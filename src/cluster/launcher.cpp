@@ -50,7 +50,7 @@ void Launcher::start(const StoreArguments& store) {
   start({.role = "store", .data_dir = store.data}, store.role, std::move(more), kStoreNiceness, memory);
 }
 
-void Launcher::start(const GatewayArguments& gateway, const std::vector<std::string>& urls) {
+void Launcher::start(const GatewayArguments& gateway, const std::vector<std::string>& urls, int memory) {
   std::vector<std::string> more{"--http=" + gateway.http};
   if (gateway.owner_only) more.emplace_back("--owner-only");
   if (!gateway.snapshots.empty())
@@ -60,7 +60,7 @@ void Launcher::start(const GatewayArguments& gateway, const std::vector<std::str
   // ones.
   for (std::size_t after = 1; after < urls.size(); ++after)
     more.push_back("--other-gateways=" + urls[(role.id + after) % urls.size()]);
-  const int memory = ::memfd_create("published", MFD_CLOEXEC);
+  if (memory == -1) memory = ::memfd_create("published", MFD_CLOEXEC);
   if (memory != -1) more.emplace_back("--supervised");
   start({.role = "gateway", .url = urls.at(role.id)}, role, std::move(more), 0, memory);
 }

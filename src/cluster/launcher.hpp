@@ -13,8 +13,9 @@ class Launcher {
   void start(const WorkerArguments& worker);
   void start(const CoordinatorArguments& coordinator);
   void start(const StoreArguments& store);
-  /// `urls` are those of all the cluster's gateways, by their ids.
-  void start(const GatewayArguments& gateway, const std::vector<std::string>& urls);
+  /// `urls` are those of all the cluster's gateways, by their ids. Without a `memory`, it gets one that lasts as long
+  /// as this process.
+  void start(const GatewayArguments& gateway, const std::vector<std::string>& urls, int memory = -1);
 
  private:
   void start(supervisor::ProcessInfo info, const RoleArguments& role, std::vector<std::string> more, int niceness = 0,

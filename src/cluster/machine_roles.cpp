@@ -196,7 +196,7 @@ bool MachineRoles::start() {
     launcher_.start(
         GatewayArguments{
             .role = role(*id, Port::gateway), .http = listen(Port::http), .snapshots = cluster_.snapshots.folder},
-        cluster_.gateway_urls());
+        cluster_.gateway_urls(), gateway_memory_.emplace(cluster_.name, name_).descriptor());
   }
   if (has_store())
     launcher_.start(

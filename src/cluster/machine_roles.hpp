@@ -3,6 +3,7 @@
 
 #include "cluster/arguments.hpp"
 #include "cluster/begun_mark.hpp"
+#include "cluster/gateway_memory.hpp"
 #include "cluster/launcher.hpp"
 #include "cluster/worker_layout.hpp"
 #include "etcd/member_proxy.hpp"
@@ -99,6 +100,7 @@ class MachineRoles {
   std::optional<etcd::MemberDialler> etcd_dialler_;
   std::optional<net::MetricsRelay> etcd_metrics_relay_;
   std::optional<host::EndingWatcher> ending_watcher_;
+  std::optional<GatewayMemory> gateway_memory_;
   supervisor::Supervisor supervisor_;
   Launcher launcher_{supervisor_};
   bool is_etcd_silent_ = false;

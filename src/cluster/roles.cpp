@@ -16,6 +16,7 @@
 #include "cluster/begun_mark.hpp"
 #include "cluster/credentials_folder.hpp"
 #include "cluster/ending_file.hpp"
+#include "cluster/gateway_memory.hpp"
 #include "cluster/seats.hpp"
 #include "cluster/store_folder.hpp"
 #include "cluster/worker_layout.hpp"
@@ -104,11 +105,10 @@ void use_supervisors_memory(protocol::StoreOptions& store) {
 }
 
 std::span<protocol::PublishedMark> marks_in_supervisors_memory() {
-  constexpr std::size_t kMarks = 4096;
-  constexpr std::size_t kBytes = kMarks * sizeof(protocol::PublishedMark);
+  constexpr std::size_t kBytes = GatewayMemory::kBytes;
   if (::posix_fallocate(os::kSharedDescriptor, 0, kBytes) != 0) return {};
   void* const memory = ::mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED, os::kSharedDescriptor, 0);
-  return {static_cast<protocol::PublishedMark*>(memory), memory != MAP_FAILED ? kMarks : 0};
+  return {static_cast<protocol::PublishedMark*>(memory), memory != MAP_FAILED ? GatewayMemory::kMarks : 0};
 }
 
 }  // namespace

@@ -78,8 +78,9 @@ class Machines:
     def forget_disks(self, *numbers):
         """As a reboot does."""
         for number in numbers or range(self.count):
-            for memory in Path("/dev/shm").glob(f"tickgrid-*-{machine_name(number)}"):
-                memory.unlink()
+            for suffix in "", ".published":
+                for memory in Path("/dev/shm").glob(f"tickgrid-*-{machine_name(number)}{suffix}"):
+                    memory.unlink(missing_ok=True)
 
     def kill(self, *numbers):
         """Returns once their roles have gone too, which hold the folder's lock."""

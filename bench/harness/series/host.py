@@ -49,6 +49,7 @@ def end_node(node, cluster, name, scratch):
     cluster_name = re.search(r'^name = "(.*)"', (cluster / "cluster.toml").read_text(), re.M)[1]
     for memory_of_disk in Path("/dev/shm").glob(f"tickgrid-{cluster_name}-{name}"):
         memory_of_disk.unlink()
+    Path(f"/dev/shm/tickgrid-{cluster_name}-{name}.published").unlink(missing_ok=True)
 
 
 def tail(log):

@@ -211,7 +211,7 @@ void Gateway::publish(Instant now, Published published) {
   // The leader may have taken this tick from another replica. If they differ, their reports show in which shard, so
   // the two records are compared only once the log has one.
   if (record.tick > ticks_.current()) {
-    unrecorded_.note(run_, record);
+    unrecorded_.note(run_, record, state_);
     ticks_.offer(record, effort);
   }
   queries_.note_progress(now);

@@ -12,6 +12,8 @@ struct PublishedMark {
   Tick tick = 0;
   u64 fingerprint = 0;
   RunId run{};
+  /// A hash of the inputs and builds that the tick was computed with.
+  u64 premises = 0;
 };
 
 struct GatewayOptions {

@@ -1,11 +1,28 @@
 #include "protocol/gateway/unrecorded_ticks.hpp"
 
-namespace tickgrid::protocol::gateway {
+#include "base/hash.hpp"
 
-void UnrecordedTicks::note(RunId run, const TickRecord& record) {
+namespace tickgrid::protocol::gateway {
+namespace {
+
+/// These change only at the operator's word, by an upgrade or with a log that has lost its end. The tick may then
+/// differ though no machine is at fault.
+u64 premises_of(Tick tick, const RunState& log) {
+  const std::span<const Input> inputs = log.schedule().inputs();
+  const std::size_t count = std::ranges::upper_bound(inputs, tick, {}, &Input::tick) - inputs.begin();
+  u64 hash = count == 0 ? 0 : hash_pair(hash_pair(count, inputs[count - 1].tick), hash_text(inputs[count - 1].key));
+  for (const Build& build : log.metadata().builds) {
+    if (build.basis != Build::Basis::first && build.first_tick <= tick) hash = hash_pair(hash, hash_text(build.id));
+  }
+  return hash;
+}
+
+}  // namespace
+
+void UnrecordedTicks::note(RunId run, const TickRecord& record, const RunState& log) {
   if (memory_.empty() || record.tick <= compared_) return;
   PublishedMark& mark = memory_[record.tick % memory_.size()];
-  if (mark.run != run) mark = {record.tick, fingerprint(record.summary), run};
+  if (mark.run != run) mark = {record.tick, fingerprint(record.summary), run, premises_of(record.tick, log)};
 }
 
 std::optional<Tick> UnrecordedTicks::compare(RunId run, const RunState& log) {
@@ -15,7 +32,9 @@ std::optional<Tick> UnrecordedTicks::compare(RunId run, const RunState& log) {
   for (Tick tick = std::max(compared_, last - std::ssize(memory_)) + 1; tick <= last; ++tick) {
     PublishedMark& mark = memory_[tick % memory_.size()];
     if (mark.run != run || mark.tick > last) continue;
-    if (const std::optional<u64> original = log.original(mark.tick); !original) {
+    if (mark.premises != premises_of(mark.tick, log)) {
+      mark = {};
+    } else if (const std::optional<u64> original = log.original(mark.tick); !original) {
       archived_.insert(mark.tick);
     } else if (*original == mark.fingerprint) {
       mark = {};

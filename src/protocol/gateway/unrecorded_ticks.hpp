@@ -13,7 +13,7 @@ class UnrecordedTicks {
  public:
   explicit UnrecordedTicks(std::span<PublishedMark> memory) : memory_(memory) {}
 
-  void note(RunId run, const TickRecord& record);
+  void note(RunId run, const TickRecord& record, const RunState& log);
   /// The first that the log contradicts. It is forgotten only once the log has an alarm.
   std::optional<Tick> compare(RunId run, const RunState& log);
   /// The first that only an archive can still be compared with.

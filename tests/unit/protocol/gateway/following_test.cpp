@@ -208,6 +208,26 @@ TEST_F(GatewayFollows, ATickThatAnEarlierProcessPublishedIsComparedWithTheLog) {
   EXPECT_THAT(alarm_after_publishing(1), testing::HasSubstr("tick 0 published twice"));
 }
 
+TEST_F(GatewayFollows, SuchATickIsNotComparedWithOneOfOtherInputsOrOfAnotherBuild) {
+  const auto is_wrong = [&](const RunState& before, const std::vector<Build>& upgrades) {
+    std::array<PublishedMark, 4> memory{};
+    TickRecord told = record(0);
+    told.summary.digest = 1;
+    UnrecordedTicks(memory).note(RunId{9}, told, before);
+    RunState later(log.image());
+    later.apply({successor(log.position().index), term, log.position().hash, {Records{{record(0)}}}, {Seal{5, 0}}});
+    RunImage image = later.image();
+    std::ranges::copy(upgrades, std::back_inserter(image.metadata.builds));
+    return UnrecordedTicks(memory).compare(RunId{9}, RunState(image)).has_value();
+  };
+  RunImage with_input = log.image();
+  with_input.schedule.inputs = {{0, "lost", "{}"}};
+  EXPECT_TRUE(is_wrong(log, {}));
+  EXPECT_TRUE(is_wrong(log, {{"new", 1, Build::Basis::verified}}));
+  EXPECT_FALSE(is_wrong(log, {{"new", 0, Build::Basis::forced}}));
+  EXPECT_FALSE(is_wrong(RunState(with_input), {}));
+}
+
 TEST_F(GatewayFollows, SuchATickIsComparedWithTheArchiveOnceTheLogHasForgottenIt) {
   const auto alarm_after_publishing = [&](u64 digest) {
     TickRecord told = record(0);
