@@ -44,11 +44,6 @@ is_needed_again() {
   case $option in
     --from) false ;;
     --inputs | --force-upgrade | --accept-incomplete | --may-move-to) true ;;
-    # Fewer nodes cannot inherit the roles.
-    --etcd | --coordinators | --gateways | --no-workers | --no-store | --lasting)
-      [ ! -s "$earlier/slurm-nodes" ] ||
-        (($(wc -l <<<"$TICKGRID_ADDRESSES") < $(hostnames "$(cat "$earlier/slurm-nodes")" | wc -l)))
-      ;;
     *) [ ! -e "$earlier/cluster.toml" ] ;;
   esac
 }

@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import tomllib
 
 import pytest
 from cluster import TIMEOUT_S, TINY
@@ -64,6 +65,30 @@ def test_a_job_that_has_moved_does_not_repeat_the_zones_of_its_old_nodes(tmp_pat
     stand_ins = {"tickgrid": STAND_INS["tickgrid"] + '; echo "$@"'}
     job = submit(tmp_path, stand_ins, ["--zone", "east=old1"], TICKGRID_DISK="/disks")
     assert "--moved-from" in job.stdout and "old1" not in job.stdout
+
+
+@pytest.mark.parametrize(
+    "nodes, roles",
+    [
+        ("a b c d x", {"etcd": "a b c d x", "gateways": "b a", "no_workers": "a x", "no_store": "b"}),
+        ("w x y z", {"etcd": "w x y", "gateways": "x w", "no_workers": "w", "no_store": "x"}),
+        ("a b f", {"etcd": "a b f", "gateways": "b f", "no_workers": "a", "no_store": ""}),
+    ],
+)
+def test_a_job_that_gets_fewer_nodes_hands_on_the_roles_that_it_was_first_given(up, tmp_path, nodes, roles):
+    def submit_on(names):
+        stand_ins = {"sinfo": f"for name in {names}; do echo $name $name; done", "scontrol": 'printf "%s\\n" $3'}
+        options = ["--etcd=a,b,c,d,e", "--gateways", "b,f", "--no-workers=a,e", "--no-store=b", "--lasting=a,b,c,d,e"]
+        job = submit(tmp_path, stand_ins, options, TICKGRID=TICKGRID, TICKGRID_DISK="/disks")
+        assert job.returncode == 0, job.stderr
+
+    shutil.copy(TINY, tmp_path / "fire.toml")
+    submit_on("a b c d e f")
+    (tmp_path / "slurm-nodes").write_text("a b c d e f\n")
+    up(TINY, 1, tick_ms=0, ticks=5, snapshots=tmp_path / "snapshots").finish()
+    submit_on(nodes)
+    machines = tomllib.loads((tmp_path / "cluster.toml").read_text())["machines"]
+    assert {role: " ".join(machines[role]) for role in roles} == roles
 
 
 def test_a_node_that_cannot_learn_its_name_does_not_start(tmp_path):
