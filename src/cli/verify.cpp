@@ -4,10 +4,13 @@
 
 #include "cli/operate.hpp"
 #include "cluster/machine_roles.hpp"
+#include "cluster/store_folder.hpp"
 #include "data/run_storage.hpp"
 #include "data/snapshot_index.hpp"
 #include "data/snapshot_source.hpp"
+#include "data/start_audit.hpp"
 #include "data/store_remains.hpp"
+#include "etcd/scrubber.hpp"
 #include "os/process.hpp"
 #include "os/resources.hpp"
 
@@ -43,6 +46,14 @@ void report_witnesses(const data::LogInspection& inspection, const data::StoreFo
     report.doubt("unknown: whether etcd has gone back, as no store here has witnessed its log");
 }
 
+void report_numbers(etcd::EtcdOptions etcd, const data::LogInspection& inspection, data::AuditReport& report) {
+  etcd.endpoints = inspection.sound;
+  for (std::size_t member = 0; member < etcd.endpoints.size(); ++member) {
+    if (etcd::has_sound_numbers(etcd, member) == false)
+      report.fail(fmt::format("damaged: the number that a machine has claimed, in etcd at {}", etcd.endpoints[member]));
+  }
+}
+
 data::AuditReport audit(etcd::EtcdOptions etcd, const data::StoreFolders& folders, const Scenario& scenario) try {
   const data::LogInspection inspection = data::inspect_log(etcd, folders);
   // Reading one member is quicker, and the log must be read twice before a live run saves again.
@@ -52,6 +63,7 @@ data::AuditReport audit(etcd::EtcdOptions etcd, const data::StoreFolders& folder
     report.lines.push_back(fmt::format("not checked: etcd at {}", member));
   if (!inspection.silent.empty() || folders.empty()) report.complete = false;
   report_witnesses(inspection, folders, report);
+  report_numbers(etcd, inspection, report);
   for (const std::string& damage : inspection.damage) report.fail("damaged: " + damage);
   if (!inspection.log) report.fail("etcd has no sound copy of the log, so whether any chunk is missing is unknown");
   return report;
@@ -74,6 +86,31 @@ void report_essentials(const data::StoreFolders& folders, const Scenario& scenar
   for (const auto& [machine, folder] : folders) data::audit_essentials(folder, scenario, models, report);
 }
 
+void report_start_files(const cluster::RunFolder& run, data::AuditReport& report) {
+  for (const Path& part : run.data_folders()) data::audit_owner_files(run.path / part, report);
+  for (u32 id = 0; id < cluster::RunFolder::kEtcdMembers; ++id) data::audit_etcd_folder(run.etcd(id), report);
+  data::audit_beginning(run.path, {{cluster::begun_mark_in(run.path)}}, report);
+}
+
+void report_start_files(const cluster::ClusterFile& cluster, const cluster::DataFolder& data, const Scenario& scenario,
+                        data::AuditReport& report) {
+  const auto run = supervisor::RunIdentity::of_cluster(cluster.name, scenario.fingerprint);
+  data::audit_owner_files(data.path, report);
+  // Only etcd knows the number of a machine that is not listed.
+  if (const auto number = cluster::place_of(data.machine(), cluster.machines))
+    data::audit_owner(data.store(), cluster::store_owner(*number, run), report);
+  else
+    data::audit_owner_files(data.store(), report);
+  if (const auto member = cluster::place_of(data.machine(), cluster.etcd)) {
+    data::audit_owner(data.etcd(), etcd::etcd_owner(*member, run), report);
+    data::audit_etcd_folder(data.etcd(), report);
+  }
+  if (cluster::place_of(data.machine(), cluster.coordinators)) {
+    const std::array marks{cluster::begun_mark_in(cluster.folder), cluster::begun_mark_in(data.path)};
+    data::audit_beginning(cluster.folder, marks, report);
+  }
+}
+
 data::AuditReport audit_local_run(const Path& dir, scenario::Models models) {
   const data::RunStorage run(dir, models);
   data::AuditReport report =
@@ -83,6 +120,7 @@ data::AuditReport audit_local_run(const Path& dir, scenario::Models models) {
   const data::AuditReport disks = run.etcd_disks();
   report.lines.insert(report.lines.end(), disks.lines.begin(), disks.lines.end());
   report.sound &= disks.sound;
+  report_start_files({std::filesystem::canonical(dir)}, report);
   return with_imported_pages(std::move(report), run.scenario(), true);
 }
 
@@ -119,6 +157,7 @@ data::AuditReport audit_machines(const VerifyArguments& verify, scenario::Models
   data::AuditReport report =
       with_unseen_chunks(audit(cluster.etcd_options(), folders, scenario), {.cluster = verify.cluster});
   report_essentials(folders, scenario, models, report);
+  for (const Path& data : verify.data) report_start_files(cluster, {data}, scenario, report);
   return with_imported_pages(std::move(report), scenario, coordinates);
 }
 

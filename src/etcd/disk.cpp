@@ -78,8 +78,26 @@ u64 EtcdDisk::applied_index() const { return read_applied_index(database_in(fold
 
 WalSummary EtcdDisk::read_log() const {
   WalSummary log = read_wal(folder_);
-  recall_term_starts(folder_, log);
+  recall_term_starts(folder_ / "member", log);
   return log;
+}
+
+WalSummary EtcdDisk::read_log_of_copy(const Path& copy) {
+  WalSummary log = read_wal_of_copy(copy);
+  recall_term_starts(copy, log);
+  return log;
+}
+
+std::vector<Path> EtcdDisk::find_unsound_small_files() const {
+  std::vector<Path> files;
+  // A running etcd deletes a snapshot once it has later ones.
+  if (const auto file = find_unsound_snapshot(folder_, read_log());
+      file && file == find_unsound_snapshot(folder_, read_log()))
+    files.push_back(*file);
+  if (const auto file = find_damaged_term_starts(folder_ / "member")) files.push_back(*file);
+  if (fs::exists(run_file_in(folder_)) && run() == 0) files.push_back(run_file_in(folder_));
+  if (const Path file = folder_ / "member" / kPeerUrlFile; fs::exists(file) && !peer_url()) files.push_back(file);
+  return files;
 }
 
 std::string EtcdDisk::find_rot() const {

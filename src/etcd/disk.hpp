@@ -17,6 +17,8 @@ class EtcdDisk {
   u64 applied_index() const;
   /// A member without a quorum answers no request, so this is the only way to learn how far its log goes.
   WalSummary read_log() const;
+  /// Of one of copies().
+  static WalSummary read_log_of_copy(const Path& copy);
   void follow_log(WalSummary& reading) const { follow_wal(folder_, reading); }
   void append_to_log(std::span<const RaftEntry> entries) const { append_to_wal(folder_, entries); }
   void commit_whole_log() const { commit_whole_wal(folder_); }
@@ -26,6 +28,8 @@ class EtcdDisk {
   std::string find_rot() const;
   /// About how much that reads.
   u64 used_bytes() const;
+  /// Of the files that a start reads beside the log and the database, those that are damaged, or needed and missing.
+  std::vector<Path> find_unsound_small_files() const;
   /// Whether a new member, with a database of this size, would fit beside all that is there.
   bool has_room_for_member(u64 database_bytes) const;
 

@@ -72,7 +72,7 @@ std::vector<WalSummary> what_can_be_read(const EtcdDisk& disk) {
   };
   attempt([&] { logs.push_back(disk.read_log()); });
   attempt([&] {
-    for (const Path& copy : disk.copies()) attempt([&] { logs.push_back(read_wal_of_copy(copy)); });
+    for (const Path& copy : disk.copies()) attempt([&] { logs.push_back(EtcdDisk::read_log_of_copy(copy)); });
   });
   return logs;
 }
@@ -421,7 +421,7 @@ class EtcdService final : public supervisor::Service {
     const std::vector<Path> copies = disk_.copies();
     for (const Path& copy : copies | std::views::drop(kSpareCopies)) {
       try {
-        if (is_known_to_hold(holder, read_wal_of_copy(copy))) disk_.discard(copy);
+        if (is_known_to_hold(holder, EtcdDisk::read_log_of_copy(copy))) disk_.discard(copy);
       } catch (const std::exception&) {
         // So does one that cannot be read just now.
       }

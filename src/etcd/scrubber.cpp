@@ -9,7 +9,8 @@ constexpr u64 kFileBytesPerSecond = 2 * MiB;
 
 constexpr std::string_view kDamagedNumber = "has a damaged copy of a machine's number";
 
-/// Nothing if the member does not answer.
+}  // namespace
+
 std::optional<bool> has_sound_numbers(EtcdOptions etcd, std::size_t member) {
   etcd.prefix = kMachinesPrefix;
   const std::optional<protocol::LogCopy> claims = EtcdAdmin(etcd).read_copy(member);
@@ -18,8 +19,6 @@ std::optional<bool> has_sound_numbers(EtcdOptions etcd, std::size_t member) {
     return !claim.first.ends_with("/head") || protocol::has_valid_checksum(claim.second);
   });
 }
-
-}  // namespace
 
 void EtcdScrubber::check_files() try {
   const Instant now = std::chrono::steady_clock::now();

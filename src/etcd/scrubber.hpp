@@ -10,6 +10,9 @@ namespace tickgrid::etcd {
 /// Under this, each machine that is not in its cluster file has claimed a number.
 constexpr std::string_view kMachinesPrefix = "/tickgrid-machines/";
 
+/// Whether this member's copies of those claims match their checksums. Nothing if it does not answer.
+std::optional<bool> has_sound_numbers(EtcdOptions etcd, std::size_t member);
+
 /// Checks one member's copy of the log, and its files, every few seconds, so that damage is found before a coordinator
 /// needs the copy, and before the other members are damaged too. The checks run on a thread of their own, since a
 /// member may be slow.

@@ -248,6 +248,7 @@ void note(const Record& record, WalSummary& inspection) {
     inspection.current_term = first;
     inspection.commit_index = third;
   }
+  if (record.type == RecordType::snapshot) inspection.snapshot = {.term = second, .index = first};
   // A snapshot that is not of this log has come from the leader, and replaces it.
   if (record.type == RecordType::snapshot && (first > inspection.position.index || second > inspection.position.term)) {
     inspection.term_starts.clear();
@@ -385,6 +386,24 @@ bool looks_truncated(const WalSummary& inspection) {
   if (inspection.end.file.empty()) return true;
   const u64 size = fs::file_size(inspection.end.file);
   return size < kAllocatedBytes && (size == 0 || size != inspection.end.frame);
+}
+
+// It is a protocol buffer with a checksum and data.
+std::optional<Path> find_unsound_snapshot(const Path& data_dir, const WalSummary& log) {
+  if (log.snapshot.index == 0) return std::nullopt;
+  const Path file =
+      data_dir / "member" / "snap" / fmt::format("{:016x}-{:016x}.snap", log.snapshot.term, log.snapshot.index);
+  const std::string contents = os::read_file(file).value_or("");
+  try {
+    protozero::pbf_reader fields(contents);
+    if (!next_is(fields, 1)) return file;
+    const u32 checksum = fields.get_uint32();
+    if (!next_is(fields, 2, protozero::pbf_wire_type::length_delimited)) return file;
+    if (extend_crc32c(0, fields.get_bytes()) != checksum || fields.length() > 0) return file;
+  } catch (const protozero::exception&) {
+    return file;
+  }
+  return std::nullopt;
 }
 
 void follow_wal(const Path& data_dir, WalSummary& inspection) {

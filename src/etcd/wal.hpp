@@ -3,6 +3,7 @@
 #pragma once
 
 #include <compare>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -48,6 +49,8 @@ struct WalSummary {
   std::vector<TermStart> term_starts;
   /// The entries after `committed`. Any of them may have been acknowledged.
   std::vector<RaftEntry> tail;
+  /// Of the last snapshot that it names, from which etcd starts.
+  RaftPosition snapshot;
   /// As Raft last noted them.
   u64 current_term = 0;
   u64 commit_index = 0;
@@ -78,6 +81,8 @@ void follow_wal(const Path& data_dir, WalSummary& inspection);
 /// Whether the log has no file, or its newest has less than the size that etcd gives it and ends within a record.
 /// etcd takes that for a write that was cut short, which it can be only after an earlier one has been repaired.
 bool looks_truncated(const WalSummary& inspection);
+/// The file of the log's last snapshot, if it is damaged or missing.
+std::optional<Path> find_unsound_snapshot(const Path& data_dir, const WalSummary& log);
 /// Oldest first.
 std::vector<Path> wal_files(const Path& data_dir);
 

@@ -94,6 +94,15 @@ std::optional<FolderOwner> read_owner(const Path& folder) {
   return std::nullopt;
 }
 
+std::vector<Path> find_damaged_owner_files(const Path& folder) {
+  std::vector<Path> files;
+  for (const char* name : kOwnerFiles) {
+    if (const auto contents = os::read_file(folder / name); contents && !parse_owner(*contents))
+      files.push_back(folder / name);
+  }
+  return files;
+}
+
 bool is_nameless(const Path& folder, const FolderOwner& owner) {
   // The owner is written before any data, so this order is safe while the folder is being claimed.
   return holds_data(folder) && !read_owner(folder) && !is_marked_for(folder, owner);

@@ -28,6 +28,9 @@ struct FolderOwner {
 /// neither is sound and one cannot be read.
 std::optional<FolderOwner> read_owner(const Path& folder);
 
+/// Those of the two that are there and damaged.
+std::vector<Path> find_damaged_owner_files(const Path& folder);
+
 /// Whether the folder holds data, and neither its owner files say whose, nor its mark that it is this owner's.
 bool is_nameless(const Path& folder, const FolderOwner& owner);
 

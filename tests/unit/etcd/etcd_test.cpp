@@ -531,6 +531,16 @@ TEST_F(EtcdForkedWal, ShowsTheForkOnceItsOldFilesAreGone) {
   EXPECT_TRUE(is_seen_to_lack(rival()));
 }
 
+TEST_F(EtcdForkedWal, ALogThatIsSetAsideStillShowsTheFork) {
+  fork_and_purge();
+  const EtcdDisk disk(folder_.path());
+  MemberStatus other{.position = disk.read_log().position, .term_starts = disk.read_log().term_starts};
+  for (TermStart& start : other.term_starts) ++start.mark;  // Its terms have the same numbers, and other commands.
+  disk.set_data_aside();
+  const WalSummary copy = EtcdDisk::read_log_of_copy(disk.copies().at(0));
+  EXPECT_TRUE(has_lost(other, {.committed = copy.position, .term_starts = copy.term_starts}));
+}
+
 TEST_F(EtcdForkedWal, ADamagedHistoryAccusesNobody) {
   fork_and_purge();
   const std::string sound = os::read_required_file(history());
