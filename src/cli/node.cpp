@@ -131,12 +131,22 @@ class Node {
     const auto is_undone = [&] {
       return is_end_undone(snapshot.saved_tick, awaited.is_over() ? awaited.stop : status_.stop_id);
     };
+    // A first signal leaves it the grace, as it would have if that signal had ended the run.
+    Instant deadline = Instant::max();
     const auto waits = [&](Duration wait) {
-      if (snapshot.heeds_signals) return outcome.is_signalled |= signals_.wait(wait).has_value();
-      std::this_thread::sleep_for(wait);
-      return false;
+      if (!snapshot.heeds_signals) {
+        std::this_thread::sleep_for(wait);
+      } else if (signals_.wait_for_interrupt(wait)) {
+        const bool is_first = !std::exchange(outcome.is_signalled, true) && !is_leaving_;
+        deadline = std::chrono::steady_clock::now() + cluster::from_seconds(is_first ? node_.grace_s : 0);
+        if (is_first) notify_("this machine stops once the final snapshot is written");
+      }
+      return std::chrono::steady_clock::now() >= deadline;
     };
     outcome.is_there = snapshots_.conclude({snapshot.saved_tick, snapshot.patience, run_name()}, waits, is_undone);
+    // Another writer may still be reading the run through this machine.
+    if (outcome.is_signalled && !waits(0s))
+      waits(std::min(NodeMachine::kPollEvery, deadline - std::chrono::steady_clock::now()));
     is_leaving_ |= outcome.is_signalled;
     return outcome;
   }

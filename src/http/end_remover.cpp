@@ -9,10 +9,12 @@
 namespace tickgrid::http {
 namespace {
 
-/// The status may still tell of a stop that the log has lifted.
+/// The status may still tell of a stop that the log has lifted. A run that is `undecided` may have finished.
 bool goes_on(const gateway::Overview& run) {
+  using Kind = protocol::Ending::Kind;
   const protocol::Ending& ending = run.status.ending;
-  return run.intent != protocol::Intent::stop && (!ending.is_over() || ending.kind == protocol::Ending::Kind::stopped);
+  return run.intent != protocol::Intent::stop &&
+         (ending.kind == Kind::stopped || (ending.kind == Kind::goes_on && !ending.is_over()));
 }
 
 }  // namespace

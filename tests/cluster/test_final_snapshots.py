@@ -306,3 +306,34 @@ def test_a_feed_of_inputs_that_outlasts_the_run_does_not_keep_it_from_ending(
     cluster.finish()
     assert cluster.complaints().count("wrote the snapshot") == 1
     assert index_of(shared / "final")["tick"] == 2
+
+
+def test_a_first_sigterm_after_a_stop_lets_the_final_snapshot_be_written(machines, tmp_path):
+    cluster = running(machines, tmp_path, 3)
+    with open(tmp_path / "shared/lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        tick = cluster.gateway.post("/v1/stop").json()["tick"]
+        eventually("all to await it", lambda: all("this machine stops" in cluster.said(n) for n in range(3)))
+        for number, node in cluster.nodes.items():
+            node.terminate()
+            eventually("its answer", lambda: "final snapshot" in cluster.said(number))
+    cluster.await_exit()
+    assert index_of(tmp_path / "shared/final")["tick"] == tick
+
+
+def test_a_retry_leaves_the_final_snapshot_of_a_finished_run_whose_stores_have_gone(machines, tmp_path):
+    scenario, shared = steady_fire(ENDLESS, radius=20).write(tmp_path), tmp_path / "shared"
+    cluster = machines(scenario, 6, tick_ms=50, threads=1, snapshots=shared, no_workers=HEADS, no_store=HEADS)
+    cluster.start(*range(6))
+    cluster.await_tick(1)
+    tick = cluster.gateway.add_input(new_fire(0), "key")
+    cluster.order("stop")
+    cluster.await_exit()
+    last, file = index_of(shared / "final")["tick"] + 5, cluster.cluster / "cluster.toml"
+    file.write_text(file.read_text().replace("[run]\n", f"[run]\nticks = {last + 1}\n"))
+    cluster.start(0, 1, 2, stay=True)
+    cluster.start(3, 4, 5)
+    cluster.await_exit(3, 4, 5)
+    cluster.await_status("the stores to be missed", lambda status: status["ending"] == "undecided")
+    assert cluster.gateway.add_input(new_fire(0), "key") == tick
+    assert index_of(shared / "final")["tick"] == last
