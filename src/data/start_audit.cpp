@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "cluster/beginning_folder.hpp"
 #include "cluster/begun_mark.hpp"
 #include "etcd/disk.hpp"
@@ -11,7 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<std::string> find_etcd_faults(const Path& folder) {
+std::vector<std::string> find_etcd_faults(const Path& folder) try {
   const etcd::EtcdDisk disk(folder);
   if (!disk.has_data()) return {};
   if (!disk.has_database()) return {fmt::format("damaged: the database in {} is gone or empty", folder.string())};
@@ -21,6 +23,8 @@ std::vector<std::string> find_etcd_faults(const Path& folder) {
   for (const Path& file : disk.find_unsound_small_files())
     faults.push_back(fmt::format("{}: {}", fs::exists(file) ? "damaged" : "missing", file.string()));
   return faults;
+} catch (const std::exception& error) {
+  return {fmt::format("unreadable: {} ({})", folder.string(), error.what())};
 }
 
 }  // namespace
@@ -37,16 +41,12 @@ void audit_owner(const Path& folder, const supervisor::FolderOwner& owner, Audit
 }
 
 void audit_etcd_folder(const Path& folder, AuditReport& report) {
-  // A running etcd may delete a file between the listing and the reading.
-  for (const bool is_last_try : {false, true}) {
-    try {
-      for (const std::string& fault : find_etcd_faults(folder)) {
-        if (std::ranges::count(report.lines, fault) == 0) report.fail(fault);
-      }
-      return;
-    } catch (const std::exception& error) {
-      if (is_last_try) report.doubt(fmt::format("not checked: {} ({})", folder.string(), error.what()));
-    }
+  const std::vector<std::string> first = find_etcd_faults(folder);
+  if (first.empty()) return;
+  // A running member may have been replacing its files.
+  std::this_thread::sleep_for(200ms);
+  for (const std::string& fault : find_etcd_faults(folder)) {
+    if (std::ranges::count(first, fault) > 0 && std::ranges::count(report.lines, fault) == 0) report.fail(fault);
   }
 }
 

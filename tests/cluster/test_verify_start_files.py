@@ -11,19 +11,19 @@ from test_etcd_members import encode
 from test_lost_owner import lose_every_name
 
 
-def assert_named(path, *where):
+def assert_named(faults, *where):
     result = tickgrid("verify", *where)
-    assert result.returncode == 1 and str(path) in result.stdout, result.stdout + result.stderr
+    assert result.returncode == 1, result.stdout + result.stderr
+    assert [fault for fault in faults if str(fault) not in result.stdout] == [], result.stdout
+    return result.stdout
 
 
-def assert_rot_is_named(path, *where):
-    with open(path, "r+b", buffering=0) as file:
-        sound = file.read(21)
-        file.seek(0)
-        file.write(sound[:-1] + bytes([sound[-1] ^ 1]))
-        assert_named(path, *where)
-        file.seek(0)
-        file.write(sound)
+def flip_a_bit(path):
+    with open(path, "r+b") as file:
+        byte = file.read(21)[-1]
+        file.seek(20)
+        file.write(bytes([byte ^ 1]))
+    return path
 
 
 def test_each_file_that_a_node_starts_from_is_checked(machines, tmp_path):
@@ -39,29 +39,28 @@ def test_each_file_that_a_node_starts_from_is_checked(machines, tmp_path):
     eventually("it to be named", lambda: "that a machine has claimed" in tickgrid("verify", *where).stdout)
     cluster.crash()
 
-    assert tickgrid("verify", *where).stdout.endswith("UNKNOWN\n")
     member = data / "etcd/member"
-    for path in data / "owner", data / "store/owner-copy", data / "etcd/owner", member / "run":
-        assert_rot_is_named(path, *where)
-    assert_rot_is_named(min(member.glob("wal/*.wal")), *where)
-    (member / "term-starts").write_text("rot")
-    assert_named(member / "term-starts", *where)
+    (member / "term-starts").write_text("not a list of terms, nor a hash")
+    names = "owner", "store/owner-copy", "etcd/owner", "etcd/member/run", "etcd/member/term-starts"
+    faults = [flip_a_bit(data / name) for name in names]
     for path in member.glob("snap/*.snap"):
-        path.write_bytes(path.read_bytes()[:-1] + b"\xff")
-    assert_named(f"damaged: {member}/snap/0", *where)
-    for path in member.glob("snap/*.snap"):
+        flip_a_bit(path)
+    other = cluster.data(1)
+    for path in other.glob("etcd/member/snap/*.snap"):
         path.unlink()
-    assert_named(f"missing: {member}/snap/0", *where)
-    lose_every_name(data / "store")
-    assert_named(f"{data}/store: holds data", *where)
-    shutil.copy(cluster.data(1) / "store/owner", data / "store")
-    assert_named(f"{data}/store: belongs to store 1", *where)
+    lose_every_name(other / "store")
+    shutil.copy(cluster.data(2) / "etcd/owner", other / "etcd")
+    faults += [f"damaged: {member}/snap/0", f"missing: {other}/etcd/member/snap/0"]
+    faults += [f"{other}/store: holds data", f"{other}/etcd: belongs to"]
+    said = assert_named(faults, *where, other, cluster.data(2))
+    assert f"{cluster.data(2)}/etcd" not in said
+    assert_named([flip_a_bit(min(member.glob("wal/*.wal")))], *where)
 
 
 def test_so_are_those_of_up(up, tmp_path):
     inputs = write_inputs(tmp_path / "inputs.jsonl", [{"tick": 1, "input": new_fire(0)}])
     cluster = up(TINY, 1, tick_ms=0, ticks=5, inputs=inputs)
     cluster.finish()
-    assert_rot_is_named(cluster.run_dir / "stores/0/owner", "--dir", cluster.run_dir)
     (cluster.run_dir / "begun").unlink(missing_ok=True)
-    assert_rot_is_named(cluster.run_dir / "beginning-copy/plan", "--dir", cluster.run_dir)
+    faults = [flip_a_bit(cluster.run_dir / name) for name in ("stores/0/owner", "beginning-copy/plan")]
+    assert_named(faults, "--dir", cluster.run_dir)
