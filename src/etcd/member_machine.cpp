@@ -62,7 +62,7 @@ void MemberMachine::find_disk(bool is_recognised) {
 
 void MemberMachine::note_new_data() {
   is_rotten_ = is_leaving_ = false;
-  failures_.on_data = 0;
+  failures_.on_data = crashes_on_data_ = 0;
 }
 
 bool MemberMachine::may_end_turn() const { return failures_.starts >= kMostFailedStarts; }
@@ -82,7 +82,12 @@ void MemberMachine::clear(Instant now, bool is_learner) {
 }
 
 bool MemberMachine::note_exit(bool blames_its_data) {
-  if (attempt_.has_served || attempt_.stop == Attempt::Stop::to_take_over) return false;
+  if (attempt_.has_served) {
+    crashes_on_data_ = blames_its_data ? crashes_on_data_ + 1 : 0;
+    is_rotten_ |= crashes_on_data_ >= kMostFailedStarts;
+    return crashes_on_data_ >= kMostFailedStarts;
+  }
+  if (attempt_.stop == Attempt::Stop::to_take_over) return false;
   ++failures_.starts;
   if (blames_its_data) ++failures_.on_data;
   if (is_long_left_out()) failures_.most_looks_left_out *= 2;
@@ -158,15 +163,19 @@ Action MemberMachine::decide_beside_quorum(const Disk& disk, const Findings& fou
   return cannot_start ? Action(Wait{delay}) : Follow{delay};
 }
 
+/// A member that cannot start, or one that is joining, may be the only one that still has an acknowledged write.
+std::span<const RaftEntry> MemberMachine::tail_to_add(MemberStatuses all) const {
+  const std::span<const RaftEntry> tail = tail_to_take_over(all, options_.own_index);
+  return tail.empty() && options_.may_refound ? tail_for_survivor(all, options_.own_index) : tail;
+}
+
 Action MemberMachine::decide_without_quorum(Instant now, const Disk& disk, MemberStatuses all) const {
   const std::size_t own = options_.own_index;
   if (is_any_fork_cleared(all)) return Wait{"waits for a member that has committed other entries to stop"};
   // Only now, since a member that has a quorum does not stop.
   if (is_another_restored(all)) return Wait{"waits for a member whose machine has been restored to stop"};
 
-  // A member that cannot start, or one that is joining, may be the only one that still has an acknowledged write.
-  std::span<const RaftEntry> tail = tail_to_take_over(all, own);
-  if (tail.empty() && options_.may_refound) tail = tail_for_survivor(all, own);
+  const std::span<const RaftEntry> tail = tail_to_add(all);
   if (!tail.empty()) return TakeOver{{tail.begin(), tail.end()}};
 
   const auto is_blank = [](const auto& member) { return member && member->blank; };
@@ -229,7 +238,7 @@ std::optional<bool> MemberMachine::judge_turn(Instant now, MemberStatuses all, s
   if (is_majority_heard(all)) note_company(now);
   if (!may_be_foreign(all, own) && !was_restored(all) && !is_forked(all, own)) {
     if (!is_majority_cleared(all)) {
-      if (tail_to_take_over(all, own).empty()) return false;
+      if (tail_to_add(all).empty()) return false;
       attempt_.stop = Attempt::Stop::to_take_over;
       return true;
     }

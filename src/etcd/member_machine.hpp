@@ -146,6 +146,7 @@ class MemberMachine {
 
   std::optional<Action> judge_own_log(MemberStatuses all, std::optional<bool> quorum) const;
   Action decide_beside_quorum(const Disk& disk, const Findings& found) const;
+  std::span<const RaftEntry> tail_to_add(MemberStatuses all) const;
   Action decide_without_quorum(Instant now, const Disk& disk, MemberStatuses all) const;
   Wait explain_wait(MemberStatuses all) const;
   Wait wait_to_compare(Instant now) const;
@@ -164,6 +165,8 @@ class MemberMachine {
   Attempt attempt_;
   Attempt::Stop last_stop_ = Attempt::Stop::other;
   Failures failures_;
+  /// How often in a row it has served, and then died of its data. Some damage is met only by a read.
+  u32 crashes_on_data_ = 0;
   /// When it was last in a quorum, or compared its log with a majority's.
   std::optional<Instant> last_in_company_;
   Instant next_look_;

@@ -130,6 +130,7 @@ class EtcdService final : public supervisor::Service {
       inquiry = {};
       action = inquire(inquiry);
     }
+    if (inquiry.found.statuses) offer_what_survivors_lack(*inquiry.found.statuses);
     std::optional<os::Invocation> invocation = carry_out(action, inquiry, stop);
     if (invocation && inquiry.found.statuses) machine_->note_company(clock_now());
     return invocation;
@@ -323,10 +324,22 @@ class EtcdService final : public supervisor::Service {
                          .term_starts = reading.term_starts,
                          .run = disk_.run(),
                          .lot = lot_,
-                         .tail = reading.tail,
+                         .tail = tail_of(reading),
                          .heard = memory_.recall_heard(options_.members.size()),
                          .process = process_,
                          .sightings = sightings_.get()});
+  }
+
+  /// Their disks may be older than that of a member that is joining, and only they can found etcd again.
+  void offer_what_survivors_lack(MemberStatuses all) {
+    const std::optional<u64> last = last_entry_of_survivors(all);
+    if (options_.may_refound && disk_.is_joining() && last && *last < log().committed.index)
+      longer_tail_ = read_entries_after(options_.folder, *last);
+  }
+
+  std::vector<RaftEntry> tail_of(const WalSummary& reading) const {
+    const auto longer = longer_tail_.synchronize();
+    return !longer->empty() && longer->back().position == reading.position ? *longer : reading.tail;
   }
 
   AllStatuses ask_everybody() const {
@@ -660,6 +673,7 @@ class EtcdService final : public supervisor::Service {
   std::atomic<bool> has_false_database_ = false;
   const u64 process_ = os::random_word();
   boost::synchronized_value<std::vector<u64>, std::mutex> sightings_;
+  boost::synchronized_value<std::vector<RaftEntry>, std::mutex> longer_tail_;
   std::future<AllStatuses> answers_;
   StatusPort status_port_;
 };

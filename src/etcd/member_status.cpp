@@ -27,14 +27,15 @@ RaftPosition longest_log(MemberStatuses all) {
   return longest;
 }
 
-bool has_whole_tail(const MemberStatus& member) {
+bool offers_all_after(const MemberStatus& member, RaftPosition entry) {
   return !member.tail.empty() && member.tail.back().position == member.position &&
-         member.tail.size() == member.position.index - member.committed.index;
+         entry.index + member.tail.size() >= member.position.index;
 }
 
 /// Whether the giver's tail would make the taker's log the same as its own.
 bool can_take_over(const MemberStatus& taker, const MemberStatus& giver) {
-  return giver.position > taker.position && has_whole_tail(giver) && !has_lost(taker, giver) && !has_lost(giver, taker);
+  const RaftPosition shared = has_lost(taker, giver) ? taker.committed : giver.committed;
+  return giver.position > taker.position && !has_lost(giver, taker) && offers_all_after(giver, shared);
 }
 
 /// As many entries as have arrived whole.
@@ -205,13 +206,21 @@ bool is_best_survivor(MemberStatuses all, std::size_t index) {
 std::span<const RaftEntry> tail_for_survivor(MemberStatuses all, std::size_t index) {
   std::vector<std::optional<MemberStatus>> voters(all.begin(), all.end());
   for (std::optional<MemberStatus>& member : voters) {
-    if (member && member->joining) member->position = {};
+    if (member && member->joining) member->position = member->committed = {};
   }
   if (!is_best_survivor(voters, index)) return {};
   for (const std::optional<MemberStatus>& giver : all) {
     if (giver->joining && can_take_over(*all[index], *giver)) return giver->tail;
   }
   return {};
+}
+
+std::optional<u64> last_entry_of_survivors(MemberStatuses all) {
+  const MemberStatus* best = nullptr;
+  for (const std::optional<MemberStatus>& member : all) {
+    if (is_voter(member) && (best == nullptr || member->position >= best->position)) best = &*member;
+  }
+  return best != nullptr ? std::optional(best->committed.index) : std::nullopt;
 }
 
 bool are_most_stores_empty(MemberStatuses all, std::size_t stores) {

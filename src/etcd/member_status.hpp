@@ -31,7 +31,7 @@ struct MemberStatus {
   /// Its share of the token of a cluster that is yet to be founded.
   u64 lot = 0;
   /// As in WalReading, but only from a member that has failed its turn, or was joining when most disks were lost. It
-  /// may be incomplete.
+  /// may be incomplete, or begin with committed entries.
   std::vector<RaftEntry> tail;
   /// It was cleared although its disk might be old, and has not served since.
   bool is_excused = false;
@@ -94,6 +94,8 @@ bool is_majority_cleared(MemberStatuses all);
 bool is_best_survivor(MemberStatuses all, std::size_t index);
 /// The entries that this member must add to its log to become that, since only one that is joining has them.
 std::span<const RaftEntry> tail_for_survivor(MemberStatuses all, std::size_t index);
+/// The last that the best of the voters knows to be committed. One that is joining must offer it all after that.
+std::optional<u64> last_entry_of_survivors(MemberStatuses all);
 /// Whether a majority of the run's stores is known to be empty, so that all who witnessed some entry may be gone.
 bool are_most_stores_empty(MemberStatuses all, std::size_t stores);
 

@@ -244,7 +244,10 @@ void note(const Record& record, WalSummary& inspection) {
     const u64 index = std::min(third, inspection.position.index);
     const auto next = std::ranges::upper_bound(inspection.term_starts, index, {}, &TermStart::index);
     if (next != inspection.term_starts.begin()) inspection.committed = {.term = std::prev(next)->term, .index = index};
-    std::erase_if(inspection.tail, [&](const RaftEntry& entry) { return entry.position.index <= index; });
+    const auto is_kept = [&](const RaftEntry& entry) {
+      return entry.position.index > std::min(index, inspection.keeps_entries_after);
+    };
+    inspection.tail.erase(inspection.tail.begin(), std::ranges::find_if(inspection.tail, is_kept));
     inspection.current_term = first;
     inspection.commit_index = third;
   }
@@ -360,8 +363,7 @@ std::vector<Path> files_in(const Path& wal) {
   return files;
 }
 
-WalSummary read_files(const std::vector<Path>& files) {
-  WalSummary inspection;
+WalSummary read_files(const std::vector<Path>& files, WalSummary inspection = {}) {
   for (const Path& path : files) {
     FileWindow file(path);
     inspection.end = {path};
@@ -378,6 +380,10 @@ bool has_wal(const Path& data_dir) { return fs::exists(wal_folder(data_dir)); }
 std::vector<Path> wal_files(const Path& data_dir) { return files_in(wal_folder(data_dir)); }
 
 WalSummary read_wal(const Path& data_dir) { return read_files(wal_files(data_dir)); }
+
+std::vector<RaftEntry> read_entries_after(const Path& data_dir, u64 index) {
+  return read_files(wal_files(data_dir), {.keeps_entries_after = index}).tail;
+}
 
 WalSummary read_wal_of_copy(const Path& copy) { return read_files(files_in(copy / "wal")); }
 

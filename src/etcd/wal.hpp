@@ -49,6 +49,8 @@ struct WalSummary {
   std::vector<TermStart> term_starts;
   /// The entries after `committed`. Any of them may have been acknowledged.
   std::vector<RaftEntry> tail;
+  /// The reader also leaves the committed entries after this one in `tail`.
+  u64 keeps_entries_after = UINT64_MAX;
   /// Of the last snapshot that it names, from which etcd starts.
   RaftPosition snapshot;
   /// As Raft last noted them.
@@ -74,7 +76,9 @@ bool has_wal(const Path& data_dir);
 
 /// Reads and checks all the log's files. Throws if one cannot be opened.
 WalSummary read_wal(const Path& data_dir);
-/// The same for what was once a data folder's `member`.
+/// The entries after this index, committed or not, as far back as the log goes.
+std::vector<RaftEntry> read_entries_after(const Path& data_dir, u64 index);
+/// As read_wal(), for what was once a data folder's `member`.
 WalSummary read_wal_of_copy(const Path& copy);
 /// Adds what has been written since the reading was made, and looks for no damage.
 void follow_wal(const Path& data_dir, WalSummary& inspection);

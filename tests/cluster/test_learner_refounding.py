@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 
+import pytest
 from cluster import eventually
 from local_etcd import last_entry
 from test_etcd_members import freeze
@@ -19,7 +20,8 @@ exec etcd "$@"
 """
 
 
-def test_etcd_is_founded_again_beside_a_learner_with_a_longer_log(machines, tmp_path, monkeypatch):
+@pytest.mark.parametrize("survivor_is_old", [False, True])
+def test_etcd_is_founded_again_beside_a_learner_with_a_longer_log(machines, tmp_path, monkeypatch, survivor_is_old):
     cluster = start_three(machines, tmp_path, insecure=True)  # so that etcd is reached without its node
     add_input(cluster, EARLY)
     inputs = cluster.gateway.get("/v1/inputs").body
@@ -53,6 +55,19 @@ def test_etcd_is_founded_again_beside_a_learner_with_a_longer_log(machines, tmp_
         return (MemberClient(cluster, learner).call("maintenance/status") or {}).get("isLearner")
 
     eventually("it to catch up", has_caught_up)
+    if survivor_is_old:
+        for number in voters:
+            member = member_on(cluster, number)
+            freeze(member["pid"])
+            shutil.copytree(
+                cluster.data(number) / "etcd/member",
+                tmp_path / f"old-{number}",
+                ignore=shutil.ignore_patterns("*.tmp", "*.new"),
+            )
+            os.kill(member["pid"], signal.SIGCONT)
+        _, last = max(map(end_of_log, voters))
+        eventually("a later entry", MemberClient(cluster, 0).write)
+        eventually("the learner to commit it", lambda: int(status_of(learner)["raftIndex"]) > last)
 
     def leave_a_voter_behind():
         """It fails if the leader has given up before it was asked to write."""
@@ -66,10 +81,13 @@ def test_etcd_is_founded_again_beside_a_learner_with_a_longer_log(machines, tmp_
         eventually("a leader", MemberClient(cluster, survivor).write)
 
     tick = cluster.await_tick(0, "saved_tick")["saved_tick"]
-    _, leader = eventually("the learner to be ahead", leave_a_voter_behind)
+    survivor, leader = eventually("the learner to be ahead", leave_a_voter_behind)
     cluster.crash()
     cluster.forget_disks()
     shutil.rmtree(cluster.data(leader) / "etcd")
+    if survivor_is_old:
+        shutil.rmtree(cluster.data(survivor) / "etcd/member")
+        (tmp_path / f"old-{survivor}").rename(cluster.data(survivor) / "etcd/member")
     cluster.start(0, 1, 2, refound_etcd=True)
     cluster.vouch_for_log()
     cluster.await_tick(tick + 20, "saved_tick")

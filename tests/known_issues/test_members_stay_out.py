@@ -7,8 +7,3 @@ from test_simulated import assert_passes
 @pytest.mark.xfail(shows="it stays out", reason="a hang looks like a cut link, for which no vote may be given up")
 def test_a_member_that_hangs_on_its_data_rejoins() -> None:
     assert_passes("supervisor_tests", "AMemberThatHangsOnItsDataRejoins", 1)
-
-
-@pytest.mark.xfail(shows="it stays out", reason="a learner offers only the entries that it does not know as committed")
-def test_five_are_founded_again_beside_a_learner() -> None:
-    assert_passes("supervisor_tests", "FiveAreFoundedAgainThoughOnlyALearnerHasTheLastCommittedEntries", 1)

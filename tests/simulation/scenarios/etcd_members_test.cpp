@@ -268,6 +268,28 @@ TEST(EtcdMembers, DoLoseWritesIfTheOperatorVouchesForOldDisks) {
   EXPECT_TRUE(is_lost);
 }
 
+TEST(EtcdCrashes, AMemberThatServesAndThenDiesOfItsDataTwiceInARowRejoins) {
+  const auto rejoins_after = [](std::initializer_list<bool> exits) {
+    MemberMachine machine({.names = {"a", "b", "c"}});
+    machine.find_disk(true);
+    for (const bool blames_its_data : exits) {
+      machine.note_served();
+      machine.note_exit(blames_its_data);
+      machine.begin_attempt();
+    }
+    const MemberStatus serving{.cleared = true, .served = true, .position = {2, 90}, .committed = {2, 90}};
+    const MemberMachine::Findings found{.statuses = Statuses{machine.status({.position = {2, 20}}), serving, serving},
+                                        .quorum = true,
+                                        .leader = MemberMachine::Leader{serving, true},
+                                        .obstacle = ""};
+    const auto action = machine.decide({}, {.has_data = true, .is_sound = true, .log_end = {2, 20}}, found);
+    return std::holds_alternative<MemberMachine::Rejoin>(action);
+  };
+  EXPECT_TRUE(rejoins_after({true, true}));
+  EXPECT_FALSE(rejoins_after({true, false, true}));
+  EXPECT_FALSE(rejoins_after({false, false, false}));
+}
+
 TEST(KnownIssue, AMemberThatHangsOnItsDataRejoins) {
   MemberMachine machine({.names = {"a", "b", "c"}});
   machine.find_disk(true);
@@ -285,10 +307,12 @@ TEST(KnownIssue, AMemberThatHangsOnItsDataRejoins) {
   EXPECT_TRUE(std::holds_alternative<MemberMachine::Rejoin>(action)) << "it stays out";
 }
 
-TEST(KnownIssue, FiveAreFoundedAgainThoughOnlyALearnerHasTheLastCommittedEntries) {
+TEST(EtcdRefounding, FiveAreFoundedAgainThoughOnlyALearnerHasTheLastCommittedEntries) {
   const MemberStatus voter{.position = {2, 20}, .committed = {2, 20}};
-  const MemberStatus learner{.joining = true, .position = {2, 22}, .committed = {2, 21}, .tail = {{{2, 22}}}};
+  const MemberStatus learner{
+      .joining = true, .position = {2, 22}, .committed = {2, 21}, .tail = {{{2, 21}}, {{2, 22}}}};
   const Statuses all{voter, voter, learner, MemberStatus{.blank = true}, MemberStatus{.blank = true}};
+  EXPECT_EQ(last_entry_of_survivors(all), 20U);
   bool acts = false;
   for (std::size_t index = 0; index < 3; ++index) {
     const MemberMachine machine({.names = std::vector<std::string>(5), .own_index = index, .may_refound = true});
