@@ -136,6 +136,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A passing read error made the run give up its saved tick, and delete it](bug-read-error-deletes-saved-tick.md)
 - [Removing machines one at a time lost the saved tick, and `save` still confirmed it](bug-removing-machines-loses-saved-tick.md)
 - [The background check and `verify` read the page cache, and missed rot on the disk](bug-rot-behind-the-page-cache.md)
+- [A member of etcd died of its data again and again, and was never mended](bug-rotten-member-crash-loops.md)
 - [A log that had been set aside was discarded unread](bug-set-aside-log-discarded.md)
 - [Chunks whose stores were silent kept all others from being fetched](bug-silent-stores-starve-fetches.md)
 - [A Slurm job that was submitted again began the run anew](bug-slurm-job-forgets-its-disks.md)
@@ -407,6 +408,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [`final` outlived an acknowledged input](bug-final-outlives-an-input.md)
 - [`final` reused a snapshot with an old pause and fewer refusals](bug-final-reuses-an-older-snapshot.md)
 - [`final` was set after an input that it lacked](bug-final-set-after-an-input.md)
+- [SIGTERM after `stop` left no final snapshot](bug-sigterm-after-stop.md)
 - [A `final` that was behind stayed, if the run had no link of its own](bug-final-without-its-twin-stays.md)
 - [A table's first sign won](bug-first-sign-wins.md)
 - [Five stores saved on two copies once one had been away for 20 s](bug-five-stores-save-on-two.md)
@@ -414,6 +416,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A flood shut out others who shared its address](bug-floods-shut-others-out.md)
 - [A paused run that was forced could not start from its snapshot](bug-forced-pause-cannot-move.md)
 - [A forced upgrade halted a run that had unsaved ticks](bug-forced-upgrade-halts.md)
+- [After an upgrade, the retry of a large input was refused](bug-retry-refused-after-an-upgrade.md)
 - [Other fuel codes burnt as Anderson's](bug-foreign-codes-burn-as-andersons.md)
 - [A frozen helper held up a rebuild until it was dead (K70)](bug-frozen-helper-holds-up-a-rebuild.md)
 - [A minority of full disks stopped a cluster of 16 stores for 20 s](bug-full-disks-stop-a-large-cluster.md)
@@ -598,6 +601,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [`up` exited although its run had been resumed](bug-up-exits-on-a-resumed-run.md)
 - [A forecast's valid date was ignored](bug-valid-date-ignored.md)
 - [The packaged timer could verify nothing](bug-verify-needs-a-temporary-folder.md)
+- [`verify` skipped files that a restart reads](bug-verify-skips-small-files.md)
 - [`verify` called damaged inputs sound](bug-verify-skips-pieces.md)
 - [Rows of weather vanished as remarks](bug-weather-rows-vanish.md)
 - [A wide landscape turned the wind](bug-wide-landscape-turns-the-wind.md)

@@ -13,7 +13,14 @@
 **Second fix.** Before it reads the run, the writer makes the folder `ending-RUN`. It makes the links in there, and renames them into place. A gateway removes that folder, and then the links, before it acknowledges a resume or an input.
 So either the rename fails, or the gateway finds the link.
 
-**What is left.** A gateway waits only 2 s for a folder that hangs. The writer's looks, and the check at the exit of each store, remain for that case.
-A second reader found one more, by reading: a writer whose own gateway is cut off believes it for 2.5 s, and may reserve the link anew after another gateway has cancelled that.
+**Third fix.** A gateway still acknowledged an input after 2 s if the folder hung, at once if it failed, and without a look if the run had been stopped again.
+Now one rule holds: an input is acknowledged only once the reservation, and every link to a snapshot that lacks it, are known to be gone. Otherwise the client gets 503 within 8 s.
+A run that has ended keeps a link whose name counts all its inputs, and a gateway checks that only once, or a series of retries would keep the writer from finishing.
 
-**Tests.** `test_a_snapshot_is_not_made_final_if_an_input_is_acknowledged_while_it_is_written` and `FinalReservation.*`.
+**Cost.** While the folder hangs or fails, inputs take effect, but none is acknowledged. We thought of excusing a gateway that has seen no end since its last look at the folder.
+But machines that all leave need put no order into the log, so a gateway that was cut off could miss that end.
+
+**The gateway that is cut off** was a reader's suspicion, and does not reproduce. The writer reads the run after it has reserved the link, and a gateway answers that only once the leader has confirmed a later write.
+So an input is in that reading, or its gateway finds the reservation.
+
+**Tests.** `test_a_snapshot_is_not_made_final_if_an_input_is_acknowledged_while_it_is_written`, `FinalReservation.*` and `test_stuck_snapshot_folder.py`.

@@ -13,5 +13,6 @@ Found by a tester of the fixes to etcd's members.
 It no longer needs to know. The best of the voters adds those entries to its own log, as Raft's leader would, and then founds etcd again. The stores must confirm the result, as ever.
 `test_learner_refounding.py` waited for ever without this. `EtcdStanding.OnlyTheBestSurvivorTakesOverTheLastEntriesOfALearner` has the rule.
 
-Entries that the learner knows to be committed are not taken over. With three members, a sound survivor lacks one only if the learner had its vote, and then the two make a quorum.
-With five, or if the survivor's disk is old too, the operator may still have to move the learner's `etcd` folder away, and the stores then say whether anything was lost.
+**A survivor with an old disk** was still blocked, since the learner offered only the entries that it did not know to be committed. It now offers all that follow the last one which the best survivor knows to be committed.
+The same test has that case, and `EtcdRefounding.FiveAreFoundedAgainThoughOnlyALearnerHasTheLastCommittedEntries` has five members.
+If the learner's log does not reach back so far, the operator must still move its `etcd` folder away, and the stores then say whether anything was lost.

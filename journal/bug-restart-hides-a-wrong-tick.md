@@ -13,4 +13,8 @@
 **A long absence.** A model that read the fix saw that the log keeps fingerprints for only two checkpoints, and that a missing one counted as a match. The gateway now reads that tick from the archive.
 The test is `GatewayFollows.SuchATickIsComparedWithTheArchiveOnceTheLogHasForgottenIt`.
 
-**What is left.** A restart of the gateway's `node` loses the evidence too. A mapped file would keep it, but a stuck disk would then hold up the ticks.
+**A restart of the `node`** lost the evidence too. That memory now has a name in `/dev/shm`, and a `node` that exits frees its 128 KiB only if every tick has been compared.
+It can thus outlast a forced upgrade, or a log that was vouched for without its last input, after which a sound tick may differ. So each mark has a hash of its tick's inputs and builds, and counts only while those are the same.
+The tests are `test_remembered_ticks.py` and `GatewayFollows.SuchATickIsNotComparedWithOneOfOtherInputsOrOfAnotherBuild`.
+
+**What is left.** A reboot loses the evidence. A file would keep it only if it were synced before each tick is published. A restart of `up` loses it too: runs of `up` are many, and each that is killed would leave its memory behind.

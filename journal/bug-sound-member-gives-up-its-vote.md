@@ -24,3 +24,6 @@ folder. `Status` has a new field, and the supervisors tell each other more.
 
 **Found later.** Three real failures of etcd to listen passed for bad data: an address that cannot be bound, a folder in the place of its
 socket, and a missing key. They are now among the machine's troubles (`EtcdExit`). The list is still a heuristic.
+
+**A search for the hang.** We flipped one bit near the head of a page of a single member's database, 580 times. etcd exited 332 times, and served 246 times. Twice, for the top byte of a page's count of
+overflow pages, it grew beyond 1 GB without serving, and we killed it. None merely stood still, so a rule against hangs would have had no real case to be tested on.
