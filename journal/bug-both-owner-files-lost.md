@@ -16,3 +16,7 @@ for any missing store, and the status names it.
 **Tests.** `tests/cluster/test_lost_owner.py`.
 
 **Cost.** One more file in each data folder.
+
+**An attempt at the rest.** We had a `node` adopt a nameless store's folder whose `witness` names the run of its own member of etcd. The run then resumed by itself.
+But it did the same with a copy of another store's folder in that place, so one store's word counted twice. To take the folder for a lost disk instead would discard what may be the only evidence against two old ones.
+Either buys availability with a risk of loss, so it was not kept. `tests/known_issues/test_nameless_folder.py` shows the wait.
