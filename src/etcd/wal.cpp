@@ -244,10 +244,14 @@ void note(const Record& record, WalSummary& inspection) {
     const u64 index = std::min(third, inspection.position.index);
     const auto next = std::ranges::upper_bound(inspection.term_starts, index, {}, &TermStart::index);
     if (next != inspection.term_starts.begin()) inspection.committed = {.term = std::prev(next)->term, .index = index};
-    std::erase_if(inspection.tail, [&](const RaftEntry& entry) { return entry.position.index <= index; });
+    const auto is_kept = [&](const RaftEntry& entry) {
+      return entry.position.index > std::min(index, inspection.keeps_entries_after);
+    };
+    inspection.tail.erase(inspection.tail.begin(), std::ranges::find_if(inspection.tail, is_kept));
     inspection.current_term = first;
     inspection.commit_index = third;
   }
+  if (record.type == RecordType::snapshot) inspection.snapshot = {.term = second, .index = first};
   // A snapshot that is not of this log has come from the leader, and replaces it.
   if (record.type == RecordType::snapshot && (first > inspection.position.index || second > inspection.position.term)) {
     inspection.term_starts.clear();
@@ -359,8 +363,7 @@ std::vector<Path> files_in(const Path& wal) {
   return files;
 }
 
-WalSummary read_files(const std::vector<Path>& files) {
-  WalSummary inspection;
+WalSummary read_files(const std::vector<Path>& files, WalSummary inspection = {}) {
   for (const Path& path : files) {
     FileWindow file(path);
     inspection.end = {path};
@@ -378,6 +381,10 @@ std::vector<Path> wal_files(const Path& data_dir) { return files_in(wal_folder(d
 
 WalSummary read_wal(const Path& data_dir) { return read_files(wal_files(data_dir)); }
 
+std::vector<RaftEntry> read_entries_after(const Path& data_dir, u64 index) {
+  return read_files(wal_files(data_dir), {.keeps_entries_after = index}).tail;
+}
+
 WalSummary read_wal_of_copy(const Path& copy) { return read_files(files_in(copy / "wal")); }
 
 bool looks_truncated(const WalSummary& inspection) {
@@ -385,6 +392,24 @@ bool looks_truncated(const WalSummary& inspection) {
   if (inspection.end.file.empty()) return true;
   const u64 size = fs::file_size(inspection.end.file);
   return size < kAllocatedBytes && (size == 0 || size != inspection.end.frame);
+}
+
+// It is a protocol buffer with a checksum and data.
+std::optional<Path> find_unsound_snapshot(const Path& data_dir, const WalSummary& log) {
+  if (log.snapshot.index == 0) return std::nullopt;
+  const Path file =
+      data_dir / "member" / "snap" / fmt::format("{:016x}-{:016x}.snap", log.snapshot.term, log.snapshot.index);
+  const std::string contents = os::read_file(file).value_or("");
+  try {
+    protozero::pbf_reader fields(contents);
+    if (!next_is(fields, 1)) return file;
+    const u32 checksum = fields.get_uint32();
+    if (!next_is(fields, 2, protozero::pbf_wire_type::length_delimited)) return file;
+    if (extend_crc32c(0, fields.get_bytes()) != checksum || fields.length() > 0) return file;
+  } catch (const protozero::exception&) {
+    return file;
+  }
+  return std::nullopt;
 }
 
 void follow_wal(const Path& data_dir, WalSummary& inspection) {
