@@ -42,6 +42,7 @@
 #include <type_traits>
 
 #include "tickgrid/extras.hpp"
+#include "tickgrid/judging.hpp"
 #include "tickgrid/kernel.hpp"
 #include "tickgrid/model_checks.hpp"
 #include "tickgrid/simd.hpp"
@@ -124,7 +125,7 @@ decltype(auto) explaining(const char* function, auto&& call) {
 }
 
 template <Model M>
-class KernelOf final : public Kernel, public Waking, public WithExtras {
+class KernelOf final : public Kernel, public Waking, public Judging, public WithExtras {
  public:
   explicit KernelOf(const Setup& setup) : model_(setup), schema_(schema_of(model_)) {}
 
@@ -142,6 +143,11 @@ class KernelOf final : public Kernel, public Waking, public WithExtras {
     } else {
       return false;
     }
+  }
+
+  void judge_input(const Settings& input, Tick tick, const Pages& pages) const override {
+    if constexpr (std::is_base_of_v<Judging, M>)
+      explaining("judge_input()", [&] { model_.judge_input(input, tick, pages); });
   }
 
   Extras extras() const override {

@@ -222,9 +222,14 @@ Ignition Events::schedule_ignition(const Settings& table, double cells_per_unit)
   return ignition;
 }
 
+Ignition Events::read_live_ignition(const Settings& input, Tick tick) const {
+  return {read_shape(input, 1), Milliseconds(tick) * tick_ms_, ignitions_added_};
+}
+
 IgnitionSite Events::ignite(const Settings& input, Tick tick) {
   require_cells(input);
-  return add_ignition(read_shape(input, 1), tick, Milliseconds(tick) * tick_ms_);
+  Ignition ignition = read_live_ignition(input, tick);
+  return add_ignition(std::move(ignition.shape), tick, ignition.at_ms);
 }
 
 /// Their rings are closed.

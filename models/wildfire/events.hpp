@@ -30,6 +30,8 @@ class Events {
   Ignition schedule_ignition(const Settings& table, double cells_per_unit);
   /// One of the import's `earlier_rims`.
   void add_rim_ages(const Settings& rim);
+  /// What ignite() would add.
+  Ignition read_live_ignition(const Settings& input, Tick tick) const;
   IgnitionSite ignite(const Settings& input, Tick tick);
   /// Lights an observed perimeter, and puts out all that is beyond it.
   IgnitionSite observe(const Settings& input, Tick tick);

@@ -35,7 +35,7 @@ void compute_fire_type(const Cells& cells, Selection selection, Plane<std::uint8
   });
 }
 
-class Wildfire : public Waking, public Condensing, public Watching, public Varying {
+class Wildfire : public Waking, public Judging, public Condensing, public Watching, public Varying {
  public:
   static constexpr std::string_view name = "wildfire";
 
@@ -116,6 +116,15 @@ class Wildfire : public Waking, public Condensing, public Watching, public Varyi
     return std::nullopt;
   }
 
+  /// A perimeter whose rim cannot burn still says that what it encloses has burnt.
+  void judge_input(const Settings& input, Tick tick, const Pages& pages) const override {
+    if (input["kind"].text() != "ignite") return;
+    const Ignition ignition = events_.read_live_ignition(input, tick);
+    if (!why_idle(ignition, Part::rim, pages)) return;
+    if (const auto cause = why_idle(ignition, Part::all, pages))
+      input.refuse("starts no fire, because " + *cause + "; light it on fuel, or widen it with radius_m");
+  }
+
   std::vector<std::string> condense(const Settings& input, std::size_t most_bytes) const override {
     if (input["kind"].text() != "observed") return {};
     return events_.condense_observation(input, most_bytes);
@@ -177,6 +186,8 @@ class Wildfire : public Waking, public Condensing, public Watching, public Varyi
   }
 
  private:
+  enum class Part : std::uint8_t { rim, all };
+
   static constexpr std::uint32_t kTileCells = kTileSide * kTileSide;
   /// Less than a wrong month, or a day that is taken for the month, would add.
   static constexpr Milliseconds kLongestForesight_ms = 10 * 86'400'000;
@@ -245,32 +256,41 @@ class Wildfire : public Waking, public Condensing, public Watching, public Varyi
                  std::to_string(ticks_ - 1) + "; light it earlier, or raise ticks");
       return;
     }
-    Behaviour behaviour = behaviour_;  // The model's own must not keep these pages.
-    behaviour.use_pages(*setup.pages_for_warnings);
-    const Square map{0, 0, kMapSide};
-    const Firebreaks::Nearby firebreaks(events_.firebreaks(), map, 0, 0);
-    const auto is_on_landscape = [&](Vector at) { return at.x < double(grid_.width) && at.y < double(grid_.height); };
-    const auto has_fuel = [&](Vector at) { return find_fuel_model(behaviour.ground(at).fuel) != nullptr; };
-    if (any_at_rim(ignition, map, [&](Vector at) { return has_fuel(at) && !firebreaks.block({at, at}); })) return;
-    setup.warn(which + "starts no fire, because " +
-               (any_at_rim(ignition, map, has_fuel)          ? "it lies on a barrier"
-                : any_at_rim(ignition, map, is_on_landscape) ? "the ground there does not burn"
-                                                             : "its rim lies off the landscape"));
+    if (const auto cause = why_idle(ignition, Part::rim, *setup.pages_for_warnings))
+      setup.warn(which + "starts no fire, because " + *cause);
   }
 
-  bool any_at_rim(const Ignition& ignition, Square square, const std::function<bool(Vector)>& holds) const {
-    if (!habitable(square, 0) || !ignition.shape.rim_may_touch(widened(square, Firebreaks::kFarthestAside)))
+  /// Nothing if any cell of that part can burn.
+  std::optional<std::string> why_idle(const Ignition& ignition, Part part, const Pages& pages) const {
+    Behaviour behaviour = behaviour_;  // The model's own must not keep these pages.
+    behaviour.use_pages(pages);
+    const Square map{0, 0, kMapSide};
+    const Firebreaks::Nearby firebreaks(events_.firebreaks(), map, 0, ignition.at_ms / options_.tick_ms);
+    const auto is_on_landscape = [&](Vector at) { return at.x < double(grid_.width) && at.y < double(grid_.height); };
+    const auto has_fuel = [&](Vector at) { return find_fuel_model(behaviour.ground(at).fuel) != nullptr; };
+    if (any_cell(ignition, part, map, [&](Vector at) { return has_fuel(at) && !firebreaks.block({at, at}); }))
+      return std::nullopt;
+    if (any_cell(ignition, part, map, has_fuel)) return "it lies on a barrier or a firebreak";
+    return any_cell(ignition, part, map, is_on_landscape) ? "the ground there does not burn"
+                                                          : "its rim lies off the landscape";
+  }
+
+  bool any_cell(const Ignition& ignition, Part part, Square square, const std::function<bool(Vector)>& holds) const {
+    const Square around = widened(square, Firebreaks::kFarthestAside);
+    if (!habitable(square, 0) ||
+        !(part == Part::rim ? ignition.shape.rim_may_touch(around) : ignition.shape.may_touch(around)))
       return false;
     if (const std::int64_t half = square.side / 2; half >= kTileSide) {
       return std::ranges::any_of(std::array{0, 1, 2, 3}, [&](int quarter) {
-        return any_at_rim(ignition, {square.x + quarter % 2 * half, square.y + quarter / 2 * half, half}, holds);
+        return any_cell(ignition, part, {square.x + quarter % 2 * half, square.y + quarter / 2 * half, half}, holds);
       });
     }
     const Point origin{std::uint32_t(square.x), std::uint32_t(square.y)};
-    const Mask rim = events_.cover(ignition, origin).rim;
+    const Shape::Cover cover = events_.cover(ignition, origin);
+    const Mask& cells = part == Part::rim ? cover.rim : cover.all;
     bool any = false;
-    for (int r = 0; r < kTileSide; ++r)
-      for_each_column(rim[r], [&](int c) { any |= holds(centre_of({origin.x + c, origin.y + r})); });
+    for (int r = 0; r < kTileSide && !any; ++r)
+      for_each_column(cells[r], [&](int c) { any |= holds(centre_of({origin.x + c, origin.y + r})); });
     return any;
   }
 

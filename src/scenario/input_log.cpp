@@ -7,6 +7,7 @@
 
 #include "base/document.hpp"
 #include "base/strict_json.hpp"
+#include "grid/judge_input.hpp"
 #include "http/json.hpp"
 
 namespace tickgrid::scenario {
@@ -54,6 +55,12 @@ bool would_replay(const Scenario& scenario, const std::string& input, Tick tick)
   return false;
 }
 
+void warn_if_senseless(const Kernel& model, const std::string& place, const std::string& input, Tick tick) try {
+  grid::judge_input(model, input, tick);
+} catch (const UserError& error) {
+  fmt::print(stderr, "{}: {}\n", place, error.what());
+}
+
 }  // namespace
 
 std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const Path& log) {
@@ -80,6 +87,7 @@ std::vector<protocol::Input> add_inputs(Kernel& model, const Scenario& scenario,
       const bool replays = would_replay(scenario, text, tick);
       throw UserError(fmt::format("{}: {}{}", place, error.what(), replays ? kHowToReplay : ""));
     }
+    if (acceptance == Acceptance::offered) warn_if_senseless(model, place, text, tick);
     inputs.push_back(std::move(input));
   }
   return inputs;

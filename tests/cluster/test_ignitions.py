@@ -134,6 +134,35 @@ def test_a_live_run_refuses_degrees_and_takes_the_same_cell_in_whole_numbers(up,
     assert run.ignite(2, 42) >= 0
 
 
+@pytest.fixture
+def with_lake(tmp_path):
+    """The lake has the columns 70 to 75 of the rows 58 to 65, but for an island of one cell."""
+    land = Landscape(tmp_path)
+    land.values["fuel"][63, 73] = 102
+    return scenario(tmp_path, 100_000, landscape=land.layers(), ignitions=[], tick_s=1)
+
+
+def test_a_live_ignition_that_can_light_nothing_is_refused(up, with_lake):
+    cluster = up(with_lake, 1, tick_ms=100)
+    run = client.Run(cluster.gateway.url, patience_s=TIMEOUT_S)
+    for shape in (dict(x=72, y=60), dict(x=72, y=60, radius_m=40), dict(line=[[71, 60], [74, 60]])):
+        with pytest.raises(client.Refused, match="starts no fire, because the ground there does not burn"):
+            run.send(dict(kind="ignite") | shape)
+    run.firebreak([(20, 0), (20, 99)], width_m=300)
+    with pytest.raises(client.Refused, match="starts no fire, because it lies on a barrier or a firebreak"):
+        run.ignite(20, 50)
+    run.send(dict(kind="ignite", perimeter=[[[71.5, 61.5], [75.5, 61.5], [75.5, 65.5], [71.5, 65.5]]]))
+    run.ignite(72, 60, radius_m=120)
+    assert len(cluster.gateway.get("/v1/inputs").body.splitlines()) == 3
+
+
+def test_a_logged_ignition_that_lights_nothing_is_read_and_reported(with_lake, tmp_path):
+    lines = [dict(tick=1, input=dict(kind="ignite", x=x, y=60)) for x in (20, 72)]
+    (log := tmp_path / "log").write_text("\n".join(map(json.dumps, lines)))
+    done = tickgrid("reference", with_lake, "--ticks", 3, "--inputs", log)
+    assert done.returncode == 0 and done.stderr.count("starts no fire") == 1 and f"{log}:2: " in done.stderr
+
+
 @pytest.mark.parametrize(
     "properties, cause",
     [

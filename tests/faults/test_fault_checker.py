@@ -171,6 +171,23 @@ def a_503_without_retry_after(history):
     last_window(history).update(code=503, retry_after=None)
 
 
+def refuse_an_ignition(history):
+    ignition = history.answered("input")[0] | {"body": {"kind": "ignite", "x": 1, "y": 1}}
+    history.entries.append(ignition | {"code": 400, "detail": "starts no fire"})
+    return ignition
+
+
+@caught_by(checker.refused_ignitions_lie_on_firebreaks_and_never_act)
+def an_ignition_refused_on_fuel(history):
+    refuse_an_ignition(history)
+
+
+@caught_by(checker.refused_ignitions_lie_on_firebreaks_and_never_act)
+def an_ignition_both_refused_and_acknowledged(history):
+    ignition = refuse_an_ignition(history)
+    history.entries += [ignition, ignition | {"body": {"kind": "firebreak", "line": [[1, 1], [10, 6]]}}]
+
+
 @caught_by(checker.halts_have_reasons_and_no_alarm_rings)
 def a_silent_halt(history):
     history.answers("status")[-1].update(state="halted", reason="")

@@ -1,10 +1,8 @@
 """A wildfire's answers that depend on how it is run."""
 
-import json
 from pathlib import Path
 
 import pytest
-from cluster import tickgrid
 from fires import CALM, exported, write_scenario
 
 
@@ -35,12 +33,3 @@ def test_the_peak_of_a_young_fires_smoke_does_not_depend_on_the_tick(tmp_path: P
         return float(files["pm25"].ReadAsArray().max())
 
     expect_near(peak(60), peak(1))
-
-
-@pytest.mark.xfail(raises=Differs, reason="an input is vetted without the landscape's fuel")
-def test_a_live_ignition_on_a_firebreak_is_refused_or_reported(tmp_path: Path) -> None:
-    inputs = [dict(kind="firebreak", line=[[50, 0], [50, 99]], width_m=600), dict(kind="ignite", x=50, y=50)]
-    (log := tmp_path / "log").write_text("".join(json.dumps(dict(tick=1, input=one)) + "\n" for one in inputs))
-    done = tickgrid("reference", write_scenario(tmp_path, 3, **settings(102, tick_s=10)), "--inputs", log)
-    if done.returncode == 0 and not done.stderr:
-        raise Differs("nothing was said")

@@ -75,7 +75,8 @@ const CASES = {
     await page.click("#ignite");
     await page.mouse.click(400, 300);
     await agree(page);
-    await says(page, "#notices", "nothing caught fire");
+    await says(page, "#notices", /Ignite: refused.*the ground there does not burn/);
+    assert.deepEqual(await inputLog(page), []);
     await page.keyboard.press("Escape");
     await page.waitForFunction(hasMarks, false, { polling: 200 });
   },

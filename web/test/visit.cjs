@@ -43,6 +43,8 @@ async function probeACell(page, model) {
 async function sendInputs(page) {
   const send = (tool, action) => expectToast(page, `${tool}: takes effect in tick`, () => action().then(() => agree(page)));
   await page.click("#ignite");
+  // The view follows the fire, so the click may land anywhere. No lake is as wide as this.
+  await page.fill("[name=radius_m]", "1000");
   await send("Ignite", () => page.mouse.click(500, 300));
   await page.click("#firebreak");
   await page.mouse.click(560, 300);

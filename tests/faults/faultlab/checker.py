@@ -6,11 +6,12 @@ A check yields a sentence for each breach. It sees only what clients saw, and kn
 import bisect
 import itertools
 import json
+import math
 import sys
 from pathlib import Path
 
 from .history import History, Truth, grouped
-from .recorder import WHOLE_MAP
+from .recorder import WHOLE_MAP, is_idle_ignition
 
 STATES = ("starting", "running", "recovering", "halted", "finished")
 CHECKS = []
@@ -213,8 +214,21 @@ def inputs_do_not_change_the_past(history, _):
 @check
 def refusals_are_503_with_retry_after(history, _):
     for entry in history.entries:
-        refused_well = entry["code"] == 503 and entry["retry_after"]
+        refused_well = (entry["code"] == 503 and entry["retry_after"]) or is_idle_ignition(entry)
         if entry["kind"] == "unreadable" or not (entry["code"] in (200, None) or refused_well):
+            yield str(entry)
+
+
+@check
+def refused_ignitions_lie_on_firebreaks_and_never_act(history, _):
+    """All of the window has fuel. A break is under two cells wide, and its line has 9 steps."""
+    attempts = [entry for entry in history.entries if entry["kind"] == "input"]
+    taken = [json.loads(line)["input"] for line in history.input_log()] + [e["body"] for e in history.answered("input")]
+    for entry in filter(is_idle_ignition, attempts):
+        lines = [one["body"]["line"] for one in attempts if "line" in one["body"] and one["asked_s"] < entry["got_s"]]
+        cut = [(x + (to_x - x) * n / 9, y + (to_y - y) * n / 9) for (x, y), (to_x, to_y) in lines for n in range(10)]
+        centre = entry["body"]["x"] + 0.5, entry["body"]["y"] + 0.5
+        if entry["body"] in taken or all(math.dist(centre, at) > 2 for at in cut):
             yield str(entry)
 
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from .hotspot import Hotspot
 from .program import json_lines, tickgrid
-from .recorder import WHOLE_MAP, fingerprint
+from .recorder import WHOLE_MAP, fingerprint, is_idle_ignition
 
 
 def grouped(entries, key):
@@ -41,7 +41,8 @@ class History:
         """The attempts to send each input that was sent too late for the log of a record that was never closed."""
         logged = [json.loads(line)["input"] for line in self.input_log()]
         attempts = [] if self.answered("final_input_log") else [e for e in self.entries if e["kind"] == "input"]
-        return [one for one in grouped(attempts, lambda entry: entry["key"]).values() if one[0]["body"] not in logged]
+        by_input = grouped(attempts, lambda entry: entry["key"]).values()
+        return [one for one in by_input if one[0]["body"] not in logged and not any(map(is_idle_ignition, one))]
 
     def known_inputs(self):
         """The lines of the log, and then those that were only acknowledged."""

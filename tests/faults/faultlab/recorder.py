@@ -104,6 +104,12 @@ def make_input(model, serial, window, chance):
     return {"kind": "ignite", "x": x, "y": y, "radius_m": 10 + serial / 1024}
 
 
+def is_idle_ignition(entry):
+    """The one refusal that is final: an ignition has landed on a firebreak, or where nothing burns."""
+    is_refused = entry["kind"] == "input" and entry["code"] == 400
+    return is_refused and entry["body"].get("kind") == "ignite" and "starts no fire" in entry["detail"]
+
+
 class Recorder:
     def __init__(self, gateways, history, model, window):
         self.gateways, self.history, self.model, self.window = gateways, history, model, window
@@ -112,6 +118,7 @@ class Recorder:
         self.serials = itertools.count()
         self.highest_tick = 0
         self.inputs = {}  # by idempotency key
+        self.idle_keys = set()
         self.epochs = {gateway.url: set() for gateway in gateways}  # named by it, with tables not yet read from it
 
     def write(self, kind, gateway, asked_s, **rest):
@@ -126,6 +133,8 @@ class Recorder:
         if code != 200:
             refusal = {"retry_after": headers.get("Retry-After"), "detail": body.decode(errors="replace")}
             self.write(kind, gateway, asked_s, code=code, **context, **refusal)
+            if is_idle_ignition(dict(kind=kind, code=code, **context, **refusal)):
+                self.idle_keys.add(context["key"])
             self.stopping.wait(0.2)
             return None
         got_s = time.monotonic()
@@ -246,10 +255,11 @@ class Recorder:
 
     def send_input(self, gateway, key):
         request = "POST", "/v1/inputs", json.dumps(self.inputs[key]), {"Idempotency-Key": f"input-{key}"}
-        return self.ask("input", gateway, request, key=key, body=self.inputs[key])
+        answer = self.ask("input", gateway, request, key=key, body=self.inputs[key])
+        return "refused" if key in self.idle_keys else answer
 
     def send_inputs(self, seed):
-        """Retries each input on any gateway until it is acknowledged, and repeats some even after that."""
+        """Retries each input on any gateway until it is decided, and repeats some even after that."""
         chance = random.Random(seed)
         while True:
             key = next(self.serials)

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "grid/activation_trial.hpp"
+#include "grid/judge_input.hpp"
 #include "grid/paged_file.hpp"
 #include "grid/tiles.hpp"
 #include "protocol/coordinator/leader_model.hpp"
@@ -95,6 +96,7 @@ std::optional<Ignition> try_input(Kernel& model, const Input& input, std::span<c
                                   const InputBudget& room) {
   const std::unique_ptr<Kernel> with = model.clone();
   const std::optional<IgnitionSite> site = grid::add_input(*with, input.json, input.tick, Acceptance::offered);
+  grid::judge_input(*with, input.json, input.tick);
   if (!site) return std::nullopt;
   // By a later tick the tiles may be gone, and their room given away.
   const partition::LoadMap* held = site->tick == input.tick ? room.held.get() : nullptr;
