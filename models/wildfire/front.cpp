@@ -90,7 +90,8 @@ void Front::receive(std::span<const Waiting> paths) {
       if (!halo_.is_unburnt(waiting) || (firebreak_is_new_ && !passes_new_firebreaks(waiting))) continue;
       const Point cell = cell_of(waiting);
       const bool may_be_of_erased_cell =
-          is_observed && (halo_.has_erased_near(cell, kLongestLeap) || !observation_.comes_within(kLongestLeap, cell));
+          is_observed && (waiting.path.left_ms < halo_.last_erased_near(cell, kLongestLeap) ||
+                          !observation_.comes_within(kLongestLeap, cell));
       if (!is_observed || !is_refuted({cell, waiting.path}, may_be_of_erased_cell)) sort_out({&waiting, 1});
     }
   } else {
@@ -101,8 +102,8 @@ void Front::receive(std::span<const Waiting> paths) {
 
 /// Whether the latest observation shows that there is no such fire: it would by then have burnt a cell on its way that
 /// lies beyond the perimeter. A later path may start from an older trail, so each is asked when it is timed.
-/// Even a true path may pass a cell that is lit late, so it may lead the perimeter by a few. But near erased fire,
-/// no older path may go beyond the cells that border it. None anywhere may start beyond those.
+/// Even a true path may pass a cell that is lit late, so it may lead the perimeter by a few. But no path that is
+/// older than an erasure nearby may go beyond the cells that border it. None anywhere may start beyond those.
 [[gnu::noinline]] bool Front::is_refuted(const Letter& letter, bool may_be_of_erased_cell) {
   const Path& path = letter.path;
   if (path.is_ember()) {
@@ -110,7 +111,7 @@ void Front::receive(std::span<const Waiting> paths) {
     return !thrower || !observation_.holds(*thrower);
   }
   constexpr std::uint32_t kLongestLead = 4;
-  const bool is_in_doubt = may_be_of_erased_cell || halo_.has_erased_around(letter.to);
+  const bool is_in_doubt = may_be_of_erased_cell || path.left_ms < halo_.last_erased_around(letter.to);
   const Segment line = line_of(letter);
   const Vector run = line.to - line.from;
   const int steps = int(std::max(std::abs(run.x), std::abs(run.y))) + 1;

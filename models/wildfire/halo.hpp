@@ -21,8 +21,8 @@ class Halo {
   /// A bit for each cell that is unburnt.
   using Row = std::array<std::uint32_t, kSide / kWidth>;
 
-  /// A bit for each square of kWidth cells, row by row.
-  using Quarters = std::uint16_t;
+  /// The squares of kWidth cells, which are numbered row by row.
+  static constexpr std::size_t kQuarters = 16;
 
   /// Where a copy is sent, to tell of a cell.
   struct Address {
@@ -59,9 +59,10 @@ class Halo {
   }
 
   /// Nothing has burnt if there are no rows.
-  void begin(Point origin, std::span<const Row> rows, Quarters erased = 0) {
+  void begin(Point origin, std::span<const Row> rows, std::span<const Milliseconds> erased_ms = {}) {
     corner_ = corner_of(origin);
-    erased_ = erased;
+    erased_ms_ = {};
+    std::ranges::copy(erased_ms, erased_ms_.begin());
     if (rows.data() != unburnt_.data()) std::ranges::copy(rows, unburnt_.begin());
     if (rows.empty()) unburnt_.fill(kAllUnburnt);
   }
@@ -106,20 +107,19 @@ class Halo {
     unburnt_[at.y][at.x / kWidth] |= 1U << at.x % kWidth;
   }
 
-  /// Where an observation has found fire beyond its perimeter, and touching it.
-  Quarters erased() const { return erased_; }
-  void note_erased(Point cell) { erased_ |= quarter_of(within(cell)); }
+  /// For each quarter, when an observation last found fire there that was beyond its perimeter, and touched it. Empty
+  /// if none ever did.
+  std::span<const Milliseconds> erased_ms() const {
+    return std::span(erased_ms_).first(std::ranges::max(erased_ms_) > 0 ? kQuarters : 0);
+  }
+  void note_erased(Point cell, Milliseconds at_ms) { erased_ms_[quarter_of(within(cell))] = at_ms; }
   /// In the four quarters around the nearest corner of tiles. Only those are known to all that follow the cell.
-  bool has_erased_around(Point cell) const {
-    constexpr Quarters kTwoByTwo = 0b11'0011;
-    return (erased_ & kTwoByTwo * quarter_of({within(cell).x & kTileSide, within(cell).y & kTileSide})) != 0;
+  Milliseconds last_erased_around(Point cell) const {
+    return last_erased_at_corners({within(cell).x & kTileSide, within(cell).y & kTileSide}, kWidth);
   }
   /// As far as the halo shows. The distance is at most half a quarter.
-  bool has_erased_near(Point cell, std::uint32_t distance) const {
-    return std::ranges::any_of(std::array{0U, 1U, 2U, 3U}, [&](std::uint32_t n) {
-      const Point at = within({cell.x - distance + n % 2 * 2 * distance, cell.y - distance + n / 2 * 2 * distance});
-      return (at.x | at.y) < kSide && (erased_ & quarter_of(at)) != 0;
-    });
+  Milliseconds last_erased_near(Point cell, std::uint32_t distance) const {
+    return last_erased_at_corners(within({cell.x - distance, cell.y - distance}), 2 * distance);
   }
 
  private:
@@ -127,11 +127,19 @@ class Halo {
 
   static std::uint32_t across_nearest_border(std::uint32_t at) { return at - kTileSide + 4 * (at & kWidth); }
   static std::uint32_t across_farthest_border(std::uint32_t at) { return at + kTileSide - 4 * (at & kWidth); }
-  static Quarters quarter_of(Point at) { return Quarters(1U << (at.y / kWidth * (kSide / kWidth) + at.x / kWidth)); }
+  static std::uint32_t quarter_of(Point at) { return at.y / kWidth * (kSide / kWidth) + at.x / kWidth; }
+  Milliseconds last_erased_at_corners(Point first, std::uint32_t side) const {
+    Milliseconds last_ms = 0;
+    for (std::uint32_t n = 0; n < 4; ++n) {
+      const Point at{first.x + n % 2 * side, first.y + n / 2 * side};
+      if ((at.x | at.y) < kSide) last_ms = std::max(last_ms, erased_ms_[quarter_of(at)]);
+    }
+    return last_ms;
+  }
   Point within(Point cell) const { return {cell.x - corner_.x, cell.y - corner_.y}; }
 
   Point corner_;
-  Quarters erased_ = 0;
+  std::array<Milliseconds, kQuarters> erased_ms_ = {};
   std::array<Row, kSide> unburnt_ = {};
 };
 

@@ -49,7 +49,7 @@ bool Observation::comes_within(std::uint32_t steps, Point cell) {
 
 void Observation::put_out(Point origin, Halo& halo) {
   const Halo before = halo;
-  halo.begin(origin, before.rows(), before.erased());
+  halo.begin(origin, before.rows(), before.erased_ms());
   const Firebreaks::Nearby firebreaks(events_->firebreaks(), {origin.x, origin.y, kTileSide}, kTileSide, tick_);
   const auto is_wrong = [&](Point cell) { return before.has_burnt(cell) && !holds(cell); };
   const auto is_lit_anew = [&](Point cell) {
@@ -63,7 +63,7 @@ void Observation::put_out(Point origin, Halo& halo) {
   for (std::uint32_t r = 0; r < Halo::kSide; ++r) {
     for (std::uint32_t c = 0; c < Halo::kSide; ++c) {
       const Point cell{corner.x + c, corner.y + r};
-      if (is_wrong(cell) && comes_within(1, cell)) halo.note_erased(cell);
+      if (is_wrong(cell) && comes_within(1, cell)) halo.note_erased(cell, at_ms_);
       if (before.has_burnt(cell) && (!holds(cell) || is_lit_anew(cell))) halo.put_out(cell);
     }
   }

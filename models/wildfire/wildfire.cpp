@@ -355,7 +355,8 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
     still_waiting_.assign(arrived_.begin(), arrived_.end());
     memo.waiting = still_waiting_;
     observation_.put_out(tile.origin(), halo_);
-    memo.erased = halo_.erased();
+    erased_ms_.assign(halo_.erased_ms().begin(), halo_.erased_ms().end());
+    memo.erased_ms = erased_ms_;
     const Mask kept = Halo::burnt_cells(halo_.rows());
     note_burnt(tile, kept, memo);
     if (tile.was_blank_from(&Cells::phase)) return;
@@ -407,7 +408,7 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
   void begin_fire(const Tile<Wildfire>& tile, const Memo& memo) {
     behaviour_.begin_step(tile.pages(), weather_, weather_.at(options_.start_of(tile.tick())));
     observation_.begin_step(events_, options_, tile.tick());
-    halo_.begin(tile.origin(), memo.unburnt, memo.erased);
+    halo_.begin(tile.origin(), memo.unburnt, memo.erased_ms);
     if (memo.has_all_burnt()) halo_.burn_all();
   }
 
@@ -532,6 +533,7 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
   List<Waiting> arrived_;
   std::vector<Alight> still_alight_;
   std::vector<Waiting> still_waiting_;
+  std::vector<Milliseconds> erased_ms_;
 };
 
 }  // namespace

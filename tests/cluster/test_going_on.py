@@ -209,6 +209,19 @@ def test_a_false_alarm_does_not_slow_the_true_fire(tmp_path: Path, x: int, y: in
     check_false_alarm(tmp_path, x, y)
 
 
+@pytest.mark.parametrize("fuel, x, y", [(183, 124, 128), (165, 123, 129)])
+def test_true_observations_do_not_slow_a_fire_that_was_once_corrected(
+    tmp_path: Path, fuel: int, x: int, y: int
+) -> None:
+    """The false alarm touches the perimeter that erases it."""
+    settings = uniform(fuel, 250) | dict(ignitions=[dict(x=128, y=128, radius_m=100)])
+    alone = burn(tmp_path, 720, settings)["arrival_s"].ReadAsArray()
+    seen = {at: rings_around((alone > 0) & (alone < 60 * at)) for at in range(60, 720, 60)}
+    settings["ignitions"].append(dict(x=x, y=y))
+    once, hourly = (burn(tmp_path, 720, settings, one)["fire"].ReadAsArray() for one in ({60: seen[60]}, seen))
+    assert np.count_nonzero(once) <= np.count_nonzero(hourly) <= np.count_nonzero(alone)
+
+
 @pytest.mark.parametrize("time", ["2024/08/01 11:00:00+00", "1 Aug 2024 4:00 AM PDT"])
 def test_a_rim_keeps_its_ages_however_its_time_is_written(tmp_path: Path, time: str) -> None:
     settings = in_legs(tmp_path, uniform(183, 270) | dict(start="2024-08-01T10:00Z"), 1, 60)
