@@ -9,6 +9,8 @@
 #include <regex>
 #include <sstream>
 
+#include "wildfire/clock_changes.hpp"
+
 namespace tickgrid::models::fire {
 namespace {
 
@@ -72,24 +74,6 @@ std::optional<date::sys_days> read_date(const std::string& text, DateOrder order
     if (date::from_stream(stream, format, day) && stream.peek() == std::istringstream::traits_type::eof()) return day;
   }
   return std::nullopt;
-}
-
-/// The days on which clocks are changed in a zone, or in any zone: in North America, Europe, Australia and New Zealand.
-std::vector<date::sys_days> days_of_change(date::year year, std::optional<minutes> ahead) {
-  using date::last, date::Sunday;
-  std::vector<date::sys_days> days;
-  const auto add = [&](minutes least, minutes most, date::sys_days one, date::sys_days other) {
-    if (!ahead || (*ahead >= least && *ahead <= most)) days.insert(days.end(), {one, other});
-  };
-  if (year >= date::year(2007)) {
-    add(hours(-9), minutes(-150), year / 3 / Sunday[2], year / 11 / Sunday[1]);
-  } else {
-    add(hours(-9), minutes(-150), year / 4 / Sunday[1], year / 10 / Sunday[last]);
-  }
-  add(hours(0), hours(3), year / 3 / Sunday[last], year / 10 / Sunday[last]);
-  add(minutes(570), hours(11), year / 4 / Sunday[1], year / 10 / Sunday[1]);
-  add(hours(12), hours(13), year / 4 / Sunday[1], year / 9 / Sunday[last]);
-  return days;
 }
 
 }  // namespace
@@ -163,11 +147,9 @@ double Calendar::seconds_until(const Settings& value) const {
 std::optional<std::string> Calendar::doubt_about_daylight_saving(Moment earlier, Moment later) const {
   if (later.names_its_zone || is_utc_) return std::nullopt;
   const date::year year = date::year_month_day(date::floor<date::days>(later.on_clock())).year();
-  for (const date::sys_days day : days_of_change(year, usual_offset_)) {
-    if (earlier.time >= later.time || earlier.time + later.offset >= day + hours(4) ||
-        later.on_clock() <= day + hours(1))
-      continue;
-    return "may be an hour off, as daylight saving begins or ends on " + date::format("%F", day) +
+  for (const auto [from, to] : clock_changes(int(year), usual_offset_)) {
+    if (earlier.time >= later.time || earlier.time + later.offset >= to || later.on_clock() <= from) continue;
+    return "may be an hour off, as daylight saving begins or ends on " + date::format("%F", to) +
            "; write the offset in each time, as in 2024-08-01T14:00-07:00";
   }
   return std::nullopt;

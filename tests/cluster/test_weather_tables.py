@@ -136,6 +136,26 @@ def test_local_times_do_not_cross_a_change_of_the_clocks_unseen(tmp_path, day, z
     assert "daylight saving" in refusal(tmp_path, CALM, **lit)
 
 
+@pytest.mark.parametrize(
+    "eve, day, zone",
+    [
+        pytest.param("2024-09-07", "2024-09-08", "-04:00", id="Chile in spring"),
+        pytest.param("2024-04-06", "2024-04-07", "-03:00", id="Chile in autumn"),
+        pytest.param("2024-04-25", "2024-04-26", "+02:00", id="Egypt"),
+        pytest.param("2024-04-13", "2024-04-14", "+01:00", id="Morocco"),
+        pytest.param("2017-10-14", "2017-10-15", "-03:00", id="Brazil"),
+        pytest.param("2021-10-30", "2021-10-31", "-05:00", id="Mexico"),
+    ],
+)
+def test_every_countrys_change_of_the_clocks_is_known(tmp_path, eve, day, zone):
+    def night(offset=""):
+        return table("time", [f"{time}:00:00{offset}" for time in (f"{eve}T20", f"{eve}T22", f"{day}T04")])
+
+    assert f"daylight saving begins or ends on {day}" in refusal(tmp_path, night(), time_zone=zone)
+    right = fire(tmp_path, table("hours_since_start", [0, 2, 8]))
+    assert fire(tmp_path, night(zone)) == fire(tmp_path, night(), time_zone="+05:30") == right
+
+
 def test_a_forecast_that_has_run_out_is_refused(tmp_path):
     assert "its lines end at 2024-08-01T10:00:00" in refusal(tmp_path, PLAIN, start="2024-08-02T09:00")
     assert fire(tmp_path, PLAIN, start="2024-08-01T12:00") == fire(tmp_path, PLAIN, start="2024-08-01T10:00")
