@@ -163,6 +163,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A gateway that had just been cut off denied what exists](bug-cut-gateway-denies.md)
 - [An export kept old overviews, and left out fields](bug-export-leaves-stale-files.md)
 - [An export onto a full disk replaced a sound perimeter with a part of one](bug-export-on-a-full-disk.md)
+- [A slow fire stood still in runs that were lit from shapefiles](bug-shapefiles-freeze-a-slow-fire.md)
 - [A live ignition on a lake was acknowledged](bug-live-ignition-lights-nothing.md)
 - [A read that failed was imported as ground that does not burn](bug-failed-read-does-not-burn.md)
 - [A fire that crossed more than a tile in a tick fell behind](bug-fast-fire-falls-behind.md)

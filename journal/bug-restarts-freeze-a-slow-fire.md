@@ -30,7 +30,7 @@ A perimeter that runs between the cells would need no ages, but changes every ex
 | Tubbs without embers, 8 h | 1,863 | 1,781 |
 | Tubbs, 8 h | 46,676 | 43,911 |
 
-Embers in flight are still lost, and the rim throws new ones. [Hourly perimeters got ages later](bug-hourly-perimeters-have-no-ages.md). A shapefile cuts them short, and much finer cells make no use of them.
+Embers in flight are still lost, and the rim throws new ones. [Hourly perimeters got ages later](bug-hourly-perimeters-have-no-ages.md). [A shapefile cuts them short](bug-shapefiles-freeze-a-slow-fire.md), and much finer cells make no use of them.
 
 **The tests.** `test_a_fire_goes_on_from_its_hourly_perimeters` and `test_a_fire_goes_on_alike_at_every_tick`.
 

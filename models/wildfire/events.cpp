@@ -205,6 +205,7 @@ Milliseconds Events::time_of(const Settings& ignition) const {
 }
 
 void Events::add_rim_ages(const Settings& rim) {
+  has_earlier_fire_ = true;
   const Milliseconds lit_ms = time_of(rim);
   std::istringstream numbers(rim["ages"].text());
   for (double east_m = 0, south_m = 0, age_s = 0; numbers >> east_m >> south_m >> age_s;) {
@@ -214,22 +215,22 @@ void Events::add_rim_ages(const Settings& rim) {
   }
 }
 
-Ignition Events::schedule_ignition(const Settings& table, double cells_per_unit) {
+Ignition Events::schedule_ignition(const Settings& table, double cells_per_unit, std::uint32_t fire_age_s) {
   const Milliseconds at_ms = time_of(table);
-  Ignition ignition{read_shape(table, cells_per_unit), at_ms, ignitions_added_};
-  add_ignition(ignition.shape, at_ms / tick_ms_, at_ms);
+  Ignition ignition{
+      .shape = read_shape(table, cells_per_unit), .at_ms = at_ms, .number = ignitions_added_, .fire_age_s = fire_age_s};
+  add_ignition(ignition);
   scheduled_ = ignitions_added_;
   return ignition;
 }
 
 Ignition Events::read_live_ignition(const Settings& input, Tick tick) const {
-  return {read_shape(input, 1), Milliseconds(tick) * tick_ms_, ignitions_added_};
+  return {read_shape(input, 1), Milliseconds(tick) * tick_ms_};
 }
 
 IgnitionSite Events::ignite(const Settings& input, Tick tick) {
   require_cells(input);
-  Ignition ignition = read_live_ignition(input, tick);
-  return add_ignition(std::move(ignition.shape), tick, ignition.at_ms);
+  return add_ignition(read_live_ignition(input, tick));
 }
 
 /// Their rings are closed.
@@ -303,7 +304,8 @@ IgnitionSite Events::observe(const Settings& input, Tick tick) {
     perimeter.refuse(kMissesLandscape);
   require_present(perimeter, seen_s, tick);
   observations_.replace({.first = tick, .last = tick}, {tick, ignitions_added_});
-  for (Shape& shape : shapes) add_ignition(std::move(shape), tick, Milliseconds(tick) * tick_ms_, true);
+  for (Shape& shape : shapes)
+    add_ignition({.shape = std::move(shape), .at_ms = Milliseconds(tick) * tick_ms_, .is_observed = true});
   return {tick, cells_of(grid_)};
 }
 
@@ -334,10 +336,12 @@ Shape::Cover Events::cover(const Ignition& ignition, Point origin) const {
   return cover;
 }
 
-IgnitionSite Events::add_ignition(Shape shape, Tick tick, Milliseconds at_ms, bool is_observed) {
-  const Bounds bounds = shape.bounds();
+IgnitionSite Events::add_ignition(Ignition ignition) {
+  ignition.number = ignitions_added_++;
+  const Tick tick = ignition.at_ms / tick_ms_;
+  const Bounds bounds = ignition.shape.bounds();
   const Bounds wider{bounds.west - kAside, bounds.north - kAside, bounds.east + kAside, bounds.south + kAside};
-  ignitions_.add({wider, tick, tick}, {std::move(shape), at_ms, ignitions_added_++, is_observed});
+  ignitions_.add({wider, tick, tick}, std::move(ignition));
   return {tick, bounds};
 }
 

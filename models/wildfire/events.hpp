@@ -18,6 +18,7 @@ struct Ignition {
   Milliseconds at_ms = 0;
   std::size_t number = 0;  ///< how many were added before it
   bool is_observed = false;
+  std::uint32_t fire_age_s = 0;  ///< of an exported perimeter that has lost the ages of its rim
 };
 
 class Events {
@@ -27,7 +28,7 @@ class Events {
   /// Refuses a new ignition whose positions are not cells of the landscape.
   void require_cells(const Settings& ignition) const;
   /// One of the scenario's, whose positions are in units of `cells_per_unit` cells.
-  Ignition schedule_ignition(const Settings& table, double cells_per_unit);
+  Ignition schedule_ignition(const Settings& table, double cells_per_unit, std::uint32_t fire_age_s);
   /// One of the import's `earlier_rims`.
   void add_rim_ages(const Settings& rim);
   /// What ignite() would add.
@@ -54,6 +55,8 @@ class Events {
   bool observes(Tick tick) const { return latest_observation(tick) == tick; }
   /// The cells of a tile that an observation or an ignition of that moment holds.
   Mask cells_lit(Point origin, Milliseconds at_ms) const;
+  /// Whether any ignition is a run's exported perimeter.
+  bool has_earlier_fire() const { return has_earlier_fire_; }
   const RimAges& rim_ages() const { return *rim_ages_; }
   const Firebreaks& firebreaks() const { return firebreaks_; }
 
@@ -75,7 +78,8 @@ class Events {
   std::vector<Rings> read_observed(const Settings& perimeter) const;
   std::vector<Shape> take_condensed(const Settings& input, Tick tick);
   double half_width_of(const Settings& firebreak) const;
-  IgnitionSite add_ignition(Shape shape, Tick tick, Milliseconds at_ms, bool is_observed = false);
+  /// Gives it its number.
+  IgnitionSite add_ignition(Ignition ignition);
 
   Georeference grid_;
   Milliseconds tick_ms_;
@@ -84,6 +88,7 @@ class Events {
   InputIndex<Observed> observations_;
   ObservedParts parts_;
   std::shared_ptr<RimAges> rim_ages_ = std::make_shared<RimAges>();  ///< No input changes them.
+  bool has_earlier_fire_ = false;
   std::size_t ignitions_added_ = 0;
   std::size_t scheduled_ = 0;  ///< how many are the scenario's, which come first
   Firebreaks firebreaks_;

@@ -241,13 +241,26 @@ void Front::light(const Ignition& ignition, Point origin) {
     return (tile->second[cell.y - origin.y] >> (cell.x - origin.x) & 1) != 0;
   };
   now_ms_ = at_ms;
-  events_.rim_ages().for_each_around(origin_, at_ms, [&](const RimAges::Aged& rim) {
+  const auto take_up_cell = [&](const RimAges::Aged& rim) {
     if (steps_to(rim.cell) <= Halo::kWidth + RimAges::kReach && is_lit(rim.cell)) go_on_from(rim, is_lit);
-  });
+  };
+  events_.rim_ages().for_each_around(origin_, at_ms, take_up_cell);
+  for (const auto& scheduled : ignitions_) {
+    const Ignition& ignition = *scheduled.first;
+    const Point origin = scheduled.second;
+    if (ignition.at_ms != at_ms || ignition.fire_age_s == 0) continue;
+    const Mask rim = ignition.shape.cover(origin).rim;
+    for (int r = 0; r < kTileSide; ++r) {
+      for_each_column(rim[r], [&](int c) {
+        take_up_cell({{origin.x + c, origin.y + r}, ignition.fire_age_s * 1000.0, true});
+      });
+    }
+  }
 }
 
 /// The cell's fire has spread for as long as its age, in weather like the present. But whatever the weather was, it has
-/// reached no cell beyond the perimeter.
+/// reached no cell beyond the perimeter. If only the whole fire's age is known, the front is taken to have made whole
+/// steps for all that time, and the cell's age is what is left over. That is right on average over many runs.
 void Front::go_on_from(const RimAges::Aged& rim, auto&& is_lit) {
   constexpr std::uint32_t kSide = 2 * RimAges::kReach + 1;
   constexpr double kLeastShareLeft = 1.0 / Path::kStepsInCell;
@@ -260,6 +273,8 @@ void Front::go_on_from(const RimAges::Aged& rim, auto&& is_lit) {
     if (const std::optional<Timing> timing = behaviour_.time_along(line, now_ms_))
       spread_ms = std::min(spread_ms, takes_ms.emplace_back(cell, timing->due_ms - now_ms_).second);
   }
+  if (rim.is_the_fires && spread_ms > 0 && spread_ms < rim.age_ms)
+    spread_ms *= rim.age_ms / spread_ms - std::floor(rim.age_ms / spread_ms);
   for (const auto& [cell, whole_ms] : takes_ms) {
     if (!awaits_fire(cell) || whole_ms == HUGE_VAL) continue;
     const Segment line{centre_of(rim.cell), centre_of(cell)};

@@ -218,6 +218,15 @@ def rim_ages_of(feature: Table) -> Points | None:
     return cells
 
 
+def fire_age_of(feature: Table) -> Table:
+    """An export's `fire_age_s`, if it has one."""
+    if is_empty(value := (feature.get("properties") or {}).get("fire_age_s")):
+        return {}
+    if not 0 <= (age_s := number_of(value, "fire_age_s")) <= 1e9:
+        raise Refusal(f"its fire_age_s is {age_s}, which no export writes; remove that property")
+    return {"fire_age_s": round(age_s)}
+
+
 def load(path: str) -> Any:
     try:
         if not is_geojson(path):
@@ -248,6 +257,7 @@ def read(
     ignitions: list[Table] = []
     cut_offs: list[Table] = []
     rims: dict[str, list[str]] = {}
+    fire_ages: dict[str, Table] = {}
     lacks_ages = False
     empty = []
     try:
@@ -255,16 +265,19 @@ def read(
         for number, feature in enumerate(features, 1):
             where, crs = f"{path}, feature {number}", crs_of(document, feature)
             if shapes := shapes_of(feature.get("geometry", feature), lambda points: place(points, crs)):
-                settings = settings_of(feature, time_s)
-                ignitions += [shape | settings for shape in shapes]
+                settings, ages, fire_age = settings_of(feature, time_s), rim_ages_of(feature), fire_age_of(feature)
+                ignitions += [shape | settings | ({} if ages else fire_age) for shape in shapes]
                 cut_off = cut_off_of(feature, None if "time" in settings else settings.get("time_s"))
                 if cut_off is not None and cut_off not in cut_offs:
                     cut_offs.append(cut_off)
-                if ages := rim_ages_of(feature):
-                    when = json.dumps({key: value for key, value in settings.items() if key != "radius_m"})
+                when = json.dumps({key: value for key, value in settings.items() if key != "radius_m"})
+                if ages:
                     for (x, y), (*_, age_s) in zip(place([cell[:2] for cell in ages], None), ages):
                         rims.setdefault(when, []).append(f"{x * plot_m:.2f} {y * plot_m:.2f} {age_s}")
-                lacks_ages |= ages is None
+                if fire_age:
+                    rims.setdefault(when, [])
+                    fire_ages[when] = fire_age
+                lacks_ages |= ages is None and not fire_age
             else:
                 empty.append(number)
         where = path
@@ -285,6 +298,8 @@ def read(
         note(f"{path} has no geometry in {count}, which light nothing; the first is number {empty[0]}")
     earlier = {
         "earlier_cut_offs": cut_offs,
-        "earlier_rims": [json.loads(when) | {"ages": " ".join(cells)} for when, cells in rims.items()],
+        "earlier_rims": [
+            json.loads(when) | {"ages": " ".join(cells)} | fire_ages.get(when, {}) for when, cells in rims.items()
+        ],
     }
     return {"ignitions": ignitions} | {key: facts for key, facts in earlier.items() if facts}

@@ -19,9 +19,9 @@ class RimAges {
   struct Aged {
     Point cell;
     double age_ms = 0;
+    bool is_the_fires = false;  ///< the whole fire's age, as the cell's own is lost
   };
 
-  bool empty() const { return by_tile_.empty(); }
   void add(Milliseconds lit_ms, Aged aged) {
     by_tile_[{lit_ms, aged.cell.x / kTileSide, aged.cell.y / kTileSide}].push_back(aged);
   }

@@ -217,14 +217,16 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
     }
   }
 
-  void schedule(const Settings& ignition, double cells_per_unit, const Setup& setup) {
-    const Ignition scheduled = events_.schedule_ignition(ignition, cells_per_unit);
+  void schedule(const Settings& ignition, double cells_per_unit, const Setup& setup, std::uint32_t fire_age_s = 0) {
+    const Ignition scheduled = events_.schedule_ignition(ignition, cells_per_unit, fire_age_s);
     if (setup.warn) warn_if_idle(scheduled, setup);
   }
 
   void schedule_imported(const Settings& path, const Site& site, const Setup& setup) try {
-    for (const Settings& ignition : site.ignitions.value().list())
-      schedule(ignition, site.landscape.place().cell_m / options_.cell_m, setup);
+    for (const Settings& ignition : site.ignitions.value().list()) {
+      schedule(ignition, site.landscape.place().cell_m / options_.cell_m, setup,
+               std::uint32_t(number_or(ignition, "fire_age_s", 0, 0, UINT32_MAX)));
+    }
     for (const Settings& rim : site.earlier_rims ? site.earlier_rims->list() : std::vector<Settings>())
       events_.add_rim_ages(rim);
   } catch (const UserError& error) {
@@ -241,7 +243,7 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
   /// Also wherever the new fire can get within the tick.
   bool is_lit(Square square, Tick tick) {
     if (!habitable(square, tick)) return false;
-    if (!events_.rim_ages().empty()) square = widened(square, RimAges::kReach);
+    if (events_.has_earlier_fire()) square = widened(square, RimAges::kReach);
     if (!events_.ignites(widened(square, Halo::kWidth), tick)) return false;
     return events_.ignites(widened(square, options_.tick_ms / speed_limit_.least_step_ms(weather_, tick)), tick);
   }

@@ -74,6 +74,8 @@ class Rim:
         self.keys, reached_s = keys[order], reached_s[order].astype("f8")
         now_s = min(until_s, export.moment_of(export.outlined["field"])["time_s"])
         self.ages_s = now_s - reached_s
+        earlier_s = max((earlier.get("fire_age_s", 0) for earlier, _ in export.earlier_rims), default=0)
+        self.fire_age_s = round(earlier_s + max(0, now_s - float(min(export.first_in_block.values()))))
         for earlier, cells in export.earlier_rims:
             x, y = (cells[:, :2] / export.geotransform[1]).astype("i8").T
             at, is_kept = self.find(y << 32 | x)
@@ -100,7 +102,7 @@ class Rim:
         at = np.searchsorted(self.keys, keys).clip(max=len(self.keys) - 1)
         return at, self.keys[at] == keys
 
-    def facts_of(self, *patches: ogr.Geometry) -> dict[str, str]:
+    def facts_of(self, *patches: ogr.Geometry) -> dict[str, str | int]:
         """Each cell has its longitude and latitude, in 1e-7 degrees from the last one's, and its age in seconds."""
         west_m, side_m, _, north_m, *_ = self.export.geotransform
         corners = []
@@ -114,7 +116,8 @@ class Rim:
         centres = np.column_stack([west_m + (x + 0.5) * side_m, north_m - (y + 0.5) * side_m])
         places = np.rint(np.array(self.export.to_degrees.TransformPoints(centres.tolist()))[:, :2] * 1e7)
         cells = np.column_stack([np.diff(places, axis=0, prepend=0), np.rint(self.ages_s[at]).clip(0)])
-        return {"rim_ages": " ".join(f"{lon},{lat},{age_s}" for lon, lat, age_s in cells.astype("i8").tolist()) + "."}
+        ages = " ".join(f"{lon},{lat},{age_s}" for lon, lat, age_s in cells.astype("i8").tolist())
+        return {"fire_age_s": self.fire_age_s, "rim_ages": ages + "."}
 
 
 class Export:

@@ -99,18 +99,21 @@ def test_a_perimeter_comes_back_to_its_own_cells_on_a_wide_landscape(tmp_path: P
     assert len(own["geometries"]) == 3 and perimeter({1: own}) == own
 
 
-def in_legs(folder: Path, settings: Settings, legs: int, minutes: int) -> Settings:
+def in_legs(folder: Path, settings: Settings, legs: int, minutes: int, suffix: str = ".geojson") -> Settings:
     """The settings that go on after so many runs, each of which is lit from the last one's perimeter."""
     for _ in range(legs):
         perimeter = burn(folder, minutes, settings)["folder"] / "perimeter.geojson"
         facts = json.loads(perimeter.read_text())["features"][0]["properties"]
         when = dict(start=facts["time"]) if "time" in facts else dict(ignitions_time_s=0)
-        settings = settings | when | dict(ignitions=str(perimeter))
+        if (saved := perimeter.with_suffix(suffix)) != perimeter:
+            gdal.VectorTranslate(str(saved), str(perimeter))
+        settings = settings | when | dict(ignitions=str(saved))
     return settings
 
 
-def check_restarts(folder: Path, settings: Settings, hours: int) -> None:
-    unbroken, last = burn(folder, 60 * hours, settings), burn(folder, 60, in_legs(folder, settings, hours - 1, 60))
+def check_restarts(folder: Path, settings: Settings, hours: int, suffix: str = ".geojson") -> None:
+    unbroken = burn(folder, 60 * hours, settings)
+    last = burn(folder, 60, in_legs(folder, settings, hours - 1, 60, suffix))
     cells = [np.count_nonzero(files["fire"].ReadAsArray()) for files in (last, unbroken)]
     assert cells[0] == pytest.approx(cells[1], rel=0.1)
 
@@ -118,6 +121,11 @@ def check_restarts(folder: Path, settings: Settings, hours: int) -> None:
 @pytest.mark.parametrize("fuel, from_deg, hours", [(183, 270, 8), (165, 250, 4), (102, 290, 3)])
 def test_a_fire_goes_on_from_its_hourly_perimeters(tmp_path: Path, fuel: int, from_deg: int, hours: int) -> None:
     check_restarts(tmp_path, uniform(fuel, from_deg), hours)
+
+
+@pytest.mark.parametrize("fuel, from_deg, hours", [(183, 270, 8), (165, 250, 4)])
+def test_a_slow_fire_goes_on_from_shapefiles(tmp_path: Path, fuel: int, from_deg: int, hours: int) -> None:
+    check_restarts(tmp_path, uniform(fuel, from_deg), hours, ".shp")
 
 
 def test_a_slow_fire_goes_on_from_an_earlier_hour_of_each_run(tmp_path: Path) -> None:
@@ -133,9 +141,10 @@ def test_a_slow_fire_goes_on_from_an_earlier_hour_of_each_run(tmp_path: Path) ->
     assert first["properties"]["area_ha"] == pytest.approx(unbroken["properties"]["area_ha"], rel=0.1)
 
 
-def test_a_fire_goes_on_alike_at_every_tick(tmp_path: Path) -> None:
+@pytest.mark.parametrize("suffix", [".geojson", ".shp"])
+def test_a_fire_goes_on_alike_at_every_tick(tmp_path: Path, suffix: str) -> None:
     """Its rim crosses the borders of four tiles."""
-    settings = in_legs(tmp_path, uniform(102, 250) | dict(ignitions=[dict(x=110, y=260)]), 1, 50)
+    settings = in_legs(tmp_path, uniform(102, 250) | dict(ignitions=[dict(x=110, y=260)]), 1, 50, suffix)
     long, short = (burn(tmp_path, 30, settings | dict(tick_s=tick_s)) for tick_s in (60, 1))
     np.testing.assert_array_equal(long["arrival_s"].ReadAsArray(), short["arrival_s"].ReadAsArray())
 

@@ -68,7 +68,7 @@ def test_the_figures_and_downloads_of_any_time_agree_with_the_exports(up, tmp_pa
         (facts, shape), (true_facts, true_shape) = map(
             outline_in, [tmp_path / f"{name}.geojson", folder / "perimeter.geojson"]
         )
-        for key in ("tick", "time_s", "time", "start", "cut_off", "area_ha"):
+        for key in ("tick", "time_s", "time", "start", "cut_off", "area_ha", "fire_age_s"):
             assert facts[key] == true_facts[key]
         assert true_shape.Buffer(1e-5).Contains(shape)
         ages, true_ages = map(rim_in, [tmp_path / f"{name}.geojson", folder / "perimeter.geojson"])

@@ -5,7 +5,7 @@ import { boundsOfFire, burntPatches, correctionOf, hectaresOf, touchesEdge } fro
 import { fetchFrame } from "./frames.js";
 import { getInputLog } from "./gateway.js";
 import { lonLatOf, worldOf } from "./grid.js";
-import { rimAges } from "./rim.js";
+import { fireAge, rimAges } from "./rim.js";
 import { isoDate, secondsAfter } from "./times.js";
 
 const SURVEY_PATCHES = 250_000;
@@ -75,7 +75,7 @@ export async function fetchPerimeter(model, chosen) {
     cut_off: isCutOff ? "yes" : mayBeCutOff ? "unknown" : "no",
     area_ha: hectaresOf(model, patches * step ** 2),
     resolution_m: step * model.place.cell_m,
-    ...(step === 1 && { rim_ages: rimAges(model, frame, isBurnt, tick) }),
+    ...(step === 1 && { fire_age_s: fireAge(model, frame, tick), rim_ages: rimAges(model, frame, isBurnt, tick) }),
   };
   return { type: "FeatureCollection", features: [{ type: "Feature", properties, geometry }] };
 }

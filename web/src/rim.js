@@ -1,4 +1,4 @@
-// The property `rim_ages` of a perimeter, as src/data/write_rasters.py writes it.
+// The properties `fire_age_s` and `rim_ages` of a perimeter, as src/data/write_rasters.py writes them.
 import { lonLatOf } from "./grid.js";
 import { secondsAfter } from "./times.js";
 
@@ -18,6 +18,13 @@ function timesCaught(model, patches, columns) {
     const rim = rims.find(({ lit_s }) => Math.abs(arrival_s - lit_s) <= 0.002 + 2e-7 * lit_s);
     return arrival_s - (rim?.cells.get(`${x} ${y}`) ?? 0);
   };
+}
+
+/** Since the fire was first lit, in this run or an earlier one. */
+export function fireAge(model, { patches, columns }, tick) {
+  const first_s = patches.reduce((least, _, row) => Math.min(least, columns.arrival_s(row) || Infinity), Infinity);
+  const earlier_s = Math.max(0, ...model.earlier_rims.map(({ fire_age_s }) => fire_age_s ?? 0));
+  return Math.round(earlier_s + Math.max(0, secondsAfter(model, tick) - first_s));
 }
 
 /** The frame must have every cell of the fire. */
