@@ -191,10 +191,17 @@ def aspect_on_grid(layer: Layer, values: Array, measured_slope: Array, measured_
 
 
 def check_elevation_unit(layer: Layer, given_deg: Array | None, measured: list[Array], options: Options) -> None:
-    """Elevations with no unit were read as metres, which something must bear out."""
+    """Elevations with no unit were read as metres, which a layer of slopes must bear out.
+
+    Slopes that were made from feet as if from metres agree too, so those of very steep land prove nothing.
+    """
     if unit_of_heights(layer, options, ELEVATION_HEADER) or not (measured[0] >= 0.5).any():
         return
-    if given_deg is None or import_values.steepness_ratio(given_deg, measured[0]) < 0.7:
+    if (
+        given_deg is None
+        or import_values.steepness_ratio(given_deg, measured[0]) < 0.7
+        or (given_deg > 45).mean() > 0.1
+    ):
         ask_for_unit(layer, '"m" or "ft"')
 
 

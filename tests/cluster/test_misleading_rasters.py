@@ -204,6 +204,14 @@ def test_trees_in_feet_are_not_taken_for_decimetres(land, feet):
     assert land.ground(layers | {"canopy_height_unit": "ft"})["height"].max() == round(max(feet) * 0.3048)
 
 
+def test_very_steep_slopes_do_not_prove_metres(land):
+    feet = land.values["elevation"] * 5
+    steep = np.degrees(np.arctan(np.hypot(*np.gradient(feet, 30))))
+    layers = land.but(elevation=feet, slope=np.rint(steep))
+    assert "may be in feet; set elevation_unit" in land.refusal(layers)
+    assert land.ground(layers | {"elevation_unit": "m"})["slope"].max() > 50
+
+
 def test_a_crowns_base_does_not_take_the_unit_of_another_file(land):
     trees = land.values["canopy_cover"] > 0
     feet = land.but(canopy_base_height=trees * 10, canopy_bulk_density=trees * 16)
