@@ -35,7 +35,7 @@ void compute_fire_type(const Cells& cells, Selection selection, Plane<std::uint8
   });
 }
 
-class Wildfire : public Waking, public Condensing, public Watching, public Varying {
+class Wildfire : public Waking, public Judging, public Condensing, public Watching, public Varying {
  public:
   static constexpr std::string_view name = "wildfire";
 
@@ -116,6 +116,15 @@ class Wildfire : public Waking, public Condensing, public Watching, public Varyi
     return std::nullopt;
   }
 
+  /// A perimeter whose rim cannot burn still says that what it encloses has burnt.
+  void judge_input(const Settings& input, Tick tick, const Pages& pages) const override {
+    if (input["kind"].text() != "ignite") return;
+    const Ignition ignition = events_.read_live_ignition(input, tick);
+    if (!why_idle(ignition, Part::rim, pages)) return;
+    if (const auto cause = why_idle(ignition, Part::all, pages))
+      input.refuse("starts no fire, because " + *cause + "; light it on fuel, or widen it with radius_m");
+  }
+
   std::vector<std::string> condense(const Settings& input, std::size_t most_bytes) const override {
     if (input["kind"].text() != "observed") return {};
     return events_.condense_observation(input, most_bytes);
@@ -177,6 +186,8 @@ class Wildfire : public Waking, public Condensing, public Watching, public Varyi
   }
 
  private:
+  enum class Part : std::uint8_t { rim, all };
+
   static constexpr std::uint32_t kTileCells = kTileSide * kTileSide;
   /// Less than a wrong month, or a day that is taken for the month, would add.
   static constexpr Milliseconds kLongestForesight_ms = 10 * 86'400'000;
@@ -206,14 +217,16 @@ class Wildfire : public Waking, public Condensing, public Watching, public Varyi
     }
   }
 
-  void schedule(const Settings& ignition, double cells_per_unit, const Setup& setup) {
-    const Ignition scheduled = events_.schedule_ignition(ignition, cells_per_unit);
+  void schedule(const Settings& ignition, double cells_per_unit, const Setup& setup, std::uint32_t fire_age_s = 0) {
+    const Ignition scheduled = events_.schedule_ignition(ignition, cells_per_unit, fire_age_s);
     if (setup.warn) warn_if_idle(scheduled, setup);
   }
 
   void schedule_imported(const Settings& path, const Site& site, const Setup& setup) try {
-    for (const Settings& ignition : site.ignitions.value().list())
-      schedule(ignition, site.landscape.place().cell_m / options_.cell_m, setup);
+    for (const Settings& ignition : site.ignitions.value().list()) {
+      schedule(ignition, site.landscape.place().cell_m / options_.cell_m, setup,
+               std::uint32_t(number_or(ignition, "fire_age_s", 0, 0, UINT32_MAX)));
+    }
     for (const Settings& rim : site.earlier_rims ? site.earlier_rims->list() : std::vector<Settings>())
       events_.add_rim_ages(rim);
   } catch (const UserError& error) {
@@ -230,7 +243,7 @@ class Wildfire : public Waking, public Condensing, public Watching, public Varyi
   /// Also wherever the new fire can get within the tick.
   bool is_lit(Square square, Tick tick) {
     if (!habitable(square, tick)) return false;
-    if (!events_.rim_ages().empty()) square = widened(square, RimAges::kReach);
+    if (events_.has_earlier_fire()) square = widened(square, RimAges::kReach);
     if (!events_.ignites(widened(square, Halo::kWidth), tick)) return false;
     return events_.ignites(widened(square, options_.tick_ms / speed_limit_.least_step_ms(weather_, tick)), tick);
   }
@@ -245,32 +258,41 @@ class Wildfire : public Waking, public Condensing, public Watching, public Varyi
                  std::to_string(ticks_ - 1) + "; light it earlier, or raise ticks");
       return;
     }
-    Behaviour behaviour = behaviour_;  // The model's own must not keep these pages.
-    behaviour.use_pages(*setup.pages_for_warnings);
-    const Square map{0, 0, kMapSide};
-    const Firebreaks::Nearby firebreaks(events_.firebreaks(), map, 0, 0);
-    const auto is_on_landscape = [&](Vector at) { return at.x < double(grid_.width) && at.y < double(grid_.height); };
-    const auto has_fuel = [&](Vector at) { return find_fuel_model(behaviour.ground(at).fuel) != nullptr; };
-    if (any_at_rim(ignition, map, [&](Vector at) { return has_fuel(at) && !firebreaks.block({at, at}); })) return;
-    setup.warn(which + "starts no fire, because " +
-               (any_at_rim(ignition, map, has_fuel)          ? "it lies on a barrier"
-                : any_at_rim(ignition, map, is_on_landscape) ? "the ground there does not burn"
-                                                             : "its rim lies off the landscape"));
+    if (const auto cause = why_idle(ignition, Part::rim, *setup.pages_for_warnings))
+      setup.warn(which + "starts no fire, because " + *cause);
   }
 
-  bool any_at_rim(const Ignition& ignition, Square square, const std::function<bool(Vector)>& holds) const {
-    if (!habitable(square, 0) || !ignition.shape.rim_may_touch(widened(square, Firebreaks::kFarthestAside)))
+  /// Nothing if any cell of that part can burn.
+  std::optional<std::string> why_idle(const Ignition& ignition, Part part, const Pages& pages) const {
+    Behaviour behaviour = behaviour_;  // The model's own must not keep these pages.
+    behaviour.use_pages(pages);
+    const Square map{0, 0, kMapSide};
+    const Firebreaks::Nearby firebreaks(events_.firebreaks(), map, 0, ignition.at_ms / options_.tick_ms);
+    const auto is_on_landscape = [&](Vector at) { return at.x < double(grid_.width) && at.y < double(grid_.height); };
+    const auto has_fuel = [&](Vector at) { return find_fuel_model(behaviour.ground(at).fuel) != nullptr; };
+    if (any_cell(ignition, part, map, [&](Vector at) { return has_fuel(at) && !firebreaks.block({at, at}); }))
+      return std::nullopt;
+    if (any_cell(ignition, part, map, has_fuel)) return "it lies on a barrier or a firebreak";
+    return any_cell(ignition, part, map, is_on_landscape) ? "the ground there does not burn"
+                                                          : "its rim lies off the landscape";
+  }
+
+  bool any_cell(const Ignition& ignition, Part part, Square square, const std::function<bool(Vector)>& holds) const {
+    const Square around = widened(square, Firebreaks::kFarthestAside);
+    if (!habitable(square, 0) ||
+        !(part == Part::rim ? ignition.shape.rim_may_touch(around) : ignition.shape.may_touch(around)))
       return false;
     if (const std::int64_t half = square.side / 2; half >= kTileSide) {
       return std::ranges::any_of(std::array{0, 1, 2, 3}, [&](int quarter) {
-        return any_at_rim(ignition, {square.x + quarter % 2 * half, square.y + quarter / 2 * half, half}, holds);
+        return any_cell(ignition, part, {square.x + quarter % 2 * half, square.y + quarter / 2 * half, half}, holds);
       });
     }
     const Point origin{std::uint32_t(square.x), std::uint32_t(square.y)};
-    const Mask rim = events_.cover(ignition, origin).rim;
+    const Shape::Cover cover = events_.cover(ignition, origin);
+    const Mask& cells = part == Part::rim ? cover.rim : cover.all;
     bool any = false;
-    for (int r = 0; r < kTileSide; ++r)
-      for_each_column(rim[r], [&](int c) { any |= holds(centre_of({origin.x + c, origin.y + r})); });
+    for (int r = 0; r < kTileSide && !any; ++r)
+      for_each_column(cells[r], [&](int c) { any |= holds(centre_of({origin.x + c, origin.y + r})); });
     return any;
   }
 
@@ -335,7 +357,8 @@ class Wildfire : public Waking, public Condensing, public Watching, public Varyi
     still_waiting_.assign(arrived_.begin(), arrived_.end());
     memo.waiting = still_waiting_;
     observation_.put_out(tile.origin(), halo_);
-    memo.erased = halo_.erased();
+    erased_ms_.assign(halo_.erased_ms().begin(), halo_.erased_ms().end());
+    memo.erased_ms = erased_ms_;
     const Mask kept = Halo::burnt_cells(halo_.rows());
     note_burnt(tile, kept, memo);
     if (tile.was_blank_from(&Cells::phase)) return;
@@ -387,7 +410,7 @@ class Wildfire : public Waking, public Condensing, public Watching, public Varyi
   void begin_fire(const Tile<Wildfire>& tile, const Memo& memo) {
     behaviour_.begin_step(tile.pages(), weather_, weather_.at(options_.start_of(tile.tick())));
     observation_.begin_step(events_, options_, tile.tick());
-    halo_.begin(tile.origin(), memo.unburnt, memo.erased);
+    halo_.begin(tile.origin(), memo.unburnt, memo.erased_ms);
     if (memo.has_all_burnt()) halo_.burn_all();
   }
 
@@ -512,6 +535,7 @@ class Wildfire : public Waking, public Condensing, public Watching, public Varyi
   List<Waiting> arrived_;
   std::vector<Alight> still_alight_;
   std::vector<Waiting> still_waiting_;
+  std::vector<Milliseconds> erased_ms_;
 };
 
 }  // namespace
