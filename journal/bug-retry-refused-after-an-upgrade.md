@@ -6,11 +6,7 @@
 
 **Cause.** A gateway condenses such a body before the key is looked up, and the leader compares the results. The new model condenses otherwise, and refuses more.
 
-**Fix.** If another build has logged that key, the gateway answers with its tick, and condenses nothing. That is so for an input up to the first tick of the present build.
+**An attempt, which was undone.** If another build had logged that key, the gateway answered with its tick, and condensed nothing. The retry then got its old answer.
+But the log has no hash of the body, so another large body with such a key was acknowledged too, and never applied. That silent loss is worse than a wrong refusal.
 
-**Test.** `test_retry_after_upgrade.py`.
-
-**Cost.** The log has no hash of the body, so another large body with such a key gets the old tick instead of 409.
-
-**What is left.** An upgrade that is forced after a crash begins after the saved tick. The log does not say which build took the later inputs, so those are still compared.
-To know them by their keys alone would hide every reuse of a key for the rest of the run.
+**What is left.** A hash of the body in the log would mend later upgrades, but not the one from 1e806276. A test needs two builds whose models condense differently, and there is none.

@@ -7,7 +7,6 @@
 #include "grid/large_input.hpp"
 #include "http/handlers.hpp"
 #include "http/json.hpp"
-#include "os/build.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -19,43 +18,13 @@ constexpr std::size_t kMaxKeyBytes = 255;
 constexpr u64 kMaxLargeBytes = 32 * MiB;
 constexpr std::ptrdiff_t kMaxLargeValues = 2'000'000;
 
-/// The tick of the input with this key, if another build has logged it.
-Task<std::optional<Tick>> find_in_other_builds_log(Services& services, const Request& request, std::string_view key) {
-  const auto read_builds = [](const gateway::Gateway& gateway) { return gateway.overview().builds; };
-  if (services.gateway.run() == protocol::RunId{}) co_await catch_up(services, request);
-  const std::vector<protocol::Build> builds = co_await services.gateway.inspect(read_builds);
-  auto own = builds.end();
-  while (own != builds.begin() && std::prev(own)->id == os::build_id()) --own;
-  if (own == builds.begin()) co_return std::nullopt;
-  const Tick last = own == builds.end() ? std::numeric_limits<Tick>::max() : own->first_tick;
-  std::optional<Tick> tick;
-  const auto search = [&](std::span<const protocol::Input> inputs) {
-    const auto found = std::ranges::find(inputs, key, protocol::clients_key);
-    if (found != inputs.end() && found->tick <= last) tick = found->tick;
-  };
-  const auto look = [&](const gateway::Gateway& gateway) -> std::optional<gateway::Refusal> {
-    const auto log = gateway.inputs();
-    if (const auto* refusal = std::get_if<gateway::Refusal>(&log)) return *refusal;
-    search(std::get<std::span<const protocol::Input>>(log));
-    search(gateway.inputs_to_come());
-    return std::nullopt;
-  };
-  const std::optional<gateway::Refusal> refusal = co_await services.gateway.inspect(look);
-  if (refusal) throw Reply::problem_of(*refusal);
-  co_return tick;
-}
-
-/// The log has only what a body was condensed to, and another build may have done that otherwise. So there is nothing
-/// to send, or to compare, for a key that `is_known_from_other_build`.
-Task<std::vector<std::string>> condense(const Services& services, const Request& request,
-                                        bool is_known_from_other_build) {
+Task<std::vector<std::string>> condense(const Services& services, const Request& request) {
   if (request.is_abandoned && request.is_abandoned()) throw Problem(503, "the client has closed the connection");
   const auto begins_value = [](char letter) { return letter == ',' || letter == '[' || letter == '{'; };
   if (std::ranges::count_if(request.body, begins_value) > kMaxLargeValues)
     throw Problem(413, fmt::format("an input may hold {} values", kMaxLargeValues));
   std::vector<std::string> inputs(1, minify(request.body));
   if (inputs[0].size() <= kMaxInputBytes) co_return inputs;
-  if (is_known_from_other_build) co_return std::vector<std::string>();
   try {
     inputs = grid::condense_input(*services.scenario.kernel, inputs[0], kMaxInputBytes, Acceptance::offered);
   } catch (const std::exception& error) {
@@ -77,16 +46,13 @@ Task<Response> post_input(Services& services, const Request& request) {
   const std::string key(request.header("idempotency-key"));
   if (key.size() > kMaxKeyBytes) throw Problem(400, fmt::format("an Idempotency-Key may hold {} bytes", kMaxKeyBytes));
   std::vector<std::string> inputs;
-  std::optional<Tick> known;
   if (request.body.size() <= kMaxInputBytes) {
     inputs.push_back(minify(request.body));
   } else {
-    if (!key.empty()) known = co_await find_in_other_builds_log(services, request, key);
-    inputs = co_await asio::co_spawn(services.condenser, condense(services, request, known.has_value()),
-                                     asio::use_awaitable);
+    inputs = co_await asio::co_spawn(services.condenser, condense(services, request), asio::use_awaitable);
   }
   // Each is durable before the next is sent. Their keys follow from the client's, so a repetition adds only the rest.
-  Tick tick = known.value_or(kNoTick);
+  Tick tick = kNoTick;
   for (std::size_t n = 0; n < inputs.size(); ++n) {
     protocol::Command::AddInput input{key, std::move(inputs[n])};
     if (!key.empty() && n + 1 < inputs.size()) input.key = fmt::format("part-{:016x}-{}", hash_text(key), n);
