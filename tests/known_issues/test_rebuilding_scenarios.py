@@ -13,7 +13,11 @@ FAILURES = {
         'Expected equality of these values:\n  run.events["generation_over"]',
     ),
     "OneCoreMachines.AFrozenMachineReceivesLittleThatItDoesNotNeed": ("Expected: (frozen.extra) <",),
-    "OneCoreMachines.AFrozenMachineReceivesLittleFromRouters": ("Expected: (frozen.extra", "Expected: (usual.extra"),
+    "OneCoreMachines.AFrozenMachineReceivesLittleFromRouters": (
+        "Expected: (frozen.extra",
+        "Expected: (double(frozen.extra",
+        "Expected: (double(usual.extra",
+    ),
 }
 
 
