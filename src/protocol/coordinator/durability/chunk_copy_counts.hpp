@@ -113,7 +113,7 @@ class ChunkCopyCounts {
   u64 missing_copies() const { return missing_copies_; }
   /// Whether every chunk of this checkpoint is known to be on two machines that are up.
   bool vouches_for(LogIndex order) const { return !unproven_.contains(order); }
-  /// Whether this checkpoint is the saved one, and has the copies that saves_on_three() asks for.
+  /// Whether this checkpoint is the saved one, and would outlast the loss of two disks if those are a minority.
   bool may_announce(LogIndex order) const { return order == announceable_; }
   /// In words for the operator, if a chunk of the saved tick is known not to be. Otherwise empty.
   const std::string& danger() const { return danger_; }
