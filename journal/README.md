@@ -441,6 +441,15 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A snapshot that was run again was of an older tick](bug-interrupted-snapshot-keeps-an-old-tick.md)
 - [Machines whose names had only IPv6 addresses never started](bug-ipv6-names.md)
 - [A joined machine is not followed to a new address](bug-joiner-keeps-its-old-address.md)
+- [Replay across a forced upgrade](bug-replay-across-a-forced-upgrade.md)
+- [Stale observation under another key](bug-stale-observation-under-another-key.md)
+- [Wind height in a name](bug-wind-height-in-a-name.md)
+- [KML data in its own namespace](bug-kml-data-in-its-own-namespace.md)
+- [Sound files newly refused](bug-sound-files-newly-refused.md)
+- [Leaving cluster awaits a cut worker](bug-leaving-cluster-awaits-a-cut-worker.md)
+- [Drain beside a cut path](bug-drain-beside-a-cut-path.md)
+- [Oversized input holds up others](bug-oversized-input-holds-up-others.md)
+- [The audit after the fixes to 1e806276](audit-after-the-fixes.md)
 - [A machine that joined undid the end of a run](bug-joining-machine-undoes-the-end.md)
 - [A killed export left files of two ticks](bug-killed-export-mixes-ticks.md)
 - [A KML lost its unburnt islands](bug-kml-loses-islands.md)

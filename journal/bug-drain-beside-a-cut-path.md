@@ -1,0 +1,7 @@
+# Drain beside a cut path
+
+**Found by** a model that tested the operator's tools. A drain fails, and costs up to three rollbacks.
+
+**Cause.** Both ends are evicted. By reading, the leaving worker counts as one that can take their tiles.
+
+**Open.** No fix has been tried, and no test shows it.

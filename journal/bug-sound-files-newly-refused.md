@@ -1,0 +1,7 @@
+# Sound files newly refused
+
+**Found by** a model that tested the wildfire's readers. A sound file is refused: a zip with ISO metadata, a wind whose `standard_name` is `unknown`, a station with a column such as `PET_mm`, or a dated ignition after another country's change of the clocks.
+
+**Cause.** `holds_shapes` takes any XML that names GML for a layer. Any unlisted standard name counts as another quantity. `kDepth` in `rain.cpp` matches most headings that end in a depth. With no `time_zone`, `calendar.cpp` heeds every country's changes. 1e806276 read all four.
+
+**Open.** No fix has been tried, and no test shows it.
