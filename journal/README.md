@@ -450,6 +450,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Drain beside a cut path](bug-drain-beside-a-cut-path.md)
 - [Oversized input holds up others](bug-oversized-input-holds-up-others.md)
 - [The audit after the fixes to 1e806276](audit-after-the-fixes.md)
+- [A trial took a new process for a dead one](bug-trial-takes-a-fork-for-a-death.md)
 - [A machine that joined undid the end of a run](bug-joining-machine-undoes-the-end.md)
 - [A killed export left files of two ticks](bug-killed-export-mixes-ticks.md)
 - [A KML lost its unburnt islands](bug-kml-loses-islands.md)

@@ -4,4 +4,4 @@
 
 **Cause.** `placemarks_in` reads only two of the three forms of `ExtendedData`.
 
-**Open.** No fix has been tried, and no test shows it.
+**Open.** Taking every element of `ExtendedData` whose tag has a prefix changed nothing. No test shows it.

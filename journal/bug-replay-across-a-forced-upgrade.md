@@ -4,4 +4,6 @@
 
 **Cause.** `TickReader::replay` asks only whether this build computed the last tick of the replay.
 
-**Open.** No fix has been tried, and no test shows it.
+**Fix.** With no record, this build must have computed every tick of the replay.
+
+**Test.** `test_no_replay_from_the_stores_crosses_a_forced_upgrade`.

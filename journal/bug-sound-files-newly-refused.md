@@ -4,4 +4,6 @@
 
 **Cause.** `holds_shapes` takes any XML that names GML for a layer. Any unlisted standard name counts as another quantity. `kDepth` in `rain.cpp` matches most headings that end in a depth. With no `time_zone`, `calendar.cpp` heeds every country's changes. 1e806276 read all four.
 
-**Open.** No fix has been tried, and no test shows it.
+**Fix.** A shapefile's own XML is no layer. `test_no_shapes_in_a_zip_are_passed_over` has one.
+
+**Open.** No fix has been tried for the other three, and no test shows them.

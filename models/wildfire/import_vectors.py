@@ -30,9 +30,11 @@ def is_zip(path: str) -> bool:
 
 
 def holds_shapes(name: str) -> bool:
-    """A table of attributes, or a JSON of metadata, does not."""
+    """A table of attributes does not, nor does metadata in JSON or in a shapefile's XML."""
     if name.lower().endswith((".shp", ".gpkg", ".gdb", ".geojson", ".kmz", ".tab", ".mif")):
         return True
+    if ".shp." in name.lower() and name.lower().endswith(".xml"):
+        return False
     if name.lower().endswith(".csv"):
         return bool(WKT.search(bytes_of(name)))
     is_folder = gdal.VSIStatL(name).IsDirectory()

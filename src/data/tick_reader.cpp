@@ -68,10 +68,15 @@ void TickReader::replay() {
   replay_.emplace(source_.scenario(), excerpt_.inputs, os::usable_cores());
   if (excerpt_.checkpoint) replay_->load(source_, *excerpt_.checkpoint);
   const std::string record = source_.records(tick_, tick_);
-  const bool is_same_build = std::ranges::count(builds_of_tick(excerpt_.builds, tick_), os::build_id()) > 0;
-  if (record.empty() && !is_same_build)
-    throw UserError(fmt::format(
-        "another build computed tick {}, and there is no record to check a replay by; use that build", tick_));
+  const auto is_this_builds = [&](Tick tick) {
+    return std::ranges::count(builds_of_tick(excerpt_.builds, tick), os::build_id()) > 0;
+  };
+  const Tick first = excerpt_.checkpoint ? excerpt_.checkpoint->tick + 1 : 0;
+  for (Tick tick = tick_; record.empty() && tick >= first; --tick) {
+    if (!is_this_builds(tick))
+      throw UserError(fmt::format(
+          "another build computed tick {}, and there is no record to check a replay by; use that build", tick));
+  }
   replay_->step_through(tick_);
   if (record.empty()) return;
   if (!agrees_with(*replay_, source_.scenario(), record)) {
@@ -81,7 +86,7 @@ void TickReader::replay() {
                     tick_));
   }
   // Two models may agree in a few steps, though they would have come to another checkpoint.
-  if (!is_same_build && !excerpt_.checkpoint)
+  if (!is_this_builds(tick_) && !excerpt_.checkpoint)
     excerpt_.builds.push_back({os::build_id(), tick_ + 1, protocol::Build::Basis::verified});
 }
 

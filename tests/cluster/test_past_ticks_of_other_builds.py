@@ -30,3 +30,11 @@ def test_a_replay_from_another_builds_checkpoint_verifies_nothing(up, tmp_path, 
     assert same_model("snapshot", "--dir", folder, "--tick", kept + 1, "--out", tmp_path / "past").returncode == 0
     result = same_model("reference", "--from", tmp_path / "past")
     assert result.returncode == 0 and "computes it again, to compare" in result.stderr
+
+
+def test_no_replay_from_the_stores_crosses_a_forced_upgrade(up, tmp_path, other_model):
+    up(TINY, 2, tick_ms=0, ticks=110).finish()
+    cluster = up(TINY, 2, tick_ms=0, ticks=120, program=other_model.path, force_upgrade=True)
+    cluster.finish()
+    result = other_model("snapshot", "--stores", cluster.run_dir, "--tick", 118, "--out", tmp_path / "past")
+    assert result.returncode == 2 and "build" in result.stderr, result.stdout + result.stderr

@@ -53,6 +53,7 @@ def test_no_shapes_in_a_zip_are_passed_over(tmp_path: Path, name: str, form: str
     def zipped(archive_name: str, *patterns: str) -> str:
         with zipfile.ZipFile(tmp_path / archive_name, "w") as archive:
             archive.writestr("metadata.json", '{"title": "Fire", "type": "dataset"}')
+            archive.writestr("a.shp.iso.xml", '<?xml version="1.0"?>\n<M xmlns:gml="http://www.opengis.net/gml/3.2"/>')
             archive.writestr("notes/crews.csv", "crew,size\nPine,20\n")
             for path in (path for pattern in patterns for path in tmp_path.glob(pattern)):
                 archive.write(path, path.name)

@@ -14,7 +14,7 @@ import tomllib
 import pytest
 
 from faultlab import wire
-from faultlab.machine import LIMIT_S, crash_together, wait_until
+from faultlab.machine import LIMIT_S, crash_together, wait_until, read_proc
 from faultlab.network import HUB_ADDRESS, Namespace
 from faultlab.program import HOTSPOT, TICKGRID, json_lines
 from faultlab.recorder import Gateway
@@ -120,13 +120,24 @@ def garbage(chance):
     return chance.choice((noise, framed, huge, b"GET /" + noise + b" HTTP/1.1\r\n\r\n", b"tickgrid 1 " + noise))
 
 
+def lasting_pids(*machines):
+    """Without the forks in which a coordinator tries an input, which come and go."""
+    found = set()
+    for pid in (pid for machine in machines for pid in machine.network.pids()):
+        parent = read_proc(pid, "stat").rpartition(")")[2].split()[1:2]
+        if parent and read_proc(pid, "cmdline") not in ("", read_proc(parent[0], "cmdline")):
+            found.add(pid)
+    assert len(found) > sum(len(machine.roles) for machine in machines), "a process died"
+    return found
+
+
 @in_each_mode
 def test_garbage_at_every_port(tmp_path, mode):
     """In the clear, within TLS as a member, and after a good hello, which a listener gives away by answering."""
     with under_load(tmp_path, mode, TOGETHER) as trial, contextlib.ExitStack() as silent:
         tls = trial.member_tls()
         tls.check_hostname = False
-        chance, pids = random.Random(4), [machine.network.pids() for machine in trial.machines]
+        chance, pids = random.Random(4), lasting_pids(*trial.machines)
         version = talk((trial.leader().address, PORT + 2), tls, b"tickgrid 99999 0 0 0 control a:1\n")
         assert version.startswith(b"tickgrid ")
         hello = wire.hello_like(version, f"control {HUB_ADDRESS}:9")
@@ -142,7 +153,7 @@ def test_garbage_at_every_port(tmp_path, mode):
                         noise = bytes(random.Random(size).choices(b"0123456789abcdef :/-", k=size))
                         talk(address, tls, b" ".join(version.split()[:2]) + b" ", noise + b"\n")
                         talk(address, tls, b" ".join(version.split()[:2]) + b" ", random.Random(size).randbytes(size))
-        assert pids == [machine.network.pids() for machine in trial.machines], "a process died"
+        assert pids <= lasting_pids(*trial.machines), "a process died"
 
 
 def test_a_flood_of_connections_locks_out_no_other_address(tmp_path):
@@ -154,7 +165,7 @@ def test_a_flood_of_connections_locks_out_no_other_address(tmp_path):
         token = trial.gateways[0].headers["Authorization"]
         http = f"GET /v1/status HTTP/1.1\r\nHost: {machine.address}\r\nAuthorization: {token}\r\n\r\n", b"HTTP/1.1 200"
         link = "tickgrid 99999 0 0 0 control a:1\n", b"tickgrid "
-        pids = machine.network.pids()
+        pids = lasting_pids(machine)
         for offset, (question, answer) in {0: http, 3: link, 10: link}.items():
             address = machine.address, PORT + offset
             with trial.fault(f"{address} is flooded"), contextlib.ExitStack() as flood:
@@ -165,7 +176,7 @@ def test_a_flood_of_connections_locks_out_no_other_address(tmp_path):
                     newcomer.sendall(question.encode())
                     assert newcomer.recv(512).startswith(answer)
                 trial.goes_on()
-        assert pids == machine.network.pids(), "a process died"
+        assert pids <= lasting_pids(machine), "a process died"
 
 
 @is_outside_the_protocol
