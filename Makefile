@@ -2,7 +2,7 @@
 
 # They bundle the map page. Debian's npm would displace a Node.js from elsewhere.
 NODE_PACKAGES := $(if $(shell command -v npm),,nodejs npm)
-BUILD_PACKAGES := g++ cmake ninja-build ccache etcd-server libprotozero-dev libutfcpp-dev \
+BUILD_PACKAGES := g++ lld cmake ninja-build ccache etcd-server libprotozero-dev libutfcpp-dev \
   libboost1.81-dev libboost-json1.81-dev \
   libboost-url1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libssl-dev libtomlplusplus-dev libxxhash-dev \
   libhowardhinnant-date-dev libdeflate-dev libipsec-mb-dev liblz4-dev libstb-dev python3-gdal tzdata curl $(NODE_PACKAGES)

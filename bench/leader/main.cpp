@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "protocol/coordinator/durability/chunk_placement.hpp"
+#include "protocol/timing/heartbeats.hpp"
 
 namespace tickgrid::protocol {
 namespace {

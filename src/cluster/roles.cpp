@@ -33,6 +33,7 @@
 #include "protocol/memory/margins.hpp"
 #include "protocol/store/files.hpp"
 #include "protocol/store/store.hpp"
+#include "protocol/timing/heartbeats.hpp"
 #include "runtime/spare_memory.hpp"
 
 namespace tickgrid::cluster {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "protocol/timing.hpp"
+#include "protocol/timing/etcd.hpp"
 
 namespace tickgrid::etcd {
 

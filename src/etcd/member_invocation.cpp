@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include "protocol/timing.hpp"
+#include "protocol/timing/etcd.hpp"
 
 namespace tickgrid::etcd {
 namespace {

@@ -18,7 +18,6 @@
 #include "etcd/term_history.hpp"
 #include "os/resources.hpp"
 #include "protocol/log/log_copy.hpp"
-#include "protocol/timing.hpp"
 #include "tickgrid/settings.hpp"
 
 namespace tickgrid::etcd {

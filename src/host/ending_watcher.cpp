@@ -4,6 +4,7 @@
 
 #include "host/routed_links.hpp"
 #include "os/log.hpp"
+#include "protocol/timing/heartbeats.hpp"
 
 namespace tickgrid::host {
 

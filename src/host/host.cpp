@@ -17,6 +17,7 @@
 #include "os/failpoint.hpp"
 #include "os/log.hpp"
 #include "os/process.hpp"
+#include "protocol/timing/heartbeats.hpp"
 #include "runtime/disk_threads.hpp"
 #include "runtime/thread_pool.hpp"
 

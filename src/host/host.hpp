@@ -12,6 +12,7 @@
 #include "etcd/admin.hpp"
 #include "net/tls.hpp"
 #include "protocol/state_machine.hpp"
+#include "protocol/timing/heartbeats.hpp"
 
 namespace boost::asio {
 class io_context;

@@ -7,6 +7,7 @@
 #include "grid/large_input.hpp"
 #include "http/handlers.hpp"
 #include "http/json.hpp"
+#include "protocol/timing/clients.hpp"
 
 namespace tickgrid::http {
 namespace {

@@ -122,14 +122,20 @@ class Reader {
   explicit Reader(std::string_view bytes) : at_(bytes.data()), end_(at_ + bytes.size()) {}
 
   template <class T>
-  std::optional<T> next() {
+  bool next_into(T& value) {
     try {
-      std::optional<T> value(std::in_place);
-      read(*value);
-      return value;
+      read(value);
+      return true;
     } catch (const Malformed&) {
-      return std::nullopt;
+      return false;
     }
+  }
+
+  template <class T>
+  std::optional<T> next() {
+    std::optional<T> value(std::in_place);
+    if (!next_into(*value)) value.reset();
+    return value;
   }
 
   bool finished() const { return at_ == end_; }
@@ -256,16 +262,16 @@ std::string describe_unreadable_storage(u64 version) {
 
 EncodedMessage encode_message(Message message) {
   Writer head;
-  head.write(message);
+  head.write<MessageVariant>(message);
   Bytes* body = body_of(message);
   return {head.take(), body != nullptr ? std::move(*body) : Bytes{}};
 }
 
 std::optional<Message> decode_message(std::string_view head, Bytes body) {
   Reader reader(head);
-  std::optional<Message> message = reader.next<Message>();
-  if (!message || !reader.finished()) return std::nullopt;
-  if (Bytes* slot = body_of(*message)) {
+  Message message;
+  if (!reader.next_into<MessageVariant>(message) || !reader.finished()) return std::nullopt;
+  if (Bytes* slot = body_of(message)) {
     *slot = std::move(body);
   } else if (!body.empty()) {
     return std::nullopt;

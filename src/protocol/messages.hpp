@@ -1018,12 +1018,25 @@ struct AskEnding {
   std::string refusal_to_begin;
 };
 
-using Message = std::variant<Frame, Receipt, Report, ScheduleUpdate, WorkerHeartbeat, LoadOrder, ProfileReport,
-                             PartStored, Leave, StoreHeartbeat, Witness, ChunkAssignment, ChunkPart, ChunkAck,
-                             ChunkRequest, ChunkMissing, GatewayHeartbeat, LogUpdate, Published, Command, CommandReply,
-                             RebuildOrder, RebuildProgress, ReplayChunks, ReplayPart, Query, QueryPart, Ping, Relay,
-                             Probe, PageRequest, PageReply, CannotLead, AskEnding, Ending, RollCall, TickFinished,
-                             FrameRequest, HeadWritten, ToAggregator, HeartbeatBatch, BatchReply, FromAggregator,
-                             PartRequest, HeartbeatRequest, PieceRequest, PieceReply, Greeting, Parcel, PathProbe>;
+using MessageVariant =
+    std::variant<Frame, Receipt, Report, ScheduleUpdate, WorkerHeartbeat, LoadOrder, ProfileReport, PartStored, Leave,
+                 StoreHeartbeat, Witness, ChunkAssignment, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing,
+                 GatewayHeartbeat, LogUpdate, Published, Command, CommandReply, RebuildOrder, RebuildProgress,
+                 ReplayChunks, ReplayPart, Query, QueryPart, Ping, Relay, Probe, PageRequest, PageReply, CannotLead,
+                 AskEnding, Ending, RollCall, TickFinished, FrameRequest, HeadWritten, ToAggregator, HeartbeatBatch,
+                 BatchReply, FromAggregator, PartRequest, HeartbeatRequest, PieceRequest, PieceReply, Greeting, Parcel,
+                 PathProbe>;
+
+/// Its copy, move and destructor are out of line, since each is code for every alternative, which took half of the time
+/// to compile a file that sends one message.
+struct Message : MessageVariant {
+  using MessageVariant::MessageVariant;
+  Message();
+  Message(const Message& other);
+  Message(Message&& other) noexcept;
+  Message& operator=(const Message& other);
+  Message& operator=(Message&& other) noexcept;
+  ~Message();
+};
 
 }  // namespace tickgrid::protocol

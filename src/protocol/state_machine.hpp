@@ -11,7 +11,6 @@
 
 #include "base/job.hpp"
 #include "protocol/messages.hpp"
-#include "protocol/timing.hpp"
 
 namespace tickgrid::protocol {
 
@@ -40,7 +39,7 @@ struct Transaction {
   u32 member = 0;
 
   /// After this long, the outcome is unknown, unless the answer is still arriving.
-  Duration timeout() const { return read_all ? kEtcdReadAllTimeout : kEtcdTransactionTimeout; }
+  Duration timeout() const;
 };
 
 /// An operation on a file in a store's folder. A write replaces the file atomically, and is done when it is synced.

@@ -1,6 +1,7 @@
 #include "protocol/uplink.hpp"
 
 #include "protocol/codec.hpp"
+#include "protocol/timing/heartbeats.hpp"
 
 namespace tickgrid::protocol {
 

@@ -6,6 +6,7 @@
 
 #include "net/links/same_machine.hpp"
 #include "os/log.hpp"
+#include "protocol/timing/links.hpp"
 
 namespace tickgrid::net {
 namespace {

@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 
 #include "net/resolver.hpp"
+#include "protocol/timing/heartbeats.hpp"
 
 namespace tickgrid::net {
 namespace {

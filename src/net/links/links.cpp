@@ -6,6 +6,7 @@
 #include "base/hash.hpp"
 #include "os/build.hpp"
 #include "os/resources.hpp"
+#include "protocol/timing/links.hpp"
 
 namespace tickgrid::net {
 namespace {

@@ -8,6 +8,7 @@
 #include <boost/asio/post.hpp>
 
 #include "os/log.hpp"
+#include "protocol/timing/links.hpp"
 
 namespace tickgrid::net {
 namespace {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "net/links/common.hpp"
+#include "protocol/timing/links.hpp"
 
 namespace tickgrid::net {
 

@@ -4,6 +4,9 @@
 #include "protocol/coordinator/health/unheard_machines.hpp"
 #include "protocol/coordinator/leader.hpp"
 #include "protocol/coordinator/standby.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/leader.hpp"
+#include "protocol/timing/links.hpp"
 
 namespace tickgrid::protocol {
 namespace {

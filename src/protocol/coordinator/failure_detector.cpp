@@ -2,6 +2,9 @@
 
 #include <ranges>
 
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/storage.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 

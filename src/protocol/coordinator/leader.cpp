@@ -4,6 +4,8 @@
 
 #include "protocol/coordinator/durability/copysets.hpp"
 #include "protocol/coordinator/standby.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/leader.hpp"
 
 namespace tickgrid::protocol {
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "protocol/coordinator/leader.hpp"
+#include "protocol/timing/clients.hpp"
 
 namespace tickgrid::protocol {
 namespace {

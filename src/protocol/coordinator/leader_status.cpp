@@ -4,6 +4,7 @@
 #include "protocol/coordinator/health/stall.hpp"
 #include "protocol/coordinator/health/unheard_machines.hpp"
 #include "protocol/coordinator/leader.hpp"
+#include "protocol/timing/etcd.hpp"
 
 namespace tickgrid::protocol {
 namespace {

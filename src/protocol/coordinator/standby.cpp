@@ -4,6 +4,8 @@
 
 #include "base/hash.hpp"
 #include "protocol/coordinator/ticks/downlink.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/leader.hpp"
 
 namespace tickgrid::protocol {
 namespace {

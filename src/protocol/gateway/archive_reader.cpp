@@ -1,6 +1,7 @@
 #include "protocol/gateway/archive_reader.hpp"
 
 #include "protocol/codec.hpp"
+#include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol::gateway {
 namespace {

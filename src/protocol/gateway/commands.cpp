@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/timing/clients.hpp"
+
 namespace tickgrid::protocol::gateway {
 namespace {
 

@@ -3,6 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/hash.hpp"
+#include "protocol/timing/clients.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/leader.hpp"
+#include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol::gateway {
 namespace {

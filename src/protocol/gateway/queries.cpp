@@ -4,6 +4,7 @@
 
 #include "grid/packed_rows.hpp"
 #include "partition/neighbours.hpp"
+#include "protocol/timing/clients.hpp"
 
 namespace tickgrid::protocol::gateway {
 namespace {

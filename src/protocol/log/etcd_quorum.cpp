@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/timing/etcd.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 

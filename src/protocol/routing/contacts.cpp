@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/hash.hpp"
+#include "protocol/timing/links.hpp"
 
 namespace tickgrid::protocol::routing {
 namespace {

@@ -4,7 +4,8 @@
 #include <deque>
 
 #include "protocol/codec.hpp"
-#include "protocol/timing.hpp"
+
+#include "base/basics.hpp"
 
 namespace tickgrid::protocol::routing {
 

@@ -2,6 +2,8 @@
 
 #include "base/backoff.hpp"
 #include "base/hash.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/links.hpp"
 
 namespace tickgrid::protocol::routing {
 namespace {

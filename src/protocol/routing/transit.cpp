@@ -1,5 +1,8 @@
 #include "protocol/routing/transit.hpp"
 
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/links.hpp"
+
 namespace tickgrid::protocol::routing {
 namespace {
 

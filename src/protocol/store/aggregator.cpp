@@ -1,5 +1,7 @@
 #include "protocol/store/aggregator.hpp"
 
+#include "protocol/timing/heartbeats.hpp"
+
 namespace tickgrid::protocol::store {
 
 Aggregator::Aggregator(const std::vector<Address>& coordinators, Effects& effects) : effects_(effects) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/timing/storage.hpp"
 #include "protocol/transfer/uploader.hpp"
 
 namespace tickgrid::protocol::store {

@@ -7,6 +7,8 @@
 #include "protocol/store/aggregator.hpp"
 #include "protocol/store/essentials_copy.hpp"
 #include "protocol/store/repairer.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/leader.hpp"
 #include "protocol/uplink.hpp"
 
 namespace tickgrid::protocol {

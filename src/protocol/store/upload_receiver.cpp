@@ -1,5 +1,7 @@
 #include "protocol/store/upload_receiver.hpp"
 
+#include "protocol/timing/storage.hpp"
+
 namespace tickgrid::protocol::store {
 namespace {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.hpp"
+#include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol {
 namespace {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/timing/storage.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/timing/storage.hpp"
 #include "protocol/worker/packed_chunk.hpp"
 
 namespace tickgrid::protocol {

@@ -7,6 +7,8 @@
 #include "base/hash.hpp"
 #include "partition/neighbours.hpp"
 #include "protocol/routing/router.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/links.hpp"
 #include "protocol/tree.hpp"
 
 namespace tickgrid::protocol {

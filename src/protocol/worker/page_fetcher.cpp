@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "grid/shard_stepper.hpp"
+#include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol {
 namespace {

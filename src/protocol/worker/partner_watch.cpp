@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/timing/recovery.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 

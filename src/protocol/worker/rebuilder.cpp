@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "protocol/lost_link.hpp"
+#include "protocol/timing/links.hpp"
+#include "protocol/timing/recovery.hpp"
 
 namespace tickgrid::protocol {
 namespace {

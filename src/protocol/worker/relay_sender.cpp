@@ -2,6 +2,7 @@
 
 #include "base/backoff.hpp"
 #include "base/hash.hpp"
+#include "protocol/timing/links.hpp"
 
 namespace tickgrid::protocol {
 namespace {

@@ -6,6 +6,7 @@
 #include "protocol/codec.hpp"
 #include "protocol/routing/path_probe.hpp"
 #include "protocol/routing/router.hpp"
+#include "protocol/timing/heartbeats.hpp"
 #include "protocol/worker/link_warmer.hpp"
 #include "protocol/worker/page_mirror.hpp"
 #include "protocol/worker/rebuilder.hpp"

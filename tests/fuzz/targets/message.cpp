@@ -9,7 +9,7 @@ namespace tickgrid::fuzz {
 std::vector<std::string> seeds() {
   std::vector<std::string> heads;
   const auto add = [&](auto message) { heads.push_back(protocol::encode_message(std::move(message)).head); };
-  boost::mp11::mp_for_each<protocol::Message>(add);
+  boost::mp11::mp_for_each<protocol::MessageVariant>(add);
   add(protocol::LogUpdate{.image = protocol::RunImage{}, .entries = {protocol::Entry{}}});
   add(protocol::ScheduleUpdate{.pace = protocol::Pace{}});
   heads.emplace_back(protocol::encode_delta(

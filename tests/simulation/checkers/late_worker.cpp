@@ -1,6 +1,8 @@
 #include "checkers/late_worker.hpp"
 
 #include "checkers/promise.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/storage.hpp"
 #include "world/describe.hpp"
 
 namespace tickgrid::sim {

@@ -1,6 +1,7 @@
 #include "checkers/reach.hpp"
 
 #include "checkers/promise.hpp"
+#include "protocol/timing/heartbeats.hpp"
 
 namespace tickgrid::sim {
 

@@ -2,6 +2,8 @@
 // simulated.
 #include <gmock/gmock.h>
 
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/recovery.hpp"
 #include "scenarios/watched_run.hpp"
 #include "test_model.hpp"
 

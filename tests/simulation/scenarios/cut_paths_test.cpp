@@ -1,6 +1,7 @@
 // Whole simulated clusters in which paths between workers stay cut.
 #include <gtest/gtest.h>
 
+#include "protocol/timing/links.hpp"
 #include "scenarios/capped_run.hpp"
 
 namespace tickgrid::sim {

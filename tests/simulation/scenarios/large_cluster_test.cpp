@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "control_plane.hpp"
+#include "protocol/timing/heartbeats.hpp"
 #include "scenarios/watched_run.hpp"
 
 namespace tickgrid::sim {

@@ -3,6 +3,7 @@
 
 #include "cluster/node_machine.hpp"
 #include "http/views.hpp"
+#include "protocol/timing/heartbeats.hpp"
 #include "scenarios/watched_run.hpp"
 
 namespace tickgrid::sim {

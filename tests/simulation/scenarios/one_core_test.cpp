@@ -2,6 +2,7 @@
 // simulated.
 #include <gmock/gmock.h>
 
+#include "protocol/timing/links.hpp"
 #include "scenarios/watched_run.hpp"
 
 namespace tickgrid::sim {

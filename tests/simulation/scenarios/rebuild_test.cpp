@@ -2,6 +2,8 @@
 // as the checkers know, so a rollback fails them unless the test allows it.
 #include <gmock/gmock.h>
 
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/links.hpp"
 #include "protocol/tree.hpp"
 #include "scenarios/watched_run.hpp"
 

@@ -2,6 +2,7 @@
 // calm as far as the checkers know, so a rollback fails them unless the test allows it.
 #include <gmock/gmock.h>
 
+#include "protocol/timing/heartbeats.hpp"
 #include "scenarios/watched_run.hpp"
 
 namespace tickgrid::sim {

@@ -1,6 +1,7 @@
 // Whole simulated clusters that rebuild lost shards, in which an idle worker is behind a slow link.
 #include <gmock/gmock.h>
 
+#include "protocol/timing/recovery.hpp"
 #include "scenarios/capped_run.hpp"
 
 namespace tickgrid::sim {

@@ -3,6 +3,9 @@
 
 #include <ranges>
 
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/leader.hpp"
+#include "protocol/timing/links.hpp"
 #include "scenarios/watched_run.hpp"
 
 namespace tickgrid::sim {

@@ -1,6 +1,7 @@
 #include "world/etcd.hpp"
 
 #include "protocol/log/log_copy.hpp"
+#include "protocol/timing/etcd.hpp"
 
 namespace tickgrid::sim {
 namespace {

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/hash.hpp"
-#include "protocol/timing.hpp"
+#include "protocol/timing/links.hpp"
 
 namespace tickgrid::sim {
 

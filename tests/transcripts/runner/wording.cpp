@@ -197,7 +197,7 @@ class Writer {
 const Words& kinds() {
   static const Words all = [] {
     Words kinds{"Poll", "Claim", "Touch", "Answer", "Write", "Read", "Remove", "Job", "LinkBroken", "Tick", "Status"};
-    add_kinds(kinds, std::type_identity<Message>{});
+    add_kinds(kinds, std::type_identity<MessageVariant>{});
     add_kinds(kinds, std::type_identity<ScheduleChange>{});
     add_kinds(kinds, std::type_identity<MetadataChange>{});
     add_kinds(kinds, std::type_identity<Command::Action>{});

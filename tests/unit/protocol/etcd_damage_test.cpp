@@ -4,6 +4,7 @@
 #include "protocol/log/etcd_quorum.hpp"
 #include "protocol/log/etcd_scrub.hpp"
 #include "protocol/log/stored_log.hpp"
+#include "protocol/timing/etcd.hpp"
 
 namespace tickgrid::protocol {
 namespace {

@@ -3,6 +3,7 @@
 
 #include "bundled.hpp"
 #include "protocol/coordinator/durability/checkpoints.hpp"
+#include "protocol/timing/links.hpp"
 #include "protocol/worker/checkpoint_writer.hpp"
 #include "protocol/worker/frame_receiver.hpp"
 #include "protocol/worker/link_warmer.hpp"

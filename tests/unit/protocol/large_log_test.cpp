@@ -5,6 +5,7 @@
 #include "bundled.hpp"
 #include "cluster.hpp"
 #include "protocol/codec.hpp"
+#include "protocol/timing/leader.hpp"
 
 namespace tickgrid::sim {
 namespace {

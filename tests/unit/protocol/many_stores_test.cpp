@@ -6,6 +6,8 @@
 #include "protocol/coordinator/durability/checkpoints.hpp"
 #include "protocol/coordinator/durability/chunk_placement.hpp"
 #include "protocol/coordinator/durability/copysets.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/leader.hpp"
 
 namespace tickgrid::protocol {
 namespace {

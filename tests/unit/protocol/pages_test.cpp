@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "protocol/timing/storage.hpp"
 #include "protocol/worker/page_fetcher.hpp"
 #include "protocol/worker/page_mirror.hpp"
 #include "tickgrid/random.hpp"

@@ -6,6 +6,8 @@
 
 #include <set>
 
+#include "protocol/timing/links.hpp"
+
 namespace tickgrid::protocol::routing {
 namespace {
 

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "protocol/timing/leader.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 

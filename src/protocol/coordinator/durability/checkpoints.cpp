@@ -5,6 +5,7 @@
 #include "base/backoff.hpp"
 #include "base/hash.hpp"
 #include "protocol/coordinator/durability/retention.hpp"
+#include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol {
 namespace {

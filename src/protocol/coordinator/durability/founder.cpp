@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/coordinator/durability/retention.hpp"
+#include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol {
 namespace {

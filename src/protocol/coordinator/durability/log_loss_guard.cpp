@@ -1,6 +1,8 @@
 #include "protocol/coordinator/durability/log_loss_guard.hpp"
 
 #include "base/hash.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/leader.hpp"
 
 namespace tickgrid::protocol {
 namespace {

@@ -3,6 +3,8 @@
 #include <ranges>
 
 #include "base/backoff.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/links.hpp"
 #include "protocol/transfer/bulk_window.hpp"
 
 namespace tickgrid::protocol {

@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "partition/speed_estimator.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol {
 namespace {

@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "protocol/timing.hpp"
+#include "base/basics.hpp"
 
 namespace tickgrid::protocol {
 

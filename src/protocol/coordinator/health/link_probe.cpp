@@ -1,5 +1,8 @@
 #include "protocol/coordinator/health/link_probe.hpp"
 
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/links.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 

@@ -1,6 +1,7 @@
 #include "protocol/coordinator/health/path_tests.hpp"
 
 #include "protocol/routing/path_probe.hpp"
+#include "protocol/timing/heartbeats.hpp"
 
 namespace tickgrid::protocol {
 namespace {

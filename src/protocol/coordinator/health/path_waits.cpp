@@ -4,6 +4,7 @@
 
 #include "base/backoff.hpp"
 #include "partition/speed_estimator.hpp"
+#include "protocol/timing/heartbeats.hpp"
 
 namespace tickgrid::protocol {
 namespace {

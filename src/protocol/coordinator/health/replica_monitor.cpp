@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/recovery.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 

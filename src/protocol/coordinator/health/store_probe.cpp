@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "base/hash.hpp"
+#include "protocol/timing/storage.hpp"
 #include "protocol/transfer/bulk_window.hpp"
 
 namespace tickgrid::protocol {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/recovery.hpp"
 #include "protocol/tree.hpp"
 
 namespace tickgrid::protocol {

@@ -5,6 +5,7 @@
 #include "protocol/coordinator/health/replica_monitor.hpp"
 #include "protocol/coordinator/recovery/pairing.hpp"
 #include "protocol/memory/margins.hpp"
+#include "protocol/timing/recovery.hpp"
 
 namespace tickgrid::protocol {
 namespace {

@@ -6,6 +6,8 @@
 
 #include "protocol/coordinator/recovery/load_order.hpp"
 #include "protocol/lost_link.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/recovery.hpp"
 
 namespace tickgrid::protocol {
 namespace {

@@ -11,6 +11,8 @@
 #include "protocol/coordinator/recovery/pairing.hpp"
 #include "protocol/memory/budget.hpp"
 #include "protocol/memory/margins.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/recovery.hpp"
 
 namespace tickgrid::protocol {
 namespace {

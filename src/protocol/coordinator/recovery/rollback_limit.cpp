@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/backoff.hpp"
+#include "protocol/timing/recovery.hpp"
 
 namespace tickgrid::protocol {
 namespace {

@@ -3,6 +3,7 @@
 #include "base/hash.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/routing/router.hpp"
+#include "protocol/timing/heartbeats.hpp"
 
 namespace tickgrid::protocol {
 namespace {

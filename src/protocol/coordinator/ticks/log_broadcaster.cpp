@@ -1,6 +1,7 @@
 #include "protocol/coordinator/ticks/log_broadcaster.hpp"
 
 #include "protocol/codec.hpp"
+#include "protocol/timing/heartbeats.hpp"
 #include "protocol/tree.hpp"
 
 namespace tickgrid::protocol {

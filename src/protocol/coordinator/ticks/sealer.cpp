@@ -7,6 +7,7 @@
 #include "protocol/coordinator/recovery/pairing.hpp"
 #include "protocol/memory/margins.hpp"
 #include "protocol/routing/router.hpp"
+#include "protocol/timing/leader.hpp"
 
 namespace tickgrid::protocol {
 namespace {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/timing/heartbeats.hpp"
+
 namespace tickgrid::protocol::store {
 namespace {
 

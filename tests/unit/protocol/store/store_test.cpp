@@ -2,6 +2,8 @@
 
 #include "fixtures.hpp"
 #include "protocol/essentials.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/storage.hpp"
 
 namespace tickgrid::store_test {
 namespace {

@@ -1,3 +1,4 @@
+#include "protocol/timing/storage.hpp"
 #include "protocol/transfer/fetcher.hpp"
 #include "unit/protocol/store/fixtures.hpp"
 
