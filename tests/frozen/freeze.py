@@ -28,10 +28,27 @@ FIRE_INPUTS = [
     {"kind": "firebreak", "line": [[160, 60], [170, 250]], "width_m": 20},
     {"kind": "wind", "speed_m_s": 3, "from_deg": 315},
 ]
+CROWN_FIRE_INPUTS = [
+    {"kind": "wind", "speed_m_s": 11, "from_deg": 270},
+    {"kind": "observed", "perimeter": [[[60, 190], [75, 190], [75, 205], [60, 205]]]},
+    {"kind": "ignite", "x": 80, "y": 230, "radius_m": 60},
+]
 
 
 def storage_version():
     return int(re.search(r"storage format (\d+)", tickgrid("--version").stdout)[1])
+
+
+def crown_fire(folder):
+    """It has embers in flight, smoke and named places, and its weather has run out."""
+    canopy = dict(canopy_cover_pct=60, canopy_height_m=18, canopy_base_height_m=1, canopy_bulk_density_kg_m3=0.2)
+    (folder / "weather.csv").write_text("".join(WEATHER.splitlines(keepends=True)[:3]))
+    settings = dict(
+        landscape=dict(generate="uniform", fuel=165, side_m=30_000, **canopy),
+        ignitions=[dict(x=40, y=200, radius_m=300)],
+        places=[dict(name="Near", x=78, y=200), dict(name="Far", x=150, y=215)],
+    )
+    return write_scenario(folder, 10_000, weather="weather.csv", cell_m=30, tick_s=20, **settings)
 
 
 def scenario_and_inputs(model, folder):
@@ -43,6 +60,8 @@ def scenario_and_inputs(model, folder):
         land = Landscape(folder)
         (folder / "weather.csv").write_text(WEATHER)
         return land.scenario(land.layers(), ticks=ENDLESS, weather="weather.csv", tick_s=2), FIRE_INPUTS
+    if model == "wildfire_crowns":
+        return crown_fire(folder), CROWN_FIRE_INPUTS
     assert model == "wildfire_long_ticks"
     settings = dict(landscape=dict(generate="uniform", fuel=102, side_m=6000), ignitions=[dict(x=300, y=300)])
     return write_scenario(folder, 10_000, weather=CALM | dict(wind_m_s=2), cell_m=5, tick_s=60, **settings), FIRE_INPUTS
@@ -107,7 +126,7 @@ def freeze(name, folder, sources, at_end):
             return cluster.up.wait()
         return cluster.finish() if launcher == "up" else cluster.await_exit()
 
-    cluster, told = play(start, order, folder, inputs, ending, model != "wildfire_long_ticks")
+    cluster, told = play(start, order, folder, inputs, ending, model in ("hotspot", "wildfire"))
     if ending == "terminated":
         for supervisor in [cluster.up] if launcher == "up" else cluster.nodes.values():
             supervisor.terminate()
