@@ -230,7 +230,8 @@ Flames Behaviour::flames(Vector at, Vector direction, Milliseconds at_ms) {
                                                  : options_.cell_m * 1000 / fire.ellipse.front_crossing_ms(direction);
   if (fire.ground.has_crowns()) {
     const Crowns crowns(fire.ground, options_.foliar_moisture_pct, fire.heat_kj_m2);
-    if (crowns.catch_from(front_m_s)) return crowns.flames(front_m_s, head().surface_m_s);
+    const bool is_finneys = options_.crown_fire == Options::CrownFire::finney;
+    if (crowns.catch_from(front_m_s)) return crowns.flames(front_m_s, is_finneys ? head().surface_m_s : front_m_s);
   }
   return {front_m_s, fire.heat_kj_m2 * front_m_s, FireType::surface};
 }
@@ -274,7 +275,8 @@ const Behaviour::Stand& Behaviour::stand(Plot plot, bool is_of_crowns, Milliseco
   const FuelBed& bed = fuel_bed(ground.fuel, weather.moisture_pct, period);
   const Vector wind_ft_min =
       weather.wind_m_s * (is_of_crowns ? in_crowns_ft_min(options_) : midflame_ft_min(options_, ground));
-  return found = {key, plot.zone, bed, wind_ft_min, bed.wind_factor(length(wind_ft_min))};
+  const CrownWeather above{length(weather.wind_m_s) * options_.wind_to_20ft, weather.moisture_pct[kDead1h]};
+  return found = {key, plot.zone, bed, wind_ft_min, bed.wind_factor(length(wind_ft_min)), above};
 }
 
 Spread Behaviour::spread_in(const Stand& level, Ground ground) const {
@@ -289,8 +291,12 @@ Behaviour::Head Behaviour::head_of(Plot plot, Milliseconds period_ms) {
   Head head{surface, surface.head_m_s(), heat_kj_m2(level.bed.value())};
   if (!plot.ground.has_crowns()) return head;
   const Crowns crowns(plot.ground, options_.foliar_moisture_pct, head.heat_kj_m2);
-  if (crowns.catch_from(head.surface_m_s))
-    head.spread = crowns.spread(surface, spread_in(stand(plot, true, period_ms), plot.ground));
+  if (!crowns.catch_from(head.surface_m_s)) return head;
+  const Stand& of_crowns = stand(plot, true, period_ms);
+  const Spread in_crown_fuel = spread_in(of_crowns, plot.ground);
+  head.spread = options_.crown_fire == Options::CrownFire::cruz
+                    ? crowns.spread_by_cruz(surface, in_crown_fuel, of_crowns.above)
+                    : crowns.spread_by_finney(surface, in_crown_fuel);
   return head;
 }
 

@@ -117,6 +117,7 @@ class Behaviour {
     std::optional<FuelBed> bed;
     Vector wind_ft_min;
     double wind_factor = 0;
+    CrownWeather above;
   };
 
   struct Head {

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "wildfire/speed_limit.hpp"
-
 namespace tickgrid::models::fire {
 namespace {
 
@@ -31,12 +29,15 @@ double rise_s(double flame_m) {
 Shower::Shower(const Options& options, double intensity_kw_m, double flame_m, const Conditions& weather)
     : options_(options.embers),
       downwind_(weather.wind_m_s * (1 / length(weather.wind_m_s))),
+      widening_(maths::sin_degrees(options_.crosswind_deg) / maths::cos_degrees(options_.crosswind_deg)),
       chance_(chance_of_ignition(weather.moisture_pct[kDead1h])),
-      delay_s_(2 * rise_s(flame_m) + std::max(options_.delay_s, SpeedLimit::kTicksOfEmber * options.tick_s())) {
+      delay_s_(2 * rise_s(flame_m) + std::max(options_.delay_s, options.tick_s())) {
   const double carried = maths::pow(length(weather.wind_m_s) * options.wind_to_20ft, kWindExponent);
   const double mean_m = options_.distance_m * maths::pow(intensity_kw_m, kIntensityExponent) * carried;
-  options_.crosswind_m *= std::min(1.0, carried);
-  const double variance = maths::log(1 + kVarianceOverMean_m / mean_m);
+  // Under 1 m/s the whole shower shrinks with the wind. Its tail would otherwise fly far in the faintest breath.
+  const double shrunk = std::min(1.0, carried);
+  options_.crosswind_m *= shrunk;
+  const double variance = maths::log(1 + kVarianceOverMean_m * shrunk / mean_m);
   mean_ = maths::log(mean_m) - variance / 2;
   deviation_ = std::sqrt(variance);
 }
@@ -45,7 +46,8 @@ std::optional<Vector> Shower::throw_one(Random& random) const {
   const double luck = random.uniform();
   const double radius = std::sqrt(std::max(0.0, -2 * maths::log(1 - random.uniform())));
   const Vector normal = heading(360 * random.uniform()) * radius;  // Box and Muller's pair
-  const Vector flight_m{maths::exp(mean_ + deviation_ * normal.x), options_.crosswind_m * normal.y};
+  const double downwind_m = maths::exp(mean_ + deviation_ * normal.x);
+  const Vector flight_m{downwind_m, (options_.crosswind_m + widening_ * downwind_m) * normal.y};
   const double distance_m = length(flight_m);
   if (distance_m > options_.farthest_m || luck >= chance_ * maths::exp(-distance_m / options_.decay_m))
     return std::nullopt;

@@ -1,6 +1,7 @@
 // Spotting, as GridFire and Pyretechnics have it (journal/spotting.md). Embers fly a lognormal distance downwind, with
-// ELMFIRE's mean and variance, and a normal one across the wind. After Perryman and others (2013) they may burn out on
-// the way, light the fuel with Schroeder's (1969) probability, and take a while to grow into a fire that spreads.
+// ELMFIRE's mean and variance, and a normal one across the wind, which widens as they fly. After Perryman and others
+// (2013) they may burn out on the way, light the fuel with Schroeder's (1969) probability, and take a while to grow
+// into a fire that spreads.
 #pragma once
 
 #include <optional>
@@ -28,6 +29,7 @@ class Shower {
   /// Of the logarithm of the distance downwind.
   double mean_ = 0;
   double deviation_ = 0;
+  double widening_;  ///< of the deviation across the wind, for each metre downwind
   double chance_;
   double delay_s_;
 };

@@ -223,14 +223,15 @@ def overview_of(ground, elevation):
 
 
 def steepest_of(ground):
-    """[fuel, slope in degrees] for each fuel that burns, and for the steepest plot that has crowns, with their density.
+    """[fuel, slope in degrees] for each fuel that burns, and for the steepest plot that has crowns.
 
-    The model limits the length of a tick by them.
+    That one also has its crowns' density, and the greatest anywhere. The model limits the length of a tick by them.
     """
     codes = np.flatnonzero(np.bincount(ground["fuel"].ravel()))
     steepest = [[int(code), int(ground["slope"][ground["fuel"] == code].max())] for code in codes[burnable(codes)]]
     if len(crowned := ground[ground["density"] > 0]):
         steepest.append([int(crowned[crowned["slope"].argmax()][key]) for key in ("fuel", "slope", "density")])
+        steepest[-1].append(int(crowned["density"].max()))
     return steepest
 
 

@@ -176,7 +176,9 @@ std::vector<Ground> read_steepest(const Settings& facts, const Overview& overvie
     for (const Settings& steepest : listed->list()) {
       const std::vector<Settings> pair = steepest.list();
       grounds.push_back({std::uint8_t(pair.at(0).integer(1, 255)), std::uint8_t(pair.at(1).integer(0, 80))});
-      if (pair.size() > 2) grounds.back().canopy_density_kg_100m3 = std::uint8_t(pair[2].integer(1, 255));
+      // An earlier build's import does not say how dense the densest crowns are.
+      if (pair.size() > 2)
+        grounds.back().canopy_density_kg_100m3 = pair.size() > 3 ? std::uint8_t(pair[3].integer(1, 255)) : UINT8_MAX;
     }
   } else {
     for (const std::uint8_t fuel : std::set(overview.fuel.begin(), overview.fuel.end())) grounds.push_back({fuel});

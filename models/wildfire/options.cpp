@@ -15,6 +15,8 @@ void read_embers(const Settings& table, Options::Embers& embers) {
   read_if_present(table, "least_flame_m", embers.least_flame_m, 0, 100);
   read_if_present(table, "distance_m", embers.distance_m, 0.01, 100);
   read_if_present(table, "crosswind_m", embers.crosswind_m, 0, 1000);
+  if (table.find("crosswind_m")) embers.crosswind_deg = 0;
+  read_if_present(table, "crosswind_deg", embers.crosswind_deg, 0, 45);
   read_if_present(table, "decay_m", embers.decay_m, 1, 1e12);
   read_if_present(table, "farthest_m", embers.farthest_m, 0, 10'000);
   read_if_present(table, "delay_s", embers.delay_s, 0, 7200);
@@ -26,6 +28,16 @@ void read_smoke(const Settings& table, Options::Smoke& smoke) {
   read_if_present(table, "diffusivity_m2_s", smoke.diffusivity_m2_s, 0, 10'000);
   read_if_present(table, "half_life_s", smoke.half_life_s, 1, 1e12);
   read_if_present(table, "threshold_ug_m3", smoke.threshold_ug_m3, 1, 10'000);
+}
+
+Options::CrownFire read_crown_fire(const Settings& table, bool wind_is_midflame) {
+  using enum Options::CrownFire;
+  const auto method = table.find("crown_fire");
+  if (!method) return wind_is_midflame ? finney : cruz;
+  if (method->text() == "finney") return finney;
+  if (method->text() != "cruz") method->refuse(R"(must be "cruz" or "finney")");
+  if (wind_is_midflame) method->refuse(R"(needs the wind above the trees; give it at 20 ft or 10 m, or set "finney")");
+  return cruz;
 }
 
 }  // namespace
@@ -58,6 +70,7 @@ Options::Options(const Setup& setup, double ground_m) {
   }
   if (const auto limit = table.find("wind_limit")) wind_limit = limit->flag();
   read_if_present(table, "foliar_moisture_pct", foliar_moisture_pct, 30, 300);
+  crown_fire = read_crown_fire(table, wind_is_midflame);
   if (const auto found = table.find("embers")) read_embers(*found, embers);
   if (const auto found = table.find("smoke")) read_smoke(*found, smoke);
 }

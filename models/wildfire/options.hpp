@@ -41,16 +41,23 @@ struct Options {
   bool wind_limit = false;
 
   double foliar_moisture_pct = 100;
+  /// Finney's gains agreement with FlamMap, but is several times slower than real crown fires (journal/real-fires.md).
+  /// Choose it to compare with that program. It is the default under a midflame wind, which Cruz's cannot use.
+  enum class CrownFire : std::uint8_t { cruz, finney } crown_fire = CrownFire::cruz;
 
-  /// journal/spotting.md says where each comes from.
+  /// journal/spotting.md and real-fires.md say where each comes from.
   struct Embers {
     double per_hectare = 50;
     double least_flame_m = 2;
     double distance_m = 10;  ///< the mean, at 1 kW/m and 1 m/s
-    double crosswind_m = 100;
+    /// The deviation across the wind is this, and what the angle makes of the flight downwind.
+    double crosswind_m = 0;
+    double crosswind_deg = 10;  ///< that of a neutral wind's direction: Pasquill's class D
     double decay_m = 700;
     double farthest_m = 3000;
-    double delay_s = 1200;
+    /// A point fire accelerates at 0.115 a minute, and so falls this far behind one that starts at its full speed:
+    /// Forestry Canada (1992), equations 71 and 72.
+    double delay_s = 522;
   } embers;
 
   struct Smoke {

@@ -50,7 +50,6 @@ SpeedLimit::SpeedLimit(const Setup& setup, const Options& options, const Landsca
                     kTileSide * options.cell_m),
       strongest_live_wind_m_s_(weather.strongest_wind_m_s()) {
   std::erase_if(grounds_, [](Ground ground) { return find_fuel_model(ground.fuel) == nullptr; });
-  if (!has_time_for_embers()) strongest_live_wind_m_s_ = 0;
   if (has_one_tile_) {
     check_time_for_embers(setup.settings["tick_s"], weather);
     return;
@@ -73,16 +72,17 @@ SpeedLimit::SpeedLimit(const Setup& setup, const Options& options, const Landsca
   most_steps_in_tick_ = std::min(options.tick_ms / step_ms(most_m_s) + 1, Halo::kWidth);
 }
 
-bool SpeedLimit::has_time_for_embers() const {
-  return options_.embers.per_hectare == 0 || options_.embers.delay_s >= kTicksOfEmber * options_.tick_s();
-}
-
-void SpeedLimit::check_time_for_embers(const Settings& tick_s, const Weather& weather) const {
+void SpeedLimit::check_time_for_embers(const Settings& tick_s, const Weather& weather) {
+  if (options_.embers.per_hectare == 0 || options_.embers.delay_s >= options_.tick_s()) return;
   const auto blows = [&](const Period& period) { return weather.extremes(period).wind_m_s > 0; };
-  if (has_time_for_embers() || std::ranges::none_of(weather.forecast(), blows)) return;
-  tick_s.refuse_if_new("a spot fire must take at least two ticks to start; " +
-                       lower_tick_to(1000 * options_.embers.delay_s / kTicksOfEmber) +
-                       ", raise embers.delay_s, or set embers.per_hectare = 0");
+  if (std::ranges::any_of(weather.forecast(), blows)) {
+    tick_s.refuse_if_new("a spot fire must take at least a tick to start; " +
+                         lower_tick_to(1000 * options_.embers.delay_s) +
+                         ", raise embers.delay_s, or set embers.per_hectare = 0");
+  } else {
+    may_have_wind_ = false;
+    strongest_live_wind_m_s_ = 0;
+  }
 }
 
 void SpeedLimit::lower_live_wind_for(const ByClass& moisture_pct) {
@@ -97,7 +97,7 @@ bool SpeedLimit::can_follow(const ByClass& moisture_pct, double wind_m_s) const 
 void SpeedLimit::admit_news(const std::map<Milliseconds, Reading>& news, double live_m_s, const Settings& text) {
   for (const auto& [start_ms, reading] : news) {
     const double wind_m_s = std::max(reading.wind.speed_m_s, live_m_s);
-    if (can_follow(reading.moisture_pct, wind_m_s) && (wind_m_s == 0 || has_time_for_embers())) continue;
+    if (can_follow(reading.moisture_pct, wind_m_s) && (wind_m_s == 0 || may_have_wind_)) continue;
     std::ostringstream mend;
     mend << "its weather at " << start_ms / 3'600'000.0 << " hours after the start"
          << " could drive the fire further in a tick than the model can follow; "
@@ -171,8 +171,13 @@ SpeedLimit::Fastest SpeedLimit::fastest(const ByClass& moisture_pct, double wind
       return head_m_s(options_, ground, FuelBed(*find_fuel_model(fuel), moisture_pct), {wind_m_s * ft_min, 0});
     };
     const double surface_m_s = speed_m_s(ground.fuel, midflame_ft_min(options_, ground));
-    const double crowns_m_s = ground.has_crowns() ? speed_m_s(Crowns::kFuel, in_crowns_ft_min(options_)) : 0;
-    worst = std::ranges::max(worst, {ground, std::max(surface_m_s, Crowns::kSpeedUp * crowns_m_s)}, {},
+    const auto crowns_m_s = [&] {
+      const CrownWeather above{wind_m_s * options_.wind_to_20ft, moisture_pct[kDead1h]};
+      return options_.crown_fire == Options::CrownFire::cruz
+                 ? above.active_fire_m_s(ground.canopy_density_kg_100m3 / 100.0)
+                 : Crowns::kSpeedUp * speed_m_s(Crowns::kFuel, in_crowns_ft_min(options_));
+    };
+    worst = std::ranges::max(worst, {ground, std::max(surface_m_s, ground.has_crowns() ? crowns_m_s() : 0)}, {},
                              &Fastest::speed_m_s);
   }
   return worst;

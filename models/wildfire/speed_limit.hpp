@@ -2,6 +2,9 @@
 // and the weather, and never from the tick. A tick is refused if the top speed crosses more than a halo in it. So each
 // tile knows of all that can reach it in a tick, and every tick that is accepted gives the same fire
 // (journal/top-speed.md).
+//
+// Embers outrun the top speed, but take at least a tick to start a fire, in which they reach any tile and the halos
+// around it. A run whose tick is longer than their delay can have no wind, unless an earlier release began it in one.
 #pragma once
 
 #include <unordered_map>
@@ -14,11 +17,6 @@ namespace tickgrid::models::fire {
 
 class SpeedLimit {
  public:
-  /// Embers outrun the top speed, but take at least so many ticks to start a fire: one takes them to any tile, and one
-  /// brings the reports from around that. A run with a longer tick can have no wind, unless an earlier release began
-  /// it.
-  static constexpr int kTicksOfEmber = 2;
-
   /// Refuses `tick_s` if it is too long for the forecast.
   SpeedLimit(const Setup& setup, const Options& options, const Landscape& landscape, const Weather& weather);
 
@@ -46,8 +44,7 @@ class SpeedLimit {
   Fastest fastest(const ByClass& moisture_pct, double wind_m_s) const;
   Milliseconds step_ms(double fire_m_s) const;
   Milliseconds longest_tick_ms(double fire_m_s) const;
-  bool has_time_for_embers() const;
-  void check_time_for_embers(const Settings& tick_s, const Weather& weather) const;
+  void check_time_for_embers(const Settings& tick_s, const Weather& weather);
   void lower_live_wind_for(const ByClass& moisture_pct);
   bool can_follow(const ByClass& moisture_pct, double wind_m_s) const;
   Milliseconds latest_end_ms(const Weather& weather, Tick ticks) const;
@@ -56,6 +53,7 @@ class SpeedLimit {
   Options options_;
   std::vector<Ground> grounds_;
   bool has_one_tile_;  ///< which no fire can outrun
+  bool may_have_wind_ = true;
   double strongest_live_wind_m_s_;
   std::uint32_t most_steps_in_tick_ = Halo::kWidth;
   std::unordered_map<Milliseconds, Milliseconds> steps_ms_;  ///< by the periods' starts

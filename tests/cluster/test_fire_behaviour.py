@@ -31,7 +31,7 @@ def test_crown_fire_in_worcester_is_flammaps(tmp_path):
     layers = {key: str(data_folder() / "worcester_vt" / f"{name}.tif") for key, name in names.items()}
     rows = [{"line": [[0, row + 0.5], [549, row + 0.5]]} for row in range(613)]
     settings = dict(landscape=layers, weather=FLAMMAPS_WEATHER, foliar_moisture_pct=120, ignitions=rows, tick_s=1)
-    ours = exported(tmp_path, "--scenario", write_scenario(tmp_path, 1, **settings))
+    ours = exported(tmp_path, "--scenario", write_scenario(tmp_path, 1, crown_fire="finney", **settings))
     types = worcester("flammap/fire_type")
     burns = (types >= 1) & (types <= 3)
     assert np.bincount(types[burns].astype(int)).tolist() == [0, 220_846, 1518, 7]
@@ -320,8 +320,10 @@ def in_chaparral(folder: Path, wind_m_s: float, **more: object) -> Path:
 
 
 def test_a_breath_of_wind_spreads_embers_little_further_than_a_calm(tmp_path: Path) -> None:
+    """Even a breath narrows the fire's own ellipse, so the least that it may burn is what it does with no embers."""
     calm, breath = (np.count_nonzero(arrivals(in_chaparral(tmp_path, wind))) for wind in (0, 0.001))
-    assert calm <= breath < 1.1 * calm
+    bare = np.count_nonzero(arrivals(in_chaparral(tmp_path, 0.001, embers=dict(per_hectare=0))))
+    assert 0.95 * calm < bare <= breath < 1.1 * min(bare, calm)
 
 
 def test_the_same_wind_carries_smoke_alike_at_whatever_height_it_is_given(tmp_path: Path) -> None:

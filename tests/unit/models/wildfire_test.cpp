@@ -290,13 +290,14 @@ TEST(Wildfire, AnIgnitionTakesItsGroundOnlyAtItsOwnTimeWithinATick) {
 
 /// Eight minutes in which all is drawn at random: the forecast, late ignitions, and live inputs on each minute. Its
 /// strongest wind is the strongest that ticks of a minute allow.
-std::map<Place, float> arrivals_of_eventful_fire_s(std::uint32_t seed, int tick_s) {
+std::map<Place, float> arrivals_of_eventful_fire_s(std::uint32_t seed, int tick_s, int delay_s = 120) {
   Random random(seed, {}, 0);
   const auto draw = [&](double least, double most) { return least + (most - least) * random.uniform(); };
   const auto place = [&] { return Vector{draw(950, 1100), draw(950, 1100)}; };
   const auto wind = [&] { return Wind{std::min(draw(0, 14), 7.4), draw(200, 300)}; };
   Plan plan{.tick_s = double(tick_s),
-            .more = "smoke.g_per_kg = 0\nembers = { per_hectare = 3, farthest_m = 2000, delay_s = 120 }",
+            .more = fmt::format("smoke.g_per_kg = 0\nembers = {{ per_hectare = 3, farthest_m = 2000, delay_s = {} }}",
+                                delay_s),
             .weather_csv = kCsvHeadings};
   for (int at_s = 0; at_s < 480; at_s += int(draw(1, seed % 2 == 0 ? 30 : 200))) {
     const auto [speed_m_s, from_deg] = wind();
@@ -330,6 +331,11 @@ TEST(Wildfire, NoMixtureOfWeatherEmbersAndInputsMakesArrivalsDependOnTheTick) {
     EXPECT_GT(expected.size(), 100) << seed;
     EXPECT_TRUE(arrivals_of_eventful_fire_s(seed, 60) == expected) << seed;
   }
+}
+
+TEST(Wildfire, NorDoEmbersWhoseDelayIsOneTick) {
+  for (std::uint32_t seed = 0; seed < 6; ++seed)
+    EXPECT_TRUE(arrivals_of_eventful_fire_s(seed, 60, 60) == arrivals_of_eventful_fire_s(seed, 4, 60)) << seed;
 }
 
 TEST(Wildfire, ALateFireAtTheCornerOfATileDoesNotDependOnTheTick) {
@@ -615,7 +621,8 @@ TEST(Wildfire, OnlyEmbersCrossAFirebreak) {
 
 /// Only the first cell burns, as it is fenced in. The spot fires are seen before they have spread.
 TEST(Wildfire, SpotFiresStartWhereAndWhenThePublishedModelSays) {
-  const std::string embers = "per_hectare = 1000, distance_m = 5, crosswind_m = 60, decay_m = 1e12, farthest_m = 9000";
+  const std::string embers =
+      "per_hectare = 1000, distance_m = 5, crosswind_m = 60, decay_m = 1e12, farthest_m = 9000, delay_s = 1200";
   Plan plan{.wind_m_s = 5, .tick_s = 1, .more = "smoke.g_per_kg = 0\nembers = { " + embers + " }"};
   std::vector<Cell> spots;
   double intensity_kw_m = 0;
@@ -649,8 +656,8 @@ TEST(Wildfire, SpotFiresStartWhereAndWhenThePublishedModelSays) {
   EXPECT_NEAR(spots.front().arrival_s, 1245, 30);
 }
 
-TEST(Wildfire, ATickIsRefusedIfASpotFireCouldStartWithinTwo) {
-  Plan plan{.wind_m_s = 1, .tick_s = 11, .more = "embers.delay_s = 20"};
+TEST(Wildfire, ATickIsRefusedIfASpotFireCouldStartWithinIt) {
+  Plan plan{.wind_m_s = 1, .tick_s = 11, .more = "embers.delay_s = 10"};
   EXPECT_THAT([&] { plan.scenario(); }, ThrowsMessage<UserError>(HasSubstr("lower tick_s to 10 or less")));
   plan.wind_m_s = 0;
   EXPECT_THAT([&] { Fire(plan).input(wind_input(1, 0)); }, ThrowsMessage<UserError>(HasSubstr("send 0 or less")));
