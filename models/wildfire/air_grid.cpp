@@ -3,9 +3,12 @@
 namespace tickgrid::models::fire {
 namespace {
 
-/// Plumes have no detail finer than this, so nodes are spaced more widely, up to the usual, until they reach it.
-constexpr double kFinestNode_m = 50;
-constexpr int kUsualSpacing = 16;
+/// A step that spreads smoke further, in nodes, takes a tenth off a young plume's peak. But once a tick has spread it
+/// over several nodes, longer steps do no harm (journal/bug-smoke-depends-on-the-tick.md).
+constexpr double kFineVariance = 0.25;
+constexpr double kMostFineSteps = 4;
+/// Unless a tick would then have too many.
+constexpr Milliseconds kLongestSlice_ms = 10'000;
 /// A wider district takes fewer messages, but they fly further, and one thread steps all of it.
 constexpr int kMostTilesInDistrict = 8;
 constexpr int kMostNodesInDistrict = 32;
@@ -39,26 +42,37 @@ bool Patch::is_clear() const {
   return true;
 }
 
-AirGrid::AirGrid(const Options& options, const Georeference& grid, double variance_m2, double most_variance)
+Resolution Resolution::of(const Options& options) {
+  Resolution fit;
+  const auto node_m = [&] { return fit.spacing() * options.cell_m; };
+  const auto variance = [&] { return variance_m2(options) / (node_m() * node_m()); };
+  const auto steps = [&] { return std::ceil(variance() / kMostVariance); };
+  while ((node_m() < kFinestNode_m || steps() > kMostSteps) && fit.spacing() < kTileSide) ++fit.spacing_bits;
+  const double fine_steps = std::min(std::ceil(variance() / kFineVariance), kMostFineSteps);
+  fit.steps = int(std::clamp<double>(std::max(steps(), fine_steps), 1, kMostSteps));
+  return fit;
+}
+
+AirGrid::AirGrid(const Options& options, const Georeference& grid, Resolution resolution)
     : cell_m_(options.cell_m),
       wind_to_20ft_(options.wind_to_20ft),
       tick_ms_(options.tick_ms),
-      spacing_bits_(std::countr_zero(unsigned{Haze::kLeastSpacing})),
+      spacing_bits_(resolution.spacing_bits),
+      district_bits_(
+          std::countr_zero(unsigned(std::min(kMostTilesInDistrict * nodes_in_tile(), kMostNodesInDistrict)))),
+      steps_(resolution.steps),
+      slices_(options.smoke.g_per_kg > 0 ? std::min(int((tick_ms_ - 1) / kLongestSlice_ms) + 1, kMostSlices) : 0),
+      is_smooth_(spacing() < Resolution::kUsualSpacing || node_m() > 2 * Resolution::kFinestNode_m),
+      levels_in_ug_(Levels::kInOneUgM3 / (node_m() * node_m() * options.smoke.mixing_height_m)),
       least_level_shown_(std::uint32_t(options.smoke.threshold_ug_m3 * Levels::kInOneUgM3)),
       across_{grid.width},
-      down_{grid.height} {
-  while (node_m() < kFinestNode_m && spacing() < kUsualSpacing) ++spacing_bits_;
-  while (variance_m2 > most_variance * node_m() * node_m() && spacing() < kTileSide) ++spacing_bits_;
-  district_bits_ = std::countr_zero(unsigned(std::min(kMostTilesInDistrict * nodes_in_tile(), kMostNodesInDistrict)));
-  is_smooth_ = spacing() < kUsualSpacing || node_m() > 2 * kFinestNode_m;
-  levels_in_ug_ = Levels::kInOneUgM3 / (node_m() * node_m() * options.smoke.mixing_height_m);
-}
+      down_{grid.height} {}
 
-double AirGrid::reach(double wind_m_s) const {
+double AirGrid::reach(double wind_m_s, double aside) const {
   const double carried = wind_m_s * tick_ms_ / 1000 / cell_m_;
   const double district = nodes_in_district() * spacing();
-  const double between_keepers = std::ceil((carried + 3 * spacing()) / district) * district;
-  return std::max(between_keepers, carried + 4 * spacing() + kTileSide + district / 2);
+  const double between_keepers = std::ceil((carried + (1 + 2 * steps_) * spacing()) / district) * district;
+  return std::max(between_keepers, carried + aside + (2 + steps_) * spacing() + kTileSide + district / 2);
 }
 
 void AirGrid::expect_wind(Milliseconds from_ms, const Weather& weather) {
@@ -71,6 +85,12 @@ void AirGrid::lay_axes(Milliseconds start_ms, const Weather& weather) {
   const Vector end_m = drift_.metres_by(start_ms + tick_ms_, weather) * wind_to_20ft_;
   across_ = axis_between(across_.cells, start_m.x, end_m.x);
   down_ = axis_between(down_.cells, start_m.y, end_m.y);
+  const Vector whole{std::floor(start_m.x / node_m()), std::floor(start_m.y / node_m())};
+  moments_[0] = {start_ms / 1000.0, start_m * (1 / node_m()) - whole};
+  for (int slice = 1; slice <= slices_; ++slice) {
+    const Milliseconds at_ms = start_ms + tick_ms_ * slice / slices_;
+    moments_[slice] = {at_ms / 1000.0, drift_.metres_by(at_ms, weather) * (wind_to_20ft_ / node_m()) - whole};
+  }
   start_ms_ = start_ms;
 }
 
@@ -80,20 +100,19 @@ AirGrid::Axis AirGrid::axis_between(std::int64_t cells, double start_m, double e
   return {.cells = cells,
           .now = window_at(start - std::floor(start)),
           .next = window_at(end - std::floor(end)),
-          .shift = end - start,
-          .whole_shift = std::int64_t(std::floor(end) - std::floor(start)),
-          .next_offset = end - std::floor(end)};
+          .whole_shift = std::int64_t(std::floor(end) - std::floor(start))};
 }
 
 AirGrid::Axis::Window AirGrid::window_at(double offset) const {
+  constexpr int kAhead = 2;            // Keeps each cell's place positive.
   constexpr double kGrains = 1 << 16;  // With these, each cell's place among the nodes is exact in a float.
-  Haze::Axis haze{float(std::floor((kRim - offset) * kGrains) / kGrains), std::uint8_t(spacing()),
+  Haze::Axis haze{float(std::floor((kAhead - offset) * kGrains) / kGrains), std::uint8_t(spacing()),
                   std::uint8_t(is_smooth_)};
   const int unused = haze.blend(0).first;
   haze.first_cell_at -= float(unused);
   // One fewer would sometimes do, but then every tile of smoke would change its size in the same tick.
   haze.nodes = std::uint8_t(nodes_in_tile() + (is_smooth_ ? 3 : 2));
-  return {unused - kRim, haze};
+  return {unused - kAhead, haze};
 }
 
 Bounds AirGrid::district_at(Point cell) const {

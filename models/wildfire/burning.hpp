@@ -48,24 +48,21 @@ class Burning {
   /// One that has just caught shows as flaming for this tick, however long that is.
   void add(Alight caught) { cells_.push_back(caught); }
 
-  /// Takes the cells from one time to another. Returns whether that changed any cell's phase.
-  bool burn(double from_s, double to_s, Smoke& smoke, Plane<std::uint8_t>& phases) {
+  /// Takes the cells through a tick that ends then. Returns whether that changed any cell's phase.
+  bool burn(double to_s, Smoke& smoke, Plane<std::uint8_t>& phases) {
+    if (cells_.empty()) return false;
+    const bool is_young = to_s - cells_.front().arrival_s < kYoung_s;
+    smoke.for_each_slice(is_young ? kPartsOfYoungSlice : 1,
+                         [&](double start_s, double end_s) { give_off(start_s, end_s, smoke); });
     bool any_changed = false;
     std::size_t still_alight = 0;
-    for (std::size_t first = 0; first < cells_.size(); first += kBatch) {
-      const std::span batch = std::span(cells_).subspan(first, std::min(kBatch, cells_.size() - first));
-      const Shares shares = shares_between(batch, from_s, to_s);
-      for (std::size_t n = 0; n < batch.size(); ++n) {
-        Alight& cell = batch[n];
-        const auto [flaming_ug, smouldering_ug] = yields_[cell.fuel];
-        const double mass_ug = flaming_ug * shares.flaming[n] + smouldering_ug * shares.smouldering[n];
-        if (mass_ug > 0) smoke.emit(cell.row, cell.column, mass_ug);
-        if (const Phase phase = phase_at(to_s, cell); phase != cell.phase && first + n < old_cells_) {
-          phases[cell.row][cell.column] = cell.phase = phase;
-          any_changed = true;
-        }
-        if (cell.phase != kBurnt) cells_[still_alight++] = cell;
+    for (std::size_t n = 0; n < cells_.size(); ++n) {
+      Alight& cell = cells_[n];
+      if (const Phase phase = phase_at(to_s, cell); phase != cell.phase && n < old_cells_) {
+        phases[cell.row][cell.column] = cell.phase = phase;
+        any_changed = true;
       }
+      if (cell.phase != kBurnt) cells_[still_alight++] = cell;
     }
     cells_.resize(still_alight);
     return any_changed;
@@ -79,6 +76,9 @@ class Burning {
   static constexpr double kSmouldering_s = 600;
   static constexpr double kWetCrossing_s = 3600;
   static constexpr double kLongestCrossing_s = 6 * 3600;
+  /// The smoke of a fire that is younger grows too much within a slice for that to count as steady.
+  static constexpr double kYoung_s = 45;
+  static constexpr int kPartsOfYoungSlice = 4;
   static constexpr std::size_t kBatch = 128;
 
   /// The smoke of a whole cell.
@@ -90,6 +90,18 @@ class Burning {
     std::array<double, kBatch> flaming;
     std::array<double, kBatch> smouldering;
   };
+
+  void give_off(double from_s, double to_s, Smoke& smoke) const {
+    for (std::size_t first = 0; first < cells_.size(); first += kBatch) {
+      const std::span batch = std::span(cells_).subspan(first, std::min(kBatch, cells_.size() - first));
+      const Shares shares = shares_between(batch, from_s, to_s);
+      for (std::size_t n = 0; n < batch.size(); ++n) {
+        const auto [flaming_ug, smouldering_ug] = yields_[batch[n].fuel];
+        const double mass_ug = flaming_ug * shares.flaming[n] + smouldering_ug * shares.smouldering[n];
+        if (mass_ug > 0) smoke.emit(batch[n].row, batch[n].column, mass_ug);
+      }
+    }
+  }
 
   /// How much of each stage is done between two times, as the mean over each cell. It has no branch, to be vectorised.
   static Shares shares_between(std::span<const Alight> batch, double from_s, double to_s) {

@@ -3,13 +3,14 @@
 namespace tickgrid::models::fire {
 namespace {
 
-/// Three equal shares, which is the most that one tick can spread a node's smoke.
-constexpr double kMostVariance = 2.0 / 3;
+constexpr double kMostVariance = Resolution::kMostVariance;
 /// The most that sharing with only the four nearest nodes can spread it.
 constexpr double kVarianceOfFour = 0.4;
 constexpr int kMostStreakPuffs = 64;
-/// Fresh smoke is gathered for this many nodes on each side of a tile's own.
-constexpr std::int64_t kFreshRim = 6;
+/// Fresh smoke is gathered along this many nodes of its streak at a time.
+constexpr double kLongestGathering = 32;
+/// Of a parcel, so that rounding never makes smoke.
+constexpr double kMostLaid = 1 - 1e-12;
 /// Smoke that is too thin to show may yet build up, so it is kept. Only what is far thinner fades, so that a plume has
 /// an end. It fades at a rate, because what one tick brings to a node shrinks with the tick. Both are in thresholds.
 constexpr double kFaint = 0.1;
@@ -18,12 +19,6 @@ constexpr double kFadingInSecond = 0.01 / 60;
 std::uint64_t part_of(std::uint64_t mass_ug, double share) {
   return std::int64_t(double(std::int64_t(mass_ug)) * share);
 }
-
-double variance_m2(const Options& options) {
-  return options.smoke.g_per_kg > 0 ? 2 * options.smoke.diffusivity_m2_s * options.tick_s() : 0;
-}
-
-Blend smooth_blend(double at) { return Blend::smooth(int(nearest_to(at)), float(at - double(nearest_to(at)))); }
 
 Bounds moved(Bounds bounds, std::int64_t east, std::int64_t south) {
   return {bounds.west + east, bounds.north + south, bounds.east + east, bounds.south + south};
@@ -38,73 +33,96 @@ double Smoke::longest_tick_ms(const Options& options) {
 }
 
 Smoke::Smoke(const Options& options, const Georeference& grid, const Settings& blamed)
-    : grid_(options, grid, variance_m2(options), kMostVariance) {
+    : grid_(options, grid, Resolution::of(options)),
+      former_(options, grid),
+      variance_(variance_m2(options) / (grid_.node_m() * grid_.node_m())),
+      half_lives_(options.tick_s() / options.smoke.half_life_s) {
   if (options.tick_ms > longest_tick_ms(options)) {
     blamed.refuse("smoke would spread over more than a tile in one tick; " + lower_tick_to(longest_tick_ms(options)) +
                   ", or lower smoke.diffusivity_m2_s, or raise cell_m");
   }
   const double node_m2 = grid_.node_m() * grid_.node_m();
-  const double variance = variance_m2(options) / node_m2;
+  const double variance = variance_ / grid_.steps();
   corner_share_ = std::max(0.0, variance - kVarianceOfFour) / (kMostVariance - kVarianceOfFour) / 9;
   // With this share a plume is round even in its fourth moments.
   if (grid_.is_smooth()) corner_share_ = std::max(corner_share_, variance / 12);
   side_share_ = variance / 2 - 2 * corner_share_;
-  settling_ = 1 - maths::pow(0.5, options.tick_s() / options.smoke.half_life_s);
+  settling_ = 1 - maths::pow(0.5, half_lives_);
   const double least_ug = std::floor(options.smoke.threshold_ug_m3 * (node_m2 * options.smoke.mixing_height_m));
   faint_ug_ = std::uint64_t(least_ug * kFaint);
   fading_ug_ = std::uint64_t(std::ceil(least_ug * kFadingInSecond * options.tick_s()));
 }
 
+double Smoke::reach(double wind_m_s) const {
+  return grid_.reach(wind_m_s, (Spreading::radius_for(variance_) + 1) * grid_.spacing() + former_.farthest_aside());
+}
+
 void Smoke::begin(Point origin, Milliseconds start_ms, const Weather& weather, std::span<const std::uint64_t> kept_ug) {
   grid_.turn_to(start_ms, weather);
   origin_ = origin;
+  start_ms_ = start_ms;
+  weather_ = &weather;
   sent_.clear();
   account_ = {};
-  mass_ug_.assign(kept_ug.begin(), kept_ug.end());
+  unreleased_ug_ = 0;
   next_ug_.clear();
-  fresh_ug_.clear();
-  for (int row = 0; has_sources_ && row < grid_.nodes_in_tile(); ++row)
-    std::fill_n(sources_[row].begin(), grid_.nodes_in_tile(), Source{});
-  is_near_fire_ = has_sources_ = has_levels_ = false;
+  former_.begin();
+  fresh_.clear();
+  if (has_sources_) sources_ = {};
+  is_near_fire_ = has_sources_ = has_levels_ = shows_former_ = false;
+  // Where the former grid differs, so does the size of a keeper's array.
+  if (!kept_ug.empty() && std::ssize(kept_ug) != grid_.kept_side() * grid_.kept_side()) [[unlikely]] {
+    former_.grid().turn_to(start_ms, weather);
+    former_.take(origin, std::exchange(kept_ug, {}));
+  }
+  mass_ug_.assign(kept_ug.begin(), kept_ug.end());
 }
 
-void Smoke::receive(int row, int column, Masses masses) {
-  mass_ug_.resize(kept_side() * kept_side());
-  mass_ug_.at(row * kept_side() + column) += masses.first_ug;
-  mass_ug_.at(row * kept_side() + column + 1) += masses.second_ug();
+void Smoke::add_masses(int row, int column, Masses masses) {
+  const std::int64_t side = grid_.kept_side();
+  mass_ug_.resize(side * side);
+  mass_ug_.at(row * side + column) += masses.first_ug;
+  mass_ug_.at(row * side + column + 1) += masses.second_ug();
   is_near_fire_ |= masses.is_fresh != 0;
 }
 
-/// The tile hands its own nodes to their keeper. They miss one tick's diffusion and settling.
-void Smoke::receive(Puff puff) {
-  const auto column = unsigned(puff.column - grid_.across().now.first);
-  const auto row = unsigned(puff.row - grid_.down().now.first);
-  const unsigned columns = grid_.across().now.haze.nodes;
-  if (column < columns && row < grid_.down().now.haze.nodes)
-    shown()[row * columns + column] += grid_.level_of(puff.mass_ug);
-  if (std::min(puff.column, puff.row) >= 0 && std::max(puff.column, puff.row) < grid_.nodes_in_tile())
-    add_fresh(puff.column, puff.row, puff.mass_ug);
+[[gnu::noinline]] void Smoke::receive_former(int row, int column, Message message) {
+  AirGrid& grid = former_.grid();
+  grid.turn_to(start_ms_, *weather_);
+  shows_former_ = true;
+  if (message.kind() == Kind::former_levels) return add_levels(row, column, std::bit_cast<Levels>(message));
+  if (message.kind() == Kind::former_masses) {
+    const auto masses = std::bit_cast<Masses>(message);
+    if (!former_.differs()) return add_masses(row, column, masses);
+    former_.take(origin_, row, column, masses.first_ug);
+    return former_.take(origin_, row, column + 1, masses.second_ug());
+  }
+  const auto puff = std::bit_cast<Puff>(message);
+  const auto x = unsigned(puff.column - grid.across().now.first);
+  const auto y = unsigned(puff.row - grid.down().now.first);
+  const unsigned columns = grid.across().now.haze.nodes;
+  if (x < columns && y < grid.down().now.haze.nodes) shown()[y * columns + x] += grid.level_of(puff.mass_ug);
+  former_.take(puff);
 }
 
 void Smoke::blow() {
-  if (!mass_ug_.empty()) {
-    thin_and_divide();
-    diffuse();
+  if (!former_.parcels().empty()) [[unlikely]] {
+    for (const Parcel& parcel : former_.parcels()) unreleased_ug_ += parcel.mass_ug;
+    lay(former_.parcels(), 1, grid_.start());
   }
-  for (int row = 0; has_sources_ && row < grid_.nodes_in_tile(); ++row) {
-    for (int column = 0; column < grid_.nodes_in_tile(); ++column) {
-      if (sources_[row][column].mass_ug >= 0.5) lay_streak(sources_[row][column]);
-    }
-  }
-  if (fresh_ug_.empty()) return;
-  const std::int64_t side = grid_.nodes_in_tile() + 2 * kFreshRim;
-  release_fresh(Patch{Bounds::of({-kFreshRim, -kFreshRim, side}), fresh_ug_.data(), side}.within(fresh_nodes_));
+  release_fresh();
+  account_.settled_ug += unreleased_ug_;
+  if (mass_ug_.empty()) return;
+  thin();
+  for (int step = 0; step < grid_.steps(); ++step) diffuse();
+  release_own();
 }
 
 Haze Smoke::haze() {
   if (!has_levels_) return {};
   const std::span ug_m3 = std::span(ug_m3_).first(nodes_shown());
-  const auto least = std::int32_t(grid_.least_level_shown());
+  const AirGrid& grid = shown_grid();
+  const auto least = std::int32_t(grid.least_level_shown());
   std::int32_t any = 0;
   for (std::size_t n = 0; n < ug_m3.size(); ++n) {
     const auto level = std::int32_t(std::min(levels_[n], Levels::kMost));
@@ -113,31 +131,24 @@ Haze Smoke::haze() {
     any |= shown;
   }
   if (any == 0) return {};
-  Haze haze{grid_.across().now.haze, grid_.down().now.haze, ug_m3};
-  haze.across.cells = std::uint8_t(std::min<std::int64_t>(grid_.across().cells - origin_.x, kTileSide));
-  haze.down.cells = std::uint8_t(std::min<std::int64_t>(grid_.down().cells - origin_.y, kTileSide));
+  Haze haze{grid.across().now.haze, grid.down().now.haze, ug_m3};
+  haze.across.cells = std::uint8_t(std::min<std::int64_t>(grid.across().cells - origin_.x, kTileSide));
+  haze.down.cells = std::uint8_t(std::min<std::int64_t>(grid.down().cells - origin_.y, kTileSide));
   return haze;
 }
 
-/// Leaves in each node what neither goes nor diffuses. The copies in the rim fare as they do with their own keepers.
-void Smoke::thin_and_divide() {
-  const std::int64_t side = kept_side();
-  parts_.resize(mass_ug_.size());
+/// The copies in the rim fare as they do with their own keepers.
+void Smoke::thin() {
+  const std::int64_t side = grid_.kept_side();
   SmokeAccount lost;
   for (std::int64_t row = 1; row < side - 1; ++row) {
     for (std::int64_t column = 1; column < side - 1; ++column) {
-      const std::uint64_t mass_ug = mass_ug_[row * side + column];
-      if (mass_ug == 0) {
-        parts_[row * side + column] = {};
-        continue;
-      }
+      std::uint64_t& mass_ug = mass_ug_[row * side + column];
+      if (mass_ug == 0) continue;
       const std::uint64_t faded_ug = mass_ug < faint_ug_ ? std::min(mass_ug, fading_ug_) : 0;
       const std::uint64_t settled_ug = part_of(mass_ug - faded_ug, settling_);
-      const std::uint64_t left_ug = mass_ug - faded_ug - settled_ug;
-      const Parts parts{part_of(left_ug, side_share_), part_of(left_ug, corner_share_)};
-      parts_[row * side + column] = parts;
-      mass_ug_[row * side + column] = left_ug - 4 * (parts.side_ug + parts.corner_ug);
-      if (std::min(row, column) < AirGrid::kRim || std::max(row, column) >= side - AirGrid::kRim) continue;
+      mass_ug -= faded_ug + settled_ug;
+      if (std::min(row, column) < grid_.rim() || std::max(row, column) >= side - grid_.rim()) continue;
       lost.dropped_ug += faded_ug;
       lost.settled_ug += settled_ug;
     }
@@ -146,64 +157,87 @@ void Smoke::thin_and_divide() {
   account_.settled_ug += lost.settled_ug;
 }
 
+/// One step. Each leaves one more ring of the rim's copies wrong, as they lack the nodes beyond.
 void Smoke::diffuse() {
-  const std::int64_t side = kept_side();
+  const std::int64_t side = grid_.kept_side();
+  parts_.resize(mass_ug_.size());
+  for (std::int64_t row = 1; row < side - 1; ++row) {
+    for (std::int64_t n = row * side + 1; n < (row + 1) * side - 1; ++n) {
+      const Parts parts =
+          mass_ug_[n] == 0 ? Parts{} : Parts{part_of(mass_ug_[n], side_share_), part_of(mass_ug_[n], corner_share_)};
+      parts_[n] = parts;
+      mass_ug_[n] -= 4 * (parts.side_ug + parts.corner_ug);
+    }
+  }
   for (std::int64_t n = side + 1; n < side * (side - 1) - 1; ++n) {
     const Parts* parts = &parts_[n];
     mass_ug_[n] += parts[-1].side_ug + parts[1].side_ug + parts[-side].side_ug + parts[side].side_ug +
                    parts[-side - 1].corner_ug + parts[-side + 1].corner_ug + parts[side - 1].corner_ug +
                    parts[side + 1].corner_ug;
   }
+}
+
+void Smoke::release_own() {
   Bounds own = grid_.district_at(origin_);
-  const Patch all{Bounds::of({own.west - AirGrid::kRim, own.north - AirGrid::kRim, side}), mass_ug_.data(), side};
+  const Patch all{widened(own, grid_.rim()), mass_ug_.data(), grid_.kept_side()};
   // What diffuses off the landscape has no other keeper.
   const Bounds landscape = grid_.nodes_in_landscape();
-  own = {own.west - int{own.west == 0}, own.north - int{own.north == 0}, own.east + int{own.east >= landscape.east},
-         own.south + int{own.south >= landscape.south}};
+  const auto beyond = [&](bool is_edge) { return is_edge ? grid_.steps() : 0; };
+  own = {own.west - beyond(own.west == 0), own.north - beyond(own.north == 0),
+         own.east + beyond(own.east >= landscape.east), own.south + beyond(own.south >= landscape.south)};
   release(all.within(own), Age::old);
 }
 
-/// What was given off during the tick lies in a streak downwind.
-void Smoke::lay_streak(const Source& source) {
-  const AirGrid::Axis& x = grid_.across();
-  const AirGrid::Axis& y = grid_.down();
-  const Vector shift{x.shift, y.shift};
-  const Vector newest = source.moment * (1 / (source.mass_ug * grid_.spacing())) -
-                        Vector{x.next_offset + double(x.whole_shift), y.next_offset + double(y.whole_shift)};
-  const int parts = int(std::min<double>(length(shift) + 1, kMostStreakPuffs));
-  auto rest_ug = std::uint64_t(nearest_to(source.mass_ug));
-  account_.emitted_ug += rest_ug;
-  for (int left = parts; left > 0; --left) {
-    const Vector at = newest + shift * ((left - 0.5) / parts);
-    const Blend across = smooth_blend(at.x);
-    const Blend down = smooth_blend(at.y);
-    const std::uint64_t puff_ug = rest_ug / left;
-    // The middle comes last, and the last of all takes what rounding has left.
-    for (const int node : {0, 1, 2, 3, 5, 6, 7, 8, 4}) {
-      const std::uint64_t part_ug =
-          left == 1 && node == 4 ? rest_ug : part_of(puff_ug, across.weights[node % 3] * down.weights[node / 3]);
-      add_fresh(across.first + node % 3, down.first + node / 3, part_ug);
-      rest_ug -= part_ug;
+/// What was given off during a slice lies in a streak downwind, with a puff for each node of its length.
+void Smoke::lay_sources(AirGrid::Moment from, AirGrid::Moment to) {
+  parcels_.clear();
+  for (int row = 0; row < grid_.nodes_in_tile(); ++row) {
+    for (Source& source : std::span(sources_[row]).first(grid_.nodes_in_tile())) {
+      if (source.mass_ug == 0) continue;
+      const auto mass_ug = std::uint64_t(nearest_to(source.mass_ug));
+      if (mass_ug > 0) parcels_.push_back({source.moment * (1 / source.mass_ug), mass_ug});
+      account_.emitted_ug += mass_ug;
+      unreleased_ug_ += mass_ug;
+      source = {};
     }
   }
+  if (parcels_.empty()) return;
+  is_near_fire_ = true;
+  const int puffs = int(std::min<double>(length(to.offset - from.offset) + 1, kMostStreakPuffs));
+  for (int puff = 0; puff < puffs; ++puff) lay(parcels_, 1.0 / puffs, from.towards(to, (puff + 0.5) / puffs));
 }
 
-/// Smoke for the nodes around the tile is gathered, so that it takes few messages.
-void Smoke::add_fresh(std::int64_t column, std::int64_t row, std::uint64_t mass_ug) {
-  const Bounds node{column, row, column, row};
-  const std::int64_t side = grid_.nodes_in_tile() + 2 * kFreshRim;
-  if (std::min(column, row) < -kFreshRim || std::max(column, row) >= side - kFreshRim)
-    return release_fresh({node, &mass_ug});
-  if (fresh_ug_.empty()) {
-    fresh_ug_.resize(side * side);
-    fresh_nodes_ = node;
+/// Lays a share of each parcel as it will be when the tick ends. They are at their cells at that moment.
+void Smoke::lay(std::span<const Parcel> parcels, double share, AirGrid::Moment when) {
+  const Vector offset = when.offset;
+  const double age = (grid_.end().at_s - when.at_s) / (grid_.end().at_s - grid_.start().at_s);
+  const double per_cell = 1.0 / grid_.spacing();
+  const auto node_of = [&](const Parcel& parcel) { return parcel.at * per_cell - offset; };
+  const auto around = [](Vector at) {
+    return Bounds{nearest_to(at.x), nearest_to(at.y), nearest_to(at.x), nearest_to(at.y)};
+  };
+  const Spreading spreading(variance_ * age);
+  Bounds needed = around(node_of(parcels.front()));
+  for (const Parcel& parcel : parcels) needed = needed.hull(around(node_of(parcel)));
+  needed = widened(needed, spreading.radius());
+  if (!fresh_.has_room_for(needed)) {
+    release_fresh();
+    const Vector rest = offset - grid_.end().offset;
+    const auto onwards = [](double nodes) {
+      return nearest_to(std::clamp(nodes, -kLongestGathering, kLongestGathering));
+    };
+    const Bounds tile = around(offset * -1).hull(around(Vector{1, 1} * grid_.nodes_in_tile() - offset));
+    const Bounds room = needed.hull(widened(tile, spreading.radius() + 1));
+    fresh_.begin(room.hull(moved(room, onwards(rest.x), onwards(rest.y))));
   }
-  fresh_nodes_ = fresh_nodes_.hull(node);
-  fresh_ug_[(row + kFreshRim) * side + column + kFreshRim] += mass_ug;
+  const double laid = share * std::min(maths::exp(-std::numbers::ln2 * half_lives_ * age), kMostLaid);
+  for (const Parcel& parcel : parcels) fresh_.add(node_of(parcel), double(parcel.mass_ug) * laid, spreading);
 }
 
-/// Its nodes count from the first that lies in the tile.
-void Smoke::release_fresh(Patch patch) {
+void Smoke::release_fresh() {
+  if (fresh_.is_empty()) return;
+  Patch patch = fresh_.take();
+  unreleased_ug_ -= patch.sum_ug();
   patch.nodes = moved(patch.nodes, origin_.x >> grid_.spacing_bits(), origin_.y >> grid_.spacing_bits());
   release(patch, Age::fresh);
 }
@@ -224,10 +258,10 @@ void Smoke::release(Patch patch, Age age) {
 void Smoke::hand_to(Point keeper, const Patch& part, Age age) {
   if (keeper == origin_ && part.is_clear()) return;
   const Bounds district = grid_.district_at(keeper);
-  const Patch kept{moved(part.nodes, AirGrid::kRim - district.west, AirGrid::kRim - district.north), part.first_ug,
+  const Patch kept{moved(part.nodes, grid_.rim() - district.west, grid_.rim() - district.north), part.first_ug,
                    part.stride};
   const auto [west, north, east, south] = kept.nodes;
-  const std::int64_t side = kept_side();
+  const std::int64_t side = grid_.kept_side();
   if (keeper == origin_) next_ug_.resize(side * side);
   for (std::int64_t y = north; y <= south; ++y) {
     if (keeper == origin_) {

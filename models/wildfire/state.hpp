@@ -54,8 +54,17 @@ struct Cells {
   }
 };
 
-/// A path has only one bit to spare for this, so the others are odd. They take a byte.
-enum class Kind : std::uint32_t { path = 0, puff = 1, report = 3, masses = 5, levels = 7 };
+/// A path has only one bit to spare for this, so the others are odd. They take a byte. Only a checkpoint has the former
+/// ones (former_air.hpp).
+enum class Kind : std::uint32_t {
+  path = 0,
+  puff = 1,
+  report = 3,
+  former_masses = 5,
+  former_levels = 7,
+  masses = 9,
+  levels = 11
+};
 
 /// Along which axes the cell of a message lies outside the tile that gets it. See halo.hpp.
 enum class Beyond : std::uint32_t { neither, x, y, both };

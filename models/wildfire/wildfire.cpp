@@ -167,8 +167,7 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
     burning_.begin(memo.alight);
     const bool may_catch = !memo.has_all_burnt() && (hears_of_fire || !memo.waiting.empty());
     const std::uint64_t embers = may_catch ? spread(tile, memo) : 0;
-    const bool has_aged = burning_.burn(options_.start_of(tile.tick()) / 1000.0,
-                                        options_.start_of(tile.tick() + 1) / 1000.0, smoke_, tile.cells().phase);
+    const bool has_aged = burning_.burn(options_.start_of(tile.tick() + 1) / 1000.0, smoke_, tile.cells().phase);
     memo.alight = burning_.cells();
     blow(tile, memo);
     const DiaryPieces diary = places_.note(memo.diary, tile.origin(), tile.tick(), tile.cells().arrival_s, memo.haze);
@@ -299,18 +298,8 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
   /// Returns whether anything else has arrived.
   bool take_in_smoke(const Tile<Wildfire>& tile) {
     bool has_more = false;
-    for (const auto& arrival : tile.arrivals()) {
-      const Message message = arrival.message();
-      if (message.kind() == Kind::levels) {
-        smoke_.receive(arrival.row(), arrival.column(), std::bit_cast<Levels>(message));
-      } else if (message.kind() == Kind::masses) {
-        smoke_.receive(arrival.row(), arrival.column(), std::bit_cast<Masses>(message));
-      } else if (message.kind() == Kind::puff) {
-        smoke_.receive(std::bit_cast<Puff>(message));
-      } else {
-        has_more = true;
-      }
-    }
+    for (const auto& arrival : tile.arrivals())
+      has_more |= !smoke_.receive(arrival.row(), arrival.column(), arrival.message());
     return has_more;
   }
 

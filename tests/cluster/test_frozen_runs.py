@@ -61,6 +61,14 @@ def needs_force(archive):
     return has_unsaved_ticks(archive) or not is_hotspot(archive)
 
 
+def assert_keeps_its_smoke(totals):
+    """The account balances in every tick, and none drops much of it."""
+    assert totals[0]["smoke_airborne_ug"] > 0
+    for before, now in zip(totals, totals[1:]):
+        held, lost = before["smoke_airborne_ug"], now["smoke_settled_ug"] + now["smoke_dropped_ug"]
+        assert now["smoke_airborne_ug"] == held + now["smoke_emitted_ug"] - lost and lost < held / 4
+
+
 def assert_goes_on(cluster, scenario, archive, told):
     basis = "forced" if needs_force(archive) else "verified"
     status = cluster.await_status("the upgrade", lambda now: len(now["builds"]) == 2 and now["tick"] is not None)
@@ -87,6 +95,7 @@ def assert_goes_on(cluster, scenario, archive, told):
     else:
         burnt = [record["totals"]["burnt_cells"] for record in records[told["saved_tick"] :]]
         assert burnt == sorted(burnt) and 0 < burnt[len(burnt) // 2] < burnt[-1]
+        assert_keeps_its_smoke([record["totals"] for record in records[told["saved_tick"] :]])
 
 
 @pytest.fixture
@@ -145,6 +154,19 @@ def test_a_snapshot_exports_and_a_branch_goes_on_from_it(up, tmp_path, archive):
     first = golden.parse_lines(told["inputs"])[0]
     assert branch.gateway.add_input(first["input"], "key-0") == first["tick"]
     assert branch.gateway.get("/v1/inputs").body.decode() == told["inputs"]
+    shutil.rmtree(tmp_path / "frozen")
+
+
+@frozen("wildfire_long_ticks-up-stopped", formats="11")
+def test_smoke_on_a_coarser_grid_goes_on_where_its_release_would_have_it(up, tmp_path, archive):
+    """The sum and the middle are those of that release's own tick 74. Its nodes were 32 cells apart."""
+    thaw(archive, tmp_path / "frozen")
+    snapshot = tmp_path / "frozen/snapshot"
+    branch = up(snapshot / "scenario-copy", 2, tick_ms=0, ticks=75, from_=snapshot, force_upgrade=True, stay=True)
+    branch.await_state("finished")
+    pm25 = exported(tmp_path, "--dir", branch.run_dir)["pm25"].ReadAsArray()
+    assert pm25.sum() == pytest.approx(36_952_946, rel=0.005)
+    assert [np.average(along, weights=pm25) for along in np.indices(pm25.shape)] == pytest.approx([603.8, 597.7], abs=1)
     shutil.rmtree(tmp_path / "frozen")
 
 

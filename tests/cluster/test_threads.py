@@ -18,7 +18,7 @@ from test_memory import assert_within, await_end, disc
 FAULTY = str(Path(TICKGRID).with_name("faulty_model"))
 # The digest of each model's tick 149, from the single-threaded `reference` of commit 063af41; for wildfire, from that of
 # the last change to its rules or its state.
-DIGESTS = {"hotspot": "3e1c05832f52314d", "life": "f45cba3c9e5e6cb1", "wildfire": "a4252989e01e3602"}
+DIGESTS = {"hotspot": "3e1c05832f52314d", "life": "f45cba3c9e5e6cb1", "wildfire": "80dfb2fb56c4b1f3"}
 
 
 def scenario_of(model, folder):

@@ -144,7 +144,7 @@ u64 digest_after(Tick ticks, const Kernel& model) {
 /// change to its rules.
 TEST(LiveInputs, CopiesOnSeveralThreadsGiveTheKnownDigests) {
   for (const auto& [scenario, digest] :
-       {std::pair{kWildfire, u64{0x547e0cd59749e6ae}}, std::pair{kHotspot, u64{0x79e12c7525047527}}}) {
+       {std::pair{kWildfire, u64{0x088b9210563fa975}}, std::pair{kHotspot, u64{0x79e12c7525047527}}}) {
     const std::unique_ptr<const Kernel> model = with_many_inputs(scenario);
     std::vector<std::jthread> threads;
     for (int thread = 0; thread < 3; ++thread)
