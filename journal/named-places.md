@@ -21,3 +21,19 @@ It is read by a query with `Reduce::memo`, whose rows carry the memo's bytes in 
 reach half of that is refused. Places cannot be added to a run that has begun.
 
 In [the trial of large observations](days-news.md#a-perimeter-of-100000-corners), with 43 deaths and a move every half second, two clients asked about 50 of 340 places. All 3,766 histories were beginnings of the final ones, and all 3,766 single cells agreed with those.
+
+## A place is an area
+
+**The problem.** A gazetteer puts a town's point on a street, which does not burn. So a town that the fire had surrounded had no arrival. Paradise and Magalia both lie on such ground.
+
+| option | verdict |
+| --- | --- |
+| move the point to the nearest fuel | Wrong by the town's width whenever the fire comes from the other side |
+| each tile of the area sends its arrival to the diary | A tick late, and limited by the model's reach. An observation must take it back |
+| each tile of the area notes its own | More state for each tile and place, which old checkpoints lack |
+| **read the area's cells when somebody asks** | Chosen |
+
+The window of a place's query is now the box around its area. Each block's owner adds the least `arrival_s` of the area's cells there, and the gateway takes the least of those. A minimum does not depend on the partition.
+Nothing is stored, a step costs nothing more, and an old run has its areas' arrivals at once. An observation that erases cells erases their arrivals here too. A large area counts as a large window, and waits as those do.
+
+A line or a polygon is widened by one plot unless it has a `radius_m`. Otherwise a road, or a polygon drawn round a town, would have the same bug. Counting the margin only while no cell inside has burnt was rejected: the arrival would later change.

@@ -19,6 +19,8 @@ class Condensing {
 struct NamedPlace {
   std::string name;
   Point cell;
+  /// Around all its cells, if it has more than that one. See Watching::arrival_in().
+  std::optional<Bounds> area = {};
 };
 
 struct PlaceHistory {
@@ -35,6 +37,12 @@ class Watching {
   virtual std::span<const NamedPlace> places() const = 0;
   /// `memo` is that of the place's tile in that tick, and empty if there is no such tile.
   virtual PlaceHistory history(std::size_t place, std::span<const std::byte> memo, Tick tick) const = 0;
+  /// Asked of each tile with an active cell in a place's `area`. The least answer is the place's `arrival_s`, unless
+  /// its history has an earlier one. `cells` are the tile's, without their blank end.
+  virtual std::optional<float> arrival_in(std::size_t /*place*/, Point /*origin*/,
+                                          std::span<const std::byte> /*cells*/) const {
+    return std::nullopt;
+  }
 };
 
 /// For an ensemble's members, whose inputs were accepted by a run that was not varied.

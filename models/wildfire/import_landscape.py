@@ -177,9 +177,9 @@ def read_places(path, grid):
         places = import_places.read(path, lambda *placed: plots_of(*placed, grid, "places"))
     except Refusal as refusal:
         refuse("places", str(refusal))
-    within = [place for place in places if 0 <= place["x"] < grid.columns and 0 <= place["y"] < grid.rows]
+    within = [place for place in places if import_places.may_lie_within(place, grid.columns, grid.rows)]
     if not within:
-        refuse("places", f"{path} has no point on the landscape, which spans about {extent_of(grid)}")
+        refuse("places", f"{path} has no place on the landscape, which spans about {extent_of(grid)}")
     if len(within) < len(places):
         note(f"{len(places) - len(within)} of the places in {path} are outside the landscape, and are left out")
     return within

@@ -1,10 +1,7 @@
 #include "wildfire/places.hpp"
 
-#include <bit>
 #include <set>
 #include <utility>
-
-#include "wildfire/positions.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
@@ -14,19 +11,6 @@ constexpr std::size_t kMostChangesInTile = 4'000'000;
 static_assert(kMostChangesInTile * sizeof(DiaryEntry) <= kMaxMemoBytes / 2);
 
 std::uint64_t tile_of(Point cell) { return morton({cell.x / kTileSide, cell.y / kTileSide}); }
-
-NamedPlace read_place(const Settings& table, double cells_per_unit, const Georeference& grid) {
-  const auto cell = [&](std::string_view key, std::int64_t cells) {
-    const double at = table[key].number(0, double(cells) / cells_per_unit) * cells_per_unit;
-    return std::uint32_t(std::min(at, double(cells - 1)));
-  };
-  return {table["name"].text(), {cell("x", grid.width), cell("y", grid.height)}};
-}
-
-void require_cells(const Settings& table, const Georeference& grid) {
-  const Vector at{table["x"].number(-HUGE_VAL, HUGE_VAL), table["y"].number(-HUGE_VAL, HUGE_VAL)};
-  if (const auto doubt = doubt_about_positions({&at, 1}, 0, grid)) table.refuse(*doubt);
-}
 
 std::uint16_t pm25_at(int row, int column, const Haze& haze) {
   if (haze.ug_m3.empty()) return 0;
@@ -49,13 +33,20 @@ Places::Places(const Setup& setup, const std::optional<Settings>& imported, doub
   std::set<std::string> names;
   for (const Settings& table : imported.value_or(*given).list()) {
     if (names.size() == kMostPlaces) given->refuse("may have " + std::to_string(kMostPlaces) + " places; keep fewer");
-    if (!imported) require_cells(table, grid);
-    const NamedPlace place = read_place(table, imported ? cells_per_plot : 1, grid);
-    const std::string quoted = '"' + place.name + '"';
+    PlaceArea area(table, {cells_per_plot, imported.has_value()}, grid);
+    const std::optional<Point> cell = area.cell();
+    const std::string quoted = '"' + table["name"].text() + '"';
+    if (!cell) {
+      if (!imported) table.refuse("has no cell on the landscape; move it, or raise its radius_m");
+      if (setup.warn) setup.warn("the place " + quoted + " has no cell on the landscape, and is left out");
+      continue;
+    }
+    const NamedPlace place{table["name"].text(), *cell, area.bounds()};
     if (!names.insert(place.name).second) given->refuse("has two places named " + quoted + "; give each its own name");
     std::vector<std::uint16_t>& in_tile = lists->by_tile[tile_of(place.cell)];
     in_tile.push_back(std::uint16_t(lists->all.size()));
     lists->all.push_back(place);
+    lists->areas.push_back(std::move(area));
     if (in_tile.size() * setup.ticks > kMostChangesInTile) {
       given->refuse("those in the tile of " + quoted + " may have " + std::to_string(kMostChangesInTile) +
                     " ticks of history in all; keep fewer there, or lower ticks");
@@ -63,8 +54,7 @@ Places::Places(const Setup& setup, const std::optional<Settings>& imported, doub
   }
 }
 
-DiaryPieces Places::note(std::span<const DiaryEntry> diary, Point origin, Tick tick, const Plane<float>& arrival_s,
-                         const Haze& haze) {
+DiaryPieces Places::note(std::span<const DiaryEntry> diary, Point origin, Tick tick, const Haze& haze) {
   const auto here = lists_->by_tile.find(tile_of(origin));
   if (here == lists_->by_tile.end()) return {diary};
   const std::vector<std::uint16_t>& places = here->second;
@@ -72,17 +62,15 @@ DiaryPieces Places::note(std::span<const DiaryEntry> diary, Point origin, Tick t
   latest_.assign(before.begin(), before.end());
   for (std::size_t n = before.size(); n < places.size(); ++n) latest_.push_back({.place = places[n]});
   changes_.clear();
-  bool has_changed = false;
   for (std::size_t n = 0; n < places.size(); ++n) {
     const Point cell = lists_->all[places[n]].cell;
     const int r = int(cell.y - origin.y);
     const int c = int(cell.x - origin.x);
-    const DiaryEntry now{std::bit_cast<std::uint32_t>(arrival_s[r][c]), places[n], pm25_at(r, c, haze)};
+    const DiaryEntry now{.place = places[n], .pm25 = pm25_at(r, c, haze)};
     if (now.pm25 != latest_[n].pm25) changes_.push_back({std::uint32_t(tick), now.place, now.pm25});
-    has_changed |= now != latest_[n];
     latest_[n] = now;
   }
-  if (!has_changed) return {diary};
+  if (changes_.empty()) return {diary};
   return {latest_, diary.subspan(before.size()), changes_};
 }
 
@@ -91,15 +79,22 @@ PlaceHistory Places::history(std::size_t place, std::span<const DiaryEntry> diar
   bool is_first = true;
   float pm25 = 0;
   for (const DiaryEntry& entry : diary) {
-    if (entry.place != place) continue;
-    if (!std::exchange(is_first, false)) {
+    if (entry.place == place && !std::exchange(is_first, false))
       history.values.resize(entry.when, std::exchange(pm25, entry.pm25));
-    } else if (entry.when != 0) {
-      history.arrival_s = std::bit_cast<float>(entry.when);
-    }
   }
   history.values.resize(tick + 1, pm25);
   return history;
+}
+
+std::optional<float> Places::arrival_in(std::size_t place, Point origin, const Plane<float>& arrival_s) const {
+  const Mask cells = lists_->areas[place].cover(origin);
+  std::optional<float> first_s;
+  for (int r = 0; r < kTileSide; ++r) {
+    for_each_column(cells[r], [&](int c) {
+      if (const float at_s = arrival_s[r][c]; at_s > 0) first_s = std::min(at_s, first_s.value_or(at_s));
+    });
+  }
+  return first_s;
 }
 
 }  // namespace tickgrid::models::fire

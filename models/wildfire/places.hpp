@@ -1,21 +1,21 @@
-// Named places. The history of each is in its tile's memo, so it is moved, saved and rolled back with the fire itself.
+// Named places. The smoke at one cell of each is noted in that tile's memo, so it is moved, saved and rolled back with
+// the fire itself. Its arrival is read from the cells of its area when somebody asks.
 #pragma once
 
 #include <map>
 
 #include "tickgrid/extras.hpp"
 #include "wildfire/haze.hpp"
+#include "wildfire/place_area.hpp"
 
 namespace tickgrid::models::fire {
 
-/// A tile's diary is empty until anything reaches one of its places. Then it has an entry for each of them as it is
+/// A tile's diary is empty until smoke reaches one of its places. Then it has an entry for each of them as it is
 /// now, and after those an entry for each change of their smoke.
 struct DiaryEntry {
-  std::uint32_t when = 0;  ///< the bits of its arrival_s, or the tick of the change
+  std::uint32_t when = 0;  ///< the tick of a change
   std::uint16_t place = 0;
   std::uint16_t pm25 = 0;
-
-  friend bool operator==(const DiaryEntry&, const DiaryEntry&) = default;
 };
 
 /// A diary in three pieces, so that a step need not copy the long one: the places as they are now, the earlier changes,
@@ -29,13 +29,15 @@ class Places {
 
   std::span<const NamedPlace> all() const { return lists_->all; }
   /// A tile's diary after a step. It lasts until the next call.
-  DiaryPieces note(std::span<const DiaryEntry> diary, Point origin, Tick tick, const Plane<float>& arrival_s,
-                   const Haze& haze);
+  DiaryPieces note(std::span<const DiaryEntry> diary, Point origin, Tick tick, const Haze& haze);
   static PlaceHistory history(std::size_t place, std::span<const DiaryEntry> diary, Tick tick);
+  /// When the fire first came to any of the place's cells in one tile.
+  std::optional<float> arrival_in(std::size_t place, Point origin, const Plane<float>& arrival_s) const;
 
  private:
   struct Lists {
     std::vector<NamedPlace> all;
+    std::vector<PlaceArea> areas;
     std::map<std::uint64_t, std::vector<std::uint16_t>> by_tile;
   };
 

@@ -138,6 +138,11 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
     return Places::history(place, Memo::read(memo).diary, tick);
   }
 
+  std::optional<float> arrival_in(std::size_t place, Point origin, std::span<const std::byte> cells) const override {
+    if (cells.size() < offsetof(Cells, arrival_s) + sizeof(Cells::arrival_s)) return std::nullopt;
+    return places_.arrival_in(place, origin, reinterpret_cast<const Cells*>(cells.data())->arrival_s);
+  }
+
   Description describe() const {
     const Landscape& landscape = behaviour_.landscape();
     const std::optional<Moment>& start = weather_.calendar().start();
@@ -170,7 +175,7 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
     const bool has_aged = burning_.burn(options_.start_of(tile.tick() + 1) / 1000.0, smoke_, tile.cells().phase);
     memo.alight = burning_.cells();
     blow(tile, memo);
-    const DiaryPieces diary = places_.note(memo.diary, tile.origin(), tile.tick(), tile.cells().arrival_s, memo.haze);
+    const DiaryPieces diary = places_.note(memo.diary, tile.origin(), tile.tick(), memo.haze);
 
     tile.add(kCells, mark_active(tile.active(), memo, vectors));
     tile.add(kBurntCells, memo.burnt_cells);

@@ -16,6 +16,7 @@ bool takes_maxima(const Window& window) { return window.reduce == Reduce::max &&
 WindowCapture::WindowCapture(const Tiles& tiles, const Schema& schema, const Window& window, Historian historian)
     : schema_(schema), window_(window), historian_(historian) {
   for_each_block_in(tiles, window.box, [&](const Tiles::Index::value_type& block) { parts_.push_back({&block}); });
+  if (window.reduce == Reduce::place) history_rows_.resize(parts_.size());
 }
 
 void WindowCapture::count(std::size_t block) {
@@ -24,8 +25,8 @@ void WindowCapture::count(std::size_t block) {
   if (takes_maxima(window_)) {
     parts_[block].count = never_packed(count_maxima(key, tiles, window_));
   } else if (window_.reduce == Reduce::place) {
-    history_rows_ = history_rows(tiles, schema_, window_, historian_);
-    parts_[block].count = never_packed(history_rows_.size() / row_bytes(schema_));
+    history_rows_[block] = history_rows(key, tiles, schema_, window_, historian_);
+    parts_[block].count = never_packed(history_rows_[block].size() / row_bytes(schema_));
   } else {
     parts_[block].count = count_samples(key, tiles, schema_, window_);
   }
@@ -53,7 +54,7 @@ void WindowCapture::copy(std::size_t block) const {
   const Part& part = parts_[block];
   if (part.count.rows == 0) return;
   const auto& [key, tiles] = *part.block;
-  if (window_.reduce == Reduce::place) return void(std::ranges::copy(history_rows_, part.destination));
+  if (window_.reduce == Reduce::place) return void(std::ranges::copy(history_rows_[block], part.destination));
   if (takes_maxima(window_)) return copy_maxima(key, tiles, schema_, window_, part.destination);
   copy_samples(key, tiles, schema_, window_, part.count, form_, part.destination);
 }

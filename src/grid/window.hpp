@@ -27,15 +27,17 @@ struct Window {
 
   constexpr u64 columns() const { return (box.width - 1) / step + 1; }
   constexpr u64 rows() const { return (box.height - 1) / step + 1; }
-  constexpr u64 patches() const { return columns() * rows(); }
-  constexpr u64 most_cells_read() const { return reduce == Reduce::max ? u64(box.width) * u64(box.height) : patches(); }
+  constexpr u64 patches() const { return reduce == Reduce::place ? 1 : columns() * rows(); }
+  constexpr u64 most_cells_read() const {
+    return reduce == Reduce::sample ? patches() : u64(box.width) * u64(box.height);
+  }
   constexpr u64 most_blocks_visited() const {
     return u64(box.width / kBlockSide + 2) * u64(box.height / kBlockSide + 2);
   }
   /// The most work that capturing it can be, counted in cells. A history is cut out of a memo of any size.
   constexpr u64 cost() const {
-    if (reduce == Reduce::place) return kSmallWindowCells;
-    return std::max(most_cells_read(), most_blocks_visited() * kCellsPerBlockVisit);
+    return std::max({most_cells_read(), most_blocks_visited() * kCellsPerBlockVisit,
+                     reduce == Reduce::place ? kSmallWindowCells : 0});
   }
   /// Whether capturing it may take more than a millisecond or two.
   constexpr bool is_large() const { return cost() > kSmallWindowCells; }
@@ -104,7 +106,7 @@ class WindowCapture {
   const Schema& schema_;
   Window window_;
   Historian historian_;
-  std::vector<std::byte> history_rows_;
+  std::vector<std::vector<std::byte>> history_rows_;  ///< by block
   RowForm form_ = RowForm::plain;
   std::vector<Part> parts_;
 };

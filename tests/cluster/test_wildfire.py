@@ -156,7 +156,10 @@ def test_a_named_place_misses_no_tick_through_a_rollback_and_a_restart(up, land)
             reading = place.sel(tick=int(shown.GetMetadataItem("tick")))
             assert reading.pm25 == shown.ReadAsArray()[place.y, place.x]
             assert reading.time_s == float(shown.GetMetadataItem("time_s"))
-    assert np.float32(later[0].arrival_s) == now["arrival_s"].ReadAsArray()[195, 126] > 0
+    arrival_s = now["arrival_s"].ReadAsArray()
+    rows, columns = np.indices(arrival_s.shape)
+    within_500_m = np.hypot(columns - 126, rows - 195) <= 50
+    assert np.float32(later[0].arrival_s) == arrival_s[within_500_m & (arrival_s > 0)].min() > 0
 
 
 def test_workers_need_neither_the_rasters_nor_gdal_nor_the_pages(up, land):

@@ -34,8 +34,9 @@ T value_at(Point cell, std::string_view name, const Reference& run, const Schema
 }
 
 TEST(Places, AHistoryIsWhatItsCellShowedInEveryTickAndChangesNoFire) {
-  const auto model = model_with(R"(places = [{ name = "burnt", x = 58, y = 100 }, { name = "beside", x = 63, y = 127 },
-      { name = "downwind", x = 130, y = 100 }, { name = "clear", x = 299, y = 299 }])");
+  const auto model = model_with(R"(places = [{ name = "burnt", x = 58, y = 100, radius_m = 0 },
+      { name = "beside", x = 63, y = 127, radius_m = 0 }, { name = "downwind", x = 130, y = 100, radius_m = 0 },
+      { name = "clear", x = 299, y = 299, radius_m = 0 }])");
   const Watching& watching = *extras_of(*model).watching;
   const Schema& schema = model->schema();
   Reference run(*model);
@@ -63,6 +64,79 @@ TEST(Places, AHistoryIsWhatItsCellShowedInEveryTickAndChangesNoFire) {
   for (std::size_t n = 0; n < shown.size(); ++n) {
     EXPECT_EQ(std::ranges::max(shown[n]) > 0, n < 3) << n;
     EXPECT_EQ(shown[n].back(), 0) << n;
+  }
+}
+
+/// The earliest arrival among the cells whose centres pass a test.
+std::optional<float> first_arrival(const Reference& run, const Schema& schema, auto&& holds) {
+  const Bytes rows = run.capture({{0, 0, 300, 300}});
+  std::optional<float> first;
+  for (std::size_t at = 0; at < rows.size(); at += row_bytes(schema)) {
+    const auto cell = read_value<Point>(rows.data() + at);
+    const auto arrival_s = read_value<float>(rows.data() + at + sizeof cell + 1);
+    if (arrival_s > 0 && holds(cell.x + 0.5, cell.y + 0.5)) first = std::min(arrival_s, first.value_or(arrival_s));
+  }
+  return first;
+}
+
+TEST(Places, AnAreaIsReachedWhenAnyOfItsCellsIs) {
+  const auto model = model_with(R"(places = [{ name = "town", x = 130, y = 130 },
+      { name = "farm", x = 100, y = 100, radius_m = 55 }, { name = "road", line = [[90, -50], [90, 400]] },
+      { name = "estate", perimeter = [[[70, 60], [200, 60], [200, 140], [70, 140]]], radius_m = 0 },
+      { name = "ring", perimeter = [[[0, 0], [290, 0], [290, 290], [0, 290]], [[5, 5], [90, 5], [90, 280], [5, 280]]] }])");
+  const std::array<std::function<bool(double, double)>, 5> areas{
+      [](double x, double y) { return std::hypot(x - 130.5, y - 130.5) <= 50; },
+      [](double x, double y) { return std::hypot(x - 100.5, y - 100.5) <= 5.5; },
+      [](double x, double /*y*/) { return std::abs(x - 90) <= 3; },
+      [](double x, double y) { return x > 70 && x < 200 && y > 60 && y < 140; },
+      [](double x, double y) { return x < 8 || x > 87 || y < 8 || y > 277; }};
+  const Watching& watching = *extras_of(*model).watching;
+  Reference run(*model);
+  run.add_input(R"({"kind":"observed","perimeter":[[[1,1],[3,1],[3,3]]]})", 99);
+  for (Tick tick = 0; tick < 100; ++tick) {
+    run.step();
+    for (std::size_t n = 0; n < areas.size() && (tick % 7 == 0 || tick == 99); ++n) {
+      const Window window = window_of_place(watching, n);
+      const std::array parts{run.capture(window)};
+      const std::optional arrival_s = join_history(parts, model->schema(), window, {&watching, tick}).arrival_s;
+      ASSERT_EQ(arrival_s, first_arrival(run, model->schema(), areas[n])) << n << " in tick " << tick;
+      if (tick == 0 || tick >= 98) {
+        EXPECT_EQ(arrival_s.has_value(), tick == 98 || (tick == 99 && n == 4)) << n << " in tick " << tick;
+      }
+      EXPECT_TRUE(areas[n](watching.places()[n].cell.x + 0.5, watching.places()[n].cell.y + 0.5)) << n;
+    }
+  }
+}
+
+TEST(Places, AnAnswerIsTheSameHoweverItsTilesAreDivided) {
+  const auto model = model_with("places = [{ name = 'town', x = 130, y = 120, radius_m = 700 }]");
+  const Watching& watching = *extras_of(*model).watching;
+  const Schema& schema = model->schema();
+  const auto shard = Shard::create(schema, 1);
+  const auto stepper = ShardStepper::create(shard);
+  for (Tick tick = 0; tick < 90; ++tick) step_and_wait(*stepper, {.tick = tick, .model = model});
+  const Window window = window_of_place(watching, 0);
+  const Historian historian{&watching, 89};
+  const PlaceHistory whole =
+      join_history(std::array{capture(shard->tiles(), schema, window, historian)}, schema, window, historian);
+  ASSERT_TRUE(whole.arrival_s && std::ranges::max(whole.values) > 0);
+
+  std::vector<Bytes> parts;
+  for (const auto& [key, block] : shard->tiles().blocks()) {
+    for_each_column(block.present, [&, key = key, one = block](int n) mutable {
+      one.present = std::uint64_t{1} << n;
+      const std::vector rows = history_rows(key, one, schema, window, historian);
+      Buffer part;
+      part.append(rows);
+      if (!rows.empty()) parts.push_back(part.share());
+    });
+  }
+  ASSERT_GT(parts.size(), 1U);
+  for (std::size_t turn = 0; turn < parts.size(); ++turn) {
+    std::ranges::rotate(parts, parts.begin() + 1);
+    const PlaceHistory joined = join_history(parts, schema, window, historian);
+    EXPECT_EQ(joined.arrival_s, whole.arrival_s);
+    EXPECT_EQ(joined.values, whole.values);
   }
 }
 
@@ -123,6 +197,11 @@ TEST(Places, BadOnesAreRefused) {
               refused_as("two places named \"A\""));
   EXPECT_THAT([] { model_with("places = [{ name = 'A', x = 0.01, y = -0.01 }]"); }, refused_as("longitude"));
   EXPECT_THAT([] { model_with("places = [{ name = 'A', x = 301, y = 9 }]"); }, refused_as("from 0 to 300"));
+  EXPECT_THAT([] { model_with("places = [{ name = 'A', line = [[-90, 50], [50, -90]] }]"); },
+              refused_as("no cell on the landscape"));
+  EXPECT_THAT([] { model_with("places = [{ name = 'A', perimeter = [[[1, 1], [9, 9]]] }]"); },
+              refused_as("at least 3 points"));
+  EXPECT_THAT([] { model_with("places = [{ name = 'A', x = 9, y = 9, radius_m = -1 }]"); }, refused_as("radius_m"));
   std::string crowd = "places = [";
   for (int n = 0; n < 21; ++n) crowd += "{ x = 9, y = 9, name = '" + std::to_string(n) + "' },";
   EXPECT_THAT([&] { model_with(crowd + "]", 200'000); }, refused_as("lower ticks"));
