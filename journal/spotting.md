@@ -1,5 +1,7 @@
 # Spotting, and two real fires
 
+The delay, the scatter and the crown fire [have changed since](real-fires.md). The scores here are at the ends of the runs, which flatters a slow model.
+
 **The problem.** With 897f3e2's own rule for embers, the model burnt 4% of Tubbs and 11% of Camp (Jaccard 0.03 and 0.11). Since then embers also
 [waited for the top speed](top-speed.md), which took up to 27% off a fire that they drive. The aim was 0.6 and 0.5 with one set of defaults, fitting three constants at most.
 
