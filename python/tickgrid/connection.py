@@ -2,6 +2,7 @@
 
 import http.client
 import io
+import ipaddress
 import json
 import queue
 import re
@@ -9,7 +10,10 @@ import ssl
 import threading
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
+from contextlib import suppress
+from typing import Any
 
 from .keep_alive import KeepAlive
 
@@ -23,7 +27,7 @@ BRIEF_STATUS = "/v1/status?workers=false"
 PROBE_INTERVAL_S = 0.2
 # These refuse the request itself. The others, such as 401, are the word of one gateway alone.
 VERDICTS = (400, 409, 413)
-# A gateway hangs up on a stranger who sends much more than this, and the refusal is then lost.
+# Before it sends more than this, the client makes sure that its token will do.
 LARGE_BODY_BYTES = 2**20
 
 
@@ -71,6 +75,22 @@ class NoRedirects(urllib.request.HTTPRedirectHandler):
         return None
 
 
+def is_loopback(host: str) -> bool:
+    with suppress(ValueError):
+        address = ipaddress.ip_address(host)
+        address = getattr(address, "ipv4_mapped", None) or address
+        return address.is_loopback or address.is_unspecified
+    return f".{host}".rstrip(".").endswith(".localhost")
+
+
+class RemoteProxies(urllib.request.ProxyHandler):
+    """The environment's proxies, but never for loopback, which to a proxy is its own machine."""
+
+    def proxy_open(self, req: urllib.request.Request, proxy: str, type: str) -> Any:
+        host = urllib.parse.urlsplit(req.full_url).hostname or ""
+        return None if is_loopback(host) else super().proxy_open(req, proxy, type)
+
+
 def checked_token(token):
     """Without the newline that ends its file. A message never repeats what may be a token."""
     if not isinstance(token, str) or not re.fullmatch(r"[!-~]*", token.strip()):
@@ -79,7 +99,9 @@ def checked_token(token):
 
 
 def checked_url(url):
-    if not re.fullmatch(r"(?i)https?://[^\s@?#]+", url):
+    parts = re.fullmatch(r"(?i)https?://(\[[^\s@?#/]+\]|[^\s@?#/:]+)(:(?P<port>[0-9]+))?(/[^\s@?#]*)?", url)
+    # The resolver would wrap a port that is too high round to another.
+    if not parts or not 0 < int(parts["port"] or 1) < 2**16:
         raise ValueError("a gateway's URL looks like https://head:8700; pass a token as token=")
     return url.rstrip("/")
 
@@ -99,7 +121,7 @@ class Connection:
         # The run whose status has named the gateways that the user did not give.
         self._learnt_from = None
         transport = KeepAlive(context=ssl.create_default_context(cafile=authority))
-        self._opener = urllib.request.build_opener(transport, NoRedirects)
+        self._opener = urllib.request.build_opener(transport, NoRedirects, RemoteProxies)
 
     def request(self, path, body=None, headers=None, patience=None):
         """The headers and the body of the answer. It is a POST if there is a `body`, and must be safe to repeat.

@@ -85,6 +85,7 @@ std::vector<net::HttpServer> gateways_of(const RunLocation& where) {
 int run(const StatusArguments& status) {
   cluster::GatewayClient gateway(gateways_of(status.where));
   if (!status.watch) {
+    gateway.keep_to_one_run();
     fmt::print("{}", status_page(gateway, status.json));
     return 0;
   }
@@ -107,10 +108,14 @@ int run(const OrderArguments& order) {
   cluster::GatewayClient gateway(gateways);
   gateway.keep_to_one_run();
   std::string target = "/v1/" + order.order;
-  if (order.order != "save") target += fence_of(gateway, gateways, order.order);
-  if (order.keep_pause) target += target.ends_with(order.order) ? "?keep_pause=true" : "&keep_pause=true";
+  if (order.keep_pause) target += "?keep_pause=true";
+  if (order.order == "trust-log") {
+    target += fmt::format("?roll_call={}", present_state(gateway).roll_call);
+  } else if (order.order != "save") {
+    target = with_fence(target, gateway, gateways);
+  }
   // The operator has vouched for the log as it is now. A repetition might reach a leader that has read another.
-  const std::string answer = order.order == "trust-log" ? body_of(gateway, gateway.post_once(target, kWordPatience))
+  const std::string answer = order.order == "trust-log" ? outcome_of(gateway, gateway.post_once(target, kWordPatience))
                                                         : send_order(gateway, target);
   if (const auto outcome = outcomes.find(order.order); outcome != outcomes.end()) {
     fmt::print("{} {}\n", outcome->second, json::serialize(json::parse(answer).at("tick")));
@@ -127,10 +132,11 @@ int run(const ForgetArguments& forget) {
       throw UserError(fmt::format("\"{}\" is not a host name or an IP address", name));
   }
   cluster::GatewayClient gateway(gateways_of(forget.where));
+  gateway.keep_to_one_run();
   const std::string target =
       fmt::format("/v1/forget?machines={}&trust_log={}{}", fmt::join(machines, ","), forget.trust_log,
                   forget.trust_log ? fmt::format("&roll_call={}", present_state(gateway).roll_call) : "");
-  require_success(gateway, gateway.post_once(target, kWordPatience));
+  outcome_of(gateway, gateway.post_once(target, kWordPatience));
   fmt::print("the run has no store on {} any more\n", fmt::join(machines, ", "));
   return 0;
 }

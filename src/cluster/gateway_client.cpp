@@ -25,7 +25,9 @@ enum class Service : u8 { silent, cannot_serve, served };
 Service service_in(const HttpAnswer& answer, bool is_status) {
   if (answer.status == 0) return Service::silent;
   const std::optional<RunStatus> status = is_status ? status_in(answer) : std::nullopt;
-  return answer.status == 503 || (status && !status->leader) ? Service::cannot_serve : Service::served;
+  const bool has_another_run = answer.status == 412;
+  return answer.is_unavailable() || has_another_run || (status && !status->leader) ? Service::cannot_serve
+                                                                                   : Service::served;
 }
 
 bool answers_next_probe(HttpClient& gateway, Duration timeout, const std::stop_token& stop) {
@@ -56,10 +58,10 @@ HttpAnswer GatewayClient::post(const std::string& target, Duration timeout) {
 }
 
 HttpAnswer GatewayClient::post_once(const std::string& target, Duration timeout) {
-  if (gateways_.size() > 1) brief_status(kLookForLeaderTimeout);
+  const std::optional<RunStatus> status = gateways_.size() > 1 ? brief_status(kLookForLeaderTimeout) : std::nullopt;
   HttpClient& gateway = gateways_[current_].requests;
   // A gateway that waits for the operator's word may not know its run yet.
-  gateway.name_run("");
+  gateway.name_run(status && status->run.empty() ? "" : run_);
   return gateway.post(target, timeout);
 }
 

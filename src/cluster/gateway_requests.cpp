@@ -33,7 +33,7 @@ net::HttpAnswer retry_while_unavailable(const GatewayClient& gateway, const std:
   const Instant deadline = std::chrono::steady_clock::now() + kOrderTimeout;
   const bool was_there = gateway.has_answered();
   net::HttpAnswer answer = request();
-  const auto may_pass = [&] { return answer.status == 503 || (answer.status == 0 && was_there); };
+  const auto may_pass = [&] { return answer.is_unavailable() || (answer.status == 0 && was_there); };
   if (may_pass()) fmt::print(stderr, "tickgrid: {}; trying again\n", describe_failure(gateway, answer));
   while (may_pass() && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(500ms);
@@ -46,8 +46,16 @@ void require_success(const GatewayClient& gateway, const net::HttpAnswer& answer
   if (answer.status / 100 != 2) throw std::runtime_error(describe_failure(gateway, answer));
 }
 
+std::string outcome_of(const GatewayClient& gateway, net::HttpAnswer answer) {
+  std::string body = body_of(gateway, std::move(answer));
+  json::error_code error;
+  if (json::parse(body, error).find_pointer("/tick", error) == nullptr)
+    throw std::runtime_error(fmt::format("{} has not confirmed the order; is that a tickgrid gateway?", gateway.url()));
+  return body;
+}
+
 std::string send_order(GatewayClient& gateway, const std::string& target) {
-  return body_of(gateway, retry_while_unavailable(gateway, [&] { return gateway.post(target, kOrderTimeout); }));
+  return outcome_of(gateway, retry_while_unavailable(gateway, [&] { return gateway.post(target, kOrderTimeout); }));
 }
 
 }  // namespace tickgrid::cluster

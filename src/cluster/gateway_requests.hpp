@@ -15,6 +15,9 @@ void require_success(const GatewayClient& gateway, const net::HttpAnswer& answer
 /// The text of a successful answer, without its last line break.
 std::string body_of(const GatewayClient& gateway, net::HttpAnswer answer);
 
+/// As body_of(), for a command. It throws for a success that no gateway has written, such as a proxy's own page.
+std::string outcome_of(const GatewayClient& gateway, net::HttpAnswer answer);
+
 /// Posts a command, and returns the body of the answer. It retries after a 503, since every such command is idempotent.
 std::string send_order(GatewayClient& gateway, const std::string& target);
 

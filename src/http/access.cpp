@@ -7,9 +7,8 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
-#include <boost/url/authority_view.hpp>
-#include <boost/url/parse.hpp>
 
+#include "net/gateway_url.hpp"
 #include "net/local_user.hpp"
 
 namespace tickgrid::http {
@@ -31,25 +30,15 @@ std::string_view token_in(const Request& request) {
   return boost::istarts_with(header, kScheme) ? header.substr(kScheme.size()) : "";
 }
 
-/// Whether this host name is safe from DNS rebinding.
-bool is_beyond_rebinding(std::string_view host_header) {
-  const auto authority = boost::urls::parse_authority(host_header);
-  if (!authority) return false;
-  if (authority->host_type() != boost::urls::host_type::name) return true;
-  const std::string name = authority->host();
-  return boost::iequals(name, "localhost") || boost::iends_with(name, ".localhost");
-}
-
 /// The values that a browser may send as `Origin` from the page at this URL.
 std::vector<std::string> origins_of(const std::string& text) {
-  const auto url = boost::urls::parse_uri(text);
-  const std::string scheme = url ? std::string(url->scheme()) : "";
-  if ((scheme != "http" && scheme != "https") || url->host_address().empty() || !url->path().empty()) {
+  const boost::urls::url_view url = net::parse_gateway_url(text);
+  if (!url.path().empty())
     throw UserError(fmt::format("\"{}\" is not a gateway's URL, such as https://head:8700", text));
-  }
-  const bool has_usual_port = !url->has_port() || url->port_number() == (scheme == "http" ? 80 : 443);
-  const std::string port = has_usual_port ? "" : fmt::format(":{}", url->port_number());
-  const std::string host = boost::to_lower_copy(url->host());
+  const std::string scheme(url.scheme());
+  const bool has_usual_port = !url.has_port() || url.port_number() == (scheme == "http" ? 80 : 443);
+  const std::string port = has_usual_port ? "" : fmt::format(":{}", url.port_number());
+  const std::string host = boost::to_lower_copy(url.host());
   std::vector<std::string> origins{fmt::format("{}://{}{}", scheme, host, port)};
   if (host == "127.0.0.1" || host == "[::1]") origins.push_back(fmt::format("{}://localhost{}", scheme, port));
   return origins;

@@ -6,9 +6,9 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
-#include <boost/url/parse.hpp>
 
 #include "net/dial.hpp"
+#include "net/gateway_url.hpp"
 #include "tickgrid/settings.hpp"
 
 namespace tickgrid::net {
@@ -38,14 +38,14 @@ void take_events(std::string& text, const std::function<void(std::string_view)>&
 class HttpClient::Connection {
  public:
   explicit Connection(HttpServer options) : server(std::move(options)) {
-    const auto url = boost::urls::parse_uri(server.url);
-    if (!url || (url->scheme() != "http" && url->scheme() != "https") || url->host_address().empty()) {
-      throw UserError(fmt::format("\"{}\" is not a gateway's URL, such as http://127.0.0.1:8700", server.url));
-    }
-    host_ = url->host_address();
-    host_header_ = std::string(url->encoded_host_and_port());
-    port_ = url->has_port() ? url->port() : url->scheme();
-    secure_ = url->scheme() == "https";
+    const boost::urls::url_view url = parse_gateway_url(server.url);
+    host_ = url.host_address();
+    host_header_ = std::string(url.encoded_host_and_port());
+    port_ = url.has_port() ? url.port() : url.scheme();
+    prefix_ = std::string(url.encoded_path());
+    prefix_.erase(prefix_.find_last_not_of('/') + 1);
+    secure_ = url.scheme() == "https";
+    run = server.run;
     if (secure_) trust_authority();
   }
 
@@ -118,7 +118,7 @@ class HttpClient::Connection {
 
   void send(http::verb method, const std::string& target) {
     if (!stream_) connect();
-    http::request<http::empty_body> request(method, target, 11);
+    http::request<http::empty_body> request(method, prefix_ + target, 11);
     request.set(http::field::host, host_header_);
     if (!server.token.empty()) request.set(http::field::authorization, "Bearer " + server.token);
     if (!run.empty()) request.set("Tickgrid-Run", run);
@@ -171,6 +171,8 @@ class HttpClient::Connection {
   std::string host_;
   std::string host_header_;
   std::string port_;
+  /// The path below which a proxy serves the gateway.
+  std::string prefix_;
   bool secure_ = false;
   std::function<void()> stop_dialling_;
   asio::io_context context_;
@@ -180,6 +182,8 @@ class HttpClient::Connection {
   Instant deadline_;
   std::stop_token stop_;
 };
+
+bool IgnoringCase::operator()(std::string_view a, std::string_view b) const { return boost::beast::iless()(a, b); }
 
 HttpClient::HttpClient(HttpServer server) : connection_(std::make_unique<Connection>(std::move(server))) {}
 HttpClient::HttpClient(HttpClient&&) noexcept = default;

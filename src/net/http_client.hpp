@@ -14,22 +14,30 @@
 namespace tickgrid::net {
 
 struct HttpServer {
-  /// "http://HOST:PORT" or "https://HOST:PORT".
+  /// "http://HOST:PORT" or "https://HOST:PORT", and then the path below which a proxy serves it, if any.
   std::string url;
   std::string token;
   /// The certificate that must have signed the server's. If empty, any that the system trusts.
   os::Path authority;
-  /// The run that it has been seen to serve, if any.
+  /// The run that it has been seen to serve, if any. Requests are meant for that one.
   std::string run;
   /// Whether to ask for the host by name, as a browser does. A gateway may then show its public certificate.
   bool is_public = false;
 };
 
+/// Proxies respell the names of headers.
+struct IgnoringCase {
+  bool operator()(std::string_view a, std::string_view b) const;
+};
+
 struct HttpAnswer {
+  /// From the gateway, or from a proxy that cannot reach it.
+  bool is_unavailable() const { return status >= 502 && status <= 504; }
+
   /// 0 if there was no answer, and then `body` says why.
   unsigned status = 0;
   std::string body;
-  std::map<std::string, std::string> headers = {};
+  std::map<std::string, std::string, IgnoringCase> headers = {};
 };
 
 /// Keeps its connection from one request to the next. For one thread at a time.
