@@ -20,6 +20,7 @@ set -euo pipefail
 
 scenario=${1:?name a scenario} dir=${2:?name a folder that all nodes share}
 shift 2
+[[ "$dir ${TICKGRID_DISK:-}" != *://* ]] || { echo "Name folders on a mounted file system, not URLs." >&2 && exit 2; }
 export TICKGRID=${TICKGRID:-tickgrid}
 # A later job may be submitted from another folder.
 [[ ${TICKGRID_DISK:-/} == /* ]] || TICKGRID_DISK=$PWD/$TICKGRID_DISK

@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "cluster/not_a_url.hpp"
 #include "net/ports.hpp"
 #include "os/build.hpp"
 #include "os/own_folder.hpp"
@@ -50,6 +51,14 @@ CLI::Validator within(std::string_view kind, Number least, Number most) {
   return {check, ""};
 }
 
+/// Covers every option that does not ask for a URL, so that none for a path can be forgotten.
+void refuse_urls(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_type_name() != "URL") option->check(readable_by(cluster::not_a_url));
+  }
+  for (CLI::App* part : command.get_subcommands({})) refuse_urls(*part);
+}
+
 }  // namespace
 
 CommandLine::CommandLine(scenario::Models models)
@@ -64,6 +73,7 @@ CommandLine::CommandLine(scenario::Models models)
 }
 
 int CommandLine::execute(int argc, char** argv) {
+  refuse_urls(app_);
   try {
     app_.parse(argc, argv);
     if (app_.get_subcommands().empty()) return print_error(kMisused, "name a command; see `tickgrid --help`");

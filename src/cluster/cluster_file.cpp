@@ -9,6 +9,7 @@
 
 #include "base/document.hpp"
 #include "cluster/arguments.hpp"
+#include "cluster/not_a_url.hpp"
 #include "cluster/worker_layout.hpp"
 #include "net/ports.hpp"
 
@@ -90,7 +91,8 @@ void read_zones(const Settings& list, ClusterFile& cluster) {
 }
 
 void read_external_etcd(const Settings& table, ClusterFile& cluster) {
-  if (const auto folder = table.find("credentials")) cluster.external_etcd_credentials = folder->text();
+  if (const auto folder = table.find("credentials"))
+    cluster.external_etcd_credentials = parse_setting(*folder, not_a_url);
   for (const Settings& endpoint : table["endpoints"].list()) {
     const net::HostAndPort where = parse_setting(endpoint, net::parse_address);
     if (!is_machine_name(where.host)) endpoint.refuse("write HOST:PORT, with no scheme");
@@ -122,7 +124,8 @@ void read_run(const Settings& table, ClusterFile& cluster) {
     run.keep_every = every->integer(0, std::numeric_limits<std::int32_t>::max());
   if (const auto disk = table.find("keep_disk")) run.keep_bytes = parse_setting(*disk, parse_size);
   if (const auto beginning = table.find("has_beginning")) cluster.has_beginning = beginning->flag();
-  if (const auto folder = table.find("snapshots")) cluster.snapshots.folder = cluster.folder / folder->text();
+  if (const auto folder = table.find("snapshots"))
+    cluster.snapshots.folder = cluster.folder / parse_setting(*folder, not_a_url);
   if (const auto every = table.find("snapshot_every_s"))
     cluster.snapshots.every_s = every->number(0, RunOptions::kMostSeconds);
   if (const auto workers = table.find("workers_per_machine")) {
