@@ -115,7 +115,7 @@ class Gateway:
         try:
             connection.request("GET", target, headers=self.credentials())
             response = connection.getresponse()
-            if response.status == 503:
+            if response.status in (204, 503):
                 return
             if response.status != 200:
                 raise Refused(f"GET {target}: {response.status} {response.read()[:500]}")

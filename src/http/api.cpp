@@ -79,9 +79,9 @@ const Route& find_route(const Request& request) {
   std::vector<std::string_view> allowed;
   for (const Route& route : routes()) {
     if (!match(route.path, request.path)) continue;
-    const bool is_head = request.method == "HEAD" && route.method == "GET" && route.handle;
-    if (route.method == request.method || is_head) return route;
     allowed.push_back(route.method);
+    if (route.method == "GET" && route.handle) allowed.emplace_back("HEAD");
+    if (std::ranges::count(allowed, request.method) > 0) return route;
   }
   if (allowed.empty()) throw Problem(404, "there is nothing at this address; /openapi.json lists what there is");
   const std::string list = fmt::to_string(fmt::join(allowed, ", "));
@@ -112,15 +112,16 @@ Task<void> require_named_run(Services& services, const Route& route, const Reque
     run = overview.run;
     if (run == protocol::RunId{}) throw Problem(503, overview.status.reason.text);
   }
-  if (named != name_of(run)) throw Problem(412, "another run has taken the address of the one that this is meant for");
+  if (named != name_of(run)) throw meant_for_another_run();
 }
 
 TickStreams::Subscription subscription_for(const Request& request) {
   TickStreams::Subscription subscription{request.find_integer("from", 0, kLastPossibleTick),
                                          request.choice("replays", {"false", "true"}) == "true"};
   if (const std::string_view last = request.header("last-event-id"); !last.empty()) {
-    subscription.from = parse_integer("Last-Event-ID", last, 0, kLastPossibleTick) + 1;
-    subscription.is_reconnection = true;
+    const std::size_t at = last.find('@');
+    subscription.from = parse_integer("Last-Event-ID", last.substr(0, at), 0, kLastPossibleTick) + 1;
+    if (at != std::string_view::npos) subscription.run = last.substr(at + 1);
   }
   return subscription;
 }

@@ -29,8 +29,9 @@ constexpr u32 kMaxHeaderBytes = 16 * KiB;
 constexpr std::ptrdiff_t kMaxHeaders = 128;
 /// With the sizes, extensions and trailer of a body that comes in chunks.
 constexpr u64 kMaxFramedBodyBytes = 8 * kMaxBodyBytes;
-/// How much of a stranger's unread request is discarded, so that its sender gets to read the refusal.
-constexpr u64 kMaxDiscardedBytes = 2 * MiB;
+/// How much of a stranger's unread request is discarded, so that its sender gets to read the refusal. TLS adds
+/// a little to the largest body.
+constexpr u64 kMaxDiscardedBytes = kMaxLargeBodyBytes + MiB;
 
 constexpr Duration kTimeForRequest = 10s;
 constexpr u64 kSlowestBodyBytesPerSecond = 64 * KiB;
@@ -147,6 +148,8 @@ class ConnectionOver final : public Connection {
   bool reusable() const override { return reusable_; }
 
   Task<void> close() override {
+    if (resets_) co_return;
+    const Instant began = std::chrono::steady_clock::now();
     const TimeLimit limit(deadline_, kTimeToClose);
     if constexpr (kUsesTls) co_await stream_.async_shutdown(kWithError);
     // Closing with bytes unread would reset the connection, and could take the response with it.
@@ -157,11 +160,15 @@ class ConnectionOver final : public Connection {
     const bool has_token = handshake_budget && handshake_budget->is_lifted();
     for (u64 discarded = 0; has_token || discarded < kMaxDiscardedBytes;) {
       discarded += co_await tolled().async_read_some(buffer_.prepare(16 * KiB), use_awaitable);
+      // Most clients read nothing until they have sent it all, so they are given time for as long as they send.
+      const Instant earned = began + std::chrono::seconds(discarded / kSlowestBodyBytesPerSecond);
+      deadline_ = std::min(earned, std::chrono::steady_clock::now()) + kTimeToClose;
     }
   }
 
   Task<void> begin_events(const Headers& headers) override {
     reusable_ = false;
+    if (!chunked_) reset_when_closed(true);
     const Response events{.content_type = "text/event-stream", .headers = headers};
     const std::string head = head_of(events, Framing::stream);
     co_await send(kTimeForEvents, head, "");
@@ -170,6 +177,7 @@ class ConnectionOver final : public Connection {
   Task<void> write_events(std::string_view events) override {
     const std::string framed = chunked_ ? as_chunk(events) : std::string(events);
     co_await send(kTimeForEvents, framed, "");
+    if (events.empty() && resets_) reset_when_closed(false);
   }
 
   Instant deadline() const override { return deadline_; }
@@ -195,6 +203,12 @@ class ConnectionOver final : public Connection {
     } else {
       return stream_;
     }
+  }
+
+  /// In HTTP/1.0, which nginx speaks, a plain close says that the response is whole. This holds for a crash too.
+  void reset_when_closed(bool resets) {
+    resets_ = resets;
+    socket().set_option(asio::socket_base::linger(resets, 0));
   }
 
   /// In place of Beast's own reading, which applies the limit on headers to each piece and not to their sum, and lets
@@ -235,7 +249,7 @@ class ConnectionOver final : public Connection {
 
   std::string head_of(const Response& response, Framing framing) const {
     const bool is_stream = framing == Framing::stream;
-    const std::string length = is_stream ? "" : std::to_string(response.body.size());
+    const std::string length = is_stream || response.status == 204 ? "" : std::to_string(response.body.size());
     return net::response_head(response.status,
                               {{"Content-Type", response.content_type},
                                {"Content-Length", length},
@@ -274,6 +288,7 @@ class ConnectionOver final : public Connection {
   beast::flat_buffer buffer_{kMaxHeaderBytes};
   bool reusable_ = false;
   bool chunked_ = true;
+  bool resets_ = false;
   bool wants_body_ = true;
 };
 

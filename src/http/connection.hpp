@@ -44,7 +44,7 @@ class Connection {
 
   /// In place of write(): a response of server-sent events, which is the connection's last.
   virtual Task<void> begin_events(const Headers& headers) = 0;
-  /// Writing nothing ends the response.
+  /// Writing nothing ends the response. Without that, the client is shown that it was broken off.
   virtual Task<void> write_events(std::string_view events) = 0;
 
   // For any thread. The socket stays open until the connection is destroyed, so these never reach another's.

@@ -53,6 +53,8 @@ std::string_view Request::choice(std::string_view name, std::initializer_list<st
 
 Problem body_too_large(u64 most_bytes) { return {413, fmt::format("a body may hold {} bytes", most_bytes)}; }
 
+Problem meant_for_another_run() { return {412, "another run has taken the address of the one that this is meant for"}; }
+
 void parse_target(std::string_view target, Request& request) {
   constexpr std::size_t kMostParameters = 64;
   const auto url = boost::urls::parse_origin_form(target);

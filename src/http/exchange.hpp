@@ -47,6 +47,8 @@ class Problem : public std::runtime_error {
 
 /// Only a live input may have more, if its model can condense it, and then not in chunks.
 inline constexpr u64 kMaxBodyBytes = 256 * KiB;
+/// Of such an input. Indented, 100,000 corners of GeoJSON take up to 18 MiB.
+inline constexpr u64 kMaxLargeBodyBytes = 32 * MiB;
 
 struct Request {
   std::string method;
@@ -76,6 +78,7 @@ struct Request {
 };
 
 Problem body_too_large(u64 most_bytes);
+Problem meant_for_another_run();
 
 /// Fills in the path and the parameters. Throws a Problem if the target is malformed.
 void parse_target(std::string_view target, Request& request);

@@ -14,8 +14,7 @@ namespace {
 using protocol::kMaxInputBytes;
 
 constexpr std::size_t kMaxKeyBytes = 255;
-/// Of an input that the model condenses. Indented, 100,000 corners of GeoJSON take up to 18 MiB.
-constexpr u64 kMaxLargeBytes = 32 * MiB;
+/// In an input that the model condenses.
 constexpr std::ptrdiff_t kMaxLargeValues = 2'000'000;
 
 Task<std::vector<std::string>> condense(const Services& services, const Request& request) {
@@ -39,7 +38,7 @@ Task<std::vector<std::string>> condense(const Services& services, const Request&
 
 u64 most_body_bytes(const Services& services, const Request& request) {
   const bool is_input = request.method == "POST" && request.path == "/v1/inputs";
-  return is_input && extras_of(*services.scenario.kernel).condensing != nullptr ? kMaxLargeBytes : kMaxBodyBytes;
+  return is_input && extras_of(*services.scenario.kernel).condensing != nullptr ? kMaxLargeBodyBytes : kMaxBodyBytes;
 }
 
 Task<Response> post_input(Services& services, const Request& request) {

@@ -7,6 +7,7 @@
 #include <boost/asio/use_awaitable.hpp>
 
 #include "http/record_json.hpp"
+#include "http/views.hpp"
 
 namespace tickgrid::http {
 namespace {
@@ -14,6 +15,9 @@ namespace {
 constexpr std::size_t kHeldEvents = 8192;
 constexpr std::size_t kBytesAtOnce = 32 * KiB;
 constexpr Duration kKeepAliveEvery = 2s;
+/// An EventSource dispatches no event without data. That field has no colon here, so that a client which takes each
+/// line with "data:" for a record finds only records.
+constexpr std::string_view kEndEvent = "event: end\ndata\n\n";
 
 std::string effort_members(const gateway::Effort& effort) {
   return fmt::format(R"(,"busy_ms":{{"max":{:.3f},"mean":{:.3f},"median":{:.3f}}},"workers":{},"checkpointing":{})",
@@ -23,11 +27,18 @@ std::string effort_members(const gateway::Effort& effort) {
 
 }  // namespace
 
-std::string TickStreams::render(const gateway::Publication& publication) const {
+TickStreams::Event TickStreams::render(const gateway::Publication& publication) const {
   const auto& [record, repeat, effort] = publication;
-  const std::string data = record_json(schema_, record, effort ? effort_members(*effort) : "");
-  // A repeat has no id, so that Last-Event-ID never goes back.
-  return repeat ? fmt::format("data: {}\n\n", data) : fmt::format("data: {}\nid: {}\n\n", data, record.tick);
+  return {record.tick, repeat, record_json(schema_, record, effort ? effort_members(*effort) : "")};
+}
+
+void TickStreams::append(const Event& event, Cursor& cursor, std::string& text) const {
+  text.append("data: ").append(event.data).append("\n");
+  if (!event.repeat && event.tick >= cursor.next_id) {
+    fmt::format_to(std::back_inserter(text), "id: {}@{}\n", event.tick, run_);
+    cursor.next_id = event.tick + 1;
+  }
+  text += '\n';
 }
 
 void TickStreams::publish(std::vector<gateway::Publication> publications, gateway::StreamHead head) {
@@ -35,6 +46,7 @@ void TickStreams::publish(std::vector<gateway::Publication> publications, gatewa
     for (const gateway::Publication& publication : publications) hold(publication);
     expect(head.published + 1);
     head_ = head;
+    run_ = name_of(head.run);
     news_.cancel();
   });
 }
@@ -44,7 +56,7 @@ void TickStreams::hold(const gateway::Publication& publication) {
     expect(publication.record.tick);
     ++end_held_tick_;
   }
-  events_.push_back({publication.record.tick, publication.repeat, render(publication)});
+  events_.push_back(render(publication));
   if (events_.size() <= kHeldEvents) return;
   if (!events_.front().repeat) first_held_tick_ = std::max(first_held_tick_, events_.front().tick + 1);
   events_.pop_front();
@@ -79,7 +91,7 @@ void TickStreams::note_trouble(std::string why) {
 }
 
 Task<void> TickStreams::serve(Connection& connection, Subscription subscription, const Headers& headers) {
-  return asio::co_spawn(thread_, stream(connection, subscription, headers), asio::use_awaitable);
+  return asio::co_spawn(thread_, stream(connection, std::move(subscription), headers), asio::use_awaitable);
 }
 
 Task<void> TickStreams::stream(Connection& connection, Subscription subscription, const Headers& headers) {
@@ -87,6 +99,11 @@ Task<void> TickStreams::stream(Connection& connection, Subscription subscription
   bool has_begun = false;
   Instant last_write = std::chrono::steady_clock::now();
   for (;;) {
+    // A gateway that has just started lets the stream wait, since an EventSource would give up at a 503.
+    if (head_ && !subscription.run.empty() && subscription.run != run_) {
+      if (has_begun) co_return;
+      throw meant_for_another_run();
+    }
     if (!cursor) cursor = cursor_for(subscription);
     for (; cursor && cursor->replays && cursor->withdrawals < withdrawals_.size(); cursor->next_event.reset())
       cursor->next_tick = std::min(cursor->next_tick, withdrawals_[cursor->withdrawals++]);
@@ -102,7 +119,10 @@ Task<void> TickStreams::stream(Connection& connection, Subscription subscription
       if (has_begun) co_return;
       throw Reply::problem_of({gateway::Refusal::Kind::unavailable, obstacle});
     }
-    if (!std::exchange(has_begun, true)) co_await connection.begin_events(headers);
+    if (!std::exchange(has_begun, true)) {
+      const Headers all = with_run(headers);
+      co_await connection.begin_events(all);
+    }
     const Instant now = std::chrono::steady_clock::now();
     if (text.empty() && now - last_write >= kKeepAliveEvery) text = ": keep-alive\n\n";
     if (text.empty()) {
@@ -113,13 +133,18 @@ Task<void> TickStreams::stream(Connection& connection, Subscription subscription
     }
   }
   // An EventSource connects again whenever a stream ends, until it gets this status.
-  if (!has_begun && subscription.is_reconnection) {
-    const Response nothing_more{.status = 204, .headers = headers};
+  if (!has_begun) {
+    const Response nothing_more{.status = 204, .headers = with_run(headers)};
     co_await connection.write(nothing_more);
     co_return;
   }
-  if (!has_begun) co_await connection.begin_events(headers);
+  co_await connection.write_events(kEndEvent);
   co_await connection.write_events("");
+}
+
+Headers TickStreams::with_run(Headers headers) const {
+  if (!run_.empty()) headers.emplace_back("Tickgrid-Run", run_);
+  return headers;
 }
 
 std::string TickStreams::obstacle_to(const std::optional<Cursor>& cursor) const {
@@ -127,10 +152,10 @@ std::string TickStreams::obstacle_to(const std::optional<Cursor>& cursor) const 
   return cursor && !cursor->obstacle.empty() ? cursor->obstacle : problem_;
 }
 
-std::optional<TickStreams::Cursor> TickStreams::cursor_for(Subscription subscription) const {
+std::optional<TickStreams::Cursor> TickStreams::cursor_for(const Subscription& subscription) const {
   if (!head_) return std::nullopt;
   const Tick from = subscription.from.value_or(std::max<Tick>(head_->announced, 0));
-  return Cursor{from, subscription.replays, end_event(), from, {}, {}, withdrawals_.size()};
+  return Cursor{from, subscription.replays, end_event(), from, {}, {}, withdrawals_.size(), from};
 }
 
 std::string TickStreams::held_events(Cursor& cursor) const {
@@ -142,9 +167,10 @@ std::string TickStreams::held_events(Cursor& cursor) const {
   for (u64& number = *cursor.next_event; number < end_event() && text.size() < kBytesAtOnce; ++number) {
     const Event& event = events_[number - first_event_];
     if (event.repeat) {
-      if (cursor.replays && (event.tick >= cursor.from || number >= cursor.joined_at_event)) text += event.text;
+      if (cursor.replays && (event.tick >= cursor.from || number >= cursor.joined_at_event))
+        append(event, cursor, text);
     } else if (event.tick == cursor.next_tick) {
-      text += event.text;
+      append(event, cursor, text);
       ++cursor.next_tick;
     }
   }
@@ -163,7 +189,7 @@ Task<std::string> TickStreams::old_events(Cursor& cursor) {
   }
   for (const protocol::TickRecord& record : reply->get<protocol::Records>().records) {
     if (record.tick != cursor.next_tick || record.tick >= first_held_tick_ || text.size() >= kBytesAtOnce) break;
-    text += render({record});
+    append(render({record}), cursor, text);
     ++cursor.next_tick;
   }
   co_return text;

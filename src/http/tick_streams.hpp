@@ -15,7 +15,8 @@ class TickStreams {
   struct Subscription {
     std::optional<Tick> from;  ///< nothing: the latest tick
     bool replays = false;
-    bool is_reconnection = false;
+    /// The run whose ticks the client has had so far, or empty.
+    std::string run;
   };
 
   TickStreams(const Schema& schema, GatewayQueue& gateway) : schema_(schema), gateway_(gateway) {}
@@ -37,7 +38,7 @@ class TickStreams {
   struct Event {
     Tick tick = 0;
     bool repeat = false;
-    std::string text;
+    std::string data;
   };
 
   struct Cursor {
@@ -52,16 +53,20 @@ class TickStreams {
     std::string obstacle;
     /// How many of `withdrawals_` it has followed.
     std::size_t withdrawals = 0;
+    /// Earlier ticks get no id, so that Last-Event-ID never goes back.
+    Tick next_id = 0;
   };
 
-  std::string render(const gateway::Publication& publication) const;
+  Event render(const gateway::Publication& publication) const;
+  void append(const Event& event, Cursor& cursor, std::string& text) const;
   void hold(const gateway::Publication& publication);
   /// If the gateway has jumped to this tick, those that it skipped are to be had only from archives.
   void expect(Tick tick);
   u64 end_event() const { return first_event_ + events_.size(); }
 
   Task<void> stream(Connection& connection, Subscription subscription, const Headers& headers);
-  std::optional<Cursor> cursor_for(Subscription subscription) const;
+  Headers with_run(Headers headers) const;
+  std::optional<Cursor> cursor_for(const Subscription& subscription) const;
   std::string held_events(Cursor& cursor) const;
   Task<std::string> old_events(Cursor& cursor);
   /// Why a stream that has nothing to send should not wait for more, or empty.
@@ -79,6 +84,8 @@ class TickStreams {
   Tick first_held_tick_ = 0;
   Tick end_held_tick_ = 0;
   std::optional<gateway::StreamHead> head_;
+  /// The name of the run, once there has been a head.
+  std::string run_;
   /// The first tick that each forced upgrade has withdrawn.
   std::vector<Tick> withdrawals_;
   std::string problem_;

@@ -1,5 +1,7 @@
 #include "net/http_text.hpp"
 
+#include <fmt/chrono.h>
+
 #include <boost/beast/core/buffers_to_string.hpp>
 #include <boost/beast/http/fields.hpp>
 
@@ -9,6 +11,7 @@ std::string response_head(unsigned status, std::initializer_list<HeaderView> hea
   using boost::beast::http::fields;
   constexpr unsigned kVersion = 11;
   fields all;
+  if (status >= 200) all.insert("Date", fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(std::time(nullptr))));
   for (const auto& [name, value] : headers) {
     if (!value.empty()) all.insert(name, value);
   }

@@ -35,13 +35,13 @@ export class Problem extends Error {
   }
 }
 
-/** The first run that answered. An order names it, so that a run which has taken its address refuses the order. */
+/** The first run that answered. Orders and streams name it, so that a run which has taken its address refuses them. */
 let run = null;
 
-async function requestFrom(gateway, path, { headers, ...options } = {}) {
+async function requestFrom(gateway, path, { headers, keepsToRun, ...options } = {}) {
   const token = currentToken();
   const credentials = token ? { Authorization: `Bearer ${token}` } : {};
-  const meantFor = run && options.method === "POST" ? { "Tickgrid-Run": run } : {};
+  const meantFor = run && (keepsToRun || options.method === "POST") ? { "Tickgrid-Run": run } : {};
   const response = await fetch(gateway + path, { ...options, headers: { ...headers, ...credentials, ...meantFor } });
   run ??= response.headers.get("Tickgrid-Run");
   if (response.ok) return response;
@@ -179,7 +179,9 @@ async function readTicks(gateway, from, stream, onRecord) {
     const timer = setTimeout(() => stream.abort(), STREAM_SILENCE_MS);
     return promise.finally(() => clearTimeout(timer));
   };
-  const response = await unlessSilent(requestFrom(gateway, `v1/ticks?from=${from}`, { signal: stream.signal }));
+  const options = { signal: stream.signal, keepsToRun: true };
+  const response = await unlessSilent(requestFrom(gateway, `v1/ticks?from=${from}`, options));
+  if (response.status === 204) return;
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let unfinished = "";
   for (let chunk; !(chunk = await unlessSilent(reader.read())).done; ) {

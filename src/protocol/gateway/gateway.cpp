@@ -397,7 +397,7 @@ std::optional<StreamHead> Gateway::stream_head() const {
   if (!leader_ || is_contradicted()) return std::nullopt;
   return StreamHead{ticks_.highest(), std::max(ticks_.highest(), announced_),
                     status_.phase == RunPhase::finished && ticks_.current() >= status_.tick,
-                    state_.metadata().first_tick()};
+                    state_.metadata().first_tick(), run_};
 }
 
 Overview Gateway::overview() const {

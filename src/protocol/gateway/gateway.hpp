@@ -27,6 +27,7 @@ struct StreamHead {
   bool finished = false;
   /// A branch has no records of earlier ticks.
   Tick first_tick = 0;
+  RunId run{};
 
   friend bool operator==(const StreamHead&, const StreamHead&) = default;
 };
