@@ -27,6 +27,8 @@ void add_role(CLI::App& command, cluster::RoleArguments& role) {
   add_address(command, "--metrics", role.metrics, "Serve /metrics here, in plain HTTP");
   command.add_option("--credentials", role.credentials, "The credentials folder that `init` wrote");
   command.add_flag("--insecure", role.insecure, "Do without TLS, even off loopback");
+  command.add_flag("--owner-only", role.owner_only,
+                   "Plain HTTP with no tokens; on loopback, only for this user and root");
   command.add_option("--build", role.build, "Refuse to run as any other build");
   command.add_flag("--kept-ports", role.ports_are_kept, "Share its ports with a supervisor that keeps them for it");
   command.add_option("--ending-file", role.ending_file, "Say in this file when the leader finds the run over");
@@ -108,8 +110,6 @@ void add_gateway(CommandLine& line) {
       ->type_name("DIR");
   command.add_flag("--supervised", gateway.is_supervised)->group("");
   gateway.remove_ends = data::remove_ends;
-  command.add_flag("--owner-only", gateway.owner_only,
-                   "Plain HTTP with no tokens; on loopback, only for this user and root");
   command
       .add_option("--other-gateways", gateway.other_gateways,
                   "Their URLs, separated by commas; clients fail over to them")

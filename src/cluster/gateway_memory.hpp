@@ -4,19 +4,23 @@
 #include <string>
 #include <string_view>
 
+#include "os/files.hpp"
 #include "os/unique_fd.hpp"
 #include "protocol/gateway/options.hpp"
 
 namespace tickgrid::cluster {
 
-/// Where a machine's gateway notes the ticks that it has published ahead of the log. It outlives the `node`, but not
-/// the machine, since a disk could hold up the ticks.
+/// Where a gateway notes the ticks that it has published ahead of the log. It outlives the supervisor, but may not
+/// outlive the machine, since a sync would hold up the ticks.
 class GatewayMemory {
  public:
   static constexpr std::size_t kMarks = 4096;
   static constexpr std::size_t kBytes = kMarks * sizeof(protocol::PublishedMark);
 
+  /// For a `node`, whose gateway must not depend on the machine's disk.
   GatewayMemory(std::string_view cluster, std::string_view machine);
+  /// For `up`, whose runs are many. In a run's folder, it goes when the run does.
+  explicit GatewayMemory(os::Path file);
   GatewayMemory(const GatewayMemory&) = delete;
   GatewayMemory& operator=(const GatewayMemory&) = delete;
   /// The gateway must have gone. The memory is freed unless a tick has yet to be compared.
@@ -26,7 +30,7 @@ class GatewayMemory {
   int descriptor() const { return memory_.get(); }
 
  private:
-  std::string name_;
+  os::Path file_;
   os::UniqueFd memory_;
 };
 

@@ -52,7 +52,6 @@ void Launcher::start(const StoreArguments& store) {
 
 void Launcher::start(const GatewayArguments& gateway, const std::vector<std::string>& urls, int memory) {
   std::vector<std::string> more{"--http=" + gateway.http};
-  if (gateway.owner_only) more.emplace_back("--owner-only");
   if (!gateway.snapshots.empty())
     more.push_back("--snapshots=" + std::filesystem::absolute(gateway.snapshots).string());
   const RoleArguments& role = gateway.role;
@@ -87,6 +86,7 @@ void Launcher::start(supervisor::ProcessInfo info, const RoleArguments& role, st
     add("zone", role.zone);
   }
   if (role.insecure) words.emplace_back("--insecure");
+  if (role.owner_only) words.emplace_back("--owner-only");
   if (role.ports_are_kept) words.emplace_back("--kept-ports");
   words.insert(words.end(), more.begin(), more.end());
 

@@ -155,9 +155,8 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario,
     launcher_.start(StoreArguments{role(id, RunFolder::machine_of_store(id)), folder_.store(id)});
   }
   for (u32 id = 0; id < http_.size(); ++id)
-    launcher_.start(
-        GatewayArguments{.role = role(id), .http = http_[id], .owner_only = true, .snapshots = up_.snapshots.folder},
-        urls);
+    launcher_.start(GatewayArguments{.role = role(id), .http = http_[id], .snapshots = up_.snapshots.folder}, urls,
+                    gateway_memories_.emplace_back(folder_.published(id)).descriptor());
 }
 
 std::vector<Address> LocalCluster::reserve_http() {
@@ -195,6 +194,7 @@ RoleArguments LocalCluster::role(u32 id, std::string machine) {
           .coordinators = coordinators_,
           .credentials = folder_.etcd_credentials(),
           .insecure = up_.insecure,
+          .owner_only = true,
           .ports_are_kept = true};
 }
 
@@ -222,7 +222,7 @@ etcd::EtcdOptions start_local_etcd(const RunFolder& run, const supervisor::RunId
     const Address metrics = ports.reserve_any();
     const std::string metrics_socket = fmt::format("peer-{}-metrics:0", id);
     guards.proxies.emplace_back(endpoints[id], run.etcd_socket(id), credentials.tls());
-    guards.relays.emplace_back(metrics, run.path / "etcd" / metrics_socket);
+    guards.relays.emplace_back(metrics, run.path / "etcd" / metrics_socket, net::Readers::owner);
     const etcd::EtcdServiceOptions member{.program = program,
                                           .members = members,
                                           .own_index = id,

@@ -5,6 +5,7 @@
 
 #include "cluster/arguments.hpp"
 #include "cluster/beginning_folder.hpp"
+#include "cluster/gateway_memory.hpp"
 #include "cluster/launcher.hpp"
 #include "cluster/worker_layout.hpp"
 #include "etcd/member_proxy.hpp"
@@ -30,6 +31,8 @@ struct RunFolder {
   static std::string machine_of_store(u32 id) { return "store-" + std::to_string(id); }
   /// This file has a line for each gateway.
   Path gateway_url() const { return path / "gateway.url"; }
+  /// That gateway's GatewayMemory.
+  Path published(u32 id) const { return path / ("published-" + std::to_string(id)); }
   /// `scale` writes a number of workers here. `up` renames the file, and removes it once it has acted.
   Path scale_request() const { return path / "scale-request"; }
   Path taken_scale_request() const { return path / "scale-request.taken"; }
@@ -94,6 +97,7 @@ class LocalCluster {
   std::vector<Address> coordinators_;
   u32 next_worker_ = 0;
   EtcdGuards etcd_guards_;
+  std::list<GatewayMemory> gateway_memories_;
   supervisor::Supervisor supervisor_;
   Launcher launcher_{supervisor_};
 };

@@ -72,6 +72,7 @@ host::HostOptions host_options(const RoleArguments& role, const Scenario& scenar
   // A supervisor gives each coordinator the name by which the others are told to dial it.
   if (!role.ports_are_kept) options.aliases = role.coordinators;
   if (!role.metrics.empty()) options.metrics_listen = role.metrics;
+  if (role.owner_only) options.metrics_readers = net::Readers::owner;
   if (!role.ending_file.empty()) {
     options.on_ending = EndingWriter(role.ending_file);
     options.ending_question = [role] { return ending_question(role.ending_file, role.begun_marks); };
@@ -239,13 +240,13 @@ int run(const GatewayArguments& gateway, scenario::Models models) {
   const Scenario scenario = set_up_process("gateway", role, models);
   os::keep_freed_memory();
   http::HttpOptions http{.listen = gateway.http,
-                         .owner_only = gateway.owner_only,
+                         .owner_only = role.owner_only,
                          .port_is_kept = role.ports_are_kept,
                          .insecure = role.insecure,
                          .other_gateways = gateway.other_gateways,
                          .scenario_files = scenario::files_of_copy(scenario)};
   if (!gateway.snapshots.empty()) http.remove_ends = std::bind_front(gateway.remove_ends, gateway.snapshots);
-  if (!role.credentials.empty() && !gateway.owner_only) {
+  if (!role.credentials.empty() && !role.owner_only) {
     const CredentialsFolder secrets{role.credentials};
     http.certificate_file = secrets.tls().certificate;
     http.key_file = secrets.tls().key;

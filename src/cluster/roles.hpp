@@ -21,6 +21,11 @@ struct RoleArguments {
   Path credentials;
   /// As ClusterFile::insecure, and for the same reasons (journal/transport.md).
   bool insecure = false;
+  /// Only this user and root may read its metrics, or use it as a gateway on loopback. They need no token, and the
+  /// credentials are only for the links.
+  /// It gains plain `curl` and the map for the owner, and no speed that was measured. Off, since it serves only one
+  /// machine; `up` turns it on (journal/bug-other-user-joins-up.md).
+  bool owner_only = false;
   /// If not empty, the process refuses to run as any other build.
   std::string build;
   /// The supervisor keeps all its ports from other users, even while it is down.
@@ -74,10 +79,6 @@ struct StoreArguments {
 struct GatewayArguments {
   RoleArguments role;
   Address http = "127.0.0.1:8700";
-  /// Clients need no token, and the credentials are only for the links.
-  /// It gains plain `curl` and the map for the owner, and no speed that was measured. Off, since it serves only one
-  /// machine; `up` turns it on (journal/bug-other-user-joins-up.md).
-  bool owner_only = false;
   std::vector<std::string> other_gateways;
   /// kSharedDescriptor is memory of its supervisor's. It gains no speed, but an alarm that a restart would lose. Off,
   /// since a gateway that is started by hand has none; `up` and `node` turn it on

@@ -73,7 +73,8 @@ class Host::Loop {
     if (options.threads > 0) pool_.emplace(options.threads, job_callbacks());
     if (options.metrics_listen)
       metrics_server_.emplace(
-          context_, *options.metrics_listen, [this] { return metrics(); }, options.ports_are_kept);
+          context_, *options.metrics_listen, [this] { return metrics(); }, options.metrics_readers,
+          options.ports_are_kept);
     if (TickTracer::is_wanted()) tracer_.emplace();
     await_signal();
     release_memory_now_and_then();

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "etcd/admin.hpp"
+#include "net/readers.hpp"
 #include "net/tls.hpp"
 #include "protocol/state_machine.hpp"
 
@@ -54,6 +55,7 @@ struct HostOptions {
   std::optional<std::filesystem::path> folder;
   /// Where to serve GET /metrics, in plain HTTP. Port 0 takes any free one.
   std::optional<Address> metrics_listen;
+  net::Readers metrics_readers = net::Readers::anybody;
   /// Its supervisor keeps both ports from other users: see PortReservations.
   bool ports_are_kept = false;
   /// Addresses that a person has written, so that their members may call themselves otherwise. Any other name must lead

@@ -78,9 +78,7 @@ Headers Access::cross_origin_headers(const Request& request) const {
 }
 
 bool Access::is_other_user(const net::Tcp::socket& socket) const {
-  if (!owner_only_) return false;
-  const std::optional<uid_t> user = net::local_user_of(socket);
-  return user != ::geteuid() && user != uid_t{0};
+  return owner_only_ && !net::is_owner_or_root(socket);
 }
 
 bool Access::authenticates(const Request& request) const {
@@ -105,7 +103,7 @@ void Access::check_without_tokens(const Request& request, Right needed) const {
     throw Problem(403, "a local run serves only the user who started it, and root");
   }
   const std::string_view host = request.header("host");
-  if (on_loopback_ && !host.empty() && !is_beyond_rebinding(host)) {
+  if (on_loopback_ && !net::is_beyond_rebinding(host)) {
     throw Problem(403, "without tokens, the gateway answers only to `localhost` and to its IP address");
   }
   const std::string_view origin = request.header("origin");

@@ -5,6 +5,8 @@
 #include <linux/sock_diag.h>
 #include <netinet/tcp.h>
 
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/url/authority_view.hpp>
 #include <cstring>
 
 #include "os/unique_fd.hpp"
@@ -52,6 +54,20 @@ std::optional<uid_t> local_user_of(const Tcp::socket& socket) {
   ErrorCode gone;
   socket.remote_endpoint(gone);
   return gone ? std::nullopt : std::optional(theirs->idiag_uid);
+}
+
+bool is_owner_or_root(const Tcp::socket& socket) {
+  const std::optional<uid_t> user = local_user_of(socket);
+  return user == ::geteuid() || user == uid_t{0};
+}
+
+bool is_beyond_rebinding(std::string_view host_header) {
+  if (host_header.empty()) return true;
+  const auto authority = boost::urls::parse_authority(host_header);
+  if (!authority) return false;
+  if (authority->host_type() != boost::urls::host_type::name) return true;
+  const std::string name = authority->host();
+  return boost::iequals(name, "localhost") || boost::iends_with(name, ".localhost");
 }
 
 }  // namespace tickgrid::net

@@ -31,16 +31,18 @@ std::string fetch_page(const os::Path& target) try {
 }  // namespace
 
 struct MetricsRelay::Running {
-  Running(const Address& listen, const os::Path& target)
-      : server(context, listen, [target] { return fetch_page(target); }), thread([this] { context.run(); }) {}
+  Running(const Address& listen, const os::Path& target, Readers readers)
+      : server(
+            context, listen, [target] { return fetch_page(target); }, readers),
+        thread([this] { context.run(); }) {}
 
   asio::io_context context{1};
   MetricsServer server;
   std::jthread thread;
 };
 
-MetricsRelay::MetricsRelay(const Address& listen, const os::Path& target)
-    : running_(std::make_unique<Running>(listen, target)) {}
+MetricsRelay::MetricsRelay(const Address& listen, const os::Path& target, Readers readers)
+    : running_(std::make_unique<Running>(listen, target, readers)) {}
 
 MetricsRelay::~MetricsRelay() { running_->context.stop(); }
 

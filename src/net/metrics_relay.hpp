@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "net/address.hpp"
+#include "net/readers.hpp"
 #include "os/files.hpp"
 
 namespace tickgrid::net {
@@ -12,7 +13,7 @@ namespace tickgrid::net {
 class MetricsRelay {
  public:
   /// `target` is a Unix socket. Throws a UserError if it cannot listen.
-  MetricsRelay(const Address& listen, const os::Path& target);
+  MetricsRelay(const Address& listen, const os::Path& target, Readers readers = Readers::anybody);
   ~MetricsRelay();
 
  private:

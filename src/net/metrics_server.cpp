@@ -8,6 +8,7 @@
 
 #include "net/handshake_budget.hpp"
 #include "net/http_text.hpp"
+#include "net/local_user.hpp"
 
 namespace tickgrid::net {
 namespace {
@@ -27,13 +28,14 @@ std::shared_ptr<const std::string> response_of(unsigned status, std::string_view
   return std::make_shared<const std::string>(std::move(text));
 }
 
-bool asks_for_metrics(const std::string& head) try {
+unsigned status_for(const std::string& head, Readers readers) try {
   http::request_parser<http::empty_body> parser;
   ErrorCode error;
   parser.put(asio::buffer(head), error);
-  return !error && parser.get().method() == http::verb::get && parser.get().target() == "/metrics";
+  if (error || parser.get().method() != http::verb::get || parser.get().target() != "/metrics") return 404;
+  return readers == Readers::anybody || is_beyond_rebinding(parser.get()[http::field::host]) ? 200 : 403;
 } catch (const std::length_error&) {
-  return false;  // Beast throws this for a long header that is folded over several lines.
+  return 404;  // Beast throws this for a long header that is folded over several lines.
 }
 
 }  // namespace
@@ -49,14 +51,15 @@ struct MetricsServer::Scrape {
   std::optional<Admission::Ticket> ticket;
   std::optional<TolledSocket> stream;
   std::string request;
-  bool wants_page = false;
+  unsigned status = 0;
   std::shared_ptr<const std::string> response;
 };
 
 MetricsServer::MetricsServer(asio::io_context& context, const Address& address, std::function<std::string()> make_page,
-                             bool port_is_kept)
+                             Readers readers, bool port_is_kept)
     : listener_(context, address, port_is_kept),
       make_page_(std::move(make_page)),
+      readers_(readers),
       admission_(std::make_shared<Admission>(kMostScrapes)) {
   listener_.accept([this](Tcp::socket socket) {
     accept(std::move(socket));
@@ -66,7 +69,9 @@ MetricsServer::MetricsServer(asio::io_context& context, const Address& address, 
 
 void MetricsServer::accept(Tcp::socket socket) {
   const Instant now = clock_now();
-  const Source source = source_of(socket);
+  // Other users can dial from the owner's address, and must not use up its share.
+  const bool is_other_user = readers_ == Readers::owner && !is_owner_or_root(socket);
+  const Source source = is_other_user ? "other users" : source_of(socket);
   const auto scrape =
       std::make_shared<Scrape>(Scrape{admission_, asio::steady_timer(socket.get_executor(), kScrapeTimeout)});
   scrape->ticket = admission_->admit(now, source, [&evicted = *scrape] { evicted.close(); });
@@ -77,16 +82,16 @@ void MetricsServer::accept(Tcp::socket socket) {
     if (const auto late = weak.lock()) late->close();
   });
   asio::async_read_until(*scrape->stream, asio::dynamic_buffer(scrape->request, kMostRequestBytes), "\r\n\r\n",
-                         [this, scrape](ErrorCode error, std::size_t) {
+                         [this, scrape, is_other_user](ErrorCode error, std::size_t) {
                            if (error) return;
-                           scrape->wants_page = asks_for_metrics(scrape->request);
+                           scrape->status = is_other_user ? 403 : status_for(scrape->request, readers_);
                            // Making the page is bounded by its lifetime, and so is not charged to whoever asks first.
                            asio::post(scrape->stream->get_executor(), [this, scrape] { answer(scrape); });
                          });
 }
 
 void MetricsServer::answer(const std::shared_ptr<Scrape>& scrape) {
-  scrape->response = scrape->wants_page ? page() : response_of(404, "");
+  scrape->response = scrape->status == 200 ? page() : response_of(scrape->status, "");
   asio::async_write(*scrape->stream, asio::buffer(*scrape->response), [scrape](ErrorCode, std::size_t) {});
 }
 

@@ -3,16 +3,17 @@
 #include <memory>
 
 #include "net/admission.hpp"
+#include "net/readers.hpp"
 
 namespace tickgrid::net {
 
-/// Answers GET /metrics on the state machine's thread, one request to a connection. Anybody may ask, so connections are
-/// short and under an Admission, and the page is made afresh at most a few times a second.
+/// Answers GET /metrics on the state machine's thread, one request to a connection. Anybody may dial, so connections
+/// are short and under an Admission, and the page is made afresh at most a few times a second.
 class MetricsServer {
  public:
   /// While `make_page` returns nothing, the answer is 503.
   MetricsServer(asio::io_context& context, const Address& address, std::function<std::string()> make_page,
-                bool port_is_kept = false);
+                Readers readers, bool port_is_kept = false);
 
   const HostAndPort& bound() const { return listener_.bound(); }
 
@@ -26,6 +27,7 @@ class MetricsServer {
 
   Listener listener_;
   std::function<std::string()> make_page_;
+  Readers readers_;
   std::shared_ptr<const std::string> page_;
   Instant page_expires_;
   /// Shared with the scrapes, whose handlers can outlive the server.
