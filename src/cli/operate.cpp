@@ -35,10 +35,12 @@ cluster::RunStatus present_state(cluster::GatewayClient& gateway) {
   return gateway.brief_status(kStatusTimeout).value_or(cluster::RunStatus{});
 }
 
+}  // namespace
+
 /// The first gateway to answer may be one that has just been cut off, so the others get a moment too.
-std::string fence_of(cluster::GatewayClient& gateway, const std::vector<net::HttpServer>& all, std::string_view order) {
+std::string with_fence(const std::string& target, cluster::GatewayClient& gateway,
+                       const std::vector<net::HttpServer>& all) {
   cluster::RunStatus seen = present_state(gateway);
-  if (order == "trust-log") return fmt::format("?roll_call={}", seen.roll_call);
   std::vector<std::future<std::optional<cluster::RunStatus>>> others;
   for (const net::HttpServer& other : all) {
     if (other.url == gateway.url()) continue;
@@ -49,10 +51,9 @@ std::string fence_of(cluster::GatewayClient& gateway, const std::vector<net::Htt
     if (const auto status = other.get(); status && status->run == seen.run)
       seen.last_order = std::max(seen.last_order, status->last_order);
   }
-  return seen.last_order ? fmt::format("?after={}", *seen.last_order) : "";
+  if (!seen.last_order) return target;
+  return fmt::format("{}{}after={}", target, target.find('?') == std::string::npos ? '?' : '&', *seen.last_order);
 }
-
-}  // namespace
 
 std::vector<net::HttpServer> gateways_of(const RunLocation& where) {
   if (!where.dir.empty()) {
@@ -142,7 +143,8 @@ int run(const ForgetArguments& forget) {
 }
 
 int run(const DrainArguments& drain) {
-  cluster::GatewayClient gateway(gateways_of(drain.where));
+  const std::vector<net::HttpServer> gateways = gateways_of(drain.where);
+  cluster::GatewayClient gateway(gateways);
   gateway.keep_to_one_run();
   std::vector<u32> workers = drain.workers;
   if (!drain.machine.empty()) {
@@ -152,7 +154,7 @@ int run(const DrainArguments& drain) {
   }
   if (workers.empty()) throw UserError("nothing to drain; name a worker or a --machine that `tickgrid status` lists");
   for (const u32 worker : workers) {
-    send_order(gateway, fmt::format("/v1/workers/{}/drain", worker));
+    send_order(gateway, with_fence(fmt::format("/v1/workers/{}/drain", worker), gateway, gateways));
     fmt::print("draining worker {}\n", worker);
   }
   return 0;

@@ -64,7 +64,8 @@ std::unique_ptr<Kernel> model_with_the_runs_inputs(cluster::GatewayClient& gatew
 }  // namespace
 
 void upgrade_if_same(const std::vector<net::HttpServer>& gateways, const cluster::PendingUpgrade& upgrade,
-                     const Scenario& scenario, const supervisor::Notify& notify, const std::stop_token& stop) {
+                     const Scenario& scenario, const supervisor::Notify& notify, const std::stop_token& stop,
+                     Fence fence) {
   if (upgrade.to != os::build_id()) {
     throw UserError(fmt::format("the cluster runs build {}, and this is build {}; check with the cluster's own program",
                                 upgrade.to, os::build_id()));
@@ -74,6 +75,7 @@ void upgrade_if_same(const std::vector<net::HttpServer>& gateways, const cluster
   const std::vector<u64> published = read_published_results(gateways, upgrade.first_tick, upgrade.through_tick, stop);
   if (stop.stop_requested()) return;
   cluster::GatewayClient gateway(gateways);
+  gateway.keep_to_one_run();
   grid::Reference grid(*model_with_the_runs_inputs(gateway, scenario), runtime::blocking_pool(os::usable_cores()));
   grid::TickSummary summary;
   Instant next_progress = std::chrono::steady_clock::now() + kProgressEvery;
@@ -97,18 +99,21 @@ void upgrade_if_same(const std::vector<net::HttpServer>& gateways, const cluster
   // A record does not show the contents of the messages in flight, so the leader compares those.
   const std::string evidence = fmt::format("/v1/upgrade?build={}&ticks={}&fingerprint={:016x}", upgrade.to,
                                            upgrade.through_tick + 1, protocol::fingerprint(summary));
+  const std::string order = fence == Fence::none ? evidence : with_fence(evidence, gateway, gateways);
   const net::HttpAnswer verdict =
-      retry_while_unavailable(gateway, [&] { return gateway.post(evidence, kRequestTimeout); });
+      retry_while_unavailable(gateway, [&] { return gateway.post(order, kRequestTimeout); });
   if (verdict.status == 409) throw UserError(json::value_to<std::string>(json::parse(verdict.body).at("detail")));
   require_success(gateway, verdict);
   notify("every tick is the same, so the run goes on with this build");
 }
 
 void force_upgrade(const std::vector<net::HttpServer>& gateways, const cluster::RunStatus& status,
-                   const supervisor::Notify& notify) {
+                   const supervisor::Notify& notify, Fence fence) {
   const cluster::PendingUpgrade& upgrade = status.upgrade.value();
   cluster::GatewayClient gateway(gateways);
-  send_order(gateway, fmt::format("/v1/upgrade?build={}&force=true", upgrade.to));
+  gateway.keep_to_one_run();
+  const std::string order = fmt::format("/v1/upgrade?build={}&force=true", upgrade.to);
+  send_order(gateway, fence == Fence::none ? order : with_fence(order, gateway, gateways));
   notify(fmt::format("the run goes on with build {}, unchecked; its status records that", upgrade.to));
   if (upgrade.through_tick <= status.saved_tick) return;
   notify(fmt::format(
@@ -131,12 +136,12 @@ int run(const UpgradeArguments& upgrade, scenario::Models models) {
   if (!status->upgrade) {
     notify("the run is not waiting for an upgrade");
   } else if (upgrade.force) {
-    force_upgrade(gateways, *status, notify);
+    force_upgrade(gateways, *status, notify, Fence::last_order);
   } else {
     notify(status->reason);
     const Path folder = where.dir.empty() ? cluster::ClusterFile::load(where.cluster).folder : where.dir;
     upgrade_if_same(gateways, *status->upgrade, scenario::load_scenario(scenario::scenario_copy_in(folder), models),
-                    notify, {});
+                    notify, {}, Fence::last_order);
   }
   return 0;
 }

@@ -7,13 +7,17 @@
 
 namespace tickgrid::cli {
 
+/// `up` needs none, since its order cannot outlive it, and a client's pause must not make it fail.
+enum class Fence : u8 { none, last_order };
+
 /// Computes every published tick again from tick 0, in this process, and upgrades the run only if all are the same.
 /// Throws a UserError that names the first tick that differs. If it is stopped, it returns with nothing changed.
 void upgrade_if_same(const std::vector<net::HttpServer>& gateways, const cluster::PendingUpgrade& upgrade,
-                     const Scenario& scenario, const supervisor::Notify& notify, const std::stop_token& stop);
+                     const Scenario& scenario, const supervisor::Notify& notify, const std::stop_token& stop,
+                     Fence fence = Fence::none);
 
 /// Upgrades the run without any check. `status` must have a pending upgrade.
 void force_upgrade(const std::vector<net::HttpServer>& gateways, const cluster::RunStatus& status,
-                   const supervisor::Notify& notify);
+                   const supervisor::Notify& notify, Fence fence = Fence::none);
 
 }  // namespace tickgrid::cli

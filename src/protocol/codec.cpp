@@ -35,6 +35,8 @@ constexpr std::size_t kPlainSize<Build> = 3;
 template <>
 constexpr std::size_t kPlainSize<Alarm> = 1;
 template <>
+constexpr std::size_t kPlainSize<Commanded> = 5;
+template <>
 constexpr std::size_t kPlainSize<Retirement> = 2;
 template <>
 constexpr std::size_t kPlainSize<Founding> = 2;

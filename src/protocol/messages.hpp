@@ -970,6 +970,12 @@ inline bool overrules(const Command::Action& action) {
   return std::holds_alternative<Intent>(action) || (hold != nullptr && !hold->lifts);
 }
 
+/// Whether it changes how the run is computed. Any order of which its sender did not know outruns it.
+inline bool rearranges(const Command::Action& action) {
+  return std::holds_alternative<Command::Repartition>(action) || std::holds_alternative<Command::Drain>(action) ||
+         std::holds_alternative<Command::Upgrade>(action);
+}
+
 struct CommandReply {
   /// `outrun`: it was given for a state of the run that has passed.
   enum class Outcome : u8 { done, invalid, not_found, conflict, unavailable, outrun };

@@ -123,28 +123,21 @@ function showMoves(moves) {
   );
 }
 
-function operate(command, describe, headers = {}) {
-  post(`v1/${command}`, { headers }).then(
-    ({ tick }) => toast(describe(whole(tick))),
-    (error) => toast(error.message),
-  );
+/** A finished run takes some of these orders too, but they would only act on a later, longer launch. */
+async function operate(command, describe, headers = {}) {
+  try {
+    const { state, last_order: last } = await getStatus();
+    const target = last === null ? `v1/${command}` : `v1/${command}?after=${last}`;
+    const answer = state === "finished" ? null : await post(target, { headers });
+    toast(answer ? describe(answer.tick) : "The run has finished");
+  } catch (error) {
+    toast(error.message);
+  }
 }
 
 async function drain(id) {
   if (await ask(`Drain worker ${id}?`, "It hands its cells to the others, and leaves the run.", "Drain it"))
     operate(`workers/${id}/drain`, () => `Worker ${id} is leaving`);
-}
-
-/** A finished run takes these orders too, but they would only act on a later, longer launch. */
-async function setIntent(command, describe) {
-  try {
-    const { state, last_order: last } = await getStatus();
-    const target = last === null ? `v1/${command}` : `v1/${command}?after=${last}`;
-    const answer = state === "finished" ? null : await post(target);
-    toast(answer ? describe(answer.tick) : "The run has finished");
-  } catch (error) {
-    toast(error.message);
-  }
 }
 
 const describePause = (tick) => (tick === null ? "Paused before the first tick" : `Pausing on tick ${whole(tick)}`);
@@ -172,7 +165,7 @@ export function showPanel(model, run) {
   let isPaused = false;
   const statuses = [];
   byId("model").textContent = model.model;
-  byId("pause").onclick = () => (isPaused ? setIntent("resume", () => "Resumed") : setIntent("pause", describePause));
+  byId("pause").onclick = () => (isPaused ? operate("resume", () => "Resumed") : operate("pause", describePause));
   byId("save").onclick = () => operate("save", (tick) => `Tick ${tick} is saved`);
   byId("repartition").onclick = () => operate("repartition", () => "Repartitioning", withNewKey());
   // Gateways may be a tick apart, so the tick that is shown goes back only if the run has.

@@ -133,6 +133,7 @@ class Leader {
   std::optional<CommandReply> drain(WorkerId worker);
   /// Whether it has said that it is leaving, or this leader has asked it to.
   bool is_leaving(const WorkerHeartbeat& heartbeat) const;
+  bool is_done_already(const Command::Action& action) const;
   std::optional<CommandReply> upgrade(const Command::Upgrade& asked);
 
   // leader_ending.cpp

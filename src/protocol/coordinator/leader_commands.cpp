@@ -64,7 +64,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
                                  CommandReply{command.request, context_.log.term(), Outcome::conflict, kNoTick,
                                               "the run is stopped, and its nodes are exiting; start them again"});
   }
-  if (intents_.is_outrun(command))
+  if (intents_.is_outrun(command) && !is_done_already(command.action))
     return refuse("another order has come meanwhile, so this one is dropped; see /v1/status");
   const Tick published = std::max(tick_to_save(), command.published);
   awaited_write_ = context_.log.writes_begun() + 1;
@@ -74,7 +74,7 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
     placement_.inspect();
   std::visit(Overloaded{
                  [&](const Command::Repartition&) {
-                   if (context_.rest_tick() < context_.last_tick() && intents_.remember(command.request))
+                   if (context_.rest_tick() < context_.last_tick() && intents_.note_repartition(command.request))
                      sealer_.request_repartition();
                  },
                  [&](const Command::Save&) { checkpoints_.request(published); },
@@ -88,6 +88,15 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
                  [](const auto&) {},
              },
              command.action);
+}
+
+/// A retry that asks for what holds already is confirmed, whatever has been ordered since.
+bool Leader::is_done_already(const Command::Action& action) const {
+  if (std::holds_alternative<Command::Upgrade>(action)) return !context_.awaits_upgrade();
+  const auto* asked = std::get_if<Command::Drain>(&action);
+  const auto& workers = context_.detector.workers();
+  const auto heard = asked != nullptr ? workers.find(asked->worker) : workers.end();
+  return heard != workers.end() && is_leaving(heard->second.heartbeat);
 }
 
 void Leader::serve_requests(Instant now) {

@@ -67,8 +67,9 @@ void Commands::note_last_order(Instant now, LogIndex entry) {
 }
 
 void Commands::cancel(RequestId request) {
-  std::erase_if(pending_,
-                [&](const auto& one) { return one.second.request == request && overrules(one.second.action); });
+  std::erase_if(pending_, [&](const auto& one) {
+    return one.second.request == request && (overrules(one.second.action) || rearranges(one.second.action));
+  });
 }
 
 void Commands::raise(Instant now, Alarm alarm, Generation generation) {
@@ -101,7 +102,10 @@ void Commands::send_again(Instant when) {
 }
 
 std::optional<Result> Commands::result_of(u64 number, const Pending& pending, Instant now, const RunState& log) {
-  if (pending.done && shows(log, pending.action, *pending.done)) return *pending.done;
+  // Its client takes the fence of its next order from this gateway's status.
+  const bool moves_fence = pending.is_fenced_by_client && std::holds_alternative<Command::Repartition>(pending.action);
+  const bool is_fence_stale = moves_fence && std::ranges::count(log.metadata().commanded.requests, number) == 0;
+  if (pending.done && shows(log, pending.action, *pending.done) && !is_fence_stale) return *pending.done;
   if (now < pending.deadline) return std::nullopt;
   if (pending.is_stopping) return Refusal{Refusal::Kind::unavailable, kStillStopping};
   return Refusal{Refusal::Kind::unavailable, fmt::format("{}; the outcome is unknown, and {}", pending.obstacle,

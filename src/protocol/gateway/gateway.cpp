@@ -408,7 +408,7 @@ Overview Gateway::overview() const {
                     .run = run_,
                     .intent = state_.metadata().intent,
                     .stop_id = state_.metadata().intent == Intent::stop ? state_.metadata().commanded.holder : 0,
-                    .last_order = leader_ ? std::optional(state_.metadata().commanded.entry) : std::nullopt,
+                    .last_order = leader_ ? std::optional(state_.metadata().commanded.last_order()) : std::nullopt,
                     .alarm = alarm_.empty() ? state_.metadata().alarm : alarm_,
                     .leader = out_of_touch_ ? std::nullopt : leader_,
                     .term = term_,

@@ -80,6 +80,10 @@ struct Commanded {
   std::vector<Incarnation> launch;
   /// The last was a Command::Suspend of a run that the operator had paused.
   bool keeps_pause = false;
+  /// The entry that has the last Command::Repartition. That sets no intent, and so outruns no order that does.
+  LogIndex repartition_entry{};
+
+  LogIndex last_order() const { return std::max(entry, repartition_entry); }
 
   friend bool operator==(const Commanded&, const Commanded&) = default;
 };

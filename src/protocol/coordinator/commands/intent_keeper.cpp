@@ -23,12 +23,21 @@ bool IntentKeeper::is_outrun(const Command& command) const {
   const bool changes_intent = (intent != nullptr && (*intent != intent_ || !is_plain)) ||
                               (hold != nullptr && (hold->lifts || intent_ == Intent::run)) ||
                               (std::holds_alternative<Command::Suspend>(command.action) && intent_ != Intent::stop);
-  return changes_intent && command.log_end < context_.metadata().commanded.entry && !has(commanded_, command.request);
+  if (has(commanded_, command.request)) return false;
+  const Commanded& logged = context_.metadata().commanded;
+  if (rearranges(command.action)) return command.log_end < logged.last_order();
+  return changes_intent && command.log_end < logged.entry;
 }
 
 bool IntentKeeper::note(u64 request) {
   if (!remember(request)) return false;
   last_order_ = request;
+  return true;
+}
+
+bool IntentKeeper::note_repartition(u64 request) {
+  if (!remember(request)) return false;
+  last_repartition_ = request;
   return true;
 }
 
@@ -94,8 +103,11 @@ void IntentKeeper::begin_launch() {
 void IntentKeeper::propose(Entry& entry, bool may_be_cold) {
   const RunMetadata& metadata = context_.metadata();
   if (!may_be_cold) commanded_.launch.clear();
-  if (last_order_ && has(commanded_, *last_order_) && !has_logged(*last_order_)) {
-    commanded_.entry = successor(context_.state().position().index);
+  const auto is_new = [&](std::optional<u64> one) { return one && has(commanded_, *one) && !has_logged(*one); };
+  const LogIndex next = successor(context_.state().position().index);
+  if (is_new(last_repartition_)) commanded_.repartition_entry = next;
+  if (is_new(last_order_)) {
+    commanded_.entry = next;
     // The stores outlive this leader, but not the launch.
     if (stops_this_launch()) {
       commanded_.launch = {context_.options.incarnation};

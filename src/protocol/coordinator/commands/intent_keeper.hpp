@@ -19,8 +19,8 @@ class IntentKeeper {
   bool obey(u64 request, Intent intent, bool may_be_cold);
   void obey(u64 request, Command::Hold hold);
   void suspend(u64 request, bool may_be_cold);
-  /// For a command that is to be obeyed once too, but sets no intent and so outruns no order. False if it is a repeat.
-  bool remember(u64 request);
+  /// A repartition is to be obeyed once too. Returns false if it is a repeat.
+  bool note_repartition(u64 request);
   /// Returns false if that stop does not stand.
   bool note_departure(u64 stop);
   /// Whether a machine has been let go for the stop that stands.
@@ -40,6 +40,7 @@ class IntentKeeper {
 
  private:
   bool note(u64 request);
+  bool remember(u64 request);
   /// Ends a stop or a Command::Hold, and leaves the run as the operator wanted it.
   void lift();
 
@@ -47,6 +48,7 @@ class IntentKeeper {
   Intent intent_;
   Commanded commanded_;
   std::optional<u64> last_order_;
+  std::optional<u64> last_repartition_;
 };
 
 }  // namespace tickgrid::protocol
