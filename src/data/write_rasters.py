@@ -1,10 +1,11 @@
 """Writes one tick's cells as a GeoTIFF for each field and GeoJSON perimeters. See raster_writer.hpp."""
 
-import fcntl
+import errno
 import json
 import math
 import os
 import re
+import shutil
 import struct
 import sys
 import tempfile
@@ -29,7 +30,7 @@ except ImportError:
     refuse("writing GeoTIFFs needs GDAL; install it with: apt install python3-gdal")
 
 BLOCK = 256
-TURN_PATIENCE_S = 30
+TURN, TURN_PATIENCE_S = ".placing", 10
 EDGE_FOLLOWS, SQUARE_FOLLOWS = b"edge", b"square"  # They are shorter than any row.
 CORES = len(os.sched_getaffinity(0))
 HOUR_S = 3600
@@ -413,17 +414,49 @@ def remove_sidecars(name):
         os.remove(found)
 
 
-def await_turn():
-    """Locks the folder until this process exits, so that two exports do not mix their files. Anybody who can read a
-    folder can lock it, and some file systems have no locks, so neither keeps the files out for good."""
-    deadline = time.monotonic() + TURN_PATIENCE_S
-    with suppress(OSError):
-        folder = os.open(".", os.O_RDONLY)
-        while time.monotonic() < deadline:
-            with suppress(BlockingIOError):
-                fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                return
-            time.sleep(0.05)
+def take_turn(scratch: str, discarded: str) -> None:
+    """Renames `scratch` to TURN, which fails while another export's files are there. That needs no lock, and only
+    those who may write here can do it. An export that holds its turn for too long has its files moved to `discarded`.
+    """
+    holders, since = [], time.monotonic()
+    while True:
+        try:
+            return os.rename(scratch, TURN)
+        except OSError as error:
+            if error.errno not in (errno.ENOTEMPTY, errno.EEXIST):
+                raise
+        with suppress(FileNotFoundError):
+            if holders != (holders := os.listdir(TURN)):
+                since = time.monotonic()
+            if time.monotonic() > since + TURN_PATIENCE_S:
+                for holder in holders:
+                    os.rename(os.path.join(TURN, holder), os.path.join(discarded, holder))
+                with suppress(OSError):
+                    os.rmdir(TURN)
+        time.sleep(0.05)
+
+
+def place_files(model: dict, scratch: str) -> None:
+    """Files come and go only by way of this export's own folder in TURN. So one that has lost its turn, to another that
+    took it for dead, fails and changes nothing more."""
+    own = os.path.join(TURN, os.path.basename(scratch))
+    take_turn(scratch, os.path.join(scratch, os.path.basename(scratch), "old"))
+    try:
+        require_own_folder(model)
+        names = os.listdir(os.path.join(own, "new"))
+        for name in filter(os.path.isdir, names):
+            refuse(f"cannot write the files: {name} is a folder")
+        for name in names:
+            remove_sidecars(name)
+            with suppress(FileNotFoundError):
+                os.rename(name, os.path.join(own, "old", name))
+        # All the old files have gone first, so that an export that is killed leaves those of one tick.
+        for name in names:
+            os.replace(os.path.join(own, "new", name), name)
+    finally:
+        shutil.rmtree(own, ignore_errors=True)
+        with suppress(OSError):
+            os.rmdir(TURN)
 
 
 def require_own_folder(model: dict) -> None:
@@ -441,7 +474,10 @@ def write_tables(tables: dict[str, str], folder: str) -> None:
 
 
 def main(tick, step):
-    with os.fdopen(3, "rb") as channel, tempfile.TemporaryDirectory(prefix=".unfinished-", dir=".") as drafts:
+    with os.fdopen(3, "rb") as channel, tempfile.TemporaryDirectory(prefix=".unfinished-", dir=".") as scratch:
+        drafts, old = (os.path.join(scratch, os.path.basename(scratch), part) for part in ("new", "old"))
+        os.makedirs(drafts)
+        os.mkdir(old)
         model = json.loads(read_record(channel))
         require_own_folder(model)
         export = Export(model, int(tick), int(step), drafts)
@@ -454,15 +490,7 @@ def main(tick, step):
                 export.add_edge(np.frombuffer(rows, export.row_type))
         export.finish()
         write_tables(model.get("tables", {}), drafts)
-        await_turn()
-        require_own_folder(model)
-        for name in os.listdir(drafts):
-            remove_sidecars(name)
-            with suppress(FileNotFoundError):
-                os.remove(name)
-        # All the old files have gone first, so that an export that is killed leaves those of one tick.
-        for name in os.listdir(drafts):
-            os.replace(os.path.join(drafts, name), name)
+        place_files(model, scratch)
     # Not every file system can sync a folder, and one that cannot has kept either the old files or the new.
     with suppress(OSError):
         sync(".")
