@@ -81,7 +81,7 @@ void write_prometheus_targets(const cluster::ClusterFile& cluster) {
       if (cluster::place_of(machine, but)) continue;
       for (u32 i = 0; i < count; ++i) targets.emplace_back(cluster.address(machine, port, cluster::kMetricsOffset + i));
     }
-    roles.push_back({{"labels", {{"role", role}}}, {"targets", std::move(targets)}});
+    roles.push_back({{"labels", {{"cluster", cluster.name}, {"role", role}}}, {"targets", std::move(targets)}});
   };
   if (cluster.open_metrics) {
     add("etcd", cluster.etcd, {}, cluster::Port::etcd_client, 1);
@@ -92,6 +92,7 @@ void write_prometheus_targets(const cluster::ClusterFile& cluster) {
   }
   boost::json::array gateways;
   gateways.push_back(boost::json::object{
+      {"labels", boost::json::object{{"cluster", cluster.name}}},
       {"targets", boost::json::value_from(cluster.addresses(cluster.gateways, cluster::Port::http))}});
   const Path folder = os::create_writable_folder(cluster.folder / "prometheus");
   os::replace_file(folder / "roles.json", boost::json::serialize(roles), os::Durability::durable);

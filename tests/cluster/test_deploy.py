@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import subprocess
+import tomllib
 from contextlib import suppress
 from pathlib import Path
 
@@ -135,12 +136,15 @@ def test_prometheus_scrapes_every_role_and_has_all_that_dashboard_and_alerts_ask
 
     panels = json.loads((DEPLOY / "grafana/tickgrid.json").read_text())["panels"]
     expressions = [target["expr"] for panel in panels for target in panel["targets"]]
+    name = tomllib.loads((cluster.cluster / "cluster.toml").read_text())["name"]
     words = ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", f"--web.listen-address={address}"]
     with subprocess.Popen(["prometheus", *words], cwd=scratch, stderr=subprocess.DEVNULL) as server:
         try:
             eventually("2 coordinators and 3 of each other role", lambda: len(query("up == 1") or []) == 14)
             for expression in expressions:
-                eventually(expression, lambda: query(expression.replace("$__rate_interval", "1m")))
+                eventually(
+                    expression, lambda: query(expression.replace("$__rate_interval", "1m").replace("$cluster", name))
+                )
             for metric in set(re.findall(r"tickgrid_\w+", (scratch / "alerts.yml").read_text())):
                 eventually(metric, lambda: query(metric))
             eventually("one leader", lambda: query("sum(tickgrid_coordinator_leads) == 1"))
