@@ -42,7 +42,10 @@ void tune_dialled(Tcp::socket& socket, protocol::Lane lane) {
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, protocol::kLinkSilenceTimeout / 1ms);
   // Its port may be one on which a process that is starting again wants to listen.
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  if (lane == protocol::Lane::bulk) set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_CLASS_CS1 | IPTOS_THROUGHPUT);
+  if (lane != protocol::Lane::bulk) return;
+  constexpr int kBackground = IPTOS_CLASS_CS1 | IPTOS_THROUGHPUT;
+  set_option(socket, IPPROTO_IP, IP_TOS, kBackground);
+  set_option(socket, IPPROTO_IPV6, IPV6_TCLASS, kBackground);
 }
 
 /// Within a machine there is no queue to keep short, so pacing and a small buffer would only cost processor time.

@@ -29,6 +29,8 @@ class TlsChannel final : public Channel {
   Transfer read(std::span<std::byte> first, std::span<std::byte> second) override {
     socket_drained_ = false;
     if (!established() && !handshake()) return {.blocked = true};
+    // Another user of OpenSSL on this thread may have left an error, which SSL_get_error would take for this link's.
+    ERR_clear_error();
     Transfer transfer;
     for (std::span<std::byte> space : {first, second}) {
       while (!space.empty()) {
