@@ -13,6 +13,7 @@
 #include "net/readers.hpp"
 #include "net/tls.hpp"
 #include "protocol/state_machine.hpp"
+#include "protocol/timing/heartbeats.hpp"
 
 namespace boost::asio {
 class io_context;
