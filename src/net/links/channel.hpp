@@ -6,6 +6,7 @@
 #include <memory>
 #include <span>
 
+#include "base/basics.hpp"
 #include "net/tls_context.hpp"
 
 namespace tickgrid::net {
@@ -35,7 +36,10 @@ class Channel {
 
 /// The socket stays the caller's.
 std::unique_ptr<Channel> make_plain_channel(int socket);
+/// RFC 8446, 5.5, allows an AES-GCM key about 390 GB in full records.
+inline constexpr u64 kTlsRecordsPerKey = u64{1} << 23;
 /// Both ends show their certificates.
-std::unique_ptr<Channel> make_tls_channel(int socket, const TlsContext& context, Channel::End end);
+std::unique_ptr<Channel> make_tls_channel(int socket, const TlsContext& context, Channel::End end,
+                                          u64 records_per_key = kTlsRecordsPerKey);
 
 }  // namespace tickgrid::net

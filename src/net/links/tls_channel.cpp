@@ -17,7 +17,8 @@ constexpr std::size_t kBatchBytes = 128 * KiB;
 
 class TlsChannel final : public Channel {
  public:
-  TlsChannel(int socket, SSL_CTX* context, End end) : socket_(make_plain_channel(socket)), ssl_(SSL_new(context)) {
+  TlsChannel(int socket, SSL_CTX* context, End end, u64 records_per_key)
+      : socket_(make_plain_channel(socket)), ssl_(SSL_new(context)), records_per_key_(records_per_key) {
     BIO* const bio = BIO_new(bio_method());
     if (ssl_ == nullptr || bio == nullptr) throw std::bad_alloc();
     BIO_set_data(bio, this);
@@ -150,6 +151,8 @@ class TlsChannel final : public Channel {
   }
 
   void encrypt(std::span<const std::byte> plain) {
+    if (++encrypted_records_ % records_per_key_ == 0 && SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1)
+      throw LinkError(take_tls_error());
     std::size_t count = 0;
     if (SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &count) != 1) throw LinkError(take_tls_error());
   }
@@ -171,6 +174,8 @@ class TlsChannel final : public Channel {
 
   std::unique_ptr<Channel> socket_;
   std::unique_ptr<SSL, FreeSsl> ssl_;
+  const u64 records_per_key_;
+  u64 encrypted_records_ = 0;
   std::optional<Intake> intake_;  ///< at the listening end, until the peer has shown its certificate
   bool overfed_ = false;
   Buffer fetched_;
@@ -183,8 +188,9 @@ class TlsChannel final : public Channel {
 
 }  // namespace
 
-std::unique_ptr<Channel> make_tls_channel(int socket, const TlsContext& context, Channel::End end) {
-  return std::make_unique<TlsChannel>(socket, context.get(), end);
+std::unique_ptr<Channel> make_tls_channel(int socket, const TlsContext& context, Channel::End end,
+                                          u64 records_per_key) {
+  return std::make_unique<TlsChannel>(socket, context.get(), end, records_per_key);
 }
 
 }  // namespace tickgrid::net
