@@ -22,6 +22,16 @@ Task<gateway::Overview> overview(Services& services) {
   return services.gateway.inspect([](const Gateway& gateway) { return gateway.overview(); });
 }
 
+/// Whether a window that needs every shard is answered by the first time that the queue asks whether to give up.
+Task<bool> answers_trial_window(Services& services) try {
+  const gateway::Request ask = gateway::AskCells{{{0, 0, kMapSide, kMapSide}, kMapSide}, 0, "readiness"};
+  const std::function<bool()> gives_up = [] { return true; };
+  const auto reply = co_await services.gateway.ask(ask, gives_up);
+  co_return reply->refusal() == nullptr;
+} catch (const boost::system::system_error&) {
+  co_return false;
+}
+
 Task<Response> command(Services& services, const Request& request, gateway::Request action) {
   const auto reply = co_await services.gateway.ask(action, request.is_abandoned);
   co_return respond_with_json(json_text(json::object{{"tick", json_tick(reply->get<gateway::Done>().tick)}}));
@@ -68,7 +78,9 @@ Task<Response> get_health(Services& services, const Request&) {
 /// Anybody may ask, so the reason is left to the status.
 Task<Response> get_readiness(Services& services, const Request&) {
   const auto look = [](const Gateway& gateway) { return gateway.can_answer_queries(); };
-  const bool is_ready = co_await services.gateway.inspect(look);
+  bool is_ready = co_await services.gateway.inspect(look);
+  // A run that has halted or stalled may still have every owner, and its state does not show that.
+  if (!is_ready) is_ready = co_await answers_trial_window(services);
   if (!is_ready) throw Problem(503, "this gateway cannot answer queries just now; /v1/status says why");
   co_return respond_with("text/plain", "ok\n");
 }

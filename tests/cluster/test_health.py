@@ -107,3 +107,12 @@ def test_the_status_names_whom_the_cluster_lacks_and_browsers_get_the_public_cer
     cluster.await_status("it to wait", lambda now: now["awaited_machines"] == [absent])
     # Until one leads, the coordinators take turns to say whom they have not heard.
     eventually("the command to say so", lambda: f"waiting for {absent}" in cluster.order("status"))
+
+
+def test_a_halted_run_that_has_yet_to_come_to_rest_is_ready(up, tmp_path):
+    cluster = up(steady_fire(ENDLESS, radius=20).write(tmp_path), 1, tick_ms=60_000)
+    cluster.await_tick(0)
+    with frozen([process["pid"] for process in cluster.processes("store")[1:]]):
+        cluster.await_state("halted")
+        eventually("readiness", lambda: cluster.gateway.request("GET", "/readyz").status == 200)
+        assert not cluster.gateway.status()["at_rest"]
