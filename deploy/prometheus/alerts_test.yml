@@ -80,3 +80,25 @@ tests:
           - exp_labels: {severity: warning, job: tickgrid, instance: a}
             exp_annotations: {summary: "The gateway at a does not answer, so clients depend on the others."}
       - {eval_time: 4m, alertname: TickgridGatewayDown}
+
+  - name: a sound run hides neither a halted one in its own job, nor an unreachable one in another
+    interval: 10s
+    input_series:
+      - {series: 'up{job="tickgrid",cluster="north",instance="a"}', values: 1x20}
+      - {series: 'up{job="tickgrid",cluster="south",instance="b"}', values: 1x20}
+      - {series: 'up{job="tickgrid-west",instance="c"}', values: 0x20}
+      - {series: 'up{job="tickgrid-roles",role="worker",instance="d"}', values: 0x20}
+      - {series: 'tickgrid_run_state{state="halted",job="tickgrid",cluster="north",instance="a"}', values: 1x20}
+      - {series: 'tickgrid_run_state{state="halted",job="tickgrid",cluster="south",instance="b"}', values: 0x20}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: TickgridHalted
+        exp_alerts:
+          - exp_labels: {severity: critical, job: tickgrid, cluster: north}
+            exp_annotations: {summary: The run is halted. `tickgrid status` says why.}
+      - eval_time: 2m
+        alertname: TickgridUnreachable
+        exp_alerts:
+          - exp_labels: {severity: critical, job: tickgrid-west}
+            exp_annotations: {summary: No gateway answers.}
+      - {eval_time: 2m, alertname: TickgridGatewayDown}

@@ -30,7 +30,8 @@ except ImportError:
     refuse("writing GeoTIFFs needs GDAL; install it with: apt install python3-gdal")
 
 BLOCK = 256
-TURN, TURN_PATIENCE_S = ".placing", 10
+TURN = ".placing"
+TURN_PATIENCE_S = 10
 EDGE_FOLLOWS, SQUARE_FOLLOWS = b"edge", b"square"  # They are shorter than any row.
 CORES = len(os.sched_getaffinity(0))
 HOUR_S = 3600

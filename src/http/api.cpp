@@ -6,6 +6,9 @@
 #include "http/views.hpp"
 #include "os/log.hpp"
 
+// GCC 12 takes the frames of Asio's coroutines for mismatched, depending on what it inlines (its bug 109224).
+#pragma GCC diagnostic ignored "-Wmismatched-new-delete"
+
 namespace tickgrid::http {
 namespace {
 

@@ -78,3 +78,27 @@ def test_the_retry_of_a_stop_that_keeps_a_pause_undoes_no_later_resume(up):
     before = cluster.await_tick(0)["last_order"]
     cluster.gateway.post("/v1/resume")
     assert cluster.gateway.request("POST", f"/v1/stop?keep_pause=true&after={before}").status == 409
+
+
+def test_a_late_repartition_or_drain_is_refused_and_a_retry_is_not_obeyed_twice(up):
+    cluster = up(TINY, 3, tick_ms=500)
+    cluster.await_workers(3)
+
+    def answer(order, after, key=None):
+        return cluster.gateway.request(
+            "POST", f"/v1/{order}?after={after}", None, key and {"Idempotency-Key": key}
+        ).status
+
+    def last_order():
+        return cluster.gateway.status()["last_order"]
+
+    before = cluster.await_tick(0)["last_order"]
+    cluster.gateway.post("/v1/resume")
+    assert [answer(order, before) for order in ["repartition", "workers/0/drain"]] == [409, 409]
+    before = last_order()
+    assert [answer("repartition", before) for _ in range(2)] == [200, 409]
+    assert answer("workers/0/drain", before) == 409
+    latest = last_order()
+    assert [answer("repartition", latest, "key") for _ in range(2)] == [200, 200]
+    assert answer("pause", before) == 200, "a repartition outruns no pause"
+    assert answer("workers/0/drain", last_order()) == 200

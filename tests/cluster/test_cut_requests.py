@@ -1,7 +1,10 @@
 """A client takes a refusal to be final, so a request that has not all arrived must get none."""
 
 import socket
+import time
+from dataclasses import replace
 
+import pytest
 from cluster import TIMEOUT_S, TINY
 
 
@@ -13,3 +16,17 @@ def test_an_input_that_is_cut_short_gets_no_verdict(up):
         link.sendall(f"POST /v1/inputs HTTP/1.1\r\nHost: {host}:{port}\r\nContent-Length: 100\r\n\r\n{{".encode())
         link.shutdown(socket.SHUT_WR)
         assert link.recv(1000) == b""
+
+
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_a_client_that_sends_a_large_body_before_it_reads_gets_its_401(machines, is_slow):
+    def pieces():
+        for _ in range(32):
+            yield bytes(2**20)
+            time.sleep(0.05 * is_slow)
+
+    cluster = machines(TINY, 3)
+    cluster.start(0)
+    cluster.gateway.get("/healthz")
+    stranger = replace(cluster.gateway, token=None)
+    assert stranger.request("POST", "/v1/inputs", pieces(), {"Content-Length": 32 * 2**20}).status == 401

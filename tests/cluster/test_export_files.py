@@ -1,6 +1,7 @@
 """An export's folder holds every field, and nothing of an older tick."""
 
 import json
+import re
 import struct
 import subprocess
 import sys
@@ -78,29 +79,48 @@ def test_a_perimeter_that_cannot_be_written_whole_replaces_nothing(tmp_path):
     assert {path.name: path.read_text() for path in tmp_path.iterdir()} == {"perimeter.geojson": "{}"}
 
 
-def test_two_exports_into_one_folder_leave_the_files_of_one(tmp_path):
-    def writer(value, prelude=""):
-        model = dict(place=place, fields=[dict(name=name, type="uint32", unit="") for name in "ab"], layers=[])
-        records = [json.dumps(model | dict(tick_s=None)).encode(), np.array([0, 0, value, value], "<u4").tobytes(), b""]
-        (tmp_path / str(value)).write_bytes(b"".join(struct.pack("<I", len(record)) + record for record in records))
-        program = prelude + (ROOT / "src/data/write_rasters.py").read_text()
-        command = ["sh", "-c", f'exec "$@" 3<../{value}', "sh", sys.executable, "-c", program, str(value), "1"]
-        return subprocess.Popen(command, cwd=out, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+NO_LOCKS = "import fcntl, os; fcntl.flock = lambda *_: os.close(-1)\n"
+HALTING = "import os; move = os.replace; os.replace = lambda *paths: (move(*paths), os.write(1, b'.'), os.read(0, 1))\n"
 
+
+def writer(out, value, prelude="", patience_s=TIMEOUT_S):
+    """Writes the value to a.tif and b.tif, on a file system that has no locks."""
     place = dict(crs="EPSG:32611", west_m=450_000, north_m=3_740_000, cell_m=30, width=4, height=4)
+    model = dict(place=place, fields=[dict(name=name, type="uint32", unit="") for name in "ab"], layers=[])
+    records = [json.dumps(model | dict(tick_s=None)).encode(), np.array([0, 0, value, value], "<u4").tobytes(), b""]
+    out.mkdir(exist_ok=True)
+    (out.parent / str(value)).write_bytes(b"".join(struct.pack("<I", len(record)) + record for record in records))
+    program = (ROOT / "src/data/write_rasters.py").read_text()
+    program = NO_LOCKS + prelude + re.sub(r"(?m)^(TURN_PATIENCE_S =).*", rf"\1 {patience_s}", program)
+    command = ["sh", "-c", f'exec "$@" 3<../{value}', "sh", sys.executable, "-c", program, str(value), "1"]
+    return subprocess.Popen(command, cwd=out, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+
+def values_in(out):
+    return {path.name: gdal.Open(str(path)).ReadAsArray()[0, 0] for path in out.iterdir()}
+
+
+def test_two_exports_into_one_folder_leave_the_files_of_one(tmp_path):
     out = tmp_path / "out"
-    out.mkdir()
-    halting = (
-        "import os; move = os.replace; os.replace = lambda *paths: (move(*paths), os.write(1, b'.'), os.read(0, 1))\n"
-    )
-    with writer(1, halting) as first:
+    with writer(out, 1, HALTING) as first:
         assert first.stdout.read(1) == b"."
-        with writer(2) as second:
+        with writer(out, 2) as second:
             with suppress(subprocess.TimeoutExpired):
                 second.wait(3)
             first.stdin.close()
             assert first.wait(TIMEOUT_S) == second.wait(TIMEOUT_S) == 0
-    assert [gdal.Open(str(out / f"{name}.tif")).ReadAsArray()[0, 0] for name in "ab"] == [2, 2]
+    assert values_in(out) == {"a.tif": 2, "b.tif": 2}
+
+
+def test_an_export_that_stands_still_loses_its_turn_and_then_changes_nothing(tmp_path):
+    out = tmp_path / "out"
+    with writer(out, 1, HALTING) as first:
+        assert first.stdout.read(1) == b"."
+        with writer(out, 2, patience_s=0) as second:
+            assert second.wait(TIMEOUT_S) == 0
+        first.stdin.close()
+        assert first.wait(TIMEOUT_S) == 2
+    assert values_in(out) == {"a.tif": 2, "b.tif": 2}
 
 
 def test_the_smoke_is_labelled_with_the_time_that_it_shows(up, tmp_path):

@@ -91,7 +91,7 @@ def test_a_stream_resumes_and_ends_with_the_run(up, reference):
     cluster.await_state("finished")
     assert_undisturbed(events_in(cluster.gateway.get("/v1/ticks", **{"from": 0}).body), reference(TINY))
     resumed = cluster.gateway.request_with_retries("GET", "/v1/ticks?from=0", headers={"Last-Event-ID": "196"}).body
-    assert re.findall(rb"^id: (\d+)$", resumed, re.MULTILINE) == [b"197", b"198", b"199"]
+    assert re.findall(rb"^id: (\d+)@[0-9a-f]{16}$", resumed, re.MULTILINE) == [b"197", b"198", b"199"]
     assert [record["tick"] for record in events_in(cluster.gateway.get("/v1/ticks").body)] == [199]
     assert cluster.gateway.request("GET", "/v1/cells?x=0&y=0&width=1&height=1&min_tick=200").status == 400
 

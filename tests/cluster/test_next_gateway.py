@@ -71,3 +71,9 @@ def test_an_order_names_the_last_one_that_any_gateway_knows(tmp_path):
     with scripted_gateway(0, 1, last_order=5) as behind, scripted_gateway(1, 1, last_order=9) as ahead:
         assert tickgrid("stop", "--keep-pause", "--cluster", cluster).returncode == 0
         assert behind + ahead == ["/v1/stop?after=9&keep_pause=true"]
+
+
+def test_a_drain_names_the_last_order():
+    with scripted_gateway(0, 1, last_order=5) as orders:
+        assert tickgrid("drain", 3, "--url", f"http://{machine_name(0)}:{BASE_PORT}").returncode == 0
+    assert orders == ["/v1/workers/3/drain?after=5"]

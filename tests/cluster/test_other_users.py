@@ -35,8 +35,12 @@ def states_of(pid):
 
 
 def ask(cluster, user, line, *more):
-    request = f"{line} HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n"
-    command = ["/usr/bin/python3", "-c", CLIENT, cluster.gateway.url.removeprefix("http://"), request, *more]
+    return ask_at(cluster.gateway.url.removeprefix("http://"), "localhost", user, line, *more)
+
+
+def ask_at(address, host, user, line, *more):
+    request = f"{line} HTTP/1.1\r\nHost: {host}\r\nContent-Length: 0\r\n\r\n"
+    command = ["/usr/bin/python3", "-c", CLIENT, address, request, *more]
     done = subprocess.run(command, user=user, cwd="/", capture_output=True, text=True, timeout=TIMEOUT_S, check=True)
     return done.stdout.strip()
 
@@ -107,3 +111,15 @@ def test_what_a_run_writes_by_itself_is_closed_to_other_users(tmp_path):
     subprocess.run(command, umask=0o022, check=True, timeout=TIMEOUT_S)
     for folder in run / "logs", run / "scenario-copy", snapshots / "final":
         assert folder.stat().st_mode & 0o077 == 0, folder
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+def test_no_role_shows_its_metrics_to_another_user_or_to_a_web_page(up):
+    cluster = up(TINY, 1, tick_ms=0, ticks=5, stay=True)
+    cluster.await_state("finished")
+    processes = cluster.processes()
+    assert {process["role"] for process in processes} == {"etcd", "coordinator", "store", "gateway", "worker"}
+    for process in processes:
+        eventually("its page", lambda: ask_at(process["metrics"], "localhost", 0, "GET /metrics") == "200")
+        for host, user in ("localhost", NOBODY), ("rebound.example", 0):
+            assert ask_at(process["metrics"], host, user, "GET /metrics") == "403", process["role"]

@@ -25,3 +25,18 @@ def test_a_wrong_tick_raises_the_alarm_though_the_gateways_node_has_restarted(ma
     cluster.await_status("a leader", lambda status: status["leader"] is not None)
     cluster.order("resume")
     assert f"tick {tick} published twice" in cluster.await_status("the alarm", lambda status: status["alarm"])["alarm"]
+
+
+def test_a_wrong_tick_raises_the_alarm_though_up_has_restarted(up, tmp_path):
+    scenario = steady_fire(ENDLESS, radius=20).write(tmp_path)
+    cluster = up(scenario, 1, tick_ms=50)
+    run = int(cluster.await_tick(2)["run"], 16)
+    tick = cluster.gateway.post("/v1/pause").json()["tick"] + 1
+    with open(f"/proc/{cluster.processes('gateway')[0]['pid']}/fd/4", "r+b") as memory:
+        memory.seek(tick % 4096 * MARK.size)
+        memory.write(MARK.pack(tick, 1, run, 0))
+    cluster.crash()
+    cluster = up(scenario, 1, tick_ms=50, stay=True)
+    cluster.gateway.post("/v1/resume")
+    status = cluster.await_status("a verdict", lambda now: now["alarm"] or (now["saved_tick"] or 0) > tick + 100)
+    assert f"tick {tick} published twice" in status["alarm"]
