@@ -51,10 +51,12 @@ CLI::Validator within(std::string_view kind, Number least, Number most) {
   return {check, ""};
 }
 
-/// Covers every option that does not ask for a URL, so that none for a path can be forgotten.
+/// Covers every option that asks for no URL or address, so that none for a path can be forgotten.
 void refuse_urls(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
-    if (option->get_type_name() != "URL") option->check(readable_by(cluster::not_a_url));
+    const std::string kind = option->get_type_name();
+    // Unlike a check, a transform comes before anything else that is done with the value.
+    if (kind != "URL" && !kind.starts_with("HOST:PORT")) option->transform(readable_by(cluster::not_a_url));
   }
   for (CLI::App* part : command.get_subcommands({})) refuse_urls(*part);
 }

@@ -109,12 +109,12 @@ int run(const OrderArguments& order) {
   cluster::GatewayClient gateway(gateways);
   gateway.keep_to_one_run();
   std::string target = "/v1/" + order.order;
-  if (order.keep_pause) target += "?keep_pause=true";
   if (order.order == "trust-log") {
     target += fmt::format("?roll_call={}", present_state(gateway).roll_call);
   } else if (order.order != "save") {
     target = with_fence(target, gateway, gateways);
   }
+  if (order.keep_pause) target += target.ends_with(order.order) ? "?keep_pause=true" : "&keep_pause=true";
   // The operator has vouched for the log as it is now. A repetition might reach a leader that has read another.
   const std::string answer = order.order == "trust-log" ? outcome_of(gateway, gateway.post_once(target, kWordPatience))
                                                         : send_order(gateway, target);

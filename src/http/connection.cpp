@@ -208,7 +208,9 @@ class ConnectionOver final : public Connection {
   /// In HTTP/1.0, which nginx speaks, a plain close says that the response is whole. This holds for a crash too.
   void reset_when_closed(bool resets) {
     resets_ = resets;
-    socket().set_option(asio::socket_base::linger(resets, 0));
+    // Asio would undo this as it closes the socket, if it knew.
+    const linger option{.l_onoff = resets ? 1 : 0, .l_linger = 0};
+    ::setsockopt(descriptor_, SOL_SOCKET, SO_LINGER, &option, sizeof option);
   }
 
   /// In place of Beast's own reading, which applies the limit on headers to each piece and not to their sum, and lets

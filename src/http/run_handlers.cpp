@@ -45,7 +45,7 @@ Task<Response> order(Services& services, const Request& request, protocol::Comma
     throw Problem(503, "the order is dropped, since its client has closed the connection, or its sending half");
   const bool is_word = protocol::vouches_for_log(action);
   if (const auto seen = request.find_integer(is_word ? "roll_call" : "after", 0, std::numeric_limits<i64>::max()))
-    return command(services, request, gateway::FencedCommand{std::move(action), u64(*seen)});
+    return command(services, request, gateway::FencedCommand{std::move(action), u64(*seen), Instant::max(), number});
   if (is_word) throw Problem(400, "`roll_call` is missing; give the one from /v1/status for which you vouch");
   return command(services, request,
                  gateway::FencedCommand{std::move(action), std::nullopt, request.arrived_at, number});

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import pytest
 from cluster import TIMEOUT_S, TINY
+from fires import CALM, write_scenario
 
 
 def test_an_input_that_is_cut_short_gets_no_verdict(up):
@@ -19,13 +20,14 @@ def test_an_input_that_is_cut_short_gets_no_verdict(up):
 
 
 @pytest.mark.parametrize("is_slow", [False, True])
-def test_a_client_that_sends_a_large_body_before_it_reads_gets_its_401(machines, is_slow):
+def test_a_client_that_sends_a_large_body_before_it_reads_gets_its_401(machines, tmp_path, is_slow):
     def pieces():
         for _ in range(32):
             yield bytes(2**20)
             time.sleep(0.05 * is_slow)
 
-    cluster = machines(TINY, 3)
+    landscape = dict(generate="uniform", fuel=102, side_m=3000)
+    cluster = machines(write_scenario(tmp_path, 10, landscape=landscape, weather=CALM, tick_s=1), 3)
     cluster.start(0)
     cluster.gateway.get("/healthz")
     stranger = replace(cluster.gateway, token=None)

@@ -8,7 +8,7 @@ from contextlib import closing
 
 import pytest
 import tickgrid as client
-from cluster import TIMEOUT_S, tickgrid
+from cluster import TIMEOUT_S, TINY, tickgrid
 from fires import CALM, write_scenario
 from harness.gateway import Gateway
 from harness.local import frozen
@@ -42,8 +42,10 @@ def test_clients_reach_the_run_below_the_path_of_their_url(up, tmp_path, proxy):
 
 
 def test_only_the_stream_of_a_finished_run_ends_well(up, tmp_path, proxy):
-    cluster = up(steady_fire(ENDLESS, radius=20).write(tmp_path), 1, tick_ms=50, stay=True)
+    cluster = up(steady_fire(ENDLESS, radius=20).write(tmp_path), 1, tick_ms=50)
+    short = up(TINY, 1, name="short", ticks=5, stay=True)
     cluster.await_tick(0)
+    short.await_tick(0)
 
     def follow(connection):
         connection.request("GET", "/v1/ticks?from=0")
@@ -55,7 +57,7 @@ def test_only_the_stream_of_a_finished_run_ends_well(up, tmp_path, proxy):
         with pytest.raises((http.client.IncompleteRead, ConnectionResetError)):
             stream.read()
 
-    with serving(proxy, tmp_path, {"/": cluster.gateway.url}) as url:
+    with serving(proxy, tmp_path, {"/": cluster.gateway.url, "/short/": short.gateway.url}) as url:
         gateway = Gateway(url, timeout_s=TIMEOUT_S)
         with closing(gateway.connect()) as connection:
             stream = follow(connection)
@@ -65,8 +67,4 @@ def test_only_the_stream_of_a_finished_run_ends_well(up, tmp_path, proxy):
             stream = follow(connection)
             os.kill(cluster.processes("gateway")[0]["pid"], signal.SIGKILL)
             assert_broken(stream)
-        cluster.await_state("running")
-        with closing(gateway.connect()) as connection:
-            stream = follow(connection)
-            cluster.gateway.post("/v1/stop")
-            assert stream.read().endswith(b"\n\n" + END)
+        assert gateway.get("/short/v1/ticks?from=0").body.endswith(b"\n\n" + END)
