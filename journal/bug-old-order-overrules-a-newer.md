@@ -12,4 +12,9 @@ One that asks for the present intent passes, since a retry is outrun by its own 
 
 **Cost.** The commands read the status before an order. An order without `after` gets 503 from a gateway that is behind. It is not 409, since the client may have done nothing wrong, and clients retry a 503.
 
-**What is left.** An order without `after` that is held up on its way cannot be dated. `repartition`, `drain` and `upgrade` have no fence.
+**What is left.** An order without `after` that is held up on its way cannot be dated.
+
+**Repartitions, drains and upgrades** got `after` later. Any order of which their sender did not know outruns them, unless they ask for what holds already.
+A repartition moves the fence too, or its retry would be obeyed again. It does so in a member of its own, `repartition_entry`, since it must not outrun a pause.
+A drain does not move it, or drains that are sent at once would refuse each other. `up` sends its own upgrade without a fence, since a client's pause would make it fail.
+The test is `test_a_late_repartition_or_drain_is_refused_and_a_retry_is_not_obeyed_twice`. It showed at once that the gateway dropped the key of an order that had `after`.
