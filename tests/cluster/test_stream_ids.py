@@ -9,7 +9,9 @@ from fires import CALM, write_scenario
 from hotspot import steady_fire
 from snapshots import ENDLESS
 from test_map import visit
-from test_upgrades import other_model  # noqa: F401
+from test_upgrades import build_fixture
+
+other_model = build_fixture(True)
 
 
 def ids_in(body):
@@ -32,7 +34,7 @@ def test_only_its_own_run_goes_on_from_an_id(up, tmp_path):
     assert first.gateway.request("POST", "/v1/status").headers["Allow"] == "GET, HEAD"
 
 
-def test_ticks_that_a_forced_upgrade_replaces_come_again_without_ids(machines, tmp_path, other_model):  # noqa: F811
+def test_ticks_that_a_forced_upgrade_replaces_come_again_without_ids(machines, tmp_path, other_model):
     cluster = machines(steady_fire(ENDLESS, radius=20).write(tmp_path), 3, tick_ms=10, checkpoint_every=0)
     cluster.start(0, 1, 2)
     cluster.await_tick(300)

@@ -6,6 +6,7 @@
 
 #include "net/links/channel.hpp"
 #include "net/links/common.hpp"
+#include "os/unique_fd.hpp"
 #include "unit/host/harness.hpp"
 
 namespace tickgrid::net {
