@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "etcd/admin.hpp"
+#include "etcd/caller_tls.hpp"
 #include "etcd/endpoint.hpp"
 #include "etcd/transaction_json.hpp"
 
@@ -17,7 +18,7 @@ constexpr Duration kCopyTimeout = 20s;
 constexpr std::size_t kPadding = 2 * KiB;
 
 json::object call(const EtcdOptions& options, Duration timeout, std::string_view path, const std::string& request) {
-  const net::TlsContext tls = options.credentials ? net::load_credentials(*options.credentials) : nullptr;
+  const net::TlsContext tls = caller_tls(options.credentials);
   EtcdAnswer failure{"etcd has no endpoints"};
   for (const Address& address : options.endpoints) {
     asio::io_context context(1);

@@ -1,5 +1,6 @@
 #include "etcd/status_port.hpp"
 
+#include "etcd/caller_tls.hpp"
 #include "etcd/member_server.hpp"
 #include "net/dial.hpp"
 
@@ -14,10 +15,6 @@ constexpr Duration kTimeout = 1s;
 constexpr int kMostWaits = 20;
 constexpr std::size_t kMostBytes = 64 * MiB;
 
-net::TlsContext tls_of(const std::optional<net::Credentials>& credentials) {
-  return credentials ? net::load_credentials(*credentials) : nullptr;
-}
-
 }  // namespace
 
 StatusPort::StatusPort(const Address& address, const std::optional<net::Credentials>& credentials,
@@ -28,7 +25,7 @@ StatusPort::StatusPort(const Address& address, const std::optional<net::Credenti
       asio::async_write(stream, asio::buffer(*text), [caller, text](net::ErrorCode, std::size_t) {});
     });
   };
-  server_ = std::make_unique<MemberServer>(address, tls_of(credentials), answer);
+  server_ = std::make_unique<MemberServer>(address, caller_tls(credentials), answer);
 }
 
 StatusPort::~StatusPort() = default;
@@ -39,7 +36,7 @@ std::string StatusPort::read(const Address& address, const std::optional<net::Cr
   net::resolve(context, address, [&](std::vector<net::Tcp::endpoint> found) { endpoints = std::move(found); });
   context.run();
 
-  MemberStream call(net::Tcp::socket(context), tls_of(credentials));
+  MemberStream call(net::Tcp::socket(context), caller_tls(credentials));
   std::string text;
   // Asio would read into the text itself, and leave it padded with zeros if the time ran out.
   std::array<char, 16 * KiB> block{};
