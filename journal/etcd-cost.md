@@ -44,3 +44,20 @@ Those runs are noisy. Run side by side, the build before took 0.296 and this one
 | `GOGC=400` | 0.241 | Nothing to speak of |
 | One entry for two ticks | not tried | An input would show after up to a second, or a takeover would cost a tick |
 | Sending the leader's write to one member | not tried | One member with a damaged database could then confirm a write that the others refused |
+
+## What `node` adds
+
+Three machines on loopback with a tiny paced fire, old and new side by side, three times, on a busy host. The figures are cores for the whole cluster.
+
+| | etcd | `node` | all four roles |
+| --- | --- | --- | --- |
+| d4218dbd | 0.33, 0.33, 0.32 | 0.262, 0.269, 0.257 | 0.11 |
+| the TLS context is kept between calls | 0.33, 0.32, 0.32 | **0.207, 0.211, 0.205** | 0.11 |
+
+The supervisors make about 20 calls a second to each other and to etcd, and each parsed the credentials again.
+We had guessed that the rest was Raft's traffic through the proxy, but that is only an eighth of it. Nearly half is still handshakes, since each call makes a connection, and one through a proxy makes two.
+
+Keeping those connections would save about 0.1 cores, or 8% of a fault trial. We did not: each call is also a probe of a name and a path, and a kept connection would hide a machine that has been replaced.
+Resumed sessions would keep that meaning, and are untried.
+
+In one fault trial of 77 s, etcd took 29 processor seconds, `node` 21, the recorder 20, nine workers 20, the gateways 8, the test itself 7, and the other roles 9.
