@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "grid/maxima.hpp"
+#include "grid/extremes.hpp"
 
 namespace tickgrid::grid {
 namespace {
@@ -18,10 +18,10 @@ bool is_packed(const std::byte* row) { return (read_value<Point>(row).x & kPacke
 Point position_of(const std::byte* row) { return {read_value<Point>(row).x & ~kPackedBit, read_value<Point>(row).y}; }
 std::size_t rows_packed_at(const std::byte* head) { return read_value<RunLength>(head + sizeof(Point)); }
 
-/// How many plain rows at the start are consecutive samples. Several parts may have the maxima of one patch, so each of
-/// those stands by itself.
+/// How many plain rows at the start are consecutive samples. Several parts may have the extremes of one patch, so each
+/// of those stands by itself.
 std::size_t run_length(std::span<const std::byte> rows, std::size_t size, const Window& window) {
-  if (window.reduce == Reduce::max && window.step > 1) return 1;
+  if (window.takes_extremes() && window.step > 1) return 1;
   const auto first = read_value<Point>(rows.data());
   std::size_t count = 1;
   for (i64 x = first.x + window.step; x < kMapSide && count * size < rows.size() && count < UINT16_MAX; ++count) {
@@ -113,7 +113,7 @@ void append_joined_rows(std::span<const Bytes> parts, const Schema& schema, cons
     if (is_packed(run.first)) {
       unpack(run, size, u32(window.step), joined.extend(run.rows * size));
     } else if (i > 0 && run.patch == runs[i - 1].patch) {
-      raise_row(joined.data() + joined.size() - size, run.first, schema);
+      merge_extremes(joined.data() + joined.size() - size, run.first, schema, window.reduce);
     } else {
       joined.append({run.first, run.rows * size});
     }

@@ -1,6 +1,6 @@
 #include "grid/window.hpp"
 
-#include "grid/maxima.hpp"
+#include "grid/extremes.hpp"
 #include "grid/place_rows.hpp"
 #include "grid/samples.hpp"
 #include "grid/tiles_in_box.hpp"
@@ -9,7 +9,7 @@ namespace tickgrid::grid {
 namespace {
 
 /// A patch of one cell is its own maximum.
-bool takes_maxima(const Window& window) { return window.reduce == Reduce::max && window.step > 1; }
+bool reduces_patches(const Window& window) { return window.takes_extremes() && window.step > 1; }
 
 }  // namespace
 
@@ -21,8 +21,8 @@ WindowCapture::WindowCapture(const Tiles& tiles, const Schema& schema, const Win
 void WindowCapture::count(std::size_t block) {
   const auto& [key, tiles] = *parts_[block].block;
   const auto never_packed = [&](u64 rows) { return RowCount{rows, rows * row_bytes(schema_)}; };
-  if (takes_maxima(window_)) {
-    parts_[block].count = never_packed(count_maxima(key, tiles, window_));
+  if (reduces_patches(window_)) {
+    parts_[block].count = never_packed(count_extremes(key, tiles, window_));
   } else if (window_.reduce == Reduce::place) {
     history_rows_ = history_rows(tiles, schema_, window_, historian_);
     parts_[block].count = never_packed(history_rows_.size() / row_bytes(schema_));
@@ -54,7 +54,7 @@ void WindowCapture::copy(std::size_t block) const {
   if (part.count.rows == 0) return;
   const auto& [key, tiles] = *part.block;
   if (window_.reduce == Reduce::place) return void(std::ranges::copy(history_rows_, part.destination));
-  if (takes_maxima(window_)) return copy_maxima(key, tiles, schema_, window_, part.destination);
+  if (reduces_patches(window_)) return copy_extremes(key, tiles, schema_, window_, part.destination);
   copy_samples(key, tiles, schema_, window_, part.count, form_, part.destination);
 }
 

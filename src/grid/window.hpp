@@ -13,6 +13,7 @@ enum class Reduce : u8 {
   sample,  ///< its north-west cell, if that is active
   max,     ///< a row at its north-west cell with each field's greatest value, if any of its cells is active
   place,   ///< the history of the named place whose number is `step` - 1. See place_rows.hpp
+  min,     ///< as `max`, with each field's least value that is neither 0 nor NaN, or else 0
 };
 
 inline constexpr u64 kSmallWindowCells = u64{512} * 512;
@@ -28,7 +29,8 @@ struct Window {
   constexpr u64 columns() const { return (box.width - 1) / step + 1; }
   constexpr u64 rows() const { return (box.height - 1) / step + 1; }
   constexpr u64 patches() const { return columns() * rows(); }
-  constexpr u64 most_cells_read() const { return reduce == Reduce::max ? u64(box.width) * u64(box.height) : patches(); }
+  constexpr bool takes_extremes() const { return reduce == Reduce::max || reduce == Reduce::min; }
+  constexpr u64 most_cells_read() const { return takes_extremes() ? u64(box.width) * u64(box.height) : patches(); }
   constexpr u64 most_blocks_visited() const {
     return u64(box.width / kBlockSide + 2) * u64(box.height / kBlockSide + 2);
   }
@@ -50,7 +52,7 @@ inline constexpr u64 kMaxWindowBytes = 256 * MiB;
 constexpr u64 most_cells_in_answer(std::size_t row_bytes) {
   return std::min(kMaxWindowCells, kMaxWindowBytes / row_bytes);
 }
-/// A window that is reduced to maxima has no more patches than this.
+/// A window that is reduced to extremes has no more patches than this.
 inline constexpr u64 kMaxReducedPatches = u64{1} << 21;
 
 /// A row is one active cell: x and y as 32-bit integers, then each field in the order declared, with no padding.
@@ -89,7 +91,7 @@ class WindowCapture {
   void count(std::size_t block);
   /// The rows that have been counted.
   u64 rows() const;
-  /// Returns the memory that copy() then fills with rows, in no promised order. A patch of maxima has a row for each
+  /// Returns the memory that copy() then fills with rows, in no promised order. A patch of extremes has a row for each
   /// block in which it has an active cell.
   Bytes allocate(RowForm form);
   void copy(std::size_t block) const;

@@ -50,13 +50,15 @@ Task<Response> query(Services& services, const Request& request, gateway::AskCel
 }
 
 grid::Window window_in(const Request& request) {
-  const grid::Window window{
-      {request.integer("x", 0, kMapSide - 1), request.integer("y", 0, kMapSide - 1),
-       request.integer("width", 1, kMapSide), request.integer("height", 1, kMapSide)},
-      request.find_integer("step", 1, kMapSide).value_or(1),
-      request.choice("reduce", {"sample", "max"}) == "max" ? grid::Reduce::max : grid::Reduce::sample};
-  if (window.reduce == grid::Reduce::max && window.patches() > grid::kMaxReducedPatches) {
-    throw Problem(kWindowTooLarge, fmt::format("with `reduce=max` a window may have {} patches; raise `step`",
+  const auto reduce = request.choice("reduce", {"sample", "max", "min"});
+  const grid::Window window{{request.integer("x", 0, kMapSide - 1), request.integer("y", 0, kMapSide - 1),
+                             request.integer("width", 1, kMapSide), request.integer("height", 1, kMapSide)},
+                            request.find_integer("step", 1, kMapSide).value_or(1),
+                            reduce == "max"   ? grid::Reduce::max
+                            : reduce == "min" ? grid::Reduce::min
+                                              : grid::Reduce::sample};
+  if (window.takes_extremes() && window.patches() > grid::kMaxReducedPatches) {
+    throw Problem(kWindowTooLarge, fmt::format("with `reduce={}` a window may have {} patches; raise `step`", reduce,
                                                grid::kMaxReducedPatches));
   }
   return window;

@@ -27,12 +27,12 @@ u64 first_share(const grid::Window& window, std::size_t owners, u64 most_cells) 
 }
 
 double scanned(const grid::Window& window) {
-  return window.reduce == grid::Reduce::max ? double(window.box.width) * double(window.box.height) : 0;
+  return window.takes_extremes() ? double(window.box.width) * double(window.box.height) : 0;
 }
 
-/// To compute maxima, an owner reads every cell in the box. Large boxes that overlap take turns, so that an owner reads
-/// each cell about once in a tick however many maps are open. Adjacent map tiles do not overlap, and so do not take
-/// turns.
+/// To compute extremes, an owner reads every cell in the box. Large boxes that overlap take turns, so that an owner
+/// reads each cell about once in a tick however many maps are open. Adjacent map tiles do not overlap, and so do not
+/// take turns.
 bool must_take_turns(const grid::Window& a, const grid::Window& b) {
   const double smaller = std::min(scanned(a), scanned(b));
   if (smaller <= double(grid::kSmallWindowCells)) return false;
@@ -182,7 +182,7 @@ bool Queries::bind(Instant now, const Waiter& waiter, Tick tick, const RunView& 
   const auto is_rival = [&](const auto& other) {
     return other.first.tick == tick && must_take_turns(window, other.first.window);
   };
-  if (window.reduce == grid::Reduce::max && std::ranges::any_of(flights_, is_rival)) return false;
+  if (window.takes_extremes() && std::ranges::any_of(flights_, is_rival)) return false;
   const u64 bytes = std::min(window.patches(), most_cells_) * row_bytes_;
   Room& room = room_for(bytes);
   room.has_queue = room.has_queue || room.reserved_bytes + bytes > kRoomBytes;

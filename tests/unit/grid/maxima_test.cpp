@@ -1,4 +1,4 @@
-#include "grid/maxima.hpp"
+#include "grid/extremes.hpp"
 
 #include <gtest/gtest.h>
 

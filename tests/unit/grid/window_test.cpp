@@ -61,7 +61,11 @@ class Windows : public testing::Test {
       const auto [y, x] = place;
       if (!window.box.overlaps({x, y, 1})) continue;
       const std::pair corner(y - (y - window.box.y) % window.step, x - (x - window.box.x) % window.step);
-      if (window.reduce == Reduce::max || corner == place) patches[corner] = std::max(patches[corner], value);
+      if (window.reduce == Reduce::min) {
+        if (Value& least = patches[corner]; least == 0 || (value != 0 && value < least)) least = value;
+      } else if (window.reduce == Reduce::max || corner == place) {
+        patches[corner] = std::max(patches[corner], value);
+      }
     }
     return patches;
   }
@@ -106,6 +110,18 @@ TEST_F(Windows, CountsAndRowsAgreeWithTheCells) {
     check({{between(-50, 700), between(-50, 700), between(1, 700), between(1, 700)},
            std::array{1, 2, 3, 7, 64, 100, 513}.at(i % 7),
            i % 2 == 0 ? Reduce::sample : Reduce::max});
+  }
+}
+
+TEST_F(Windows, MinimaPassOverZeros) {
+  for (i64 x = 0; x < 600; x += 2) {
+    const Value zero = cells[{500, x}] = 0;
+    activate_in(tiles, schema, x, 500, std::as_bytes(std::span(&zero, 1)));
+  }
+  for (int i = 0; i < 200; ++i) {
+    check({{between(0, 700), between(0, 700), between(1, 700), between(1, 700)},
+           std::array{1, 2, 3, 7, 64, 100, 513}.at(i % 7),
+           Reduce::min});
   }
 }
 

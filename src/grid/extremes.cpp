@@ -1,4 +1,4 @@
-#include "grid/maxima.hpp"
+#include "grid/extremes.hpp"
 
 #include <cmath>
 #include <limits>
@@ -84,54 +84,71 @@ class BlockPatches {
 };
 
 /// NaN counts as less than every other value, and so shows only where there is no other.
-template <class T>
-constexpr T kLeast =
-    std::is_floating_point_v<T> ? std::numeric_limits<T>::quiet_NaN() : std::numeric_limits<T>::lowest();
+struct Greatest {
+  template <class T>
+  static constexpr T kNone =
+      std::is_floating_point_v<T> ? std::numeric_limits<T>::quiet_NaN() : std::numeric_limits<T>::lowest();
 
-/// No NaN replaces another, so the bits of the result do not depend on the order of the cells.
-template <class T>
-T raised(T most, T value) {
-  if constexpr (std::is_floating_point_v<T>) {
-    const T number = std::isnan(most) ? -std::numeric_limits<T>::infinity() : most;
-    return value >= number ? value : most;
-  } else {
-    return std::max(most, value);
+  /// No NaN replaces another, so the bits of the result do not depend on the order of the cells.
+  template <class T>
+  static T pick(T most, T value) {
+    if constexpr (std::is_floating_point_v<T>) {
+      const T number = std::isnan(most) ? -std::numeric_limits<T>::infinity() : most;
+      return value >= number ? value : most;
+    } else {
+      return std::max(most, value);
+    }
   }
-}
+};
+
+/// A field is 0 until the model sets it, so 0 shows only where there is no other number.
+struct LeastSet {
+  template <class T>
+  static constexpr T kNone{};
+
+  template <class T>
+  static T pick(T least, T value) {
+    const bool is_set = value < T{} || value > T{};
+    return is_set && (least == T{} || value < least) ? value : least;
+  }
+};
+
+void with_order(Reduce reduce, auto&& use) { reduce == Reduce::min ? use(LeastSet{}) : use(Greatest{}); }
 
 /// Tiles and owners come in any order, so of the two zeros, which compare as equal, the positive one always wins.
-template <class T>
-void raise_value(std::byte* place, T value) {
+template <class Order, class T>
+void merge_value(std::byte* place, T value) {
   if constexpr (std::is_floating_point_v<T>) {
     if (value == read_value<T>(place) && std::signbit(value)) return;
   }
-  const T most = raised(read_value<T>(place), value);
-  std::memcpy(place, &most, sizeof most);
+  const T extreme = Order::pick(read_value<T>(place), value);
+  std::memcpy(place, &extreme, sizeof extreme);
 }
 
-/// The greatest active value in each column of a band of rows.
-template <class T>
-std::array<T, kTileSide> column_maxima(const Plane<T>& plane, const Mask& active, Run band) {
-  std::array<T, kTileSide> most;
-  most.fill(kLeast<T>);
+/// The extreme active value in each column of a band of rows.
+template <class Order, class T>
+std::array<T, kTileSide> column_extremes(const Plane<T>& plane, const Mask& active, Run band) {
+  std::array<T, kTileSide> extremes;
+  extremes.fill(Order::template kNone<T>);
   for (int r = band.from; r < band.end; ++r) {
-    const auto raise = [&](int c) { most[c] = raised(most[c], plane[r][c]); };
+    const auto merge = [&](int c) { extremes[c] = Order::pick(extremes[c], plane[r][c]); };
     if (active[r] == ~u64{0}) {
-      for (int c = 0; c < kTileSide; ++c) raise(c);
+      for (int c = 0; c < kTileSide; ++c) merge(c);
     } else {
-      for_each_column(active[r], raise);
+      for_each_column(active[r], merge);
     }
   }
-  return most;
+  return extremes;
 }
 
 /// Writes the rows of one block.
-class Maxima {
+template <class Order>
+class Extremes {
  public:
-  Maxima(TileKey block, const Schema& schema, const Window& window, std::byte* rows)
+  Extremes(TileKey block, const Schema& schema, const Window& window, std::byte* rows)
       : schema_(schema), window_(window), rows_(rows), patches_(block, window), offsets_(patches_.size(), kNoRow) {
     for (const FieldLayout& field : schema.fields) {
-      visit_type(field, [&]<class T>(T) { lowest_.append_value(kLeast<T>); });
+      visit_type(field, [&]<class T>(T) { empty_row_.append_value(Order::template kNone<T>); });
     }
   }
 
@@ -145,14 +162,14 @@ class Maxima {
       const FieldLayout& field = schema_.fields[n];
       visit_type(field, [&]<class T>(T) {
         if (planes_[n] == kBlankPlane.bytes.data()) {
-          for (const Target& target : targets_) raise_value(rows_ + target.row_offset + field_offset, T{});
+          for (const Target& target : targets_) merge_value<Order>(rows_ + target.row_offset + field_offset, T{});
           return;
         }
-        const auto most = column_maxima(*reinterpret_cast<const Plane<T>*>(planes_[n]), tile.active, band);
+        const auto columns = column_extremes<Order>(*reinterpret_cast<const Plane<T>*>(planes_[n]), tile.active, band);
         for (const auto& [run, row_offset] : targets_) {
-          raise_value(rows_ + row_offset + field_offset,
-                      std::accumulate(&most[run.from], most.data() + run.end, kLeast<T>,
-                                      [](T a, T b) { return raised(a, b); }));
+          merge_value<Order>(rows_ + row_offset + field_offset,
+                             std::accumulate(&columns[run.from], columns.data() + run.end, Order::template kNone<T>,
+                                             [](T a, T b) { return Order::pick(a, b); }));
         }
       });
       field_offset += field.value_bytes;
@@ -175,10 +192,10 @@ class Maxima {
   std::size_t row_of(u64 column, u64 line) {
     u32& offset = offsets_[patches_.number_of(column, line)];
     if (offset == kNoRow) {
-      offset = std::exchange(written_bytes_, written_bytes_ + sizeof(Point) + lowest_.size());
+      offset = std::exchange(written_bytes_, written_bytes_ + sizeof(Point) + empty_row_.size());
       const Point corner{u32(window_.box.x + column * window_.step), u32(window_.box.y + line * window_.step)};
       std::memcpy(rows_ + offset, &corner, sizeof corner);
-      std::ranges::copy(lowest_.span(), rows_ + offset + sizeof corner);
+      std::ranges::copy(empty_row_.span(), rows_ + offset + sizeof corner);
     }
     return offset;
   }
@@ -189,7 +206,7 @@ class Maxima {
   const Window& window_;
   std::byte* rows_;
   u32 written_bytes_ = 0;
-  Buffer lowest_;
+  Buffer empty_row_;
   BlockPatches patches_;
   std::vector<u32> offsets_;  ///< of each patch's row
   std::vector<Target> targets_;
@@ -200,7 +217,7 @@ class Maxima {
 
 }  // namespace
 
-u64 count_maxima(TileKey key, const Tiles::Block& block, const Window& window) {
+u64 count_extremes(TileKey key, const Tiles::Block& block, const Window& window) {
   const BlockPatches patches(key, window);
   std::vector<u8> active(patches.size());
   for_each_band(key, block, window, [&](const TileRecord& /*tile*/, Run band, std::span<const Run> runs) {
@@ -209,16 +226,21 @@ u64 count_maxima(TileKey key, const Tiles::Block& block, const Window& window) {
   return std::ranges::count(active, 1);
 }
 
-void copy_maxima(TileKey key, const Tiles::Block& block, const Schema& schema, const Window& window, std::byte* rows) {
-  Maxima maxima(key, schema, window, rows);
-  for_each_band(key, block, window,
-                [&](const TileRecord& tile, Run band, std::span<const Run> runs) { maxima.add(tile, band, runs); });
+void copy_extremes(TileKey key, const Tiles::Block& block, const Schema& schema, const Window& window,
+                   std::byte* rows) {
+  with_order(window.reduce, [&]<class Order>(Order) {
+    Extremes<Order> extremes(key, schema, window, rows);
+    for_each_band(key, block, window,
+                  [&](const TileRecord& tile, Run band, std::span<const Run> runs) { extremes.add(tile, band, runs); });
+  });
 }
 
-void raise_row(std::byte* row, const std::byte* other, const Schema& schema) {
+void merge_extremes(std::byte* row, const std::byte* other, const Schema& schema, Reduce reduce) {
   std::size_t offset = sizeof(Point);
   for (const FieldLayout& field : schema.fields) {
-    visit_type(field, [&]<class T>(T) { raise_value(row + offset, read_value<T>(other + offset)); });
+    with_order(reduce, [&]<class Order>(Order) {
+      visit_type(field, [&]<class T>(T) { merge_value<Order>(row + offset, read_value<T>(other + offset)); });
+    });
     offset += field.value_bytes;
   }
 }
