@@ -30,6 +30,14 @@ std::vector<std::string> parts_in_log(const Scenario& scenario, const std::strin
   return grid::condense_input(*scenario.kernel, json, protocol::kMaxInputBytes, Acceptance::accepted);
 }
 
+/// Whoever goes back to an earlier tick may mean to do without them, and leaving them out of `--inputs` does not.
+void tell_of_later_inputs(const Path& snapshot, const std::vector<protocol::Input>& inputs, Tick past) {
+  const auto first = std::ranges::find_if(inputs, [&](const protocol::Input& input) { return input.tick > past; });
+  if (first == inputs.end()) return;
+  fmt::print(stderr, "{}: has inputs for later ticks, from tick {} on. They apply here too, whatever --inputs has\n",
+             snapshot.string(), first->tick);
+}
+
 /// A file's inputs, each in a form that fits the log.
 std::vector<protocol::Input> as_logged(const std::vector<protocol::Input>& given, const Scenario& scenario,
                                        const Path& file) {
@@ -138,6 +146,7 @@ Start Start::read(const cluster::StartArguments& arguments, const Path& run_fold
   if (end <= past)
     throw UserError(fmt::format("{}: is of tick {}, so the run must have at least {} ticks; raise `ticks` or --ticks",
                                 arguments.from.string(), past, past + 1));
+  if (!resumes) tell_of_later_inputs(arguments.from, excerpt.inputs, past);
   if (!arguments.inputs.empty())
     add_further_inputs(start.scenario, arguments.inputs,
                        start.snapshot && !resumes ? Acceptance::offered : start.scenario.acceptance, past,

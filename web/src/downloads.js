@@ -3,7 +3,7 @@ import { byId, element, toast, warn } from "./dom.js";
 import { correctionOf, isFire } from "./fire.js";
 import { getInputLog, request } from "./gateway.js";
 import { fetchPerimeter } from "./perimeter.js";
-import { fullDate, secondsAfter } from "./times.js";
+import { fullDate, originInWords, secondsAfter } from "./times.js";
 
 const CAPTION_PIXELS = 30;
 const KEPT_MS = 60_000;
@@ -53,6 +53,7 @@ async function savePicture(model, run, map) {
   const correction = await fetchCorrection(tick, run.pictured.tick);
   const caption = [
     `tickgrid ${model.model}`,
+    run.origin && originInWords(model, run.origin),
     model.tick_s && fullDate(model, secondsAfter(model, tick)),
     `tick ${tick}`,
     correction && `as corrected by the observation in tick ${correction}`,

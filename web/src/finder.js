@@ -49,7 +49,7 @@ async function regionsIn(box) {
 /** One box around all that has burnt. Smoke is active too, and reaches much further. */
 async function fireIn(box) {
   const step = Math.ceil(Math.max(box.width, box.height) / PATCHES_ACROSS);
-  const bounds = boundsOfFire(await getCells({ ...box, step }));
+  const bounds = boundsOfFire(model, await getCells({ ...box, step }), Infinity);
   return bounds ? [bounds] : [];
 }
 

@@ -3,7 +3,8 @@ import { secondsAfter } from "./times.js";
 
 const PHASE = { burnt: 1, flaming: 3 };
 /** Intensity, flame length and the like are set when the fire comes. Smoke is not. */
-const isSetOnArrival = (model, name) => !model.layers.some(({ field, at_tick_start }) => field === name && at_tick_start);
+export const isSetOnArrival = (model, name) =>
+  !model.layers.some(({ field, at_tick_start }) => field === name && at_tick_start);
 
 export const isFire = ({ place, tick_s, fields, totals }) =>
   Boolean(place && tick_s) &&
@@ -25,36 +26,35 @@ function burntBy(model, { columns: { arrival_s }, tick: latest }, tick) {
 export const correctionOf = (inputs, earlier, latest) =>
   inputs.findLast(({ tick, input }) => input.kind === "observed" && earlier < tick && tick <= latest)?.tick;
 
-/** The answer's cells as they were in an earlier tick, but without smoke. `isFront` picks the rows to show as flaming. */
-export function cellsAsOf(model, answer, tick, isFront = () => false) {
-  const hasBurnt = burntBy(model, answer, tick);
-  const columns = { ...answer.columns };
-  for (const { name } of model.fields) {
-    const valueOf = name === "fire" ? (row) => (isFront(row) ? PHASE.flaming : PHASE.burnt) : answer.columns[name];
-    columns[name] = isSetOnArrival(model, name) ? (row) => (hasBurnt(row) ? valueOf(row) : 0) : () => 0;
-  }
-  return { ...answer, tick, columns };
-}
-
-/** The same for a frame, whose front is the burnt patches beside those that burnt later. */
+/**
+ * The frame as it was in an earlier tick, but without smoke. Its front is the patches in or beside which anything burnt
+ * later, and those that are still flaming. A coarse frame needs `least`, since its own arrivals are each patch's last.
+ */
 export function frameAsOf(model, frame, tick) {
-  const { across, patches } = frame;
-  const hasBurnt = burntBy(model, frame, tick);
+  const { across, patches, least = frame.columns } = frame;
+  const [hasBegun, isDone] = [least, frame.columns].map((columns) => burntBy(model, { ...frame, columns }, tick));
   const burnsLater = new Uint8Array(across * frame.down);
-  patches.forEach((patch, row) => (burnsLater[patch] = frame.columns.arrival_s(row) > 0 && !hasBurnt(row)));
+  patches.forEach((patch, row) => (burnsLater[patch] = frame.columns.arrival_s(row) > 0 && !isDone(row)));
   const isFront = (row) => {
     const [at, column] = [patches[row], patches[row] % across];
     const beside = (column > 0 && burnsLater[at - 1]) || (column + 1 < across && burnsLater[at + 1]);
-    return beside || burnsLater[at - across] || burnsLater[at + across];
+    return beside || burnsLater[at] || burnsLater[at - across] || burnsLater[at + across];
   };
-  return cellsAsOf(model, frame, tick, isFront);
+  const phaseOf = (row) => (isFront(row) || frame.columns.fire(row) === PHASE.flaming ? PHASE.flaming : PHASE.burnt);
+  const columns = { ...frame.columns };
+  for (const { name } of model.fields) {
+    const valueOf = name === "fire" ? phaseOf : (row) => (isDone(row) ? frame.columns : least)[name](row);
+    columns[name] = isSetOnArrival(model, name) ? (row) => (hasBegun(row) ? valueOf(row) : 0) : () => 0;
+  }
+  return { ...frame, tick, columns };
 }
 
-/** The box around all that has burnt, or null. The answer must be of the whole landscape. */
-export function boundsOfFire({ window, rows, columns }) {
+/** The box around all that had burnt by then, or null. The survey must be of the whole landscape. */
+export function boundsOfFire(model, survey, tick) {
+  const [{ window, rows, columns }, hasBurnt] = [survey, burntBy(model, survey, tick)];
   let [west, north, east, south] = [Infinity, Infinity, -Infinity, -Infinity];
   for (let row = 0; row < rows; row++) {
-    if (!columns.arrival_s(row)) continue;
+    if (!hasBurnt(row)) continue;
     [west, north] = [Math.min(west, columns.x(row)), Math.min(north, columns.y(row))];
     [east, south] = [Math.max(east, columns.x(row)), Math.max(south, columns.y(row))];
   }

@@ -40,6 +40,18 @@ export async function fetchFrame(window) {
   return frame;
 }
 
+/** Each field's least value in the patches of the frame's rows. */
+async function fetchLeast(frame) {
+  const minima = await fetchFrame({ ...frame.window, reduce: "min" });
+  const rowAt = new Int32Array(frame.across * frame.down).fill(-1);
+  minima.patches.forEach((patch, row) => (rowAt[patch] = row));
+  const columnOf = (name) => (row) => {
+    const found = rowAt[frame.patches[row]];
+    return found < 0 ? frame.columns[name](row) : minima.columns[name](found);
+  };
+  return Object.fromEntries(Object.keys(frame.columns).map((name) => [name, columnOf(name)]));
+}
+
 function scaleOf({ place }, step) {
   if (step === 1) return place ? `${whole(place.cell_m)} m cells` : "every cell";
   return `greatest of each ${place ? `${whole(step * place.cell_m)} m square` : `${whole(step)} × ${whole(step)} cells`}`;
@@ -58,12 +70,14 @@ export function showFrames(map, model, layers, run, onFrame) {
     drawOnGrid(context, viewport, glow, frame.window);
   });
   map.addLayer(layer);
+  const lacksLeast = (one) => run.chosen !== null && one.window.step > 1 && !one.least;
   const repaint = () => {
     if (!frame) return;
     const shown = run.chosen !== null && run.chosen < frame.tick ? frameAsOf(model, frame, run.chosen) : frame;
     [picture, glow] = [paint(model, shown, layers), paintGlow(shown, layers)];
     layer.changed();
-    byId("frame").textContent = `tick ${whole(shown.tick)} · ${scaleOf(model, frame.window.step)}`;
+    const caveat = lacksLeast(frame) ? ", without the squares that burnt on" : "";
+    byId("frame").textContent = `tick ${whole(shown.tick)} · ${scaleOf(model, frame.window.step)}${caveat}`;
   };
   showLegend(layers, repaint);
   let repainting;
@@ -77,12 +91,13 @@ export function showFrames(map, model, layers, run, onFrame) {
     if (document.hidden || !window) return;
     // A frame may be ahead of the status, but not of a status that has come since.
     const isLatest = frame?.tick === run.tick || (frame?.tick > run.tick && frame.tickWhenAsked === run.tick);
-    if (isLatest && JSON.stringify(window) === JSON.stringify(frame.window)) {
+    if (isLatest && !lacksLeast(frame) && JSON.stringify(window) === JSON.stringify(frame.window)) {
       run.pictured.at = performance.now();
       return;
     }
     const tickWhenAsked = run.tick;
     const next = { ...(await fetchFrame(window)), tickWhenAsked };
+    if (lacksLeast(next)) next.least = await fetchLeast(next);
     await onFrame(next);
     const began = performance.now();
     frame = next;

@@ -9,6 +9,8 @@ import { compassPoint, queuedWind, windIn } from "./wind.js";
 const REST_MS = 150;
 /** If the stream of ticks is further behind the status than this, the latest record is asked for. */
 const USUAL_LAG_TICKS = 20;
+/** The figures of another time stay for no longer than this while the wanted ones are awaited. */
+const PATIENCE_MS = 1500;
 const MPH_PER_M_S = 3600 / 1609.344;
 const ACRES_PER_HECTARE = 2.47105;
 
@@ -33,17 +35,20 @@ function describeBurnt(model, label, cells) {
 /** The map and its downloads show an earlier tick as a later observation has corrected it, so its area must be that too. */
 const correctionFor = (run, tick) => (run.chosen === null ? undefined : correctionOf(run.log?.entries ?? [], tick, run.tick));
 
-function figuresOf(model, run, { tick, totals, cells, corrected }) {
+/** The tick from which on the cells give an earlier tick's area, if its record does not. A branch has no records from before it. */
+const countedFrom = (run, { tick, totals }) => correctionFor(run, tick) ?? (totals ? undefined : Math.max(tick, 1));
+
+function figuresOf(model, run, record) {
+  const { tick, totals, cells, counted } = record;
   const seconds = secondsAfter(model, tick);
   const times = {
     ...(model.start && { date: ["date and time", fullDate(model, seconds)] }),
     ...(model.tick_s ? { elapsed: ["since the start", clock(seconds)] } : { step: ["tick", whole(tick)] }),
   };
-  if (!isFire(model)) return { ...times, active: ["active cells", brief(cells)] };
-  const correction = correctionFor(run, tick);
-  const burnt = correction
-    ? describeBurnt(model, "burnt, as corrected", corrected?.[correction])
-    : describeBurnt(model, "burnt", totals?.burnt_cells);
+  if (!isFire(model)) return { ...times, active: ["active cells", cells === undefined ? "not known" : brief(cells)] };
+  const from = countedFrom(run, record);
+  const burntCells = from ? counted?.[from] : totals.burnt_cells;
+  const burnt = describeBurnt(model, correctionFor(run, tick) ? "burnt, as corrected" : "burnt", burntCells);
   const [label, ...wind] = describeWind(windIn(model, run.log, tick));
   const willChange = run.chosen === null && queuedWind(run.log, tick);
   return { ...times, burnt, wind: [willChange ? "wind, with a change queued" : label, ...wind] };
@@ -51,29 +56,30 @@ function figuresOf(model, run, { tick, totals, cells, corrected }) {
 
 /** Returns the function to call with each tick's record. */
 export function showHeadline(model, run) {
-  let record = null;
+  let [record, askedAt] = [null, Infinity];
   const isWanted = ({ tick }) =>
     run.chosen === null ? Math.abs(tick - run.tick) <= (run.isAtRest ? 0 : USUAL_LAG_TICKS) : tick === run.chosen;
   const draw = () => {
     if (!record) return;
-    showFigures(byId("headline"), figuresOf(model, run, record));
+    const isOverdue = !isWanted(record) && performance.now() - askedAt > PATIENCE_MS;
+    showFigures(byId("headline"), figuresOf(model, run, isOverdue ? { tick: run.chosen ?? run.tick } : record));
     byId("headline").classList.toggle("earlier", run.chosen !== null);
   };
   let past = null;
   repeat(REST_MS, async () => {
     const shown = record;
-    const correction = shown && isFire(model) && correctionFor(run, shown.tick);
-    if (!correction || shown.corrected?.[correction] !== undefined) return;
-    if (!past || past.tick < correction) past = await fetchPast(model);
-    if (past.tick >= correction) shown.corrected = { [correction]: past.cellsBy(shown.tick) };
+    const from = shown && isFire(model) && countedFrom(run, shown);
+    if (!from || shown.counted?.[from] !== undefined) return;
+    if (!past || past.tick < from) past = await fetchPast(model);
+    if (past.tick >= from) shown.counted = { [from]: past.cellsBy(shown.tick) };
   });
+  setInterval(draw, REST_MS);
   repeat(REST_MS, async () => {
-    draw();
     if (document.hidden || !run.hasTick || (record && isWanted(record))) return;
     const tick = run.chosen ?? run.tick;
-    const first = await getRecord(tick);
-    // A branch has no records from before its first tick.
-    record = first.tick === tick ? first : { tick };
+    askedAt = Math.min(askedAt, performance.now());
+    const first = tick <= run.origin?.tick ? null : await getRecord(tick);
+    [record, askedAt] = [first?.tick === tick ? first : { tick }, Infinity];
     draw();
   });
   return (latest) => {

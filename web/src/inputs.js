@@ -45,7 +45,7 @@ async function send(model, input, onSent) {
     const tick = await addInput(name, input);
     const when = `in tick ${whole(tick)}${model.tick_s ? `, at ${dayAndTime(model, tick * model.tick_s)}` : ""}`;
     toast(`${name}: takes effect ${when}${input.kind === "ignite" ? ", if anything there can burn" : ""}`);
-    onSent(tick);
+    onSent({ tick, input });
   } catch (error) {
     warn(`${name}: refused. ${error.message}`);
   }

@@ -58,6 +58,8 @@ const run = Object.assign(new EventTarget(), {
   id: status.run,
   tick: status.tick ?? 0,
   hasTick: status.tick !== null,
+  /** The run and the tick from which this one has branched, if it has. */
+  origin: status.origin,
   /** The earlier tick that the user is looking at. */
   chosen: null,
   /** The input log's `entries`, whole up to `tick`, and when it was read. */

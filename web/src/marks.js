@@ -8,6 +8,7 @@ import { warn, whole } from "./dom.js";
 import { getInputLog, repeat } from "./gateway.js";
 import { coordinateOf } from "./grid.js";
 import { watchIgnitions } from "./ignitions.js";
+import { whereOnEarth } from "./probe.js";
 
 const REFRESH_MS = 3000;
 const LOOK_MS = 1000;
@@ -23,7 +24,9 @@ function markOf({ kind, x, y, line }) {
   return kind === "ignite" && x !== undefined ? [new Feature(new Point(coordinateOf([x, y])))] : [];
 }
 
-/** Returns the function to call with the tick of each input that this page has sent. */
+const keyOf = ({ tick, input: { kind, x, y } }) => [tick, kind, x, y].join();
+
+/** Returns the function to call with the log's entry for each input that this page has sent. */
 export function showMarks(map, model, run, onLog) {
   const [marks, ignitions, sent] = [new VectorSource(), watchIgnitions(model), new Set()];
   const entries = () => run.log?.entries ?? [];
@@ -31,8 +34,9 @@ export function showMarks(map, model, run, onLog) {
   const draw = () => {
     marks.clear();
     marks.addFeatures(entries().flatMap((entry) => (isHidden(entry) ? [] : markOf(entry.input))));
-    for (const { tick } of entries().filter(ignitions.isIdle)) {
-      if (sent.delete(tick)) warn(`Ignite: nothing caught fire in tick ${whole(tick)}. ${NO_FUEL}`);
+    for (const { tick, input } of entries().filter((entry) => ignitions.isIdle(entry) && sent.delete(keyOf(entry)))) {
+      const where = whereOnEarth(model.place, [input.x, input.y].map(Math.floor));
+      warn(`Ignite at ${where}: nothing caught fire in tick ${whole(tick)}. ${NO_FUEL}`);
     }
   };
   const refresh = async () => {
@@ -46,8 +50,8 @@ export function showMarks(map, model, run, onLog) {
   repeat(LOOK_MS, async () => (await ignitions.look(entries(), run.tick)).length && draw());
   run.addEventListener("time", draw);
   map.addLayer(new VectorLayer({ source: marks, style: markStyle("#67e8f9") }));
-  return (tick) => {
-    sent.add(tick);
+  return (entry) => {
+    sent.add(keyOf(entry));
     // If this fails, the next refresh will show the mark.
     refresh().catch(() => {});
   };

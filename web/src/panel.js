@@ -5,6 +5,8 @@ import { brief, byId, element, isPressed, mebibytes, press, showFigures, toast, 
 import { forgetTicksAfter, getJson, getStatus, post, repeat, withNewKey } from "./gateway.js";
 import { colourOf } from "./owners.js";
 import { markOld, showState, showUnreachable } from "./state.js";
+import { originInWords } from "./times.js";
+import { watchTroubles } from "./troubles.js";
 
 const POLL_MS = 400;
 const OLD_STATUS_MS = 5000;
@@ -177,7 +179,7 @@ export function showPanel(model, run) {
   byId("repartition").onclick = () => operate("repartition", () => "Repartitioning", withNewKey());
   // Gateways may be a tick apart, so the tick that is shown goes back only if the run has.
   let latest = null;
-  const hasGoneBack = watchForGoingBack();
+  const [hasGoneBack, troublesIn] = [watchForGoingBack(), watchTroubles()];
   const showTick = (tick) => {
     if (tick !== null) Object.assign(run, { tick: (latest = Math.max(run.tick, tick)), hasTick: true });
     if (statuses.length) showRun({ ...statuses.at(-1), tick: latest });
@@ -196,14 +198,15 @@ export function showPanel(model, run) {
     if (knowsLess) return showState(status.run === null ? "connecting" : status.state, status.reason);
     if (hasGoneBack(status, tickWhenAsked, askedAt)) forgetTicksAfter((run.tick = status.tick));
     Object.assign(run, { moves, unprotected: unprotectedIn(status), lastTick: status.last_tick });
-    Object.assign(run, { isAtRest: status.at_rest, hasFinished: status.state === "finished" });
+    Object.assign(run, { isAtRest: status.at_rest, hasFinished: status.state === "finished", origin: status.origin });
+    Object.assign(byId("origin"), { hidden: !run.origin, textContent: run.origin && originInWords(model, run.origin) });
     isPaused = status.intent !== "run";
     byId("pause").textContent = isPaused ? "Resume" : "Pause";
     if (["running", "finished"].includes(status.state) && isPictureOld(run)) {
       showState("stale", `the picture is still that of tick ${whole(run.pictured.tick)}`);
     } else {
       const isByChoice = status.intent === "pause" && status.reason_kind === "requested";
-      showState(isByChoice ? "paused" : status.state, status.reason, status.reason_kind);
+      showState(isByChoice ? "paused" : status.state, status.reason, status.reason_kind, troublesIn(status));
     }
     if (statuses.push(status) > POLLS_AVERAGED) statuses.shift();
     showTick(status.tick);

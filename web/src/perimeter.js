@@ -28,15 +28,15 @@ function alongBorders(ring) {
   return [...corners, corners[0]];
 }
 
-/** A coarse frame of the whole landscape. */
-export const fetchSurvey = (model) => fetchFrame(withStep(worldOf(model), SURVEY_PATCHES));
+/** A coarse frame of the whole landscape, with the first arrival in each patch. */
+export const fetchSurvey = (model) => fetchFrame({ ...withStep(worldOf(model), SURVEY_PATCHES), reduce: "min" });
 
 const fetchSamples = (box) => fetchFrame({ ...withStep(box, MOST_PATCHES), reduce: "sample" });
 
 /** What the cells of `tick`, or of a later one, say of the past. */
 export async function fetchPast(model) {
   const survey = await fetchSurvey(model);
-  const box = boundsOfFire(survey);
+  const box = boundsOfFire(model, survey, survey.tick);
   const frame = box ? await fetchSamples(box) : survey;
   const cellsBy = (tick) => burntPatches(model, frame, tick).reduce((sum, one) => sum + one, 0) * frame.window.step ** 2;
   return { tick: Math.min(survey.tick, frame.tick), cellsBy };
@@ -45,10 +45,10 @@ export async function fetchPast(model) {
 /** Of that tick, or of the latest if it is null. Resolves to null if the cells show nothing burnt by then. */
 export async function fetchPerimeter(model, chosen) {
   const survey = await fetchSurvey(model);
-  const box = boundsOfFire(survey);
-  if (!box) return null;
   // The fire may have left the box by the next answer, so that is taken back to the survey's tick.
   const tick = Math.min(chosen ?? Infinity, survey.tick);
+  const box = boundsOfFire(model, survey, tick);
+  if (!box) return null;
   const frame = await fetchSamples(box);
   // The log is read after the cells, so that it has every input that they have.
   const inputs = tick < frame.tick ? await getInputLog() : [];
@@ -66,7 +66,7 @@ export async function fetchPerimeter(model, chosen) {
   const time_s = secondsAfter(model, tick);
   const isCutOff = model.earlier_cut_offs.length > 0 || touchesEdge(model, frame, isBurnt);
   // Samples can miss the cells at the edge.
-  const mayBeCutOff = step > 1 && touchesEdge(model, survey, burntPatches(model, survey, survey.tick));
+  const mayBeCutOff = step > 1 && touchesEdge(model, survey, burntPatches(model, survey, tick));
   const properties = {
     tick,
     time_s,

@@ -3,15 +3,16 @@ import { Overlay } from "ol";
 
 import { recallNumbers, remember } from "./address.js";
 import { byId, clock, element, whole } from "./dom.js";
-import { cellsAsOf, isFire } from "./fire.js";
-import { getCells, retry } from "./gateway.js";
+import { frameAsOf, isFire, isSetOnArrival } from "./fire.js";
+import { fetchFrame, patchAt } from "./frames.js";
+import { retry } from "./gateway.js";
 import { cellAt, coordinateOf, isInWorld, lonLatOf } from "./grid.js";
 import { dayAndTime, secondsAfter } from "./times.js";
 
 const CLEAR_PIXELS = 20;
 const precise = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 }).format;
 
-function whereOnEarth(place, [x, y]) {
+export function whereOnEarth(place, [x, y]) {
   const [lon, lat] = lonLatOf(place, [x + 0.5, y + 0.5]);
   const degrees = (angle, signs) => `${Math.abs(angle).toFixed(4)}° ${signs[Number(angle < 0)]}`;
   return `${degrees(lat, "NS")}, ${degrees(lon, "EW")}`;
@@ -22,24 +23,32 @@ function inWords(model, { name, type, unit }, value) {
   return `${(type.startsWith("float") ? precise : whole)(value)} ${unit}`;
 }
 
-/** A value that its layer does not draw is shown as a dash. */
+/** A value that its layer does not draw is shown as a dash. One that is not known is undefined. */
 function describeField(model, field, value) {
   const { title = field.name, stops = [] } = model.layers.find((layer) => layer.field === field.name) ?? {};
   const label = stops.find((stop) => stop.value === value)?.label;
-  const text = value < stops[0]?.value ? "–" : label || inWords(model, field, value);
+  const text = value === undefined ? "not known" : value < stops[0]?.value ? "–" : label || inWords(model, field, value);
   return [element("dt", {}, title), element("dd", {}, text)];
+}
+
+/** The cell and those beside it, which tell whether it was at the front in an earlier tick. */
+function fetchAround([x, y]) {
+  const [west, north] = [Math.max(0, x - 1), Math.max(0, y - 1)];
+  return fetchFrame({ x: west, y: north, width: x + 2 - west, height: y + 2 - north, step: 1 });
 }
 
 function describe(model, [x, y], latest, chosen) {
   const isPast = chosen !== null && chosen < latest.tick;
-  const { tick, rows, columns } = isPast ? cellsAsOf(model, latest, chosen) : latest;
+  const { tick, patches, columns } = isPast ? frameAsOf(model, latest, chosen) : latest;
+  const row = patches.indexOf(patchAt(latest, x, y));
   const cell = `x ${whole(x)}, y ${whole(y)}`;
   const when = model.tick_s ? dayAndTime(model, secondsAfter(model, tick)) : `tick ${whole(tick)}`;
   const [title, detail] = model.place ? [whereOnEarth(model.place, [x, y]), `${when} · ${cell}`] : [cell, when];
   const head = [element("b", {}, title), element("small", {}, detail)];
-  if (isPast && (rows === 0 || !columns.fire(0))) return [...head, "The fire had not come here."];
-  if (rows === 0) return [...head, isFire(model) ? "No fire or smoke here." : "This cell is not active."];
-  const values = model.fields.flatMap((field) => describeField(model, field, columns[field.name](0)));
+  if (isPast && (row < 0 || !columns.fire(row))) return [...head, "The fire had not come here."];
+  if (row < 0) return [...head, isFire(model) ? "No fire or smoke here." : "This cell is not active."];
+  const valueOf = ({ name }) => (isPast && !isSetOnArrival(model, name) ? undefined : columns[name](row));
+  const values = model.fields.flatMap((field) => describeField(model, field, valueOf(field)));
   return [...head, element("dl", {}, ...values)];
 }
 
@@ -69,7 +78,7 @@ export function showProbe(map, model, run, isBusy) {
     const asked = cell;
     if (!asked || asked === awaited) return;
     const latest = await retry(
-      () => cell === asked && getCells({ x: asked[0], y: asked[1], width: 1, height: 1 }),
+      () => cell === asked && fetchAround(asked),
       (error) => {
         awaited = asked;
         if (cell === asked) show(error.message);

@@ -10,11 +10,14 @@ banner.querySelector("button").onclick = () => {
   banner.hidden = true;
 };
 
-export function showState(state, reason, kind = "") {
-  topic = `${state} ${kind}`;
+/** `marks` qualify the state in a word or two each, and `lacks` say what the cluster is without. */
+export function showState(state, statusReason, kind = "", { marks = [], lacks = [] } = {}) {
+  const reason = [statusReason, ...lacks].filter(Boolean).join("; ");
+  topic = `${state} ${kind} ${lacks.length}`;
   if (topic !== closedTopic) closedTopic = undefined;
-  Object.assign(byId("state"), { textContent: state, className: state });
-  Object.assign(banner, { className: `card ${state}`, hidden: !reason || topic === closedTopic });
+  const look = marks.length && state !== "halted" ? "troubled" : state;
+  Object.assign(byId("state"), { textContent: [state, ...marks].join(", "), className: look });
+  Object.assign(banner, { className: `card ${look}`, hidden: !reason || topic === closedTopic });
   const [line, text] = [banner.querySelector("p"), reason.includes(state) ? reason : `${state}: ${reason}`];
   if (line.textContent !== text) line.textContent = text;
 }

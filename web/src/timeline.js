@@ -1,6 +1,6 @@
 // The time slider. It sets `run.chosen`, which is the earlier tick that the page shows, or null for the latest.
 import { recallNumbers, remember } from "./address.js";
-import { byId, isPressed, press } from "./dom.js";
+import { byId, isPressed, press, whole } from "./dom.js";
 import { correctionOf } from "./fire.js";
 import { dayAndTime, fullDate, secondsAfter } from "./times.js";
 
@@ -16,6 +16,8 @@ function noteOn({ log, chosen, tick }) {
 
 export function showTimeline(model, run) {
   const [slider, replay] = [byId("time"), byId("replay")];
+  /** The tick that the address names, until the run has got that far. */
+  let awaited = recallNumbers("tick", 1)?.[0] ?? null;
   const shown = () => Math.min(run.chosen ?? Infinity, run.tick);
   const draw = () => {
     const last = Math.max(run.lastTick ?? model.ticks - 1, run.tick);
@@ -24,17 +26,28 @@ export function showTimeline(model, run) {
     slider.style.setProperty("--shown", shown() / (last || 1));
     slider.style.setProperty("--computed", run.tick / (last || 1));
     byId("time-last").textContent = dayAndTime(model, secondsAfter(model, last));
-    byId("time-note").textContent = run.chosen === null ? "" : noteOn(run);
+    const isEarly = awaited !== null && (!run.hasTick || run.tick < awaited);
+    const wait = isEarly ? `This is not the link’s time: the run has not reached tick ${whole(awaited)}` : "";
+    byId("time-note").textContent = run.chosen === null ? wait : noteOn(run);
     press(byId("latest"), run.chosen === null);
   };
   const choose = (tick) => {
     run.chosen = tick < run.tick ? Math.max(0, Math.round(tick)) : null;
     if (run.chosen === null) press(replay, false);
-    remember("tick", run.chosen);
+    remember("tick", run.chosen ?? awaited);
     run.dispatchEvent(new Event("time"));
     draw();
   };
+  const followLink = () => {
+    if (awaited === null || !run.hasTick || run.tick < awaited) return;
+    // The latest tick of a run that goes on is an earlier one a moment later.
+    if (run.tick === awaited && !run.hasFinished) return;
+    const tick = awaited;
+    awaited = null;
+    choose(tick);
+  };
   const chooseByHand = (tick) => {
+    awaited = null;
     press(replay, false);
     choose(tick);
   };
@@ -48,10 +61,12 @@ export function showTimeline(model, run) {
   byId("latest").onclick = () => chooseByHand(Infinity);
   run.addEventListener("tool", () => chooseByHand(Infinity));
   replay.onclick = () => {
+    awaited = null;
     press(replay, !isPressed(replay));
     if (run.chosen === null) choose(0);
   };
   setInterval(() => {
+    followLink();
     // A replay is at least twice as fast as the run, so that it catches up.
     const ticks = Math.max((run.tick * REFRESH_MS) / REPLAY_MS, (2 * REFRESH_MS) / (model.period_ms || Infinity));
     if (isPressed(replay)) choose(shown() + Math.ceil(ticks));
@@ -60,5 +75,6 @@ export function showTimeline(model, run) {
 
   byId("time-first").textContent = dayAndTime(model, 0);
   byId("timeline").hidden = false;
-  choose(recallNumbers("tick", 1)?.[0] ?? Infinity);
+  followLink();
+  draw();
 }

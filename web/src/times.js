@@ -1,5 +1,5 @@
 // Simulated time in words. A date is in the viewer's zone, or by the scenario's own clock if its times have no zone.
-import { clock } from "./dom.js";
+import { clock, whole } from "./dom.js";
 
 const TIME = { hour: "2-digit", minute: "2-digit" };
 const DAY = { day: "numeric", month: "short" };
@@ -25,6 +25,9 @@ export function fullDate(model, seconds) {
   const zone = model.start && hasZone(model) ? { timeZoneName: "short" } : {};
   return inWords(model, seconds, { ...DAY, year: "numeric", ...TIME, ...zone });
 }
+
+export const originInWords = (model, { tick }) =>
+  `a branch from ${model.tick_s ? dayAndTime(model, secondsAfter(model, tick)) : `tick ${whole(tick)}`}`;
 
 /** As an export has it. */
 export function isoDate(model, seconds) {

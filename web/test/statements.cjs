@@ -185,7 +185,7 @@ const CASES = {
 
   async pin_in_a_cut(page) {
     await open(page);
-    await page.route("**/v1/cells?*width=1&*", (route) => route.abort());
+    await page.route("**/v1/cells?*width=3&*", (route) => route.abort());
     await page.mouse.click(500, 350);
     await says(page, "#probe-values", "Failed to fetch");
     await page.unrouteAll();
