@@ -1,190 +1,165 @@
 """Runs every check, each as a target of the Makefile, whatever becomes of the others. It ends with a summary.
 
-Tests on real processes mostly wait, so the stages that only compute run beside them, on the processor time that they
-leave. journal/ci-lanes.md has the reasons and the numbers.
+All that needs a compiler comes first. Then `make test` runs all the suites from one queue, with nothing beside it.
+journal/ci-queue.md has the reasons and the numbers.
 """
 
 import argparse
 import os
 import re
+import shutil
 import signal
-import subprocess
 import sys
-import tempfile
 import threading
 import time
+from collections import Counter
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
 
-@dataclass(frozen=True)
-class Stage:
-    target: str
-    after: str | None = None
-    only_computes: bool = False
-    # Parts of the target that are stages of their own, so that they run beside the rest of it.
-    apart: tuple[str, ...] = ()
+from checks import costs
+from checks.costs import FAILED, Cost
+from checks.processes import Processes, end_on_signals
+from checks.report import announce_failure, closing_line
 
-
-STAGES = [
-    Stage("ci-packages"),
-    Stage("test-build", after="ci-packages"),
-    Stage("test", after="test-build", apart=("test-unit", "test-spec", "test-faults-restless")),
-    Stage("test-unit", after="test-build"),
-    Stage("test-spec", after="test-unit"),
-    Stage("test-faults-restless", after="test-build"),
-    Stage("test-faults-others", after="test-build"),
-    Stage("test-known-issues", after="test-build"),
-    Stage("test-planted", after="test-build", only_computes=True),
-    Stage("asan-build", after="ci-packages", only_computes=True),
-    Stage("asan", after="asan-build"),
-    Stage("tsan-build", after="asan-build", only_computes=True),
-    Stage("tsan", after="tsan-build"),
-    Stage("fuzz-build", after="tsan-build", only_computes=True),
-    Stage("fuzz", after="fuzz-build"),
-    Stage("lint", after="test-planted", only_computes=True, apart=("lint-clang",)),
-    Stage("lint-clang", after="test-planted", only_computes=True),
-]
-# If one of these fails, the later stages try its work again. They must then take turns.
-SHARED_WORK = ("ci-packages", "test-build")
-# On a smaller machine the tests would leave no time to the rest, so the stages take turns there too.
-LEAST_CORES_TO_OVERLAP = 16
-# Linux shares processors equally among sessions, and heeds this only within one. So no stage gets a session of its own.
-WHEN_IDLE = ["chrt", "--idle", "0"]
-# What ctest, pytest, ninja, make and the linters say of each failure.
-FAILURE = re.compile(r"^\s+\d+ - .*\(|^(FAILED|ERROR)[ :]|: (fatal )?error: |^\s+\d+:\d+\s+error |^make.*\*\*\*")
-FAILURES_SHOWN = 30
+# Each build, with the suites that need it.
+BUILDS = {
+    "test-build": "unit cluster faults-restless faults-others known-issues",
+    "asan-build": "asan-unit asan-cluster",
+    "tsan-build": "tsan-unit tsan-cluster",
+    "fuzz-build": "fuzz",
+}
+# In the order in which they start: what soon finds the commonest mistakes, and then the longest.
+COMPILING = (
+    "test-build lint-quick asan-build tsan-build test-spec test-planted lint-clang lint-odr fuzz-build test-api"
+).split()
+# It compiles the same files, which ccache then has.
+WAITS_FOR = {"test-planted": "test-build"}
+STAGES = ["ci-packages", *COMPILING, "test"]
+# `make test` would begin with these.
+PARTS_OF_TEST = ("test-build", "test-spec", "test-api")
+# While one stage waits for its last file, the others keep the cores busy.
+MOST_STAGES_AT_ONCE = 3
+# What the tests' queue, ninja, make and the linters say of each failure, and the queue of each suite.
+NOTABLE = re.compile(
+    r"^(FAILED|ERROR)[ :]|^    from \d\d:|: (fatal )?error: |^\s+\d+:\d+\s+error |^make.*\*\*\*|^suite [\w-]+: "
+)
+LINES_SHOWN = 100
 
 
 @dataclass(frozen=True)
 class Outcome:
     target: str
-    has_passed: bool
     began_s: float
-    ended_s: float
-    processor_s: float
-    failures: list[str]
+    cost: Cost
+    notable: list[str]
+
+    @property
+    def has_failed(self) -> bool:
+        return self.cost.outcome == FAILED
 
     def __str__(self) -> str:
         return (
-            f"make {self.target} {'passed' if self.has_passed else 'FAILED'} in {self.ended_s - self.began_s:.0f} s"
-            f" (from {self.began_s:.0f} to {self.ended_s:.0f} s, {self.processor_s:.0f} core-seconds)"
+            f"make {self.target} {'FAILED' if self.has_failed else 'passed'} in {self.cost.seconds:.0f} s"
+            f" (from {self.began_s:.0f} s, {self.cost.processor_s:.0f} core-seconds)"
         )
 
 
-def usable_cores() -> int:
+def compilers_that_fit() -> int:
     """As the Makefile's JOBS, this allows 1.5 GiB for each."""
     available_kib = int(Path("/proc/meminfo").read_text().partition("MemAvailable:")[2].split()[0])
-    return max(1, min(len(os.sched_getaffinity(0)), available_kib // (3 << 19)))
+    return max(1, available_kib // (3 << 19))
 
 
-def failures_in(log: str) -> list[str]:
-    return list(dict.fromkeys(line[:200] for line in log.splitlines() if FAILURE.search(line)))[:FAILURES_SHOWN]
+def notable_in(log: str) -> list[str]:
+    return list(dict.fromkeys(line[:400] for line in log.splitlines() if NOTABLE.search(line)))[:LINES_SHOWN]
 
 
-class Runner:
-    def __init__(self, cores: int, slots: int, logs: Path, slot_file: str) -> None:
-        self._cores, self._logs = cores, logs
-        self._slot_variables = {"TICKGRID_SLOT_FILE": slot_file, "TICKGRID_SLOTS": str(slots)}
-        self._overlaps = cores >= LEAST_CORES_TO_OVERLAP
-        self._began = time.monotonic()
-        self._turn, self._lock = threading.Lock(), threading.Lock()
-        self._running: set[int] = set()
-        self._is_interrupted = False
+class Stages:
+    def __init__(self, cores: int, out: Path) -> None:
+        self._cores, self._out = cores, out
+        self._processes = Processes(signal.SIGTERM)
+        self._printing = threading.Lock()
+        self._began_s = time.monotonic()
 
     def elapsed_s(self) -> float:
-        return time.monotonic() - self._began
+        return time.monotonic() - self._began_s
 
-    def run(self, stage: Stage, earlier: Future[Outcome] | None) -> Outcome:
-        before = earlier.result() if earlier else None
-        log = self._logs / f"{stage.target}.log"
-        with ExitStack() as stack:
-            if not self._overlaps:
-                stack.enter_context(self._turn)
-            began_s = self.elapsed_s()
-            has_passed, processor_s = self._call(self._command(stage, before), log)
-        if stage.target in SHARED_WORK and not has_passed:
-            self._overlaps = False
+    def run(self, chosen: list[str]) -> list[Outcome]:
+        fitting = compilers_that_fit()
+        at_once = min(MOST_STAGES_AT_ONCE, fitting)
+        futures: dict[str, Future[Outcome]] = {}
+        with ThreadPoolExecutor(at_once) as pool:
+            try:
+                outcomes = [pool.submit(self._make, "ci-packages").result()]
+                jobs = f"JOBS={min(self._cores, fitting // at_once)}"
+                for target in (target for target in COMPILING if target in chosen):
+                    futures[target] = pool.submit(
+                        self._make, target, jobs, after=futures.get(WAITS_FOR.get(target, ""))
+                    )
+                outcomes += [future.result() for future in futures.values()]
+                broken = [outcome.target for outcome in outcomes if outcome.has_failed]
+                suites = " ".join(suites for build, suites in BUILDS.items() if build not in broken)
+                if "test" in chosen and suites:
+                    words = [f"JOBS={min(self._cores, fitting)}", f"SUITES={suites}"]
+                    words += [f"--assume-old={part}" for part in PARTS_OF_TEST]
+                    outcomes.append(pool.submit(self._make, "test", *words).result())
+                return outcomes
+            finally:
+                self._processes.interrupt()
+
+    def _make(self, target: str, *words: str, after: Future[Outcome] | None = None) -> Outcome:
+        if after:
+            after.result()
+        command, log = ["make", "--keep-going", target, *words], self._out / f"{target}.log"
+        with self._printing:
+            print("==== starting:", *command, flush=True)
+        began_s = self.elapsed_s()
+        cost = self._processes.run(command, log, Path.cwd(), {})
         text = log.read_text(errors="replace")
-        failures = [] if has_passed else failures_in(text)
-        outcome = Outcome(stage.target, has_passed, began_s, self.elapsed_s(), processor_s, failures)
-        with self._lock:
+        outcome = Outcome(target, began_s, cost, notable_in(text))
+        with self._printing:
             print(f"==== {log}\n{text}==== {outcome}", flush=True)
+            if outcome.has_failed:
+                announce_failure(self._out, "\n".join([str(outcome), *outcome.notable]))
         return outcome
 
-    def interrupt(self) -> None:
-        with self._lock:
-            self._is_interrupted = True
-            for pid in self._running:
-                with suppress(ProcessLookupError):
-                    os.kill(pid, signal.SIGTERM)
 
-    def _command(self, stage: Stage, before: Outcome | None) -> list[str]:
-        command = ["make", "--keep-going", stage.target, *(f"--assume-old={part}" for part in stage.apart)]
-        if before and before.has_passed:
-            command.append(f"--assume-old={before.target}")
-        if not self._overlaps or stage.target in SHARED_WORK:
-            return [*command, f"JOBS={self._cores}"]
-        variables = {
-            "JOBS": self._cores // 2,
-            "CLUSTERS": self._cores // 4,
-            "FAULT_CLUSTERS": self._cores // 4,
-            "WHEN_IDLE": " ".join(WHEN_IDLE),
-        }
-        command += [f"{name}={value}" for name, value in (variables | self._slot_variables).items()]
-        return WHEN_IDLE + command if stage.only_computes else command
-
-    def _call(self, command: list[str], log: Path) -> tuple[bool, float]:
-        """Whether it succeeded, and its processor time."""
-        with self._lock, log.open("w") as output:
-            if self._is_interrupted:
-                return False, 0
-            print("==== starting:", *command, flush=True)
-            child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
-            self._running.add(child.pid)
-        _, status, usage = os.wait4(child.pid, 0)
-        child.returncode = os.waitstatus_to_exitcode(status)
-        with self._lock:
-            self._running.remove(child.pid)
-        return child.returncode == 0, usage.ru_utime + usage.ru_stime
-
-
-def run_all(runner: Runner) -> list[Outcome]:
-    futures: dict[str, Future[Outcome]] = {}
-    with ThreadPoolExecutor(len(STAGES)) as pool:
-        try:
-            for stage in STAGES:
-                futures[stage.target] = pool.submit(runner.run, stage, futures[stage.after] if stage.after else None)
-            return [future.result() for future in futures.values()]
-        finally:
-            runner.interrupt()
+def summary(outcomes: list[Outcome], out: Path, elapsed_s: float) -> str:
+    """The failures come last."""
+    in_order = sorted(outcomes, key=lambda outcome: outcome.has_failed)
+    lines = [line for outcome in in_order for line in (str(outcome), *outcome.notable)]
+    tests = Counter(cost.outcome for table in out.glob("tests/*.tsv") for cost in costs.read(table).values())
+    lines += [closing_line(tests)] if tests else []
+    failed = [outcome.target for outcome in outcomes if outcome.has_failed]
+    lines.append(f"{'FAILED: ' + ', '.join(failed) if failed else 'All passed'}, after {elapsed_s:.0f} s")
+    return "\n".join(lines) + "\n"
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog=".ci/run", description=__doc__)
-    parser.add_argument("--jobs", type=int, default=os.environ.get("JOBS") or usable_cores(), help="the cores to use")
-    parser.add_argument("--slots", type=int, help="tests on real processes at once; by default one for each 2 cores")
-    parser.add_argument("--logs", type=Path, default=Path("build-ci"), help="the folder for each stage's log")
+    parser = argparse.ArgumentParser(prog=".ci/run", description=__doc__, epilog=f"The stages: {' '.join(STAGES)}")
+    parser.add_argument("stages", nargs="*", metavar="STAGE", help="by default all; `compiling` is all but `test`")
+    cores = os.environ.get("JOBS") or len(os.sched_getaffinity(0))
+    parser.add_argument("--jobs", type=int, default=cores, help="the cores to use")
     options = parser.parse_args()
-    options.logs.mkdir(parents=True, exist_ok=True)
-    for ending in (signal.SIGTERM, signal.SIGHUP, signal.SIGINT):
-        # Under nohup, a hang-up stays ignored. An ignored SIGINT would be inherited, and some tests send one.
-        if ending != signal.SIGHUP or signal.getsignal(ending) != signal.SIG_IGN:
-            signal.signal(ending, signal.default_int_handler)
-    os.environ["PYTEST_ADDOPTS"] = "--instafail --durations=0 --durations-min=10 " + os.environ.get(
-        "PYTEST_ADDOPTS", ""
-    )
-    with tempfile.NamedTemporaryFile(prefix="tickgrid-slots-") as slot_file:
-        runner = Runner(options.jobs, options.slots or max(1, options.jobs // 2), options.logs, slot_file.name)
-        outcomes = run_all(runner)
-    failed = [outcome.target for outcome in outcomes if not outcome.has_passed]
-    lines = [line for outcome in outcomes for line in (str(outcome), *outcome.failures)]
-    lines.append(f"{'FAILED: ' + ', '.join(failed) if failed else 'All passed'}, after {runner.elapsed_s():.0f} s")
-    (options.logs / "summary.txt").write_text("\n".join(lines) + "\n")
-    print("", *lines, sep="\n")
-    return bool(failed)
+    if unknown := set(options.stages) - {*STAGES, "compiling"}:
+        parser.error(f"there is no stage {', '.join(sorted(unknown))}")
+    chosen = options.stages or STAGES
+    chosen = [*chosen, *(COMPILING if "compiling" in chosen else []), *(BUILDS if "test" in chosen else [])]
+    out = Path("build-ci")
+    if not options.stages:
+        shutil.rmtree(out, ignore_errors=True)
+    out.mkdir(exist_ok=True)
+    (out / "failures.log").touch()
+    end_on_signals()
+    stages = Stages(options.jobs, out)
+    outcomes = stages.run(chosen)
+    text = summary(outcomes, out, stages.elapsed_s())
+    (out / "summary.txt").write_text(text)
+    print(f"\n{text}", end="")
+    return any(outcome.has_failed for outcome in outcomes)
 
 
 if __name__ == "__main__":

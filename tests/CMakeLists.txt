@@ -10,9 +10,15 @@ function(tickgrid_unit_tests folder)
   endif()
   add_executable(${folder}_tests ${sources})
   target_include_directories(${folder}_tests PRIVATE .)
-  target_compile_definitions(${folder}_tests PRIVATE TICKGRID_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+  # With the path among its flags, ccache would have to preprocess every file anew in each clone.
+  foreach(source IN LISTS sources)
+    file(STRINGS ${source} uses REGEX TICKGRID_SOURCE_DIR)
+    if(uses)
+      set_property(SOURCE ${source} APPEND PROPERTY COMPILE_DEFINITIONS TICKGRID_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+    endif()
+  endforeach()
   target_link_libraries(${folder}_tests PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  # Tests with threads, sockets or the real clock must not be starved. .ci/run gives all others only spare processor time.
+  # Tests with threads, sockets or the real clock must not be starved. All others get only spare processor time.
   if(NOT folder MATCHES "^(base|partition|protocol|models)$")
     set(properties PROPERTIES LABELS real_time)
   endif()

@@ -1,38 +1,13 @@
-"""Bounds the disk that the tests fill, and how many run at once across the runs of pytest that .ci/run starts.
+"""Bounds the disk that the tests fill, and lets one go before the others."""
 
-Each test then takes a slot. A slot is a lock on one byte of TICKGRID_SLOT_FILE,
-so the kernel frees those of a process that dies.
-"""
-
-import fcntl
 import os
 import shutil
-import time
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import suppress
 
 import pytest
 
 HAS_FAILED = pytest.StashKey[bool]()
-
-
-@contextmanager
-def slots_taken(path, slots, wanted):
-    with open(path, "wb") as file:
-        # Only the holder of the last byte may gather slots, so nobody waits while holding some that another needs.
-        fcntl.lockf(file, fcntl.LOCK_EX, 1, slots)
-        held = set()
-        while True:
-            for slot in range(slots):
-                if len(held) < wanted:
-                    with suppress(BlockingIOError):
-                        fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, slot)
-                        held.add(slot)
-            if len(held) == wanted:
-                break
-            time.sleep(0.02)
-        fcntl.lockf(file, fcntl.LOCK_UN, 1, slots)
-        yield
 
 
 @pytest.fixture
@@ -43,16 +18,6 @@ def first_call_on_processors() -> Iterator[None]:
         os.setpriority(os.PRIO_PROCESS, 0, usual - 5)  # three times the share; far more would starve the others
     yield
     os.setpriority(os.PRIO_PROCESS, 0, usual)
-
-
-# It is the outermost wrapper, so that waiting does not count towards the test's timeout.
-@pytest.hookimpl(hookwrapper=True, tryfirst=True)
-def pytest_runtest_protocol(item):
-    path, slots = os.environ.get("TICKGRID_SLOT_FILE"), int(os.environ.get("TICKGRID_SLOTS", 0))
-    wanted = min(int(os.environ.get("TICKGRID_SLOTS_PER_TEST", 1)), slots)
-    only_computes = item.path.parent.name == "spec"
-    with slots_taken(path, slots, wanted) if path and not only_computes else nullcontext():
-        yield
 
 
 @pytest.hookimpl(hookwrapper=True, tryfirst=True)

@@ -53,7 +53,7 @@ add_test(NAME simulation_fails_if_a_fault_never_fired COMMAND bash -c
   "! output=$($0 --seeds 2 --all-faults-from 2) && grep 'never fired' <<<$output" $<TARGET_FILE:simulate>)
 # This builds nothing. `make test-planted` plants them.
 add_test(NAME planted_bugs_still_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted/run.py --check)
-set_tests_properties(simulation PROPERTIES TIMEOUT 3000 RUN_SERIAL ON)
+set_tests_properties(simulation PROPERTIES TIMEOUT 3000)
 
 # Long runs with one slow machine, judged in simulated time. They would take too long under a sanitizer.
 add_executable(slow_machine_tests scenarios/slow_machine_test.cpp)

@@ -19,6 +19,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parents[3] / "tools"))
+
+from checks.verdicts import Verdict, hash_of_sources
+
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[2]
 CATALOGUE = tomllib.loads((HERE / "bugs.toml").read_text())
@@ -27,6 +31,10 @@ BUGS, ALARMS = CATALOGUE["bugs"], CATALOGUE["alarms"]["edits"]
 MOST_SEEDS = 10_000
 SEEDS_IN_TABLE = 500
 JOBS_FOR_EACH_TREE = 4
+# All that the simulator is made of. It has no clock, so these decide whether it catches a bug.
+SOURCES = ("CMake*", "cmake/*", "include/**/*", "src/**/*", "models/**/*", "tests/CMakeLists.txt", "tests/**/*.hpp")
+SOURCES += ("tests/simulation/**/*.cpp", "tests/simulation/**/CMakeLists.txt", "tests/simulation/planted/run.py")
+SETTINGS = re.compile("TICKGRID_(?!DATA$)|CXX|LDFLAGS")
 
 
 class Failure(Exception):
@@ -175,7 +183,21 @@ def for_each_bug(names, attempt, at_once=1):
     return all(passed)
 
 
+def verdicts_of(names):
+    inputs = [
+        hash_of_sources(*SOURCES),
+        *sorted(f"{n}={value}" for n, value in os.environ.items() if SETTINGS.match(n)),
+    ]
+    return {name: Verdict(*inputs, repr(BUGS[name]), repr(ALARMS)) for name in names}
+
+
 def plant_all(names, jobs, as_table, scratch):
+    verdicts = verdicts_of(names)
+    if not as_table:
+        names = [name for name in names if not verdicts[name].has_passed()]
+        print(f"{len(verdicts) - len(names)} of {len(verdicts)} bugs have been caught in these same sources before.")
+    if not names:
+        return True
     at_once = max(1, min(jobs // JOBS_FOR_EACH_TREE, len(names)))
     trees = [Tree(scratch / f"tree-{number}", max(1, jobs // at_once)) for number in range(at_once)]
     sound_simulator = shutil.copy(trees[0].build("simulate", jobs), scratch)
@@ -188,7 +210,9 @@ def plant_all(names, jobs, as_table, scratch):
         try:
             if as_table:
                 return table_row(BUGS[name], tree)
-            return f"{name}: {catch(BUGS[name], tree, sound_simulator)}"
+            how = catch(BUGS[name], tree, sound_simulator)
+            verdicts[name].record_pass()
+            return f"{name}: {how}"
         finally:
             idle.put(tree)
 
