@@ -18,7 +18,7 @@ TIDY = ["clang-tidy-16", "--quiet"]
 
 def files_read(database: Path, jobs: int) -> dict[str, list[Path]]:
     """For each source, itself and all that it includes. One that cannot be preprocessed is left out."""
-    command = ["clang-scan-deps-16", f"--compilation-database={database}", "--format=experimental-full", f"-j{jobs}"]
+    command = ["clang-scan-deps-16", f"--compilation-database={database}", "--format=experimental-full", f"-j={jobs}"]
     scanned = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout or '{"translation-units": []}')
     steps = [step for unit in scanned["translation-units"] for step in unit["commands"]]
     return {step["input-file"]: list(map(Path, step["file-deps"])) for step in steps}

@@ -13,7 +13,10 @@ OTHER_FAULT_TRIALS = (
     " or fault_cut_paths or deaf_or_mute or a_worker_is_struck or killed_again_and_again"
 )
 SUITES_OF_THEIR_OWN = ("api", "spec", "faults", "known_issues")
-SANITIZER_OPTIONS: dict[str, dict[str, str]] = {"asan": {}, "tsan": {"TSAN_OPTIONS": f"halt_on_error=1 suppressions={ROOT}/tests/tsan.supp"}}
+SANITIZER_OPTIONS: dict[str, dict[str, str]] = {
+    "asan": {},
+    "tsan": {"TSAN_OPTIONS": f"halt_on_error=1 suppressions={ROOT}/tests/tsan.supp"},
+}
 
 
 def _faults(configurations: str, *arguments: str) -> Suite:
