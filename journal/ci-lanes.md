@@ -1,5 +1,7 @@
 # The checks run side by side
 
+[One queue](ci-queue.md) has since replaced the lanes and the slots.
+
 ## The problem
 
 `.ci/run` ran eight stages in turn, and took 41 to 49 minutes on 32 cores. In one run of 2,821 s, `make test` took 914, the fault
