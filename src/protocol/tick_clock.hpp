@@ -1,8 +1,12 @@
 #pragma once
 
 #include "protocol/messages.hpp"
+#include "protocol/timing.hpp"
 
 namespace tickgrid::protocol {
+
+/// A long period is a usual one after a rest. No limit on how long some work may take counts that rest.
+constexpr Duration rest_in(Duration period) { return std::max(period - kUsualPeriod, Duration{}); }
 
 /// Says when each tick of a paced run is due, by this process's own clock. No result depends on it.
 class TickClock {
@@ -17,6 +21,7 @@ class TickClock {
   LogIndex id() const { return id_; }
   Duration period() const { return period_; }
   Instant due(Tick tick) const { return origin_ + std::max(tick, first_tick_) * period_; }
+  Tick last_due_by(Instant when) const { return (when - origin_) / period_; }
   std::optional<Pace> pace(Instant now) const;
 
  private:

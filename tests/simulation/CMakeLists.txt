@@ -85,6 +85,13 @@ if(NOT TICKGRID_SANITIZE)
   gtest_discover_tests(rebuild_tests TEST_FILTER "-KnownIssue.*" DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 endif()
 
+# Periods from 10 ms to a minute.
+add_executable(period_tests scenarios/period_test.cpp)
+target_link_libraries(period_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
+if(NOT TICKGRID_SANITIZE)
+  gtest_discover_tests(period_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
+endif()
+
 # Stores that are lost, removed or unreadable, in a run that rests.
 add_executable(custody_tests scenarios/custody_test.cpp scenarios/cold_start_test.cpp)
 target_link_libraries(custody_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)

@@ -17,15 +17,14 @@ class Client {
   /// What it still waits for: every tick's record, an answer from the last tick, the fate of its inputs. Empty if
   /// nothing.
   std::string outstanding_answers() const;
+  using OnResult = std::function<void(const gateway::Result&)>;
+  void ask(gateway::Request request, OnResult on_result);
   void trust_log();
   void query(const grid::Window& window, Tick min_tick);
   Tick highest_answered() const { return highest_answered_; }
 
  private:
-  using OnResult = std::function<void(const gateway::Result&)>;
-
   void act();
-  void ask(gateway::Request request, OnResult on_result);
   void collect();
 
   void see_publication(const gateway::Publication& publication);

@@ -167,6 +167,14 @@ Plan draw_any_plan(Random& random, bool always_log_loss) {
   return plan;
 }
 
+void set_period(Random& random, Plan& plan, Duration period) {
+  plan.run.period = period;
+  plan.run.ticks = std::min<Tick>(plan.run.ticks, 3 + 40s / period);
+  plan.slowest_step = random.scale(20us, 150us) * std::min<Duration>(period, 50ms).count() / Duration(50ms).count();
+  plan.fault_period = 3s + (plan.run.ticks - 1) * random.between(period * 3 / 5, period * 3 / 2);
+  plan.mean_fault_gap *= 1 + plan.fault_period / 30s;
+}
+
 Plan draw_plan_with_rebuilds(Random& random, Theme others) {
   others.replicas = 1;
   Plan plan = draw_plan(random, others);
@@ -195,6 +203,7 @@ Plan draw_plan(Random& random, Theme theme) {
     plan.spot_stores = random.between(1u, 7u);
     plan.stores += plan.spot_stores;
   }
+  if (theme.tick_ms > 0) set_period(random, plan, theme.tick_ms * 1ms);
   if (theme.branches) make_branch(random, plan);
   if (theme.replicas > 0) plan.run.replicas = theme.replicas;
   if (theme.rollbacks) plan.run.recovery = RecoveryMode::rollback;

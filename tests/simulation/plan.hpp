@@ -82,6 +82,8 @@ struct Theme {
   bool many_stores = false;
   /// See make_branch().
   bool branches = false;
+  /// If not 0, each is paced by this period, and has as many of its ticks as fit into about a minute.
+  u32 tick_ms = 0;
 };
 
 Plan draw_plan(Random& random, Theme theme);

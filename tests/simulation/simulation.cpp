@@ -2,6 +2,7 @@
 
 #include "checkers/promise.hpp"
 #include "protocol/store/files.hpp"
+#include "protocol/tick_clock.hpp"
 
 namespace tickgrid::sim {
 namespace {
@@ -47,8 +48,9 @@ void Simulation::run() {
 
   Duration progressed_at = timeline.now() + FaultInjector::kLongestFault;
   for (std::string owed = outstanding(); !owed.empty() && !checker_.alarmed(); owed = outstanding()) {
-    demand(timeline.now() < std::min(progressed_at + kTimeout, plan_.fault_period + kLongestCalm), "progress", "{}",
-           owed);
+    demand(timeline.now() - rest_in(plan_.run.period) <
+               std::min(progressed_at + kTimeout, plan_.fault_period + kLongestCalm),
+           "progress", "{}", owed);
     if (is_halted_for_memory()) {
       ++events_["halted_for_memory"];
       cluster_.add_worker(true);

@@ -99,6 +99,7 @@ std::string flags_of(const Theme& theme) {
                                                                 {theme.routed, " --routed"}}) {
     if (is_set) flags += flag;
   }
+  if (theme.tick_ms > 0) flags += fmt::format(" --tick-ms {}", theme.tick_ms);
   return theme.replicas > 0 ? fmt::format("{} --only-replicas {}", flags, theme.replicas) : flags;
 }
 

@@ -25,6 +25,8 @@ struct LeaderContext {
   Tick inherited_seal_limit = metadata().seal_limit;
   Quarantine quarantine{effects, options.machine};
   ChunkCopyCounts copy_counts{options.planned_witnesses()};
+  /// A worker wants to leave, and the next tick, in which it could hand over some tiles, is far off.
+  bool drains_at_rest = false;
   mutable PlannedInputScale planned_inputs{};
 
   const RunState& state() const { return log.state(); }

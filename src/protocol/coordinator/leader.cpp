@@ -6,6 +6,13 @@
 #include "protocol/coordinator/standby.hpp"
 
 namespace tickgrid::protocol {
+namespace {
+
+/// A machine that is taken away has about a minute, and a hand-over takes several ticks. With so long a rest ahead, it
+/// is quicker to save, and to load the tick again without that machine.
+constexpr Duration kLongRest = 5s;
+
+}  // namespace
 
 Leader::Leader(LeaderContext context, Instant now)
     : context_(std::move(context)),
@@ -139,7 +146,7 @@ void Leader::publish(Instant now) {
       if (!published) return;
       broadcaster_.publish(*published);
       sealer_.observe(now, *published);
-      checkpoints_.observe(published->record);
+      checkpoints_.observe(now, published->record);
       if (published->record.replay) context_.quarantine.note_replay_progress(now);
       watch_health(now, *published);
       just_published_ = true;
@@ -216,6 +223,7 @@ Instant Leader::advance(Instant now) {
     path_waits_.test_suspects(now, context_.quarantine);
     recovery_.note_failed_links(path_waits_.failed_links());
     if (const std::optional<PathWaits::Verdict> verdict = path_waits_.judge(now)) recovery_.do_without(now, *verdict);
+    context_.drains_at_rest = drains_at_rest(now);
     recovery_.examine(now, sealer_.has_gained_memory(), protection_.needs_restart());
     context_.quarantine.note_rebuild(rebuilds_.is_under_way());
     for (const Member& idle : rebuilds_.take_idle_helpers()) broadcaster_.bring_up_to_date(now, idle);
@@ -346,7 +354,7 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
     // A sealer that has run out of memory seals nothing, but must keep checking whether there is enough again.
     const Tick trusted = sealer_.workers_needed() > 0 ? limit : loss_guard_.highest_horizon(entry);
     seal.horizon = sealer_.extend(now, std::min({limit, trusted, inputs_.highest_horizon()}), entry);
-    const bool comes_to_rest = seal.horizon >= limit || sealer_.workers_needed() > 0;
+    const bool comes_to_rest = seal.horizon >= limit || sealer_.workers_needed() > 0 || context_.drains_at_rest;
     // Until this entry reaches them, workers can step no further than rest_tick(), so none can miss an order for it.
     const Tick tick = comes_to_rest ? seal.horizon - 1 : context_.rest_tick();
     // An order would name the lost workers as writers.
@@ -354,10 +362,20 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
       checkpoints_.order(now, tick, comes_to_rest ? sealer_.layout() : schedule.newest(), comes_to_rest, entry);
   }
   const Duration tick = std::max(context_.options.period, publisher_.interval());
-  loss_guard_.move_seal_limit(seal.horizon, alarmed() || sealer_.workers_needed() > 0 ? seal.horizon : limit, tick,
+  // The next leader owes every tick below the seal limit, so that too stays close to what is due.
+  const Tick ceiling = std::min(limit, sealer_.timely_horizon(now, kSealLimitHeadroom * 3 / 2));
+  loss_guard_.move_seal_limit(seal.horizon, alarmed() || sealer_.workers_needed() > 0 ? seal.horizon : ceiling, tick,
                               entry);
   if (seal.horizon != schedule.horizon() || seal.recorded != schedule.recorded()) entry.schedule.emplace_back(seal);
   if (is_sound) inputs_.vet_next(entry, sealer_.known_load());
+}
+
+bool Leader::drains_at_rest(Instant now) const {
+  const auto is_leaver = [&](const auto& worker) {
+    return worker.second.heartbeat.leaving && context_.is_needed(worker.second.heartbeat.member);
+  };
+  return publisher_.tick() == context_.rest_tick() && publisher_.rests_until() > now + kLongRest &&
+         std::ranges::any_of(context_.detector.workers(), is_leaver);
 }
 
 bool Leader::stores_have_quorum() const { return can_form_copyset(context_); }
@@ -395,7 +413,7 @@ void Leader::committed(Instant now, const Entry& entry) {
   }
   // On resuming, the pace starts again, so that the run does not try to make up the time of the pause.
   const auto* intent = find_change<Intent>(entry.metadata);
-  if (intent != nullptr && *intent == Intent::run && publisher_.clock().running()) publisher_.set_pace(now);
+  if (intent != nullptr && *intent == Intent::run && publisher_.clock().running()) publisher_.resume(now);
   if (const auto* build = find_change<Build>(entry.metadata); build != nullptr && build->basis != Build::Basis::first) {
     effects.warn("upgraded",
                  fmt::format("build {} takes over from tick {}, {}", build->id, build->first_tick,

@@ -350,7 +350,8 @@ Leader::Diagnosis Leader::diagnose(Instant now, InGeneration generation) const {
   HaltReason health = describe_health();
   if (checkpoints_.is_far_behind(now))
     health = joined(health, {Kind::waiting_for_stores, "saving is far behind the ticks"});
-  return {running, stall_or(publisher_.tick() < schedule.generation_first_tick() ? beginning : health)};
+  const bool is_loaded = now < publisher_.rests_until() && !is_loading(context_);
+  return {running, stall_or(publisher_.tick() < schedule.generation_first_tick() && !is_loaded ? beginning : health)};
 }
 
 }  // namespace tickgrid::protocol

@@ -11,8 +11,9 @@ namespace {
 /// No event says that an answer has left and has made room for the next, so that is polled this often.
 constexpr Duration kPollUnsentAnswersEvery = 1ms;
 
-/// With no more than this many ticks sealed ahead, a paced worker suspects that a schedule update is stuck on its way.
-constexpr Tick kShortLookahead = 2;
+/// With no more than this sealed ahead, a paced worker suspects that a schedule update is stuck on its way. A tick
+/// counts for at least a usual period.
+constexpr Duration kShortLookahead = 2 * kUsualPeriod;
 
 /// After an unpaced worker has stepped or waited for this long, the time to wake a thread no longer matters.
 constexpr Duration kBusyPollFor = 30ms;
@@ -345,7 +346,8 @@ Instant TickLoop::waiting_since() const {
 }
 
 bool TickLoop::short_of_lookahead() const {
-  return context_.paced && context_.schedule.horizon() - tick_ <= kShortLookahead;
+  const Duration period = std::max(context_.clock.period(), kUsualPeriod);
+  return context_.paced && (context_.schedule.horizon() - tick_) * period <= kShortLookahead;
 }
 
 void TickLoop::start_profile() {

@@ -2,6 +2,7 @@
 
 #include "checkers/promise.hpp"
 #include "protocol/coordinator/durability/failure_domains.hpp"
+#include "protocol/tick_clock.hpp"
 #include "world/describe.hpp"
 
 namespace tickgrid::sim {
@@ -117,7 +118,8 @@ void Checker::see_status(Instant now, const LogUpdate& update) {
   for (const SlowMachine& slow : status.slow_machines) see_quarantine(slow);
   auto& [tick, since] = standing_.try_emplace(update.term, status.tick, now).first->second;
   if (std::exchange(tick, status.tick) != status.tick) since = now;
-  demand(!status.reason.text.empty() || status.phase == RunPhase::finished || now - since < kLongestUnexplained,
+  const Duration stood = now - since - rest_in(plan_.run.period);
+  demand(!status.reason.text.empty() || status.phase == RunPhase::finished || stood < kLongestUnexplained,
          "explained", "the run has stood on tick {} for {:.0f} ms, and its status gives no reason", tick,
          in_ms(now - since));
 }

@@ -7,6 +7,7 @@
 #include "base/hash.hpp"
 #include "base/utf8.hpp"
 #include "protocol/memory/inputs.hpp"
+#include "protocol/tick_clock.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -27,7 +28,7 @@ constexpr u64 kOverdueLogBytes = 4 * MiB;
 constexpr std::size_t kFewRefusals = 1024;
 constexpr std::size_t kMostRefusals = 32'768;
 /// A planned input is scheduled this far beyond the horizon, so that it is witnessed before a seal has to wait for
-/// that. A live input that comes meanwhile is bound no earlier.
+/// that. A live input that comes meanwhile is bound no earlier, so long periods count for several ticks.
 constexpr Tick kPlannedLeadTicks = 3;
 constexpr auto kRunIsEnding = "the run takes no new input while it is stopped, or its machines are leaving";
 
@@ -249,7 +250,8 @@ void InputQueue::propose(Entry& entry) {
   follow_log();
   planned_in_entry_ = 0;
   propose_batch(entry);
-  schedule_planned(context_.schedule().horizon() + kPlannedLeadTicks, entry);
+  const Tick lead = std::max<Tick>(kPlannedLeadTicks - rest_in(context_.options.period) / kUsualPeriod, 1);
+  schedule_planned(context_.schedule().horizon() + lead, entry);
 }
 
 void InputQueue::propose_batch(Entry& entry) {

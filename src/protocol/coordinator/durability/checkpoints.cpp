@@ -48,6 +48,7 @@ Checkpoints::Checkpoints(const LeaderContext& context, Quarantine& quarantine, c
       quarantine_(quarantine),
       publisher_(publisher),
       ordered_at_(now),
+      workable_at_(now),
       progressed_at_(now),
       due_at_(now) {
   // The leader that wrote the manifest may have died before etcd answered.
@@ -88,6 +89,11 @@ void Checkpoints::restart(Instant now) {
 Instant Checkpoints::next_owed_at() const {
   const Duration every = context_.options.checkpoint_every;
   return std::min(owed_at_, every > Duration{} ? due_at_ + spread_of(every) : kNever);
+}
+
+void Checkpoints::observe(Instant now, const TickRecord& record) {
+  if (current_ && current_->order.tick == record.tick) workable_at_ = progressed_at_ = now;
+  observe(record);
 }
 
 void Checkpoints::observe(const TickRecord& record) {
@@ -342,13 +348,14 @@ void Checkpoints::blame(Instant now, Roster stuck) {
 std::string Checkpoints::problem(Instant now) const {
   if (!blame_.empty()) return blame_;
   if (!context_.copy_counts.obstacle().empty()) return context_.copy_counts.obstacle();
-  const bool slow = current_ && age(now) > current_->order.spread + kSlow;
+  const bool slow = current_ && current_->summary && now - workable_at_ > current_->order.spread + kSlow;
   return slow || stores_have_failed_ ? "the last checkpoint is not reaching the stores" : "";
 }
 
 bool Checkpoints::is_far_behind(Instant now) const {
   // A new leader has not seen the older ticks being published.
-  const Duration by_ticks = context_.options.period * (publisher_.tick() - context_.state().saved_tick());
+  const Duration period = context_.options.period;
+  const Duration by_ticks = period * (publisher_.tick() - context_.state().saved_tick()) - rest_in(period);
   const Duration every = context_.options.checkpoint_every;
   return every > Duration{} && std::max(now - saved_at_, by_ticks) > 2 * every + kReportSlowSavingAfter;
 }
@@ -396,7 +403,7 @@ std::string_view Checkpoints::hopeless(Instant now) const {
   if (find_slow_writer(now)) return kWriterSlow;
   const Duration timeout = current_->order.spread + kTimeouts.after(failures_);
   // Another attempt would begin from nothing, so this one may pause for as long as it has worked.
-  return now - progressed_at_ > std::max(timeout, progressed_at_ - ordered_at_) ? "it is making no progress" : "";
+  return now - progressed_at_ > std::max(timeout, progressed_at_ - workable_at_) ? "it is making no progress" : "";
 }
 
 Manifest Checkpoints::assemble() const {
@@ -537,7 +544,7 @@ void Checkpoints::begin(Instant now, CheckpointOrder order) {
     observe(
         {.tick = tick, .epoch = context_.schedule().layout_at(tick).epoch, .summary = publisher_.reports().summary()});
   put_off_since_.reset();
-  ordered_at_ = progressed_at_ = now;
+  ordered_at_ = workable_at_ = progressed_at_ = now;
   due_at_ = now + context_.options.checkpoint_every;
   owed_at_ = std::min(owed_at_, now + current_->order.spread);
 }

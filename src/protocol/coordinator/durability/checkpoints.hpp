@@ -25,7 +25,7 @@ class Checkpoints {
     due_at_ = std::min(due_at_, now);
     last_copies_until_ = now;
   }
-  void observe(const TickRecord& record);
+  void observe(Instant now, const TickRecord& record);
   void add(PartStored part);
   void handle(Instant now, const ChunkAck& ack);
   /// Asks again for a part that has been stored, if its PartStored has not arrived.
@@ -104,6 +104,7 @@ class Checkpoints {
   void abandon(std::string_view why);
   void withdraw_abandoned_order(Entry& entry) const;
   void begin(Instant now, CheckpointOrder order);
+  void observe(const TickRecord& record);
   /// A tick that is saved again keeps its summary and its epoch.
   void observe_saved_tick();
   void note_progress(Instant now);
@@ -129,6 +130,8 @@ class Checkpoints {
   const Publisher& publisher_;
   std::optional<UnderWay> current_;
   Instant ordered_at_;
+  /// When the writers had both the order and its tick. Their time counts from then.
+  Instant workable_at_;
   /// When any copyset last failed to keep up, and when each store's own did.
   Instant stores_troubled_at_ = Instant::min();
   std::map<StoreId, Instant> troubled_at_;

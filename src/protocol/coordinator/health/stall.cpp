@@ -76,12 +76,13 @@ HaltReason explain_missing_seal(const LeaderContext& context, const LogLossGuard
 std::optional<Stall> find_stall(Instant now, const LeaderContext& context, const Publisher& publisher,
                                 const LogLossGuard& loss_guard, const Checkpoints& checkpoints,
                                 const LeaderModel& model, const Sealer& sealer) {
-  const Duration waited = now - publisher.published_at();
-  if (waited <= kExplainStallAfter + context.options.period) return std::nullopt;
+  const Duration waited = now - publisher.waits_since();
+  const Duration period = std::min(context.options.period, kUsualPeriod);
+  if (waited <= kExplainStallAfter + period) return std::nullopt;
   Stall stall = publisher.tick() < context.rest_tick() || context.schedule().awaits_commit()
                     ? blame_a_worker(now, context, publisher)
                     : Stall{explain_missing_seal(context, loss_guard, checkpoints, model, sealer)};
-  stall.is_unusual = waited > kExplainStallAfter + 2 * (context.options.period + publisher.interval());
+  stall.is_unusual = waited > kExplainStallAfter + 2 * (period + publisher.interval());
   return stall;
 }
 

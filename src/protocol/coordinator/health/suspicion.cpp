@@ -58,7 +58,8 @@ Instant Suspicion::review(Instant now, const Roster& helpers) {
     suspicions_.clear();
   }
   if (!is_sealed) return kNever;
-  const Instant overdue_at = since_ + std::max(context_.options.period, publisher_.interval()) + kAskOverdueAfter;
+  const Duration period = std::min(context_.options.period, kUsualPeriod);
+  const Instant overdue_at = publisher_.rests_until() + std::max(period, publisher_.interval()) + kAskOverdueAfter;
   if (now < overdue_at) return overdue_at;
 
   Instant next = kNever;

@@ -235,7 +235,7 @@ HaltReason Recovery::find_cause() const {
   if (unpaired_) return {Kind::pairing, "the workers are being paired anew"};
   const bool stays_at_rest =
       context_.metadata().intent == Intent::pause || context_.rest_tick() >= context_.last_tick();
-  if (!stays_at_rest) return {};
+  if (!stays_at_rest && !context_.drains_at_rest) return {};
   const auto asks_to_leave = [&](const Member& member) {
     const WorkerHeartbeat* heartbeat = context_.detector.heartbeat_of(member);
     return heartbeat != nullptr && heartbeat->leaving;

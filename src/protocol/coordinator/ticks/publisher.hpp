@@ -35,18 +35,28 @@ class Publisher {
   Instant published_at() const { return published_at_; }
   /// Whether the next tick lacks a report that this worker is to send straight to the leader.
   bool awaits(WorkerId worker) const;
-  /// The recent time from one tick to the next.
-  Duration interval() const { return interval_; }
+  /// When the rest before the next tick ends. Unless the period is long, that is as soon as the last is published.
+  Instant rests_until() const;
+  /// The same, with the time that a step may rightly take of a long period.
+  Instant waits_since() const;
+  /// The recent time from one tick to the next, without the rests.
+  Duration interval() const { return interval_ + step_; }
 
   /// When ticks are due. A new leader learns this from the workers.
   const TickClock& clock() const { return clock_; }
   void adopt(Instant now, const Pace& pace);
   /// Starts a new pace. Any ticks to be replayed are due at once, and the first new tick in one period.
   void set_pace(Instant now);
+  /// Starts a new pace after a pause. The time of the pause is not made up, but it counts towards the rest.
+  void resume(Instant now) { clock_ = resumed_clock(now); }
+  /// The horizon that lets each tick run which is due within `span`. An unpaced run has no such bound.
+  Tick horizon_within(Instant now, Duration span) const;
 
  private:
   /// No query is answered during a replay, so the pace is brought forward if any replayed tick would wait for it.
   void make_replay_due(Instant now);
+  TickClock new_clock(Instant last_due) const;
+  TickClock resumed_clock(Instant now) const;
 
   const LeaderContext& context_;
   TickAssembler assembler_;
@@ -55,6 +65,8 @@ class Publisher {
 
   Instant published_at_;
   Duration interval_ = 50ms;
+  /// The longest step of the last tick, as far as it fits into a rest.
+  Duration step_{};
   TickClock clock_;
 };
 

@@ -27,6 +27,8 @@ constexpr Tick kLeastLookaheadTicks = 4;
 /// Slow ticks shorten a paced run's lookahead no further (journal/bug-full-links-starve-the-saving.md).
 constexpr Tick kLeastShortenedLookaheadTicks = 5;
 constexpr Tick kMostLookaheadTicks = 64;
+/// Enough to outlast a takeover with a period of 10 ms.
+constexpr Tick kMostPacedLookaheadTicks = kCautiousTakeover.lookahead / 10ms;
 
 constexpr Duration kSampleEvery = 40ms;
 /// Beyond this many workers, profiles are asked for half as often.
@@ -146,20 +148,27 @@ bool Sealer::is_cautious() const { return is_unpaced() && (filling_ || samples_-
 
 bool Sealer::is_unpaced() const { return context_.options.period == Duration{} || publisher_.ticks_to_replay() > 0; }
 
+Duration Sealer::lookahead() const {
+  return takeover_timing(context_.options.replicas, context_.options.period).lookahead;
+}
+
 Tick Sealer::lookahead_ticks() const {
-  const auto ticks_covering = [](Duration span, Duration tick) {
-    return std::clamp(ticks_in(span, tick), kLeastLookaheadTicks, kMostLookaheadTicks);
-  };
-  const Tick unpaced = is_cautious() ? kLeastLookaheadTicks : ticks_covering(kUnpacedLookahead, publisher_.interval());
-  if (context_.options.period == Duration{}) return unpaced;
-  const Duration lookahead = takeover_timing(context_.options.replicas, context_.options.period).lookahead;
+  const Tick unpaced = is_cautious() ? kLeastLookaheadTicks
+                                     : std::clamp(ticks_in(kUnpacedLookahead, publisher_.interval()),
+                                                  kLeastLookaheadTicks, kMostLookaheadTicks);
+  const Duration period = context_.options.period;
+  if (period == Duration{}) return unpaced;
   // While ticks are very slow, fewer sealed ticks are enough to outlast a takeover, and the moves that would speed them
   // up then take effect sooner.
-  const Duration tick =
-      publisher_.interval() > context_.options.period * 3 / 2 ? publisher_.interval() : context_.options.period;
-  const Tick least = std::min(kLeastShortenedLookaheadTicks, ticks_covering(lookahead, context_.options.period));
+  const Duration tick = publisher_.interval() > period * 3 / 2 ? publisher_.interval() : period;
+  const Tick least = std::min(kLeastShortenedLookaheadTicks, ticks_in(lookahead(), period) + 1);
   // A replay is unpaced, but its longer lookahead must not reach into the new ticks, where it would delay inputs.
-  return std::max({least, ticks_covering(lookahead, tick), std::min(unpaced, publisher_.ticks_to_replay())});
+  return std::max({least, std::min(ticks_in(lookahead(), tick), kMostPacedLookaheadTicks),
+                   std::min(unpaced, publisher_.ticks_to_replay())});
+}
+
+Tick Sealer::timely_horizon(Instant now, Duration later) const {
+  return publisher_.horizon_within(now, lookahead() + kUsualPeriod + later);
 }
 
 Tick Sealer::sample_every() const {
@@ -176,7 +185,7 @@ Tick Sealer::extend(Instant now, Tick limit, Entry& entry) {
   layout_ = schedule.newest();
   // With no clock to hold them back, the faster replicas would leave their partners ever further behind.
   const Tick reached = is_unpaced() ? publisher_.recorded() : publisher_.tick();
-  const Tick wanted = std::min(limit, reached + 1 + lookahead_ticks());
+  const Tick wanted = std::min({limit, reached + 1 + lookahead_ticks(), timely_horizon(now)});
   awaits_plan_ = false;
   if (horizon_ >= wanted || !context_.hears_every_shard()) return horizon_;
   if (schedule.awaits_commit()) {
@@ -219,7 +228,7 @@ void Sealer::seal_through(Instant now, Tick wanted, Entry& entry) {
     const bool was_short = workers_needed_ > 0;
     const bool has_room = check_memory(now, tick, !joining.empty());
     if (!has_room || was_short || workers_needed_ > 0) return;
-    awaits_plan_ = should_await_plan(tick, wanted);
+    awaits_plan_ = should_await_plan(now, tick, wanted);
     if (awaits_plan_) return;
 
     const std::optional<Cutover> cutover = next_cutover(std::move(joining));
@@ -235,10 +244,11 @@ void Sealer::seal_through(Instant now, Tick wanted, Entry& entry) {
 /// Most plans take a few milliseconds, and a tick that is sealed without one has its moves a whole entry later. So a
 /// seal is put off for a small part of the lookahead. After that, sealing goes on with the current plan, unless a
 /// worker could then run out of memory.
-bool Sealer::should_await_plan(Tick tick, Tick wanted) const {
+bool Sealer::should_await_plan(Instant now, Tick tick, Tick wanted) const {
   if (!is_small(balancer_->unplanned_bytes(tick, workers_), tick)) return true;
   const bool is_outdated = balancer_->lacks_sample() || !balancer_->plan().is_for(workers_);
-  const bool is_overdue = wanted - context_.schedule().horizon() > lookahead_ticks() / 4;
+  const Tick sealed = context_.schedule().horizon();
+  const bool is_overdue = wanted - sealed > lookahead_ticks() / 4 && timely_horizon(now, -lookahead() / 4) > sealed;
   return is_outdated && (is_cautious() || !is_overdue);
 }
 

@@ -30,6 +30,9 @@ class Sealer {
 
   /// Adds cutovers to the entry, and returns the new horizon, which is at most `limit`.
   Tick extend(Instant now, Tick limit, Entry& entry);
+  /// The furthest that the pace lets it seal, so much `later`. No tick is let run long before it is due, so between two
+  /// slow ticks the run is at rest, and can save, pause or stop on the tick that it has.
+  Tick timely_horizon(Instant now, Duration later = {}) const;
 
   /// The layout of the horizon that extend() has returned.
   const Layout& layout() const { return layout_; }
@@ -52,6 +55,7 @@ class Sealer {
 
  private:
   void note_requested_moves(const Cutover& cutover);
+  Duration lookahead() const;
   Tick lookahead_ticks() const;
   bool cutover_prepared() const;
   void take_sample(Instant now);
@@ -63,7 +67,7 @@ class Sealer {
   partition::Situation situation() const;
   void plan_if_due();
   void seal_through(Instant now, Tick wanted, Entry& entry);
-  bool should_await_plan(Tick tick, Tick wanted) const;
+  bool should_await_plan(Instant now, Tick tick, Tick wanted) const;
   Roster choose_workers(Instant now, Tick tick);
   bool is_small(u64 activated_bytes, Tick tick) const;
   /// Returns whether the forecast lets the tick be sealed.

@@ -1,0 +1,275 @@
+// Whatever the period, what is not a tick takes as long as it does with the usual one. All times are simulated.
+#include <gmock/gmock.h>
+
+#include "scenarios/watched_run.hpp"
+
+namespace tickgrid::sim {
+namespace {
+
+using testing::IsEmpty;
+
+/// For a command, or a save, which may have to wait for the ticks that a takeover has left in doubt.
+constexpr Duration kPromptly = 5s;
+
+Plan plan_with(Duration period, u32 replicas = 1) {
+  Plan plan = steady_plan(4, 2);
+  plan.run.period = period;
+  plan.run.replicas = replicas;
+  plan.slowest_step = 200us;
+  plan.etcd_members = 3;
+  return plan;
+}
+
+/// A run that has just published its second tick, or that of its third second.
+class PacedRun : public WatchedRun {
+ public:
+  explicit PacedRun(Plan plan) : WatchedRun(std::move(plan)) {
+    watch_sends([this](const Process& sender, const Send& send) {
+      const auto* update = std::get_if<LogUpdate>(&send.message);
+      if (update == nullptr) return;
+      leader_ = sender.name();
+      status = update->status;
+      if (status.reason && status.tick != kNoTick) complaints.insert(status.reason.text);
+    });
+    ensure(comes(period() + 10s, [&] { return ticks.size() > 1 && now() > 3s; }), "the run does not start");
+    world().on_log_event = [this, others = world().on_log_event](Process& process, const LogEvent& note) {
+      others(process, note);
+      if (note.level >= LogEvent::Level::warn) complaints.insert(std::string(note.event));
+    };
+  }
+
+  Duration period() { return plan().run.period; }
+  Tick tick() { return checker().highest_published(); }
+  Tick saved_tick() { return checker().state().metadata().witnessed.saved_tick; }
+
+  bool comes(Duration within, const std::function<bool()>& holds) {
+    return world().timeline.run_until(now() + within, holds);
+  }
+  void pass(Duration length) {
+    comes(length, [] { return false; });
+  }
+  bool reaches(Tick wanted, Duration within) {
+    return comes(within, [&] { return tick() >= wanted; });
+  }
+
+  /// The tick that the answer names.
+  Tick ask(gateway::Request request) {
+    const auto result = std::make_shared<std::optional<gateway::Result>>();
+    client().ask(std::move(request), [result](const gateway::Result& answer) { *result = answer; });
+    ensure(comes(kPromptly, [&] { return result->has_value(); }), "a command is not answered in time");
+    return std::get<gateway::Done>(result->value()).tick;
+  }
+
+  /// How long a live input takes to show.
+  Duration time_an_input() {
+    const Duration sent = now();
+    const Tick bound = ask(Command::AddInput{"key", draw_input(world().random, plan()).value()});
+    ensure(reaches(bound, 10 * period() + 10s), "an input never shows");
+    return now() - sent;
+  }
+
+  void lose_leader() {
+    for (Post* post : cluster().posts_of(Role::coordinator)) {
+      if (post->process.name() == leader_) lose(*post);
+    }
+  }
+  void lose(Post& post) {
+    plan().severity = Severity::rough;
+    post.retired = true;
+    post.process.kill(false);
+  }
+
+  Status status;
+  std::set<std::string> complaints;
+
+ private:
+  std::string leader_;
+};
+
+class AnyPeriod : public testing::TestWithParam<int> {
+ protected:
+  static Duration period() { return GetParam() * 1ms; }
+};
+
+INSTANTIATE_TEST_SUITE_P(Ms, AnyPeriod, testing::Values(10, 100, 300, 1000, 5000, 30'000, 60'000),
+                         testing::PrintToStringParamName());
+
+TEST_P(AnyPeriod, SavesEachTickSoonAndOnTimeWithoutComplaint) {
+  for (const u32 replicas : {1, 2}) {
+    PacedRun run(plan_with(period(), replicas));
+    for (int round = 0; round < 3; ++round) {
+      const Tick tick = run.tick();
+      EXPECT_TRUE(run.comes(2 * run.plan().run.checkpoint_every, [&] { return run.saved_tick() >= tick; }));
+      ASSERT_TRUE(run.reaches(run.tick() + 1, period() + 50ms));
+      EXPECT_LT(run.ticks.back().lag, 50ms);
+    }
+    EXPECT_THAT(run.complaints, IsEmpty());
+  }
+}
+
+TEST_P(AnyPeriod, SavesOnDemandAtOnce) {
+  Plan plan = plan_with(period());
+  plan.run.checkpoint_every = {};
+  PacedRun run(plan);
+  const Tick tick = run.tick();
+  EXPECT_GE(run.ask(Command::Save{}), tick);
+}
+
+TEST_P(AnyPeriod, StopsAtOnce) {
+  PacedRun run(plan_with(period()));
+  run.ask(Intent::stop);
+  EXPECT_TRUE(run.comes(kPromptly, [&] { return run.status.ending.kind == Ending::Kind::stopped; }));
+  EXPECT_EQ(run.saved_tick(), run.tick());
+}
+
+TEST_P(AnyPeriod, StopsAtOnceAfterATakeover) {
+  PacedRun run(plan_with(period()));
+  run.lose_leader();
+  run.pass(2s);
+  run.ask(Intent::stop);
+  EXPECT_TRUE(run.comes(kPromptly, [&] { return run.status.ending.kind == Ending::Kind::stopped; }));
+  EXPECT_EQ(run.saved_tick(), run.tick());
+}
+
+TEST_P(AnyPeriod, SavesAtOnceWhenEveryMachineLeaves) {
+  Plan plan = plan_with(period());
+  plan.run.checkpoint_every = {};
+  PacedRun run(plan);
+  run.plan().severity = Severity::rough;
+  for (const Role role : {Role::worker, Role::store}) {
+    for (Post* post : run.cluster().posts_of(role)) post->process.deliver(Terminate{});
+  }
+  EXPECT_TRUE(run.comes(kPromptly, [&] { return run.status.ending.leavers == Ending::Leavers::everybody; }));
+  EXPECT_EQ(run.saved_tick(), run.tick());
+}
+
+TEST_P(AnyPeriod, ShowsAnInputWithinTwoPeriodsAndASecond) {
+  PacedRun run(plan_with(period()));
+  EXPECT_LT(run.time_an_input(), 2 * period() + 1s);
+}
+
+TEST_P(AnyPeriod, ShowsAnInputSoonAfterATakeover) {
+  PacedRun run(plan_with(period()));
+  run.lose_leader();
+  run.pass(2s);
+  EXPECT_LT(run.time_an_input(), 2 * period() + 4s);
+}
+
+TEST_P(AnyPeriod, ShowsAnInputSoonBesidePlannedOnes) {
+  Plan plan = plan_with(period());
+  Random random(1);
+  std::vector<Input> planned;
+  for (Tick tick = 0; tick < 10; ++tick) planned.push_back({tick, "", draw_input(random, plan).value()});
+  auto beginning = std::make_shared<Beginning>();
+  beginning->founding.planned_inputs = plan_inputs(std::move(planned));
+  plan.run.beginning = beginning;
+  PacedRun run(plan);
+  run.pass(200ms);
+  EXPECT_LT(run.time_an_input(), 2 * period() + 1s);
+}
+
+TEST_P(AnyPeriod, ShortPausesDoNotStarveTheTicks) {
+  PacedRun run(plan_with(period()));
+  const Tick before = run.tick();
+  for (int round = 0; round < 5; ++round) {
+    run.ask(Intent::pause);
+    run.ask(Intent::run);
+    run.pass(period() / 4);
+  }
+  EXPECT_GT(run.tick(), before);
+}
+
+TEST_P(AnyPeriod, ALongPauseIsNotMadeUp) {
+  PacedRun run(plan_with(period()));
+  const Tick paused = run.ask(Intent::pause);
+  run.pass(3 * period() + 3s);
+  EXPECT_EQ(run.saved_tick(), paused);
+  run.ask(Intent::run);
+  EXPECT_TRUE(run.reaches(paused + 1, 500ms));
+  EXPECT_FALSE(run.reaches(run.tick() + 2, period()));
+  run.ask(Intent::stop);
+}
+
+TEST_P(AnyPeriod, DrainsWithinAThirdOfAMinuteAndReplaysNothing) {
+  Plan plan = plan_with(period());
+  plan.run.checkpoint_every = {};
+  PacedRun run(plan);
+  run.plan().severity = Severity::gentle;
+  Post& worker = run.cluster().worker(WorkerId{1});
+  worker.leaving = true;
+  run.ask(Command::Drain{WorkerId{1}});
+  EXPECT_TRUE(run.comes(20s, [&] { return !worker.process.alive(); }));
+  ASSERT_TRUE(run.reaches(run.tick() + 1, period() + 1s));
+  EXPECT_EQ(std::ssize(run.ticks), run.tick() + 1);
+  EXPECT_LT(run.ticks.back().lag, 100ms);
+}
+
+TEST_P(AnyPeriod, ATakeoverJustBeforeATickDelaysNone) {
+  for (const u32 replicas : {1, 2}) {
+    PacedRun run(plan_with(period(), replicas));
+    run.pass(std::max<Duration>(period() - 900ms, 0s));
+    const std::size_t first = run.ticks.size();
+    run.lose_leader();
+    run.watch_sends([](const Process&, const Send& send) {
+      if (const auto* report = std::get_if<Report>(&send.message)) {
+        EXPECT_LT(report->replicas.front().timing.began, 20ms);
+      }
+    });
+    run.pass(3s);
+    EXPECT_GT(run.ticks.size(), first);
+  }
+}
+
+TEST_P(AnyPeriod, RecoversFromALostWorkerWithoutWaitingForATick) {
+  for (const RecoveryMode recovery : {RecoveryMode::rollback, RecoveryMode::rebuild}) {
+    Plan plan = plan_with(period());
+    plan.run.recovery = recovery;
+    PacedRun run(plan);
+    run.cluster().add_worker(true);
+    run.pass(std::min<Duration>(period() / 4, 6s));
+    run.lose(run.cluster().worker(WorkerId{1}));
+    run.pass(8s);
+    EXPECT_EQ(run.status.phase, RunPhase::running);
+    EXPECT_EQ(run.status.reason.text, "");
+    const Tick tick = run.tick();
+    run.client().query({run.plan().land, 16}, 0);
+    EXPECT_TRUE(run.comes(1s, [&] { return run.client().highest_answered() >= tick; }));
+    run.ask(Intent::stop);
+  }
+}
+
+TEST_P(AnyPeriod, SaysSoonWhyATickIsOverdue) {
+  PacedRun run(plan_with(period()));
+  run.plan().severity = Severity::rough;
+  run.world().network.should_drop = [](const Endpoint&, const Send& send) {
+    return std::holds_alternative<Report>(send.message) || std::holds_alternative<Relay>(send.message);
+  };
+  EXPECT_TRUE(run.comes(period() + 5s, [&] { return run.status.reason.kind == HaltReason::Kind::stalled; }));
+}
+
+TEST_P(AnyPeriod, DropsASilentReplicaSoonEnoughToSave) {
+  PacedRun run(plan_with(period(), 2));
+  run.plan().severity = Severity::rough;
+  run.world().network.should_drop = [](const Endpoint& from, const Send& send) {
+    return std::holds_alternative<Frame>(send.message) && send.to.starts_with("worker1") && from.address != send.to;
+  };
+  const Tick wanted = run.tick() + 2;
+  EXPECT_TRUE(run.comes(2 * period() + 15s, [&] { return run.saved_tick() >= wanted; }));
+}
+
+/// The order comes several ticks before its own, which is longer than a checkpoint may stand still.
+TEST(SlowSteps, DoNotUseUpACheckpointsTime) {
+  Plan plan = plan_with(100ms);
+  plan.slowest_step = 8s;
+  WatchedRun run(plan);
+  int abandoned = 0;
+  run.world().on_log_event = [&](Process&, const LogEvent& note) {
+    abandoned += note.event == "checkpoint_abandoned" ? 1 : 0;
+  };
+  run.run_ticks(12);
+  EXPECT_EQ(abandoned, 0);
+  EXPECT_GE(run.checker().state().saved_tick(), 4);
+}
+
+}  // namespace
+}  // namespace tickgrid::sim
