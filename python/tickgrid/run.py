@@ -13,6 +13,9 @@ from .merged_stream import MergedStream
 from .moment import moment_after
 from .place import cell_at_lon_lat
 
+# With a long period, an input is bound to a tick no further than this beyond the published one.
+INPUT_DELAY_TICKS = 3
+
 
 def last_tick_in(status):
     """A run may be resumed with another last tick, so only a gateway that hears a leader knows it."""
@@ -53,6 +56,19 @@ class Run:
 
     def _get(self, path):
         return json.loads(self._connection.request(path)[1])
+
+    def _request_from(self, min_tick: int, path: str) -> tuple:
+        """The ticks until an input shows may take longer than the patience, though nothing is wrong."""
+        try:
+            return self._connection.request(path)
+        except Unavailable:
+            status = self._connection.glance(BRIEF_STATUS, Patience(0)) if min_tick else None
+            if not status or status["state"] != "running" or status["reason"] or status["tick"] is None:
+                raise
+            if not 0 <= min_tick - status["tick"] <= INPUT_DELAY_TICKS:
+                raise
+        seconds = self._connection.patience_s + (min_tick - status["tick"]) * status["period_ms"] / 1000
+        return self._connection.request(path, patience=Patience(seconds))
 
     def _saw(self, tick):
         self.min_tick = max(self.min_tick, tick)
@@ -143,7 +159,7 @@ class Run:
         """The tick, and a numpy record array of the window's active cells in it."""
         x, y, width, height = map(math.floor, (x, y, width, height))
         query = dict(x=x, y=y, width=width, height=height, step=step, min_tick=max(min_tick, self.min_tick))
-        headers, body = self._connection.request(f"/v1/cells?format=npy&{urlencode(query)}")
+        headers, body = self._request_from(query["min_tick"], f"/v1/cells?format=npy&{urlencode(query)}")
         return self._saw(int(headers["Tickgrid-Tick"])), array_in(body)
 
     def window(self, x=0, y=0, width=None, height=None, step=1, min_tick=0):
@@ -199,7 +215,8 @@ class Run:
 
     def place(self, name, min_tick=0):
         """A named place's smoke in every tick so far, as an xarray Dataset. `arrival_s` is None until the fire comes."""
-        history = self._get("/v1/places?" + urlencode(dict(name=name, min_tick=max(min_tick, self.min_tick))))
+        query = dict(name=name, min_tick=max(min_tick, self.min_tick))
+        history = json.loads(self._request_from(query["min_tick"], f"/v1/places?{urlencode(query)}")[1])
         self._saw(history["tick"])
         return table_of(history, self._described())
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/messages.hpp"
-#include "protocol/timing.hpp"
+#include "protocol/timing/links.hpp"
 
 namespace tickgrid::protocol {
 

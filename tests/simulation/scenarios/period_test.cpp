@@ -34,7 +34,7 @@ class PacedRun : public WatchedRun {
     ensure(comes(period() + 10s, [&] { return ticks.size() > 1 && now() > 3s; }), "the run does not start");
     world().on_log_event = [this, others = world().on_log_event](Process& process, const LogEvent& note) {
       others(process, note);
-      if (note.level >= LogEvent::Level::warn) complaints.insert(std::string(note.event));
+      if (note.level >= LogEvent::Level::warning) complaints.insert(std::string(note.event));
     };
   }
 
