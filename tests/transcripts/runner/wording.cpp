@@ -213,7 +213,7 @@ Line word(const Message& message, std::string_view sender, const grid::BatchForm
     if constexpr (requires { name_of(held.sender); }) return name_of(held.sender) != sender;
     return false;
   };
-  Line line = Writer(&format).write(message);
+  Line line = Writer(&format).write(static_cast<const MessageVariant&>(message));
   if (std::holds_alternative<Relay>(message) || std::visit(is_anothers, message)) line.words.emplace_back("relayed");
   return line;
 }
