@@ -10,8 +10,7 @@
 namespace tickgrid::protocol {
 namespace {
 
-/// A machine that is taken away has about a minute, and a hand-over takes several ticks. With so long a rest ahead, it
-/// is quicker to save, and to load the tick again without that machine.
+/// It leaves the time to save and load a tick.
 constexpr Duration kLongRest = 5s;
 
 }  // namespace
@@ -213,6 +212,7 @@ Instant Leader::advance(Instant now) {
   const Instant upload = std::min(archiver_.advance(now), founder_.advance(now));
   if (now >= next_review_) {
     next_review_ = now + kLeaderReviewEvery;
+    if (rests_long(now)) context_.quarantine.note_rest(now - reviewed_at_);
     reviewed_at_ = now;
     trust_.weigh_strangers();
     loss_guard_.count_roll();
@@ -372,12 +372,17 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
   if (is_sound) inputs_.vet_next(entry, sealer_.known_load());
 }
 
+bool Leader::rests_long(Instant now) const {
+  return publisher_.tick() == context_.rest_tick() && publisher_.rests_until() > now + kLongRest;
+}
+
+/// A machine that is taken away has about a minute, and a hand-over takes several ticks. It is quicker to save, and to
+/// load the tick again without that machine.
 bool Leader::drains_at_rest(Instant now) const {
   const auto is_leaver = [&](const auto& worker) {
     return worker.second.heartbeat.leaving && context_.is_needed(worker.second.heartbeat.member);
   };
-  return publisher_.tick() == context_.rest_tick() && publisher_.rests_until() > now + kLongRest &&
-         std::ranges::any_of(context_.detector.workers(), is_leaver);
+  return rests_long(now) && std::ranges::any_of(context_.detector.workers(), is_leaver);
 }
 
 bool Leader::stores_have_quorum() const { return can_form_copyset(context_); }

@@ -108,6 +108,8 @@ class Leader {
   /// A start of the whole cluster clears an alarm, unless the run would then go on from a tick that may be wrong.
   bool is_halted_by_alarm() const { return alarmed() && (!recovery_.may_be_cold() || doubts_saved_tick()); }
   Tick tick_to_rest_on() const { return std::max(context_.last_owed_tick(), context_.metadata().promised_rest); }
+  /// Whether the next tick is far off, though nothing holds it up.
+  bool rests_long(Instant now) const;
   bool drains_at_rest(Instant now) const;
   bool stores_have_quorum() const;
   /// Whether the run was stopped while it was starting, and has nothing that this launch could replay or save.

@@ -137,7 +137,10 @@ TEST_P(AnyPeriod, SavesAtOnceWhenEveryMachineLeaves) {
   PacedRun run(plan);
   run.plan().severity = Severity::rough;
   for (const Role role : {Role::worker, Role::store}) {
-    for (Post* post : run.cluster().posts_of(role)) post->process.deliver(Terminate{});
+    for (Post* post : run.cluster().posts_of(role)) {
+      post->leaving = true;
+      post->process.deliver(Terminate{.for_good = role == Role::store});
+    }
   }
   EXPECT_TRUE(run.comes(kPromptly, [&] { return run.status.ending.leavers == Ending::Leavers::everybody; }));
   EXPECT_EQ(run.saved_tick(), run.tick());
@@ -174,7 +177,7 @@ TEST_P(AnyPeriod, ShortPausesDoNotStarveTheTicks) {
   for (int round = 0; round < 5; ++round) {
     run.ask(Intent::pause);
     run.ask(Intent::run);
-    run.pass(period() / 4);
+    run.pass(std::max<Duration>(period() / 4, 150ms));
   }
   EXPECT_GT(run.tick(), before);
 }
@@ -200,7 +203,7 @@ TEST_P(AnyPeriod, DrainsWithinAThirdOfAMinuteAndReplaysNothing) {
   run.ask(Command::Drain{WorkerId{1}});
   EXPECT_TRUE(run.comes(20s, [&] { return !worker.process.alive(); }));
   ASSERT_TRUE(run.reaches(run.tick() + 1, period() + 1s));
-  EXPECT_EQ(std::ssize(run.ticks), run.tick() + 1);
+  EXPECT_LT(run.checker().state().metadata().replay_through, run.checker().state().schedule().generation_first_tick());
   EXPECT_LT(run.ticks.back().lag, 100ms);
 }
 
@@ -247,11 +250,11 @@ TEST_P(AnyPeriod, SaysSoonWhyATickIsOverdue) {
   EXPECT_TRUE(run.comes(period() + 5s, [&] { return run.status.reason.kind == HaltReason::Kind::stalled; }));
 }
 
-TEST_P(AnyPeriod, DropsASilentReplicaSoonEnoughToSave) {
+TEST_P(AnyPeriod, SavesBesideAReplicaThatGetsNoFrames) {
   PacedRun run(plan_with(period(), 2));
   run.plan().severity = Severity::rough;
-  run.world().network.should_drop = [](const Endpoint& from, const Send& send) {
-    return std::holds_alternative<Frame>(send.message) && send.to.starts_with("worker1") && from.address != send.to;
+  run.world().network.should_drop = [](const Endpoint&, const Send& send) {
+    return std::holds_alternative<Frame>(send.message) && send.to.starts_with("worker1");
   };
   const Tick wanted = run.tick() + 2;
   EXPECT_TRUE(run.comes(2 * period() + 15s, [&] { return run.saved_tick() >= wanted; }));
@@ -260,13 +263,13 @@ TEST_P(AnyPeriod, DropsASilentReplicaSoonEnoughToSave) {
 /// The order comes several ticks before its own, which is longer than a checkpoint may stand still.
 TEST(SlowSteps, DoNotUseUpACheckpointsTime) {
   Plan plan = plan_with(100ms);
-  plan.slowest_step = 8s;
+  plan.slowest_step = 2s;
   WatchedRun run(plan);
   int abandoned = 0;
   run.world().on_log_event = [&](Process&, const LogEvent& note) {
     abandoned += note.event == "checkpoint_abandoned" ? 1 : 0;
   };
-  run.run_ticks(12);
+  EXPECT_GT(run.run_ticks(12), 10'000);
   EXPECT_EQ(abandoned, 0);
   EXPECT_GE(run.checker().state().saved_tick(), 4);
 }

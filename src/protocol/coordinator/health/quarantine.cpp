@@ -156,6 +156,10 @@ void Quarantine::note_arrears(Instant now) {
   }
 }
 
+void Quarantine::note_rest(Duration passed) {
+  for (auto& [subject, sanction] : sanctions_) sanction.until += passed;
+}
+
 void Quarantine::note_halt_for_memory() {
   for (auto& [subject, sanction] : sanctions_) sanction.must_pass_probe = false;
 }

@@ -47,6 +47,8 @@ class Quarantine {
   /// The saving is long in arrears. Ticks may then be too few to show a symptom, and tiles that were moved over a slow
   /// link would hold it up further. So no link is tried with more.
   void note_arrears(Instant now);
+  /// So much of a long rest has passed. Only ticks show whether a machine has mended, so it counts towards no wait.
+  void note_rest(Duration passed);
   /// The run has halted for memory, so even a machine that has held up the saving is better than none.
   void note_halt_for_memory();
   /// The run is blocked and has nobody else to turn to, so workers that were cut off return without a test.
