@@ -4,7 +4,7 @@ import json
 
 from hotspot import spot, steady_fire
 
-SEALED_AHEAD = 4
+SEALED_AHEAD = 1
 
 
 def test_a_small_input_is_taken_as_it_is_a_tick_before_and_a_tick_after(up, tmp_path):

@@ -12,20 +12,20 @@ from hotspot import spot, steady_fire
 HOUR_MS = 3_600_000
 
 
-def start_slowly(start, tmp_path, workers=1, **options):
-    cluster = start(steady_fire(1000, radius=40).write(tmp_path).read_text(), workers, **options)
+def start_slowly(up, tmp_path, workers=1, **options):
+    cluster = up(steady_fire(1000, radius=40).write(tmp_path), workers, **options)
     cluster.await_tick(0)
     return cluster
 
 
-def test_the_tick_is_saved_before_the_next_comes(start, tmp_path):
-    cluster = start_slowly(start, tmp_path, tick_ms=HOUR_MS, checkpoint_every=0.2)
+def test_the_tick_is_saved_before_the_next_comes(up, tmp_path):
+    cluster = start_slowly(up, tmp_path, tick_ms=HOUR_MS, checkpoint_every=0.2)
     assert cluster.await_tick(0, "saved_tick")["tick"] == 0
 
 
-def test_sigterm_saves_the_tick_and_the_run_goes_on_from_it(start, tmp_path):
+def test_sigterm_saves_the_tick_and_the_run_goes_on_from_it(up, tmp_path):
     for tick in 0, 1:
-        cluster = start_slowly(start, tmp_path, tick_ms=HOUR_MS, checkpoint_every=0)
+        cluster = start_slowly(up, tmp_path, tick_ms=HOUR_MS, checkpoint_every=0)
         assert cluster.await_tick(tick)["tick"] == tick
         assert cluster.gateway.post("/v1/inputs", {"spot": spot((0, 500, 500, 9, 0))}).json()["tick"] == tick + 2
         cluster.up.send_signal(signal.SIGTERM)
@@ -33,8 +33,8 @@ def test_sigterm_saves_the_tick_and_the_run_goes_on_from_it(start, tmp_path):
         assert f"resumes after tick {tick}" in cluster.complaints()
 
 
-def test_a_worker_drains_before_the_next_tick(start, tmp_path):
-    cluster = start_slowly(start, tmp_path, 2, tick_ms=HOUR_MS, checkpoint_every=0, use_all_workers=True)
+def test_a_worker_drains_before_the_next_tick(up, tmp_path):
+    cluster = start_slowly(up, tmp_path, 2, tick_ms=HOUR_MS, checkpoint_every=0, use_all_workers=True)
     cluster.gateway.post("/v1/workers/1/drain")
     status = cluster.await_workers(1)
     assert (status["tick"], status["saved_tick"]) == (0, 0)

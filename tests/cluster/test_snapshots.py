@@ -3,6 +3,7 @@
 import shutil
 import signal
 import threading
+import time
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -155,10 +156,11 @@ def test_up_leaves_snapshots_as_it_goes_and_when_it_is_interrupted(up, tmp_path)
 
 
 def test_up_waits_for_a_slow_stop_to_leave_its_final_snapshot(up, tmp_path):
-    """Four ticks are sealed ahead, so the stop takes longer than `up` waits without --snapshots."""
     cluster = up(steady_fire(ENDLESS, radius=40).write(tmp_path), 1, tick_ms=1200, snapshots=tmp_path / "shared")
     seen = cluster.await_tick(1)["tick"]
-    cluster.up.send_signal(signal.SIGINT)
+    with frozen([process["pid"] for process in cluster.processes("store")]):
+        cluster.up.send_signal(signal.SIGINT)
+        time.sleep(5)  # The length of the fault, for which the stop has to wait.
     cluster.up.wait(TIMEOUT_S)
     assert index_of(tmp_path / "shared/final")["tick"] >= seen
 

@@ -119,9 +119,8 @@ void Checker::see_status(Instant now, const LogUpdate& update) {
   auto& [tick, since] = standing_.try_emplace(update.term, status.tick, now).first->second;
   if (std::exchange(tick, status.tick) != status.tick) since = now;
   const Duration stood = now - since - rest_in(plan_.run.period);
-  demand(!status.reason.text.empty() || status.phase == RunPhase::finished || stood < kLongestUnexplained,
-         "explained", "the run has stood on tick {} for {:.0f} ms, and its status gives no reason", tick,
-         in_ms(now - since));
+  demand(!status.reason.text.empty() || status.phase == RunPhase::finished || stood < kLongestUnexplained, "explained",
+         "the run has stood on tick {} for {:.0f} ms, and its status gives no reason", tick, in_ms(now - since));
 }
 
 void Checker::see_quarantine(const SlowMachine& slow) const {
