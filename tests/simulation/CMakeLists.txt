@@ -23,6 +23,9 @@ else()
   add_test(NAME simulation_with_branches COMMAND simulate --seeds 150 --branches)
   add_test(NAME simulation_with_log_loss COMMAND simulate --seeds 100 --log-loss)
   add_test(NAME simulation_with_rebuilds COMMAND simulate --seeds 300 --rebuilds)
+  foreach(ms 10 1000 10000 60000)
+    add_test(NAME simulation_with_a_period_of_${ms}_ms COMMAND simulate --seeds 30 --tick-ms ${ms})
+  endforeach()
   foreach(replicas 1 2)
     set(sweep simulate --first ${replicas}0001 --seeds 100 --only-replicas ${replicas})
     add_test(NAME simulation_with_replicas_${replicas} COMMAND ${sweep})
@@ -83,6 +86,13 @@ add_executable(rebuild_tests scenarios/rebuild_test.cpp)
 target_link_libraries(rebuild_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 if(NOT TICKGRID_SANITIZE)
   gtest_discover_tests(rebuild_tests TEST_FILTER "-KnownIssue.*" DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
+endif()
+
+# Periods from 10 ms to a minute.
+add_executable(period_tests scenarios/period_test.cpp)
+target_link_libraries(period_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
+if(NOT TICKGRID_SANITIZE)
+  gtest_discover_tests(period_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 endif()
 
 # Stores that are lost, removed or unreadable, in a run that rests.
