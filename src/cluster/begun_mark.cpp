@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
+#include "base/hash.hpp"
 #include "tickgrid/settings.hpp"
 
 namespace tickgrid::cluster {
@@ -23,6 +26,13 @@ void write_begun_mark(const Path& mark, const std::string& run, const supervisor
 }
 
 std::string run_in_begun_mark(const Path& mark) { return os::read_file(mark).value_or(""); }
+
+protocol::RunId run_in_begun_marks(std::span<const Path> marks) {
+  std::set<u64> runs;
+  for (const Path& mark : marks) runs.insert(std::strtoull(run_in_begun_mark(mark).c_str(), nullptr, 16));
+  runs.erase(0);
+  return protocol::RunId{runs.size() == 1 ? *runs.begin() : 0};
+}
 
 void refuse_mark_of_other_run(const Path& mark, const std::string& run) {
   const std::string begun = run_in_begun_mark(mark);

@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "protocol/ids.hpp"
 #include "supervisor/supervisor.hpp"
 
 namespace tickgrid::cluster {
@@ -16,6 +17,9 @@ void write_begun_mark(const Path& mark, const std::string& run, const supervisor
 
 /// Empty if the mark is not there, or names no run.
 std::string run_in_begun_mark(const Path& mark);
+
+/// The run that the marks name. It is 0 if they name none, or several.
+protocol::RunId run_in_begun_marks(std::span<const Path> marks);
 
 /// Throws a UserError if the mark is of another run, as when coordinators that have lost theirs have begun again.
 void refuse_mark_of_other_run(const Path& mark, const std::string& run);

@@ -90,7 +90,7 @@ bool does_coordinator_answer(const Path& file) { return is_fresh(answer_beside(f
 std::optional<protocol::AskEnding> ending_question(const Path& file, std::span<const Path> begun_marks) {
   if (is_excused_from_asking(file)) return std::nullopt;
   renew(question_beside(file));
-  return protocol::AskEnding{refusal_to_begin(begun_marks)};
+  return protocol::AskEnding{refusal_to_begin(begun_marks), run_in_begun_marks(begun_marks)};
 }
 
 void EndingWriter::operator()(protocol::Ending ending) try {

@@ -98,7 +98,7 @@ Task NodeMachine::watch(bool is_answered) {
   step_.excuses_roles = is_led_on && (status_.generation > 0 || !options_.remembers_run);
   const Ending ending = ending_by(is_answered);
   const bool is_stopped = ending.kind == Ending::Kind::stopped;
-  step_.marks_run_as_begun = status_.generation > 0 || ending.has_begun || ending.saved_tick != kNoTick;
+  step_.marks_run_as_begun = status_.generation > 0 || ending.has_begun;
   if (ends_this_launch(ending))
     return linger(ending, Duration::max(), is_stopped ? std::optional(ending.stop) : std::nullopt);
 

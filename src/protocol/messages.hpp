@@ -1016,6 +1016,8 @@ struct QueryPart {
 struct AskEnding {
   /// If not empty, the machine remembers that the run had begun, and this tells the operator why no new one begins.
   std::string refusal_to_begin;
+  /// The run that it remembers, or 0 if it cannot tell.
+  RunId run{};
 };
 
 using Message = std::variant<Frame, Receipt, Report, ScheduleUpdate, WorkerHeartbeat, LoadOrder, ProfileReport,

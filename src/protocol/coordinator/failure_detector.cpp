@@ -144,7 +144,7 @@ void FailureDetector::hear(const Address& from, const AskEnding& question) {
   if (question.refusal_to_begin.empty())
     refusals_to_begin_.erase(from);
   else
-    refusals_to_begin_[from] = question.refusal_to_begin;
+    refusals_to_begin_[from] = question;
 }
 
 const WorkerHeartbeat* FailureDetector::heartbeat_of(const Member& member) const {

@@ -47,8 +47,8 @@ class FailureDetector {
   const std::map<Address, Heard<StoreHeartbeat>>& strangers() const { return strangers_; }
   const std::map<Address, Heard<GatewayHeartbeat>>& gateways() const { return gateways_; }
 
-  /// The last AskEnding::refusal_to_begin of each process that has one. It stands even if the process falls silent.
-  const std::map<Address, std::string>& refusals_to_begin() const { return refusals_to_begin_; }
+  /// The last question of each process that refuses to begin. It stands even if the process falls silent.
+  const std::map<Address, AskEnding>& refusals_to_begin() const { return refusals_to_begin_; }
   Duration uptime() const { return now_ - started_at_; }
 
   /// The last heartbeat of this very process, or null.
@@ -119,7 +119,7 @@ class FailureDetector {
   std::optional<RunId> run_;
   std::map<Address, Heard<StoreHeartbeat>> strangers_;
   std::map<Address, Heard<GatewayHeartbeat>> gateways_;
-  std::map<Address, std::string> refusals_to_begin_;
+  std::map<Address, AskEnding> refusals_to_begin_;
   /// Processes that were replaced, and workers that fell silent and have not come back.
   std::set<Incarnation> gone_;
   /// The sequence number of the last heartbeat of each such worker.

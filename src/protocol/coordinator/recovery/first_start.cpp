@@ -6,6 +6,15 @@
 
 namespace tickgrid::protocol {
 
+HaltReason find_refusal_to_begin(const LeaderContext& context) {
+  for (const auto& [address, question] : context.detector.refusals_to_begin()) {
+    // A branch's log shows its run from the founding on, and machines may remember it from then.
+    if (context.metadata().origin && question.run == context.log.run()) continue;
+    return {HaltReason::Kind::log_lost, fmt::format("{} says: {}", address, question.refusal_to_begin)};
+  }
+  return {};
+}
+
 HaltReason wait_before_first_start(const LeaderContext& context) {
   const std::size_t expected = context.options.expected_witnesses;
   const std::size_t heard = std::ranges::count_if(

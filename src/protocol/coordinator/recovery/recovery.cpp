@@ -290,9 +290,8 @@ Roster Recovery::available_workers(Leavers leavers) const {
 bool Recovery::may_begin() {
   if (context_.begun()) return true;
   if (std::exchange(is_kept_from_beginning_, false)) obstacle_ = {};
-  const auto& refusals = context_.detector.refusals_to_begin();
-  if (!refusals.empty())
-    obstacle_ = {{Kind::log_lost, fmt::format("{} says: {}", refusals.begin()->first, refusals.begin()->second)}, true};
+  if (HaltReason refusal = find_refusal_to_begin(context_))
+    obstacle_ = {std::move(refusal), true};
   else if (HaltReason wait = wait_before_first_start(context_))
     obstacle_ = {std::move(wait)};
   else
