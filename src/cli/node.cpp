@@ -52,6 +52,7 @@ class Node {
  public:
   Node(const cluster::NodeArguments& node, const cluster::ClusterFile& cluster, const Scenario& scenario)
       : node_(node),
+        cluster_(cluster),
         gateway_(gateways_for(node, cluster)),
         roles_(node, cluster, scenario, notify_),
         snapshots_(cluster.snapshots, roles_.coordinates(), gateways_for(node, cluster), scenario, notify_) {}
@@ -181,6 +182,8 @@ class Node {
       for (const Path& mark : roles_.begun_marks()) cluster::refuse_mark_of_other_run(mark, status_.run);
     }
     for (const Path& mark : roles_.begun_marks()) cluster::write_begun_mark(mark, status_.run, notify_);
+    if (const Path& shared = cluster_.snapshots.folder; roles_.coordinates() && !shared.empty())
+      cluster::write_begun_mark(cluster::begun_mark_beside_snapshots(shared, cluster_.name), status_.run, notify_);
   }
 
   /// This machine's roles are refused in that case, but only their own logs say so, and the run's status may look well.
@@ -199,6 +202,7 @@ class Node {
   }
 
   const cluster::NodeArguments& node_;
+  const cluster::ClusterFile& cluster_;
   os::StopSignals signals_;
   Display display_{Display::Style::lines, 60s};
   const supervisor::Notify notify_ = [this](const std::string& text) { display_.notify(text); };

@@ -17,6 +17,10 @@ bool is_there(const Path& mark) {
 
 }  // namespace
 
+Path begun_mark_beside_snapshots(const Path& snapshots, std::string_view cluster) {
+  return snapshots / fmt::format("begun-{:016x}", hash_text(cluster));
+}
+
 void write_begun_mark(const Path& mark, const std::string& run, const supervisor::Notify& notify) try {
   if (is_there(mark)) return;
   os::replace_file(mark, run, os::Durability::durable);

@@ -11,6 +11,9 @@ namespace tickgrid::cluster {
 
 inline Path begun_mark_in(const Path& folder) { return folder / "begun"; }
 
+/// The mark in a folder of snapshots. That folder outlives the machines, and several clusters may share it.
+Path begun_mark_beside_snapshots(const Path& snapshots, std::string_view cluster);
+
 /// `run` is the run's id, or empty if no gateway has told it. A folder that cannot be written is reported, and stops
 /// nothing.
 void write_begun_mark(const Path& mark, const std::string& run, const supervisor::Notify& notify);

@@ -183,6 +183,10 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
     options.later_witnesses =
         std::max(cluster.count_lasting_stores(), options.expected_witnesses) - options.expected_witnesses;
     options.expects_whole_etcd = cluster.external_etcd.empty();
+    // That folder may hang, so a machine that remembers the run by itself does not look there.
+    if (options.refusal_to_begin.empty() && !cluster.snapshots.folder.empty())
+      options.refusal_to_begin =
+          refusal_to_begin({{begun_mark_beside_snapshots(cluster.snapshots.folder, cluster.name)}});
   }
   if (!coordinator.beginning.empty()) {
     try {

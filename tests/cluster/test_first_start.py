@@ -60,3 +60,25 @@ def test_no_run_begins_while_a_member_has_missed_the_founding_of_etcd(
     shutil.rmtree(cluster.data(1))
     cluster.start(0, 1, 2)
     cluster.await_tick(saved + 20, "saved_tick")
+
+
+def test_new_machines_begin_no_run_beside_the_snapshots_of_their_cluster(
+    machines: Callable[..., Machines], endless: Path, tmp_path: Path
+) -> None:
+    cluster = machines(endless, 3, tick_ms=20, threads=1, snapshots=tmp_path / "shared")
+    cluster.start(0, 1, 2)
+    cluster.await_tick(0)
+    cluster.order("stop")
+    cluster.await_exit()
+    cluster.forget_disks()
+    for number in range(3):
+        shutil.rmtree(cluster.data(number))
+    (cluster.cluster / "begun").unlink()
+    cluster.start(0, 1, 2)
+    assert_no_tick_because(cluster, f"delete {tmp_path}/shared/begun-")
+    assert (tmp_path / "shared/final").exists()
+
+    cluster.crash()
+    next((tmp_path / "shared").glob("begun-*")).unlink()
+    cluster.start(0, 1, 2)
+    cluster.await_tick(0)
