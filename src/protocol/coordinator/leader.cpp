@@ -216,7 +216,8 @@ Instant Leader::advance(Instant now) {
     path_waits_.test_suspects(now, context_.quarantine);
     recovery_.note_failed_links(path_waits_.failed_links());
     if (const std::optional<PathWaits::Verdict> verdict = path_waits_.judge(now)) recovery_.do_without(now, *verdict);
-    recovery_.examine(now, sealer_.has_gained_memory(), protection_.needs_restart());
+    recovery_.examine(now, sealer_.has_gained_memory(), protection_.needs_restart(),
+                      is_cluster_leaving() || context_.detector.all_workers_are_leaving());
     context_.quarantine.note_rebuild(rebuilds_.is_under_way());
     for (const Member& idle : rebuilds_.take_idle_helpers()) broadcaster_.bring_up_to_date(now, idle);
     if (rebuilds_.next_review() > now) next_review_ = std::min(next_review_, rebuilds_.next_review());

@@ -105,7 +105,8 @@ std::optional<Tick> Recovery::barrier() const {
   return overflow_ && !overflow_->cut_for ? std::optional(overflow_->tick) : std::nullopt;
 }
 
-void Recovery::examine(Instant now, bool outgrown, bool unpaired) {
+void Recovery::examine(Instant now, bool outgrown, bool unpaired, bool leaving) {
+  leaving_ = leaving;
   unpaired_ = unpaired;
   outgrown_ = outgrown;
   // A worker may have asked only the stores that the chunk used to have.
@@ -251,8 +252,8 @@ HaltReason Recovery::find_cause() const {
 /// can only be recomputed by a rollback.
 HaltReason Recovery::find_unsavable() const {
   const Schedule& schedule = context_.schedule();
-  const bool stays_at_rest =
-      unpaired_ || context_.metadata().intent != Intent::run || context_.rest_tick() >= context_.last_tick();
+  const bool stays_at_rest = unpaired_ || leaving_ || context_.metadata().intent != Intent::run ||
+                             context_.rest_tick() >= context_.last_tick();
   if (!stays_at_rest || schedule.recorded() < context_.rest_tick()) return {};
   Roster evicted;
   std::ranges::copy_if(*schedule.newest().roster, std::back_inserter(evicted), [&](const Member& one) {

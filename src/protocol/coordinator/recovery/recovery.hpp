@@ -35,8 +35,8 @@ class Recovery {
   void hear_part(Instant now, const Address& store) { blocked_workers_.hear_part(now, store); }
 
   /// Looks for a reason to end the generation. `outgrown`: the workers were full, and more have come. `unpaired`: only
-  /// a new generation can give every shard two replicas.
-  void examine(Instant now, bool outgrown, bool unpaired);
+  /// a new generation can give every shard two replicas. `leaving`: all workers are leaving, or the whole cluster is.
+  void examine(Instant now, bool outgrown, bool unpaired, bool leaving);
   /// Evicts the machines if the rest can do without them, and ends the generation if one is out of time and cannot be
   /// dropped.
   void do_without(Instant now, const PathWaits::Verdict& verdict);
@@ -158,6 +158,7 @@ class Recovery {
   bool heir_failed_ = false;
   bool outgrown_ = false;
   bool unpaired_ = false;
+  bool leaving_ = false;
   std::shared_ptr<const StartingLoad> load_of_cut_;
   /// Kept until its tick is saved.
   std::optional<Overflow> overflow_;
