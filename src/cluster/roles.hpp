@@ -85,7 +85,8 @@ struct GatewayArguments {
   bool is_supervised = false;
   /// The folder of the run's snapshots, if it has one, and how to remove the links there that say that a run has ended.
   Path snapshots;
-  void (*remove_ends)(const Path& folder, const std::string& run, std::size_t least_inputs) = nullptr;
+  void (*remove_ends)(const Path& folder, protocol::RunId run, const protocol::Origin& origin,
+                      std::size_t least_inputs) = nullptr;
 };
 
 /// A run keeps its fingerprint when it is made longer, but its processes must agree on how long it is.

@@ -37,6 +37,10 @@ std::string certain_target_of(const Path& link) {
 
 std::string snapshot_prefix(std::string_view run) { return fmt::format("run-{}-tick-", run); }
 
+std::string snapshot_prefix(std::string_view run, Tick tick) {
+  return fmt::format("{}{}-", snapshot_prefix(run), tick != kNoTick ? std::to_string(tick) : "none");
+}
+
 Path SnapshotLinks::own(std::string_view link) const { return folder_ / fmt::format("{}-{}", link, run_); }
 
 Path SnapshotLinks::find(std::string_view link) const {
@@ -64,25 +68,30 @@ bool SnapshotLinks::is_as_it_was_left(const std::string& link) const {
   return target.empty() ? target_of(own(link)).empty() : target.starts_with(snapshot_prefix(run_));
 }
 
+std::array<Path, 4> SnapshotLinks::ends() const {
+  return {folder_ / kFinal, own(kFinal), folder_ / kWithdrawn, own(kWithdrawn)};
+}
+
+bool SnapshotLinks::is_own_end(const std::string& target, const Origin& origin) const {
+  const bool is_foreign = target.starts_with("run-") && !target.starts_with(snapshot_prefix(run_)) &&
+                          !target.starts_with(snapshot_prefix(origin.run, origin.tick));
+  return !target.empty() && !is_foreign;
+}
+
 std::vector<Path> SnapshotLinks::false_ends(const cluster::RunStatus& status) const {
-  const std::string origin = fmt::format("{}{}-", snapshot_prefix(status.origin_run), status.origin_tick);
   std::vector<Path> links;
-  for (const Path& link : {folder_ / kFinal, own(kFinal), folder_ / kWithdrawn, own(kWithdrawn)}) {
-    const std::string target = target_of(link);
-    const bool is_foreign =
-        target.starts_with("run-") && !target.starts_with(snapshot_prefix(run_)) && !target.starts_with(origin);
-    if (!target.empty() && !is_foreign) links.push_back(link);
+  for (const Path& link : ends()) {
+    if (is_own_end(target_of(link), {status.origin_run, status.origin_tick})) links.push_back(link);
   }
   return links;
 }
 
-void SnapshotLinks::remove_ends(std::size_t least_inputs) const {
+void SnapshotLinks::remove_ends(const Origin& origin, std::size_t least_inputs) const {
   FinalReservation::cancel(*this);
   if (fs::exists(own(kEnding))) fs::remove_all(own(kEnding));
-  for (const Path& link : {folder_ / kFinal, own(kFinal), folder_ / kWithdrawn, own(kWithdrawn)}) {
+  for (const Path& link : ends()) {
     const std::string target = certain_target_of(link);
-    const bool is_foreign = target.starts_with("run-") && !target.starts_with(snapshot_prefix(run_));
-    if (!target.empty() && !is_foreign && inputs_in(target) < least_inputs && fs::remove(link) &&
+    if (is_own_end(target, origin) && inputs_in(target) < least_inputs && fs::remove(link) &&
         ::fsync(os::open_to_read(folder_).get()) != 0)
       os::refuse_path(folder_, "sync it", errno);
   }

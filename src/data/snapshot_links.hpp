@@ -14,6 +14,12 @@ class SnapshotLinks {
   /// What was `final` until the run turned out to have gone further.
   static constexpr const char* kWithdrawn = "withdrawn";
 
+  /// Where a branch has started from. It names no run if this one is no branch.
+  struct Origin {
+    std::string run;
+    Tick tick = kNoTick;
+  };
+
   /// A build that awaits its upgrade adds no link with the run's name. The run's own build may go on, and not know it.
   SnapshotLinks(Path folder, std::string run, bool awaits_upgrade = false)
       : folder_(std::move(folder)), run_(std::move(run)), awaits_upgrade_(awaits_upgrade) {}
@@ -28,10 +34,13 @@ class SnapshotLinks {
   /// Those that say that the run has ended, though it goes on. It may have ended as the run that it was started from.
   std::vector<Path> false_ends(const cluster::RunStatus& status) const;
   /// Cancels a reservation, and removes those of them that have fewer inputs than so many. Throws unless it is sure.
-  void remove_ends(std::size_t least_inputs) const;
+  void remove_ends(const Origin& origin, std::size_t least_inputs) const;
   void withdraw_final() const;
 
  private:
+  std::array<Path, 4> ends() const;
+  bool is_own_end(const std::string& target, const Origin& origin) const;
+
   Path folder_;
   std::string run_;
   bool awaits_upgrade_;
@@ -56,5 +65,7 @@ class FinalReservation {
 
 /// How the names of all the run's snapshots begin.
 std::string snapshot_prefix(std::string_view run);
+/// Likewise, of those of one tick.
+std::string snapshot_prefix(std::string_view run, Tick tick);
 
 }  // namespace tickgrid::data

@@ -41,8 +41,8 @@ fs::file_time_type changed_at(const Path& path) {
 std::string name_of(const protocol::Excerpt& excerpt, const Scenario& scenario) {
   u64 rest = hash_pair(hash_pair(excerpt.builds.size(), excerpt.is_paused ? 1 : 0), scenario.ticks);
   for (const protocol::RefusedInput& refused : excerpt.refused_inputs) rest = hash_pair(rest, refused.hash);
-  return fmt::format("{}{}-inputs-{}-{:08x}", snapshot_prefix(http::name_of(excerpt.run)),
-                     excerpt.checkpoint ? std::to_string(excerpt.checkpoint->tick) : "none", excerpt.inputs.size(),
+  const Tick tick = excerpt.checkpoint ? excerpt.checkpoint->tick : kNoTick;
+  return fmt::format("{}inputs-{}-{:08x}", snapshot_prefix(http::name_of(excerpt.run), tick), excerpt.inputs.size(),
                      u32(rest));
 }
 
@@ -81,8 +81,8 @@ void remove_older(const Path& folder, std::string_view run, std::string_view new
 
 }  // namespace
 
-void remove_ends(const Path& folder, const std::string& run, std::size_t least_inputs) {
-  SnapshotLinks(folder, run).remove_ends(least_inputs);
+void remove_ends(const Path& folder, protocol::RunId run, const protocol::Origin& origin, std::size_t least_inputs) {
+  SnapshotLinks(folder, http::name_of(run)).remove_ends({http::name_of(origin.run), origin.tick}, least_inputs);
 }
 
 std::string no_final_snapshot(const Path& folder, std::string_view cause) {

@@ -64,7 +64,7 @@ class SnapshotSeries {
 };
 
 /// See SnapshotLinks::remove_ends().
-void remove_ends(const Path& folder, const std::string& run, std::size_t least_inputs = SIZE_MAX);
+void remove_ends(const Path& folder, protocol::RunId run, const protocol::Origin& origin, std::size_t least_inputs);
 
 /// What the operator is told if there is none.
 std::string no_final_snapshot(const Path& folder, std::string_view cause);

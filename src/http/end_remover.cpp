@@ -4,8 +4,6 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
-#include "http/views.hpp"
-
 namespace tickgrid::http {
 namespace {
 
@@ -23,7 +21,8 @@ Task<std::string> EndRemover::remove_false_ends(Duration patience) {
   if (!remove_) co_return "";
   // A retry is acknowledged even by a run that has ended, whose true end must stay.
   const auto look = [](const gateway::Gateway& gateway) {
-    return Removal{gateway.run(), goes_on(gateway.overview()) ? SIZE_MAX : gateway.count_inputs()};
+    const gateway::Overview run = gateway.overview();
+    return Removal{run.run, run.origin.value_or(protocol::Origin{}), goes_on(run) ? SIZE_MAX : gateway.count_inputs()};
   };
   const Removal removal = co_await gateway_.inspect(look);
   const std::shared_future<std::string> outcome = enqueue(removal);
@@ -53,7 +52,8 @@ std::string EndRemover::carry_out_next() try {
   const Removal removal = std::exchange(next_, std::nullopt).value();
   lock.unlock();
   // Each makes a writer begin again, so a series of retries would keep a run from ending.
-  if (removal != last_done_ || removal.least_inputs == SIZE_MAX) remove_(name_of(removal.run), removal.least_inputs);
+  const bool is_repeat = removal.run == last_done_.run && removal.least_inputs == last_done_.least_inputs;
+  if (!is_repeat || removal.least_inputs == SIZE_MAX) remove_(removal.run, removal.origin, removal.least_inputs);
   last_done_ = removal;
   return "";
 } catch (const std::exception& error) {

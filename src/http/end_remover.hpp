@@ -24,9 +24,8 @@ class EndRemover {
  private:
   struct Removal {
     protocol::RunId run{};
+    protocol::Origin origin;
     std::size_t least_inputs = 0;
-
-    friend bool operator==(const Removal&, const Removal&) = default;
   };
 
   /// Those that come while the folder is busy share one turn.

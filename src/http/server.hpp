@@ -15,9 +15,9 @@ class Host;
 
 namespace tickgrid::http {
 
-/// Removes whatever says that the named run has ended with fewer inputs than so many. It may wait for a file system for
-/// any time, and throws if that fails.
-using RemoveEnds = std::function<void(const std::string& run, std::size_t least_inputs)>;
+/// Removes whatever says that the run has ended, if only on its origin, with fewer inputs than so many. It may wait for
+/// a file system for any time, and throws if that fails.
+using RemoveEnds = std::function<void(protocol::RunId run, const protocol::Origin& origin, std::size_t least_inputs)>;
 
 struct HttpOptions {
   Address listen = "127.0.0.1:8700";

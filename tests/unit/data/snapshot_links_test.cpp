@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "data/snapshot_series.hpp"
 #include "os/scratch_folder.hpp"
 
 namespace tickgrid::data {
@@ -11,7 +10,7 @@ namespace {
 TEST(FinalReservation, AnEndThatAGatewayHasUndoneCannotBecomeFinal) {
   const os::ScratchFolder shared;
   const FinalReservation reservation({shared.path(), "own"});
-  remove_ends(shared.path(), "own");
+  SnapshotLinks(shared.path(), "own").remove_ends({}, SIZE_MAX);
   EXPECT_FALSE(reservation.redeem("run-own-tick-9"));
   for (const char* link : {"final", "final-own"}) EXPECT_FALSE(std::filesystem::is_symlink(shared.path() / link));
 }
@@ -19,7 +18,7 @@ TEST(FinalReservation, AnEndThatAGatewayHasUndoneCannotBecomeFinal) {
 TEST(FinalReservation, AnotherRunThatGoesOnDoesNotUndoTheEnd) {
   const os::ScratchFolder shared;
   const FinalReservation reservation({shared.path(), "own"});
-  remove_ends(shared.path(), "other");
+  SnapshotLinks(shared.path(), "other").remove_ends({}, SIZE_MAX);
   ASSERT_TRUE(reservation.redeem("run-own-tick-9"));
   for (const char* link : {"final", "final-own"})
     EXPECT_EQ(std::filesystem::read_symlink(shared.path() / link), "run-own-tick-9");
@@ -28,10 +27,26 @@ TEST(FinalReservation, AnotherRunThatGoesOnDoesNotUndoTheEnd) {
 TEST(FinalReservation, ARunThatHasEndedAgainKeepsOnlyAnEndWithAllItsInputs) {
   const os::ScratchFolder shared;
   ASSERT_TRUE(FinalReservation({shared.path(), "own"}).redeem("run-own-tick-9-inputs-2-00000000"));
-  remove_ends(shared.path(), "own", 2);
+  SnapshotLinks(shared.path(), "own").remove_ends({}, 2);
   EXPECT_TRUE(std::filesystem::is_symlink(shared.path() / "final"));
-  remove_ends(shared.path(), "own", 3);
+  SnapshotLinks(shared.path(), "own").remove_ends({}, 3);
   for (const char* link : {"final", "final-own"}) EXPECT_FALSE(std::filesystem::is_symlink(shared.path() / link));
+}
+
+TEST(SnapshotLinks, ABranchRemovesTheOldRunsFinalOnlyIfItHasStartedFromThatTick) {
+  for (const auto& [tick, snapshot] : {std::pair<Tick, std::string>{90, "run-old-tick-90-inputs-2-00000000"},
+                                       {kNoTick, "run-old-tick-none-inputs-2-00000000"}}) {
+    const os::ScratchFolder shared;
+    ASSERT_TRUE(FinalReservation({shared.path(), "old"}).redeem(snapshot));
+    const SnapshotLinks branch(shared.path(), "new");
+    branch.remove_ends({"old", 9}, SIZE_MAX);
+    branch.remove_ends({"other", tick}, SIZE_MAX);
+    branch.remove_ends({"old", tick}, 2);
+    EXPECT_TRUE(std::filesystem::is_symlink(shared.path() / "final"));
+    branch.remove_ends({"old", tick}, 3);
+    EXPECT_FALSE(std::filesystem::is_symlink(shared.path() / "final"));
+    EXPECT_TRUE(std::filesystem::is_symlink(shared.path() / "final-old"));
+  }
 }
 
 TEST(FinalReservation, ABuildThatAwaitsItsUpgradeAddsNoLinkThatTheOldOneWouldLeaveStale) {
