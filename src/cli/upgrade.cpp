@@ -110,10 +110,11 @@ void force_upgrade(const std::vector<net::HttpServer>& gateways, const cluster::
   cluster::GatewayClient gateway(gateways);
   send_order(gateway, fmt::format("/v1/upgrade?build={}&force=true", upgrade.to));
   notify(fmt::format("the run goes on with build {}, unchecked; its status records that", upgrade.to));
-  if (upgrade.through_tick <= status.saved_tick) return;
-  notify(fmt::format(
-      "ticks {} to {} were published but not saved; this build computes them anew, so clients should read them again",
-      status.saved_tick + 1, upgrade.through_tick));
+  if (upgrade.last_possible_tick <= status.saved_tick) return;
+  notify(
+      fmt::format("ticks {} to {} may have been published, but were not saved; this build computes them anew, so "
+                  "clients should read them again",
+                  status.saved_tick + 1, upgrade.last_possible_tick));
 }
 
 int run(const UpgradeArguments& upgrade, scenario::Models models) {

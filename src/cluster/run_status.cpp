@@ -108,7 +108,8 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
   read_name(root, "leavers", protocol::Ending::kLeaversNames, status.leavers);
   if (const json::value* upgrade = root.as_object().if_contains("pending_upgrade"); upgrade && !upgrade->is_null()) {
     status.upgrade = {member<std::string>(*upgrade, "from"), member<std::string>(*upgrade, "to"),
-                      member(*upgrade, "through_tick", kNoTick), status.origin_tick + 1};
+                      member(*upgrade, "through_tick", kNoTick), member(*upgrade, "last_possible_tick", kNoTick),
+                      status.origin_tick + 1};
   }
   for (const json::value& worker : root.at("workers").as_array()) status.workers.push_back(worker_from(worker));
   return status;

@@ -24,8 +24,9 @@ struct WorkerStatus {
 struct PendingUpgrade {
   std::string from;
   std::string to;
-  Tick through_tick = kNoTick;  ///< the last that was published
-  Tick first_tick = 0;          ///< a branch has no records of earlier ticks
+  Tick through_tick = kNoTick;        ///< the last that has a record
+  Tick last_possible_tick = kNoTick;  ///< the last that a client may have seen
+  Tick first_tick = 0;                ///< a branch has no records of earlier ticks
 };
 
 /// The answer to GET /v1/status.

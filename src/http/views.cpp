@@ -107,8 +107,10 @@ json::object build_of(const protocol::Build& build) {
 
 json::value pending_upgrade_of(const gateway::Overview& run) {
   if (run.builds.empty() || run.builds.back().id == os::build_id()) return nullptr;
-  return json::object{
-      {"from", run.builds.back().id}, {"to", os::build_id()}, {"through_tick", json_tick(run.highest_recorded)}};
+  return json::object{{"from", run.builds.back().id},
+                      {"to", os::build_id()},
+                      {"through_tick", json_tick(run.highest_recorded)},
+                      {"last_possible_tick", json_tick(std::max(run.highest_recorded, run.status.must_reach))}};
 }
 
 json::object slow_machine_of(const protocol::SlowMachine& slow) {

@@ -802,6 +802,8 @@ struct Status {
   Tick last_tick = 0;
   /// If not 0, the run cannot end on `last_tick`, since this many ticks may have been published already.
   Tick ticks_needed = 0;
+  /// Earlier leaders may have published the ticks through this one, with or without a record.
+  Tick must_reach = kNoTick;
   Duration period{};
   /// Live workers that are leaving, and live workers that are in no roster.
   std::vector<WorkerId> leaving;

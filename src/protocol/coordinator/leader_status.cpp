@@ -108,6 +108,7 @@ Status Leader::status(Instant now) const {
                 .at_rest = rests(run_phase) && !owes_answer_to_stop(),
                 .last_tick = context_.last_tick(),
                 .ticks_needed = context_.ends_too_soon() ? context_.must_reach() + 1 : 0,
+                .must_reach = context_.must_reach(),
                 .period = context_.options.period,
                 .damaged_etcd_members = context_.etcd.damaged_members(),
                 .missing_etcd_members = context_.etcd.missing_members(),
