@@ -19,7 +19,7 @@ std::string with_checksum(std::string_view encoded) { return fmt::format("{:016x
 /// What decides the run's ticks, whichever build has read the snapshot.
 std::string identity_of(const protocol::Beginning& beginning) {
   protocol::Beginning bare{{beginning.founding.origin, beginning.founding.planned_inputs}, beginning.checkpoint};
-  for (protocol::Input& input : bare.founding.planned_inputs) input.key.clear();
+  for (protocol::Input& input : bare.founding.planned_inputs) input = {.tick = input.tick, .json = input.json};
   return protocol::encode(bare);
 }
 

@@ -18,21 +18,40 @@ constexpr std::size_t kMaxKeyBytes = 255;
 constexpr u64 kMaxLargeBytes = 32 * MiB;
 constexpr std::ptrdiff_t kMaxLargeValues = 2'000'000;
 
-Task<std::vector<std::string>> condense(const Services& services, const Request& request) {
+/// What the log gets for a body.
+struct Parts {
+  std::vector<std::string> inputs;
+  u64 body_hash = 0;  ///< as in protocol::Input
+};
+
+Task<std::optional<protocol::Input>> find_in_log(Services& services, const Request& request, const std::string& key) {
+  co_await catch_up(services, request);
+  const auto look = [key](const gateway::Gateway& gateway) { return gateway.input_with_key(key); };
+  co_return co_await services.gateway.inspect(look);
+}
+
+/// `logged` is the input that has the request's key. Another build may have condensed it, and under laxer rules.
+Task<Parts> condense(const Services& services, const Request& request, std::optional<protocol::Input> logged) {
   if (request.is_abandoned && request.is_abandoned()) throw Problem(503, "the client has closed the connection");
   const auto begins_value = [](char letter) { return letter == ',' || letter == '[' || letter == '{'; };
   if (std::ranges::count_if(request.body, begins_value) > kMaxLargeValues)
     throw Problem(413, fmt::format("an input may hold {} values", kMaxLargeValues));
   std::vector<std::string> inputs(1, minify(request.body));
-  if (inputs[0].size() <= kMaxInputBytes) co_return inputs;
+  if (inputs[0].size() <= kMaxInputBytes) co_return Parts{std::move(inputs)};
+  const u64 hash = hash_text(inputs[0]);
+  if (logged && logged->body_hash == hash) {
+    inputs[0] = std::move(logged->json);
+    co_return Parts{std::move(inputs), hash};
+  }
   try {
-    inputs = grid::condense_input(*services.scenario.kernel, inputs[0], kMaxInputBytes, Acceptance::offered);
+    inputs = grid::condense_input(*services.scenario.kernel, inputs[0], kMaxInputBytes,
+                                  logged ? Acceptance::accepted : Acceptance::offered);
   } catch (const std::exception& error) {
     throw Problem(400, error.what());
   }
   if (inputs.empty() || std::ranges::any_of(inputs, [](const std::string& one) { return one.size() > kMaxInputBytes; }))
     throw Problem(413, fmt::format("an input of this kind may hold {} bytes", kMaxInputBytes));
-  co_return inputs;
+  co_return Parts{std::move(inputs), hash};
 }
 
 }  // namespace
@@ -45,17 +64,22 @@ u64 most_body_bytes(const Services& services, const Request& request) {
 Task<Response> post_input(Services& services, const Request& request) {
   const std::string key(request.header("idempotency-key"));
   if (key.size() > kMaxKeyBytes) throw Problem(400, fmt::format("an Idempotency-Key may hold {} bytes", kMaxKeyBytes));
-  std::vector<std::string> inputs;
+  Parts parts;
+  std::vector<std::string>& inputs = parts.inputs;
   if (request.body.size() <= kMaxInputBytes) {
     inputs.push_back(minify(request.body));
   } else {
-    inputs = co_await asio::co_spawn(services.condenser, condense(services, request), asio::use_awaitable);
+    std::optional<protocol::Input> logged;
+    if (!key.empty()) logged = co_await find_in_log(services, request, key);
+    parts = co_await asio::co_spawn(services.condenser, condense(services, request, std::move(logged)),
+                                    asio::use_awaitable);
   }
   // Each is durable before the next is sent. Their keys follow from the client's, so a repetition adds only the rest.
   Tick tick = kNoTick;
   for (std::size_t n = 0; n < inputs.size(); ++n) {
     protocol::Command::AddInput input{key, std::move(inputs[n])};
     if (!key.empty() && n + 1 < inputs.size()) input.key = fmt::format("part-{:016x}-{}", hash_text(key), n);
+    if (!key.empty() && n + 1 == inputs.size()) input.body_hash = parts.body_hash;
     if (n == 0 && inputs.size() > 1 && services.rehearsed.insert(key))
       input.sequel.assign(inputs.begin() + 1, inputs.end());
     const gateway::Request add = std::move(input);

@@ -33,6 +33,8 @@ constexpr std::size_t kPlainSize<StoreHeartbeat> = 16;
 template <>
 constexpr std::size_t kPlainSize<Build> = 3;
 template <>
+constexpr std::size_t kPlainSize<Input> = 3;
+template <>
 constexpr std::size_t kPlainSize<Alarm> = 1;
 template <>
 constexpr std::size_t kPlainSize<Retirement> = 2;

@@ -465,6 +465,13 @@ std::variant<Refusal, std::span<const Input>> Gateway::inputs() const {
   return state_.witnessed_inputs();
 }
 
+std::optional<Input> Gateway::input_with_key(std::string_view key) const {
+  for (const std::vector<Input>* inputs : {&state_.schedule().inputs(), &state_.metadata().planned_inputs}) {
+    if (const auto found = std::ranges::find(*inputs, key, clients_key); found != inputs->end()) return *found;
+  }
+  return std::nullopt;
+}
+
 std::vector<MoveRecord> Gateway::moves(std::size_t most) const {
   return moves_.latest(most, state_.schedule().generation(), ticks_.current());
 }

@@ -61,6 +61,8 @@ class Gateway : public StateMachine {
   std::variant<Refusal, std::span<const Input>> inputs() const;
   /// The planned inputs that follow those.
   std::vector<Input> inputs_to_come() const { return state_.inputs_to_come(); }
+  /// The one that a client has sent with this key, to this run or to one from which it has branched.
+  std::optional<Input> input_with_key(std::string_view key) const;
   /// Of both kinds, as a snapshot counts them.
   std::size_t count_inputs() const { return state_.witnessed_inputs().size() + inputs_to_come().size(); }
   std::vector<MoveRecord> moves(std::size_t most) const;

@@ -187,7 +187,7 @@ void InputQueue::start_job(Tick earliest, const InputBudget& room, bool takes_la
     if (own_tick > tick && bytes > 0 && std::ranges::binary_search(planned, own_tick, {}, &Input::tick)) break;
     tick = own_tick;
     if (!next.sequel.empty()) batch_->sequels[next.key] = std::move(next.sequel);
-    batch_->inputs.push_back({tick, std::move(next.key), std::move(next.json)});
+    batch_->inputs.push_back({tick, std::move(next.key), std::move(next.json), next.body_hash});
     bytes += logged_bytes(batch_->inputs.back());
   }
   // The leader's own model would take the batch after any input that is planned for a later tick.
@@ -279,7 +279,7 @@ void InputQueue::propose_batch(Entry& entry) {
 void InputQueue::put_back(Batch batch) {
   context_.effects.debug("vetting_outdated", fmt::format("for tick {}", batch.tick));
   for (Input& input : batch.inputs | std::views::reverse)
-    waiting_.push_front({input.key, std::move(input.json), std::move(batch.sequels[input.key])});
+    waiting_.push_front({input.key, std::move(input.json), std::move(batch.sequels[input.key]), input.body_hash});
 }
 
 }  // namespace tickgrid::protocol
