@@ -52,7 +52,7 @@ std::vector<Member> draw_members(const EnsembleArguments& arguments) {
   return members;
 }
 
-/// The scenario with that member's table `variation`. It reads no file again.
+/// The scenario with that member's table `variation`.
 Scenario varied(const Scenario& scenario, const Member& member, Tick from, Tick ticks, scenario::Models models) {
   toml::table root = toml::parse(scenario.text);
   const toml::table variation{{"from_tick", from},
@@ -66,10 +66,18 @@ Scenario varied(const Scenario& scenario, const Member& member, Tick from, Tick 
   text << root;
   const std::string source = fmt::format("the member with {:.2f} times the wind and {:.2f} times the moisture",
                                          member.wind_factor, member.moisture_factor);
-  return grid::read_scenario(
-      source, text.str(), models, [&](const std::string& path) { return scenario.files.at(path); },
-      [&](const Import&, const std::string&) { return scenario.kernel->imported->files(); }, {}, Acceptance::offered,
-      ticks);
+  return scenario::changed(scenario, source, text.str(), ticks, models);
+}
+
+/// Returns what the model would refuse in those from tick `first` on, if they were new.
+std::set<std::string> add_inputs(Kernel& model, std::span<const protocol::Input> inputs, Tick first) {
+  std::set<std::string> waived;
+  for (const protocol::Input& input : inputs) {
+    for (const std::string& refusal : grid::add_input_and_waive(model, input.json, input.tick)) {
+      if (input.tick >= first) waived.insert(fmt::format("tick {}: {}", input.tick, refusal));
+    }
+  }
+  return waived;
 }
 
 /// Calls work(n) for each n below `count`, on that many threads. After a failure it begins no more.
@@ -110,11 +118,12 @@ int run(const EnsembleArguments& arguments, scenario::Models models) {
   std::vector<Member> members = draw_members(arguments);
   const u32 cores = arguments.threads.value_or(os::usable_cores());
   const u32 at_once = std::min(cores, arguments.members);
+  const std::set<std::string> waived =
+      add_inputs(*start.scenario.kernel->clone(), beginning.founding.planned_inputs, first);
   // The model may refuse a member's weather, which must not take until that member's turn.
   in_parallel(arguments.members, at_once, [&](u32 n) {
     const std::unique_ptr<Kernel> model = varied(start.scenario, members[n], first, ticks, models).kernel->clone();
-    for (const protocol::Input& input : beginning.founding.planned_inputs)
-      grid::add_input(*model, input.json, input.tick, input.tick < first ? Acceptance::accepted : Acceptance::offered);
+    scenario::vet_change(waived, add_inputs(*model, beginning.founding.planned_inputs, first), "a member's input");
     if (const Varying* const varying = extras_of(*model).varying) varying->check_variation();
   });
   os::create_output_folder(arguments.out);

@@ -20,7 +20,8 @@ Scenario scenario_of_branch(const cluster::StartArguments& arguments, const Scen
   const Path copy = scenario::scenario_copy_in(arguments.from);
   Scenario given =
       scenario::load_scenario(arguments.scenario, models, Acceptance::accepted, scenario::Notes::show, copy);
-  if (given.ticks > of_snapshot.ticks) scenario::vet_added_ticks(given, of_snapshot, arguments.scenario);
+  if (given.ticks > of_snapshot.ticks)
+    scenario::vet_change(of_snapshot.waived, given.waived, arguments.scenario.string());
   return given;
 }
 
@@ -124,6 +125,9 @@ Start Start::read(const cluster::StartArguments& arguments, const Path& run_fold
   start.scenario = start.snapshot && (!resumes || arguments.scenario.empty())
                        ? scenario_of_branch(arguments, start.snapshot->scenario(), models)
                        : scenario::load_scenario_for(run_folder, arguments.scenario, models);
+  // A copy cannot be edited, so the option raises its ticks.
+  if (std::error_code absent; ticks > start.scenario.ticks && std::filesystem::is_directory(arguments.scenario, absent))
+    start.scenario = scenario::changed(start.scenario, "--ticks", start.scenario.text, ticks.value(), models);
   const Tick end = cluster::ticks_to_run(start.scenario, ticks);
   if (!start.snapshot && arguments.inputs.empty()) return start;
 

@@ -79,4 +79,11 @@ std::optional<IgnitionSite> add_input(Kernel& kernel, std::string_view json, Tic
   return site;
 }
 
+std::set<std::string> add_input_and_waive(Kernel& kernel, std::string_view json, Tick tick) {
+  const Document document = Document::from_json("input", json);
+  kernel.add_input(document.root(Acceptance::accepted), tick);
+  document.refuse_unread_keys();
+  return document.waived();
+}
+
 }  // namespace tickgrid::grid

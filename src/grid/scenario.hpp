@@ -53,6 +53,9 @@ u64 fingerprint_of(const Scenario& scenario);
 std::optional<IgnitionSite> add_input(Kernel& kernel, std::string_view json, Tick tick,
                                       Acceptance acceptance = Acceptance::accepted);
 
+/// Gives a model an input that a run has accepted, and returns what it would refuse in a new one.
+std::set<std::string> add_input_and_waive(Kernel& kernel, std::string_view json, Tick tick);
+
 }  // namespace tickgrid::grid
 
 // Every layer above uses this name, so it needs no qualifier.

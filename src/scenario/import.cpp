@@ -100,11 +100,22 @@ void keep_import(const grid::ImportFiles& files, const Path& stem) {
   os::replace_file(with_suffix(stem, "index"), files.index, os::Durability::durable);
 }
 
+std::vector<Path> named_sources(const Import& import, const Path& folder) {
+  std::vector<Path> sources;
+  for (const std::string& argument : import.arguments) {
+    const Path source = fs::absolute(folder / ".") / argument.substr(argument.find('=') + 1);
+    if (std::error_code absent; source.has_filename() && fs::exists(source, absent)) sources.push_back(source);
+  }
+  return sources;
+}
+
 bool was_imported_from(const grid::ImportFiles& files, const Import& import, const Path& folder) {
   const Path real_folder = fs::canonical(folder / ".");
   const Path cache = cache_folder().value_or("");
   // Only the importer knows which files a name stands for. Another scenario's entry may be about others.
-  const std::vector<Path> read = sources_of(cache / cache_name(import, real_folder), real_folder);
+  std::vector<Path> read = sources_of(cache / cache_name(import, real_folder), real_folder);
+  // An importer that refuses leaves no entry.
+  if (read.empty()) read = named_sources(import, real_folder);
   std::error_code absent;
   return !read.empty() && std::ranges::any_of(fs::directory_iterator(cache, absent), [&](Path entry) {
     return entry.extension() == ".sources" && vouches_for(entry.replace_extension(), files, real_folder) &&

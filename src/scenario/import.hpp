@@ -10,6 +10,9 @@ namespace tickgrid::scenario {
 std::optional<grid::ImportFiles> find_import(const Path& stem);
 void keep_import(const grid::ImportFiles& files, const Path& stem);
 
+/// The files and folders that an import's arguments name. They may lead it to others.
+std::vector<Path> named_sources(const Import& import, const Path& folder);
+
 /// Whether the user's cache shows that some importer made these of the import's sources, as those are now.
 bool was_imported_from(const grid::ImportFiles& files, const Import& import, const Path& folder);
 

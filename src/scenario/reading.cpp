@@ -15,12 +15,8 @@ Reading::Reading(const Import& import, const Path& folder, const std::function<g
     hash = hash_text(files_.index);
   } catch (const UserError&) {
     refusal_ = std::current_exception();
-    for (const std::string& argument : import.arguments) {
-      const Path source = std::filesystem::absolute(folder / ".") / argument.substr(argument.find('=') + 1);
-      std::error_code absent;
-      if (source.has_filename() && std::filesystem::exists(source, absent))
-        hash = hash_pair(hash, hash_text(os::map_file(os::open_to_read(source)).text()));
-    }
+    for (const Path& source : named_sources(import, folder))
+      hash = hash_pair(hash, hash_text(os::map_file(os::open_to_read(source)).text()));
   }
   name_ = fmt::format("{}{:016x}\n", name_importer(import), hash);
 }

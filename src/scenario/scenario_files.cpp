@@ -69,8 +69,10 @@ Scenario read_original(const Path& path, Models models, Acceptance acceptance, N
         return run_import(import, path.parent_path(), table, notes);
       } catch (const UserError& error) {
         if (!is_runs_own) throw;
-        throw UserError(fmt::format("{}. To go on with the data that the run began with, name {} as the scenario",
-                                    error.what(), copy.string()));
+        throw UserError(
+            fmt::format("{}. To go on with the data that the run began with, name {} as the scenario; --ticks then "
+                        "raises its ticks",
+                        error.what(), copy.string()));
       }
     };
     importer = name_importer(import);
@@ -149,10 +151,20 @@ bool differs_only_in_ticks(const Scenario& one, const Scenario& other) {
   return renamed && renamed->fingerprint == other.fingerprint;
 }
 
-void vet_added_ticks(const Scenario& longer, const Scenario& begun, const Path& path) {
-  for (const std::string& refusal : longer.waived) {
-    if (!begun.waived.contains(refusal)) throw UserError(fmt::format("{}: {}", path.string(), refusal));
+void vet_change(const std::set<std::string>& before, const std::set<std::string>& after, std::string_view source) {
+  for (const std::string& refusal : after) {
+    if (!before.contains(refusal)) throw UserError(fmt::format("{}: {}", source, refusal));
   }
+}
+
+Scenario changed(const Scenario& scenario, const std::string& source, std::string text, Tick ticks, Models models) {
+  Scenario result = grid::read_scenario(
+      source, std::move(text), models, [&](const std::string& path) { return scenario.files.at(path); },
+      [&](const Import&, const std::string&) { return scenario.kernel->imported->files(); }, {}, Acceptance::accepted,
+      ticks);
+  vet_change(scenario.waived, result.waived, source);
+  result.importer = scenario.importer;
+  return result;
 }
 
 Scenario load_scenario_for(const Path& folder, const Path& path, Models models) {
@@ -162,7 +174,7 @@ Scenario load_scenario_for(const Path& folder, const Path& path, Models models) 
   if (!longer || longer->added_ticks <= 0 || fingerprint_line(*longer) != os::read_file(copy / kFingerprint))
     return given;
   if (longer->ticks > raised_ticks(copy / kTicks))
-    vet_added_ticks(given, load_scenario(copy, models, Acceptance::accepted), path);
+    vet_change(load_scenario(copy, models, Acceptance::accepted).waived, given.waived, path.string());
   return *std::move(longer);
 }
 

@@ -18,8 +18,12 @@ Scenario load_scenario(const Path& path, Models models, Acceptance acceptance = 
 /// A copy whose files have this prefix to their names.
 Scenario read_copy(const Path& path, std::string_view prefix, Models models);
 
-/// Added ticks are new, so this throws what the model refuses in `longer` alone. Both were read as accepted.
-void vet_added_ticks(const Scenario& longer, const Scenario& begun, const Path& path);
+/// What a run has accepted stays accepted, but a change to it is new. So this throws the first refusal that has been
+/// waived after the change, and not before it.
+void vet_change(const std::set<std::string>& before, const std::set<std::string>& after, std::string_view source);
+
+/// The scenario with another text or other ticks, once that change has been vetted. It reads no file again.
+Scenario changed(const Scenario& scenario, const std::string& source, std::string text, Tick ticks, Models models);
 
 /// Where a run's folder, or a cluster's, has its copy.
 Path scenario_copy_in(const Path& folder);
