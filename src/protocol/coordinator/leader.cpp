@@ -294,9 +294,9 @@ void Leader::draft(Instant now, Entry& entry) {
     entry.metadata.emplace_back(Build{context_.options.build, context_.state().saved_tick() + 1, *basis, forced_at});
   }
   founder_.propose(entry);
+  if (!rebuilds_.is_under_way()) rollback_limit_.count(now, recovery_.cause_since(), entry);
   // A machine that is leaving does not restart a worker that crashes.
   rollback_limit_.note_ending(is_ending(), context_.detector.all_workers_are_leaving() ? 0 : 1);
-  if (!rebuilds_.is_under_way()) rollback_limit_.count(now, recovery_.cause_since(), entry);
   const Phase current = phase(now);
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
   const bool may_restart = std::holds_alternative<Restarting>(current) && !context_.awaits_founding() &&
@@ -371,7 +371,8 @@ bool Leader::is_stopped_at_start() const {
 
 Tick Leader::furthest_horizon() const {
   const Tick ticks = context_.options.ticks;
-  const Tick end = std::min({ticks, recovery_.barrier().value_or(ticks), rollback_limit_.barrier().value_or(ticks)});
+  const Tick end =
+      std::min({ticks, recovery_.barrier().value_or(ticks), rollback_limit_.furthest_horizon().value_or(ticks)});
   if (!stores_have_quorum() || protection_.needs_restart()) return context_.schedule().horizon();
   // Queries never go back, so a run that is to rest after a rollback first replays what has been published.
   const Tick rest = std::max(context_.must_reach(), context_.metadata().promised_rest);

@@ -38,6 +38,8 @@ void RollbackLimit::count(Instant now, Instant stands_since, const Entry& entry)
   if (lost == roster.end()) return;
   failures_ = {tick, schedule.generation(), lost->id, failures_.count + 1};
   failed_at_ = std::min(now, stands_since);
+  // That attempt may have failed in a later tick, so it is not the last.
+  if (schedule.horizon() > tick + 1) gives_up_at_.reset();
   if (halts(now)) context_.effects.error("rollback_limit_reached", describe());
 }
 
@@ -53,6 +55,10 @@ void RollbackLimit::note_ending(bool is_ending, u32 further_attempts) {
 
 std::optional<Tick> RollbackLimit::barrier() const {
   return gives_up_at_ && failures_.count >= *gives_up_at_ ? std::optional(failures_.tick) : std::nullopt;
+}
+
+std::optional<Tick> RollbackLimit::furthest_horizon() const {
+  return failures_.count + 1 == gives_up_at_ ? std::optional(failures_.tick + 1) : barrier();
 }
 
 bool RollbackLimit::has_given_up_replay() const {

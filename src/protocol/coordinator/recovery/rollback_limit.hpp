@@ -15,8 +15,9 @@ namespace tickgrid::protocol {
 /// A run of unrelated failures can look the same, and must not need an operator. So the halt ends by itself, with one
 /// more attempt, after a time that doubles with each. An operator's `resume` ends it at once.
 ///
-/// A run that is to end does not wait. It gives up the tick that fails, and replays the published ones to save them. If
-/// that fails too, it ends on the tick that is saved.
+/// A run that is to end does not wait. It tries the tick with no later one sealed, since a crash in the next tick can
+/// take this one's report with it. Then it gives the tick up, and replays the published ones to save them. If that
+/// fails too, it ends on the tick that is saved.
 class RollbackLimit {
  public:
   static constexpr u32 kMostAttempts = 5;
@@ -43,6 +44,8 @@ class RollbackLimit {
   std::string describe() const;
   /// The tick that an ending run has given up, and that must not be sealed.
   std::optional<Tick> barrier() const;
+  /// That, or the tick after the one that has its last attempt.
+  std::optional<Tick> furthest_horizon() const;
   /// Whether an ending run cannot even replay the ticks before that one.
   bool has_given_up_replay() const;
 
