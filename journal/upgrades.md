@@ -49,16 +49,17 @@ the middle of a tick. So it is an error: before a job's result is passed on, the
 objects, and looks closer if that hash has changed. The same check finds a library that was overwritten in place, which Linux forbids
 for executables only. We did not wrap `dlopen`, because it finds libraries by its caller's search path, which a wrapper would change.
 
+## A run that does not fit one machine
+
+The check ran only in one process, so such a run could only be forced. A replay within the run would need a generation that starts from tick 0 while the saved
+tick is kept, and a way back if a tick differs. Starting from the checkpoint before is option 4 of the first table.
+
+A second run does the same with no change to the protocol, on the same machines while the first is stopped. `upgrade --replay` takes its final snapshot. That must be of
+this build alone, from tick 0, with the run's scenario and inputs. The comparison, and the leader's check of the last fingerprint, are as before.
+It costs the time of that run, and disk for its checkpoints. `test_replayed_upgrades.py` shows it on a small run; no large one was tried.
+
 ## Limits
 
-- The check runs in one process. A run that does not fit one machine can only be forced. Replaying on the cluster would lift that,
-  but needs a generation that starts from tick 0 while the saved tick is kept, and a way back if a tick differs. Starting from the
-  checkpoint before would be cheaper, but that is option 4 of the first table, and it needs the whole grid in one process too.
 - Ticks that a crashed leader published and had not yet logged cannot be compared.
 - A forced build [replaces the unsaved ticks](bug-forced-upgrade-halts.md). An interrupted `up` used to
   save and run on for a few ticks, which would have made that the usual outcome. It now stops on the tick that it saves.
-
-## An attempt to check a large run
-
-A second cluster replayed the run with the new build, and `upgrade` compared that cluster's final snapshot with the saved tick. It worked on a small run.
-It needed a new option and a procedure for the operator, which is a feature and not a fix, so it was undone.

@@ -83,6 +83,8 @@ struct UpgradeArguments {
   RunLocation where;
   /// As StartArguments::force_upgrade, and for the same reasons (journal/upgrades.md).
   bool force = false;
+  /// A snapshot in which this build has computed the run again, or empty to do that in this process.
+  Path replay;
 };
 
 struct DrainArguments {

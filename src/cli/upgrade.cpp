@@ -3,9 +3,12 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
+#include <sstream>
 
 #include "base/hash.hpp"
 #include "cli/operate.hpp"
+#include "data/gateway_source.hpp"
+#include "data/snapshot_source.hpp"
 #include "grid/reference.hpp"
 #include "http/record_json.hpp"
 #include "os/build.hpp"
@@ -61,14 +64,78 @@ std::unique_ptr<Kernel> model_with_the_runs_inputs(cluster::GatewayClient& gatew
   return scenario::model_with_inputs(scenario, "the run's input log", log.body);
 }
 
-}  // namespace
-
-void upgrade_if_same(const std::vector<net::HttpServer>& gateways, const cluster::PendingUpgrade& upgrade,
-                     const Scenario& scenario, const supervisor::Notify& notify, const std::stop_token& stop) {
+void require_clusters_build(const cluster::PendingUpgrade& upgrade) {
   if (upgrade.to != os::build_id()) {
     throw UserError(fmt::format("the cluster runs build {}, and this is build {}; check with the cluster's own program",
                                 upgrade.to, os::build_id()));
   }
+}
+
+[[noreturn]] void refuse_difference(const cluster::PendingUpgrade& upgrade, Tick tick) {
+  throw UserError(
+      fmt::format("this build computes tick {} differently from what the run published; begin a new run, or go "
+                  "back to build {}. "
+                  "To mix the two models in one run, use `up --force-upgrade` or `upgrade --force`",
+                  tick, upgrade.from));
+}
+
+void approve(cluster::GatewayClient& gateway, const cluster::PendingUpgrade& upgrade, const grid::TickSummary& summary,
+             const supervisor::Notify& notify) {
+  // A record does not show the contents of the messages in flight, so the leader compares those.
+  const std::string evidence = fmt::format("/v1/upgrade?build={}&ticks={}&fingerprint={:016x}", upgrade.to,
+                                           upgrade.through_tick + 1, protocol::fingerprint(summary));
+  const net::HttpAnswer verdict =
+      retry_while_unavailable(gateway, [&] { return gateway.post(evidence, kRequestTimeout); });
+  if (verdict.status == 409) throw UserError(json::value_to<std::string>(json::parse(verdict.body).at("detail")));
+  require_success(gateway, verdict);
+  notify("every tick is the same, so the run goes on with this build");
+}
+
+json::array inputs_through(const protocol::Excerpt& excerpt, Tick last) {
+  json::array inputs;
+  for (const protocol::Input& input : excerpt.inputs) {
+    if (input.tick <= last) inputs.push_back(json::array{input.tick, json::parse(input.json)});
+  }
+  return inputs;
+}
+
+/// Returns its last tick's summary. Throws unless this build alone has computed it, from the run's scenario and inputs.
+grid::TickSummary require_replay_of(data::RunSource& run, data::SnapshotSource& replay, Tick last) {
+  const auto require = [](bool holds, std::string_view otherwise) {
+    if (!holds) throw UserError(fmt::format("--replay: {}", otherwise));
+  };
+  replay.require_complete();
+  const protocol::Excerpt found = replay.excerpt(protocol::kAnyTick);
+  const auto is_own = [](const protocol::Build& build) { return build.id == os::build_id(); };
+  require(!found.origin && !found.builds.empty() && std::ranges::all_of(found.builds, is_own),
+          "this build must have computed it from tick 0");
+  require(found.checkpoint && found.checkpoint->tick == last,
+          fmt::format("it must end on tick {}; run it with --ticks {}", last, last + 1));
+  require(inputs_through(found, last) == inputs_through(run.excerpt(protocol::kAnyTick), last),
+          "it has other inputs than the run; give it the run's with --inputs");
+  return found.checkpoint.value().summary;
+}
+
+void upgrade_if_replay_is_same(const std::vector<net::HttpServer>& gateways, const cluster::PendingUpgrade& upgrade,
+                               data::SnapshotSource& replay, const supervisor::Notify& notify) {
+  require_clusters_build(upgrade);
+  data::GatewaySource run(gateways, replay.scenario());
+  const grid::TickSummary summary = require_replay_of(run, replay, upgrade.through_tick);
+  const std::vector<u64> published = read_published_results(gateways, upgrade.first_tick, upgrade.through_tick, {});
+  std::istringstream records(replay.records(upgrade.first_tick, upgrade.through_tick));
+  for (Tick tick = upgrade.first_tick; tick <= upgrade.through_tick; ++tick) {
+    if (std::string line; !std::getline(records, line) || hash_results(json::parse(line)) != published.at(tick))
+      refuse_difference(upgrade, tick);
+  }
+  cluster::GatewayClient gateway(gateways);
+  approve(gateway, upgrade, summary, notify);
+}
+
+}  // namespace
+
+void upgrade_if_same(const std::vector<net::HttpServer>& gateways, const cluster::PendingUpgrade& upgrade,
+                     const Scenario& scenario, const supervisor::Notify& notify, const std::stop_token& stop) {
+  require_clusters_build(upgrade);
   notify(fmt::format("the run was computed by build {}; this build computes its {} ticks again, to compare them",
                      upgrade.from, upgrade.through_tick + 1));
   const std::vector<u64> published = read_published_results(gateways, upgrade.first_tick, upgrade.through_tick, stop);
@@ -83,25 +150,14 @@ void upgrade_if_same(const std::vector<net::HttpServer>& gateways, const cluster
     os::require_unchanged_build();
     if (tick >= upgrade.first_tick &&
         hash_results(json::parse(http::summary_json(scenario.kernel->schema(), tick, summary))) != published.at(tick)) {
-      throw UserError(
-          fmt::format("this build computes tick {} differently from what the run published; begin a new run, or go "
-                      "back to build {}. "
-                      "To mix the two models in one run, use `up --force-upgrade` or `upgrade --force`",
-                      tick, upgrade.from));
+      refuse_difference(upgrade, tick);
     }
     if (const Instant now = std::chrono::steady_clock::now(); now >= next_progress) {
       next_progress = now + kProgressEvery;
       notify(fmt::format("the ticks are the same through {} of {}", tick, upgrade.through_tick));
     }
   }
-  // A record does not show the contents of the messages in flight, so the leader compares those.
-  const std::string evidence = fmt::format("/v1/upgrade?build={}&ticks={}&fingerprint={:016x}", upgrade.to,
-                                           upgrade.through_tick + 1, protocol::fingerprint(summary));
-  const net::HttpAnswer verdict =
-      retry_while_unavailable(gateway, [&] { return gateway.post(evidence, kRequestTimeout); });
-  if (verdict.status == 409) throw UserError(json::value_to<std::string>(json::parse(verdict.body).at("detail")));
-  require_success(gateway, verdict);
-  notify("every tick is the same, so the run goes on with this build");
+  approve(gateway, upgrade, summary, notify);
 }
 
 void force_upgrade(const std::vector<net::HttpServer>& gateways, const cluster::RunStatus& status,
@@ -119,7 +175,8 @@ void force_upgrade(const std::vector<net::HttpServer>& gateways, const cluster::
 
 int run(const UpgradeArguments& upgrade, scenario::Models models) {
   const RunLocation& where = upgrade.where;
-  if (!upgrade.force && !where.urls.empty()) throw UserError("the check needs the scenario; give --cluster or --dir");
+  if (!upgrade.force && upgrade.replay.empty() && !where.urls.empty())
+    throw UserError("the check needs the scenario; give --cluster or --dir");
   const std::vector<net::HttpServer> gateways = gateways_of(where);
   cluster::GatewayClient gateway(gateways);
   const std::optional<cluster::RunStatus> status = gateway.brief_status(kRequestTimeout);
@@ -133,6 +190,9 @@ int run(const UpgradeArguments& upgrade, scenario::Models models) {
     notify("the run is not waiting for an upgrade");
   } else if (upgrade.force) {
     force_upgrade(gateways, *status, notify);
+  } else if (!upgrade.replay.empty()) {
+    data::SnapshotSource replay(upgrade.replay, models);
+    upgrade_if_replay_is_same(gateways, *status->upgrade, replay, notify);
   } else {
     notify(status->reason);
     const Path folder = where.dir.empty() ? cluster::ClusterFile::load(where.cluster).folder : where.dir;

@@ -226,7 +226,11 @@ void add_upgrade(CommandLine& line) {
   auto [command, upgrade] =
       line.add<UpgradeArguments>(kOperate, "upgrade", "Let a new build go on with a run, if it reproduces every tick");
   add_location(command, upgrade.where);
-  command.add_flag("--force", upgrade.force, "Do not check. The run records that, and may then mix two models");
+  auto* force =
+      command.add_flag("--force", upgrade.force, "Do not check. The run records that, and may then mix two models");
+  add_path(command, "--replay", "DIR", upgrade.replay,
+           "Compare with this snapshot of a cluster that has computed the run again")
+      ->excludes(force);
 }
 
 void add_export(CommandLine& line) {
