@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/run_options.hpp"
+#include "protocol/log/log.hpp"
 #include "scenario/scenario_files.hpp"
 
 namespace tickgrid::cluster {

@@ -22,14 +22,8 @@ constexpr std::ptrdiff_t kMaxLargeValues = 2'000'000;
 /// What the log gets for a body.
 struct Parts {
   std::vector<std::string> inputs;
-  u64 body_hash = 0;  ///< as in protocol::Input
+  std::optional<u64> body_hash;  ///< as in protocol::Input
 };
-
-Task<std::optional<protocol::Input>> find_in_log(Services& services, const Request& request, const std::string& key) {
-  co_await catch_up(services, request);
-  const auto look = [key](const gateway::Gateway& gateway) { return gateway.input_with_key(key); };
-  co_return co_await services.gateway.inspect(look);
-}
 
 /// `logged` is the input that has the request's key. Another build may have condensed it, and under laxer rules.
 Task<Parts> condense(const Services& services, const Request& request, std::optional<protocol::Input> logged) {
@@ -55,6 +49,18 @@ Task<Parts> condense(const Services& services, const Request& request, std::opti
   co_return Parts{std::move(inputs), hash};
 }
 
+Task<Parts> parts_of(Services& services, const Request& request, const std::string& key) {
+  if (request.body.size() <= kMaxInputBytes) co_return Parts{std::vector<std::string>(1, minify(request.body))};
+  std::optional<protocol::Input> logged;
+  if (!key.empty()) {
+    co_await catch_up(services, request);
+    const auto look = [key](const gateway::Gateway& gateway) { return gateway.input_with_key(key); };
+    logged = co_await services.gateway.inspect(look);
+  }
+  co_return co_await asio::co_spawn(services.condenser, condense(services, request, std::move(logged)),
+                                    asio::use_awaitable);
+}
+
 }  // namespace
 
 u64 most_body_bytes(const Services& services, const Request& request) {
@@ -65,16 +71,8 @@ u64 most_body_bytes(const Services& services, const Request& request) {
 Task<Response> post_input(Services& services, const Request& request) {
   const std::string key(request.header("idempotency-key"));
   if (key.size() > kMaxKeyBytes) throw Problem(400, fmt::format("an Idempotency-Key may hold {} bytes", kMaxKeyBytes));
-  Parts parts;
+  Parts parts = co_await parts_of(services, request, key);
   std::vector<std::string>& inputs = parts.inputs;
-  if (request.body.size() <= kMaxInputBytes) {
-    inputs.push_back(minify(request.body));
-  } else {
-    std::optional<protocol::Input> logged;
-    if (!key.empty()) logged = co_await find_in_log(services, request, key);
-    parts = co_await asio::co_spawn(services.condenser, condense(services, request, std::move(logged)),
-                                    asio::use_awaitable);
-  }
   // Each is durable before the next is sent. Their keys follow from the client's, so a repetition adds only the rest.
   Tick tick = kNoTick;
   for (std::size_t n = 0; n < inputs.size(); ++n) {

@@ -8,6 +8,7 @@
 
 #include "grid/scenario.hpp"
 #include "protocol/gateway/options.hpp"
+#include "protocol/log/log.hpp"
 
 namespace tickgrid::host {
 class Host;

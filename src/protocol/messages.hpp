@@ -903,7 +903,7 @@ struct Command {
     std::string json;
     /// The inputs that will follow, if this is the first part of a larger one. It is refused if any of those would be.
     std::vector<std::string> sequel;
-    u64 body_hash = 0;  ///< as in Input
+    std::optional<u64> body_hash;  ///< as in Input
   };
   struct Repartition {};
   struct Drain {

@@ -53,8 +53,8 @@ struct Input {
   Tick tick = 0;
   std::string key;  ///< for idempotency
   std::string json;
-  /// If not 0, the hash of the larger body that a model has condensed to this. Another build may do that otherwise.
-  u64 body_hash = 0;
+  /// Of the larger body that a model has condensed to this. Another build may do that otherwise.
+  std::optional<u64> body_hash;
 };
 
 /// Asks one replica of each shard to store the state after `tick`. Tiles that move have been shipped by then, so the
