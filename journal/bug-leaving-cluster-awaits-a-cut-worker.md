@@ -4,4 +4,7 @@
 
 **Cause.** `Recovery::find_unsavable` does not know that a leaving cluster stays at rest. 1e806276 saved.
 
-**Open.** No fix has been tried, and no test shows it.
+**Fix.** The leader tells it when all workers are leaving, or the whole cluster is. The others then replay the cut worker's tiles, and save.
+The first test alone would miss a cluster that a worker joins as it leaves.
+
+**Test.** Transcript 395.

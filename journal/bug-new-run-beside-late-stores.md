@@ -12,5 +12,9 @@ To wait for all would let one dead machine in a thousand hold up a first start.
 
 **Cost.** A first start needs most of the lasting machines, where three did. To begin with fewer, name those in `lasting`.
 
-**What is left.** If most lasting machines and their copies of the cluster's folder are new, they hold the very bytes of a first start.
+**Beside its snapshots.** If most lasting machines and their copies of the cluster's folder were new, the run still began again, though the folder of `--snapshots` had the earlier one.
+That folder now gets a mark too, named after the cluster. A name in each snapshot would not do, since by default there is none until the run ends.
+Only a coordinator with no mark of its own looks there, as the folder may hang. The test is `test_new_machines_begin_no_run_beside_the_snapshots_of_their_cluster`.
+
+**What is left.** Without such a folder, those machines hold the very bytes of a first start.
 To wait for every machine would not close that, since all may be new. Only a word for each first start would. A store that comes later is left out and named, and keeps its data.

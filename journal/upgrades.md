@@ -58,6 +58,9 @@ A second run does the same with no change to the protocol, on the same machines 
 this build alone, from tick 0, with the run's scenario and inputs. The comparison, and the leader's check of the last fingerprint, are as before.
 It costs the time of that run, and disk for its checkpoints. `test_replayed_upgrades.py` shows it on a small run; no large one was tried.
 
+A forced upgrade cannot slip through this. A replay that was forced lists the other build, and so does a snapshot that the new build has replayed from the run itself,
+whose records would be the run's own. Both are refused.
+
 ## Limits
 
 - Ticks that a crashed leader published and had not yet logged cannot be compared.

@@ -91,7 +91,7 @@ void add_scenario(CLI::App& command, Path& scenario) {
 }
 
 void add_ticks(CLI::App& command, std::optional<Tick>& ticks) {
-  command.add_option("--ticks", ticks, "Stop early, after this many ticks")
+  command.add_option("--ticks", ticks, "Stop after this many ticks. Only a scenario-copy can be given more")
       ->type_name("N")
       ->transform(whole_number(1, std::numeric_limits<std::int32_t>::max()));
 }

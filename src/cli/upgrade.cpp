@@ -124,8 +124,10 @@ void upgrade_if_replay_is_same(const std::vector<net::HttpServer>& gateways, con
   const std::vector<u64> published = read_published_results(gateways, upgrade.first_tick, upgrade.through_tick, {});
   std::istringstream records(replay.records(upgrade.first_tick, upgrade.through_tick));
   for (Tick tick = upgrade.first_tick; tick <= upgrade.through_tick; ++tick) {
-    if (std::string line; !std::getline(records, line) || hash_results(json::parse(line)) != published.at(tick))
-      refuse_difference(upgrade, tick);
+    std::string line;
+    if (!std::getline(records, line))
+      throw UserError("--replay: it lacks the records of some ticks; name the replay's final snapshot");
+    if (hash_results(json::parse(line)) != published.at(tick)) refuse_difference(upgrade, tick);
   }
   cluster::GatewayClient gateway(gateways);
   approve(gateway, upgrade, summary, notify);

@@ -34,11 +34,15 @@ def test_only_a_true_replay_by_the_new_build_approves_an_upgrade(machines, up, t
 
     different, without_inputs = replay("other", other_model, **whole), replay("bare", same_model, ticks=whole["ticks"])
     same = replay("same", same_model, **whole)
+    # Every tick of this one is right, but the old build has computed the first.
+    up(scenario, 1, "mixed", tick_ms=0, **whole | {"ticks": 1}).finish()
+    mixed = replay("mixed", same_model, force_upgrade=True, **whole)
     restart_with(other_model)
     assert_verdict(other_model, different, 2, "computes tick 0 differently")
     assert_verdict(other_model, old, 2, "this build must have computed it")
     restart_with(same_model)
     assert_verdict(same_model, without_inputs, 2, "other inputs")
+    assert_verdict(same_model, mixed, 2, "this build must have computed it")
     assert_verdict(same_model, same, 0, "every tick is the same")
     records = cluster.stream(whole["ticks"] + 5)
     assert_published(records, golden.reference(scenario, "--ticks", len(records), "--inputs", whole["inputs"]))
