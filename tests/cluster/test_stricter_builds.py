@@ -46,7 +46,10 @@ def lax_copy(tmp_path):
 
 
 def test_its_snapshot_gives_an_ensemble(up, tmp_path, lax_copy):
-    overdue = {"tick": 15, "input": {"kind": "forecast", "text": f"hour,{','.join(CALM)}\n300,1,0,4,5,6,30,60\n"}}
+    overdue = {
+        "tick": 15,
+        "input": {"kind": "forecast", "text": f"hours_since_start,{','.join(CALM)}\n300,1,0,4,5,6,30,60\n"},
+    }
     inputs = write_inputs(tmp_path / "inputs.jsonl", [overdue])
     up(lax_copy, 1, tick_ms=0, ticks=10, inputs=inputs, snapshots=tmp_path / "shared").finish()
     ensemble = ["ensemble", "--from", tmp_path / "shared/final", "--members", 2, "--out"]
