@@ -47,9 +47,15 @@ constexpr std::size_t kPlainSize<Excerpt> = 6;
 template <>
 constexpr std::size_t kPlainSize<RunMetadata> = 29;
 
+/// The version that a value needs if it has those later members. It never changes, since entries are hashed as encoded.
+template <class T>
+constexpr u32 kLaterVersion = 11;
+template <>
+constexpr u32 kLaterVersion<Input> = 12;
+
 class Writer {
  public:
-  bool is_plain() const { return is_plain_; }
+  u32 version_needed() const { return version_needed_; }
   std::string take() { return std::move(text_); }
 
   template <class T>
@@ -75,7 +81,7 @@ class Writer {
     } else if constexpr (is_a<T, std::variant>) {
       put(mp_encode_array, 2);
       write(value.index());
-      is_plain_ &= value.index() < kPlainSize<T>;
+      if (value.index() >= kPlainSize<T>) need_later_version<T>();
       std::visit([this](const auto& alternative) { this->write(alternative); }, value);
     } else if constexpr (std::ranges::range<T>) {
       put(mp_encode_array, value.size());
@@ -86,6 +92,12 @@ class Writer {
   }
 
  private:
+  template <class T>
+  void need_later_version() {
+    static_assert(kLaterVersion<T> <= kStorageVersion);
+    version_needed_ = std::max(version_needed_, kLaterVersion<T>);
+  }
+
   template <class T>
   static std::string later_members(const T& value) {
     Writer writer;
@@ -99,9 +111,11 @@ class Writer {
   void write_struct(const T& value) {
     std::size_t members = boost::pfr::tuple_size_v<T>;
     if constexpr (kPlainSize<T> != SIZE_MAX) {
-      const bool has_defaults = later_members(value) == later_members(T{});
-      if (has_defaults) members = kPlainSize<T>;
-      is_plain_ &= has_defaults;
+      if (later_members(value) == later_members(T{})) {
+        members = kPlainSize<T>;
+      } else {
+        need_later_version<T>();
+      }
     }
     put(mp_encode_array, members);
     boost::pfr::for_each_field(value, [&](const auto& member, std::size_t index) {
@@ -115,7 +129,7 @@ class Writer {
   }
 
   std::string text_;
-  bool is_plain_ = true;
+  u32 version_needed_ = kPlainStorageVersion;
 };
 
 /// Treats its input as untrusted, and allocates memory only for elements that are really present.
@@ -309,7 +323,7 @@ std::string encode(const Stored& value) {
   writer.write(value);
   std::string bytes = writer.take();
   static_assert(kStorageVersion < 128, "a version takes one byte");
-  if (writer.is_plain()) bytes.front() = kPlainStorageVersion;
+  bytes.front() = char(writer.version_needed());
   return bytes;
 }
 

@@ -137,13 +137,17 @@ TEST(Codec, AnEntryOfVersion9KeepsItsHashWhereverItIsSent) {
   EXPECT_THROW(decode<Entry>(char(kOldestStorageVersion - 1) + stored.substr(1)), Violation);
 }
 
-TEST(Codec, OnlyAValueThatNeedsTheNewestVersionIsWrittenInIt) {
+TEST(Codec, AValueIsWrittenInTheLowestVersionThatHoldsIt) {
   // The version, and then: no origin, no planned inputs, no checkpoint.
   EXPECT_EQ(encode(Beginning{}), "\x0a\x92\x92\x90\x90\x90");
   const std::string paused = encode(Beginning{.is_paused = true});
-  EXPECT_EQ(paused.front(), char(kStorageVersion));
+  EXPECT_EQ(paused.front(), 11);
   EXPECT_TRUE(decode<Beginning>(paused).is_paused);
   EXPECT_FALSE(decode<Beginning>(encode(Beginning{})).is_paused);
+  EXPECT_EQ(encode(Input{}).front(), 10);
+  const std::string condensed = encode(Input{.body_hash = 5});
+  EXPECT_EQ(condensed.front(), 12);
+  EXPECT_EQ(decode<Input>(condensed).body_hash, 5);
 }
 
 TEST(Codec, RefusesAnotherVersionAndEveryTruncation) {
