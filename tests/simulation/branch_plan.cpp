@@ -48,8 +48,9 @@ void make_branch(Random& random, Plan& plan) {
   plan.copies_checkpoints = true;
 }
 
-void branch_from(Plan& plan, Tick tick) {
-  Beginning beginning{.checkpoint = take_snapshot(plan, {}, tick, kUsualChunkBytes)};
+void branch_from(Plan& plan, Tick tick, std::vector<Input> inputs) {
+  Beginning beginning{{.planned_inputs = plan_inputs(std::move(inputs))}};
+  beginning.checkpoint = take_snapshot(plan, beginning.founding.planned_inputs, tick, kUsualChunkBytes);
   beginning.founding.origin = {RunId{1}, tick};
   plan.run.beginning = std::make_shared<const Beginning>(std::move(beginning));
 }

@@ -5,6 +5,17 @@
 #include "world/describe.hpp"
 
 namespace tickgrid::sim {
+namespace {
+
+std::vector<Input> inputs_of_snapshot(const Plan& plan) {
+  std::vector<Input> inputs;
+  if (!plan.run.beginning) return inputs;
+  std::ranges::copy_if(plan.run.beginning->founding.planned_inputs, std::back_inserter(inputs),
+                       [&](const Input& input) { return input.tick < plan.first_tick(); });
+  return inputs;
+}
+
+}  // namespace
 
 Checker::Checker(World& world, Cluster& cluster, const Plan& plan)
     : ticks_may_be_late(plan.severity != Severity::calm || plan.run.period == 0ms),
@@ -75,7 +86,10 @@ void Checker::conclude() const {
              "the input that was planned for tick {} is not bound to it", planned.tick);
     }
   }
-  truth_.check(alarmed_ && forgot_->size() > inputs.size() ? *forgot_ : inputs);
+  if (!alarmed_) return truth_.check(inputs);
+  // A branch answers from its snapshot's tick, whose inputs hold whether or not any log still has them.
+  const std::vector<Input> inherited = inputs_of_snapshot(plan_);
+  truth_.check(*std::max({&inputs, &*forgot_, &inherited}, [](auto* a, auto* b) { return a->size() < b->size(); }));
 }
 
 void Checker::turn_back(LogChecker older, std::vector<LogPosition> witnessed) {
