@@ -157,8 +157,10 @@ const WorkerHeartbeat* FailureDetector::heartbeat_of(const Member& member) const
              : nullptr;
 }
 
+bool FailureDetector::has_listened_long_enough() const { return now_ - *began_ > kDeadAfter; }
+
 bool FailureDetector::is_dead(const Member& member) const {
-  return heartbeat_of(member) == nullptr && (workers_.contains(member.id) || now_ - *began_ > kDeadAfter);
+  return heartbeat_of(member) == nullptr && (workers_.contains(member.id) || has_listened_long_enough());
 }
 
 bool FailureDetector::was_heard_lately(const Member& member) const {

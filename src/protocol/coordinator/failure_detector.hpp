@@ -53,6 +53,8 @@ class FailureDetector {
 
   /// The last heartbeat of this very process, or null.
   const WorkerHeartbeat* heartbeat_of(const Member& member) const;
+  /// Whether it has listened for so long that a process which it does not hear is dead or cut off.
+  bool has_listened_long_enough() const;
   /// A worker that has never been heard gets one full timeout from this process's start.
   bool is_dead(const Member& member) const;
   /// Whether its last heartbeat is among the last few.

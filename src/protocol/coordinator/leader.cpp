@@ -282,7 +282,7 @@ bool Leader::may_compute(const Phase& phase) {
 
 void Leader::draft(Instant now, Entry& entry) {
   publisher_.record(entry, rebuilds_.last_tick_to_record());
-  was_cluster_leaving_ = is_cluster_leaving();
+  note_departure();
   save_if_all_workers_leave();
   try {
     if (!alarmed()) checkpoints_.save(now, entry);

@@ -138,8 +138,9 @@ class Leader {
   // leader_ending.cpp
   void save_if_all_workers_leave();
   /// Whether every worker is leaving, and so many stores that the run cannot go on. It then comes to rest, until
-  /// enough stores stay. A worker that joins changes nothing, since the other machines may have begun to exit.
+  /// enough stores stay, or one of its own workers turns out to. A worker that joins changes nothing.
   bool is_cluster_leaving() const;
+  void note_departure();
   /// The run takes no new input meanwhile.
   bool is_ending() const;
   /// Whether published ticks must stay unsaved, so that it is of no use to wait for them.
@@ -218,7 +219,14 @@ class Leader {
   u64 awaited_write_ = 0;
   /// What there was to save when the last worker began to leave.
   std::optional<Tick> parting_tick_;
-  bool was_cluster_leaving_ = false;
+  /// For as long as the cluster is leaving, from when nobody who stays can have been overlooked.
+  struct Departure {
+    /// The run's own, as opposed to those that have joined since.
+    std::set<WorkerId> workers;
+    /// Everybody has been let go, and may have begun to exit, so no worker can call it off.
+    bool is_final = false;
+  };
+  std::optional<Departure> departure_;
   /// The highest tick that may have been published under an earlier leader, in an earlier generation, or by an earlier
   /// process of a gateway. Nobody may remember that it was.
   Tick published_before_ = std::max(context_.must_reach(), context_.metadata().highest_recorded);

@@ -13,6 +13,23 @@ bool do_all_workers_machines_leave(const FailureDetector& detector) {
          (detector.all_workers_are_leaving() && std::ranges::any_of(detector.stores(), kLeaves));
 }
 
+/// Those of the newest roster, and the spares.
+Roster logged_workers(const LeaderContext& context) {
+  Roster workers = context.schedule().spares();
+  if (context.begun()) std::ranges::copy(*context.schedule().newest().roster, std::back_inserter(workers));
+  return workers;
+}
+
+/// A coordinator that has just started, or was cut off, may so far have heard only those that leave.
+bool knows_who_stays(const LeaderContext& context) {
+  const FailureDetector& detector = context.detector;
+  if (detector.has_listened_long_enough()) return true;
+  const auto is_worker_heard = [&](const Member& worker) { return detector.workers().contains(worker.id); };
+  const auto is_store_heard = [&](const StoreLocation& store) { return detector.stores().contains(store.id); };
+  return std::ranges::all_of(logged_workers(context), is_worker_heard) &&
+         std::ranges::all_of(context.metadata().stores, is_store_heard);
+}
+
 }  // namespace
 
 void Leader::save_if_all_workers_leave() {
@@ -22,8 +39,21 @@ void Leader::save_if_all_workers_leave() {
 }
 
 bool Leader::is_cluster_leaving() const {
-  return (was_cluster_leaving_ || do_all_workers_machines_leave(context_.detector)) &&
+  const auto stays = [&](const auto& worker) { return !kLeaves(worker) && departure_->workers.contains(worker.first); };
+  const bool still_departs =
+      departure_ && (departure_->is_final || std::ranges::none_of(context_.detector.workers(), stays));
+  return (still_departs || do_all_workers_machines_leave(context_.detector)) &&
          !do_enough_stores_stay(context_.metadata(), context_.detector);
+}
+
+void Leader::note_departure() {
+  if (!is_cluster_leaving()) return departure_.reset();
+  if (!departure_) {
+    if (!knows_who_stays(context_)) return;
+    departure_.emplace();
+    for (const Member& worker : logged_workers(context_)) departure_->workers.insert(worker.id);
+  }
+  departure_->is_final |= leavers() == Ending::Leavers::everybody;
 }
 
 bool Leader::is_ending() const {
@@ -63,7 +93,7 @@ bool Leader::may_cluster_leave() const {
 
 Ending::Leavers Leader::leavers() const {
   using enum Ending::Leavers;
-  if (is_cluster_leaving()) return may_cluster_leave() ? everybody : all;
+  if (is_cluster_leaving()) return (departure_ || knows_who_stays(context_)) && may_cluster_leave() ? everybody : all;
   if (!context_.detector.all_workers_are_leaving())
     return std::ranges::any_of(context_.detector.workers(), kLeaves) ? some : none;
   const bool is_saved = parting_tick_ && context_.metadata().witnessed.saved_tick >= *parting_tick_;
