@@ -46,6 +46,22 @@ TEST(KnownIssue, APathThatCarriesProbesButNoChunksStopsTheSavingNoLongerThanACut
   EXPECT_LT(pause_in_saving_ms(true), pause_in_saving_ms(false) + 3000);
 }
 
+/// With so many stores, no other writer's part shows that its own work.
+TEST(StuckWriter, ThatLosesOnlyChunksBehindASlowLinkIsEvictedThoughNobodySharesItsStores) {
+  Plan plan = steady_plan(4, 10);
+  plan.stores = 15;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  run.cap(2, 160'000);
+  ASSERT_TRUE(run.world().timeline.run_until(run.now() + 60s, [&] { return run.named.contains("node2"); }));
+  run.cap(2, 1e8);
+  run.world().network.should_drop = [](const Endpoint& from, const Send& send) {
+    return from.address.starts_with("worker2") && std::holds_alternative<ChunkPart>(send.message);
+  };
+  EXPECT_TRUE(run.saves_soon());
+  EXPECT_THAT(run.evicted, testing::ElementsAre("node2"));
+}
+
 TEST(StuckWriter, IsNotExcusedByALinkThatWasSlow) {
   Plan plan = steady_plan(6, 40);
   plan.stores = 3;

@@ -111,7 +111,11 @@ void Checkpoints::add(PartStored part) {
 }
 
 void Checkpoints::handle(Instant now, const ChunkAck& ack) {
-  if (current_ && current_->probe) current_->probe->handle(now, ack);
+  if (!current_) return;
+  if (current_->probe) current_->probe->handle(now, ack);
+  if (!current_->proof) return;
+  current_->proof->handle(now, ack);
+  if (current_->proof->was_taken_by(ack.store)) current_->proven_stores.insert(ack.store);
 }
 
 void Checkpoints::hear(const WorkerHeartbeat& heartbeat) const {
@@ -167,6 +171,7 @@ void Checkpoints::save(Instant now, Entry& entry) {
   }
   note_progress(now);
   note_trouble(now);
+  examine_slow_writers(now);
   probe_stores(now);
   if (current_->summary && current_->parts.size() == current_->order.writers.size() &&
       !is_any_void(context_, counted())) {
@@ -261,9 +266,12 @@ bool Checkpoints::stores_are_proven(Instant now, const Member& writer) const {
   const auto was_troubled = [&](const StoreLocation& store) {
     return troubled_at_.contains(store.id) && now < troubled_at_.at(store.id) + kAfterStoresRecover;
   };
-  const auto is_proven = [&](const StoreLocation& store) { return current_->proven_stores.contains(store.id); };
-  return std::ranges::none_of(stores, was_troubled) &&
-         std::cmp_greater_equal(std::ranges::count_if(stores, is_proven), kQuorum);
+  return std::ranges::none_of(stores, was_troubled) && is_proven(stores);
+}
+
+bool Checkpoints::is_proven(const Copyset& stores) const {
+  const auto has_worked = [&](const StoreLocation& store) { return current_->proven_stores.contains(store.id); };
+  return std::cmp_greater_equal(std::ranges::count_if(stores, has_worked), kQuorum);
 }
 
 Roster Checkpoints::stuck_writers(Instant now) const {
@@ -281,23 +289,37 @@ Roster Checkpoints::stuck_writers(Instant now) const {
   return stuck;
 }
 
-void Checkpoints::probe_stores(Instant now) {
+void Checkpoints::examine_slow_writers(Instant now) {
   current_->cut_off.clear();
+  std::vector<Copyset> unproven;
   for (const WorkerId writer : current_->order.writers) {
     const WorkerHeartbeat* heartbeat = awaits(writer) ? heartbeat_of(writer) : nullptr;
-    if (heartbeat != nullptr && heartbeat->stuck_order == current_->order.id &&
-        quarantine_.doubts_link_of(heartbeat->member.machine) &&
-        quarantine_.paths().to_stores(now, heartbeat->member, context_.detector) == PathTests::Reach::none)
+    if (heartbeat == nullptr || heartbeat->stuck_order != current_->order.id ||
+        !quarantine_.doubts_link_of(heartbeat->member.machine))
+      continue;
+    if (quarantine_.paths().to_stores(now, heartbeat->member, context_.detector) == PathTests::Reach::none)
       current_->cut_off.insert(writer);
+    const Copyset& stores = current_->order.copyset_of(heartbeat->member);
+    if (!is_proven(stores) && std::ranges::count(unproven, stores) == 0) unproven.push_back(stores);
   }
+  // Writers that got stuck later may have other stores.
+  if (current_->proof && current_->proof->is_over(now)) current_->proof.reset();
+  keep_probing(now, current_->proof, std::move(unproven));
+}
+
+void Checkpoints::probe_stores(Instant now) {
   std::vector<Copyset> silent;
   for (const Member& writer : stuck_writers(now)) {
     const Copyset& stores = current_->order.copyset_of(writer);
     if (std::ranges::count(silent, stores) == 0) silent.push_back(stores);
   }
-  if (silent.empty()) return current_->probe.reset();
-  if (!current_->probe) current_->probe.emplace(now, current_->order.id, current_->probes++, std::move(silent));
-  current_->probe->send(now, context_.effects);
+  keep_probing(now, current_->probe, std::move(silent));
+}
+
+void Checkpoints::keep_probing(Instant now, std::optional<StoreProbe>& probe, std::vector<Copyset> copysets) {
+  if (copysets.empty()) return probe.reset();
+  if (!probe) probe.emplace(now, current_->order.id, current_->probes++, std::move(copysets));
+  probe->send(now, context_.effects);
 }
 
 std::vector<Copyset> Checkpoints::working_copysets() const {

@@ -64,7 +64,7 @@ class Checkpoints {
     std::optional<grid::TickSummary> summary;
     Epoch epoch{};
     std::map<WorkerId, PartStored> parts;
-    /// Those that the parts name.
+    /// Those that the parts name, or that have taken the `proof`.
     std::set<StoreId> proven_stores;
     /// Once it is being written: the manifest, without the chunks that earlier entries have.
     std::optional<Manifest> unwritten;
@@ -78,6 +78,8 @@ class Checkpoints {
     bool is_trial = false;
     /// For as long as writers are stuck.
     std::optional<StoreProbe> probe;
+    /// For the stores of stuck writers whose links are known to be slow, if no other writer's part proves them.
+    std::optional<StoreProbe> proof;
     /// Stuck writers whose links are known to be slow, but that have been seen to reach no store at all.
     std::set<WorkerId> cut_off;
     u32 probes = 0;
@@ -110,6 +112,11 @@ class Checkpoints {
   /// The writers that get no answer from their stores, once no other is awaited.
   Roster stuck_writers(Instant now) const;
   void probe_stores(Instant now);
+  /// A slow link may take longer over one part than any probe waits, so these writers are judged by other evidence.
+  void examine_slow_writers(Instant now);
+  /// Keeps a probe going for as long as there are `copysets`.
+  void keep_probing(Instant now, std::optional<StoreProbe>& probe, std::vector<Copyset> copysets);
+  bool is_proven(const Copyset& stores) const;
   bool keeps_up(const Copyset& stores) const;
   bool stores_keep_up() const;
   void note_trouble(Instant now);

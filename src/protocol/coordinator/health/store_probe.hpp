@@ -17,6 +17,7 @@ class StoreProbe {
   void send(Instant now, Effects& effects);
   void handle(Instant now, const ChunkAck& ack);
 
+  bool was_taken_by(StoreId store) const { return synced_at_.contains(store); }
   /// Whether a quorum of these stores took the chunk so long ago that a worker with sound links has been answered too.
   bool clears(Instant now, const Copyset& stores) const;
   /// Whether it has cleared all its copysets, or has waited long enough for that.
