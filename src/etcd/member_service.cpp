@@ -272,6 +272,14 @@ class EtcdService final : public supervisor::Service {
     // The disk may be full, and the next look tries again.
   }
 
+  /// The lender may be gone by the time that they are needed.
+  void keep_lent_terms(const MemberStatus& own) try {
+    const std::lock_guard guard(log_mutex_);
+    adopt_earlier_terms(options_.folder, own.term_starts, log_.value());
+  } catch (const std::exception&) {
+    // The disk may be full, and the next look tries again.
+  }
+
   void note_run() try {
     const auto stored = EtcdAdmin(every_member(), kWritePatience).head(options_.own_index);
     const std::optional<protocol::Head> head = stored ? protocol::decode_head(*stored) : std::nullopt;
@@ -293,6 +301,7 @@ class EtcdService final : public supervisor::Service {
     if (!answers_.valid() || answers_.wait_for(0s) != std::future_status::ready) return;
     const AllStatuses all = answers_.get();
     machine_->hear_while_serving(all);
+    keep_lent_terms(all[options_.own_index].value());
     for (std::size_t index = 0; index < all.size(); ++index) {
       sightings_->at(index) = all[index] ? all[index]->process : 0;
       if (index != options_.own_index && all[index] && all[index]->served)
@@ -348,6 +357,7 @@ class EtcdService final : public supervisor::Service {
     // Last, since its log may grow while the others are asked, and they may have heard of that.
     all[options_.own_index] = own_status();
     disregard_foreign_logs(all);
+    lend_earlier_terms(all);
     return all;
   }
 
@@ -701,6 +711,7 @@ bool may_log_be_replaced(const EtcdServiceOptions& member) try {
   std::vector<std::optional<MemberStatus>> all;
   for (const EtcdMemberConfig& config : member.members)
     all.push_back(all.size() == member.own_index ? own : status_of(config, member.credentials));
+  lend_earlier_terms(all);
   return is_held_by_majority(all, member.own_index);
 } catch (const std::exception&) {
   return false;  // The leader will ask again.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <sstream>
 
+#include "etcd/term_history.hpp"
+
 namespace tickgrid::etcd {
 namespace {
 
@@ -16,6 +18,20 @@ bool is_voter(const std::optional<MemberStatus>& member) {
 }
 
 bool may_hold(RaftPosition end, RaftPosition entry) { return end.term >= entry.term && end.index >= entry.index; }
+
+bool have_forked(const MemberStatus& one, const MemberStatus& other) {
+  return has_lost(one, other) && has_lost(other, one);
+}
+
+/// Whether both have committed the oldest entry of the member's log, and the lender's log goes back further.
+bool may_lend_terms(const MemberStatus& lender, const MemberStatus& member) {
+  if (member.term_starts.empty() || (member.run != 0 && member.run != lender.run)) return false;
+  const TermStart& oldest = member.term_starts.front();
+  const auto next = std::ranges::upper_bound(lender.term_starts, oldest.index, {}, &TermStart::index);
+  return next != lender.term_starts.begin() && std::prev(next)->term == oldest.term &&
+         lender.term_starts.front().index < oldest.index &&
+         std::min(lender.committed.index, member.committed.index) >= oldest.index && !have_forked(lender, member);
+}
 
 bool may_vote(MemberStatuses all, std::size_t index) { return is_voter(all[index]) && !is_left_out(all, index); }
 
@@ -242,11 +258,24 @@ bool has_lost(const MemberStatus& leader, const MemberStatus& member) {
   return leaders_term != committed.term || !may_hold(leader.position, committed);
 }
 
+void lend_earlier_terms(std::span<std::optional<MemberStatus>> all) {
+  for (std::optional<MemberStatus>& member : all) {
+    if (!member) continue;
+    std::vector<const MemberStatus*> lenders;
+    for (const std::optional<MemberStatus>& other : all) {
+      if (other && may_lend_terms(*other, *member)) lenders.push_back(&*other);
+    }
+    if (lenders.empty()) continue;
+    const MemberStatus& best =
+        *std::ranges::min(lenders, {}, [](const MemberStatus* one) { return one->term_starts.front().index; });
+    if (std::ranges::none_of(lenders, [&](const MemberStatus* one) { return have_forked(*one, best); }))
+      member->term_starts = with_earlier_terms(member->term_starts, best.term_starts);
+  }
+}
+
 bool is_forked(MemberStatuses all, std::size_t index) {
   if (!is_voter(all[index])) return false;
-  const auto differs = [&](const auto& member) {
-    return is_voter(member) && has_lost(*member, *all[index]) && has_lost(*all[index], *member);
-  };
+  const auto differs = [&](const auto& member) { return is_voter(member) && have_forked(*member, *all[index]); };
   const auto agrees = [&](const auto& member) { return is_voter(member) && !differs(member); };
   const auto is_most = [&](const auto& holds) {
     return std::size_t(std::ranges::count_if(all, holds)) > all.size() / 2;

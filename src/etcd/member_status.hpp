@@ -101,6 +101,9 @@ bool are_most_stores_empty(MemberStatuses all, std::size_t stores);
 
 /// Whether Raft's leader lacks an entry that the member knows to be committed, which means that etcd has gone back.
 bool has_lost(const MemberStatus& leader, const MemberStatus& member);
+/// Gives each member the terms from before its log's oldest entry, from the others that have committed that entry. It
+/// gets none if those have forked from each other, since a fork can give two terms one number.
+void lend_earlier_terms(std::span<std::optional<MemberStatus>> all);
 /// Whether this member and another each lack an entry that the other knows to be committed, and no majority is on this
 /// one's side. Raft would replace its log, which may be the only one with what was acknowledged.
 bool is_forked(MemberStatuses all, std::size_t index);

@@ -29,8 +29,24 @@ std::optional<std::vector<TermStart>> parse_term_starts(const std::string& text)
 
 }  // namespace
 
+std::vector<TermStart> with_earlier_terms(std::span<const TermStart> starts, std::span<const TermStart> earlier) {
+  if (starts.empty()) return {};
+  const auto shared = std::ranges::find(earlier, starts.front().term, &TermStart::term);
+  if (shared == earlier.end() || shared->index > starts.front().index) return {starts.begin(), starts.end()};
+  std::vector<TermStart> all(earlier.begin(), shared + 1);
+  all.insert(all.end(), starts.begin() + 1, starts.end());
+  return all;
+}
+
 void keep_term_starts(const Path& data_dir, const WalSummary& log) {
   if (wal_files(data_dir).size() > 1) os::update_file(history_in(data_dir / "member"), text_of(log.term_starts));
+}
+
+void adopt_earlier_terms(const Path& data_dir, std::span<const TermStart> earlier, WalSummary& log) {
+  std::vector<TermStart> all = with_earlier_terms(log.term_starts, earlier);
+  if (all.empty() || all.front().index == log.term_starts.front().index) return;
+  os::update_file(history_in(data_dir / "member"), text_of(all));
+  log.term_starts = std::move(all);
 }
 
 std::optional<Path> find_damaged_term_starts(const Path& member) {
@@ -39,15 +55,8 @@ std::optional<Path> find_damaged_term_starts(const Path& member) {
 }
 
 void recall_term_starts(const Path& member, WalSummary& log) {
-  auto kept = parse_term_starts(os::read_file(history_in(member)).value_or("")).value_or(std::vector<TermStart>());
-  if (log.term_starts.empty()) return;
-
-  const TermStart oldest = log.term_starts.front();
-  const auto shared = std::ranges::find(kept, oldest.term, &TermStart::term);
-  if (shared == kept.end() || shared->index > oldest.index) return;
-  kept.erase(shared + 1, kept.end());
-  kept.insert(kept.end(), log.term_starts.begin() + 1, log.term_starts.end());
-  log.term_starts = std::move(kept);
+  if (const auto kept = parse_term_starts(os::read_file(history_in(member)).value_or("")))
+    log.term_starts = with_earlier_terms(log.term_starts, *kept);
 }
 
 }  // namespace tickgrid::etcd

@@ -299,3 +299,10 @@ def test_a_member_that_is_far_behind_is_given_the_leaders_database(machines, tmp
     freeze(member_on(cluster, RESTORED)["pid"])
     cluster.start(LAGGING)
     eventually("it to serve", MemberClient(cluster, LAGGING).write)
+
+    def earliest_term():
+        history = cluster.data(LAGGING) / "etcd/member/term-starts"
+        return history.exists() and history.read_text().split()[:2]
+
+    # They are not in the database, and without them it could not show a fork from before.
+    eventually("it to keep the terms since the founding", lambda: earliest_term() == ["1", "1"])

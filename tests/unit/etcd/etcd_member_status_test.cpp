@@ -232,6 +232,42 @@ TEST(EtcdMemberStatus, ALogIsReplacedOnlyIfAMajorityIsSeenToHoldIt) {
     EXPECT_FALSE(is_held_by_majority(Members{own, std::nullopt, third}, 0));
 }
 
+/// It has been sent the database of a leader of term 3, as of entry 700.
+MemberStatus from_database() { return {.position = {3, 800}, .committed = {3, 800}, .term_starts = {{3, 700}}}; }
+
+Members with_lent_terms(Members all) {
+  lend_earlier_terms(all);
+  return all;
+}
+
+TEST(EtcdMemberStatus, AMemberThatWasSentADatabaseHidesNoFork) {
+  const MemberStatus newest = on_branch(1, 50);
+  ASSERT_TRUE(is_held_by_majority(Members{newest, on_branch(2, 900), from_database()}, 0));
+  const Members forked = with_lent_terms({newest, on_branch(2, 900), from_database()});
+  EXPECT_FALSE(is_held_by_majority(forked, 0));
+  for (std::size_t seat = 0; seat < 3; ++seat) EXPECT_EQ(is_forked(forked, seat), seat == 0);
+  EXPECT_TRUE(is_held_by_majority(with_lent_terms({newest, on_branch(1, 900), from_database()}), 0));
+}
+
+TEST(EtcdMemberStatus, TermsAreLentOnlyByLogsThatShareTheOldestEntryAndAgree) {
+  const auto is_lent_terms = [](std::optional<MemberStatus> one, std::optional<MemberStatus> other = {}) {
+    MemberStatus member = from_database();
+    member.run = 7;
+    if (one && one->run == 0) one->run = 7;
+    if (other) other->run = 7;
+    return with_lent_terms({member, one, other})[0]->term_starts != member.term_starts;
+  };
+  EXPECT_TRUE(is_lent_terms(on_branch(1, 750)));
+  EXPECT_TRUE(is_lent_terms(on_branch(1, 900), on_branch(1, 750)));
+  EXPECT_FALSE(is_lent_terms(on_branch(1, 699)));
+  EXPECT_FALSE(is_lent_terms(on_branch(1, 900), on_branch(2, 900)));
+  EXPECT_FALSE(
+      is_lent_terms(MemberStatus{.position = {4, 900}, .committed = {4, 900}, .term_starts = {{3, 9}, {4, 650}}}));
+  MemberStatus foreign = on_branch(1, 900);
+  foreign.run = 8;
+  EXPECT_FALSE(is_lent_terms(foreign));
+}
+
 TEST(EtcdMemberStatus, ALogThatHasForkedFromAnotherNeedsAMajorityOnItsSide) {
   EXPECT_FALSE(is_forked(Members{on_branch(1, 50), on_branch(1, 20), std::nullopt}, 0));
   Members all{on_branch(1, 50), on_branch(2, 900), on_branch(2, 800)};

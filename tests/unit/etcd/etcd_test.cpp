@@ -552,13 +552,24 @@ TEST_F(EtcdForkedWal, ADamagedHistoryAccusesNobody) {
   }
 }
 
-using KnownIssue = EtcdForkedWal;
-
-/// A member that joined later has no history.
-TEST_F(KnownIssue, ALogShowsAForkFromBeforeItsMemberJoined) {
+/// A member that joined later has no history but what another lends it.
+TEST_F(EtcdForkedWal, ShowsAForkFromBeforeItsMemberJoined) {
   fork_and_purge();
+  const auto status_of = [](const WalSummary& log) {
+    return MemberStatus{.position = log.position, .committed = log.position, .term_starts = log.term_starts};
+  };
+  const EtcdDisk disk(folder_.path());
+  const MemberStatus lender = status_of(disk.read_log());
   std::filesystem::remove(history());
+  ASSERT_FALSE(is_seen_to_lack(rival()));
+
+  WalSummary log = disk.read_log();
+  std::vector<std::optional<MemberStatus>> all{lender, status_of(log)};
+  lend_earlier_terms(all);
+  adopt_earlier_terms(folder_.path(), all[1]->term_starts, log);
+  EXPECT_EQ(log.term_starts.size(), lender.term_starts.size());
   EXPECT_TRUE(is_seen_to_lack(rival())) << "the fork is not seen";
+  EXPECT_FALSE(is_seen_to_lack(whole_));
 }
 
 }  // namespace
