@@ -44,9 +44,13 @@ could still commit entries that it lacked.
 Once a log has a second file, its supervisor now keeps the starts of the terms in `member/term-starts`, with a hash, and reads them with the log.
 `EtcdForkedWal.ShowsTheForkOnceItsOldFilesAreGone` tests the file. No test takes a real cluster through such a fork.
 
+**A seventh way.** A member that joined after the fork, or was sent its leader's database since, knew no earlier terms. It passed for one that holds any older entry, and made a majority with the newest member.
+Whenever statuses are compared, such a member is now lent the terms of another that has committed its oldest entry, in the same term. It writes them to `term-starts`, since the lender may be replaced next.
+We had feared that a wrong history would keep an honest member out, because a fork can give two terms one number. So nothing is lent while the possible lenders have forked from each other.
+We did not count a member without a history as one that lacks the entry: in a cluster whose members had all been replaced before, none that fell behind could ever catch up.
+The tests are `EtcdMemberStatus.AMemberThatWasSentADatabaseHidesNoFork`, `EtcdForkedWal.ShowsAForkFromBeforeItsMemberJoined` and `test_a_member_that_is_far_behind_is_given_the_leaders_database`.
+
 **What is left.** The run then halts, but [the stores keep its inputs and its saved tick](essentials.md).
 
 - An etcd of your own has no supervisor of ours, so no fix is possible there.
-- A member that joined after the fork, or was sent its leader's database since, knows no earlier terms. If such members make a majority with the newest one, its log can still be replaced.
-  It could borrow the terms from the others' statuses. We did not try that, since a fork can give two terms one number, and a wrong history would keep an honest member out.
-  `tests/known_issues/test_forgotten_fork.py` shows that such a log hides a fork.
+- A member learns the earlier terms about a second after it begins to serve. If every `node` that knows them is lost before, nobody has them.

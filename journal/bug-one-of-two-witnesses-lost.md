@@ -15,3 +15,11 @@ A and B hold just what they would after B's absence and a restart of A. They mus
 Only the word that B will not return rules that out. To keep C listed while it is drained only moves the wait, to every restart without C.
 
 **Failed attempt.** At first the new store was heard at once. In the 2.5 s before the lost one was missed, it could then be listed without a word.
+
+**Three other ways, none of which is a gain.** The drained machine's disk cannot help, since it is absent when A and B decide.
+
+| way | why not |
+| --- | --- |
+| B notes a clean exit, and A may take C back only if it saw none | A and B could then no longer resume after both had crashed, nor after a restart of A while B was cut off. |
+| A and C run ticks, but acknowledge nothing | The old A and B could later bind an input to a tick that was published. |
+| C stays listed | Every restart without it would need the word. |
