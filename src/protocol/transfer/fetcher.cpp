@@ -82,7 +82,8 @@ void Fetcher::handle(Instant now, const ChunkPart& part) {
     sources_.at(*wanted.source).window.arrived(now, part.name, end);
     sources_.at(*wanted.source).has_answered = true;
     wanted.ask_again_at = kNever;
-    if (part.bytes.size() >= urgent_part_bytes_) size_urgent_parts(now - wanted.due + timeout(wanted.silences));
+    if (part.bytes.size() >= urgent_part_bytes_) size_urgent_parts(now - wanted.waiting_since);
+    if (end > have) wanted.waiting_since = now;
     wanted.due = now + timeout(wanted.silences);
   }
   if (end < wanted.ref.size) return;
@@ -229,6 +230,7 @@ void Fetcher::choose_source(Instant now, Wanted& wanted) {
   wanted.source = std::ranges::min(wanted.untried, {}, rank);
   wanted.untried.erase(*wanted.source);
   wanted.asked_at = now;
+  wanted.waiting_since = std::min(wanted.waiting_since, now);
   wanted.asked_from = wanted.bytes.size();
   const bool may_be_stale = expects_stale_links_ && !sources_.at(*wanted.source).has_answered;
   wanted.ask_again_at = may_be_stale ? now + kAskAgainAfter : kNever;

@@ -58,6 +58,9 @@ class Fetcher {
     /// No new byte has come since the last silence. What was asked for before may still be on its way.
     bool is_starved = false;
 
+    /// When its last new byte came, or it was first asked for. Neither another store nor a later `due` ends that wait.
+    Instant waiting_since = kNever;
+
     /// The store that is being asked, and when to give up on it. With none, when to begin the next round.
     std::optional<StoreId> source;
     Instant due = Instant::min();

@@ -216,9 +216,13 @@ TEST(FarTooSlowLink, ThatTheGridNeedsCarriesALoadToItsEnd) {
   ASSERT_TRUE(run.saves_soon());
   const int loads = run.events["loaded"];
   u64 sent_bytes = 0;
+  u64 needed_bytes = 0;
+  std::set<ChunkName> chunks;
   run.watch_sends([&](const Process&, const Send& send) {
     const auto* part = std::get_if<ChunkPart>(&send.message);
-    if (part != nullptr && send.to.starts_with("worker2")) sent_bytes += part->bytes.size();
+    if (part == nullptr || !send.to.starts_with("worker2")) return;
+    sent_bytes += part->bytes.size();
+    if (chunks.insert(part->name).second) needed_bytes += part->size;
   });
   Post& lost = run.cluster().worker(WorkerId{1});
   lost.retired = true;
@@ -227,6 +231,7 @@ TEST(FarTooSlowLink, ThatTheGridNeedsCarriesALoadToItsEnd) {
   // A run that rebuilds first loads for its crew, and then again for the rollback.
   const u64 loadings = run.plan().run.recovery == RecoveryMode::rebuild ? 2 : 1;
   EXPECT_LT(sent_bytes, loadings * run.checker().state().metadata().saved->bytes()) << "it loads a third of that";
+  EXPECT_LT(sent_bytes, loadings * needed_bytes * 3 / 2) << "most bytes come twice";
 }
 
 TEST(FarTooSlowLink, IsDroppedIfItHoldsUpALoad) {
