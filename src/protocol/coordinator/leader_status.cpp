@@ -109,6 +109,7 @@ Status Leader::status(Instant now) const {
                 .at_rest = rests(run_phase) && !owes_answer_to_stop(),
                 .last_tick = context_.last_tick(),
                 .ticks_needed = context_.ends_too_soon() ? context_.must_reach() + 1 : 0,
+                .must_reach = context_.must_reach(),
                 .period = context_.options.period,
                 .damaged_etcd_members = context_.etcd.damaged_members(),
                 .missing_etcd_members = context_.etcd.missing_members(),
@@ -351,7 +352,8 @@ Leader::Diagnosis Leader::diagnose(Instant now, InGeneration generation) const {
   HaltReason health = describe_health();
   if (checkpoints_.is_far_behind(now))
     health = joined(health, {Kind::waiting_for_stores, "saving is far behind the ticks"});
-  return {running, stall_or(publisher_.tick() < schedule.generation_first_tick() ? beginning : health)};
+  const bool is_loaded = now < publisher_.rests_until() && !is_loading(context_);
+  return {running, stall_or(publisher_.tick() < schedule.generation_first_tick() && !is_loaded ? beginning : health)};
 }
 
 }  // namespace tickgrid::protocol

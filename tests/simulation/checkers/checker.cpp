@@ -2,9 +2,21 @@
 
 #include "checkers/promise.hpp"
 #include "protocol/coordinator/durability/failure_domains.hpp"
+#include "protocol/tick_clock.hpp"
 #include "world/describe.hpp"
 
 namespace tickgrid::sim {
+namespace {
+
+std::vector<Input> inputs_of_snapshot(const Plan& plan) {
+  std::vector<Input> inputs;
+  if (!plan.run.beginning) return inputs;
+  std::ranges::copy_if(plan.run.beginning->founding.planned_inputs, std::back_inserter(inputs),
+                       [&](const Input& input) { return input.tick < plan.first_tick(); });
+  return inputs;
+}
+
+}  // namespace
 
 Checker::Checker(World& world, Cluster& cluster, const Plan& plan)
     : ticks_may_be_late(plan.severity != Severity::calm || plan.run.period == 0ms),
@@ -75,7 +87,10 @@ void Checker::conclude() const {
              "the input that was planned for tick {} is not bound to it", planned.tick);
     }
   }
-  truth_.check(alarmed_ && forgot_->size() > inputs.size() ? *forgot_ : inputs);
+  if (!alarmed_) return truth_.check(inputs);
+  // A branch answers from its snapshot's tick, whose inputs hold whether or not any log still has them.
+  const std::vector<Input> inherited = inputs_of_snapshot(plan_);
+  truth_.check(*std::max({&inputs, &*forgot_, &inherited}, [](auto* a, auto* b) { return a->size() < b->size(); }));
 }
 
 void Checker::turn_back(LogChecker older, std::vector<LogPosition> witnessed) {
@@ -117,9 +132,9 @@ void Checker::see_status(Instant now, const LogUpdate& update) {
   for (const SlowMachine& slow : status.slow_machines) see_quarantine(slow);
   auto& [tick, since] = standing_.try_emplace(update.term, status.tick, now).first->second;
   if (std::exchange(tick, status.tick) != status.tick) since = now;
-  demand(!status.reason.text.empty() || status.phase == RunPhase::finished || now - since < kLongestUnexplained,
-         "explained", "the run has stood on tick {} for {:.0f} ms, and its status gives no reason", tick,
-         in_ms(now - since));
+  const Duration stood = now - since - rest_in(plan_.run.period);
+  demand(!status.reason.text.empty() || status.phase == RunPhase::finished || stood < kLongestUnexplained, "explained",
+         "the run has stood on tick {} for {:.0f} ms, and its status gives no reason", tick, in_ms(now - since));
 }
 
 void Checker::see_quarantine(const SlowMachine& slow) const {

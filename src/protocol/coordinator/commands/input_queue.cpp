@@ -7,6 +7,7 @@
 #include "base/hash.hpp"
 #include "base/utf8.hpp"
 #include "protocol/memory/inputs.hpp"
+#include "protocol/tick_clock.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -27,7 +28,7 @@ constexpr u64 kOverdueLogBytes = 4 * MiB;
 constexpr std::size_t kFewRefusals = 1024;
 constexpr std::size_t kMostRefusals = 32'768;
 /// A planned input is scheduled this far beyond the horizon, so that it is witnessed before a seal has to wait for
-/// that. A live input that comes meanwhile is bound no earlier.
+/// that. A live input that comes meanwhile is bound no earlier, so long periods count for several ticks.
 constexpr Tick kPlannedLeadTicks = 3;
 constexpr auto kRunIsEnding = "the run takes no new input while it is stopped, or its machines are leaving";
 
@@ -187,7 +188,7 @@ void InputQueue::start_job(Tick earliest, const InputBudget& room, bool takes_la
     if (own_tick > tick && bytes > 0 && std::ranges::binary_search(planned, own_tick, {}, &Input::tick)) break;
     tick = own_tick;
     if (!next.sequel.empty()) batch_->sequels[next.key] = std::move(next.sequel);
-    batch_->inputs.push_back({tick, std::move(next.key), std::move(next.json)});
+    batch_->inputs.push_back({tick, std::move(next.key), std::move(next.json), next.body_hash});
     bytes += logged_bytes(batch_->inputs.back());
   }
   // The leader's own model would take the batch after any input that is planned for a later tick.
@@ -249,7 +250,8 @@ void InputQueue::propose(Entry& entry) {
   follow_log();
   planned_in_entry_ = 0;
   propose_batch(entry);
-  schedule_planned(context_.schedule().horizon() + kPlannedLeadTicks, entry);
+  const Tick lead = std::max<Tick>(kPlannedLeadTicks - rest_in(context_.options.period) / kUsualPeriod, 1);
+  schedule_planned(context_.schedule().horizon() + lead, entry);
 }
 
 void InputQueue::propose_batch(Entry& entry) {
@@ -279,7 +281,7 @@ void InputQueue::propose_batch(Entry& entry) {
 void InputQueue::put_back(Batch batch) {
   context_.effects.debug("vetting_outdated", fmt::format("for tick {}", batch.tick));
   for (Input& input : batch.inputs | std::views::reverse)
-    waiting_.push_front({input.key, std::move(input.json), std::move(batch.sequels[input.key])});
+    waiting_.push_front({input.key, std::move(input.json), std::move(batch.sequels[input.key]), input.body_hash});
 }
 
 }  // namespace tickgrid::protocol

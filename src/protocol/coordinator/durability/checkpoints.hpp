@@ -25,7 +25,7 @@ class Checkpoints {
     due_at_ = std::min(due_at_, now);
     last_copies_until_ = now;
   }
-  void observe(const TickRecord& record);
+  void observe(Instant now, const TickRecord& record);
   void add(PartStored part);
   void handle(Instant now, const ChunkAck& ack);
   /// Asks again for a part that has been stored, if its PartStored has not arrived.
@@ -64,7 +64,7 @@ class Checkpoints {
     std::optional<grid::TickSummary> summary;
     Epoch epoch{};
     std::map<WorkerId, PartStored> parts;
-    /// Those that the parts name.
+    /// Those that the parts name, or that have taken the `proof`.
     std::set<StoreId> proven_stores;
     /// Once it is being written: the manifest, without the chunks that earlier entries have.
     std::optional<Manifest> unwritten;
@@ -78,6 +78,8 @@ class Checkpoints {
     bool is_trial = false;
     /// For as long as writers are stuck.
     std::optional<StoreProbe> probe;
+    /// For the stores of stuck writers whose links are known to be slow, if no other writer's part proves them.
+    std::optional<StoreProbe> proof;
     /// Stuck writers whose links are known to be slow, but that have been seen to reach no store at all.
     std::set<WorkerId> cut_off;
     u32 probes = 0;
@@ -104,12 +106,18 @@ class Checkpoints {
   void abandon(std::string_view why);
   void withdraw_abandoned_order(Entry& entry) const;
   void begin(Instant now, CheckpointOrder order);
+  void observe(const TickRecord& record);
   /// A tick that is saved again keeps its summary and its epoch.
   void observe_saved_tick();
   void note_progress(Instant now);
   /// The writers that get no answer from their stores, once no other is awaited.
   Roster stuck_writers(Instant now) const;
   void probe_stores(Instant now);
+  /// A slow link may take longer over one part than any probe waits, so these writers are judged by other evidence.
+  void examine_slow_writers(Instant now);
+  /// Keeps a probe going for as long as there are `copysets`.
+  void keep_probing(Instant now, std::optional<StoreProbe>& probe, std::vector<Copyset> copysets);
+  bool is_proven(const Copyset& stores) const;
   bool keeps_up(const Copyset& stores) const;
   bool stores_keep_up() const;
   void note_trouble(Instant now);
@@ -129,6 +137,8 @@ class Checkpoints {
   const Publisher& publisher_;
   std::optional<UnderWay> current_;
   Instant ordered_at_;
+  /// When the writers had both the order and its tick. Their time counts from then.
+  Instant workable_at_;
   /// When any copyset last failed to keep up, and when each store's own did.
   Instant stores_troubled_at_ = Instant::min();
   std::map<StoreId, Instant> troubled_at_;
