@@ -54,6 +54,8 @@ template <class T>
 constexpr u32 kLaterVersion = 11;
 template <>
 constexpr u32 kLaterVersion<Input> = 12;
+template <>
+constexpr u32 kLaterVersion<Commanded> = 12;
 
 class Writer {
  public:
