@@ -46,11 +46,22 @@ class Varying {
   virtual void check_variation() const = 0;
 };
 
+/// For live inputs that may undo much of a run, which only its totals can show.
+class Weighing {
+ public:
+  virtual ~Weighing() = default;
+
+  /// A cause and a mend, if the inputs of that tick should be refused. The totals are of a tick shortly before it, or
+  /// zero if none is known. It is never asked of inputs that a run has accepted.
+  virtual std::optional<std::string> doubt_about_inputs(Tick tick, std::span<const std::uint64_t> totals) const = 0;
+};
+
 /// Those that a model has. They live as long as its kernel.
 struct Extras {
   const Condensing* condensing = nullptr;
   const Watching* watching = nullptr;
   const Varying* varying = nullptr;
+  const Weighing* weighing = nullptr;
 };
 
 /// A kernel that may have some.

@@ -30,12 +30,16 @@ class Settings {
   Settings operator[](std::string_view key) const;
   std::optional<Settings> find(std::string_view key) const;
   std::vector<Settings> list() const;
+  /// Those of a table, in the order in which they are written.
+  std::vector<std::string> keys() const;
 
   std::int64_t integer(std::int64_t least, std::int64_t most) const;
   double number(double least, double most) const;
   bool flag() const;
   std::string text() const;
 
+  bool is_number() const;
+  bool is_flag() const;
   bool is_text() const;
   bool is_list() const;
   bool is_table() const;

@@ -140,6 +140,13 @@ std::vector<Settings> Settings::list() const {
   return elements;
 }
 
+std::vector<std::string> Settings::keys() const {
+  if (!is_table()) refuse_kind(*node_, "a table of keys and values");
+  std::vector<std::string> keys;
+  for (const auto& member : node_->value->get_object()) keys.emplace_back(member.key());
+  return keys;
+}
+
 std::int64_t Settings::integer(std::int64_t least, std::int64_t most) const {
   json::error_code not_whole;
   const auto value = node_->value->to_number<std::int64_t>(not_whole);
@@ -165,6 +172,8 @@ std::string Settings::text() const {
   return std::string(node_->value->get_string());
 }
 
+bool Settings::is_number() const { return node_->value->is_number(); }
+bool Settings::is_flag() const { return node_->value->is_bool(); }
 bool Settings::is_text() const { return node_->value->is_string(); }
 bool Settings::is_list() const { return node_->value->is_array(); }
 bool Settings::is_table() const { return node_->value->is_object(); }
