@@ -91,7 +91,7 @@ Tick export_scenario(const ExportArguments& arguments, scenario::Models models) 
   const Tick last = cluster::ticks_to_run(scenario, arguments.ticks) - 1;
   data::RasterWriter writer(model, last, arguments.step, arguments.out);
   grid::Reference grid(*scenario::model_with_inputs(scenario, arguments.inputs),
-                       runtime::blocking_pool(os::usable_cores()));
+                       runtime::blocking_pool(os::usable_cores()), scenario.acceptance);
   for (Tick tick = 0; tick <= last; ++tick) grid.step();
   for (const grid::Window& piece : pieces_of(whole, kPieceSide)) writer.add(grid.capture(piece).text());
   for (const grid::Window& piece : edge_windows(model, arguments.step)) writer.add_edge(grid.capture(piece).text());

@@ -27,7 +27,7 @@ int run(const ReferenceArguments& reference, scenario::Models models) {
   if (reference.start.from.empty() && !reference.start.scenario.empty()) {
     const Scenario scenario = scenario::load_scenario(reference.start.scenario, models);
     grid::Reference grid(*scenario::model_with_inputs(scenario, reference.start.inputs),
-                         runtime::blocking_pool(reference.threads));
+                         runtime::blocking_pool(reference.threads), scenario.acceptance);
     print_ticks(grid, scenario, 0, reference.ticks);
     return 0;
   }

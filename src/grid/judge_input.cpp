@@ -2,6 +2,7 @@
 
 #include "base/document.hpp"
 #include "grid/page_cache.hpp"
+#include "tickgrid/extras.hpp"
 #include "tickgrid/judging.hpp"
 
 namespace tickgrid::grid {
@@ -15,6 +16,11 @@ void judge_input(const Kernel& kernel, std::string_view json, Tick tick) try {
 } catch (const DamagedPage&) {
   // This machine's copy of the pages may be damaged, and that is no fault of the input.
   return;
+}
+
+std::optional<std::string> weigh_inputs(const Kernel& kernel, Tick tick, const Totals& totals) {
+  const Weighing* const model = extras_of(kernel).weighing;
+  return model != nullptr ? model->doubt_about_inputs(tick, totals) : std::nullopt;
 }
 
 }  // namespace tickgrid::grid

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/document.hpp"
 #include "base/job.hpp"
 #include "grid/tick_summary.hpp"
 #include "grid/window.hpp"
@@ -14,7 +15,8 @@ class ShardStepper;
 /// The single-machine run, which defines what every cluster must publish: one shard that owns all keys.
 class Reference {
  public:
-  explicit Reference(const Kernel& model, JobRunner runner = {});
+  /// If the model's inputs are only offered, step() throws a UserError for one that the totals show to be a mistake.
+  explicit Reference(const Kernel& model, JobRunner runner = {}, Acceptance inputs = Acceptance::accepted);
 
   /// The input's tick must not have been stepped yet.
   void add_input(std::string_view json, Tick tick);
@@ -31,6 +33,8 @@ class Reference {
   std::shared_ptr<Shard> shard_;
   std::shared_ptr<ShardStepper> stepper_;
   Tick next_tick_ = 0;
+  Acceptance inputs_;
+  Totals totals_ = {};
 };
 
 }  // namespace tickgrid::grid

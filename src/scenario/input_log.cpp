@@ -83,6 +83,8 @@ std::vector<protocol::Input> add_inputs(Kernel& model, const Scenario& scenario,
     try {
       if (is_repeat && is_repeat(input)) continue;
       grid::add_input(model, text, tick, acceptance);
+      if (const auto doubt = acceptance == Acceptance::offered ? grid::weigh_inputs(model, tick) : std::nullopt)
+        throw UserError(*doubt);
     } catch (const UserError& error) {
       const bool replays = would_replay(scenario, text, tick);
       throw UserError(fmt::format("{}: {}{}", place, error.what(), replays ? kHowToReplay : ""));

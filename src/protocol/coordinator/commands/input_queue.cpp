@@ -144,9 +144,11 @@ void InputQueue::vet_next(const Entry& entry, std::span<const RangeLoad> known_l
   // The room is worked out from the log, so that must first have the inputs of this entry.
   if (waiting_.empty() || batch_ || find_change<Input>(entry.schedule) != nullptr) return;
   const Seal* seal = find_change<Seal>(entry.schedule);
-  if (const std::optional<InputBudget> room = find_input_budget(context_, known_load))
-    start_job(earliest_tick(seal != nullptr ? seal->horizon : context_.schedule().horizon()), *room,
-              !are_workers_backlogged());
+  std::optional<InputBudget> room = find_input_budget(context_, known_load);
+  if (!room) return;
+  room->totals = totals_.value_or(context_.metadata().checkpoint_record.value_or(TickRecord{}).summary.totals);
+  start_job(earliest_tick(seal != nullptr ? seal->horizon : context_.schedule().horizon()), *room,
+            !are_workers_backlogged());
 }
 
 Tick InputQueue::tick_with_room(Tick tick) const {

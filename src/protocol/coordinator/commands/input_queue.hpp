@@ -35,6 +35,7 @@ class InputQueue {
   /// Starts to vet the inputs that wait, if it can. Call it when the entry is complete.
   void vet_next(const Entry& entry, std::span<const RangeLoad> known_load);
 
+  void observe(const TickRecord& published) { totals_ = published.summary.totals; }
   void handle(JobOutput& output);
   void handle(const JobDone& done) { job_.ends(done); }
 
@@ -103,6 +104,8 @@ class InputQueue {
   std::vector<RefusedInput> refusing_;
   /// By their keys, once the run is founded.
   std::optional<std::map<std::string, Inherited>> inherited_;
+  /// Of the tick that this leader has published last.
+  std::optional<grid::Totals> totals_;
 };
 
 }  // namespace tickgrid::protocol

@@ -97,6 +97,10 @@ std::optional<Ignition> try_input(Kernel& model, const Input& input, std::span<c
   const std::unique_ptr<Kernel> with = model.clone();
   const std::optional<IgnitionSite> site = grid::add_input(*with, input.json, input.tick, Acceptance::offered);
   grid::judge_input(*with, input.json, input.tick);
+  // An input that the tick has already is no fault of this one.
+  if (const auto doubt = grid::weigh_inputs(*with, input.tick, room.totals);
+      doubt && doubt != grid::weigh_inputs(model, input.tick, room.totals))
+    throw UserError("input: " + *doubt);
   if (!site) return std::nullopt;
   // By a later tick the tiles may be gone, and their room given away.
   const partition::LoadMap* held = site->tick == input.tick ? room.held.get() : nullptr;

@@ -28,6 +28,8 @@ struct InputBudget {
   double message_share = kUsualMessageShare;
   /// Where the grid lies, which is taken from `free_bytes` already.
   std::shared_ptr<const partition::LoadMap> held;
+  /// Of the latest tick that is known, against which the model weighs an input.
+  grid::Totals totals = {};
 };
 
 /// According to the log and the workers' heartbeats. Nothing until every worker has said what it holds.
