@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string.hpp>
+#include <cmath>
 #include <map>
 #include <regex>
 #include <sstream>
@@ -74,6 +75,16 @@ std::optional<date::sys_days> read_date(const std::string& text, DateOrder order
     if (date::from_stream(stream, format, day) && stream.peek() == std::istringstream::traits_type::eof()) return day;
   }
   return std::nullopt;
+}
+
+/// No clock that changes is three hours from the sun.
+std::vector<ClockChange> clock_changes_near(int year, double longitude_deg) {
+  std::vector<ClockChange> changes;
+  for (minutes ahead = hours(-12); ahead <= hours(14); ahead += minutes(15)) {
+    if (std::abs(std::remainder(double(ahead.count()) / 4 - longitude_deg, 360)) >= 45) continue;
+    std::ranges::copy(clock_changes(year, ahead), std::back_inserter(changes));
+  }
+  return changes;
 }
 
 }  // namespace
@@ -147,7 +158,8 @@ double Calendar::seconds_until(const Settings& value) const {
 std::optional<std::string> Calendar::doubt_about_daylight_saving(Moment earlier, Moment later) const {
   if (later.names_its_zone || is_utc_) return std::nullopt;
   const date::year year = date::year_month_day(date::floor<date::days>(later.on_clock())).year();
-  for (const auto [from, to] : clock_changes(int(year), usual_offset_)) {
+  for (const auto [from, to] : usual_offset_ || !longitude_deg_ ? clock_changes(int(year), usual_offset_)
+                                                                : clock_changes_near(int(year), *longitude_deg_)) {
     if (earlier.time >= later.time || earlier.time + later.offset >= to || later.on_clock() <= from) continue;
     return "may be an hour off, as daylight saving begins or ends on " + date::format("%F", to) +
            "; write the offset in each time, as in 2024-08-01T14:00-07:00";

@@ -39,6 +39,9 @@ class Calendar {
   /// Returns the start, which is `moment` unless there was one already.
   Moment start_by_default(Moment moment) { return start_.emplace(start_.value_or(moment)); }
 
+  /// With no `time_zone`, only the clocks of places near that longitude then count.
+  void place_at(double longitude_deg) { longitude_deg_ = longitude_deg; }
+
   std::optional<Moment> read(const std::string& text, DateOrder order) const;
   /// Refuses a date that can be read in two ways, unless one of them is near the start.
   Moment read(const Settings& value) const;
@@ -61,6 +64,7 @@ class Calendar {
  private:
   std::optional<std::chrono::minutes> usual_offset_;
   bool is_utc_ = false;
+  std::optional<double> longitude_deg_;
   std::optional<Moment> start_;
 };
 
