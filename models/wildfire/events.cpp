@@ -4,97 +4,18 @@
 #include <sstream>
 
 #include "wildfire/nesting.hpp"
+#include "wildfire/polygons.hpp"
 #include "wildfire/positions.hpp"
-#include "wildfire/ring_text.hpp"
-#include "wildfire/slivers.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
 
 constexpr std::int64_t kAside = Firebreaks::kFarthestAside;
-/// An edge of this half width takes only cells that it passes through, and none that it merely borders.
-constexpr double kHalfWidthOfRim = 0.49;
 constexpr double kWidest_m = 20'000;
 constexpr double kUsualFirebreak_m = 10;
-constexpr std::size_t kMostCondensedLetters = 4 << 20;
-/// Tracing takes a few seconds for so many cells.
-constexpr double kLongestOutline = 50e6;
-/// So many take a few seconds.
-constexpr double kMostSliverChecks = 500e6;
+constexpr double kLatest_s = (kNeverMs - 1000) / 1000.0;
 /// No perimeter is of this very moment, but what has burnt since it was seen is erased.
 constexpr double kOldestObservation_s = 15 * 60;
-constexpr const char* kMissesLandscape =
-    "has no polygon on the landscape, and would put out the whole fire; send that fire's perimeter";
-
-/// Draws a sliver's corners off the borders of cells, along which a rim takes none, and its first to a cell's centre.
-void settle_in_cells(std::vector<Vector>& sliver) {
-  constexpr double kOffCentre = kHalfWidthOfRim - kSlack;
-  Vector middle;
-  for (const Vector corner : sliver) middle = middle + (corner - sliver[0]) * (1 / double(sliver.size()));
-  middle = middle + sliver[0];
-  Vector centre;
-  for (Vector& corner : sliver) {
-    const Vector within = corner + (middle - corner) * 1e-6;
-    centre = {std::floor(within.x) + 0.5, std::floor(within.y) + 0.5};
-    corner = {std::clamp(corner.x, centre.x - kOffCentre, centre.x + kOffCentre),
-              std::clamp(corner.y, centre.y - kOffCentre, centre.y + kOffCentre)};
-  }
-  sliver.front() = sliver.back() = centre;
-}
-
-Rings closed(Rings rings) {
-  for (std::vector<Vector>& ring : rings) ring.push_back(ring.front());
-  return rings;
-}
-
-/// Closes the rings, and settles each part that might take no cell.
-Rings completed(Rings rings) {
-  rings = closed(std::move(rings));
-  if (is_sliver(rings[0])) settle_in_cells(rings[0]);
-  for (const std::size_t ring : slivers_outside_first(rings)) settle_in_cells(rings[ring]);
-  return rings;
-}
-
-/// Whether the cells of a road might hide it. One that is drawn around whole cells, as a run's own is, means just
-/// those.
-bool is_thin(const std::vector<Vector>& ring) {
-  const auto is_on_border = [](Vector at) {
-    return std::min(std::abs(at.x - double(nearest_to(at.x))), std::abs(at.y - double(nearest_to(at.y)))) < 0.01 &&
-           std::abs(2 * (at.x + at.y) - double(nearest_to(2 * (at.x + at.y)))) < 0.04;
-  };
-  return breadth_of(ring) <= 2 && !std::ranges::all_of(ring, is_on_border);
-}
-
-Shape polygon_of(const Rings& rings, double radius) {
-  std::vector<bool> thin;
-  for (const std::vector<Vector>& ring : rings) thin.insert(thin.end(), ring.size(), is_thin(ring));
-  return {Polyline(rings), true, std::max(radius, kHalfWidthOfRim), std::move(thin)};
-}
-
-/// A condensed observation has a stencil for each polygon, then its thin rings, and dots. A short one has many, so that
-/// the memory that is set aside for its text has room for its shape.
-std::size_t dots_after(const std::string& stencil) { return 88 - std::min<std::size_t>(stencil.size() / 3, 87); }
-
-Bounds cells_of(const Georeference& grid) { return {0, 0, grid.width - 1, grid.height - 1}; }
-
-/// The cells of the landscape's tiles, and those that touch them.
-Bounds around_tiles_of(const Georeference& grid) {
-  const auto end = [](std::int64_t cells) { return (cells + kTileSide - 1) / kTileSide * kTileSide; };
-  return {-1, -1, end(grid.width), end(grid.height)};
-}
-
-/// Those along its rings, and one for each row that they span.
-double cells_to_trace(const Rings& rings) {
-  double cells = 0;
-  double north = HUGE_VAL;
-  double south = -HUGE_VAL;
-  for (const std::vector<Vector>& ring : rings) {
-    for (std::size_t n = 1; n < ring.size(); ++n) cells += length(ring[n] - ring[n - 1]);
-    north = std::min(north, ring[0].y);
-    south = std::max(south, ring[0].y);
-  }
-  return cells + south - north;
-}
 
 std::vector<Settings> pair_in(const Settings& point) {
   std::vector<Settings> pair = point.list();
@@ -107,10 +28,26 @@ Vector anywhere(const Settings& x, const Settings& y) {
   return {x.number(-kFarthest, kFarthest), y.number(-kFarthest, kFarthest)};
 }
 
+/// A whole number names a cell.
+Shape point_of(Vector at, double radius, const Georeference& grid) {
+  const auto along = [](double one, std::int64_t cells) {
+    return std::clamp(one == std::floor(one) ? one + 0.5 : one, 0.0, double(cells) - kSlack);
+  };
+  return {Vector{along(at.x, grid.width), along(at.y, grid.height)}, radius};
+}
+
+std::optional<double> width_m_of(const Settings& firebreak) {
+  const auto width_m = firebreak.find("width_m");
+  return width_m ? std::optional(width_m->number(0, kWidest_m)) : std::nullopt;
+}
+
 }  // namespace
 
 Events::Events(Georeference grid, Milliseconds tick_ms, Calendar calendar)
-    : grid_(std::move(grid)), tick_ms_(tick_ms), calendar_(calendar) {}
+    : grid_(std::move(grid)), tick_ms_(tick_ms), calendar_(calendar) {
+  // A made-up landscape, whose corner is at 0 N 0 E, may stand for any place.
+  if (!grid_.lon_lat.empty() && grid_.lon_lat[0][0] != 0) calendar_.place_at(grid_.lon_lat[0][0]);
+}
 
 void Events::require_cells(const Settings& shape, const std::vector<Settings>& chains, double radius) const {
   std::vector<Vector> points;
@@ -133,7 +70,8 @@ void Events::require_rings_of_cells(const Settings& perimeter, double radius) co
 
 void Events::require_present(const Settings& perimeter, std::span<const double> seen_s, Tick tick) const {
   const auto date_at = [&](double time_s) {
-    Moment moment = calendar_.start().value_or(Moment{});
+    if (!calendar_.start()) return std::to_string(std::int64_t(time_s)) + " s";
+    Moment moment = *calendar_.start();
     moment.time += std::chrono::seconds(std::int64_t(time_s));
     return moment.text();
   };
@@ -144,7 +82,7 @@ void Events::require_present(const Settings& perimeter, std::span<const double> 
     perimeter.refuse_if_new("has the time " + date_at(time_s) + ", but the run is at " + date_at(now_s) + "; " +
                             (time_s < now_s ? "start a run from it, or send it to a branch of that time"
                                             : "send it when the run has got there") +
-                            ", or remove its time if it shows the fire of now");
+                            R"(, or add "ignore_times": true if it shows the fire of now)");
   }
 }
 
@@ -190,15 +128,33 @@ Shape Events::read_shape(const Settings& table, double cells_per_unit) const {
   if (const auto rings = table.find("perimeter"))
     return polygon_of(completed(read_rings(*rings, cells_per_unit)), radius);
   const auto along = [&](std::string_view key, std::int64_t cells) {
-    const double at = table[key].number(0, double(cells) / cells_per_unit) * cells_per_unit;
-    // A whole number names a cell.
-    return std::min(at == std::floor(at) ? at + 0.5 : at, double(cells) - kSlack);
+    return table[key].number(0, double(cells) / cells_per_unit) * cells_per_unit;
   };
-  return {Vector{along("x", grid_.width), along("y", grid_.height)}, radius};
+  return point_of({along("x", grid_.width), along("y", grid_.height)}, radius, grid_);
+}
+
+Shape Events::shape_of(const Figure& figure, double radius_m) const {
+  const double radius = radius_m / grid_.cell_m;
+  if (figure.kind == Figure::Kind::point) return point_of(figure.chains[0][0], radius, grid_);
+  if (figure.kind == Figure::Kind::polygon) return polygon_of(completed(figure.chains), radius);
+  return {Polyline(figure.chains), false, std::max(radius, kThinnestHalfWidth)};
+}
+
+std::vector<Feature> Events::read_file(const std::string& key, Use use, const Settings& imported, double cells_per_plot,
+                                       const Setup& setup) const {
+  return read_features({imported, use, Choices(setup.settings, key), setup.settings[key], cells_per_plot, setup.warn},
+                       grid_, calendar_);
+}
+
+std::vector<Feature> Events::read_geojson(const Settings& input, const Settings& geojson, Use use) const {
+  return read_features({geojson, use, Choices(input)}, grid_, calendar_);
+}
+
+void Events::check_places(const Settings& imported, const Setup& setup) const {
+  read_file("places", Use::area, imported, 1, setup);
 }
 
 Milliseconds Events::time_of(const Settings& ignition) const {
-  constexpr double kLatest_s = (kNeverMs - 1000) / 1000.0;
   double at_s = number_or(ignition, "time_s", 0, 0, kLatest_s);
   if (const auto time = ignition.find("time")) at_s = std::min(calendar_.seconds_until(*time), kLatest_s);
   return Milliseconds(at_s * 1000);
@@ -224,96 +180,63 @@ Ignition Events::schedule_ignition(const Settings& table, double cells_per_unit,
   return ignition;
 }
 
-Ignition Events::read_live_ignition(const Settings& input, Tick tick) const {
-  return {read_shape(input, 1), Milliseconds(tick) * tick_ms_};
+std::vector<Ignition> Events::schedule_file(const Settings& imported, double cells_per_plot, const Setup& setup) {
+  const auto fire_age_s = [](const Settings& table) {
+    return std::uint32_t(number_or(table, "fire_age_s", 0, 0, UINT32_MAX));
+  };
+  std::vector<Ignition> scheduled;
+  if (imported.is_list()) {
+    for (const Settings& table : imported.list())
+      scheduled.push_back(schedule_ignition(table, cells_per_plot, fire_age_s(table)));
+    return scheduled;
+  }
+  const double usual_s = number_or(setup.settings, "ignitions_time_s", 0, 0, kNeverMs / 1000.0);
+  for (const Feature& feature : read_file("ignitions", Use::ignition, imported, cells_per_plot, setup)) {
+    const auto at_ms = Milliseconds(std::clamp(feature.time_s.value_or(usual_s), 0.0, kLatest_s) * 1000);
+    for (const Figure& figure : feature.figures) {
+      add_ignition(scheduled.emplace_back(Ignition{.shape = shape_of(figure, feature.size_m.value_or(0)),
+                                                   .at_ms = at_ms,
+                                                   .number = ignitions_added_,
+                                                   .fire_age_s = fire_age_s(feature.object["imported"])}));
+    }
+  }
+  if (scheduled.empty()) setup.settings["ignitions"].refuse_if_new("lights nothing on the landscape; leave it out");
+  scheduled_ = ignitions_added_;
+  return scheduled;
+}
+
+std::vector<Ignition> Events::read_live_ignitions(const Settings& input, Tick tick) const {
+  const Milliseconds at_ms = Milliseconds(tick) * tick_ms_;
+  const auto geojson = input.find("geojson");
+  if (!geojson) {
+    require_cells(input);
+    return {{read_shape(input, 1), at_ms}};
+  }
+  const double radius_m = number_or(input, "radius_m", 0, 0, kWidest_m);
+  std::vector<Ignition> ignitions;
+  for (const Feature& feature : read_geojson(input, *geojson, Use::ignition)) {
+    if (feature.time_s) require_present(*geojson, std::array{*feature.time_s}, tick);
+    for (const Figure& figure : feature.figures)
+      ignitions.push_back({shape_of(figure, feature.size_m.value_or(radius_m)), at_ms});
+  }
+  if (ignitions.empty()) geojson->refuse("has no fire on the landscape; write [longitude, latitude]");
+  return ignitions;
 }
 
 IgnitionSite Events::ignite(const Settings& input, Tick tick) {
-  require_cells(input);
-  return add_ignition(read_live_ignition(input, tick));
-}
-
-/// Their rings are closed.
-std::vector<Rings> Events::read_observed(const Settings& perimeter) const {
-  if (perimeter.is_list()) require_rings_of_cells(perimeter, 0);
-  std::vector<Rings> polygons =
-      perimeter.is_list() ? std::vector(1, read_rings(perimeter, 1)) : read_polygons(perimeter, grid_);
-  double checks = 0;
-  for (const Rings& rings : polygons) checks += sliver_checks(closed(rings));
-  if (checks > kMostSliverChecks)
-    perimeter.refuse_if_new("has too many specks for so jagged an outline; remove the rings smaller than a cell");
-  for (Rings& rings : polygons) rings = completed(std::move(rings));
-  return polygons;
-}
-
-std::vector<std::string> Events::condense_observation(const Settings& input, std::size_t most_bytes) const {
-  const char* const too_long = "has too long an outline for cells so small; smooth it, as ogr2ogr -simplify does";
-  const Settings perimeter = input["perimeter"];
-  const std::vector<Rings> polygons = read_observed(perimeter);
-  double cells = 0;
-  for (const Rings& rings : polygons) cells += cells_to_trace(rings);
-  if (cells > kLongestOutline) perimeter.refuse(too_long);
-  std::string text;
-  bool is_on_landscape = false;
-  for (const Rings& rings : polygons) {
-    const std::string one = Stencil::trace(rings, kHalfWidthOfRim, around_tiles_of(grid_), kMostCondensedLetters);
-    if (one.empty()) continue;
-    is_on_landscape = is_on_landscape || polygon_of(rings, 0).bounds().overlaps(cells_of(grid_));
-    text += one;
-    for (const std::vector<Vector>& ring : rings) {
-      if (is_thin(ring)) append_ring(ring, text);
-    }
-    text.append(dots_after(one), '.');
-    if (text.size() > kMostCondensedLetters) perimeter.refuse(too_long);
+  std::optional<Bounds> bounds;
+  for (Ignition& ignition : read_live_ignitions(input, tick)) {
+    const Bounds own = add_ignition(std::move(ignition)).bounds;
+    bounds = bounds.value_or(own).hull(own);
   }
-  if (!is_on_landscape) perimeter.refuse(kMissesLandscape);
-  return ObservedParts::inputs_for(text, times_seen_s(perimeter, calendar_), most_bytes);
-}
-
-std::vector<Shape> Events::take_condensed(const Settings& input, Tick tick) {
-  std::vector<Shape> shapes;
-  std::istringstream text(parts_.take_text(input, tick));
-  std::size_t letters = 0;
-  for (std::string one; std::getline(text, one, '.');) {
-    if (one.empty()) continue;
-    const std::string cells = one.substr(0, one.find(kBeforeRing));
-    std::optional<Stencil> stencil = Stencil::read(cells, around_tiles_of(grid_));
-    const std::optional<Rings> thin_rings = rings_in(std::string_view(one).substr(cells.size()));
-    letters += one.size() + dots_after(cells);
-    if (!stencil || !thin_rings || letters > text.view().size())
-      input["cells"].refuse("is damaged, or of another landscape; copy the log's line as it is");
-    shapes.emplace_back(*std::move(stencil), *thin_rings);
-  }
-  return shapes;
-}
-
-IgnitionSite Events::observe(const Settings& input, Tick tick) {
-  const bool is_condensed = input.find("cells").has_value();
-  const Settings perimeter = input[is_condensed ? "cells" : "perimeter"];
-  std::vector<Shape> shapes;
-  std::vector<double> seen_s = times_seen_s(perimeter, calendar_);
-  if (is_condensed) {
-    if (const auto times = input.find("seen_s")) {
-      for (const Settings& time : times->list()) seen_s.push_back(time.number(-1e12, 1e12));
-    }
-    shapes = take_condensed(input, tick);
-  } else {
-    for (const Rings& rings : read_observed(perimeter)) shapes.push_back(polygon_of(rings, 0));
-  }
-  if (std::ranges::none_of(shapes, [&](const Shape& shape) { return shape.bounds().overlaps(cells_of(grid_)); }))
-    perimeter.refuse(kMissesLandscape);
-  require_present(perimeter, seen_s, tick);
-  observations_.replace({.first = tick, .last = tick}, {tick, ignitions_added_});
-  for (Shape& shape : shapes)
-    add_ignition({.shape = std::move(shape), .at_ms = Milliseconds(tick) * tick_ms_, .is_observed = true});
-  return {tick, cells_of(grid_)};
+  return {tick, bounds.value()};
 }
 
 Mask Events::cells_lit(Point origin, Milliseconds at_ms) const {
   Mask inside{};
   for (const Ignition* ignition : ignitions({origin.x, origin.y, kTileSide}, at_ms / tick_ms_)) {
     if (ignition->at_ms != at_ms) continue;
-    const Mask cells = ignition->shape.cover(origin).all;
+    const Mask cells = confined(ignition->shape.cover(origin), *ignition, origin).all;
     for (int r = 0; r < kTileSide; ++r) inside[r] |= cells[r];
   }
   return inside;
@@ -323,7 +246,7 @@ Shape::Cover Events::cover(const Ignition& ignition, Point origin) const {
   Shape::Cover cover = ignition.shape.cover(origin);
   const Square tile{origin.x, origin.y, kTileSide};
   const Firebreaks::Nearby firebreaks(firebreaks_, tile, 4 * kAside, ignition.at_ms / tick_ms_);
-  if (!firebreaks.any()) return cover;
+  if (!firebreaks.any()) return confined(cover, ignition, origin);
   const Square around = widened(tile, kAside);
   for (const Vector point :
        ignition.is_observed ? ignition.shape.points_of_thin_rings(around) : ignition.shape.points_if_thin(around)) {
@@ -333,7 +256,7 @@ Shape::Cover Events::cover(const Ignition& ignition, Point origin) const {
     cover.all[cell->y - origin.y] |= added;
     cover.rim[cell->y - origin.y] |= added;
   }
-  return cover;
+  return confined(cover, ignition, origin);
 }
 
 IgnitionSite Events::add_ignition(Ignition ignition) {
@@ -345,10 +268,10 @@ IgnitionSite Events::add_ignition(Ignition ignition) {
   return {tick, bounds};
 }
 
-/// An observation overrules the live inputs that came before it in its tick.
+/// An observation of all the land overrules the live inputs that came before it in its tick.
 bool Events::may_light(const Ignition& ignition, Square square, Tick tick) const {
   if (observes(tick) && ignition.number >= scheduled_ &&
-      ignition.number < observations_.latest_by(tick)->first_ignition)
+      ignition.number < observations_.latest_by(tick)->first_ignition.value_or(0))
     return false;
   if (ignition.shape.may_touch(square)) return true;
   return ignition.shape.may_touch(widened(square, kAside)) &&
@@ -369,18 +292,41 @@ std::vector<const Ignition*> Events::ignitions(Square square, Tick tick) const {
   return found;
 }
 
-double Events::half_width_of(const Settings& firebreak) const {
-  return number_or(firebreak, "width_m", kUsualFirebreak_m, 0, kWidest_m) / grid_.cell_m / 2;
+double Events::half_width_of(std::optional<double> width_m) const {
+  return width_m.value_or(kUsualFirebreak_m) / grid_.cell_m / 2;
+}
+
+/// Each stands from the first tick that begins at or after its time.
+void Events::add_firebreaks(const std::vector<Feature>& features, Tick earliest) {
+  for (const Feature& feature : features) {
+    const Tick tick = std::max(earliest, Tick(std::ceil(feature.time_s.value_or(0) * 1000 / tick_ms_)));
+    for (const Figure& figure : feature.figures) {
+      if (figure.kind == Figure::Kind::point) continue;
+      for (const auto& line : figure.kind == Figure::Kind::polygon ? closed(figure.chains) : figure.chains)
+        firebreaks_.add(Polyline::grouped_by_place(line), half_width_of(feature.size_m), tick);
+    }
+  }
 }
 
 void Events::cut_firebreak(const Settings& input, Tick tick) {
-  const double half_width = half_width_of(input);
-  require_cells(input["line"], {input["line"]}, half_width);
-  firebreaks_.add(Polyline::grouped_by_place(read_points(input["line"], 1)), half_width, tick);
+  const std::optional<double> width_m = width_m_of(input);
+  if (const auto geojson = input.find("geojson")) {
+    std::vector<Feature> features = read_geojson(input, *geojson, Use::barrier);
+    if (features.empty()) geojson->refuse("has no line on the landscape; write [longitude, latitude]");
+    for (Feature& feature : features) feature.size_m = feature.size_m ? feature.size_m : width_m;
+    return add_firebreaks(features, tick);
+  }
+  require_cells(input["line"], {input["line"]}, half_width_of(width_m));
+  firebreaks_.add(Polyline::grouped_by_place(read_points(input["line"], 1)), half_width_of(width_m), tick);
 }
 
-void Events::add_barrier(const Settings& table, double cells_per_unit) {
-  firebreaks_.add(Polyline::grouped_by_place(read_points(table["line"], cells_per_unit)), half_width_of(table), 0);
+void Events::add_barriers(const Settings& imported, double cells_per_plot, const Setup& setup) {
+  if (!imported.is_list())
+    return add_firebreaks(read_file("barriers", Use::barrier, imported, cells_per_plot, setup), 0);
+  for (const Settings& table : imported.list()) {
+    firebreaks_.add(Polyline::grouped_by_place(read_points(table["line"], cells_per_plot)),
+                    half_width_of(width_m_of(table)), 0);
+  }
 }
 
 }  // namespace tickgrid::models::fire

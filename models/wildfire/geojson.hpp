@@ -1,4 +1,5 @@
-// The polygons of a live input's GeoJSON. Files are read by the import, but workers have no GDAL.
+// The one reader of vector input. A live input is GeoJSON, and the import makes GeoJSON of any file, with its positions
+// in plots. All that a feature or a collection says of itself is obeyed or refused here, and in labels.hpp.
 #pragma once
 
 #include <vector>
@@ -6,17 +7,42 @@
 #include "tickgrid/description.hpp"
 #include "tickgrid/settings.hpp"
 #include "wildfire/calendar.hpp"
+#include "wildfire/labels.hpp"
 #include "wildfire/vector.hpp"
 
 namespace tickgrid::models::fire {
 
 using Rings = std::vector<std::vector<Vector>>;
 
-/// In cells. The GeoJSON is in longitude and latitude, and each of its geometries is a polygon or several.
-std::vector<Rings> read_polygons(const Settings& geojson, const Georeference& grid);
+/// In cells. A point or a line has one chain of points.
+struct Figure {
+  enum class Kind : std::uint8_t { point, line, polygon };
 
-/// The earliest and the latest `time` of its features, in seconds since the start. Empty unless they and the run have
-/// dates.
-std::vector<double> times_seen_s(const Settings& geojson, const Calendar& calendar);
+  Kind kind = Kind::polygon;
+  Rings chains;
+};
+
+struct Feature {
+  Settings object;
+  std::vector<Figure> figures = {};
+  /// Since the start.
+  std::optional<double> time_s = {};
+  /// Its radius, or a barrier's width.
+  std::optional<double> size_m = {};
+};
+
+struct VectorInput {
+  Settings geojson;
+  Use use;
+  Choices choices;
+  /// Of a file: the setting that names it, and its scale.
+  std::optional<Settings> path = {};
+  double cells_per_plot = 1;
+  /// Is told of the features that are left out.
+  std::function<void(const std::string&)> note = {};
+};
+
+/// Those that are of use. Of an observation that a run has accepted, that is every one.
+std::vector<Feature> read_features(const VectorInput& input, const Georeference& grid, const Calendar& calendar);
 
 }  // namespace tickgrid::models::fire

@@ -1,28 +1,12 @@
-"""Reads a vector file as firebreaks that stand from the start: its lines, and the outlines of its polygons."""
+"""Makes GeoJSON in plots of a file of barriers: the parts of its lines and outlines that are on the landscape."""
 
-from collections.abc import Callable
-
-from import_ignitions import (
-    Points,
-    Refusal,
-    Table,
-    check_description,
-    crs_of,
-    is_empty,
-    load,
-    number_of,
-    plain_keys,
-    shapes_of,
-)
-from import_messages import note
+from import_ignitions import Placer, Points, Table, convert, feature_of, geometry_of, line_of, touches
 from osgeo import ogr
-
-WIDEST_M = 20_000
 
 
 def parts_near(line: Points, columns: int, rows: int) -> list[Points]:
     """A map of roads may be far wider than the landscape."""
-    if len(line) < 2:
+    if len(line) < 2 or not touches([[[x + 1, y + 1] for x, y in line]], columns + 2, rows + 2):
         return []
     box, whole = ogr.Geometry(ogr.wkbPolygon), ogr.Geometry(ogr.wkbLineString)
     rim = ogr.Geometry(ogr.wkbLinearRing)
@@ -36,35 +20,14 @@ def parts_near(line: Points, columns: int, rows: int) -> list[Points]:
     return [[[round(x, 5), round(y, 5)] for x, y in part] for part in parts if len(part) > 1]
 
 
-def width_of(feature: Table) -> Table:
-    properties = plain_keys({k: value for k, value in (feature.get("properties") or {}).items() if not is_empty(value)})
-    if "width_m" in properties:
-        if not 0 <= (width_m := number_of(properties["width_m"], "width_m")) <= WIDEST_M:
-            raise Refusal(f"width_m must be from 0 to {WIDEST_M}, not {width_m}")
-        return {"width_m": width_m}
-    for key in properties:
-        if "width" in key:
-            raise Refusal(f'"{key}" looks like its width; give that in metres as "width_m", or remove it')
-    check_description(properties, "width")
-    return {}
+def read(path: str, place: Placer, columns: int, rows: int) -> Table:
+    def converted(feature: Table, number: int, shapes: list[tuple[Table, list[Points]]]) -> list[Table]:
+        near = [
+            geometry_of(shape, chains) for shape, chains in shapes if "x" in shape and touches(chains, columns, rows)
+        ]
+        for shape, chains in shapes:
+            for chain in chains:
+                near += map(line_of, parts_near(chain + chain[:1] if "perimeter" in shape else chain, columns, rows))
+        return [feature_of(feature, number, near)] if near else []
 
-
-def read(path: str, place: Callable[[Points, str | None], Points], columns: int, rows: int) -> list[Table]:
-    """`place` makes plots of points in a CRS that the file names."""
-    document, where = load(path), path
-    barriers: list[Table] = []
-    try:
-        for number, feature in enumerate(document.get("features", [document]), 1):
-            where, crs = f"{path}, feature {number}", crs_of(document, feature)
-            if not (shapes := shapes_of(feature.get("geometry", feature), lambda points: place(points, crs))):
-                note(f"{path} has features with no geometry, which stop no fire")
-            for shape in shapes:
-                if "x" in shape:
-                    raise Refusal("a point stops no fire; keep only lines and polygons")
-                for line in [ring + ring[:1] for ring in shape.get("perimeter", [])] or [shape["line"]]:
-                    barriers += [{"line": part} | width_of(feature) for part in parts_near(line, columns, rows)]
-    except Refusal as refusal:
-        raise Refusal(f"{where}: {refusal}")
-    except (ValueError, LookupError, TypeError, AttributeError, RuntimeError) as error:
-        raise Refusal(f"{where} is not a line or a polygon ({error})")
-    return barriers
+    return convert(path, place, converted)

@@ -1,14 +1,16 @@
 """Reads the properties of a KML's placemarks. GDAL drops any that its schema omits, as it omits the times it writes."""
 
+import html
 import json
+import re
 import zipfile
 from collections.abc import Iterator
 from pathlib import Path
 from xml.etree.ElementTree import Element, SubElement, TreeBuilder, tostring
 from xml.parsers import expat
 
-# The property for a time of KML's own that names only a day, a month or a year.
-DAY_ONLY = "KML date"
+# A row of the table that ArcGIS writes as a description, or a line of FIRMS's.
+ROW = re.compile(r"<t[dh][^<>]*>([^<>]+)</t[dh]>\s*<td[^<>]*>([^<>]*)</td>|<b>([^<>:]+):\s*</b>([^<>]*)", re.IGNORECASE)
 GEOMETRIES = {"Point", "LineString", "LinearRing", "Polygon", "MultiGeometry", "gx:Track", "gx:MultiTrack"}
 NAMESPACES = {"xmlns": "http://www.opengis.net/kml/2.2", "xmlns:gx": "http://www.google.com/kml/ext/2.2"}
 
@@ -50,28 +52,40 @@ def documents_of(path: str) -> list[Element]:
         raise RuntimeError(f"it is damaged or cut short ({error}); save it again")
 
 
-def placemarks_in(element: Element, when: str | None = None) -> Iterator[tuple[Element, dict[str, str | None]]]:
+def properties_of(placemark: Element) -> dict[str, str | None]:
+    description = placemark.findtext("description", "")
+    properties = {"name": placemark.findtext("name"), "description": ROW.sub("", description)}
+    for row in ROW.findall(description):
+        key, value = (html.unescape(cell).strip() for cell in (row[:2] if row[0] else row[2:]))
+        properties[key] = None if value == "<Null>" else value
+    properties |= {"when": track.findtext("when") for track in placemark.iter("gx:Track")}
+    # The third kind of data is in a namespace of the writer's own.
+    for data in placemark.iterfind("ExtendedData//*"):
+        if data.tag == "Data":
+            properties[data.get("name", "")] = data.findtext("value")
+        elif len(data) == 0 and data.tag not in ("value", "displayName"):
+            properties[data.get("name", data.tag)] = data.text
+    return properties
+
+
+def placemarks_in(element: Element, inherited: dict[str, str]) -> Iterator[tuple[Element, dict[str, str | None]]]:
     """Each with its properties. KML's own time, which may be a folder's, counts unless they have one."""
-    when = element.findtext("TimeStamp/when") or element.findtext("TimeSpan/begin") or when
+    own = {
+        "time": element.findtext("TimeStamp/when") or element.findtext("TimeSpan/begin"),
+        "KML end": element.findtext("TimeSpan/end"),
+        "KML folder": element.tag == "Folder" and element.findtext("name"),
+        "KML hidden": element.findtext("visibility", "").strip() in ("0", "false")
+        and (element.findtext("name") or "?"),
+    }
+    inherited = inherited | {key: value for key, value in own.items() if value}
     if element.tag != "Placemark":
         for child in element:
-            yield from placemarks_in(child, when)
+            yield from placemarks_in(child, inherited)
         return
-    properties = {key: element.findtext(key) for key in ("name", "description")}
-    properties |= {"when": track.findtext("when") for track in element.iter("gx:Track")}
-    properties |= {data.get("name", ""): data.text for data in element.iter("SimpleData")}
-    properties |= {data.get("name", ""): data.findtext("value") for data in element.iter("Data")}
-    if when and not any(value and key.lower() in ("time", "time_s") for key, value in properties.items()):
-        properties["time" if "T" in when.upper() or " " in when.strip() else DAY_ONLY] = when.strip()
-    yield element, properties
-
-
-def check_hidden(document: Element) -> None:
-    """Google Earth saves what is switched off too. If that is everything, it is plainly meant."""
-    switched_off = [one for one in document.iter() if one.findtext("visibility", "").strip() in ("0", "false")]
-    hidden = [placemark for one in switched_off for placemark in one.iter("Placemark")]
-    if 0 < len(set(hidden)) < len(list(document.iter("Placemark"))):
-        raise RuntimeError(f'its placemark "{hidden[0].findtext("name", ""):.40}" is hidden; show it, or delete it')
+    properties = {key: value for key, value in properties_of(element).items() if value}
+    if any(key.lower() in ("time", "time_s") for key in properties):
+        inherited.pop("time", None)
+    yield element, {**inherited, **properties}
 
 
 def geometry_of(placemark: Element) -> list[Element]:
@@ -92,11 +106,12 @@ def geometry_of(placemark: Element) -> list[Element]:
 def flattened(path: str) -> bytes:
     """A KML of one layer, in which each placemark has only its geometry and, as its name, its properties in JSON."""
     layer = SubElement(root := Element("kml", NAMESPACES), "Document")
-    for document in documents_of(path):
-        check_hidden(document)
-        for placemark, properties in placemarks_in(document):
-            SubElement(copy := SubElement(layer, "Placemark"), "name").text = json.dumps(properties)
-            copy.extend(geometry_of(placemark))
+    placemarks = [one for document in documents_of(path) for one in placemarks_in(document, {})]
+    # Google Earth saves what is switched off too. If that is everything, it is plainly meant.
+    shown = {"KML hidden": None} if all("KML hidden" in properties for _, properties in placemarks) else {}
+    for placemark, properties in placemarks:
+        SubElement(copy := SubElement(layer, "Placemark"), "name").text = json.dumps({**properties, **shown})
+        copy.extend(geometry_of(placemark))
     if len(layer) == 0:
         raise RuntimeError("it has no placemark; save the shapes themselves, not a link to them or a picture")
     return bytes(tostring(root))

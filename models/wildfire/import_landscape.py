@@ -146,16 +146,11 @@ def extent_of(grid):
 
 
 def read_ignitions(options, grid):
-    def place(points, named_crs):
-        xs, ys = zip(*(plots := plots_of(points, named_crs, grid, "ignitions")))
-        if not (max(xs) >= 0 and min(xs) < grid.columns and max(ys) >= 0 and min(ys) < grid.rows):
-            mend = "write the longitude first, or remove the feature"
-            raise Refusal(f"{points[0]} is outside the landscape, which spans about {extent_of(grid)}; {mend}")
-        return plots
-
     time_s = float(options["ignitions_time_s"]) if "ignitions_time_s" in options else None
     try:
-        return import_ignitions.read(options["ignitions"], time_s, grid.plot_m, place, note)
+        return import_ignitions.read(
+            options["ignitions"], time_s, grid, extent_of(grid), lambda *placed: plots_of(*placed, grid, "ignitions")
+        )
     except Refusal as refusal:
         refuse("ignitions", str(refusal))
 
@@ -167,7 +162,7 @@ def read_barriers(path, grid):
         )
     except Refusal as refusal:
         refuse("barriers", str(refusal))
-    if not barriers:
+    if not barriers["features"]:
         refuse("barriers", f"{path} has no line or outline on the landscape, which spans about {extent_of(grid)}")
     return barriers
 
@@ -187,16 +182,10 @@ def read_places(path, grid):
 
 def read_vectors(options, grid):
     facts = read_ignitions(options, grid) if "ignitions" in options else {"ignitions": []}
-    facts |= {"places": read_places(options["places"], grid)} if "places" in options else {}
+    if "places" in options:
+        facts["places"] = read_places(options["places"], grid)
+        facts["places_file"] = import_ignitions.collection_of(import_ignitions.load(options["places"]), [])
     return facts | ({"barriers": read_barriers(options["barriers"], grid)} if "barriers" in options else {})
-
-
-def warn_of_barren_ignitions(ignitions, fuel):
-    for ignition in ignitions:
-        if "x" in ignition and not burnable(code := fuel[int(ignition["y"]), int(ignition["x"])]):
-            note(
-                f"the ignition in column {ignition['x']:.0f}, row {ignition['y']:.0f} is on {code}, which does not burn"
-            )
 
 
 def facts_of(grid):
@@ -262,7 +251,6 @@ def contents(options):
         return
     grid, ground, elevation, margin = read_landscape(options)
     lit = read_vectors(options, grid)
-    warn_of_barren_ignitions(lit["ignitions"], ground["fuel"])
     overview_facts, overview = overview_of(ground, elevation)
     facts = facts_of(grid) | overview_facts | lit | {"steepest": steepest_of(ground)}
     # The facts are part of a run's identity, which a landscape that is all mapped keeps from earlier releases.

@@ -1,4 +1,4 @@
-"""Reads any vector file that GDAL knows as GeoJSON, whose features import_ignitions.py understands."""
+"""Reads any vector file that GDAL knows as GeoJSON, with all that it says of itself."""
 
 import functools
 import json
@@ -11,9 +11,13 @@ from typing import Any
 import import_kml
 from osgeo import gdal, ogr, osr
 
-# The property for a track whose points have different times.
-SEVERAL_TIMES = "GPX times"
 WKT = re.compile(rb"(POINT|STRING|POLYGON)\s*Z?M?\s*\([\s(]*[-+.\d]+[\s,]+[-+.\d]", re.IGNORECASE)
+POSITION = re.compile(rb"\d[.,]\d+\"?[,;\t] ?\"?-?\d+[.,]\d")
+# Where a table with no column WKT may have its shapes, in the order in which they are tried.
+COLUMNS = [
+    ["X_POSSIBLE_NAMES=longitude,lon,long,lng", "Y_POSSIBLE_NAMES=latitude,lat"],
+    ["GEOM_POSSIBLE_NAMES=geometry,geom,the_geom", "KEEP_GEOM_COLUMNS=NO"],
+]
 FORMATS_OF_ONE_FILE = ["GeoJSON", "GeoJSONSeq", "ESRIJSON", "TopoJSON", "KML", "GPX", "GML", "FlatGeobuf", "DXF"]
 
 
@@ -36,7 +40,7 @@ def holds_shapes(name: str) -> bool:
     if ".shp." in name.lower() and name.lower().endswith(".xml"):
         return False
     if name.lower().endswith(".csv"):
-        return bool(WKT.search(bytes_of(name)))
+        return has_shapes(open_table(name))
     is_folder = gdal.VSIStatL(name).IsDirectory()
     return not is_folder and bool(gdal.IdentifyDriverEx(name, gdal.OF_VECTOR, FORMATS_OF_ONE_FILE))
 
@@ -51,7 +55,7 @@ def name_for_gdal(path: str) -> str:
     maps = [name for name in names if not os.path.basename(name).startswith(".") and holds_shapes(f"{top}/{name}")]
     if len(maps) > 1:
         raise RuntimeError(f"it has several layers ({', '.join(maps[:8])}); unpack it, and name the one that is meant")
-    if maps and maps[0].lower().endswith((".shp", ".gpkg", ".gdb", "json")):
+    if maps and maps[0].lower().endswith((".shp", ".gpkg", ".gdb", "json", ".csv")):
         return f"{top}/{maps[0]}"
     if not gdal.IdentifyDriverEx(top, gdal.OF_VECTOR):
         raise RuntimeError("no shapefile is found in it; unpack it, and name the file that is meant")
@@ -67,8 +71,18 @@ def bytes_of(name: str) -> bytes:
         gdal.VSIFCloseL(file)
 
 
+def has_shapes(table: gdal.Dataset) -> bool:
+    return bool(table.GetLayer(0).GetGeomType() != ogr.wkbNone)
+
+
+def open_table(name: str) -> gdal.Dataset:
+    tables = [gdal.OpenEx(name, gdal.OF_VECTOR, open_options=options) for options in ([], *COLUMNS)]
+    return next(filter(has_shapes, tables), tables[0])
+
+
 def open_vectors(path: str) -> gdal.Dataset:
-    return gdal.OpenEx(name_for_gdal(path), gdal.OF_VECTOR)
+    name = name_for_gdal(path)
+    return open_table(name) if name.lower().endswith(".csv") else gdal.OpenEx(name, gdal.OF_VECTOR)
 
 
 def files_of_vectors(path: str) -> list[str]:
@@ -111,7 +125,9 @@ def layers_of(dataset: gdal.Dataset) -> list[ogr.Layer]:
     driver = dataset.GetDriver().ShortName
     layers = [dataset.GetLayer(n) for n in range(dataset.GetLayerCount())]
     if not (layers := [layer for layer in layers if layer.GetGeomType() != ogr.wkbNone]):
-        raise RuntimeError("it has no geometry; a table needs a column WKT")
+        raise RuntimeError(
+            "it has no geometry; a table needs a column WKT, or columns longitude and latitude, in its first line"
+        )
     if driver == "ESRI Shapefile" and not any(name.lower().endswith(".dbf") for name in dataset.GetFileList()):
         raise RuntimeError("its .dbf, which has its properties, is missing; copy that too")
     layers = [one for one in layers if one.GetNextFeature() and not (driver == "GPX" and "_points" in one.GetName())]
@@ -138,10 +154,13 @@ def check_rows(table: bytes, features: list[dict[str, Any]]) -> None:
                 raise RuntimeError(
                     f"its row {number} has {value!a:.60} as its WKT; write a shape such as POINT (-117.5 33.8)"
                 )
-    written = sum(bool(WKT.search(line)) for line in table.splitlines())
+    if features and None in features[-1]["properties"].values() and not table.endswith((b"\n", b"\r")):
+        raise RuntimeError("its last row is cut short; download it again")
+    shape = WKT if WKT.search(table) else POSITION
+    written = sum(bool(shape.search(line)) for line in table.splitlines())
     if (read := sum(bool(feature["geometry"]) for feature in features)) < written or b"\0" in table:
         raise RuntimeError(
-            f"{written} of its lines have a shape, of which {read} can be read; correct their WKT, and remove any "
+            f"{written} of its lines have a shape, of which {read} can be read; correct their positions, and remove any "
             'NUL or stray quotation mark, as in 24" snag'
         )
 
@@ -153,8 +172,8 @@ def add_times_of_points(dataset: gdal.Dataset, kind: str, lines: list[dict[str, 
         if time := point.GetField("time"):
             times.setdefault(point.GetField(f"{kind}_fid"), set()).add(time)
     for number, own in times.items():
-        span = f"{min(own)} to {max(own)}"
-        lines[number]["properties"] |= {"time": min(own)} if len(own) == 1 else {SEVERAL_TIMES: span}
+        span = {"first time": min(own), "last time": max(own)}
+        lines[number]["properties"] |= {"time": min(own)} if len(own) == 1 else span
 
 
 def features_of(dataset: gdal.Dataset) -> list[dict[str, Any]]:
@@ -169,8 +188,21 @@ def features_of(dataset: gdal.Dataset) -> list[dict[str, Any]]:
         if driver == "GPX" and layer.GetName() in ("tracks", "routes"):
             add_times_of_points(dataset, layer.GetName()[:-1], read)
     if driver == "CSV":
+        features = [one for one in features if one["geometry"] or any(one["properties"].values())]
         check_rows(bytes_of(dataset.GetDescription()), features)
     return features
+
+
+def members_of(name: str, driver: str) -> dict[str, Any]:
+    """What a service has written beside the features, which GDAL drops."""
+    if driver == "ESRIJSON":
+        return {"exceededTransferLimit": json.loads(bytes_of(name)).get("exceededTransferLimit")}
+    if driver != "GML" or not (root := re.search(rb"<[\w:]*FeatureCollection\s[^>]*", bytes_of(name))):
+        return {}
+    attributes = re.findall(
+        r"""\s(numberMatched|numberReturned|next|previous)=["']([^"']*)""", root[0].decode("latin-1")
+    )
+    return {key: int(value) if value.isdecimal() else value for key, value in attributes}
 
 
 def read_as_geojson(path: str) -> dict[str, Any]:
@@ -179,7 +211,7 @@ def read_as_geojson(path: str) -> dict[str, Any]:
     if driver == "GeoJSON":
         return dict(json.loads(bytes_of(name_for_gdal(path))))
     if "KML" not in driver:
-        return {"features": features_of(dataset)}
+        return members_of(name_for_gdal(path), driver) | {"features": features_of(dataset)}
     gdal.FileFromMemBuffer(flat := "/vsimem/flat.kml", import_kml.flattened(path))
     placemarks = features_of(open_vectors(flat))
     return {"features": [one | {"properties": json.loads(one["properties"]["Name"])} for one in placemarks]}

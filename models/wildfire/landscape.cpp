@@ -243,14 +243,15 @@ Site read_site(const Setup& setup) {
   if (table.is_text() || !table.find("generate")) {
     const Imported imported = setup.import(import);
     const Settings& facts = imported.facts;
-    return {Landscape(imported),  facts["ignitions"],         facts.find("barriers"),
-            facts.find("places"), facts.find("earlier_rims"), facts.find("weather_bands")};
+    return {Landscape(imported),        facts["ignitions"],          facts.find("barriers"),   facts.find("places"),
+            facts.find("earlier_rims"), facts.find("weather_bands"), facts.find("places_file")};
   }
   const Landscape made_up(table, setup.seed);
   if (import.arguments.empty()) return {made_up};
   import.arguments.push_back("made_up_plots=" + std::to_string(made_up.place().width));
   const Settings facts = setup.import(import).facts;
-  return {made_up, facts["ignitions"], facts.find("barriers"), facts.find("places"), facts.find("earlier_rims")};
+  return {made_up, facts["ignitions"],       facts.find("barriers"), facts.find("places"), facts.find("earlier_rims"),
+          {},      facts.find("places_file")};
 }
 
 Landscape::Landscape(const Settings& table, std::uint32_t seed) {

@@ -113,6 +113,7 @@ struct Site {
   std::optional<Settings> places = {};
   std::optional<Settings> earlier_rims = {};  ///< in metres
   std::optional<Settings> weather_bands = {};
+  std::optional<Settings> places_file = {};  ///< what that file says of itself
 };
 
 /// Runs the import only if the scenario names rasters or vector files.

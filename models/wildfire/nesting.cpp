@@ -13,6 +13,7 @@ struct Crossing {
   std::int64_t row = 0;
   std::int64_t column = 0;
   std::size_t ring = 0;
+  int turn = 0;  ///< 1 southwards, and -1 northwards
 
   std::pair<std::int64_t, std::int64_t> cell() const { return {row, column}; }
 };
@@ -30,7 +31,7 @@ std::vector<Crossing> crossings_of(std::span<const std::vector<Vector>> rings) {
       const auto [north, south] = std::ranges::minmax(rings[ring][n - 1], rings[ring][n], {}, &Vector::y);
       for (std::int64_t row = first_from(north.y); row < first_from(south.y); ++row) {
         const double x = north.x + (double(row) * apart + 0.5 - north.y) / (south.y - north.y) * (south.x - north.x);
-        crossings.push_back({row, std::int64_t(std::ceil(x - 0.5)), ring});
+        crossings.push_back({row, std::int64_t(std::ceil(x - 0.5)), ring, rings[ring][n].y == south.y ? 1 : -1});
       }
     }
   }
@@ -72,6 +73,17 @@ std::optional<std::size_t> overlapping_ring(std::span<const std::vector<Vector>>
     }
   }
   return std::nullopt;
+}
+
+bool overlaps_itself(const std::vector<Vector>& ring) {
+  constexpr std::int64_t kWidestSlip = 2;
+  const std::vector<Crossing> crossings = crossings_of({&ring, 1});
+  int turns = 0;
+  for (std::size_t n = 0; n + 1 < crossings.size(); ++n) {
+    turns += crossings[n].turn;
+    if (turns != 0 && turns % 2 == 0 && crossings[n + 1].column - crossings[n].column > kWidestSlip) return true;
+  }
+  return false;
 }
 
 }  // namespace tickgrid::models::fire

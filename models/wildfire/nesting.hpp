@@ -13,4 +13,8 @@ namespace tickgrid::models::fire {
 /// count, and for a very long outline only those of every few rows.
 std::optional<std::size_t> overlapping_ring(std::span<const std::vector<Vector>> rings);
 
+/// Whether the closed ring goes twice around some cells, which would then count as a hole. The slips of a pen along an
+/// outline are too narrow for that.
+bool overlaps_itself(const std::vector<Vector>& ring);
+
 }  // namespace tickgrid::models::fire

@@ -18,7 +18,11 @@ void Observation::begin_step(const Events& events, const Options& options, Tick 
 const Mask& Observation::held_in(Point origin) {
   if (held_.size() > kMostTiles) forget();
   const auto [tile, is_new] = held_.try_emplace({origin.x, origin.y});
-  if (is_new) tile->second = events_->cells_lit(origin, at_ms_);
+  if (is_new) {
+    tile->second = events_->cells_lit(origin, at_ms_);
+    const Mask seen = events_->cells_seen(origin, tick_);
+    for (int r = 0; r < kTileSide; ++r) tile->second[r] |= ~seen[r];
+  }
   return tile->second;
 }
 
@@ -52,12 +56,19 @@ void Observation::put_out(Point origin, Halo& halo) {
   halo.begin(origin, before.rows(), before.erased_ms());
   const Firebreaks::Nearby firebreaks(events_->firebreaks(), {origin.x, origin.y, kTileSide}, kTileSide, tick_);
   const auto is_wrong = [&](Point cell) { return before.has_burnt(cell) && !holds(cell); };
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Mask> seen;
+  const auto is_seen = [&](Point cell) {
+    const Point first{cell.x / kTileSide * kTileSide, cell.y / kTileSide * kTileSide};
+    const auto [tile, is_new] = seen.try_emplace({first.x, first.y});
+    if (is_new) tile->second = events_->cells_seen(first, tick_);
+    return (tile->second[cell.y - first.y] >> (cell.x - first.x) & 1) != 0;
+  };
   const auto is_lit_anew = [&](Point cell) {
     const auto [x, y] = cell;
     if (holds({x - 1, y}) && holds({x + 1, y}) && holds({x, y - 1}) && holds({x, y + 1})) return false;
     bool is_beside_wrong = false;
     for (std::uint32_t n = 0; n < 9; ++n) is_beside_wrong |= is_wrong({x + n % 3 - 1, y + n / 3 - 1});
-    return is_beside_wrong && !firebreaks.block({centre_of(cell), centre_of(cell)});
+    return is_beside_wrong && is_seen(cell) && !firebreaks.block({centre_of(cell), centre_of(cell)});
   };
   const Point corner = Halo::corner_of(origin);
   for (std::uint32_t r = 0; r < Halo::kSide; ++r) {

@@ -18,6 +18,7 @@ class Observation {
 
   /// Zero if there has been none, so that nothing is older.
   Milliseconds at_ms() const { return at_ms_; }
+  /// Land that was not seen counts as held, so that nothing there is refuted.
   bool holds(Point cell);
   /// Whether it holds any cell that is so near this one.
   bool comes_within(std::uint32_t steps, Point cell);

@@ -18,8 +18,7 @@ std::string checksum_of(std::string_view text) {
 
 }  // namespace
 
-std::vector<std::string> ObservedParts::inputs_for(std::string_view text, std::span<const double> seen_s,
-                                                   std::size_t most_bytes) {
+std::vector<std::string> ObservedParts::inputs_for(std::string_view text, const Facts& facts, std::size_t most_bytes) {
   std::vector<std::string> inputs;
   std::string names;
   for (const std::size_t letters = most_bytes - kBytesBesideText; text.size() > letters; text.remove_prefix(letters)) {
@@ -27,13 +26,27 @@ std::vector<std::string> ObservedParts::inputs_for(std::string_view text, std::s
     inputs.push_back(R"({"kind":"part","cells":")" + part + "\"}");
     names += (names.empty() ? "\"" : ",\"") + checksum_of(part) + '"';
   }
-  std::string times;
-  for (const double time_s : seen_s)
-    times += (times.empty() ? R"("seen_s":[)" : ",") + std::to_string(std::int64_t(time_s));
-  if (!times.empty()) times += "],";
-  inputs.push_back(R"({"kind":"observed",)" + times + R"("parts":[)" + names + R"(],"cells":")" + std::string(text) +
+  std::string more;
+  for (const double time_s : facts.seen_s)
+    more += (more.empty() ? R"("seen_s":[)" : ",") + std::to_string(std::int64_t(time_s));
+  if (!more.empty()) more += "],";
+  if (facts.only_adds) more += R"("only_adds":true,)";
+  if (facts.may_erase_most) more += R"("erase":true,)";
+  if (facts.within > 0) more += R"("within":)" + std::to_string(facts.within) + ",";
+  inputs.push_back(R"({"kind":"observed",)" + more + R"("parts":[)" + names + R"(],"cells":")" + std::string(text) +
                    "\"}");
   return inputs;
+}
+
+ObservedParts::Facts ObservedParts::facts_of(const Settings& observed) {
+  Facts facts;
+  if (const auto times = observed.find("seen_s")) {
+    for (const Settings& time : times->list()) facts.seen_s.push_back(time.number(-1e12, 1e12));
+  }
+  if (const auto only_adds = observed.find("only_adds")) facts.only_adds = only_adds->flag();
+  if (const auto erase = observed.find("erase")) facts.may_erase_most = erase->flag();
+  if (const auto within = observed.find("within")) facts.within = std::size_t(within->integer(1, INT32_MAX));
+  return facts;
 }
 
 void ObservedParts::add(const Settings& part, Tick tick) {

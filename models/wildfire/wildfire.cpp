@@ -35,7 +35,7 @@ void compute_fire_type(const Cells& cells, Selection selection, Plane<std::uint8
   });
 }
 
-class Wildfire : public Waking, public Judging, public Condensing, public Watching, public Varying {
+class Wildfire : public Waking, public Judging, public Condensing, public Watching, public Varying, public Weighing {
  public:
   static constexpr std::string_view name = "wildfire";
 
@@ -119,10 +119,17 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
   /// A perimeter whose rim cannot burn still says that what it encloses has burnt.
   void judge_input(const Settings& input, Tick tick, const Pages& pages) const override {
     if (input["kind"].text() != "ignite") return;
-    const Ignition ignition = events_.read_live_ignition(input, tick);
-    if (!why_idle(ignition, Part::rim, pages)) return;
-    if (const auto cause = why_idle(ignition, Part::all, pages))
-      input.refuse("starts no fire, because " + *cause + "; light it on fuel, or widen it with radius_m");
+    std::optional<std::string> cause;
+    for (const Ignition& ignition : events_.read_live_ignitions(input, tick)) {
+      if (!why_idle(ignition, Part::rim, pages)) return;
+      cause = why_idle(ignition, Part::all, pages);
+      if (!cause) return;
+    }
+    input.refuse("starts no fire, because " + cause.value_or("") + "; light it on fuel, or widen it with radius_m");
+  }
+
+  std::optional<std::string> doubt_about_inputs(Tick tick, std::span<const std::uint64_t> so_far) const override {
+    return events_.doubt_about_erasure(tick, so_far[kBurntCells]);
   }
 
   std::vector<std::string> condense(const Settings& input, std::size_t most_bytes) const override {
@@ -203,34 +210,28 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
         smoke_(options_, grid_, setup.settings["tick_s"]),
         places_(setup, site.places, site.landscape.place().cell_m / options_.cell_m, grid_),
         burning_(options_) {
-    for (const Settings& barrier : site.barriers ? site.barriers->list() : std::vector<Settings>())
-      events_.add_barrier(barrier, site.landscape.place().cell_m / options_.cell_m);
+    if (site.barriers) events_.add_barriers(*site.barriers, site.landscape.place().cell_m / options_.cell_m, setup);
+    if (site.places_file) events_.check_places(*site.places_file, setup);
     const auto ignitions = setup.settings.find("ignitions");
     if (!ignitions) return;
     if (ignitions->is_text()) {
-      schedule_imported(*ignitions, site, setup);
+      schedule_imported(site, setup);
       return;
     }
     for (const Settings& ignition : ignitions->list()) {
       events_.require_cells(ignition);
-      schedule(ignition, 1, setup);
+      const Ignition scheduled = events_.schedule_ignition(ignition, 1, 0);
+      if (setup.warn) warn_if_idle(scheduled, setup);
     }
   }
 
-  void schedule(const Settings& ignition, double cells_per_unit, const Setup& setup, std::uint32_t fire_age_s = 0) {
-    const Ignition scheduled = events_.schedule_ignition(ignition, cells_per_unit, fire_age_s);
-    if (setup.warn) warn_if_idle(scheduled, setup);
-  }
-
-  void schedule_imported(const Settings& path, const Site& site, const Setup& setup) try {
-    for (const Settings& ignition : site.ignitions.value().list()) {
-      schedule(ignition, site.landscape.place().cell_m / options_.cell_m, setup,
-               std::uint32_t(number_or(ignition, "fire_age_s", 0, 0, UINT32_MAX)));
+  void schedule_imported(const Site& site, const Setup& setup) {
+    const double cells_per_plot = site.landscape.place().cell_m / options_.cell_m;
+    for (const Ignition& scheduled : events_.schedule_file(site.ignitions.value(), cells_per_plot, setup)) {
+      if (setup.warn) warn_if_idle(scheduled, setup);
     }
     for (const Settings& rim : site.earlier_rims ? site.earlier_rims->list() : std::vector<Settings>())
       events_.add_rim_ages(rim);
-  } catch (const UserError& error) {
-    throw UserError(std::string(error.what()) + " (that ignition is in " + path.text() + ")");
   }
 
   void change_weather(Tick tick, auto&& change) {

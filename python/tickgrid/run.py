@@ -246,6 +246,6 @@ class Run:
         """`text` is that of a weather file. Give any moistures that it lacks, as in mherb_pct=60."""
         return self.send({**moistures, "kind": "forecast", "text": text}, key)
 
-    def observe(self, perimeter, key=None):
-        """`perimeter` is GeoJSON, or a list of rings in cells."""
-        return self.send({"kind": "observed", "perimeter": perimeter}, key)
+    def observe(self, perimeter, key=None, **settings):
+        """`perimeter` is GeoJSON, or a list of rings in cells. So is `within`, the area that was seen."""
+        return self.send({**settings, "kind": "observed", "perimeter": perimeter}, key)

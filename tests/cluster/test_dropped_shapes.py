@@ -30,8 +30,8 @@ class Grass(Landscape):
     def spots(self):
         return [self.lon_lat(20.5, row) for row in (30.5, 60.5, 90.5)]
 
-    def observing(self, perimeter, encoding="utf-8", tick=0):
-        line = json.dumps({"tick": tick, "input": {"kind": "observed", "perimeter": perimeter}})
+    def observing(self, perimeter, encoding="utf-8", tick=0, **more):
+        line = json.dumps({"tick": tick, "input": {"kind": "observed", "perimeter": perimeter} | more})
         (self.folder / "inputs").write_text(line, encoding)
         return self.lit_by([], ticks=tick + 20), "--inputs", self.folder / "inputs"
 
@@ -70,9 +70,12 @@ def test_a_kmls_links_hidden_placemarks_and_tables_are_not_ignored(land):
     for quotation, odd in {
         '"spare" is hidden': tag("Placemark", tag("name", "spare"), tag("visibility", "0"), point),
         '"more.kml"': tag("NetworkLink", tag("Link", tag("href", "more.kml"))),
-        '"radius_m 300"': tag("Placemark", tag("description", "<![CDATA[<td>radius_m</td><td>300</td>]]>"), point),
+        "looks like its radius": tag("Placemark", tag("description", "about radius (m): 300"), point),
     }.items():
         assert quotation in refusal(land.lit_by("fire.kml", kml(tag("Placemark", point), odd)))
+    table = tag("description", "<![CDATA[<td>radius_m</td><td>300</td>]]>")
+    wide = burnt(land.lit_at("Point", land.spots()[:1], radius_m=300))
+    assert burnt(land.lit_by("fire.kml", kml(tag("Placemark", table, point)))) == wide
 
 
 def test_a_gpx_track_is_lit_at_its_time(land):
@@ -83,7 +86,7 @@ def test_a_gpx_track_is_lit_at_its_time(land):
     lit, later = "2024-08-01T12:05:00Z", "2024-08-01T12:06:00Z"
     right = burnt(land.lit_at("LineString", [land.spots()], time=lit))
     assert burnt(track(lit, lit, lit)) == right < burnt(land.lit_at("LineString", [land.spots()]))
-    assert "its points have times from" in refusal(track(lit, lit, later))
+    assert '"first time" is not understood' in refusal(track(lit, lit, later))
 
 
 def test_an_inch_mark_swallows_no_ignitions(land):
@@ -143,11 +146,12 @@ def test_a_large_observation_keeps_its_time(land, up):
         cluster.gateway.add_input(old, "old")
 
 
-def test_a_feature_without_geometry_adds_nothing_to_an_observation(land):
+def test_a_feature_without_geometry_is_refused_in_an_observation(land):
     fire, nothing = feature("Polygon", [land.square(30.2, 40.2)]), {"type": "Feature", "geometry": None}
     both = {"type": "FeatureCollection", "features": [nothing, fire]}
-    assert burnt(*land.observing(both)) == burnt(*land.observing(fire))
-    assert "has no polygon" in refusal(*land.observing(nothing))
+    assert "feature 1: it has no geometry" in refusal(*land.observing(both))
+    assert burnt(*land.observing(both, accept_incomplete=True)) == burnt(*land.observing(fire))
+    assert "has no polygon" in refusal(*land.observing(nothing, accept_incomplete=True))
 
 
 def test_rings_of_cells_may_nest_and_touch_but_not_overlap(land):
@@ -173,4 +177,5 @@ def test_a_time_is_not_lost_in_an_archive_or_a_description(land):
     assert '"time" stands beside the features' in refusal(land.lit_by("late.zip"))
     table = tag("description", "<![CDATA[<tr><td>time_s</td><td>300</td></tr>]]>")
     placemark = tag("Placemark", table, shape("Point", land.spots()[:1]))
-    assert '"time_s 300"' in refusal(land.lit_by("late.kml", kml(placemark)))
+    right = burnt(land.lit_at("Point", land.spots()[:1], time_s=300))
+    assert burnt(land.lit_by("late.kml", kml(placemark))) == right < burnt(land.lit_at("Point", land.spots()[:1]))

@@ -280,7 +280,7 @@ def test_an_ignition_in_kml_keeps_its_time(tmp_path):
     assert last_record(drawn(own=f"<TimeStamp><when>{time}</when></TimeStamp>")) == expected
     assert last_record(drawn(of_folder=f"<TimeSpan><begin>{time}</begin></TimeSpan>")) == expected
     day = refusal(drawn(of_folder="<TimeSpan><begin>2024-08-01</begin></TimeSpan>"))
-    assert 'or of its folder, is "2024-08-01", with no time of day' in day and "ignitions_time_s = 0" in day
+    assert 'its time "2024-08-01" has no time of day' in day and "ignitions_time_s = 0" in day
     assert "looks like its time" in refusal(drawn(own="<description>seen at 14:10</description>"))
 
 

@@ -165,13 +165,11 @@ def test_a_time_by_another_name_is_not_ignored(land):
 
 
 @pytest.mark.parametrize("geometry", [None, {"type": "MultiPolygon", "coordinates": []}])
-def test_a_feature_without_a_geometry_is_warned_of(land, geometry):
+def test_a_feature_without_a_geometry_is_refused(land, geometry):
     scenario = land.scenario(land.layers())
     features = [json.loads((land.folder / "lit.geojson").read_text()), {"type": "Feature", "geometry": geometry}]
     (land.folder / "lit.geojson").write_text(json.dumps({"type": "FeatureCollection", "features": features}))
-    result = tickgrid("reference", scenario)
-    assert result.returncode == 0, result.stderr
-    assert "no geometry in 1 of its 2 features, which light nothing; the first is number 2" in result.stderr
+    assert "lit.geojson, feature 2: it has no geometry" in refusal(scenario)
 
 
 def test_an_import_is_run_once_and_again_when_a_raster_changes(land, monkeypatch):

@@ -33,7 +33,7 @@ ignitions = [{ x = 200, y = 200, radius_m = 900 }]
   return read_scenario("test", kScenario, bundled(), {}).kernel->clone();
 }
 
-/// Polygons that cross themselves, each other and the landscape's edge.
+/// Polygons that cross themselves, each other and the landscape's edge, as a log may have them.
 std::string observation(unsigned seed, int polygons, double widest_deg) {
   std::mt19937 random(seed);
   const auto share = [&] { return double(random() % 10'000) / 10'000; };
@@ -51,8 +51,8 @@ std::string observation(unsigned seed, int polygons, double widest_deg) {
                      fmt::join(texts, ","));
 }
 
-std::vector<std::string> condensed(const std::string& json) {
-  return condense_input(*new_model(), json, 20'000, Acceptance::offered);
+std::vector<std::string> condensed(const std::string& json, Acceptance acceptance = Acceptance::offered) {
+  return condense_input(*new_model(), json, 20'000, acceptance);
 }
 
 TEST(Stencil, HoldsJustTheCellsOfItsPolygon) {
@@ -90,10 +90,11 @@ TEST(Stencil, KeepsItsText) {
 
 TEST(CondensedObservation, GivesTheSameTicksAsItsGeoJson) {
   for (const std::string& json : {observation(1, 3, 0.03), observation(2, 30, 0.004), observation(3, 700, 0.0005)}) {
-    Reference whole(*new_model());
+    const auto with_whole = new_model();
+    add_input(*with_whole, json, 8, Acceptance::accepted);
+    Reference whole(*with_whole);
     Reference in_parts(*new_model());
-    whole.add_input(json, 8);
-    const std::vector<std::string> parts = condensed(json);
+    const std::vector<std::string> parts = condensed(json, Acceptance::accepted);
     for (Tick tick = 9 - std::ssize(parts); const std::string& part : parts) {
       EXPECT_LE(part.size(), 20'000);
       in_parts.add_input(part, tick++);
@@ -105,7 +106,7 @@ TEST(CondensedObservation, GivesTheSameTicksAsItsGeoJson) {
 TEST(CondensedObservation, NeedsEachOfItsPartsOnceAndInTime) {
   std::vector<std::string> parts;
   for (int patches = 50; patches <= 300 && parts.size() < 2; patches += 50)
-    parts = condensed(observation(3, patches, 0.0005));
+    parts = condensed(observation(3, patches, 0.0005), Acceptance::accepted);
   ASSERT_EQ(parts.size(), 2);
   const auto model = new_model();
   const auto observing_in = [&](Tick tick) { return [&, tick] { add_input(*model->clone(), parts[1], tick); }; };

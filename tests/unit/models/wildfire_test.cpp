@@ -869,7 +869,7 @@ TEST(Wildfire, AnObservationPutsOutAScarThatSleeps) {
                 ThrowsMessage<UserError>(HasSubstr(words)));
   };
   expect_refusal(R"({"type":"FeatureCollection","features":[]})", "would put out the whole fire");
-  expect_refusal(R"({"type":"Point","coordinates":[0.1,-0.1]})", "must be a Polygon");
+  expect_refusal(R"({"type":"LineString","coordinates":[[0.1,-0.1],[0.11,-0.1]]})", "must be a Polygon");
   expect_refusal(R"({"type":"Polygon","coordinates":[[[9,9],[9,8],[8,9]]]})", "far from the landscape");
 }
 

@@ -1,0 +1,102 @@
+// The producers and the labels of vector input that are understood. labels.cpp obeys these, and refuses any other that
+// may be a time or a size. Labels are written here in small letters, with _ for any other mark.
+#pragma once
+
+#include <initializer_list>
+#include <string_view>
+
+namespace tickgrid::models::fire {
+
+using Names = std::initializer_list<std::string_view>;
+
+struct TimeLabel {
+  std::string_view time;
+  /// Has the day, if `time` has only the clock.
+  std::string_view date = {};
+};
+
+struct Producer {
+  /// Any of these labels shows that a feature is this producer's, as does any of its times.
+  Names signs;
+  /// When the feature was as it is drawn, in UTC. The first that it has counts. A shapefile cuts labels to ten letters.
+  std::initializer_list<TimeLabel> times = {};
+  /// The same, but only of a point: a perimeter is later than its fire's discovery.
+  std::initializer_list<TimeLabel> times_of_points = {};
+  Names widths = {};
+  double width_unit_m = 1;
+  /// Its polygons are a sensor's pixels, and say nothing of the land between them.
+  bool is_detection = false;
+};
+
+/// The user's own, which are in the scenario's `time_zone` and come before any producer's.
+inline const std::initializer_list<TimeLabel> kOwnTimes{{"time", "date"}, {"timestamp"}};
+
+inline const std::initializer_list<Producer> kProducers{
+    // NASA's FIRMS
+    {.signs = {"bright_ti4", "bright_t31"},
+     .times = {{"acq_datetime"}, {"acq_time", "acq_date"}, {"detection_time", "detection_date"}},
+     .is_detection = true},
+    // NIFC's WFIGS, and CAL FIRE's perimeters
+    {.signs = {"poly_incidentname", "poly_incid", "poly_gisacres", "irwinid", "uniquefireidentifier", "acresburned"},
+     .times = {{"poly_polygondatetime"}, {"poly_polyg"}, {"poly_datecurrent"}, {"poly_datec"}},
+     .times_of_points = {{"firediscoverydatetime"}, {"attr_firediscoverydatetime"}, {"firediscov"}, {"started"}}},
+    // NWCG's event points, lines and polygons, and the GeoMAC perimeters before them
+    {.signs = {"featurecategory", "featurecat", "mapmethod"},
+     .times = {{"polygondatetime"},
+               {"polygondat"},
+               {"linedatetime"},
+               {"linedateti"},
+               {"pointdatetime"},
+               {"pointdatet"},
+               {"perimeterdatetime"}},
+     .widths = {"linewidthfeet", "linewidthf"},
+     .width_unit_m = 0.3048},
+    // The histories of CAL FIRE and NIFC, whose perimeters are final and have no hour
+    {.signs = {"alarm_date", "cont_date", "unqe_fire_id", "unqe_fire"}},
+    // CWFIS's perimeters and hotspots
+    {.signs = {"hcount"}, .times = {{"lastdate"}, {"rep_date"}}},
+    // EFFIS's burnt areas
+    {.signs = {"firedate"}, .times = {{"finaldate"}, {"lastupdate"}}},
+    // Roads and rivers: OpenStreetMap, TIGER, the Forest Service and the NHD
+    {.signs = {"osm_id", "highway", "waterway", "fclass"}, .widths = {"width"}},
+    {.signs = {"mtfcc", "linearid", "rte_cn", "reachcode"}},
+    // tickgrid export
+    {.signs = {"cut_off", "rim_ages", "fire_age_s"}},
+};
+
+/// Their values say what a feature is, in NWCG's words.
+inline const Names kCategoryLabels{"featurecategory", "featurecat", "feature_ca", "poly_featurecategory", "poly_featu"};
+
+/// The beginnings of those words.
+inline const Names kFires{"wildfire",  "prescribed_fire",        "ir_",           "heat_perimeter",  "intense_heat",
+                          "fire_edge", "uncontrolled_fire_edge", "fire_origin",   "point_of_origin", "spot_fire",
+                          "hot_spot",  "scattered_heat",         "active_burnout"};
+inline const Names kBarriers{"completed_", "road_as_completed_line", "contained_"};
+inline const Names kPlans{"proposed", "planned"};
+inline const Names kOtherCategories{
+    "access_",        "escape_route", "aerial_hazard", "aviation_route",    "branch_break",
+    "division_break", "break_line",   "closure",       "evacuation",        "fence",
+    "fire_spread",    "highlighted_", "hose",          "management_action", "other",
+    "repair_",        "retardant_",   "safety_zone",   "temporary_flight",  "value_at_risk"};
+
+inline const Names kZoneLabels{"tz", "timezone", "time_zone", "utc_offset"};
+
+/// A number is no time and no size if its label has one of these words, and none of kTimeWords.
+inline const Names kHarmlessWords{
+    // names and numberings
+    "id", "fid", "oid", "gid", "uid", "objectid", "globalid", "no", "num", "number", "code", "index", "ref", "name",
+    "label", "version", "class", "type", "category", "status", "level", "layer", "priority", "order", "zone", "sector",
+    "division", "unit", "crew", "engine", "route", "phone", "zip", "address", "description", "remark", "comment",
+    "comments", "note", "notes", "source", "tick",
+    // measures of the shape
+    "acres", "gisacres", "ha", "hectares", "area", "size", "length", "leng", "shape", "perimeter", "miles", "lat",
+    "lon", "lng", "long", "latitude", "longitude", "x", "y", "z", "ele", "elev", "elevation", "alt", "altitude",
+    "scale",
+    // of the land, the fire and the sensor
+    "rh", "fuel", "temp", "temperature", "wind", "slope", "pct", "percent", "contained", "lanes", "speed", "maxspeed",
+    "population", "frp", "confidence", "brightness", "scan", "track", "satellite", "count",
+    // of the drawing
+    "stroke", "fill", "marker", "color", "opacity", "tessellate", "extrude", "visibility"};
+inline const Names kTimeWords{"date", "time", "when", "start", "delay"};
+
+}  // namespace tickgrid::models::fire

@@ -1,0 +1,145 @@
+// Observations of part of the land, of points, and those that would erase most of a fire.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "bundled.hpp"
+#include "grid/large_input.hpp"
+#include "grid/reference.hpp"
+#include "grid/scenario.hpp"
+
+namespace tickgrid::models {
+namespace {
+
+using namespace grid;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+using Arrivals = std::map<std::pair<u32, u32>, float>;
+using Inputs = std::vector<std::string>;
+
+constexpr Tick kSeen = 40;
+
+/// By the tick kSeen, its head is some way beyond column 130.
+std::unique_ptr<Kernel> model_with(const Inputs& inputs, Acceptance acceptance = Acceptance::offered) {
+  constexpr const char* kScenario = R"(model = "wildfire"
+seed = 7
+ticks = 100
+[wildfire]
+cell_m = 10
+tick_s = 30
+wind_height = "midflame"
+landscape = { generate = "uniform", fuel = 4, side_m = 4500 }
+weather = { wind_m_s = 3, wind_from_deg = 270, m1_pct = 4, m10_pct = 5, m100_pct = 6, mherb_pct = 30, mwoody_pct = 60 }
+ignitions = [{ x = 80, y = 128 }]
+embers.per_hectare = 0
+smoke.g_per_kg = 0
+)";
+  auto model = read_scenario("test", kScenario, bundled(), {}).kernel->clone();
+  for (const std::string& input : inputs) add_input(*model, input, kSeen, acceptance);
+  return model;
+}
+
+Arrivals burn(const Inputs& inputs, Tick ticks = kSeen + 1, Acceptance acceptance = Acceptance::offered) {
+  const auto model = model_with(inputs, acceptance);
+  Reference grid(*model, {}, acceptance);
+  for (Tick tick = 0; tick < ticks; ++tick) grid.step();
+  const Bytes rows = grid.capture({{0, 0, kMapSide, kMapSide}});
+  Arrivals arrivals;
+  for (const std::byte* row = rows.data(); row != rows.data() + rows.size(); row += row_bytes(model->schema())) {
+    const auto cell = read_value<Point>(row);
+    arrivals[{cell.x, cell.y}] = read_value<float>(row + 9);
+  }
+  return arrivals;
+}
+
+std::string box(int west, int north, int east, int south) {
+  return fmt::format("[[[{0},{1}],[{2},{1}],[{2},{3}],[{0},{3}]]]", west, north, east, south);
+}
+
+std::string observed(const std::string& perimeter, const std::string& more = "") {
+  return fmt::format(R"({{"kind":"observed","perimeter":{}{}}})", perimeter, more);
+}
+
+std::string glimpsed(const std::string& perimeter, const std::string& within) {
+  return observed(perimeter, R"(,"within":)" + within);
+}
+
+/// Those of the cells that had burnt when the observation came, or that it lit.
+Arrivals by_then(Arrivals arrivals) {
+  std::erase_if(arrivals, [](const auto& cell) { return cell.second > kSeen * 30; });
+  return arrivals;
+}
+
+/// In the cells (300, 200) and (311, 200).
+constexpr const char* kPoints = R"({"type":"MultiPoint","coordinates":[[0.02699,-0.01801],[0.02798,-0.01801]]})";
+
+TEST(PartialObservation, ChangesOnlyTheLandThatWasSeen) {
+  Arrivals expected = by_then(burn({}));
+  ASSERT_GT(std::erase_if(expected, [](const auto& cell) { return cell.first.first >= 130; }), 100);
+  for (u32 n = 0; n < 100; ++n) expected[{290 + n % 10, 120 + n / 10}] = kSeen * 30;
+  EXPECT_EQ(by_then(burn({glimpsed(box(290, 120, 310, 130), box(130, 0, 300, 300))})), expected);
+}
+
+TEST(PartialObservation, LeavesTheFireElsewhereAsItWouldHaveGoneOn) {
+  EXPECT_EQ(burn({glimpsed("[]", box(0, 300, 400, 400))}, 80), burn({}, 80));
+  const auto in_the_south_west = [](Arrivals arrivals) {
+    std::erase_if(arrivals, [](const auto& cell) { return cell.first.first > 100 || cell.first.second < 128; });
+    return arrivals;
+  };
+  const Arrivals beheaded = burn({glimpsed("[]", box(130, 0, 400, 400))}, 60);
+  EXPECT_LT(beheaded.size(), burn({}, 60).size());
+  EXPECT_EQ(in_the_south_west(beheaded), in_the_south_west(burn({}, 60)));
+}
+
+TEST(PartialObservation, OverrulesEarlierInputsOfItsTickOnlyWhereItSaw) {
+  const std::string north = glimpsed(box(300, 10, 310, 20), box(250, 0, 400, 100));
+  const std::string south = glimpsed(box(300, 310, 310, 320), box(250, 300, 400, 400));
+  const std::string beside = R"({"kind":"ignite","x":300,"y":200})";
+  const Arrivals all = burn({R"({"kind":"ignite","x":350,"y":350})", beside, north, south}, 50);
+  EXPECT_EQ(all, burn({south, north, beside}, 50));
+  EXPECT_TRUE(all.contains({305, 15}) && all.contains({305, 315}) && all.contains({300, 200}));
+}
+
+TEST(ObservedPoints, OnlyAddFire) {
+  EXPECT_EQ(burn({observed(kPoints)}, 60),
+            burn({R"({"kind":"ignite","x":300,"y":200})", R"({"kind":"ignite","x":311,"y":200})"}, 60));
+}
+
+TEST(PartialObservation, IsTheSameWhenItIsCondensed) {
+  for (const std::string& json : {glimpsed(box(120, 120, 310, 130), box(130, 0, 300, 300)), observed(kPoints),
+                                  glimpsed("[]", box(130, 0, 300, 300)), glimpsed(kPoints, box(0, 0, 305, 300)),
+                                  observed(box(78, 126, 82, 130), R"(,"erase":true)")}) {
+    EXPECT_EQ(burn(condense_input(*model_with({}), json, 20'000, Acceptance::offered), 50), burn({json}, 50)) << json;
+  }
+}
+
+TEST(Observation, ThatWouldEraseMostOfTheFireMustSaySo) {
+  const std::string heel = box(70, 120, 90, 136);
+  for (const std::string& json :
+       {observed(heel), observed(box(200, 200, 400, 400)), glimpsed(heel, box(-10, -10, 500, 500))}) {
+    EXPECT_THAT([&] { burn({json}); }, ThrowsMessage<UserError>(HasSubstr("would erase most"))) << json;
+  }
+  const Arrivals erased = burn({observed(heel, R"(,"erase":true)")});
+  EXPECT_EQ(by_then(erased).size(), 20 * 16);
+  EXPECT_EQ(burn({observed(heel)}, kSeen + 1, Acceptance::accepted), erased);
+  EXPECT_NO_THROW(burn({observed(box(70, 100, 150, 160))}));
+}
+
+TEST(Observation, ThatWasLoggedKeepsItsMeaning) {
+  const std::string polygon = R"({"type":"Polygon","coordinates":[[[0.02,-0.02],[0.03,-0.02],[0.03,-0.03]]]})";
+  const Arrivals plain = burn({observed(polygon)}, 45, Acceptance::accepted);
+  for (const char* properties : {R"({"FeatureCategory":"Closure Area"})", R"({"acq_date":"2001-01-01","acq_time":5})",
+                                 R"({"flown":"2001-01-01 10:00","radius_m":900})", "7"}) {
+    const std::string json = observed(fmt::format(
+        R"({{"type":"FeatureCollection","numberMatched":9,"features":[{{"type":"Feature","geometry":null}},)"
+        R"({{"type":"Feature","properties":{},"geometry":{}}}]}})",
+        properties, polygon));
+    EXPECT_THROW(model_with({json}), UserError);
+    EXPECT_EQ(burn({json}, 45, Acceptance::accepted), plain) << properties;
+  }
+}
+
+}  // namespace
+}  // namespace tickgrid::models
