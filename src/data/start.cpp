@@ -20,7 +20,8 @@ Scenario scenario_of_branch(const cluster::StartArguments& arguments, const Scen
   const Path copy = scenario::scenario_copy_in(arguments.from);
   Scenario given =
       scenario::load_scenario(arguments.scenario, models, Acceptance::accepted, scenario::Notes::show, copy);
-  if (given.ticks > of_snapshot.ticks) scenario::vet_added_ticks(given, of_snapshot, arguments.scenario);
+  if (given.ticks > of_snapshot.ticks)
+    scenario::vet_change(of_snapshot.waived, given.waived, arguments.scenario.string());
   return given;
 }
 
@@ -28,6 +29,14 @@ Scenario scenario_of_branch(const cluster::StartArguments& arguments, const Scen
 std::vector<std::string> parts_in_log(const Scenario& scenario, const std::string& json) {
   if (json.size() <= protocol::kMaxInputBytes) return {json};
   return grid::condense_input(*scenario.kernel, json, protocol::kMaxInputBytes, Acceptance::accepted);
+}
+
+/// Whoever goes back to an earlier tick may mean to do without them, and leaving them out of `--inputs` does not.
+void tell_of_later_inputs(const Path& snapshot, const std::vector<protocol::Input>& inputs, Tick past) {
+  const auto first = std::ranges::find_if(inputs, [&](const protocol::Input& input) { return input.tick > past; });
+  if (first == inputs.end()) return;
+  fmt::print(stderr, "{}: has inputs for later ticks, from tick {} on. They apply here too, whatever --inputs has\n",
+             snapshot.string(), first->tick);
 }
 
 /// A file's inputs, each in a form that fits the log.
@@ -124,6 +133,9 @@ Start Start::read(const cluster::StartArguments& arguments, const Path& run_fold
   start.scenario = start.snapshot && (!resumes || arguments.scenario.empty())
                        ? scenario_of_branch(arguments, start.snapshot->scenario(), models)
                        : scenario::load_scenario_for(run_folder, arguments.scenario, models);
+  // A copy cannot be edited, so the option raises its ticks.
+  if (std::error_code absent; ticks > start.scenario.ticks && std::filesystem::is_directory(arguments.scenario, absent))
+    start.scenario = scenario::changed(start.scenario, "--ticks", start.scenario.text, ticks.value(), models);
   const Tick end = cluster::ticks_to_run(start.scenario, ticks);
   if (!start.snapshot && arguments.inputs.empty()) return start;
 
@@ -138,6 +150,7 @@ Start Start::read(const cluster::StartArguments& arguments, const Path& run_fold
   if (end <= past)
     throw UserError(fmt::format("{}: is of tick {}, so the run must have at least {} ticks; raise `ticks` or --ticks",
                                 arguments.from.string(), past, past + 1));
+  if (!resumes) tell_of_later_inputs(arguments.from, excerpt.inputs, past);
   if (!arguments.inputs.empty())
     add_further_inputs(start.scenario, arguments.inputs,
                        start.snapshot && !resumes ? Acceptance::offered : start.scenario.acceptance, past,

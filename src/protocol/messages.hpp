@@ -802,6 +802,8 @@ struct Status {
   Tick last_tick = 0;
   /// If not 0, the run cannot end on `last_tick`, since this many ticks may have been published already.
   Tick ticks_needed = 0;
+  /// Earlier leaders may have published the ticks through this one, with or without a record.
+  Tick must_reach = kNoTick;
   Duration period{};
   /// Live workers that are leaving, and live workers that are in no roster.
   std::vector<WorkerId> leaving;
@@ -901,6 +903,7 @@ struct Command {
     std::string json;
     /// The inputs that will follow, if this is the first part of a larger one. It is refused if any of those would be.
     std::vector<std::string> sequel;
+    std::optional<u64> body_hash;  ///< as in Input
   };
   struct Repartition {};
   struct Drain {
@@ -970,6 +973,12 @@ inline bool overrules(const Command::Action& action) {
   return std::holds_alternative<Intent>(action) || (hold != nullptr && !hold->lifts);
 }
 
+/// Whether it changes how the run is computed. Any order of which its sender did not know outruns it.
+inline bool rearranges(const Command::Action& action) {
+  return std::holds_alternative<Command::Repartition>(action) || std::holds_alternative<Command::Drain>(action) ||
+         std::holds_alternative<Command::Upgrade>(action);
+}
+
 struct CommandReply {
   /// `outrun`: it was given for a state of the run that has passed.
   enum class Outcome : u8 { done, invalid, not_found, conflict, unavailable, outrun };
@@ -1016,6 +1025,8 @@ struct QueryPart {
 struct AskEnding {
   /// If not empty, the machine remembers that the run had begun, and this tells the operator why no new one begins.
   std::string refusal_to_begin;
+  /// The run that it remembers, or 0 if it cannot tell.
+  RunId run{};
 };
 
 using MessageVariant =

@@ -5,6 +5,8 @@ import { brief, byId, element, isPressed, mebibytes, press, showFigures, toast, 
 import { forgetTicksAfter, getJson, getStatus, post, repeat, withNewKey } from "./gateway.js";
 import { colourOf } from "./owners.js";
 import { markOld, showState, showUnreachable } from "./state.js";
+import { originInWords } from "./times.js";
+import { watchTroubles } from "./troubles.js";
 
 const POLL_MS = 400;
 const OLD_STATUS_MS = 5000;
@@ -123,28 +125,21 @@ function showMoves(moves) {
   );
 }
 
-function operate(command, describe, headers = {}) {
-  post(`v1/${command}`, { headers }).then(
-    ({ tick }) => toast(describe(whole(tick))),
-    (error) => toast(error.message),
-  );
+/** A finished run takes some of these orders too, but they would only act on a later, longer launch. */
+async function operate(command, describe, headers = {}) {
+  try {
+    const { state, last_order: last } = await getStatus();
+    const target = last === null ? `v1/${command}` : `v1/${command}?after=${last}`;
+    const answer = state === "finished" ? null : await post(target, { headers });
+    toast(answer ? describe(answer.tick) : "The run has finished");
+  } catch (error) {
+    toast(error.message);
+  }
 }
 
 async function drain(id) {
   if (await ask(`Drain worker ${id}?`, "It hands its cells to the others, and leaves the run.", "Drain it"))
     operate(`workers/${id}/drain`, () => `Worker ${id} is leaving`);
-}
-
-/** A finished run takes these orders too, but they would only act on a later, longer launch. */
-async function setIntent(command, describe) {
-  try {
-    const { state, last_order: last } = await getStatus();
-    const target = last === null ? `v1/${command}` : `v1/${command}?after=${last}`;
-    const answer = state === "finished" ? null : await post(target);
-    toast(answer ? describe(answer.tick) : "The run has finished");
-  } catch (error) {
-    toast(error.message);
-  }
 }
 
 const describePause = (tick) => (tick === null ? "Paused before the first tick" : `Pausing on tick ${whole(tick)}`);
@@ -172,12 +167,12 @@ export function showPanel(model, run) {
   let isPaused = false;
   const statuses = [];
   byId("model").textContent = model.model;
-  byId("pause").onclick = () => (isPaused ? setIntent("resume", () => "Resumed") : setIntent("pause", describePause));
+  byId("pause").onclick = () => (isPaused ? operate("resume", () => "Resumed") : operate("pause", describePause));
   byId("save").onclick = () => operate("save", (tick) => `Tick ${tick} is saved`);
   byId("repartition").onclick = () => operate("repartition", () => "Repartitioning", withNewKey());
   // Gateways may be a tick apart, so the tick that is shown goes back only if the run has.
   let latest = null;
-  const hasGoneBack = watchForGoingBack();
+  const [hasGoneBack, troublesIn] = [watchForGoingBack(), watchTroubles()];
   const showTick = (tick) => {
     if (tick !== null) Object.assign(run, { tick: (latest = Math.max(run.tick, tick)), hasTick: true });
     if (statuses.length) showRun({ ...statuses.at(-1), tick: latest });
@@ -196,14 +191,15 @@ export function showPanel(model, run) {
     if (knowsLess) return showState(status.run === null ? "connecting" : status.state, status.reason);
     if (hasGoneBack(status, tickWhenAsked, askedAt)) forgetTicksAfter((run.tick = status.tick));
     Object.assign(run, { moves, unprotected: unprotectedIn(status), lastTick: status.last_tick });
-    Object.assign(run, { isAtRest: status.at_rest, hasFinished: status.state === "finished" });
+    Object.assign(run, { isAtRest: status.at_rest, hasFinished: status.state === "finished", origin: status.origin });
+    Object.assign(byId("origin"), { hidden: !run.origin, textContent: run.origin && originInWords(model, run.origin) });
     isPaused = status.intent !== "run";
     byId("pause").textContent = isPaused ? "Resume" : "Pause";
     if (["running", "finished"].includes(status.state) && isPictureOld(run)) {
       showState("stale", `the picture is still that of tick ${whole(run.pictured.tick)}`);
     } else {
       const isByChoice = status.intent === "pause" && status.reason_kind === "requested";
-      showState(isByChoice ? "paused" : status.state, status.reason, status.reason_kind);
+      showState(isByChoice ? "paused" : status.state, status.reason, status.reason_kind, troublesIn(status));
     }
     if (statuses.push(status) > POLLS_AVERAGED) statuses.shift();
     showTick(status.tick);

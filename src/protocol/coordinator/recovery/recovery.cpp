@@ -107,7 +107,8 @@ std::optional<Tick> Recovery::barrier() const {
   return overflow_ && !overflow_->cut_for ? std::optional(overflow_->tick) : std::nullopt;
 }
 
-void Recovery::examine(Instant now, bool outgrown, bool unpaired) {
+void Recovery::examine(Instant now, bool outgrown, bool unpaired, bool leaving) {
+  leaving_ = leaving;
   unpaired_ = unpaired;
   outgrown_ = outgrown;
   // A worker may have asked only the stores that the chunk used to have.
@@ -237,7 +238,7 @@ HaltReason Recovery::find_cause() const {
   if (unpaired_) return {Kind::pairing, "the workers are being paired anew"};
   const bool stays_at_rest =
       context_.metadata().intent == Intent::pause || context_.rest_tick() >= context_.last_tick();
-  if (!stays_at_rest) return {};
+  if (!stays_at_rest && !context_.drains_at_rest) return {};
   const auto asks_to_leave = [&](const Member& member) {
     const WorkerHeartbeat* heartbeat = context_.detector.heartbeat_of(member);
     return heartbeat != nullptr && heartbeat->leaving;
@@ -253,8 +254,8 @@ HaltReason Recovery::find_cause() const {
 /// can only be recomputed by a rollback.
 HaltReason Recovery::find_unsavable() const {
   const Schedule& schedule = context_.schedule();
-  const bool stays_at_rest =
-      unpaired_ || context_.metadata().intent != Intent::run || context_.rest_tick() >= context_.last_tick();
+  const bool stays_at_rest = unpaired_ || leaving_ || context_.metadata().intent != Intent::run ||
+                             context_.rest_tick() >= context_.last_tick();
   if (!stays_at_rest || schedule.recorded() < context_.rest_tick()) return {};
   Roster evicted;
   std::ranges::copy_if(*schedule.newest().roster, std::back_inserter(evicted), [&](const Member& one) {
@@ -292,9 +293,8 @@ Roster Recovery::available_workers(Leavers leavers) const {
 bool Recovery::may_begin() {
   if (context_.begun()) return true;
   if (std::exchange(is_kept_from_beginning_, false)) obstacle_ = {};
-  const auto& refusals = context_.detector.refusals_to_begin();
-  if (!refusals.empty())
-    obstacle_ = {{Kind::log_lost, fmt::format("{} says: {}", refusals.begin()->first, refusals.begin()->second)}, true};
+  if (HaltReason refusal = find_refusal_to_begin(context_))
+    obstacle_ = {std::move(refusal), true};
   else if (HaltReason wait = wait_before_first_start(context_))
     obstacle_ = {std::move(wait)};
   else
