@@ -19,7 +19,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
 
-from checks import costs
 from checks.costs import FAILED, Cost
 from checks.processes import Processes, end_on_signals
 from checks.report import announce_failure, closing_line
@@ -47,6 +46,7 @@ NOTABLE = re.compile(
     r"^(FAILED|ERROR)[ :]|^    from \d\d:|: (fatal )?error: |^\s+\d+:\d+\s+error |^make.*\*\*\*|^suite [\w-]+: "
 )
 LINES_SHOWN = 100
+CLOSING_LINE = re.compile(r"^(?P<passed>\d+) passed, (?P<failed>\d+) failed, (?P<skipped>\d+) skipped$", re.MULTILINE)
 
 
 @dataclass(frozen=True)
@@ -55,6 +55,7 @@ class Outcome:
     began_s: float
     cost: Cost
     notable: list[str]
+    tests: Counter[str]
 
     @property
     def has_failed(self) -> bool:
@@ -75,6 +76,11 @@ def compilers_that_fit() -> int:
 
 def notable_in(log: str) -> list[str]:
     return list(dict.fromkeys(line[:400] for line in log.splitlines() if NOTABLE.search(line)))[:LINES_SHOWN]
+
+
+def tests_in(log: str) -> Counter[str]:
+    counts = [match.groupdict() for match in CLOSING_LINE.finditer(log)]
+    return Counter({outcome: int(count) for outcome, count in counts[-1].items()} if counts else {})
 
 
 class Stages:
@@ -119,7 +125,7 @@ class Stages:
         began_s = self.elapsed_s()
         cost = self._processes.run(command, log, Path.cwd(), {})
         text = log.read_text(errors="replace")
-        outcome = Outcome(target, began_s, cost, notable_in(text))
+        outcome = Outcome(target, began_s, cost, notable_in(text), tests_in(text))
         with self._printing:
             print(f"==== {log}\n{text}==== {outcome}", flush=True)
             if outcome.has_failed:
@@ -127,11 +133,11 @@ class Stages:
         return outcome
 
 
-def summary(outcomes: list[Outcome], out: Path, elapsed_s: float) -> str:
+def summary(outcomes: list[Outcome], elapsed_s: float) -> str:
     """The failures come last."""
     in_order = sorted(outcomes, key=lambda outcome: outcome.has_failed)
     lines = [line for outcome in in_order for line in (str(outcome), *outcome.notable)]
-    tests = Counter(cost.outcome for table in out.glob("tests/*.tsv") for cost in costs.read(table).values())
+    tests = sum((outcome.tests for outcome in outcomes), Counter[str]())
     lines += [closing_line(tests)] if tests else []
     failed = [outcome.target for outcome in outcomes if outcome.has_failed]
     lines.append(f"{'FAILED: ' + ', '.join(failed) if failed else 'All passed'}, after {elapsed_s:.0f} s")
@@ -156,7 +162,7 @@ def main() -> int:
     end_on_signals()
     stages = Stages(options.jobs, out)
     outcomes = stages.run(chosen)
-    text = summary(outcomes, out, stages.elapsed_s())
+    text = summary(outcomes, stages.elapsed_s())
     (out / "summary.txt").write_text(text)
     print(f"\n{text}", end="")
     return any(outcome.has_failed for outcome in outcomes)

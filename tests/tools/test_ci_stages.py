@@ -20,6 +20,7 @@ echo "$*" >"$2.arguments"
 echo "began $2" >>events
 [ "$2" != "$WAITING" ] || until [ -e go-on ]; do sleep 0.05; done
 echo "ended $2" >>events
+case $2 in test | test-spec) echo "2 passed, 0 failed, 1 skipped" ;; esac
 [ "$2" != "$FAILING" ] || { echo "FAILED tests/some.py::test_some"; exit 2; }
 """
 
@@ -42,7 +43,8 @@ def suites_run(folder):
 
 def test_the_tests_begin_when_all_compiling_has_ended(tmp_path):
     run = start(tmp_path)
-    assert run.communicate()[0].splitlines()[-1].startswith("All passed") and run.returncode == 0
+    *_, counts, verdict = run.communicate()[0].splitlines()
+    assert counts == "4 passed, 0 failed, 2 skipped" and verdict.startswith("All passed") and run.returncode == 0
     order = events(tmp_path)
     assert order[:2] == ["began ci-packages", "ended ci-packages"] and order[-2:] == ["began test", "ended test"]
     assert {f"ended {stage}" for stage in COMPILING} <= set(order)
@@ -71,7 +73,7 @@ def test_a_failure_is_named_last_and_stops_nothing(tmp_path, failing):
     printed = run.communicate()[0]
     summary = (tmp_path / "build-ci/summary.txt").read_text()
     assert run.returncode == 1 and printed.endswith(summary)
-    assert re.search(f"make {failing} FAILED.*\n.*test_some\nFAILED: {failing}, after .*\n$", summary)
+    assert re.search(f"make {failing} FAILED.*\n.*test_some\n.*skipped\nFAILED: {failing}, after .*\n$", summary)
     assert "test_some" in (tmp_path / f"build-ci/{failing}.log").read_text()
     assert {f"ended {stage}" for stage in COMPILING | {"test"}} <= set(events(tmp_path))
     assert ("asan-cluster" in suites_run(tmp_path)) == (failing != "asan-build")
