@@ -2,7 +2,8 @@
 
 A mark's `shows` is a pattern for the statement or the message with which its bug fails the test.
 Its `raises` may name an exception of the bug's own instead. Any other failure counts.
-The marks are not strict, because many of the bugs depend on timing. Once a bug is fixed, move its test to the others.
+The mark of a fixed scenario is strict. It is not on real processes, where timing decides whether a bug shows, nor for
+a seed that any change to the protocol gives another story. Once a bug is fixed, move its test to the others.
 """
 
 import re

@@ -26,7 +26,7 @@ expect no etcd commits Alarm
 
 @pytest.mark.xfail(
     shows="commits Retirement: it did not happen",
-    strict=False,
+    strict=True,
     reason="it may have an old disk, and too few stores are up to confirm the log",
 )
 @pytest.mark.parametrize("store", ["store0", "store3"])

@@ -12,7 +12,6 @@ import pytest
 from cluster import TIMEOUT_S, eventually
 from harness.gateway import UNREACHABLE
 from harness.local import ROOT, TICKGRID
-from test_etcd_votes import await_seated
 from test_machines import resume, run_and_crash
 from test_trusted_log import await_saving, await_witnesses
 
@@ -44,8 +43,7 @@ def test_two_restarted_machines_of_three_resume(three_machines, rebooted):
 def test_the_run_resumes_after_the_leaders_node_was_killed_while_another_is_down(three_machines):
     cluster = three_machines
     cluster.start(0, 1, 2)
-    eventually("witnesses", lambda: all((cluster.data(number) / "store/witness").exists() for number in range(3)))
-    await_seated(cluster.data(number) / "etcd" for number in range(3))
+    await_witnesses(cluster, range(3))
     tick = cluster.await_tick(20, "saved_tick")["tick"]
     cluster.kill(2)
     tick = cluster.await_tick(tick + 50, "saved_tick")["tick"]
@@ -89,7 +87,7 @@ def test_the_leader_can_be_killed_as_soon_as_the_third_machine_is_back(three_mac
 
 @pytest.mark.xfail(
     shows="commits StoreLocation: it did not happen",
-    strict=False,
+    strict=True,
     reason="a store whose supervisor has restarted too may have an old disk",
 )
 def test_new_stores_are_listed_once_a_crashed_one_of_three_is_back(tmp_path):
