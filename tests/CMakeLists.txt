@@ -71,7 +71,8 @@ add_subdirectory(fuzz)
 
 # No test runs these under a sanitizer.
 if(TICKGRID_SANITIZE)
-  foreach(target IN ITEMS balancer_bench fuzz_targets scenario_tests slow_machine_tests supervisor_tests)
+  foreach(target IN ITEMS balancer_bench fuzz_targets leader_bench query_load rebuild_tests scenario_tests slow_machine_tests
+                          supervisor_tests)
     if(TARGET ${target})
       set_target_properties(${target} PROPERTIES EXCLUDE_FROM_ALL ON)
     endif()

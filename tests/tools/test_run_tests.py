@@ -123,6 +123,8 @@ def test_programs_run_as_ctest_would_run_them(repository):
     assert repository.run("programs") == (1, "3 passed, 3 failed, 1 skipped")
     failed = {name for name, outcome in repository.outcomes("programs").items() if outcome == "failed"}
     assert failed == {"bad", "endless", "must.fail"}
+    # With nothing to yield to, it must not wait for the compilers of other stages.
+    assert repository.run("programs", "-k", "good") == (1, "0 passed, 1 failed, 0 skipped")
 
 
 def test_a_failure_is_noted_at_once_with_the_stalls_and_a_signal_ends_the_rest(repository):

@@ -73,12 +73,14 @@ class Runner:
 
     def _drain(self, jobs: list[Job], load: float, scratch: Path) -> None:
         schedule, tests = Schedule(jobs, self._cores, load), sum(len(job.tests) for job in jobs)
+        is_mixed = not all(job.only_computes for job in jobs)
         running: dict[Future[Ending], Job] = {}
         with ThreadPoolExecutor(MOST_THREADS) as pool:
             try:
                 while True:
                     for job in schedule.starts(running.values()):
-                        running[pool.submit(self._run_job, job, scratch / job.lane)] = job
+                        prefix = WHEN_IDLE if job.only_computes and is_mixed else []
+                        running[pool.submit(self._run_job, job, prefix, scratch / job.lane)] = job
                     if not running:
                         return
                     for future in wait(running, timeout=10, return_when=FIRST_COMPLETED).done:
@@ -89,11 +91,11 @@ class Runner:
             finally:
                 self._processes.interrupt()
 
-    def _run_job(self, job: Job, parent: Path) -> Ending:
+    def _run_job(self, job: Job, prefix: list[str], parent: Path) -> Ending:
         if job.verdict and job.verdict.has_passed():
             return Ending(dict.fromkeys(job.tests, Cost(0, 0, REMEMBERED)))
         scratch, began_s = Path(tempfile.mkdtemp(prefix="", dir=parent)), time.time()
-        command = [*ADOPTING, *(WHEN_IDLE if job.only_computes else []), *job.command(scratch)]
+        command = [*ADOPTING, *prefix, *job.command(scratch)]
         whole = self._processes.run(command, scratch / "output.log", job.directory, job.environment)
         output = (scratch / "output.log").read_text(errors="replace")
         ending = Ending(job.results(scratch, output, whole))
