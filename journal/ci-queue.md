@@ -24,3 +24,57 @@ Five compilers' passes ran beside them at idle priority, and the sanitized tests
 | weighted slots under xdist | Each worker of each suite collects all the tests, and holds two of them in advance, so no order holds across suites. |
 | cores of its own for each test | Workers choose their threads by the cores that they see, so the tests would test something else. |
 | admitting tests by the load that is measured as they run | A cluster's use comes seconds after its start, and the order would differ in each run. |
+
+## What a test takes
+
+These are from the queue's first small runs, on four cores of a host whose load was 70 to 100. They set each suite's usual cost.
+
+| tests | seconds each | core-seconds each |
+| --- | --- | --- |
+| 6 fault trials in `restless` | 32 | 32 |
+| 2 in `defaults` | 85 | 105 |
+| 20 cluster tests | 8 | 7 |
+| starting pytest on one file, the median of 213 | 1.0 | |
+
+We had guessed that most clusters wait, and that weights would let twice as many run. **They use about a core each.** So the tests that keep real time
+need about 44,000 core-seconds, which is 31 minutes at a load of 23.5. No order of them reaches 25 minutes: [the clusters themselves](ci-lanes.md#what-it-takes) must get cheaper.
+In one trial, `tickgrid` took 46% of the processor time, Python 29% and etcd 25%. Of the test's own 7.5 s, the second implementation of `hotspot` took 2.5, and
+listing a machine's processes from `/proc` 1.7.
+
+## What makes compiling cheaper
+
+Processor seconds, each measured once on that host, so a tenth either way is noise. The header has 17 of the standard library's, fmt, and for tests GoogleMock.
+
+| file | g++ | precompiled | `-O1` | `-O0` | `-g0` | clang with asan | precompiled | `-O0` | `-g0` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `leader.cpp` | 19.0 | 16.2 | | | 15.7 | 25.6 | 21.7 | | 23.0 |
+| `store_test.cpp` | 17.1 | 17.2 | 13.6 | 13.3 | | 29.9 | 24.4 | 8.4 | |
+| `custody_test.cpp` | 22.3 | 16.5 | 20.2 | 19.5 | | 25.1 | 25.8 | 10.7 | |
+| `links_test.cpp` | 19.8 | 15.7 | 15.0 | 14.7 | | 26.0 | 22.3 | 10.8 | |
+
+None was taken.
+
+- A precompiled header gains an eighth, and ccache would need looser checks.
+- `-g0` would take the lines out of every stack trace.
+- **Sanitized test code at `-O0` compiles in a third of the time**, which is about 3,500 core-seconds of a cold run. But the linker takes each inline function
+  from the test's object, so the code under test would be slower too, in every run and against the same deadlines. That cost has not been measured, and is the next thing to try.
+
+These were taken.
+
+| change | before | after |
+| --- | --- | --- |
+| remembering `test-api` | 62 core-seconds | 1 |
+| remembering one planted bug, with a warm ccache | 30 core-seconds | 0.2 |
+| remembering clang-tidy on three files | 42 core-seconds | the scan of all sources' headers, 12 s on two busy cores |
+| the source folder's path only in the flags of the test that uses it | over 100 files preprocessed anew in each clone and preset | one |
+
+In a copy of the tree at another path, ccache hit directly for the file that was tried in each of `asan`, `tsan`, `fuzz`, `odr` and `lint`.
+The passes of clang-tidy and of the one-definition rule remain. The first needs clang without sanitizers, and the second g++ without optimisation.
+
+## Expected failures
+
+A mark's pattern already makes every other statement of its test an ordinary assertion. So such a test fails by chance where its preparation races.
+We read those on real processes, and changed two kinds. Filling a run before a restart could meet another open bug, about once in 50. And one test killed a machine
+before its store was known to be listed. The four tests that changed then ran 20 times each, with no failure.
+
+27 fixed scenarios are now strict. Those that name a seed which once failed are not, and 10 simulated cases no longer show their bugs.
