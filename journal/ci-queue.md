@@ -37,7 +37,7 @@ These are from the queue's first small runs, on four cores of a host whose load 
 | starting pytest on one file, the median of 213 | 1.0 | |
 
 We had guessed that most clusters wait, and that weights would let twice as many run. **They use about a core each.** So the tests that keep real time
-need about 44,000 core-seconds, which is 31 minutes at a load of 23.5. No order of them reaches 25 minutes: [the clusters themselves](ci-lanes.md#what-it-takes) must get cheaper.
+need, by these few, about 44,000 core-seconds, which is 31 minutes at a load of 23.5. No order of them reaches 25 minutes: [the clusters themselves](ci-lanes.md#what-it-takes) must get cheaper.
 In one trial, `tickgrid` took 46% of the processor time, Python 29% and etcd 25%. Of the test's own 7.5 s, the second implementation of `hotspot` took 2.5, and
 listing a machine's processes from `/proc` 1.7.
 
@@ -56,7 +56,7 @@ None was taken.
 
 - A precompiled header gains an eighth, and ccache would need looser checks.
 - `-g0` would take the lines out of every stack trace.
-- **Sanitized test code at `-O0` compiles in a third of the time**, which is about 3,500 core-seconds of a cold run. But the linker takes each inline function
+- **Sanitized test code at `-O0` compiles in a third of the time**, which would be about 3,500 core-seconds of a cold run. But the linker takes each inline function
   from the test's object, so the code under test would be slower too, in every run and against the same deadlines. That cost has not been measured, and is the next thing to try.
 
 These were taken.
@@ -77,4 +77,4 @@ A mark's pattern already makes every other statement of its test an ordinary ass
 We read those on real processes, and changed two kinds. Filling a run before a restart could meet another open bug, about once in 50. And one test killed a machine
 before its store was known to be listed. The four tests that changed then ran 20 times each, with no failure.
 
-27 fixed scenarios are now strict. Those that name a seed which once failed are not, and 10 simulated cases no longer show their bugs.
+24 fixed scenarios are now strict. Those that name a seed which once failed are not, and 10 simulated cases no longer show their bugs.

@@ -32,20 +32,16 @@ def test_the_parts_of_an_observation_that_was_given_up_take_no_room(start, tmp_p
     assert submit(cluster, {"kind": "firebreak", "line": line}, "later").status == 200
 
 
-@pytest.mark.xfail(
-    shows="the workers can spare", strict=True, reason="the crew needs room for three times the lost shard"
-)
+@pytest.mark.xfail(shows="the workers can spare", reason="the crew needs room for three times the lost shard")
 def test_a_shard_is_rebuilt_on_workers_that_are_half_empty():
     assert_passes("rebuild_tests", "AShardIsRebuiltOnWorkersThatAreHalfEmpty", 1)
 
 
-@pytest.mark.xfail(shows="more workers cannot help", strict=True, reason="every shortage is taken for one of workers")
+@pytest.mark.xfail(shows="more workers cannot help", reason="every shortage is taken for one of workers")
 def test_a_tile_that_outgrows_a_worker_asks_for_larger_workers():
     assert_passes("scenario_tests", "ATileThatOutgrowsAWorkerAsksForLargerWorkers", 1)
 
 
-@pytest.mark.xfail(
-    shows="the messages are in no budget", strict=True, reason="they are counted only once the tile's step has ended"
-)
+@pytest.mark.xfail(shows="the messages are in no budget", reason="they are counted only once the tile's step has ended")
 def test_one_tiles_messages_stay_within_the_budget():
     assert_passes("grid_tests", "OneTilesMessagesStayWithinTheBudget", 1)
