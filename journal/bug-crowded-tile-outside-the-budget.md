@@ -6,8 +6,9 @@
 
 **The fix.** A thread gives back room of over 1 MiB once the messages are posted. Over 2 MiB of messages for one tile are sorted in place, by comparing. The cost in speed for such tiles was not measured.
 
-**What is left.** The thread that steps the tile still holds one step's messages outside the budget, so enough of them exceed any limit. To mend that, `send` has to post them while the step runs.
+**That was not enough.** The thread that stepped the tile still held one step's messages outside the budget: 64 MiB in a test, with a budget of 1 MiB.
+So `send` now asks the runtime for room when its vector is full, and from 1 MiB on the runtime posts what is there. Posted messages are weighed, and beyond the budget they are
+dropped and the tick overflows, as with many small senders. The check was in the slow path already, so an ordinary `send` has the same instructions.
+No result changes, since ledgers are sums and a receiver sorts its messages. `check` keeps all of a step's messages, to compare them.
 
-**The test.** `CrowdedBlock.TheMessagesOfACrowdedTileAreCopiedOnlyOnce`, for the receiver.
-
-**Expected failure.** `KnownIssue.OneTilesMessagesStayWithinTheBudget`: the step takes 64 MiB, with a budget of 1 MiB.
+**The tests.** `CrowdedBlock.TheMessagesOfACrowdedTileAreCopiedOnlyOnce` for the receiver, and the two of `CrowdedTile` for the sender.

@@ -72,6 +72,8 @@ struct TileStep {
   /// For each far message: x, y, then its payload. The first `sent_words` are in use.
   std::vector<std::uint32_t> sent_messages;
   std::size_t sent_words = 0;
+  /// Called when `sent_messages` is full. It may take them all, and set `sent_words` to 0. Otherwise the vector grows.
+  std::function<void()> make_room_to_send = [] {};
   std::array<std::uint64_t, kMaxTotals> totals = {};
   bool sleeps = false;
   /// So many bytes at the end of the model's Cells are known to be zero: before the step, and after it.

@@ -236,14 +236,17 @@ class Tile {
  private:
   /// Adds so many words to the sent messages. Returns the first, from which `room` words may be written.
   std::uint32_t* extend_sent(std::size_t words, std::size_t room) {
+    if (step_.sent_words + room > step_.sent_messages.size()) [[unlikely]]
+      make_room();
     const std::size_t first = step_.sent_words;
-    if (first + room > step_.sent_messages.size()) [[unlikely]]
-      grow();
     step_.sent_words = first + words;
     return step_.sent_messages.data() + first;
   }
 
-  [[gnu::noinline]] void grow() { step_.sent_messages.resize(2 * step_.sent_messages.size() + 1024); }
+  [[gnu::noinline]] void make_room() {
+    step_.make_room_to_send();
+    step_.sent_messages.resize(std::max(step_.sent_messages.size(), 2 * step_.sent_words + 1024));
+  }
 
   [[gnu::noinline]] void grow_memo(std::size_t bytes) {
     if (bytes > kMaxMemoBytes) throw std::length_error("a tile's memo may have 64 MiB at most");

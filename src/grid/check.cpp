@@ -148,7 +148,10 @@ class CheckedKernel final : public Kernel, public Waking {
     step.beyond_rim = beyond_rim_;
     const std::span planes(step.cells, schema().cells_bytes);
     const u64 planes_before = hash_bytes(planes);
+    // All its messages must still be there afterwards.
+    std::function<void()> make_room = std::exchange(step.make_room_to_send, [] {});
     model_->step(step);
+    step.make_room_to_send = std::move(make_room);
     step.pages = all;
     const std::span memo = std::span(step.memo_after).first(step.kept_bytes);
     inspect_fields(step, memo);

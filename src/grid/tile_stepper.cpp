@@ -5,7 +5,8 @@
 namespace tickgrid::grid {
 namespace {
 
-/// A thread keeps this much room for the messages that a tile sends, from one step to the next.
+/// A thread keeps this much room for the messages that a tile sends, from one step to the next. More are posted while
+/// the step goes on, since only then do they count against the worker's memory.
 constexpr std::size_t kSentScratchBytes = 1 * MiB;
 /// Tiles are shipped in buffers of about this size, so that the first leave early and the receiver's threads share
 /// them.
@@ -25,6 +26,7 @@ TileStepper::TileStepper(const BatchFormat& format, Tiles& tiles, u32 thread, St
       messages_(format),
       outbox_(format, *this) {
   step_.pages = &pages_;
+  step_.make_room_to_send = [this] { post_if_many(); };
   if (tiles.sizes().varies()) spare_planes_.resize(format.schema().cells_bytes / sizeof(PlaneRoom) + 1);
 }
 
@@ -127,6 +129,13 @@ void TileStepper::run_model(TileRecord& tile, const TileRecord* next) {
   tile.totals = step_.totals;
   tile.asleep = step_.sleeps ? 1 : 0;
   if (step_.blank_after != tile.blank_bytes) step_.planes_are_unchanged = false;
+}
+
+void TileStepper::post_if_many() {
+  if (step_.sent_words * sizeof(u32) < kSentScratchBytes) return;
+  outbox_.post_cell_messages(step_);
+  step_.sent_words = 0;
+  if (outbox_.is_full()) outbox_.flush();
 }
 
 std::byte* TileStepper::all_planes_of(TileRecord& tile) {

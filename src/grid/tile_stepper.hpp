@@ -69,6 +69,7 @@ class alignas(64) TileStepper final : private Router {
   void step_tile(u32 n);
   TileRecord* check_out(u32 n);
   void run_model(TileRecord& tile, const TileRecord* next);
+  void post_if_many();
   std::byte* all_planes_of(TileRecord& tile);
   TileRecord* store(TileRecord& tile, bool is_new);
   void charge(TileRecord& tile, Instant stepped);

@@ -40,8 +40,3 @@ def test_a_shard_is_rebuilt_on_workers_that_are_half_empty():
 @pytest.mark.xfail(shows="more workers cannot help", reason="every shortage is taken for one of workers")
 def test_a_tile_that_outgrows_a_worker_asks_for_larger_workers():
     assert_passes("scenario_tests", "ATileThatOutgrowsAWorkerAsksForLargerWorkers", 1)
-
-
-@pytest.mark.xfail(shows="the messages are in no budget", reason="they are counted only once the tile's step has ended")
-def test_one_tiles_messages_stay_within_the_budget():
-    assert_passes("grid_tests", "OneTilesMessagesStayWithinTheBudget", 1)

@@ -138,12 +138,31 @@ struct Geyser {
   }
 };
 
-TEST(KnownIssue, OneTilesMessagesStayWithinTheBudget) {
+TEST(CrowdedTile, ItsMessagesStayWithinTheBudget) {
   const std::shared_ptr<const Kernel> kernel = model<Geyser>().create({.seed = 1, .settings = Settings(nullptr)});
   const auto stepper = ShardStepper::create(Shard::create(kernel->schema(), 1));
   const i64 before = allocated();
-  step_and_wait(*stepper, {.model = kernel, .most_sent_bytes = [](u64) { return MiB; }});
+  const SteppedTick stepped = step_and_wait(*stepper, {.model = kernel, .most_sent_bytes = [](u64) { return MiB; }});
   EXPECT_LT(Geyser::allocated_by_then - before, i64(16 * MiB)) << "the messages are in no budget";
+  EXPECT_TRUE(stepped.outcome.overflowed);
+}
+
+TEST(CrowdedTile, MessagesThatLeaveDuringItsStepAreEachSentOnce) {
+  const std::shared_ptr<const Kernel> kernel = model<Geyser>().create({.seed = 1, .settings = Settings(nullptr)});
+  const auto shard = Shard::create(kernel->schema(), 1);
+  const auto stepper = ShardStepper::create(shard);
+  const Ledger sent = step_and_wait(*stepper, {.model = kernel}).outcome.summary.sent;
+
+  struct Sink : Router {
+    Route route(TileKey /*key*/) const override { return {0, kAllKeys.end}; }
+    void send(SendBuffer /*buffer*/) override {}
+  } router;
+  Outbox outbox(shard->format(), router);
+  TileStep all_at_once;
+  kernel->clone()->step(all_at_once);
+  outbox.post_cell_messages(all_at_once);
+  EXPECT_EQ(sent.count, 2'000'000);
+  EXPECT_EQ(sent, outbox.take_ledger());
 }
 
 }  // namespace
