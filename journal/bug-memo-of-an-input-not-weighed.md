@@ -8,8 +8,9 @@
 
 **Fix.** What the trial's tiles hold beyond that counts too, and their mean must fit in one worker.
 
-**What is left.** A memo that grows later is not foreseen. If one tile outgrows a worker, the run asks for more workers and keeps rolling back, when only more `--worker-memory` helps.
+**A memo that grows later** is not foreseen. When one tile outgrew a worker, the run rolled back twelve times, and then asked for seven workers for its one tile, since it compared only sums.
+Now a tick that has overflowed twice is not tried again while one tile is beyond every worker's capacity. The status names the tile and asks for more `--worker-memory`, and a larger worker ends the halt.
 
 **Test.** `Vetting.AMemoMustFitInTheFreeRoomAndInOneWorker`.
 
-**Expected failure.** `KnownIssue.ATileThatOutgrowsAWorkerAsksForLargerWorkers`: after twelve rollbacks, the run asks for seven workers for its one tile.
+`OversizedTile.HaltsTheRunUntilALargerWorkerComes` has the memo that grows.

@@ -45,3 +45,18 @@ A replay of the one shard needs its neighbours' kept messages, as a rebuild has 
 **An attempt.** We had the leader roll back once before the first save after a drop, since a replay is compared with the records. With two workers, one of them frozen, a flipped bit then halted the run with an alarm.
 Without the flip the save succeeded, but in generation 2. So every lost replica would cost a rollback, which guarantees 23 and 31 rule out, and which two replicas are there to spare. It was not kept.
 To ask the gateways before each save would not do either: the one whose alarm comes too late is the one that cannot be reached.
+
+## Whether the guarantees conflict
+
+They do, in a cluster with no memory to spare. Take one shard on two full workers, and a gateway. Replica A reports tick t to the gateway alone, and then both are cut off. A is dropped,
+and B reports t. In one history the two reports are the same, and in the other B's is wrong. Those who are left hold the same bytes in both, for as long as the cut lasts.
+
+- To save t without computing it again breaks guarantee 32 in the second history, once the gateway is back with its alarm.
+- To compute it again, B must load the saved tick. It has no room for both states, so that is a rollback, which breaks guarantee 31 in the first.
+- To wait for the gateway stops the saving for good if its machine is gone.
+
+With room to spare they do not conflict, since a crew could replay the shard beside the run. That is not built. A run with two replicas keeps no sent messages, and the room for them is
+what a replica keeps for its partner. The replay would also take processors from ticks that guarantee 31 says do not wait.
+
+A rollback at each drop would make guarantee 32 hold only if it came after every tick that the dropped replica may have stepped is recorded. It would not keep a wrong tick from being saved:
+the bit may flip after the replay, in a shard that has one replica. So it would cost every lost replica a rollback, and would change only the case in which the alarm already halts the run for good.

@@ -37,7 +37,7 @@ struct Swelling {
   }
 };
 
-TEST(KnownIssue, ATileThatOutgrowsAWorkerAsksForLargerWorkers) {
+TEST(OversizedTile, HaltsTheRunUntilALargerWorkerComes) {
   Plan plan = steady_plan(3, 1);
   plan.run.ticks = 60;
   plan.scenario = grid::read_scenario("test", "model = 'swelling'\nseed = 1\nticks = 60\n[swelling]",
@@ -52,6 +52,12 @@ TEST(KnownIssue, ATileThatOutgrowsAWorkerAsksForLargerWorkers) {
   ASSERT_EQ(reason.kind, HaltReason::Kind::out_of_memory) << reason.text;
   EXPECT_THAT(reason.text, testing::HasSubstr("--worker-memory"))
       << "more workers cannot help, in generation " << raw(run.checker().state().schedule().generation());
+  EXPECT_LE(run.checker().state().schedule().generation(), Generation{6});
+
+  const Tick saved = run.checker().state().saved_tick();
+  run.cluster().add_worker(true);
+  EXPECT_TRUE(
+      run.world().timeline.run_until(run.now() + 10s, [&] { return run.checker().highest_published() > saved; }));
 }
 
 }  // namespace

@@ -68,6 +68,19 @@ HaltReason memory_shortage(u32 workers_needed, std::size_t workers) {
                       workers)};
 }
 
+HaltReason find_oversized_tile(std::span<const RangeLoad> load, const FailureDetector& detector) {
+  u64 most_bytes = 0;
+  for (const auto& [id, heard] : detector.workers()) most_bytes = std::max(most_bytes, heard.heartbeat.capacity_bytes);
+  const auto tile = std::ranges::find_if(
+      load, [&](const RangeLoad& piece) { return piece.range.width() == 1 && piece.bytes > most_bytes; });
+  if (tile == load.end()) return {};
+  const Point at = grid::origin_of(tile->range.from);
+  return {HaltReason::Kind::out_of_memory,
+          fmt::format("out of memory: the tile at ({}, {}) needs {} KiB, and no worker has room for over {}; raise "
+                      "--worker-memory, since more workers cannot help",
+                      at.x, at.y, tile->bytes / KiB + 1, most_bytes / KiB)};
+}
+
 std::vector<RangeLoad> saved_load(const std::optional<Manifest>& saved) {
   std::vector<RangeLoad> load;
   if (!saved) return load;

@@ -20,6 +20,8 @@ void ration_leaving(std::span<partition::WorkerCapacity> workers, const std::fun
                     const std::function<bool()>& fits);
 
 HaltReason memory_shortage(u32 workers_needed, std::size_t workers);
+/// Set if a single tile is beyond the capacity of every worker.
+HaltReason find_oversized_tile(std::span<const RangeLoad> load, const FailureDetector& detector);
 
 /// The costs and sizes that a checkpoint recorded. Empty if there is no checkpoint.
 std::vector<RangeLoad> saved_load(const std::optional<Manifest>& saved);

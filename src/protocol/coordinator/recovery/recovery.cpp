@@ -104,6 +104,7 @@ bool Recovery::is_out_of_memory() const {
 }
 
 std::optional<Tick> Recovery::barrier() const {
+  if (only_loads_) return context_.schedule().generation_first_tick();
   return overflow_ && !overflow_->cut_for ? std::optional(overflow_->tick) : std::nullopt;
 }
 
@@ -506,6 +507,16 @@ bool Recovery::repeats_ticks_that_fitted(const NextGeneration& next) const {
          std::ranges::all_of(*schedule.newest().roster, stays);
 }
 
+/// Whether loading the saved tick would bring back the queries, which have been without some of its tiles.
+bool Recovery::is_worth_loading(const NextGeneration& next) const {
+  const auto is_dead = [&](const Member& member) { return context_.detector.is_dead(member); };
+  if (!starting_point() || chunk_lost_ || context_.last_owed_tick() >= next.first_tick || !context_.begun() ||
+      std::ranges::none_of(*context_.schedule().newest().roster, is_dead))
+    return false;
+  const std::shared_ptr<const StartingLoad> load = cutter_.resting_load(*starting_point());
+  return load && partition::MemoryFit(double(load->total.bytes), next.capacities).fits();
+}
+
 bool Recovery::propose(Instant now, Entry& entry) {
   // What the next generation owes depends on the impasse, so that goes first.
   if (impasse_.is_news()) return false;
@@ -518,12 +529,16 @@ bool Recovery::propose(Instant now, Entry& entry) {
     return false;
   }
   NextGeneration& next = *planned;
-  if (!next.fit().fits() && !repeats_ticks_that_fitted(next)) {
-    obstacle_ = {memory_shortage(workers_to_ask_for(next.fit()), next.capacities.size()), true};
+  // A tile that is beyond a worker's capacity may still fit in its margin, so it is tried twice.
+  const HaltReason oversized = find_oversized_tile(next.load->pieces, context_.detector);
+  const bool fits = next.fit().fits() && !(oversized && attempts_ > 0);
+  const bool repeats = !fits && repeats_ticks_that_fitted(next);
+  if (!fits && !repeats && !is_worth_loading(next)) {
+    obstacle_ = {oversized ? oversized : memory_shortage(workers_to_ask_for(next.fit()), next.capacities.size()), true};
     next_attempt_ = now + kHeartbeatInterval;
     return false;
   }
-  const bool only_loads = !next.fit().fits() && overflow_ && next.first_tick >= overflow_->tick;
+  const bool only_loads = !fits && (!repeats || next.first_tick >= overflow_->tick);
   if (only_loads) next.load = cutter_.resting_load(starting_point().value());
   if (overflow_ && next.load)
     partition::share_headroom(next.load->pieces, std::max(next.fit().fullness(), kCrowdedFullness), next.capacities);

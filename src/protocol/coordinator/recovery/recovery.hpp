@@ -132,6 +132,7 @@ class Recovery {
   /// If not, a start from cold need not wait for the workers that are missing.
   bool could_use_more_workers() const;
   bool repeats_ticks_that_fitted(const NextGeneration& next) const;
+  bool is_worth_loading(const NextGeneration& next) const;
   u32 workers_to_ask_for(const partition::MemoryFit& fit);
   void send_load_order(const Member& member) const;
 
