@@ -13,7 +13,9 @@ tells that pair from a sound one, so only asking for every unit would catch it, 
 But real hills then become too steep to believe. A tenth of the land of Worcester, Tubbs and Camp is steeper than 20, 22 and 28 degrees,
 which in feet would be 51, 54 and 60. So the import now asks if a tenth of the fuel is steeper than 45. Gentler land still slips through: its files
 are, byte for byte, those of a sound landscape with hills like Camp's.
+So the slopes now count only if the scenario sets `slope_unit`, or the landscape is LANDFIRE's by their name or its trees' classes, as those scenarios are.
+With `elevation_unit = "ft"`, slopes that fit the elevations as metres are refused.
 Gaps in the slopes over a plain's one hill were tried too, and are refused.
 
 **Tests.** `test_trees_in_feet_are_not_taken_for_decimetres`, `test_very_steep_slopes_do_not_prove_metres`, and
-`test_slopes_that_were_made_from_feet_do_not_prove_metres`, which still fails.
+`test_slopes_that_were_made_from_feet_do_not_prove_metres`.

@@ -2,6 +2,8 @@
 
 **Found by** a model that tested the wildfire's readers. A netCDF wind named like `10m_wind_speed`, or a GeoTIFF copy of one, is taken for a wind at 20 ft.
 
-**Cause.** `HEIGHT_IN_NAME` must match the whole name.
+**Cause.** The pattern for names had to match the whole name.
 
-**Open.** No fix has been tried, and no test shows it.
+**Fix.** A variable's name and a GRIB's element are read for a height as the other labels are.
+
+**Test.** `test_a_height_in_a_name_counts_in_a_copy_too`.

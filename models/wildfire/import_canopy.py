@@ -9,16 +9,7 @@ from import_messages import Options, choice, note
 KG_M3 = {"kg/m3": 1, "kg/m3 x 100": 0.01, "lb/ft3": 16.0185, "lb/ft3 x 1000": 0.0160185}
 DENSEST_KG_M3 = 2
 TIMBER_FUELS = [8, 9, 10, *range(161, 190)]
-# The middles of its classes of height, before 2016 and since.
-LANDFIRES_HEIGHTS_DM = [{25, 75, 175, 375, 500}, set(range(30, 511, 40))]
 HEIGHT_UNITS = '"m", "ft", or "dm" for metres x 10 as in LANDFIRE,'
-
-
-def are_landfires_trees(heights: Array) -> bool:
-    """All are its classes. One or two might be by chance, and low ones might be classes of feet."""
-    found = set(np.unique(heights[heights > 0])[:20].tolist())
-    cannot_be_feet = max(found, default=0) * METRES["ft"] > import_values.TALLEST_STAND_M
-    return len(found) >= 3 and cannot_be_feet and any(found <= classes for classes in LANDFIRES_HEIGHTS_DM)
 
 
 def unit_of_trees(layer: Layer, values: Array, options: Options) -> str:
@@ -32,7 +23,7 @@ def unit_of_trees(layer: Layer, values: Array, options: Options) -> str:
     if layer.vertical_unit and unit in ("m", "ft") and tallest > 60:
         layer.refuse(f'may have "{unit}" only from its vertical coordinate system; set canopy_height_unit')
     import_values.check_trees(values * METRES[unit or "dm"], unit or "dm", layer.refuse)
-    if not unit and not are_landfires_trees(values):
+    if not unit and not import_values.are_landfires_trees(values):
         ask_for_unit(layer, HEIGHT_UNITS)
     elif not unit:
         note(f'{layer.path} names no unit, so it is taken to be in "dm"; set canopy_height_unit if it is not')

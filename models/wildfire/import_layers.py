@@ -207,6 +207,18 @@ class Layer:
             values[warp(self.alpha, grid, "min" if resampling == "min" else "near") == 0] = math.nan
         return values
 
+    def extent(self) -> Array:
+        """Which plots of the grid that it was first read on lie within its sides, or within two pixels of them."""
+        grid = next(grid for grid, _, _ in self.readings if grid)
+        place = self.view.GetGeoTransform()
+        west, north = gdal.ApplyGeoTransform(place, -2, -2)
+        across, down = self.view.RasterXSize / 2 + 2, self.view.RasterYSize / 2 + 2
+        sheet = gdal.GetDriverByName("MEM").Create("", 2, 2, 1, gdal.GDT_Float32)
+        sheet.SetProjection(self.view.GetProjection())
+        sheet.SetGeoTransform((west, place[1] * across, place[2] * down, north, place[4] * across, place[5] * down))
+        within: Array = ~np.isnan(warp(sheet, grid, "near"))
+        return within
+
     def labels(self) -> str:
         return repr((self.name, self.metadata, self.unit, self.vertical_unit, self.scale, self.offset))
 
@@ -376,15 +388,16 @@ def burnable(fuel: Array) -> Array:
 def check_cover(layer: Layer, values: Array, needed: Array) -> None:
     """`needed` is true of the plots in which the layer should have a value."""
     missing = np.isnan(values[needed]).mean() if needed.any() else 0
-    # Some maps of the canopy have no data wherever there are no trees.
-    if (
-        missing
-        > {
-            "landscape.canopy_cover": 1,
-        }.get(layer.key, 0.5 if "canopy" in layer.key else 0.05)
-        or missing == 1
-    ):
-        layer.refuse(f"has no values under {missing:.0%} of the fuel; check its extent and its coordinate system")
+    if missing > 0 and (needed & ~layer.extent()).any():
+        layer.refuse(
+            f"has no values under {max(missing, 0.01):.0%} of the fuel, since it ends short of it; check its extent and "
+            "its coordinate system, or cut the fuel to it"
+        )
+    # Some maps of the canopy have no data wherever there are no trees. One that has zeros for that is not such a map.
+    may_be_treeless = "canopy" in layer.key and not (values[needed] == 0).any()
+    if missing == 1 or missing > (0.05 if not may_be_treeless else 1 if layer.key.endswith("cover") else 0.5):
+        mend = "fill them, with 0 where there are no trees" if "canopy" in layer.key else "fill them"
+        layer.refuse(f"has no values under {missing:.0%} of the fuel; {mend}, or cut the fuel to it")
     if missing > 0.001:
         note(f"{layer.path} has no values under {missing:.1%} of the fuel, which is taken as level or open there")
 

@@ -86,6 +86,17 @@ def open_raster(key: str, path: str) -> gdal.Dataset:
     return dataset
 
 
+def rasters_in(path: str) -> list[str]:
+    """A netCDF has one for each of its variables. Whatever cannot be opened is left to open_raster()."""
+    with suppress(RuntimeError):
+        if (dataset := gdal.Open(path)).RasterCount == 0:
+            names = [name for name, _ in dataset.GetSubDatasets()]
+            for name in names[:1]:
+                require_whole(gdal.Open(name))
+            return names or [path]
+    return [path]
+
+
 def file_on_disk(name: str) -> str:
     """The archive that holds a raster such as /vsizip/land.zip/fuel.tif. Any other name is left as it is."""
     inner, archived = re.subn(r"^(/vsi(zip|tar|gzip)/)+", "", name)

@@ -1,6 +1,7 @@
 """Slopes and aspects, from their own layers and from the elevations."""
 
 import math
+import re
 from collections.abc import Iterator
 
 import import_values
@@ -190,19 +191,40 @@ def aspect_on_grid(layer: Layer, values: Array, measured_slope: Array, measured_
     return (aspects + turn) % 360
 
 
-def check_elevation_unit(layer: Layer, given_deg: Array | None, measured: list[Array], options: Options) -> None:
-    """Elevations with no unit were read as metres, which a layer of slopes must bear out.
+def were_made_as_from_metres(given_deg: Array, measured_deg: Array) -> bool:
+    """For elevations in feet."""
+    as_metres_deg = arctan2_deg(np.tan(np.radians(measured_deg)), METRES["ft"])
+    return 0.85 < import_values.steepness_ratio(given_deg, as_metres_deg) < 1.15
 
-    Slopes that were made from feet as if from metres agree too, so those of very steep land prove nothing.
+
+def is_of_landfire(layers: dict[str, Layer], values: Array, fuel: Array) -> bool:
+    """By the name of its slopes, or the classes of its trees."""
+    if "slope" in layers and re.search("slp[dp]", layers["slope"].name):
+        return True
+    return "canopy_height" in layers and import_values.are_landfires_trees(values["canopy_height"][fuel])
+
+
+def check_elevation_unit(
+    layers: dict[str, Layer], given_deg: Array | None, measured_deg: Array, is_vouched_for: bool, options: Options
+) -> None:
+    """Elevations with no unit were read as metres.
+
+    Slopes that were made from feet as if from metres agree with them too. So only slopes that the scenario or LANDFIRE
+    answers for bear that out, and those of very steep land do not.
     """
-    if unit_of_heights(layer, options, ELEVATION_HEADER) or not (measured[0] >= 0.5).any():
+    unit = unit_of_heights(layers["elevation"], options, ELEVATION_HEADER)
+    if not (measured_deg >= 0.5).any():
         return
-    if (
-        given_deg is None
-        or import_values.steepness_ratio(given_deg, measured[0]) < 0.7
-        or (given_deg > 45).mean() > 0.1
-    ):
-        ask_for_unit(layer, '"m" or "ft"')
+    if given_deg is None:
+        return None if unit else ask_for_unit(layers["elevation"], '"m" or "ft"')
+    ratio = import_values.steepness_ratio(given_deg, measured_deg)
+    if unit == "ft" and ratio > 1.5 and were_made_as_from_metres(given_deg, measured_deg):
+        layers["slope"].refuse(
+            "is as steep as the elevations would be if they were in metres; leave it out, or correct elevation_unit"
+        )
+    is_borne_out = ratio >= 0.7 and (given_deg > 45).mean() <= 0.1
+    if not unit and not (is_vouched_for and is_borne_out):
+        ask_for_unit(layers["elevation"], '"m" or "ft"')
 
 
 def lay_terrain(
@@ -223,7 +245,8 @@ def lay_terrain(
     elif "elevation_unit" not in options:
         import_values.check_relief(slope[fuel], layers["elevation"].refuse)
     if "elevation" in layers:
-        check_elevation_unit(layers["elevation"], given_slope, [one[fuel] for one in measured], options)
+        is_vouched_for = "slope_unit" in options or is_of_landfire(layers, values, fuel)
+        check_elevation_unit(layers, given_slope, measured[0][fuel], is_vouched_for, options)
     import_values.check_steepness(slope[fuel], (layers.get("slope") or layers["elevation"]).refuse, note)
     if "aspect" in layers:
         # Level ground faces no way, which some tools write as nodata, and LANDFIRE as -1.

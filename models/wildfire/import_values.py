@@ -16,6 +16,8 @@ Refuse = Callable[[str], NoReturn]
 STEEPEST_DEG = 80
 TALLEST_M = 120
 TALLEST_STAND_M = 75
+# The middles of LANDFIRE's classes of height, before 2016 and since.
+LANDFIRES_HEIGHTS_DM = [{25, 75, 175, 375, 500}, set(range(30, 511, 40))]
 COVER_UNITS = ["percent", "fraction", "classes"]
 DECLARE_NODATA = "if that means no data, declare it in a copy, with gdal_translate -a_nodata"
 
@@ -105,6 +107,13 @@ def cover_in_percent(values: Values, unit: str) -> Values:
     if unit == "classes":
         return np.take(np.array([0, 10, 35, 65, 90], "f4"), np.rint(values).astype(int), mode="clip")
     return values * np.float32(100 if unit == "fraction" else 1)
+
+
+def are_landfires_trees(heights: Values) -> bool:
+    """All are LANDFIRE's classes. One or two might be by chance, and low ones might be classes of feet."""
+    found = set(np.unique(heights[heights > 0])[:20].tolist())
+    cannot_be_feet = max(found, default=0) * 0.3048 > TALLEST_STAND_M
+    return len(found) >= 3 and cannot_be_feet and any(found <= classes for classes in LANDFIRES_HEIGHTS_DM)
 
 
 def check_trees(metres: Values, unit: str, refuse: Refuse) -> None:

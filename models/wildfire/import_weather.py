@@ -6,13 +6,15 @@ from dataclasses import replace
 from typing import Any
 
 import numpy as np
+from import_labels import DIRECTION, MOISTURE, SPEED, SPEED_UNITS
 from import_layers import ASSIGN_CRS, Array, Grid, Layer, PAGE_SIDE, band_names, supply_missing_crs
 from import_messages import Options, note, refuse
 from import_sources import open_raster
-from import_weather_labels import check_labels, factor_for_height
-from import_weather_times import shared_times
+from import_weather_labels import check_labels, check_speed_unit, factor_for_height
+from import_weather_times import shared_times, times_of
+from import_winds import find_wind, from_true_north, speeds_and_directions
 
-M_S = {"wind_m_s": 1, "wind_km_h": 1 / 3.6, "wind_mph": 0.44704}
+M_S = {key: m_s for key, (_, m_s) in SPEED_UNITS.items()}
 MOISTURES = ["m1_pct", "m10_pct", "m100_pct"]
 LOCAL_WEATHER = np.dtype([("speed", "<u2"), ("bearing", "<u2"), ("moistures", "<u2", 3)])
 HURRICANE_M_S = 70
@@ -22,30 +24,41 @@ MOST_PAGE_BYTES = 1 << 16
 USUAL_BYTES = 1 << 26
 
 
+def require_few(key: str, bands: int) -> None:
+    if bands > MOST_BANDS:
+        refuse(key, f"has {bands} bands; keep {MOST_BANDS} at most")
+
+
 def open_bands(key: str, options: Options) -> list[Layer]:
     dataset = open_raster(f"weather.{key}", path := options[f"weather.{key}"])
     count = len(band_names(dataset))
     # The last of four bands of bytes is called alpha, whatever it holds. No weather fills a byte, as a mask does.
     if count < dataset.RasterCount and dataset.GetRasterBand(count + 1).ComputeRasterMinMax()[1] < 255:
         count += 1
-    if count > MOST_BANDS:
-        refuse(f"weather.{key}", f"{path} has {count} bands; keep {MOST_BANDS} at most")
+    require_few(f"weather.{key}", count)
     bands = [Layer(f"weather.{key}", path, dataset, n + 1, count < dataset.RasterCount) for n in range(count)]
-    if not dataset.GetProjection() and "crs" not in options and not bands[0].has_axes_in_degrees():
-        bands[0].refuse(f"has no coordinate system; {ASSIGN_CRS}")
-    supply_missing_crs({str(layer.band): layer for layer in bands}, options)
-    check_labels(key, bands)
+    check_labels(SPEED if key in M_S else MOISTURE if key in MOISTURES else DIRECTION, bands, options)
+    for layer in bands if key in M_S else []:
+        check_speed_unit(key, layer)
     return bands
 
 
+def place(bands: list[Layer], options: Options) -> None:
+    for layer in bands:
+        if not layer.source.GetProjection() and "crs" not in options and not layer.has_axes_in_degrees():
+            layer.refuse(f"has no coordinate system; {ASSIGN_CRS}")
+    supply_missing_crs({str(n): layer for n, layer in enumerate(bands)}, options)
+
+
 def keys_of(options: Options) -> list[str]:
-    given = {key.partition(".")[2] for key in options if key.startswith("weather")}
-    if len(speeds := sorted(given & M_S.keys())) != 1:
-        refuse("weather", "must have one of wind_mph, wind_km_h and wind_m_s")
-    for key in ["wind_from_deg", *MOISTURES]:
-        if key not in given:
-            refuse(f"weather.{key}", "is missing; give a number or a raster")
-    return [*speeds, "wind_from_deg", *MOISTURES]
+    """The speed's comes first, unless the wind has files of its own."""
+    given = {key.split(".")[1] for key in options if key.startswith("weather")}
+    if len(speeds := sorted(given & {*M_S, "wind"})) != 1 or {"wind", "wind_from_deg"} <= given:
+        refuse("weather", "must have either wind, or wind_from_deg and one of " + ", ".join(M_S))
+    keys = MOISTURES if "wind" in given else [*speeds, "wind_from_deg", *MOISTURES]
+    if missing := [key for key in keys if key not in given]:
+        refuse(f"weather.{missing[0]}", "is missing; give a number or a raster")
+    return keys
 
 
 def zone_bits_for(rasters: list[list[Layer]], grid: Grid, bands: int) -> int:
@@ -66,15 +79,15 @@ def read_band(layer: Layer, zones: Grid, needed: Array) -> Array:
     return np.where(needed, values, 0).astype("f8")
 
 
-def check_values(key: str, values: Array) -> None:
+def check_values(key: str, values: Array, setting: str) -> None:
     """Of every band, wherever there is fuel."""
     least, most = (1, 250) if key in MOISTURES else (0, HURRICANE_M_S / M_S[key]) if key in M_S else (0, 360)
     if values.min() < least or values.max() > most:
         worst = values.min() if values.min() < least else values.max()
         mend = "write percentages, and not fractions" if key in MOISTURES and worst < 1 else "check its unit"
-        refuse(f"weather.{key}", f"has the value {worst:g}, but must be from {least} to {most:.0f}; {mend}")
+        refuse(f"weather.{setting}", f"has the value {worst:g}, but must be from {least} to {most:.0f}; {mend}")
     if key == "wind_from_deg" and values.max() <= 2 * math.pi + 0.02 and (values * 2 % 1).any():
-        refuse(f"weather.{key}", "seems to be in radians; write degrees")
+        refuse(f"weather.{setting}", "seems to be in radians; write degrees")
 
 
 def facts_of_band(weather: Array) -> dict[str, Any]:
@@ -104,8 +117,12 @@ def read_weather(options: Options, grid: Grid, fuel: Array) -> tuple[dict[str, A
         return {}, iter(())
     keys = keys_of(options)
     rasters = {key: open_bands(key, options) for key in keys if f"weather.{key}" in options}
-    bands = max(map(len, rasters.values()))
+    paths = [path for key, path in options.items() if key.startswith("weather.wind.")]
+    wind = find_wind(paths, options) if paths else {}
+    rasters |= zip(["wind", "wind's other half"], wind.values())
+    require_few("weather", bands := max(map(len, rasters.values())))
     for layers in rasters.values():
+        place(layers, options)
         if len(layers) not in (1, bands):
             layers[0].refuse(f"has {len(layers)} bands, but another has {bands}; give each as many, or only one")
     zone_bits = zone_bits_for(list(rasters.values()), grid, bands)
@@ -119,13 +136,23 @@ def read_weather(options: Options, grid: Grid, fuel: Array) -> tuple[dict[str, A
             values = np.array([read_band(layer, zones, needed) for layer in rasters[key]])
         else:
             values = np.full((1, *needed.shape), float(options[f"weather_everywhere.{key}"]))
-        check_values(key, values[:, needed])
+        check_values(key, values[:, needed], key)
         return values
 
     weather = np.zeros((bands, *needed.shape), LOCAL_WEATHER)
-    to_height = factor_for_height(rasters.get(keys[0], []), options)
-    weather["speed"] = np.rint(values_of(keys[0]) * M_S[keys[0]] * to_height * 100)
-    weather["bearing"] = np.rint((values_of("wind_from_deg") + 180 + grid.true_north_deg()) * 10) % 3600
+    to_height = factor_for_height(rasters.get("wind" if wind else keys[0], []), options)
+    if wind:
+        speeds_m_s, from_deg = speeds_and_directions(
+            wind, lambda layer: read_band(layer, zones, needed), zones, options
+        )
+        check_values("wind_m_s", speeds_m_s[:, needed], "wind")
+        if DIRECTION in wind:
+            check_values("wind_from_deg", from_deg[:, needed], "wind")
+    else:
+        speeds_m_s = values_of(keys[0]) * M_S[keys[0]]
+        from_deg = from_true_north(values_of("wind_from_deg"), rasters.get("wind_from_deg", []), False, zones, options)
+    weather["speed"] = np.rint(speeds_m_s * to_height * 100)
+    weather["bearing"] = np.rint((from_deg + 180 + grid.true_north_deg()) * 10) % 3600
     for n, key in enumerate(MOISTURES):
         weather["moistures"][..., n] = np.rint(values_of(key) * 10)
     bands_in_page = MOST_PAGE_BYTES // (side * side * LOCAL_WEATHER.itemsize)
@@ -136,4 +163,7 @@ def read_weather(options: Options, grid: Grid, fuel: Array) -> tuple[dict[str, A
         note("the weather's bands have no dates, so the first holds from the run's start")
     for band, time in zip(facts_of_bands, times):
         band["time"] = time
+    alone = {key: times_of(layers, None) for key, layers in rasters.items() if len(layers) == 1}
+    if lone_bands := [{"key": key, "time": dates[0]} for key, dates in alone.items() if dates]:
+        facts_of_bands[0]["lone_bands"] = lone_bands
     return facts | {"weather_bands": facts_of_bands}, pages_of(weather, side, bands_in_page)

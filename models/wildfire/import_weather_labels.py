@@ -1,57 +1,24 @@
 """What a raster of weather says that it holds, in which unit, and at what height.
 
-Each label is absent, understood, or refused with a quotation. Labels that disagree are refused.
+Each label is absent, in the table of import_labels.py, or refused with a quotation. Labels that disagree are refused.
 """
 
 import itertools
+import json
 import math
 import os
 import re
+from typing import NoReturn
 
+import import_labels as known
 from import_bands import words_of
 from import_coordinates import coordinates_of
+from import_labels import DIRECTION, MOISTURE, SPEED, U, V, Quantity
 from import_layers import METRES, Layer, unit_named
 from import_messages import Options, note
-from import_sources import bytes_at
 
-# These match a unit in lower case, without spaces, brackets or the signs for powers.
-SPEED_UNITS = {
-    "wind_m_s": "mps|m(et(er|re)s?)?(/|per)?s(ec(ond)?)?(-1)?",
-    "wind_km_h": "km?ph|(km|kilomet(er|re)s?)(/|per)?h(r|our)?(-1)?",
-    "wind_mph": "mph|mi(les?)?(/|per)?h(r|our)?(-1)?",
-    "knots": "kts?|knots?",
-}
-SPEED, DIRECTION, MOISTURE = "the wind's speed", "the direction that the wind comes from", "a fuel's moisture"
-OTHER_UNITS = {DIRECTION: ("degrees", "(arc)?(deg(rees?)?|°)(t|true)?"), MOISTURE: ("percent", "%|percent(age)?|pct")}
-# The values of these labels come from a standard's table, so any other is another quantity. gridMET has its own.
-STANDARD_NAMES = {
-    "standard_name": {
-        SPEED: "wind_speed|vs",
-        DIRECTION: "wind_(from_)?direction|th",
-        MOISTURE: r".*fuel_moisture.*|fm\d+",
-    },
-    "GRIB_ELEMENT": {SPEED: "wind|windspd|ws|10si", DIRECTION: "wdir|winddir|dwi|10wdir", MOISTURE: r"d?fm\w*"},
-}
-# These match among the words of a free text.
-WORDS = {
-    "gusts": "(wind)?gusts?|i fg|fg|wsgsmax",
-    "a component of the wind": "components?|(east|north)ward|zonal|meridional|[uv](grd|as|wnd|wind)|^[uv]$"
-    "|[uv] wind|wind [uv]$",
-    "where the wind blows to": "to direction|towards?|blows to",
-    "the air's humidity": "humidity|rh",
-    SPEED: "(wind)?(speed|spd)|vel",
-    DIRECTION: "(wind|w)?dir(ection)?|ang",
-    MOISTURE: "moisture",
-}
-HEIGHTS_M = {"20ft": 6.096, "10m": 10}
 HIGHEST_MIDFLAME_M = 3
 FROM_10_M_TO_20_FT = 1 / 1.15  # As in options.cpp.
-HEIGHT_IN_WORDS = re.compile(
-    r"(?<![\w.])(\d+(?:\.\d+)?)[ -]?(m|met(?:er|re)s?|ft|f[eo]+t)\b(?![ -]*(?:res|grid|cell|/))"
-)
-# ECMWF's, NASA's and WRF's names for a variable, such as si10 and WS50M.
-HEIGHT_IN_NAME = re.compile(r"(?:si|ws|wspd|wind_?speed|wind(?=_?\d+m))_?(\d{1,3}|1000|\d+(?=m))(?:m|maboveground)?")
-PRESSURE_IN_WORDS = re.compile(r"(?<![\w.])\d+ ?(hpa|mb|mbar|millibars?)\b")
 
 
 def stated_unit(layer: Layer) -> str:
@@ -63,7 +30,7 @@ def plain_unit(unit: str) -> str:
 
 
 def speed_unit_named(name: str) -> str | None:
-    return next((key for key, pattern in SPEED_UNITS.items() if re.fullmatch(pattern, name)), None)
+    return next((key for key, (pattern, _) in known.SPEED_UNITS.items() if re.fullmatch(pattern, name)), None)
 
 
 def check_speed_unit(key: str, layer: Layer) -> None:
@@ -76,61 +43,106 @@ def check_speed_unit(key: str, layer: Layer) -> None:
         signs = {name: unit for name in names if (unit := speed_unit_named(name))}
     for sign, unit in signs.items():
         if key not in signs.values():
-            mend = f"name it as {unit}" if unit and unit != "knots" else "convert it to m/s, km/h or mph"
+            mend = f"name it as {unit}" if unit else "convert it to m/s, km/h, mph or knots"
             layer.refuse(f'says by its {"header" if stated else "name"} that it is in "{sign}"; {mend}')
 
 
-def check_quantity(wanted: str, layer: Layer) -> None:
-    """The file's name counts only if its header says nothing."""
-    is_stated = False
-    for label, names in STANDARD_NAMES.items():
-        if stated := layer.metadata.get(label, "").strip():
-            if not (is_stated := bool(re.fullmatch(names[wanted], stated.lower().replace(" ", "_")))):
-                layer.refuse(f'has the {label} "{stated:.80}" in band {layer.band}; name a raster of {wanted}')
-    texts = [layer.metadata.get(label, "") for label in ("long_name", "NETCDF_VARNAME", "GRIB_COMMENT")]
-    texts.append(layer.source.GetRasterBand(layer.band).GetDescription())
-    if not (is_stated or any(map(quantities_in, texts))):
-        texts.append(os.path.splitext(os.path.basename(layer.path))[0])
-    for text in texts:
-        # It is ECMWF's name for gusts, but KNMI's for the mean.
-        found = set() if is_stated and text == "fg" else quantities_in(text)
-        # "Wind speed and direction" may be either, but "wind speed of gust" is no speed.
-        if others := found - {SPEED, DIRECTION} - {wanted} if wanted in found else found:
-            layer.refuse(f'is called "{text:.80}", so it seems to hold {min(others)}; name a raster of {wanted}')
-    if wanted == SPEED and re.search(r"time: *(max|min)imum", methods := layer.metadata.get("cell_methods", "")):
-        layer.refuse(f'has the cell_methods "{methods:.80}"; name a raster of the sustained wind')
+def codes_of(metadata: dict[str, str]) -> list[str]:
+    """Their values come from a standard's table. cfgrib writes "unknown" where CF's has none."""
+    codes = [metadata.get(label, "").strip() for label in ("standard_name", "GRIB_ELEMENT")]
+    return [code for code in codes if code.lower() not in ("", "unknown")]
 
 
-def quantities_in(text: str) -> set[str]:
-    """A version, as in wind_v2, is no component. Nor is a speed or a direction that comes from both of them."""
-    words = " ".join(words_of(re.sub(r"(?i)(?<=[\W_\d])v\d(?![\dm])", " ", text)))
+def is_code_of(quantity: Quantity, code: str) -> bool:
+    return bool(re.fullmatch(quantity.codes, code.lower().replace(" ", "_")))
+
+
+def statistic_of(metadata: dict[str, str]) -> str | None:
+    """In the file's own words, unless the band holds the value itself or its mean."""
+    for label, plain in known.PLAIN_STATISTICS.items():
+        if (stated := metadata.get(label, "").strip()) and not re.fullmatch(plain, stated.lower()):
+            return stated
+    if (template := metadata.get("GRIB_PDS_PDTN", "0")) not in known.GRIB_TEMPLATES:
+        return f"GRIB's product template 4.{template}"
+    if place := known.GRIB_TEMPLATES[template]:
+        code = "".join(metadata.get("GRIB_PDS_TEMPLATE_ASSEMBLED_VALUES", "").split()[place : place + 1])
+        return None if code == "0" else f"the {known.GRIB_STATISTICS.get(code, 'statistic ' + code)} over a period"
+    return None
+
+
+def words_in(text: str) -> list[str]:
+    """A version, as in wind_v2, is no component. Nor is a speed that comes from both, and 10 min is no minimum."""
+    words = " ".join(words_of(re.sub(r"(?i)(?<=[\W_\d])v\d(?![\dm])|\d[ _-]?min(ute)?s?(?![a-z])", " ", text)))
     words = re.sub(r"\b(speed|direction)\b(.*) from (the )?u (and )?v( wind)?( components?)?", r"\1\2", words)
-    return {quantity for quantity, pattern in WORDS.items() if re.search(rf"\b({pattern})\b", words)}
+    return re.sub(r"\b(blows to|to direction)\b", lambda pair: pair[0].replace(" ", ""), words).split()
 
 
-def has_winds_along_its_grid(grib: str) -> bool:
-    """By the flags in section 3 of a GRIB2's first message, which GDAL does not show."""
-    at, flags_by_template = 16, {1: 54, 20: 46, 30: 46}  # Rotated, polar and Lambert's grids.
-    if not re.fullmatch(b"GRIB...\x02", bytes_at(grib, 0, 8), re.DOTALL):
-        return False
-    for _ in range(3):
-        if len(section := bytes_at(grib, at, 55)) == 55 and section[4] == 3:
-            flags = flags_by_template.get(int.from_bytes(section[12:14], "big"))
-            return bool(flags and section[flags] & 0x08)
-        at += int.from_bytes(section[:4], "big")
-    return False
+def quantities_in(words: list[str], among: list[Quantity]) -> list[Quantity]:
+    return [one for one in among if any(re.fullmatch(one.words, word) for word in words)]
 
 
-def check_labels(key: str, bands: list[Layer]) -> None:
-    wanted = SPEED if key in SPEED_UNITS else DIRECTION if key == "wind_from_deg" else MOISTURE
+def check_quantity(wanted: Quantity, layer: Layer, options: Options) -> None:
+    ignored = options.get("ignore_labels", "").splitlines()
+
+    def refuse(label: str, holds: Quantity | None) -> NoReturn:
+        mend = 'name all the files of the wind, as in wind = ["u.nc", "v.nc"]' if holds in (U, V) else ""
+        if holds:
+            layer.refuse(
+                f'is called "{label:.80}", so it seems to hold {holds.title}; {mend or "name a raster of " + wanted.title}'
+            )
+        listed = json.dumps([*ignored, label], ensure_ascii=False)
+        layer.refuse(
+            f'has the label "{label:.80}" in band {layer.band}, which is not understood; name a raster of '
+            f"{wanted.title}, or if this is one, set ignore_labels = {listed} in the weather's table"
+        )
+
+    if (statistic := statistic_of(layer.metadata)) and statistic not in ignored:
+        layer.refuse(
+            f'says "{statistic:.80}" of band {layer.band}, so that is not {wanted.title} itself; name a raster of that. '
+            "If the file has the wind's components too, as HRRR's have, name it as wind = \"FILE\""
+        )
+    codes = [code for code in codes_of(layer.metadata) if code not in ignored]
+    everything = [*known.USELESS, U, V, SPEED, DIRECTION, MOISTURE]
+    # "Wind speed and direction" may be either, but "wind speed of gust" is no speed.
+    partner = {SPEED: DIRECTION, DIRECTION: SPEED}.get(wanted, wanted)
+
+    def rival_in(words: list[str], among: list[Quantity]) -> Quantity | None:
+        others = [word for word in words if not re.fullmatch(wanted.words, word)]
+        found = quantities_in(others, among)
+        return next((one for one in found if one != partner or others == words), None)
+
+    for code in codes:
+        if not is_code_of(wanted, code):
+            refuse(
+                code, next((one for one in everything if is_code_of(one, code)), rival_in(words_in(code), everything))
+            )
+    # GDAL words a GRIB's texts from its code. A variable's name may be anything: fg is ECMWF's gust and KNMI's mean.
+    texts = [layer.metadata.get("long_name", "")]
+    texts += [] if codes else [layer.metadata.get(label, "") for label in ("NETCDF_VARNAME", "GRIB_COMMENT")]
+    texts += [] if "GRIB_ELEMENT" in layer.metadata else [layer.source.GetRasterBand(layer.band).GetDescription()]
+    texts = [text for text in texts if text not in ignored]
+    for text in texts:
+        if rival := rival_in(words := words_in(text), everything):
+            refuse(text, rival)
+        if not all(re.fullmatch(f"{wanted.words}|{partner.words}|{known.PLAIN_WORDS}", word) for word in words):
+            refuse(text, None)
+    # A file's name is no label, and has words of its owner's. It counts only if nothing else says what the file holds.
+    name = os.path.splitext(os.path.basename(layer.path))[0]
+    if not codes and name not in ignored and not any(quantities_in(words_in(text), [wanted]) for text in texts):
+        words = [word for word in words_in(name) if word not in ("x", "y", "th", "dd", "ff", "si", "vs", "mc", "peak")]
+        if rival := rival_in(words, everything):
+            layer.refuse(
+                f"seems by its name to hold {rival.title}; name a raster of {wanted.title}, or rename this one"
+            )
+
+
+def check_labels(wanted: Quantity, bands: list[Layer], options: Options) -> None:
+    """But for the unit of a speed."""
     for layer in bands:
-        check_quantity(wanted, layer)
-        if wanted == SPEED:
-            check_speed_unit(key, layer)
-        elif (unit := stated_unit(layer)) and not re.fullmatch(OTHER_UNITS[wanted][1], plain_unit(unit)):
-            layer.refuse(f'says by its header that it is in "{unit:.40}"; give {wanted} in {OTHER_UNITS[wanted][0]}')
-    if wanted == DIRECTION and has_winds_along_its_grid(bands[0].path):
-        bands[0].refuse("says that its winds are relative to its grid; give their directions from true north")
+        check_quantity(wanted, layer, options)
+        if wanted.units and (unit := stated_unit(layer)) and not re.fullmatch(wanted.units, plain_unit(unit)):
+            ours = "percent" if wanted == MOISTURE else "degrees"
+            layer.refuse(f'says by its header that it is in "{unit:.40}"; give {wanted.title} in {ours}')
 
 
 def heights_m_of(layer: Layer) -> dict[str, float]:
@@ -149,18 +161,19 @@ def heights_m_of(layer: Layer) -> dict[str, float]:
         unit = layer.metadata.get("height_units", "").strip()
         metres = METRES.get(unit_named(unit or ("ft" if float(bare) == 20 else "m")), math.nan)
         signs[f"height = {bare} {unit}".strip()] = float(bare) * metres
-    for text in [*texts, layer.source.GetRasterBand(layer.band).GetDescription()]:
-        for words in HEIGHT_IN_WORDS.finditer(text.lower().replace("_", " ")):
+    names = [layer.metadata.get(label, "") for label in ("NETCDF_VARNAME", "GRIB_ELEMENT")]
+    names.append(layer.source.GetRasterBand(layer.band).GetDescription())
+    for text in (text.lower().replace("_", " ") for text in texts + names):
+        for words in re.finditer(known.HEIGHT_IN_WORDS, text):
             signs[words[0]] = float(words[1]) * METRES.get(unit_named(words[2]), math.nan)
-    for text in [*texts, layer.metadata.get("NETCDF_VARNAME", "")]:
-        signs |= {words[0]: math.nan for words in PRESSURE_IN_WORDS.finditer(text.lower().replace("_", " "))}
-    if named := HEIGHT_IN_NAME.fullmatch(layer.metadata.get("NETCDF_VARNAME", "").lower()):
-        signs = signs or {named[0]: float(named[1])}
+        signs |= {words[0]: math.nan for words in re.finditer(known.PRESSURE_IN_WORDS, text)}
+    for named in filter(None, (re.fullmatch(known.HEIGHT_IN_CODE, name.lower()) for name in names)):
+        signs = signs or {named[0]: float(named[1] or named[2])}
     return signs
 
 
 def wind_height_named(metres: float) -> str | None:
-    usual = next((name for name, height_m in HEIGHTS_M.items() if abs(metres - height_m) < 0.15), None)
+    usual = next((name for name, height_m in known.HEIGHTS_M.items() if abs(metres - height_m) < 0.15), None)
     return "midflame" if 0 < metres <= HIGHEST_MIDFLAME_M else usual
 
 

@@ -1,6 +1,7 @@
 """When each band of a raster of weather begins to hold. A time that is stated is read, or else refused."""
 
 import itertools
+import math
 import re
 from datetime import datetime, timedelta
 
@@ -90,18 +91,28 @@ def time_of(layer: Layer) -> datetime | None:
 
 def leads_s(layer: Layer) -> list[int]:
     """Its coordinates that are lengths of time."""
-    return [round(one.value * step) for one in coordinates_of(layer) if (step := step_s(one.labels["units"]))]
+    return [
+        round(one.value * step)
+        for one in coordinates_of(layer)
+        if (step := step_s(one.labels["units"])) and math.isfinite(one.value)
+    ]
+
+
+def dates_of(bands: list[Layer]) -> list[datetime | None]:
+    try:
+        return list(map(time_of, bands))
+    except (ValueError, OverflowError):
+        bands[0].refuse("has times that are no dates; correct them")
+
+
+def in_order_of_time(bands: list[Layer]) -> list[Layer]:
+    return [band for _, band in sorted(zip(dates_of(bands), bands), key=lambda pair: pair[0] or EPOCH)]
 
 
 def times_of(bands: list[Layer], band_s: float | None) -> list[str]:
-    """None if no band has one. A single band holds at all times."""
-    if len(bands) == 1:
-        return []
-    try:
-        times = [f"{time.isoformat()}Z" for time in map(time_of, bands) if time]
-        leads = [] if times else list(map(leads_s, bands))
-    except (ValueError, OverflowError):
-        bands[0].refuse("has times that are no dates; correct them")
+    """None if no band has one."""
+    times = [f"{time.isoformat()}Z" for time in dates_of(bands) if time]
+    leads = [] if times else list(map(leads_s, bands))
     if 0 < len(times) < len(bands):
         bands[0].refuse(f"has dates in only {len(times)} of its {len(bands)} bands; give each one")
     for gap_s in (later - lead for pair in itertools.pairwise(leads) for lead, later in zip(*pair)):
@@ -114,8 +125,8 @@ def times_of(bands: list[Layer], band_s: float | None) -> list[str]:
 
 
 def shared_times(rasters: list[list[Layer]], band_s: float | None) -> list[str]:
-    """Of the rasters that have any."""
-    dated = [(bands[0], times) for bands in rasters if (times := times_of(bands, band_s))]
+    """Of the rasters that have any, and more than one band."""
+    dated = [(bands[0], times) for bands in rasters if len(bands) > 1 and (times := times_of(bands, band_s))]
     for (one, times), (other, other_times) in itertools.pairwise(dated):
         if times != other_times:
             other.refuse(f"has bands of other times than {one.path}; give both the same")

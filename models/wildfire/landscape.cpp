@@ -70,8 +70,14 @@ constexpr const char* kImporter =
     "add_module('import_weather_times', r'''"
 #include "wildfire/import_weather_times.py.inc"
     "''')\n"
+    "add_module('import_labels', r'''"
+#include "wildfire/import_labels.py.inc"
+    "''')\n"
     "add_module('import_weather_labels', r'''"
 #include "wildfire/import_weather_labels.py.inc"
+    "''')\n"
+    "add_module('import_winds', r'''"
+#include "wildfire/import_winds.py.inc"
     "''')\n"
     "add_module('import_weather', r'''"
 #include "wildfire/import_weather.py.inc"
@@ -89,14 +95,24 @@ std::vector<std::string> arguments_for_weather(const Settings& wildfire) {
   if (!weather.is_table()) return arguments;
   bool has_rasters = false;
   for (const std::string key :
-       {"wind_m_s", "wind_km_h", "wind_mph", "wind_from_deg", "m1_pct", "m10_pct", "m100_pct"}) {
+       {"wind_m_s", "wind_km_h", "wind_mph", "wind_knots", "wind_from_deg", "m1_pct", "m10_pct", "m100_pct"}) {
     const auto value = weather.find(key);
     if (!value) continue;
     has_rasters |= value->is_text();
     arguments.push_back(value->is_text() ? "weather." + key + "=" + value->text()
                                          : "weather_everywhere." + key + "=" + std::to_string(value->number(0, 400)));
   }
+  if (const auto wind = weather.find("wind")) {
+    has_rasters = true;
+    for (const Settings& path : wind->is_list() ? wind->list() : std::vector{*wind})
+      arguments.push_back("weather.wind." + std::to_string(arguments.size()) + "=" + path.text());
+  }
   if (!has_rasters) return {};
+  if (const auto north = weather.find("wind_north")) arguments.push_back("wind_north=" + north->text());
+  if (const auto labels = weather.find("ignore_labels")) {
+    std::string& lines = arguments.emplace_back("ignore_labels=");
+    for (const Settings& label : labels->list()) lines += label.text() + "\n";
+  }
   if (const auto height = wildfire.find("wind_height")) arguments.push_back("wind_height=" + height->text());
   if (const auto band_s = weather.find("band_s"))
     arguments.push_back("band_s=" + std::to_string(band_s->number(-HUGE_VAL, HUGE_VAL)));

@@ -151,7 +151,9 @@ def with_unit(land, name, values, unit):
 
 def test_a_stated_unit_is_believed_or_refused(land):
     tall = with_unit(land, "tall.tif", np.full_like(land.values["fuel"], 70), "Metres")
-    assert set(imported_ground(land, land.layers() | {"canopy_height": tall})["height"].flat) == {70}
+    assert set(
+        imported_ground(land, land.layers() | {"elevation_unit": "m", "canopy_height": tall})["height"].flat
+    ) == {70}
     fathoms = with_unit(land, "fathoms.tif", land.values["elevation"], "fathom")
     assert "set elevation_unit" in refusal(land.scenario({"fuel": "fuel.tif", "elevation": fathoms}))
 
@@ -165,6 +167,7 @@ def test_mountains_in_a_small_unit_are_not_taken_for_nodata(land, unit, in_a_met
 
 @pytest.mark.parametrize("vertical", ["5703", "6360"])
 def test_the_unit_of_a_vertical_coordinate_system_is_not_given_to_the_trees(land, vertical):
+    land.values["elevation"] /= 0.3048 if vertical == "6360" else 1
     stack = land.write("stack.tif", np.array(list(land.values.values()), "i2"), crs=f"{land.CRS}+{vertical}")
     layers = {"file": stack, "slope_unit": "degrees"}
     assert "set canopy_height_unit" in refusal(land.scenario(layers))
@@ -176,7 +179,7 @@ def test_trees_whose_heights_have_a_scale_are_not_shrunk_twice(land, unit):
     raster = edit(land, with_unit(land, "scaled.tif", np.full_like(land.values["fuel"], 700), unit))
     raster.GetRasterBand(1).SetScale(0.1)
     del raster
-    layers = land.layers() | {"canopy_height": "scaled.tif"}
+    layers = land.layers() | {"elevation_unit": "m", "canopy_height": "scaled.tif"}
     assert "set canopy_height_unit" in refusal(land.scenario(layers))
     assert set(imported_ground(land, layers | {"canopy_height_unit": "m"})["height"].flat) == {70}
 

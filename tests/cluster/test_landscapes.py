@@ -117,7 +117,7 @@ def test_what_cannot_be_used_is_refused_with_the_mend(land):
         "does not agree with the elevations": layers
         | {"aspect": land.write("x.tif", (90 - land.values["aspect"]) % 360)},
         'set canopy_height_unit = "m"': layers
-        | {"canopy_height": land.write("low.tif", land.values["canopy_height"] / 10)},
+        | {"elevation_unit": "m", "canopy_height": land.write("low.tif", land.values["canopy_height"] / 10)},
         "landscape.slope_unit: must be one of": layers | {"slope_unit": "radians"},
         "landscape.fuels: unknown key": layers | {"fuels": "x"},
     }

@@ -12,6 +12,8 @@ from test_landscapes import last_record, refusal
 
 pytestmark = pytest.mark.usefixtures("own_cache")
 
+# Only LANDFIRE's own trees vouch for the unit of the elevations beside them.
+METRES = {"elevation_unit": "m"}
 TERRAIN = ["elevation", "slope", "aspect"]
 
 
@@ -33,7 +35,10 @@ class Imports(Landscape):
         return {"file": self.write("stack.tif", [*self.values.values(), *more], descriptions=names)}
 
     def but(self, **values):
-        return self.layers() | {key: self.write(f"odd{n}.tif", one) for n, (key, one) in enumerate(values.items())}
+        units = METRES if "canopy_height" in values else {}
+        return (
+            self.layers() | units | {key: self.write(f"odd{n}.tif", one) for n, (key, one) in enumerate(values.items())}
+        )
 
     def lcp(self, *header, **values):
         self.write("eight.tif", np.rint([*(self.values | values).values(), *np.zeros((2, 130, 150))]).astype("i2"))
@@ -68,8 +73,8 @@ def test_a_band_that_may_be_a_missing_layer_is_not_dropped(land):
     stack = land.named([*TERRAIN, "fuel", "canopy", "height"])
     assert "canopy_cover = 5, or set unused_bands = [5, 6]" in refusal(land.scenario(stack))
     assert land.is_right(stack | {"canopy_cover_band": "5", "canopy_height_band": "6"})
-    bare = {key: land.layers()[key] for key in [*TERRAIN, "fuel"]}
-    unused = stack | {"unused_bands": [5, 6], "fuel_codes": "us", "canopy_cover_unit": "percent"}
+    bare = {key: land.layers()[key] for key in [*TERRAIN, "fuel"]} | METRES
+    unused = stack | METRES | {"unused_bands": [5, 6], "fuel_codes": "us", "canopy_cover_unit": "percent"}
     assert last_record(land.scenario(unused, ticks=20)) == last_record(land.scenario(bare, ticks=20))
 
 
@@ -163,7 +168,7 @@ def test_landfires_classes_of_height_are_named_when_they_give_the_unit(land):
 
 def test_plausible_values_prove_no_unit(land):
     trees = land.values["canopy_cover"] > 0
-    even = land.layers() | {"canopy_height": land.write("trees.tif", trees * 150, descriptions=["CH"])}
+    even = land.layers() | METRES | {"canopy_height": land.write("trees.tif", trees * 150, descriptions=["CH"])}
     assert "set canopy_height_unit" in land.refusal(even)
     for density, unit in [(0.02, "lb/ft3"), (20, "lb/ft3 x 1000")]:
         pounds = land.but(canopy_base_height=trees * 5, canopy_bulk_density=trees * density)
@@ -235,7 +240,7 @@ def test_classes_of_cover_are_not_taken_for_percent(land):
 
 
 def test_a_name_that_says_otherwise_is_heeded(land):
-    feet = land.layers() | {"canopy_height": land.write("trees_ft.tif", land.values["canopy_height"] / 1.524)}
+    feet = land.layers() | METRES | {"canopy_height": land.write("trees_ft.tif", land.values["canopy_height"] / 1.524)}
     assert "set canopy_height_unit" in land.refusal(feet)
     assert land.ground(feet | {"canopy_height_unit": "ft"})["height"].max() == 54
     base = land.write("LC22_CBH_230.tif", land.values["canopy_height"] / 2)
@@ -252,7 +257,7 @@ def test_a_mark_for_no_data_is_not_taken_for_a_value(land, key, mark):
     marked = land.values[key].clip(max=150 if mark == 255 else np.inf)
     marked[5:9, 5:9] = mark
     assert f"gdal_translate -a_nodata {mark}" in land.refusal(land.but(**{key: marked}))
-    unit = {"canopy_height_unit": "dm"}
+    unit = METRES | {"canopy_height_unit": "dm"}
     declared = land.ground(land.layers() | unit | {key: land.write("declared.tif", marked, nodata=mark)})
     assert (declared == land.ground(land.but(**{key: np.where(marked == mark, np.nan, marked)}) | unit)).all()
 

@@ -35,13 +35,6 @@ def test_a_reset_that_more_rain_hides_loses_no_rain(tmp_path):
     check(run(tmp_path, station(tmp_path, "rain_so_far_mm", [0, 1] + 10 * [1.5]), **LITTER), meant)
 
 
-def test_slopes_that_were_made_from_feet_do_not_prove_metres(tmp_path):
-    land = Landscape(tmp_path)
-    layers = {key: land.layers()[key] for key in ("fuel", "elevation")}
-    meant = tickgrid("reference", land.scenario(layers | dict(elevation_unit="ft"), ticks=10))
-    check(tickgrid("reference", land.scenario(layers | dict(slope="slope.tif"), ticks=10)), meant)
-
-
 def test_km_h_are_not_taken_for_m_s(tmp_path):
     check(run(tmp_path, CALM | dict(wind_m_s=7)), run(tmp_path, CALM | dict(wind_m_s=7 / 3.6)))
 
