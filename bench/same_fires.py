@@ -24,7 +24,7 @@ def weather(luck: random.Random, tick_s: float) -> str:
         lines += f"{tick * tick_s / 3600:.7f},{wind},{dead_pct},{dead_pct + 1},{dead_pct + 2},60,90\n"
         tick += 0.6 + luck.expovariate(1 / ticks_apart)
         dead_pct = luck.choice([dead_pct] * 8 + [4, 5, 6, 7, 9, 45])
-    return lines
+    return lines + f"{(tick + 1) * tick_s / 3600:.7f},0,0,5,6,7,60,90\n"
 
 
 def shape(luck: random.Random, cell_m: float) -> dict[str, object]:

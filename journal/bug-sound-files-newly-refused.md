@@ -6,4 +6,6 @@
 
 **Fix.** A shapefile's own XML is no layer. `test_no_shapes_in_a_zip_are_passed_over` has one.
 
-**Open.** No fix has been tried for the other three, and no test shows them.
+`unknown` is no label, and potential evaporation is no rain. `tests/cluster/test_producers.py` has both.
+
+**Open.** The dated ignition is ambiguous without a zone.

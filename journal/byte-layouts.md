@@ -150,7 +150,7 @@ A store syncs the pieces, then the witness, and then removes the pieces that it 
 | `records.jsonl` | the tick records through the snapshot's tick, one on each line |
 | `manifest` | a stored `Excerpt`: the run's id, origin and builds, its inputs, and the checkpoint's `Manifest` |
 | `chunks/` | the files of the checkpoint, as a store has them |
-| `scenario-copy/` | the scenario and its files. If there is a file `ticks`, it overrules the scenario's text, and is no part of the fingerprint |
+| `scenario-copy/` | the scenario and its files. If there is a file `ticks`, it overrules the scenario's text, and is no part of the fingerprint. Nor is `edition`, which says [whose defaults its inputs have](fading-winds.md), and is 0 if it is absent |
 | `snapshot.json` | written last: `format` (1), `complete`, `has_every_input`, the number of `inputs`, the `tick` or null, the `run`'s id, its `origin`, the `model`, the `scenario`'s fingerprint, and `files`, with the `bytes` and `xxh3` of each. Its `checksum` is the hash of the same text with an empty one |
 | `unfinished-snapshot` | in place of that while it is being written: the tick |
 

@@ -46,11 +46,36 @@ class Varying {
   virtual void check_variation() const = 0;
 };
 
+struct WeatherReport {
+  /// The wind as the tick begins. Of one that differs from place to place, it is the mean.
+  double speed_m_s = 0;
+  double from_deg = 0;  ///< clockwise from true north
+  /// How much of it is a live reading's, from 0 to 1. The rest is the forecast's.
+  double live_share = 0;
+  /// The simulated time at which the latest forecast runs out, if it ever does.
+  std::optional<double> ends_s;
+  /// When the weather first ran out, if that was before the tick's end.
+  std::optional<double> ran_out_s;
+};
+
+/// For a model whose weather the status, the map and exports tell of.
+class Forecasting {
+ public:
+  virtual ~Forecasting() = default;
+
+  /// A copy of the model that only reports the weather is given no other inputs.
+  virtual bool changes_weather(const Settings& input) const = 0;
+  virtual WeatherReport weather_in(Tick tick) const = 0;
+  /// Throws a UserError if the weather runs out within so many ticks.
+  virtual void require_weather(Tick ticks) const = 0;
+};
+
 /// Those that a model has. They live as long as its kernel.
 struct Extras {
   const Condensing* condensing = nullptr;
   const Watching* watching = nullptr;
   const Varying* varying = nullptr;
+  const Forecasting* forecasting = nullptr;
 };
 
 /// A kernel that may have some.

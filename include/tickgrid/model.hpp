@@ -155,6 +155,7 @@ class KernelOf final : public Kernel, public Waking, public Judging, public With
     if constexpr (std::is_base_of_v<Condensing, M>) found.condensing = &model_;
     if constexpr (std::is_base_of_v<Watching, M>) found.watching = &model_;
     if constexpr (std::is_base_of_v<Varying, M>) found.varying = &model_;
+    if constexpr (std::is_base_of_v<Forecasting, M>) found.forecasting = &model_;
     return found;
   }
 

@@ -57,6 +57,9 @@ struct Import;
 struct Imported;
 class Pages;
 
+/// Of the runs that this release begins. It rises when a default of a bundled model's inputs changes.
+inline constexpr int kEdition = 1;
+
 /// What a model is constructed from.
 struct Setup {
   std::uint32_t seed = 0;
@@ -73,6 +76,9 @@ struct Setup {
   std::function<void(const std::string& text)> warn = {};
   /// Given with `warn`, and only to find what to warn of: all the imported pages, once import() has returned.
   const Pages* pages_for_warnings = nullptr;
+  /// That of the release which began the run, or the run that it branches from. Its logged inputs have that one's
+  /// defaults.
+  int edition = kEdition;
 };
 
 }  // namespace tickgrid

@@ -244,14 +244,12 @@ Conditions Behaviour::weather_in(std::uint32_t zone, const Period& period) const
   Conditions here{landscape_.turned_for(zone, period.wind_m_s), period.moisture_pct};
   if (period.band == 0) return here;
   const LocalWeather local = landscape_.weather_in(zone, period.band);
-  if (!period.wind_is_live)
-    here.wind_m_s = landscape_.turned_for(zone, heading_of<3600>(local.wind_to_tenths_deg) * (local.wind_cm_s / 100.0));
+  here.wind_m_s = landscape_.turned_for(zone, heading_of<3600>(local.wind_to_tenths_deg) * (local.wind_cm_s / 100.0));
   for (const FuelClass dead : {kDead1h, kDead10h, kDead100h})
     here.moisture_pct[dead] = local.dead_moisture_tenths_pct[dead] / 10.0;
-  if (!period.is_varied) return here;
   const Variation& variation = weather_->variation();
-  return {period.wind_is_live ? here.wind_m_s : variation.wind_m_s(here.wind_m_s),
-          variation.moisture_pct(here.moisture_pct)};
+  if (period.is_varied) here = {variation.wind_m_s(here.wind_m_s), variation.moisture_pct(here.moisture_pct)};
+  return {blend(here.wind_m_s, landscape_.turned_for(zone, period.live_m_s), period.live_share), here.moisture_pct};
 }
 
 /// The live fuels of all bands are alike.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <set>
 #include <sstream>
 
 #include "wildfire/forecast_times.hpp"
@@ -14,8 +15,9 @@ namespace {
 
 using namespace std::string_view_literals;
 
-constexpr std::array kSpeedKeys{"wind_m_s"sv, "wind_km_h"sv, "wind_mph"sv};
+constexpr std::array kSpeedKeys{"wind_m_s"sv, "wind_km_h"sv, "wind_mph"sv, "wind_knots"sv};
 constexpr std::string_view kDirectionKey = "wind_from_deg";
+constexpr std::string_view kTensKey = "wind_from_tens_deg";
 constexpr std::array kMoistureKeys{"m1_pct"sv, "m10_pct"sv, "m100_pct"sv, "mherb_pct"sv, "mwoody_pct"sv};
 constexpr std::array kCompass{"n"sv, "nne"sv, "ne"sv, "ene"sv, "e"sv, "ese"sv, "se"sv, "sse"sv,
                               "s"sv, "ssw"sv, "sw"sv, "wsw"sv, "w"sv, "wnw"sv, "nw"sv, "nnw"sv};
@@ -26,6 +28,7 @@ constexpr double kDriestLiveWood_pct = 20;
 constexpr double kWettestDeadFuel_pct = 250;
 
 double m_s_in_one(std::string_view speed_key) {
+  if (speed_key == "wind_knots") return 1852.0 / 3600;
   return speed_key == "wind_mph" ? 0.44704 : speed_key == "wind_km_h" ? 1 / 3.6 : 1;
 }
 
@@ -136,21 +139,35 @@ bool may_be_radians(const std::vector<double>& directions) {
 }
 constexpr const char* kRadians = "seems to be in radians; write degrees, and round them if they are so already";
 
+/// As Canada's stations give them. A wind may stay north-east, but it is then seldom given to the degree.
+bool may_be_tens(const Csv& csv, const std::vector<double>& directions) {
+  std::set<double> odd;
+  for (std::size_t row = 0; row < csv.rows(); ++row) {
+    if (directions[row] > 36 || csv.text(row, kDirectionKey).find_first_of(".,") != std::string::npos) return false;
+    if (std::fmod(directions[row], 2.5) != 0) odd.insert(directions[row]);
+  }
+  return odd.size() > 3;
+}
+
 /// A file of weather, and how it is to be read.
 struct File {
   std::string text;
   /// A table that may hold the moistures which the file lacks.
   std::optional<Settings> beside;
   double expected_m_s = 0;
-  std::string wind_height;  ///< the scenario's, if it has one
+  ReadingRules rules;
   bool is_news = false;
 };
 
 /// Those that have no column: for each row, by key.
 using OtherMoistures = std::map<std::string_view, std::vector<double>>;
 
-OtherMoistures other_moistures(const File& file, const Csv& csv, const std::vector<double>& times_s,
-                               const Doubt& doubt) {
+OtherMoistures other_moistures(const File& file, const Csv& csv, const Times& times, const Doubt& doubt) {
+  std::optional<double> reset_s;
+  if (const auto hour = file.beside ? file.beside->find("rain_reset_hour") : std::nullopt) {
+    if (!times.midnight_s) throw UserError("has no dates, so rain_reset_hour tells nothing; set wildfire.start");
+    reset_s = *times.midnight_s + 3600 * hour->number(0, 24);
+  }
   OtherMoistures others;
   for (std::size_t kind = 0; kind < kMoistureKeys.size(); ++kind) {
     const std::string_view key = kMoistureKeys[kind];
@@ -160,7 +177,8 @@ OtherMoistures other_moistures(const File& file, const Csv& csv, const std::vect
     if (csv.has(key)) continue;
     if (given) {
       others[key].assign(csv.rows(), given->number(0, 400));
-    } else if (const auto air = kind <= kDead100h ? read_air(csv, times_s, doubt) : std::vector<Air>(); !air.empty()) {
+    } else if (const auto air = kind <= kDead100h ? read_air(csv, times.rows_s, reset_s, doubt) : std::vector<Air>();
+               !air.empty()) {
       for (const auto& dead_pct : dead_moistures_pct(air)) others[key].push_back(dead_pct[kind]);
     } else {
       const char* const example = file.is_news ? R"("mherb_pct": 60)" : "weather = { file = ..., mherb_pct = 60, ... }";
@@ -181,29 +199,42 @@ std::map<Milliseconds, Reading> read_file(const File& file, Calendar& calendar, 
       doubt(sentence("a line begins with a spreadsheet's error, ", error, "; correct it, or remove the line"));
   }
   Csv csv(text, keys_with(kSpeedKeys));
-  if (!csv.has(kMoistureKeys[kDead1h])) csv = read_station(text, !file.wind_height.empty());
+  std::string usual_height;
+  if (!csv.has(kMoistureKeys[kDead1h]) || !csv.has(kDirectionKey))
+    std::tie(csv, usual_height) = read_station(text, !file.rules.wind_height.empty());
+  const bool has_tens = !csv.has(kDirectionKey) && csv.has(kTensKey);
+  if (has_tens) csv.rename(std::string(kTensKey), kDirectionKey);
   const std::string_view speed_key = find_speed_key(csv);
-  if (!csv.has(kDirectionKey)) throw UserError(sentence("there is no column ", kDirectionKey, "; add it"));
+  if (!csv.has(kDirectionKey))
+    throw UserError(sentence("there is no column ", kDirectionKey,
+                             "; add it, in degrees from which the wind blows, or ", kTensKey, " for tens of degrees"));
   drop_row_of_units(csv, keys_with(std::array{speed_key}));
   if (csv.rows() == 0) throw UserError("there is no line of weather below the headings; add one");
   check_points_of_compass(csv, doubt);
-  check_signs(csv, speed_key, file.wind_height, doubt);
-  const std::vector<double> times_s = read_times_s(csv, calendar, doubt, file.is_news);
-  const OtherMoistures others = other_moistures(file, csv, times_s, doubt);
+  check_signs(csv, speed_key, doubt);
+  const double to_height = factor_for_height(csv, usual_height, file.rules, doubt);
+  const Times times = read_times(csv, calendar, doubt, file.is_news);
+  const OtherMoistures others = other_moistures(file, csv, times, doubt);
   std::map<Milliseconds, Reading> readings;
   std::vector<double> directions;
   for (std::size_t row = 0; row < csv.rows(); ++row) {
     const auto number = [&](std::string_view key) {
+      if (has_tens && key == kDirectionKey) return 10 * number_in(csv, row, key, speed_key);
       return others.contains(key) ? others.at(key)[row] : number_in(csv, row, key, speed_key);
     };
     const Source line{number, [&](std::string_view key, const std::string& mend) { csv.refuse(row, key, mend); },
                       [&](std::string_view key, const std::string& mend) { doubt(csv.place(row, key) + " " + mend); }};
-    const Reading reading = read_reading(line, speed_key, file.expected_m_s);
+    Reading reading = read_reading(line, speed_key, file.expected_m_s);
+    reading.wind.speed_m_s *= to_height;
+    reading.runs_out_ms = clamped_ms(std::min(times.end_s, times.rows_s[row] + times.longest_s));
     directions.push_back(reading.wind.from_deg);
-    const double start_ms = std::max(0.0, std::floor(times_s[row] * 1000 + 0.5));
-    if (start_ms < kNeverMs) readings[Milliseconds(start_ms)] = reading;
+    if (const Milliseconds start_ms = clamped_ms(times.rows_s[row]); start_ms < kNeverMs) readings[start_ms] = reading;
   }
   if (may_be_radians(directions)) doubt(sentence(kDirectionKey, " ", kRadians));
+  if (!has_tens && may_be_tens(csv, directions)) {
+    doubt(sentence(kDirectionKey, " is never over 36, as tens of degrees are; if so, give it the heading ", kTensKey,
+                   ", and if not, write one of them with a decimal point"));
+  }
   return readings;
 }
 
@@ -245,6 +276,16 @@ Reading read_table(const Settings& table, double expected_m_s) {
 
 }  // namespace
 
+ReadingRules::ReadingRules(const Setup& setup) {
+  if (const auto height = setup.settings.find("wind_height")) wind_height = height->text();
+  if (const auto holds = setup.settings.find("hold_last_weather")) holds_last = holds->flag();
+  reduces_winds = wind_height.empty() && setup.edition > 0;
+}
+
+Milliseconds clamped_ms(double time_s) {
+  return Milliseconds(std::clamp<double>(std::floor(time_s * 1000 + 0.5), 0, kNeverMs));
+}
+
 std::string doubt_about_wind(double wind_m_s) {
   return sentence(
       "is a hurricane's; check its unit, and that it does not stand for a missing reading. If it is meant, set "
@@ -261,21 +302,21 @@ ByClass with_live_moistures(const Settings& dead_pct, const Settings& table) {
   return read_moistures(source);
 }
 
-std::map<Milliseconds, Reading> read_forecast(const Setup& setup, Calendar& calendar, double expected_m_s) {
+std::map<Milliseconds, Reading> read_forecast(const Setup& setup, Calendar& calendar, const ReadingRules& rules,
+                                              double expected_m_s) {
   const Settings weather = setup.settings["weather"];
   const std::optional<Settings> path = weather.is_text() ? weather : weather.find("file");
   if (!path) return {{0, read_table(weather, expected_m_s)}};
-  const auto height = setup.settings.find("wind_height");
   const File file{setup.read_file(*path), weather.is_text() ? std::nullopt : std::optional(weather), expected_m_s,
-                  height ? height->text() : ""};
+                  rules};
   return read_or_refuse(file, calendar, *path, path->text() + ", ");
 }
 
-std::map<Milliseconds, Reading> read_news(const Settings& input, const Calendar& calendar, double strongest_m_s,
-                                          const std::string& wind_height) {
+std::map<Milliseconds, Reading> read_news(const Settings& input, const Calendar& calendar, const ReadingRules& rules,
+                                          double strongest_m_s) {
   const Settings text = input["text"];
   Calendar dated = calendar;
-  auto readings = read_or_refuse({text.text(), input, kHurricane_m_s, wind_height, true}, dated, text, "");
+  auto readings = read_or_refuse({text.text(), input, kHurricane_m_s, rules, true}, dated, text, "");
   if (dated.start() != calendar.start()) text.refuse("has dates, but the run has none; give hours_since_start");
   if (readings.empty()) text.refuse("begins over 49 days after the run's start; correct its times");
   for (const auto& [start_ms, reading] : readings) {

@@ -293,18 +293,12 @@ bool are_periods(const std::vector<Moment>& moments, const Calendar& calendar) {
          std::ranges::adjacent_find(moments, overlap) == moments.end();
 }
 
-/// Dates that are wrong, or were read wrongly, would leave the last line to hold for the whole run.
-void check_last_date(Moment last, Moment start, const Doubt& doubt) {
-  const std::string dated = "the last line is dated " + last.text();
-  if (last.time < kFirstRealDay)
-    doubt(dated + ", as a spreadsheet dates a bare time; write the real date there, or only the time of day");
-  if (last.time + std::chrono::days(1) < start.time) {
-    doubt(dated + ", over a day before the run starts at " + start.text() +
-          "; correct the dates, with the year first, or wildfire.start. If it is meant, add a line for the start");
-  }
+/// Some midnight on the clock of that moment.
+double midnight_s(Moment moment, Moment start) {
+  return double((std::chrono::floor<std::chrono::days>(moment.on_clock()) - moment.offset - start.time).count());
 }
 
-std::vector<double> read_dates_s(const Csv& csv, std::string_view clock, Calendar& calendar, const Doubt& doubt) {
+Times read_dates(const Csv& csv, std::string_view clock, Calendar& calendar, const Doubt& doubt) {
   const std::string periods = std::string("the times seem to be periods, such as 08:00-09:00; keep to one zone, and ") +
                               Calendar::kPeriodOrZone;
   if (are_periods(written_times(csv, clock))) doubt(periods);
@@ -318,10 +312,9 @@ std::vector<double> read_dates_s(const Csv& csv, std::string_view clock, Calenda
     times_s.push_back(double((moment.time - start.time).count()));
   }
   if (follow_as_periods) doubt(periods);
-  check_last_date(moments.back(), start, doubt);
-  if (has_run_out(times_s)) {
-    doubt("its lines end at " + moments.back().text() + ", long before the run starts at " + start.text() +
-          "; give newer weather. If it is meant, add a line for the start");
+  if (moments.back().time < kFirstRealDay) {
+    doubt("the last line is dated " + moments.back().text() +
+          ", as a spreadsheet dates a bare time; write the real date there, or only the time of day");
   }
   // Lines that are an hour apart or less would show a change of the clocks, by skipping an hour or repeating one.
   for (std::size_t row = 1; row < moments.size(); ++row) {
@@ -335,7 +328,9 @@ std::vector<double> read_dates_s(const Csv& csv, std::string_view clock, Calenda
       doubt(csv.place(row, clock) + " " + *mend +
             ". If the clock was not changed, you may instead give a line for each hour of that night");
   }
-  return times_s;
+  return {.rows_s = std::move(times_s),
+          .longest_s = last_line_lasts_s(HUGE_VAL),
+          .midnight_s = midnight_s(moments.front(), start)};
 }
 
 /// A bare date or a bare time of day takes the other half from the whole time.
@@ -377,19 +372,22 @@ void check_valid_times(const Csv& csv, std::string_view clock, const Calendar& c
 
 }  // namespace
 
-bool has_run_out(std::span<const double> times_s) {
-  constexpr double kPersists_s = 6 * 3600;
-  return times_s.size() > 1 && -times_s.back() > std::max(kPersists_s, times_s.back() - times_s.rbegin()[1]);
+double last_line_lasts_s(double step_s) {
+  constexpr double kLongestStep_s = 86'400;
+  constexpr double kLatest_s = 7200;
+  return std::min(step_s, kLongestStep_s) + std::min(step_s, kLatest_s);
 }
 
-std::vector<double> read_times_s(const Csv& csv, Calendar& calendar, const Doubt& doubt, bool is_news) {
+Times read_times(const Csv& csv, Calendar& calendar, const Doubt& doubt, bool is_news) {
   auto clock = csv.first_of(kClocks);
   if (!clock) clock = csv.first_of(kOtherClocks);
   if (!clock)
     throw UserError("there is no column time or hours_since_start; add one, or rename the one that has the times");
   if (!clock->starts_with("hour")) check_valid_times(csv, *clock, calendar, doubt);
-  std::vector<double> times_s = clock->starts_with("hour") ? read_hours_s(csv, *clock, calendar, doubt)
-                                                           : read_dates_s(csv, *clock, calendar, doubt);
+  const bool is_dated = !clock->starts_with("hour");
+  Times times = is_dated ? read_dates(csv, *clock, calendar, doubt) : Times{read_hours_s(csv, *clock, calendar, doubt)};
+  if (const auto& start = calendar.start(); start && !is_dated) times.midnight_s = midnight_s(*start, *start);
+  const std::vector<double>& times_s = times.rows_s;
   const std::string hint = clock == "hour" ? ". An hour of the clock belongs in a column time, with its date" : "";
   for (std::size_t row = 1; row < times_s.size(); ++row) {
     if (times_s[row] <= times_s[row - 1])
@@ -397,7 +395,9 @@ std::vector<double> read_times_s(const Csv& csv, Calendar& calendar, const Doubt
   }
   if (times_s.front() > 0 && !is_news)
     csv.refuse(0, *clock, "is after the start of the run; add the weather at the start" + hint);
-  return times_s;
+  if (times_s.size() > 1 || is_dated)
+    times.end_s = times_s.back() + last_line_lasts_s(times_s.size() > 1 ? times_s.back() - times_s.rbegin()[1] : 3600);
+  return times;
 }
 
 }  // namespace tickgrid::models::fire

@@ -21,6 +21,7 @@ struct Column {
   std::string heading;
   std::string unit;
   std::span<const double> times_s;
+  std::optional<double> reset_s;
   const Doubt& doubt;
   std::vector<double> mm;
 };
@@ -73,14 +74,27 @@ bool may_be_all_new(const Column& total, std::size_t row) {
          kCloudburst_mm_h * std::clamp((total.times_s[row] - total.times_s[row - 1]) / kHour_s, 1.0, 4.0);
 }
 
+/// A line that is taken at the very time of a reset may have the old total or the new.
+bool is_reset_by_clock(const Column& total, std::size_t row) {
+  constexpr double kDay_s = 24 * kHour_s;
+  if (!total.reset_s) return false;
+  const double before_s = total.times_s[row - 1];
+  const double next_s = *total.reset_s + kDay_s * std::ceil((before_s - *total.reset_s) / kDay_s);
+  if (next_s == total.times_s[row]) return total.mm[row] < total.mm[row - 1];
+  if (next_s == before_s && row > 1 && total.mm[row - 1] < total.mm[row - 2])
+    return next_s + kDay_s < total.times_s[row];
+  return next_s < total.times_s[row];
+}
+
 /// A total begins anew where it falls. But a weighing gauge sinks a little as its water evaporates.
 std::vector<double> so_far(Column total) {
   constexpr double kLeftByEvaporation = 0.95;
   std::vector<double> fallen_mm(total.mm.size());
   const Column written = total;
   for (std::size_t row = 1; row < total.mm.size(); ++row) {
-    const bool is_reset = written.mm[row] < kLeftByEvaporation * written.mm[row - 1];
-    if (is_reset && springs_back(written, row)) {
+    const bool is_due = is_reset_by_clock(written, row);
+    const bool is_reset = is_due || written.mm[row] < kLeftByEvaporation * written.mm[row - 1];
+    if (is_reset && !is_due && springs_back(written, row)) {
       total.station.refuse(row, total.heading,
                            "falls, but may be a gap or a gauge's flicker rather than a reset; remove the lines that "
                            "are too low, or give the rain since the line before, as rain_since_last_" +
@@ -141,7 +155,8 @@ bool is_like_rain(const Csv& station, const std::string& heading) {
   static const std::regex kName(
       "(prec|ppt|qpf|nieders|nedb|neersl|pluie|lluvia|chuva|piogg|regen).*|rr+\\d*|tp|pr|p\\d\\d[im]|.*rain(fall)?");
   static const std::regex kDepth(R"((.*[ _(\[])(mm(/h.*)?|millimet.*|in|inch|inches)[)\]]?)", std::regex::icase);
-  static const std::regex kOther(".*(snow|evap|pres|alti|baro|terrain).*|([sl]w|ppfd|et[or0]?|bar|temp|hum|rh|dew)in");
+  static const std::regex kOther(
+      ".*(snow|evap|pres|alti|baro|terrain).*|([sl]w|ppfd|bar|temp|hum|rh|dew)in|[pa]?et[or0]?(mm|in)");
   constexpr std::size_t kLongestHeading = 100;
   const std::string unit = station.units().empty() ? "" : station.unit(heading);
   const std::string labelled = (unit.empty() ? heading : heading + " " + unit).substr(0, kLongestHeading);
@@ -158,10 +173,11 @@ std::string not_understood(const std::string& heading) {
 
 }  // namespace
 
-std::vector<double> read_rain_mm(const Csv& station, std::span<const double> times_s, const Doubt& doubt) {
+std::vector<double> read_rain_mm(const Csv& station, std::span<const double> times_s, std::optional<double> reset_s,
+                                 const Doubt& doubt) {
   for (const Gauge& gauge : kGauges) {
     for (const std::string unit : {"in", "mm"}) {
-      Column column{station, gauge.name + unit, unit, times_s, doubt, {}};
+      Column column{station, gauge.name + unit, unit, times_s, reset_s, doubt, {}};
       if (!station.has(column.heading)) continue;
       for (std::size_t row = 0; row < station.rows(); ++row)
         column.mm.push_back((unit == "in" ? 25.4 : 1) * station.number_within(row, column.heading, 0, kWettestYear_mm));

@@ -4,41 +4,11 @@
 #include <boost/algorithm/string.hpp>
 
 #include "tickgrid/settings.hpp"
+#include "wildfire/headings.hpp"
 #include "wildfire/rain.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
-
-using Names = std::vector<std::string_view>;
-
-/// A heading is one of its names and then perhaps a unit. All are plain names.
-struct Quantity {
-  struct Unit {
-    std::string_view heading;  ///< ours
-    Names spellings;
-  };
-  Names names;
-  std::vector<Unit> units;
-};
-
-const std::vector<Quantity>& quantities() {
-  static const Names mm{"mm", "millimeters"};
-  static const Names inches{"in", "inches"};
-  static const std::vector<Quantity> all{
-      {{"wind", "windspeed", "windspd", "speed", "ws", "windspeedset1"},
-       {{"wind_mph", {"mph", "mileshour"}}, {"wind_km_h", {"kmh", "kmph"}}, {"wind_m_s", {"ms", "mps"}}}},
-      {{"windfrom", "winddirection", "winddir", "windazimuth", "direction", "wd", "winddirectionset1"},
-       {{"wind_from_deg", {"", "deg"}}}},
-      {{"rh", "humidity", "relativehumidity", "relativehumidityset1"}, {{"rh_pct", {"", "pct"}}}},
-      {{"temp", "temperature", "airtemp", "airtemperature", "airtempset1"},
-       {{"temp_c", {"c", "degc", "celsius"}}, {"temp_f", {"f", "degf", "fahrenheit"}}}},
-      {{"rain", "precip", "precipitation"}, {{"rain_mm", mm}, {"rain_in", inches}}},
-      {{"hrlypcp", "precipaccumonehourset1"}, {{"rain_last_hour_mm", mm}, {"rain_last_hour_in", inches}}},
-      {{"rainsincelast"}, {{"rain_since_last_mm", mm}, {"rain_since_last_in", inches}}},
-      {{"rainsofar"}, {{"rain_so_far_mm", mm}, {"rain_so_far_in", inches}}},
-  };
-  return all;
-}
 
 /// A stream's values are parted by spaces, and a line above them says which units they have. Lines keep their numbers.
 std::string stream_as_table(const std::string& text, bool has_wind_height) {
@@ -97,11 +67,42 @@ void rename_column(Csv& csv, const Quantity& quantity) {
   }
 }
 
+/// What one of our headings measures. The longer beginnings come first.
+std::string_view kind_of(std::string_view heading) {
+  for (const std::string_view kind : {"wind_from_", "wind_", "temp_", "rh_", "rain_"}) {
+    if (heading.starts_with(kind)) return kind;
+  }
+  return heading;
+}
+
+std::vector<Quantity> all_quantities() {
+  std::vector<Quantity> all = usual_quantities();
+  for (const Producer& producer : producers()) std::ranges::copy(producer.quantities, std::back_inserter(all));
+  return all;
+}
+
+/// Under one of our own headings, which the quantity's names do not cover.
+bool has_another_column_for(const Csv& csv, const Quantity& quantity) {
+  const auto is_rival = [&](const Quantity::Unit& unit) {
+    const std::string plain = plain_name(unit.heading);
+    const auto is_its_own = [&](std::string_view name) {
+      return std::ranges::any_of(quantity.units, [&](const Quantity::Unit& own) {
+        return plain.starts_with(name) && unit.heading != own.heading &&
+               std::ranges::count(own.spellings, plain.substr(name.size())) > 0;
+      });
+    };
+    return kind_of(unit.heading) == kind_of(quantity.units.front().heading) && csv.has(unit.heading) &&
+           std::ranges::none_of(quantity.names, is_its_own);
+  };
+  return std::ranges::any_of(all_quantities(),
+                             [&](const Quantity& any) { return std::ranges::any_of(any.units, is_rival); });
+}
+
 }  // namespace
 
-Csv read_station(const std::string& text, bool has_wind_height) {
+std::pair<Csv, std::string> read_station(const std::string& text, bool has_wind_height) {
   std::vector<std::string> spellings;
-  for (const Quantity& quantity : quantities()) {
+  for (const Quantity& quantity : all_quantities()) {
     for (const std::string_view name : quantity.names) {
       spellings.emplace_back(name);
       for (const Quantity::Unit& unit : quantity.units) {
@@ -116,14 +117,24 @@ Csv read_station(const std::string& text, bool has_wind_height) {
     if (boost::icontains(heading, "units(")) csv.rename(heading, heading.substr(0, heading.find('(')));
   }
   if (csv.first_row_has_no_number()) csv.take_first_row_as_units();
-  for (const Quantity& quantity : quantities()) rename_column(csv, quantity);
-  return csv;
+  std::vector<Producer> found = producers();
+  std::erase_if(found, [&](const Producer& producer) { return !producer.mark.empty() && !csv.has(producer.mark); });
+  std::string wind_height;
+  for (const Quantity& quantity : usual_quantities()) rename_column(csv, quantity);
+  for (const Producer& producer : found) {
+    for (const Quantity& quantity : producer.quantities) {
+      if (!has_another_column_for(csv, quantity)) rename_column(csv, quantity);
+    }
+    if (wind_height.empty()) wind_height = producer.wind_height;
+  }
+  return {std::move(csv), wind_height};
 }
 
-std::vector<Air> read_air(const Csv& station, std::span<const double> times_s, const Doubt& doubt) {
+std::vector<Air> read_air(const Csv& station, std::span<const double> times_s, std::optional<double> reset_s,
+                          const Doubt& doubt) {
   std::vector<Air> readings;
   if (!station.has("rh_pct") || !(station.has("temp_c") || station.has("temp_f"))) return readings;
-  const std::vector<double> rain_mm = read_rain_mm(station, times_s, doubt);
+  const std::vector<double> rain_mm = read_rain_mm(station, times_s, reset_s, doubt);
   for (std::size_t row = 0; row < station.rows(); ++row) {
     Air& air = readings.emplace_back(Air{times_s[row]});
     air.temperature_c = station.has("temp_c") ? station.number_within(row, "temp_c", -50, 55)

@@ -7,10 +7,12 @@
 
 namespace tickgrid::models::fire {
 
-/// It has no headings if the text is neither. Throws a UserError if a unit is missing or not known.
-Csv read_station(const std::string& text, bool has_wind_height);
+/// The table, and the height of its producer's winds if that is known. It has no headings if the text is neither.
+/// Throws a UserError if a unit is missing or not known.
+std::pair<Csv, std::string> read_station(const std::string& text, bool has_wind_height);
 
-/// Nothing unless the table has the temperature and the humidity.
-std::vector<Air> read_air(const Csv& station, std::span<const double> times_s, const Doubt& doubt);
+/// Nothing unless the table has the temperature and the humidity. See read_rain_mm() for `reset_s`.
+std::vector<Air> read_air(const Csv& station, std::span<const double> times_s, std::optional<double> reset_s,
+                          const Doubt& doubt);
 
 }  // namespace tickgrid::models::fire

@@ -52,13 +52,13 @@ void check_row_of_units(const Csv& csv, const Doubt& doubt) {
   }
 }
 
-/// Our own heading for a speed in that unit, "knots", or nothing if it is no unit of speed.
+/// Our own heading for a speed in that unit, or nothing if it is no unit of speed.
 std::string_view speed_key_for(const std::string& unit) {
   static const std::array<std::pair<std::string_view, std::regex>, 4> kUnits{{
       {"wind_m_s", std::regex("mps|m(et(er|re)s?)?(per)?s(ec(ond)?)?1?")},
       {"wind_km_h", std::regex("(km|kilomet(er|re)s?)(p|per)?h(r|our)?1?")},
       {"wind_mph", std::regex("mph|mi(les?)?(per)?h(r|our)?1?")},
-      {"knots", std::regex("kts?|kn|knots?")},
+      {"wind_knots", std::regex("kts?|kn|knots?")},
   }};
   const auto* known =
       std::ranges::find_if(kUnits, [&](const auto& one) { return matches(plain_name(unit), one.second); });
@@ -132,7 +132,7 @@ std::string wind_height_named(double metres) {
 }
 
 /// A bare `height` is often the station's own above the sea, but not in WindNinja's files, which give it units.
-void check_wind_height(const Csv& csv, const std::string& wind_height, const Doubt& doubt) {
+std::vector<std::string> headings_of_heights(const Csv& csv) {
   static const std::regex kOfWind(
       "((wind(speed)?|anemometer|sensor|measurement)(height|ht)|height(aboveground|agl))(m|met(er|re)s|ft|feet)?");
   std::vector<std::string> headings = headings_like(csv, kOfWind);
@@ -142,17 +142,7 @@ void check_wind_height(const Csv& csv, const std::string& wind_height, const Dou
     static const std::regex kInAir(R"(.*(aboveground|agl|mb|hpa)|[\d.]+(m|met(er|re)s?|ft|feet|foot))");
     if (csv.rows() > 0 && matches(plain_name(csv.text(0, heading)), kInAir)) headings.push_back(heading);
   }
-  for (const std::string& heading : headings) {
-    for (std::size_t row = 0; row < csv.rows(); ++row) {
-      const std::string stated = wind_height_named(height_m(csv, row, heading));
-      const bool agrees = wind_height.empty() ? stated == "20ft" : stated.empty() || stated == wind_height;
-      if (agrees || csv.text(row, heading).empty()) continue;
-      doubt(csv.place(row, heading) + " is " + csv.quoted(row, heading) + "; set wildfire.wind_height to " +
-            (stated.empty() ? R"(the nearest of "10m", "20ft" and "midflame")" : '"' + stated + '"') +
-            ", or convert the winds and remove the column");
-      return;
-    }
-  }
+  return headings;
 }
 
 void check_one_station(const Csv& csv, const Doubt& doubt) {
@@ -175,16 +165,40 @@ void check_one_station(const Csv& csv, const Doubt& doubt) {
 
 }  // namespace
 
-void check_signs(const Csv& csv, std::string_view speed_key, const std::string& wind_height, const Doubt& doubt) try {
+void check_signs(const Csv& csv, std::string_view speed_key, const Doubt& doubt) try {
   check_skipped_rows(csv, doubt);
   check_row_of_units(csv, doubt);
   check_speed_unit(csv, speed_key, doubt);
   check_other_units(csv, doubt);
   check_twins(csv, doubt);
-  check_wind_height(csv, wind_height, doubt);
   check_one_station(csv, doubt);
 } catch (const UserError& error) {
   doubt(error.what());  // A sign that cannot be read must not stop a run that has begun.
+}
+
+double factor_for_height(const Csv& csv, const std::string& usual_height, const ReadingRules& rules,
+                         const Doubt& doubt) try {
+  // By the name of each height, where it is first stated.
+  std::map<std::string, std::string> stated;
+  for (const std::string& heading : headings_of_heights(csv)) {
+    for (std::size_t row = 0; row < csv.rows(); ++row) {
+      if (csv.text(row, heading).empty()) continue;
+      stated.try_emplace(wind_height_named(height_m(csv, row, heading)),
+                         csv.place(row, heading) + " is " + csv.quoted(row, heading));
+    }
+  }
+  if (stated.empty() && !usual_height.empty()) stated[usual_height] = "its producer's winds are at " + usual_height;
+  if (rules.reduces_winds && stated.size() == 1 && stated.contains("10m")) return 1 / 1.15;  // As in options.cpp.
+  for (const auto& [height, sign] : stated) {
+    if (rules.wind_height.empty() ? height == "20ft" : height.empty() || height == rules.wind_height) continue;
+    doubt(sign + "; set wildfire.wind_height to " +
+          (height.empty() ? R"(the nearest of "10m", "20ft" and "midflame")" : '"' + height + '"') +
+          ", or convert the winds and remove the column");
+  }
+  return 1;
+} catch (const UserError& error) {
+  doubt(error.what());
+  return 1;
 }
 
 }  // namespace tickgrid::models::fire

@@ -2,12 +2,16 @@
 #pragma once
 
 #include "wildfire/csv.hpp"
+#include "wildfire/forecast.hpp"
 #include "wildfire/forecast_times.hpp"
 
 namespace tickgrid::models::fire {
 
-/// Raises a doubt wherever that disagrees with how the table is read. Its headings must be ours by now. `wind_height`
-/// is the scenario's, or empty.
-void check_signs(const Csv& csv, std::string_view speed_key, const std::string& wind_height, const Doubt& doubt);
+/// Raises a doubt wherever that disagrees with how the table is read. Its headings must be ours by now.
+void check_signs(const Csv& csv, std::string_view speed_key, const Doubt& doubt);
+
+/// What makes its speeds those at the run's height. `usual_height` is that of its producer's winds, or empty.
+double factor_for_height(const Csv& csv, const std::string& usual_height, const ReadingRules& rules,
+                         const Doubt& doubt);
 
 }  // namespace tickgrid::models::fire

@@ -35,7 +35,7 @@ void compute_fire_type(const Cells& cells, Selection selection, Plane<std::uint8
   });
 }
 
-class Wildfire : public Waking, public Judging, public Condensing, public Watching, public Varying {
+class Wildfire : public Waking, public Judging, public Condensing, public Watching, public Varying, public Forecasting {
  public:
   static constexpr std::string_view name = "wildfire";
 
@@ -103,7 +103,7 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
     } else if (kind == "lift_wind") {
       change_weather(tick, [&](Milliseconds from_ms) { weather_.lift_wind(from_ms); });
     } else if (kind == "forecast") {
-      auto news = read_news(input, weather_.calendar(), weather_.strongest_given_wind_m_s(), options_.wind_height);
+      auto news = weather_.read_news(input, options_.start_of(tick));
       if (news.begin()->first > std::uint64_t{options_.start_of(tick)} + kLongestForesight_ms)
         input["text"].refuse_if_new("begins over 10 days from now, so it would change nothing; correct its dates");
       while (news.size() > 1 && std::next(news.begin())->first <= options_.start_of(tick)) news.erase(news.begin());
@@ -131,6 +131,18 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
   }
 
   void check_variation() const override { speed_limit_.check_variation(weather_, options_.start_of(ticks_)); }
+
+  bool changes_weather(const Settings& input) const override {
+    const std::string kind = input["kind"].text();
+    return kind == "wind" || kind == "lift_wind" || kind == "forecast";
+  }
+
+  WeatherReport weather_in(Tick tick) const override {
+    tick = std::min(tick, ticks_);
+    return weather_.report(options_.start_of(tick), options_.start_of(tick + 1));
+  }
+
+  void require_weather(Tick ticks) const override { weather_.require_until(options_.start_of(ticks)); }
 
   std::span<const NamedPlace> places() const override { return places_.all(); }
 

@@ -236,8 +236,9 @@ class Run:
     def firebreak(self, line, width_m=10, key=None):
         return self.send({"kind": "firebreak", "line": line, "width_m": width_m}, key)
 
-    def wind(self, speed_m_s, from_deg, key=None):
-        return self.send({"kind": "wind", "speed_m_s": speed_m_s, "from_deg": from_deg}, key)
+    def wind(self, speed_m_s, from_deg, key=None, **fading):
+        """It fades into the forecast's, over `fade_s` if that is given, unless `hold` is true."""
+        return self.send({"kind": "wind", "speed_m_s": speed_m_s, "from_deg": from_deg, **fading}, key)
 
     def lift_wind(self, key=None):
         return self.send({"kind": "lift_wind"}, key)

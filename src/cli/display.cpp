@@ -106,6 +106,8 @@ std::string loss_lines(const cluster::RunStatus& status) {
   if (status.missing_copies > 0) lines += fmt::format("missing     {} copies of chunks\n", status.missing_copies);
   if (status.given_up_tick != kNoTick) lines += fmt::format("given up    saved tick {}\n", status.given_up_tick);
   if (!status.snapshot_problem.empty()) lines += fmt::format("snapshot    has failed: {}\n", status.snapshot_problem);
+  if (status.weather_ran_out_s)
+    lines += fmt::format("weather     ran out {:.1f} hours after the start\n", *status.weather_ran_out_s / 3600);
   return lines;
 }
 

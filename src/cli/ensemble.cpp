@@ -10,6 +10,7 @@
 #include "data/ensemble_cells.hpp"
 #include "data/progress.hpp"
 #include "data/start.hpp"
+#include "grid/weather.hpp"
 #include "http/views.hpp"
 #include "os/resources.hpp"
 #include "tickgrid/extras.hpp"
@@ -69,7 +70,7 @@ Scenario varied(const Scenario& scenario, const Member& member, Tick from, Tick 
   return grid::read_scenario(
       source, text.str(), models, [&](const std::string& path) { return scenario.files.at(path); },
       [&](const Import&, const std::string&) { return scenario.kernel->imported->files(); }, {}, Acceptance::offered,
-      ticks);
+      ticks, scenario.edition);
 }
 
 /// Calls work(n) for each n below `count`, on that many threads. After a failure it begins no more.
@@ -106,6 +107,10 @@ int run(const EnsembleArguments& arguments, scenario::Models models) {
   if (first == ticks)
     throw UserError(fmt::format("the snapshot is of tick {}, which is the last; raise `ticks` or --ticks", first - 1));
 
+  const std::unique_ptr<Kernel> unvaried =
+      grid::with_weather_inputs(*start.scenario.kernel, beginning.founding.planned_inputs);
+  grid::require_weather(start.scenario, *unvaried, ticks);
+
   data::EnsembleCells cells(start.scenario);
   std::vector<Member> members = draw_members(arguments);
   const u32 cores = arguments.threads.value_or(os::usable_cores());
@@ -130,8 +135,9 @@ int run(const EnsembleArguments& arguments, scenario::Models models) {
   });
 
   const Description description = start.scenario.kernel->describe();
-  cells.write(http::model_json(start.scenario, description, {.last_tick = ticks - 1}), ticks - 1, table_of(members),
-              arguments.out);
+  const std::string model = http::model_json(start.scenario, description, {.last_tick = ticks - 1});
+  cells.write(http::with_weather(model, http::weather_json(grid::weather_in(*unvaried, ticks - 1))), ticks - 1,
+              table_of(members), arguments.out);
   std::ranges::sort(members, {}, &Member::area_ha);
   fmt::print("wrote tick {} of {} members to {}; they burn from {:.0f} to {:.0f} ha\n", ticks - 1, members.size(),
              arguments.out.string(), members.front().area_ha, members.back().area_ha);

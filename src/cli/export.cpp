@@ -13,6 +13,7 @@
 #include "grid/description.hpp"
 #include "grid/reference.hpp"
 #include "grid/snapshot.hpp"
+#include "grid/weather.hpp"
 #include "http/problem_types.hpp"
 #include "http/views.hpp"
 #include "os/build.hpp"
@@ -84,14 +85,19 @@ std::string model_of(const Scenario& scenario) {
   return http::model_json(scenario, grid::checked_description(*scenario.kernel), {.last_tick = scenario.ticks - 1});
 }
 
+std::string with_weather_of(const Kernel& kernel, std::string_view model, Tick tick) {
+  return http::with_weather(model, http::weather_json(grid::weather_in(kernel, tick)));
+}
+
 Tick export_scenario(const ExportArguments& arguments, scenario::Models models) {
   const Scenario scenario = scenario::load_scenario(arguments.scenario, models);
   const std::string model = model_of(scenario);
   const grid::Window whole = whole_grid(model, arguments.step);
   const Tick last = cluster::ticks_to_run(scenario, arguments.ticks) - 1;
-  data::RasterWriter writer(model, last, arguments.step, arguments.out);
-  grid::Reference grid(*scenario::model_with_inputs(scenario, arguments.inputs),
-                       runtime::blocking_pool(os::usable_cores()));
+  const std::unique_ptr<Kernel> kernel = scenario::model_with_inputs(scenario, arguments.inputs);
+  grid::require_weather(scenario, *kernel, last + 1);
+  data::RasterWriter writer(with_weather_of(*kernel, model, last), last, arguments.step, arguments.out);
+  grid::Reference grid(*kernel, runtime::blocking_pool(os::usable_cores()));
   for (Tick tick = 0; tick <= last; ++tick) grid.step();
   for (const grid::Window& piece : pieces_of(whole, kPieceSide)) writer.add(grid.capture(piece).text());
   for (const grid::Window& piece : edge_windows(model, arguments.step)) writer.add_edge(grid.capture(piece).text());
@@ -112,8 +118,9 @@ void require_build_of(const data::TickReader& reader) {
 void export_chunks(const ExportArguments& arguments, const Scenario& scenario, data::TickReader& reader) {
   const std::string model = model_of(scenario);
   const grid::Window whole = whole_grid(model, arguments.step);
-  const auto kernel = scenario.kernel->clone();
-  data::RasterWriter writer(model, reader.tick(), arguments.step, arguments.out);
+  const auto kernel = grid::with_weather_inputs(*scenario.kernel, reader.excerpt().inputs);
+  data::RasterWriter writer(with_weather_of(*kernel, model, reader.tick()), reader.tick(), arguments.step,
+                            arguments.out);
   data::ChunkPainter painter(writer, kernel->schema(), whole, edge_windows(model, arguments.step));
   reader.read(1, [&](const protocol::CheckpointChunk& chunk, const Bytes& bytes) { painter.add(bytes, chunk.range); });
   painter.flush();
@@ -192,7 +199,11 @@ Tick export_live(const ExportArguments& arguments, scenario::Models models) {
   const grid::Window whole = whole_grid(model.body, arguments.step);
   const std::vector<grid::Window> edge = edge_windows(model.body, arguments.step);
   if (const std::optional<Cells> cells = ask_cells(gateway, whole, 0)) {
-    data::RasterWriter writer(model.body, cells->tick, arguments.step, arguments.out);
+    const std::string target = fmt::format("/v1/weather?tick={}", cells->tick);
+    const net::HttpAnswer weather = retry_while_unavailable(gateway, [&] { return gateway.get(target, kTimeout); });
+    require_success(gateway, weather);
+    data::RasterWriter writer(http::with_weather(model.body, json::parse(weather.body).at("weather")), cells->tick,
+                              arguments.step, arguments.out);
     writer.add(cells->rows);
     copy_edge(gateway, edge, cells->tick, writer);
     writer.finish();

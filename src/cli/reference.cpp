@@ -5,6 +5,7 @@
 #include "cli/commands.hpp"
 #include "data/replay.hpp"
 #include "data/start.hpp"
+#include "grid/weather.hpp"
 #include "http/record_json.hpp"
 #include "os/process.hpp"
 #include "runtime/thread_pool.hpp"
@@ -26,8 +27,9 @@ int run(const ReferenceArguments& reference, scenario::Models models) {
   os::tune_allocator();
   if (reference.start.from.empty() && !reference.start.scenario.empty()) {
     const Scenario scenario = scenario::load_scenario(reference.start.scenario, models);
-    grid::Reference grid(*scenario::model_with_inputs(scenario, reference.start.inputs),
-                         runtime::blocking_pool(reference.threads));
+    const std::unique_ptr<Kernel> model = scenario::model_with_inputs(scenario, reference.start.inputs);
+    grid::require_weather(scenario, *model, cluster::ticks_to_run(scenario, reference.ticks));
+    grid::Reference grid(*model, runtime::blocking_pool(reference.threads));
     print_ticks(grid, scenario, 0, reference.ticks);
     return 0;
   }

@@ -95,6 +95,7 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
                    .given_up_tick = member(root, "given_up_tick", kNoTick),
                    .everyone_is_leaving = member<bool>(root, "everyone_is_leaving"),
                    .snapshot_problem = member<std::string>(root, "snapshot_problem"),
+                   .weather_ran_out_s = optional_member<double>(member<json::object>(root, "weather"), "ran_out_s"),
                    .gateway_build = member<std::string>(root, "gateway_build"),
                    .replicas = member<u32>(root, "replicas", 1),
                    .unprotected_shards = member<u32>(root, "unprotected_shards"),

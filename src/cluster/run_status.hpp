@@ -59,6 +59,7 @@ struct RunStatus {
   protocol::Ending::Kind ending = protocol::Ending::Kind::undecided;
   protocol::Ending::Leavers leavers = protocol::Ending::Leavers::none;
   std::string snapshot_problem;
+  std::optional<double> weather_ran_out_s;
   std::string gateway_build;
   std::optional<PendingUpgrade> upgrade;
   u32 replicas = 1;

@@ -139,6 +139,7 @@ class Export:
         self.outlined = next((layer for layer in model["layers"] if layer["outlined"]), None)
         self.first_in_block = {}  # The least value that is outlined, by the block's corner.
         self.edge = Edge(model["edge"]) if model.get("edge") and self.outlined and self.tick_s else None
+        self.weather_ran_out_s = (model.get("weather") or {}).get("ran_out_s")
         self.earlier_cut_offs = model.get("earlier_cut_offs", [])
         self.earlier_rims = [
             (rim, np.array(rim["ages"].split(), "f8").reshape(-1, 3)) for rim in model.get("earlier_rims", [])
@@ -189,6 +190,10 @@ class Export:
             return {"cut_off": "no"}
         facts = {"cut_off": "yes", "reached_edge_s": round(reached_s, 3)}
         return facts | ({"reached_edge_at": self.date_at(round(reached_s))} if self.start else {})
+
+    def weather_facts(self, time_s: float = math.inf) -> dict[str, float]:
+        has_run_out = self.weather_ran_out_s is not None and self.weather_ran_out_s < time_s
+        return {"weather_ran_out_s": self.weather_ran_out_s} if has_run_out else {}
 
     def create_raster(self, field, title):
         # GDAL has no signed bytes before version 3.7.
@@ -306,7 +311,7 @@ class Export:
 
     def facts_at(self, time_s: int) -> dict:
         facts = {"tick": self.tick, "time_s": time_s} | ({"time": self.date_at(time_s)} if self.start else {})
-        now = self.edge_facts()
+        facts, now = facts | self.weather_facts(time_s), self.edge_facts()
         return facts | {"cut_off": now["cut_off"] if now.get("reached_edge_s", 0) <= time_s else "no"}
 
     def write_perimeters(self) -> None:
@@ -314,7 +319,7 @@ class Export:
         hours_s = self.hours_s() if self.edge else []
         with ThreadPoolExecutor(CORES) as pool:
             perimeters = pool.map(self.perimeter, [math.inf, *hours_s])
-            facts = self.moment_of(self.outlined["field"]) | self.edge_facts()
+            facts = self.moment_of(self.outlined["field"]) | self.edge_facts() | self.weather_facts()
             patches, rim = next(perimeters)
             self.write_features("perimeter", ((one, facts | (rim.facts_of(one) if rim else {})) for one in patches))
             hourly = (
@@ -328,7 +333,7 @@ class Export:
     def finish(self):
         # A raster is written to its end only when its last reference goes, so no variable may keep one.
         for name in self.fields:
-            for key, value in self.edge_facts().items():
+            for key, value in (self.edge_facts() | self.weather_facts()).items():
                 self.rasters[name].SetMetadataItem(key, str(value))
             self.rasters[name].FlushCache()
         self.rasters.clear()
@@ -466,6 +471,8 @@ def main(tick, step):
     # Not every file system can sync a folder, and one that cannot has kept either the old files or the new.
     with suppress(OSError):
         sync(".")
+    if export.weather_facts():
+        print(f"the weather ran out {export.weather_ran_out_s:.0f} s after the start, and its last line was held")
     if export.earlier_cut_offs:
         print(
             "the perimeter is cut off: this run goes on from one that had reached the edge of its data; "

@@ -32,14 +32,15 @@ u64 fingerprint_of(const Scenario& scenario) {
 
 Scenario read_scenario(const std::string& source, std::string text, std::span<const ModelEntry> models,
                        const FileReader& read_file, const Importer& importer, const Warner& warn, Acceptance acceptance,
-                       std::optional<Tick> ticks) {
+                       std::optional<Tick> ticks, int edition) {
   const Document document = Document::from_toml(source, text);
   const Settings root = document.root(acceptance);
   const ModelEntry& model = find_model(root["model"], models);
   Scenario scenario{.model = std::string(model.name),
                     .ticks = root["ticks"].integer(1, std::numeric_limits<std::int32_t>::max()),
                     .text = std::move(text),
-                    .acceptance = acceptance};
+                    .acceptance = acceptance,
+                    .edition = edition};
   if (ticks) scenario.added_ticks = *ticks - std::exchange(scenario.ticks, *ticks);
   const auto read_and_keep = [&](const Settings& path) {
     const auto contents = read_file(path.text());
@@ -63,7 +64,8 @@ Scenario read_scenario(const std::string& source, std::string text, std::span<co
                                                  .read_file = read_and_keep,
                                                  .import = import_and_keep,
                                                  .warn = warn,
-                                                 .pages_for_warnings = warn ? &pages : nullptr});
+                                                 .pages_for_warnings = warn ? &pages : nullptr,
+                                                 .edition = edition});
   kernel->imported = imported;
   scenario.kernel = std::move(kernel);
   document.refuse_unread_keys();

@@ -31,6 +31,8 @@ struct Scenario {
   std::string importer;
   /// What the model would refuse, had no run accepted it.
   std::set<std::string> waived;
+  /// See Setup::edition. The fingerprint leaves it out.
+  int edition = kEdition;
 };
 
 /// The contents of a file, by a path relative to the scenario; nothing if it cannot be read.
@@ -45,7 +47,8 @@ using Warner = std::function<void(const std::string& text)>;
 /// Throws a UserError that names `source`, the key and the fix. `ticks` overrules the text.
 Scenario read_scenario(const std::string& source, std::string text, std::span<const ModelEntry> models,
                        const FileReader& read_file, const Importer& importer = {}, const Warner& warn = {},
-                       Acceptance acceptance = Acceptance::offered, std::optional<Tick> ticks = {});
+                       Acceptance acceptance = Acceptance::offered, std::optional<Tick> ticks = {},
+                       int edition = kEdition);
 
 u64 fingerprint_of(const Scenario& scenario);
 

@@ -27,6 +27,7 @@ const std::vector<Route>& routes() {
       {"GET", "/v1/table", read, {"epoch"}, get_table},
       {"GET", "/v1/status", read, {"workers"}, get_status},
       {"GET", "/v1/model", read, {}, get_model},
+      {"GET", "/v1/weather", read, {"tick"}, get_weather},
       {"GET", "/v1/moves", read, {"limit"}, get_moves},
       {"GET", "/v1/slow-ticks", read, {}, get_slow_ticks},
       {"GET", "/v1/trace", read, {"tick"}, get_trace},

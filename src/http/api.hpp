@@ -8,6 +8,7 @@
 #include "http/rehearsed_keys.hpp"
 #include "http/response_budget.hpp"
 #include "http/tick_streams.hpp"
+#include "http/weather_watch.hpp"
 
 namespace tickgrid::http {
 
@@ -32,6 +33,7 @@ struct Services {
   std::once_flag backdrop_rendered;
   Response backdrop;
   RehearsedKeys rehearsed;
+  WeatherWatch weather{scenario.kernel};
 };
 
 /// Answers one request, with a Problem if need be.

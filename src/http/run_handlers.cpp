@@ -50,6 +50,19 @@ Task<Response> set_intent(Services& services, const Request& request, protocol::
   return order(services, request, intent);
 }
 
+/// Says why, if the gateway cannot vouch for the input log.
+std::optional<gateway::Refusal> follow_weather(Services& services, const Gateway& gateway) {
+  const auto inputs = gateway.inputs();
+  if (const auto* refusal = std::get_if<gateway::Refusal>(&inputs)) return *refusal;
+  services.weather.follow(std::get<std::span<const protocol::Input>>(inputs));
+  return std::nullopt;
+}
+
+Response weather_answer(Services& services, Tick tick) {
+  const std::optional<WeatherReport> weather = services.weather.in(tick, WeatherWatch::Patience::waits);
+  return respond_with_json(json_text(json::object{{"tick", tick}, {"weather", weather_json(weather)}}));
+}
+
 }  // namespace
 
 Task<void> catch_up(Services& services, const Request& request) {
@@ -78,13 +91,26 @@ Task<Response> get_status(Services& services, const Request& request) {
   std::string snapshot_problem;
   const auto read = [&](const Gateway& gateway) {
     snapshot_problem = services.snapshot_problem;
+    follow_weather(services, gateway);
     return gateway.overview();
   };
   const gateway::Overview run = co_await services.gateway.inspect(read);
   std::vector<protocol::StoreLocation> stores;
   const auto look = [](const Gateway& gateway) { return gateway.stores(); };
   if (with_workers) stores = co_await services.gateway.inspect(look);
-  co_return respond_with_json(status_json(run, with_workers, services.other_gateways, stores, snapshot_problem));
+  const auto weather = services.weather.in(std::max<Tick>(run.tick, 0), WeatherWatch::Patience::none);
+  co_return respond_with_json(
+      status_json(run, with_workers, services.other_gateways, stores, snapshot_problem, weather));
+}
+
+Task<Response> get_weather(Services& services, const Request& request) {
+  const std::optional<Tick> asked = request.find_integer("tick", 0, kLastPossibleTick);
+  co_await catch_up(services, request);
+  const auto look = [&services](const Gateway& gateway) { return follow_weather(services, gateway); };
+  const std::optional<gateway::Refusal> refusal = co_await services.gateway.inspect(look);
+  if (refusal) throw Reply::problem_of(*refusal);
+  const gateway::Overview run = co_await overview(services);
+  co_return weather_answer(services, asked.value_or(std::max<Tick>(run.tick, 0)));
 }
 
 Task<Response> get_model(Services& services, const Request&) {

@@ -189,8 +189,23 @@ std::string_view name_of(protocol::SlowCause cause) {
       .at(raw(cause));
 }
 
+json::value weather_json(const std::optional<WeatherReport>& weather) {
+  if (!weather) return {};
+  const auto or_null = [](std::optional<double> time_s) { return time_s ? json::value(*time_s) : json::value(); };
+  return {{"speed_m_s", weather->speed_m_s},
+          {"from_deg", weather->from_deg},
+          {"live_share", weather->live_share},
+          {"ends_s", or_null(weather->ends_s)},
+          {"ran_out_s", or_null(weather->ran_out_s)}};
+}
+
+std::string with_weather(std::string_view model, const json::value& weather) {
+  return fmt::format(R"({{"weather":{},{})", json_text(weather), model.substr(1));
+}
+
 std::string status_json(const gateway::Overview& run, bool with_workers, std::span<const std::string> other_gateways,
-                        std::span<const protocol::StoreLocation> stores, std::string_view snapshot_problem) {
+                        std::span<const protocol::StoreLocation> stores, std::string_view snapshot_problem,
+                        const std::optional<WeatherReport>& weather) {
   const gateway::Effort effort = run.timing ? gateway::effort_of(run.timing->workers) : gateway::Effort{};
   const double balance = effort.mean_busy.count() > 0 ? in_ms(effort.max_busy) / in_ms(effort.mean_busy) : 1;
   const std::vector<Address>& damaged = run.status.damaged_etcd_members;
@@ -236,6 +251,7 @@ std::string status_json(const gateway::Overview& run, bool with_workers, std::sp
        {"unprotected_shards", run.unprotected_shards},
        {"other_gateways", json::array(other_gateways.begin(), other_gateways.end())},
        {"cells", run.cells},
+       {"weather", weather_json(weather)},
        {"period_ms", json_ms(run.status.period)},
        {"gap_ms", json_ms(run.timing ? run.timing->gap : Duration{})},
        {"lateness_ms", json_ms(run.timing ? run.timing->lateness : Duration{})},

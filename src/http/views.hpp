@@ -6,6 +6,7 @@
 #include "grid/scenario.hpp"
 #include "protocol/gateway/move_log.hpp"
 #include "protocol/gateway/overview.hpp"
+#include "tickgrid/extras.hpp"
 
 namespace tickgrid::http {
 
@@ -16,7 +17,11 @@ std::string_view name_of(protocol::SlowCause cause);
 /// Null if there is none.
 boost::json::value origin_of(const std::optional<protocol::Origin>& origin);
 std::string status_json(const gateway::Overview& run, bool with_workers, std::span<const std::string> other_gateways,
-                        std::span<const protocol::StoreLocation> stores = {}, std::string_view snapshot_problem = {});
+                        std::span<const protocol::StoreLocation> stores = {}, std::string_view snapshot_problem = {},
+                        const std::optional<WeatherReport>& weather = {});
+boost::json::value weather_json(const std::optional<WeatherReport>& weather);
+/// What model_json() gave, with the member `weather`, for an export.
+std::string with_weather(std::string_view model, const boost::json::value& weather);
 std::string model_json(const Scenario& scenario, const Description& description, const protocol::Status& status);
 std::string table_json(const gateway::EpochTable& epoch);
 std::string moves_json(std::span<const gateway::MoveRecord> moves);

@@ -18,6 +18,8 @@ constexpr std::string_view kImported = "imported";
 constexpr std::string_view kImporter = "importer";
 /// Only there if the run has been made longer. It overrules the text.
 constexpr std::string_view kTicks = "ticks";
+/// Absent if the edition is 0.
+constexpr std::string_view kEditionFile = "edition";
 /// Written last, so a copy without it is unfinished.
 constexpr std::string_view kFingerprint = "fingerprint";
 
@@ -35,6 +37,18 @@ std::optional<Tick> raised_ticks(const Path& file) {
   std::from_chars(line->data(), line->data() + line->size(), ticks);
   if (ticks > 0 && *line == fmt::format("{}\n", ticks)) return ticks;
   throw UserError(fmt::format("{}: is damaged; remove it, and name the scenario's own TOML file", file.string()));
+}
+
+/// Nothing unless that is a finished copy.
+std::optional<int> edition_of_copy(const Path& path, std::string_view prefix = "") {
+  const Path file = path / fmt::format("{}{}", prefix, kEditionFile);
+  if (path.empty() || !os::read_file(path / fmt::format("{}{}", prefix, kFingerprint))) return std::nullopt;
+  const std::optional<std::string> line = os::read_file(file);
+  for (int edition = 1; line && edition <= kEdition; ++edition) {
+    if (*line == fmt::format("{}\n", edition)) return edition;
+  }
+  if (line) throw UserError(fmt::format("{}: is damaged, or of a later release; put the original back", file.string()));
+  return 0;
 }
 
 /// The text's `ticks`, if that is all by which it differs from `own_text`.
@@ -89,14 +103,14 @@ Scenario read_original(const Path& path, Models models, Acceptance acceptance, N
   const grid::Warner warn = [&](const std::string& what) { fmt::print(stderr, "{}: {}\n", path.string(), what); };
   Scenario scenario = grid::read_scenario(
       path, text, models, [&](const std::string& named) { return os::read_file(path.parent_path() / named); },
-      import_or_keep, notes == Notes::show ? warn : nullptr, acceptance);
+      import_or_keep, notes == Notes::show ? warn : nullptr, acceptance, {}, edition_of_copy(copy).value_or(kEdition));
   scenario.importer = importer;
   return scenario;
 }
 
 }  // namespace
 
-Scenario read_copy(const Path& path, std::string_view prefix, Models models) {
+Scenario read_copy(const Path& path, std::string_view prefix, Models models, std::optional<int> edition) {
   const auto file = [&](std::string_view name) { return path / fmt::format("{}{}", prefix, name); };
   const auto copied_import = [&](const Import& /*import*/, const std::string& /*table*/) {
     if (auto files = find_import(file(kImported))) return std::move(*files);
@@ -105,7 +119,7 @@ Scenario read_copy(const Path& path, std::string_view prefix, Models models) {
   Scenario scenario = grid::read_scenario(
       file(kText), os::read_required_file(file(kText)), models,
       [&](const std::string& named) { return os::read_file(file(name_in_copy(named))); }, copied_import, {},
-      Acceptance::accepted, raised_ticks(file(kTicks)));
+      Acceptance::accepted, raised_ticks(file(kTicks)), edition ? *edition : edition_of_copy(path, prefix).value_or(0));
   if (fingerprint_line(scenario) != os::read_file(file(kFingerprint))) {
     throw UserError(fmt::format("{}: has changed since it was copied; put the original back", path.string()));
   }
@@ -115,8 +129,8 @@ Scenario read_copy(const Path& path, std::string_view prefix, Models models) {
 
 Scenario load_scenario(const Path& path, Models models, Acceptance acceptance, Notes notes, const Path& runs_copy) {
   const auto fingerprint = os::read_file(path / kFingerprint);
-  Scenario scenario =
-      fingerprint ? read_copy(path, "", models) : read_original(path, models, acceptance, notes, runs_copy);
+  Scenario scenario = fingerprint ? read_copy(path, "", models, edition_of_copy(runs_copy))
+                                  : read_original(path, models, acceptance, notes, runs_copy);
   if (!fingerprint && acceptance == Acceptance::offered) grid::checked_description(*scenario.kernel);
   // The first time, this fixes the build, with what the model's constructor has loaded.
   os::require_unchanged_build();
@@ -178,6 +192,7 @@ std::vector<std::pair<std::string, Bytes>> files_of_copy(const Scenario& scenari
   }
   if (!scenario.importer.empty()) files.emplace_back(kImporter, Bytes::copy_of(scenario.importer));
   if (scenario.added_ticks != 0) files.emplace_back(kTicks, Bytes::copy_of(fmt::format("{}\n", scenario.ticks)));
+  if (scenario.edition != 0) files.emplace_back(kEditionFile, Bytes::copy_of(fmt::format("{}\n", scenario.edition)));
   files.emplace_back(kFingerprint, Bytes::copy_of(fingerprint_line(scenario)));
   return files;
 }

@@ -16,7 +16,7 @@ Scenario load_scenario(const Path& path, Models models, Acceptance acceptance = 
                        Notes notes = Notes::show, const Path& runs_copy = {});
 
 /// A copy whose files have this prefix to their names.
-Scenario read_copy(const Path& path, std::string_view prefix, Models models);
+Scenario read_copy(const Path& path, std::string_view prefix, Models models, std::optional<int> edition = {});
 
 /// Added ticks are new, so this throws what the model refuses in `longer` alone. Both were read as accepted.
 void vet_added_ticks(const Scenario& longer, const Scenario& begun, const Path& path);

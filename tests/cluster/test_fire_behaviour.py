@@ -105,7 +105,7 @@ def test_a_raster_of_wind_is_read_whole_and_in_the_unit_that_it_names(tmp_path):
     expected = last_record(scenario(labels=lambda band: dict(units="metres per second")))
     as_colours = dict(outputType=gdal.GDT_Byte, creationOptions=["PHOTOMETRIC=RGB", "ALPHA=YES"])
     assert last_record(scenario(**as_colours)) == expected
-    assert '"kt"; convert it' in refusal(scenario(labels=lambda band: dict(units="kt")))
+    assert '"kt"; name it as wind_knots' in refusal(scenario(labels=lambda band: dict(units="kt")))
     assert "name it as wind_km_h" in refusal(scenario(labels=lambda band: dict(GRIB_UNIT="[km/hr]")))
     assert "name it as wind_mph" in refusal(scenario("wind_mph.tif"))
     assert "set wildfire.wind_height" in refusal(scenario(labels=lambda band: dict(GRIB_SHORT_NAME="2-HTGL")))
@@ -194,7 +194,7 @@ def test_dead_fuel_moisture_is_worked_out_from_a_stream_or_a_station(tmp_path):
     assert "precip_accum is not understood" in refusal(scenario(STATION.replace(" (mm)", "_accum"), **LIVE))
     assert "Total PRCP is not understood" in refusal(scenario(STATION.replace("precip (mm)", "Total PRCP"), **LIVE))
     assert "running total" in refusal(scenario(STATION.replace(",0\n", ",0.254\n"), **LIVE))
-    assert "wind_speed_set_1 has no unit" in refusal(scenario(STATION.replace("Miles/hour", "knots"), **LIVE))
+    assert "wind_speed_set_1 has no unit" in refusal(scenario(STATION.replace("Miles/hour", "Beaufort"), **LIVE))
 
 
 def test_barriers_and_ignitions_come_from_any_vector_file(tmp_path):

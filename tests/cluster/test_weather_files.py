@@ -30,6 +30,7 @@ def run(folder, weather, **more):
         ignitions=[dict(x=10, y=50)],
         smoke=dict(g_per_kg=0),
         tick_s=300,
+        hold_last_weather=True,  # test_weather_cover.py does without it.
     )
     return tickgrid("reference", write_scenario(folder, 30, **settings | more))
 
@@ -331,8 +332,8 @@ def test_an_ignitions_period_is_not_taken_for_a_time_and_its_zone(tmp_path):
 @pytest.mark.parametrize("form", ["2023-08-01 {}:00", "08.01.2024 {}:00"])
 def test_weather_that_ends_long_before_the_start_is_refused(tmp_path, form):
     start = "2024-08-01T08:00"
-    assert "over a day before the run starts" in refusal(tmp_path, hourly(form), start=start)
-    assert fire(tmp_path, hourly(form) + PLAIN, start=start) == fire(tmp_path, PLAIN)
+    assert "has run out before the run starts" in refusal(tmp_path, hourly(form), start=start, hold_last_weather=False)
+    assert fire(tmp_path, hourly(form) + PLAIN, start=start, hold_last_weather=False) == fire(tmp_path, PLAIN)
 
 
 def test_a_spreadsheets_error_is_not_taken_for_a_comment(tmp_path):

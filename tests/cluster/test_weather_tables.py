@@ -75,9 +75,12 @@ def test_windninjas_station_is_read_at_its_own_height(tmp_path):
     steady = CALM | dict(wind_m_s=5, wind_from_deg=270)
     assert fire(tmp_path, at("20,feet")) == fire(tmp_path, at("6.1,meters")) == fire(tmp_path, steady)
     assert fire(tmp_path, at("10,meters"), wind_height="10m") == fire(tmp_path, steady, wind_height="10m")
-    assert 'set wildfire.wind_height to "10m"' in refusal(tmp_path, at("10,meters"))
+    assert fire(tmp_path, at("10,meters")) == fire(tmp_path, steady | dict(wind_m_s=5 / 1.15))
+    assert 'set wildfire.wind_height to "10m"' in refusal(tmp_path, at("10,meters"), wind_height="20ft")
     assert 'set wildfire.wind_height to "midflame"' in refusal(tmp_path, at("2,meters"), wind_height="20ft")
-    assert 'wind_height to "10m"' in refusal(tmp_path, hourly("2024-08-01 {}:00,10.0", "time,heightAboveGround"))
+    assert 'wind_height to "10m"' in refusal(
+        tmp_path, hourly("2024-08-01 {}:00,10.0", "time,heightAboveGround"), wind_height="20ft"
+    )
 
 
 def test_a_unit_that_contradicts_its_heading_is_refused(tmp_path):
@@ -157,7 +160,9 @@ def test_every_countrys_change_of_the_clocks_is_known(tmp_path, eve, day, zone):
 
 
 def test_a_forecast_that_has_run_out_is_refused(tmp_path):
-    assert "its lines end at 2024-08-01T10:00:00" in refusal(tmp_path, PLAIN, start="2024-08-02T09:00")
+    assert "has run out before the run starts" in refusal(
+        tmp_path, PLAIN, start="2024-08-02T09:00", hold_last_weather=False
+    )
     assert fire(tmp_path, PLAIN, start="2024-08-01T12:00") == fire(tmp_path, PLAIN, start="2024-08-01T10:00")
 
 
@@ -171,7 +176,8 @@ def test_the_hour_that_autumn_repeats_needs_offsets(tmp_path):
 )
 def test_a_level_or_a_height_of_measurement_is_the_winds(tmp_path, heading, height):
     weather = beside(tmp_path, f"{WIND},{heading}", f"2024-08-01T08:00,5,270,{height}")
-    assert 'wind_height to "10m"' in refusal(tmp_path, weather)
+    assert 'wind_height to "10m"' in refusal(tmp_path, weather, wind_height="20ft")
+    assert fire(tmp_path, weather) == fire(tmp_path, CALM | dict(wind_m_s=5 / 1.15, wind_from_deg=270))
 
 
 @pytest.mark.parametrize("heading", ["SW_IN", "ETo (in)", "Bar (in)", "Temp In"])

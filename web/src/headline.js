@@ -4,7 +4,7 @@ import { correctionOf, hectaresOf, isFire } from "./fire.js";
 import { getRecord, repeat } from "./gateway.js";
 import { fetchPast } from "./perimeter.js";
 import { fullDate, secondsAfter } from "./times.js";
-import { compassPoint, queuedWind, windIn } from "./wind.js";
+import { compassPoint, queuedWind, weatherShown } from "./wind.js";
 
 const REST_MS = 150;
 /** If the stream of ticks is further behind the status than this, the latest record is asked for. */
@@ -44,7 +44,7 @@ function figuresOf(model, run, { tick, totals, cells, corrected }) {
   const burnt = correction
     ? describeBurnt(model, "burnt, as corrected", corrected?.[correction])
     : describeBurnt(model, "burnt", totals?.burnt_cells);
-  const [label, ...wind] = describeWind(windIn(model, run.log, tick));
+  const [label, ...wind] = describeWind(weatherShown(run));
   const willChange = run.chosen === null && queuedWind(run.log, tick);
   return { ...times, burnt, wind: [willChange ? "wind, with a change queued" : label, ...wind] };
 }

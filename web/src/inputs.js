@@ -28,6 +28,7 @@ const optionsOf = (kind) => byId(`${kind}-options`);
 
 function inputOf(kind, coordinates) {
   const options = [...new FormData(optionsOf(kind))].map(([name, value]) => [name, Number(value)]);
+  if (kind === "wind") options.push(["hold", true]);
   const [x, y] = kind === "ignite" ? rounded(coordinates) : [];
   return { kind, x, y, ...(kind === "firebreak" && { line: coordinates.map(rounded) }), ...Object.fromEntries(options) };
 }

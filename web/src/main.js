@@ -19,6 +19,7 @@ import { offerPanel, showPanel } from "./panel.js";
 import { showProbe } from "./probe.js";
 import { showUnreachable } from "./state.js";
 import { showTimeline } from "./timeline.js";
+import { hasWeather, watchWeather } from "./wind.js";
 
 /** Darkens the terrain, so that what is drawn on top stands out. */
 const BACKDROP_FILTER = "saturate(0.95) contrast(1.35) brightness(0.54)";
@@ -62,6 +63,8 @@ const run = Object.assign(new EventTarget(), {
   chosen: null,
   /** The input log's `entries`, whole up to `tick`, and when it was read. */
   log: null,
+  /** The model's last report of it. */
+  weather: null,
   moves: [],
   unprotected: new Set(),
   /** When the last status came, and since when another is awaited. */
@@ -94,6 +97,7 @@ showFrames(map, model, layersOf(model), run, async (frame) => {
   run.dispatchEvent(new Event("frame"));
 });
 if (isFire(model)) firstFrame.then(() => watchEdge(model, run));
+if (hasWeather(model)) watchWeather(model, run);
 const updateOwners = showOwners(map, model, run);
 const updateProbe = showProbe(map, model, run, offerInputs(map, model, run));
 offerDownloads(map, model, run);

@@ -7,6 +7,7 @@ import { getInputLog } from "./gateway.js";
 import { lonLatOf, worldOf } from "./grid.js";
 import { fireAge, rimAges } from "./rim.js";
 import { isoDate, secondsAfter } from "./times.js";
+import { fetchWeather } from "./wind.js";
 
 const SURVEY_PATCHES = 250_000;
 const MOST_PATCHES = 2_000_000;
@@ -73,6 +74,7 @@ export async function fetchPerimeter(model, chosen) {
     ...(model.start && { time: isoDate(model, time_s), start: model.start }),
     corrected_in_tick: correctionOf(inputs, tick, frame.tick),
     cut_off: isCutOff ? "yes" : mayBeCutOff ? "unknown" : "no",
+    weather_ran_out_s: (await fetchWeather(model, tick))?.ran_out_s ?? undefined,
     area_ha: hectaresOf(model, patches * step ** 2),
     resolution_m: step * model.place.cell_m,
     ...(step === 1 && { fire_age_s: fireAge(model, frame, tick), rim_ages: rimAges(model, frame, isBurnt, tick) }),

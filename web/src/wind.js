@@ -1,23 +1,58 @@
-// The wind in force: the forecast's, until a live input replaces it.
-import { byId, whole } from "./dom.js";
+// The weather as the model reports it: the wind in force, and whether the forecast has run out.
+import { byId, clock, notice, whole } from "./dom.js";
+import { getJson, repeat } from "./gateway.js";
+import { fullDate } from "./times.js";
 
-/** A colleague's input shows in the log only when that is read again. A log that is older says nothing of later ticks. */
-const FRESH_LOG_MS = 10_000;
+const REST_MS = 150;
+const REFRESH_MS = 1000;
+/** A report that is older says nothing of later ticks. */
+const FRESH_MS = 10_000;
 const POINTS = "N NNE NE ENE E ESE SE SSE S SSW SW WSW W WNW NW NNW".split(" ");
 
 export const compassPoint = (degrees) => POINTS[Math.round(degrees / 22.5) % POINTS.length];
 export const windInWords = ({ speed_m_s, from_deg }) => (speed_m_s ? `${speed_m_s} m/s from ${from_deg}°` : "calm");
 
-/** Null if it is not known. */
-export function windIn(model, log, tick) {
-  if (!log || (tick > log.tick && performance.now() - log.readAt > FRESH_LOG_MS)) return null;
-  const latest = (...kinds) => log.entries.findLast((one) => kinds.includes(one.input.kind) && one.tick <= tick)?.input;
-  const live = latest("wind", "lift_wind");
-  if (live?.kind === "wind") return { ...live, source: "set by hand" };
-  // `winds` are the scenario's. Only the model can read a forecast that has come since.
-  if (latest("forecast")) return null;
-  const forecast = model.winds.findLast(({ from_s }) => from_s <= tick * model.tick_s);
-  return forecast ? { ...forecast, source: "as forecast" } : null;
+export const hasWeather = (model) => model.inputs.includes("forecast");
+
+function sourceOf({ live_share, ends_s }, seconds) {
+  if (live_share > 0) return live_share === 1 ? "set by hand" : "fading into the forecast";
+  return seconds >= (ends_s ?? Infinity) ? "as last forecast" : "as forecast";
+}
+
+/** Null if the model has no weather. */
+export async function fetchWeather(model, tick) {
+  const weather = hasWeather(model) ? (await getJson(`v1/weather?tick=${tick}`)).weather : null;
+  return weather && { ...weather, tick, source: sourceOf(weather, tick * model.tick_s), readAt: performance.now() };
+}
+
+/** Of the time that the page shows. Null if it is not known. */
+export function weatherShown({ weather, chosen, tick }) {
+  if (weather?.tick === (chosen ?? tick)) return weather;
+  return chosen === null && weather?.isLatest && performance.now() - weather.readAt < FRESH_MS ? weather : null;
+}
+
+function warningOf(model, weather) {
+  if (!weather || weather.ran_out_s === null) return null;
+  const when = model.start ? `at ${fullDate(model, weather.ran_out_s)}` : `${clock(weather.ran_out_s)} after the start`;
+  const until = weather.tick * model.tick_s < (weather.ends_s ?? Infinity) && weather.ends_s !== weather.ran_out_s;
+  return `The weather ran out ${when}. Its last line ${until ? "held until a new forecast came" : "has held since"}.`;
+}
+
+/** Keeps `run.weather` current, and warns once it has run out. */
+export function watchWeather(model, run) {
+  let shown = null;
+  const warn = (text) => {
+    if (text === (shown?.text ?? null)) return;
+    shown?.element.remove();
+    shown = text && { text, element: notice(text) };
+  };
+  repeat(REST_MS, async () => {
+    const [isLatest, held] = [run.chosen === null, weatherShown(run)];
+    if (document.hidden || (held && (!isLatest || performance.now() - held.readAt < REFRESH_MS))) return;
+    const weather = await fetchWeather(model, run.chosen ?? run.tick);
+    run.weather = weather && { ...weather, isLatest };
+    warn(warningOf(model, weather));
+  });
 }
 
 /** The log's last change of wind, if that comes after the tick. */
@@ -36,19 +71,22 @@ export function showWindTool(model, run) {
     form.reset();
     turnVane();
   });
-  return () => {
-    const { tick, entries } = run.log;
-    const wind = windIn(model, run.log, tick);
+  let latest = null;
+  return async () => {
+    const log = (latest = run.log);
+    const ticks = [log.tick, Math.max(log.tick, queuedWind(log, log.tick)?.tick ?? 0)];
+    const answers = await Promise.all([...new Set(ticks)].map((one) => fetchWeather(model, one).catch(() => null)));
+    if (log !== latest) return;
+    const [{ tick }, wind, coming] = [log, answers[0], answers.at(-1)];
     byId("wind-now").textContent = wind
       ? `In tick ${whole(tick)}: ${windInWords(wind)}, ${wind.source}.`
       : "The wind is not known.";
-    const queued = queuedWind(run.log, tick);
+    const queued = queuedWind(log, tick);
     if (queued) {
       const words = queued.input.kind === "wind" ? windInWords(queued.input) : "the forecast’s";
       byId("wind-now").append(` Queued for tick ${whole(queued.tick)}: ${words}.`);
     }
     // A field follows its default until it is edited. A change under the cursor would mix with what is typed next.
-    const coming = windIn(model, run.log, Math.max(tick, entries.at(-1)?.tick ?? 0));
     for (const field of [form.from_deg, form.speed_m_s])
       if (field !== document.activeElement) field.defaultValue = coming?.[field.name] ?? "";
     turnVane();

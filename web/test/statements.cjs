@@ -59,10 +59,9 @@ const CASES = {
     await says(page, "#figure-wind", /as forecast.*3\.5 m\/s from NE/);
     assert.deepEqual((await inputLog(page)).at(-1), { kind: "lift_wind" });
 
-    await page.route("**/v1/inputs", (route) => route.fulfill({ json: { tick: 0, input: { kind: "forecast" } } }));
+    await page.route("**/v1/weather?*", (route) => route.abort());
     await says(page, "#wind-now", "not known");
 
-    await page.route("**/v1/inputs", (route) => route.abort());
     await open(page);
     await page.click("#wind");
     await says(page, "#wind-options", "not known");

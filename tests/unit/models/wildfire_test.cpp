@@ -81,7 +81,7 @@ struct Cell {
 };
 
 std::string wind_input(double speed_m_s, double from_deg) {
-  return fmt::format(R"({{"kind":"wind","speed_m_s":{},"from_deg":{}}})", speed_m_s, from_deg);
+  return fmt::format(R"({{"kind":"wind","speed_m_s":{},"from_deg":{},"hold":true}})", speed_m_s, from_deg);
 }
 
 class Fire {
@@ -751,7 +751,7 @@ TEST(Wildfire, AForecastThatTheRunCannotFollowIsRefused) {
 
 TEST(Wildfire, AForecastIsNotRefusedForLinesThatArePast) {
   Fire fire({.tick_s = 21.25 / Plan{7}.head_cells_s()});
-  fire.run(2).input(forecast_input("0,8,0,2,3,4,30,40\\n0.001,1,0,4,5,6,30,60"));
+  fire.run(2).input(forecast_input("0,8,0,2,3,4,30,40\\n0.001,1,0,4,5,6,30,60\\n9,1,0,4,5,6,30,60"));
   EXPECT_NO_THROW(fire.input(wind_input(7, 0)));
 }
 
