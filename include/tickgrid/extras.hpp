@@ -19,6 +19,8 @@ class Condensing {
 struct NamedPlace {
   std::string name;
   Point cell;
+  /// Around all its cells, if it has more than that one. See Watching::arrival_in().
+  std::optional<Bounds> area = {};
 };
 
 struct PlaceHistory {
@@ -35,6 +37,12 @@ class Watching {
   virtual std::span<const NamedPlace> places() const = 0;
   /// `memo` is that of the place's tile in that tick, and empty if there is no such tile.
   virtual PlaceHistory history(std::size_t place, std::span<const std::byte> memo, Tick tick) const = 0;
+  /// Asked of each tile with an active cell in a place's `area`. The least answer is the place's `arrival_s`, unless
+  /// its history has an earlier one. `cells` are the tile's, without their blank end.
+  virtual std::optional<float> arrival_in(std::size_t /*place*/, Point /*origin*/,
+                                          std::span<const std::byte> /*cells*/) const {
+    return std::nullopt;
+  }
 };
 
 /// For an ensemble's members, whose inputs were accepted by a run that was not varied.
@@ -44,6 +52,16 @@ class Varying {
 
   /// Throws a UserError if the model cannot follow what its inputs and its variation make together.
   virtual void check_variation() const = 0;
+};
+
+/// For live inputs that may undo much of a run, which only its totals can show.
+class Weighing {
+ public:
+  virtual ~Weighing() = default;
+
+  /// A cause and a mend, if the inputs of that tick should be refused. The totals are of a tick shortly before it, or
+  /// zero if none is known. It is never asked of inputs that a run has accepted.
+  virtual std::optional<std::string> doubt_about_inputs(Tick tick, std::span<const std::uint64_t> totals) const = 0;
 };
 
 struct WeatherReport {
@@ -75,6 +93,7 @@ struct Extras {
   const Condensing* condensing = nullptr;
   const Watching* watching = nullptr;
   const Varying* varying = nullptr;
+  const Weighing* weighing = nullptr;
   const Forecasting* forecasting = nullptr;
 };
 

@@ -146,16 +146,11 @@ def extent_of(grid):
 
 
 def read_ignitions(options, grid):
-    def place(points, named_crs):
-        xs, ys = zip(*(plots := plots_of(points, named_crs, grid, "ignitions")))
-        if not (max(xs) >= 0 and min(xs) < grid.columns and max(ys) >= 0 and min(ys) < grid.rows):
-            mend = "write the longitude first, or remove the feature"
-            raise Refusal(f"{points[0]} is outside the landscape, which spans about {extent_of(grid)}; {mend}")
-        return plots
-
     time_s = float(options["ignitions_time_s"]) if "ignitions_time_s" in options else None
     try:
-        return import_ignitions.read(options["ignitions"], time_s, grid.plot_m, place, note)
+        return import_ignitions.read(
+            options["ignitions"], time_s, grid, extent_of(grid), lambda *placed: plots_of(*placed, grid, "ignitions")
+        )
     except Refusal as refusal:
         refuse("ignitions", str(refusal))
 
@@ -167,7 +162,7 @@ def read_barriers(path, grid):
         )
     except Refusal as refusal:
         refuse("barriers", str(refusal))
-    if not barriers:
+    if not barriers["features"]:
         refuse("barriers", f"{path} has no line or outline on the landscape, which spans about {extent_of(grid)}")
     return barriers
 
@@ -177,9 +172,9 @@ def read_places(path, grid):
         places = import_places.read(path, lambda *placed: plots_of(*placed, grid, "places"))
     except Refusal as refusal:
         refuse("places", str(refusal))
-    within = [place for place in places if 0 <= place["x"] < grid.columns and 0 <= place["y"] < grid.rows]
+    within = [place for place in places if import_places.may_lie_within(place, grid.columns, grid.rows)]
     if not within:
-        refuse("places", f"{path} has no point on the landscape, which spans about {extent_of(grid)}")
+        refuse("places", f"{path} has no place on the landscape, which spans about {extent_of(grid)}")
     if len(within) < len(places):
         note(f"{len(places) - len(within)} of the places in {path} are outside the landscape, and are left out")
     return within
@@ -187,16 +182,10 @@ def read_places(path, grid):
 
 def read_vectors(options, grid):
     facts = read_ignitions(options, grid) if "ignitions" in options else {"ignitions": []}
-    facts |= {"places": read_places(options["places"], grid)} if "places" in options else {}
+    if "places" in options:
+        facts["places"] = read_places(options["places"], grid)
+        facts["places_file"] = import_ignitions.collection_of(import_ignitions.load(options["places"]), [])
     return facts | ({"barriers": read_barriers(options["barriers"], grid)} if "barriers" in options else {})
-
-
-def warn_of_barren_ignitions(ignitions, fuel):
-    for ignition in ignitions:
-        if "x" in ignition and not burnable(code := fuel[int(ignition["y"]), int(ignition["x"])]):
-            note(
-                f"the ignition in column {ignition['x']:.0f}, row {ignition['y']:.0f} is on {code}, which does not burn"
-            )
 
 
 def facts_of(grid):
@@ -223,14 +212,15 @@ def overview_of(ground, elevation):
 
 
 def steepest_of(ground):
-    """[fuel, slope in degrees] for each fuel that burns, and for the steepest plot that has crowns, with their density.
+    """[fuel, slope in degrees] for each fuel that burns, and for the steepest plot that has crowns.
 
-    The model limits the length of a tick by them.
+    That one also has its crowns' density, and the greatest anywhere. The model limits the length of a tick by them.
     """
     codes = np.flatnonzero(np.bincount(ground["fuel"].ravel()))
     steepest = [[int(code), int(ground["slope"][ground["fuel"] == code].max())] for code in codes[burnable(codes)]]
     if len(crowned := ground[ground["density"] > 0]):
         steepest.append([int(crowned[crowned["slope"].argmax()][key]) for key in ("fuel", "slope", "density")])
+        steepest[-1].append(int(crowned["density"].max()))
     return steepest
 
 
@@ -262,7 +252,6 @@ def contents(options):
         return
     grid, ground, elevation, margin = read_landscape(options)
     lit = read_vectors(options, grid)
-    warn_of_barren_ignitions(lit["ignitions"], ground["fuel"])
     overview_facts, overview = overview_of(ground, elevation)
     facts = facts_of(grid) | overview_facts | lit | {"steepest": steepest_of(ground)}
     # The facts are part of a run's identity, which a landscape that is all mapped keeps from earlier releases.

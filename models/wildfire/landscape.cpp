@@ -192,7 +192,9 @@ std::vector<Ground> read_steepest(const Settings& facts, const Overview& overvie
     for (const Settings& steepest : listed->list()) {
       const std::vector<Settings> pair = steepest.list();
       grounds.push_back({std::uint8_t(pair.at(0).integer(1, 255)), std::uint8_t(pair.at(1).integer(0, 80))});
-      if (pair.size() > 2) grounds.back().canopy_density_kg_100m3 = std::uint8_t(pair[2].integer(1, 255));
+      // An earlier build's import does not say how dense the densest crowns are.
+      if (pair.size() > 2)
+        grounds.back().canopy_density_kg_100m3 = pair.size() > 3 ? std::uint8_t(pair[3].integer(1, 255)) : UINT8_MAX;
     }
   } else {
     for (const std::uint8_t fuel : std::set(overview.fuel.begin(), overview.fuel.end())) grounds.push_back({fuel});
@@ -259,14 +261,15 @@ Site read_site(const Setup& setup) {
   if (table.is_text() || !table.find("generate")) {
     const Imported imported = setup.import(import);
     const Settings& facts = imported.facts;
-    return {Landscape(imported),  facts["ignitions"],         facts.find("barriers"),
-            facts.find("places"), facts.find("earlier_rims"), facts.find("weather_bands")};
+    return {Landscape(imported),        facts["ignitions"],          facts.find("barriers"),   facts.find("places"),
+            facts.find("earlier_rims"), facts.find("weather_bands"), facts.find("places_file")};
   }
   const Landscape made_up(table, setup.seed);
   if (import.arguments.empty()) return {made_up};
   import.arguments.push_back("made_up_plots=" + std::to_string(made_up.place().width));
   const Settings facts = setup.import(import).facts;
-  return {made_up, facts["ignitions"], facts.find("barriers"), facts.find("places"), facts.find("earlier_rims")};
+  return {made_up, facts["ignitions"],       facts.find("barriers"), facts.find("places"), facts.find("earlier_rims"),
+          {},      facts.find("places_file")};
 }
 
 Landscape::Landscape(const Settings& table, std::uint32_t seed) {

@@ -35,7 +35,13 @@ void compute_fire_type(const Cells& cells, Selection selection, Plane<std::uint8
   });
 }
 
-class Wildfire : public Waking, public Judging, public Condensing, public Watching, public Varying, public Forecasting {
+class Wildfire : public Waking,
+                 public Judging,
+                 public Condensing,
+                 public Watching,
+                 public Varying,
+                 public Weighing,
+                 public Forecasting {
  public:
   static constexpr std::string_view name = "wildfire";
 
@@ -119,10 +125,17 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
   /// A perimeter whose rim cannot burn still says that what it encloses has burnt.
   void judge_input(const Settings& input, Tick tick, const Pages& pages) const override {
     if (input["kind"].text() != "ignite") return;
-    const Ignition ignition = events_.read_live_ignition(input, tick);
-    if (!why_idle(ignition, Part::rim, pages)) return;
-    if (const auto cause = why_idle(ignition, Part::all, pages))
-      input.refuse("starts no fire, because " + *cause + "; light it on fuel, or widen it with radius_m");
+    std::optional<std::string> cause;
+    for (const Ignition& ignition : events_.read_live_ignitions(input, tick)) {
+      if (!why_idle(ignition, Part::rim, pages)) return;
+      cause = why_idle(ignition, Part::all, pages);
+      if (!cause) return;
+    }
+    input.refuse("starts no fire, because " + cause.value_or("") + "; light it on fuel, or widen it with radius_m");
+  }
+
+  std::optional<std::string> doubt_about_inputs(Tick tick, std::span<const std::uint64_t> so_far) const override {
+    return events_.doubt_about_erasure(tick, so_far[kBurntCells]);
   }
 
   std::vector<std::string> condense(const Settings& input, std::size_t most_bytes) const override {
@@ -148,6 +161,11 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
 
   PlaceHistory history(std::size_t place, std::span<const std::byte> memo, Tick tick) const override {
     return Places::history(place, Memo::read(memo).diary, tick);
+  }
+
+  std::optional<float> arrival_in(std::size_t place, Point origin, std::span<const std::byte> cells) const override {
+    if (cells.size() < offsetof(Cells, arrival_s) + sizeof(Cells::arrival_s)) return std::nullopt;
+    return places_.arrival_in(place, origin, reinterpret_cast<const Cells*>(cells.data())->arrival_s);
   }
 
   Description describe() const {
@@ -179,11 +197,10 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
     burning_.begin(memo.alight);
     const bool may_catch = !memo.has_all_burnt() && (hears_of_fire || !memo.waiting.empty());
     const std::uint64_t embers = may_catch ? spread(tile, memo) : 0;
-    const bool has_aged = burning_.burn(options_.start_of(tile.tick()) / 1000.0,
-                                        options_.start_of(tile.tick() + 1) / 1000.0, smoke_, tile.cells().phase);
+    const bool has_aged = burning_.burn(options_.start_of(tile.tick() + 1) / 1000.0, smoke_, tile.cells().phase);
     memo.alight = burning_.cells();
     blow(tile, memo);
-    const DiaryPieces diary = places_.note(memo.diary, tile.origin(), tile.tick(), tile.cells().arrival_s, memo.haze);
+    const DiaryPieces diary = places_.note(memo.diary, tile.origin(), tile.tick(), memo.haze);
 
     tile.add(kCells, mark_active(tile.active(), memo, vectors));
     tile.add(kBurntCells, memo.burnt_cells);
@@ -215,34 +232,28 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
         smoke_(options_, grid_, setup.settings["tick_s"]),
         places_(setup, site.places, site.landscape.place().cell_m / options_.cell_m, grid_),
         burning_(options_) {
-    for (const Settings& barrier : site.barriers ? site.barriers->list() : std::vector<Settings>())
-      events_.add_barrier(barrier, site.landscape.place().cell_m / options_.cell_m);
+    if (site.barriers) events_.add_barriers(*site.barriers, site.landscape.place().cell_m / options_.cell_m, setup);
+    if (site.places_file) events_.check_places(*site.places_file, setup);
     const auto ignitions = setup.settings.find("ignitions");
     if (!ignitions) return;
     if (ignitions->is_text()) {
-      schedule_imported(*ignitions, site, setup);
+      schedule_imported(site, setup);
       return;
     }
     for (const Settings& ignition : ignitions->list()) {
       events_.require_cells(ignition);
-      schedule(ignition, 1, setup);
+      const Ignition scheduled = events_.schedule_ignition(ignition, 1, 0);
+      if (setup.warn) warn_if_idle(scheduled, setup);
     }
   }
 
-  void schedule(const Settings& ignition, double cells_per_unit, const Setup& setup, std::uint32_t fire_age_s = 0) {
-    const Ignition scheduled = events_.schedule_ignition(ignition, cells_per_unit, fire_age_s);
-    if (setup.warn) warn_if_idle(scheduled, setup);
-  }
-
-  void schedule_imported(const Settings& path, const Site& site, const Setup& setup) try {
-    for (const Settings& ignition : site.ignitions.value().list()) {
-      schedule(ignition, site.landscape.place().cell_m / options_.cell_m, setup,
-               std::uint32_t(number_or(ignition, "fire_age_s", 0, 0, UINT32_MAX)));
+  void schedule_imported(const Site& site, const Setup& setup) {
+    const double cells_per_plot = site.landscape.place().cell_m / options_.cell_m;
+    for (const Ignition& scheduled : events_.schedule_file(site.ignitions.value(), cells_per_plot, setup)) {
+      if (setup.warn) warn_if_idle(scheduled, setup);
     }
     for (const Settings& rim : site.earlier_rims ? site.earlier_rims->list() : std::vector<Settings>())
       events_.add_rim_ages(rim);
-  } catch (const UserError& error) {
-    throw UserError(std::string(error.what()) + " (that ignition is in " + path.text() + ")");
   }
 
   void change_weather(Tick tick, auto&& change) {
@@ -311,18 +322,8 @@ class Wildfire : public Waking, public Judging, public Condensing, public Watchi
   /// Returns whether anything else has arrived.
   bool take_in_smoke(const Tile<Wildfire>& tile) {
     bool has_more = false;
-    for (const auto& arrival : tile.arrivals()) {
-      const Message message = arrival.message();
-      if (message.kind() == Kind::levels) {
-        smoke_.receive(arrival.row(), arrival.column(), std::bit_cast<Levels>(message));
-      } else if (message.kind() == Kind::masses) {
-        smoke_.receive(arrival.row(), arrival.column(), std::bit_cast<Masses>(message));
-      } else if (message.kind() == Kind::puff) {
-        smoke_.receive(std::bit_cast<Puff>(message));
-      } else {
-        has_more = true;
-      }
-    }
+    for (const auto& arrival : tile.arrivals())
+      has_more |= !smoke_.receive(arrival.row(), arrival.column(), arrival.message());
     return has_more;
   }
 

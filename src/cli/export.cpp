@@ -97,7 +97,7 @@ Tick export_scenario(const ExportArguments& arguments, scenario::Models models) 
   const std::unique_ptr<Kernel> kernel = scenario::model_with_inputs(scenario, arguments.inputs);
   grid::require_weather(scenario, *kernel, last + 1);
   data::RasterWriter writer(with_weather_of(*kernel, model, last), last, arguments.step, arguments.out);
-  grid::Reference grid(*kernel, runtime::blocking_pool(os::usable_cores()));
+  grid::Reference grid(*kernel, runtime::blocking_pool(os::usable_cores()), scenario.acceptance);
   for (Tick tick = 0; tick <= last; ++tick) grid.step();
   for (const grid::Window& piece : pieces_of(whole, kPieceSide)) writer.add(grid.capture(piece).text());
   for (const grid::Window& piece : edge_windows(model, arguments.step)) writer.add_edge(grid.capture(piece).text());

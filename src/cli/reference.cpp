@@ -29,7 +29,7 @@ int run(const ReferenceArguments& reference, scenario::Models models) {
     const Scenario scenario = scenario::load_scenario(reference.start.scenario, models);
     const std::unique_ptr<Kernel> model = scenario::model_with_inputs(scenario, reference.start.inputs);
     grid::require_weather(scenario, *model, cluster::ticks_to_run(scenario, reference.ticks));
-    grid::Reference grid(*model, runtime::blocking_pool(reference.threads));
+    grid::Reference grid(*model, runtime::blocking_pool(reference.threads), scenario.acceptance);
     print_ticks(grid, scenario, 0, reference.ticks);
     return 0;
   }

@@ -23,6 +23,9 @@ else()
   add_test(NAME simulation_with_branches COMMAND simulate --seeds 150 --branches)
   add_test(NAME simulation_with_log_loss COMMAND simulate --seeds 100 --log-loss)
   add_test(NAME simulation_with_rebuilds COMMAND simulate --seeds 300 --rebuilds)
+  foreach(ms 10 1000 10000 60000)
+    add_test(NAME simulation_with_a_period_of_${ms}_ms COMMAND simulate --seeds 30 --tick-ms ${ms})
+  endforeach()
   foreach(replicas 1 2)
     set(sweep simulate --first ${replicas}0001 --seeds 100 --only-replicas ${replicas})
     add_test(NAME simulation_with_replicas_${replicas} COMMAND ${sweep})
@@ -53,7 +56,7 @@ add_test(NAME simulation_fails_if_a_fault_never_fired COMMAND bash -c
   "! output=$($0 --seeds 2 --all-faults-from 2) && grep 'never fired' <<<$output" $<TARGET_FILE:simulate>)
 # This builds nothing. `make test-planted` plants them.
 add_test(NAME planted_bugs_still_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted/run.py --check)
-set_tests_properties(simulation PROPERTIES TIMEOUT 3000 RUN_SERIAL ON)
+set_tests_properties(simulation PROPERTIES TIMEOUT 3000)
 
 # Long runs with one slow machine, judged in simulated time. They would take too long under a sanitizer.
 add_executable(slow_machine_tests scenarios/slow_machine_test.cpp)
@@ -85,8 +88,16 @@ if(NOT TICKGRID_SANITIZE)
   gtest_discover_tests(rebuild_tests TEST_FILTER "-KnownIssue.*" DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 endif()
 
+# Periods from 10 ms to a minute.
+add_executable(period_tests scenarios/period_test.cpp)
+target_link_libraries(period_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
+if(NOT TICKGRID_SANITIZE)
+  gtest_discover_tests(period_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
+endif()
+
 # Stores that are lost, removed or unreadable, in a run that rests.
-add_executable(custody_tests scenarios/custody_test.cpp scenarios/cold_start_test.cpp)
+add_executable(custody_tests scenarios/custody_test.cpp scenarios/cold_start_test.cpp
+                             scenarios/lost_founding_test.cpp)
 target_link_libraries(custody_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 gtest_discover_tests(custody_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 

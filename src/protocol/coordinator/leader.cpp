@@ -8,6 +8,12 @@
 #include "protocol/timing/leader.hpp"
 
 namespace tickgrid::protocol {
+namespace {
+
+/// It leaves the time to save and load a tick.
+constexpr Duration kLongRest = 5s;
+
+}  // namespace
 
 Leader::Leader(LeaderContext context, Instant now)
     : context_(std::move(context)),
@@ -141,7 +147,8 @@ void Leader::publish(Instant now) {
       if (!published) return;
       broadcaster_.publish(*published);
       sealer_.observe(now, *published);
-      checkpoints_.observe(published->record);
+      checkpoints_.observe(now, published->record);
+      inputs_.observe(published->record);
       if (published->record.replay) context_.quarantine.note_replay_progress(now);
       watch_health(now, *published);
       just_published_ = true;
@@ -206,6 +213,7 @@ Instant Leader::advance(Instant now) {
   const Instant upload = std::min(archiver_.advance(now), founder_.advance(now));
   if (now >= next_review_) {
     next_review_ = now + kLeaderReviewEvery;
+    if (rests_long(now)) context_.quarantine.note_rest(now - reviewed_at_);
     reviewed_at_ = now;
     trust_.weigh_strangers();
     loss_guard_.count_roll();
@@ -218,7 +226,9 @@ Instant Leader::advance(Instant now) {
     path_waits_.test_suspects(now, context_.quarantine);
     recovery_.note_failed_links(path_waits_.failed_links());
     if (const std::optional<PathWaits::Verdict> verdict = path_waits_.judge(now)) recovery_.do_without(now, *verdict);
-    recovery_.examine(now, sealer_.has_gained_memory(), protection_.needs_restart());
+    context_.drains_at_rest = drains_at_rest(now);
+    recovery_.examine(now, sealer_.has_gained_memory(), protection_.needs_restart(),
+                      is_cluster_leaving() || context_.detector.all_workers_are_leaving());
     context_.quarantine.note_rebuild(rebuilds_.is_under_way());
     for (const Member& idle : rebuilds_.take_idle_helpers()) broadcaster_.bring_up_to_date(now, idle);
     if (rebuilds_.next_review() > now) next_review_ = std::min(next_review_, rebuilds_.next_review());
@@ -282,7 +292,7 @@ bool Leader::may_compute(const Phase& phase) {
 
 void Leader::draft(Instant now, Entry& entry) {
   publisher_.record(entry, rebuilds_.last_tick_to_record());
-  was_cluster_leaving_ = is_cluster_leaving();
+  note_departure();
   save_if_all_workers_leave();
   try {
     if (!alarmed()) checkpoints_.save(now, entry);
@@ -295,9 +305,9 @@ void Leader::draft(Instant now, Entry& entry) {
     entry.metadata.emplace_back(Build{context_.options.build, context_.state().saved_tick() + 1, *basis, forced_at});
   }
   founder_.propose(entry);
+  if (!rebuilds_.is_under_way()) rollback_limit_.count(now, recovery_.cause_since(), entry);
   // A machine that is leaving does not restart a worker that crashes.
   rollback_limit_.note_ending(is_ending(), context_.detector.all_workers_are_leaving() ? 0 : 1);
-  if (!rebuilds_.is_under_way()) rollback_limit_.count(now, recovery_.cause_since(), entry);
   const Phase current = phase(now);
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
   const bool may_restart = std::holds_alternative<Restarting>(current) && !context_.awaits_founding() &&
@@ -348,7 +358,7 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
     // A sealer that has run out of memory seals nothing, but must keep checking whether there is enough again.
     const Tick trusted = sealer_.workers_needed() > 0 ? limit : loss_guard_.highest_horizon(entry);
     seal.horizon = sealer_.extend(now, std::min({limit, trusted, inputs_.highest_horizon()}), entry);
-    const bool comes_to_rest = seal.horizon >= limit || sealer_.workers_needed() > 0;
+    const bool comes_to_rest = seal.horizon >= limit || sealer_.workers_needed() > 0 || context_.drains_at_rest;
     // Until this entry reaches them, workers can step no further than rest_tick(), so none can miss an order for it.
     const Tick tick = comes_to_rest ? seal.horizon - 1 : context_.rest_tick();
     // An order would name the lost workers as writers.
@@ -356,10 +366,25 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
       checkpoints_.order(now, tick, comes_to_rest ? sealer_.layout() : schedule.newest(), comes_to_rest, entry);
   }
   const Duration tick = std::max(context_.options.period, publisher_.interval());
-  loss_guard_.move_seal_limit(seal.horizon, alarmed() || sealer_.workers_needed() > 0 ? seal.horizon : limit, tick,
+  // The next leader owes every tick below the seal limit, so that too stays close to what is due.
+  const Tick ceiling = std::min(limit, sealer_.timely_horizon(now, kSealLimitHeadroom * 3 / 2));
+  loss_guard_.move_seal_limit(seal.horizon, alarmed() || sealer_.workers_needed() > 0 ? seal.horizon : ceiling, tick,
                               entry);
   if (seal.horizon != schedule.horizon() || seal.recorded != schedule.recorded()) entry.schedule.emplace_back(seal);
   if (is_sound) inputs_.vet_next(entry, sealer_.known_load());
+}
+
+bool Leader::rests_long(Instant now) const {
+  return publisher_.tick() == context_.rest_tick() && publisher_.rests_until() > now + kLongRest;
+}
+
+/// A machine that is taken away has about a minute, and a hand-over takes several ticks. It is quicker to save, and to
+/// load the tick again without that machine.
+bool Leader::drains_at_rest(Instant now) const {
+  const auto is_leaver = [&](const auto& worker) {
+    return worker.second.heartbeat.leaving && context_.is_needed(worker.second.heartbeat.member);
+  };
+  return rests_long(now) && std::ranges::any_of(context_.detector.workers(), is_leaver);
 }
 
 bool Leader::stores_have_quorum() const { return can_form_copyset(context_); }
@@ -372,7 +397,8 @@ bool Leader::is_stopped_at_start() const {
 
 Tick Leader::furthest_horizon() const {
   const Tick ticks = context_.options.ticks;
-  const Tick end = std::min({ticks, recovery_.barrier().value_or(ticks), rollback_limit_.barrier().value_or(ticks)});
+  const Tick end =
+      std::min({ticks, recovery_.barrier().value_or(ticks), rollback_limit_.furthest_horizon().value_or(ticks)});
   if (!stores_have_quorum() || protection_.needs_restart()) return context_.schedule().horizon();
   // Queries never go back, so a run that is to rest after a rollback first replays what has been published.
   const Tick rest = std::max(context_.must_reach(), context_.metadata().promised_rest);
@@ -397,7 +423,7 @@ void Leader::committed(Instant now, const Entry& entry) {
   }
   // On resuming, the pace starts again, so that the run does not try to make up the time of the pause.
   const auto* intent = find_change<Intent>(entry.metadata);
-  if (intent != nullptr && *intent == Intent::run && publisher_.clock().running()) publisher_.set_pace(now);
+  if (intent != nullptr && *intent == Intent::run && publisher_.clock().running()) publisher_.resume(now);
   if (const auto* build = find_change<Build>(entry.metadata); build != nullptr && build->basis != Build::Basis::first) {
     effects.warn("upgraded",
                  fmt::format("build {} takes over from tick {}, {}", build->id, build->first_tick,
