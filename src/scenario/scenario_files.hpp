@@ -16,7 +16,7 @@ Scenario load_scenario(const Path& path, Models models, Acceptance acceptance = 
                        Notes notes = Notes::show, const Path& runs_copy = {});
 
 /// A copy whose files have this prefix to their names.
-Scenario read_copy(const Path& path, std::string_view prefix, Models models);
+Scenario read_copy(const Path& path, std::string_view prefix, Models models, std::optional<int> edition = {});
 
 /// What a run has accepted stays accepted, but a change to it is new. So this throws the first refusal that has been
 /// waived after the change, and not before it.
