@@ -47,7 +47,7 @@ tickgrid_layer(scenario tickgrid_http)
 tickgrid_layer(cluster tickgrid_scenario)
 tickgrid_layer(data tickgrid_cluster)
 tickgrid_layer(cli tickgrid_data)
-tickgrid_embed_text(tickgrid_data ${PROJECT_SOURCE_DIR}/src data/write_rasters.py)
+tickgrid_embed_text(tickgrid_data ${PROJECT_SOURCE_DIR}/src data/rasters/write_rasters.py)
 target_compile_definitions(tickgrid_cli PRIVATE TICKGRID_VERSION="${PROJECT_VERSION}")
 
 include(cmake/Web.cmake)

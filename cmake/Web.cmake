@@ -1,4 +1,4 @@
-# Bundles the map page, and has src/http/assets.cpp take it into the program. npm's packages stay in the build folder.
+# Bundles the map page, and has src/http/routes/assets.cpp take it into the program. npm's packages stay in the build folder.
 find_program(NPM npm REQUIRED)
 set(web_source ${PROJECT_SOURCE_DIR}/web)
 set(web_build ${PROJECT_BINARY_DIR}/web)
@@ -25,8 +25,8 @@ add_custom_command(
 add_custom_target(map_page DEPENDS ${web_build}/map.js ${web_build}/map.css)
 add_dependencies(tickgrid_http map_page)
 
-set_source_files_properties(src/http/assets.cpp PROPERTIES
+set_source_files_properties(src/http/routes/assets.cpp PROPERTIES
   COMPILE_DEFINITIONS "TICKGRID_WEB_SOURCE=\"${web_source}\";TICKGRID_WEB_BUILD=\"${web_build}\""
   OBJECT_DEPENDS "${web_build}/map.js;${web_build}/map.css;${web_source}/index.html;${web_source}/openapi.json")
 # It defines symbols in assembly, which the link-time optimiser cannot see.
-set_source_files_properties(src/http/assets.cpp PROPERTIES COMPILE_OPTIONS -fno-lto)
+set_source_files_properties(src/http/routes/assets.cpp PROPERTIES COMPILE_OPTIONS -fno-lto)

@@ -50,8 +50,8 @@ sends anything else. If the first four fields differ, both ends hang up and log 
 | 4 | the size of the body: up to 256 MiB |
 | 8 | the XXH3 of two words: the head's XXH3 and the body's. A `ChunkPart`'s body counts as empty, since its chunk has a hash |
 | 8 | the XXH3 of the 16 bytes above |
-| | the head: a `Message`, which includes a marker's [subframes](../src/grid/tight.cpp) |
-| | the body: a `Frame`'s batches, a `ChunkPart`'s bytes or a `QueryPart`'s [packed rows](../src/grid/packed_rows.hpp) |
+| | the head: a `Message`, which includes a marker's [subframes](../src/grid/messages/tight.cpp) |
+| | the body: a `Frame`'s batches, a `ChunkPart`'s bytes or a `QueryPart`'s [packed rows](../src/grid/windows/packed_rows.hpp) |
 
 In a cluster of over 100 machines, a message for another machine is cut into pieces of at most 128 KiB, each of which travels as a `Parcel`
 (`src/protocol/routing/messages.hpp`), [through other machines if need be](router.md#the-design). TLS and checksums cover each hop by itself.
@@ -78,7 +78,7 @@ A tile's key is the Morton code of its column and row among tiles, x in the even
 bits. A strip's direction is that of its sender, as seen from its target: 0 west, 1 east, 2 north, 3 south, 4 north-west,
 5 south-east, 6 north-east, 7 south-west.
 
-A **tile record** (`src/grid/tiles.hpp`) has zeros in its gaps:
+A **tile record** (`src/grid/tiles/tiles.hpp`) has zeros in its gaps:
 
 | offset | bytes | holds |
 | --- | --- | --- |

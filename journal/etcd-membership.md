@@ -23,7 +23,7 @@ memory. And "start again whatever dies" does exactly that.
 
 ## What is done
 
-Before each start (`src/etcd/member_service.cpp`):
+Before each start (`src/etcd/member/member_service.cpp`):
 
 | | then |
 | --- | --- |

@@ -22,7 +22,7 @@ This is the manual's text at 06e14771.
 
 1. Every 5 s by default, the leader logs an order for a checkpoint (`Checkpoints::order`). It normally picks the tick before the horizon. No worker can go beyond that tick
    until it gets a later seal, so none can miss the order. The order lists the copysets, each with at least two lasting stores, and names one replica of each shard as its **writer**.
-2. At the boundary after that tick, each writer takes a copy-on-write snapshot of its tiles and its inbox (`src/grid/snapshot.hpp`). Jobs pack it into
+2. At the boundary after that tick, each writer takes a copy-on-write snapshot of its tiles and its inbox (`src/grid/step/snapshot.hpp`). Jobs pack it into
    chunks while the ticks go on (`src/protocol/worker/checkpoint_writer.cpp`).
 3. The writer uploads all its chunks to one copyset, if possible one with a store on its own machine. Two copies of every chunk go first, and the third copies
    follow (`src/protocol/transfer/uploader.hpp`). When two stores have synced each chunk, the writer sends the leader the list of them (`PartStored`).

@@ -9,7 +9,7 @@ A worker had 48 tiles, which threw as many embers as 2 million cells of `storm-2
 | --- | --- | --- | --- |
 | TCP's keep-alive probes, each with an answer | 55 | 3 | Each greeting started five. Routers notice a loss by themselves, so their links get none. 1,000 machines have 2.5 times as many links |
 | all packets | 372 | 293 | |
-| KB of frames, with those passed on | 778 | 693 | Embers are nearly all of it, and most are carried twice. In a subframe one takes 6.25 bytes in place of 8 (`src/grid/tight.hpp`). The second run shipped more tiles |
+| KB of frames, with those passed on | 778 | 693 | Embers are nearly all of it, and most are carried twice. In a subframe one takes 6.25 bytes in place of 8 (`src/grid/messages/tight.hpp`). The second run shipped more tiles |
 | schedule updates that the busiest store passes on | 19.4 | 3.4 | The tree ignored the seats. Its branches are now whole groups, and it has no second way down |
 | reports that a store passes on, mean | 0.63 | 0.19 | The same. Stores yield to workers, so each such hop could delay a tick's publishing |
 

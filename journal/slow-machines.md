@@ -38,7 +38,7 @@ link that is still slow delays no tick.
 
 This is the manual's text at 06e14771. Eviction has since got [a stricter rule](who-holds-the-run-up.md).
 
-Markers carry timestamps, from which each worker gets round trips without a common clock (`src/protocol/worker/link_meter.hpp`).
+Markers carry timestamps, from which each worker gets round trips without a common clock (`src/protocol/worker/frames/link_meter.hpp`).
 Its report has the two longest, and the time for which the kernel did not run its threads. A store's heartbeat has its disk's backlog.
 `HealthMonitor` compares machines by these, and never by lateness, which lockstep spreads to all. `Quarantine` takes a slow machine
 out of the copysets, drains it if it delays ticks, and later tries it again ([troubleshooting.md](../docs/operating/troubleshooting.md#slow-machines)).

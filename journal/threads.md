@@ -38,7 +38,7 @@ other within a tick, totals are sums, and messages are sorted by their content, 
 
 No work that grows with the grid's tiles or with an activation runs on a leader's own thread ([the journal](planning.md) lists what does).
 
-Each thread has its own clone of the model, its own scratch space, and its own **outbox** for the messages that it sends (`src/grid/tile_stepper.hpp`).
+Each thread has its own clone of the model, its own scratch space, and its own **outbox** for the messages that it sends (`src/grid/step/tile_stepper.hpp`).
 
 ## Jobs keep the protocol pure
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "partition/load.hpp"
+#include "partition/forecast/load.hpp"
 
 namespace tickgrid::balancing {
 

@@ -4,8 +4,8 @@
 #include <cmath>
 #include <random>
 
-#include "grid/tile_timer.hpp"
-#include "partition/load.hpp"
+#include "grid/step/tile_timer.hpp"
+#include "partition/forecast/load.hpp"
 
 namespace tickgrid::balancing {
 

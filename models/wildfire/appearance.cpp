@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "wildfire/geometry/vector.hpp"
 #include "wildfire/state.hpp"
-#include "wildfire/vector.hpp"
 
 namespace tickgrid::models::fire {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "tickgrid/description.hpp"
-#include "wildfire/ground.hpp"
+#include "wildfire/land/ground.hpp"
 
 namespace tickgrid::models::fire {
 

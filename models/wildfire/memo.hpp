@@ -2,9 +2,9 @@
 #pragma once
 
 #include "tickgrid/schema.hpp"
-#include "wildfire/burning.hpp"
-#include "wildfire/halo.hpp"
+#include "wildfire/physics/burning.hpp"
 #include "wildfire/places.hpp"
+#include "wildfire/spread/halo.hpp"
 
 namespace tickgrid::models::fire {
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "wildfire/events/positions.hpp"
 #include "wildfire/options.hpp"
-#include "wildfire/positions.hpp"
 
 namespace tickgrid::models::fire {
 namespace {

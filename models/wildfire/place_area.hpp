@@ -3,7 +3,7 @@
 
 #include "tickgrid/description.hpp"
 #include "tickgrid/settings.hpp"
-#include "wildfire/shape.hpp"
+#include "wildfire/geometry/shape.hpp"
 
 namespace tickgrid::models::fire {
 

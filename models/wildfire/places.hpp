@@ -5,8 +5,8 @@
 #include <map>
 
 #include "tickgrid/extras.hpp"
-#include "wildfire/haze.hpp"
 #include "wildfire/place_area.hpp"
+#include "wildfire/smoke/haze.hpp"
 
 namespace tickgrid::models::fire {
 

@@ -8,8 +8,8 @@
 #include <optional>
 
 #include "tickgrid/geometry.hpp"
-#include "wildfire/crowns.hpp"
 #include "wildfire/options.hpp"
+#include "wildfire/physics/crowns.hpp"
 
 namespace tickgrid::models::fire {
 

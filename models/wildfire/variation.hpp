@@ -1,8 +1,8 @@
 // How one member of an ensemble differs from the forecast.
 #pragma once
 
-#include "wildfire/forecast.hpp"
-#include "wildfire/vector.hpp"
+#include "wildfire/geometry/vector.hpp"
+#include "wildfire/weather/forecast.hpp"
 
 namespace tickgrid::models::fire {
 

@@ -4,12 +4,12 @@
 #include "bundled.hpp"
 #include "tickgrid/model.hpp"
 #include "wildfire/appearance.hpp"
-#include "wildfire/burning.hpp"
-#include "wildfire/front.hpp"
+#include "wildfire/land/mesh.hpp"
 #include "wildfire/memo.hpp"
-#include "wildfire/mesh.hpp"
-#include "wildfire/smoke.hpp"
-#include "wildfire/speed_limit.hpp"
+#include "wildfire/physics/burning.hpp"
+#include "wildfire/smoke/smoke.hpp"
+#include "wildfire/spread/front.hpp"
+#include "wildfire/spread/speed_limit.hpp"
 
 namespace tickgrid::models::fire {
 namespace {

@@ -1,4 +1,4 @@
-#include "grid/check.hpp"
+#include "grid/model/check.hpp"
 
 #include <fmt/format.h>
 

@@ -6,8 +6,8 @@
 #include <memory>
 
 #include "cli/commands.hpp"
-#include "cluster/run_options.hpp"
-#include "cluster/worker_layout.hpp"
+#include "cluster/settings/run_options.hpp"
+#include "cluster/settings/worker_layout.hpp"
 #include "scenario/scenario_files.hpp"
 
 namespace tickgrid::cli {

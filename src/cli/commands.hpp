@@ -2,9 +2,9 @@
 // the arguments, which gives status 2.
 #pragma once
 
-#include "cluster/arguments.hpp"
-#include "cluster/cluster_file.hpp"
-#include "cluster/run_options.hpp"
+#include "cluster/settings/arguments.hpp"
+#include "cluster/settings/cluster_file.hpp"
+#include "cluster/settings/run_options.hpp"
 #include "scenario/scenario_files.hpp"
 
 namespace tickgrid::cli {

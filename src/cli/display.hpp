@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "cli/output_queue.hpp"
-#include "cluster/run_status.hpp"
+#include "cluster/client/run_status.hpp"
 
 namespace tickgrid::cli {
 

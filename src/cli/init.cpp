@@ -3,9 +3,9 @@
 #include <boost/json.hpp>
 
 #include "cli/commands.hpp"
-#include "cluster/begun_mark.hpp"
-#include "cluster/moved_cluster.hpp"
-#include "cluster/worker_layout.hpp"
+#include "cluster/folders/begun_mark.hpp"
+#include "cluster/settings/moved_cluster.hpp"
+#include "cluster/settings/worker_layout.hpp"
 #include "data/start.hpp"
 #include "os/resources.hpp"
 

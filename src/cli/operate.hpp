@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/commands.hpp"
-#include "cluster/gateway_requests.hpp"
+#include "cluster/client/gateway_requests.hpp"
 
 namespace tickgrid::cli {
 

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "cli/output_queue.hpp"
-#include "cluster/run_status.hpp"
+#include "cluster/client/run_status.hpp"
 #include "net/http_client.hpp"
 
 namespace tickgrid::cli {

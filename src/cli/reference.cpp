@@ -1,12 +1,12 @@
-#include "grid/reference.hpp"
+#include "grid/step/reference.hpp"
 
 #include <fmt/format.h>
 
 #include "cli/commands.hpp"
 #include "data/replay.hpp"
 #include "data/start.hpp"
-#include "grid/weather.hpp"
-#include "http/record_json.hpp"
+#include "grid/model/weather.hpp"
+#include "http/formats/record_json.hpp"
 #include "os/process.hpp"
 #include "runtime/thread_pool.hpp"
 #include "scenario/input_log.hpp"

@@ -2,7 +2,7 @@
 #include "cli/command_line.hpp"
 #include "cli/guard_command.hpp"
 #include "cluster/roles.hpp"
-#include "data/snapshot_series.hpp"
+#include "data/snapshots/snapshot_series.hpp"
 
 namespace tickgrid::cli {
 namespace {

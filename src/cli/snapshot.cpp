@@ -3,8 +3,8 @@
 #include "cli/run_sources.hpp"
 #include "data/folder_source.hpp"
 #include "data/old_run.hpp"
-#include "data/snapshot_index.hpp"
-#include "data/snapshot_writer.hpp"
+#include "data/snapshots/snapshot_index.hpp"
+#include "data/snapshots/snapshot_writer.hpp"
 
 namespace tickgrid::cli {
 namespace {

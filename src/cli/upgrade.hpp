@@ -1,8 +1,8 @@
 // Lets this build take over a run that another has computed. journal/upgrades.md says what the check proves.
 #pragma once
 
-#include "cluster/gateway_client.hpp"
-#include "grid/scenario.hpp"
+#include "cluster/client/gateway_client.hpp"
+#include "grid/model/scenario.hpp"
 #include "supervisor/supervisor.hpp"
 
 namespace tickgrid::cli {

@@ -1,7 +1,7 @@
 // The options of the commands in commands.hpp.
 #include "cli/command_line.hpp"
 #include "cli/commands.hpp"
-#include "cluster/moved_cluster.hpp"
+#include "cluster/settings/moved_cluster.hpp"
 
 namespace tickgrid::cli {
 namespace {

@@ -3,14 +3,14 @@
 #include <thread>
 
 #include "cli/operate.hpp"
+#include "cluster/folders/store_folder.hpp"
 #include "cluster/machine_roles.hpp"
-#include "cluster/store_folder.hpp"
 #include "data/run_storage.hpp"
-#include "data/snapshot_index.hpp"
-#include "data/snapshot_source.hpp"
+#include "data/snapshots/snapshot_index.hpp"
+#include "data/snapshots/snapshot_source.hpp"
 #include "data/start_audit.hpp"
 #include "data/store_remains.hpp"
-#include "etcd/scrubber.hpp"
+#include "etcd/member/scrubber.hpp"
 #include "os/process.hpp"
 #include "os/resources.hpp"
 

@@ -1,8 +1,8 @@
 // What stands before the ports of a member of etcd. It also keeps an old quorum from replacing its log.
 #pragma once
 
-#include "etcd/member_proxy.hpp"
-#include "etcd/member_service.hpp"
+#include "etcd/member/member_service.hpp"
+#include "etcd/ports/member_proxy.hpp"
 
 namespace tickgrid::cluster {
 

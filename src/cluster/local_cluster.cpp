@@ -6,10 +6,10 @@
 #include <sstream>
 #include <thread>
 
-#include "cluster/begun_mark.hpp"
-#include "cluster/first_command.hpp"
-#include "cluster/store_folder.hpp"
-#include "etcd/executable.hpp"
+#include "cluster/folders/begun_mark.hpp"
+#include "cluster/folders/first_command.hpp"
+#include "cluster/folders/store_folder.hpp"
+#include "etcd/member/executable.hpp"
 #include "os/resources.hpp"
 #include "protocol/store/files.hpp"
 

@@ -3,13 +3,13 @@
 
 #include <list>
 
-#include "cluster/arguments.hpp"
-#include "cluster/beginning_folder.hpp"
-#include "cluster/gateway_memory.hpp"
+#include "cluster/folders/beginning_folder.hpp"
+#include "cluster/folders/gateway_memory.hpp"
 #include "cluster/launcher.hpp"
-#include "cluster/worker_layout.hpp"
-#include "etcd/member_proxy.hpp"
-#include "etcd/member_service.hpp"
+#include "cluster/settings/arguments.hpp"
+#include "cluster/settings/worker_layout.hpp"
+#include "etcd/member/member_service.hpp"
+#include "etcd/ports/member_proxy.hpp"
 #include "net/metrics_relay.hpp"
 #include "net/ports.hpp"
 

@@ -1,13 +1,13 @@
 // One machine's part of a cluster of many.
 #pragma once
 
-#include "cluster/arguments.hpp"
-#include "cluster/begun_mark.hpp"
-#include "cluster/gateway_memory.hpp"
+#include "cluster/folders/begun_mark.hpp"
+#include "cluster/folders/gateway_memory.hpp"
 #include "cluster/launcher.hpp"
-#include "cluster/worker_layout.hpp"
-#include "etcd/member_proxy.hpp"
-#include "etcd/member_service.hpp"
+#include "cluster/settings/arguments.hpp"
+#include "cluster/settings/worker_layout.hpp"
+#include "etcd/member/member_service.hpp"
+#include "etcd/ports/member_proxy.hpp"
 #include "host/ending_watcher.hpp"
 #include "net/metrics_relay.hpp"
 #include "net/own_address.hpp"

@@ -1,6 +1,6 @@
 #include "cluster/namesake.hpp"
 
-#include "etcd/member_server.hpp"
+#include "etcd/ports/member_server.hpp"
 #include "net/dial.hpp"
 #include "net/links/wire.hpp"
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "net/address.hpp"
-#include "net/tls.hpp"
+#include "net/security/tls.hpp"
 
 namespace tickgrid::cluster {
 

@@ -9,7 +9,7 @@
 //     exit
 #pragma once
 
-#include "cluster/run_status.hpp"
+#include "cluster/client/run_status.hpp"
 #include "protocol/messages.hpp"
 
 namespace tickgrid::cluster {

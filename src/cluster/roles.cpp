@@ -12,14 +12,14 @@
 #include <cerrno>
 #include <thread>
 
-#include "cluster/beginning_folder.hpp"
-#include "cluster/begun_mark.hpp"
-#include "cluster/credentials_folder.hpp"
-#include "cluster/ending_file.hpp"
-#include "cluster/gateway_memory.hpp"
-#include "cluster/seats.hpp"
-#include "cluster/store_folder.hpp"
-#include "cluster/worker_layout.hpp"
+#include "cluster/folders/beginning_folder.hpp"
+#include "cluster/folders/begun_mark.hpp"
+#include "cluster/folders/credentials_folder.hpp"
+#include "cluster/folders/ending_file.hpp"
+#include "cluster/folders/gateway_memory.hpp"
+#include "cluster/folders/store_folder.hpp"
+#include "cluster/settings/seats.hpp"
+#include "cluster/settings/worker_layout.hpp"
 #include "host/host.hpp"
 #include "http/server.hpp"
 #include "net/ports.hpp"

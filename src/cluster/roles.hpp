@@ -1,7 +1,7 @@
 // The commands that each run one role. `up` and `node` launch them, and so can anybody by hand.
 #pragma once
 
-#include "cluster/run_options.hpp"
+#include "cluster/settings/run_options.hpp"
 #include "protocol/log/log.hpp"
 #include "scenario/scenario_files.hpp"
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "grid/snapshot.hpp"
+#include "grid/step/snapshot.hpp"
 #include "os/folder.hpp"
 #include "protocol/store/files.hpp"
 

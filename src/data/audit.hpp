@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/bytes.hpp"
-#include "grid/scenario.hpp"
+#include "grid/model/scenario.hpp"
 #include "os/files.hpp"
 #include "protocol/log/log.hpp"
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "data/run_storage.hpp"
-#include "http/record_json.hpp"
+#include "http/formats/record_json.hpp"
 #include "os/folder.hpp"
 #include "protocol/codec.hpp"
 

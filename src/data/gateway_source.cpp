@@ -5,7 +5,7 @@
 #include <boost/json.hpp>
 
 #include "base/hash.hpp"
-#include "cluster/gateway_requests.hpp"
+#include "cluster/client/gateway_requests.hpp"
 #include "os/scratch_folder.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/store/files.hpp"

@@ -4,7 +4,7 @@
 #include <mutex>
 #include <set>
 
-#include "cluster/gateway_client.hpp"
+#include "cluster/client/gateway_client.hpp"
 #include "data/run_source.hpp"
 
 namespace tickgrid::data {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "data/run_source.hpp"
-#include "grid/shard_stepper.hpp"
+#include "grid/step/shard_stepper.hpp"
 
 namespace tickgrid::data {
 

@@ -5,8 +5,8 @@
 #include <boost/json.hpp>
 #include <thread>
 
-#include "etcd/disk.hpp"
-#include "etcd/executable.hpp"
+#include "etcd/files/disk.hpp"
+#include "etcd/member/executable.hpp"
 #include "os/resources.hpp"
 #include "protocol/log/stored_log.hpp"
 #include "protocol/store/files.hpp"

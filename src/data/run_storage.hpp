@@ -6,8 +6,8 @@
 
 #include "cluster/local_cluster.hpp"
 #include "data/audit.hpp"
-#include "etcd/admin.hpp"
-#include "etcd/wal.hpp"
+#include "etcd/calls/admin.hpp"
+#include "etcd/files/wal.hpp"
 #include "os/scratch_folder.hpp"
 
 namespace tickgrid::data {

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "data/replay.hpp"
-#include "data/snapshot_index.hpp"
-#include "grid/large_input.hpp"
+#include "data/snapshots/snapshot_index.hpp"
+#include "grid/model/large_input.hpp"
 #include "os/build.hpp"
 #include "protocol/memory/inputs.hpp"
 #include "scenario/input_log.hpp"

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "cluster/arguments.hpp"
-#include "cluster/beginning_folder.hpp"
-#include "data/snapshot_source.hpp"
+#include "cluster/folders/beginning_folder.hpp"
+#include "cluster/settings/arguments.hpp"
+#include "data/snapshots/snapshot_source.hpp"
 
 namespace tickgrid::data {
 

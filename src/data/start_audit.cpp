@@ -4,9 +4,9 @@
 
 #include <thread>
 
-#include "cluster/beginning_folder.hpp"
-#include "cluster/begun_mark.hpp"
-#include "etcd/disk.hpp"
+#include "cluster/folders/beginning_folder.hpp"
+#include "cluster/folders/begun_mark.hpp"
+#include "etcd/files/disk.hpp"
 
 namespace tickgrid::data {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <charconv>
 
+#include "cluster/folders/store_folder.hpp"
 #include "cluster/local_cluster.hpp"
 #include "cluster/machine_roles.hpp"
-#include "cluster/store_folder.hpp"
 
 namespace tickgrid::data {
 namespace {

@@ -3,7 +3,7 @@
 #include <boost/json.hpp>
 
 #include "data/progress.hpp"
-#include "http/record_json.hpp"
+#include "http/formats/record_json.hpp"
 #include "os/build.hpp"
 #include "os/resources.hpp"
 #include "protocol/worker/packed_chunk.hpp"

@@ -9,7 +9,7 @@
 #include <csignal>
 #include <thread>
 
-#include "etcd/client.hpp"
+#include "etcd/calls/client.hpp"
 #include "host/routed_links.hpp"
 #include "host/tick_tracer.hpp"
 #include "net/metrics_server.hpp"

@@ -9,9 +9,9 @@
 #include <string>
 #include <vector>
 
-#include "etcd/admin.hpp"
+#include "etcd/calls/admin.hpp"
 #include "net/readers.hpp"
-#include "net/tls.hpp"
+#include "net/security/tls.hpp"
 #include "protocol/state_machine.hpp"
 #include "protocol/timing/heartbeats.hpp"
 

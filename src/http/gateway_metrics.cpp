@@ -1,6 +1,6 @@
 #include "http/gateway_metrics.hpp"
 
-#include "http/views.hpp"
+#include "http/formats/views.hpp"
 
 namespace tickgrid::http {
 namespace {

@@ -5,7 +5,7 @@
 #include <functional>
 #include <mutex>
 
-#include "http/connection.hpp"
+#include "http/transport/connection.hpp"
 #include "protocol/gateway/gateway.hpp"
 
 namespace tickgrid::http {

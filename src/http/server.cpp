@@ -2,10 +2,10 @@
 
 #include <thread>
 
-#include "grid/description.hpp"
+#include "grid/model/description.hpp"
 #include "host/host.hpp"
-#include "http/api.hpp"
-#include "http/listener.hpp"
+#include "http/routes/api.hpp"
+#include "http/transport/listener.hpp"
 #include "os/resources.hpp"
 
 namespace tickgrid::http {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "grid/scenario.hpp"
+#include "grid/model/scenario.hpp"
 #include "protocol/gateway/options.hpp"
 #include "protocol/log/log.hpp"
 

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "grid/weather.hpp"
+#include "grid/model/weather.hpp"
 
 namespace tickgrid::http {
 

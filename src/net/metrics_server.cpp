@@ -6,9 +6,9 @@
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/parser.hpp>
 
-#include "net/handshake_budget.hpp"
 #include "net/http_text.hpp"
-#include "net/local_user.hpp"
+#include "net/security/handshake_budget.hpp"
+#include "net/security/local_user.hpp"
 
 namespace tickgrid::net {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "net/admission.hpp"
 #include "net/readers.hpp"
+#include "net/security/admission.hpp"
 
 namespace tickgrid::net {
 

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "partition/planner.hpp"
+#include "partition/planning/planner.hpp"
 
 namespace tickgrid::partition {
 namespace {

@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "partition/move_plan.hpp"
+#include "partition/planning/move_plan.hpp"
 
 namespace tickgrid::partition {
 

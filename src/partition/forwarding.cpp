@@ -4,7 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
-#include "partition/load.hpp"
+#include "partition/forecast/load.hpp"
 #include "partition/neighbours.hpp"
 
 namespace tickgrid::partition {

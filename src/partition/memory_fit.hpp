@@ -3,7 +3,7 @@
 // are values of fullness(), are in protocol/memory/margins.hpp.
 #pragma once
 
-#include "partition/load.hpp"
+#include "partition/forecast/load.hpp"
 
 namespace tickgrid::partition {
 

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "grid/keys.hpp"
+#include "grid/tiles/keys.hpp"
 
 namespace tickgrid::partition {
 

@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "grid/tick_summary.hpp"
-#include "partition/load.hpp"
+#include "grid/step/tick_summary.hpp"
+#include "partition/forecast/load.hpp"
 #include "protocol/ids.hpp"
 
 namespace tickgrid::protocol {

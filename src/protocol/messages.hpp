@@ -7,7 +7,7 @@
 #include <variant>
 
 #include "base/bytes.hpp"
-#include "grid/window.hpp"
+#include "grid/windows/window.hpp"
 #include "protocol/halt_reason.hpp"
 #include "protocol/log/log.hpp"
 #include "protocol/routing/messages.hpp"
@@ -29,7 +29,7 @@ struct MarkerStamp {
 struct Subframe {
   ShardId from{};
   ShardId to{};
-  std::string batches;  ///< see grid/tight.hpp
+  std::string batches;  ///< see grid/messages/tight.hpp
 };
 
 /// Part of what one shard sends another in one tick: messages, and tiles that change owner.

@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "grid/scenario.hpp"
+#include "grid/model/scenario.hpp"
 #include "partition/forwarding.hpp"
 #include "protocol/memory/budget.hpp"
 #include "protocol/state_machine.hpp"

@@ -1,7 +1,7 @@
 // Runs a model's import, and keeps its output for next time.
 #pragma once
 
-#include "grid/paged_file.hpp"
+#include "grid/pages/paged_file.hpp"
 #include "os/files.hpp"
 
 namespace tickgrid::scenario {

@@ -7,8 +7,8 @@
 
 #include "base/document.hpp"
 #include "base/strict_json.hpp"
-#include "grid/judge_input.hpp"
-#include "http/json.hpp"
+#include "grid/model/judge_input.hpp"
+#include "http/formats/json.hpp"
 
 namespace tickgrid::scenario {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "grid/scenario.hpp"
+#include "grid/model/scenario.hpp"
 #include "os/files.hpp"
 #include "protocol/log/schedule.hpp"
 

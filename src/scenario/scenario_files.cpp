@@ -6,7 +6,7 @@
 
 #include "base/hash.hpp"
 #include "base/toml.hpp"
-#include "grid/description.hpp"
+#include "grid/model/description.hpp"
 #include "os/build.hpp"
 #include "scenario/reading.hpp"
 

@@ -2,7 +2,7 @@
 // read the same scenario, even if the user edits the original.
 #pragma once
 
-#include "grid/scenario.hpp"
+#include "grid/model/scenario.hpp"
 #include "os/files.hpp"
 #include "scenario/import.hpp"
 

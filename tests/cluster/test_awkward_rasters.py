@@ -21,7 +21,7 @@ from test_libraries import compile_library
 
 pytestmark = pytest.mark.usefixtures("own_cache")
 
-IMPORTER = ROOT / "models/wildfire/import_landscape.py"
+IMPORTER = ROOT / "models/wildfire/importer/import_landscape.py"
 GROUND = np.dtype([("fuel", "u1"), ("slope", "u1"), ("aspect", "<u2"), ("cover", "u1"), ("height", "u1")])
 BAD_SECTOR = """
 #include <dlfcn.h>

@@ -35,7 +35,7 @@ def test_a_field_that_has_no_layer_is_exported(tmp_path):
     place = dict(crs="EPSG:32611", west_m=450_000, north_m=3_740_000, cell_m=30, width=4, height=4)
     model = dict(place=place, fields=[dict(name="depth", type="uint32", unit="m")], layers=[], tick_s=None)
     records = [json.dumps(model).encode(), np.array([1, 2, 77], "<u4").tobytes(), b""]
-    command = ["sh", "-c", '"$@" 3<&0', "sh", sys.executable, ROOT / "src/data/write_rasters.py", "0", "1"]
+    command = ["sh", "-c", '"$@" 3<&0', "sh", sys.executable, ROOT / "src/data/rasters/write_rasters.py", "0", "1"]
     framed = b"".join(struct.pack("<I", len(record)) + record for record in records)
     subprocess.run(command, input=framed, cwd=tmp_path, check=True, timeout=TIMEOUT_S)
     assert gdal.Open(str(tmp_path / "depth.tif")).ReadAsArray()[2, 1] == 77
@@ -47,7 +47,7 @@ def test_an_export_that_is_killed_leaves_no_file_of_the_older_tick_beside_a_new_
     model = json.dumps(dict(place=place, fields=fields, layers=[], tick_s=None)).encode()
     dies = "import os; move = os.replace; os.replace = lambda *paths: (move(*paths), os._exit(9))\n"
     for value, prelude, status in (1, "", 0), (2, dies, 9):
-        program = prelude + (ROOT / "src/data/write_rasters.py").read_text()
+        program = prelude + (ROOT / "src/data/rasters/write_rasters.py").read_text()
         records = [model, np.array([0, 0, value, value], "<u4").tobytes(), b""]
         framed = b"".join(struct.pack("<I", len(record)) + record for record in records)
         command = ["sh", "-c", '"$@" 3<&0', "sh", sys.executable, "-c", program, str(value), "1"]
@@ -68,7 +68,7 @@ def test_a_perimeter_that_cannot_be_written_whole_replaces_nothing(tmp_path):
         'ulimit -f 64; "$@" 3<&0',
         "sh",
         sys.executable,
-        ROOT / "src/data/write_rasters.py",
+        ROOT / "src/data/rasters/write_rasters.py",
         "0",
         "1",
     ]
@@ -90,7 +90,7 @@ def writer(out, value, prelude="", patience_s=TIMEOUT_S):
     records = [json.dumps(model | dict(tick_s=None)).encode(), np.array([0, 0, value, value], "<u4").tobytes(), b""]
     out.mkdir(exist_ok=True)
     (out.parent / str(value)).write_bytes(b"".join(struct.pack("<I", len(record)) + record for record in records))
-    program = (ROOT / "src/data/write_rasters.py").read_text()
+    program = (ROOT / "src/data/rasters/write_rasters.py").read_text()
     program = NO_LOCKS + prelude + re.sub(r"(?m)^(TURN_PATIENCE_S =).*", rf"\1 {patience_s}", program)
     command = ["sh", "-c", f'exec "$@" 3<../{value}', "sh", sys.executable, "-c", program, str(value), "1"]
     return subprocess.Popen(command, cwd=out, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
@@ -136,7 +136,7 @@ def test_the_smoke_is_labelled_with_the_time_that_it_shows(up, tmp_path):
 def test_a_raster_is_whole_and_synced_before_it_replaces_another(tmp_path):
     def write(*faults):
         tracer = ["strace", "-qq", "-o", trace, "-e", "trace=write,fsync,/^rename", *faults]
-        writer = [sys.executable, "-B", ROOT / "src/data/write_rasters.py", "0", "1"]
+        writer = [sys.executable, "-B", ROOT / "src/data/rasters/write_rasters.py", "0", "1"]
         command = ["sh", "-c", '"$@" 3<&0', "sh", *tracer, *writer]
         return subprocess.run(command, input=framed, cwd=tmp_path, capture_output=True, timeout=TIMEOUT_S)
 
@@ -173,7 +173,7 @@ def test_an_ensemble_that_is_killed_leaves_no_table_of_earlier_members(tmp_path)
     records = [json.dumps(model | dict(tables={"members.csv": "new"})).encode(), b""]
     framed = b"".join(struct.pack("<I", len(record)) + record for record in records)
     dies = "import os; move = os.replace; os.replace = lambda *paths: (move(*paths), os._exit(9))\n"
-    program = dies + (ROOT / "src/data/write_rasters.py").read_text()
+    program = dies + (ROOT / "src/data/rasters/write_rasters.py").read_text()
     (tmp_path / "members.csv").write_text("old")
     command = ["sh", "-c", '"$@" 3<&0', "sh", sys.executable, "-c", program, "0", "1"]
     assert subprocess.run(command, input=framed, cwd=tmp_path, timeout=TIMEOUT_S).returncode == 9

@@ -50,7 +50,7 @@ class Imports(Landscape):
 def land(tmp_path, monkeypatch, capsys):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr("sys.dont_write_bytecode", True)
-    monkeypatch.syspath_prepend(ROOT / "models/wildfire")
+    monkeypatch.syspath_prepend(ROOT / "models/wildfire/importer")
     land = Imports(tmp_path)
     land.capsys = capsys
     return land

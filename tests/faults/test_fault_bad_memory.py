@@ -41,7 +41,7 @@ def keys_around_the_fire():
 
 
 def slots_for_tiles(pid):
-    """The addresses at which a slab of src/grid/tile_arena.hpp can have a tile.
+    """The addresses at which a slab of src/grid/tiles/tile_arena.hpp can have a tile.
 
     The heap has only what is left of copies. Its bytes may have been reused, so a flip there can crash the worker.
     """

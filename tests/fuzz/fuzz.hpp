@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "grid/scenario.hpp"
+#include "grid/model/scenario.hpp"
 
 namespace tickgrid::fuzz {
 

@@ -1,6 +1,6 @@
 #include "branch_plan.hpp"
 
-#include "grid/shard_stepper.hpp"
+#include "grid/step/shard_stepper.hpp"
 #include "protocol/worker/packed_chunk.hpp"
 
 namespace tickgrid::sim {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "grid/paged_file.hpp"
+#include "grid/pages/paged_file.hpp"
 #include "tickgrid/kernel.hpp"
 
 namespace tickgrid::sim {

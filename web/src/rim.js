@@ -1,4 +1,4 @@
-// The properties `fire_age_s` and `rim_ages` of a perimeter, as src/data/write_rasters.py writes them.
+// The properties `fire_age_s` and `rim_ages` of a perimeter, as src/data/rasters/write_rasters.py writes them.
 import { lonLatOf } from "./grid.js";
 import { secondsAfter } from "./times.js";
 

@@ -7,7 +7,7 @@
 #include <span>
 
 #include "base/basics.hpp"
-#include "net/tls_context.hpp"
+#include "net/security/tls_context.hpp"
 
 namespace tickgrid::net {
 

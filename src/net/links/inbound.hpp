@@ -3,8 +3,8 @@
 #include <list>
 #include <memory>
 
-#include "net/admission.hpp"
 #include "net/links/common.hpp"
+#include "net/security/admission.hpp"
 
 namespace tickgrid::net {
 

@@ -6,7 +6,7 @@
 
 #include "net/links/inbound.hpp"
 #include "net/links/outbound.hpp"
-#include "net/tls.hpp"
+#include "net/security/tls.hpp"
 #include "os/metrics.hpp"
 
 namespace tickgrid::net {

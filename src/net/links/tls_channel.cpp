@@ -4,9 +4,9 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
-#include "net/intake.hpp"
 #include "net/links/channel.hpp"
 #include "net/links/wire.hpp"
+#include "net/security/intake.hpp"
 
 namespace tickgrid::net {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "grid/packed_rows.hpp"
+#include "grid/windows/packed_rows.hpp"
 #include "partition/neighbours.hpp"
 #include "protocol/timing/clients.hpp"
 

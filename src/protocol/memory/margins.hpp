@@ -1,5 +1,6 @@
 // The protocol's memory margins, with their order asserted. The balancer is in a lower layer, and so has two of its
-// own: kMostFill in partition/memory_fit.hpp, and the levels at which it moves tiles in partition/thresholds.hpp.
+// own: kMostFill in partition/memory_fit.hpp, and the levels at which it moves tiles in
+// partition/planning/thresholds.hpp.
 #pragma once
 
 #include "partition/memory_fit.hpp"

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "grid/snapshot.hpp"
+#include "grid/step/snapshot.hpp"
 #include "protocol/job_handle.hpp"
 #include "protocol/memory/budget.hpp"
 #include "protocol/transfer/uploader.hpp"

@@ -1,6 +1,6 @@
 #include "protocol/worker/live_model.hpp"
 
-#include "grid/scenario.hpp"
+#include "grid/model/scenario.hpp"
 
 namespace tickgrid::protocol {
 namespace {

@@ -1,8 +1,8 @@
 // A worker's load in the balancer's terms: its tiles, and any messages that those do not account for.
 #pragma once
 
-#include "grid/shard.hpp"
-#include "partition/load.hpp"
+#include "grid/step/shard.hpp"
+#include "partition/forecast/load.hpp"
 #include "protocol/memory/budget.hpp"
 
 namespace tickgrid::protocol {

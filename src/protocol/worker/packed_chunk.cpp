@@ -1,7 +1,7 @@
 #include "protocol/worker/packed_chunk.hpp"
 
 #include "base/hash.hpp"
-#include "grid/sparse.hpp"
+#include "grid/messages/sparse.hpp"
 #include "protocol/worker/measured_load.hpp"
 
 namespace tickgrid::protocol {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "grid/snapshot.hpp"
-#include "partition/load.hpp"
+#include "grid/step/snapshot.hpp"
+#include "partition/forecast/load.hpp"
 #include "protocol/memory/budget.hpp"
 
 namespace tickgrid::protocol {

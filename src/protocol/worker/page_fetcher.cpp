@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "grid/shard_stepper.hpp"
+#include "grid/step/shard_stepper.hpp"
 #include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol {

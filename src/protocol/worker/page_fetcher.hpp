@@ -1,7 +1,7 @@
 // Fetches the imported pages that a shard wants from the coordinators, any of which may be down or lack the file.
 #pragma once
 
-#include "grid/tick_plan.hpp"
+#include "grid/step/tick_plan.hpp"
 #include "protocol/job_handle.hpp"
 
 namespace tickgrid::protocol {

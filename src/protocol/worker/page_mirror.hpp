@@ -5,7 +5,7 @@
 #include <deque>
 #include <set>
 
-#include "grid/page_cache.hpp"
+#include "grid/pages/page_cache.hpp"
 #include "protocol/state_machine.hpp"
 
 namespace tickgrid::protocol {

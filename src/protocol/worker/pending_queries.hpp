@@ -3,7 +3,7 @@
 #include <atomic>
 #include <map>
 
-#include "grid/shard.hpp"
+#include "grid/step/shard.hpp"
 #include "protocol/job_handle.hpp"
 #include "protocol/worker/context.hpp"
 

@@ -7,17 +7,17 @@
 // done by jobs. This class decides when each may run, and never calls the model itself.
 #pragma once
 
-#include "grid/shard_stepper.hpp"
+#include "grid/step/shard_stepper.hpp"
 #include "protocol/transfer/fetcher.hpp"
 #include "protocol/worker/checkpoint_writer.hpp"
-#include "protocol/worker/frame_receiver.hpp"
-#include "protocol/worker/link_meter.hpp"
+#include "protocol/worker/frames/frame_receiver.hpp"
+#include "protocol/worker/frames/link_meter.hpp"
+#include "protocol/worker/frames/partner_watch.hpp"
+#include "protocol/worker/frames/relay_sender.hpp"
 #include "protocol/worker/live_model.hpp"
 #include "protocol/worker/page_fetcher.hpp"
-#include "protocol/worker/partner_watch.hpp"
 #include "protocol/worker/pending_queries.hpp"
-#include "protocol/worker/relay_sender.hpp"
-#include "protocol/worker/sent_log.hpp"
+#include "protocol/worker/rebuilding/sent_log.hpp"
 
 namespace tickgrid::protocol {
 

@@ -7,9 +7,9 @@
 #include "protocol/routing/path_probe.hpp"
 #include "protocol/routing/router.hpp"
 #include "protocol/timing/heartbeats.hpp"
-#include "protocol/worker/link_warmer.hpp"
+#include "protocol/worker/frames/link_warmer.hpp"
 #include "protocol/worker/page_mirror.hpp"
-#include "protocol/worker/rebuilder.hpp"
+#include "protocol/worker/rebuilding/rebuilder.hpp"
 #include "protocol/worker/tick_loop.hpp"
 
 namespace tickgrid::protocol {

@@ -1,6 +1,6 @@
 // A frame's or a checkpoint's batches, taken in by a shard of each model, and then saved and stepped.
 #include "fuzz/fuzz.hpp"
-#include "grid/shard_stepper.hpp"
+#include "grid/step/shard_stepper.hpp"
 
 namespace tickgrid::fuzz {
 namespace {

@@ -1,12 +1,12 @@
 // Requests as the gateway reads them from a connection, up to where a route's handler has its parameters.
-#include "http/connection.hpp"
+#include "http/transport/connection.hpp"
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/io_context.hpp>
 
 #include "fuzz/fuzz.hpp"
-#include "http/access.hpp"
-#include "http/json.hpp"
+#include "http/formats/json.hpp"
+#include "http/transport/access.hpp"
 
 namespace tickgrid::fuzz {
 namespace {

@@ -1,6 +1,6 @@
 // A live input, as it comes from POST /v1/inputs.
 #include "fuzz/fuzz.hpp"
-#include "grid/reference.hpp"
+#include "grid/step/reference.hpp"
 
 namespace tickgrid::fuzz {
 namespace {

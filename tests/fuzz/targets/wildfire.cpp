@@ -6,8 +6,8 @@
 
 #include "bundled.hpp"
 #include "fuzz/fuzz.hpp"
-#include "grid/reference.hpp"
-#include "wildfire/ground.hpp"
+#include "grid/step/reference.hpp"
+#include "wildfire/land/ground.hpp"
 
 namespace tickgrid::fuzz {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "base/hash.hpp"
 #include "checkers/promise.hpp"
-#include "grid/packed_rows.hpp"
-#include "grid/reference.hpp"
+#include "grid/step/reference.hpp"
+#include "grid/windows/packed_rows.hpp"
 
 namespace tickgrid::sim {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "grid/scenario.hpp"
-#include "grid/window.hpp"
+#include "grid/model/scenario.hpp"
+#include "grid/windows/window.hpp"
 #include "protocol/excerpt.hpp"
 
 namespace tickgrid::sim {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <set>
 
-#include "etcd/member_machine.hpp"
+#include "etcd/member/member_machine.hpp"
 #include "world/random.hpp"
 
 namespace tickgrid::sim {
@@ -134,7 +134,7 @@ class Members {
     return true;
   }
 
-  // ---- What src/etcd/member_service.cpp does ----
+  // ---- What src/etcd/member/member_service.cpp does ----
 
   MemberStatus status_of(const Seat& seat) const {
     const Data& data = seat.data;

@@ -1,7 +1,7 @@
 // Whole simulated clusters of noisy machines, of which one is taken out only if the run is better off without it.
 #include <gmock/gmock.h>
 
-#include "partition/speed_estimator.hpp"
+#include "partition/forecast/speed_estimator.hpp"
 #include "scenarios/watched_run.hpp"
 
 namespace tickgrid::sim {

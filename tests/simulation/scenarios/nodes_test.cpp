@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/node_machine.hpp"
-#include "http/views.hpp"
+#include "http/formats/views.hpp"
 #include "protocol/timing/heartbeats.hpp"
 #include "scenarios/watched_run.hpp"
 

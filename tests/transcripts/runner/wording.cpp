@@ -5,7 +5,7 @@
 #include <boost/core/demangle.hpp>
 #include <set>
 
-#include "grid/sparse.hpp"
+#include "grid/messages/sparse.hpp"
 #include "protocol/log/log_copy.hpp"
 #include "protocol/store/files.hpp"
 

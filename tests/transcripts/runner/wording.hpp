@@ -2,7 +2,7 @@
 // sizes, durations and positions in the log are left out, so that unrelated changes do not disturb the transcripts.
 #pragma once
 
-#include "grid/batch.hpp"
+#include "grid/messages/batch.hpp"
 #include "line.hpp"
 #include "protocol/gateway/gateway.hpp"
 

@@ -1,4 +1,4 @@
-#include "cluster/beginning_folder.hpp"
+#include "cluster/folders/beginning_folder.hpp"
 
 #include <gtest/gtest.h>
 

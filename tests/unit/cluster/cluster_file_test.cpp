@@ -1,4 +1,4 @@
-#include "cluster/cluster_file.hpp"
+#include "cluster/settings/cluster_file.hpp"
 
 #include <gmock/gmock.h>
 

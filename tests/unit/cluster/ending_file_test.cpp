@@ -1,4 +1,4 @@
-#include "cluster/ending_file.hpp"
+#include "cluster/folders/ending_file.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/worker_layout.hpp"
+#include "cluster/settings/worker_layout.hpp"
 
 #include <gmock/gmock.h>
 #include <sched.h>

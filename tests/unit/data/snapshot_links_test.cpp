@@ -1,4 +1,4 @@
-#include "data/snapshot_links.hpp"
+#include "data/snapshots/snapshot_links.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "data/snapshot_series.hpp"
+#include "data/snapshots/snapshot_series.hpp"
 
 #include <gtest/gtest.h>
 
-#include "data/snapshot_index.hpp"
+#include "data/snapshots/snapshot_index.hpp"
 #include "os/scratch_folder.hpp"
 
 namespace tickgrid::data {

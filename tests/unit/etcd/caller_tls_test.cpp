@@ -1,4 +1,4 @@
-#include "etcd/caller_tls.hpp"
+#include "etcd/calls/caller_tls.hpp"
 
 #include "tickgrid/settings.hpp"
 #include "unit/host/harness.hpp"

@@ -1,4 +1,4 @@
-#include "etcd/endpoint.hpp"
+#include "etcd/calls/endpoint.hpp"
 
 #include "net/resolver.hpp"
 #include "unit/host/harness.hpp"

@@ -1,4 +1,4 @@
-#include "etcd/disk.hpp"
+#include "etcd/files/disk.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>

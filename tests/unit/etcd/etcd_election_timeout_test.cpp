@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "etcd/election_timeout.hpp"
+#include "etcd/member/election_timeout.hpp"
 
 namespace tickgrid::etcd {
 namespace {

@@ -1,4 +1,4 @@
-#include "etcd/exit.hpp"
+#include "etcd/member/exit.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "etcd/member_status.hpp"
+#include "etcd/member/member_status.hpp"
 
 #include <gtest/gtest.h>
 

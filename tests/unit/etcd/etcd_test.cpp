@@ -8,12 +8,12 @@
 #include <fstream>
 #include <protozero/pbf_writer.hpp>
 
-#include "etcd/disk.hpp"
-#include "etcd/majority.hpp"
-#include "etcd/member_status.hpp"
-#include "etcd/scrubber.hpp"
-#include "etcd/term_history.hpp"
-#include "etcd/wal.hpp"
+#include "etcd/files/disk.hpp"
+#include "etcd/files/majority.hpp"
+#include "etcd/files/term_history.hpp"
+#include "etcd/files/wal.hpp"
+#include "etcd/member/member_status.hpp"
+#include "etcd/member/scrubber.hpp"
 #include "net/sockets.hpp"
 #include "protocol/log/etcd_quorum.hpp"
 #include "unit/host/harness.hpp"

@@ -3,7 +3,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
-#include "etcd/member_proxy.hpp"
+#include "etcd/ports/member_proxy.hpp"
 #include "net/ports.hpp"
 #include "net/sockets.hpp"
 

@@ -1,4 +1,4 @@
-#include "etcd/slow_link.hpp"
+#include "etcd/member/slow_link.hpp"
 
 #include <gmock/gmock.h>
 

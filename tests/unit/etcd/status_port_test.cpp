@@ -1,4 +1,4 @@
-#include "etcd/status_port.hpp"
+#include "etcd/ports/status_port.hpp"
 
 #include "net/sockets.hpp"
 #include "unit/host/harness.hpp"

@@ -1,9 +1,9 @@
-#include "grid/check.hpp"
+#include "grid/model/check.hpp"
 
 #include <gmock/gmock.h>
 
-#include "grid/keys.hpp"
-#include "grid/scenario.hpp"
+#include "grid/model/scenario.hpp"
+#include "grid/tiles/keys.hpp"
 #include "tickgrid/model.hpp"
 
 namespace tickgrid::grid {

@@ -4,11 +4,11 @@
 
 #include <numeric>
 
-#include "grid/block_messages.hpp"
-#include "grid/outbox.hpp"
-#include "grid/reference.hpp"
-#include "grid/shard.hpp"
-#include "grid/shard_stepper.hpp"
+#include "grid/messages/block_messages.hpp"
+#include "grid/messages/outbox.hpp"
+#include "grid/step/reference.hpp"
+#include "grid/step/shard.hpp"
+#include "grid/step/shard_stepper.hpp"
 #include "runtime/thread_pool.hpp"
 #include "tickgrid/model.hpp"
 

@@ -1,4 +1,4 @@
-#include "grid/extremes.hpp"
+#include "grid/windows/extremes.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // A worker halts the run with the message of a model's exception, so there must always be one.
 #include <gmock/gmock.h>
 
-#include "grid/reference.hpp"
+#include "grid/step/reference.hpp"
 #include "tickgrid/model.hpp"
 
 namespace tickgrid::grid {

@@ -1,12 +1,12 @@
-#include "grid/shard.hpp"
+#include "grid/step/shard.hpp"
 
 #include <gmock/gmock.h>
 
 #include <future>
 #include <random>
 
-#include "grid/reference.hpp"
-#include "grid/shard_stepper.hpp"
+#include "grid/step/reference.hpp"
+#include "grid/step/shard_stepper.hpp"
 #include "runtime/thread_pool.hpp"
 #include "tickgrid/model.hpp"
 

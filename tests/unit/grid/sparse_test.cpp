@@ -1,4 +1,4 @@
-#include "grid/sparse.hpp"
+#include "grid/messages/sparse.hpp"
 
 #include <gtest/gtest.h>
 

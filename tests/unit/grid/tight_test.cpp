@@ -1,4 +1,4 @@
-#include "grid/tight.hpp"
+#include "grid/messages/tight.hpp"
 
 #include <gtest/gtest.h>
 

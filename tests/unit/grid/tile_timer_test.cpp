@@ -1,4 +1,4 @@
-#include "grid/tile_timer.hpp"
+#include "grid/step/tile_timer.hpp"
 
 #include <gtest/gtest.h>
 

@@ -2,10 +2,10 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "grid/check.hpp"
-#include "grid/scenario.hpp"
-#include "grid/shard_stepper.hpp"
-#include "grid/window.hpp"
+#include "grid/model/check.hpp"
+#include "grid/model/scenario.hpp"
+#include "grid/step/shard_stepper.hpp"
+#include "grid/windows/window.hpp"
 #include "tickgrid/model.hpp"
 
 namespace tickgrid::grid {

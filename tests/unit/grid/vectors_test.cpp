@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.hpp"
-#include "grid/reference.hpp"
+#include "grid/step/reference.hpp"
 #include "tickgrid/model.hpp"
 
 namespace tickgrid::grid {

@@ -1,12 +1,12 @@
-#include "grid/window.hpp"
+#include "grid/windows/window.hpp"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "grid/packed_rows.hpp"
+#include "grid/windows/packed_rows.hpp"
 
-#include "grid/tiles.hpp"
+#include "grid/tiles/tiles.hpp"
 
 namespace tickgrid::grid {
 namespace {

@@ -4,12 +4,12 @@
 #include <list>
 #include <numbers>
 
-#include "http/access.hpp"
-#include "http/input_log_text.hpp"
-#include "http/json.hpp"
-#include "http/map_tile.hpp"
-#include "http/rehearsed_keys.hpp"
-#include "http/response_budget.hpp"
+#include "http/formats/input_log_text.hpp"
+#include "http/formats/json.hpp"
+#include "http/formats/map_tile.hpp"
+#include "http/routes/rehearsed_keys.hpp"
+#include "http/transport/access.hpp"
+#include "http/transport/response_budget.hpp"
 
 namespace tickgrid::http {
 namespace {

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "bundled.hpp"
-#include "grid/scenario.hpp"
+#include "grid/model/scenario.hpp"
 
 namespace tickgrid::models {
 namespace {

@@ -1,4 +1,4 @@
-#include "wildfire/bearings.hpp"
+#include "wildfire/spread/bearings.hpp"
 
 #include <gtest/gtest.h>
 

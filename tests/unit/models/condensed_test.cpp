@@ -5,10 +5,10 @@
 #include <random>
 
 #include "bundled.hpp"
-#include "grid/large_input.hpp"
-#include "grid/reference.hpp"
-#include "grid/scenario.hpp"
-#include "wildfire/shape.hpp"
+#include "grid/model/large_input.hpp"
+#include "grid/model/scenario.hpp"
+#include "grid/step/reference.hpp"
+#include "wildfire/geometry/shape.hpp"
 
 namespace tickgrid::models::fire {
 namespace {

@@ -6,9 +6,9 @@
 #include <thread>
 
 #include "bundled.hpp"
-#include "grid/large_input.hpp"
-#include "grid/reference.hpp"
-#include "grid/scenario.hpp"
+#include "grid/model/large_input.hpp"
+#include "grid/model/scenario.hpp"
+#include "grid/step/reference.hpp"
 
 namespace tickgrid::models {
 namespace {

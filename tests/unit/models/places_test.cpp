@@ -2,10 +2,10 @@
 #include <malloc.h>
 
 #include "bundled.hpp"
-#include "grid/place_rows.hpp"
-#include "grid/reference.hpp"
-#include "grid/scenario.hpp"
-#include "grid/shard_stepper.hpp"
+#include "grid/model/scenario.hpp"
+#include "grid/step/reference.hpp"
+#include "grid/step/shard_stepper.hpp"
+#include "grid/windows/place_rows.hpp"
 #include "tickgrid/extras.hpp"
 
 namespace tickgrid::models {

@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "tickgrid/random.hpp"
-#include "wildfire/firebreaks.hpp"
-#include "wildfire/shape.hpp"
+#include "wildfire/events/firebreaks.hpp"
+#include "wildfire/geometry/shape.hpp"
 
 namespace tickgrid::models::fire {
 namespace {

@@ -1,12 +1,12 @@
 // Against the US Forest Service's Behave library. tests/golden/behave/SOURCE.txt describes the cases.
-#include "wildfire/rothermel.hpp"
+#include "wildfire/physics/rothermel.hpp"
 
 #include <gtest/gtest.h>
 
 #include <fstream>
 #include <sstream>
 
-#include "wildfire/csv.hpp"
+#include "wildfire/weather/csv.hpp"
 
 namespace tickgrid::models::fire {
 namespace {

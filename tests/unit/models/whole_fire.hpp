@@ -6,8 +6,8 @@
 #include <map>
 
 #include "bundled.hpp"
-#include "grid/reference.hpp"
-#include "grid/scenario.hpp"
+#include "grid/model/scenario.hpp"
+#include "grid/step/reference.hpp"
 
 namespace tickgrid::models {
 

@@ -6,13 +6,13 @@
 
 #include "base/document.hpp"
 #include "bundled.hpp"
-#include "grid/page_cache.hpp"
-#include "grid/reference.hpp"
-#include "grid/scenario.hpp"
-#include "grid/shard_stepper.hpp"
+#include "grid/model/scenario.hpp"
+#include "grid/pages/page_cache.hpp"
+#include "grid/step/reference.hpp"
+#include "grid/step/shard_stepper.hpp"
 #include "tickgrid/random.hpp"
-#include "wildfire/behaviour.hpp"
-#include "wildfire/rothermel.hpp"
+#include "wildfire/physics/behaviour.hpp"
+#include "wildfire/physics/rothermel.hpp"
 
 namespace tickgrid::models::fire {
 namespace {

@@ -1,4 +1,4 @@
-#include "net/admission.hpp"
+#include "net/security/admission.hpp"
 
 #include <gmock/gmock.h>
 

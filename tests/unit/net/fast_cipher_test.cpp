@@ -1,4 +1,4 @@
-#include "net/fast_cipher.hpp"
+#include "net/security/fast_cipher.hpp"
 
 #include <gtest/gtest.h>
 #include <openssl/evp.h>

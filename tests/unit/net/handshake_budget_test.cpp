@@ -1,9 +1,9 @@
-#include "net/handshake_budget.hpp"
+#include "net/security/handshake_budget.hpp"
 
 #include <gtest/gtest.h>
 #include <openssl/ssl.h>
 
-#include "net/tls_context.hpp"
+#include "net/security/tls_context.hpp"
 #include "unit/host/harness.hpp"
 
 namespace tickgrid::runtime {

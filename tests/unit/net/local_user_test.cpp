@@ -1,9 +1,9 @@
-#include "net/local_user.hpp"
+#include "net/security/local_user.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/fsuid.h>
 
-#include "net/connection_table.hpp"
+#include "net/security/connection_table.hpp"
 
 namespace tickgrid::http {
 namespace {

@@ -1,4 +1,4 @@
-#include "net/token_bucket.hpp"
+#include "net/security/token_bucket.hpp"
 
 #include <gtest/gtest.h>
 

@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "partition/load.hpp"
+#include "partition/forecast/load.hpp"
 
 namespace tickgrid::partition {
 

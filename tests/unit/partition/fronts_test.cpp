@@ -1,4 +1,4 @@
-#include "partition/fronts.hpp"
+#include "partition/forecast/fronts.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,10 +1,10 @@
-#include "partition/load.hpp"
+#include "partition/forecast/load.hpp"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
 #include "arbitrary.hpp"
-#include "partition/load_map.hpp"
+#include "partition/forecast/load_map.hpp"
 
 namespace tickgrid::partition {
 namespace {

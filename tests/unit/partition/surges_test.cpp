@@ -1,4 +1,4 @@
-#include "partition/surges.hpp"
+#include "partition/forecast/surges.hpp"
 
 #include <gtest/gtest.h>
 

@@ -5,9 +5,9 @@
 #include "protocol/coordinator/durability/checkpoints.hpp"
 #include "protocol/timing/links.hpp"
 #include "protocol/worker/checkpoint_writer.hpp"
-#include "protocol/worker/frame_receiver.hpp"
-#include "protocol/worker/link_warmer.hpp"
-#include "protocol/worker/relay_sender.hpp"
+#include "protocol/worker/frames/frame_receiver.hpp"
+#include "protocol/worker/frames/link_warmer.hpp"
+#include "protocol/worker/frames/relay_sender.hpp"
 #include "unit/protocol/jobs.hpp"
 
 namespace tickgrid::protocol {

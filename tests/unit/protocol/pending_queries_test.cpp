@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "grid/shard_stepper.hpp"
+#include "grid/step/shard_stepper.hpp"
 #include "tickgrid/model.hpp"
 #include "unit/protocol/jobs.hpp"
 

@@ -1,4 +1,4 @@
-#include "protocol/worker/sent_log.hpp"
+#include "protocol/worker/rebuilding/sent_log.hpp"
 
 #include <gtest/gtest.h>
 

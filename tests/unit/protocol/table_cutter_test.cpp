@@ -5,7 +5,7 @@
 
 #include "tickgrid/model.hpp"
 
-#include "grid/tiles.hpp"
+#include "grid/tiles/tiles.hpp"
 
 namespace tickgrid::protocol {
 namespace {

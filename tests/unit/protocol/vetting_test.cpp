@@ -3,10 +3,10 @@
 #include <gmock/gmock.h>
 
 #include "bundled.hpp"
-#include "grid/activation.hpp"
-#include "grid/activation_trial.hpp"
-#include "grid/shard_stepper.hpp"
-#include "grid/tiles.hpp"
+#include "grid/model/activation.hpp"
+#include "grid/model/activation_trial.hpp"
+#include "grid/step/shard_stepper.hpp"
+#include "grid/tiles/tiles.hpp"
 #include "protocol/coordinator/commands/vetting.hpp"
 #include "protocol/memory/inputs.hpp"
 #include "tickgrid/model.hpp"

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "partition/speed_estimator.hpp"
+#include "partition/forecast/speed_estimator.hpp"
 #include "protocol/state_machine.hpp"
 
 namespace tickgrid::protocol {

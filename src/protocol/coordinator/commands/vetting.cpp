@@ -4,10 +4,10 @@
 
 #include <deque>
 
-#include "grid/activation_trial.hpp"
-#include "grid/judge_input.hpp"
-#include "grid/paged_file.hpp"
-#include "grid/tiles.hpp"
+#include "grid/model/activation_trial.hpp"
+#include "grid/model/judge_input.hpp"
+#include "grid/pages/paged_file.hpp"
+#include "grid/tiles/tiles.hpp"
 #include "protocol/coordinator/leader_model.hpp"
 #include "protocol/memory/inputs.hpp"
 #include "protocol/memory/margins.hpp"

@@ -1,7 +1,7 @@
 // Decides which of a batch of live inputs can be taken: the model must accept each, and the workers must have room.
 #pragma once
 
-#include "partition/load_map.hpp"
+#include "partition/forecast/load_map.hpp"
 #include "protocol/coordinator/context.hpp"
 #include "protocol/coordinator/ticks/activation_lookahead.hpp"
 

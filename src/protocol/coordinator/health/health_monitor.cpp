@@ -3,7 +3,7 @@
 #include <cmath>
 #include <ranges>
 
-#include "partition/speed_estimator.hpp"
+#include "partition/forecast/speed_estimator.hpp"
 #include "protocol/timing/heartbeats.hpp"
 #include "protocol/timing/storage.hpp"
 

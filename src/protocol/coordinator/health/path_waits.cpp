@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "base/backoff.hpp"
-#include "partition/speed_estimator.hpp"
+#include "partition/forecast/speed_estimator.hpp"
 #include "protocol/timing/heartbeats.hpp"
 
 namespace tickgrid::protocol {

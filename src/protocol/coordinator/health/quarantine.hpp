@@ -6,7 +6,7 @@
 // share too, after a wait that doubles with each relapse. See journal/slow-machines.md.
 #pragma once
 
-#include "partition/load.hpp"
+#include "partition/forecast/load.hpp"
 #include "protocol/coordinator/health/health_monitor.hpp"
 #include "protocol/coordinator/health/link_probe.hpp"
 #include "protocol/coordinator/health/path_tests.hpp"

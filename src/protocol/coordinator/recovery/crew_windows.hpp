@@ -1,6 +1,6 @@
 #pragma once
 
-#include "partition/load.hpp"
+#include "partition/forecast/load.hpp"
 
 namespace tickgrid::protocol {
 

@@ -1,6 +1,6 @@
 #include "protocol/coordinator/recovery/table_cutter.hpp"
 
-#include "grid/activation_trial.hpp"
+#include "grid/model/activation_trial.hpp"
 
 namespace tickgrid::protocol {
 namespace {

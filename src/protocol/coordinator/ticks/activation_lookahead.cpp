@@ -3,8 +3,8 @@
 #include <limits>
 
 #include "base/hash.hpp"
-#include "grid/activation.hpp"
-#include "grid/tiles.hpp"
+#include "grid/model/activation.hpp"
+#include "grid/tiles/tiles.hpp"
 
 namespace tickgrid::protocol {
 namespace {

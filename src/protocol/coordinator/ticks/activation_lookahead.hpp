@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "partition/load.hpp"
+#include "partition/forecast/load.hpp"
 #include "protocol/job_handle.hpp"
 #include "tickgrid/kernel.hpp"
 

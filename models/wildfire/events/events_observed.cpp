@@ -1,0 +1,307 @@
+// The part of Events that takes observations.
+#include <algorithm>
+#include <set>
+#include <sstream>
+
+#include "tickgrid/maths.hpp"
+#include "wildfire/events/events.hpp"
+#include "wildfire/events/ring_text.hpp"
+#include "wildfire/geometry/polygons.hpp"
+#include "wildfire/geometry/slivers.hpp"
+
+namespace tickgrid::models::fire {
+namespace {
+
+constexpr std::size_t kMostCondensedLetters = 4 << 20;
+/// Tracing takes a few seconds for so many cells.
+constexpr double kLongestOutline = 50e6;
+/// So many take a few seconds.
+constexpr double kMostSliverChecks = 500e6;
+/// Fire that is younger may be overruled at will, as a slip is put right.
+constexpr Milliseconds kTimeToCorrect_ms = 60'000;
+
+/// A condensed observation has a stencil for each polygon, then its thin rings, and dots. A short one has many, so that
+/// the memory that is set aside for its text has room for its shape.
+std::size_t dots_after(const std::string& stencil) { return 88 - std::min<std::size_t>(stencil.size() / 3, 87); }
+
+/// The cells of the landscape's tiles, and those that touch them.
+Bounds around_tiles_of(const Georeference& grid) {
+  const auto end = [](std::int64_t cells) { return (cells + kTileSide - 1) / kTileSide * kTileSide; };
+  return {-1, -1, end(grid.width), end(grid.height)};
+}
+
+/// Those along its rings, and one for each row that they span.
+double cells_to_trace(const Rings& rings) {
+  double cells = 0;
+  double north = HUGE_VAL;
+  double south = -HUGE_VAL;
+  for (const std::vector<Vector>& ring : rings) {
+    for (std::size_t n = 1; n < ring.size(); ++n) cells += length(ring[n] - ring[n - 1]);
+    north = std::min(north, ring[0].y);
+    south = std::max(south, ring[0].y);
+  }
+  return cells + south - north;
+}
+
+/// With no radius it takes just the point's own cell.
+Rings circle_around(Vector centre, double radius) {
+  const int corners = radius > 0 ? 32 : 3;
+  std::vector<Vector> ring;
+  for (int n = 0; n < corners; ++n) {
+    const double degrees = 360.0 * n / corners;
+    ring.push_back(centre + Vector{maths::cos_degrees(degrees), maths::sin_degrees(degrees)} * radius);
+  }
+  return {ring};
+}
+
+std::vector<Shape> shapes_of(const std::vector<Rings>& polygons) {
+  std::vector<Shape> shapes;
+  for (const Rings& rings : polygons) shapes.push_back(polygon_of(rings, 0));
+  return shapes;
+}
+
+Shape::Cover cover_of(const std::vector<Shape>& shapes, Point origin) {
+  Mask all{};
+  Mask inner{};
+  for (const Shape& shape : shapes) {
+    if (!shape.may_touch({origin.x, origin.y, kTileSide})) continue;
+    const Shape::Cover cover = shape.cover(origin);
+    for (int r = 0; r < kTileSide; ++r) {
+      all[r] |= cover.all[r];
+      inner[r] |= cover.all[r] & ~cover.rim[r];
+    }
+  }
+  Shape::Cover whole{all};
+  for (int r = 0; r < kTileSide; ++r) whole.rim[r] = all[r] & ~inner[r];
+  return whole;
+}
+
+Bounds tile_at(Point origin) { return surroundings({origin.x, origin.y, kTileSide}, 0); }
+
+}  // namespace
+
+std::vector<Feature> Events::read_polygons(const Settings& input, std::string_view key, Use use) const {
+  const Settings given = input[key];
+  if (!given.is_list()) return read_geojson(input, given, use);
+  require_rings_of_cells(given, 0);
+  return {{given, {{Figure::Kind::polygon, read_rings(given, 1)}}}};
+}
+
+/// Their rings are closed.
+Events::Sighting<Rings> Events::read_observed(const Settings& input) const {
+  const Settings perimeter = input["perimeter"];
+  Sighting<Rings> sighting;
+  if (const auto erase = input.find("erase")) sighting.facts.may_erase_most = erase->flag();
+  if (const auto within = input.find("within")) {
+    for (const Feature& feature : read_polygons(input, "within", Use::area)) {
+      for (const Figure& figure : feature.figures) sighting.within.push_back(figure.chains);
+    }
+    const auto is_on_landscape = [&](const Rings& rings) {
+      return Polyline(rings).bounds(0).overlaps(cells_of(grid_));
+    };
+    if (std::ranges::none_of(sighting.within, is_on_landscape))
+      within->refuse("has no polygon on the landscape; give the area that was seen, or leave it out if that is all");
+  }
+  std::vector<double> times_s;
+  bool has_polygon = false;
+  const bool is_unburnt = !sighting.within.empty() && perimeter.is_list() && perimeter.list().empty();
+  for (const Feature& feature :
+       is_unburnt ? std::vector<Feature>() : read_polygons(input, "perimeter", Use::observation)) {
+    if (feature.time_s) times_s.push_back(*feature.time_s);
+    for (const auto& [kind, chains] : feature.figures) {
+      has_polygon |= kind == Figure::Kind::polygon;
+      sighting.fire.push_back(kind == Figure::Kind::point
+                                  ? circle_around(chains[0][0], feature.size_m.value_or(0) / grid_.cell_m)
+                                  : chains);
+    }
+  }
+  // A satellite that has found nothing may have seen only cloud.
+  sighting.facts.only_adds = !has_polygon && !sighting.fire.empty();
+  if (!times_s.empty()) sighting.facts.seen_s = {std::ranges::min(times_s), std::ranges::max(times_s)};
+  double checks = 0;
+  for (const std::vector<Rings>* polygons : {&sighting.fire, &sighting.within}) {
+    for (const Rings& rings : *polygons) checks += sliver_checks(closed(rings));
+  }
+  if (checks > kMostSliverChecks)
+    perimeter.refuse_if_new("has too many specks for so jagged an outline; remove the rings smaller than a cell");
+  for (std::vector<Rings>* polygons : {&sighting.fire, &sighting.within}) {
+    for (Rings& rings : *polygons) rings = completed(std::move(rings));
+  }
+  return sighting;
+}
+
+void Events::require_fire(const Settings& perimeter, const Sighting<Shape>& sighting) const {
+  const auto is_on_landscape = [&](const Shape& shape) { return shape.bounds().overlaps(cells_of(grid_)); };
+  if (std::ranges::any_of(sighting.fire, is_on_landscape)) return;
+  if (sighting.facts.only_adds) perimeter.refuse("has no point on the landscape; write [longitude, latitude]");
+  if (sighting.within.empty() || !sighting.fire.empty())
+    perimeter.refuse("has no polygon on the landscape, and would put out the whole fire; send that fire's perimeter");
+}
+
+std::vector<std::string> Events::condense_observation(const Settings& input, std::size_t most_bytes) const {
+  const char* const too_long = "has too long an outline for cells so small; smooth it, as ogr2ogr -simplify does";
+  const Settings perimeter = input["perimeter"];
+  auto [fire, within, facts] = read_observed(input);
+  double cells = 0;
+  for (const std::vector<Rings>* polygons : {&fire, &within}) {
+    for (const Rings& rings : *polygons) cells += cells_to_trace(rings);
+  }
+  if (cells > kLongestOutline) perimeter.refuse(too_long);
+  require_fire(perimeter, {shapes_of(fire), shapes_of(within), facts});
+  std::string text;
+  const auto add = [&](const Rings& rings) {
+    const std::string one = Stencil::trace(rings, kHalfWidthOfRim, around_tiles_of(grid_), kMostCondensedLetters);
+    if (one.empty()) return false;
+    text += one;
+    for (const std::vector<Vector>& ring : rings) {
+      if (is_thin(ring)) append_ring(ring, text);
+    }
+    text.append(dots_after(one), '.');
+    if (text.size() > kMostCondensedLetters) perimeter.refuse(too_long);
+    return true;
+  };
+  for (const Rings& rings : within) facts.within += std::size_t{add(rings)};
+  if (facts.within == 0 && !within.empty())
+    input["within"].refuse("has no cell of the landscape; give the area that was seen");
+  for (const Rings& rings : fire) add(rings);
+  return ObservedParts::inputs_for(text, facts, most_bytes);
+}
+
+Events::Sighting<Shape> Events::take_condensed(const Settings& input, Tick tick) {
+  Sighting<Shape> sighting{.facts = ObservedParts::facts_of(input)};
+  std::istringstream text(parts_.take_text(input, tick));
+  std::size_t letters = 0;
+  for (std::string one; std::getline(text, one, '.');) {
+    if (one.empty()) continue;
+    const std::string cells = one.substr(0, one.find(kBeforeRing));
+    std::optional<Stencil> stencil = Stencil::read(cells, around_tiles_of(grid_));
+    const std::optional<Rings> thin_rings = rings_in(std::string_view(one).substr(cells.size()));
+    letters += one.size() + dots_after(cells);
+    if (!stencil || !thin_rings || letters > text.view().size())
+      input["cells"].refuse("is damaged, or of another landscape; copy the log's line as it is");
+    (sighting.within.size() < sighting.facts.within ? sighting.within : sighting.fire)
+        .emplace_back(*std::move(stencil), *thin_rings);
+  }
+  return sighting;
+}
+
+IgnitionSite Events::observe(const Settings& input, Tick tick) {
+  const bool is_condensed = input.find("cells").has_value();
+  const Settings perimeter = input[is_condensed ? "cells" : "perimeter"];
+  Sighting<Shape> sighting;
+  if (is_condensed) {
+    sighting = take_condensed(input, tick);
+  } else {
+    const Sighting<Rings> read = read_observed(input);
+    sighting = {shapes_of(read.fire), shapes_of(read.within), read.facts};
+  }
+  require_fire(perimeter, sighting);
+  require_present(perimeter, sighting.facts.seen_s, tick);
+  const Area within =
+      sighting.within.empty() ? nullptr : std::make_shared<Area::element_type>(std::move(sighting.within));
+  if (!sighting.facts.only_adds) {
+    Observed observed{tick, ignitions_added_, sighting.facts.may_erase_most};
+    if (within) {
+      observed.first_ignition = observes(tick) ? observations_.latest_by(tick)->first_ignition : std::nullopt;
+      Bounds bounds = within->front().bounds();
+      for (const Shape& shape : *within) bounds = bounds.hull(shape.bounds());
+      glimpses_.add({bounds, tick, tick}, {within, ignitions_added_});
+    }
+    observations_.replace({.first = tick, .last = tick}, observed);
+  }
+  for (Shape& shape : sighting.fire) {
+    add_ignition(
+        {.shape = std::move(shape), .at_ms = Milliseconds(tick) * tick_ms_, .is_observed = true, .within = within});
+  }
+  return {tick, cells_of(grid_)};
+}
+
+Mask Events::cells_seen(Point origin, Tick tick) const {
+  Mask seen{};
+  if (!observes(tick) || observations_.latest_by(tick)->first_ignition) {
+    seen.fill(UINT64_MAX);
+    return seen;
+  }
+  glimpses_.for_each({tile_at(origin), tick, tick}, [&](const Glimpse& glimpse) {
+    const Mask cells = cover_of(*glimpse.within, origin).all;
+    for (int r = 0; r < kTileSide; ++r) seen[r] |= cells[r];
+  });
+  return seen;
+}
+
+/// Where the fire is cut off by the edge of what was seen, that edge is its rim.
+Shape::Cover Events::confined(Shape::Cover cover, const Ignition& ignition, Point origin) const {
+  if (ignition.within) {
+    const Shape::Cover seen = cover_of(*ignition.within, origin);
+    for (int r = 0; r < kTileSide; ++r) {
+      cover.all[r] &= seen.all[r];
+      cover.rim[r] = (cover.rim[r] | seen.rim[r]) & cover.all[r];
+    }
+  }
+  if (ignition.number < scheduled_) return cover;
+  const Tick tick = ignition.at_ms / tick_ms_;
+  glimpses_.for_each({tile_at(origin), tick, tick}, [&](const Glimpse& later) {
+    if (later.first_ignition <= ignition.number) return;
+    const Mask overruled = cover_of(*later.within, origin).all;
+    for (int r = 0; r < kTileSide; ++r) {
+      cover.all[r] &= ~overruled[r];
+      cover.rim[r] &= ~overruled[r];
+    }
+  });
+  return cover;
+}
+
+/// Those that the observations of the tick leave burnt, if they were. It stops counting at `enough`.
+std::uint64_t Events::cells_kept(Square square, Tick tick, std::uint64_t enough) const {
+  if (square.x >= grid_.width || square.y >= grid_.height) return 0;
+  if (observations_.latest_by(tick)->first_ignition && !ignites(square, tick)) return 0;
+  std::uint64_t kept = 0;
+  if (const std::int64_t half = square.side / 2; half >= kTileSide) {
+    for (int quarter = 0; quarter < 4 && kept < enough; ++quarter)
+      kept += cells_kept({square.x + quarter % 2 * half, square.y + quarter / 2 * half, half}, tick, enough - kept);
+    return kept;
+  }
+  const Point origin{std::uint32_t(square.x), std::uint32_t(square.y)};
+  const Mask lit = cells_lit(origin, Milliseconds(tick) * tick_ms_);
+  const Mask seen = cells_seen(origin, tick);
+  const std::uint64_t columns = UINT64_MAX >> std::max<std::int64_t>(square.x + kTileSide - grid_.width, 0);
+  for (int r = 0; r < kTileSide && square.y + r < grid_.height; ++r)
+    kept += std::popcount((lit[r] | ~seen[r]) & columns);
+  return kept;
+}
+
+/// A true perimeter lies around the places where its fire was lit or last seen. Each of those counts by its size.
+bool Events::misses_most_ignitions(Tick tick) const {
+  const Tick first = latest_observation(tick - 1).value_or(0);
+  const Tick last = tick - (kTimeToCorrect_ms + tick_ms_ - 1) / tick_ms_;
+  if (last < first) return false;
+  std::set<std::size_t> met;
+  for (const Ignition* seen : ignitions({0, 0, kMapSide}, tick)) {
+    const Bounds box = seen->shape.bounds();
+    const std::int64_t slack = 2 + std::min(box.east - box.west, box.south - box.north) / 4;
+    ignitions_.for_each({{box.west - slack, box.north - slack, box.east + slack, box.south + slack}, first, last},
+                        [&](const Ignition& earlier) { met.insert(earlier.number); });
+  }
+  std::array<double, 2> cells_if_met{};
+  ignitions_.for_each({cells_of(grid_), first, last}, [&](const Ignition& earlier) {
+    const Bounds box = earlier.shape.bounds();
+    if (may_light(earlier, {0, 0, kMapSide}, earlier.at_ms / tick_ms_))
+      cells_if_met.at(met.count(earlier.number)) += double(box.east - box.west + 1) * double(box.south - box.north + 1);
+  });
+  return cells_if_met[0] > 0 && cells_if_met[0] >= cells_if_met[1];
+}
+
+std::optional<std::string> Events::doubt_about_erasure(Tick tick, std::uint64_t burnt_cells) const {
+  if (!observes(tick) || observations_.latest_by(tick)->may_erase_most) return std::nullopt;
+  const std::string mend = R"(; add "within", the area that was seen, if it shows only part of the fire, or )"
+                           R"(add "erase": true if the rest has not burnt)";
+  const std::uint64_t half = (burnt_cells + 1) / 2;
+  if (const std::uint64_t kept = cells_kept({0, 0, kMapSide}, tick, half); kept < half) {
+    return "this observation would erase most of the fire, as it leaves at most " + std::to_string(kept) + " of its " +
+           std::to_string(burnt_cells) + " cells" + mend;
+  }
+  if (!observations_.latest_by(tick)->first_ignition || !misses_most_ignitions(tick)) return std::nullopt;
+  return "this observation would erase most of a fire, as it is far from where that was lit or last seen" + mend;
+}
+
+}  // namespace tickgrid::models::fire

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "base/document.hpp"
+#include "base/job.hpp"
+#include "grid/step/tick_summary.hpp"
+#include "grid/windows/window.hpp"
+
+namespace tickgrid::grid {
+
+class Shard;
+class ShardStepper;
+
+/// The single-machine run, which defines what every cluster must publish: one shard that owns all keys.
+class Reference {
+ public:
+  /// If the model's inputs are only offered, step() throws a UserError for one that the totals show to be a mistake.
+  explicit Reference(const Kernel& model, JobRunner runner = {}, Acceptance inputs = Acceptance::accepted);
+
+  /// The input's tick must not have been stepped yet.
+  void add_input(std::string_view json, Tick tick);
+
+  /// Steps tick 0, then tick 1, and so on.
+  TickSummary step();
+
+  /// The window's rows in the tick that was stepped last.
+  Bytes capture(const Window& window) const;
+
+ private:
+  JobRunner runner_;
+  std::shared_ptr<const Kernel> model_;
+  std::shared_ptr<Shard> shard_;
+  std::shared_ptr<ShardStepper> stepper_;
+  Tick next_tick_ = 0;
+  Acceptance inputs_;
+  Totals totals_ = {};
+};
+
+}  // namespace tickgrid::grid
