@@ -84,7 +84,10 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Checking and measuring from outside](outside-checks.md)
 - [What the Python client costs](python-client-cost.md)
 - [What a map tile costs, and the text of HTTP](map-tiles.md)
-- [The checks run side by side](ci-lanes.md)
+- [The checks ran side by side](ci-lanes.md), and now [build first, and run from one queue](ci-queue.md); [a shorter edit loop](edit-loop.md)
+- [Slow ticks](slow-ticks.md): sealing by time, so that a run rests between two ticks
+- [Clients behind proxies](behind-proxies.md): URLs, the stream's end and its ids
+- [What a run has accepted stays accepted](accepted-stays-accepted.md)
 - [A shorter manual](a-shorter-manual.md), with [its fine print](fine-print.md) and [the byte layouts](byte-layouts.md)
 - [Unit tests that failed by chance](steady-unit-tests.md)
 - [Tests on real processes that failed by chance](steady-cluster-tests.md)
@@ -101,6 +104,9 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [The wildfire keeps its state with its tiles, and paints smoke when it is read](wildfire-cost.md); [what it waited for after that](wildfire-stalls.md)
 - [Crown fire, and weather that varies over the land](crowns-and-local-weather.md); [spotting, and two real fires](spotting.md); [the day's news](days-news.md); [named places](named-places.md)
 - [Weather files, dates and times](weather-files-and-times.md)
+- [Real fires outran the model](real-fires.md): Cruz's crown fire, and the embers' delay and scatter
+- [A live wind fades](fading-winds.md), [weather that runs out](weather-that-runs-out.md), and [labels are understood or refused](understood-labels.md)
+- [One reader for vector input](one-vector-reader.md), and [observations of part of a fire](partial-observations.md)
 - [Ensembles](ensembles.md)
 - [What the model is checked against](wildfire-checks.md)
 - [An independent trial of crowns, local weather, the day's news and ensembles](analyst-on-the-days-news.md); [the files that it left misread](bug-guessed-units.md)
@@ -627,6 +633,15 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A zip's shapes were passed over](bug-zip-hides-shapes.md)
 - [A second reading of the changed fault tests](second-reading-of-the-fault-tests.md)
 - [A second reading of later changes to the tests](second-reading-of-the-later-fault-tests.md)
+
+**Since d4218dbd**
+
+- [A branch halted for good if its first tick was late](bug-late-branch-halts.md)
+- [Seven failing seeds had three causes](seven-seeds.md)
+- [A load crossed a slow link up to three times](bug-load-crosses-a-slow-link-thrice.md)
+- [A full run answered no query after a restart](bug-full-run-loads-nothing.md)
+- [`/readyz` and a halted run](bug-readiness-of-a-halted-run.md)
+- [The map said what was not so](bug-map-misstates-earlier-times.md)
 
 ## Old names
 
