@@ -13,15 +13,16 @@ The latter happens once for each chunk, since all links may be slow. A checkpoin
 **Test.** `tests/cluster/test_saved_on_three_disks.py`.
 
 **Cost.** There, a tick is announced later by the time of the last copies and a heartbeat, and by some seconds when a store has just failed. A chunk may keep a fourth copy until the next checkpoint.
-This was not measured on a large cluster. With three lasting stores, nothing changes.
+This was not measured on a large cluster. With three or four lasting stores, nothing changes.
 
 **A test was replaced.** A rollback may now resume from a checkpoint that is in the log but not yet announced. `assert_resumed_from_saves` demanded the announced one. It now demands a logged checkpoint that is no earlier.
 
-**What is left.** `tests/known_issues/test_saved_on_two_disks.py` shows three stores, of which two are no minority. They must save on two disks while one is full, by guarantee 14,
+**What is left.** `tests/known_issues/test_saved_on_two_disks.py` shows three and four stores, of which two are no minority. Three must save on two disks while one is full, by guarantee 14,
 so a wait could only narrow the gap.
 
 **An attempt with four**, by the rule for five, was undone. The transcripts and 35 fault trials passed. But with two very slow links, the run of
 `FarTooSlowLink.ThatTheGridNeedsGoesOnSavingWhileAnotherStaysEvicted` did not save within 40 minutes.
 
-**Four stores, at the second attempt.** The third copy of that run had to cross a link of 15 kB/s. Of four stores, one on a machine in quarantine is now not counted as able, so two such machines
-put the run back on two copies. Five still wait for it, as they did. Transcript 474 fails without this, and that scenario passes unchanged.
+**A second attempt with four**, 47b0b130, was undone too. It did not wait for a store whose machine is in quarantine, and that scenario then passed, as did the transcripts and 4,120 fresh seeds.
+But two of four trials of `test_one_of_only_two_pairs_is_destroyed_just_after_a_save_that_a_store_has_missed` and `test_full_disks` that ended had failed, on a crowded host, and their messages were lost.
+By reading, `assert_resumed_from_saves` allows a rollback to resume from an unannounced checkpoint only with five stores. Most fault trials have four, so that change needs the whole suite and a second reader.

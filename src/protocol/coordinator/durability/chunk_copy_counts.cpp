@@ -39,14 +39,12 @@ std::size_t count_zones_wanted(const RunMetadata& metadata, const FailureDetecto
   return zones_to_span(able);
 }
 
-/// That can take a copy, up to kCopies. One in quarantine is waited for only if two lost disks are a minority.
+/// That can take a copy, up to kCopies.
 std::size_t count_able_machines(const RunMetadata& metadata, const FailureDetector& detector,
-                                const std::set<StoreId>& leavers, std::size_t lasting_stores) {
+                                const std::set<StoreId>& leavers) {
   std::set<std::string_view> able;
   for (const StoreLocation& store : metadata.stores) {
-    const bool is_spared = lasting_stores <= 2 * kQuorum &&
-                           std::ranges::count(metadata.slow_machines, store.machine, &SlowMachine::machine) > 0;
-    if (detector.is_usable(store) && !leavers.contains(store.id) && !is_spared) able.insert(failure_domain(store));
+    if (detector.is_usable(store) && !leavers.contains(store.id)) able.insert(failure_domain(store));
     if (able.size() == kCopies) break;
   }
   return able.size();
@@ -198,8 +196,7 @@ void ChunkCopyCounts::take(Instant now, const RunMetadata& metadata, const Failu
   review_searches(metadata, detector, news.bears_on_searches);
   std::erase_if(unsettled_, [&](std::size_t at) { return chunks_[at].second.is_settled; });
   sum_up(metadata);
-  const std::size_t wanted =
-      count_able_machines(metadata, detector, leavers_, count_lasting_stores(metadata, expected_witnesses_));
+  const std::size_t wanted = count_able_machines(metadata, detector, leavers_);
   const bool is_short = needs_all && lacks_copies(wanted);
   const bool is_held_up = is_short && metadata.saved && metadata.saved->order != metadata.witnessed.checkpoint;
   obstacle_ = is_held_up ? describe_obstacle(now, metadata.saved->tick, wanted) : "";
