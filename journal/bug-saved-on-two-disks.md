@@ -24,5 +24,5 @@ so a wait could only narrow the gap.
 `FarTooSlowLink.ThatTheGridNeedsGoesOnSavingWhileAnotherStaysEvicted` did not save within 40 minutes.
 
 **A second attempt with four**, 47b0b130, was undone too. It did not wait for a store whose machine is in quarantine, and that scenario then passed, as did the transcripts and 4,120 fresh seeds.
-But two of four trials of `test_one_of_only_two_pairs_is_destroyed_just_after_a_save_that_a_store_has_missed` and `test_full_disks` that ended had failed, on a crowded host, and their messages were lost.
+But two of the trials of `test_one_of_only_two_pairs_is_destroyed_just_after_a_save_that_a_store_has_missed` and `test_full_disks` failed, on a crowded host, and their messages were lost.
 By reading, `assert_resumed_from_saves` allows a rollback to resume from an unannounced checkpoint only with five stores. Most fault trials have four, so that change needs the whole suite and a second reader.
