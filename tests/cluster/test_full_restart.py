@@ -7,7 +7,7 @@ def test_it_answers_queries_and_goes_on_with_more_memory(up, tmp_path):
     spots = [spot((0, 900_000, 900_000, 50, 0)), spot((10, 50_000, 50_000, 3000, 0))]
     scenario = Hotspot(spots, 1000).write(tmp_path)
     cluster = up(scenario, 2, worker_memory="96MiB")
-    cluster.await_status("the halt", lambda status: status["reason_kind"] == "out_of_memory")
+    cluster.await_tick(9, "saved_tick")
     cluster.crash()
 
     cluster = up(scenario, 2, worker_memory="96MiB")
