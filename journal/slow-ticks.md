@@ -38,6 +38,9 @@ At 10 ms the error was the other way: at most 64 ticks were sealed, which is les
 
 **A wrong guess.** We took the quarantine's times to be harmless, since they are times already. But what ends one is a lack of symptoms, and only ticks have any.
 
+**Another.** At first the bound went by the leader's clock alone. A leader whose clock had stood still for 300 ms a few times then sealed too late, and ticks of 100 ms waited 420 ms.
+`ALeaderThatStallsBrieflyKeepsItsTerm` showed it, though 2,000 seeds had not. The bound now counts from the published tick at the earliest.
+
 **Checks.** `period_test.cpp` has fifteen stories at seven periods, and 52 of its 106 cases failed before. `simulate --tick-ms` gives any seed another period. With their own periods, seeds 1 to 120 gave the same log events at the same times as before.
 
 ## What still goes by ticks

@@ -84,7 +84,9 @@ Tick Publisher::horizon_within(Instant now, Duration span) const {
   if (context_.options.period == Duration{}) return std::numeric_limits<Tick>::max();
   // The entry that resumes a run is drafted before its pace starts.
   const bool has_pace = clock_.running() && context_.metadata().intent == Intent::run;
-  return (has_pace ? clock_ : resumed_clock(now)).last_due_by(now + span) + 1;
+  const TickClock clock = has_pace ? clock_ : resumed_clock(now);
+  // This machine's clock is behind the workers' if it has stood still, but a tick that is published was due.
+  return clock.last_due_by(std::max(now, clock.due(tick())) + span) + 1;
 }
 
 void Publisher::make_replay_due(Instant now) {
