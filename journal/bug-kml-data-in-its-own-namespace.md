@@ -4,4 +4,6 @@
 
 **Cause.** `placemarks_in` reads only two of the three forms of `ExtendedData`.
 
-**Open.** Taking every element of `ExtendedData` whose tag has a prefix changed nothing. No test shows it.
+**What failed.** Taking every element of `ExtendedData` whose tag has a prefix changed nothing, since the parser has removed the prefixes by then.
+
+**Fix.** Every leaf of `ExtendedData` is a property. `test_data_in_a_kmls_own_namespace_is_read` has one.
