@@ -42,7 +42,7 @@ def live_input(luck: random.Random, cell_m: float, tick_s: float) -> dict[str, o
         {"kind": "wind", "speed_m_s": luck.uniform(0, 8), "from_deg": luck.randrange(8) * 45},
         {"kind": "lift_wind"},
         {"kind": "forecast", "text": weather(luck, tick_s)},
-        {"kind": "observed", "perimeter": [corners]},
+        {"kind": "observed", "perimeter": [corners], "erase": True},
     ]
     return luck.choices(kinds, [2, 3, 5, 3, 1, 0.5])[0]
 

@@ -133,11 +133,28 @@ Shape Events::read_shape(const Settings& table, double cells_per_unit) const {
   return point_of({along("x", grid_.width), along("y", grid_.height)}, radius, grid_);
 }
 
-Shape Events::shape_of(const Figure& figure, double radius_m) const {
+/// Its lines are one shape, and so are its points if they are many, so that a live input's memory has room for them.
+std::vector<Shape> Events::shapes_of(const Feature& feature, double radius_m) const {
+  constexpr std::size_t kFewPoints = 2;
   const double radius = radius_m / grid_.cell_m;
-  if (figure.kind == Figure::Kind::point) return point_of(figure.chains[0][0], radius, grid_);
-  if (figure.kind == Figure::Kind::polygon) return polygon_of(completed(figure.chains), radius);
-  return {Polyline(figure.chains), false, std::max(radius, kThinnestHalfWidth)};
+  std::vector<Shape> shapes;
+  Rings lines;
+  Rings points;
+  for (const auto& [kind, chains] : feature.figures) {
+    const Vector at = chains[0][0];
+    if (kind == Figure::Kind::polygon) {
+      shapes.push_back(polygon_of(completed(chains), radius));
+    } else if (kind == Figure::Kind::line) {
+      lines.push_back(chains[0]);
+    } else if (feature.figures.size() <= kFewPoints) {
+      shapes.push_back(point_of(at, radius, grid_));
+    } else {
+      points.emplace_back(2, Vector{std::floor(at.x) + 0.5, std::floor(at.y) + 0.5});
+    }
+  }
+  if (!lines.empty()) shapes.emplace_back(Polyline(lines), false, std::max(radius, kThinnestHalfWidth));
+  if (!points.empty()) shapes.emplace_back(Polyline(points), false, radius);
+  return shapes;
 }
 
 std::vector<Feature> Events::read_file(const std::string& key, Use use, const Settings& imported, double cells_per_plot,
@@ -193,8 +210,8 @@ std::vector<Ignition> Events::schedule_file(const Settings& imported, double cel
   const double usual_s = number_or(setup.settings, "ignitions_time_s", 0, 0, kNeverMs / 1000.0);
   for (const Feature& feature : read_file("ignitions", Use::ignition, imported, cells_per_plot, setup)) {
     const auto at_ms = Milliseconds(std::clamp(feature.time_s.value_or(usual_s), 0.0, kLatest_s) * 1000);
-    for (const Figure& figure : feature.figures) {
-      add_ignition(scheduled.emplace_back(Ignition{.shape = shape_of(figure, feature.size_m.value_or(0)),
+    for (Shape& shape : shapes_of(feature, feature.size_m.value_or(0))) {
+      add_ignition(scheduled.emplace_back(Ignition{.shape = std::move(shape),
                                                    .at_ms = at_ms,
                                                    .number = ignitions_added_,
                                                    .fire_age_s = fire_age_s(feature.object["imported"])}));
@@ -216,8 +233,8 @@ std::vector<Ignition> Events::read_live_ignitions(const Settings& input, Tick ti
   std::vector<Ignition> ignitions;
   for (const Feature& feature : read_geojson(input, *geojson, Use::ignition)) {
     if (feature.time_s) require_present(*geojson, std::array{*feature.time_s}, tick);
-    for (const Figure& figure : feature.figures)
-      ignitions.push_back({shape_of(figure, feature.size_m.value_or(radius_m)), at_ms});
+    for (Shape& shape : shapes_of(feature, feature.size_m.value_or(radius_m)))
+      ignitions.push_back({std::move(shape), at_ms});
   }
   if (ignitions.empty()) geojson->refuse("has no fire on the landscape; write [longitude, latitude]");
   return ignitions;
@@ -300,11 +317,14 @@ double Events::half_width_of(std::optional<double> width_m) const {
 void Events::add_firebreaks(const std::vector<Feature>& features, Tick earliest) {
   for (const Feature& feature : features) {
     const Tick tick = std::max(earliest, Tick(std::ceil(feature.time_s.value_or(0) * 1000 / tick_ms_)));
-    for (const Figure& figure : feature.figures) {
-      if (figure.kind == Figure::Kind::point) continue;
-      for (const auto& line : figure.kind == Figure::Kind::polygon ? closed(figure.chains) : figure.chains)
-        firebreaks_.add(Polyline::grouped_by_place(line), half_width_of(feature.size_m), tick);
+    Rings lines;
+    for (const auto& [kind, chains] : feature.figures) {
+      if (kind != Figure::Kind::point)
+        std::ranges::copy(kind == Figure::Kind::polygon ? closed(chains) : chains, std::back_inserter(lines));
     }
+    if (lines.empty()) continue;
+    firebreaks_.add(lines.size() == 1 ? Polyline::grouped_by_place(lines[0]) : Polyline(lines),
+                    half_width_of(feature.size_m), tick);
   }
 }
 

@@ -50,7 +50,7 @@ class Events {
   void cut_firebreak(const Settings& input, Tick tick);
   /// Like schedule_file().
   void add_barriers(const Settings& imported, double cells_per_plot, const Setup& setup);
-  /// Refuses the file of places if it is not whole.
+  /// Refuses the file of places if it is not whole, or has an invalid polygon.
   void check_places(const Settings& imported, const Setup& setup) const;
 
   bool ignites(Square square, Tick tick) const;
@@ -102,7 +102,7 @@ class Events {
   std::vector<Vector> read_points(const Settings& points, double cells_per_unit) const;
   Rings read_rings(const Settings& rings, double cells_per_unit) const;
   Shape read_shape(const Settings& table, double cells_per_unit) const;
-  Shape shape_of(const Figure& figure, double radius_m) const;
+  std::vector<Shape> shapes_of(const Feature& feature, double radius_m) const;
   std::vector<Feature> read_file(const std::string& key, Use use, const Settings& imported, double cells_per_plot,
                                  const Setup& setup) const;
   std::vector<Feature> read_geojson(const Settings& input, const Settings& geojson, Use use) const;

@@ -13,8 +13,6 @@ namespace tickgrid::models::fire {
 namespace {
 
 constexpr std::size_t kMostCondensedLetters = 4 << 20;
-/// Tracing takes a few seconds for so many cells.
-constexpr double kLongestOutline = 50e6;
 /// So many take a few seconds.
 constexpr double kMostSliverChecks = 500e6;
 /// Fire that is younger may be overruled at will, as a slip is put right.
@@ -43,18 +41,17 @@ double cells_to_trace(const Rings& rings) {
   return cells + south - north;
 }
 
-/// With no radius it takes just the point's own cell.
 Rings circle_around(Vector centre, double radius) {
-  const int corners = radius > 0 ? 32 : 3;
+  constexpr int kCorners = 24;
   std::vector<Vector> ring;
-  for (int n = 0; n < corners; ++n) {
-    const double degrees = 360.0 * n / corners;
+  for (int n = 0; n < kCorners; ++n) {
+    const double degrees = 360.0 * n / kCorners;
     ring.push_back(centre + Vector{maths::cos_degrees(degrees), maths::sin_degrees(degrees)} * radius);
   }
   return {ring};
 }
 
-std::vector<Shape> shapes_of(const std::vector<Rings>& polygons) {
+std::vector<Shape> polygons_of(const std::vector<Rings>& polygons) {
   std::vector<Shape> shapes;
   for (const Rings& rings : polygons) shapes.push_back(polygon_of(rings, 0));
   return shapes;
@@ -104,18 +101,28 @@ Events::Sighting<Rings> Events::read_observed(const Settings& input) const {
   }
   std::vector<double> times_s;
   bool has_polygon = false;
+  Rings specks;
+  std::set<std::pair<double, double>> cells_of_points;
   const bool is_unburnt = !sighting.within.empty() && perimeter.is_list() && perimeter.list().empty();
   for (const Feature& feature :
        is_unburnt ? std::vector<Feature>() : read_polygons(input, "perimeter", Use::observation)) {
     if (feature.time_s) times_s.push_back(*feature.time_s);
     for (const auto& [kind, chains] : feature.figures) {
       has_polygon |= kind == Figure::Kind::polygon;
-      sighting.fire.push_back(kind == Figure::Kind::point
-                                  ? circle_around(chains[0][0], feature.size_m.value_or(0) / grid_.cell_m)
-                                  : chains);
+      const Vector at = chains[0][0];
+      if (kind == Figure::Kind::polygon) {
+        sighting.fire.push_back(chains);
+      } else if (const double radius = feature.size_m.value_or(0) / grid_.cell_m; radius > 0) {
+        sighting.fire.push_back(circle_around(at, radius));
+      } else if (cells_of_points.emplace(std::floor(at.x), std::floor(at.y)).second) {
+        specks.push_back({at, at});
+      }
     }
   }
-  // A satellite that has found nothing may have seen only cloud.
+  // As one shape, they take no more memory than is set aside for their text.
+  if (!specks.empty()) sighting.fire.push_back(std::move(specks));
+  if (sighting.fire.empty() && !is_unburnt && !sighting.within.empty())
+    perimeter.refuse(R"(has nothing on the landscape; write [] if nothing has burnt in "within")");
   sighting.facts.only_adds = !has_polygon && !sighting.fire.empty();
   if (!times_s.empty()) sighting.facts.seen_s = {std::ranges::min(times_s), std::ranges::max(times_s)};
   double checks = 0;
@@ -139,15 +146,14 @@ void Events::require_fire(const Settings& perimeter, const Sighting<Shape>& sigh
 }
 
 std::vector<std::string> Events::condense_observation(const Settings& input, std::size_t most_bytes) const {
-  const char* const too_long = "has too long an outline for cells so small; smooth it, as ogr2ogr -simplify does";
   const Settings perimeter = input["perimeter"];
   auto [fire, within, facts] = read_observed(input);
   double cells = 0;
   for (const std::vector<Rings>* polygons : {&fire, &within}) {
     for (const Rings& rings : *polygons) cells += cells_to_trace(rings);
   }
-  if (cells > kLongestOutline) perimeter.refuse(too_long);
-  require_fire(perimeter, {shapes_of(fire), shapes_of(within), facts});
+  if (cells > kLongestOutline) perimeter.refuse(kTooLong);
+  require_fire(perimeter, {polygons_of(fire), polygons_of(within), facts});
   std::string text;
   const auto add = [&](const Rings& rings) {
     const std::string one = Stencil::trace(rings, kHalfWidthOfRim, around_tiles_of(grid_), kMostCondensedLetters);
@@ -157,7 +163,7 @@ std::vector<std::string> Events::condense_observation(const Settings& input, std
       if (is_thin(ring)) append_ring(ring, text);
     }
     text.append(dots_after(one), '.');
-    if (text.size() > kMostCondensedLetters) perimeter.refuse(too_long);
+    if (text.size() > kMostCondensedLetters) perimeter.refuse(kTooLong);
     return true;
   };
   for (const Rings& rings : within) facts.within += std::size_t{add(rings)};
@@ -193,7 +199,7 @@ IgnitionSite Events::observe(const Settings& input, Tick tick) {
     sighting = take_condensed(input, tick);
   } else {
     const Sighting<Rings> read = read_observed(input);
-    sighting = {shapes_of(read.fire), shapes_of(read.within), read.facts};
+    sighting = {polygons_of(read.fire), polygons_of(read.within), read.facts};
   }
   require_fire(perimeter, sighting);
   require_present(perimeter, sighting.facts.seen_s, tick);

@@ -149,7 +149,7 @@ class Reader {
     // A producer's layer is of a whole country.
     if (labels.has_producer() && (outside || (!feature.figures.empty() && !is_on_landscape_))) return;
     if (outside) return doubt(outside->text());
-    if (far_position_)
+    if (far_position_ && !(input_.path && input_.use == Use::area))
       far_position_->refuse("is far from the landscape; write [longitude, latitude], as ogr2ogr -t_srs EPSG:4326 does");
     const bool must_hit = input_.use == Use::ignition || input_.use == Use::barrier;
     if (!input_.path && must_hit && !feature.figures.empty() && !is_on_landscape_)
@@ -170,7 +170,7 @@ class Reader {
     features_.push_back(std::move(feature));
   }
 
-  void check(Figure& figure, const Labels& labels) const {
+  void check(Figure& figure, const Labels& labels) {
     if (figure.kind == Kind::point && input_.use == Use::barrier)
       doubt("a point stops no fire; keep only lines and polygons");
     if (figure.kind != Kind::polygon || input_.use == Use::barrier) return;
@@ -181,7 +181,11 @@ class Reader {
     if (labels.is_detection() && input_.use == Use::observation)
       doubt("it is a satellite's pixel, and no perimeter; send the points at the centres");
     Rings rings = figure.chains;
-    for (std::vector<Vector>& ring : rings) ring.push_back(ring.front());
+    for (std::vector<Vector>& ring : rings) {
+      ring.push_back(ring.front());
+      for (std::size_t n = 1; n < ring.size(); ++n) rows_crossed_ += std::abs(ring[n].y - ring[n - 1].y);
+    }
+    if (rows_crossed_ > kLongestOutline) return doubt(kTooLong);
     const char* const mend = ", so it may be a hole or more fire; give each part as a polygon of its own";
     if (overlapping_ring(rings)) doubt(std::string("one of its rings overlaps another ring, or repeats it") + mend);
     if (std::ranges::any_of(rings, overlaps_itself)) doubt(std::string("one of its rings overlaps itself") + mend);
@@ -306,6 +310,7 @@ class Reader {
   const Calendar& calendar_;
   std::vector<Feature> features_;
   std::int64_t features_read_ = 0;
+  double rows_crossed_ = 0;
   std::vector<Label> unknown_;
   std::int64_t first_unknown_number_ = 0;
   std::map<std::string, int> left_out_;

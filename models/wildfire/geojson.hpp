@@ -14,6 +14,11 @@ namespace tickgrid::models::fire {
 
 using Rings = std::vector<std::vector<Vector>>;
 
+/// Checking or tracing takes a few seconds for so many cells.
+inline constexpr double kLongestOutline = 50e6;
+inline constexpr const char* kTooLong =
+    "has too long an outline for cells so small; smooth it, as ogr2ogr -simplify does";
+
 /// In cells. A point or a line has one chain of points.
 struct Figure {
   enum class Kind : std::uint8_t { point, line, polygon };

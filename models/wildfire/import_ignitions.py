@@ -9,6 +9,7 @@ from typing import Any
 
 from import_messages import note
 from import_vectors import is_geojson, is_same_crs, read_as_geojson
+from osgeo import osr
 
 Table = dict[str, Any]
 Points = list[list[float]]
@@ -172,6 +173,18 @@ def collection_of(document: Table, features: list[Table]) -> Table:
     return members | {"type": "FeatureCollection", "features": features}
 
 
+def place_anywhere(points: Points, crs: str | None, place: Placer) -> Points:
+    """A point on the far side of the Earth may have no place in the landscape's projection, and is then infinite."""
+    try:
+        return place(points, crs)
+    except RuntimeError:
+        osr.DontUseExceptions()
+        try:
+            return place(points, crs)
+        finally:
+            osr.UseExceptions()
+
+
 def convert(
     path: str, place: Placer, converted: Callable[[Table, int, list[tuple[Table, list[Points]]]], list[Table]]
 ) -> Table:
@@ -188,7 +201,7 @@ def convert(
                 chains_by_crs.setdefault((crs, may_be_degrees), []).append(chain)
         # All at once, since a projection takes long to prepare.
         for (crs, _), chains in chains_by_crs.items():
-            plots = iter(place([point for chain in chains for point in chain], crs))
+            plots = iter(place_anywhere([point for chain in chains for point in chain], crs, place))
             for chain in chains:
                 chain[:] = [next(plots) for _ in chain]
         kept = []
@@ -206,6 +219,16 @@ def convert(
 def touches(chains: list[Points], columns: int, rows: int) -> bool:
     xs, ys = zip(*(point for chain in chains for point in chain))
     return all(map(math.isfinite, xs + ys)) and max(xs) >= 0 and min(xs) < columns and max(ys) >= 0 and min(ys) < rows
+
+
+def polygons_in(path: str, place: Placer, columns: int, rows: int) -> Table:
+    """Just what geojson.cpp must judge of a file of places."""
+
+    def converted(feature: Table, number: int, shapes: list[tuple[Table, list[Points]]]) -> list[Table]:
+        polygons = [geometry_of(*one) for one in shapes if "perimeter" in one[0] and touches(one[1], columns, rows)]
+        return [feature_of({}, number, polygons)] if polygons else []
+
+    return convert(path, place, converted)
 
 
 class EarlierFire:
@@ -265,5 +288,5 @@ def read(path: str, time_s: float | None, grid: Any, extent: str, place: Placer)
     if not ignitions["features"]:
         raise Refusal(f"{path} has no point, line or polygon; add one, or leave ignitions out of the scenario")
     if outside and len(ignitions["features"]) == 1:
-        raise Refusal(f"{path}, feature 1: {outside[0]}")
+        raise Refusal(f"{path}, feature {ignitions['features'][0]['number']}: {outside[0]}")
     return {"ignitions": ignitions} | earlier.facts()

@@ -184,7 +184,9 @@ def read_vectors(options, grid):
     facts = read_ignitions(options, grid) if "ignitions" in options else {"ignitions": []}
     if "places" in options:
         facts["places"] = read_places(options["places"], grid)
-        facts["places_file"] = import_ignitions.collection_of(import_ignitions.load(options["places"]), [])
+        facts["places_file"] = import_ignitions.polygons_in(
+            options["places"], lambda *placed: plots_of(*placed, grid, "places"), grid.columns, grid.rows
+        )
     return facts | ({"barriers": read_barriers(options["barriers"], grid)} if "barriers" in options else {})
 
 

@@ -95,17 +95,17 @@ def files_of_vectors(path: str) -> list[str]:
     return [path]
 
 
-def geojson_of(feature: ogr.Feature, crs: osr.SpatialReference | None) -> dict[str, Any]:
+def geojson_of(feature: ogr.Feature, crs: str | None) -> dict[str, Any]:
     geometry = feature.GetGeometryRef()
     lines = geometry and json.loads(geometry.GetLinearGeometry().ExportToJson(["SIGNIFICANT_FIGURES=17"]))
-    named = {"crs": {"properties": {"name": crs.ExportToWkt()}}} if crs else {}
+    named = {"crs": {"properties": {"name": crs}}} if crs else {}
     return {"geometry": lines, "properties": feature.items()} | named
 
 
-def crs_of_layer(layer: ogr.Layer) -> osr.SpatialReference | None:
+def crs_of_layer(layer: ogr.Layer) -> str | None:
     """A GeoPackage must name one, even if it knows of none."""
     crs = layer.GetSpatialRef()
-    return None if not crs or (crs.GetName() or "").startswith("Undefined") else crs
+    return None if not crs or (crs.GetName() or "").startswith("Undefined") else str(crs.ExportToWkt())
 
 
 @functools.cache

@@ -75,6 +75,7 @@ std::optional<Moment> since_1970(const std::string& text) {
 /// The clock may be written as 1230. Only a producer is known to mean minutes by 25.
 std::string joined(const Label* date, std::string clock, bool is_producers) {
   if (date == nullptr) return clock;
+  if (clock.size() <= 6 && clock.ends_with(".0")) clock.resize(clock.size() - 2);
   const std::size_t digits = std::min(clock.find_first_not_of("0123456789"), clock.size());
   const bool has_colon = digits < clock.size() && clock[digits] == ':';
   const bool is_packed = digits <= 4 && digits >= (is_producers ? 1 : 3) && clock.find_first_of("-/.:") > digits;
@@ -122,7 +123,7 @@ Choices::Choices(const Settings& table, std::string key) : file_key(std::move(ke
   if (file_key == "places") return;
   if (const auto label = find("time_property")) time_property = label->text();
   if (const auto labels = find("ignore_properties")) {
-    for (const Settings& label : labels->list()) ignore_properties.push_back(label.text());
+    for (const Settings& label : labels->list()) ignore_properties.insert(label.text());
   }
   if (const auto ignores = find(file_key == "ignitions" ? "time_s" : "ignore_times"))
     ignore_times = file_key == "ignitions" || ignores->flag();
@@ -150,8 +151,7 @@ Labels::Labels(const Choices& choices, const Calendar& calendar, Use use, Doubt 
 void Labels::add(const std::string& written, const Settings& value) {
   Label label{written, plain(written), text_of(value)};
   if (producer_ == nullptr) producer_ = producer_with(label.name);
-  if (!label.value.empty() && std::ranges::count(choices_.ignore_properties, written) == 0)
-    labels_.push_back(std::move(label));
+  if (!label.value.empty() && !choices_.ignore_properties.contains(written)) labels_.push_back(std::move(label));
 }
 
 const Label* Labels::find(std::string_view name) const {
@@ -209,7 +209,8 @@ std::optional<double> Labels::size_m() const {
     const std::optional<double> number = number_in(label.value);
     if (is_barrier && producer_ != nullptr && is_among(label.name, producer_->widths)) {
       if (number && *number > 0) return std::min(*number * producer_->width_unit_m, kWidest_m);
-    } else if ((label.name.find(size) != std::string::npos || (!is_barrier && has_word(label, {"diameter"})) ||
+    } else if ((label.name.find(size) != std::string::npos ||
+                (!is_barrier && has_word(label, {"diameter", "buffer"})) ||
                 (label.name == "description" && std::regex_search(label.value.substr(0, 4000), kInText))) &&
                !has_word(label, {"stroke", "marker"})) {
       doubt_(in_quotes(label.name) + " looks like its " + size + "; give that in metres as \"" + size + "_m\", or " +

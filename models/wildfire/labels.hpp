@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,7 +26,7 @@ struct Choices {
 
   std::string file_key;
   std::optional<std::string> time_property;
-  std::vector<std::string> ignore_properties;
+  std::set<std::string> ignore_properties;
   bool ignore_times = false;
   bool accept_incomplete = false;
 };

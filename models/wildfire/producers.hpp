@@ -60,8 +60,6 @@ inline const std::initializer_list<Producer> kProducers{
     // Roads and rivers: OpenStreetMap, TIGER, the Forest Service and the NHD
     {.signs = {"osm_id", "highway", "waterway", "fclass"}, .widths = {"width"}},
     {.signs = {"mtfcc", "linearid", "rte_cn", "reachcode"}},
-    // tickgrid export
-    {.signs = {"cut_off", "rim_ages", "fire_age_s"}},
 };
 
 /// Their values say what a feature is, in NWCG's words.

@@ -103,7 +103,7 @@ def test_a_download_says_if_an_observation_has_corrected_it(up, tmp_path):
     cluster = up(scenario, 1)
     cluster.await_tick(0)
     square = [[95, 95], [105, 95], [105, 105], [95, 105]]
-    observed = cluster.gateway.add_input(dict(kind="observed", perimeter=[square]), "observed")
+    observed = cluster.gateway.add_input(dict(kind="observed", perimeter=[square], erase=True), "observed")
     cluster.await_tick(observed + 1)
     visit(cluster, "corrected.cjs", tmp_path / "files", observed - 1, observed)
     moments = [f"tick-{observed - 1}-corrected-in-{observed}", f"tick-{observed}"]

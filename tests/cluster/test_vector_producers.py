@@ -6,7 +6,8 @@ import zipfile
 from pathlib import Path
 
 import pytest
-from cluster import tickgrid
+import tickgrid as client
+from cluster import TIMEOUT_S, tickgrid
 from fires import CALM, Landscape, write_scenario
 from osgeo import gdal
 
@@ -203,6 +204,12 @@ def test_every_format_and_every_use_may_be_a_page():
     esri["features"] = [dict(attributes={}, geometry=dict(x=0.005, y=-0.01))]
     assert fire(ignitions=saved(esri, "esri.json")) == lit(SPOT)
     assert "part of a download" in refusal(ignitions=saved(esri | dict(exceededTransferLimit=True), "esri.json"))
+    esri["fields"] = [
+        dict(name="FireDiscoveryDateTime", type="esriFieldTypeDate"),
+        dict(name="IrwinID", type="esriFieldTypeString"),
+    ]
+    esri["features"][0]["attributes"] = dict(FireDiscoveryDateTime=LIT_MS, IrwinID="{A1}")
+    assert fire(ignitions=saved(esri, "esri.json")) == lit(SPOT, time=LIT)
     gml = Path(converted(feature(SPOT), "wfs.gml"))
     assert fire(ignitions=gml.name) == lit(SPOT)
     gml.write_text(gml.read_text().replace("FeatureCollection", 'FeatureCollection numberMatched="9"', 1))
@@ -271,3 +278,31 @@ def test_only_the_clocks_of_the_landscapes_own_part_of_the_world_put_a_time_in_d
     in_europes_night = fire(**in_california("2024-10-27T01:50", time="2024-10-27T02:05"))
     assert in_europes_night == fire(**in_california("2024-10-27T01:50", time_s=900))
     assert "may be an hour off" in refusal(**in_california("2024-11-03T01:50", time="2024-11-03T02:05"))
+
+
+def test_detections_on_the_far_side_of_the_earth_are_left_out():
+    land = Landscape(Path())
+    lon, lat = land.lon_lat(20.5, 20.5)
+    fuel = dict(landscape=dict(fuel=land.write("fuel.tif", land.values["fuel"])))
+    rows = DETECTIONS.replace("-0.01,0.005", f"{lat},{lon}").replace("-33.5,151.1", "0.1,-27.1")
+    right = fire(ignitions=saved(feature(dict(type="Point", coordinates=[lon, lat]), time=LIT)), **fuel)
+    assert fire(ignitions=saved(rows.replace("1210", "1210.0"), "firms.csv"), **fuel) == right
+
+
+def test_an_empty_download_does_not_erase_the_land_that_was_seen():
+    assert "write [] if nothing has burnt" in refusal(observed(collection(), within=PATCH))
+    assert fire(observed([], within=PATCH)) != fire()
+
+
+def test_a_live_run_refuses_to_erase_most_of_its_fire_unless_it_is_told_to(up, tmp_path):
+    land = dict(generate="uniform", fuel=102, side_m=3000)
+    lit_widely = dict(ignitions=[dict(x=50, y=50, radius_m=900)], smoke=dict(g_per_kg=0))
+    cluster = up(write_scenario(tmp_path, 1_000_000, tick_s=1, landscape=land, weather=CALM, **lit_widely), 1)
+    cluster.await_tick(0)
+    live, heart = client.Run(cluster.gateway.url, patience_s=TIMEOUT_S), [[[45, 45], [55, 45], [55, 55], [45, 55]]]
+    with pytest.raises(client.Refused, match="would erase most of the fire"):
+        live.observe(heart)
+    seen = live.observe(heart, within=[[[45, 45], [60, 45], [60, 55], [45, 55]]])
+    assert cluster.stream(seen + 1)[seen]["totals"]["burnt_cells"] > 2700
+    erased = live.observe(heart, erase=True)
+    assert cluster.stream(erased + 1)[erased]["totals"]["burnt_cells"] == 100

@@ -91,7 +91,7 @@ def test_a_small_fire_on_a_landscape_too_wide_for_the_workers_takes_an_observati
     cluster = up(scenario, 2, tick_ms=50, worker_memory="2GiB")
     cluster.await_tick(1)
     run = client.Run(cluster.gateway.url, patience_s=240)
-    observed = run.observe([[[290, 290], [310, 290], [310, 310], [290, 310]]])
+    observed = run.observe([[[290, 290], [310, 290], [310, 310], [290, 310]]], erase=True)
     records = cluster.stream(observed + 3)
     assert records[observed]["totals"]["burnt_cells"] == 20 * 20
     assert_published(records, golden.reference(scenario, "--ticks", len(records), "--inputs", logged_inputs(cluster)))
@@ -101,7 +101,7 @@ def test_a_perimeter_of_100_000_corners_is_logged_once_and_burns_as_it_would_who
     turns = np.linspace(0, 2 * np.pi, 100_000)
     reach = 0.009 + 0.005 * np.sin(300 * turns)
     ring = land.lon_lat(95, 65) + reach[:, None] * np.c_[np.cos(turns), np.sin(turns)]
-    observed = {"kind": "observed", "perimeter": {"type": "Polygon", "coordinates": [ring.tolist()]}}
+    observed = {"kind": "observed", "perimeter": {"type": "Polygon", "coordinates": [ring.tolist()]}, "erase": True}
     scenario = land.scenario(land.layers(), ticks=ENDLESS, cell_m=3, tick_s=2, smoke=dict(g_per_kg=0))
     cluster = up(scenario, 2, tick_ms=50)
     cluster.await_tick(1)

@@ -30,7 +30,7 @@ FIRE_INPUTS = [
 ]
 CROWN_FIRE_INPUTS = [
     {"kind": "wind", "speed_m_s": 11, "from_deg": 270},
-    {"kind": "observed", "perimeter": [[[60, 190], [75, 190], [75, 205], [60, 205]]]},
+    {"kind": "observed", "perimeter": [[[60, 190], [75, 190], [75, 205], [60, 205]]], "erase": True},
     {"kind": "ignite", "x": 80, "y": 230, "radius_m": 60},
 ]
 

@@ -120,6 +120,11 @@ TEST_F(LiveInputMemory, ManyCopiesOfAModelTakeNoMoreThanIsSetAside) {
         R"({"kind":"observed","perimeter":{"type":"MultiPolygon","coordinates":[)" + polygons + "]}}";
     expect_within_allowance(kWildfire, condense_input(*model_of(kWildfire), json, 64 * KiB, Acceptance::offered).at(0));
   }
+  const std::string spots =
+      repeated(513, [](int n) { return fmt::format("[0.0{},-0.0{}]", 101 + n % 30 * 4, 101 + n / 30 * 4); });
+  const std::string multipoint = R"({"type":"MultiPoint","coordinates":[)" + spots + "]}}";
+  expect_within_allowance(kWildfire, R"({"kind":"observed","perimeter":)" + multipoint);
+  expect_within_allowance(kWildfire, R"({"kind":"ignite","geojson":)" + multipoint);
   expect_within_allowance(kHotspot, R"({"spot":{"rounds":1,"keys":[)" + keys + "]}}");
 }
 
