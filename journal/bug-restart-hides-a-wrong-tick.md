@@ -21,3 +21,4 @@ The tests are `test_remembered_ticks.py` and `GatewayFollows.SuchATickIsNotCompa
 
 **A restart of `up`** lost it too. Runs of `up` are many, and each that is killed would leave its memory behind in `/dev/shm`. So there it is a file in the run's folder, mapped and never synced.
 A disk that hangs could hold up that gateway, but all of that run's etcd is on the same disk.
+At first a resume after an alarm could ring it again, since `up` exits before the log has that alarm. So `up` removes the file once it has reported one.

@@ -104,6 +104,7 @@ class Up {
   std::optional<int> ending() {
     if (status_.alarmed()) {
       display_.notify("the run has halted: " + status_.alarm);
+      cluster_.forget_published_ticks();
       return 1;
     }
     if (!status_.stopped() && !status_.finished()) {

@@ -259,6 +259,11 @@ void LocalCluster::scale(u32 workers) {
   }
 }
 
+void LocalCluster::forget_published_ticks() const {
+  std::error_code ignored;
+  for (u32 id = 0; id < http_.size(); ++id) std::filesystem::remove(folder_.published(id), ignored);
+}
+
 void LocalCluster::serve_scale_request() {
   const Path taken = folder_.taken_scale_request();
   std::error_code error;

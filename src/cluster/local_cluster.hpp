@@ -76,6 +76,9 @@ class LocalCluster {
   void start_workers() { scale(workers_.count); }
   void scale(u32 workers);
   void serve_scale_request();
+  /// For when the operator has been told of an alarm. A gateway forgets them only once the log has that, which `up`
+  /// does not wait for, so the next start would ring it again.
+  void forget_published_ticks() const;
 
  private:
   std::vector<Address> reserve_http();
