@@ -53,7 +53,8 @@ std::string Weather::says_it_runs_out() const {
 void Weather::require_until(Milliseconds end_ms) const {
   if (runs_out_ms() >= end_ms) return;
   throw UserError("wildfire.weather: " + says_it_runs_out() +
-                  ", before the last tick; give more weather, lower ticks, or set wildfire.hold_last_weather = true");
+                  ", before the last tick; give more weather, lower ticks, or set wildfire.hold_last_weather = true. "
+                  "To repeat a live run, name its scenario-copy as the scenario");
 }
 
 }  // namespace tickgrid::models::fire

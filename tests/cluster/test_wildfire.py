@@ -72,7 +72,9 @@ def test_the_days_news_replays_exactly_through_moves_and_a_death(up, land):
     winds = land.write("winds.tif", 6 + np.indices((3, 13, 15)).sum(axis=0) % 5, plot_m=300)
     weather = CALM | dict(wind_m_s=winds, wind_from_deg=290, band_s=200)
     layers = land.layers() | CROWN_UNITS
-    scenario = land.scenario(layers, ticks=ENDLESS, weather=weather, tick_s=4, embers=dict(delay_s=60))
+    scenario = land.scenario(
+        layers, ticks=ENDLESS, weather=weather, hold_last_weather=True, tick_s=4, embers=dict(delay_s=60)
+    )
     cluster = up(scenario, 3, tick_ms=10, repartition_every=0.3, checkpoint_every=0.5)
     run = client.Run(cluster.gateway.url, patience_s=240)
     cluster.await_tick(run.wind(12, 20) + 60)
