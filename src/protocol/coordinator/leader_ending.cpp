@@ -50,7 +50,7 @@ void Leader::note_departure() {
   if (!is_cluster_leaving()) return departure_.reset();
   if (!departure_) {
     if (!knows_who_stays(context_)) return;
-    departure_.emplace();
+    departure_ = Departure{};
     for (const Member& worker : logged_workers(context_)) departure_->workers.insert(worker.id);
   }
   departure_->is_final |= leavers() == Ending::Leavers::everybody;
