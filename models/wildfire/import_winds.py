@@ -113,7 +113,7 @@ def true_north_deg(layer: Layer, zones: Grid) -> Array:
         for x, y in [(0, 0), (1, 0), (0, 1)]
     ]
     first, east, south = (Grid(crs, x, -y, 1, 0, 0).true_north_deg() for x, y in own.plots(corners, zones.crs))
-    down, across = np.ogrid[0.5 : zones.rows, 0.5 : zones.columns]
+    down, across = np.arange(zones.rows)[:, None] + 0.5, np.arange(zones.columns) + 0.5
     return np.asarray(first + (east - first) * across / zones.columns + (south - first) * down / zones.rows)
 
 
