@@ -79,7 +79,7 @@ def test_the_days_news_replays_exactly_through_moves_and_a_death(up, land):
     run = client.Run(cluster.gateway.url, patience_s=240)
     cluster.await_tick(run.wind(12, 20) + 60)
     ring = [land.lon_lat(*plot) for plot in [(38, 63), (44, 63), (44, 68), (38, 68), (38, 63)]]
-    observed = run.observe({"type": "Polygon", "coordinates": [ring]})
+    observed = run.observe({"type": "Polygon", "coordinates": [ring]}, erase=True)
     os.kill(victim(cluster, "worker")["pid"], signal.SIGKILL)
     run.forecast("hour,wind_m_s,wind_from_deg,temp_c,rh_pct\n0,8,330,35,10\n", mherb_pct=30, mwoody_pct=60)
     records = cluster.stream(run.lift_wind() + 60)
