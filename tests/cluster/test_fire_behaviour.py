@@ -323,7 +323,7 @@ def test_a_breath_of_wind_spreads_embers_little_further_than_a_calm(tmp_path: Pa
     """Even a breath narrows the fire's own ellipse, so the least that it may burn is what it does with no embers."""
     calm, breath = (np.count_nonzero(arrivals(in_chaparral(tmp_path, wind))) for wind in (0, 0.001))
     bare = np.count_nonzero(arrivals(in_chaparral(tmp_path, 0.001, embers=dict(per_hectare=0))))
-    assert 0.95 * calm < bare <= breath < 1.1 * min(bare, calm)
+    assert 0.97 * calm < bare <= breath < 1.1 * min(bare, calm)
 
 
 def test_the_same_wind_carries_smoke_alike_at_whatever_height_it_is_given(tmp_path: Path) -> None:

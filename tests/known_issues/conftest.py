@@ -1,4 +1,4 @@
-"""Each test here shows a bug that is still open, and is marked as expected to fail. See docs/known-issues.md.
+"""Each test here is expected to fail. It shows an open bug of docs/known-issues.md, or a limit of docs/guarantees.md.
 
 A mark's `shows` is a pattern for the statement or the message with which its bug fails the test.
 Its `raises` may name an exception of the bug's own instead. Any other failure counts.

@@ -17,7 +17,7 @@ expect no Done
 """
 
 
-@pytest.mark.xfail(shows="expect no Done: 1 lines", strict=False, reason="the third copy is not awaited")
+@pytest.mark.xfail(shows="expect no Done: 1 lines", strict=True, reason="the third copy is not awaited")
 @pytest.mark.parametrize("stores", [3, 4])
 def test_a_save_awaits_its_third_copy(tmp_path: Path, stores: int) -> None:
     story = tmp_path / "story.txt"

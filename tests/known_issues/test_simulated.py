@@ -90,15 +90,19 @@ def test_a_starved_worker_is_named_on_a_busy_host():
 
 
 @pytest.mark.xfail(
-    shows="FAILED: progress",
-    strict=False,
+    shows="Value of: is_repaired_within_a_minute",
+    strict=True,
     reason="a repair has 64 KiB in flight from each store, and each loss stalls that",
 )
 def test_a_store_behind_a_slow_and_lossy_link_has_its_copies_within_a_minute():
-    """A change to the protocol gives this seed another story."""
-    command = [Path(TICKGRID).with_name("simulate"), "--replay", "3000388"]
-    result = subprocess.run(command, capture_output=True, text=True, errors="replace")
-    assert result.returncode == 0, result.stdout[-200:]
+    assert_passes("scenario_tests", "ALossyLinkCarriesAStoresCopiesWithinAMinute", 1)
+
+
+@pytest.mark.xfail(
+    shows="Value of: checkpoint_survives_its_leader", strict=True, reason="a rebuild voids the checkpoint's order"
+)
+def test_a_checkpoint_survives_its_leader_though_a_worker_stalls():
+    assert_passes("rebuild_tests", "ACheckpointSurvivesItsLeaderThoughAWorkerStalls", 1)
 
 
 @pytest.mark.xfail(

@@ -43,6 +43,9 @@ else()
   add_test(NAME simulation_with_rollbacks_indirect COMMAND ${sweep} 55 --indirect)
   add_test(NAME simulation_with_rollbacks_routed COMMAND ${sweep} 55 --routed)
   add_test(NAME simulation_3146921 COMMAND simulate --first 3146921 --seeds 1)
+  add_test(NAME simulation_3000388 COMMAND simulate --first 3000388 --seeds 1)
+  add_test(NAME simulation_with_spot_stores_5002384 COMMAND simulate --first 5002384 --seeds 1 --spot-stores)
+  add_test(NAME simulation_with_branches_5011869 COMMAND simulate --first 5011869 --seeds 1 --branches)
   add_test(NAME simulation_6014022 COMMAND simulate --first 6014022 --seeds 1)
   add_test(NAME simulation_with_rebuilds_8000158 COMMAND simulate --first 8000158 --seeds 1 --rebuilds --large-inputs)
   foreach(seed 219 342 495)
@@ -101,16 +104,13 @@ add_executable(custody_tests scenarios/custody_test.cpp scenarios/cold_start_tes
 target_link_libraries(custody_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 gtest_discover_tests(custody_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 
-# The scenarios again, with the recovery that `init` chooses. Two replicas never rebuild, and a crew loads once for each
-# attempt. In the next two that are left out,
-# a move then meets a link that has just been capped, as in KnownIssue.AMoveJustAfterTheLinksAreCapped*.
-# The last two are in tests/known_issues/test_rebuilding_scenarios.py.
+# The scenarios again, with the recovery that `init` chooses. Two replicas never rebuild.
+# The last four that are left out are in tests/known_issues/test_rebuilding_scenarios.py.
 if(NOT TICKGRID_SANITIZE)
   string(JOIN ":" left_out KnownIssue.* AThousandMachines.* Replicas.* SlowLink.CarriesEachByteOfALoadAboutOnce
-         FreeLinks.KeepTheTicksOnTimeThoughACheckpointIsOverdue
          Eviction.ALinkThatMakesEachTickTakeASecondIsEvictedWithinFive
          FarTooSlowLink.ThatTheGridNeedsGoesOnSavingWhileAnotherStaysEvicted
-         OneCoreMachines.AFrozenMachineReceivesLittle*)
+         OneCoreMachines.AFrozenMachineReceivesLittleFromRouters)
   foreach(scenarios slow_machine_tests scenario_tests custody_tests)
     gtest_discover_tests(${scenarios} TEST_PREFIX rebuilding. TEST_FILTER "-${left_out}" DISCOVERY_MODE PRE_TEST
                          PROPERTIES TIMEOUT 3000 ENVIRONMENT TICKGRID_REBUILDS=1)

@@ -10,7 +10,7 @@ OTHER_FAULT_CONFIGURATIONS = ("defaults", "replicas", "indirect")
 # All their trials take 35 minutes of 32 cores, so `faults-others` runs these. `faults-NAME` runs every one.
 OTHER_FAULT_TRIALS = (
     "(in_defaults and not fault_replicas) or mixture or stays_cut or fault_bad_memory"
-    " or fault_cut_paths or deaf_or_mute or a_worker_is_struck or killed_again_and_again"
+    " or fault_cut_paths or deaf_or_mute or a_worker_is_struck or killed_again_and_again or rebuilt_however_it_is_lost"
 )
 SUITES_OF_THEIR_OWN = ("api", "spec", "faults", "known_issues")
 SANITIZER_OPTIONS: dict[str, dict[str, str]] = {

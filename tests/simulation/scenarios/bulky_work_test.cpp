@@ -39,6 +39,34 @@ TEST(KnownIssue, TheLastTickIsSavedWithinAMinuteBehindAFullLink) {
   EXPECT_TRUE(run.saves_beyond(108, 60s));
 }
 
+/// A store loses its files behind a link of 1 MB/s, which could carry them in 47 s.
+/// The sweeps' `progress` excuses any repair that gets on while a link is impaired.
+bool is_repaired_within_a_minute(double loss) {
+  Plan plan = steady_plan(4, 320, 50);
+  plan.stores = 3;
+  plan.run.ticks = 110;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  const auto has_all_copies = [&] { return run.checker().copies().missing_copy().empty(); };
+  const auto repairs_within = [&](Duration limit) {
+    for (const Duration end = run.now() + limit; !has_all_copies() && run.now() < end;)
+      run.world().timeline.run_until(run.now() + 500ms, [] { return false; });
+    return has_all_copies();
+  };
+  ensure(run.saves_beyond(108) && repairs_within(60s), "the run does not end");
+  Post& store = *run.cluster().posts_of(Role::store).back();
+  store.process.kill(false);
+  store.drive->overwrite({});
+  ensure(!has_all_copies(), "the store has lost nothing");
+  run.checker().slow_nodes.insert(store.process.node());
+  run.world().network.impair(store.process.node(), {.bytes_per_s = 1e6, .loss = loss});
+  return repairs_within(60s);
+}
+
+TEST(SlowLink, CarriesAStoresCopiesWithinAMinute) { EXPECT_TRUE(is_repaired_within_a_minute(0)); }
+
+TEST(KnownIssue, ALossyLinkCarriesAStoresCopiesWithinAMinute) { EXPECT_TRUE(is_repaired_within_a_minute(0.1)); }
+
 TEST(KnownIssue, AReaderOfLargeWindowsLeavesAnUnpacedRunMostOfItsSpeed) {
   Plan plan = steady_plan(3, 60, 50);
   plan.run.period = {};

@@ -192,6 +192,29 @@ TEST(Rebuild, AWrongSuspicionCostsNoTickAndSavingGoesOn) {
   run.expect_right_ticks_without_rollback();
 }
 
+/// The leader dies once the workers have passed the tick of its checkpoint. Returns whether that very tick is saved.
+bool checkpoint_survives_its_leader(Duration stall_of_a_worker) {
+  RebuildingRun run(rebuilding(steady_plan(9, 24)), 70);
+  const std::optional<CheckpointOrder>& order = run.schedule().checkpoint();
+  const auto saved_tick = [&] { return run.checker().state().saved_tick(); };
+  run.run_until([&] { return order && order->tick > saved_tick() && run.schedule().recorded() > order->tick; });
+  const Tick tick = order->tick;
+  const Process* lost = run.leader;
+  run.leader->pause(kForGood);
+  run.run_until([&] { return run.leader != lost; });
+  ensure(saved_tick() < tick, "the checkpoint has ended too soon");
+  if (stall_of_a_worker > 0s) run.stepping(0).process.pause(stall_of_a_worker);
+  run.run_until([&] { return saved_tick() >= tick; });
+  run.expect_right_ticks_without_rollback();
+  return saved_tick() == tick;
+}
+
+TEST(Rebuild, ACheckpointSurvivesItsLeader) { EXPECT_TRUE(checkpoint_survives_its_leader(0s)); }
+
+TEST(KnownIssue, ACheckpointSurvivesItsLeaderThoughAWorkerStalls) {
+  EXPECT_TRUE(checkpoint_survives_its_leader(900ms));
+}
+
 /// Returns the longest gap. The workers are always behind, so the checkpoints are uploaded only once they are overdue.
 double stall_one_worker_after_another(RebuildingRun& run) {
   double worst_gap_ms = 0;
