@@ -47,7 +47,9 @@ async function requestFrom(gateway, path, { headers, keepsToRun, ...options } = 
   if (response.ok) return response;
   const refusedToken = response.status === 401 || (response.status === 403 && token);
   if (refusedToken && token === currentToken()) noteRefusal(options.method === "POST");
-  throw new Problem(response.status, (await response.json()).detail);
+  // A proxy's own page says nothing of the run, so it counts as no answer.
+  const { detail } = await response.json().catch(() => Promise.reject(new Error(`a proxy answers ${response.status}`)));
+  throw new Problem(response.status, detail);
 }
 
 /** Resolves when the gateway leaves a probe unanswered, or once `signal` is aborted. */

@@ -129,7 +129,8 @@ function showMoves(moves) {
 async function operate(command, describe, headers = {}) {
   try {
     const { state, last_order: last } = await getStatus();
-    const target = last === null ? `v1/${command}` : `v1/${command}?after=${last}`;
+    // A save undoes no other order, and so takes no `after`.
+    const target = last === null || command === "save" ? `v1/${command}` : `v1/${command}?after=${last}`;
     const answer = state === "finished" ? null : await post(target, { headers });
     toast(answer ? describe(answer.tick) : "The run has finished");
   } catch (error) {
