@@ -35,6 +35,7 @@ def test_sigterm_saves_the_tick_and_the_run_goes_on_from_it(up, tmp_path):
 
 def test_a_worker_drains_before_the_next_tick(up, tmp_path):
     cluster = start_slowly(up, tmp_path, 2, tick_ms=HOUR_MS, checkpoint_every=0, use_all_workers=True)
+    cluster.await_workers(2)
     cluster.gateway.post("/v1/workers/1/drain")
     status = cluster.await_workers(1)
     assert (status["tick"], status["saved_tick"]) == (0, 0)

@@ -1,7 +1,7 @@
 // Checks what the map page says of earlier times, branches and troubles: node earlier.cjs URL CASE [WORDS]. See test_map_earlier.py.
 const assert = require("node:assert/strict");
 const { readFileSync } = require("node:fs");
-const { agree, withPage } = require("./browser.cjs");
+const { agree, awaitBackdrop, withPage } = require("./browser.cjs");
 
 const [url, name, ...words] = process.argv.slice(2);
 
@@ -51,6 +51,7 @@ const CASES = {
     await page.setViewportSize({ width: 390, height: 700 });
     await page.goto(`${url}/#view=1500,1500,3000&tick=20&layers=fire`);
     await says(page, "#frame", /^tick 20 .* square$/);
+    await awaitBackdrop(page);
     await page.waitForFunction(`(${countFires})() === 3`, null, { polling: 200 });
   },
 
