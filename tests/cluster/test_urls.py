@@ -83,6 +83,8 @@ def test_no_option_for_a_path_takes_a_url(tmp_path):
             tried.append(f"{command} {option}")
     assert {"init --snapshots", "export --out", "snapshot --stores", "node --data"} <= set(tried)
     assert "takes no URL" in tickgrid("reference", "file:///fire.toml", cwd=tmp_path).stderr
+    for url in "s3:/fires/north.jsonl", "/vsis3/fires/north.jsonl":
+        assert "takes no URL" in tickgrid("reference", TINY, "--inputs", url, cwd=tmp_path).stderr
     assert not list(tmp_path.iterdir())
 
 
