@@ -17,7 +17,6 @@ from proxies import haproxy, nginx, serving
 from snapshots import ENDLESS
 
 pytestmark = pytest.mark.parametrize("proxy", [nginx, haproxy])
-END = b"event: end\ndata\n\n"
 
 
 def test_clients_reach_the_run_below_the_path_of_their_url(up, tmp_path, proxy):
@@ -63,8 +62,12 @@ def test_only_the_stream_of_a_finished_run_ends_well(up, tmp_path, proxy):
             stream = follow(connection)
             with frozen([process["pid"] for process in cluster.processes("coordinator")]):
                 assert_broken(stream)
+        # Or the next stream could break for want of a leader too.
+        cluster.await_tick(cluster.await_tick(0)["tick"] + 2)
         with closing(gateway.connect()) as connection:
             stream = follow(connection)
             os.kill(cluster.processes("gateway")[0]["pid"], signal.SIGKILL)
             assert_broken(stream)
-        assert gateway.get("/short/v1/ticks?from=0").body.endswith(b"\n\n" + END)
+        *events, end, _ = gateway.get("/short/v1/ticks?from=0").body.split(b"\n\n")
+        assert end == b": end" and all(event.startswith((b'data: {"tick":', b":")) for event in events)
+        assert gateway.get("/short/v1/ticks?from=0&end_event=true").body.endswith(b"\n\nevent: end\ndata\n\n")

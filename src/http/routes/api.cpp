@@ -26,7 +26,7 @@ const std::vector<Route>& routes() {
   static const std::vector<Route> all{
       {"GET", "/v1/cells", read, {"x", "y", "width", "height", "step", "reduce", "min_tick", "format"}, get_cells},
       {"GET", "/v1/places", read, {"name", "min_tick"}, get_places},
-      {"GET", "/v1/ticks", read, {"from", "replays"}},
+      {"GET", "/v1/ticks", read, {"from", "replays", "end_event"}},
       {"GET", "/v1/table", read, {"epoch"}, get_table},
       {"GET", "/v1/status", read, {"workers"}, get_status},
       {"GET", "/v1/model", read, {}, get_model},
@@ -121,7 +121,8 @@ Task<void> require_named_run(Services& services, const Route& route, const Reque
 
 TickStreams::Subscription subscription_for(const Request& request) {
   TickStreams::Subscription subscription{request.find_integer("from", 0, kLastPossibleTick),
-                                         request.choice("replays", {"false", "true"}) == "true"};
+                                         request.choice("replays", {"false", "true"}) == "true",
+                                         request.choice("end_event", {"false", "true"}) == "true"};
   if (const std::string_view last = request.header("last-event-id"); !last.empty()) {
     const std::size_t at = last.find('@');
     subscription.from = parse_integer("Last-Event-ID", last.substr(0, at), 0, kLastPossibleTick) + 1;

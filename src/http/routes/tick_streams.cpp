@@ -15,8 +15,9 @@ namespace {
 constexpr std::size_t kHeldEvents = 8192;
 constexpr std::size_t kBytesAtOnce = 32 * KiB;
 constexpr Duration kKeepAliveEvery = 2s;
-/// An EventSource dispatches no event without data. That field has no colon here, so that a client which takes each
-/// line with "data:" for a record finds only records.
+/// Clients take every event for a record, so the end is an event only on request.
+constexpr std::string_view kEndComment = ": end\n\n";
+/// An EventSource sees no comment, and dispatches no event without data.
 constexpr std::string_view kEndEvent = "event: end\ndata\n\n";
 
 std::string effort_members(const gateway::Effort& effort) {
@@ -138,7 +139,7 @@ Task<void> TickStreams::stream(Connection& connection, Subscription subscription
     co_await connection.write(nothing_more);
     co_return;
   }
-  co_await connection.write_events(kEndEvent);
+  co_await connection.write_events(subscription.wants_end_event ? kEndEvent : kEndComment);
   co_await connection.write_events("");
 }
 

@@ -15,6 +15,7 @@ class TickStreams {
   struct Subscription {
     std::optional<Tick> from;  ///< nothing: the latest tick
     bool replays = false;
+    bool wants_end_event = false;
     /// The run whose ticks the client has had so far, or empty.
     std::string run;
   };
