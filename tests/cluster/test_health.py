@@ -110,9 +110,14 @@ def test_the_status_names_whom_the_cluster_lacks_and_browsers_get_the_public_cer
 
 
 def test_a_halted_run_that_has_yet_to_come_to_rest_is_ready(up, tmp_path):
-    cluster = up(steady_fire(ENDLESS, radius=20).write(tmp_path), 1, tick_ms=60_000)
+    """It does not rest while it owes the answer to a stop, which one store alone cannot witness."""
+    cluster = up(steady_fire(ENDLESS, radius=20).write(tmp_path), 1, tick_ms=3_600_000, stay=True)
     cluster.await_tick(0)
-    with frozen([process["pid"] for process in cluster.processes("store")[1:]]):
-        cluster.await_state("halted")
+    stores = [process["pid"] for process in cluster.processes("store")]
+    with frozen(stores[1:]), closing(cluster.gateway.connect()) as order:
+        cluster.await_status("the halt", lambda now: now["reason_kind"] == "too_few_stores")
+        order.request("POST", "/v1/stop")
+        cluster.await_status("the stop", lambda now: now["intent"] == "stop" and not now["at_rest"])
         eventually("readiness", lambda: cluster.gateway.request("GET", "/readyz").status == 200)
-        assert not cluster.gateway.status()["at_rest"]
+        status = cluster.gateway.status()
+        assert status["state"] == "halted" and status["reason_kind"] != "requested" and not status["at_rest"]
