@@ -4,13 +4,11 @@ import { correctionOf, hectaresOf, isFire } from "./fire.js";
 import { getRecord, repeat } from "./gateway.js";
 import { fetchPast } from "./perimeter.js";
 import { fullDate, secondsAfter } from "./times.js";
-import { compassPoint, queuedWind, weatherShown } from "./wind.js";
+import { compassPoint, PATIENCE_MS, queuedWind, weatherShown } from "./wind.js";
 
 const REST_MS = 150;
 /** If the stream of ticks is further behind the status than this, the latest record is asked for. */
 const USUAL_LAG_TICKS = 20;
-/** The figures of another time stay for no longer than this while the wanted ones are awaited. */
-const PATIENCE_MS = 1500;
 const MPH_PER_M_S = 3600 / 1609.344;
 const ACRES_PER_HECTARE = 2.47105;
 
@@ -59,19 +57,19 @@ export function showHeadline(model, run) {
   let [record, askedAt] = [null, Infinity];
   const isWanted = ({ tick }) =>
     run.chosen === null ? Math.abs(tick - run.tick) <= (run.isAtRest ? 0 : USUAL_LAG_TICKS) : tick === run.chosen;
+  let past = null;
+  const countFrom = () => record && isFire(model) && countedFrom(run, record);
   const draw = () => {
     if (!record) return;
+    const from = countFrom();
+    if (from && past?.tick >= from && record.counted?.[from] === undefined) record.counted = { [from]: past.cellsBy(record.tick) };
     const isOverdue = !isWanted(record) && performance.now() - askedAt > PATIENCE_MS;
     showFigures(byId("headline"), figuresOf(model, run, isOverdue ? { tick: run.chosen ?? run.tick } : record));
     byId("headline").classList.toggle("earlier", run.chosen !== null);
   };
-  let past = null;
   repeat(REST_MS, async () => {
-    const shown = record;
-    const from = shown && isFire(model) && countedFrom(run, shown);
-    if (!from || shown.counted?.[from] !== undefined) return;
-    if (!past || past.tick < from) past = await fetchPast(model);
-    if (past.tick >= from) shown.counted = { [from]: past.cellsBy(shown.tick) };
+    const from = countFrom();
+    if (from && !(past?.tick >= from)) past = await fetchPast(model);
   });
   setInterval(draw, REST_MS);
   repeat(REST_MS, async () => {

@@ -7,6 +7,8 @@ const REST_MS = 150;
 const REFRESH_MS = 1000;
 /** A report that is older says nothing of later ticks. */
 const FRESH_MS = 10_000;
+/** The figures of another time stay for no longer than this while the wanted ones are awaited. */
+export const PATIENCE_MS = 1500;
 const POINTS = "N NNE NE ENE E ESE SE SSE S SSW SW WSW W WNW NW NNW".split(" ");
 
 export const compassPoint = (degrees) => POINTS[Math.round(degrees / 22.5) % POINTS.length];
@@ -25,11 +27,14 @@ export async function fetchWeather(model, tick) {
   return weather && { ...weather, tick, source: sourceOf(weather, tick * model.tick_s), readAt: performance.now() };
 }
 
-/** Of the time that the page shows. Null if it is not known. */
-export function weatherShown({ weather, chosen, tick }) {
+function currentWeather({ weather, chosen, tick }) {
   if (weather?.tick === (chosen ?? tick)) return weather;
   return chosen === null && weather?.isLatest && performance.now() - weather.readAt < FRESH_MS ? weather : null;
 }
+
+/** Of the time that the page shows, or of the one that it has just left, as in a replay. Null if it is not known. */
+export const weatherShown = (run) =>
+  currentWeather(run) ?? (performance.now() - run.weather?.readAt < PATIENCE_MS ? run.weather : null);
 
 function warningOf(model, weather) {
   if (!weather || weather.ran_out_s === null) return null;
@@ -47,7 +52,7 @@ export function watchWeather(model, run) {
     shown = text && { text, element: notice(text) };
   };
   repeat(REST_MS, async () => {
-    const [isLatest, held] = [run.chosen === null, weatherShown(run)];
+    const [isLatest, held] = [run.chosen === null, currentWeather(run)];
     if (document.hidden || (held && (!isLatest || performance.now() - held.readAt < REFRESH_MS))) return;
     const weather = await fetchWeather(model, run.chosen ?? run.tick);
     run.weather = weather && { ...weather, isLatest };

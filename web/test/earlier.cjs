@@ -91,6 +91,23 @@ const CASES = {
     await page.goto(`${url}/#tick=20`);
     await says(page, "#origin:not([hidden])", "a branch from 0:33:20");
     await says(page, "#figure-burnt dd", new RegExp(`^${words[0]} ha`));
+    await says(page, "#figure-wind", "calm");
+
+    // As in a replay, a step in time blanks no figure. The page's clock stands still, so that none grows old.
+    await page.evaluate(() => {
+      const now = performance.now();
+      performance.now = () => now;
+    });
+    await page.fill("#time", "21");
+    await says(page, "#figure-elapsed", "0:14:40");
+    await says(page, "#figure-wind", "calm");
+    await page.route("**/v1/weather?*", () => {});
+    await page.fill("#time", "22");
+    const figures = await page.waitForFunction(() => {
+      const { textContent } = document.getElementById("headline");
+      return textContent.includes("0:15:20") && textContent;
+    });
+    assert.doesNotMatch(await figures.jsonValue(), /not known/);
   },
 
   /** The run is paused, so both ignitions share a tick. The first is on burnt ground. */
