@@ -17,7 +17,7 @@ One function, `parse_gateway_url`, now says which parts a URL may have, and the 
 | --- | --- |
 | `event: end` with `data: {}` | No. Each reader in this repository takes every line with `data:` for a record, and so will most of the users'. |
 | A comment | No. An `EventSource` cannot see it. |
-| `event: end` with a bare `data` | Chosen. The standard dispatches it, and those readers skip it. |
+| `event: end` with a bare `data` | Chosen at first. The standard dispatches it, and those readers skip it. It [broke other readers](audit-of-clients-and-the-map.md), so it is now sent only on request, and a comment otherwise. |
 | A reset for a broken HTTP/1.0 stream | Chosen too. nginx then leaves out its own last chunk, so an older client sees the break, even after SIGKILL. |
 
 The reset at first did nothing: Asio takes `SO_LINGER` off again as it closes a socket, if it was set through Asio.
