@@ -24,6 +24,7 @@ Two tests were at fault too.
 - 240 streams through the proxies with no leader: each was seen to break.
 - A stale `after` on a resume, a repartition and a drain. In 300 resumes, the next status always had the new `last_order`.
 - `reduce=min` in 25 random windows on three workers, against the 1.1 million cells, in every field.
+- A scenario's raster at an `http://` URL is fetched, and afresh once it has changed. Other URLs there are refused by name.
 - Three exports at once into one folder left the files of one tick.
 - Another user got 403 from every page of metrics, and could read only `gateway.url`, `begun` and `processes.json`.
 - On the map: silent stores and etcd, the wind after a forecast, the card at the front, three fires at 390 px, a link ahead of the run, and a branch.
@@ -33,5 +34,4 @@ Two tests were at fault too.
 - A map that came through a proxy cannot turn to another gateway, which refuses its origin. It says that it is offline.
 - Runs behind one proxy share a tab's token, so the page asks again when it goes from one to the other.
 - d4218dbd's harness takes the 204 after a finished run's last tick for a refusal. Its manual promised that 204, and its observers stop at the last tick.
-- A scenario's raster that is named by `http://` is handed to GDAL, and not refused.
 - Not tried: updates of TLS keys on real links, which come every 8 million records, and two runs' alerts in a live Prometheus.
