@@ -1,7 +1,7 @@
 // Checks what the map page says of earlier times, branches and troubles: node earlier.cjs URL CASE [WORDS]. See test_map_earlier.py.
 const assert = require("node:assert/strict");
 const { readFileSync } = require("node:fs");
-const { agree, withPage } = require("./browser.cjs");
+const { agree, awaitBackdrop, withPage } = require("./browser.cjs");
 
 const [url, name, ...words] = process.argv.slice(2);
 
@@ -51,6 +51,7 @@ const CASES = {
     await page.setViewportSize({ width: 390, height: 700 });
     await page.goto(`${url}/#view=1500,1500,3000&tick=20&layers=fire`);
     await says(page, "#frame", /^tick 20 .* square$/);
+    await awaitBackdrop(page);
     await page.waitForFunction(`(${countFires})() === 3`, null, { polling: 200 });
   },
 
@@ -90,6 +91,23 @@ const CASES = {
     await page.goto(`${url}/#tick=20`);
     await says(page, "#origin:not([hidden])", "a branch from 0:33:20");
     await says(page, "#figure-burnt dd", new RegExp(`^${words[0]} ha`));
+    await says(page, "#figure-wind", "calm");
+
+    // As in a replay, a step in time blanks no figure. The page's clock stands still, so that none grows old.
+    await page.evaluate(() => {
+      const now = performance.now();
+      performance.now = () => now;
+    });
+    await page.fill("#time", "21");
+    await says(page, "#figure-elapsed", "0:14:40");
+    await says(page, "#figure-wind", "calm");
+    await page.route("**/v1/weather?*", () => {});
+    await page.fill("#time", "22");
+    const figures = await page.waitForFunction(() => {
+      const { textContent } = document.getElementById("headline");
+      return textContent.includes("0:15:20") && textContent;
+    });
+    assert.doesNotMatch(await figures.jsonValue(), /not known/);
   },
 
   /** The run is paused, so both ignitions share a tick. The first is on burnt ground. */
