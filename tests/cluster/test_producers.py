@@ -6,7 +6,7 @@ import re
 
 import numpy as np
 import pytest
-from fires import CALM, Landscape, exported
+from fires import CALM, CROWN_UNITS, Landscape, exported
 from osgeo import gdal, osr
 from test_fire_behaviour import QUIET
 from test_landscapes import last_record, refusal
@@ -93,11 +93,33 @@ def test_hrrrs_hourly_maximum_is_not_the_wind(producer):
     assert producer.is_right(wind=hrrr)
 
 
-def test_a_copy_of_hrrrs_components_asks_for_their_north(producer, tmp_path):
-    gdal.Translate(str(tmp_path / "copy.tif"), str(tmp_path / producer.hrrr(12, 1)))
-    assert 'set wind_north = "grid"' in refusal(producer.of(wind="copy.tif"))
-    assert producer.is_right(wind="copy.tif", wind_north="grid")
-    assert not producer.is_right(wind="copy.tif", wind_north="true")
+@pytest.mark.parametrize("copy", ["copy.tif", "copy.grib2"])
+def test_a_copy_of_hrrrs_components_asks_for_their_north(producer, tmp_path, copy):
+    gdal.Translate(str(tmp_path / copy), str(tmp_path / producer.hrrr(12, 1)))
+    assert 'set wind_north = "grid"' in refusal(producer.of(wind=copy))
+    assert producer.is_right(wind=copy, wind_north="grid")
+    assert not producer.is_right(wind=copy, wind_north="true")
+
+
+def test_hrrrs_components_are_not_eastward_because_cfgrib_says_so(producer, tmp_path):
+    hrrr = str(tmp_path / producer.hrrr(12, 1))
+    for band, name, code in [(4, "u10", "eastward_wind"), (5, "v10", "northward_wind")]:
+        field = gdal.Translate("", hrrr, format="MEM", bandList=[band])
+        labels = dict(NETCDF_VARNAME=name, standard_name=code, units="m s**-1", GRIB_gridType="lambert")
+        field.GetRasterBand(1).SetMetadata(labels | dict(GRIB_uvRelativeToGrid="1"))
+        gdal.Translate(str(tmp_path / f"{name}.nc"), field)
+    assert 'set wind_north = "grid"' in refusal(producer.of(wind=["u10.nc", "v10.nc"]))
+    assert producer.is_right(wind=["u10.nc", "v10.nc"], wind_north="grid")
+
+
+def test_an_hour_that_lacks_any_of_its_wind_is_refused(producer):
+    hours = [producer.hrrr(11, 0.2), producer.grib("part.grib2", 12, (GUST, 10, 14, 0)), producer.hrrr(13, 0.2)]
+    assert "part.grib2 lacks the wind" in refusal(producer.of(wind=hours))
+    halves = [
+        producer.grib(f"{hour}.grib2", hour, (half, 10, 4, 0), follows_grid=True)
+        for hour, half in [(12, UGRD), (11, VGRD)]
+    ]
+    assert "only one half of the wind at 2024-08-01 11:00" in refusal(producer.of(wind=halves))
 
 
 def test_ndfds_files_need_no_setting(producer):
@@ -209,6 +231,15 @@ def test_tens_of_degrees_are_not_taken_for_degrees(tmp_path):
     assert fire(tmp_path, series("wind_from_deg", "{}.0")) != right
 
 
+@pytest.mark.parametrize("heading, speed", [("wind_m_s", 5.1), ("wind_km_h", 19), ("wind_mph", 12)])
+def test_a_column_of_knots_must_agree_with_another_of_the_speed(tmp_path, heading, speed):
+    def with_knots(knots):
+        return beside(tmp_path, f"time,{heading},wind_knots,wind_from_deg", f"2024-08-01T10:00Z,{speed},{knots},270")
+
+    assert fire(tmp_path, with_knots(10))["totals"]["burnt_cells"] > 0
+    assert "keep one of the columns" in refusal_of_table(tmp_path, with_knots(20))
+
+
 @pytest.mark.parametrize("heading", ["PET_mm", "ET0 (mm)"])
 def test_evaporation_is_no_rain(tmp_path, heading):
     assert fire(tmp_path, station(tmp_path, heading, 4 * [1])) == fire(tmp_path, station(tmp_path, "rain_mm", 4 * [0]))
@@ -247,6 +278,22 @@ def test_a_gap_in_the_canopy_is_treeless_only_if_no_zero_says_that(tmp_path):
 
     assert last_record(without(cover == 0)) == right
     assert "fill them, with 0 where there are no trees" in refusal(without(np.arange(150) > 12))
+
+
+@pytest.mark.parametrize("key", ["canopy_height", "canopy_base_height", "canopy_bulk_density"])
+def test_a_gap_among_the_trees_is_refused_if_open_land_has_zeros(tmp_path, key):
+    land = Landscape(tmp_path)
+    trees = land.values["canopy_cover"] > 0
+    land.values |= dict(canopy_base_height=trees * 5, canopy_bulk_density=trees * 25)
+    land.values[key] = np.where(np.arange(150) < 60, -9999, land.values[key])
+    assert "fill them, with 0 where there are no trees" in refusal(land.scenario(land.layers() | CROWN_UNITS))
+
+
+def test_landfires_trees_do_not_vouch_for_slopes_from_a_users_own_feet(tmp_path):
+    land = Landscape(tmp_path)
+    layers = land.layers()
+    gdal.DEMProcessing(str(tmp_path / "slope.tif"), str(tmp_path / "elevation.tif"), "slope", computeEdges=True)
+    assert 'set elevation_unit = "m" or "ft"' in refusal(land.scenario(layers))
 
 
 def test_slopes_that_were_made_from_feet_do_not_prove_metres(tmp_path):

@@ -394,7 +394,7 @@ def check_cover(layer: Layer, values: Array, needed: Array) -> None:
             "its coordinate system, or cut the fuel to it"
         )
     # Some maps of the canopy have no data wherever there are no trees. One that has zeros for that is not such a map.
-    may_be_treeless = "canopy" in layer.key and not (values[needed] == 0).any()
+    may_be_treeless = "canopy" in layer.key and not (values == 0).any()
     if missing == 1 or missing > (0.05 if not may_be_treeless else 1 if layer.key.endswith("cover") else 0.5):
         mend = "fill them, with 0 where there are no trees" if "canopy" in layer.key else "fill them"
         layer.refuse(f"has no values under {missing:.0%} of the fuel; {mend}, or cut the fuel to it")

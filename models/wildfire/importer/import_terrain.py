@@ -198,9 +198,11 @@ def were_made_as_from_metres(given_deg: Array, measured_deg: Array) -> bool:
 
 
 def is_of_landfire(layers: dict[str, Layer], values: Array, fuel: Array) -> bool:
-    """By the name of its slopes, or the classes of its trees."""
+    """By the name of its slopes, or the classes of its trees. Slopes with fractions are a user's own."""
     if "slope" in layers and re.search("slp[dp]", layers["slope"].name):
         return True
+    if "slope" in layers and np.nan_to_num(values["slope"][fuel] % 1).any():
+        return False
     return "canopy_height" in layers and import_values.are_landfires_trees(values["canopy_height"][fuel])
 
 

@@ -20,7 +20,7 @@ from import_weather_labels import (
     statistic_of,
     wind_height_named,
 )
-from import_weather_times import in_order_of_time
+from import_weather_times import dates_of, in_order_of_time
 
 KEY = "weather.wind"
 
@@ -36,10 +36,22 @@ def without_means(bands: list[Layer]) -> list[Layer]:
     return [band for band in bands if not GRIB_TEMPLATES[band.metadata.get("GRIB_PDS_PDTN", "0")]] or bands
 
 
+def require_all(wind: dict[Quantity, list[Layer]], rasters: dict[str, list[str]]) -> None:
+    """Or an hour that has not been downloaded whole would have the wind of the one before."""
+    first, second = wind.values()
+    in_use = {layer.path for layer in first + second}
+    for path in (path for path, names in rasters.items() if in_use.isdisjoint(names)):
+        refuse(KEY, f"{path} lacks the wind that {first[0].path} has; download it again, or leave it out")
+    if unpaired := set(dates_of(first)) ^ set(dates_of(second)):
+        when = min(str(time or "no date") for time in unpaired)
+        refuse(KEY, f"has only one half of the wind at {when}; list the files of both halves for every time")
+
+
 def find_wind(paths: list[str], options: Options) -> dict[Quantity, list[Layer]]:
     """Its two components, or else its speed and its direction, in the order of their times."""
     found: dict[tuple[Quantity, str | None], list[Layer]] = {}
-    for name in (name for path in paths for name in rasters_in(path)):
+    rasters = {path: rasters_in(path) for path in paths}
+    for name in (name for names in rasters.values() for name in names):
         dataset = open_raster(KEY, name)
         for band in range(1, dataset.RasterCount + 1):
             if quantity := quantity_of(dataset.GetRasterBand(band).GetMetadata()):
@@ -53,6 +65,7 @@ def find_wind(paths: list[str], options: Options) -> dict[Quantity, list[Layer]]
                 wind = dict(zip(pair, (in_order_of_time(without_means(bands)) for bands in (first, second))))
                 for quantity, bands in wind.items():
                     check_labels(quantity, bands, options)
+                require_all(wind, rasters)
                 return wind
     refuse(
         KEY,
@@ -69,14 +82,20 @@ def m_s_in_unit_of(layer: Layer) -> float:
 
 
 def grib2_follows_its_grid(path: str) -> bool | None:
-    """By the flags in section 3 of its first message, which GDAL does not show. None if it is no GRIB2."""
+    """By the flags in section 3 of its first message, which GDAL does not show.
+
+    None if it is no GRIB2, or a copy by GDAL, which clears the flag and leaves section 2 empty.
+    """
     if not (start := re.search(b"GRIB...\x02", bytes_at(path, 0, 256), re.DOTALL)):
         return None
     at, flags_by_template = start.start() + 16, {1: 54, 20: 46, 30: 46}  # Rotated, polar and Lambert's grids.
+    unless_flagged: bool | None = False
     for _ in range(3):
         if len(section := bytes_at(path, at, 55)) == 55 and section[4] == 3:
             flags = flags_by_template.get(int.from_bytes(section[12:14], "big"))
-            return bool(flags and section[flags] & 0x08)
+            return bool(flags and section[flags] & 0x08) or unless_flagged
+        if section.startswith(b"\0\0\0\x05\x02"):
+            unless_flagged = None
         at += int.from_bytes(section[:4], "big")
     return False
 
@@ -90,14 +109,19 @@ def follows_its_grid(layer: Layer, is_component: bool, options: Options) -> bool
     if (flag := grib2_follows_its_grid(layer.path)) is not None:
         return flag
     code = layer.metadata.get("standard_name", "")
-    if not is_component or code in ("eastward_wind", "northward_wind"):
-        return False
-    if parse_crs(layer.view.GetProjection(), KEY).IsGeographic() and "GRIB_PDS_PDTN" not in layer.metadata:
+    # cfgrib calls the components eastward and northward on any grid.
+    was_on_a_map = not layer.metadata.get("GRIB_gridType", "regular").startswith(("regular", "reduced"))
+    is_doubtful = "GRIB_PDS_PDTN" in layer.metadata or (
+        was_on_a_map and layer.metadata.get("GRIB_uvRelativeToGrid") != "0"
+    )
+    is_geographic = parse_crs(layer.view.GetProjection(), KEY).IsGeographic()
+    if not is_component or (not is_doubtful and (is_geographic or code in ("eastward_wind", "northward_wind"))):
         return False
     if code not in ("x_wind", "y_wind"):
         layer.refuse(
-            'does not say which way its components point; set wind_north = "grid" in the weather\'s table if they '
-            'follow the rows and columns of this file, as HRRR\'s do, or "true" if they point east and north'
+            "does not say which way its components point; name the producer's own file. Or, if this is a cut from "
+            'HRRR that was never warped, or they otherwise follow its rows and columns, set wind_north = "grid" in the '
+            "weather's table. Set \"true\" if they point east and north, as ERA5's do"
         )
     return True
 

@@ -98,8 +98,10 @@ void check_twins(const Csv& csv, const Doubt& doubt) {
     double factor;
     double offset;
   };
-  constexpr std::array kTwins{Twins{"wind_m_s", "wind_km_h", 3.6, 0}, Twins{"wind_m_s", "wind_mph", 2.237, 0},
-                              Twins{"wind_mph", "wind_km_h", 1.609, 0}, Twins{"temp_c", "temp_f", 1.8, 32}};
+  constexpr std::array kTwins{Twins{"wind_m_s", "wind_km_h", 3.6, 0},     Twins{"wind_m_s", "wind_mph", 2.237, 0},
+                              Twins{"wind_mph", "wind_km_h", 1.609, 0},   Twins{"wind_m_s", "wind_knots", 1.944, 0},
+                              Twins{"wind_knots", "wind_km_h", 1.852, 0}, Twins{"wind_knots", "wind_mph", 1.151, 0},
+                              Twins{"temp_c", "temp_f", 1.8, 32}};
   for (const auto& [one, other, factor, offset] : kTwins) {
     if (!csv.has(one) || !csv.has(other)) continue;
     for (std::size_t row = 0; row < csv.rows(); ++row) {
