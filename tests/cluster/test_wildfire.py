@@ -83,8 +83,17 @@ def test_the_days_news_replays_exactly_through_moves_and_a_death(up, land):
     os.kill(victim(cluster, "worker")["pid"], signal.SIGKILL)
     run.forecast("hour,wind_m_s,wind_from_deg,temp_c,rh_pct\n0,8,330,35,10\n", mherb_pct=30, mwoody_pct=60)
     records = cluster.stream(run.lift_wind() + 60)
-    assert records[observed]["totals"]["burnt_cells"] == 18 * 15 < records[observed - 1]["totals"]["burnt_cells"]
-    assert_published(records, golden.reference(scenario, "--ticks", len(records), "--inputs", logged_inputs(cluster)))
+    log = logged_inputs(cluster)
+    assert_published(records, golden.reference(scenario, "--ticks", len(records), "--inputs", log))
+    # Fire that agrees with the perimeter goes on, so it may cross the rim later in the same tick.
+    files = exported(land.folder, "--scenario", scenario, "--ticks", observed + 1, "--inputs", log)
+    arrival_s, within = files["arrival_s"].ReadAsArray(), np.s_[3 * 63 : 3 * 68, 3 * 38 : 3 * 44]
+    assert arrival_s[within].all()
+    arrival_s[within] = 0
+    crossed_s = arrival_s[arrival_s > 0]
+    assert (crossed_s >= 4 * observed).all() and len(crossed_s) < 5
+    burnt_before, burnt = (records[tick]["totals"]["burnt_cells"] for tick in (observed - 1, observed))
+    assert burnt == 18 * 15 + len(crossed_s) < burnt_before
 
 
 def test_a_small_fire_on_a_landscape_too_wide_for_the_workers_takes_an_observation(up, tmp_path):
