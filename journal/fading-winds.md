@@ -18,3 +18,4 @@ The two hours are a judgement, and were not fitted or measured.
 
 A scenario's copy has a file `edition`, and the model is told it. A copy with none was begun by an earlier release. It goes wherever the copy does: to the stores, into snapshots
 and to branches. The price is that a new wind in an old run holds too, unless it has `fade_s` or `"hold": false`.
+The fingerprint at first left the edition out, [so a run could lose it in silence](breaking-the-weather.md).

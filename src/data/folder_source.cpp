@@ -86,6 +86,9 @@ std::unique_ptr<FolderSource> FolderSource::of_stores(StoreRemains remains, cons
   read_catalogue(remains, salvage.source.essentials.saved_tick, catalogue);
   Scenario found = scenario.empty() ? remains.find_scenario(models)
                                     : scenario::load_scenario(scenario, models, Acceptance::accepted);
+  // A TOML file does not say which release began the run.
+  for (int edition = 0; edition < kEdition && found.fingerprint != remains.run.scenario; ++edition)
+    found = scenario::load_scenario(scenario, models, Acceptance::accepted, scenario::Notes::skip, {}, edition);
   if (found.fingerprint != remains.run.scenario)
     throw UserError(
         fmt::format("{}: is not the scenario with which this run began; name its scenario-copy", scenario.string()));

@@ -56,10 +56,7 @@ protocol::Excerpt GatewaySource::excerpt(Tick tick) {
   idle_clients_.clear();
   const boost::json::value served = boost::json::parse(get(client_, "/v1/snapshot/scenario"));
   if (served.at("fingerprint").as_string() != fmt::format("{:016x}", scenario_.fingerprint))
-    throw UserError(fmt::format("{} serves the run of another scenario; name that run's own", client_.url()));
-  const boost::json::value* const edition = served.as_object().if_contains("edition");
-  if ((edition != nullptr ? edition->as_int64() : 0) != scenario_.edition)
-    throw UserError(fmt::format("{} serves a run that another release began; name its scenario-copy", client_.url()));
+    throw UserError(fmt::format("{} serves the run of another scenario; name its scenario-copy", client_.url()));
   return found;
 }
 

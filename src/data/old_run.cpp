@@ -297,7 +297,8 @@ std::unique_ptr<RunSource> open_old_run(std::span<const Path> folders, const Pat
   if (!fs::exists(copy))
     throw UserError(
         "these folders are of an old format, and have no scenario; name the cluster's scenario-copy with --scenario");
-  return old.convert(scenario::load_scenario(copy, models, Acceptance::accepted));
+  return old.convert(
+      scenario::load_scenario(copy, models, Acceptance::accepted, scenario::Notes::show, {}, /*edition=*/0));
 }
 
 }  // namespace tickgrid::data

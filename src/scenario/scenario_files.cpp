@@ -73,7 +73,8 @@ std::optional<Scenario> under_text(Scenario scenario, std::string text) {
   return scenario;
 }
 
-Scenario read_original(const Path& path, Models models, Acceptance acceptance, Notes notes, const Path& copy) {
+Scenario read_original(const Path& path, Models models, Acceptance acceptance, Notes notes, const Path& copy,
+                       int edition) {
   const std::string text = os::read_required_file(path);
   const bool is_runs_own = !copy.empty() && ticks_of_variant(text, os::read_file(copy / kText).value_or(""));
   std::string importer;
@@ -105,14 +106,14 @@ Scenario read_original(const Path& path, Models models, Acceptance acceptance, N
   const grid::Warner warn = [&](const std::string& what) { fmt::print(stderr, "{}: {}\n", path.string(), what); };
   Scenario scenario = grid::read_scenario(
       path, text, models, [&](const std::string& named) { return os::read_file(path.parent_path() / named); },
-      import_or_keep, notes == Notes::show ? warn : nullptr, acceptance, {}, edition_of_copy(copy).value_or(kEdition));
+      import_or_keep, notes == Notes::show ? warn : nullptr, acceptance, {}, edition_of_copy(copy).value_or(edition));
   scenario.importer = importer;
   return scenario;
 }
 
 }  // namespace
 
-Scenario read_copy(const Path& path, std::string_view prefix, Models models, std::optional<int> edition) {
+Scenario read_copy(const Path& path, std::string_view prefix, Models models) {
   const auto file = [&](std::string_view name) { return path / fmt::format("{}{}", prefix, name); };
   const auto copied_import = [&](const Import& /*import*/, const std::string& /*table*/) {
     if (auto files = find_import(file(kImported))) return std::move(*files);
@@ -121,7 +122,7 @@ Scenario read_copy(const Path& path, std::string_view prefix, Models models, std
   Scenario scenario = grid::read_scenario(
       file(kText), os::read_required_file(file(kText)), models,
       [&](const std::string& named) { return os::read_file(file(name_in_copy(named))); }, copied_import, {},
-      Acceptance::accepted, raised_ticks(file(kTicks)), edition ? *edition : edition_of_copy(path, prefix).value_or(0));
+      Acceptance::accepted, raised_ticks(file(kTicks)), edition_of_copy(path, prefix).value_or(0));
   if (fingerprint_line(scenario) != os::read_file(file(kFingerprint))) {
     throw UserError(fmt::format("{}: has changed since it was copied; put the original back", path.string()));
   }
@@ -129,10 +130,11 @@ Scenario read_copy(const Path& path, std::string_view prefix, Models models, std
   return scenario;
 }
 
-Scenario load_scenario(const Path& path, Models models, Acceptance acceptance, Notes notes, const Path& runs_copy) {
+Scenario load_scenario(const Path& path, Models models, Acceptance acceptance, Notes notes, const Path& runs_copy,
+                       int edition) {
   const auto fingerprint = os::read_file(path / kFingerprint);
-  Scenario scenario = fingerprint ? read_copy(path, "", models, edition_of_copy(runs_copy))
-                                  : read_original(path, models, acceptance, notes, runs_copy);
+  Scenario scenario =
+      fingerprint ? read_copy(path, "", models) : read_original(path, models, acceptance, notes, runs_copy, edition);
   if (!fingerprint && acceptance == Acceptance::offered) grid::checked_description(*scenario.kernel);
   // The first time, this fixes the build, with what the model's constructor has loaded.
   os::require_unchanged_build();

@@ -12,11 +12,12 @@ using Models = std::span<const ModelEntry>;
 
 /// `path` is a TOML file, or the folder of a copy. For a TOML file it prints the import's notes and the model's
 /// warnings. `runs_copy` is that of the run which the file is to carry on. Reading says when its data are kept.
+/// `edition` counts only if there is neither copy.
 Scenario load_scenario(const Path& path, Models models, Acceptance acceptance = Acceptance::offered,
-                       Notes notes = Notes::show, const Path& runs_copy = {});
+                       Notes notes = Notes::show, const Path& runs_copy = {}, int edition = kEdition);
 
 /// A copy whose files have this prefix to their names.
-Scenario read_copy(const Path& path, std::string_view prefix, Models models, std::optional<int> edition = {});
+Scenario read_copy(const Path& path, std::string_view prefix, Models models);
 
 /// What a run has accepted stays accepted, but a change to it is new. So this throws the first refusal that has been
 /// waived after the change, and not before it.

@@ -8,7 +8,7 @@ import pytest
 from cluster import tickgrid
 from fires import CALM, exported, write_scenario
 from harness.local import ROOT
-from snapshots import succeed, write_inputs
+from snapshots import succeed, take_snapshot, write_inputs
 from test_fire_behaviour import Winds
 from test_frozen_runs import thaw
 from test_landscapes import last_record, refusal
@@ -137,6 +137,23 @@ def test_a_reading_fades_into_rasters_as_into_a_table(tmp_path):
 
     assert burnt(winds.raster(speeds=[8]), "--inputs", news) == pytest.approx(burnt(8, "--inputs", news), rel=0.01)
     assert burnt(8, "--inputs", news) < 0.9 * burnt(8)
+
+
+def test_a_rescue_from_the_original_scenario_keeps_an_earlier_releases_winds(tmp_path):
+    thaw(ROOT / "tests/frozen/format-11/wildfire_long_ticks-up-stopped.tar.xz", tmp_path)
+    original = shutil.copy(tmp_path / "run/scenario-copy/scenario.toml", tmp_path / "fire.toml")
+
+    def goes_on(name, *words):
+        tick = take_snapshot(tmp_path / name, "--stores", tmp_path / "run", *words)["tick"]
+        return succeed("reference", "--from", tmp_path / name, "--force-upgrade", "--ticks", tick + 20)
+
+    assert goes_on("rescued", "--scenario", original) == goes_on("whole")
+
+
+def test_a_copy_that_has_lost_its_edition_is_not_taken_for_an_earlier_releases(tmp_path):
+    succeed("init", day(tmp_path, range(6)), "--dir", tmp_path / "cluster", "--machines", "a,b,c", "--insecure")
+    (tmp_path / "cluster/scenario-copy/edition").unlink()
+    assert "has changed since it was copied" in refusal(tmp_path / "cluster/scenario-copy")
 
 
 @pytest.mark.parametrize("way", ["resumed", "branch"])

@@ -26,6 +26,7 @@ const ModelEntry& find_model(const Settings& name, std::span<const ModelEntry> m
 u64 fingerprint_of(const Scenario& scenario) {
   u64 fingerprint = hash_text(scenario.text);
   for (const auto& [path, contents] : scenario.files) fingerprint = hash_pair(fingerprint, hash_text(contents));
+  if (scenario.edition != 0) fingerprint = hash_pair(fingerprint, u64(scenario.edition));
   const auto& imported = scenario.kernel->imported;
   return imported ? hash_pair(fingerprint, hash_text(imported->files().index)) : fingerprint;
 }

@@ -31,7 +31,7 @@ struct Scenario {
   std::string importer;
   /// What the model would refuse, had no run accepted it.
   std::set<std::string> waived;
-  /// See Setup::edition. The fingerprint leaves it out.
+  /// See Setup::edition. The fingerprint has it, unless it is 0.
   int edition = kEdition;
 };
 

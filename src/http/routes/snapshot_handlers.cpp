@@ -47,10 +47,8 @@ Task<Response> get_scenario(Services& services, const Request& request) {
   }
   json::array list;
   for (const auto& [name, bytes] : files) list.push_back(json::object{{"name", name}, {"bytes", bytes.size()}});
-  co_return respond_with_json(
-      json_text(json::object{{"fingerprint", fmt::format("{:016x}", services.scenario.fingerprint)},
-                             {"edition", services.scenario.edition},
-                             {"files", std::move(list)}}));
+  co_return respond_with_json(json_text(json::object{
+      {"fingerprint", fmt::format("{:016x}", services.scenario.fingerprint)}, {"files", std::move(list)}}));
 }
 
 Task<Response> post_snapshot_problem(Services& services, const Request& request) {
