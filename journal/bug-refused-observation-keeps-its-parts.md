@@ -11,6 +11,9 @@ since an entry of 4 MiB would hold up the seals.
 
 **Cost.** The later parts reach the leader twice, and are tried twice.
 
+**Two more ways**, which a later tester found. An observation under a key that another input had used was refused only at its last part, since the others have keys of their own.
+The gateway now sends only that one. And a gateway rehearsed each key once, so a corrected observation under the key of a refused one went unrehearsed. It now remembers the key with its body.
+
 **What is left.** The room is not reserved. Parts stay if another input or the fire takes it between two of them, or if the client leaves and never repeats its request.
 
-**Test.** `test_a_refused_observation_leaves_none_of_its_parts_in_the_log`.
+**Tests.** The two whose names end in `leaves_none_of_its_parts_in_the_log`.

@@ -201,6 +201,12 @@ def test_a_fire_that_fills_most_of_the_room_can_be_observed_but_not_doubled(up, 
     assert cluster.await_tick(reply.json()["tick"] + 10)["generation"] == 1
 
 
+def star(radius: float, rays: float) -> dict:
+    turns = [n * math.tau / 20_000 for n in range(20_000)]
+    ring = [[round(4000 + (radius + rays * math.sin(200 * at)) * f(at)) for f in (math.cos, math.sin)] for at in turns]
+    return {"kind": "observed", "perimeter": [ring]}
+
+
 def test_a_refused_observation_leaves_none_of_its_parts_in_the_log(up, tmp_path):
     landscape = dict(generate="uniform", fuel=102, side_m=80_000)
     ignitions = [dict(x=900, y=900, radius_m=40)]
@@ -209,10 +215,22 @@ def test_a_refused_observation_leaves_none_of_its_parts_in_the_log(up, tmp_path)
     )
     cluster = up(path, 2, worker_memory="96MiB")
     cluster.await_tick(3)
-    turns = [n * math.tau / 20_000 for n in range(20_000)]
-    star = [
-        [round(4000 + (3000 + 600 * math.sin(200 * turn)) * f(turn)) for f in (math.cos, math.sin)] for turn in turns
-    ]
-    reply = submit(cluster, {"kind": "observed", "perimeter": [star]}, "vast")
-    assert reply.status == 400 and "room" in reply.json()["detail"]
-    assert b'"part"' not in cluster.gateway.request("GET", "/v1/inputs").body[:1000]
+    for radius in 3000, 2900:
+        reply = submit(cluster, star(radius, 600), "vast")
+        assert reply.status == 400 and "room" in reply.json()["detail"]
+        assert b'"part"' not in cluster.gateway.request("GET", "/v1/inputs").body[:1000]
+
+
+def test_an_observation_under_a_used_key_leaves_none_of_its_parts_in_the_log(up, tmp_path):
+    landscape = dict(generate="uniform", fuel=102, side_m=80_000)
+    ignitions = [dict(x=4000, y=4000, radius_m=40)]
+    path = write_scenario(
+        tmp_path, ENDLESS, cell_m=10, tick_s=1, landscape=landscape, weather=CALM, ignitions=ignitions
+    )
+    cluster = up(path, 1)
+    cluster.await_tick(3)
+    cluster.gateway.add_input({"kind": "wind", "speed_m_s": 3, "from_deg": 45}, "used")
+    assert submit(cluster, star(400, 150), "used").status == 409
+    assert b'"part"' not in cluster.gateway.get("/v1/inputs").body[:1000]
+    cluster.gateway.add_input(star(400, 150), "new")
+    assert b'"part"' in cluster.gateway.get("/v1/inputs").body[:1000]

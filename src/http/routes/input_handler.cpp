@@ -45,6 +45,8 @@ Task<Parts> condense(const Services& services, const Request& request, std::opti
   }
   if (inputs.empty() || std::ranges::any_of(inputs, [](const std::string& one) { return one.size() > kMaxInputBytes; }))
     throw Problem(413, fmt::format("an input of this kind may hold {} bytes", kMaxInputBytes));
+  // The leader will refuse the last, whose key is taken, so the others would stay in the log for nothing.
+  if (logged && logged->json != inputs.back()) inputs.erase(inputs.begin(), inputs.end() - 1);
   co_return Parts{std::move(inputs), hash};
 }
 
@@ -78,7 +80,7 @@ Task<Response> post_input(Services& services, const Request& request) {
     protocol::Command::AddInput input{key, std::move(inputs[n])};
     if (!key.empty() && n + 1 < inputs.size()) input.key = fmt::format("part-{:016x}-{}", hash_text(key), n);
     if (!key.empty() && n + 1 == inputs.size()) input.body_hash = parts.body_hash;
-    if (n == 0 && inputs.size() > 1 && services.rehearsed.insert(key))
+    if (n == 0 && inputs.size() > 1 && services.rehearsed.insert(key, parts.body_hash.value_or(0)))
       input.sequel.assign(inputs.begin() + 1, inputs.end());
     const gateway::Request add = std::move(input);
     const auto reply = co_await services.gateway.ask(add, request.is_abandoned);

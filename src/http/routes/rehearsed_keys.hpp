@@ -11,9 +11,9 @@ namespace tickgrid::http {
 /// verdict, so a retry need not send it all again, which a slow link would never carry in time.
 class RehearsedKeys {
  public:
-  /// Returns whether the key is new, as an empty one always is. Any thread may call it.
-  bool insert(std::string_view key) {
-    const u64 hash = hash_text(key);
+  /// Returns whether the key is new with this body, as an empty one always is. Any thread may call it.
+  bool insert(std::string_view key, u64 body_hash) {
+    const u64 hash = hash_pair(hash_text(key), body_hash);
     return key.empty() || hashes_[hash % hashes_.size()].exchange(hash) != hash;
   }
 

@@ -16,8 +16,9 @@ namespace {
 
 TEST(RehearsedKeys, OnlyARetryGoesWithoutARehearsal) {
   RehearsedKeys keys;
-  for (const char* key : {"", "", "morning", "noon"}) EXPECT_TRUE(keys.insert(key));
-  for (const char* key : {"morning", "noon"}) EXPECT_FALSE(keys.insert(key));
+  for (const char* key : {"", "", "morning", "noon"}) EXPECT_TRUE(keys.insert(key, 1));
+  for (const char* key : {"morning", "noon"}) EXPECT_FALSE(keys.insert(key, 1));
+  EXPECT_TRUE(keys.insert("noon", 2));
 }
 
 TEST(Minify, KeepsStringsAndNumbersAsTheyWereSpelt) {
