@@ -306,3 +306,65 @@ def test_a_live_run_refuses_to_erase_most_of_its_fire_unless_it_is_told_to(up, t
     assert cluster.stream(seen + 1)[seen]["totals"]["burnt_cells"] > 2700
     erased = live.observe(heart, erase=True)
     assert cluster.stream(erased + 1)[erased]["totals"]["burnt_cells"] == 100
+
+
+def test_a_road_stands_however_lately_its_record_was_changed():
+    assert stopped(FULLNAME="Oak Rd", LASTUPDATE=LIT_MS + DAY_MS) == stopped()
+    assert stopped(highway="primary", timestamp=LATE, maxwidth="2.5") == stopped()
+    assert advised("barriers_ignore_properties", barriers=saved(feature(LINE, timestamp=LATE))) == stopped()
+
+
+def test_a_crews_line_stands_from_when_it_was_mapped():
+    crew = dict(IRWINID="{A1}", FeatureCategory="Completed Dozer Line", LineWidthFeet=300, CreateDate=LIT_MS)
+    assert stopped(**crew) == stopped(time=LIT, width_m=91.44) != stopped(width_m=91.44)
+    in_the_east = saved(feature(LINE, **crew, LineDateTime="2024-08-01 18:00"))
+    assert fire(barriers=in_the_east, time_zone="+10:00") == fire()
+
+
+def test_a_common_label_shows_no_producer():
+    for own in (dict(LastUpdate=LIT), dict(highway="SR-70", delay=600), dict(IRWINID="{A1}", DATE_CUR="20240801")):
+        assert advised("ignitions_ignore_properties", ignitions=saved(feature(SPOT, **own))) == lit(SPOT)
+    by_the_clock = saved(feature(SPOT, **{"Detection Time": "2024-08-01 05:10"}))
+    assert fire(ignitions=by_the_clock, time_zone="-07:00") == lit(SPOT, time=LIT)
+
+
+def test_a_hull_of_detections_is_a_perimeter_and_no_pixel():
+    hull = dict(type="Polygon", coordinates=[RING[:2] + [[0.005, -0.012]] + RING[2:]])
+    first = dict(acq_date="2024-08-01", acq_time=1210)
+    assert lit(hull, **first) == lit(hull, time=LIT)
+    assert fire(observed(feature(hull, **first))) == fire(observed(hull))
+
+
+def test_a_time_that_the_user_names_keeps_the_zone_of_its_label_or_its_producer():
+    for labels in ({"Time (UTC)": "2024-08-01 12:10"}, dict(BRIGHT_T31=301, ACQ_DATE="2024/08/01 12:10:00")):
+        zoned = dict(ignitions=saved(feature(SPOT, **labels)), time_zone="-07:00")
+        assert advised("ignitions_time_property", **zoned) == lit(SPOT, time=LIT)
+    zoned = dict(ignitions=saved(feature(SPOT, time_pdt="2024-08-01 05:10")), ignitions_time_property="time_pdt")
+    assert fire(**zoned, time_zone="-07:00") == lit(SPOT, time=LIT)
+    assert "the zone that its label names" in refusal(**zoned, time_zone="-08:00")
+
+
+def test_a_flights_cloud_is_not_lit():
+    cloud = dict(type="Polygon", coordinates=[[[x + 0.01, y] for x, y in RING]])
+    flight = collection(
+        feature(PATCH, FeatureCategory="IR Heat Perimeter"), feature(cloud, FeatureCategory="IR Cloud Cover")
+    )
+    assert fire(ignitions=saved(flight)) == lit(PATCH)
+
+
+def test_a_live_point_just_beyond_the_landscape_is_not_lit_at_its_edge():
+    beyond, seen = dict(SPOT, coordinates=[0.03, -0.01]), dict(acq_date="2024-08-01", acq_time=1210)
+    assert "outside the landscape" in refusal(dict(kind="ignite", geojson=beyond))
+    detections = collection(feature(SPOT, **seen), feature(beyond, **seen))
+    assert fire(dict(kind="ignite", geojson=detections), ignitions=[]) == lit(SPOT, time=LIT)
+
+
+def test_a_place_with_no_geometry_may_be_left_out():
+    towns = [feature(SPOT, name="Pine"), feature(None, name="Oak")]
+    assert advised("places_accept_incomplete", places=saved(collection(*towns))) == fire(places=saved(towns[0]))
+
+
+@pytest.mark.parametrize("title", ["sep=;\r\n", "Strikes of 1 August;;\n\nFrom: dispatch, Chico\n"])
+def test_a_table_may_have_a_title(title):
+    table = saved(f"{title}longitude;latitude;time_s\n0,005;-0,01;600\n  \n", "strikes.csv")
+    assert fire(ignitions=table) == lit(SPOT, time=LIT)

@@ -58,6 +58,15 @@ std::optional<std::string> sign_of_more(const Settings& collection, double count
   return std::nullopt;
 }
 
+/// A hull or a buffer that is made of detections keeps their labels, but is no pixel.
+bool may_be_pixel(const Figure& polygon, double cell_m) {
+  constexpr double kWidestPixel_m = 6000;
+  const std::vector<Vector>& ring = polygon.chains[0];
+  const auto is_near = [&](Vector corner) { return length(corner - ring[0]) * cell_m <= kWidestPixel_m; };
+  const std::size_t corners = ring.size() - std::size_t{length(ring.back() - ring[0]) == 0};
+  return polygon.chains.size() == 1 && corners == 4 && std::ranges::all_of(ring, is_near);
+}
+
 Figure centre_of(const Figure& polygon) {
   const auto [west, east] = std::ranges::minmax(polygon.chains[0], {}, &Vector::x);
   const auto [north, south] = std::ranges::minmax(polygon.chains[0], {}, &Vector::y);
@@ -149,11 +158,14 @@ class Reader {
     // A producer's layer is of a whole country.
     if (labels.has_producer() && (outside || (!feature.figures.empty() && !is_on_landscape_))) return;
     if (outside) return doubt(outside->text());
-    if (far_position_ && !(input_.path && input_.use == Use::area))
-      far_position_->refuse("is far from the landscape; write [longitude, latitude], as ogr2ogr -t_srs EPSG:4326 does");
+    if (far_position_ && !(input_.path && input_.use == Use::area)) {
+      far_position_->refuse(
+          "is far from the landscape; write [longitude, latitude], as ogr2ogr -t_srs EPSG:4326 does, or cut off what "
+          "is so far, as -clipdst does");
+    }
     const bool must_hit = input_.use == Use::ignition || input_.use == Use::barrier;
-    if (!input_.path && must_hit && !feature.figures.empty() && !is_on_landscape_)
-      doubt("it is outside the landscape; write [longitude, latitude], or remove it");
+    const char* const is_outside = "it is outside the landscape; write [longitude, latitude], or remove it";
+    if (!input_.path && must_hit && !feature.figures.empty() && !is_on_landscape_) doubt(is_outside);
     if (const Label* other = input_.use == Use::area ? nullptr : labels.other_category()) {
       if (input_.use != Use::observation) return leave_out(*other);
       doubt("it is " + in_quotes(other->value) + ", and no fire; remove it, or " +
@@ -161,6 +173,10 @@ class Reader {
     }
     if (feature.figures.empty()) return doubt_if_whole("it has no geometry; give it one, or remove it");
     for (Figure& figure : feature.figures) check(figure, labels);
+    if (!input_.path && input_.use == Use::ignition && remove_points_outside(feature.figures)) {
+      if (!labels.has_producer()) doubt(is_outside);
+      if (feature.figures.empty()) return;
+    }
     const bool has_point = std::ranges::count(feature.figures, Kind::point, &Figure::kind) > 0;
     if (input_.use == Use::ignition || input_.use == Use::barrier || has_point) feature.size_m = labels.size_m();
     if (!choices_.ignore_times && input_.use != Use::area) {
@@ -174,11 +190,12 @@ class Reader {
     if (figure.kind == Kind::point && input_.use == Use::barrier)
       doubt("a point stops no fire; keep only lines and polygons");
     if (figure.kind != Kind::polygon || input_.use == Use::barrier) return;
-    if (labels.is_detection() && input_.use == Use::ignition) {
+    const bool is_pixel = labels.is_detection() && may_be_pixel(figure, grid_.cell_m);
+    if (is_pixel && input_.use == Use::ignition) {
       figure = centre_of(figure);
       return;
     }
-    if (labels.is_detection() && input_.use == Use::observation)
+    if (is_pixel && input_.use == Use::observation)
       doubt("it is a satellite's pixel, and no perimeter; send the points at the centres");
     Rings rings = figure.chains;
     for (std::vector<Vector>& ring : rings) {
@@ -189,6 +206,15 @@ class Reader {
     const char* const mend = ", so it may be a hole or more fire; give each part as a polygon of its own";
     if (overlapping_ring(rings)) doubt(std::string("one of its rings overlaps another ring, or repeats it") + mend);
     if (std::ranges::any_of(rings, overlaps_itself)) doubt(std::string("one of its rings overlaps itself") + mend);
+  }
+
+  /// Returns whether there were any. They would be lit at the edge.
+  bool remove_points_outside(std::vector<Figure>& figures) const {
+    return 0 < std::erase_if(figures, [&](const Figure& figure) {
+             const auto [x, y] = figure.chains[0][0];
+             return figure.kind == Kind::point &&
+                    (std::min(x, y) < 0 || x > double(grid_.width) || y > double(grid_.height));
+           });
   }
 
   void check_crs_of(const Settings& object) const {
@@ -281,7 +307,7 @@ class Reader {
     const auto dated = std::ranges::find_if(unknown_, has_time, &Label::value);
     const std::string name = in_quotes((dated != unknown_.end() ? *dated : unknown_[0]).written);
     const std::string mend = dated != unknown_.end()
-                                 ? R"(; rename that to "time", or )" + choices_.advice("time_property", name)
+                                 ? "; " + choices_.advice("time_property", name) + R"(, or rename that to "time")"
                                  : R"( or its size; rename that to "time", "time_s" or )" +
                                        in_quotes(input_.use == Use::barrier ? "width_m" : "radius_m");
     doubt(name + " is not understood, and looks like its time" + mend + ". If it is not, " +

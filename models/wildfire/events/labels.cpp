@@ -38,10 +38,14 @@ bool begins_with_any(const std::string& name, Names beginnings) {
   return std::ranges::any_of(beginnings, [&](std::string_view one) { return name.starts_with(one); });
 }
 
-bool has_word(const Label& label, Names wanted) {
+std::vector<std::string> words_of(const Label& label) {
   std::vector<std::string> words;
   boost::split(words, plain(label.written, true), [](char letter) { return letter == '_'; });
-  return std::ranges::any_of(words, [&](const std::string& word) { return is_among(word, wanted); });
+  return words;
+}
+
+bool has_word(const Label& label, Names wanted) {
+  return std::ranges::any_of(words_of(label), [&](const std::string& word) { return is_among(word, wanted); });
 }
 
 std::string text_of(const Settings& value) {
@@ -87,12 +91,11 @@ std::string joined(const Label* date, std::string clock, bool is_producers) {
   return std::regex_replace(written.substr(0, 80), kMidnight, "") + " " + clock;
 }
 
-const Producer* producer_with(const std::string& name) {
-  const auto is_named = [&](const TimeLabel& time) { return time.time == name || time.date == name; };
+const Producer* producer_with(const std::string& name, Use use) {
   const auto* const found = std::ranges::find_if(kProducers, [&](const Producer& producer) {
-    return is_among(name, producer.signs) || std::ranges::any_of(producer.times, is_named);
+    return is_among(name, producer.signs) && (use == Use::barrier || !producer.has_only_barriers);
   });
-  return name.empty() || found == kProducers.end() ? nullptr : found;
+  return found == kProducers.end() ? nullptr : found;
 }
 
 }  // namespace
@@ -150,7 +153,8 @@ Labels::Labels(const Choices& choices, const Calendar& calendar, Use use, Doubt 
 
 void Labels::add(const std::string& written, const Settings& value) {
   Label label{written, plain(written), text_of(value)};
-  if (producer_ == nullptr) producer_ = producer_with(label.name);
+  if (const Producer* shown = producer_with(label.name, use_))
+    producer_ = producer_ == nullptr ? shown : std::min(producer_, shown);
   if (!label.value.empty() && !choices_.ignore_properties.contains(written)) labels_.push_back(std::move(label));
 }
 
@@ -212,7 +216,7 @@ std::optional<double> Labels::size_m() const {
     } else if ((label.name.find(size) != std::string::npos ||
                 (!is_barrier && has_word(label, {"diameter", "buffer"})) ||
                 (label.name == "description" && std::regex_search(label.value.substr(0, 4000), kInText))) &&
-               !has_word(label, {"stroke", "marker"})) {
+               !has_word(label, {"stroke", "marker", "maxwidth"})) {
       doubt_(in_quotes(label.name) + " looks like its " + size + "; give that in metres as \"" + size + "_m\", or " +
              choices_.advice_to_ignore({label.written}));
     }
@@ -232,9 +236,9 @@ std::optional<Moment> Labels::moment_of(const std::string& text, bool is_utc) co
 }
 
 /// Whether that time or day is over by the start, whatever a zone that is missing may be.
-bool Labels::has_passed(const std::string& text) const {
-  std::optional<Moment> moment = moment_of(text, false);
-  if (!moment) moment = moment_of(text + " 23:59", false);
+bool Labels::has_passed(const std::string& text, bool is_utc) const {
+  std::optional<Moment> moment = moment_of(text, is_utc);
+  if (!moment) moment = moment_of(text + " 23:59", is_utc);
   const std::optional<Moment>& start = calendar_.start();
   if (!moment || !start) return false;
   const bool is_comparable = moment->has_zone == start->has_zone;
@@ -261,11 +265,16 @@ std::optional<std::string> Labels::doubt_about(Moment moment) const {
 }
 
 std::optional<double> Labels::seconds_until(const Label& label, const std::string& text, bool is_utc) const {
-  if (use_ == Use::barrier && has_passed(text)) return 0;
+  if (use_ == Use::barrier && has_passed(text, is_utc)) return 0;
   const std::optional<Moment> moment = moment_of(text, is_utc);
   std::optional<std::string> doubt = moment ? doubt_about(*moment) : Calendar::kNoTime;
   if (!moment && moment_of(text + " 00:00", false))
     doubt = "has no time of day; write one, as in 2024-08-01T14:00-07:00";
+  for (const std::string& word : words_of(label)) {
+    if (doubt || moment.value().names_its_zone) break;
+    if (const auto named = moment_of(text + " " + word, false); named && named != moment)
+      doubt = "may be in the zone that its label names; write the zone in the time, as in 2024-08-01T14:00-07:00";
+  }
   if (!doubt) {
     const auto after = moment.value().time - calendar_.start().value().time;
     const auto other = calendar_.read(text, DateOrder::day_first);
@@ -282,15 +291,21 @@ std::optional<double> Labels::seconds_until(const Label& label, const std::strin
 std::optional<double> Labels::time_s(bool is_point) const {
   const auto first_of = [&](std::initializer_list<TimeLabel> times, bool is_producers) -> std::optional<double> {
     for (const auto& [time, date] : times) {
-      if (const Label* label = find(time))
-        return seconds_until(*label, joined(find(date), label->value, is_producers), is_producers);
+      const Label* label = find(time);
+      if (label == nullptr) continue;
+      const bool is_utc = (is_producers && !producer_->names_its_zone && !has_word(*label, {"local"})) ||
+                          has_word(*label, {"utc", "gmt", "zulu"});
+      return seconds_until(*label, joined(find(date), label->value, is_producers), is_utc);
     }
     return std::nullopt;
   };
   if (choices_.time_property) {
-    if (const auto chosen = first_of({{plain(*choices_.time_property), "date"}}, false)) return chosen;
+    if (const auto chosen =
+            first_of({{plain(*choices_.time_property), "date"}}, has_producer() && !producer_->has_only_barriers))
+      return chosen;
   }
   if (const auto own = first_of(kOwnTimes, false)) return own;
+  if (const auto own = use_ == Use::barrier ? std::nullopt : first_of(kOwnTimesOfFires, false)) return own;
   if (const Label* own = find("time_s")) {
     if (find("tick") != nullptr && choices_.file_key == "ignitions") {
       doubt_("it was exported with no date, and its time_s counts from another run's start; " +
@@ -299,8 +314,9 @@ std::optional<double> Labels::time_s(bool is_point) const {
     return number_of(*own, kLatest_s);
   }
   if (producer_ == nullptr) return std::nullopt;
-  const std::optional<double> producers = first_of(producer_->times, true);
-  return producers || !is_point ? producers : first_of(producer_->times_of_points, true);
+  if (const auto producers = first_of(producer_->times, true)) return producers;
+  if (use_ == Use::barrier) return first_of(producer_->times_of_barriers, true);
+  return is_point ? first_of(producer_->times_of_points, true) : std::nullopt;
 }
 
 std::vector<Label> Labels::unknown() const {
@@ -311,13 +327,14 @@ std::vector<Label> Labels::unknown() const {
   for (const Label& label : labels_) {
     if (is_among(label.name, {"radius_m", "width_m", "kml_folder", "kml_hidden"}) || is_among(label.name, kZoneLabels))
       continue;
+    if (use_ == Use::barrier && has_word(label, kEditWords)) continue;
     const bool is_named_as_time = has_word(label, kTimeWords);
     const bool is_harmless = !is_named_as_time && has_word(label, kHarmlessWords);
     const bool is_number = label.value.find_first_of("0123456789") == label.value.find_first_not_of("+-.");
     const bool may_be_time = (has_time(label.value) && !(is_harmless && number_in(label.value))) ||
                              (label.name == "description" && std::regex_search(label.value.substr(0, 4000), kInText)) ||
-                             (producer_ == nullptr && (is_named_as_time || (is_number && !is_harmless)));
-    if (may_be_time && !(use_ == Use::barrier && has_passed(label.value))) found.push_back(label);
+                             is_named_as_time || (producer_ == nullptr && is_number && !is_harmless);
+    if (may_be_time && !(use_ == Use::barrier && has_passed(label.value, false))) found.push_back(label);
   }
   return found;
 }

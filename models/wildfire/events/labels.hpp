@@ -66,7 +66,7 @@ class Labels {
   std::optional<Moment> moment_of(const std::string& text, bool is_utc) const;
   std::optional<double> seconds_until(const Label& label, const std::string& text, bool is_utc) const;
   std::optional<std::string> doubt_about(Moment moment) const;
-  bool has_passed(const std::string& text) const;
+  bool has_passed(const std::string& text, bool is_utc) const;
 
   const Choices& choices_;
   const Calendar& calendar_;

@@ -9,7 +9,7 @@ WIDEST_M = 20_000
 
 def area_of(shapes: list[Table], properties: Table) -> Table:
     """One feature's shapes, and its `radius_m` if it has one."""
-    if not shapes or (len(shapes) > 1 and any("x" in shape for shape in shapes)):
+    if len(shapes) > 1 and any("x" in shape for shape in shapes):
         raise Refusal("a place is one point, or any lines and polygons; give its centroid, or remove the feature")
     area = shapes[0] if "x" in shapes[0] else {"parts": shapes}
     given = {key: value for key, value in properties.items() if "radius" in key and not is_empty(value)}
@@ -37,6 +37,8 @@ def read(path: str, place: Callable[[Points, str | None], Points]) -> list[Table
         for number, feature in enumerate(document.get("features", [document]), 1):
             where, crs = f"{path}, feature {number}", crs_of(document, feature)
             shapes = shapes_of(feature.get("geometry", feature), lambda points: place(points, crs))
+            if not shapes:  # geojson.cpp refuses it, or leaves it out.
+                continue
             area = area_of(shapes, properties := plain_keys(feature.get("properties") or {}))
             if is_empty(name := properties.get("name")):
                 raise Refusal('it has no property "name"; add one, or rename the one that has its name')

@@ -1,6 +1,7 @@
 """Reads any vector file that GDAL knows as GeoJSON, with all that it says of itself."""
 
 import functools
+import itertools
 import json
 import os
 import re
@@ -18,6 +19,7 @@ COLUMNS = [
     ["X_POSSIBLE_NAMES=longitude,lon,long,lng", "Y_POSSIBLE_NAMES=latitude,lat"],
     ["GEOM_POSSIBLE_NAMES=geometry,geom,the_geom", "KEEP_GEOM_COLUMNS=NO"],
 ]
+MOST_TITLE_LINES = 20
 FORMATS_OF_ONE_FILE = ["GeoJSON", "GeoJSONSeq", "ESRIJSON", "TopoJSON", "KML", "GPX", "GML", "FlatGeobuf", "DXF"]
 
 
@@ -75,9 +77,23 @@ def has_shapes(table: gdal.Dataset) -> bool:
     return bool(table.GetLayer(0).GetGeomType() != ogr.wkbNone)
 
 
+def open_with_shapes(name: str) -> gdal.Dataset | None:
+    with suppress(RuntimeError):
+        tables = (gdal.OpenEx(name, gdal.OF_VECTOR, open_options=options) for options in ([], *COLUMNS))
+        return next(filter(has_shapes, tables), None)
+    return None
+
+
 def open_table(name: str) -> gdal.Dataset:
-    tables = [gdal.OpenEx(name, gdal.OF_VECTOR, open_options=options) for options in ([], *COLUMNS)]
-    return next(filter(has_shapes, tables), tables[0])
+    """Its headings may follow a title, or a spreadsheet's line sep=;"""
+    if table := open_with_shapes(name):
+        return table
+    text = bytes_of(name)
+    for end in itertools.islice(re.finditer(rb"[\r\n]+", text), MOST_TITLE_LINES):
+        gdal.FileFromMemBuffer(untitled := "/vsimem/untitled.csv", text[end.end() :])
+        if table := open_with_shapes(untitled):
+            return table
+    return gdal.OpenEx(name, gdal.OF_VECTOR)
 
 
 def open_vectors(path: str) -> gdal.Dataset:
@@ -95,11 +111,12 @@ def files_of_vectors(path: str) -> list[str]:
     return [path]
 
 
-def geojson_of(feature: ogr.Feature, crs: str | None) -> dict[str, Any]:
+def geojson_of(feature: ogr.Feature, labels: list[str], crs: str | None) -> dict[str, Any]:
+    """Its own items() searches all the labels for each of them."""
     geometry = feature.GetGeometryRef()
     lines = geometry and json.loads(geometry.GetLinearGeometry().ExportToJson(["SIGNIFICANT_FIGURES=17"]))
     named = {"crs": {"properties": {"name": crs}}} if crs else {}
-    return {"geometry": lines, "properties": feature.items()} | named
+    return {"geometry": lines, "properties": {label: feature.GetField(n) for n, label in enumerate(labels)}} | named
 
 
 def crs_of_layer(layer: ogr.Layer) -> str | None:
@@ -126,7 +143,7 @@ def layers_of(dataset: gdal.Dataset) -> list[ogr.Layer]:
     layers = [dataset.GetLayer(n) for n in range(dataset.GetLayerCount())]
     if not (layers := [layer for layer in layers if layer.GetGeomType() != ogr.wkbNone]):
         raise RuntimeError(
-            "it has no geometry; a table needs a column WKT, or columns longitude and latitude, in its first line"
+            "it has no geometry; a table needs a column WKT, or columns longitude and latitude, among its headings"
         )
     if driver == "ESRI Shapefile" and not any(name.lower().endswith(".dbf") for name in dataset.GetFileList()):
         raise RuntimeError("its .dbf, which has its properties, is missing; copy that too")
@@ -181,14 +198,19 @@ def features_of(dataset: gdal.Dataset) -> list[dict[str, Any]]:
     for layer in layers_of(dataset):
         count, crs = layer.GetFeatureCount(), crs_of_layer(layer)
         layer.ResetReading()
-        features += (read := [geojson_of(feature, crs) for feature in layer])
+        labels = [field.GetName() for field in layer.schema]
+        features += (read := [geojson_of(feature, labels, crs) for feature in layer])
         has_failed = gdal.GetLastErrorType() >= gdal.CE_Failure
         if has_failed or (len(read) < count and len(read) + deleted_records(dataset, layer) < count):
             raise RuntimeError("it is damaged or cut short; copy it again")
         if driver == "GPX" and layer.GetName() in ("tracks", "routes"):
             add_times_of_points(dataset, layer.GetName()[:-1], read)
     if driver == "CSV":
-        features = [one for one in features if one["geometry"] or any(one["properties"].values())]
+        features = [
+            one
+            for one in features
+            if one["geometry"] or any(str(value or "").strip() for value in one["properties"].values())
+        ]
         check_rows(bytes_of(dataset.GetDescription()), features)
     return features
 
