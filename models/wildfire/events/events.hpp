@@ -63,6 +63,7 @@ class Events {
     return last != nullptr ? std::optional(last->tick) : std::nullopt;
   }
   bool observes(Tick tick) const { return latest_observation(tick) == tick; }
+  bool observes_all(Tick tick) const { return observes(tick) && observations_.latest_by(tick)->first_ignition; }
   /// The cells of a tile that the observations of that tick have seen.
   Mask cells_seen(Point origin, Tick tick) const;
   /// The cells of a tile that an observation or an ignition of that moment holds.

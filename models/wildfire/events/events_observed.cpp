@@ -208,7 +208,9 @@ IgnitionSite Events::observe(const Settings& input, Tick tick) {
   if (!sighting.facts.only_adds) {
     Observed observed{tick, ignitions_added_, sighting.facts.may_erase_most};
     if (within) {
-      observed.first_ignition = observes(tick) ? observations_.latest_by(tick)->first_ignition : std::nullopt;
+      const Observed earlier = observes(tick) ? *observations_.latest_by(tick) : Observed{};
+      observed.first_ignition = earlier.first_ignition;
+      observed.may_erase_most |= earlier.may_erase_most;
       Bounds bounds = within->front().bounds();
       for (const Shape& shape : *within) bounds = bounds.hull(shape.bounds());
       glimpses_.add({bounds, tick, tick}, {within, ignitions_added_});
@@ -301,7 +303,7 @@ std::optional<std::string> Events::doubt_about_erasure(Tick tick, std::uint64_t 
   if (!observes(tick) || observations_.latest_by(tick)->may_erase_most) return std::nullopt;
   const std::string mend = R"(; add "within", the area that was seen, if it shows only part of the fire, or )"
                            R"(add "erase": true if the rest has not burnt)";
-  const std::uint64_t half = (burnt_cells + 1) / 2;
+  const std::uint64_t half = (std::min(burnt_cells, std::uint64_t(grid_.width * grid_.height)) + 1) / 2;
   if (const std::uint64_t kept = cells_kept({0, 0, kMapSide}, tick, half); kept < half) {
     return "this observation would erase most of the fire, as it leaves at most " + std::to_string(kept) + " of its " +
            std::to_string(burnt_cells) + " cells" + mend;

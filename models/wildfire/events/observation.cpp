@@ -13,11 +13,17 @@ void Observation::begin_step(const Events& events, const Options& options, Tick 
   events_ = &events;
   tick_ = latest;
   at_ms_ = options.start_of(latest);
+  tick_ms_ = options.tick_ms;
+}
+
+void Observation::go_back() {
+  tick_ = events_->observes_all(tick_) ? 0 : events_->latest_observation(tick_ - 1).value_or(0);
+  at_ms_ = Milliseconds(tick_) * tick_ms_;
 }
 
 const Mask& Observation::held_in(Point origin) {
   if (held_.size() > kMostTiles) forget();
-  const auto [tile, is_new] = held_.try_emplace({origin.x, origin.y});
+  const auto [tile, is_new] = held_.try_emplace({tick_, origin.x, origin.y});
   if (is_new) {
     tile->second = events_->cells_lit(origin, at_ms_);
     const Mask seen = events_->cells_seen(origin, tick_);

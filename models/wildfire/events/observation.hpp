@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <tuple>
 
 #include "wildfire/events/events.hpp"
 #include "wildfire/spread/halo.hpp"
@@ -22,17 +23,28 @@ class Observation {
   bool holds(Point cell);
   /// Whether it holds any cell that is so near this one.
   bool comes_within(std::uint32_t steps, Point cell);
+  /// Whether `refutes()` is true of any observation after that time. This stands for each in turn, from the latest back
+  /// to one of all the land.
+  bool any_after(Milliseconds time_ms, auto&& refutes) {
+    const std::pair latest(tick_, at_ms_);
+    bool is_refuted = false;
+    while (time_ms < at_ms_ && !(is_refuted = refutes())) go_back();
+    std::tie(tick_, at_ms_) = latest;
+    return is_refuted;
+  }
   /// Of the cells that had burnt when it came, puts out those beyond it. So it does to its rim beside them, which is
   /// then lit anew.
   void put_out(Point origin, Halo& halo);
 
  private:
   const Mask& held_in(Point origin);
+  void go_back();
 
   const Events* events_ = nullptr;
   Tick tick_ = 0;
   Milliseconds at_ms_ = 0;
-  std::map<std::pair<std::uint32_t, std::uint32_t>, Mask> held_;  ///< by the tiles' origins
+  Milliseconds tick_ms_ = 0;
+  std::map<std::tuple<Tick, std::uint32_t, std::uint32_t>, Mask> held_;  ///< by the tick and the tile's origin
 };
 
 }  // namespace tickgrid::models::fire

@@ -370,7 +370,7 @@ void Front::release(const Letter& letter) {
   const Segment line = line_of(letter);
   if (firebreaks_.block(line)) return;
   const Path& path = letter.path;
-  if (path.left_ms < observation_.at_ms() && is_refuted(letter)) return;
+  if (observation_.any_after(path.left_ms, [&] { return is_refuted(letter); })) return;
   if (path.left_ms >= present_.start_ms) {
     if (const auto timing = behaviour_.time_along(line, path.left_ms))
       woken_.add(timed(letter, Course::steady, 0, *timing));
