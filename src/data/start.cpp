@@ -6,10 +6,13 @@
 
 #include "data/replay.hpp"
 #include "data/snapshots/snapshot_index.hpp"
+#include "grid/model/judge_input.hpp"
 #include "grid/model/large_input.hpp"
 #include "os/build.hpp"
+#include "os/resources.hpp"
 #include "protocol/memory/inputs.hpp"
 #include "scenario/input_log.hpp"
+#include "tickgrid/extras.hpp"
 
 namespace tickgrid::data {
 namespace {
@@ -99,6 +102,30 @@ void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance a
                                 protocol::kMostInputLogBytes / MiB));
 }
 
+/// Only the run's totals show some inputs to be a mistake, so it is computed here as far as the last that may be one.
+/// The excerpt's inputs are sorted, and `ticks` are those of the new ones.
+void weigh_planned_inputs(const Start& start, const protocol::Excerpt& excerpt, const Path& file,
+                          const std::set<Tick>& ticks) {
+  const std::unique_ptr<Kernel> model = start.scenario.kernel->clone();
+  if (extras_of(*model).weighing == nullptr) return;
+  for (const protocol::Input& input : excerpt.inputs) grid::add_input(*model, input.json, input.tick);
+  grid::Totals greatest;
+  greatest.fill(UINT64_MAX);
+  std::optional<Replay> replay;
+  for (const Tick tick : ticks) {
+    if (tick >= start.scenario.ticks || !grid::weigh_inputs(*model, tick, greatest)) continue;
+    fmt::print(stderr, "{}: the input of tick {} could undo much of the run, so it is tried first\n", file.string(),
+               tick);
+    if (!replay) {
+      replay.emplace(start.scenario, excerpt.inputs, os::usable_cores());
+      if (excerpt.checkpoint) replay->load(*start.snapshot, *excerpt.checkpoint);
+    }
+    replay->step_through(tick - 1);
+    if (const auto doubt = grid::weigh_inputs(*model, tick, replay->summary().totals))
+      throw UserError(fmt::format("{}: the input of tick {}: {}", file.string(), tick, *doubt));
+  }
+}
+
 /// Whether the snapshot's run was forced to go on with this build, after that tick at the latest.
 bool was_forced(std::span<const protocol::Build> builds, Tick tick) {
   return !builds.empty() && builds.back().first_tick <= tick + 1 && builds.back().id == os::build_id() &&
@@ -151,13 +178,15 @@ Start Start::read(const cluster::StartArguments& arguments, const Path& run_fold
     throw UserError(fmt::format("{}: is of tick {}, so the run must have at least {} ticks; raise `ticks` or --ticks",
                                 arguments.from.string(), past, past + 1));
   if (!resumes) tell_of_later_inputs(arguments.from, excerpt.inputs, past);
-  if (!arguments.inputs.empty())
-    add_further_inputs(start.scenario, arguments.inputs,
-                       start.snapshot && !resumes ? Acceptance::offered : start.scenario.acceptance, past,
-                       excerpt.inputs);
+  const Acceptance acceptance = start.snapshot && !resumes ? Acceptance::offered : start.scenario.acceptance;
+  const std::size_t inherited = excerpt.inputs.size();
+  if (!arguments.inputs.empty()) add_further_inputs(start.scenario, arguments.inputs, acceptance, past, excerpt.inputs);
+  std::set<Tick> new_ticks;
+  for (const protocol::Input& input : std::span(excerpt.inputs).subspan(inherited)) new_ticks.insert(input.tick);
   excerpt.inputs = protocol::plan_inputs(std::move(excerpt.inputs));
   const bool is_forced = arguments.force_upgrade || was_forced(excerpt.builds, past);
   if (!resumes && !is_forced) require_same_model(start.scenario, excerpt, "--force-upgrade");
+  if (acceptance == Acceptance::offered) weigh_planned_inputs(start, excerpt, arguments.inputs, new_ticks);
 
   start.offered = {{{.planned_inputs = std::move(excerpt.inputs)}, std::move(excerpt.checkpoint)}};
   if (!start.snapshot) return start;

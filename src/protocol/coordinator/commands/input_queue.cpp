@@ -147,7 +147,7 @@ void InputQueue::vet_next(const Entry& entry, std::span<const RangeLoad> known_l
   const Seal* seal = find_change<Seal>(entry.schedule);
   std::optional<InputBudget> room = find_input_budget(context_, known_load);
   if (!room) return;
-  room->totals = totals_.value_or(context_.metadata().checkpoint_record.value_or(TickRecord{}).summary.totals);
+  room->totals = totals_.value_or(context_.metadata().last_summary.totals);
   start_job(earliest_tick(seal != nullptr ? seal->horizon : context_.schedule().horizon()), *room,
             !are_workers_backlogged());
 }
