@@ -21,7 +21,7 @@ and a file's satellite pixel becomes a point, while an observation with either i
 
 - The ages of an exported rim were first moved into their features. The export and the map read them from the import too, so hourly restarts burnt 100 cells for 201.
 - Projecting each feature by itself prepares a projection for each. All at once, one detection on the far side of the Earth failed the whole call. It is now placed at infinity.
-  A CSV of 100,000 detections takes about 28 s on a crowded machine, once.
+  A CSV of 100,000 detections took about 28 s, [most of it in looking up labels](trial-of-the-vector-reader.md).
 - An observation's points were first a shape each, which takes more than the 6 bytes that are set aside for each byte of its text. They are now the specks of one shape.
 - The readers did not end smaller. The Python lost its rules, but the producers, the pages and the settings are new.
 

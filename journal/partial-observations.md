@@ -3,7 +3,7 @@
 **The problem.** An infrared flight saw one flank, and its perimeter erased 1,363 of 1,407 ha, as documented.
 
 **`within`.** Land that was not seen counts as held by the observation, so no cell, path or ember there is refuted, and the front needed no change. What is lit is cut off at the edge of the area.
-Two observations in one tick overrule each other only where both saw. Only the latest tick's observations refute paths, so a lead of a few cells that an earlier one would still have cut short may survive a later one elsewhere.
+Two observations in one tick overrule each other only where both saw. At first only the latest tick's observations refuted paths, and [erased fire came back](trial-of-the-vector-reader.md). Now each does, back to the last one of all the land.
 
 **Knowing that most would be erased.** The model has no cells when it takes an input.
 
@@ -17,7 +17,10 @@ Two observations in one tick overrule each other only where both saw. Only the l
 
 Fire that is under a minute old is left out of the second check, so that a slip can be put right at once.
 
-**Open.** An input that `up --inputs` plans, or a branch's, is taken before its fire exists, so it gets only the second check. `test_planned_erasure.py` shows that.
-A perimeter that is large, and holds the origin, but lies mostly beside the fire passes both.
+**Planned inputs** are taken before their fire exists. So a run with `--inputs` is first computed in one process, as far as the last observation that a large enough fire
+would put in doubt. That can double a hindcast's time. Halting at the input's tick would cost nothing, but the log would have to mark which inputs are still to be weighed.
 
-**Tests.** `partial_observations_test.cpp`, and `test_a_live_run_refuses_to_erase_most_of_its_fire_unless_it_is_told_to`.
+**Open.** Areas are compared, and not their overlap. A large perimeter that holds the origin, but lies mostly beside the fire, passes both checks.
+So does a `within` that covers the fire but little of the landscape. `tests/known_issues/test_observations.py` shows the first.
+
+**Tests.** `partial_observations_test.cpp`, `test_erasure.py`, and `test_a_live_run_refuses_to_erase_most_of_its_fire_unless_it_is_told_to`.
