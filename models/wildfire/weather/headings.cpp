@@ -39,8 +39,8 @@ const std::vector<Quantity>& usual_quantities() {
   return all;
 }
 
-const std::vector<Producer>& producers() {
-  static const std::vector<Producer> all{
+const std::vector<TableProducer>& producers() {
+  static const std::vector<TableProducer> all{
       // RAWS, from FEMS or as NFDRS's FW21.
       {"WindAzimuth(degrees)", {{{"rain"}, since_last()}}},
       // RAWS, from Synoptic.

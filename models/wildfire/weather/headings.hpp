@@ -19,7 +19,7 @@ struct Quantity {
 };
 
 /// Its headings count only for a quantity that has no column under a usual one.
-struct Producer {
+struct TableProducer {
   std::string_view mark;  ///< a heading by which its files are known; empty for anybody's
   std::vector<Quantity> quantities;
   std::string_view wind_height = {};  ///< empty if it varies, or is 20 ft
@@ -27,6 +27,6 @@ struct Producer {
 
 /// Those that mean the same in any file.
 const std::vector<Quantity>& usual_quantities();
-const std::vector<Producer>& producers();
+const std::vector<TableProducer>& producers();
 
 }  // namespace tickgrid::models::fire

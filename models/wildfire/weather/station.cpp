@@ -77,7 +77,7 @@ std::string_view kind_of(std::string_view heading) {
 
 std::vector<Quantity> all_quantities() {
   std::vector<Quantity> all = usual_quantities();
-  for (const Producer& producer : producers()) std::ranges::copy(producer.quantities, std::back_inserter(all));
+  for (const TableProducer& producer : producers()) std::ranges::copy(producer.quantities, std::back_inserter(all));
   return all;
 }
 
@@ -117,11 +117,12 @@ std::pair<Csv, std::string> read_station(const std::string& text, bool has_wind_
     if (boost::icontains(heading, "units(")) csv.rename(heading, heading.substr(0, heading.find('(')));
   }
   if (csv.first_row_has_no_number()) csv.take_first_row_as_units();
-  std::vector<Producer> found = producers();
-  std::erase_if(found, [&](const Producer& producer) { return !producer.mark.empty() && !csv.has(producer.mark); });
+  std::vector<TableProducer> found = producers();
+  std::erase_if(found,
+                [&](const TableProducer& producer) { return !producer.mark.empty() && !csv.has(producer.mark); });
   std::string wind_height;
   for (const Quantity& quantity : usual_quantities()) rename_column(csv, quantity);
-  for (const Producer& producer : found) {
+  for (const TableProducer& producer : found) {
     for (const Quantity& quantity : producer.quantities) {
       if (!has_another_column_for(csv, quantity)) rename_column(csv, quantity);
     }
