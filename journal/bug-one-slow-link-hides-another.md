@@ -13,3 +13,7 @@ Two more faults showed on the way. A run left on one machine measured no traffic
 **Cost.** Up to ten probes for each suspect, each of at most half a tick's bytes.
 
 **Test.** `Eviction.TwoUnequallyHopelessLinksStopTheSavingForUnderAMinute`, `FarTooSlowLink.BetweenTheOnlyTwoWorkersIsBlamedOnItsOwnEnd` and `tests/faults/test_fault_one_way_trickle.py`.
+
+**A spare hid too.** In a run that rebuilds, the slower machine's worker was taken for dead, and came back as a spare. Nobody waits for a spare, so its link was not tested, and the rollback that evicted the
+first machine gave it tiles. Its own eviction took 22 s more. That scenario failed with 7 seeds of 9. Spares are now tested after the suspects, within the same 16, and all 9 pass.
+We also thought of not waiting 10 s for a hand-over from a culprit that has not even loaded. That would only have hidden the second rollback, and is untried.

@@ -36,7 +36,6 @@ def test_a_slow_machine_is_relieved_in_time_whatever_the_seed(scenario):
 @pytest.mark.parametrize(
     "program, scenario",
     [
-        ("scenario_tests", "AFireThatGrowsFastBehindThinLinksMakesNoTickLate"),
         ("scenario_tests", "ALargeShardLeavesASlowedLinkWithoutALateTick"),
         ("scenario_tests", "ALargeShardBehindThinLinksIsProtectedAgainWithinHalfAMinute"),
         ("rebuild_tests", "ALargeShardIsRebuiltBehindThinLinksWithinTwoSeconds"),

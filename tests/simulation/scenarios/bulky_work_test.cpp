@@ -16,7 +16,7 @@ TEST(ThinLinks, NeitherMovesNorCheckpointsMakeATickLate) {
   EXPECT_GT(run.ticks.back().saved_tick, 0);
 }
 
-TEST(KnownIssue, AFireThatGrowsFastBehindThinLinksMakesNoTickLate) {
+TEST(ThinLinks, AFireThatGrowsFastBehindThinLinksMakesNoTickLate) {
   Plan plan = crowded_growth_plan();
   plan.workers = plan.stores = plan.run.expected_workers = 6;
   plan.workers_per_node = 1;

@@ -170,8 +170,16 @@ PathWaits::Machines PathWaits::find_culprits() const {
 
 void PathWaits::test_suspects(Instant now, Quarantine& quarantine) {
   if (longest_wait_without({}) <= kUsualWait) return;
-  const auto ranked = rank_suspects({}, {});
-  for (const auto& [name, suspect] : ranked | std::views::take(kMostTested)) {
+  std::vector<std::string> machines;
+  for (const auto& [name, suspect] : rank_suspects({}, {})) machines.push_back(name);
+  // Nobody waits for a spare, but a rollback would give it the culprits' tiles.
+  for (const auto& heard : context_.detector.workers() | std::views::values) {
+    const Member& member = heard.heartbeat.member;
+    if (machines.size() < kMostTested && !quarantine.is_evicted(member) &&
+        std::ranges::count(machines, member.machine) == 0)
+      machines.push_back(member.machine);
+  }
+  for (const std::string& name : machines | std::views::take(kMostTested)) {
     if (has_passed_.contains(name)) continue;
     if (const std::optional<bool> passed = quarantine.test_link(now, name, context_.detector))
       has_passed_[name] = *passed;
