@@ -12,10 +12,11 @@ Written by a model that had not written the code. It ran the real program behind
 | `--out s3:/fires` and `--out /vsis3/fires` made local folders | Only `://` was looked for. Python's `pathlib` drops a slash, and GDAL has its own spelling | Refused |
 | Behind a proxy, a failed order on the map showed a fault of parsing JSON | The proxy's page was parsed | It names the proxy's status |
 
-Two tests were at fault too.
+Three tests were at fault too.
 
 - The test of a halted run's readiness always failed, once nothing was sealed ahead of a long period: the run came to rest at once. A stop that one store cannot witness now keeps it from resting. Without the trial window, the test fails.
 - The count of young fires read the map's second canvas, which is not there until the terrain has come. Holding the terrain back showed that.
+- The test of an alarm after `up` has restarted failed once in 20 runs. It polled for the alarm, at which `up` exits. It now reads how `up` ended.
 
 ## What held
 

@@ -2,7 +2,10 @@
 
 import json
 import struct
+from contextlib import suppress
 
+from cluster import TIMEOUT_S, eventually
+from harness.gateway import UNREACHABLE
 from hotspot import steady_fire
 from machines import machine_name
 from snapshots import ENDLESS
@@ -36,7 +39,12 @@ def test_a_wrong_tick_raises_the_alarm_though_up_has_restarted(up, tmp_path):
         memory.seek(tick % 4096 * MARK.size)
         memory.write(MARK.pack(tick, 1, run, 0))
     cluster.crash()
-    cluster = up(scenario, 1, tick_ms=50, stay=True)
-    cluster.gateway.post("/v1/resume")
-    status = cluster.await_status("a verdict", lambda now: now["alarm"] or (now["saved_tick"] or 0) > tick + 100)
-    assert f"tick {tick} published twice" in status["alarm"]
+    cluster = up(scenario, 1, tick_ms=50, ticks=tick + 100)
+
+    def is_resumed():
+        """At the alarm `up` exits, which may be before a client has heard anything."""
+        with suppress(*UNREACHABLE):
+            return cluster.up.poll() is not None or cluster.gateway.request("POST", "/v1/resume").status == 200
+
+    eventually("the run to go on", is_resumed)
+    assert cluster.up.wait(TIMEOUT_S) == 1 and f"tick {tick} published twice" in cluster.complaints()
