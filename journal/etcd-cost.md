@@ -55,6 +55,7 @@ Three machines on loopback with a tiny paced fire, old and new side by side, thr
 | the TLS context is kept between calls | 0.33, 0.32, 0.32 | **0.207, 0.211, 0.205** | 0.11 |
 
 The supervisors make about 20 calls a second to each other and to etcd, and each parsed the credentials again.
+At first all threads shared one context. ThreadSanitizer objected, since OpenSSL fills in a certificate at its first use, so each caller now borrows one.
 We had guessed that the rest was Raft's traffic through the proxy, but that is only an eighth of it. Nearly half is still handshakes, since each call makes a connection, and one through a proxy makes two.
 
 Keeping those connections would save about 0.1 cores, or 8% of a fault trial. We did not: each call is also a probe of a name and a path, and a kept connection would hide a machine that has been replaced.
