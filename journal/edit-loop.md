@@ -10,4 +10,6 @@ A change of one timeout rebuilt 298 of 595 files, and a file that sends one mess
 
 The times are processor seconds from the review of d4218dbd, measured once on a busy host.
 
+Together, on a quiet machine of 32 cores without ccache, in turn: after a change of one of the clients' timeouts, `tickgrid` compiled 179 files in 88, 85 and 81 s (2,300 processor seconds). It now compiles 5, in 12, 13 and 13 s (50).
+
 What went wrong: the transcripts' runner named a message by its type, so every message became "Message". And g++'s link-time optimiser, which checks the one-definition rule, does not run under lld, so that build keeps the default linker.

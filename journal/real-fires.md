@@ -78,3 +78,14 @@ Processor seconds of `reference` or `export` on one thread, one run each on a ma
 | Camp | 44 | 65 to 78 | 315,000, then 715,000 | |
 
 Each benchmark burns exactly the cells that it did.
+
+Again on a quiet machine, three times in turn, with all the changes to the readers and the weather. These are processor seconds of `reference`.
+
+| fire | d4218dbd | now | for each burnt cell |
+| --- | --- | --- | --- |
+| `gusty` | 26.8, 27.9, 30.6 | 27.4, 28.0, 26.5 | the same |
+| `fire-125m` | 54.1, 56.2, 56.8 | 57.2, 58.2, 56.8 | 2% more, so the gain above was noise |
+| Tubbs | 0.85, 0.70, 0.88 | 1.90, 1.97, 1.81 | 29 µs, and now 24 |
+| Camp | 10.5, 10.0, 11.7 | 24.6, 24.1, 23.2 | 33 µs, and now 34 |
+
+`ordinary` and `crowning` did not run there, for want of their rasters.
