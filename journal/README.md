@@ -643,7 +643,8 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [`/readyz` and a halted run](bug-readiness-of-a-halted-run.md)
 - [The map said what was not so](bug-map-misstates-earlier-times.md)
 - [Verdicts on the known issues](known-issues-verdicts.md), with the proofs of what is impossible
-- [A third reading of the changed tests](third-reading-of-the-tests.md)
+- [A third reading of the changed tests](third-reading-of-the-tests.md), and [a fourth](fourth-reading-of-the-tests.md)
+- [The audit of slow ticks and branches](audit-of-slow-ticks-and-branches.md)
 - Independent trials of [the endings, the upgrades and long periods](trials-of-endings-and-periods.md), with Santa Ana through faults; of [clients and the map](audit-of-clients-and-the-map.md); of [the weather and the new physics](breaking-the-weather.md); and of [the vector reader](trial-of-the-vector-reader.md)
 
 ## Old names

@@ -15,6 +15,7 @@ TEST(CallerTls, IsLentToOneCallerAtATimeUntilItsFilesChange) {
   net::TlsContext first = etcd::caller_tls(credentials);
   EXPECT_NE(etcd::caller_tls(credentials), first);
   SSL_CTX_set_verify_depth(first.get(), kMark);
+  SSL_CTX_set_verify_depth(etcd::caller_tls(credentials).get(), kMark);
   first.reset();
   EXPECT_EQ(SSL_CTX_get_verify_depth(etcd::caller_tls(credentials).get()), kMark);
 

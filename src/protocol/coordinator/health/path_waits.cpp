@@ -192,7 +192,13 @@ PathWaits::Machines PathWaits::failed_links() const {
   for (const auto& [name, has_passed] : has_passed_) {
     if (!has_passed) failed.insert(name);
   }
-  return 2 * failed.size() <= has_passed_.size() ? failed : Machines{};
+  if (failed.empty()) return {};
+  // A spare's idle link passes even if all the others are full.
+  int margin = 0;
+  for (const auto& [name, suspect] : rank_suspects({}, {})) {
+    if (has_passed_.contains(name)) margin += has_passed_.at(name) ? 1 : -1;
+  }
+  return margin >= 0 && 2 * failed.size() <= has_passed_.size() ? failed : Machines{};
 }
 
 /// The run waits for at least as long as a rollback would set it back. And since a fault may follow the tiles, each
