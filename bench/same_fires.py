@@ -24,7 +24,7 @@ def weather(luck: random.Random, tick_s: float) -> str:
         lines += f"{tick * tick_s / 3600:.7f},{wind},{dead_pct},{dead_pct + 1},{dead_pct + 2},60,90\n"
         tick += 0.6 + luck.expovariate(1 / ticks_apart)
         dead_pct = luck.choice([dead_pct] * 8 + [4, 5, 6, 7, 9, 45])
-    return lines
+    return lines + f"{(tick + 1) * tick_s / 3600:.7f},0,0,5,6,7,60,90\n"
 
 
 def shape(luck: random.Random, cell_m: float) -> dict[str, object]:
@@ -42,7 +42,7 @@ def live_input(luck: random.Random, cell_m: float, tick_s: float) -> dict[str, o
         {"kind": "wind", "speed_m_s": luck.uniform(0, 8), "from_deg": luck.randrange(8) * 45},
         {"kind": "lift_wind"},
         {"kind": "forecast", "text": weather(luck, tick_s)},
-        {"kind": "observed", "perimeter": [corners]},
+        {"kind": "observed", "perimeter": [corners], "erase": True},
     ]
     return luck.choices(kinds, [2, 3, 5, 3, 1, 0.5])[0]
 

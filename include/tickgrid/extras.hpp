@@ -19,6 +19,8 @@ class Condensing {
 struct NamedPlace {
   std::string name;
   Point cell;
+  /// Around all its cells, if it has more than that one. See Watching::arrival_in().
+  std::optional<Bounds> area = {};
 };
 
 struct PlaceHistory {
@@ -35,6 +37,12 @@ class Watching {
   virtual std::span<const NamedPlace> places() const = 0;
   /// `memo` is that of the place's tile in that tick, and empty if there is no such tile.
   virtual PlaceHistory history(std::size_t place, std::span<const std::byte> memo, Tick tick) const = 0;
+  /// Asked of each tile with an active cell in a place's `area`. The least answer is the place's `arrival_s`, unless
+  /// its history has an earlier one. `cells` are the tile's, without their blank end.
+  virtual std::optional<float> arrival_in(std::size_t /*place*/, Point /*origin*/,
+                                          std::span<const std::byte> /*cells*/) const {
+    return std::nullopt;
+  }
 };
 
 /// For an ensemble's members, whose inputs were accepted by a run that was not varied.
@@ -46,11 +54,47 @@ class Varying {
   virtual void check_variation() const = 0;
 };
 
+/// For live inputs that may undo much of a run, which only its totals can show.
+class Weighing {
+ public:
+  virtual ~Weighing() = default;
+
+  /// A cause and a mend, if the inputs of that tick should be refused. The totals are of a tick shortly before it, or
+  /// zero if none is known. It is never asked of inputs that a run has accepted.
+  virtual std::optional<std::string> doubt_about_inputs(Tick tick, std::span<const std::uint64_t> totals) const = 0;
+};
+
+struct WeatherReport {
+  /// The wind as the tick begins. Of one that differs from place to place, it is the mean.
+  double speed_m_s = 0;
+  double from_deg = 0;  ///< clockwise from true north
+  /// How much of it is a live reading's, from 0 to 1. The rest is the forecast's.
+  double live_share = 0;
+  /// The simulated time at which the latest forecast runs out, if it ever does.
+  std::optional<double> ends_s;
+  /// When the weather first ran out, if that was before the tick's end.
+  std::optional<double> ran_out_s;
+};
+
+/// For a model whose weather the status, the map and exports tell of.
+class Forecasting {
+ public:
+  virtual ~Forecasting() = default;
+
+  /// A copy of the model that only reports the weather is given no other inputs.
+  virtual bool changes_weather(const Settings& input) const = 0;
+  virtual WeatherReport weather_in(Tick tick) const = 0;
+  /// Throws a UserError if the weather runs out within so many ticks.
+  virtual void require_weather(Tick ticks) const = 0;
+};
+
 /// Those that a model has. They live as long as its kernel.
 struct Extras {
   const Condensing* condensing = nullptr;
   const Watching* watching = nullptr;
   const Varying* varying = nullptr;
+  const Weighing* weighing = nullptr;
+  const Forecasting* forecasting = nullptr;
 };
 
 /// A kernel that may have some.

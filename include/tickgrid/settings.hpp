@@ -30,12 +30,16 @@ class Settings {
   Settings operator[](std::string_view key) const;
   std::optional<Settings> find(std::string_view key) const;
   std::vector<Settings> list() const;
+  /// Those of a table, in the order in which they are written.
+  std::vector<std::string> keys() const;
 
   std::int64_t integer(std::int64_t least, std::int64_t most) const;
   double number(double least, double most) const;
   bool flag() const;
   std::string text() const;
 
+  bool is_number() const;
+  bool is_flag() const;
   bool is_text() const;
   bool is_list() const;
   bool is_table() const;
@@ -57,6 +61,9 @@ struct Import;
 struct Imported;
 class Pages;
 
+/// Of the runs that this release begins. It rises when a default of a bundled model's inputs changes.
+inline constexpr int kEdition = 1;
+
 /// What a model is constructed from.
 struct Setup {
   std::uint32_t seed = 0;
@@ -73,6 +80,9 @@ struct Setup {
   std::function<void(const std::string& text)> warn = {};
   /// Given with `warn`, and only to find what to warn of: all the imported pages, once import() has returned.
   const Pages* pages_for_warnings = nullptr;
+  /// That of the release which began the run, or the run that it branches from. Its logged inputs have that one's
+  /// defaults.
+  int edition = kEdition;
 };
 
 }  // namespace tickgrid

@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "cluster/not_a_url.hpp"
 #include "net/ports.hpp"
 #include "os/build.hpp"
 #include "os/own_folder.hpp"
@@ -50,6 +51,16 @@ CLI::Validator within(std::string_view kind, Number least, Number most) {
   return {check, ""};
 }
 
+/// Covers every option that asks for no URL or address, so that none for a path can be forgotten.
+void refuse_urls(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string kind = option->get_type_name();
+    // Unlike a check, a transform comes before anything else that is done with the value.
+    if (kind != "URL" && !kind.starts_with("HOST:PORT")) option->transform(readable_by(cluster::not_a_url));
+  }
+  for (CLI::App* part : command.get_subcommands({})) refuse_urls(*part);
+}
+
 }  // namespace
 
 CommandLine::CommandLine(scenario::Models models)
@@ -64,6 +75,7 @@ CommandLine::CommandLine(scenario::Models models)
 }
 
 int CommandLine::execute(int argc, char** argv) {
+  refuse_urls(app_);
   try {
     app_.parse(argc, argv);
     if (app_.get_subcommands().empty()) return print_error(kMisused, "name a command; see `tickgrid --help`");
@@ -91,7 +103,7 @@ void add_scenario(CLI::App& command, Path& scenario) {
 }
 
 void add_ticks(CLI::App& command, std::optional<Tick>& ticks) {
-  command.add_option("--ticks", ticks, "Stop early, after this many ticks")
+  command.add_option("--ticks", ticks, "Stop after this many ticks. Only a scenario-copy can be given more")
       ->type_name("N")
       ->transform(whole_number(1, std::numeric_limits<std::int32_t>::max()));
 }

@@ -2,9 +2,9 @@
 // the arguments, which gives status 2.
 #pragma once
 
-#include "cluster/arguments.hpp"
-#include "cluster/cluster_file.hpp"
-#include "cluster/run_options.hpp"
+#include "cluster/settings/arguments.hpp"
+#include "cluster/settings/cluster_file.hpp"
+#include "cluster/settings/run_options.hpp"
 #include "scenario/scenario_files.hpp"
 
 namespace tickgrid::cli {
@@ -83,6 +83,8 @@ struct UpgradeArguments {
   RunLocation where;
   /// As StartArguments::force_upgrade, and for the same reasons (journal/upgrades.md).
   bool force = false;
+  /// A snapshot in which this build has computed the run again, or empty to do that in this process.
+  Path replay;
 };
 
 struct DrainArguments {

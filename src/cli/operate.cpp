@@ -35,10 +35,12 @@ cluster::RunStatus present_state(cluster::GatewayClient& gateway) {
   return gateway.brief_status(kStatusTimeout).value_or(cluster::RunStatus{});
 }
 
+}  // namespace
+
 /// The first gateway to answer may be one that has just been cut off, so the others get a moment too.
-std::string fence_of(cluster::GatewayClient& gateway, const std::vector<net::HttpServer>& all, std::string_view order) {
+std::string with_fence(const std::string& target, cluster::GatewayClient& gateway,
+                       const std::vector<net::HttpServer>& all) {
   cluster::RunStatus seen = present_state(gateway);
-  if (order == "trust-log") return fmt::format("?roll_call={}", seen.roll_call);
   std::vector<std::future<std::optional<cluster::RunStatus>>> others;
   for (const net::HttpServer& other : all) {
     if (other.url == gateway.url()) continue;
@@ -49,10 +51,9 @@ std::string fence_of(cluster::GatewayClient& gateway, const std::vector<net::Htt
     if (const auto status = other.get(); status && status->run == seen.run)
       seen.last_order = std::max(seen.last_order, status->last_order);
   }
-  return seen.last_order ? fmt::format("?after={}", *seen.last_order) : "";
+  if (!seen.last_order) return target;
+  return fmt::format("{}{}after={}", target, target.find('?') == std::string::npos ? '?' : '&', *seen.last_order);
 }
-
-}  // namespace
 
 std::vector<net::HttpServer> gateways_of(const RunLocation& where) {
   if (!where.dir.empty()) {
@@ -85,6 +86,7 @@ std::vector<net::HttpServer> gateways_of(const RunLocation& where) {
 int run(const StatusArguments& status) {
   cluster::GatewayClient gateway(gateways_of(status.where));
   if (!status.watch) {
+    gateway.keep_to_one_run();
     fmt::print("{}", status_page(gateway, status.json));
     return 0;
   }
@@ -107,10 +109,14 @@ int run(const OrderArguments& order) {
   cluster::GatewayClient gateway(gateways);
   gateway.keep_to_one_run();
   std::string target = "/v1/" + order.order;
-  if (order.order != "save") target += fence_of(gateway, gateways, order.order);
+  if (order.order == "trust-log") {
+    target += fmt::format("?roll_call={}", present_state(gateway).roll_call);
+  } else if (order.order != "save") {
+    target = with_fence(target, gateway, gateways);
+  }
   if (order.keep_pause) target += target.ends_with(order.order) ? "?keep_pause=true" : "&keep_pause=true";
   // The operator has vouched for the log as it is now. A repetition might reach a leader that has read another.
-  const std::string answer = order.order == "trust-log" ? body_of(gateway, gateway.post_once(target, kWordPatience))
+  const std::string answer = order.order == "trust-log" ? outcome_of(gateway, gateway.post_once(target, kWordPatience))
                                                         : send_order(gateway, target);
   if (const auto outcome = outcomes.find(order.order); outcome != outcomes.end()) {
     fmt::print("{} {}\n", outcome->second, json::serialize(json::parse(answer).at("tick")));
@@ -127,16 +133,18 @@ int run(const ForgetArguments& forget) {
       throw UserError(fmt::format("\"{}\" is not a host name or an IP address", name));
   }
   cluster::GatewayClient gateway(gateways_of(forget.where));
+  gateway.keep_to_one_run();
   const std::string target =
       fmt::format("/v1/forget?machines={}&trust_log={}{}", fmt::join(machines, ","), forget.trust_log,
                   forget.trust_log ? fmt::format("&roll_call={}", present_state(gateway).roll_call) : "");
-  require_success(gateway, gateway.post_once(target, kWordPatience));
+  outcome_of(gateway, gateway.post_once(target, kWordPatience));
   fmt::print("the run has no store on {} any more\n", fmt::join(machines, ", "));
   return 0;
 }
 
 int run(const DrainArguments& drain) {
-  cluster::GatewayClient gateway(gateways_of(drain.where));
+  const std::vector<net::HttpServer> gateways = gateways_of(drain.where);
+  cluster::GatewayClient gateway(gateways);
   gateway.keep_to_one_run();
   std::vector<u32> workers = drain.workers;
   if (!drain.machine.empty()) {
@@ -146,7 +154,7 @@ int run(const DrainArguments& drain) {
   }
   if (workers.empty()) throw UserError("nothing to drain; name a worker or a --machine that `tickgrid status` lists");
   for (const u32 worker : workers) {
-    send_order(gateway, fmt::format("/v1/workers/{}/drain", worker));
+    send_order(gateway, with_fence(fmt::format("/v1/workers/{}/drain", worker), gateway, gateways));
     fmt::print("draining worker {}\n", worker);
   }
   return 0;

@@ -6,12 +6,12 @@
 #include "cli/display.hpp"
 #include "cli/record_printer.hpp"
 #include "cli/upgrade.hpp"
-#include "cluster/begun_mark.hpp"
-#include "cluster/first_command.hpp"
-#include "cluster/gateway_client.hpp"
+#include "cluster/client/gateway_client.hpp"
+#include "cluster/folders/begun_mark.hpp"
+#include "cluster/folders/first_command.hpp"
 #include "cluster/local_cluster.hpp"
-#include "data/snapshot_links.hpp"
-#include "data/snapshot_series.hpp"
+#include "data/snapshots/snapshot_links.hpp"
+#include "data/snapshots/snapshot_series.hpp"
 #include "data/start.hpp"
 #include "os/process.hpp"
 #include "os/signals.hpp"
@@ -104,6 +104,7 @@ class Up {
   std::optional<int> ending() {
     if (status_.alarmed()) {
       display_.notify("the run has halted: " + status_.alarm);
+      cluster_.forget_published_ticks();
       return 1;
     }
     if (!status_.stopped() && !status_.finished()) {

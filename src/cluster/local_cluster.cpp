@@ -6,10 +6,10 @@
 #include <sstream>
 #include <thread>
 
-#include "cluster/begun_mark.hpp"
-#include "cluster/first_command.hpp"
-#include "cluster/store_folder.hpp"
-#include "etcd/executable.hpp"
+#include "cluster/folders/begun_mark.hpp"
+#include "cluster/folders/first_command.hpp"
+#include "cluster/folders/store_folder.hpp"
+#include "etcd/member/executable.hpp"
 #include "os/resources.hpp"
 #include "protocol/store/files.hpp"
 
@@ -155,9 +155,8 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario,
     launcher_.start(StoreArguments{role(id, RunFolder::machine_of_store(id)), folder_.store(id)});
   }
   for (u32 id = 0; id < http_.size(); ++id)
-    launcher_.start(
-        GatewayArguments{.role = role(id), .http = http_[id], .owner_only = true, .snapshots = up_.snapshots.folder},
-        urls);
+    launcher_.start(GatewayArguments{.role = role(id), .http = http_[id], .snapshots = up_.snapshots.folder}, urls,
+                    gateway_memories_.emplace_back(folder_.published(id)).descriptor());
 }
 
 std::vector<Address> LocalCluster::reserve_http() {
@@ -195,6 +194,7 @@ RoleArguments LocalCluster::role(u32 id, std::string machine) {
           .coordinators = coordinators_,
           .credentials = folder_.etcd_credentials(),
           .insecure = up_.insecure,
+          .owner_only = true,
           .ports_are_kept = true};
 }
 
@@ -222,7 +222,7 @@ etcd::EtcdOptions start_local_etcd(const RunFolder& run, const supervisor::RunId
     const Address metrics = ports.reserve_any();
     const std::string metrics_socket = fmt::format("peer-{}-metrics:0", id);
     guards.proxies.emplace_back(endpoints[id], run.etcd_socket(id), credentials.tls());
-    guards.relays.emplace_back(metrics, run.path / "etcd" / metrics_socket);
+    guards.relays.emplace_back(metrics, run.path / "etcd" / metrics_socket, net::Readers::owner);
     const etcd::EtcdServiceOptions member{.program = program,
                                           .members = members,
                                           .own_index = id,
@@ -257,6 +257,11 @@ void LocalCluster::scale(u32 workers) {
     if (up_.run.replicas > 1) worker.machine = fmt::format("worker-{}", worker.id);
     launcher_.start(layout.worker(i, std::move(worker), up_.run));
   }
+}
+
+void LocalCluster::forget_published_ticks() const {
+  std::error_code ignored;
+  for (u32 id = 0; id < http_.size(); ++id) std::filesystem::remove(folder_.published(id), ignored);
 }
 
 void LocalCluster::serve_scale_request() {

@@ -3,12 +3,13 @@
 
 #include <list>
 
-#include "cluster/arguments.hpp"
-#include "cluster/beginning_folder.hpp"
+#include "cluster/folders/beginning_folder.hpp"
+#include "cluster/folders/gateway_memory.hpp"
 #include "cluster/launcher.hpp"
-#include "cluster/worker_layout.hpp"
-#include "etcd/member_proxy.hpp"
-#include "etcd/member_service.hpp"
+#include "cluster/settings/arguments.hpp"
+#include "cluster/settings/worker_layout.hpp"
+#include "etcd/member/member_service.hpp"
+#include "etcd/ports/member_proxy.hpp"
 #include "net/metrics_relay.hpp"
 #include "net/ports.hpp"
 
@@ -30,6 +31,8 @@ struct RunFolder {
   static std::string machine_of_store(u32 id) { return "store-" + std::to_string(id); }
   /// This file has a line for each gateway.
   Path gateway_url() const { return path / "gateway.url"; }
+  /// That gateway's GatewayMemory.
+  Path published(u32 id) const { return path / ("published-" + std::to_string(id)); }
   /// `scale` writes a number of workers here. `up` renames the file, and removes it once it has acted.
   Path scale_request() const { return path / "scale-request"; }
   Path taken_scale_request() const { return path / "scale-request.taken"; }
@@ -73,6 +76,9 @@ class LocalCluster {
   void start_workers() { scale(workers_.count); }
   void scale(u32 workers);
   void serve_scale_request();
+  /// For when the operator has been told of an alarm. A gateway forgets them only once the log has that, which `up`
+  /// does not wait for, so the next start would ring it again.
+  void forget_published_ticks() const;
 
  private:
   std::vector<Address> reserve_http();
@@ -94,6 +100,7 @@ class LocalCluster {
   std::vector<Address> coordinators_;
   u32 next_worker_ = 0;
   EtcdGuards etcd_guards_;
+  std::list<GatewayMemory> gateway_memories_;
   supervisor::Supervisor supervisor_;
   Launcher launcher_{supervisor_};
 };

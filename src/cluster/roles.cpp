@@ -12,14 +12,14 @@
 #include <cerrno>
 #include <thread>
 
-#include "cluster/beginning_folder.hpp"
-#include "cluster/begun_mark.hpp"
-#include "cluster/credentials_folder.hpp"
-#include "cluster/ending_file.hpp"
-#include "cluster/gateway_memory.hpp"
-#include "cluster/seats.hpp"
-#include "cluster/store_folder.hpp"
-#include "cluster/worker_layout.hpp"
+#include "cluster/folders/beginning_folder.hpp"
+#include "cluster/folders/begun_mark.hpp"
+#include "cluster/folders/credentials_folder.hpp"
+#include "cluster/folders/ending_file.hpp"
+#include "cluster/folders/gateway_memory.hpp"
+#include "cluster/folders/store_folder.hpp"
+#include "cluster/settings/seats.hpp"
+#include "cluster/settings/worker_layout.hpp"
 #include "host/host.hpp"
 #include "http/server.hpp"
 #include "net/ports.hpp"
@@ -33,6 +33,7 @@
 #include "protocol/memory/margins.hpp"
 #include "protocol/store/files.hpp"
 #include "protocol/store/store.hpp"
+#include "protocol/timing/heartbeats.hpp"
 #include "runtime/spare_memory.hpp"
 
 namespace tickgrid::cluster {
@@ -72,6 +73,7 @@ host::HostOptions host_options(const RoleArguments& role, const Scenario& scenar
   // A supervisor gives each coordinator the name by which the others are told to dial it.
   if (!role.ports_are_kept) options.aliases = role.coordinators;
   if (!role.metrics.empty()) options.metrics_listen = role.metrics;
+  if (role.owner_only) options.metrics_readers = net::Readers::owner;
   if (!role.ending_file.empty()) {
     options.on_ending = EndingWriter(role.ending_file);
     options.ending_question = [role] { return ending_question(role.ending_file, role.begun_marks); };
@@ -183,6 +185,10 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
     options.later_witnesses =
         std::max(cluster.count_lasting_stores(), options.expected_witnesses) - options.expected_witnesses;
     options.expects_whole_etcd = cluster.external_etcd.empty();
+    // That folder may hang, so a machine that remembers the run by itself does not look there.
+    if (options.refusal_to_begin.empty() && !cluster.snapshots.folder.empty())
+      options.refusal_to_begin =
+          refusal_to_begin({{begun_mark_beside_snapshots(cluster.snapshots.folder, cluster.name)}});
   }
   if (!coordinator.beginning.empty()) {
     try {
@@ -239,13 +245,13 @@ int run(const GatewayArguments& gateway, scenario::Models models) {
   const Scenario scenario = set_up_process("gateway", role, models);
   os::keep_freed_memory();
   http::HttpOptions http{.listen = gateway.http,
-                         .owner_only = gateway.owner_only,
+                         .owner_only = role.owner_only,
                          .port_is_kept = role.ports_are_kept,
                          .insecure = role.insecure,
                          .other_gateways = gateway.other_gateways,
                          .scenario_files = scenario::files_of_copy(scenario)};
   if (!gateway.snapshots.empty()) http.remove_ends = std::bind_front(gateway.remove_ends, gateway.snapshots);
-  if (!role.credentials.empty() && !gateway.owner_only) {
+  if (!role.credentials.empty() && !role.owner_only) {
     const CredentialsFolder secrets{role.credentials};
     http.certificate_file = secrets.tls().certificate;
     http.key_file = secrets.tls().key;

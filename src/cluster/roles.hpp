@@ -1,7 +1,8 @@
 // The commands that each run one role. `up` and `node` launch them, and so can anybody by hand.
 #pragma once
 
-#include "cluster/run_options.hpp"
+#include "cluster/settings/run_options.hpp"
+#include "protocol/log/log.hpp"
 #include "scenario/scenario_files.hpp"
 
 namespace tickgrid::cluster {
@@ -21,6 +22,11 @@ struct RoleArguments {
   Path credentials;
   /// As ClusterFile::insecure, and for the same reasons (journal/transport.md).
   bool insecure = false;
+  /// Only this user and root may read its metrics, or use it as a gateway on loopback. They need no token, and the
+  /// credentials are only for the links.
+  /// It gains plain `curl` and the map for the owner, and no speed that was measured. Off, since it serves only one
+  /// machine; `up` turns it on (journal/bug-other-user-joins-up.md).
+  bool owner_only = false;
   /// If not empty, the process refuses to run as any other build.
   std::string build;
   /// The supervisor keeps all its ports from other users, even while it is down.
@@ -74,10 +80,6 @@ struct StoreArguments {
 struct GatewayArguments {
   RoleArguments role;
   Address http = "127.0.0.1:8700";
-  /// Clients need no token, and the credentials are only for the links.
-  /// It gains plain `curl` and the map for the owner, and no speed that was measured. Off, since it serves only one
-  /// machine; `up` turns it on (journal/bug-other-user-joins-up.md).
-  bool owner_only = false;
   std::vector<std::string> other_gateways;
   /// kSharedDescriptor is memory of its supervisor's. It gains no speed, but an alarm that a restart would lose. Off,
   /// since a gateway that is started by hand has none; `up` and `node` turn it on
@@ -85,7 +87,8 @@ struct GatewayArguments {
   bool is_supervised = false;
   /// The folder of the run's snapshots, if it has one, and how to remove the links there that say that a run has ended.
   Path snapshots;
-  void (*remove_ends)(const Path& folder, const std::string& run, std::size_t least_inputs) = nullptr;
+  void (*remove_ends)(const Path& folder, protocol::RunId run, const protocol::Origin& origin,
+                      std::size_t least_inputs) = nullptr;
 };
 
 /// A run keeps its fingerprint when it is made longer, but its processes must agree on how long it is.

@@ -5,7 +5,7 @@
 #include <boost/json.hpp>
 
 #include "base/hash.hpp"
-#include "cluster/gateway_requests.hpp"
+#include "cluster/client/gateway_requests.hpp"
 #include "os/scratch_folder.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/store/files.hpp"
@@ -56,7 +56,7 @@ protocol::Excerpt GatewaySource::excerpt(Tick tick) {
   idle_clients_.clear();
   const boost::json::value served = boost::json::parse(get(client_, "/v1/snapshot/scenario"));
   if (served.at("fingerprint").as_string() != fmt::format("{:016x}", scenario_.fingerprint))
-    throw UserError(fmt::format("{} serves the run of another scenario; name that run's own", client_.url()));
+    throw UserError(fmt::format("{} serves the run of another scenario; name its scenario-copy", client_.url()));
   return found;
 }
 

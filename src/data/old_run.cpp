@@ -10,11 +10,11 @@
 #include "cluster/local_cluster.hpp"
 #include "cluster/machine_roles.hpp"
 #include "data/folder_source.hpp"
-#include "etcd/disk.hpp"
-#include "etcd/executable.hpp"
-#include "etcd/majority.hpp"
-#include "grid/batch.hpp"
-#include "grid/sparse.hpp"
+#include "etcd/files/disk.hpp"
+#include "etcd/files/majority.hpp"
+#include "etcd/member/executable.hpp"
+#include "grid/messages/batch.hpp"
+#include "grid/messages/sparse.hpp"
 #include "os/child.hpp"
 #include "os/scratch_folder.hpp"
 #include "protocol/log/log_copy.hpp"
@@ -297,7 +297,8 @@ std::unique_ptr<RunSource> open_old_run(std::span<const Path> folders, const Pat
   if (!fs::exists(copy))
     throw UserError(
         "these folders are of an old format, and have no scenario; name the cluster's scenario-copy with --scenario");
-  return old.convert(scenario::load_scenario(copy, models, Acceptance::accepted));
+  return old.convert(
+      scenario::load_scenario(copy, models, Acceptance::accepted, scenario::Notes::show, {}, /*edition=*/0));
 }
 
 }  // namespace tickgrid::data

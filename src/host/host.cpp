@@ -9,7 +9,7 @@
 #include <csignal>
 #include <thread>
 
-#include "etcd/client.hpp"
+#include "etcd/calls/client.hpp"
 #include "host/routed_links.hpp"
 #include "host/tick_tracer.hpp"
 #include "net/metrics_server.hpp"
@@ -17,6 +17,7 @@
 #include "os/failpoint.hpp"
 #include "os/log.hpp"
 #include "os/process.hpp"
+#include "protocol/timing/heartbeats.hpp"
 #include "runtime/disk_threads.hpp"
 #include "runtime/thread_pool.hpp"
 
@@ -73,7 +74,8 @@ class Host::Loop {
     if (options.threads > 0) pool_.emplace(options.threads, job_callbacks());
     if (options.metrics_listen)
       metrics_server_.emplace(
-          context_, *options.metrics_listen, [this] { return metrics(); }, options.ports_are_kept);
+          context_, *options.metrics_listen, [this] { return metrics(); }, options.metrics_readers,
+          options.ports_are_kept);
     if (TickTracer::is_wanted()) tracer_.emplace();
     await_signal();
     release_memory_now_and_then();

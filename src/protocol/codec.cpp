@@ -33,7 +33,11 @@ constexpr std::size_t kPlainSize<StoreHeartbeat> = 16;
 template <>
 constexpr std::size_t kPlainSize<Build> = 3;
 template <>
+constexpr std::size_t kPlainSize<Input> = 3;
+template <>
 constexpr std::size_t kPlainSize<Alarm> = 1;
+template <>
+constexpr std::size_t kPlainSize<Commanded> = 5;
 template <>
 constexpr std::size_t kPlainSize<Retirement> = 2;
 template <>
@@ -45,9 +49,17 @@ constexpr std::size_t kPlainSize<Excerpt> = 6;
 template <>
 constexpr std::size_t kPlainSize<RunMetadata> = 29;
 
+/// The version that a value needs if it has those later members. It never changes, since entries are hashed as encoded.
+template <class T>
+constexpr u32 kLaterVersion = 11;
+template <>
+constexpr u32 kLaterVersion<Input> = 12;
+template <>
+constexpr u32 kLaterVersion<Commanded> = 12;
+
 class Writer {
  public:
-  bool is_plain() const { return is_plain_; }
+  u32 version_needed() const { return version_needed_; }
   std::string take() { return std::move(text_); }
 
   template <class T>
@@ -73,7 +85,7 @@ class Writer {
     } else if constexpr (is_a<T, std::variant>) {
       put(mp_encode_array, 2);
       write(value.index());
-      is_plain_ &= value.index() < kPlainSize<T>;
+      if (value.index() >= kPlainSize<T>) need_later_version<T>();
       std::visit([this](const auto& alternative) { this->write(alternative); }, value);
     } else if constexpr (std::ranges::range<T>) {
       put(mp_encode_array, value.size());
@@ -84,6 +96,12 @@ class Writer {
   }
 
  private:
+  template <class T>
+  void need_later_version() {
+    static_assert(kLaterVersion<T> <= kStorageVersion);
+    version_needed_ = std::max(version_needed_, kLaterVersion<T>);
+  }
+
   template <class T>
   static std::string later_members(const T& value) {
     Writer writer;
@@ -97,9 +115,11 @@ class Writer {
   void write_struct(const T& value) {
     std::size_t members = boost::pfr::tuple_size_v<T>;
     if constexpr (kPlainSize<T> != SIZE_MAX) {
-      const bool has_defaults = later_members(value) == later_members(T{});
-      if (has_defaults) members = kPlainSize<T>;
-      is_plain_ &= has_defaults;
+      if (later_members(value) == later_members(T{})) {
+        members = kPlainSize<T>;
+      } else {
+        need_later_version<T>();
+      }
     }
     put(mp_encode_array, members);
     boost::pfr::for_each_field(value, [&](const auto& member, std::size_t index) {
@@ -113,7 +133,7 @@ class Writer {
   }
 
   std::string text_;
-  bool is_plain_ = true;
+  u32 version_needed_ = kPlainStorageVersion;
 };
 
 /// Treats its input as untrusted, and allocates memory only for elements that are really present.
@@ -122,14 +142,20 @@ class Reader {
   explicit Reader(std::string_view bytes) : at_(bytes.data()), end_(at_ + bytes.size()) {}
 
   template <class T>
-  std::optional<T> next() {
+  bool next_into(T& value) {
     try {
-      std::optional<T> value(std::in_place);
-      read(*value);
-      return value;
+      read(value);
+      return true;
     } catch (const Malformed&) {
-      return std::nullopt;
+      return false;
     }
+  }
+
+  template <class T>
+  std::optional<T> next() {
+    std::optional<T> value(std::in_place);
+    if (!next_into(*value)) value.reset();
+    return value;
   }
 
   bool finished() const { return at_ == end_; }
@@ -256,16 +282,16 @@ std::string describe_unreadable_storage(u64 version) {
 
 EncodedMessage encode_message(Message message) {
   Writer head;
-  head.write(message);
+  head.write<MessageVariant>(message);
   Bytes* body = body_of(message);
   return {head.take(), body != nullptr ? std::move(*body) : Bytes{}};
 }
 
 std::optional<Message> decode_message(std::string_view head, Bytes body) {
   Reader reader(head);
-  std::optional<Message> message = reader.next<Message>();
-  if (!message || !reader.finished()) return std::nullopt;
-  if (Bytes* slot = body_of(*message)) {
+  Message message;
+  if (!reader.next_into<MessageVariant>(message) || !reader.finished()) return std::nullopt;
+  if (Bytes* slot = body_of(message)) {
     *slot = std::move(body);
   } else if (!body.empty()) {
     return std::nullopt;
@@ -301,7 +327,7 @@ std::string encode(const Stored& value) {
   writer.write(value);
   std::string bytes = writer.take();
   static_assert(kStorageVersion < 128, "a version takes one byte");
-  if (writer.is_plain()) bytes.front() = kPlainStorageVersion;
+  bytes.front() = char(writer.version_needed());
   return bytes;
 }
 

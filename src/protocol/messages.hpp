@@ -7,7 +7,7 @@
 #include <variant>
 
 #include "base/bytes.hpp"
-#include "grid/window.hpp"
+#include "grid/windows/window.hpp"
 #include "protocol/halt_reason.hpp"
 #include "protocol/log/log.hpp"
 #include "protocol/routing/messages.hpp"
@@ -29,7 +29,7 @@ struct MarkerStamp {
 struct Subframe {
   ShardId from{};
   ShardId to{};
-  std::string batches;  ///< see grid/tight.hpp
+  std::string batches;  ///< see grid/messages/tight.hpp
 };
 
 /// Part of what one shard sends another in one tick: messages, and tiles that change owner.
@@ -802,6 +802,8 @@ struct Status {
   Tick last_tick = 0;
   /// If not 0, the run cannot end on `last_tick`, since this many ticks may have been published already.
   Tick ticks_needed = 0;
+  /// Earlier leaders may have published the ticks through this one, with or without a record.
+  Tick must_reach = kNoTick;
   Duration period{};
   /// Live workers that are leaving, and live workers that are in no roster.
   std::vector<WorkerId> leaving;
@@ -901,6 +903,7 @@ struct Command {
     std::string json;
     /// The inputs that will follow, if this is the first part of a larger one. It is refused if any of those would be.
     std::vector<std::string> sequel;
+    std::optional<u64> body_hash;  ///< as in Input
   };
   struct Repartition {};
   struct Drain {
@@ -970,6 +973,12 @@ inline bool overrules(const Command::Action& action) {
   return std::holds_alternative<Intent>(action) || (hold != nullptr && !hold->lifts);
 }
 
+/// Whether it changes how the run is computed. Any order of which its sender did not know outruns it.
+inline bool rearranges(const Command::Action& action) {
+  return std::holds_alternative<Command::Repartition>(action) || std::holds_alternative<Command::Drain>(action) ||
+         std::holds_alternative<Command::Upgrade>(action);
+}
+
 struct CommandReply {
   /// `outrun`: it was given for a state of the run that has passed.
   enum class Outcome : u8 { done, invalid, not_found, conflict, unavailable, outrun };
@@ -1016,14 +1025,29 @@ struct QueryPart {
 struct AskEnding {
   /// If not empty, the machine remembers that the run had begun, and this tells the operator why no new one begins.
   std::string refusal_to_begin;
+  /// The run that it remembers, or 0 if it cannot tell.
+  RunId run{};
 };
 
-using Message = std::variant<Frame, Receipt, Report, ScheduleUpdate, WorkerHeartbeat, LoadOrder, ProfileReport,
-                             PartStored, Leave, StoreHeartbeat, Witness, ChunkAssignment, ChunkPart, ChunkAck,
-                             ChunkRequest, ChunkMissing, GatewayHeartbeat, LogUpdate, Published, Command, CommandReply,
-                             RebuildOrder, RebuildProgress, ReplayChunks, ReplayPart, Query, QueryPart, Ping, Relay,
-                             Probe, PageRequest, PageReply, CannotLead, AskEnding, Ending, RollCall, TickFinished,
-                             FrameRequest, HeadWritten, ToAggregator, HeartbeatBatch, BatchReply, FromAggregator,
-                             PartRequest, HeartbeatRequest, PieceRequest, PieceReply, Greeting, Parcel, PathProbe>;
+using MessageVariant =
+    std::variant<Frame, Receipt, Report, ScheduleUpdate, WorkerHeartbeat, LoadOrder, ProfileReport, PartStored, Leave,
+                 StoreHeartbeat, Witness, ChunkAssignment, ChunkPart, ChunkAck, ChunkRequest, ChunkMissing,
+                 GatewayHeartbeat, LogUpdate, Published, Command, CommandReply, RebuildOrder, RebuildProgress,
+                 ReplayChunks, ReplayPart, Query, QueryPart, Ping, Relay, Probe, PageRequest, PageReply, CannotLead,
+                 AskEnding, Ending, RollCall, TickFinished, FrameRequest, HeadWritten, ToAggregator, HeartbeatBatch,
+                 BatchReply, FromAggregator, PartRequest, HeartbeatRequest, PieceRequest, PieceReply, Greeting, Parcel,
+                 PathProbe>;
+
+/// Its copy, move and destructor are out of line, since each is code for every alternative, which took half of the time
+/// to compile a file that sends one message.
+struct Message : MessageVariant {
+  using MessageVariant::MessageVariant;
+  Message();
+  Message(const Message& other);
+  Message(Message&& other) noexcept;
+  Message& operator=(const Message& other);
+  Message& operator=(Message&& other) noexcept;
+  ~Message();
+};
 
 }  // namespace tickgrid::protocol

@@ -1,7 +1,7 @@
 // Runs a model's import, and keeps its output for next time.
 #pragma once
 
-#include "grid/paged_file.hpp"
+#include "grid/pages/paged_file.hpp"
 #include "os/files.hpp"
 
 namespace tickgrid::scenario {
@@ -9,6 +9,9 @@ namespace tickgrid::scenario {
 /// The files `stem`.index and `stem`.pages, of which only the first need exist. The pages are mapped, not read.
 std::optional<grid::ImportFiles> find_import(const Path& stem);
 void keep_import(const grid::ImportFiles& files, const Path& stem);
+
+/// The files and folders that an import's arguments name. They may lead it to others.
+std::vector<Path> named_sources(const Import& import, const Path& folder);
 
 /// Whether the user's cache shows that some importer made these of the import's sources, as those are now.
 bool was_imported_from(const grid::ImportFiles& files, const Import& import, const Path& folder);

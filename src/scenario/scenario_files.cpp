@@ -6,7 +6,7 @@
 
 #include "base/hash.hpp"
 #include "base/toml.hpp"
-#include "grid/description.hpp"
+#include "grid/model/description.hpp"
 #include "os/build.hpp"
 #include "scenario/reading.hpp"
 
@@ -18,6 +18,8 @@ constexpr std::string_view kImported = "imported";
 constexpr std::string_view kImporter = "importer";
 /// Only there if the run has been made longer. It overrules the text.
 constexpr std::string_view kTicks = "ticks";
+/// Absent if the edition is 0.
+constexpr std::string_view kEditionFile = "edition";
 /// Written last, so a copy without it is unfinished.
 constexpr std::string_view kFingerprint = "fingerprint";
 
@@ -35,6 +37,18 @@ std::optional<Tick> raised_ticks(const Path& file) {
   std::from_chars(line->data(), line->data() + line->size(), ticks);
   if (ticks > 0 && *line == fmt::format("{}\n", ticks)) return ticks;
   throw UserError(fmt::format("{}: is damaged; remove it, and name the scenario's own TOML file", file.string()));
+}
+
+/// Nothing unless that is a finished copy.
+std::optional<int> edition_of_copy(const Path& path, std::string_view prefix = "") {
+  const Path file = path / fmt::format("{}{}", prefix, kEditionFile);
+  if (path.empty() || !os::read_file(path / fmt::format("{}{}", prefix, kFingerprint))) return std::nullopt;
+  const std::optional<std::string> line = os::read_file(file);
+  for (int edition = 1; line && edition <= kEdition; ++edition) {
+    if (*line == fmt::format("{}\n", edition)) return edition;
+  }
+  if (line) throw UserError(fmt::format("{}: is damaged, or of a later release; put the original back", file.string()));
+  return 0;
 }
 
 /// The text's `ticks`, if that is all by which it differs from `own_text`.
@@ -59,7 +73,8 @@ std::optional<Scenario> under_text(Scenario scenario, std::string text) {
   return scenario;
 }
 
-Scenario read_original(const Path& path, Models models, Acceptance acceptance, Notes notes, const Path& copy) {
+Scenario read_original(const Path& path, Models models, Acceptance acceptance, Notes notes, const Path& copy,
+                       int edition) {
   const std::string text = os::read_required_file(path);
   const bool is_runs_own = !copy.empty() && ticks_of_variant(text, os::read_file(copy / kText).value_or(""));
   std::string importer;
@@ -69,8 +84,10 @@ Scenario read_original(const Path& path, Models models, Acceptance acceptance, N
         return run_import(import, path.parent_path(), table, notes);
       } catch (const UserError& error) {
         if (!is_runs_own) throw;
-        throw UserError(fmt::format("{}. To go on with the data that the run began with, name {} as the scenario",
-                                    error.what(), copy.string()));
+        throw UserError(
+            fmt::format("{}. To go on with the data that the run began with, name {} as the scenario; --ticks then "
+                        "raises its ticks",
+                        error.what(), copy.string()));
       }
     };
     importer = name_importer(import);
@@ -89,7 +106,7 @@ Scenario read_original(const Path& path, Models models, Acceptance acceptance, N
   const grid::Warner warn = [&](const std::string& what) { fmt::print(stderr, "{}: {}\n", path.string(), what); };
   Scenario scenario = grid::read_scenario(
       path, text, models, [&](const std::string& named) { return os::read_file(path.parent_path() / named); },
-      import_or_keep, notes == Notes::show ? warn : nullptr, acceptance);
+      import_or_keep, notes == Notes::show ? warn : nullptr, acceptance, {}, edition_of_copy(copy).value_or(edition));
   scenario.importer = importer;
   return scenario;
 }
@@ -105,7 +122,7 @@ Scenario read_copy(const Path& path, std::string_view prefix, Models models) {
   Scenario scenario = grid::read_scenario(
       file(kText), os::read_required_file(file(kText)), models,
       [&](const std::string& named) { return os::read_file(file(name_in_copy(named))); }, copied_import, {},
-      Acceptance::accepted, raised_ticks(file(kTicks)));
+      Acceptance::accepted, raised_ticks(file(kTicks)), edition_of_copy(path, prefix).value_or(0));
   if (fingerprint_line(scenario) != os::read_file(file(kFingerprint))) {
     throw UserError(fmt::format("{}: has changed since it was copied; put the original back", path.string()));
   }
@@ -113,10 +130,11 @@ Scenario read_copy(const Path& path, std::string_view prefix, Models models) {
   return scenario;
 }
 
-Scenario load_scenario(const Path& path, Models models, Acceptance acceptance, Notes notes, const Path& runs_copy) {
+Scenario load_scenario(const Path& path, Models models, Acceptance acceptance, Notes notes, const Path& runs_copy,
+                       int edition) {
   const auto fingerprint = os::read_file(path / kFingerprint);
   Scenario scenario =
-      fingerprint ? read_copy(path, "", models) : read_original(path, models, acceptance, notes, runs_copy);
+      fingerprint ? read_copy(path, "", models) : read_original(path, models, acceptance, notes, runs_copy, edition);
   if (!fingerprint && acceptance == Acceptance::offered) grid::checked_description(*scenario.kernel);
   // The first time, this fixes the build, with what the model's constructor has loaded.
   os::require_unchanged_build();
@@ -149,10 +167,20 @@ bool differs_only_in_ticks(const Scenario& one, const Scenario& other) {
   return renamed && renamed->fingerprint == other.fingerprint;
 }
 
-void vet_added_ticks(const Scenario& longer, const Scenario& begun, const Path& path) {
-  for (const std::string& refusal : longer.waived) {
-    if (!begun.waived.contains(refusal)) throw UserError(fmt::format("{}: {}", path.string(), refusal));
+void vet_change(const std::set<std::string>& before, const std::set<std::string>& after, std::string_view source) {
+  for (const std::string& refusal : after) {
+    if (!before.contains(refusal)) throw UserError(fmt::format("{}: {}", source, refusal));
   }
+}
+
+Scenario changed(const Scenario& scenario, const std::string& source, std::string text, Tick ticks, Models models) {
+  Scenario result = grid::read_scenario(
+      source, std::move(text), models, [&](const std::string& path) { return scenario.files.at(path); },
+      [&](const Import&, const std::string&) { return scenario.kernel->imported->files(); }, {}, Acceptance::accepted,
+      ticks, scenario.edition);
+  vet_change(scenario.waived, result.waived, source);
+  result.importer = scenario.importer;
+  return result;
 }
 
 Scenario load_scenario_for(const Path& folder, const Path& path, Models models) {
@@ -162,7 +190,7 @@ Scenario load_scenario_for(const Path& folder, const Path& path, Models models) 
   if (!longer || longer->added_ticks <= 0 || fingerprint_line(*longer) != os::read_file(copy / kFingerprint))
     return given;
   if (longer->ticks > raised_ticks(copy / kTicks))
-    vet_added_ticks(given, load_scenario(copy, models, Acceptance::accepted), path);
+    vet_change(load_scenario(copy, models, Acceptance::accepted).waived, given.waived, path.string());
   return *std::move(longer);
 }
 
@@ -178,6 +206,7 @@ std::vector<std::pair<std::string, Bytes>> files_of_copy(const Scenario& scenari
   }
   if (!scenario.importer.empty()) files.emplace_back(kImporter, Bytes::copy_of(scenario.importer));
   if (scenario.added_ticks != 0) files.emplace_back(kTicks, Bytes::copy_of(fmt::format("{}\n", scenario.ticks)));
+  if (scenario.edition != 0) files.emplace_back(kEditionFile, Bytes::copy_of(fmt::format("{}\n", scenario.edition)));
   files.emplace_back(kFingerprint, Bytes::copy_of(fingerprint_line(scenario)));
   return files;
 }

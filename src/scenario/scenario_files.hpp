@@ -2,7 +2,7 @@
 // read the same scenario, even if the user edits the original.
 #pragma once
 
-#include "grid/scenario.hpp"
+#include "grid/model/scenario.hpp"
 #include "os/files.hpp"
 #include "scenario/import.hpp"
 
@@ -12,14 +12,19 @@ using Models = std::span<const ModelEntry>;
 
 /// `path` is a TOML file, or the folder of a copy. For a TOML file it prints the import's notes and the model's
 /// warnings. `runs_copy` is that of the run which the file is to carry on. Reading says when its data are kept.
+/// `edition` counts only if there is neither copy.
 Scenario load_scenario(const Path& path, Models models, Acceptance acceptance = Acceptance::offered,
-                       Notes notes = Notes::show, const Path& runs_copy = {});
+                       Notes notes = Notes::show, const Path& runs_copy = {}, int edition = kEdition);
 
 /// A copy whose files have this prefix to their names.
 Scenario read_copy(const Path& path, std::string_view prefix, Models models);
 
-/// Added ticks are new, so this throws what the model refuses in `longer` alone. Both were read as accepted.
-void vet_added_ticks(const Scenario& longer, const Scenario& begun, const Path& path);
+/// What a run has accepted stays accepted, but a change to it is new. So this throws the first refusal that has been
+/// waived after the change, and not before it.
+void vet_change(const std::set<std::string>& before, const std::set<std::string>& after, std::string_view source);
+
+/// The scenario with another text or other ticks, once that change has been vetted. It reads no file again.
+Scenario changed(const Scenario& scenario, const std::string& source, std::string text, Tick ticks, Models models);
 
 /// Where a run's folder, or a cluster's, has its copy.
 Path scenario_copy_in(const Path& folder);

@@ -31,7 +31,7 @@ def test_crown_fire_in_worcester_is_flammaps(tmp_path):
     layers = {key: str(data_folder() / "worcester_vt" / f"{name}.tif") for key, name in names.items()}
     rows = [{"line": [[0, row + 0.5], [549, row + 0.5]]} for row in range(613)]
     settings = dict(landscape=layers, weather=FLAMMAPS_WEATHER, foliar_moisture_pct=120, ignitions=rows, tick_s=1)
-    ours = exported(tmp_path, "--scenario", write_scenario(tmp_path, 1, **settings))
+    ours = exported(tmp_path, "--scenario", write_scenario(tmp_path, 1, crown_fire="finney", **settings))
     types = worcester("flammap/fire_type")
     burns = (types >= 1) & (types <= 3)
     assert np.bincount(types[burns].astype(int)).tolist() == [0, 220_846, 1518, 7]
@@ -105,7 +105,7 @@ def test_a_raster_of_wind_is_read_whole_and_in_the_unit_that_it_names(tmp_path):
     expected = last_record(scenario(labels=lambda band: dict(units="metres per second")))
     as_colours = dict(outputType=gdal.GDT_Byte, creationOptions=["PHOTOMETRIC=RGB", "ALPHA=YES"])
     assert last_record(scenario(**as_colours)) == expected
-    assert '"kt"; convert it' in refusal(scenario(labels=lambda band: dict(units="kt")))
+    assert '"kt"; name it as wind_knots' in refusal(scenario(labels=lambda band: dict(units="kt")))
     assert "name it as wind_km_h" in refusal(scenario(labels=lambda band: dict(GRIB_UNIT="[km/hr]")))
     assert "name it as wind_mph" in refusal(scenario("wind_mph.tif"))
     assert "set wildfire.wind_height" in refusal(scenario(labels=lambda band: dict(GRIB_SHORT_NAME="2-HTGL")))
@@ -194,7 +194,7 @@ def test_dead_fuel_moisture_is_worked_out_from_a_stream_or_a_station(tmp_path):
     assert "precip_accum is not understood" in refusal(scenario(STATION.replace(" (mm)", "_accum"), **LIVE))
     assert "Total PRCP is not understood" in refusal(scenario(STATION.replace("precip (mm)", "Total PRCP"), **LIVE))
     assert "running total" in refusal(scenario(STATION.replace(",0\n", ",0.254\n"), **LIVE))
-    assert "wind_speed_set_1 has no unit" in refusal(scenario(STATION.replace("Miles/hour", "knots"), **LIVE))
+    assert "wind_speed_set_1 has no unit" in refusal(scenario(STATION.replace("Miles/hour", "Beaufort"), **LIVE))
 
 
 def test_barriers_and_ignitions_come_from_any_vector_file(tmp_path):
@@ -280,7 +280,7 @@ def test_an_ignition_in_kml_keeps_its_time(tmp_path):
     assert last_record(drawn(own=f"<TimeStamp><when>{time}</when></TimeStamp>")) == expected
     assert last_record(drawn(of_folder=f"<TimeSpan><begin>{time}</begin></TimeSpan>")) == expected
     day = refusal(drawn(of_folder="<TimeSpan><begin>2024-08-01</begin></TimeSpan>"))
-    assert 'or of its folder, is "2024-08-01", with no time of day' in day and "ignitions_time_s = 0" in day
+    assert 'its time "2024-08-01" has no time of day' in day and "ignitions_time_s = 0" in day
     assert "looks like its time" in refusal(drawn(own="<description>seen at 14:10</description>"))
 
 
@@ -320,8 +320,10 @@ def in_chaparral(folder: Path, wind_m_s: float, **more: object) -> Path:
 
 
 def test_a_breath_of_wind_spreads_embers_little_further_than_a_calm(tmp_path: Path) -> None:
+    """Even a breath narrows the fire's own ellipse, so the least that it may burn is what it does with no embers."""
     calm, breath = (np.count_nonzero(arrivals(in_chaparral(tmp_path, wind))) for wind in (0, 0.001))
-    assert calm <= breath < 1.1 * calm
+    bare = np.count_nonzero(arrivals(in_chaparral(tmp_path, 0.001, embers=dict(per_hectare=0))))
+    assert 0.97 * calm < bare <= breath < 1.1 * min(bare, calm)
 
 
 def test_the_same_wind_carries_smoke_alike_at_whatever_height_it_is_given(tmp_path: Path) -> None:

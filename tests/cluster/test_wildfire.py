@@ -72,17 +72,28 @@ def test_the_days_news_replays_exactly_through_moves_and_a_death(up, land):
     winds = land.write("winds.tif", 6 + np.indices((3, 13, 15)).sum(axis=0) % 5, plot_m=300)
     weather = CALM | dict(wind_m_s=winds, wind_from_deg=290, band_s=200)
     layers = land.layers() | CROWN_UNITS
-    scenario = land.scenario(layers, ticks=ENDLESS, weather=weather, tick_s=4, embers=dict(delay_s=60))
+    scenario = land.scenario(
+        layers, ticks=ENDLESS, weather=weather, hold_last_weather=True, tick_s=4, embers=dict(delay_s=60)
+    )
     cluster = up(scenario, 3, tick_ms=10, repartition_every=0.3, checkpoint_every=0.5)
     run = client.Run(cluster.gateway.url, patience_s=240)
     cluster.await_tick(run.wind(12, 20) + 60)
     ring = [land.lon_lat(*plot) for plot in [(38, 63), (44, 63), (44, 68), (38, 68), (38, 63)]]
-    observed = run.observe({"type": "Polygon", "coordinates": [ring]})
+    observed = run.observe({"type": "Polygon", "coordinates": [ring]}, erase=True)
     os.kill(victim(cluster, "worker")["pid"], signal.SIGKILL)
     run.forecast("hour,wind_m_s,wind_from_deg,temp_c,rh_pct\n0,8,330,35,10\n", mherb_pct=30, mwoody_pct=60)
     records = cluster.stream(run.lift_wind() + 60)
-    assert records[observed]["totals"]["burnt_cells"] == 18 * 15 < records[observed - 1]["totals"]["burnt_cells"]
-    assert_published(records, golden.reference(scenario, "--ticks", len(records), "--inputs", logged_inputs(cluster)))
+    log = logged_inputs(cluster)
+    assert_published(records, golden.reference(scenario, "--ticks", len(records), "--inputs", log))
+    # Fire that agrees with the perimeter goes on, so it may cross the rim later in the same tick.
+    files = exported(land.folder, "--scenario", scenario, "--ticks", observed + 1, "--inputs", log)
+    arrival_s, within = files["arrival_s"].ReadAsArray(), np.s_[3 * 63 : 3 * 68, 3 * 38 : 3 * 44]
+    assert arrival_s[within].all()
+    arrival_s[within] = 0
+    crossed_s = arrival_s[arrival_s > 0]
+    assert (crossed_s >= 4 * observed).all() and len(crossed_s) < 5
+    burnt_before, burnt = (records[tick]["totals"]["burnt_cells"] for tick in (observed - 1, observed))
+    assert burnt == 18 * 15 + len(crossed_s) < burnt_before
 
 
 def test_a_small_fire_on_a_landscape_too_wide_for_the_workers_takes_an_observation(up, tmp_path):
@@ -91,7 +102,7 @@ def test_a_small_fire_on_a_landscape_too_wide_for_the_workers_takes_an_observati
     cluster = up(scenario, 2, tick_ms=50, worker_memory="2GiB")
     cluster.await_tick(1)
     run = client.Run(cluster.gateway.url, patience_s=240)
-    observed = run.observe([[[290, 290], [310, 290], [310, 310], [290, 310]]])
+    observed = run.observe([[[290, 290], [310, 290], [310, 310], [290, 310]]], erase=True)
     records = cluster.stream(observed + 3)
     assert records[observed]["totals"]["burnt_cells"] == 20 * 20
     assert_published(records, golden.reference(scenario, "--ticks", len(records), "--inputs", logged_inputs(cluster)))
@@ -101,7 +112,7 @@ def test_a_perimeter_of_100_000_corners_is_logged_once_and_burns_as_it_would_who
     turns = np.linspace(0, 2 * np.pi, 100_000)
     reach = 0.009 + 0.005 * np.sin(300 * turns)
     ring = land.lon_lat(95, 65) + reach[:, None] * np.c_[np.cos(turns), np.sin(turns)]
-    observed = {"kind": "observed", "perimeter": {"type": "Polygon", "coordinates": [ring.tolist()]}}
+    observed = {"kind": "observed", "perimeter": {"type": "Polygon", "coordinates": [ring.tolist()]}, "erase": True}
     scenario = land.scenario(land.layers(), ticks=ENDLESS, cell_m=3, tick_s=2, smoke=dict(g_per_kg=0))
     cluster = up(scenario, 2, tick_ms=50)
     cluster.await_tick(1)
@@ -156,7 +167,10 @@ def test_a_named_place_misses_no_tick_through_a_rollback_and_a_restart(up, land)
             reading = place.sel(tick=int(shown.GetMetadataItem("tick")))
             assert reading.pm25 == shown.ReadAsArray()[place.y, place.x]
             assert reading.time_s == float(shown.GetMetadataItem("time_s"))
-    assert np.float32(later[0].arrival_s) == now["arrival_s"].ReadAsArray()[195, 126] > 0
+    arrival_s = now["arrival_s"].ReadAsArray()
+    rows, columns = np.indices(arrival_s.shape)
+    within_500_m = np.hypot(columns - 126, rows - 195) <= 50
+    assert np.float32(later[0].arrival_s) == arrival_s[within_500_m & (arrival_s > 0)].min() > 0
 
 
 def test_workers_need_neither_the_rasters_nor_gdal_nor_the_pages(up, land):

@@ -28,6 +28,7 @@ const optionsOf = (kind) => byId(`${kind}-options`);
 
 function inputOf(kind, coordinates) {
   const options = [...new FormData(optionsOf(kind))].map(([name, value]) => [name, Number(value)]);
+  if (kind === "wind") options.push(["hold", true]);
   const [x, y] = kind === "ignite" ? rounded(coordinates) : [];
   return { kind, x, y, ...(kind === "firebreak" && { line: coordinates.map(rounded) }), ...Object.fromEntries(options) };
 }
@@ -45,7 +46,7 @@ async function send(model, input, onSent) {
     const tick = await addInput(name, input);
     const when = `in tick ${whole(tick)}${model.tick_s ? `, at ${dayAndTime(model, tick * model.tick_s)}` : ""}`;
     toast(`${name}: takes effect ${when}${input.kind === "ignite" ? ", if anything there can burn" : ""}`);
-    onSent(tick);
+    onSent({ tick, input });
   } catch (error) {
     warn(`${name}: refused. ${error.message}`);
   }

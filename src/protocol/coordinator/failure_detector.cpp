@@ -2,6 +2,9 @@
 
 #include <ranges>
 
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/storage.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 
@@ -144,7 +147,7 @@ void FailureDetector::hear(const Address& from, const AskEnding& question) {
   if (question.refusal_to_begin.empty())
     refusals_to_begin_.erase(from);
   else
-    refusals_to_begin_[from] = question.refusal_to_begin;
+    refusals_to_begin_[from] = question;
 }
 
 const WorkerHeartbeat* FailureDetector::heartbeat_of(const Member& member) const {
@@ -154,8 +157,10 @@ const WorkerHeartbeat* FailureDetector::heartbeat_of(const Member& member) const
              : nullptr;
 }
 
+bool FailureDetector::has_listened_long_enough() const { return now_ - *began_ > kDeadAfter; }
+
 bool FailureDetector::is_dead(const Member& member) const {
-  return heartbeat_of(member) == nullptr && (workers_.contains(member.id) || now_ - *began_ > kDeadAfter);
+  return heartbeat_of(member) == nullptr && (workers_.contains(member.id) || has_listened_long_enough());
 }
 
 bool FailureDetector::was_heard_lately(const Member& member) const {

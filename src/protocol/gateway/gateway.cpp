@@ -3,6 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/hash.hpp"
+#include "protocol/timing/clients.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/leader.hpp"
+#include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol::gateway {
 namespace {
@@ -397,7 +401,7 @@ std::optional<StreamHead> Gateway::stream_head() const {
   if (!leader_ || is_contradicted()) return std::nullopt;
   return StreamHead{ticks_.highest(), std::max(ticks_.highest(), announced_),
                     status_.phase == RunPhase::finished && ticks_.current() >= status_.tick,
-                    state_.metadata().first_tick()};
+                    state_.metadata().first_tick(), run_};
 }
 
 Overview Gateway::overview() const {
@@ -408,7 +412,7 @@ Overview Gateway::overview() const {
                     .run = run_,
                     .intent = state_.metadata().intent,
                     .stop_id = state_.metadata().intent == Intent::stop ? state_.metadata().commanded.holder : 0,
-                    .last_order = leader_ ? std::optional(state_.metadata().commanded.entry) : std::nullopt,
+                    .last_order = leader_ ? std::optional(state_.metadata().commanded.last_order()) : std::nullopt,
                     .alarm = alarm_.empty() ? state_.metadata().alarm : alarm_,
                     .leader = out_of_touch_ ? std::nullopt : leader_,
                     .term = term_,
@@ -463,6 +467,13 @@ std::variant<Refusal, std::span<const Input>> Gateway::inputs() const {
   if (!leader_ || status_.credit != LogCredit::confirmed || status_.awaits_founding)
     return Refusal{Refusal::Kind::unavailable, status_.reason.text};
   return state_.witnessed_inputs();
+}
+
+std::optional<Input> Gateway::input_with_key(std::string_view key) const {
+  for (const std::vector<Input>* inputs : {&state_.schedule().inputs(), &state_.metadata().planned_inputs}) {
+    if (const auto found = std::ranges::find(*inputs, key, clients_key); found != inputs->end()) return *found;
+  }
+  return std::nullopt;
 }
 
 std::vector<MoveRecord> Gateway::moves(std::size_t most) const {

@@ -5,7 +5,7 @@
 #include <boost/core/demangle.hpp>
 #include <set>
 
-#include "grid/sparse.hpp"
+#include "grid/messages/sparse.hpp"
 #include "protocol/log/log_copy.hpp"
 #include "protocol/store/files.hpp"
 
@@ -197,7 +197,7 @@ class Writer {
 const Words& kinds() {
   static const Words all = [] {
     Words kinds{"Poll", "Claim", "Touch", "Answer", "Write", "Read", "Remove", "Job", "LinkBroken", "Tick", "Status"};
-    add_kinds(kinds, std::type_identity<Message>{});
+    add_kinds(kinds, std::type_identity<MessageVariant>{});
     add_kinds(kinds, std::type_identity<ScheduleChange>{});
     add_kinds(kinds, std::type_identity<MetadataChange>{});
     add_kinds(kinds, std::type_identity<Command::Action>{});
@@ -213,7 +213,7 @@ Line word(const Message& message, std::string_view sender, const grid::BatchForm
     if constexpr (requires { name_of(held.sender); }) return name_of(held.sender) != sender;
     return false;
   };
-  Line line = Writer(&format).write(message);
+  Line line = Writer(&format).write(static_cast<const MessageVariant&>(message));
   if (std::holds_alternative<Relay>(message) || std::visit(is_anothers, message)) line.words.emplace_back("relayed");
   return line;
 }

@@ -8,12 +8,12 @@
 #include <fstream>
 #include <protozero/pbf_writer.hpp>
 
-#include "etcd/disk.hpp"
-#include "etcd/majority.hpp"
-#include "etcd/member_status.hpp"
-#include "etcd/scrubber.hpp"
-#include "etcd/term_history.hpp"
-#include "etcd/wal.hpp"
+#include "etcd/files/disk.hpp"
+#include "etcd/files/majority.hpp"
+#include "etcd/files/term_history.hpp"
+#include "etcd/files/wal.hpp"
+#include "etcd/member/member_status.hpp"
+#include "etcd/member/scrubber.hpp"
 #include "net/sockets.hpp"
 #include "protocol/log/etcd_quorum.hpp"
 #include "unit/host/harness.hpp"
@@ -552,13 +552,24 @@ TEST_F(EtcdForkedWal, ADamagedHistoryAccusesNobody) {
   }
 }
 
-using KnownIssue = EtcdForkedWal;
-
-/// A member that joined later has no history.
-TEST_F(KnownIssue, ALogShowsAForkFromBeforeItsMemberJoined) {
+/// A member that joined later has no history but what another lends it.
+TEST_F(EtcdForkedWal, ShowsAForkFromBeforeItsMemberJoined) {
   fork_and_purge();
+  const auto status_of = [](const WalSummary& log) {
+    return MemberStatus{.position = log.position, .committed = log.position, .term_starts = log.term_starts};
+  };
+  const EtcdDisk disk(folder_.path());
+  const MemberStatus lender = status_of(disk.read_log());
   std::filesystem::remove(history());
+  ASSERT_FALSE(is_seen_to_lack(rival()));
+
+  WalSummary log = disk.read_log();
+  std::vector<std::optional<MemberStatus>> all{lender, status_of(log)};
+  lend_earlier_terms(all);
+  adopt_earlier_terms(folder_.path(), all[1]->term_starts, log);
+  EXPECT_EQ(log.term_starts.size(), lender.term_starts.size());
   EXPECT_TRUE(is_seen_to_lack(rival())) << "the fork is not seen";
+  EXPECT_FALSE(is_seen_to_lack(whole_));
 }
 
 }  // namespace

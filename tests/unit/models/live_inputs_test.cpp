@@ -6,9 +6,9 @@
 #include <thread>
 
 #include "bundled.hpp"
-#include "grid/large_input.hpp"
-#include "grid/reference.hpp"
-#include "grid/scenario.hpp"
+#include "grid/model/large_input.hpp"
+#include "grid/model/scenario.hpp"
+#include "grid/step/reference.hpp"
 
 namespace tickgrid::models {
 namespace {
@@ -120,6 +120,11 @@ TEST_F(LiveInputMemory, ManyCopiesOfAModelTakeNoMoreThanIsSetAside) {
         R"({"kind":"observed","perimeter":{"type":"MultiPolygon","coordinates":[)" + polygons + "]}}";
     expect_within_allowance(kWildfire, condense_input(*model_of(kWildfire), json, 64 * KiB, Acceptance::offered).at(0));
   }
+  const std::string spots =
+      repeated(513, [](int n) { return fmt::format("[0.0{},-0.0{}]", 101 + n % 30 * 4, 101 + n / 30 * 4); });
+  const std::string multipoint = R"({"type":"MultiPoint","coordinates":[)" + spots + "]}}";
+  expect_within_allowance(kWildfire, R"({"kind":"observed","perimeter":)" + multipoint);
+  expect_within_allowance(kWildfire, R"({"kind":"ignite","geojson":)" + multipoint);
   expect_within_allowance(kHotspot, R"({"spot":{"rounds":1,"keys":[)" + keys + "]}}");
 }
 
@@ -144,7 +149,7 @@ u64 digest_after(Tick ticks, const Kernel& model) {
 /// change to its rules.
 TEST(LiveInputs, CopiesOnSeveralThreadsGiveTheKnownDigests) {
   for (const auto& [scenario, digest] :
-       {std::pair{kWildfire, u64{0x547e0cd59749e6ae}}, std::pair{kHotspot, u64{0x79e12c7525047527}}}) {
+       {std::pair{kWildfire, u64{0x088b9210563fa975}}, std::pair{kHotspot, u64{0x79e12c7525047527}}}) {
     const std::unique_ptr<const Kernel> model = with_many_inputs(scenario);
     std::vector<std::jthread> threads;
     for (int thread = 0; thread < 3; ++thread)

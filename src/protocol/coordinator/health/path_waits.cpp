@@ -3,7 +3,8 @@
 #include <ranges>
 
 #include "base/backoff.hpp"
-#include "partition/speed_estimator.hpp"
+#include "partition/forecast/speed_estimator.hpp"
+#include "protocol/timing/heartbeats.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -169,8 +170,16 @@ PathWaits::Machines PathWaits::find_culprits() const {
 
 void PathWaits::test_suspects(Instant now, Quarantine& quarantine) {
   if (longest_wait_without({}) <= kUsualWait) return;
-  const auto ranked = rank_suspects({}, {});
-  for (const auto& [name, suspect] : ranked | std::views::take(kMostTested)) {
+  std::vector<std::string> machines;
+  for (const auto& [name, suspect] : rank_suspects({}, {})) machines.push_back(name);
+  // Nobody waits for a spare, but a rollback would give it the culprits' tiles.
+  for (const auto& heard : context_.detector.workers() | std::views::values) {
+    const Member& member = heard.heartbeat.member;
+    if (machines.size() < kMostTested && !quarantine.is_evicted(member) &&
+        std::ranges::count(machines, member.machine) == 0)
+      machines.push_back(member.machine);
+  }
+  for (const std::string& name : machines | std::views::take(kMostTested)) {
     if (has_passed_.contains(name)) continue;
     if (const std::optional<bool> passed = quarantine.test_link(now, name, context_.detector))
       has_passed_[name] = *passed;
@@ -183,7 +192,13 @@ PathWaits::Machines PathWaits::failed_links() const {
   for (const auto& [name, has_passed] : has_passed_) {
     if (!has_passed) failed.insert(name);
   }
-  return 2 * failed.size() <= has_passed_.size() ? failed : Machines{};
+  if (failed.empty()) return {};
+  // A spare's idle link passes even if all the others are full.
+  int margin = 0;
+  for (const auto& [name, suspect] : rank_suspects({}, {})) {
+    if (has_passed_.contains(name)) margin += has_passed_.at(name) ? 1 : -1;
+  }
+  return margin >= 0 && 2 * failed.size() <= has_passed_.size() ? failed : Machines{};
 }
 
 /// The run waits for at least as long as a rollback would set it back. And since a fault may follow the tiles, each

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/timing/storage.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 
@@ -152,6 +154,10 @@ void Quarantine::note_arrears(Instant now) {
     if (sanction.cause == SlowCause::link && !sanction.lifted)
       sanction.until = std::max(sanction.until, now + kQuarantineTrialStep);
   }
+}
+
+void Quarantine::note_rest(Duration passed) {
+  for (auto& [subject, sanction] : sanctions_) sanction.until += passed;
 }
 
 void Quarantine::note_halt_for_memory() {

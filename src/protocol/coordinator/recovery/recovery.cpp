@@ -11,6 +11,8 @@
 #include "protocol/coordinator/recovery/pairing.hpp"
 #include "protocol/memory/budget.hpp"
 #include "protocol/memory/margins.hpp"
+#include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/recovery.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -102,10 +104,12 @@ bool Recovery::is_out_of_memory() const {
 }
 
 std::optional<Tick> Recovery::barrier() const {
+  if (only_loads_) return context_.schedule().generation_first_tick();
   return overflow_ && !overflow_->cut_for ? std::optional(overflow_->tick) : std::nullopt;
 }
 
-void Recovery::examine(Instant now, bool outgrown, bool unpaired) {
+void Recovery::examine(Instant now, bool outgrown, bool unpaired, bool leaving) {
+  leaving_ = leaving;
   unpaired_ = unpaired;
   outgrown_ = outgrown;
   // A worker may have asked only the stores that the chunk used to have.
@@ -235,7 +239,7 @@ HaltReason Recovery::find_cause() const {
   if (unpaired_) return {Kind::pairing, "the workers are being paired anew"};
   const bool stays_at_rest =
       context_.metadata().intent == Intent::pause || context_.rest_tick() >= context_.last_tick();
-  if (!stays_at_rest) return {};
+  if (!stays_at_rest && !context_.drains_at_rest) return {};
   const auto asks_to_leave = [&](const Member& member) {
     const WorkerHeartbeat* heartbeat = context_.detector.heartbeat_of(member);
     return heartbeat != nullptr && heartbeat->leaving;
@@ -251,8 +255,8 @@ HaltReason Recovery::find_cause() const {
 /// can only be recomputed by a rollback.
 HaltReason Recovery::find_unsavable() const {
   const Schedule& schedule = context_.schedule();
-  const bool stays_at_rest =
-      unpaired_ || context_.metadata().intent != Intent::run || context_.rest_tick() >= context_.last_tick();
+  const bool stays_at_rest = unpaired_ || leaving_ || context_.metadata().intent != Intent::run ||
+                             context_.rest_tick() >= context_.last_tick();
   if (!stays_at_rest || schedule.recorded() < context_.rest_tick()) return {};
   Roster evicted;
   std::ranges::copy_if(*schedule.newest().roster, std::back_inserter(evicted), [&](const Member& one) {
@@ -290,9 +294,8 @@ Roster Recovery::available_workers(Leavers leavers) const {
 bool Recovery::may_begin() {
   if (context_.begun()) return true;
   if (std::exchange(is_kept_from_beginning_, false)) obstacle_ = {};
-  const auto& refusals = context_.detector.refusals_to_begin();
-  if (!refusals.empty())
-    obstacle_ = {{Kind::log_lost, fmt::format("{} says: {}", refusals.begin()->first, refusals.begin()->second)}, true};
+  if (HaltReason refusal = find_refusal_to_begin(context_))
+    obstacle_ = {std::move(refusal), true};
   else if (HaltReason wait = wait_before_first_start(context_))
     obstacle_ = {std::move(wait)};
   else
@@ -504,6 +507,16 @@ bool Recovery::repeats_ticks_that_fitted(const NextGeneration& next) const {
          std::ranges::all_of(*schedule.newest().roster, stays);
 }
 
+/// Whether loading the saved tick would bring back the queries, which have been without some of its tiles.
+bool Recovery::is_worth_loading(const NextGeneration& next) const {
+  const auto is_dead = [&](const Member& member) { return context_.detector.is_dead(member); };
+  if (!starting_point() || chunk_lost_ || context_.last_owed_tick() >= next.first_tick || !context_.begun() ||
+      std::ranges::none_of(*context_.schedule().newest().roster, is_dead))
+    return false;
+  const std::shared_ptr<const StartingLoad> load = cutter_.resting_load(*starting_point());
+  return load && partition::MemoryFit(double(load->total.bytes), next.capacities).fits();
+}
+
 bool Recovery::propose(Instant now, Entry& entry) {
   // What the next generation owes depends on the impasse, so that goes first.
   if (impasse_.is_news()) return false;
@@ -516,12 +529,16 @@ bool Recovery::propose(Instant now, Entry& entry) {
     return false;
   }
   NextGeneration& next = *planned;
-  if (!next.fit().fits() && !repeats_ticks_that_fitted(next)) {
-    obstacle_ = {memory_shortage(workers_to_ask_for(next.fit()), next.capacities.size()), true};
+  // A tile that is beyond a worker's capacity may still fit in its margin, so it is tried twice.
+  const HaltReason oversized = find_oversized_tile(next.load->pieces, context_.detector);
+  const bool fits = next.fit().fits() && !(oversized && attempts_ > 0);
+  const bool repeats = !fits && repeats_ticks_that_fitted(next);
+  if (!fits && !repeats && !is_worth_loading(next)) {
+    obstacle_ = {oversized ? oversized : memory_shortage(workers_to_ask_for(next.fit()), next.capacities.size()), true};
     next_attempt_ = now + kHeartbeatInterval;
     return false;
   }
-  const bool only_loads = !next.fit().fits() && overflow_ && next.first_tick >= overflow_->tick;
+  const bool only_loads = !fits && (!repeats || next.first_tick >= overflow_->tick);
   if (only_loads) next.load = cutter_.resting_load(starting_point().value());
   if (overflow_ && next.load)
     partition::share_headroom(next.load->pieces, std::max(next.fit().fullness(), kCrowdedFullness), next.capacities);

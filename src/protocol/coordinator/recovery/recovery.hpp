@@ -35,8 +35,8 @@ class Recovery {
   void hear_part(Instant now, const Address& store) { blocked_workers_.hear_part(now, store); }
 
   /// Looks for a reason to end the generation. `outgrown`: the workers were full, and more have come. `unpaired`: only
-  /// a new generation can give every shard two replicas.
-  void examine(Instant now, bool outgrown, bool unpaired);
+  /// a new generation can give every shard two replicas. `leaving`: all workers are leaving, or the whole cluster is.
+  void examine(Instant now, bool outgrown, bool unpaired, bool leaving);
   /// Evicts the machines if the rest can do without them, and ends the generation if one is out of time and cannot be
   /// dropped.
   void do_without(Instant now, const PathWaits::Verdict& verdict);
@@ -132,6 +132,7 @@ class Recovery {
   /// If not, a start from cold need not wait for the workers that are missing.
   bool could_use_more_workers() const;
   bool repeats_ticks_that_fitted(const NextGeneration& next) const;
+  bool is_worth_loading(const NextGeneration& next) const;
   u32 workers_to_ask_for(const partition::MemoryFit& fit);
   void send_load_order(const Member& member) const;
 
@@ -158,6 +159,7 @@ class Recovery {
   bool heir_failed_ = false;
   bool outgrown_ = false;
   bool unpaired_ = false;
+  bool leaving_ = false;
   std::shared_ptr<const StartingLoad> load_of_cut_;
   /// Kept until its tick is saved.
   std::optional<Overflow> overflow_;
