@@ -62,3 +62,8 @@ No second reader has checked these. The first three were changed after a trial h
 | refounding | goes on by itself | must halt as `log_unconfirmed`, and go on after `trust-log` | The manual says so. Our first version looked only at statuses that list workers, and failed though the record has that halt. The mended case held with a new seed. |
 | a standstill is explained | from the last tick | from when the next is due | guarantee 21 |
 | observations and places | | have `erase` and `radius_m = 0`, and four more places have the default | They keep their old meaning so. |
+
+## Again, after the testers' fixes
+
+Six cases ran with fresh seeds, 247571 to 247576: three storms, a branch, rough endings with slow ticks, and a calm run. All held, in 125 episodes.
+That build lacked only the rule that keeps idle spares from outvoting full links.

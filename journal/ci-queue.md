@@ -78,3 +78,24 @@ We read those on real processes, and changed two kinds. Filling a run before a r
 before its store was known to be listed. The four tests that changed then ran 20 times each, with no failure.
 
 24 fixed scenarios are now strict. Those that name a seed which once failed are not, and 10 simulated cases no longer show their bugs.
+
+## Whole runs
+
+Both were on 32 cores.
+
+| | compiling | tests | in all | failures |
+| --- | --- | --- | --- | --- |
+| a nearly cold cache, guessed costs, and other work on the machine | 14 min | 35 min | 49 min | 7 tests, and the one-definition rule |
+| a warm cache and recorded costs, at 884b6183 | 196 s | 1,325 s | **25.4 min** | none of 6,249 |
+
+So the estimate of 31 minutes was too high: on a quiet machine the tests took 39,600 core-seconds. A cold cache adds about 20,000, so a cold run should take about 35 minutes, which is not measured.
+In a warm run most cores stand idle for two minutes, while `lint-odr` links. Remembering its verdict would help only if no source had changed.
+
+| failure of the first run | cause |
+| --- | --- |
+| two structs named `Producer` | two readers that were written side by side |
+| two clusters under ThreadSanitizer | [a shared TLS context](etcd-cost.md#what-node-adds) |
+| two hopeless links, in a run that rebuilds | [a spare's link was not tested](bug-one-slow-link-hides-another.md) |
+| the day's news, and a halted run's readiness | [the tests](fourth-reading-of-the-tests.md) |
+| a strict expected failure passed | not known. It is now an ordinary test |
+| `OneCoreMachines.HideStallsOfSinglePaths`, with gaps of 200.05 and 207 ms | **not traced, and not mended.** It passed again after unrelated changes, as did six other seeds. So its margin is thin, and a change to any message may bring it back |
