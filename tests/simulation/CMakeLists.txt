@@ -7,6 +7,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp checkers/*.cpp)
 list(FILTER sources EXCLUDE REGEX "/main.cpp$")
 add_library(simulated_cluster STATIC ${sources})
 target_link_libraries(simulated_cluster PUBLIC simulated_world tickgrid_models)
+set_property(SOURCE stalling_run.cpp PROPERTY COMPILE_DEFINITIONS TRACES="${CMAKE_CURRENT_SOURCE_DIR}/traces")
 
 add_executable(simulate main.cpp)
 target_link_libraries(simulate PRIVATE simulated_cluster)

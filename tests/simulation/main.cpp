@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "control_plane.hpp"
+#include "stalling_run.hpp"
 #include "sweep.hpp"
 
 int main(int argc, char** argv) try {
@@ -16,6 +17,7 @@ int main(int argc, char** argv) try {
   std::vector<u32> workers;
   u32 workers_per_node = 1;
   u32 replicas = 1;
+  sim::StallingRun stalling;
 
   CLI::App app("Runs whole tickgrid clusters under simulated faults, and checks every promise.");
   app.add_option("--seeds", sweep.seeds, "How many seeds to run")->capture_default_str();
@@ -48,8 +50,23 @@ int main(int argc, char** argv) try {
       ->check(CLI::PositiveNumber)
       ->needs(sizes);
   app.add_option("--replicas", replicas, "How many of them step each shard")->check(CLI::Range(1, 2))->needs(sizes);
+
+  auto* stalls = app.add_subcommand("stalls", "Measure one run on one-core machines whose hosts stall as real ones did");
+  stalls->option_defaults()->always_capture_default();
+  stalls->add_option("--machines", stalling.machines)->check(CLI::PositiveNumber);
+  stalls->add_option("--ticks", stalling.ticks, "How many to measure, after the start");
+  stalls->add_option("--seed", stalling.seed);
+  stalls->add_option("--replicas", stalling.replicas)->check(CLI::Range(1, 2));
+  stalls->add_option("--checkpoint-every", stalling.checkpoint_every_s, "In seconds; 0 is never");
+  stalls->add_option("--network-cost", stalling.network_cost, "Of a packet and a byte, over the traced machines'");
+  stalls->add_option("--trace", stalling.trace, "Choose designs on one half of the trace, and check them on the other")
+      ->check(CLI::IsMember({"choosing", "held-back", "none"}));
   CLI11_PARSE(app, argc, argv);
 
+  if (*stalls) {
+    fmt::print("{}", describe(measure(stalling)));
+    return 0;
+  }
   if (replayed) return sim::replay(*replayed, sweep.theme, messages ? Detail::messages : Detail::log_events) ? 0 : 1;
   if (workers.empty()) return sim::run_sweep(sweep, argv[0]) ? 0 : 1;
   sim::print_control_plane(workers, workers_per_node, replicas);

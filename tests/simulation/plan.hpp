@@ -95,7 +95,7 @@ Plan wide_plan(u32 workers, u32 workers_per_node, u32 replicas);
 Plan steady_plan(u32 workers, u32 tiles_each, u32 ember_rate = 2000);
 /// Like steady_plan(), but each machine has one core, which also pays for its packets and handshakes, and a worker has
 /// about this many neighbours and 20 ms of work in each tick.
-Plan one_core_plan(u32 workers, u32 neighbours);
+Plan one_core_plan(u32 workers, u32 neighbours, u32 tiles_each = 8, u32 ember_rate = 20);
 /// A calm run in which sixty workers share six cores, so that all are busy and every shipment is slow. Two fires spread
 /// fast, one of them from almost nothing, until a worker has several hundred tiles.
 Plan crowded_growth_plan();

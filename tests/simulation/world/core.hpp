@@ -1,5 +1,6 @@
 #pragma once
 
+#include "world/stalling_host.hpp"
 #include "world/timeline.hpp"
 
 namespace tickgrid::sim {
@@ -20,17 +21,31 @@ struct NetworkCosts {
 /// The only core of a machine. Packets, handshakes, state machines and jobs all wait for it, in one queue.
 class Core {
  public:
-  explicit Core(Timeline& timeline) : timeline_(timeline) {}
+  explicit Core(Timeline& timeline, std::optional<StallingHost> host = {}) : timeline_(timeline), host_(host) {}
   Core(const Core&) = delete;
 
   /// Queues work that is not interrupted, and returns when it will end.
-  Duration reserve(Duration length) { return free_at_ = std::max(free_at_, timeline_.now()) + length; }
+  Duration reserve(Duration length) {
+    meet_stalls(length);
+    return occupy(length);
+  }
+
+  /// Stops the core for as long as its host does during this much work, and returns that time.
+  Duration meet_stalls(Duration work) {
+    const Duration stall = host_ ? host_->stalls_during(work, timeline_.now()) : Duration{};
+    if (stall > Duration{}) stalled_until_ = free_at_ = std::max(free_at_, timeline_.now()) + stall;
+    return stall;
+  }
+  /// Until then, its kernel acknowledges nothing.
+  Duration stalled_until() const { return stalled_until_; }
+  /// All the work that it has been given, without the stalls.
+  Duration worked() const { return worked_; }
 
   /// Does long work in time slices, each of which joins the end of the queue, and then calls `done`. The rest of the
-  /// work is dropped once `owner` has gone.
+  /// work is dropped once `owner` has gone. It meets no stalls here: see meet_stalls().
   void compute(Duration length, std::weak_ptr<void> owner, std::function<void()> done) {
     const Duration slice = std::min<Duration>(length, std::chrono::milliseconds(1));
-    timeline_.at(reserve(slice), [this, left = length - slice, owner, done = std::move(done)]() mutable {
+    timeline_.at(occupy(slice), [this, left = length - slice, owner, done = std::move(done)]() mutable {
       const auto alive = owner.lock();
       if (!alive) return;
       left > Duration{} ? compute(left, std::move(owner), std::move(done)) : done();
@@ -38,8 +53,16 @@ class Core {
   }
 
  private:
+  Duration occupy(Duration length) {
+    worked_ += length;
+    return free_at_ = std::max(free_at_, timeline_.now()) + length;
+  }
+
   Timeline& timeline_;
+  std::optional<StallingHost> host_;
   Duration free_at_{};
+  Duration stalled_until_{};
+  Duration worked_{};
 };
 
 }  // namespace tickgrid::sim

@@ -67,6 +67,7 @@ Duration Process::spend(Duration length) {
     stolen_time_ += stolen;
     length += stolen;
   }
+  if (threads_->clock() != nullptr) stolen_time_ += threads_->meet_stalls(length);
   return time = std::max(time, world_.timeline.now()) + length;
 }
 

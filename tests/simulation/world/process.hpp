@@ -53,7 +53,7 @@ class Process {
   Instant clock() const;
   /// Takes this much time from the thread that is running, and returns the true time that it has then.
   Duration spend(Duration length);
-  /// All that `stolen_share` has taken from its jobs.
+  /// All that `stolen_share` and its host's stalls have taken from its jobs.
   Duration stolen_time() const { return stolen_time_; }
 
   const std::string& name() const { return name_; }

@@ -23,6 +23,13 @@ void Threads::cancel(JobId id) {
   if (const auto found = std::ranges::find(jobs_, id, &Running::id); found != jobs_.end()) found->stopped = true;
 }
 
+Duration Threads::meet_stalls(Duration work) {
+  const Duration stall = core_ != nullptr ? core_->meet_stalls(work) : Duration{};
+  *clock_ += stall;
+  stalled_ += stall;
+  return stall;
+}
+
 void Threads::at(Duration when, std::function<void()> action) {
   timeline_.at(when, [life = weak_from_this(), action = after_suspensions(std::move(action))] {
     if (const auto alive = life.lock()) action();
@@ -63,7 +70,7 @@ void Threads::work_on(Running& running, u32 index) {
   std::deque<Step> steps;
   auto at_this_point = [&, previous = timeline_.now()](std::function<void()> action) mutable {
     if (core_ == nullptr) return at(*clock_, std::move(action));
-    steps.push_back({*clock_ - std::exchange(previous, *clock_), std::move(action)});
+    steps.push_back({*clock_ - std::exchange(previous, *clock_) - std::exchange(stalled_, {}), std::move(action)});
   };
   const JobThread thread{
       index, [&](std::any value) {

@@ -36,6 +36,8 @@ class Threads : public std::enable_shared_from_this<Threads> {
 
   /// While a job's code is running: true time as its thread sees it, which that code may advance. Otherwise null.
   Duration* clock() { return clock_ ? &*clock_ : nullptr; }
+  /// While a job's code is running: advances that clock by the core's stalls during this much work, and returns them.
+  Duration meet_stalls(Duration work);
 
  private:
   struct Running {
@@ -77,6 +79,8 @@ class Threads : public std::enable_shared_from_this<Threads> {
   Duration paused_until_{};
   Duration suspended_{};  ///< in all
   std::optional<Duration> clock_;
+  /// The part of `clock_` since the last step that was no work.
+  Duration stalled_{};
 };
 
 }  // namespace tickgrid::sim
