@@ -14,9 +14,9 @@ constexpr u32 kTilesEach = 32;
 constexpr u32 kRealTilesEach = 512;
 /// These are set so that the frames, bytes, running time and other work of a tick are those of the traced run.
 constexpr u32 kNeighbours = 120;
-constexpr u32 kEmberRate = 1700;
-constexpr Duration kSlowestTile = 180us;
-constexpr NetworkCosts kTracedCosts{.per_packet = 100us, .per_megabyte = 6ms};
+constexpr u32 kEmberRate = 3000;
+constexpr Duration kSlowestTile = 200us;
+constexpr NetworkCosts kTracedCosts{.per_packet = 180us, .per_megabyte = 11ms};
 
 Plan plan_of(const StallingRun& run) {
   Plan plan = one_core_plan(run.machines / run.replicas, kNeighbours, kTilesEach, kEmberRate);
@@ -33,6 +33,7 @@ Plan plan_of(const StallingRun& run) {
   if (run.trace != "none") {
     std::ifstream file(fmt::format("{}/{}.txt", TRACES, run.trace));
     plan.network.stalls = std::make_shared<StallTrace>(StallTrace::read(file));
+    plan.network.stalling_nodes = run.machines;
   }
   return plan;
 }

@@ -5,8 +5,8 @@
 namespace tickgrid::sim {
 namespace {
 
-/// A stall is drawn from so many ticks, so that one of the trace is seldom met twice in a row.
-constexpr u64 kNearbyTicks = 10;
+/// A stall is drawn from so many ticks, which is about how long a host stays in one mood.
+constexpr u64 kNearbyTicks = 50;
 
 }  // namespace
 

@@ -10,8 +10,8 @@ namespace tickgrid::sim {
 /// For each of some real machines, and each tick of one run: by how much its step's elapsed time exceeded its running
 /// time. journal/simulated-stalls.md says where the trace is from.
 struct StallTrace {
-  /// How long those steps ran.
-  static constexpr Duration kStep = std::chrono::milliseconds(7);
+  /// The work that a core did during the median step, its own traffic included.
+  static constexpr Duration kStep = std::chrono::milliseconds(11);
   static constexpr Duration kTick = std::chrono::milliseconds(100);
   /// So much of a delay is the machine's own traffic, for which the simulator charges anyway.
   static constexpr Duration kOwnTraffic = std::chrono::milliseconds(10);
