@@ -1,0 +1,13 @@
+# Patient saves and computing ahead, on real machines
+
+## The questions, written before the runs
+
+The rigs on one machine have no tunnels, no cold links and no hosts that stall, and hold a sixteenth of the full size.
+
+1. Does `storm-2b` keep within 0.6 s of its schedule on the brief's 400 cores, with a saved tick under 20 s old? Is every gap under 110 ms? This needs 50 machines of 8 cores.
+2. The same on 25 of them, where d4218dbd fell 43 s behind, and with two replicas on 80.
+3. Is every gap of `fire-2b` under 110 ms on 8 of them?
+4. What does the lead gain by itself? `--lead 0` answers that.
+5. On 300 one-core machines, what do a tick's loop, packets and other work cost now, and how far behind does `storm-600m` fall? Links go cold only above 256 machines.
+
+d4218dbd and the bare lockstep take turns with the new build on each set.
