@@ -299,8 +299,7 @@ def assert_resumed_from_saves(trial, folder, saves):
         records = [record for record in history.answers("tick") if record["generation"] > generation]
         first = min(records, key=lambda record: record["tick"])
         assert first["tick"] - 1 >= first["saved_tick"] >= saved, first
-        # With five stores, a later checkpoint may be in the log, and not count as saved until its third copies exist.
-        assert first["tick"] - 1 == first["saved_tick"] or len(trial.having("store")) >= 5, first
+        # A later checkpoint may be in the log, and not count as saved until its third copies exist.
         assert first["tick"] - 1 in ticks_logged(trial.machines, "coordinator", "saved"), first
 
 

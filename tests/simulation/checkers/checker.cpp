@@ -150,8 +150,8 @@ void Checker::see_quarantine(const SlowMachine& slow) const {
 
 void Checker::see_given_up(const Address& leader) const {
   if (checkpoint_destroyed) return;
-  demand(saves_on_three(state().metadata(), plan_.run.expected_witnesses) && state().saved_tick() >= called_saved_,
-         "saved", "a saved tick is given up though each of its chunks has a copy");
+  demand(state().saved_tick() >= called_saved_, "saved",
+         "a saved tick is given up though each of its chunks has a copy");
   if (log()) reach_.check_given_up(world_.timeline.now(), leader, state().metadata());
 }
 

@@ -182,9 +182,8 @@ void Checkpoints::save(Instant now, Entry& entry) {
   if (current_->summary && current_->parts.size() == current_->order.writers.size() &&
       !is_any_void(context_, counted())) {
     // One that has lost its copies before it was announced may never be.
-    const bool is_spoilt =
-        saves_on_three(context_.metadata(), context_.options.planned_witnesses()) && context_.saved_is_in_danger();
-    if (!(context_.saved_is_witnessed() || is_spoilt) || publisher_.recorded() < current_->order.tick) return;
+    const bool may_replace = context_.saved_is_witnessed() || context_.saved_is_in_danger();
+    if (!may_replace || publisher_.recorded() < current_->order.tick) return;
     if (!write_manifest(entry)) return;
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
     const Duration every = context_.options.checkpoint_every;

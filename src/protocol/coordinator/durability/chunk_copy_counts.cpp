@@ -39,15 +39,20 @@ std::size_t count_zones_wanted(const RunMetadata& metadata, const FailureDetecto
   return zones_to_span(able);
 }
 
-/// That can take a copy, up to kCopies.
-std::size_t count_able_machines(const RunMetadata& metadata, const FailureDetector& detector,
-                                const std::set<StoreId>& leavers) {
+/// A save waits for a copy on each machine that can take one, up to kCopies. A slow one counts only as far as a
+/// minority of the lasting disks could otherwise hold every copy.
+std::size_t count_copies_wanted(const RunMetadata& metadata, const FailureDetector& detector,
+                                const std::set<StoreId>& leavers, std::size_t lasting_stores) {
   std::set<std::string_view> able;
+  std::set<std::string_view> quick;
   for (const StoreLocation& store : metadata.stores) {
-    if (detector.is_usable(store) && !leavers.contains(store.id)) able.insert(failure_domain(store));
-    if (able.size() == kCopies) break;
+    if (!detector.is_usable(store) || leavers.contains(store.id)) continue;
+    able.insert(failure_domain(store));
+    if (std::ranges::count(metadata.slow_machines, store.machine, &SlowMachine::machine) == 0)
+      quick.insert(failure_domain(store));
+    if (quick.size() == kCopies) break;
   }
-  return able.size();
+  return std::min({kCopies, able.size(), std::max({quick.size(), kQuorum, (lasting_stores + 1) / 2})});
 }
 
 /// In the order of their names, and without those that have no bytes.
@@ -187,17 +192,17 @@ void ChunkCopyCounts::take(Instant now, const RunMetadata& metadata, const Failu
     for (auto& [name, chunk] : chunks_) chunk.is_settled = false;
   }
   if (wants_more_zones || !news.stores.empty()) unsettle(news.stores);
-  const bool needs_all = saves_on_three(metadata, expected_witnesses_);
   for (const std::size_t at : unsettled_) {
     auto& [name, chunk] = chunks_[at];
-    recount(now, name, chunk, needs_all && chunk.use == Use::saved && name.entry > metadata.witnessed.checkpoint);
+    recount(now, name, chunk, chunk.use == Use::saved && name.entry > metadata.witnessed.checkpoint);
   }
   taken_at_ = now;
   review_searches(metadata, detector, news.bears_on_searches);
   std::erase_if(unsettled_, [&](std::size_t at) { return chunks_[at].second.is_settled; });
   sum_up(metadata);
-  const std::size_t wanted = count_able_machines(metadata, detector, leavers_);
-  const bool is_short = needs_all && lacks_copies(wanted);
+  const std::size_t lasting = count_lasting_stores(metadata, expected_witnesses_);
+  const std::size_t wanted = count_copies_wanted(metadata, detector, leavers_, lasting);
+  const bool is_short = lacks_copies(now, wanted, std::max(majority_of(lasting), kQuorum));
   const bool is_held_up = is_short && metadata.saved && metadata.saved->order != metadata.witnessed.checkpoint;
   obstacle_ = is_held_up ? describe_obstacle(now, metadata.saved->tick, wanted) : "";
   announceable_ = metadata.saved && !is_short ? metadata.saved->order : LogIndex{};
@@ -244,10 +249,12 @@ std::string ChunkCopyCounts::describe_obstacle(Instant now, Tick tick, std::size
       tick, fmt::join(stores, ", "));
 }
 
-bool ChunkCopyCounts::lacks_copies(std::size_t wanted) const {
+bool ChunkCopyCounts::lacks_copies(Instant now, std::size_t wanted, std::size_t majority) const {
   const auto is_held = [](const Copy& copy) { return copy.state == State::held; };
+  const auto is_due = [&](const Copy& copy) { return !is_held(copy) && now - copy.excused_at <= kLongestAwaitedFetch; };
   return std::ranges::any_of(unsettled_chunks() | std::views::values, [&](const Chunk& chunk) {
-    return chunk.use == Use::saved && chunk.machines(is_held) < wanted;
+    const std::size_t held = chunk.machines(is_held);
+    return chunk.use == Use::saved && held < wanted && (held < majority || std::ranges::any_of(chunk.copies, is_due));
   });
 }
 

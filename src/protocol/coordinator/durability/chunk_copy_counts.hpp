@@ -113,7 +113,7 @@ class ChunkCopyCounts {
   u64 missing_copies() const { return missing_copies_; }
   /// Whether every chunk of this checkpoint is known to be on two machines that are up.
   bool vouches_for(LogIndex order) const { return !unproven_.contains(order); }
-  /// Whether this checkpoint is the saved one, and would outlast the loss of two disks if those are a minority.
+  /// Whether this checkpoint is the saved one, and has the copies for which a save waits.
   bool may_announce(LogIndex order) const { return order == announceable_; }
   /// In words for the operator, if a chunk of the saved tick is known not to be. Otherwise empty.
   const std::string& danger() const { return danger_; }
@@ -155,8 +155,9 @@ class ChunkCopyCounts {
   void unsettle(const boost::unordered_flat_set<StoreId>& stores);
   void recount(Instant now, const ChunkName& name, Chunk& chunk, bool is_awaited);
   void review_searches(const RunMetadata& metadata, const FailureDetector& detector, bool reopens);
-  /// Whether some chunk of the saved tick is held on fewer machines.
-  bool lacks_copies(std::size_t wanted) const;
+  /// Whether some chunk of the saved tick is held on fewer machines. A majority of the lasting ones does without a copy
+  /// that is late, so that one bad store never stops the saving.
+  bool lacks_copies(Instant now, std::size_t wanted, std::size_t majority) const;
   bool can_load_only_previous() const;
   /// For how long the copy has been due while its store has fetched nothing.
   Duration idle_for(Instant now, const Copy& copy) const;

@@ -18,10 +18,9 @@ inline std::size_t count_witnesses(const RunMetadata& metadata) {
   return std::ranges::count_if(metadata.stores, &StoreLocation::is_lasting);
 }
 
-/// Whether two lost disks are a minority, so that a save needs all its copies. Lasting stores that are away count, and
-/// so do those of the cluster file that have yet to come.
-inline bool saves_on_three(const RunMetadata& metadata, std::size_t expected_witnesses) {
-  return std::max(count_witnesses(metadata) + metadata.absent_stores.size(), expected_witnesses) > 2 * kQuorum;
+/// Those that are away count, and so do those of the cluster file that have yet to come.
+inline std::size_t count_lasting_stores(const RunMetadata& metadata, std::size_t expected_witnesses) {
+  return std::max(count_witnesses(metadata) + metadata.absent_stores.size(), expected_witnesses);
 }
 
 /// Whether so many of the listed witnesses are enough to witness an entry.

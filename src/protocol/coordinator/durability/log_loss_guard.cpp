@@ -316,9 +316,7 @@ Witnessed LogLossGuard::witnessed() const {
   for (const Claim& claim : std::ranges::subrange(claims_.begin(), open)) {
     const Witnessed before = std::exchange(facts, claim.facts);
     if (facts.checkpoint == before.checkpoint) continue;
-    const bool has_copies = !saves_on_three(context_.metadata(), context_.options.planned_witnesses()) ||
-                            context_.copy_counts.may_announce(facts.checkpoint);
-    if (has_copies && essentials_.is_catalogue_kept(claim.entry)) continue;
+    if (context_.copy_counts.may_announce(facts.checkpoint) && essentials_.is_catalogue_kept(claim.entry)) continue;
     // Only the saved tick waits for its manifest, which may be large.
     facts.saved_tick = before.saved_tick;
     facts.checkpoint = before.checkpoint;
