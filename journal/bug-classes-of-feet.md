@@ -13,7 +13,8 @@ tells that pair from a sound one, so only asking for every unit would catch it, 
 But real hills then become too steep to believe. A tenth of the land of Worcester, Tubbs and Camp is steeper than 20, 22 and 28 degrees,
 which in feet would be 51, 54 and 60. So the import now asks if a tenth of the fuel is steeper than 45. Gentler land still slips through: its files
 are, byte for byte, those of a sound landscape with hills like Camp's.
-So the slopes now count only if the scenario sets `slope_unit`, or the landscape is LANDFIRE's by their name or its trees' classes, as those scenarios are.
+So the slopes now count only if the landscape is LANDFIRE's by their name or its trees' classes, as those scenarios are.
+For a while `slope_unit` made them count too. That was wrong: it says that they are degrees, and nothing of the elevations that they came from.
 With `elevation_unit = "ft"`, slopes that fit the elevations as metres are refused.
 Gaps in the slopes over a plain's one hill were tried too, and are refused.
 

@@ -10,7 +10,7 @@ The import takes these units:
 | key | values | if the file does not say |
 | --- | --- | --- |
 | `slope_unit` | `"degrees"`, `"percent"` | judged by its values, its name and the elevations |
-| `elevation_unit` | `"m"`, `"dm"`, `"cm"`, `"ft"`, `"ft/10"` | `"m"` if it has LANDFIRE's name, or agrees with slopes that are LANDFIRE's or have a `slope_unit` |
+| `elevation_unit` | `"m"`, `"dm"`, `"cm"`, `"ft"`, `"ft/10"` | `"m"` if it has LANDFIRE's name, or agrees with slopes that are LANDFIRE's |
 | `canopy_height_unit` | the same | `"dm"` if it has LANDFIRE's name, or its classes up to one that is too tall to be feet |
 | `canopy_base_height_unit` | the same | `"dm"` if it has LANDFIRE's name |
 | `canopy_bulk_density_unit` | `"kg/m3"`, `"kg/m3 x 100"`, `"lb/ft3"`, `"lb/ft3 x 1000"` | `"kg/m3 x 100"` if it has LANDFIRE's name |

@@ -45,7 +45,8 @@ def test_every_form_of_one_landscape_gives_the_same_fire(land):
         "unnamed bands": {"file": land.stack("unnamed.tif", list(land.values))},
         "numbered bands": {"file": land.stack("numbered.tif", list(land.values)[::-1])}
         | {key: 6 - n for n, key in enumerate(land.values)},
-        "slope in percent": land.layers() | {"slope": land.write("s.tif", percent), "slope_unit": "percent"},
+        "slope in percent": land.layers()
+        | {"slope": land.write("s.tif", percent), "slope_unit": "percent", "elevation_unit": "m"},
         "slope in percent, by its name": land.layers() | {"slope": land.write("LC20_SlpP.tif", percent)},
         "aspects from another north": land.layers()
         | {"aspect": land.write("t.tif", (land.values["aspect"] + 14) % 360)},

@@ -207,12 +207,12 @@ def is_of_landfire(layers: dict[str, Layer], values: Array, fuel: Array) -> bool
 
 
 def check_elevation_unit(
-    layers: dict[str, Layer], given_deg: Array | None, measured_deg: Array, is_vouched_for: bool, options: Options
+    layers: dict[str, Layer], given_deg: Array | None, measured_deg: Array, is_landfires: bool, options: Options
 ) -> None:
     """Elevations with no unit were read as metres.
 
-    Slopes that were made from feet as if from metres agree with them too. So only slopes that the scenario or LANDFIRE
-    answers for bear that out, and those of very steep land do not.
+    Slopes that were made from feet as if from metres agree with them too. So only LANDFIRE's slopes bear that out, and
+    those of very steep land do not.
     """
     unit = unit_of_heights(layers["elevation"], options, ELEVATION_HEADER)
     if not (measured_deg >= 0.5).any():
@@ -225,7 +225,7 @@ def check_elevation_unit(
             "is as steep as the elevations would be if they were in metres; leave it out, or correct elevation_unit"
         )
     is_borne_out = ratio >= 0.7 and (given_deg > 45).mean() <= 0.1
-    if not unit and not (is_vouched_for and is_borne_out):
+    if not unit and not (is_landfires and is_borne_out):
         ask_for_unit(layers["elevation"], '"m" or "ft"')
 
 
@@ -247,8 +247,7 @@ def lay_terrain(
     elif "elevation_unit" not in options:
         import_values.check_relief(slope[fuel], layers["elevation"].refuse)
     if "elevation" in layers:
-        is_vouched_for = "slope_unit" in options or is_of_landfire(layers, values, fuel)
-        check_elevation_unit(layers, given_slope, measured[0][fuel], is_vouched_for, options)
+        check_elevation_unit(layers, given_slope, measured[0][fuel], is_of_landfire(layers, values, fuel), options)
     import_values.check_steepness(slope[fuel], (layers.get("slope") or layers["elevation"]).refuse, note)
     if "aspect" in layers:
         # Level ground faces no way, which some tools write as nodata, and LANDFIRE as -1.
