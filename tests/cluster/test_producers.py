@@ -296,11 +296,47 @@ def test_landfires_trees_do_not_vouch_for_slopes_from_a_users_own_feet(tmp_path)
     assert 'set elevation_unit = "m" or "ft"' in refusal(land.scenario(layers))
 
 
+def test_gentle_slopes_that_were_made_from_feet_are_refused_even_with_their_unit(tmp_path):
+    land = Landscape(tmp_path)
+    feet = land.values["elevation"] / 4 / 0.3048
+    too_steep_deg = np.degrees(np.arctan(np.hypot(*np.gradient(feet, 30))))
+    layers = dict(fuel=land.values["fuel"], elevation=feet, slope=too_steep_deg)
+    landscape = {key: land.write(f"{key}.tif", values) for key, values in layers.items()} | dict(slope_unit="degrees")
+    assert "set elevation_unit" in refusal(land.scenario(landscape))
+
+
 def test_slopes_that_were_made_from_feet_do_not_prove_metres(tmp_path):
     land = Landscape(tmp_path)
     layers = {key: land.write(f"{key}.tif", land.values[key]) for key in ("fuel", "elevation", "slope")}
-    assert 'set elevation_unit = "m" or "ft"' in refusal(land.scenario(layers))
     for more in ({}, dict(slope_unit="degrees")):
+        assert 'set elevation_unit = "m" or "ft"' in refusal(land.scenario(layers | more))
         assert "slope" in refusal(land.scenario(layers | dict(elevation_unit="ft") | more))
     assert "leave it out" in refusal(land.scenario(layers | dict(elevation_unit="ft", slope_unit="degrees")))
     assert last_record(land.scenario(layers | dict(elevation_unit="m"), ticks=10))["totals"]["burnt_cells"] > 0
+
+
+AS_IF = {
+    "rain beside precipitation": (
+        "time,temperature_2m (°C),relative_humidity_2m (%),rain (mm),precipitation (mm),wind_speed_10m (km/h),"
+        "wind_direction_10m (°)",
+        "2024-08-01T{}:00,30,20,0,2,18.52,270",
+        "Open-Meteo",
+    ),
+    "a trace": (TABLES["an airport"][0], "RAL,2024-08-01 {}:00,86,20,270,10,T", ("T", "0")),
+    "no gauge": (
+        TABLES["Environment Canada"][0] + ',"Precip. Amount Flag"',
+        TABLES["Environment Canada"][1].replace('"20","2"', '"20",""') + ',""',
+        ('"20",""', '"20","0"'),
+    ),
+    "times without colons": (TABLES["an airport"][0], "RAL,20240801T{}0000,86,20,270,10,0.07874", "an airport"),
+}
+
+
+@pytest.mark.parametrize("name", AS_IF)
+def test_a_rarer_form_of_a_producers_table_gives_the_usual_ones_fire(tmp_path, name):
+    def after(headings, line):
+        (tmp_path / "pine.csv").write_text("\n".join([headings, *map(line.format, (10, 11, 12))]))
+        return fire(tmp_path, dict(file="pine.csv") | LIVE, **LITTER)
+
+    headings, line, usual = AS_IF[name]
+    assert after(headings, line) == after(*(TABLES[usual][:2] if usual in TABLES else (headings, line.replace(*usual))))

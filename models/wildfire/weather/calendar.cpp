@@ -107,8 +107,11 @@ Calendar::Calendar(const Settings& wildfire) {
 std::optional<Moment> Calendar::read(const std::string& text, DateOrder order) const {
   enum { kDate = 1, kHour, kMinute, kSecond, kHalfOfDay, kZone };
   static const std::regex kParts(R"((.*?\d)(?:T|,? +)(\d\d?):(\d\d)(?::(\d\d)(?:[.,]\d+)?)? *(?:([AP])M)? *(.*))");
-  const std::string written = capitals(text);
+  static const std::regex kWithoutColons(R"(^(\d{8}T\d\d)(\d\d)(\d\d)?(?![\d:]))");
+  std::string written = capitals(text);
   std::smatch parts;
+  if (std::regex_search(written, parts, kWithoutColons))
+    written = parts.format(parts[3].matched ? "$1:$2:$3$'" : "$1:$2$'");
   if (!std::regex_match(written, parts, kParts)) return std::nullopt;
   const auto day = read_date(parts[kDate], order);
   const auto offset = parts[kZone].length() > 0 ? read_zone(parts[kZone]) : usual_offset_;

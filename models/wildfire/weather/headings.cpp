@@ -54,7 +54,9 @@ const std::vector<TableProducer>& producers() {
         {{"temperature2m"}, temperatures()},
         {{"relativehumidity2m"}, humidities()},
         {{"rain"}, since_last()}},
-       "10m"},
+       "10m",
+       "rain (",
+       "precipitation ("},
       // Airports, from the Iowa Environmental Mesonet.
       {"sknt",
        {bare("valid", "time"), bare("sknt", "wind_knots"), bare("drct", "wind_from_deg"), bare("tmpf", "temp_f"),

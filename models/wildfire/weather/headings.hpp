@@ -23,6 +23,9 @@ struct TableProducer {
   std::string_view mark;  ///< a heading by which its files are known; empty for anybody's
   std::vector<Quantity> quantities;
   std::string_view wind_height = {};  ///< empty if it varies, or is 20 ft
+  /// How two headings begin, of which the first is left out if both are there.
+  std::string_view part = {};
+  std::string_view whole = {};
 };
 
 /// Those that mean the same in any file.

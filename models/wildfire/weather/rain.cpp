@@ -165,6 +165,14 @@ bool is_like_rain(const Csv& station, const std::string& heading) {
   return std::regex_match(name, kName) || std::regex_match(labelled, kDepth);
 }
 
+/// As that of a station with no gauge.
+bool is_blank(const Csv& station, const std::string& heading) {
+  for (std::size_t row = 0; row < station.rows(); ++row) {
+    if (!station.text(row, heading).empty()) return false;
+  }
+  return true;
+}
+
 std::string not_understood(const std::string& heading) {
   return "the column " + heading +
          " is not understood; give the rain since the line before the heading rain_since_last_mm, or a "
@@ -178,17 +186,20 @@ std::vector<double> read_rain_mm(const Csv& station, std::span<const double> tim
   for (const Gauge& gauge : kGauges) {
     for (const std::string unit : {"in", "mm"}) {
       Column column{station, gauge.name + unit, unit, times_s, reset_s, doubt, {}};
-      if (!station.has(column.heading)) continue;
-      for (std::size_t row = 0; row < station.rows(); ++row)
-        column.mm.push_back((unit == "in" ? 25.4 : 1) * station.number_within(row, column.heading, 0, kWettestYear_mm));
+      if (!station.has(column.heading) || is_blank(station, column.heading)) continue;
+      for (std::size_t row = 0; row < station.rows(); ++row) {
+        const bool is_trace = station.text(row, column.heading) == "T" && gauge.fallen_mm != so_far;
+        const double depth = is_trace ? 0 : station.number_within(row, column.heading, 0, kWettestYear_mm);
+        column.mm.push_back((unit == "in" ? 25.4 : 1) * depth);
+      }
       column.mm = gauge.fallen_mm(column);
       refuse_deluge(column);
       return std::move(column.mm);
     }
   }
   for (const std::string& heading : station.headings()) {
-    if (may_be_rain(heading)) throw UserError(not_understood(heading));
-    if (is_like_rain(station, heading)) doubt(not_understood(heading));
+    if (may_be_rain(heading) && !is_blank(station, heading)) throw UserError(not_understood(heading));
+    if (is_like_rain(station, heading) && !is_blank(station, heading)) doubt(not_understood(heading));
   }
   return std::vector<double>(station.rows());
 }

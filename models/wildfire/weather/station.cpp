@@ -98,6 +98,15 @@ bool has_another_column_for(const Csv& csv, const Quantity& quantity) {
                              [&](const Quantity& any) { return std::ranges::any_of(any.units, is_rival); });
 }
 
+void leave_out_part(Csv& csv, const TableProducer& producer) {
+  const auto column_of = [&](std::string_view name) {
+    return std::ranges::find_if(csv.headings(), [&](const std::string& one) { return one.starts_with(name); });
+  };
+  const auto part = column_of(producer.part);
+  if (!producer.part.empty() && part != csv.headings().end() && column_of(producer.whole) != csv.headings().end())
+    csv.rename(*part, "unused");
+}
+
 }  // namespace
 
 std::pair<Csv, std::string> read_station(const std::string& text, bool has_wind_height) {
@@ -121,6 +130,7 @@ std::pair<Csv, std::string> read_station(const std::string& text, bool has_wind_
   std::erase_if(found,
                 [&](const TableProducer& producer) { return !producer.mark.empty() && !csv.has(producer.mark); });
   std::string wind_height;
+  for (const TableProducer& producer : found) leave_out_part(csv, producer);
   for (const Quantity& quantity : usual_quantities()) rename_column(csv, quantity);
   for (const TableProducer& producer : found) {
     for (const Quantity& quantity : producer.quantities) {
