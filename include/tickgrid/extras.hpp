@@ -54,14 +54,23 @@ class Varying {
   virtual void check_variation() const = 0;
 };
 
-/// For live inputs that may undo much of a run, which only its totals can show.
+/// An even sample of the cells whose Weighing::surveyed_field() is not zero, as a tick has left them.
+struct Survey {
+  Tick tick = 0;
+  std::vector<Point> cells;
+};
+
+/// For live inputs that may undo much of a run, which only its cells can show.
 class Weighing {
  public:
   virtual ~Weighing() = default;
 
-  /// A cause and a mend, if the inputs of that tick should be refused. The totals are of a tick shortly before it, or
-  /// zero if none is known. It is never asked of inputs that a run has accepted.
-  virtual std::optional<std::string> doubt_about_inputs(Tick tick, std::span<const std::uint64_t> totals) const = 0;
+  virtual std::string_view surveyed_field() const = 0;
+  /// Whether a live run must be surveyed for this input. It is asked of a model that has had no input.
+  virtual bool may_undo(const Settings& input) const = 0;
+  /// A cause and a mend, if the inputs of that tick should be refused. `survey` may take long. It is of a tick shortly
+  /// before, or empty if none is known. This is never asked of inputs that a run has accepted.
+  virtual std::optional<std::string> doubt_about_inputs(Tick tick, const std::function<Survey()>& survey) const = 0;
 };
 
 struct WeatherReport {

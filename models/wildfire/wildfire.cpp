@@ -134,8 +134,15 @@ class Wildfire : public Waking,
     input.refuse("starts no fire, because " + cause.value_or("") + "; light it on fuel, or widen it with radius_m");
   }
 
-  std::optional<std::string> doubt_about_inputs(Tick tick, std::span<const std::uint64_t> so_far) const override {
-    return events_.doubt_about_erasure(tick, so_far[kBurntCells]);
+  std::string_view surveyed_field() const override { return "fire"; }
+
+  bool may_undo(const Settings& input) const override {
+    const auto erase = input.find("erase");
+    return input["kind"].text() == "observed" && !(erase && erase->flag());
+  }
+
+  std::optional<std::string> doubt_about_inputs(Tick tick, const std::function<Survey()>& survey) const override {
+    return events_.doubt_about_erasure(tick, survey);
   }
 
   std::vector<std::string> condense(const Settings& input, std::size_t most_bytes) const override {

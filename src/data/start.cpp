@@ -8,6 +8,7 @@
 #include "data/snapshots/snapshot_index.hpp"
 #include "grid/model/judge_input.hpp"
 #include "grid/model/large_input.hpp"
+#include "grid/windows/survey.hpp"
 #include "os/build.hpp"
 #include "os/resources.hpp"
 #include "protocol/memory/inputs.hpp"
@@ -102,26 +103,26 @@ void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance a
                                 protocol::kMostInputLogBytes / MiB));
 }
 
-/// Only the run's totals show some inputs to be a mistake, so it is computed here as far as the last that may be one.
+/// Only the run's cells show some inputs to be a mistake, so it is computed here as far as the last that may be one.
 /// The excerpt's inputs are sorted, and `ticks` are those of the new ones.
 void weigh_planned_inputs(const Start& start, const protocol::Excerpt& excerpt, const Path& file,
                           const std::set<Tick>& ticks) {
   const std::unique_ptr<Kernel> model = start.scenario.kernel->clone();
   if (extras_of(*model).weighing == nullptr) return;
   for (const protocol::Input& input : excerpt.inputs) grid::add_input(*model, input.json, input.tick);
-  grid::Totals greatest;
-  greatest.fill(UINT64_MAX);
   std::optional<Replay> replay;
   for (const Tick tick : ticks) {
-    if (tick >= start.scenario.ticks || !grid::weigh_inputs(*model, tick, greatest)) continue;
-    fmt::print(stderr, "{}: the input of tick {} could undo much of the run, so it is tried first\n", file.string(),
-               tick);
-    if (!replay) {
-      replay.emplace(start.scenario, excerpt.inputs, os::usable_cores());
-      if (excerpt.checkpoint) replay->load(*start.snapshot, *excerpt.checkpoint);
-    }
-    replay->step_through(tick - 1);
-    if (const auto doubt = grid::weigh_inputs(*model, tick, replay->summary().totals))
+    const auto survey = [&] {
+      fmt::print(stderr, "{}: the input of tick {} could undo much of the run, so it is tried first\n", file.string(),
+                 tick);
+      if (!replay) {
+        replay.emplace(start.scenario, excerpt.inputs, os::usable_cores());
+        if (excerpt.checkpoint) replay->load(*start.snapshot, *excerpt.checkpoint);
+      }
+      replay->step_through(tick - 1);
+      return grid::survey_of(replay->shard().tiles(), replay->summary().cells, *model, tick - 1);
+    };
+    if (const auto doubt = tick < start.scenario.ticks ? grid::weigh_inputs(*model, tick, survey) : std::nullopt)
       throw UserError(fmt::format("{}: the input of tick {}: {}", file.string(), tick, *doubt));
   }
 }

@@ -904,6 +904,7 @@ struct Command {
     /// The inputs that will follow, if this is the first part of a larger one. It is refused if any of those would be.
     std::vector<std::string> sequel;
     std::optional<u64> body_hash;  ///< as in Input
+    Survey survey;                 ///< against which it and its sequel are weighed
   };
   struct Repartition {};
   struct Drain {

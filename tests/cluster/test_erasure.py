@@ -34,6 +34,27 @@ def test_a_planned_observation_of_only_the_fires_heel_is_refused(tmp_path):
         assert done.returncode == 2 and cause in done.stderr, done.stderr
 
 
+UPWIND = dict(perimeter=[[[-20, 0], [22, 0], [22, 100], [-20, 100]]])
+AROUND_THE_FIRE = dict(perimeter=HEEL, within=[[[10, 30], [90, 30], [90, 70], [10, 70]]])
+
+
+@pytest.mark.parametrize("seen", [UPWIND, AROUND_THE_FIRE], ids=["upwind", "within"])
+def test_what_counts_is_the_overlap_and_not_the_area(up, tmp_path, seen):
+    scenario, log = windy_fire(tmp_path, 70), planned(tmp_path, **seen)
+    for command in (["reference"], ["up", "--dir", tmp_path / "planned"]):
+        done = tickgrid(*command, scenario, "--inputs", log)
+        assert done.returncode == 2 and "% of what has burnt lies beyond it" in done.stderr, done.stderr
+    assert tickgrid("reference", scenario, "--inputs", planned(tmp_path, **seen, erase=True)).returncode == 0
+
+    cluster = up(windy_fire(tmp_path, 10_000, radius_m=600), 2, tick_ms=1000)
+    cluster.await_tick(1)
+    run = client.Run(cluster.gateway.url, patience_s=TIMEOUT_S)
+    far_west = dict(perimeter=[[[-20, 0], [12, 0], [12, 100], [-20, 100]], [[50, 0], [99, 0], [99, 20], [50, 20]]])
+    with pytest.raises(client.Refused, match="% of what has burnt lies beyond it"):
+        run.observe(**(far_west if seen is UPWIND else seen))
+    run.observe([[[0, 10], [99, 10], [99, 90], [0, 90]]])
+
+
 def test_a_branch_refuses_it_too_and_tries_only_what_may_erase_most(tmp_path):
     scenario, snapshot = windy_fire(tmp_path, 70), tmp_path / "snapshot"
     done = tickgrid("up", scenario, "--dir", tmp_path / "run", "--workers", 1, "--tick-ms", 0, "--ticks", 20)

@@ -216,7 +216,7 @@ def test_a_refused_observation_leaves_none_of_its_parts_in_the_log(up, tmp_path)
     cluster = up(path, 2, worker_memory="96MiB")
     cluster.await_tick(3)
     for radius in 3000, 2900:
-        reply = submit(cluster, star(radius, 600), "vast")
+        reply = submit(cluster, star(radius, 600) | {"erase": True}, "vast")
         assert reply.status == 400 and "room" in reply.json()["detail"]
         assert b'"part"' not in cluster.gateway.request("GET", "/v1/inputs").body[:1000]
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "tickgrid/description.hpp"
-#include "tickgrid/kernel.hpp"
+#include "tickgrid/extras.hpp"
 #include "wildfire/events/firebreaks.hpp"
 #include "wildfire/events/geojson.hpp"
 #include "wildfire/events/observed_parts.hpp"
@@ -43,7 +43,7 @@ class Events {
   /// Lights an observed perimeter, and puts out all that is beyond it on the land that was seen.
   IgnitionSite observe(const Settings& input, Tick tick);
   /// A cause and a mend, if the last observation of that tick would erase most of the fire, and does not say so.
-  std::optional<std::string> doubt_about_erasure(Tick tick, std::uint64_t burnt_cells) const;
+  std::optional<std::string> doubt_about_erasure(Tick tick, const std::function<Survey()>& survey_burnt_cells) const;
   /// The inputs that stand for a large observation, and one of those that come before the last.
   std::vector<std::string> condense_observation(const Settings& input, std::size_t most_bytes) const;
   void add_part(const Settings& input, Tick tick) { parts_.add(input, tick); }
@@ -115,7 +115,9 @@ class Events {
   void add_firebreaks(const std::vector<Feature>& features, Tick earliest);
   /// What is left of an ignition's cells by the area that it was seen in, and by the later observations of its tick.
   Shape::Cover confined(Shape::Cover cover, const Ignition& ignition, Point origin) const;
-  std::uint64_t cells_kept(Square square, Tick tick, std::uint64_t enough) const;
+  Mask cells_refuted(Point origin, Tick tick) const;
+  bool refutes_any(Square square, Tick tick) const;
+  double share_erased(const Survey& burnt, Tick tick) const;
   bool misses_most_ignitions(Tick tick) const;
   /// Gives it its number.
   IgnitionSite add_ignition(Ignition ignition);

@@ -1,5 +1,6 @@
 // The part of Events that takes observations.
 #include <algorithm>
+#include <map>
 #include <set>
 #include <sstream>
 
@@ -259,23 +260,43 @@ Shape::Cover Events::confined(Shape::Cover cover, const Ignition& ignition, Poin
   return cover;
 }
 
-/// Those that the observations of the tick leave burnt, if they were. It stops counting at `enough`.
-std::uint64_t Events::cells_kept(Square square, Tick tick, std::uint64_t enough) const {
-  if (square.x >= grid_.width || square.y >= grid_.height) return 0;
-  if (observations_.latest_by(tick)->first_ignition && !ignites(square, tick)) return 0;
-  std::uint64_t kept = 0;
-  if (const std::int64_t half = square.side / 2; half >= kTileSide) {
-    for (int quarter = 0; quarter < 4 && kept < enough; ++quarter)
-      kept += cells_kept({square.x + quarter % 2 * half, square.y + quarter / 2 * half, half}, tick, enough - kept);
-    return kept;
-  }
-  const Point origin{std::uint32_t(square.x), std::uint32_t(square.y)};
+/// Those of a tile that the observations of the tick put out, if they have burnt.
+Mask Events::cells_refuted(Point origin, Tick tick) const {
+  Mask refuted = cells_seen(origin, tick);
   const Mask lit = cells_lit(origin, Milliseconds(tick) * tick_ms_);
-  const Mask seen = cells_seen(origin, tick);
-  const std::uint64_t columns = UINT64_MAX >> std::max<std::int64_t>(square.x + kTileSide - grid_.width, 0);
-  for (int r = 0; r < kTileSide && square.y + r < grid_.height; ++r)
-    kept += std::popcount((lit[r] | ~seen[r]) & columns);
-  return kept;
+  for (int r = 0; r < kTileSide; ++r) refuted[r] &= ~lit[r];
+  return refuted;
+}
+
+bool Events::refutes_any(Square square, Tick tick) const {
+  if (square.x >= grid_.width || square.y >= grid_.height) return false;
+  if (!observes_all(tick) && !glimpses_.any_of({surroundings(square, 0), tick, tick}, [](auto&) { return true; }))
+    return false;
+  const std::int64_t half = square.side / 2;
+  if (half < kTileSide) return cells_refuted({std::uint32_t(square.x), std::uint32_t(square.y)}, tick) != Mask{};
+  return std::ranges::any_of(std::array{0, 1, 2, 3}, [&](int quarter) {
+    return refutes_any({square.x + quarter % 2 * half, square.y + quarter / 2 * half, half}, tick);
+  });
+}
+
+/// Of what the observations between the survey and that tick have left.
+double Events::share_erased(const Survey& burnt, Tick tick) const {
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Mask> tiles;
+  for (const auto [x, y] : burnt.cells)
+    tiles[{x - x % kTileSide, y - y % kTileSide}][y % kTileSide] |= std::uint64_t{1} << x % kTileSide;
+  const auto count_left_by = [&](Tick observed) {
+    int left = 0;
+    for (auto& [origin, cells] : tiles) {
+      const Mask refuted = cells_refuted({origin.first, origin.second}, observed);
+      for (int r = 0; r < kTileSide; ++r) left += std::popcount(cells[r] &= ~refuted[r]);
+    }
+    return left;
+  };
+  auto before = double(burnt.cells.size());
+  for (auto earlier = latest_observation(tick - 1); before > 0 && earlier > burnt.tick;
+       earlier = latest_observation(*earlier - 1))
+    before = count_left_by(*earlier);
+  return before > 0 ? 1 - count_left_by(tick) / before : 0;
 }
 
 /// A true perimeter lies around the places where its fire was lit or last seen. Each of those counts by its size.
@@ -299,16 +320,17 @@ bool Events::misses_most_ignitions(Tick tick) const {
   return cells_if_met[0] > 0 && cells_if_met[0] >= cells_if_met[1];
 }
 
-std::optional<std::string> Events::doubt_about_erasure(Tick tick, std::uint64_t burnt_cells) const {
-  if (!observes(tick) || observations_.latest_by(tick)->may_erase_most) return std::nullopt;
+std::optional<std::string> Events::doubt_about_erasure(Tick tick,
+                                                       const std::function<Survey()>& survey_burnt_cells) const {
+  if (!observes(tick) || observations_.latest_by(tick)->may_erase_most || !refutes_any({0, 0, kMapSide}, tick))
+    return std::nullopt;
   const std::string mend = R"(; add "within", the area that was seen, if it shows only part of the fire, or )"
                            R"(add "erase": true if the rest has not burnt)";
-  const std::uint64_t half = (std::min(burnt_cells, std::uint64_t(grid_.width * grid_.height)) + 1) / 2;
-  if (const std::uint64_t kept = cells_kept({0, 0, kMapSide}, tick, half); kept < half) {
-    return "this observation would erase most of the fire, as it leaves at most " + std::to_string(kept) + " of its " +
-           std::to_string(burnt_cells) + " cells" + mend;
+  if (const double share = share_erased(survey_burnt_cells(), tick); share > 0.5) {
+    return "this observation would erase most of the fire, as about " + std::to_string(std::lround(100 * share)) +
+           "% of what has burnt lies beyond it" + mend;
   }
-  if (!observations_.latest_by(tick)->first_ignition || !misses_most_ignitions(tick)) return std::nullopt;
+  if (!observes_all(tick) || !misses_most_ignitions(tick)) return std::nullopt;
   return "this observation would erase most of a fire, as it is far from where that was lit or last seen" + mend;
 }
 

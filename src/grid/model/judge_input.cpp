@@ -2,7 +2,6 @@
 
 #include "base/document.hpp"
 #include "grid/pages/page_cache.hpp"
-#include "tickgrid/extras.hpp"
 #include "tickgrid/judging.hpp"
 
 namespace tickgrid::grid {
@@ -18,9 +17,16 @@ void judge_input(const Kernel& kernel, std::string_view json, Tick tick) try {
   return;
 }
 
-std::optional<std::string> weigh_inputs(const Kernel& kernel, Tick tick, const Totals& totals) {
+bool may_undo(const Kernel& kernel, std::string_view json) try {
   const Weighing* const model = extras_of(kernel).weighing;
-  return model != nullptr ? model->doubt_about_inputs(tick, totals) : std::nullopt;
+  return model != nullptr && model->may_undo(Document::from_json("input", json).root());
+} catch (const UserError&) {
+  return false;
+}
+
+std::optional<std::string> weigh_inputs(const Kernel& kernel, Tick tick, const std::function<Survey()>& survey) {
+  const Weighing* const model = extras_of(kernel).weighing;
+  return model != nullptr ? model->doubt_about_inputs(tick, survey) : std::nullopt;
 }
 
 }  // namespace tickgrid::grid

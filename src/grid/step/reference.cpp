@@ -3,6 +3,7 @@
 #include "grid/model/judge_input.hpp"
 #include "grid/model/scenario.hpp"
 #include "grid/step/shard_stepper.hpp"
+#include "grid/windows/survey.hpp"
 
 namespace tickgrid::grid {
 
@@ -21,10 +22,11 @@ void Reference::add_input(std::string_view json, Tick tick) {
 }
 
 TickSummary Reference::step() {
-  if (const auto doubt = inputs_ == Acceptance::offered ? weigh_inputs(*model_, next_tick_, totals_) : std::nullopt)
+  const auto survey = [&] { return survey_of(shard_->tiles(), cells_, *model_, next_tick_ - 1); };
+  if (const auto doubt = inputs_ == Acceptance::offered ? weigh_inputs(*model_, next_tick_, survey) : std::nullopt)
     throw UserError("the input of tick " + std::to_string(next_tick_) + ": " + *doubt);
   const TickSummary summary = step_and_wait(*stepper_, {next_tick_++, model_}, runner_).outcome.summary;
-  totals_ = summary.totals;
+  cells_ = summary.cells;
   return summary;
 }
 

@@ -15,7 +15,7 @@ class ShardStepper;
 /// The single-machine run, which defines what every cluster must publish: one shard that owns all keys.
 class Reference {
  public:
-  /// If the model's inputs are only offered, step() throws a UserError for one that the totals show to be a mistake.
+  /// If the model's inputs are only offered, step() throws a UserError for one that the cells show to be a mistake.
   explicit Reference(const Kernel& model, JobRunner runner = {}, Acceptance inputs = Acceptance::accepted);
 
   /// The input's tick must not have been stepped yet.
@@ -34,7 +34,7 @@ class Reference {
   std::shared_ptr<ShardStepper> stepper_;
   Tick next_tick_ = 0;
   Acceptance inputs_;
-  Totals totals_ = {};
+  u64 cells_ = 0;
 };
 
 }  // namespace tickgrid::grid

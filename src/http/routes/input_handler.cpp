@@ -4,7 +4,9 @@
 #include <boost/asio/use_awaitable.hpp>
 
 #include "base/hash.hpp"
+#include "grid/model/judge_input.hpp"
 #include "grid/model/large_input.hpp"
+#include "grid/windows/survey.hpp"
 #include "http/formats/json.hpp"
 #include "http/routes/handlers.hpp"
 #include "protocol/timing/clients.hpp"
@@ -62,6 +64,32 @@ Task<Parts> parts_of(Services& services, const Request& request, const std::stri
                                     asio::use_awaitable);
 }
 
+Task<Survey> read_survey(const Kernel& model, grid::Window window, const gateway::Cells& cells) {
+  co_return grid::survey_from(cells.parts, window, model, cells.tick);
+}
+
+/// Empty if the leader will not weigh the input, or the run has no cells yet.
+Task<Survey> survey_for(Services& services, const Request& request, const std::string& key, const std::string& input) {
+  if (!grid::may_undo(*services.scenario.kernel, input)) co_return Survey{};
+  const auto look = [key](const gateway::Gateway& gateway) -> std::optional<u64> {
+    const gateway::Overview run = gateway.overview();
+    const bool is_new = run.leader && run.highest_runnable == kNoTick && !run.origin;
+    const bool is_settled =
+        run.status.phase == protocol::RunPhase::finished || (!key.empty() && gateway.input_with_key(key));
+    return is_new || is_settled ? std::nullopt : std::optional(run.cells);
+  };
+  const std::optional<u64> cells = co_await services.gateway.inspect(look);
+  if (!cells) co_return Survey{};
+  const grid::Window window = grid::window_of_survey(*cells);
+  const gateway::Request ask = gateway::AskCells{window, 0, request.source};
+  const auto reply = co_await services.gateway.ask(ask, request.is_abandoned);
+  if (const gateway::Refusal* refusal = reply->refusal())
+    throw Problem(503, "the input must be compared with the run's cells, which cannot be read now: " + refusal->detail);
+  co_return co_await asio::co_spawn(services.renderers,
+                                    read_survey(*services.scenario.kernel, window, reply->get<gateway::Cells>()),
+                                    asio::use_awaitable);
+}
+
 }  // namespace
 
 u64 most_body_bytes(const Services& services, const Request& request) {
@@ -74,12 +102,14 @@ Task<Response> post_input(Services& services, const Request& request) {
   if (key.size() > kMaxKeyBytes) throw Problem(400, fmt::format("an Idempotency-Key may hold {} bytes", kMaxKeyBytes));
   Parts parts = co_await parts_of(services, request, key);
   std::vector<std::string>& inputs = parts.inputs;
+  const Survey survey = co_await survey_for(services, request, key, inputs.back());
   // Each is durable before the next is sent. Their keys follow from the client's, so a repetition adds only the rest.
   Tick tick = kNoTick;
   for (std::size_t n = 0; n < inputs.size(); ++n) {
     protocol::Command::AddInput input{key, std::move(inputs[n])};
     if (!key.empty() && n + 1 < inputs.size()) input.key = fmt::format("part-{:016x}-{}", hash_text(key), n);
     if (!key.empty() && n + 1 == inputs.size()) input.body_hash = parts.body_hash;
+    if (n == 0 || n + 1 == inputs.size()) input.survey = survey;
     if (n == 0 && inputs.size() > 1 && services.rehearsed.insert(key, parts.body_hash.value_or(0)))
       input.sequel.assign(inputs.begin() + 1, inputs.end());
     const gateway::Request add = std::move(input);

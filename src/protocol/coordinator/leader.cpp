@@ -148,7 +148,6 @@ void Leader::publish(Instant now) {
       broadcaster_.publish(*published);
       sealer_.observe(now, *published);
       checkpoints_.observe(now, published->record);
-      inputs_.observe(published->record);
       if (published->record.replay) context_.quarantine.note_replay_progress(now);
       watch_health(now, *published);
       just_published_ = true;

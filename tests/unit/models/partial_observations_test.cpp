@@ -5,6 +5,7 @@
 #include <map>
 
 #include "bundled.hpp"
+#include "grid/model/judge_input.hpp"
 #include "grid/model/large_input.hpp"
 #include "grid/model/scenario.hpp"
 #include "grid/step/reference.hpp"
@@ -75,11 +76,16 @@ Arrivals by_then(Arrivals arrivals) {
 /// In the cells (300, 200) and (311, 200).
 constexpr const char* kPoints = R"({"type":"MultiPoint","coordinates":[[0.02699,-0.01801],[0.02798,-0.01801]]})";
 
+/// The head is over half of the fire.
+std::string without_head(const std::string& perimeter, int east_and_south) {
+  return observed(perimeter, R"(,"erase":true,"within":)" + box(130, 0, east_and_south, east_and_south));
+}
+
 TEST(PartialObservation, ChangesOnlyTheLandThatWasSeen) {
   Arrivals expected = by_then(burn({}));
   ASSERT_GT(std::erase_if(expected, [](const auto& cell) { return cell.first.first >= 130; }), 100);
   for (u32 n = 0; n < 100; ++n) expected[{290 + n % 10, 120 + n / 10}] = kSeen * 30;
-  EXPECT_EQ(by_then(burn({glimpsed(box(290, 120, 310, 130), box(130, 0, 300, 300))})), expected);
+  EXPECT_EQ(by_then(burn({without_head(box(290, 120, 310, 130), 300)})), expected);
 }
 
 TEST(PartialObservation, LeavesTheFireElsewhereAsItWouldHaveGoneOn) {
@@ -88,7 +94,7 @@ TEST(PartialObservation, LeavesTheFireElsewhereAsItWouldHaveGoneOn) {
     std::erase_if(arrivals, [](const auto& cell) { return cell.first.first > 100 || cell.first.second < 128; });
     return arrivals;
   };
-  const Arrivals beheaded = burn({glimpsed("[]", box(130, 0, 400, 400))}, 60);
+  const Arrivals beheaded = burn({without_head("[]", 400)}, 60);
   EXPECT_LT(beheaded.size(), burn({}, 60).size());
   EXPECT_EQ(in_the_south_west(beheaded), in_the_south_west(burn({}, 60)));
 }
@@ -108,9 +114,9 @@ TEST(ObservedPoints, OnlyAddFire) {
 }
 
 TEST(PartialObservation, IsTheSameWhenItIsCondensed) {
-  for (const std::string& json : {glimpsed(box(120, 120, 310, 130), box(130, 0, 300, 300)), observed(kPoints),
-                                  glimpsed("[]", box(130, 0, 300, 300)), glimpsed(kPoints, box(0, 0, 305, 300)),
-                                  observed(box(78, 126, 82, 130), R"(,"erase":true)")}) {
+  for (const std::string& json :
+       {without_head(box(120, 120, 310, 130), 300), observed(kPoints), without_head("[]", 300),
+        glimpsed(kPoints, box(0, 0, 305, 300)), observed(box(78, 126, 82, 130), R"(,"erase":true)")}) {
     EXPECT_EQ(burn(condense_input(*model_with({}), json, 20'000, Acceptance::offered), 50), burn({json}, 50)) << json;
   }
 }
@@ -118,13 +124,27 @@ TEST(PartialObservation, IsTheSameWhenItIsCondensed) {
 TEST(Observation, ThatWouldEraseMostOfTheFireMustSaySo) {
   const std::string heel = box(70, 120, 90, 136);
   for (const std::string& json :
-       {observed(heel), observed(box(200, 200, 400, 400)), glimpsed(heel, box(-10, -10, 500, 500))}) {
+       {observed(heel), observed(box(200, 200, 400, 400)), glimpsed(heel, box(-10, -10, 500, 500)),
+        observed(box(0, 0, 100, 400)), glimpsed("[]", box(130, 0, 300, 300))}) {
     EXPECT_THAT([&] { burn({json}); }, ThrowsMessage<UserError>(HasSubstr("would erase most"))) << json;
   }
   const Arrivals erased = burn({observed(heel, R"(,"erase":true)")});
   EXPECT_EQ(by_then(erased).size(), 20 * 16);
   EXPECT_EQ(burn({observed(heel)}, kSeen + 1, Acceptance::accepted), erased);
   EXPECT_NO_THROW(burn({observed(box(70, 100, 150, 160))}));
+}
+
+TEST(Observation, IsWeighedAgainstWhatEarlierOnesHaveLeftOfASurvey) {
+  Survey survey{kSeen - 1, {}};
+  for (u32 x = 0; x < 100; ++x) survey.cells.push_back({x, 128});
+  const auto doubts = [&](const std::string& first, const std::string& second) {
+    const auto model = model_with({first});
+    add_input(*model, second, kSeen + 1);
+    return weigh_inputs(*model, kSeen + 1, [&] { return survey; }).has_value();
+  };
+  const std::string heel = box(70, 120, 90, 136);
+  EXPECT_FALSE(doubts(observed(heel, R"(,"erase":true)"), observed(heel)));
+  EXPECT_TRUE(doubts(glimpsed("[]", box(0, 0, 40, 400)), glimpsed("[]", box(40, 0, 80, 400))));
 }
 
 TEST(Observation, ThatWasLoggedKeepsItsMeaning) {

@@ -145,9 +145,8 @@ void InputQueue::vet_next(const Entry& entry, std::span<const RangeLoad> known_l
   // The room is worked out from the log, so that must first have the inputs of this entry.
   if (waiting_.empty() || batch_ || find_change<Input>(entry.schedule) != nullptr) return;
   const Seal* seal = find_change<Seal>(entry.schedule);
-  std::optional<InputBudget> room = find_input_budget(context_, known_load);
+  const std::optional<InputBudget> room = find_input_budget(context_, known_load);
   if (!room) return;
-  room->totals = totals_.value_or(context_.metadata().last_summary.totals);
   start_job(earliest_tick(seal != nullptr ? seal->horizon : context_.schedule().horizon()), *room,
             !are_workers_backlogged());
 }
@@ -189,7 +188,7 @@ void InputQueue::start_job(Tick earliest, const InputBudget& room, bool takes_la
     // A batch is vetted in one piece, so no planned input may come in the middle of it.
     if (own_tick > tick && bytes > 0 && std::ranges::binary_search(planned, own_tick, {}, &Input::tick)) break;
     tick = own_tick;
-    if (!next.sequel.empty()) batch_->sequels[next.key] = std::move(next.sequel);
+    batch_->enclosures[next.key] = {std::move(next.sequel), std::move(next.survey)};
     batch_->inputs.push_back({tick, std::move(next.key), std::move(next.json), next.body_hash});
     bytes += logged_bytes(batch_->inputs.back());
   }
@@ -203,8 +202,8 @@ void InputQueue::start_job(Tick earliest, const InputBudget& room, bool takes_la
     earlier.push_back(at < logged.size() ? logged[at] : planned[at - logged.size()]);
   job_.start(serial_job("vet_inputs", [model = start.model, earlier = std::move(earlier), later = std::move(later),
                                        inputs = batch_->inputs, room, last_tick, sandbox = context_.options.sandbox,
-                                       sequels = batch_->sequels] {
-    return vet(*with_inputs(*model, earlier), inputs, room, last_tick, sandbox, sequels, later);
+                                       enclosures = batch_->enclosures] {
+    return vet(*with_inputs(*model, earlier), inputs, room, last_tick, sandbox, enclosures, later);
   }));
 }
 
@@ -282,8 +281,10 @@ void InputQueue::propose_batch(Entry& entry) {
 
 void InputQueue::put_back(Batch batch) {
   context_.effects.debug("vetting_outdated", fmt::format("for tick {}", batch.tick));
-  for (Input& input : batch.inputs | std::views::reverse)
-    waiting_.push_front({input.key, std::move(input.json), std::move(batch.sequels[input.key]), input.body_hash});
+  for (Input& input : batch.inputs | std::views::reverse) {
+    auto& [sequel, survey] = batch.enclosures[input.key];
+    waiting_.push_front({input.key, std::move(input.json), std::move(sequel), input.body_hash, std::move(survey)});
+  }
 }
 
 }  // namespace tickgrid::protocol

@@ -35,7 +35,6 @@ class InputQueue {
   /// Starts to vet the inputs that wait, if it can. Call it when the entry is complete.
   void vet_next(const Entry& entry, std::span<const RangeLoad> known_load);
 
-  void observe(const TickRecord& published) { totals_ = published.summary.totals; }
   void handle(JobOutput& output);
   void handle(const JobDone& done) { job_.ends(done); }
 
@@ -54,7 +53,7 @@ class InputQueue {
     /// The first tick that they could have had when their vetting began.
     Tick earliest = 0;
     std::vector<Input> inputs;
-    Sequels sequels;
+    Enclosures enclosures;
     std::optional<VettedBatch> vetted;
     /// How many inputs will come before these in the log.
     std::size_t place = 0;
@@ -104,8 +103,6 @@ class InputQueue {
   std::vector<RefusedInput> refusing_;
   /// By their keys, once the run is founded.
   std::optional<std::map<std::string, Inherited>> inherited_;
-  /// Of the tick that this leader has published last.
-  std::optional<grid::Totals> totals_;
 };
 
 }  // namespace tickgrid::protocol

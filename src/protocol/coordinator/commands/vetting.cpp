@@ -93,13 +93,14 @@ struct Ignition {
 };
 
 std::optional<Ignition> try_input(Kernel& model, const Input& input, std::span<const Input> later,
-                                  const InputBudget& room) {
+                                  const InputBudget& room, const Enclosures& enclosures) {
   const std::unique_ptr<Kernel> with = model.clone();
   const std::optional<IgnitionSite> site = grid::add_input(*with, input.json, input.tick, Acceptance::offered);
   grid::judge_input(*with, input.json, input.tick);
+  const auto survey = [&] { return enclosures.contains(input.key) ? enclosures.at(input.key).survey : Survey{}; };
   // An input that the tick has already is no fault of this one.
-  if (const auto doubt = grid::weigh_inputs(*with, input.tick, room.totals);
-      doubt && doubt != grid::weigh_inputs(model, input.tick, room.totals))
+  if (const auto doubt = grid::weigh_inputs(*with, input.tick, survey);
+      doubt && doubt != grid::weigh_inputs(model, input.tick, survey))
     throw UserError("input: " + *doubt);
   if (!site) return std::nullopt;
   // By a later tick the tiles may be gone, and their room given away.
@@ -125,12 +126,13 @@ using Foresight = std::function<void(const Kernel&)>;
 class Vetting {
  public:
   Vetting(const Kernel& model, std::span<const Input> later, InputBudget room, Tick last_tick, const Sandbox& sandbox,
-          Foresight foresee = {})
+          const Enclosures& enclosures, Foresight foresee = {})
       : model_(model.clone()),
         later_(later),
         room_(std::move(room)),
         last_tick_(last_tick),
         sandbox_(sandbox),
+        enclosures_(enclosures),
         foresee_(std::move(foresee)) {}
 
   /// Returns why it is refused, if it is. Throws if the model does.
@@ -152,7 +154,7 @@ class Vetting {
 
   /// Returns why the input or one of its sequel would be refused, and takes none of them.
   std::optional<CommandReply> rehearse(const Input& first, std::span<const std::string> sequel) const {
-    Vetting rehearsal(*model_, later_, room_, last_tick_, sandbox_);
+    Vetting rehearsal(*model_, later_, room_, last_tick_, sandbox_, enclosures_);
     std::optional<CommandReply> refusal = rehearsal.take(first);
     for (auto json = sequel.begin(); json != sequel.end() && !refusal; ++json)
       refusal = rehearsal.take({first.tick, first.key, *json});
@@ -165,7 +167,7 @@ class Vetting {
     std::vector<std::optional<Ignition>> ignitions(inputs.size());
     const auto try_all = [&] {
       const Sandbox none;
-      Vetting inside(*model_, later_, room_, last_tick_, none);
+      Vetting inside(*model_, later_, room_, last_tick_, none, enclosures_);
       for (std::size_t at = 0; at < inputs.size(); ++at) {
         ignitions[at] = inside.try_safely(inputs[at]);
         inside.tried_ = {ignitions[at]};
@@ -197,9 +199,9 @@ class Vetting {
       tried_.pop_front();
       return ignition;
     }
-    if (!sandbox_) return try_input(*model_, input, later_, room_);
+    if (!sandbox_) return try_input(*model_, input, later_, room_, enclosures_);
     static_assert(std::is_trivially_copyable_v<decltype(ignition)>);
-    sandbox_([&] { ignition = try_input(*model_, input, later_, room_); },
+    sandbox_([&] { ignition = try_input(*model_, input, later_, room_, enclosures_); },
              std::as_writable_bytes(std::span(&ignition, 1)));
     return ignition;
   }
@@ -279,18 +281,20 @@ class Vetting {
   InputBudget room_;
   Tick last_tick_;
   const Sandbox& sandbox_;
+  const Enclosures& enclosures_;
   Foresight foresee_;
   std::deque<std::optional<Ignition>> tried_;
   std::vector<Reservation> reservations_;
 };
 
 std::vector<std::optional<CommandReply>> take_all(Vetting& vetting, std::span<const Input> inputs,
-                                                  const Sequels& sequels) {
+                                                  const Enclosures& enclosures) {
   std::vector<std::optional<CommandReply>> refusals;
   for (const Input& input : inputs) {
     try {
-      const auto sequel = sequels.find(input.key);
-      const auto refusal = sequel != sequels.end() ? vetting.rehearse(input, sequel->second) : std::nullopt;
+      const auto enclosed = enclosures.find(input.key);
+      const bool has_sequel = enclosed != enclosures.end() && !enclosed->second.sequel.empty();
+      const auto refusal = has_sequel ? vetting.rehearse(input, enclosed->second.sequel) : std::nullopt;
       refusals.push_back(refusal ? refusal : vetting.take(input));
     } catch (const std::system_error& error) {
       refusals.emplace_back(CommandReply{.outcome = Outcome::conflict,
@@ -357,18 +361,19 @@ std::optional<InputBudget> find_input_budget(const LeaderContext& context, std::
 }
 
 VettedBatch vet(const Kernel& model, std::span<const Input> inputs, const InputBudget& room, Tick last_tick,
-                const Sandbox& sandbox, const Sequels& sequels, std::span<const Input> later) {
+                const Sandbox& sandbox, const Enclosures& enclosures, std::span<const Input> later) {
   const Foresight foresee = [&](const Kernel& so_far) {
     if (sandbox)
       sandbox([&] { look_ahead(*with_later(so_far, later), inputs.front().tick, last_tick, room); }, {});
     else
       with_later(so_far, later);
   };
+  const bool has_sequel = std::ranges::any_of(enclosures, [](const auto& one) { return !one.second.sequel.empty(); });
   // Looking ahead is costly, so it is tried for each input only once it has failed for them all together.
   for (bool seeks_culprit = false;; seeks_culprit = true) {
-    Vetting vetting(model, later, room, last_tick, sandbox, seeks_culprit ? foresee : Foresight{});
-    if (sandbox && !seeks_culprit && inputs.size() > 1 && sequels.empty()) vetting.try_together(inputs);
-    VettedBatch batch{.refusals = take_all(vetting, inputs, sequels)};
+    Vetting vetting(model, later, room, last_tick, sandbox, enclosures, seeks_culprit ? foresee : Foresight{});
+    if (sandbox && !seeks_culprit && inputs.size() > 1 && !has_sequel) vetting.try_together(inputs);
+    VettedBatch batch{.refusals = take_all(vetting, inputs, enclosures)};
     if (std::ranges::all_of(batch.refusals, &std::optional<CommandReply>::has_value)) return batch;
 
     batch.model_so_far = vetting.take_model();

@@ -28,15 +28,18 @@ struct InputBudget {
   double message_share = kUsualMessageShare;
   /// Where the grid lies, which is taken from `free_bytes` already.
   std::shared_ptr<const partition::LoadMap> held;
-  /// Of the latest tick that is known, against which the model weighs an input.
-  grid::Totals totals = {};
 };
 
 /// According to the log and the workers' heartbeats. Nothing until every worker has said what it holds.
 std::optional<InputBudget> find_input_budget(const LeaderContext& context, std::span<const RangeLoad> known_load);
 
-/// Command::AddInput::sequel, by the inputs' keys.
-using Sequels = std::map<std::string, std::vector<std::string>>;
+/// What comes with a Command::AddInput only to vet it.
+struct Enclosure {
+  std::vector<std::string> sequel;
+  Survey survey;
+};
+/// By the inputs' keys.
+using Enclosures = std::map<std::string, Enclosure>;
 
 struct VettedBatch {
   /// For each input in turn: why it is refused, or nothing.
@@ -53,6 +56,6 @@ struct VettedBatch {
 /// The inputs ascend by tick. `later` are planned for ticks after theirs, and the model lacks them, since every
 /// process must add inputs in the order of their ticks. This is model code, so only jobs call it.
 VettedBatch vet(const Kernel& model, std::span<const Input> inputs, const InputBudget& room, Tick last_tick,
-                const Sandbox& sandbox = {}, const Sequels& sequels = {}, std::span<const Input> later = {});
+                const Sandbox& sandbox = {}, const Enclosures& enclosures = {}, std::span<const Input> later = {});
 
 }  // namespace tickgrid::protocol
