@@ -6,6 +6,8 @@ namespace tickgrid::grid {
 namespace {
 
 constexpr std::size_t kMostUnpacked = 64;
+/// A thread that reads the file itself may step the whole grid, and has no worker's budget to keep to.
+constexpr std::size_t kMostUnpackedFromFile = 512;
 
 }  // namespace
 
@@ -59,7 +61,7 @@ void PageReader::use(std::shared_ptr<const PagedFile> file, std::shared_ptr<cons
 }
 
 bool PageReader::can_read(std::span<const PageNumber> numbers) {
-  if (unpacked_.size() > kMostUnpacked) unpacked_.clear();
+  if (unpacked_.size() > (set_ ? kMostUnpacked : kMostUnpackedFromFile)) unpacked_.clear();
   return !file_ || !set_ || std::ranges::all_of(numbers, [&](PageNumber number) { return set_->contains(number); });
 }
 
