@@ -13,6 +13,7 @@ Variation::Variation(const Setup& setup) : scenario_seed_(setup.seed), seed_(set
   wind_factor_ = number_or(*table, "wind_factor", 1, 0, 2);
   turned_east_ = heading(90 + number_or(*table, "wind_turn_deg", 0, -180, 180));
   moisture_factor_ = number_or(*table, "moisture_factor", 1, 0.5, 1.5);
+  if (const auto smoke = table->find("smoke")) has_smoke_ = smoke->flag();
 }
 
 Vector Variation::wind_m_s(Vector forecast_m_s) const {

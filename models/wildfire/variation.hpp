@@ -16,6 +16,9 @@ class Variation {
   /// For embers. A made-up landscape follows the scenario's own.
   std::uint32_t seed_at(Milliseconds time_ms) const { return time_ms < from_ms_ ? scenario_seed_ : seed_; }
 
+  /// The smoke is gone from the variation's first tick on. The fire never depends on it.
+  bool skips_smoke_at(Milliseconds time_ms) const { return !has_smoke_ && time_ms >= from_ms_; }
+
   Vector wind_m_s(Vector forecast_m_s) const;
   /// The dead fuels' are rounded to tenths, as those of rasters are.
   ByClass moisture_pct(ByClass forecast_pct) const;
@@ -29,6 +32,7 @@ class Variation {
   double wind_factor_ = 1;
   Vector turned_east_{1, 0};
   double moisture_factor_ = 1;
+  bool has_smoke_ = true;
 };
 
 }  // namespace tickgrid::models::fire

@@ -62,6 +62,7 @@ void Smoke::begin(Point origin, Milliseconds start_ms, const Weather& weather, s
   origin_ = origin;
   start_ms_ = start_ms;
   weather_ = &weather;
+  is_skipped_ = weather.variation().skips_smoke_at(start_ms);
   sent_.clear();
   account_ = {};
   unreleased_ug_ = 0;
@@ -106,6 +107,7 @@ void Smoke::add_masses(int row, int column, Masses masses) {
 }
 
 void Smoke::blow() {
+  if (is_skipped_) return;
   if (!former_.parcels().empty()) [[unlikely]] {
     for (const Parcel& parcel : former_.parcels()) unreleased_ug_ += parcel.mass_ug;
     lay(former_.parcels(), 1, grid_.start());
@@ -119,7 +121,7 @@ void Smoke::blow() {
 }
 
 Haze Smoke::haze() {
-  if (!has_levels_) return {};
+  if (!has_levels_ || is_skipped_) return {};
   const std::span ug_m3 = std::span(ug_m3_).first(nodes_shown());
   const AirGrid& grid = shown_grid();
   const auto least = std::int32_t(grid.least_level_shown());

@@ -56,6 +56,7 @@ class Smoke {
   /// Calls give_off(from_s, to_s) for each of so many parts of each slice of the tick. That calls emit() for what
   /// burns between those times.
   void for_each_slice(int parts, auto&& give_off) {
+    if (is_skipped_) return;
     for (int slice = 0; slice < grid_.slices(); ++slice) {
       for (int part = 0; part < parts; ++part) {
         const AirGrid::Moment from = grid_.moment_in(slice, double(part) / parts);
@@ -136,6 +137,7 @@ class Smoke {
   Point origin_;
   Milliseconds start_ms_ = 0;
   const Weather* weather_ = nullptr;
+  bool is_skipped_ = false;
   std::vector<Sent> sent_;
   SmokeAccount account_;
 
