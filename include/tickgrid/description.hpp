@@ -20,6 +20,8 @@ struct Georeference {
   /// Longitude and latitude at n x n evenly spaced points, row by row from the grid's north-west corner to its
   /// south-east corner. Interpolating them places the grid on other maps without a projection library.
   std::vector<std::array<double, 2>> lon_lat;
+  /// The side of the cells of the model's data, if those are larger. A place takes in that much around its outline.
+  std::optional<double> plot_m = {};
 };
 
 /// A way to draw one field. A cell whose value is below the first stop's is not drawn.

@@ -77,6 +77,7 @@ Georeference divided_into_cells(const Georeference& plots, double cell_m) {
   cells.width = std::int64_t(std::ceil(exact.x - 1e-6));
   cells.height = std::int64_t(std::ceil(exact.y - 1e-6));
   cells.cell_m = cell_m;
+  cells.plot_m = plots.cell_m;
   if (length(Vector{double(cells.width), double(cells.height)} - exact) < 1e-5) return cells;
   const int side = side_of(plots);
   const Vector gap =

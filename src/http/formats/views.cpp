@@ -125,6 +125,7 @@ json::object place_of(const Georeference& place) {
           {"west_m", place.west_m},
           {"north_m", place.north_m},
           {"cell_m", place.cell_m},
+          {"plot_m", place.plot_m.value_or(place.cell_m)},
           {"width", place.width},
           {"height", place.height},
           {"lon_lat", array_of(place.lon_lat, [](const auto& point) {
