@@ -83,13 +83,14 @@ void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance a
     return true;
   };
   for (protocol::Input& input :
-       as_logged(scenario::add_inputs(*model, scenario, file, os::read_required_file(file), acceptance, is_repeat),
+       as_logged(scenario::add_inputs(*model, scenario, file, os::read_required_file(file), acceptance, is_repeat,
+                                      past != kNoTick ? std::optional(past + 1) : std::nullopt),
                  scenario, file)) {
     if (known.extract({input.tick, input.json})) continue;
     if (input.tick <= past) {
       throw UserError(
-          fmt::format("{}: an input's `tick` is {}, but the snapshot is of tick {}; bind it to a later tick, or take a "
-                      "snapshot of an earlier --tick",
+          fmt::format("{}: an input's `tick` is {}, but the snapshot is of tick {}; bind it to a later tick, or leave "
+                      "`tick` out to bind it to the next, or start from an earlier --tick",
                       file.string(), input.tick, past));
     }
     inputs.push_back(std::move(input));
@@ -104,21 +105,21 @@ void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance a
 
 /// Only the run's totals show some inputs to be a mistake, so it is computed here as far as the last that may be one.
 /// The excerpt's inputs are sorted, and `ticks` are those of the new ones.
-void weigh_planned_inputs(const Start& start, const protocol::Excerpt& excerpt, const Path& file,
-                          const std::set<Tick>& ticks) {
-  const std::unique_ptr<Kernel> model = start.scenario.kernel->clone();
+void weigh_planned_inputs(const Scenario& scenario, RunSource* source, const protocol::Excerpt& excerpt,
+                          const Path& file, const std::set<Tick>& ticks) {
+  const std::unique_ptr<Kernel> model = scenario.kernel->clone();
   if (extras_of(*model).weighing == nullptr) return;
   for (const protocol::Input& input : excerpt.inputs) grid::add_input(*model, input.json, input.tick);
   grid::Totals greatest;
   greatest.fill(UINT64_MAX);
   std::optional<Replay> replay;
   for (const Tick tick : ticks) {
-    if (tick >= start.scenario.ticks || !grid::weigh_inputs(*model, tick, greatest)) continue;
+    if (tick >= scenario.ticks || !grid::weigh_inputs(*model, tick, greatest)) continue;
     fmt::print(stderr, "{}: the input of tick {} could undo much of the run, so it is tried first\n", file.string(),
                tick);
     if (!replay) {
-      replay.emplace(start.scenario, excerpt.inputs, os::usable_cores());
-      if (excerpt.checkpoint) replay->load(*start.snapshot, *excerpt.checkpoint);
+      replay.emplace(scenario, excerpt.inputs, os::usable_cores());
+      if (excerpt.checkpoint) replay->load(*source, *excerpt.checkpoint);
     }
     replay->step_through(tick - 1);
     if (const auto doubt = grid::weigh_inputs(*model, tick, replay->summary().totals))
@@ -146,6 +147,20 @@ std::vector<protocol::Build> builds_of_branch(std::vector<protocol::Build> build
 }
 
 }  // namespace
+
+void plan_branch(const Scenario& scenario, RunSource* source, const cluster::StartArguments& arguments, bool resumes,
+                 protocol::Excerpt& excerpt) {
+  const Tick past = excerpt.checkpoint ? excerpt.checkpoint->tick : kNoTick;
+  const Acceptance acceptance = source != nullptr && !resumes ? Acceptance::offered : scenario.acceptance;
+  const std::size_t inherited = excerpt.inputs.size();
+  if (!arguments.inputs.empty()) add_further_inputs(scenario, arguments.inputs, acceptance, past, excerpt.inputs);
+  std::set<Tick> new_ticks;
+  for (const protocol::Input& input : std::span(excerpt.inputs).subspan(inherited)) new_ticks.insert(input.tick);
+  excerpt.inputs = protocol::plan_inputs(std::move(excerpt.inputs));
+  const bool is_forced = arguments.force_upgrade || was_forced(excerpt.builds, past);
+  if (!resumes && !is_forced) require_same_model(scenario, excerpt, "--force-upgrade");
+  if (acceptance == Acceptance::offered) weigh_planned_inputs(scenario, source, excerpt, arguments.inputs, new_ticks);
+}
 
 Start Start::read(const cluster::StartArguments& arguments, const Path& run_folder, std::optional<Tick> ticks,
                   scenario::Models models) {
@@ -178,20 +193,13 @@ Start Start::read(const cluster::StartArguments& arguments, const Path& run_fold
     throw UserError(fmt::format("{}: is of tick {}, so the run must have at least {} ticks; raise `ticks` or --ticks",
                                 arguments.from.string(), past, past + 1));
   if (!resumes) tell_of_later_inputs(arguments.from, excerpt.inputs, past);
-  const Acceptance acceptance = start.snapshot && !resumes ? Acceptance::offered : start.scenario.acceptance;
-  const std::size_t inherited = excerpt.inputs.size();
-  if (!arguments.inputs.empty()) add_further_inputs(start.scenario, arguments.inputs, acceptance, past, excerpt.inputs);
-  std::set<Tick> new_ticks;
-  for (const protocol::Input& input : std::span(excerpt.inputs).subspan(inherited)) new_ticks.insert(input.tick);
-  excerpt.inputs = protocol::plan_inputs(std::move(excerpt.inputs));
-  const bool is_forced = arguments.force_upgrade || was_forced(excerpt.builds, past);
-  if (!resumes && !is_forced) require_same_model(start.scenario, excerpt, "--force-upgrade");
-  if (acceptance == Acceptance::offered) weigh_planned_inputs(start, excerpt, arguments.inputs, new_ticks);
+  plan_branch(start.scenario, start.snapshot.get(), arguments, resumes, excerpt);
 
   start.offered = {{{.planned_inputs = std::move(excerpt.inputs)}, std::move(excerpt.checkpoint)}};
   if (!start.snapshot) return start;
   protocol::Beginning& beginning = start.offered->beginning;
   beginning.founding.origin = {excerpt.run, past};
+  const bool is_forced = arguments.force_upgrade || was_forced(excerpt.builds, past);
   beginning.founding.builds = builds_of_branch(std::move(excerpt.builds), past, is_forced);
   beginning.founding.refused_inputs = std::move(excerpt.refused_inputs);
   beginning.is_paused = arguments.keep_pause && excerpt.is_paused;

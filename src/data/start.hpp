@@ -19,4 +19,9 @@ struct Start {
   std::optional<cluster::OfferedBeginning> offered;
 };
 
+/// Adds the arguments' inputs to the excerpt's, and checks that this build may go on from its checkpoint. `source` has
+/// the chunks of that, and is null if there is none. Throws a UserError.
+void plan_branch(const Scenario& scenario, RunSource* source, const cluster::StartArguments& arguments, bool resumes,
+                 protocol::Excerpt& excerpt);
+
 }  // namespace tickgrid::data

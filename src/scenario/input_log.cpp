@@ -24,7 +24,7 @@ struct Line {
 };
 
 /// In the order in which a run takes them.
-std::vector<Line> read_lines(const std::string& source, const std::string& log) {
+std::vector<Line> read_lines(const std::string& source, const std::string& log, std::optional<Tick> usual_tick) {
   if (log.find('\0') < 4)
     throw UserError(fmt::format("{}: is not UTF-8 text, but perhaps UTF-16; save it as UTF-8", source));
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
@@ -38,7 +38,9 @@ std::vector<Line> read_lines(const std::string& source, const std::string& log) 
     const std::string place = fmt::format("{}:{}", source, number);
     const Document document = Document::from_json(place, line, 1);
     const Settings root = document.root();
-    const Tick tick = root["tick"].integer(0, std::numeric_limits<std::int32_t>::max());
+    const Tick tick = usual_tick && !root.find("tick")
+                          ? *usual_tick
+                          : root["tick"].integer(0, std::numeric_limits<std::int32_t>::max());
     root["input"].ignore();
     if (const auto key = root.find("key")) key->ignore();
     document.refuse_unread_keys();
@@ -75,9 +77,10 @@ std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::s
 
 std::vector<protocol::Input> add_inputs(Kernel& model, const Scenario& scenario, const std::string& source,
                                         const std::string& log, Acceptance acceptance,
-                                        const std::function<bool(const protocol::Input&)>& is_repeat) {
+                                        const std::function<bool(const protocol::Input&)>& is_repeat,
+                                        std::optional<Tick> usual_tick) {
   std::vector<protocol::Input> inputs;
-  for (const auto& [place, tick, text] : read_lines(source, log)) {
+  for (const auto& [place, tick, text] : read_lines(source, log, usual_tick)) {
     protocol::Input input{.tick = tick, .json = http::minify(text)};
     // The input is read from its own text, by the function that the workers use.
     try {

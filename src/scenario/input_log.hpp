@@ -15,8 +15,10 @@ std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const Path& 
 std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::string& source, const std::string& log);
 
 /// Gives the model a log's inputs, and returns them as a gateway would have logged them. Repeats are left out.
+/// With `usual_tick`, a line need not have a tick.
 std::vector<protocol::Input> add_inputs(Kernel& model, const Scenario& scenario, const std::string& source,
                                         const std::string& log, Acceptance acceptance,
-                                        const std::function<bool(const protocol::Input&)>& is_repeat = {});
+                                        const std::function<bool(const protocol::Input&)>& is_repeat = {},
+                                        std::optional<Tick> usual_tick = {});
 
 }  // namespace tickgrid::scenario
