@@ -45,7 +45,8 @@ class Watching {
   }
 };
 
-/// For an ensemble's members, whose inputs were accepted by a run that was not varied.
+/// For a model whose members differ by a table `variation` in its settings, and not by the scenario's seed. That has
+/// `from_tick` and `seed`. Their inputs were accepted by a run that was not varied.
 class Varying {
  public:
   virtual ~Varying() = default;

@@ -5,6 +5,7 @@
 #include "cluster/settings/arguments.hpp"
 #include "cluster/settings/cluster_file.hpp"
 #include "cluster/settings/run_options.hpp"
+#include "data/forecasts/draw.hpp"
 #include "scenario/scenario_files.hpp"
 
 namespace tickgrid::cli {
@@ -15,17 +16,29 @@ struct ReferenceArguments {
   u32 threads = 1;
 };
 
+/// What `ensemble` and `forecast` have in common.
+struct FutureArguments {
+  data::Draw draw;
+  /// Of an ensemble, which of their values are summed up.
+  std::vector<std::string> fields;
+  /// Gains the percentiles of pm25. Off, since a member then costs up to three times as much. Turn it on if you need
+  /// those (journal/forecasts.md).
+  bool smoke = false;
+  std::optional<data::Part> part;
+  Path places;
+  std::optional<u32> threads;
+  Path out;
+};
+
 struct EnsembleArguments {
   cluster::StartArguments start;
   std::optional<Tick> ticks;
-  std::optional<u32> threads;
+  FutureArguments future{.draw = {.members = 100}};
+};
+
+struct MergeArguments {
+  std::vector<Path> parts;
   Path out;
-  u32 members = 100;
-  u32 seed = 1;
-  /// How far a member may differ from the forecast, either way.
-  double wind_percent = 20;
-  double wind_degrees = 20;
-  double moisture_percent = 20;
 };
 
 struct CheckArguments {
@@ -58,6 +71,19 @@ struct RunLocation {
   std::vector<std::string> urls;
   Path token_file;
   Path authority;
+};
+
+struct ForecastArguments {
+  /// Either this or `start.from` is given.
+  RunLocation where;
+  cluster::StartArguments start;
+  /// By default the newest.
+  std::optional<Tick> tick;
+  /// One of these is given.
+  std::optional<double> hours;
+  std::optional<Tick> ticks;
+  /// With no members, it is one forecast that is not varied.
+  FutureArguments future;
 };
 
 struct StatusArguments {
@@ -134,6 +160,7 @@ struct ExportArguments {
   Path inputs;
   Path out;
   i64 step = 1;
+  Path places;
   Path from;
   /// As StartArguments::accept_incomplete, and for the same reasons (journal/snapshots.md).
   bool accept_incomplete = false;
@@ -142,6 +169,8 @@ struct ExportArguments {
 
 int run(const ReferenceArguments& reference, scenario::Models models);
 int run(const EnsembleArguments& arguments, scenario::Models models);
+int run(const ForecastArguments& arguments, scenario::Models models);
+int run(const MergeArguments& arguments);
 int run(const CheckArguments& check, scenario::Models models);
 int run(const VerifyArguments& verify, scenario::Models models);
 int run(const cluster::UpArguments& up, scenario::Models models);

@@ -1,155 +1,164 @@
-// tickgrid ensemble: one fire many times over, with other winds, moistures and seeds, in this process.
+// tickgrid ensemble and merge: one future many times over, with other weather, settings and seeds.
+#include "cli/ensemble.hpp"
+
 #include <fmt/format.h>
 
 #include <atomic>
 #include <future>
-#include <sstream>
 
-#include "base/toml.hpp"
+#include "base/hash.hpp"
 #include "cli/run_sources.hpp"
+#include "data/forecasts/members.hpp"
+#include "data/forecasts/parts.hpp"
 #include "data/progress.hpp"
-#include "data/rasters/ensemble_cells.hpp"
+#include "data/rasters/model_text.hpp"
 #include "data/start.hpp"
 #include "grid/model/weather.hpp"
-#include "http/formats/views.hpp"
+#include "os/build.hpp"
 #include "os/resources.hpp"
-#include "tickgrid/extras.hpp"
-#include "tickgrid/random.hpp"
 
 namespace tickgrid::cli {
 namespace {
 
-struct Member {
-  u32 seed = 0;
-  double wind_factor = 1;
-  double wind_turn_deg = 0;
-  double moisture_factor = 1;
-  double area_ha = 0;
-};
+constexpr std::string_view kSmokeField = "pm25";
 
-/// The middles of `count` equal parts of -1 to 1, in a random order.
-std::vector<double> strata(u32 count, Random& random) {
-  std::vector<double> middles;
-  for (u32 n = 0; n < count; ++n) {
-    middles.push_back(double(2 * n + 1) / count - 1);
-    std::swap(middles.back(), middles[random.bits() % middles.size()]);
-  }
-  return middles;
-}
-
-/// A Latin hypercube, so that even a few members cover each range evenly.
-std::vector<Member> draw_members(const EnsembleArguments& arguments) {
-  Random random(arguments.seed, {}, 0);
-  const std::vector<double> winds = strata(arguments.members, random);
-  const std::vector<double> turns = strata(arguments.members, random);
-  const std::vector<double> moistures = strata(arguments.members, random);
-  std::vector<Member> members(arguments.members);
-  for (u32 n = 0; n < arguments.members; ++n) {
-    members[n] = {.seed = u32(random.bits()),
-                  .wind_factor = 1 + winds[n] * arguments.wind_percent / 100,
-                  .wind_turn_deg = turns[n] * arguments.wind_degrees,
-                  .moisture_factor = 1 + moistures[n] * arguments.moisture_percent / 100};
-  }
-  return members;
-}
-
-/// The scenario with that member's table `variation`.
-Scenario varied(const Scenario& scenario, const Member& member, Tick from, Tick ticks, scenario::Models models) {
-  toml::table root = toml::parse(scenario.text);
-  const toml::table variation{{"from_tick", from},
-                              {"seed", i64{member.seed}},
-                              {"wind_factor", member.wind_factor},
-                              {"wind_turn_deg", member.wind_turn_deg},
-                              {"moisture_factor", member.moisture_factor}};
-  if (!root[scenario.model].as_table()->insert("variation", variation).second)
-    throw UserError("the scenario has a `variation` already; take that out, since each member gets its own");
-  std::ostringstream text;
-  text << root;
-  const std::string source = fmt::format("the member with {:.2f} times the wind and {:.2f} times the moisture",
-                                         member.wind_factor, member.moisture_factor);
-  return scenario::changed(scenario, source, text.str(), ticks, models);
-}
-
-/// Returns what the model would refuse in those from tick `first` on, if they were new.
-std::set<std::string> add_inputs(Kernel& model, std::span<const protocol::Input> inputs, Tick first) {
-  std::set<std::string> waived;
-  for (const protocol::Input& input : inputs) {
-    for (const std::string& refusal : grid::add_input_and_waive(model, input.json, input.tick)) {
-      if (input.tick >= first) waived.insert(fmt::format("tick {}: {}", input.tick, refusal));
-    }
-  }
-  return waived;
-}
-
-/// Calls work(n) for each n below `count`, on that many threads. After a failure it begins no more.
-void in_parallel(u32 count, u32 threads, const std::function<void(u32)>& work) {
-  std::atomic<u32> next = 0;
+/// Calls work(n) for each of the numbers in turn, on that many threads. After a failure it begins no more.
+void in_parallel(std::span<const u32> numbers, u32 threads, const std::function<void(u32)>& work) {
+  std::atomic<std::size_t> next = 0;
   const auto take_turns = [&] {
     try {
-      for (u32 n = next++; n < count; n = next++) work(n);
+      for (std::size_t n = next++; n < numbers.size(); n = next++) work(numbers[n]);
     } catch (...) {
-      next = count;
+      next = numbers.size();
       throw;
     }
   };
-  std::vector<std::future<void>> running(threads);
+  std::vector<std::future<void>> running(std::min<std::size_t>(threads, numbers.size()));
   for (std::future<void>& thread : running) thread = std::async(std::launch::async, take_turns);
   for (std::future<void>& thread : running) thread.get();
 }
 
-std::string table_of(std::span<const Member> members) {
-  std::string table = "seed,wind_factor,wind_turn_deg,moisture_factor,area_ha\n";
-  for (const auto& [seed, wind_factor, wind_turn_deg, moisture_factor, area_ha] : members)
-    table += fmt::format("{},{},{},{},{:.2f}\n", seed, wind_factor, wind_turn_deg, moisture_factor, area_ha);
-  return table;
+/// All that the members' outcomes depend on, in the order in which a difference is best explained.
+boost::json::object settings_of(const data::Future& future, const data::Draw& draw, std::span<const std::string> fields,
+                                const data::Places& places) {
+  const auto hex = [](u64 hash) { return fmt::format("{:016x}", hash); };
+  u64 inputs = 0;
+  for (const protocol::Input& input : future.inputs)
+    inputs = hash_text(fmt::format("{} {} {}", inputs, input.tick, input.json));
+  const grid::TickSummary start = future.checkpoint ? future.checkpoint->summary : grid::TickSummary{};
+  return {{"build", os::build_id()},
+          {"scenario's fingerprint", hex(future.scenario.fingerprint)},
+          {"first tick", std::to_string(future.first())},
+          {"last tick", std::to_string(future.end - 1)},
+          {"inputs' hash", hex(inputs)},
+          {"starting digest", hex(start.digest) + hex(start.sent.hash)},
+          {"--members", std::to_string(draw.members)},
+          {"--seed", std::to_string(draw.seed)},
+          {"--wind-percent", fmt::to_string(draw.wind_percent)},
+          {"--wind-degrees", fmt::to_string(draw.wind_degrees)},
+          {"--moisture-percent", fmt::to_string(draw.moisture_percent)},
+          {"--vary", fmt::to_string(fmt::join(draw.ranges, " "))},
+          {"--fields", fmt::to_string(fmt::join(fields, ","))},
+          {"places' hash", hex(places.fingerprint)}};
+}
+
+void write_results(const data::Ensemble& ensemble, std::span<const data::Outcome> outcomes, const Path& out,
+                   u32 threads) {
+  ensemble.write(outcomes, out, threads);
+  std::string areas;
+  if (std::ranges::count(ensemble.measures, data::Measure::Kind::arrival) > 0) {
+    std::vector<double> hectares;
+    for (const data::Outcome& one : outcomes)
+      hectares.push_back(std::stod(std::string(one.row().substr(one.row().rfind(',') + 1))));
+    areas = fmt::format("; they burn from {:.0f} to {:.0f} ha", std::ranges::min(hectares), std::ranges::max(hectares));
+  }
+  fmt::print("wrote tick {} of {} members to {}{}\n", ensemble.tick, ensemble.members, out.string(), areas);
 }
 
 }  // namespace
+
+data::Places places_for(const FutureArguments& arguments, const Scenario& scenario) {
+  if (!arguments.places.empty())
+    return data::Places::parse(data::read_places(arguments.places, data::model_of(scenario)));
+  const std::vector<data::Measure> measures = data::measures_of(scenario, {});
+  const bool has_arrivals = std::ranges::count(measures, data::Measure::Kind::arrival, &data::Measure::kind) > 0;
+  return has_arrivals ? data::Places::of_model(*scenario.kernel) : data::Places{};
+}
+
+std::string model_at_end(const data::Future& future) {
+  return data::with_weather_of(*grid::with_weather_inputs(*future.scenario.kernel, future.inputs),
+                               data::model_of(future.scenario), future.end - 1);
+}
+
+void run_members(const data::Future& future, const FutureArguments& arguments, const data::Places& places,
+                 boost::json::object tables, scenario::Models models) {
+  const data::Draw& draw = arguments.draw;
+  if (arguments.part && arguments.part->count > draw.members)
+    throw UserError(fmt::format("--part: there are only {} members; ask for no more parts than that", draw.members));
+  std::vector<std::string> fields = arguments.fields;
+  if (arguments.smoke) fields.emplace_back(kSmokeField);
+  const std::vector<data::Measure> measures = data::measures_of(future.scenario, fields);
+  const data::Members members(future, draw, std::ranges::count(fields, kSmokeField) > 0, models);
+  const Schema& schema = future.scenario.kernel->schema();
+  data::Ensemble ensemble{.settings = settings_of(future, draw, fields, places),
+                          .members = draw.members,
+                          .tick = future.end - 1,
+                          .headings = members.headings() + data::Outcome::headings(schema, measures),
+                          .tables = std::move(tables)};
+  ensemble.describe(model_at_end(future), schema, measures, places);
+  const u64 fingerprint = hash_text(ensemble.to_json());
+
+  const u32 cores = arguments.threads.value_or(os::usable_cores());
+  std::vector<u32> numbers = members.of(arguments.part.value_or(data::Part{}));
+  // The model may refuse a member's weather, which must not take until that member's turn.
+  in_parallel(numbers, cores, [&](u32 n) { members.vet(n); });
+  const auto compute = [&](const std::function<void(u32, data::Outcome)>& keep) {
+    data::Progress progress(fmt::format("running {} members", numbers.size()),
+                            numbers.size() * (future.end - future.first()));
+    in_parallel(numbers, cores, [&](u32 n) {
+      const Scenario scenario = members.scenario_of(n);
+      data::Replay last = future.compute(scenario, std::max<u32>(1, cores / numbers.size()), [&] { progress.add(1); });
+      keep(n,
+           data::Outcome::of(ensemble.label_of(n, fingerprint), members.cells_of(n), scenario, last, measures, places));
+    });
+  };
+
+  if (const auto& part = arguments.part) {
+    const data::PartFolder folder(arguments.out, ensemble, *part, numbers);
+    const std::size_t all = numbers.size();
+    std::erase_if(numbers, [&](u32 n) { return folder.has(ensemble.label_of(n, fingerprint)); });
+    compute([&](u32 n, const data::Outcome& outcome) { folder.add(n, outcome); });
+    fmt::print("wrote part {}/{} to {}: {} of {} members{}\n", part->index, part->count, arguments.out.string(), all,
+               draw.members,
+               all > numbers.size() ? fmt::format(", of which {} were there already", all - numbers.size()) : "");
+    return;
+  }
+  ensemble.require_room(arguments.out);
+  std::vector<data::Outcome> outcomes(draw.members);
+  compute([&](u32 n, data::Outcome outcome) { outcomes[n] = std::move(outcome); });
+  write_results(ensemble, outcomes, arguments.out, cores);
+}
 
 int run(const EnsembleArguments& arguments, scenario::Models models) {
   prepare_for_background_work();
   const data::Start start = data::Start::read(arguments.start, {}, arguments.ticks, models);
   const auto beginning = start.offered.value_or(cluster::OfferedBeginning{}).beginning;
-  const Tick first = beginning.checkpoint ? beginning.checkpoint->tick + 1 : 0;
-  const Tick ticks = cluster::ticks_to_run(start.scenario, arguments.ticks);
-  if (first == ticks)
-    throw UserError(fmt::format("the snapshot is of tick {}, which is the last; raise `ticks` or --ticks", first - 1));
+  const data::Future future{start.scenario, beginning.founding.planned_inputs, beginning.checkpoint,
+                            start.snapshot.get(), cluster::ticks_to_run(start.scenario, arguments.ticks)};
+  if (future.first() == future.end)
+    throw UserError(
+        fmt::format("the snapshot is of tick {}, which is the last; raise `ticks` or --ticks", future.end - 1));
+  grid::require_weather(future.scenario, *grid::with_weather_inputs(*future.scenario.kernel, future.inputs),
+                        future.end);
+  run_members(future, arguments.future, places_for(arguments.future, future.scenario), {}, models);
+  return 0;
+}
 
-  const std::unique_ptr<Kernel> unvaried =
-      grid::with_weather_inputs(*start.scenario.kernel, beginning.founding.planned_inputs);
-  grid::require_weather(start.scenario, *unvaried, ticks);
-
-  data::EnsembleCells cells(start.scenario);
-  std::vector<Member> members = draw_members(arguments);
-  const u32 cores = arguments.threads.value_or(os::usable_cores());
-  const u32 at_once = std::min(cores, arguments.members);
-  const std::set<std::string> waived =
-      add_inputs(*start.scenario.kernel->clone(), beginning.founding.planned_inputs, first);
-  // The model may refuse a member's weather, which must not take until that member's turn.
-  in_parallel(arguments.members, at_once, [&](u32 n) {
-    const std::unique_ptr<Kernel> model = varied(start.scenario, members[n], first, ticks, models).kernel->clone();
-    scenario::vet_change(waived, add_inputs(*model, beginning.founding.planned_inputs, first), "a member's input");
-    if (const Varying* const varying = extras_of(*model).varying) varying->check_variation();
-  });
-  os::create_output_folder(arguments.out);
-  cells.require_no_export_in(arguments.out);
-
-  data::Progress progress(fmt::format("running {} members", arguments.members), arguments.members * (ticks - first));
-  in_parallel(arguments.members, at_once, [&](u32 n) {
-    data::Replay member(varied(start.scenario, members[n], first, ticks, models), beginning.founding.planned_inputs,
-                        cores / at_once);
-    if (beginning.checkpoint) member.load(*start.snapshot, *beginning.checkpoint);
-    for (; member.tick() + 1 < ticks; progress.add(1)) member.step();
-    members[n].area_ha = cells.add(member);
-  });
-
-  const Description description = start.scenario.kernel->describe();
-  const std::string model = http::model_json(start.scenario, description, {.last_tick = ticks - 1});
-  cells.write(http::with_weather(model, http::weather_json(grid::weather_in(*unvaried, ticks - 1))), ticks - 1,
-              table_of(members), arguments.out);
-  std::ranges::sort(members, {}, &Member::area_ha);
-  fmt::print("wrote tick {} of {} members to {}; they burn from {:.0f} to {:.0f} ha\n", ticks - 1, members.size(),
-             arguments.out.string(), members.front().area_ha, members.back().area_ha);
+int run(const MergeArguments& arguments) {
+  prepare_for_background_work();
+  const auto [ensemble, outcomes] = data::join_parts(arguments.parts, os::usable_cores());
+  ensemble.require_room(arguments.out);
+  write_results(ensemble, outcomes, arguments.out, os::usable_cores());
   return 0;
 }
 

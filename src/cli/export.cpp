@@ -7,10 +7,11 @@
 #include "cli/operate.hpp"
 #include "cli/run_sources.hpp"
 #include "data/folder_source.hpp"
+#include "data/forecasts/places.hpp"
 #include "data/rasters/chunk_painter.hpp"
+#include "data/rasters/model_text.hpp"
 #include "data/snapshots/snapshot_source.hpp"
 #include "data/tick_reader.hpp"
-#include "grid/model/description.hpp"
 #include "grid/model/weather.hpp"
 #include "grid/step/reference.hpp"
 #include "grid/step/snapshot.hpp"
@@ -26,19 +27,13 @@ namespace tickgrid::cli {
 namespace {
 
 namespace json = boost::json;
+using data::model_of;
+using data::whole_grid;
+using data::with_weather_of;
 
 constexpr Duration kTimeout = 120s;
 /// The side of a window, in samples, that is never too large for one answer.
 constexpr i64 kPieceSide = 2048;
-
-/// The window that samples a model's whole grid.
-grid::Window whole_grid(std::string_view model, i64 step) {
-  const json::value place = json::parse(model).at("place");
-  if (place.is_null())
-    throw UserError(
-        "this model does not say where its grid lies, so it cannot be exported; set `place` in its describe()");
-  return {{0, 0, place.at("width").as_int64(), place.at("height").as_int64()}, step};
-}
 
 std::vector<grid::Window> pieces_of(const grid::Window& window, i64 samples) {
   const auto& [x, y, width, height] = window.box;
@@ -81,12 +76,12 @@ std::vector<grid::Window> edge_windows(std::string_view model, i64 step) {
   return windows;
 }
 
-std::string model_of(const Scenario& scenario) {
-  return http::model_json(scenario, grid::checked_description(*scenario.kernel), {.last_tick = scenario.ticks - 1});
-}
-
-std::string with_weather_of(const Kernel& kernel, std::string_view model, Tick tick) {
-  return http::with_weather(model, http::weather_json(grid::weather_in(kernel, tick)));
+data::RasterWriter writer_for(const ExportArguments& arguments, std::string model, Tick tick) {
+  if (!arguments.places.empty()) {
+    data::require_room_for_places(arguments.out);
+    model = data::with_members(model, fmt::format(R"({{"places":{}}})", data::read_places(arguments.places, model)));
+  }
+  return {model, tick, arguments.step, arguments.out};
 }
 
 Tick export_scenario(const ExportArguments& arguments, scenario::Models models) {
@@ -96,7 +91,7 @@ Tick export_scenario(const ExportArguments& arguments, scenario::Models models) 
   const Tick last = cluster::ticks_to_run(scenario, arguments.ticks) - 1;
   const std::unique_ptr<Kernel> kernel = scenario::model_with_inputs(scenario, arguments.inputs);
   grid::require_weather(scenario, *kernel, last + 1);
-  data::RasterWriter writer(with_weather_of(*kernel, model, last), last, arguments.step, arguments.out);
+  data::RasterWriter writer = writer_for(arguments, with_weather_of(*kernel, model, last), last);
   grid::Reference grid(*kernel, runtime::blocking_pool(os::usable_cores()), scenario.acceptance);
   for (Tick tick = 0; tick <= last; ++tick) grid.step();
   for (const grid::Window& piece : pieces_of(whole, kPieceSide)) writer.add(grid.capture(piece).text());
@@ -119,8 +114,7 @@ void export_chunks(const ExportArguments& arguments, const Scenario& scenario, d
   const std::string model = model_of(scenario);
   const grid::Window whole = whole_grid(model, arguments.step);
   const auto kernel = grid::with_weather_inputs(*scenario.kernel, reader.excerpt().inputs);
-  data::RasterWriter writer(with_weather_of(*kernel, model, reader.tick()), reader.tick(), arguments.step,
-                            arguments.out);
+  data::RasterWriter writer = writer_for(arguments, with_weather_of(*kernel, model, reader.tick()), reader.tick());
   data::ChunkPainter painter(writer, kernel->schema(), whole, edge_windows(model, arguments.step));
   reader.read(1, [&](const protocol::CheckpointChunk& chunk, const Bytes& bytes) { painter.add(bytes, chunk.range); });
   painter.flush();
@@ -202,8 +196,8 @@ Tick export_live(const ExportArguments& arguments, scenario::Models models) {
     const std::string target = fmt::format("/v1/weather?tick={}", cells->tick);
     const net::HttpAnswer weather = retry_while_unavailable(gateway, [&] { return gateway.get(target, kTimeout); });
     require_success(gateway, weather);
-    data::RasterWriter writer(http::with_weather(model.body, json::parse(weather.body).at("weather")), cells->tick,
-                              arguments.step, arguments.out);
+    data::RasterWriter writer =
+        writer_for(arguments, http::with_weather(model.body, json::parse(weather.body).at("weather")), cells->tick);
     writer.add(cells->rows);
     copy_edge(gateway, edge, cells->tick, writer);
     writer.finish();

@@ -59,24 +59,58 @@ void add_reference(CommandLine& line) {
   add_threads(command, reference.threads, "How many threads step the tiles")->capture_default_str();
 }
 
-void add_ensemble(CommandLine& line) {
-  auto [command, ensemble] = line.add<EnsembleArguments>(
-      kLocal, "ensemble", "Run a fire many times in other weather, and write its burn probability");
-  add_start(command, ensemble.start);
-  add_ticks(command, ensemble.ticks);
-  add_path(command, "--out", "DIR", ensemble.out, "The folder to write to")->required();
-  add_workers(command, "--members", ensemble.members, 1, 10'000, "How many times to run it")->capture_default_str();
-  const auto add_range = [&app = command](const char* name, double& range, double most, const char* summary) {
-    app.add_option(name, range, summary)->type_name("X")->transform(number(0, most))->capture_default_str();
+CLI::Option* add_places(CLI::App& command, Path& places) {
+  return add_path(command, "--places", "FILE", places, "Named points, lines or areas, whose odds go to places.csv");
+}
+
+/// Returns the options that only members have.
+CLI::App& add_future(CLI::App& command, FutureArguments& future) {
+  constexpr u32 kMostMembers = 10'000;
+  data::Draw& draw = future.draw;
+  add_path(command, "--out", "DIR", future.out, "The folder to write to")->required();
+  add_places(command, future.places);
+  add_threads(command, future.threads, "How many threads compute; by default one for each core");
+  add_workers(command, "--members", draw.members, 1, kMostMembers, "How many times to run it, each a little different");
+  CLI::App& members = *command.add_option_group("Members");
+  const auto add_range = [&](const char* name, double& range, double most, const char* summary) {
+    members.add_option(name, range, summary)->type_name("X")->transform(number(0, most))->capture_default_str();
   };
-  add_range("--wind-percent", ensemble.wind_percent, 100, "How much stronger or weaker a member's wind may be");
-  add_range("--wind-degrees", ensemble.wind_degrees, 180, "How far it may be turned, either way");
-  add_range("--moisture-percent", ensemble.moisture_percent, 50, "How much of its moisture dead fuel may gain or lose");
-  command.add_option("--seed", ensemble.seed, "Another one draws other members")
+  add_range("--wind-percent", draw.wind_percent, 100, "How much stronger or weaker a member's wind may be");
+  add_range("--wind-degrees", draw.wind_degrees, 180, "How far it may be turned, either way");
+  add_range("--moisture-percent", draw.moisture_percent, 50, "How much of its moisture dead fuel may gain or lose");
+  members.add_option("--vary", draw.ranges, "Also draw this setting of the model; give it for each")
+      ->type_name("KEY=LEAST:MOST")
+      ->allow_extra_args(false);
+  members.add_option("--seed", draw.seed, "Another one draws other members")
       ->type_name("N")
       ->transform(whole_number(0, std::numeric_limits<u32>::max()))
       ->capture_default_str();
-  add_threads(command, ensemble.threads, "How many threads run the members; by default one for each core");
+  members.add_option("--fields", future.fields, "Write the percentiles of these fields in the last tick")
+      ->type_name("NAMES")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  members.add_flag("--smoke", future.smoke, "Compute the smoke too, and write the percentiles of pm25");
+  members
+      .add_option_function<std::string>(
+          "--part", [&](const std::string& text) { future.part = data::Part::parse(text); },
+          "Run only part I, from 0, of N parts of the members, for `merge`")
+      ->type_name("I/N");
+  return members;
+}
+
+void add_ensemble(CommandLine& line) {
+  auto [command, ensemble] = line.add<EnsembleArguments>(
+      kLocal, "ensemble", "Run a scenario many times with other weather or settings, and write the odds");
+  add_start(command, ensemble.start);
+  add_ticks(command, ensemble.ticks);
+  add_future(command, ensemble.future);
+  command.get_option("--members")->capture_default_str();
+}
+
+void add_merge(CommandLine& line) {
+  auto [command, merge] = line.add<MergeArguments>(kLocal, "merge", "Write an ensemble's results from its parts");
+  command.add_option("PARTS", merge.parts, "The folders that --part has written")->type_name("")->required();
+  add_path(command, "--out", "DIR", merge.out, "The folder to write to")->required();
 }
 
 void add_check(CommandLine& line) {
@@ -252,7 +286,30 @@ void add_export(CommandLine& line) {
   for (const char* name : {"--ticks", "--inputs"}) command.get_option(name)->needs(scenario);
   command.add_option("--step", arguments.step, "Take every Nth row and column")
       ->type_name("N")
-      ->transform(whole_number(1, 65536));
+      ->transform(whole_number(1, 65536))
+      ->excludes(add_places(command, arguments.places));
+}
+
+void add_forecast(CommandLine& line) {
+  constexpr double kMostHours = 1e6;
+  auto [command, forecast] =
+      line.add<ForecastArguments>(kOperate, "forecast", "Compute a run's next hours here, and leave the run alone");
+  cluster::StartArguments& start = forecast.start;
+  CLI::Option* from = add_path(add_location(command, forecast.where), "--from", "FOLDER", start.from, "A snapshot");
+  CLI::App& length = *command.add_option_group("How far")->require_option(1);
+  length.add_option("--hours", forecast.hours, "So many simulated hours ahead")
+      ->type_name("H")
+      ->transform(number(0, kMostHours));
+  add_ticks(length, forecast.ticks);
+  length.get_option("--ticks")->description("Until the run would have this many ticks");
+  add_tick(command, forecast.tick)->description("Start after this tick, and not after the newest");
+  add_path(command, "--inputs", "FILE", start.inputs, "More inputs, for a what-if; one with no tick applies at once");
+  command.add_flag("--force-upgrade", start.force_upgrade,
+                   "Go on from another build's tick without checking that this computes the same");
+  add_accept_incomplete(command, start.accept_incomplete)->needs(from);
+  for (CLI::Option* option : add_future(command, forecast.future).get_options()) {
+    if (option->get_name() != "--help") option->needs(command.get_option("--members"));
+  }
 }
 
 void add_verify(CommandLine& line) {
@@ -292,6 +349,7 @@ void add_order(CommandLine& line, const char* name, const char* summary) {
 void add_user_commands(CommandLine& line) {
   add_reference(line);
   add_ensemble(line);
+  add_merge(line);
   add_check(line);
   add_up(line);
   add_scale(line);
@@ -307,6 +365,7 @@ void add_user_commands(CommandLine& line) {
   add_forget(line);
   add_upgrade(line);
   add_export(line);
+  add_forecast(line);
   add_verify(line);
   add_snapshot(line);
 }

@@ -91,7 +91,7 @@ def test_what_can_have_no_ensemble_is_refused_before_anything_is_written(land):
         assert result.returncode == 2 and not (land.folder / "odds").exists()
         return result.stderr
 
-    assert "no place and times of arrival" in refusal(TINY)
+    assert 'no field "heat" with a place' in refusal(TINY, "--fields=heat")
     assert "`variation` already" in refusal(land.scenario(land.layers(), variation=dict(seed=3), **QUIET))
     breeze = land.scenario(land.layers(), weather=CALM | dict(wind_m_s=9), embers=dict(per_hectare=0), tick_s=3600)
     longest_s = int(refusal(breeze).split("lower tick_s to ")[1].split()[0])

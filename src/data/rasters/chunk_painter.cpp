@@ -42,7 +42,7 @@ void ChunkPainter::add(Bytes chunk, grid::Range range) {
 void ChunkPainter::flush() {
   const auto paint_one = [this](const JobThread&, std::size_t n) {
     const auto shard = grid::load_range(schema_, waiting_[n].first, waiting_[n].second);
-    whole_.step == 1 ? paint(shard->tiles()) : sample(shard->tiles());
+    add(shard->tiles());
   };
   pool_.run({"paint", {parallel_stage(waiting_.size(), paint_one)}});
   waiting_.clear();

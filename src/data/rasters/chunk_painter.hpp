@@ -17,6 +17,8 @@ class ChunkPainter {
   void add(Bytes chunk, grid::Range range);
   /// Paints those that it still has.
   void flush();
+  /// Paints them at once, on this thread.
+  void add(const grid::Tiles& tiles) { whole_.step == 1 ? paint(tiles) : sample(tiles); }
 
  private:
   void paint(const grid::Tiles& tiles);

@@ -40,8 +40,8 @@ void RasterWriter::add_edge(std::string_view rows) {
   if (!rows.empty()) send({"edge", rows});
 }
 
-void RasterWriter::finish() {
-  send({""});
+void RasterWriter::finish(std::string_view more) {
+  send({"more", more, ""});
   fmt::print(stderr, "{}", python_->finish(""));
 }
 

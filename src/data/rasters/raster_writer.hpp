@@ -15,7 +15,8 @@ class RasterWriter {
 
   /// `model` is as GET /v1/model gives it. The rows will be those of a window with this `step` from cell (0, 0).
   /// It may also have `tables`, the texts of more files by their names, and `rivals`, the fields whose rasters show
-  /// that the folder holds another kind of result. By default those are an ensemble's.
+  /// that the folder holds another kind of result. By default those are an ensemble's. Files that are `outdated`
+  /// are removed. `places` and `place_odds` make places.csv: see data/forecasts/places.hpp.
   RasterWriter(std::string_view model, Tick tick, i64 step, const Path& folder);
 
   /// Rows as in grid/windows/window.hpp, in any order.
@@ -25,7 +26,8 @@ class RasterWriter {
   void add_square(u32 field, Point corner, std::string_view values);
   /// Cells along the model's edge, which sampling would miss. They are not written, and may be of a later tick.
   void add_edge(std::string_view rows);
-  void finish();
+  /// `more` is a JSON object, whose members replace those of the model.
+  void finish(std::string_view more = "{}");
 
  private:
   void send(std::initializer_list<std::string_view> records);

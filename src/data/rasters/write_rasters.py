@@ -1,6 +1,8 @@
 """Writes one tick's cells as a GeoTIFF for each field and GeoJSON perimeters. See raster_writer.hpp."""
 
+import csv
 import errno
+import io
 import json
 import math
 import os
@@ -30,13 +32,17 @@ except ImportError:
     refuse("writing GeoTIFFs needs GDAL; install it with: apt install python3-gdal")
 
 BLOCK = 256
+TILE = 64
 TURN = ".placing"
 TURN_PATIENCE_S = 10
-EDGE_FOLLOWS, SQUARE_FOLLOWS = b"edge", b"square"  # They are shorter than any row.
+EDGE_FOLLOWS, SQUARE_FOLLOWS, MORE_FOLLOWS = b"edge", b"square", b"more"  # They are shorter than any row.
 CORES = len(os.sched_getaffinity(0))
 HOUR_S = 3600
 MOST_PERIMETERS = 240
-ENSEMBLE_FIELDS = ["burn_probability", *(f"arrival_{rank}_s" for rank in ("earliest", "p10", "p50", "p90"))]
+ARRIVALS = [f"arrival_{rank}" for rank in ("earliest", "p10", "p50", "p90")]
+ENSEMBLE_FIELDS = ["burn_probability", *(f"{name}_s" for name in ARRIVALS)]
+FORECAST_FILES = ["forecast.json", "forecast_inputs.jsonl"]
+PLACES_FILE, PLACES_BEGIN = "places.csv", b"name,odds,"
 OPTIONS = ["TILED=YES", "SPARSE_OK=YES", "COMPRESS=DEFLATE", "ZLEVEL=1", "BIGTIFF=IF_SAFER", f"NUM_THREADS={CORES}"]
 
 
@@ -361,6 +367,43 @@ class Export:
             raise OSError(f"{name}.tif does not hold what was written to it")
 
 
+def odds_in_raster(export: Export, places: list[dict]) -> list[list[float]]:
+    """For each place, 1 and its arrivals if it has an outlined cell, or else only 0."""
+    field = export.fields[export.outlined["field"]]
+    raster = gdal.Open(os.path.join(export.folder, field["name"] + ".tif"))
+
+    def first_in(west: int, north: int, cells: str) -> float:
+        if (west // BLOCK * BLOCK, north // BLOCK * BLOCK) not in export.first_in_block:
+            return math.inf
+        values = raster.ReadAsArray(west, north, min(TILE, export.width - west), min(TILE, export.height - north))
+        mask = np.unpackbits(np.frombuffer(bytes.fromhex(cells), "u1"), bitorder="little").reshape(TILE, TILE)
+        is_reached = mask[: len(values), : len(values[0])].astype(bool) & export.drawn(values) & (values != 0)
+        return float(values[is_reached].astype("f8").min(initial=math.inf))
+
+    firsts = [min(first_in(*tile) for tile in place["tiles"]) for place in places]
+    times = len(ARRIVALS) if field["unit"] == "s" and export.tick_s else 0
+    return [[1, *[first] * times] if first < math.inf else [0] for first in firsts]
+
+
+def table_of_places(export: Export, places: list[dict], odds: list[list[float]]) -> str:
+    """A spreadsheet would run a name that looks like a formula, so that gets an apostrophe."""
+    west_m, side_m, _, north_m, *_ = export.geotransform
+    moment = export.moment_of("")
+    facts = {key: moment[key] for key in ("time_s", "time") if key in moment}
+    facts |= {key: value for key, value in export.edge_facts().items() if key == "cut_off"} | export.weather_facts()
+    rows = csv.writer(text := io.StringIO())
+    rows.writerow(["name", "odds", *(f"{name}_s" for name in ARRIVALS), *ARRIVALS, "longitude", "latitude", *facts])
+    for place, (share, *arrivals_s) in zip(places, odds, strict=True):
+        never = [""] * (len(ARRIVALS) - len(arrivals_s))
+        seconds = [np.format_float_positional(np.float32(at_s), trim="-") for at_s in arrivals_s]
+        dates = [export.date_at(round(at_s)) if export.start else "" for at_s in arrivals_s]
+        centre = west_m + (place["x"] + 0.5) * side_m, north_m - (place["y"] + 0.5) * side_m
+        degrees = [f"{one:.6f}" for one in export.to_degrees.TransformPoint(*centre)[:2]]
+        name = "'" * bool(re.match(r"[\s']*[-=+@]", place["name"])) + place["name"]
+        rows.writerow([name, f"{share:.6g}", *seconds, *never, *dates, *never, *degrees, *facts.values()])
+    return text.getvalue()
+
+
 def text_of_ring(ring: ogr.Geometry, is_hole: bool) -> str:
     """Only a hole runs clockwise."""
     points = ring.GetPoints()
@@ -442,6 +485,14 @@ def take_turn(scratch: str, discarded: str) -> None:
         time.sleep(0.05)
 
 
+def outdated_files(model: dict) -> list[str]:
+    """What an earlier result may have, and this one not. A places.csv may also be the user's own list."""
+    names = [*FORECAST_FILES, *model.get("outdated", [])]
+    with suppress(OSError), open(PLACES_FILE, "rb") as table:
+        names += [PLACES_FILE] * (table.read(len(PLACES_BEGIN)) == PLACES_BEGIN)
+    return names
+
+
 def place_files(model: dict, scratch: str) -> None:
     """Files come and go only by way of this export's own folder in TURN. So one that has lost its turn, to another that
     took it for dead, fails and changes nothing more."""
@@ -452,7 +503,7 @@ def place_files(model: dict, scratch: str) -> None:
         names = os.listdir(os.path.join(own, "new"))
         for name in filter(os.path.isdir, names):
             refuse(f"cannot write the files: {name} is a folder")
-        for name in names:
+        for name in {*names, *filter(os.path.isfile, outdated_files(model))}:
             remove_sidecars(name)
             with suppress(FileNotFoundError):
                 os.rename(name, os.path.join(own, "old", name))
@@ -467,14 +518,15 @@ def place_files(model: dict, scratch: str) -> None:
 
 def require_own_folder(model: dict) -> None:
     """An export and an ensemble give their perimeters the same names."""
-    for name in sorted(set(model.get("rivals", ENSEMBLE_FIELDS)) - {field["name"] for field in model["fields"]}):
+    own = {field["name"] for field in model["fields"]}
+    for name in sorted(set(model.get("rivals", [*ENSEMBLE_FIELDS, *(f"{name}_p50" for name in own)])) - own):
         if os.path.exists(f"{name}.tif"):
             refuse(f"the folder has {name}.tif, and an export and an ensemble cannot share one; give another --out")
 
 
 def write_tables(tables: dict[str, str], folder: str) -> None:
     for name, text in tables.items():
-        with open(os.path.join(folder, name), "w") as file:
+        with open(os.path.join(folder, name), "w", encoding="utf-8", newline="") as file:
             file.write(text)
         sync(file.name)
 
@@ -490,12 +542,17 @@ def main(tick, step):
         while record := read_record(channel):
             if record == SQUARE_FOLLOWS:
                 export.add_square(*struct.unpack("<3I", read_record(channel)), read_record(channel))
+            elif record == MORE_FOLLOWS:
+                model |= json.loads(read_record(channel))
             elif record != EDGE_FOLLOWS:
                 export.add(record)
             elif (rows := read_record(channel)) and export.edge:
                 export.add_edge(np.frombuffer(rows, export.row_type))
         export.finish()
         write_tables(model.get("tables", {}), drafts)
+        if places := model.get("places"):
+            odds = model.get("place_odds") or odds_in_raster(export, places)
+            write_tables({PLACES_FILE: table_of_places(export, places, odds)}, drafts)
         place_files(model, scratch)
     # Not every file system can sync a folder, and one that cannot has kept either the old files or the new.
     with suppress(OSError):

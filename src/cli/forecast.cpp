@@ -1,0 +1,135 @@
+// tickgrid forecast: a run's next hours, computed in this process from its newest tick.
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+#include <future>
+
+#include "cli/ensemble.hpp"
+#include "cli/run_sources.hpp"
+#include "data/forecasts/ensemble.hpp"
+#include "data/forecasts/held_tick.hpp"
+#include "data/progress.hpp"
+#include "data/rasters/chunk_painter.hpp"
+#include "data/rasters/model_text.hpp"
+#include "data/start.hpp"
+#include "grid/model/weather.hpp"
+#include "http/formats/input_log_text.hpp"
+#include "http/formats/record_json.hpp"
+#include "http/formats/views.hpp"
+#include "os/resources.hpp"
+
+namespace tickgrid::cli {
+namespace {
+
+namespace json = boost::json;
+
+constexpr double kHour_s = 3600;
+constexpr const char* kFactsFile = "forecast.json";
+
+std::unique_ptr<data::RunSource> source_of(const ForecastArguments& arguments, scenario::Models models) {
+  if (arguments.start.from.empty()) return source_at(arguments.where, {}, models);
+  auto snapshot = std::make_unique<data::SnapshotSource>(arguments.start.from, models);
+  if (!arguments.start.accept_incomplete) snapshot->require_complete();
+  return snapshot;
+}
+
+/// It is the first tick that shows a time no earlier than was asked for.
+Tick end_of(const ForecastArguments& arguments, std::optional<double> tick_s, Tick first) {
+  if (arguments.ticks) {
+    if (*arguments.ticks > first) return *arguments.ticks;
+    throw UserError(fmt::format("--ticks: the run has {} ticks already; ask for more", first));
+  }
+  if (!tick_s) throw UserError("--hours: this model's ticks have no length; say --ticks");
+  constexpr double kRounding = 1e-6;
+  const double ticks = std::ceil(arguments.hours.value() * kHour_s / *tick_s - kRounding);
+  if (ticks < 1) throw UserError("--hours: must be more than 0; `export` gives the present");
+  if (ticks + double(first) > std::numeric_limits<std::int32_t>::max())
+    throw UserError("--hours: that is more ticks than a run can have; ask for fewer");
+  return first + Tick(ticks);
+}
+
+/// Said before the wait, so that the user can stop and give better weather.
+void tell_of_weather(const data::Future& future, double tick_s) {
+  const auto kernel = grid::with_weather_inputs(*future.scenario.kernel, future.inputs);
+  const std::optional<WeatherReport> last = grid::weather_in(*kernel, future.end - 1);
+  if (last && last->ran_out_s) {
+    fmt::print(stderr,
+               "warning: the weather runs out {:.1f} hours before the forecast ends; give more with --weather\n",
+               (double(future.end) * tick_s - *last->ran_out_s) / kHour_s);
+  }
+  if (last && last->live_share > 0) {
+    fmt::print(
+        stderr,
+        "warning: a live wind still blows when the forecast ends, and no member varies it; to lift it, put {} in "
+        "--inputs\n",
+        R"({"input": {"kind": "lift_wind"}})");
+  }
+}
+
+/// What it takes to compute the same again with `reference`.
+json::object tables_of(const data::Future& future, protocol::RunId run) {
+  const json::object facts{{"run", http::name_of(run)}, {"first_tick", future.first()}, {"tick", future.end - 1}};
+  return {{kFactsFile, json::serialize(facts) + '\n'},
+          {"forecast_inputs.jsonl", http::InputLogText().of(future.inputs).text()}};
+}
+
+void run_one(const data::Future& future, const FutureArguments& arguments, const data::Places& places,
+             json::object tables) {
+  const std::string model = model_at_end(future);
+  const grid::Window whole = data::whole_grid(model, 1);
+  if (!places.names.empty()) data::require_room_for_places(arguments.out);
+  data::RasterWriter writer(model, future.end - 1, 1, arguments.out);
+  data::Progress progress("forecasting", future.end - future.first());
+  data::Replay last =
+      future.compute(future.scenario, arguments.threads.value_or(os::usable_cores()), [&] { progress.add(1); });
+
+  const Kernel& kernel = *future.scenario.kernel;
+  data::ChunkPainter(writer, kernel.schema(), whole, {}).add(last.shard().tiles());
+  json::array odds;
+  if (!places.names.empty()) {
+    const data::Measure outlined = data::measures_of(future.scenario, {}).front();
+    for (const float first : firsts_in(places, outlined, kernel, last))
+      odds.push_back(data::odds_of({first}, outlined.kind));
+  }
+  json::object facts = json::parse(tables.at(kFactsFile).as_string()).as_object();
+  const json::value record = json::parse(http::summary_json(kernel.schema(), last.tick(), last.summary()));
+  facts.insert(record.as_object().begin(), record.as_object().end());
+  tables[kFactsFile] = json::serialize(facts) + '\n';
+  writer.finish(json::serialize(
+      json::object{{"tables", std::move(tables)}, {"places", places.names}, {"place_odds", std::move(odds)}}));
+  fmt::print("wrote tick {} to {}\n", last.tick(), arguments.out.string());
+}
+
+}  // namespace
+
+int run(const ForecastArguments& arguments, scenario::Models models) {
+  prepare_for_background_work();
+  std::unique_ptr<data::RunSource> source = source_of(arguments, models);
+  const Scenario of_run = source->scenario();
+  std::future<data::Places> places =
+      std::async(std::launch::async, [&] { return places_for(arguments.future, of_run); });
+  data::HeldTick start(*source, arguments.tick);
+  source.reset();
+
+  protocol::Excerpt excerpt = start.excerpt(protocol::kAnyTick);
+  data::Future future{.scenario = of_run, .checkpoint = excerpt.checkpoint, .source = &start};
+  const std::optional<double> tick_s = of_run.kernel->describe().tick_s;
+  future.end = end_of(arguments, tick_s, future.first());
+  if (future.end > of_run.ticks) {
+    future.scenario =
+        scenario::changed(of_run, arguments.hours ? "--hours" : "--ticks", of_run.text, future.end, models);
+  }
+  data::plan_branch(future.scenario, &start, arguments.start, false, excerpt);
+  future.inputs = std::move(excerpt.inputs);
+
+  fmt::print(stderr, "forecasting ticks {} to {}\n", future.first(), future.end - 1);
+  if (tick_s) tell_of_weather(future, *tick_s);
+  if (arguments.future.draw.members == 0) {
+    run_one(future, arguments.future, places.get(), tables_of(future, excerpt.run));
+  } else {
+    run_members(future, arguments.future, places.get(), tables_of(future, excerpt.run), models);
+  }
+  return 0;
+}
+
+}  // namespace tickgrid::cli
