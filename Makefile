@@ -8,7 +8,7 @@ BUILD_PACKAGES := g++ lld cmake ninja-build ccache etcd-server libprotozero-dev 
   libhowardhinnant-date-dev libdeflate-dev libipsec-mb-dev liblz4-dev libstb-dev python3-gdal tzdata curl $(NODE_PACKAGES)
 TEST_PACKAGES := libgmock-dev libgtest-dev librapidcheck-dev python3-numpy python3-pytest python3-pytest-xdist \
   python3-pytest-instafail python3-pytest-timeout golly spin iproute2 openssl nftables prometheus strace systemd chromium python3-jsonschema python3-pil gdal-bin python3-xarray \
-  python3-matplotlib tini nginx haproxy
+  python3-matplotlib tini nginx haproxy python3-rasterio python3-netcdf4 python3-distributed
 FORMAT_PACKAGES := git clang-format-16 black
 LINT_PACKAGES := git clang-tidy-16 clang-tools-16 python3-pyflakes mypy
 SANITIZER_PACKAGES := clang-16 libclang-rt-16-dev llvm-16
@@ -72,7 +72,7 @@ test-planted:
 
 test-slurm: test-build
 	@tools/install $(SLURM_PACKAGES)
-	$(PYTHON) -m pytest tests/cluster/test_slurm.py
+	$(PYTHON) -m pytest tests/cluster/test_slurm.py tests/cluster/test_slurm_members.py
 
 asan-build tsan-build fuzz-build: %-build:
 	@tools/install $(BUILD_PACKAGES) $(TEST_PACKAGES) $(SANITIZER_PACKAGES)

@@ -1,6 +1,8 @@
 """A client of a tickgrid run. README.md has examples."""
 
 from .connection import Refused, Unavailable
+from .forecasts import ensemble, export, forecast, merge
+from .results import Results, open_results
 from .run import Run
 
-__all__ = ["Refused", "Run", "Unavailable"]
+__all__ = ["Refused", "Results", "Run", "Unavailable", "ensemble", "export", "forecast", "merge", "open_results"]

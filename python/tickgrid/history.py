@@ -1,5 +1,6 @@
 """A named place's history, as a table."""
 
+import functools
 from typing import Any
 
 import numpy as np
@@ -7,10 +8,27 @@ import numpy as np
 from .moment import moment_at
 
 
-def table_of(history: dict[str, Any], model: dict[str, Any]) -> Any:
-    """Smoke shows the moment at which its tick began."""
+@functools.cache
+def history_type() -> Any:
     import xarray  # Slow to load, and needed only here.
 
+    class History(xarray.Dataset):
+        """Its arrival may be None, which no file can hold."""
+
+        __slots__ = ()
+
+        def to_netcdf(self, *arguments: Any, **options: Any) -> Any:
+            known = {key: value for key, value in self.attrs.items() if value is not None}
+            return xarray.Dataset(self.data_vars, self.coords, known).to_netcdf(*arguments, **options)
+
+        def __reduce__(self) -> tuple[Any, ...]:
+            return xarray.Dataset, (dict(self.data_vars), dict(self.coords), self.attrs)
+
+    return History
+
+
+def table_of(history: dict[str, Any], model: dict[str, Any]) -> Any:
+    """Smoke shows the moment at which its tick began."""
     ticks = np.arange(history["tick"] + 1)
     coordinates: dict[str, Any] = {"tick": ticks}
     if model["tick_s"]:
@@ -26,4 +44,4 @@ def table_of(history: dict[str, Any], model: dict[str, Any]) -> Any:
         coordinates["time"] = ("tick", np.datetime64(start.rstrip("Z"), "ns") + since)
         arrival_s = history["arrival_s"]
         attributes |= {"start": start, "arrival": None if arrival_s is None else moment_at(model, arrival_s)["time"]}
-    return xarray.Dataset(variables, coordinates, attributes)
+    return history_type()(variables, coordinates, attributes)

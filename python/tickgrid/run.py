@@ -8,6 +8,7 @@ from urllib.parse import urlencode
 import numpy as np
 
 from .connection import BRIEF_STATUS, Connection, Patience, Refused, Unavailable
+from .earth import coordinates_on, raster_of
 from .history import table_of
 from .merged_stream import MergedStream
 from .moment import moment_after
@@ -51,6 +52,7 @@ class Run:
 
     def __init__(self, urls="http://127.0.0.1:8700", token=None, authority=None, patience_s=60):
         self._connection = Connection(urls, token, authority, patience_s)
+        self._credentials = {"token": token or None, "authority": authority}
         self.min_tick = 0
         self._known_model = None
 
@@ -85,6 +87,11 @@ class Run:
         if not model or (fields and fields != tuple(field["name"] for field in model["fields"])):
             model = self._known_model = self.model
         return model
+
+    def location(self) -> dict:
+        """The options by which the program reaches this run. It raises Refused if another has taken the address."""
+        self._get(BRIEF_STATUS)
+        return {"url": list(self._connection.urls)} | self._credentials
 
     def status(self):
         """From a gateway that hears a leader, if there is one."""
@@ -163,8 +170,9 @@ class Run:
         return self._saw(int(headers["Tickgrid-Tick"])), array_in(body)
 
     def window(self, x=0, y=0, width=None, height=None, step=1, min_tick=0):
-        """One tick of a window, by default the whole landscape, as an xarray Dataset. Inactive cells are zero.
+        """One tick of a window, by default the whole landscape, as an xarray Dataset.
 
+        Inactive cells are zero, but a time of arrival is NaN where there is none.
         The arguments are in cells, and are rounded down. If the model is georeferenced, the coordinates x and y are in
         metres in the system of the attribute `crs`, with `column` and `row` beside them.
         """
@@ -179,28 +187,22 @@ class Run:
         model = self._described(cells.dtype.names[2:])
         columns, rows = np.arange(x, x + width, step), np.arange(y, y + height, step)
 
-        variables = {"active": (("y", "x"), np.zeros((len(rows), len(columns)), bool))}
         where = ((cells["y"] - y) // step).astype(np.intp) * len(columns) + (cells["x"] - x) // step
-        variables["active"][1].ravel()[where] = True
+        outlined = {layer["field"] for layer in model["layers"] if layer.get("outlined")}
+
+        def variable(name, values, unit=""):
+            dense = np.zeros((len(rows), len(columns)), values.dtype)
+            dense.ravel()[where] = values
+            return raster_of(dense, unit, bool(place), is_arrival=name in outlined and unit == "s")
+
+        variables = {"active": variable("active", np.array(True))}
         for field in model["fields"]:
-            values = np.zeros((len(rows), len(columns)), field["type"])
-            values.ravel()[where] = cells[field["name"]]
-            variables[field["name"]] = (("y", "x"), values, {"units": field["unit"]} if field["unit"] else {})
+            variables[field["name"]] = variable(field["name"], cells[field["name"]], field["unit"])
         for layer in model["layers"]:
             if layer.get("at_tick_start"):
                 variables[layer["field"]][2].update(moment_after(model, tick))
-        return xarray.Dataset(variables, self._coordinates(place, columns, rows), self._attributes(model, tick))
-
-    @staticmethod
-    def _coordinates(place, columns, rows):
-        if not place:
-            return {"x": columns, "y": rows}
-        return {
-            "x": ("x", place["west_m"] + (columns + 0.5) * place["cell_m"], {"units": "m"}),
-            "y": ("y", place["north_m"] - (rows + 0.5) * place["cell_m"], {"units": "m"}),
-            "column": ("x", columns),
-            "row": ("y", rows),
-        }
+        coordinates = coordinates_on(place, columns, rows) if place else {"x": columns, "y": rows}
+        return xarray.Dataset(variables, coordinates, self._attributes(model, tick))
 
     @staticmethod
     def _attributes(model, tick):
