@@ -61,6 +61,9 @@ add_executable(frost_model cluster/frost_model.cpp)
 target_include_directories(frost_model PRIVATE .)
 target_link_libraries(frost_model PRIVATE tickgrid_cli)
 
+add_executable(pond_model cluster/pond_model.cpp)
+target_link_libraries(pond_model PRIVATE tickgrid_cli)
+
 add_library(physics SHARED cluster/library_physics.cpp)
 add_executable(library_model cluster/library_model.cpp)
 target_link_libraries(library_model PRIVATE tickgrid_cli physics)
