@@ -17,6 +17,8 @@ void add_run(os::MetricsPage& page, const gateway::Overview& run) {
   page.gauge("tickgrid_run_generation", "Rises with each rollback.", double(raw(run.generation)));
   page.gauge("tickgrid_run_term", "Rises with each new leader.", double(raw(run.term)));
   page.gauge("tickgrid_run_period_seconds", "A tick's budget; 0 if unpaced.", os::in_seconds(run.status.period));
+  page.gauge("tickgrid_run_lead_seconds", "How long before it is due a tick may be computed.",
+             os::in_seconds(run.status.lead));
   page.counter("tickgrid_run_moves_total", "Moves that this gateway has seen sealed.", double(run.moves));
   page.counter("tickgrid_run_slow_ticks_total", "Slow ticks that this gateway has seen.", double(run.slow_ticks));
   page.gauge("tickgrid_run_given_up_tick", "The highest saved tick that was ever given up, or -1.",
@@ -55,6 +57,11 @@ void add_condition(os::MetricsPage& page, const gateway::Overview& run) {
   const gateway::Effort effort = gateway::effort_of(run.timing->workers);
   page.gauge("tickgrid_run_lateness_seconds", "From when the latest tick was due until it was published.",
              os::in_seconds(run.timing->lateness));
+  if (run.timing->reserve) {
+    page.gauge("tickgrid_run_reserve_seconds",
+               "How long before it was due the latest tick was whole; negative if late.",
+               os::in_seconds(*run.timing->reserve));
+  }
   page.gauge("tickgrid_run_max_busy_seconds", "The busiest worker's working time.", os::in_seconds(effort.max_busy));
   page.gauge("tickgrid_run_mean_busy_seconds", "The workers' mean working time.", os::in_seconds(effort.mean_busy));
 }

@@ -55,6 +55,7 @@ class Server final : public gateway::Gateway {
   Instant advance(Instant now) override {
     publish(now);
     const Instant next = Gateway::advance(now);
+    publish(now);  // A tick may have become due.
     if (std::string why = problem().text; why != std::exchange(problem_, why)) streams_.note_trouble(std::move(why));
     queue_.deliver(take_answers());
     return next;

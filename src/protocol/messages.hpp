@@ -117,8 +117,8 @@ struct WorkerTick {
   u64 cells = 0;
   u64 memory_bytes = 0;
   Duration busy{};
-  /// When it began and finished, measured from when the tick was due or, in an unpaced run, from when it finished the
-  /// tick before.
+  /// When it began and finished, measured from when the tick was due to be published or, in an unpaced run, from when
+  /// it finished the tick before. They are negative while it is ahead.
   Duration began{};
   Duration finished{};
   /// What it was still waiting for when it could otherwise have begun.
@@ -231,6 +231,8 @@ struct ScheduleUpdate {
   Bytes delta;
   bool paced = false;
   std::optional<Pace> pace;
+  /// How long before it is due a tick may be stepped.
+  Duration lead{};
   Tick sample_every = 1;
   /// The whole grid's MemoryBudget::message_share(), if it is known.
   std::optional<double> message_share;
@@ -805,6 +807,8 @@ struct Status {
   /// Earlier leaders may have published the ticks through this one, with or without a record.
   Tick must_reach = kNoTick;
   Duration period{};
+  /// As in a ScheduleUpdate, but 0 in an unpaced run.
+  Duration lead{};
   /// Live workers that are leaving, and live workers that are in no roster.
   std::vector<WorkerId> leaving;
   std::vector<Spare> spare;
@@ -877,8 +881,8 @@ struct HeadWritten {
   std::string entry;
 };
 
-/// A tick for which every shard has reported. The leader sends it to the gateways, in case their own copies of the
-/// reports are delayed. A later entry repeats the record, but not the timings.
+/// A tick that is due, and that every shard has reported. The leader sends it to the gateways, in case their own copies
+/// of the reports are delayed. A later entry repeats the record, but not the timings.
 struct Published {
   Term term{};
   TickRecord record;
@@ -886,9 +890,11 @@ struct Published {
   Duration lateness{};
   /// The timings from each shard's first report.
   std::vector<WorkerTick> workers;
-  /// The timings from the second replicas' reports that have arrived since the previous tick was published. Most belong
-  /// to that previous tick.
+  /// The timings from the second replicas' reports of this tick or earlier ones, each with the first tick to be
+  /// published after it has arrived.
   std::vector<WorkerTick> partners;
+  /// How long before it was due it was whole, which is negative if it was late. Nothing in an unpaced run.
+  std::optional<Duration> reserve;
 
   std::vector<WorkerTick> all_reports() const {
     std::vector<WorkerTick> all = workers;

@@ -76,6 +76,8 @@ struct CoordinatorOptions {
   RecoveryMode recovery = RecoveryMode::rollback;
   Tick ticks = 0;
   Duration period = 100ms;  ///< 0: as fast as possible
+  /// How long before it is due a tick of a paced run may be stepped. So much is sealed ahead in any case.
+  Duration lead = 700ms;
   CutoverMode cutover = CutoverMode::slices;
   bool balance = true;
   Duration repartition_every{};    ///< 0: never

@@ -32,6 +32,7 @@ Alarm alarm_for(const Violation& violation) {
 void TickAssembler::skip_through(Tick tick, const grid::TickSummary& summary) {
   const Place place{state_.schedule().generation(), tick};
   if (place <= Place{generation_, tick_}) return;
+  whole_ = std::max(place, Place{generation_, whole_}).second;
   std::tie(generation_, tick_) = place;
   summary_ = summary;
 }
@@ -57,7 +58,7 @@ void TickAssembler::add(Report report) {
         if (replica.timing.rebuilt_at <= reports.all[known.back()].timing.rebuilt_at) continue;
         known.pop_back();
       }
-      if (second_reports_.size() < kMostSecondReports) second_reports_.push_back(replica.timing);
+      if (second_reports_.size() < kMostSecondReports) second_reports_.emplace(place, replica.timing);
       if (first.result != replica.result && !reports.difference)
         reports.difference = describe_difference(report.tick, first, replica);
     }
@@ -99,24 +100,46 @@ const TickAssembler::Reports* TickAssembler::reports_of(Tick tick) const {
   return found != reports_.end() ? &found->second : nullptr;
 }
 
-std::optional<Published> TickAssembler::take_next() {
+void TickAssembler::note_whole(Instant now) {
+  const Schedule& schedule = state_.schedule();
+  if (generation_ != schedule.generation() || tick_ < schedule.recorded()) return;
+  for (; whole_ + 1 < schedule.horizon(); ++whole_) {
+    const auto next = reports_.find({generation_, whole_ + 1});
+    if (next == reports_.end() || next->second.by_shard.size() < schedule.layout_at(whole_ + 1).shards->size()) return;
+    next->second.whole_at = now;
+  }
+}
+
+Instant TickAssembler::next_due(const TickClock& clock) const {
+  if (whole_ == tick_) return kNever;
+  return clock.running() ? clock.due(tick_ + 1) : Instant::min();
+}
+
+std::optional<Duration> TickAssembler::reserve_of(Tick tick, const TickClock& clock) const {
+  const Reports* reports = reports_of(tick);
+  if (reports == nullptr || !reports->whole_at || !clock.running()) return std::nullopt;
+  return clock.due(tick) - *reports->whole_at;
+}
+
+std::optional<Published> TickAssembler::take_next(Instant now, const TickClock& clock) {
   const Schedule& schedule = state_.schedule();
   forget_recorded();
   if (overtaken_) throw Dispute(*overtaken_);
   if (generation_ != schedule.generation() || tick_ < schedule.recorded()) return std::nullopt;
+  note_whole(now);
   const Tick next = tick_ + 1;
-  for (Tick tick = schedule.recorded() + 1; tick <= next && tick < schedule.horizon(); ++tick) {
+  const Tick last_due = !clock.running() || now >= clock.due(next) ? next : tick_;
+  for (Tick tick = schedule.recorded() + 1; tick <= last_due && tick < schedule.horizon(); ++tick) {
     const Reports* reports = reports_of(tick);
     if (reports == nullptr || !reports->difference) continue;
     refuse(tick, *reports->difference);
     return std::nullopt;
   }
-  const Reports* reports = reports_of(next);
-  if (reports == nullptr || next >= schedule.horizon()) return std::nullopt;
-  const Layout& layout = schedule.layout_at(next);
-  if (reports->by_shard.size() < layout.shards->size()) return std::nullopt;
+  if (next > std::min(whole_, last_due)) return std::nullopt;
 
-  Published published;
+  const Reports* reports = reports_of(next);
+  Published published{.lateness = clock.running() ? now - clock.due(next) : Duration{},
+                      .reserve = reserve_of(next, clock)};
   ShardResult sum;
   for (std::size_t at = 0; at < reports->all.size(); ++at) {
     const ReplicaReport& replica = reports->all[at];
@@ -131,9 +154,9 @@ std::optional<Published> TickAssembler::take_next() {
   }
   tick_ = next;
   summary_ = sum.summary;
-  published.partners = std::exchange(second_reports_, {});
+  published.partners = take_second_reports();
   published.record = {.tick = tick_,
-                      .epoch = layout.epoch,
+                      .epoch = schedule.layout_at(tick_).epoch,
                       .generation = generation_,
                       .replay = tick_ <= state_.metadata().replay_through,
                       .saved_tick = state_.metadata().witnessed.saved_tick,
@@ -141,6 +164,14 @@ std::optional<Published> TickAssembler::take_next() {
                       .cross_worker = sum.cross_worker,
                       .moved_bytes = sum.moved_bytes};
   return published;
+}
+
+std::vector<WorkerTick> TickAssembler::take_second_reports() {
+  std::vector<WorkerTick> taken;
+  const auto end = second_reports_.upper_bound({generation_, tick_});
+  for (auto at = second_reports_.begin(); at != end; at = second_reports_.erase(at))
+    taken.push_back(std::move(at->second));
+  return taken;
 }
 
 std::string TickAssembler::check(const ShardResult& sum) const {
@@ -184,7 +215,7 @@ std::vector<const Member*> TickAssembler::missing_replicas(Tick tick) const {
 
 Tick TickAssembler::agreed() const {
   Tick tick = state_.schedule().recorded();
-  while (tick < tick_ && is_fully_reported(tick + 1) && !reports_of(tick + 1)->difference) ++tick;
+  while (tick < whole_ && is_fully_reported(tick + 1) && !reports_of(tick + 1)->difference) ++tick;
   return tick;
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/messages.hpp"
+#include "protocol/tick_clock.hpp"
 
 namespace tickgrid::protocol {
 
@@ -19,7 +20,9 @@ Alarm alarm_for(const Violation& violation);
 /// sealed tick is a pure function of the log, they all get the same records without any agreement among them.
 ///
 /// A tick is whole with the first report of each shard. It is agreed once every replica that is still in the roster has
-/// reported it too, with the same result. A whole tick is published, and an agreed one is then recorded in the log.
+/// reported it too, with the same result. A whole tick is published when it is due, and an agreed one is then recorded
+/// in the log. The reserve is the whole ticks that are not due yet. They are checked only as they are published, with
+/// all the reports that have come by then, so an error shows no sooner than its tick would have.
 class TickAssembler {
  public:
   explicit TickAssembler(const RunState& state) : state_(state) {}
@@ -29,21 +32,30 @@ class TickAssembler {
   void skip_through(Tick tick, const grid::TickSummary& summary);
   /// Keeps a report even if the log here has not sealed its tick yet.
   void add(Report report);
-  /// The next tick, if it is whole and nothing is wrong. Its term and lateness are not set.
+  /// Moves whole() on, as far as the reports and the log allow.
+  void note_whole(Instant now);
+  /// The next tick, if it is whole and due, and nothing is wrong. Its term is not set. Every tick is due by a clock
+  /// that is not running.
   ///
   /// If replicas differ, or a tick does not add up, nothing more is returned. A wrong result spreads to the neighbours
   /// with every tick, so the Dispute is thrown only once the reports that show where it began are all in, or a record
   /// or a rollback has ended the wait for them.
-  std::optional<Published> take_next();
+  std::optional<Published> take_next(Instant now = {}, const TickClock& clock = {});
 
-  /// The last whole tick, or the one that the generation started from.
+  /// The last tick that was taken, or the one that the generation started from.
   Tick tick() const { return tick_; }
+  /// The last tick of the reserve, or tick() if that is empty.
+  Tick whole() const { return whole_; }
+  /// When the first tick of the reserve is due. It is kNever if there is none.
+  Instant next_due(const TickClock& clock) const;
+  /// How long before it was due the tick was whole here, if it has been, and is not recorded yet.
+  std::optional<Duration> reserve_of(Tick tick, const TickClock& clock) const;
   const grid::TickSummary& summary() const { return summary_; }
-  /// The last of the whole ticks that is agreed.
+  /// The last of the whole ticks that is agreed. It may be in the reserve.
   Tick agreed() const;
   /// The replicas that have not reported this tick, in the order of the tree. It must be beyond the recorded tick.
   std::vector<const Member*> missing_replicas(Tick tick) const;
-  /// Whether the replica has reported one of the last two whole ticks, or has only just joined.
+  /// Whether the replica has reported one of the last two published ticks, or has only just joined.
   bool is_current(const Member& replica) const;
 
  private:
@@ -55,9 +67,12 @@ class TickAssembler {
     std::map<ShardId, boost::container::static_vector<std::size_t, kMostReplicas>> by_shard;
     /// Says which replicas differ, if any do.
     std::optional<Alarm> difference;
+    /// Set once it and all the ticks before it are whole.
+    std::optional<Instant> whole_at;
   };
 
   void forget_recorded();
+  std::vector<WorkerTick> take_second_reports();
   /// An error that is older than the tick may be in any record of the generation, since a dropped replica is not
   /// compared.
   Tick first_in_doubt(Tick tick, bool began_alike) const;
@@ -72,11 +87,12 @@ class TickAssembler {
   const RunState& state_;
   Generation generation_{};
   Tick tick_ = kNoTick;
+  Tick whole_ = kNoTick;
   grid::TickSummary summary_;
   std::map<Place, Reports> reports_;
   /// The first difference among the reports that were forgotten.
   std::optional<Alarm> overtaken_;
-  std::vector<WorkerTick> second_reports_;
+  std::multimap<Place, WorkerTick> second_reports_;
   std::map<WorkerId, Place> last_reported_;
 };
 

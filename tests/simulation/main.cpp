@@ -29,6 +29,7 @@ int main(int argc, char** argv) try {
   app.add_option("--only-replicas", sweep.theme.replicas, "Give every seed this many replicas")
       ->check(CLI::Range(1, 2));
   app.add_option("--tick-ms", sweep.theme.tick_ms, "Give every seed this period")->check(CLI::PositiveNumber);
+  app.add_option("--lead-ms", sweep.theme.lead_ms, "Give every seed this lead");
   app.add_flag("--rebuilds", sweep.theme.rebuilds, "Have every seed rebuild lost shards, and lose many");
   app.add_flag("--rollbacks", sweep.theme.rollbacks, "Have no seed rebuild lost shards")->excludes("--rebuilds");
   app.add_flag("--indirect", sweep.theme.indirect, "Give every seed aggregators and forwarding");

@@ -109,6 +109,7 @@ void draw_run(Random& random, Plan& plan) {
   // Few seeds have enough workers to use either with the usual options.
   if (run.ticks % 3 == 0) force_aggregators(plan);
   if (run.ticks % 2 == 0) force_forwarding(plan);
+  if (run.ticks % 13 < 5) run.lead = std::array<Duration, 5>{0ms, 0ms, 30ms, 250ms, 2s}[run.ticks % 13];
   if (run.ticks % 7 < 2) run.most_chunks_in_entry = 3;
   // Unpaced, the run would be over before the first fault if stepping were as quick as it really is.
   plan.slowest_step = run.period == 0ms ? random.scale(200us, 5ms) : random.scale(20us, 150us);
@@ -204,6 +205,7 @@ Plan draw_plan(Random& random, Theme theme) {
     plan.stores += plan.spot_stores;
   }
   if (theme.tick_ms > 0) set_period(random, plan, theme.tick_ms * 1ms);
+  if (theme.lead_ms) plan.run.lead = *theme.lead_ms * 1ms;
   if (theme.branches) make_branch(random, plan);
   if (theme.replicas > 0) plan.run.replicas = theme.replicas;
   if (theme.rollbacks) plan.run.recovery = RecoveryMode::rollback;
@@ -292,12 +294,14 @@ std::string describe(const Plan& plan) {
   const CoordinatorOptions& run = plan.run;
   return fmt::format(
       "{} faults for {:.0f} ms; {} workers of up to {} threads, {} stores, {} coordinators, {} gateways, {} etcd "
-      "members; {} ticks of {} at {} ms, cutover {}, balance {}, repartition every {} ms, checkpoint every {} ms, "
+      "members; {} ticks of {} at {} ms, lead {} ms, cutover {}, balance {}, repartition every {} ms, checkpoint every "
+      "{} ms, "
       "scarce memory {}, {} replicas, rebuilds {}, {} zones",
       kSeverities[raw(plan.severity)], in_ms(plan.fault_period), plan.workers, plan.most_threads, plan.stores,
       plan.coordinators, plan.gateways, plan.etcd_members, run.ticks, plan.scenario.model, in_ms(run.period),
-      run.cutover == CutoverMode::pause ? "pause" : "slices", run.balance, in_ms(run.repartition_every),
-      in_ms(run.checkpoint_every), plan.scarce_memory_bytes, run.replicas, run.rebuilds(), plan.zones);
+      in_ms(run.lead), run.cutover == CutoverMode::pause ? "pause" : "slices", run.balance,
+      in_ms(run.repartition_every), in_ms(run.checkpoint_every), plan.scarce_memory_bytes, run.replicas, run.rebuilds(),
+      plan.zones);
 }
 
 std::optional<std::string> draw_input(Random& random, const Plan& plan) {

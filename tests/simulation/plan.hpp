@@ -84,6 +84,8 @@ struct Theme {
   bool branches = false;
   /// If not 0, each is paced by this period, and has as many of its ticks as fit into about a minute.
   u32 tick_ms = 0;
+  /// If set, each has this lead. Otherwise most have the usual one.
+  std::optional<u32> lead_ms;
 };
 
 Plan draw_plan(Random& random, Theme theme);

@@ -100,6 +100,7 @@ std::string flags_of(const Theme& theme) {
     if (is_set) flags += flag;
   }
   if (theme.tick_ms > 0) flags += fmt::format(" --tick-ms {}", theme.tick_ms);
+  if (theme.lead_ms) flags += fmt::format(" --lead-ms {}", *theme.lead_ms);
   return theme.replicas > 0 ? fmt::format("{} --only-replicas {}", flags, theme.replicas) : flags;
 }
 

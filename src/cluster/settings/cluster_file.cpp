@@ -116,6 +116,7 @@ void read_run(const Settings& table, ClusterFile& cluster) {
   if (mode == cutover_modes().end()) table["cutover"].refuse("use one of the modes that `up --help` lists");
   run.cutover = mode->second;
   run.balance = table["balance"].flag();
+  if (const auto lead = table.find("lead_s")) run.lead_s = lead->number(0, RunOptions::kMostLeadSeconds);
   if (const auto use_all = table.find("use_all_workers")) run.use_all_workers = use_all->flag();
   if (const auto as_large = table.find("as_large")) run.as_large = as_large->flag();
   run.repartition_every_s = table["repartition_every_s"].number(0, RunOptions::kMostSeconds);
@@ -190,6 +191,7 @@ std::string ClusterFile::text() const {
       name, base_port, insecure, open_metrics, machines, etcd, coordinators, gateways, no_workers, no_store,
       line(!lasting.empty(), "lasting", lasting), run.tick_ms, name_of(run.cutover), run.balance,
       run.repartition_every_s, run.checkpoint_every_s);
+  text += fmt::format("lead_s = {}  # how long before it is due a tick may be computed\n", run.lead_s);
   text +=
       fmt::format("use_all_workers = {}  # true: keep no worker as a spare for lack of load\n", run.use_all_workers);
   text +=

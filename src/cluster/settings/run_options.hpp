@@ -19,6 +19,7 @@ struct RunOptions {
   /// somebody is waiting for the ticks (journal/rebuild-gap.md).
   protocol::RecoveryMode recovery = protocol::CoordinatorOptions().recovery;
   double tick_ms = in_ms(protocol::CoordinatorOptions().period);
+  double lead_s = in_ms(protocol::CoordinatorOptions().lead) / 1000;
   /// `pause` gains quicker drains: 2.0 s against 4.6 on 24 workers with capped links, in one run each of two different
   /// builds. It is off, since the worst gap was then 1,314 ms against 120. Turn it on if a move must end soon and ticks
   /// may wait (journal/cutover.md). The third mode in that entry, `shadow`, is not in this program.
@@ -42,6 +43,8 @@ struct RunOptions {
 
   static constexpr u32 kMostReplicas = 2;
   static constexpr double kMostMs = 3'600'000;
+  /// A stop is answered once the sealed ticks are published, which must not outlast a command's timeout.
+  static constexpr double kMostLeadSeconds = 5;
   static constexpr double kMostSeconds = 30 * 86'400;
 
   /// These options as arguments of the `coordinator` command.

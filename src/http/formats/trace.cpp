@@ -50,7 +50,10 @@ std::string trace_json(const gateway::TickTimings& timings, Duration period) {
   trace.name_process(Track::gateway, "gateway");
   trace.name_process(Track::workers, "workers");
   const gateway::TickTiming& first = *timings.front();
-  const Instant start = first.arrived - (period.count() > 0 ? first.lateness : first.gap);
+  // The trace begins when the first tick was due, or sooner if a worker was ahead.
+  Duration lead{};
+  for (const protocol::WorkerTick& worker : first.workers) lead = std::max(lead, -worker.began);
+  const Instant start = first.arrived - (period.count() > 0 ? first.lateness + lead : first.gap);
   std::map<protocol::WorkerId, Duration> free_at;
   for (const auto& timing : timings) {
     const std::string name = fmt::format("tick {}", timing->tick);
@@ -60,8 +63,8 @@ std::string trace_json(const gateway::TickTimings& timings, Duration period) {
       const u32 row = raw(worker.worker);
       const auto [free, is_new] = free_at.try_emplace(worker.worker);
       if (is_new) trace.name_thread(Track::workers, row, fmt::format("worker {}", row));
-      const Duration origin = period.count() > 0 ? (timing->tick - first.tick) * period : free->second;
-      const Duration could_begin = std::max(origin, free->second);
+      const Duration origin = period.count() > 0 ? lead + (timing->tick - first.tick) * period : free->second;
+      const Duration could_begin = std::max(origin - lead, free->second);
       const Duration began = std::max(origin + worker.began, could_begin);
       free->second = std::max(origin + worker.finished, began);
       if (worker.waited_for != protocol::WorkerTick::Wait::nothing) {

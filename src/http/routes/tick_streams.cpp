@@ -21,9 +21,10 @@ constexpr std::string_view kEndComment = ": end\n\n";
 constexpr std::string_view kEndEvent = "event: end\ndata\n\n";
 
 std::string effort_members(const gateway::Effort& effort) {
-  return fmt::format(R"(,"busy_ms":{{"max":{:.3f},"mean":{:.3f},"median":{:.3f}}},"workers":{},"checkpointing":{})",
+  const std::string reserve = effort.reserve ? fmt::format(R"(,"reserve_ms":{:.3f})", in_ms(*effort.reserve)) : "";
+  return fmt::format(R"(,"busy_ms":{{"max":{:.3f},"mean":{:.3f},"median":{:.3f}}},"workers":{},"checkpointing":{}{})",
                      in_ms(effort.max_busy), in_ms(effort.mean_busy), in_ms(effort.median_busy), effort.workers,
-                     effort.checkpointing);
+                     effort.checkpointing, reserve);
 }
 
 }  // namespace

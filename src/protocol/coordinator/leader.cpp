@@ -122,8 +122,9 @@ void Leader::hear(Instant now, const WorkerHeartbeat& heartbeat) {
                            heartbeat.whole_tick >= context_.schedule().generation_first_tick() &&
                            publisher_.tick() >= context_.schedule().generation_first_tick();
   if (awaits_pace && context_.options.period > Duration{}) publisher_.set_pace(now);
-  if (!heartbeat.alarm.empty() && heartbeat.generation == context_.schedule().generation()) {
-    raise({fmt::format("worker {}: {}", raw(heartbeat.member.id), heartbeat.alarm)});
+  if (!heartbeat.alarm.empty() && heartbeat.generation == context_.schedule().generation() && !coming_alarm_) {
+    coming_alarm_ = {publisher_.whole(), {fmt::format("worker {}: {}", raw(heartbeat.member.id), heartbeat.alarm)}};
+    publish(now);
   }
   broadcaster_.answer(now, heartbeat, sent_at);
   checkpoints_.hear(heartbeat);
@@ -143,8 +144,9 @@ void Leader::hear(Instant now, const WorkerHeartbeat& heartbeat) {
 void Leader::publish(Instant now) {
   try {
     while (!alarmed() && !trust_.is_in_doubt() && !context_.awaits_upgrade()) {
+      if (coming_alarm_ && publisher_.tick() >= coming_alarm_->after) break;
       const std::optional<Published> published = publisher_.take_next(now);
-      if (!published) return;
+      if (!published) break;
       broadcaster_.publish(*published);
       sealer_.observe(now, *published);
       checkpoints_.observe(now, published->record);
@@ -156,6 +158,8 @@ void Leader::publish(Instant now) {
   } catch (const Violation& violation) {
     raise(alarm_for(violation));
   }
+  if (coming_alarm_ && (publisher_.tick() >= coming_alarm_->after || !publisher_.holds_next(now)))
+    raise(std::exchange(coming_alarm_, std::nullopt)->alarm);
 }
 
 void Leader::watch_health(Instant now, const Published& published) {
@@ -208,6 +212,7 @@ void Leader::call_roll(Instant now) {
 }
 
 Instant Leader::advance(Instant now) {
+  if (now >= publisher_.next_due()) publish(now);
   // A published tick is sent to the gateways before any time is spent on planning.
   if (std::exchange(just_published_, false)) return next_review_ = now;
   const Instant upload = std::min(archiver_.advance(now), founder_.advance(now));
@@ -245,7 +250,7 @@ Instant Leader::advance(Instant now) {
     const u32 heard = !trust_.is_in_doubt() && loss_guard_.is_unheard() ? 0 : context_.detector.heard_lately();
     context_.etcd.submit(now, context_.log.next_transaction(heard).value());
   }
-  return std::min(upload, next_review_);
+  return std::min({upload, next_review_, publisher_.holds_next(now) ? publisher_.next_due() : kNever});
 }
 
 void Leader::write(Instant now) {
@@ -311,7 +316,7 @@ void Leader::draft(Instant now, Entry& entry) {
   const Phase current = phase(now);
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
   const bool may_restart = std::holds_alternative<Restarting>(current) && !context_.awaits_founding() &&
-                           !has_any<Manifest, ManifestPart>(entry);
+                           !coming_alarm_ && !has_any<Manifest, ManifestPart>(entry);
   if (may_restart && recovery_.propose(now, entry)) {
     close_generation();
   } else {

@@ -205,6 +205,12 @@ class Leader {
   IntentKeeper intents_{context_};
   /// As it will be once the next entry is in the log.
   Alarm alarm_;
+  /// A worker's alarm waits until the ticks that were whole before it are published.
+  struct ComingAlarm {
+    Tick after = kNoTick;
+    Alarm alarm;
+  };
+  std::optional<ComingAlarm> coming_alarm_;
   /// Why this build may take over the run. It is set from when that is known until it is put in an entry.
   std::optional<Build::Basis> takes_charge_;
 

@@ -111,6 +111,7 @@ Status Leader::status(Instant now) const {
                 .ticks_needed = context_.ends_too_soon() ? context_.must_reach() + 1 : 0,
                 .must_reach = context_.must_reach(),
                 .period = context_.options.period,
+                .lead = context_.options.period > Duration{} ? context_.options.lead : Duration{},
                 .damaged_etcd_members = context_.etcd.damaged_members(),
                 .missing_etcd_members = context_.etcd.missing_members(),
                 .slow_machines = slow_machines(context_.quarantine, context_.etcd),

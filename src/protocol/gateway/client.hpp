@@ -137,6 +137,7 @@ struct Effort {
   Duration median_busy{};
   std::size_t workers = 0;
   bool checkpointing = false;
+  std::optional<Duration> reserve;  ///< see Published
 };
 
 struct Publication {

@@ -47,7 +47,7 @@ void Gateway::handle(Instant now, Event event) {
                    [&](Published& published) { receive(now, published); },
                    [&](Report& report) {
                      assembler_.add(std::move(report));
-                     publish_whole_ticks(now);
+                     publish_due_ticks(now);
                    },
                    [&](QueryPart& part) { queries_.handle(now, part, answers_); },
                    [&](CannotLead& obstacle) { obstacle_.emplace(std::move(obstacle), now); },
@@ -88,6 +88,8 @@ void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
   commands_.note_roll_call(status_.roll_call);
   if (update.status.credit != LogCredit::confirmed) return note_doubt(now, update);
 
+  // An entry that resumes the run must not be followed with the pace from before the pause.
+  if (update.pace) clock_.follow(now, *update.pace);
   const Tick before = ticks_.current();
   const Generation generation = state_.schedule().generation();
   if (update.image && update.image->position.index > state_.position().index) adopt(*std::move(update.image));
@@ -110,13 +112,12 @@ void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
     }
     leader_caught_up_ |= status_.caught_up;
     if (!first_new_tick_) first_new_tick_ = std::min(state_.schedule().horizon() - 1, status_.last_tick);
-    if (update.pace) clock_.follow(now, *update.pace);
     if (!update.figures.empty())
       figures_ = std::make_shared<const std::vector<WorkerFigures>>(std::move(update.figures));
     if (status_.at_rest) timings_.note_rest();
     last_update_at_ = now;
     out_of_touch_ = is_long_unconfirmed_ = false;
-    publish_whole_ticks(now);
+    publish_due_ticks(now);
   } else if (update.position.index > state_.position().index) {
     beat_soon();
   }
@@ -189,19 +190,22 @@ void Gateway::receive(Instant now, Published& published) {
   // again through the log.
   if (record.generation != schedule.generation() || record.tick > schedule.horizon()) return;
   sent_by_leader_ = std::max(sent_by_leader_, record.tick);
+  if (const std::optional<Duration> own = assembler_.reserve_of(record.tick, clock())) published.reserve = own;
   publish(now, std::move(published));
+  publish_due_ticks(now);
 }
 
-void Gateway::publish_whole_ticks(Instant now) try {
+void Gateway::publish_due_ticks(Instant now) try {
+  next_due_ = kNever;
   if (!leader_ || !alarm_.empty() || status_.withholds_ticks || is_contradicted()) return;
   // Some ticks may have been published from the leader's records, and their reports may never arrive here.
   assembler_.skip_through(state_.schedule().recorded(), state_.metadata().last_summary);
   if (const TickRecord* current = ticks_.find(ticks_.current()))
     assembler_.skip_through(current->tick, current->summary);
-  while (std::optional<Published> published = assembler_.take_next()) {
-    if (clock_.running()) published->lateness = now - clock_.due(published->record.tick);
-    publish(now, *std::move(published));
-  }
+  // Until it knows the pace, it publishes only what the leader has. The reports of those ticks are still compared.
+  const TickClock by = status_.period > Duration{} && !clock().running() ? TickClock::never_due() : clock();
+  while (std::optional<Published> published = assembler_.take_next(now, by)) publish(now, *std::move(published));
+  if (assembler_.next_due(by) > now) next_due_ = assembler_.next_due(by);
 } catch (const Violation& violation) {
   raise_alarm(now, alarm_for(violation));
 }
@@ -210,6 +214,7 @@ void Gateway::publish(Instant now, Published published) {
   const Schedule& schedule = state_.schedule();
   const TickRecord& record = published.record;
   Effort effort = effort_of(published.workers);
+  effort.reserve = published.reserve;
   const auto& order = schedule.checkpoint();
   effort.checkpointing = order && state_.saved_tick() < order->tick && order->tick <= record.tick;
   // The leader may have taken this tick from another replica. If they differ, their reports show in which shard, so
@@ -270,6 +275,7 @@ bool Gateway::lacks_figures() const {
 void Gateway::beat_soon() { next_heartbeat_ = std::min(next_heartbeat_, last_heartbeat_ + kLeastBetweenHeartbeats); }
 
 Instant Gateway::advance(Instant now) {
+  if (now >= next_due_) publish_due_ticks(now);
   if (!last_update_at_) last_update_at_ = now;
   if (obstacle_ && now - obstacle_->second > kGatewayOutOfTouchAfter) obstacle_.reset();
   if (now - *last_update_at_ > kGatewayOutOfTouchAfter && !std::exchange(out_of_touch_, true)) {
@@ -285,7 +291,7 @@ Instant Gateway::advance(Instant now) {
   // Until the log is up to date, the status is a placeholder. Queries would mistake its `last_tick` of 0 for the end of
   // the run.
   const Instant queries = leader_ ? queries_.advance(now, run_view(), effects_, answers_) : kNever;
-  return std::min({next_heartbeat_, queries,
+  return std::min({next_heartbeat_, next_due_, queries,
                    commands_.advance(now, leader_address_, state_, ticks_.highest(), effects_, answers_),
                    read_archives(now), checkpoints_.advance(now, effects_, answers_)});
 }

@@ -79,8 +79,10 @@ class Gateway : public StateMachine {
   }
   void note_doubt(Instant now, LogUpdate& update);
   bool is_contradicted() const { return status_.credit == LogCredit::contradicted; }
-  void publish_whole_ticks(Instant now);
+  void publish_due_ticks(Instant now);
   void publish(Instant now, Published published);
+  /// It is not running unless it has the present launch's period.
+  TickClock clock() const { return clock_.period() == status_.period ? clock_ : TickClock{}; }
   void adopt(RunImage image);
   void apply(const Entry& entry);
   void raise_alarm(Instant now, Alarm alarm);
@@ -140,6 +142,8 @@ class Gateway : public StateMachine {
   std::optional<Tick> first_new_tick_;
   TickAssembler assembler_{state_};
   TickClock clock_;
+  /// When the first tick of the reserve is due.
+  Instant next_due_ = kNever;
   TickLog ticks_;
   PairedTicks paired_{state_.schedule()};
   Instant next_own_read_;

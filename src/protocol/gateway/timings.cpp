@@ -81,9 +81,9 @@ std::optional<std::string> Timings::add(Instant now, Published published, Durati
   if (before && std::pair(record.generation, record.tick) <= std::pair(before->generation, before->tick)) return {};
   if (std::exchange(rested_, false) || (before && before->generation != record.generation)) recent_.clear();
   const Duration gap = recent_.empty() ? 0ms : now - before->arrived;
-  recent_.push_back(
-      std::make_shared<const TickTiming>(TickTiming{record.generation, record.tick, now, gap, published.lateness,
-                                                    std::move(published.workers), std::move(published.partners)}));
+  recent_.push_back(std::make_shared<const TickTiming>(TickTiming{record.generation, record.tick, now, gap,
+                                                                  published.lateness, std::move(published.workers),
+                                                                  std::move(published.partners), published.reserve}));
   if (recent_.size() > kHeldTicks) recent_.pop_front();
 
   const bool slow = is_slow(gap, usual_gap_, period) && !recent_.back()->workers.empty();

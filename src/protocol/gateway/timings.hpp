@@ -10,13 +10,14 @@ namespace tickgrid::protocol::gateway {
 struct TickTiming {
   Generation generation{};
   Tick tick = 0;
-  /// When it reached this gateway, how long that was after the tick before, and how long after it was due.
+  /// When this gateway published it, how long that was after the tick before, and how long after it was due.
   Instant arrived;
   Duration gap{};
   Duration lateness{};
   std::vector<WorkerTick> workers;  ///< in the order in which their reports came
   /// See Published.
   std::vector<WorkerTick> partners;
+  std::optional<Duration> reserve;
 };
 
 /// Consecutive ticks. They are shared, so that they can be handed to other threads without copying.

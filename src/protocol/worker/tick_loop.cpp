@@ -341,13 +341,15 @@ Instant TickLoop::next_tick_due() const {
 
 /// A worker that joins hears of its first tick long before its neighbours step the one before.
 Instant TickLoop::waiting_since() const {
-  return whole_tick_ || !context_.clock.running() ? finished_at_
-                                                  : std::max(finished_at_, context_.clock.due(tick_ + 1));
+  return whole_tick_ || !context_.clock.running()
+             ? finished_at_
+             : std::max(finished_at_, context_.clock.due(tick_ + 1) - context_.lead);
 }
 
+/// A worker that is ahead always stands at the horizon, and has the time to wait for the leader's own timeout.
 bool TickLoop::short_of_lookahead() const {
   const Duration period = std::max(context_.clock.period(), kUsualPeriod);
-  return context_.paced && (context_.schedule.horizon() - tick_) * period <= kShortLookahead;
+  return context_.paced && began_at_ >= due_at_ && (context_.schedule.horizon() - tick_) * period <= kShortLookahead;
 }
 
 void TickLoop::start_profile() {
@@ -365,7 +367,6 @@ void TickLoop::start_profile() {
 
 void TickLoop::begin_tick(Instant now, Instant due) {
   queries_.leave(tick_++);
-  news_ |= short_of_lookahead();
   // The last tick's next table is this one's.
   std::shared_ptr<const partition::Table> table = neighbours_.next_table;
   neighbours_.find(context_, tick_);
@@ -374,6 +375,7 @@ void TickLoop::begin_tick(Instant now, Instant due) {
   sent_log_.begin(tick_, std::move(table), neighbours_.receivers);
   due_at_ = due;
   began_at_ = now;
+  news_ |= short_of_lookahead();
   sender_.begin(tick_);
   limit_received(0);
   inherited_digest_ = shard_->tiles().sum().digest;

@@ -230,6 +230,7 @@ class Worker final : public StateMachine {
     context_.leader = update.leader;
     context_.gateways = update.gateways;
     context_.paced = update.paced;
+    context_.lead = update.lead;
     context_.slow_links = update.slow_links;
     context_.saved_tick = update.saved_tick;
     context_.sample_every = std::max<Tick>(update.sample_every, 1);

@@ -53,6 +53,7 @@ void Checker::see_log_event(const Process& process, const LogEvent& logged) {
 
 void Checker::see_record(const TickRecord& record) {
   truth_.claim_summary(record.tick, record.summary);
+  if (record.tick > highest_published() && log()) pace_.see_new_tick(world_.timeline.now(), record);
   see_called_saved(record.saved_tick);
   const Generation first = generation_by_epoch_.try_emplace(record.epoch, record.generation).first->second;
   demand(first == record.generation, "ownership", "ticks of two generations name epoch {}", raw(record.epoch));
@@ -70,6 +71,7 @@ void Checker::see_acknowledged(const Input& input) {
 }
 
 void Checker::see_called_saved(Tick tick) {
+  demand(tick <= highest_published(), "not-early", "tick {} is called saved before it is published", tick);
   if (log()) log_.check_called_saved(tick);
   called_saved_ = std::max(called_saved_, tick);
 }
@@ -130,6 +132,9 @@ void Checker::see_status(Instant now, const LogUpdate& update) {
   const Status& status = update.status;
   if (status.reason.kind == HaltReason::Kind::log_lost) see_alarm("the status", status.reason);
   for (const SlowMachine& slow : status.slow_machines) see_quarantine(slow);
+  demand(status.tick <= highest_published(), "not-early", "a status has tick {}, which is not published", status.tick);
+  if (update.pace)
+    pace_.see_pace(world_.timeline.now(), *update.pace, highest_published(), state().schedule().horizon() - 1);
   auto& [tick, since] = standing_.try_emplace(update.term, status.tick, now).first->second;
   if (std::exchange(tick, status.tick) != status.tick) since = now;
   const Duration stood = now - since - rest_in(plan_.run.period);

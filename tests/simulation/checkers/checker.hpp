@@ -5,6 +5,7 @@
 #include "checkers/late_worker.hpp"
 #include "checkers/links.hpp"
 #include "checkers/log.hpp"
+#include "checkers/pace.hpp"
 #include "checkers/reach.hpp"
 #include "checkers/repeats.hpp"
 #include "checkers/truth.hpp"
@@ -72,6 +73,7 @@ class Checker {
   LogChecker log_;
   TruthChecker truth_;
   CopiesChecker copies_;
+  PaceChecker pace_;
   ReachChecker reach_;
   LateWorkerChecker late_worker_;
   RepeatsChecker repeats_;

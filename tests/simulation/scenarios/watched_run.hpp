@@ -36,6 +36,7 @@ class WatchedRun {
     Epoch epoch{};
     Tick saved_tick = kNoTick;
     std::size_t workers = 0;
+    Duration reserve{};
   };
 
   explicit WatchedRun(Plan plan, u64 seed = seed_asked_for())
@@ -44,7 +45,8 @@ class WatchedRun {
     watch_sends([this](const Process&, const Send& send) {
       const auto* tick = std::get_if<Published>(&send.message);
       if (tick == nullptr) return;
-      ticks.push_back({now(), tick->lateness, tick->record.epoch, tick->record.saved_tick, tick->workers.size()});
+      ticks.push_back({now(), tick->lateness, tick->record.epoch, tick->record.saved_tick, tick->workers.size(),
+                       tick->reserve.value_or(0s)});
     });
   }
 

@@ -76,6 +76,8 @@ void set_option(sim::Plan& plan, std::string_view option) {
     plan.stores = u32(parse_number(value));
   else if (name == "memory")
     plan.scarce_memory_bytes = parse_number(value, "KiB") * KiB;
+  else if (name == "lead")
+    plan.run.lead = parse_duration(value);
   else if (name == "period")
     plan.run.period = parse_duration(value);
   else if (name == "checkpoint-every")

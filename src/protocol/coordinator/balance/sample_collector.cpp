@@ -28,16 +28,16 @@ void SampleCollector::add(Instant now, const Schedule& schedule, ProfileReport r
   if (samples_.size() > kMostPartialSamples) samples_.erase(samples_.begin());
 }
 
-/// A second replica that has not sent its profile by the time that the tick is published is not waited for.
-bool SampleCollector::is_ready(Instant now, const PartialSample& partial, bool is_published) {
+/// A second replica that has not sent its profile by the time that the tick is whole is not waited for.
+bool SampleCollector::is_ready(Instant now, const PartialSample& partial, bool is_whole) {
   const std::size_t shards = partial.layout.shards->size();
-  if (partial.profiles.size() >= shards) return is_published || partial.senders.size() >= partial.layout.roster->size();
-  return is_published && 4 * partial.profiles.size() >= 3 * shards && now - partial.begun_at >= kWaitForLateProfiles;
+  if (partial.profiles.size() >= shards) return is_whole || partial.senders.size() >= partial.layout.roster->size();
+  return is_whole && 4 * partial.profiles.size() >= 3 * shards && now - partial.begun_at >= kWaitForLateProfiles;
 }
 
-std::optional<partition::LoadSample> SampleCollector::take(Instant now, Tick published) {
+std::optional<partition::LoadSample> SampleCollector::take(Instant now, Tick whole) {
   for (auto& [tick, partial] : samples_ | std::views::reverse) {
-    if (!is_ready(now, partial, tick <= published)) continue;
+    if (!is_ready(now, partial, tick <= whole)) continue;
     allow_for_slower_replicas(tick, partial);
     if (partial.profiles.size() < partial.layout.shards->size()) stand_in_for_laggards(partial);
     partition::LoadSample sample{tick};

@@ -16,7 +16,7 @@ class SampleCollector {
 
   void add(Instant now, const Schedule& schedule, ProfileReport report);
   /// The newest sample that is ready, if any is. Older ones are then given up.
-  std::optional<partition::LoadSample> take(Instant now, Tick published);
+  std::optional<partition::LoadSample> take(Instant now, Tick whole);
   u64 taken() const { return taken_; }
   /// The pieces of the last sample, in no order.
   std::span<const RangeLoad> known_load() const { return known_load_ ? *known_load_ : std::span<const RangeLoad>(); }
@@ -45,7 +45,7 @@ class SampleCollector {
   static Times times_of(const partition::Profile& profile);
   void note_late_profile(const ProfileReport& report);
   void allow_for_slower_replicas(Tick tick, PartialSample& partial);
-  static bool is_ready(Instant now, const PartialSample& partial, bool is_published);
+  static bool is_ready(Instant now, const PartialSample& partial, bool is_whole);
   void stand_in_for_laggards(PartialSample& partial) const;
 
   std::map<Tick, PartialSample> samples_;

@@ -56,10 +56,10 @@ std::map<BlockedWorkers::Need, BlockedWorkers::Wait> BlockedWorkers::waits_of(co
     }
   };
   add_debtors(Need::frames, activity.received, activity.awaited_workers);
-  add_debtors(Need::branch_reports, u64(publisher_.tick()), activity.awaited_reporters);
-  if (activity.stepped > publisher_.tick() && activity.awaited_reporters.empty() &&
+  add_debtors(Need::branch_reports, u64(publisher_.whole()), activity.awaited_reporters);
+  if (activity.stepped > publisher_.whole() && activity.awaited_reporters.empty() &&
       publisher_.awaits(heartbeat.member.id))
-    waits[Need::own_report] = {u64(publisher_.tick())};
+    waits[Need::own_report] = {u64(publisher_.whole())};
   return waits;
 }
 

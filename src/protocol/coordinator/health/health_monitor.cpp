@@ -111,6 +111,7 @@ void HealthMonitor::add(Instant now, const Published& published, const Roster& r
   Window& window = *window_;
   const u32 tick = window.ticks++;
   window.gaps_ms.push_back(in_ms(now - std::exchange(window.last_tick_at, now)));
+  window.is_on_time &= published.reserve > Duration{};
   for (const WorkerTick& report : published.all_reports()) {
     const Member* worker = find_member(roster, report.worker);
     if (worker == nullptr) continue;
@@ -197,7 +198,7 @@ void HealthMonitor::examine_processors(ClusterHealth& health) const {
       continue;
     MachineHealth& machine = health.machines[name];
     machine.symptom = SlowCause::processor;
-    machine.overran_a_tick = in_ms(std::ranges::max(sums.steps)) > late_ms;
+    machine.overran_a_tick = !window_->is_on_time && in_ms(std::ranges::max(sums.steps)) > late_ms;
   }
 }
 
@@ -303,6 +304,7 @@ Lateness HealthMonitor::share_out_lateness(const ClusterHealth& health, const Bl
       with_all[one.tick] = without[one.tick] = std::max(without[one.tick], usual_step + one.took);
   }
   Lateness lateness{.allowed = allowed * window_->ticks};
+  if (window_->is_on_time) return lateness;
   for (const auto& [name, sums] : window_->machines) {
     const auto delays = blamed.find(name);
     Duration* its = is_suspect(name) ? &lateness.by_suspect[name] : nullptr;

@@ -96,6 +96,8 @@ class HealthMonitor {
     u32 ticks = 0;
     Instant last_tick_at = began;
     std::vector<double> gaps_ms;
+    /// Every tick was whole before it was due, so no client has waited for any machine.
+    bool is_on_time = true;
     Duration thread_time{};
     Duration work{};
     Duration stolen{};

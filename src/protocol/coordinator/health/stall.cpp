@@ -81,6 +81,8 @@ std::optional<Stall> find_stall(Instant now, const LeaderContext& context, const
   const Duration waited = now - publisher.waits_since();
   const Duration period = std::min(context.options.period, kUsualPeriod);
   if (waited <= kExplainStallAfter + period) return std::nullopt;
+  if (publisher.holds_next(now))
+    return Stall{stalled(fmt::format("tick {} is waiting to be due", publisher.tick() + 1))};
   Stall stall = publisher.tick() < context.rest_tick() || context.schedule().awaits_commit()
                     ? blame_a_worker(now, context, publisher)
                     : Stall{explain_missing_seal(context, loss_guard, checkpoints, model, sealer)};

@@ -20,7 +20,7 @@ bool Suspicion::has_answered(const Member& worker) const {
 }
 
 std::vector<const Member*> Suspicion::awaited_workers(const Roster& helpers) const {
-  const Tick next = publisher_.tick() + 1;
+  const Tick next = publisher_.whole() + 1;
   const Layout& layout = context_.schedule().layout_at(next);
   std::set<WorkerId> awaited;
   for (const Member& helper : helpers) awaited.insert(helper.id);
@@ -53,15 +53,20 @@ std::vector<const Member*> Suspicion::awaited_workers(const Roster& helpers) con
 }
 
 Instant Suspicion::review(Instant now, const Roster& helpers) {
-  const bool is_sealed = publisher_.tick() < context_.rest_tick();
-  if (std::exchange(since_, publisher_.published_at()) != publisher_.published_at() || !is_sealed) {
+  const bool is_sealed = publisher_.whole() < context_.rest_tick();
+  if (std::exchange(since_, publisher_.whole_at()) != publisher_.whole_at() || !is_sealed) {
     asked_at_.clear();
     suspects_.clear();
     suspicions_.clear();
   }
-  if (!is_sealed) return kNever;
+  if (!is_sealed) {
+    unsealed_at_ = now;
+    return kNever;
+  }
   const Duration period = std::min(context_.options.period, kUsualPeriod);
-  const Instant overdue_at = publisher_.rests_until() + std::max(period, publisher_.interval()) + kAskOverdueAfter;
+  const Instant overdue_at =
+      std::max(publisher_.workers_rest_until() + std::max(period, publisher_.interval()), unsealed_at_) +
+      kAskOverdueAfter;
   if (now < overdue_at) return overdue_at;
 
   Instant next = kNever;

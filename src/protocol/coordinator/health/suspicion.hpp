@@ -27,6 +27,8 @@ class Suspicion {
   const Publisher& publisher_;
   /// The publication since which it has been asking.
   Instant since_;
+  /// When the workers were last seen to have nothing to step.
+  Instant unsealed_at_;
   std::map<Incarnation, Instant> asked_at_;
   std::set<Incarnation> suspects_;
   /// A worker is in here once for each time that it has become a suspect since then.

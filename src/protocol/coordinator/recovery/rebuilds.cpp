@@ -81,10 +81,10 @@ void Rebuilds::review(Instant now, const Roster& blockers) {
   obstacle_.clear();
   awaits_heartbeats_ = false;
   if (!context_.options.rebuilds() || !context_.begun() || is_being_logged_) return;
-  past_tables_.note(context_.schedule(), context_.state().saved_tick(), publisher_.tick());
+  past_tables_.note(context_.schedule(), context_.state().saved_tick(), publisher_.whole());
   next_review_ = suspicion_.review(now, silent_helpers());
   const Losses losses = find_losses(blockers);
-  const std::pair at{context_.schedule().generation(), publisher_.tick()};
+  const std::pair at{context_.schedule().generation(), publisher_.whole()};
   if (std::exchange(failed_at_, at) != at) {
     failures_ = 0;
     behind_cuts_.clear();
@@ -252,6 +252,9 @@ void Rebuilds::supervise(Instant now, const Losses& losses) {
 
 /// The replayed part of the tick and the logged rest must add up to what was recorded. A checkpoint has been checked
 /// in that way already.
+///
+/// The tick may still be in the reserve. The heir then waits for its record, since only the lost worker has reported
+/// the ticks up to it, and no later leader could get those reports again. One tick of the reserve is left by then.
 void Rebuilds::verify(Instant now) {
   const RebuildOrder& order = attempt_->order;
   if (order.last_tick > context_.schedule().recorded()) return;

@@ -32,6 +32,7 @@ ScheduleUpdate LogBroadcaster::update_after(Instant now, LogIndex known) {
                         .leader = context_.options.address,
                         .paced = context_.options.period > Duration{},
                         .pace = publisher_.clock().pace(now),
+                        .lead = context_.options.lead,
                         .sample_every = sealer_.sample_every(),
                         .message_share = context_.detector.message_share(),
                         .input_memory_bytes = context_.weight_of_inputs().memory_bytes,
@@ -268,7 +269,8 @@ void LogBroadcaster::update_gateways(Instant now, const Status& status) {
     }
     if (!reader.status && context_.detector.gateways().at(gateway).heartbeat.lacks_figures) {
       for (const auto& [id, heard] : context_.detector.workers()) {
-        if (heard.heartbeat.whole_tick && context_.current_heartbeat(heard.heartbeat.member) != nullptr)
+        const bool is_published = heard.heartbeat.whole_tick && heard.heartbeat.activity.stepped <= status.tick;
+        if (is_published && context_.current_heartbeat(heard.heartbeat.member) != nullptr)
           update.figures.push_back(heard.heartbeat.figures);
       }
     }

@@ -3,36 +3,53 @@
 #include "protocol/tree.hpp"
 
 namespace tickgrid::protocol {
+namespace {
+
+/// Clocks that merely drift differ by far less.
+constexpr Duration kClockStoodStill = kUsualPeriod / 2;
+
+}  // namespace
 
 void Publisher::restart(Instant now) {
   closed_ = false;
   assembler_.skip_through(context_.schedule().recorded(), context_.metadata().last_summary);
   unrecorded_.clear();
-  published_at_ = now;
+  published_at_ = whole_at_ = now;
   make_replay_due(now);
 }
 
 std::optional<Published> Publisher::take_next(Instant now) {
+  if (closed_) return std::nullopt;
+  const Tick whole_before = whole();
+  assembler_.note_whole(now);
+  if (whole() > whole_before) whole_at_ = now;
+  // Reports can reach a new leader before any heartbeat, and only those tell of a pace that the workers have already.
+  // Without one they step only the generation's first tick.
+  const bool may_lack_pace = context_.options.period > Duration{} && !clock_.running() && !hears_a_worker();
+  if (may_lack_pace && tick() >= context_.schedule().generation_first_tick()) return std::nullopt;
+
   const Instant since = waits_since();
-  std::optional<Published> published = closed_ ? std::nullopt : assembler_.take_next();
+  std::optional<Published> published = assembler_.take_next(now, clock_);
   if (!published) return std::nullopt;
   published->term = context_.log.term();
-  published->lateness = clock_.running() ? now - clock_.due(tick()) : Duration{};
   published_at_ = now;
   interval_ += (std::clamp<Duration>(now - since, 0ns, 4 * interval_ + 1ms) - interval_) / 8;
   step_ = {};
   for (const WorkerTick& worker : published->all_reports())
     step_ = std::min(std::max(step_, worker.busy), rest_in(context_.options.period));
-  // Reports can reach a new leader before any heartbeat, and only those tell of a pace that the workers have already.
-  const auto is_heard = [&](const Member& worker) { return context_.detector.heartbeat_of(worker) != nullptr; };
-  if (!clock_.running() && std::ranges::any_of(*context_.schedule().newest().roster, is_heard)) set_pace(now);
+  if (!clock_.running() && !may_lack_pace) set_pace(now);
   unrecorded_.push_back(published->record);
   return published;
 }
 
-Instant Publisher::rests_until() const {
-  if (!clock_.running()) return published_at_;
-  return std::clamp(clock_.due(tick() + 1) - kUsualPeriod, published_at_, published_at_ + rest_in(clock_.period()));
+bool Publisher::hears_a_worker() const {
+  const auto is_heard = [&](const Member& worker) { return context_.detector.heartbeat_of(worker) != nullptr; };
+  return context_.begun() && std::ranges::any_of(*context_.schedule().newest().roster, is_heard);
+}
+
+Instant Publisher::end_of_rest(Instant began, Tick next, Duration lead) const {
+  if (!clock_.running()) return began;
+  return std::clamp(clock_.due(next) - lead - kUsualPeriod, began, began + rest_in(clock_.period()));
 }
 
 Instant Publisher::waits_since() const {
@@ -40,24 +57,28 @@ Instant Publisher::waits_since() const {
 }
 
 bool Publisher::awaits(WorkerId worker) const {
-  const Layout& layout = context_.schedule().layout_at(tick() + 1);
+  const Layout& layout = context_.schedule().layout_at(whole() + 1);
   const Member* member = find_member(*layout.roster, worker);
   return member != nullptr &&
          std::ranges::count(top_of_tree(*layout.shards, context_.options.ids_per_machine), member->shard,
                             &ReplicaSet::shard) > 0 &&
-         std::ranges::count(assembler_.missing_replicas(tick() + 1), worker, &Member::id) > 0;
+         std::ranges::count(assembler_.missing_replicas(whole() + 1), worker, &Member::id) > 0;
 }
 
 void Publisher::record(Entry& entry, Tick limit) {
   Records agreed;
-  for (const Tick last = std::min(assembler_.agreed(), limit); recorded() < last; unrecorded_.pop_front())
+  for (const Tick last = std::min({assembler_.agreed(), tick(), limit}); recorded() < last; unrecorded_.pop_front())
     agreed.records.push_back(unrecorded_.front());
   if (!agreed.records.empty()) entry.metadata.emplace_back(std::move(agreed));
 }
 
 void Publisher::adopt(Instant now, const Pace& pace) {
   const bool newer = !clock_.running() || pace.id > clock_.id();
-  if (!newer || pace.period != context_.options.period) return;
+  // The gateways would go on publishing by the right time, and with that much less in reserve.
+  const bool stood_still =
+      pace.id == clock_.id() &&
+      now - pace.elapsed + pace.first_tick * pace.period + kClockStoodStill < clock_.due(pace.first_tick);
+  if (!(newer || stood_still) || pace.period != context_.options.period) return;
   clock_.follow(now, pace);
   make_replay_due(now);
   // Workers keep their pace through a spell of unpaced ticks, after which it would have the run wait for hours.

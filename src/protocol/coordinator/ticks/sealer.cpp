@@ -135,7 +135,7 @@ void Sealer::observe(Instant now, ProfileReport report) {
 }
 
 void Sealer::take_sample(Instant now) {
-  std::optional<partition::LoadSample> sample = samples_->take(now, publisher_.tick());
+  std::optional<partition::LoadSample> sample = samples_->take(now, publisher_.whole());
   if (!sample) return;
   context_.effects.debug("sampled", fmt::format("tick {}", sample->tick));
   budgets_.add_link_time(*sample, workers_);
@@ -150,7 +150,8 @@ bool Sealer::is_cautious() const { return is_unpaced() && (filling_ || samples_-
 bool Sealer::is_unpaced() const { return context_.options.period == Duration{} || publisher_.ticks_to_replay() > 0; }
 
 Duration Sealer::lookahead() const {
-  return takeover_timing(context_.options.replicas, context_.options.period).lookahead;
+  const CoordinatorOptions& options = context_.options;
+  return std::max(takeover_timing(options.replicas, options.period).lookahead, options.lead);
 }
 
 Tick Sealer::lookahead_ticks() const {
