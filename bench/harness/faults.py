@@ -69,6 +69,7 @@ class Site:
 
     worker_machines = 0
     gateways: Sequence[str] = ()
+    stores: Sequence[str] = ()
 
     def machine_of(self, worker: Document) -> str:
         """`worker` is an entry of the status."""
@@ -134,8 +135,10 @@ def choose(fault: Fault, status: Document, site: Site, struck: set[str]) -> Opti
         chosen = [] if status["leader"] is None else list({site.coordinator(status["leader"])} - struck)
     elif rule == "etcd_leader":
         chosen = list(filter(None, [site.etcd_leader(struck)]))
-    elif rule == "gateway":
-        chosen = [machine for machine in site.gateways if machine not in struck][:1]
+    elif rule in ("gateway", "store"):
+        chosen = [
+            machine for machine in (site.gateways if rule == "gateway" else site.stores) if machine not in struck
+        ][:1]
     else:
         chosen = [site.machine_at(int(rule))]
     return chosen if len(chosen) == count else None

@@ -98,12 +98,26 @@ def timing(ticks, period_ms):
     }
 
 
+def reserve_figures(ticks, period_ms):
+    """A tick was whole `reserve_ms` before it was due. A record that came only through the log does not say."""
+    live = [tick for tick in ticks if "reserve_ms" in tick and tick["tick"] > LAST_STARTUP_TICK]
+    pairs = [(before, tick) for before, tick in zip(live, live[1:]) if tick["tick"] == before["tick"] + 1]
+    # Replays are all due at once.
+    whole = [period_ms + a["reserve_ms"] - b["reserve_ms"] for a, b in pairs if not (a["replay"] or b["replay"])]
+    reserves = [tick["reserve_ms"] for tick in live]
+    return {
+        "whole_gap_ms": gaps([{"gap_ms": gap} for gap in whole]),
+        "reserve_ms": {"least": min(reserves), "p50": spread(reserves)["p50"]} if reserves else None,
+    }
+
+
 def of_cluster(ticks, period_ms, cell_bytes, events):
     figures = timing(ticks, period_ms)
     peak_cells = max(tick["totals"].get("cells", 0) for tick in ticks)
     moved_bytes = sum(tick["moved_bytes"] for tick in ticks)
     return {
         **figures,
+        **reserve_figures(ticks, period_ms),
         "balance": balance([tick for tick in ticks if tick["tick"] > LAST_STARTUP_TICK]),
         "peak_cells": peak_cells,
         "peak_state_bytes": peak_cells * cell_bytes,

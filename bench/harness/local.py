@@ -111,7 +111,7 @@ class LocalSite(Site):
     """Each process counts as a machine, with a name such as worker-3. What is frozen thaws in close() at the latest."""
 
     KINDS = ("kill", "freeze")
-    RULES = ("worker", "pair", "leader", "etcd_leader", "gateway")
+    RULES = ("worker", "pair", "leader", "etcd_leader", "gateway", "store")
 
     def __init__(self, cluster):
         self._cluster = cluster
@@ -120,6 +120,10 @@ class LocalSite(Site):
     @property
     def gateways(self):
         return list(self._named("gateway"))
+
+    @property
+    def stores(self):
+        return list(self._named("store"))
 
     def machine_of(self, worker):
         return f"worker-{worker['id']}"

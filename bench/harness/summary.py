@@ -26,6 +26,10 @@ def timing_rows(figures):
     yield "worst gaps", ", ".join(
         " ".join([f"{gap['gap_ms']:.0f} at {gap['tick']}", *gap["during"]]) for gap in gaps["worst"]
     )
+    if whole := figures.get("whole_gap_ms"):
+        yield "whole gap", f"{percentiles(whole)}; {whole['late']} of {whole['count']} over {LATE_GAP_MS}"
+    if reserve := figures.get("reserve_ms"):
+        yield "reserve", f"least {reserve['least']:.1f}  p50 {reserve['p50']:.1f} ms"
     if figures["lag_ms"]:
         yield "lag", percentiles(figures["lag_ms"])
 

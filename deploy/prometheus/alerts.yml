@@ -56,6 +56,17 @@ groups:
         annotations:
           summary: Ticks are {{ $value | humanizeDuration }} behind their schedule. Add machines.
 
+      # A run that is far behind has the alert above.
+      - alert: TickgridReserveLow
+        expr: >
+          max by (job, cluster) (tickgrid_run_reserve_seconds) < max by (job, cluster) (tickgrid_run_lead_seconds > 0) / 4
+          and max by (job, cluster) (tickgrid_run_state{state="running"}) == 1
+          unless max by (job, cluster) (tickgrid_run_lateness_seconds) > 5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Few ticks are computed ahead, so a short stall would reach the clients. Add machines or memory.
+
       - alert: TickgridNotSaving
         expr: max by (job, cluster) (changes(tickgrid_run_saved_tick[2m])) == 0 and max by (job, cluster) (changes(tickgrid_run_tick[2m])) > 0
         for: 1m

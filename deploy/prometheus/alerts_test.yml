@@ -26,6 +26,23 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: The run is halted. `tickgrid status` says why.}
 
+  - name: a reserve that stays low, but only in a run that is to compute ahead
+    interval: 10s
+    input_series:
+      - {series: 'tickgrid_run_state{state="running",cluster="north"}', values: 1x40}
+      - {series: 'tickgrid_run_lead_seconds{cluster="north"}', values: 0.7x40}
+      - {series: 'tickgrid_run_reserve_seconds{cluster="north"}', values: 0.67x5 0.1x5 0.67x5 0.1x22}
+      - {series: 'tickgrid_run_state{state="running",cluster="south"}', values: 1x40}
+      - {series: 'tickgrid_run_lead_seconds{cluster="south"}', values: 0x40}
+      - {series: 'tickgrid_run_reserve_seconds{cluster="south"}', values: -0.02x40}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TickgridReserveLow}
+      - eval_time: 6m
+        alertname: TickgridReserveLow
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: north}
+            exp_annotations: {summary: "Few ticks are computed ahead, so a short stall would reach the clients. Add machines or memory."}
+
   - name: a saved tick that stands still while ticks go on
     interval: 10s
     input_series:

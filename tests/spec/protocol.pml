@@ -5,7 +5,8 @@
  *
  * Whatever was sent stays readable for ever, so every message may be late, repeated or never read. Nothing has a
  * clock: a standby may take over from a healthy leader, and a leader may roll back with no worker dead. A cutover that
- * pauses is one whose leader happens to wait before it seals again, so it needs no steps of its own.
+ * pauses is one whose leader happens to wait before it seals again, so it needs no steps of its own. Likewise a whole
+ * tick may be held for any time before it is published, with RESERVE=1, while the workers go on to the horizon.
  *
  * Defining one of the names that start with BUG_ plants a mistake, which test_protocol.py expects to be found.
  */
@@ -29,6 +30,9 @@
 #endif
 #ifndef NEW_DISKS
 #define NEW_DISKS 0 /* with 1, a store that has synced a chunk of an unsaved checkpoint comes back without it */
+#endif
+#ifndef RESERVE
+#define RESERVE 0 /* with 0, a tick is published in the step that makes it whole, which leaves far fewer states */
 #endif
 #define GENERATIONS 2
 #define NONE 0
@@ -70,6 +74,9 @@ Step steps[GENERATIONS * TICKS * 2];
 Chunk chunks[SAVES * 2];
 bit copies_lost; /* those of the first order */
 byte cutovers;
+
+/* Some leader or gateway may hold the ticks through this one, even from a generation that is over. */
+byte highest_whole;
 
 /* What clients have seen. */
 byte highest_published;
@@ -114,6 +121,8 @@ inline copy(to, from) {
 
 #ifdef BUG_INPUT_IN_REPLAYED_TICK
 #define new_input_tick (mine.horizon + 1)
+#elif defined(BUG_INPUT_IN_RESERVE)
+#define new_input_tick (larger(mine.horizon, highest_published) + 1)
 #else
 #define new_input_tick (larger(mine.horizon, mine.replay_through) + 1)
 #endif
@@ -136,6 +145,12 @@ inline copy(to, from) {
 #define rests_on_saved_tick true
 #else
 #define rests_on_saved_tick (mine.horizon == mine.saved_tick + 1)
+#endif
+
+#ifdef BUG_WHOLE_TICK_IS_SAVED
+#define is_recorded(tick) true
+#else
+#define is_recorded(tick) (tick <= highest_published)
 #endif
 
 #define saved_is_in_danger (copies_lost && mine.saved_order == 1)
@@ -186,6 +201,7 @@ inline seal() {
   :: INPUTS && acknowledged_input == NONE && new_input_tick <= TICKS ->
      mine.input_tick = new_input_tick;
      assert(mine.input_tick > highest_published);
+     assert(mine.input_tick > highest_whole);
      acknowledged_input = mine.input_tick
   :: true
   fi;
@@ -206,7 +222,8 @@ end:
   :: atomic { may_write && mine.horizon <= TICKS -> seal() }
   :: d_step { may_write && mine.generation < GENERATIONS -> restart() }
   :: d_step {
-       may_write && mine.checkpoint_tick != NONE && mine.saved_order < mine.order && counts(0) && counts(1) ->
+       may_write && mine.checkpoint_tick != NONE && mine.saved_order < mine.order && counts(0) && counts(1) &&
+       (!RESERVE || is_recorded(mine.checkpoint_tick)) ->
        assert(mine.checkpoint_tick <= highest_published);
        mine.saved_tick = mine.checkpoint_tick;
        mine.saved_order = mine.order;
@@ -278,8 +295,9 @@ inline hear(update) {
 inline publish() {
   assert(sent.stepped_range + other.stepped_range == 1);
   assert(sent.ignited == reference(tick) && other.ignited == reference(tick));
-  assert(tick <= highest_published + 1);
-  highest_published = larger(highest_published, tick)
+  assert(tick <= highest_whole + 1);
+  highest_whole = larger(highest_whole, tick);
+  highest_published = (RESERVE -> highest_published : highest_whole)
 }
 
 inline step_tick() {
@@ -337,12 +355,20 @@ end:
   od
 }
 
+proctype publisher() {
+end:
+  do
+  :: d_step { highest_published < highest_whole -> highest_published++ }
+  od
+}
+
 /* Once no more faults may happen and nothing can move, every tick must have been published in the last generation. */
 init {
   atomic {
     etcd.generation = 1;
     run coordinator(0);
     run coordinator(1);
+    run publisher();
     run worker(0);
     run worker(1)
   }

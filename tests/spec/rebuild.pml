@@ -8,10 +8,17 @@
  * The leader may begin a rebuild at any time, and may give it up at any time, as a takeover does. The replay is one
  * step, since it is a pure function of the saved tick and the survivor's log, and that log may give way at any time.
  *
+ * With RESERVE=1, a whole tick is published and recorded at any later time, so the heir may begin beyond the recorded
+ * tick's successor. A takeover then forgets the reports that a crashed suspect cannot send again.
+ *
  * Defining a name that starts with BUG_ plants a mistake. test_protocol.py expects a counterexample for each.
  */
 #ifndef TICKS
 #define TICKS 4
+#endif
+
+#ifndef RESERVE
+#define RESERVE 0
 #endif
 
 #define SURVIVOR 0
@@ -85,6 +92,8 @@ end:
 
 #ifdef BUG_SUSPECT_REPORTS_FOR_ITS_HEIR
 #define shard_has_reported larger(reported[SUSPECT], reported[HEIR])
+#elif RESERVE
+#define shard_has_reported (larger(recorded, reported[SUSPECT]) + 1 >= rebuilt_at -> reported[in_roster] : reported[SUSPECT])
 #else
 #define shard_has_reported reported[in_roster]
 #endif
@@ -133,6 +142,12 @@ inline name_heir() {
   end_attempt()
 }
 
+#ifdef BUG_HEIR_IS_NAMED_AHEAD_OF_THE_RECORD
+#define is_verified true
+#else
+#define is_verified (last_tick <= recorded)
+#endif
+
 #define may_be_lost (in_roster == SUSPECT && agreed > 0)
 
 proctype leader() {
@@ -143,7 +158,8 @@ end:
   :: d_step { may_be_lost && !is_ordered -> order() }
   :: d_step { is_ordered && !is_ready -> replay() }
   :: d_step { is_ordered -> end_attempt() }
-  :: d_step { is_ready && last_tick <= recorded -> name_heir() }
+  :: d_step { is_ready && is_verified -> name_heir() }
+  :: d_step { RESERVE && crashed && reported[SUSPECT] > recorded -> reported[SUSPECT] = recorded; end_attempt() }
   od
 }
 

@@ -13,13 +13,14 @@ SIZES = {
         "TICKS=3 TERMS=1",
         "TICKS=3 CUTOVERS=2 INPUTS=0 CHECKPOINTS=0",
         "TICKS=2 SAVES=2",
+        "TICKS=2 RESERVE=1",
         "TICKS=2 NEW_DISKS=1 INPUTS=0",
     ],
     "replica_delivery": [
         "TICKS=2 FAULTS=2",
         "TICKS=3 FAULTS=1",
     ],
-    "rebuild": ["TICKS=4"],
+    "rebuild": ["TICKS=4", "TICKS=3 RESERVE=1"],
     "replica_agreement": [
         "ROLLBACKS=0 GATEWAY_RESTARTS=1",
         "PAIRS=1 TICKS=3 ROLLBACKS=0",
@@ -41,6 +42,8 @@ MISTAKES = {
         "BUG_RUN_BEFORE_SEAL": "next_owner|holds_range",
         "BUG_CUTOVER_IN_SEALED_TICK": "next_owner|holds_range",
         "BUG_INPUT_IN_REPLAYED_TICK": "input_tick>highest_published",
+        "BUG_INPUT_IN_RESERVE RESERVE=1": "input_tick>highest_whole",
+        "BUG_WHOLE_TICK_IS_SAVED RESERVE=1": "checkpoint_tick<=highest_published",
         "BUG_FRAME_OF_OLD_GENERATION": "next_owner|stepped_range",
         "BUG_SNAPSHOT_BEFORE_MARKER": "holds_range|checkpoint_tick",
         "BUG_MANIFEST_ON_MINORITY": "synced",
@@ -69,6 +72,7 @@ MISTAKES = {
         "BUG_SUSPECT_REPORTS_FOR_ITS_HEIR": "goes_on_with_heir",
         "BUG_RECORDING_GOES_ON": "goes_on_with_heir",
         "BUG_HEIR_SKIPS_THE_AGREED_TICK": "goes_on_with_heir",
+        "BUG_HEIR_IS_NAMED_AHEAD_OF_THE_RECORD RESERVE=1 TICKS=3": "goes_on_with_heir",
         "BUG_MISSING_LOG_PASSES_FOR_EMPTY TICKS=3": "is_right",
     },
     "replica_agreement": {

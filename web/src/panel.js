@@ -29,10 +29,12 @@ function showRun(status) {
     cells: status.tick === null ? "–" : brief(status.cells),
     workers: status.workers.length,
     epoch: whole(status.epoch),
+    ...(status.lead_ms > 0 && { reserve: status.reserve_ms === null ? "–" : `${whole(Math.round(status.reserve_ms))} ms` }),
     ...(status.replicas > 1 && { unprotected: status.unprotected_shards }),
   };
   showFigures(byId("figures"), Object.fromEntries(Object.entries(figures).map((figure) => [figure[0], figure])));
   for (const id of ["figure-unprotected", "cluster"]) byId(id)?.classList.toggle("warning", status.unprotected_shards > 0);
+  byId("figure-reserve")?.classList.toggle("warning", status.state === "running" && status.reserve_ms < 0);
 }
 
 /** The panel is beside the map, or under it. Unless the address says, it starts as `isUsual` does. */

@@ -10,6 +10,8 @@ WORKERS_SHOWN = 3
 PACE_COLUMNS = {
     "gap p50/p99/max, ms": "{gap_ms[all][p50]:.0f} / {gap_ms[all][p99]:.0f} / {gap_ms[all][max]:.0f}",
     "gaps over 200 ms": "{gap_ms[all][late]}",
+    "whole gap p50/p99/max, ms": "{whole_gap_ms[p50]:.0f} / {whole_gap_ms[p99]:.0f} / {whole_gap_ms[max]:.0f}",
+    "least/median reserve, ms": "{reserve_ms[least]:.0f} / {reserve_ms[p50]:.0f}",
     "worst/final lag, ms": "{lag_ms[max]:.0f} / {final_lag_ms:.0f}",
     "oldest saved, s": "{oldest_saved_s:.1f}",
     "rollbacks": "{rollbacks}",

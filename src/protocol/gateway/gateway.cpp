@@ -190,9 +190,17 @@ void Gateway::receive(Instant now, Published& published) {
   // again through the log.
   if (record.generation != schedule.generation() || record.tick > schedule.horizon()) return;
   sent_by_leader_ = std::max(sent_by_leader_, record.tick);
-  if (const std::optional<Duration> own = assembler_.reserve_of(record.tick, clock())) published.reserve = own;
+  if (const auto own = assembler_.reserve_of(record.tick, clock_); own && published.reserve) published.reserve = own;
   publish(now, std::move(published));
   publish_due_ticks(now);
+}
+
+TickClock Gateway::clock() const {
+  // That of an earlier launch may have another period.
+  if (clock_.period() == status_.period) return clock_;
+  // A pace may begin with the generation's first tick. Until it has heard one, it leaves the later ones to the leader.
+  const bool needs_pace = status_.period > Duration{} && assembler_.tick() >= state_.schedule().generation_first_tick();
+  return needs_pace ? TickClock::never_due() : TickClock{};
 }
 
 void Gateway::publish_due_ticks(Instant now) try {
@@ -202,10 +210,8 @@ void Gateway::publish_due_ticks(Instant now) try {
   assembler_.skip_through(state_.schedule().recorded(), state_.metadata().last_summary);
   if (const TickRecord* current = ticks_.find(ticks_.current()))
     assembler_.skip_through(current->tick, current->summary);
-  // Until it knows the pace, it publishes only what the leader has. The reports of those ticks are still compared.
-  const TickClock by = status_.period > Duration{} && !clock().running() ? TickClock::never_due() : clock();
-  while (std::optional<Published> published = assembler_.take_next(now, by)) publish(now, *std::move(published));
-  if (assembler_.next_due(by) > now) next_due_ = assembler_.next_due(by);
+  while (std::optional<Published> published = assembler_.take_next(now, clock())) publish(now, *std::move(published));
+  if (const Instant due = assembler_.next_due(clock()); due > now) next_due_ = due;
 } catch (const Violation& violation) {
   raise_alarm(now, alarm_for(violation));
 }

@@ -132,7 +132,8 @@ void Checker::see_status(Instant now, const LogUpdate& update) {
   const Status& status = update.status;
   if (status.reason.kind == HaltReason::Kind::log_lost) see_alarm("the status", status.reason);
   for (const SlowMachine& slow : status.slow_machines) see_quarantine(slow);
-  demand(status.tick <= highest_published(), "not-early", "a status has tick {}, which is not published", status.tick);
+  if (status.tick > highest_published() && log())
+    pace_.see_new_tick(world_.timeline.now(), {.tick = status.tick, .replay = status.tick <= status.must_reach});
   if (update.pace)
     pace_.see_pace(world_.timeline.now(), *update.pace, highest_published(), state().schedule().horizon() - 1);
   auto& [tick, since] = standing_.try_emplace(update.term, status.tick, now).first->second;

@@ -135,6 +135,7 @@ void Story::start(const Words& arguments) {
   plan.workers = plan.run.expected_workers = 2;
   plan.coordinators = 1;
   plan.run.ticks = plan.scenario.ticks;
+  plan.run.lead = {};
   plan.run.balance = false;
   plan.run.checkpoint_every = {};
   for (const std::string& option : std::span(arguments).subspan(1)) set_option(plan, option);

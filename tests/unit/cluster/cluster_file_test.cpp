@@ -27,6 +27,7 @@ ClusterFile example() {
                   .replicas = 2,
                   .recovery = protocol::RecoveryMode::rebuild,
                   .tick_ms = 2.5,
+                  .lead_s = 1.5,
                   .cutover = protocol::CutoverMode::pause,
                   .balance = false,
                   .use_all_workers = true}};
@@ -38,6 +39,7 @@ TEST(ClusterFile, ReadsWhatItWrites) {
   EXPECT_EQ(read.run.arguments(), example().run.arguments());
   EXPECT_THAT(read.run.arguments(), testing::Contains("--use-all-workers"));
   EXPECT_THAT(read.run.arguments(), testing::Contains("--replicas=2"));
+  EXPECT_THAT(read.run.arguments(), testing::Contains("--lead=1.5"));
   EXPECT_THAT(read.run.arguments(), testing::Contains("--recovery=rebuild"));
   EXPECT_EQ(read.zone_of("fd00::1"), "west");
   EXPECT_THAT(read.addresses(read.coordinators, Port::coordinator), ElementsAre("b:9002", "[fd00::1]:9002"));

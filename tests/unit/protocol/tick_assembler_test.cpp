@@ -117,5 +117,56 @@ TEST_F(TickAssemblerTest, ReplicasThatBeganATickApartCastDoubtOnTheRecords) {
   EXPECT_THAT([&] { assembler.take_next(); }, doubts_from(0));
 }
 
+/// Tick 0 is due at kDue.
+class ReserveTest : public TickAssemblerTest {
+ protected:
+  ReserveTest() { clock.start(LogIndex{1}, 100ms, 0, kDue); }
+
+  static constexpr Instant kDue{1h};
+  TickClock clock;
+};
+
+TEST_F(ReserveTest, AWholeTickIsHeldUntilItIsDueAndNoLonger) {
+  for (const Tick tick : {0, 1}) {
+    for (const u32 worker : {0, 2}) report(worker, tick);
+  }
+  EXPECT_FALSE(assembler.take_next(kDue - 300ms, clock));
+  EXPECT_EQ(assembler.whole(), 1);
+  EXPECT_EQ(assembler.next_due(clock), kDue);
+  EXPECT_FALSE(assembler.take_next(kDue - 1ns, clock));
+  EXPECT_EQ(assembler.take_next(kDue, clock).value().reserve, 300ms);
+  EXPECT_FALSE(assembler.take_next(kDue, clock));
+  EXPECT_EQ(assembler.take_next(kDue + 250ms, clock).value().reserve, 400ms);
+  for (const u32 worker : {0, 2}) report(worker, 2);
+  EXPECT_EQ(assembler.take_next(kDue + 250ms, clock).value().reserve, -50ms);
+  EXPECT_EQ(assembler.next_due(clock), kNever);
+}
+
+TEST_F(ReserveTest, ATickWhoseReplicasDifferIsNotPublishedButThoseBeforeItAre) {
+  for (const u32 worker : {0, 1, 2, 3}) report(worker, 0);
+  for (const u32 worker : {0, 2, 3}) report(worker, 1);
+  EXPECT_FALSE(assembler.take_next(kDue - 300ms, clock));
+  report(1, 1, 7);
+  EXPECT_TRUE(assembler.take_next(kDue, clock));
+  EXPECT_FALSE(assembler.take_next(kDue, clock));
+  EXPECT_THAT([&] { assembler.take_next(kDue + 100ms, clock); }, doubts_from(1));
+  EXPECT_EQ(assembler.tick(), 0);
+}
+
+TEST_F(ReserveTest, ADifferenceInAPublishedTickDoesNotWaitForTheNext) {
+  for (const u32 worker : {0, 2, 3}) report(worker, 0);
+  ASSERT_TRUE(assembler.take_next(kDue, clock));
+  report(1, 0, 7);
+  EXPECT_THAT([&] { assembler.take_next(kDue, clock); }, doubts_from(0));
+}
+
+TEST_F(ReserveTest, APartnersFiguresAreThoseOfThePublishedTick) {
+  for (const Tick tick : {0, 1}) {
+    for (const u32 worker : {0, 1, 2, 3}) report(worker, tick);
+  }
+  EXPECT_EQ(assembler.take_next(kDue, clock).value().partners.size(), 2);
+  EXPECT_EQ(assembler.take_next(kDue + 100ms, clock).value().partners.size(), 2);
+}
+
 }  // namespace
 }  // namespace tickgrid::protocol

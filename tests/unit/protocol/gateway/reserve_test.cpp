@@ -1,0 +1,68 @@
+#include "protocol/tree.hpp"
+#include "stage.hpp"
+
+namespace tickgrid::protocol::gateway {
+namespace {
+
+/// The workers have reported ticks 0 to 2, and the gateway has heard no pace.
+class GatewaysReserve : public Stage {
+ protected:
+  GatewaysReserve() {
+    for (const Tick tick : {0, 1, 2}) {
+      for (const Member& member : *log.schedule().newest().roster) {
+        const Coverage coverage = coverage_of(log.schedule().newest().table.ranges_of(member.shard));
+        const ReplicaReport replica{{.coverage = coverage}, {.worker = member.id, .shard = member.shard}};
+        hear(Report{Generation{1}, tick, member.id, {replica}});
+      }
+    }
+  }
+
+  void hear_that_tick_0_is_due(u64 pace, Duration period = 100ms) {
+    hear(LogUpdate{.gateway = kIncarnation,
+                   .term = term,
+                   .position = log.position(),
+                   .status = status,
+                   .pace = Pace{LogIndex{pace}, 0ms, period}});
+  }
+
+  Tick published() const { return gateway.stream_head().value().published; }
+};
+
+TEST_F(GatewaysReserve, WaitsForAPaceOfTheRunsPeriod) {
+  wait(1s);
+  EXPECT_EQ(published(), 0);
+  hear_that_tick_0_is_due(1, 10ms);
+  wait(1s);
+  EXPECT_EQ(published(), 0);
+}
+
+TEST_F(GatewaysReserve, IsPublishedByItsOwnClockWithoutTheLeader) {
+  hear_that_tick_0_is_due(1);
+  EXPECT_EQ(gateway.advance(now), now + 100ms);
+  wait(99ms);
+  EXPECT_EQ(published(), 0);
+  wait(1ms);
+  EXPECT_EQ(published(), 1);
+  wait(100ms);
+  EXPECT_EQ(gateway.take_published().back().effort.value().reserve, 200ms);
+}
+
+TEST_F(GatewaysReserve, FollowsALaterPace) {
+  hear_that_tick_0_is_due(1);
+  wait(50ms);
+  hear_that_tick_0_is_due(2);
+  wait(99ms);
+  EXPECT_EQ(published(), 0);
+  wait(1ms);
+  EXPECT_EQ(published(), 1);
+}
+
+TEST_F(GatewaysReserve, StaysUnpublishedOnceTheLeaderWithholdsTicks) {
+  status.withholds_ticks = true;
+  hear_that_tick_0_is_due(1);
+  wait(1s);
+  EXPECT_EQ(published(), 0);
+}
+
+}  // namespace
+}  // namespace tickgrid::protocol::gateway
