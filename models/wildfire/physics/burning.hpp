@@ -48,8 +48,9 @@ class Burning {
   /// One that has just caught shows as flaming for this tick, however long that is.
   void add(Alight caught) { cells_.push_back(caught); }
 
-  /// Takes the cells through a tick that ends then. Returns whether that changed any cell's phase.
-  bool burn(double to_s, Smoke& smoke, Plane<std::uint8_t>& phases) {
+  /// Takes the cells through a tick that ends then. Returns whether that changed any cell's phase. Only then
+  /// does it call phases() for their plane, which may take a copy.
+  bool burn(double to_s, Smoke& smoke, auto&& phases) {
     if (cells_.empty()) return false;
     const bool is_young = to_s - cells_.front().arrival_s < kYoung_s;
     smoke.for_each_slice(is_young ? kPartsOfYoungSlice : 1,
@@ -59,7 +60,7 @@ class Burning {
     for (std::size_t n = 0; n < cells_.size(); ++n) {
       Alight& cell = cells_[n];
       if (const Phase phase = phase_at(to_s, cell); phase != cell.phase && n < old_cells_) {
-        phases[cell.row][cell.column] = cell.phase = phase;
+        phases()[cell.row][cell.column] = cell.phase = phase;
         any_changed = true;
       }
       if (cell.phase != kBurnt) cells_[still_alight++] = cell;
