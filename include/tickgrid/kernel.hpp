@@ -89,6 +89,10 @@ struct TileStep {
   const std::byte* next_cells = nullptr;
   const Pages* pages = nullptr;
   BeyondRim beyond_rim = BeyondRim::anything;
+  /// Whether `cells` are also those of an earlier tick, as only a varying tile's may be. Then they may not be written
+  /// until the function has put a copy in their place.
+  bool cells_are_shared = false;
+  std::function<void()> unshare_cells;
 };
 
 /// When and where a live input makes cells appear.

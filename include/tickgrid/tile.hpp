@@ -102,7 +102,14 @@ class Tile {
   Point origin() const { return step_.origin; }
   Square square() const { return {step_.origin.x, step_.origin.y, kTileSide}; }
 
-  Cells& cells() { return *reinterpret_cast<Cells*>(step_.cells); }
+  /// With TileSize::varying and a memo, a step that never calls this saves a worker that is ahead a copy of the planes.
+  Cells& cells() {
+    if constexpr (HasVaryingTiles<Model>) {
+      if (step_.cells_are_shared) [[unlikely]]
+        step_.unshare_cells();
+    }
+    return *reinterpret_cast<Cells*>(step_.cells);
+  }
   Mask& active() { return *step_.active; }
   const Pages& pages() const { return *step_.pages; }
   const Mask& active() const { return *step_.active; }
@@ -255,7 +262,7 @@ class Tile {
 
   template <class T>
   std::size_t bytes_from(Plane<T> Cells::*plane) {
-    return step_.cells + sizeof(Cells) - reinterpret_cast<std::byte*>(&(cells().*plane));
+    return step_.cells + sizeof(Cells) - reinterpret_cast<std::byte*>(&(reinterpret_cast<Cells*>(step_.cells)->*plane));
   }
 
   /// The size of one cell's near fields that are declared before this one.

@@ -31,6 +31,8 @@ struct Stage {
   std::function<void(const JobThread&, std::size_t task)> run;
   /// Optional. A thread that has run some tasks calls this before it does anything else. It is part of the stage.
   std::function<void(const JobThread&)> flush;
+  /// Optional. A thread that has worked on an urgent job between two tasks calls this before it goes on.
+  std::function<void(const JobThread&)> resume;
   /// Whether each thread goes through its run from the last task to the first.
   bool backwards = false;
 };
@@ -45,6 +47,8 @@ Stage serial_stage(std::function<void(const JobThread&)> work);
 struct Job {
   std::string_view name;  ///< a literal, for logs, metrics and transcripts
   std::vector<Stage> stages;
+  /// It goes before the other jobs, even between two tasks of a stage. So it must use no thread's own data.
+  bool is_urgent = false;
 };
 
 /// A job that calls one function, and emits what the function returns.

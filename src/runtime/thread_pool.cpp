@@ -80,7 +80,8 @@ ThreadPool::Lock ThreadPool::lock_soon() {
 void ThreadPool::submit(JobId id, Job job) {
   ensure(!job.stages.empty(), "a job has no stages");
   const Lock lock = lock_soon();
-  jobs_.emplace_back(id, std::move(job), size_);
+  const auto place = job.is_urgent ? jobs_.begin() : jobs_.end();
+  urgent_jobs_ += jobs_.emplace(place, id, std::move(job), size_)->is_urgent ? 1 : 0;
   announce(1);
 }
 
@@ -110,11 +111,19 @@ void ThreadPool::serve(u32 thread) {
   }
 }
 
-ThreadPool::Running* ThreadPool::find_work() {
-  const auto found = std::ranges::find_if(jobs_, [](const Running& running) {
-    return running.threads_inside == 0 || (running.prepared && !running.stopped && !running.runs.empty());
+ThreadPool::Running* ThreadPool::find_work(bool only_urgent) {
+  const auto found = std::ranges::find_if(jobs_, [&](const Running& running) {
+    return (running.is_urgent || !only_urgent) &&
+           (running.threads_inside == 0 || (running.prepared && !running.stopped && !running.runs.empty()));
   });
   return found != jobs_.end() ? &*found : nullptr;
+}
+
+bool ThreadPool::help_urgent_jobs(u32 thread) {
+  Lock lock = lock_soon();
+  bool helped = false;
+  for (; Running* running = find_work(true); helped = true) work_on(*running, thread, lock);
+  return helped;
 }
 
 void ThreadPool::await_work(Lock& lock, u64 seen_changes) {
@@ -161,6 +170,7 @@ std::size_t ThreadPool::prepare(Running& running, const JobThread& thread) {
 void ThreadPool::run_tasks(Running& running, const JobThread& thread) {
   const Stage& stage = running.job.stages[running.stage];
   bool ran = false;
+  u64 seen_changes = 0;
   while (!running.stopped) {
     const std::optional<TaskRuns::Taken> taken = running.runs.take(thread.index);
     if (!taken) break;
@@ -172,6 +182,9 @@ void ThreadPool::run_tasks(Running& running, const JobThread& thread) {
     stage.run(thread, taken->task);
     ran = true;
     if (callbacks_.after_task) callbacks_.after_task();
+    if (urgent_jobs_ == 0 || running.is_urgent || seen_changes == changes_) continue;
+    seen_changes = changes_;
+    if (help_urgent_jobs(thread.index) && stage.resume) stage.resume(thread);
   }
   if (ran && stage.flush && !running.stopped) stage.flush(thread);
 }
@@ -181,6 +194,7 @@ void ThreadPool::leave(Running& running, Lock& lock) {
   running.prepared = false;
   if (!running.stopped && ++running.stage < running.job.stages.size()) return;
 
+  urgent_jobs_ -= running.is_urgent ? 1 : 0;
   std::list<Running> ended;
   ended.splice(ended.end(), jobs_, std::ranges::find(jobs_, running.id, &Running::id));
   lock.unlock();

@@ -40,6 +40,7 @@ class ThreadPool {
 
     JobId id;
     Job job;
+    const bool is_urgent = job.is_urgent;
     TaskRuns runs;
     std::size_t stage = 0;
     bool prepared = false;
@@ -51,7 +52,9 @@ class ThreadPool {
 
   Lock lock_soon();
   void serve(u32 thread);
-  Running* find_work();
+  Running* find_work(bool only_urgent = false);
+  /// Returns whether there was anything to do.
+  bool help_urgent_jobs(u32 thread);
   void await_work(Lock& lock, u64 seen_changes);
   void work_on(Running& running, u32 thread, Lock& lock);
   std::size_t prepare(Running& running, const JobThread& thread);
@@ -66,10 +69,11 @@ class ThreadPool {
   /// Rises whenever there is new work. Idle threads watch it.
   std::atomic<u64> changes_ = 0;
   std::atomic<u32> sleepers_ = 0;
+  std::atomic<u32> urgent_jobs_ = 0;
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::list<Running> jobs_;  ///< in the order of submission
+  std::list<Running> jobs_;  ///< the urgent ones, and then the others in the order of submission
   bool stopping_ = false;
   std::vector<std::thread> threads_;
 };

@@ -113,7 +113,7 @@ u64 BatchFormat::messages_in(std::span<const std::byte> batches) const {
 void write_tile_batch(const TileRecord& tile, std::size_t stored_bytes, std::byte* to) {
   const BatchHeader header{block_of(tile.key), Contents::tile, u32(stored_bytes)};
   std::memcpy(to, &header, sizeof header);
-  std::memcpy(to + sizeof header, &tile, stored_bytes);
+  write_stored(tile, stored_bytes, to + sizeof header);
 }
 
 bool starts_with_tile(std::span<const std::byte> batches) {

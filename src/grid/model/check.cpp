@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <deque>
 #include <cmath>
 #include <mutex>
 #include <ranges>

@@ -53,13 +53,15 @@ Job Shard::load(std::vector<Bytes> chunks, Ranges ranges) {
   return {"load", {parallel_stage(pending->size(), load_chunk), serial_stage(commit)}};
 }
 
-ShardView Shard::view() const { return {tiles_.blocks(), tiles_.sizes(), inbox_}; }
+ShardView Shard::view() const { return {std::make_shared<const Tiles::Index>(tiles_.blocks()), tiles_.sizes(), inbox_}; }
+
+void Shard::free_versions() {
+  tiles_.recycle_versions();
+  tiles_.trim_recycled(true);
+}
 
 std::shared_ptr<Snapshot> Shard::snapshot(Ranges ranges, u64 chunk_bytes) {
-  auto snapshot = std::make_shared<Snapshot>(shared_from_this(), std::move(ranges), chunk_bytes);
-  std::erase_if(snapshots_, [](const std::weak_ptr<Snapshot>& one) { return one.expired(); });
-  snapshots_.push_back(snapshot);
-  return snapshot;
+  return std::make_shared<Snapshot>(*this, std::move(ranges), chunk_bytes);
 }
 
 }  // namespace tickgrid::grid

@@ -13,11 +13,12 @@ namespace tickgrid::grid {
 class Snapshot;
 
 /// A copy of a shard's index and of its inbox. The copy does not change when the shard is stepped, but the tiles that
-/// it points to do.
+/// it points to do, unless it is a snapshot's.
 struct ShardView {
-  Tiles::Index blocks;
+  std::shared_ptr<const Tiles::Index> index;
   TileSizes tile_sizes;
   Inbox inbox;
+  const Tiles::Index& blocks = *index;
 
   u64 held_bytes(TileKey key, const Tiles::Block& block) const {
     return tile_sizes.held(block.stored_bytes[key % kBlockTiles]);
@@ -25,7 +26,7 @@ struct ShardView {
 };
 
 /// Jobs share the ownership of a shard. Only one job at a time may change it, and nobody may read it meanwhile, except
-/// through a view or a snapshot.
+/// through a view, a version or a snapshot.
 class Shard : public std::enable_shared_from_this<Shard> {
  public:
   /// `threads` is the size of the pool that runs its jobs.
@@ -39,7 +40,11 @@ class Shard : public std::enable_shared_from_this<Shard> {
   Job load(std::vector<Bytes> chunks, Ranges ranges);
 
   ShardView view() const;
-  /// Freezes the state of the ranges as it is now, without copying any tile yet.
+  /// Keeps the tiles as they are now, without copying any yet. Steps copy those that they change meanwhile.
+  std::shared_ptr<const Tiles::Version> pin() { return tiles_.pin(shared_from_this()); }
+  /// Frees the memory of released versions, which would otherwise wait for the next step to use it.
+  void free_versions();
+  /// Pins the tiles, and the messages that wait for them.
   std::shared_ptr<Snapshot> snapshot(Ranges ranges, u64 chunk_bytes);
 
   const BatchFormat& format() const { return *format_; }
@@ -56,7 +61,6 @@ class Shard : public std::enable_shared_from_this<Shard> {
   const std::shared_ptr<const BatchFormat> format_;
   Tiles tiles_;
   Inbox inbox_;
-  std::vector<std::weak_ptr<Snapshot>> snapshots_;
 };
 
 }  // namespace tickgrid::grid

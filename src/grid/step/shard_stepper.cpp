@@ -51,10 +51,7 @@ Job ShardStepper::begin(TickPlan plan, std::shared_ptr<const PageSet> pages) {
   tick.messages = &messages_.emplace(std::exchange(shard_->inbox_, {shard_->format_}), shard_->threads());
   std::vector<Stage> stages = MessageIndex::stages(messages_);
   stages.push_back(serial_stage([this](const JobThread& thread) {
-    for (const std::weak_ptr<Snapshot>& weak : shard_->snapshots_) {
-      if (const auto snapshot = weak.lock(); snapshot && snapshot->refers_to_tiles())
-        tick_->snapshots.push_back(snapshot);
-    }
+    shard_->tiles_.recycle_versions();
     list_work(steppers_[thread.index].model_for(tick_->plan));
   }));
   return make_job(std::move(stages));
@@ -72,7 +69,10 @@ Job ShardStepper::make_job(std::vector<Stage> planning) {
     return lacking_pages_.empty() ? plan_clean_up() : 0;
   };
   const auto end = [this](const JobThread&) {
-    if (lacking_pages_.empty()) tick_.reset();
+    if (!lacking_pages_.empty()) return;
+    shard_->tiles_.commit();
+    shard_->tiles_.trim_recycled(false);
+    tick_.reset();
   };
   Job job{"step", {serial_stage(start)}};
   std::ranges::move(planning, std::back_inserter(job.stages));
@@ -92,6 +92,7 @@ Stage ShardStepper::stage_for(const TaskList& tasks) {
                 steppers_[thread.index].step(*tick_, work, slots, thread);
               },
           .flush = [this](const JobThread& thread) { steppers_[thread.index].flush(thread); },
+          .resume = [this](const JobThread& thread) { steppers_[thread.index].resume(); },
           .backwards = backwards_};
 }
 
@@ -168,6 +169,7 @@ void ShardStepper::collect(TileStepper::Results results) {
   std::ranges::move(results.local_messages, std::back_inserter(shard_->inbox_.sorted));
   lacking_pages_.insert(lacking_pages_.end(), results.lacking_pages.begin(), results.lacking_pages.end());
   outcome_.preempted += results.preempted;
+  outcome_.copying += results.copying;
   times_ += results.times;
 }
 
@@ -196,9 +198,7 @@ std::size_t ShardStepper::plan_clean_up() {
 
 void ShardStepper::clean_up(const JobThread& thread, std::size_t task) {
   if (task < consumed_messages_.size()) return consumed_messages_[task].reset();
-  TileRecord& tile = *relocating_[task - consumed_messages_.size()];
-  for (const auto& snapshot : tick_->snapshots) snapshot->preserve(tile.key);
-  shard_->tiles_.writer(thread.index).relocate(tile);
+  shard_->tiles_.writer(thread.index).relocate(*relocating_[task - consumed_messages_.size()]);
 }
 
 SteppedTick step_and_wait(ShardStepper& stepper, TickPlan plan, const JobRunner& runner) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "grid/step/tile_stepper.hpp"
 
 namespace tickgrid::grid {

@@ -3,9 +3,17 @@
 #include <utility>
 
 namespace tickgrid::grid {
+namespace {
 
-Snapshot::Snapshot(std::shared_ptr<const Shard> shard, Ranges ranges, u64 chunk_bytes)
-    : shard_(std::move(shard)), view_(shard_->view()), ranges_(std::move(ranges)), chunk_bytes_(chunk_bytes) {}
+ShardView pinned_view(Shard& shard) {
+  const std::shared_ptr<const Tiles::Version> version = shard.pin();
+  return {{version, &version->blocks()}, shard.tiles().sizes(), shard.inbox()};
+}
+
+}  // namespace
+
+Snapshot::Snapshot(Shard& shard, Ranges ranges, u64 chunk_bytes)
+    : shard_(shard.shared_from_this()), view_(pinned_view(shard)), ranges_(std::move(ranges)), chunk_bytes_(chunk_bytes) {}
 
 void Snapshot::lay_out() {
   if (laid_out_) return;
@@ -13,7 +21,6 @@ void Snapshot::lay_out() {
   if (laid_out_) return;
   messages_ = MessageIndex::of(view_.inbox);
   for (const Range range : ranges_) lay_out(range);
-  uncopied_ = slots_.size();
   laid_out_ = true;
 }
 
@@ -67,7 +74,7 @@ void Snapshot::lay_out_crowded(Range part) {
 
 void Snapshot::add_slot(TileKey key, const Tiles::Block& tiles, ChunkSpace& space) {
   const u32 stored = tiles.stored_bytes[key % kBlockTiles];
-  slots_.push_back({key, tiles.tiles[key % kBlockTiles], u32(chunks_.size() - 1), stored, space.tile_bytes});
+  slots_.push_back({tiles.tiles[key % kBlockTiles], stored, space.tile_bytes});
   space.tile_bytes += sizeof(BatchHeader) + stored;
 }
 
@@ -90,47 +97,19 @@ const MessageIndex& Snapshot::messages() {
   return *messages_;
 }
 
-bool Snapshot::refers_to_tiles() {
-  lay_out();
-  return uncopied_ > 0;
-}
-
-void Snapshot::preserve(TileKey key) {
-  if (!refers_to_tiles()) return;
-  const auto slot = std::ranges::lower_bound(slots_, key, {}, &Slot::key);
-  if (slot == slots_.end() || slot->key != key) return;
-  ChunkSpace& space = chunks_[slot->chunk];
-  const std::lock_guard lock(space.mutex);
-  copy(*slot, space);
-}
-
-void Snapshot::copy(Slot& slot, ChunkSpace& space) {
-  if (slot.source == nullptr) return;
-  if (!discarded_) {
-    space.buffer.reserve(space.tile_bytes + space.message_bytes);
-    write_tile_batch(*slot.source, slot.stored_bytes, space.buffer.data() + slot.offset);
-  }
-  slot.source = nullptr;
-  --uncopied_;
-}
-
 Snapshot::Chunk Snapshot::pack(std::size_t index) {
   lay_out();
-  ChunkSpace& space = chunks_.at(index);
+  const ChunkSpace& space = chunks_.at(index);
   const std::size_t end_slot = index + 1 < chunks_.size() ? chunks_[index + 1].first_slot : slots_.size();
   const std::span slots = std::span(slots_).first(end_slot).subspan(space.first_slot);
-  for (Slot& slot : slots) {
-    const std::lock_guard lock(space.mutex);
-    copy(slot, space);
-  }
   Chunk chunk{space.range};
-  if (discarded_) return chunk;
-
-  Buffer& buffer = space.buffer;
+  Buffer buffer;
   buffer.reserve(space.tile_bytes + space.message_bytes);
   buffer.extend(space.tile_bytes);
-  for (const Slot& slot : slots)
-    chunk.digest += read_value<u64>(buffer.data() + slot.offset + sizeof(BatchHeader) + offsetof(TileRecord, digest));
+  for (const Slot& slot : slots) {
+    write_tile_batch(*slot.source, slot.stored_bytes, buffer.data() + slot.offset);
+    chunk.digest += slot.source->digest;
+  }
   const BatchFormat& format = shard_->format();
   for (const BatchGroup& group : messages_->groups(chunk.range)) {
     for (const Batch& batch : group.batches) format.append(batch, tiles_within(batch.block, {&chunk.range, 1}), buffer);

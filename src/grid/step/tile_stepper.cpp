@@ -27,6 +27,7 @@ TileStepper::TileStepper(const BatchFormat& format, Tiles& tiles, u32 thread, St
       outbox_(format, *this) {
   step_.pages = &pages_;
   step_.make_room_to_send = [this] { post_if_many(); };
+  step_.unshare_cells = [this] { unshare_planes(); };
   if (tiles.sizes().varies()) spare_planes_.resize(format.schema().cells_bytes / sizeof(PlaneRoom) + 1);
 }
 
@@ -87,8 +88,9 @@ void TileStepper::open(const BlockWork& work) {
 void TileStepper::step_tile(u32 n) {
   results_.summary.applied += messages_.deliver(n, step_);
   Tiles::Block* const block = open_.work->tiles;
-  TileRecord* const before = check_out(n);
+  TileRecord* before = check_out(n);
   if (before == nullptr) return;
+  if (writer_.is_pinned(*before)) before = &unshare(*before);
   run_model(*before, prefetch_tile(n));
   outbox_.post_cell_messages(step_);
   if (step_.sent_messages.size() * sizeof(u32) > kSentScratchBytes) step_.sent_messages = std::vector<u32>();
@@ -108,19 +110,39 @@ void TileStepper::step_tile(u32 n) {
   writer_.check_in(*tile, block);
 }
 
+/// A memo is read and written anew in any case, so copying it takes no time worth measuring.
+TileRecord& TileStepper::unshare(TileRecord& tile) {
+  if (tile.memo_bytes > 0) return writer_.unshare(tile);
+  const Instant began = stopwatch_();
+  TileRecord& copy = writer_.unshare(tile);
+  results_.copying += stopwatch_() - began;
+  return copy;
+}
+
+void TileStepper::unshare_planes() {
+  const Instant began = stopwatch_();
+  writer_.unshare_planes(*in_model_);
+  step_.cells = in_model_->cells();
+  step_.cells_are_shared = false;
+  results_.copying += stopwatch_() - began;
+}
+
 void TileStepper::run_model(TileRecord& tile, const TileRecord* next) {
   const Schema& schema = format_.schema();
-  step_.next_cells = (next != nullptr ? next : &tile)->cells();
+  in_model_ = &tile;
+  step_.next_cells = (next != nullptr ? next : &tile)->memo();
   step_.origin = origin_of(tile.key);
   step_.active = &tile.active;
   step_.cells = all_planes_of(tile);
+  const bool shared_cells = step_.cells == tile.cells() && writer_.has_pinned_planes(tile);
+  step_.cells_are_shared = shared_cells;
   step_.sent_words = 0;
   step_.totals = {};
   step_.sleeps = false;
   step_.blank_before = tile.active_cells > 0 ? tile.blank_bytes : schema.cells_bytes;
   step_.blank_after = 0;
   step_.planes_are_unchanged = false;
-  step_.memo_before = memo_of(tile, schema);
+  step_.memo_before = memo_of(tile);
   step_.kept_bytes = 0;
   // Growing it would make yet another copy. Only the pages that are written take memory.
   if (tile.memo_bytes > kMemoScratchBytes) step_.memo_after.reserve(2 * std::size_t{tile.memo_bytes});
@@ -129,6 +151,10 @@ void TileStepper::run_model(TileRecord& tile, const TileRecord* next) {
   tile.totals = step_.totals;
   tile.asleep = step_.sleeps ? 1 : 0;
   if (step_.blank_after != tile.blank_bytes) step_.planes_are_unchanged = false;
+  if (shared_cells && !step_.cells_are_shared && step_.planes_are_unchanged) {
+    writer_.share_planes_again(tile);
+    step_.cells = tile.cells();
+  }
 }
 
 void TileStepper::post_if_many() {
@@ -160,8 +186,11 @@ TileRecord* TileStepper::store(TileRecord& tile, bool is_new) {
   TileRecord* stored = nullptr;
   if (held <= held_before || has_room_for({tile.key, held - held_before})) {
     stored = &writer_.reshape(tile, blank_bytes, memo_bytes);
-    std::ranges::copy(spare, stored->cells());
-    std::byte* memo = stored->cells() + used_bytes;
+    if (!spare.empty() && !(step_.planes_are_unchanged && writer_.has_pinned_planes(*stored))) {
+      if (writer_.has_pinned_planes(*stored)) writer_.unshare_planes(*stored);
+      std::ranges::copy(spare, stored->cells());
+    }
+    std::byte* memo = stored->memo();
     std::fill(std::copy_n(step_.memo_after.data(), step_.kept_bytes, memo), memo + memo_bytes, std::byte{0});
   }
   std::ranges::fill(spare, std::byte{0});
@@ -190,7 +219,6 @@ TileRecord* TileStepper::check_out(u32 n) {
   const BlockWork& work = *open_.work;
   const TileKey key = work.block + n;
   if (TileRecord* tile = work.tiles != nullptr ? work.tiles->tiles[n] : nullptr) {
-    for (const auto& snapshot : tick_->snapshots) snapshot->preserve(key);
     writer_.check_out(*tile);
     return tile;
   }
@@ -209,13 +237,14 @@ bool TileStepper::has_room_for(Growth growth) {
 /// Prefetches what the block's next tile needs, except its cells, which the model can prefetch at a better time.
 /// Another thread may have taken that tile, so it must not be read.
 const TileRecord* TileStepper::prefetch_tile(u32 n) const {
-  const Tiles::Block* block = open_.work->tiles;
+  Tiles::Block* block = open_.work->tiles;
   const TileSet coming = block != nullptr ? open_.to_step & block->present & (~TileSet{1} << n) : 0;
   if (coming == 0) return nullptr;
   const u32 next = std::countr_zero(coming);
-  prefetch(block->tiles[next], sizeof(TileRecord) + 64);
+  const TileRecord* tile = std::atomic_ref(block->tiles[next]).load(std::memory_order_relaxed);
+  prefetch(tile, sizeof(TileRecord) + 64);
   messages_.prefetch_tile(next);
-  return block->tiles[next];
+  return tile;
 }
 
 void TileStepper::ship(TileRecord& tile) {

@@ -23,7 +23,6 @@ struct TickContext {
   TickPlan plan;
   std::shared_ptr<const PageSet> pages;  ///< null if they are read from the model's own file
   const MessageIndex* messages = nullptr;
-  std::vector<std::shared_ptr<Snapshot>> snapshots;
 
   alignas(64) std::atomic<u64> sent_bytes = 0;
   std::atomic<bool> overflowed = false;
@@ -42,6 +41,7 @@ class alignas(64) TileStepper final : private Router {
     u64 moved_bytes = 0;
     TileTimer::Sums times;
     Duration preempted{};
+    Duration copying{};
   };
 
   TileStepper(const BatchFormat& format, Tiles& tiles, u32 thread, Stopwatch stopwatch, const TileTimer& timer);
@@ -51,6 +51,8 @@ class alignas(64) TileStepper final : private Router {
   /// Steps some of a block's tiles, and ships those that leave. Consecutive calls for one block split its messages
   /// once.
   void step(TickContext& tick, const BlockWork& work, TileSet slots, const JobThread& thread);
+  /// Says that the thread has done other work since the last step(), for which no tile is to be charged.
+  void resume() { lap_ = stopwatch_(); }
   /// Sends all the messages and tiles that are still buffered. It must be called after the last step().
   void flush(const JobThread& thread);
   Results take_results() { return std::exchange(results_, {}); }
@@ -68,6 +70,8 @@ class alignas(64) TileStepper final : private Router {
   void open(const BlockWork& work);
   void step_tile(u32 n);
   TileRecord* check_out(u32 n);
+  TileRecord& unshare(TileRecord& tile);
+  void unshare_planes();
   void run_model(TileRecord& tile, const TileRecord* next);
   void post_if_many();
   std::byte* all_planes_of(TileRecord& tile);
@@ -102,6 +106,7 @@ class alignas(64) TileStepper final : private Router {
   /// These are in use from the first step() to the flush().
   TickContext* tick_ = nullptr;
   OpenBlock open_;
+  TileRecord* in_model_ = nullptr;
   Instant lap_;  ///< when the last tile was done
   SortedBatches local_;
   std::vector<SendBuffer> remote_;

@@ -18,7 +18,7 @@ inline const std::byte* plane_of(const TileRecord& tile, const Schema& schema, c
   const bool is_computed = field.offset == schema.cells_bytes;
   if (field.paint && tile.memo_bytes > 0 && !(is_computed && tile.blank_bytes > 0)) {
     const std::span planes(tile.cells(), schema.cells_bytes - tile.blank_bytes);
-    field.paint(is_computed ? planes : memo_of(tile, schema), cells, room.bytes.data());
+    field.paint(is_computed ? planes : memo_of(tile), cells, room.bytes.data());
     return room.bytes.data();
   }
   return field.offset + tile.blank_bytes < schema.cells_bytes ? tile.cells() + field.offset : kBlankPlane.bytes.data();

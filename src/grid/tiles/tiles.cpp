@@ -32,27 +32,67 @@ TileSet tiles_within(TileKey block, std::span<const Range> ranges) {
   return tiles;
 }
 
+void write_stored(const TileRecord& tile, std::size_t stored_bytes, std::byte* to) {
+  const std::size_t planes_bytes = stored_bytes - sizeof tile - tile.memo_bytes;
+  std::memcpy(to, &tile, sizeof tile);
+  std::memset(to + offsetof(TileRecord, planes_apart), 0, sizeof(std::uintptr_t));
+  std::memcpy(to + sizeof tile, tile.cells(), planes_bytes);
+  std::memcpy(to + sizeof tile + planes_bytes, tile.memo(), tile.memo_bytes);
+}
+
+TileArena::Slot Tiles::Writer::main_slot_of(TileRecord& tile) const {
+  return {slot_of(tile), tiles_.sizes_.main_slot(tile.blank_bytes, tile.memo_bytes)};
+}
+
+TileArena::Slot Tiles::Writer::slot_apart_of(TileRecord& tile) const {
+  return {tile.planes_apart, tiles_.sizes_.slot_apart(tile.blank_bytes, tile.memo_bytes)};
+}
+
+/// A new tile with this record, whose planes and memo have any contents.
+TileRecord& Tiles::Writer::allocate(const TileRecord& header) {
+  const TileSizes& sizes = tiles_.sizes_;
+  TileRecord& tile = *tile_in(tiles_.arena_.take(thread_, sizes.main_slot(header.blank_bytes, header.memo_bytes)));
+  std::memcpy(slot_of(tile), &header, sizeof header);
+  const std::size_t apart = sizes.slot_apart(header.blank_bytes, header.memo_bytes);
+  tile.planes_apart = apart > 0 ? tiles_.arena_.take(thread_, apart) : nullptr;
+  tiles_.held_bytes_ += sizes.held(tile);
+  ++tiles_.tile_count_;
+  return tile;
+}
+
 TileRecord& Tiles::Writer::make(TileKey key) {
   const TileSizes& sizes = tiles_.sizes_;
   const std::size_t bytes = sizes.varies() ? sizeof(TileRecord) : sizes.whole();
-  std::byte* slot = tiles_.arena_.take(thread_, sizes.held(bytes));
-  std::memset(slot, 0, bytes);
-  tile_in(slot)->key = key;
-  tile_in(slot)->blank_bytes = u32(sizes.whole() - bytes);
-  return *tile_in(slot);
+  TileRecord& tile = allocate({.key = key, .blank_bytes = u32(sizes.whole() - bytes)});
+  // Its padding is hashed too.
+  std::memset(slot_of(tile), 0, bytes);
+  tile.key = key;
+  tile.blank_bytes = u32(sizes.whole() - bytes);
+  return tile;
 }
 
 TileRecord& Tiles::Writer::reshape(TileRecord& tile, u32 blank_bytes, u32 memo_bytes) {
   const TileSizes& sizes = tiles_.sizes_;
-  std::byte* slot = slot_of(tile);
-  if (const std::size_t held = sizes.held(sizes.stored(blank_bytes, memo_bytes)); held != sizes.held(tile)) {
-    slot = tiles_.arena_.take(thread_, held);
-    std::memcpy(slot, slot_of(tile), sizes.stored(std::max(blank_bytes, tile.blank_bytes), 0));
-    tiles_.arena_.give_back(slot_of(tile), sizes.held(tile));
-  }
-  tile_in(slot)->blank_bytes = blank_bytes;
-  tile_in(slot)->memo_bytes = memo_bytes;
-  return *tile_in(slot);
+  if (const u64 held = sizes.held(sizes.stored(blank_bytes, memo_bytes)); held != sizes.held(tile))
+    tiles_.held_bytes_ += held - sizes.held(tile);
+  const TileArena::Slot main = main_slot_of(tile);
+  const TileArena::Slot apart = slot_apart_of(tile);
+  const std::size_t main_bytes = sizes.main_slot(blank_bytes, memo_bytes);
+  const std::size_t apart_bytes = sizes.slot_apart(blank_bytes, memo_bytes);
+  const std::byte* const planes = tile.cells();
+
+  TileRecord& moved = main_bytes == main.size() ? tile : *tile_in(tiles_.arena_.take(thread_, main_bytes));
+  if (&moved != &tile) std::memcpy(slot_of(moved), slot_of(tile), sizeof tile);
+  const bool gives_up_planes = apart_bytes != apart.size() && !apart.empty();
+  const bool are_held = gives_up_planes && has_pinned_planes(tile);
+  if (apart_bytes != apart.size())
+    moved.planes_apart = apart_bytes > 0 ? tiles_.arena_.take(thread_, apart_bytes) : nullptr;
+  if (moved.cells() != planes) std::memcpy(moved.cells(), planes, sizes.planes(std::max(blank_bytes, tile.blank_bytes)));
+  moved.blank_bytes = blank_bytes;
+  moved.memo_bytes = memo_bytes;
+  if (gives_up_planes) give_up(moved, apart, are_held);
+  if (&moved != &tile) give_up(moved, main, false);
+  return moved;
 }
 
 void Tiles::Writer::check_out(const TileRecord& tile) {
@@ -62,36 +102,40 @@ void Tiles::Writer::check_out(const TileRecord& tile) {
 
 bool Tiles::Writer::measure(TileRecord& tile, bool planes_are_unchanged) const {
   tile.active_cells = active_cells_of(tile);
-  const std::span<const std::byte> used(slot_of(tile), tiles_.sizes_.whole() - tile.blank_bytes);
+  const std::size_t used_bytes = tiles_.sizes_.whole() - tile.blank_bytes;
+  const auto hash_up_to = [&](std::size_t end) {
+    return hash_bytes(std::span(slot_of(tile), end).subspan(offsetof(TileRecord, key)));
+  };
   if (tile.memo_bytes == 0) {
     tile.planes_digest = 0;
-    tile.digest = tile.active_cells > 0 ? hash_bytes(used.subspan(offsetof(TileRecord, key))) : 0;
+    tile.digest = tile.active_cells > 0 ? hash_up_to(used_bytes) : 0;
     return tile.active_cells > 0;
   }
   if (!planes_are_unchanged || tile.planes_digest == 0)
-    tile.planes_digest = hash_bytes(used.subspan(sizeof(TileRecord)));
-  const u64 of_record = hash_bytes(used.first(sizeof(TileRecord)).subspan(offsetof(TileRecord, key)));
-  const u64 of_memo = hash_bytes({used.data() + used.size(), tile.memo_bytes});
-  tile.digest = hash_pair(hash_pair(of_record, tile.planes_digest), of_memo);
+    tile.planes_digest = hash_bytes({tile.cells(), used_bytes - sizeof tile});
+  tile.digest = hash_pair(hash_pair(hash_up_to(sizeof tile), tile.planes_digest), hash_bytes(memo_of(tile)));
   return true;
 }
 
 void Tiles::Writer::check_in(TileRecord& tile, Block* block) {
   sum_ += share_of(tile);
   stored_bytes_ += tiles_.sizes_.stored(tile);
-  const TileRecord* indexed = block != nullptr ? block->tiles[tile.key % kBlockTiles] : nullptr;
-  if (indexed == &tile && ((block->awake & bit_of(tile.key)) == 0) == (tile.asleep != 0))
-    return tiles_.note_measurements(tile, *block);
+  if (block != nullptr && (block->present & bit_of(tile.key)) != 0) {
+    // Another thread may be reading the pointer, only to prefetch what it points to.
+    std::atomic_ref(block->tiles[tile.key % kBlockTiles]).store(&tile, std::memory_order_relaxed);
+    if (((block->awake & bit_of(tile.key)) == 0) == (tile.asleep != 0)) return tiles_.note_measurements(tile, *block);
+  }
   if (block == nullptr && (changes_.empty() || block_of(changes_.back().key) != block_of(tile.key)))
     ++tiles_.block_count_;
-  const bool has_moved = indexed != nullptr && indexed != &tile;
-  if (has_moved) changes_.push_back({tile.key, nullptr});
   changes_.push_back({tile.key, &tile});
 }
 
 void Tiles::Writer::drop(TileRecord& tile, const Block* block) {
   if (block != nullptr && (block->present & bit_of(tile.key)) != 0) changes_.push_back({tile.key, nullptr});
-  tiles_.arena_.give_back(slot_of(tile), tiles_.sizes_.held(tile));
+  tiles_.held_bytes_ -= tiles_.sizes_.held(tile);
+  --tiles_.tile_count_;
+  if (tile.planes_apart != nullptr) give_up(tile, slot_apart_of(tile), has_pinned_planes(tile));
+  give_up(tile, main_slot_of(tile), is_pinned(tile));
 }
 
 void Tiles::Writer::adopt(std::span<const std::byte> stored) {
@@ -103,10 +147,11 @@ void Tiles::Writer::adopt(std::span<const std::byte> stored) {
   ensure(header.blank_bytes <= whole - sizeof(TileRecord), "a tile is more than blank");
   ensure(stored.size() == sizes.stored(header) && (sizes.varies() || header.memo_bytes == 0),
          "a tile has the wrong size");
-  std::byte* slot = tiles_.arena_.take(thread_, sizes.held(header));
-  std::memcpy(slot, stored.data(), stored.size());
-  if (!sizes.varies()) std::memset(slot + whole - header.blank_bytes, 0, header.blank_bytes);
-  TileRecord& tile = *tile_in(slot);
+  TileRecord& tile = allocate(header);
+  const std::span planes = stored.subspan(sizeof header, sizes.planes(header.blank_bytes));
+  std::memcpy(tile.cells(), planes.data(), planes.size());
+  std::memcpy(tile.memo(), planes.data() + planes.size(), header.memo_bytes);
+  if (!sizes.varies()) std::memset(slot_of(tile) + whole - header.blank_bytes, 0, header.blank_bytes);
   ensure(measure(tile) && tile.digest == header.digest && tile.active_cells == header.active_cells,
          "a tile was damaged on its way");
   check_in(tile, nullptr);
@@ -117,7 +162,7 @@ void Tiles::Writer::relocate(TileRecord& tile) {
   std::byte* slot = tiles_.arena_.take(thread_, whole);
   std::memcpy(slot, slot_of(tile), whole);
   tiles_.find(block_of(tile.key))->tiles[tile.key % kBlockTiles] = tile_in(slot);
-  tiles_.arena_.give_back(slot_of(tile), whole);
+  give_up(tile, {slot_of(tile), whole}, is_pinned(tile));
 }
 
 Tiles::Tiles(const Schema& schema, u32 threads) : sizes_(schema), arena_(sizes_.whole(), threads) {
@@ -135,6 +180,7 @@ void Tiles::commit() {
     stored_bytes_ += std::exchange(writer.stored_bytes_, 0);
     for (const Writer::Change& change : writer.changes_) apply(change);
     writer.changes_.clear();
+    if (!writer.retired_.slots.empty()) versions_.back().keep(std::exchange(writer.retired_, {}));
   }
   block_count_ = blocks_.size();
 }
@@ -165,7 +211,12 @@ void Tiles::note_measurements(const TileRecord& tile, Block& block) const {
 
 std::vector<TileRecord*> Tiles::begin_compaction() {
   std::vector<TileRecord*> tiles;
-  std::ranges::transform(arena_.begin_compaction(), std::back_inserter(tiles), tile_in);
+  for (std::byte* slot : arena_.begin_compaction()) {
+    // One that only versions hold goes with them.
+    TileRecord* tile = tile_in(slot);
+    const Block* block = find(block_of(tile->key));
+    if (block != nullptr && block->tiles[tile->key % kBlockTiles] == tile) tiles.push_back(tile);
+  }
   return tiles;
 }
 

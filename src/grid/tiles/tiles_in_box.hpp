@@ -21,13 +21,12 @@ inline TileKey end_of_gap(TileKey block, const Box& box) {
 
 /// Calls visit(entry) with the index entry of each block that overlaps the box, in key order. The curve may go a long
 /// way round between two of them, and that is skipped.
-void for_each_block_in(const Tiles& tiles, const Box& box, auto&& visit) {
+void for_each_block_in(const Tiles::Index& blocks, const Box& box, auto&& visit) {
   const auto key_nearest = [](i64 x, i64 y) {
     return key_of({u32(std::clamp<i64>(x, 0, kMapSide - 1)), u32(std::clamp<i64>(y, 0, kMapSide - 1))});
   };
   // Along the Morton curve, every point of a box lies between its north-west and south-east corners.
   const TileKey last = key_nearest(box.x + box.width - 1, box.y + box.height - 1);
-  const auto& blocks = tiles.blocks();
   for (auto at = blocks.lower_bound(block_of(key_nearest(box.x, box.y))); at != blocks.end();) {
     const TileKey key = at->first;
     if (key > last) break;

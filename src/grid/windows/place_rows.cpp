@@ -109,7 +109,7 @@ std::vector<std::byte> history_rows(TileKey key, const Tiles::Block& block, cons
   const auto history = [&]() -> std::optional<PlaceHistory> {
     const TileKey home = key_of(named.cell);
     if (block_of(home) != key || (block.present & bit_of(home)) == 0) return std::nullopt;
-    const std::span memo = memo_of(*block.tiles[home % kBlockTiles], schema);
+    const std::span memo = memo_of(*block.tiles[home % kBlockTiles]);
     return memo.empty() ? std::nullopt : std::optional(model.history(place, memo, historian.tick));
   };
   const auto arrival = [&] {

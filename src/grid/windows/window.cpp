@@ -13,7 +13,7 @@ bool reduces_patches(const Window& window) { return window.takes_extremes() && w
 
 }  // namespace
 
-WindowCapture::WindowCapture(const Tiles& tiles, const Schema& schema, const Window& window, Historian historian)
+WindowCapture::WindowCapture(const Tiles::Index& tiles, const Schema& schema, const Window& window, Historian historian)
     : schema_(schema), window_(window), historian_(historian) {
   for_each_block_in(tiles, window.box, [&](const Tiles::Index::value_type& block) { parts_.push_back({&block}); });
   if (window.reduce == Reduce::place) history_rows_.resize(parts_.size());
@@ -60,7 +60,7 @@ void WindowCapture::copy(std::size_t block) const {
 }
 
 Bytes capture(const Tiles& tiles, const Schema& schema, const Window& window, Historian historian) {
-  WindowCapture capture(tiles, schema, window, historian);
+  WindowCapture capture(tiles.blocks(), schema, window, historian);
   for (std::size_t block = 0; block < capture.blocks(); ++block) capture.count(block);
   Bytes rows = capture.allocate(RowForm::plain);
   for (std::size_t block = 0; block < capture.blocks(); ++block) capture.copy(block);

@@ -85,7 +85,7 @@ struct Historian {
 /// bytes for each block, and at most 300 KiB for each call that is running.
 class WindowCapture {
  public:
-  WindowCapture(const Tiles& tiles, const Schema& schema, const Window& window, Historian historian = {});
+  WindowCapture(const Tiles::Index& tiles, const Schema& schema, const Window& window, Historian historian = {});
 
   /// How many blocks overlap the window.
   std::size_t blocks() const { return parts_.size(); }

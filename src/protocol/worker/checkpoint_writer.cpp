@@ -61,7 +61,7 @@ void CheckpointWriter::begin_if_ordered(Instant now, grid::Shard& shard, Tick ti
 void CheckpointWriter::abandon() {
   job_.cancel();
   uploader_.cancel_all();
-  if (snapshot_) std::exchange(snapshot_, nullptr)->discard();
+  snapshot_.reset();
   part_ = {};
   queued_.clear();
   next_release_.reset();

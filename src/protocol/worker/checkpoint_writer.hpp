@@ -35,6 +35,8 @@ class CheckpointWriter {
   Instant advance(Instant now, bool may_send);
   /// Tells the leader again, if the part is stored.
   void resend();
+  /// Whether it pins the shard's tiles.
+  bool is_packing() const { return snapshot_ != nullptr; }
   bool uploading() const { return snapshot_ || !queued_.empty() || uploader_.busy(); }
   /// Whether the workers have come to rest behind this checkpoint, so that the run is waiting for it.
   bool is_awaited() const { return uploading() && context_.schedule.recorded() + 1 == context_.schedule.horizon(); }

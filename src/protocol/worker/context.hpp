@@ -28,6 +28,8 @@ struct WorkerContext {
 
   bool paced = false;
   TickClock clock;
+  /// How long before a tick is due it may be stepped.
+  Duration lead{};
   Tick sample_every = 1;
   std::vector<std::string> slow_links;  ///< see Bulletin
   /// Set if it is to keep what a lost shard could be rebuilt from.

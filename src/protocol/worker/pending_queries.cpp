@@ -37,7 +37,9 @@ struct Captured {
 /// windows and then copy them, and each task is one block of a large window, or several small windows.
 class Captures {
  public:
-  std::shared_ptr<const grid::Shard> shard;
+  std::shared_ptr<const grid::Tiles::Version> tiles;
+  std::shared_ptr<const Kernel> model;
+  u32 threads = 1;
   grid::Historian historian;
   Stopwatch stopwatch;
   std::shared_ptr<std::atomic<u64>> unsent_bytes;
@@ -53,7 +55,7 @@ class Captures {
     u64 cells = 0;
     for (std::size_t end = 1; end <= result.captures.size(); ++end) {
       cells += result.captures[end - 1].query.window.cost();
-      if (cells < grid::kSmallWindowCells * shard->threads() && end < result.captures.size()) continue;
+      if (cells < grid::kSmallWindowCells * threads && end < result.captures.size()) continue;
       ends.push_back(end);
       cells = 0;
     }
@@ -68,7 +70,7 @@ class Captures {
     end_batch();
     if (result.took >= kJobTime) stopped_ = true;
     while (!stopped_ && windows_.size() < end) {
-      windows_.emplace_back(shard->tiles(), shard->format().schema(), result.captures[windows_.size()].query.window,
+      windows_.emplace_back(tiles->blocks(), model->schema(), result.captures[windows_.size()].query.window,
                             historian);
       add_pieces(windows_.size() - 1);
     }
@@ -154,7 +156,7 @@ class Captures {
   /// Its rows are still to be copied. Nothing if the query has to wait until earlier answers have been sent.
   std::optional<QueryPart> answer(const Query& query, grid::WindowCapture& window) const {
     const u64 rows = window.rows();
-    const std::size_t each = grid::row_bytes(shard->format().schema());
+    const std::size_t each = grid::row_bytes(model->schema());
     const u64 bytes = rows * each;
     if (rows > std::min(query.most_cells, grid::most_cells_in_answer(each)))
       return QueryPart{.outcome = Outcome::too_large, .cells = rows};
@@ -181,7 +183,7 @@ class Captures {
 };
 
 Job capture_job(const std::shared_ptr<Captures>& captures) {
-  Job job{"capture"};
+  Job job{.name = "capture", .is_urgent = true};
   for (const std::size_t end : captures->batch_ends()) {
     job.stages.push_back({[captures, end](const JobThread&) { return captures->begin_batch(end); },
                           [captures](const JobThread&, std::size_t task) { captures->count(task); }});
@@ -195,6 +197,10 @@ Job capture_job(const std::shared_ptr<Captures>& captures) {
   return job;
 }
 
+u64 most_backlog_bytes(const PendingQueries::Budget& budget) {
+  return budget.shares_link ? kMostUnsentOnSharedLink : UINT64_MAX;
+}
+
 }  // namespace
 
 void PendingQueries::add(const Address& from, const Query& query) {
@@ -202,59 +208,85 @@ void PendingQueries::add(const Address& from, const Query& query) {
   if (query.tick < earliest_ || waiting_.size() >= kMostWaiting)
     return reply(key, {.outcome = Outcome::late, .earliest = earliest_});
   const auto sent = answered_.find({from, query.request});
-  if (sent != answered_.end() && sent->second == context_.schedule.layout_at(query.tick + 1).epoch) return;
+  if (sent != answered_.end() && sent->second.second == context_.schedule.layout_at(query.tick + 1).epoch) return;
   waiting_.try_emplace(std::move(key), Waiting{query});
 }
 
-bool PendingQueries::capture(const std::shared_ptr<const grid::Shard>& shard, Tick tick, Budget budget) {
+PendingQueries::WaitingMap::const_iterator PendingQueries::first_of(Tick tick, bool large) const {
+  const auto first = waiting_.lower_bound({tick, large, Duration::min()});
+  return first != waiting_.end() && first->first.tick == tick && first->first.large == large ? first : waiting_.end();
+}
+
+bool PendingQueries::has_query_for(Tick tick) const {
+  return first_of(tick, false) != waiting_.end() || first_of(tick, true) != waiting_.end();
+}
+
+bool PendingQueries::capture(const Versions& versions, Budget budget) {
   if (job_.running()) return true;
+  if (versions.all().empty()) return false;
   until_next_tick_ = budget.until_next_tick;
   if (until_next_tick_ != Duration::max()) {
     if (spent_.tick_delay >= kMostTickDelay) return false;
-    while (has_query_for(tick) && waiting_.begin()->first.large && spent_.on_large_windows >= kMostLargeWindowTime)
-      defer_first(tick + 1);
+    budget.only_small_windows |= spent_.on_large_windows >= kMostLargeWindowTime;
+    // A worker that is not ahead will not have this tick when there is time again.
+    const Tick tick = versions.all().front().tick;
+    while (versions.all().size() == 1 && spent_.on_large_windows >= kMostLargeWindowTime &&
+           first_of(tick, true) != waiting_.end())
+      defer(first_of(tick, true), tick + 1);
   }
-  const u64 most_backlog_bytes = budget.shares_link ? kMostUnsentOnSharedLink : UINT64_MAX;
-  if (!has_query_for(tick) || *unsent_bytes_ > most_backlog_bytes) return false;
-  const auto& [first_key, first] = *waiting_.begin();
-  if (first_key.large && budget.only_small_windows) return false;
-  const u64 first_bytes = first.rows.value_or(0) * grid::row_bytes(shard->format().schema());
-  if (first.rows && first_bytes <= budget.unsent_bytes && *unsent_bytes_ + first_bytes > budget.unsent_bytes)
-    return false;
+  if (*unsent_bytes_ > most_backlog_bytes(budget)) return false;
+  for (const bool large : {false, true}) {
+    if (large && budget.only_small_windows) break;
+    for (const Versions::Kept& version : versions.all()) {
+      const auto first = first_of(version.tick, large);
+      if (first == waiting_.end()) continue;
+      const std::optional<u64> rows = first->second.rows;
+      const u64 bytes = rows.value_or(0) * grid::row_bytes(context_.kernel->schema());
+      if (rows && bytes <= budget.unsent_bytes && *unsent_bytes_ + bytes > budget.unsent_bytes) return false;
+      start_job(version, first, budget);
+      return true;
+    }
+  }
+  return false;
+}
 
+void PendingQueries::start_job(const Versions::Kept& version, WaitingMap::const_iterator first, Budget budget) {
   const auto job = std::make_shared<Captures>();
-  job->shard = shard;
-  job->historian = {extras_of(*context_.kernel).watching, tick};
+  job->tiles = version.tiles;
+  job->model = context_.kernel;
+  job->threads = context_.threads();
+  job->historian = {extras_of(*context_.kernel).watching, version.tick};
   job->stopwatch = context_.options.stopwatch;
   job->unsent_bytes = unsent_bytes_;
   job->budget_bytes = budget.unsent_bytes;
-  job->most_backlog_bytes = most_backlog_bytes;
-  job->epoch = context_.schedule.layout_at(tick + 1).epoch;
+  job->most_backlog_bytes = most_backlog_bytes(budget);
+  job->epoch = context_.schedule.layout_at(version.tick + 1).epoch;
   // A job has either small windows or large ones, so that its time can be charged to one kind.
   capturing_.clear();
-  for (auto at = waiting_.begin();
-       at != waiting_.end() && capturing_.size() < kMostCapturesPerThread * shard->threads(); ++at) {
-    if (at->first.tick != tick || at->first.large != first_key.large) break;
-    capturing_.push_back(at);
+  for (auto at = first; at != waiting_.end() && capturing_.size() < kMostCapturesPerThread * job->threads; ++at) {
+    if (at->first.tick != version.tick || at->first.large != first->first.large) break;
+    capturing_.push_back(at->first);
     job->result.captures.push_back({at->second.query, at->second.rows});
   }
   job_.start(capture_job(job));
-  return true;
 }
 
 void PendingQueries::handle(JobOutput& output) {
   auto* captured = job_.output<Captured>(output);
   if (captured == nullptr) return;
-  const bool large = capturing_.front()->first.large;
+  const bool large = capturing_.front().large;
   if (until_next_tick_ != Duration::max()) charge(large, captured->took);
   for (std::size_t n = 0; n < capturing_.size(); ++n) {
     Capture& capture = captured->captures[n];
-    capturing_[n]->second.rows = capture.rows;
+    const auto waiting = waiting_.find(capturing_[n]);
+    waiting->second.rows = capture.rows;
     if (!capture.answer) continue;
     if (large) capture.answer->tick_delay = spent_.tick_delay_by_large_windows;
-    reply(capturing_[n]->first, *std::move(capture.answer));
-    waiting_.erase(capturing_[n]);
+    reply(capturing_[n], *std::move(capture.answer));
+    waiting_.erase(waiting);
   }
+  capturing_.clear();
+  leave_before(earliest_);
 }
 
 void PendingQueries::handle(const LinkBroken& broken) {
@@ -270,11 +302,13 @@ void PendingQueries::charge(bool large, Duration took) {
   spent_.tick_delay_by_large_windows += delay;
 }
 
-void PendingQueries::leave(Tick tick) {
-  earliest_ = tick + 1;
-  spent_ = {};
-  answered_.clear();
-  while (!waiting_.empty() && waiting_.begin()->first.tick < earliest_) defer_first(earliest_);
+/// A job that is running has its version pinned, so its queries may yet be answered.
+void PendingQueries::leave_before(Tick tick) {
+  if (tick > earliest_) std::erase_if(answered_, [&](const auto& sent) { return sent.second.first < tick; });
+  earliest_ = std::max(earliest_, tick);
+  for (auto next = waiting_.begin(); next != waiting_.end() && next->first.tick < earliest_;) {
+    if (const auto at = next++; !std::ranges::binary_search(capturing_, at->first)) defer(at, earliest_);
+  }
 }
 
 void PendingQueries::reply(const Key& key, QueryPart part) {
@@ -282,13 +316,13 @@ void PendingQueries::reply(const Key& key, QueryPart part) {
   part.shard = context_.shard();
   if (!part.rows.empty()) {
     if (answered_.size() >= kMostAnswered) answered_.clear();
-    answered_[{key.from, key.request}] = part.epoch;
+    answered_[{key.from, key.request}] = {key.tick, part.epoch};
   }
   effects_.send(key.from, Lane::tick, std::move(part));
 }
 
-void PendingQueries::defer_first(Tick earliest) {
-  reply(waiting_.extract(waiting_.begin()).key(), {.outcome = Outcome::late, .earliest = earliest, .deferred = true});
+void PendingQueries::defer(WaitingMap::const_iterator query, Tick earliest) {
+  reply(waiting_.extract(query).key(), {.outcome = Outcome::late, .earliest = earliest, .deferred = true});
 }
 
 }  // namespace tickgrid::protocol

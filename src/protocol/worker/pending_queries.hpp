@@ -3,20 +3,20 @@
 #include <atomic>
 #include <map>
 
-#include "grid/step/shard.hpp"
 #include "protocol/job_handle.hpp"
 #include "protocol/worker/context.hpp"
+#include "protocol/worker/versions.hpp"
 
 namespace tickgrid::protocol {
 
-/// Holds queries until the worker has the cells of their tick, has jobs capture their windows, and bounds what that
-/// costs.
+/// Holds queries until the worker has a version of their tick, has jobs capture their windows, even beside a step, and
+/// bounds what that costs.
 ///
 /// Memory: a window is counted before it is copied, and all unsent answers together fit in the budget.
 /// Time: queries may use the time until the next tick is due, and kMostTickDelay beyond it. Large windows come last,
 /// and get only kMostLargeWindowTime of that. A capture is never interrupted, so either limit can be passed by one
-/// batch of windows, which all threads share. A query that gets no time is deferred, and the gateway binds it to a
-/// later tick.
+/// batch of windows, which all threads share. All the time beside a step counts as beyond. A query that gets no time
+/// while its version lasts is deferred, and the gateway binds it to a later tick.
 class PendingQueries {
  public:
   static constexpr Duration kMostTickDelay = 15ms;
@@ -36,15 +36,19 @@ class PendingQueries {
       : context_(context), effects_(effects), job_(effects), earliest_(earliest) {}
 
   void add(const Address& from, const Query& query);
-  /// Starts a job that answers queries of `tick`, whose cells the shard holds, unless there are no queries, no time or
-  /// no memory for one. Returns whether a job is running. The shard must not be changed until none is.
-  bool capture(const std::shared_ptr<const grid::Shard>& shard, Tick tick, Budget budget);
+  /// Starts a job that answers queries of one of the versions, unless there are no queries, no time or no memory for
+  /// one. Returns whether a job is running.
+  bool capture(const Versions& versions, Budget budget);
+  bool is_capturing() const { return job_.running(); }
   void handle(JobOutput& output);
   void handle(const JobDone& done) { job_.ends(done); }
   void handle(const LinkBroken& broken);
-  bool has_query_for(Tick tick) const { return !waiting_.empty() && waiting_.begin()->first.tick == tick; }
-  /// The worker is about to overwrite this tick. Queries that still wait for it are told so.
-  void leave(Tick tick);
+  bool has_query_through(Tick tick) const { return !waiting_.empty() && waiting_.begin()->first.tick <= tick; }
+  bool has_query_for(Tick tick) const;
+  /// A step begins, and so the time is given out anew.
+  void renew_time() { spent_ = {}; }
+  /// The worker gives up the ticks before this one. Queries that still wait for them are told so.
+  void leave_before(Tick tick);
 
  private:
   /// All owners serve queries in this order, so that they agree on which to answer when they cannot answer all.
@@ -63,7 +67,7 @@ class PendingQueries {
     std::optional<u64> rows;  ///< once counted
   };
 
-  /// What queries have cost since the worker reached this boundary.
+  /// What queries have cost since the last step began.
   struct Spent {
     Duration tick_delay{};
     Duration on_large_windows{};
@@ -72,22 +76,25 @@ class PendingQueries {
 
   using WaitingMap = std::map<Key, Waiting>;
 
+  /// The first waiting query of this tick and kind, or the end.
+  WaitingMap::const_iterator first_of(Tick tick, bool large) const;
+  void start_job(const Versions::Kept& version, WaitingMap::const_iterator first, Budget budget);
   /// Charges the time that a job took to this boundary's budget.
   void charge(bool large, Duration took);
   void reply(const Key& key, QueryPart part);
-  /// Tells the gateway that there was no time for the first waiting query.
-  void defer_first(Tick earliest);
+  /// Tells the gateway that there was no time for a waiting query.
+  void defer(WaitingMap::const_iterator query, Tick earliest);
 
   const WorkerContext& context_;
   Effects& effects_;
   JobHandle job_;
   Tick earliest_;
   WaitingMap waiting_;
-  /// The rows that have been sent for this tick, by gateway and request, with their epoch. A gateway repeats a query
+  /// The rows that have been sent, by gateway and request, with their tick and epoch. A gateway repeats a query
   /// until the rows have all come, and a second copy would only hold up the next answer.
-  std::map<std::pair<Address, u64>, Epoch> answered_;
+  std::map<std::pair<Address, u64>, std::pair<Tick, Epoch>> answered_;
   /// The running job's queries, and how long after its start the next tick was due.
-  std::vector<WaitingMap::iterator> capturing_;
+  std::vector<Key> capturing_;
   Duration until_next_tick_{};
   Spent spent_;
   std::shared_ptr<std::atomic<u64>> unsent_bytes_ = std::make_shared<std::atomic<u64>>(0);

@@ -8,9 +8,6 @@
 namespace tickgrid::protocol {
 namespace {
 
-/// No event says that an answer has left and has made room for the next, so that is polled this often.
-constexpr Duration kPollUnsentAnswersEvery = 1ms;
-
 /// With no more than this sealed ahead, a paced worker suspects that a schedule update is stuck on its way. A tick
 /// counts for at least a usual period.
 constexpr Duration kShortLookahead = 2 * kUsualPeriod;
@@ -196,6 +193,7 @@ void TickLoop::schedule_changed() {
   sender_.schedule_changed();
   news_ |= sender_.fails_heir();
   reporter_.schedule_changed();
+  release_versions_before(std::min(context_.schedule.recorded(), tick_));
 }
 
 void TickLoop::leader_changed() { reporter_.resend_to(context_.leader); }
@@ -211,6 +209,7 @@ Instant TickLoop::advance(Instant now) {
         },
         phase_);
   }
+  next = std::min(next, capture_beside_step(now));
   relay_.advance(now);
   if (const Instant overlap = overlap_begins(); now < overlap) next = std::min(next, overlap);
   return std::min({next, partner_.advance(now), page_fetcher_.advance(now)});
@@ -266,10 +265,8 @@ void TickLoop::reach_boundary() {
   limit_received(last_outcome_.sent_bytes);
   whole_tick_ = tick_;
   waiting_message_bytes_ = shard_->inbox().weight();
-  // Tiles that vary in size come from the heap, and pages that were warmed for them would only take their room.
-  const u64 slab_bytes = shard_->tiles().sizes().varies() ? 0 : shard_->tiles().bytes();
-  if (const auto& expect_memory = context_.options.expect_memory)
-    expect_memory(budget_.warm_bytes(slab_bytes, shard_->tiles().stored_bytes() + shard_->inbox().bytes()));
+  fit_versions();
+  warm_memory();
   const Schedule& schedule = context_.schedule;
   if (schedule.awaits_commit() && schedule.horizon() == tick_ + 1) {
     effects_.debug("cutover_prepared", fmt::format("epoch {}", raw(schedule.newest().epoch)));
@@ -282,11 +279,15 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
   if (!std::exchange(boundary.sampled, true) && (tick_ + 1) % context_.sample_every == 0) start_profile();
 
   const Instant due = next_tick_due();
-  if (queries_.capture(shard_, tick_, query_budget(due == kNever ? Duration::max() : due - now))) return kNever;
-  if (now < due) {
+  const bool is_early = now < due && can_keep_version(due - now);
+  const Instant begins = is_early ? next_tick_allowed() : due;
+  // A step that keeps no version would have to copy the tiles for a capture, which takes longer than waiting for it.
+  if (capture_at_boundary(begins == kNever ? Duration::max() : begins - now) && !is_early) return kNever;
+  if (now < begins) {
     timing_.waited_for = due == kNever ? Wait::seal : Wait::nothing;
-    return queries_.has_query_for(tick_) ? std::min(due, now + kPollUnsentAnswersEvery) : due;
+    return begins;
   }
+  if (!is_early && waits_for_packing()) return kNever;
   // Frames that fill the link leave no time between ticks, so a tick that is late already waits a little longer.
   if (!boundary.held_until)
     boundary.held_until = now + (now - due > frames_took_ / 2 ? checkpoint_.time_claimed(now, frames_took_) : 0s);
@@ -300,6 +301,7 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
     news_ |= std::exchange(timing_.waited_for, Wait::replica) != Wait::replica;
     return kNever;
   }
+  is_early ? versions_.keep(*shard_, tick_) : release_versions_before(tick_ + 1);
   begin_tick(now, due);
   return kNever;
 }
@@ -317,26 +319,17 @@ bool TickLoop::waits_for_replicas() const {
   return std::holds_alternative<AtBoundary>(phase_) && sender_.bytes_kept_before(tick_) > backlog_budget_bytes();
 }
 
-PendingQueries::Budget TickLoop::query_budget(Duration until_next_tick) const {
-  const u64 message_bytes = std::max({shard_->inbox().bytes(), waiting_message_bytes_, inherited_message_bytes_});
-  return {budget_.answer_bytes(shard_->tiles().weight(), message_bytes), until_next_tick, checkpoint_.is_awaited()};
-}
-
-/// A worker that is behind has no idle time at the boundary, but it has some while it waits for its neighbours. Their
-/// messages are for the next tick, so unless they also bring tiles, its cells are final already.
-void TickLoop::capture_while_waiting(Instant now) {
-  if (shard_job_.running() || now < next_tick_due() || neighbours_.gains_ranges) return;
-  PendingQueries::Budget budget = query_budget(Duration::max());
-  budget.only_small_windows = true;
-  queries_.capture(shard_, tick_, budget);
-}
-
 Instant TickLoop::next_tick_due() const {
   const Tick next = tick_ + 1;
   if (context_.schedule.horizon() <= next) return kNever;
   if (!context_.paced) return finished_at_;
   if (context_.clock.running()) return context_.clock.due(next);
   return next == context_.schedule.generation_first_tick() ? finished_at_ : kNever;
+}
+
+Instant TickLoop::next_tick_allowed() const {
+  const Instant due = next_tick_due();
+  return due == kNever ? kNever : due - context_.lead;
 }
 
 /// A worker that joins hears of its first tick long before its neighbours step the one before.
@@ -364,7 +357,8 @@ void TickLoop::start_profile() {
 }
 
 void TickLoop::begin_tick(Instant now, Instant due) {
-  queries_.leave(tick_++);
+  ++tick_;
+  queries_.renew_time();
   news_ |= short_of_lookahead();
   // The last tick's next table is this one's.
   std::shared_ptr<const partition::Table> table = neighbours_.next_table;
@@ -419,6 +413,7 @@ void TickLoop::finish_tick(Instant now, grid::TickOutcome outcome) {
   budget_.set_aside(last_outcome_.index_bytes);
   if (last_outcome_.overflowed) return overflow({});
 
+  versions_.observe(last_outcome_);
   sender_.finish([&](WorkerId to) { return link_meter_.stamp(now, to); });
   sent_log_.finish(last_outcome_.summary);
   report(last_outcome_);
@@ -508,7 +503,7 @@ Instant TickLoop::advance(Instant now, AwaitingNeighbours& awaiting) {
   }
   if (const std::vector<ShardId> missing = receiver_.missing(neighbours_); !missing.empty()) {
     timing_.waited_for = Wait::neighbour;
-    capture_while_waiting(now);
+    pin_while_waiting(now);
     return partner_.request_frames(now, tick_, missing, waiting_since());
   }
   if (shard_job_.running()) return kNever;
@@ -613,6 +608,9 @@ void TickLoop::add_metrics(std::vector<Metric>& metrics) const {
   metrics.push_back(
       {"tickgrid_worker_tick", "The last tick that it has held whole.", double(whole_tick_.value_or(kNoTick))});
   metrics.push_back({"tickgrid_worker_tile_bytes", "The tiles that it holds.", double(shard_->tiles().bytes())});
+  const grid::Tiles& tiles = shard_->tiles();
+  metrics.push_back({"tickgrid_worker_version_bytes", "What it holds beside them, to answer for earlier ticks.",
+                     std::max(double(tiles.bytes_with_versions()) - double(tiles.bytes()), 0.0)});
   metrics.push_back({"tickgrid_worker_sent_log_bytes",
                      "What it has sent since the saved tick, and keeps for a rebuild.", double(sent_log_.bytes())});
   metrics.push_back({"tickgrid_worker_stepping_seconds_total",

@@ -3,8 +3,8 @@
 //   Loading --> AtBoundary(t) --> Stepping(t+1) --> AwaitingNeighbours(t+1) --> AtBoundary(t+1) --> ...
 //
 // AtBoundary(t) lies between ticks t and t+1. Only there does it hold tick t whole, that is, with all the tiles and
-// messages that t+1 starts from. So that is when it takes snapshots and answers most queries. All work on the shard is
-// done by jobs. This class decides when each may run, and never calls the model itself.
+// messages that t+1 starts from. So that is when it pins its tiles, for snapshots and for queries. All work on the shard
+// is done by jobs. This class decides when each may run, and never calls the model itself.
 #pragma once
 
 #include "grid/step/shard_stepper.hpp"
@@ -94,6 +94,8 @@ class TickLoop {
   Activity activity() const;
   /// When the tick after tick_ may begin: kNever while it is not sealed.
   Instant next_tick_due() const;
+  /// When the clock lets it begin, if the worker keeps a version.
+  Instant next_tick_allowed() const;
   /// Since when it has had reason to expect the frames of tick_.
   Instant waiting_since() const;
   /// From when uploads may go in this phase of the tick; kNever if they may not.
@@ -101,8 +103,19 @@ class TickLoop {
   bool short_of_lookahead() const;
   bool waits_for_replicas() const;
   void reach_boundary();
+
+  // These are in tick_loop_versions.cpp.
   PendingQueries::Budget query_budget(Duration until_next_tick) const;
-  void capture_while_waiting(Instant now);
+  bool capture_at_boundary(Duration until_next_tick);
+  void pin_while_waiting(Instant now);
+  Instant capture_beside_step(Instant now);
+  u64 version_room_bytes() const;
+  bool can_keep_version(Duration until_due) const;
+  bool waits_for_packing() const;
+  void release_versions_before(Tick tick);
+  void fit_versions();
+  void warm_memory() const;
+
   void start_profile();
   void begin_tick(Instant now, Instant due);
   grid::TickPlan plan_tick() const;
@@ -150,6 +163,7 @@ class TickLoop {
   RelaySender relay_{context_, neighbours_, sender_, reporter_, effects_};
   PartnerWatch partner_{context_, sender_, reporter_, effects_};
   CheckpointWriter& checkpoint_;
+  Versions versions_;
   PendingQueries queries_;
 
   WorkerTick timing_;

@@ -71,7 +71,7 @@ class Windows : public testing::Test {
   }
 
   void check(const Window& window) const {
-    WindowCapture capture(tiles, schema, window);
+    WindowCapture capture(tiles.blocks(), schema, window);
     const Bytes captured = capture_backwards(capture, RowForm::plain);
     const u64 counted = capture.rows();
     EXPECT_EQ(captured.size(), counted * row_bytes(schema));
@@ -182,7 +182,7 @@ TEST(PackedRows, ALongLineKeepsLittleButItsFieldsWhateverTheirSize) {
       activate_in(tiles, schema, window.box.x + i64{3} * n, 5, line.span().last(field_bytes));
     }
     const Bytes rows = line.share();
-    WindowCapture capture(tiles, schema, window);
+    WindowCapture capture(tiles.blocks(), schema, window);
     const Bytes packed = capture_backwards(capture, RowForm::packed);
     EXPECT_EQ(packed.size(), kRows * field_bytes + 10 * kBlocks);
     EXPECT_TRUE(join_rows({&packed, 1}, schema, window).text() == rows.text());

@@ -44,6 +44,14 @@ struct PendingQueriesTest : testing::Test {
     context.schedule.apply(Restart{Generation{1}, Epoch{1}, 0, partition::Table{{{0, ShardId{}}}}, {Member{}}});
     context.schedule.apply(Seal{.horizon = 5});
     grid::step_and_wait(*grid::ShardStepper::create(shard), {0, context.kernel});
+    versions.keep(*shard, 0);
+  }
+
+  /// Begins a step that overwrites this tick.
+  void leave(Tick tick) {
+    versions.release_before(tick + 1);
+    queries.leave_before(tick + 1);
+    queries.renew_time();
   }
 
   void ask(const grid::Window& window, int times = 1, Tick tick = 0) {
@@ -52,7 +60,8 @@ struct PendingQueriesTest : testing::Test {
 
   /// Lets it answer all that it will, and returns the parts.
   std::vector<QueryPart> serve(Duration until_next_tick, u64 budget_bytes = 100 * MiB, Tick tick = 0) {
-    while (queries.capture(shard, tick, {budget_bytes, until_next_tick})) {
+    versions.keep(*shard, tick);
+    while (queries.capture(versions, {budget_bytes, until_next_tick})) {
       run_jobs(effects, queries);
       if (until_next_tick != kNoNextTick) until_next_tick -= capture_time;
     }
@@ -75,6 +84,7 @@ struct PendingQueriesTest : testing::Test {
                         .kernel = model<Blocks<1>>().create({.settings = Settings(nullptr)})};
   u64 large_bytes = kCells * grid::row_bytes(context.kernel->schema());
   std::shared_ptr<grid::Shard> shard = grid::Shard::create(context.kernel->schema(), 1);
+  Versions versions;
   Effects effects;
   PendingQueries queries{context, effects, 0};
   u64 last_request = 0;
@@ -103,11 +113,11 @@ TEST_F(PendingQueriesTest, ALongQueueOfAnswersMakesWayForACheckpointThatTheRunWa
   capture_time = 1us;
   ask(kLarge, 60);
   const PendingQueries::Budget shared{100 * MiB, kNoNextTick, true};
-  while (queries.capture(shard, 0, shared)) run_jobs(effects, queries);
+  while (queries.capture(versions, shared)) run_jobs(effects, queries);
   std::vector<Send> unsent = std::exchange(effects.sends, {});
   EXPECT_EQ(unsent.size(), MiB / large_bytes + 1);
   unsent.clear();
-  EXPECT_TRUE(queries.capture(shard, 0, shared));
+  EXPECT_TRUE(queries.capture(versions, shared));
 }
 
 TEST_F(PendingQueriesTest, AnAnswerThatCanNeverFitIsRefused) {
@@ -124,7 +134,7 @@ TEST_F(PendingQueriesTest, LargeWindowsComeLastAndGetPartOfTheIdleTimeInEachTick
   EXPECT_EQ(parts.back().earliest, 1);
   for (const QueryPart& part : parts) EXPECT_EQ(part.tick_delay, 0ms);
 
-  queries.leave(0);
+  leave(0);
   ask(kLarge, 1, 1);
   EXPECT_THAT(answered(serve(90ms, large_bytes * 9, 1)), ElementsAre(10));
 }
@@ -141,7 +151,7 @@ TEST_F(PendingQueriesTest, ATickThatIsDueWaitsOnlySoLongAndTheGatewayIsToldHowLo
   EXPECT_THAT(answered(parts), ElementsAre(1, 2, 3));
   EXPECT_EQ(parts.front().tick_delay, 0ms);
   EXPECT_EQ(parts.back().tick_delay, 16ms);
-  queries.leave(0);
+  leave(0);
   EXPECT_EQ(effects.sends.size(), 7);
 }
 
@@ -153,25 +163,54 @@ TEST_F(PendingQueriesTest, TheHighestPriorityIsAnsweredFirst) {
 
 TEST_F(PendingQueriesTest, TheGatewayIsToldWhetherAQueryCameTooLateOrGotNoTime) {
   ask(kSmall);
-  queries.leave(0);
+  leave(0);
   ask(kSmall);
   const std::vector<QueryPart> parts = serve(90ms);
   EXPECT_TRUE(parts.at(0).deferred);
   EXPECT_FALSE(parts.at(1).deferred);
 }
 
+TEST_F(PendingQueriesTest, SmallWindowsOfAnyVersionGoBeforeLargeOnes) {
+  versions.keep(*shard, 1);
+  ask(kLarge, 1, 0);
+  ask(kSmall, 1, 1);
+  ask(kSmall, 1, 0);
+  ask(kSmall, 1, 2);
+  EXPECT_THAT(answered(serve(90ms)), ElementsAre(3, 2, 1));
+}
+
+TEST_F(PendingQueriesTest, AWorkerThatIsAheadKeepsLargeWindowsForItsNextTurn) {
+  versions.keep(*shard, 1);
+  ask(kLarge, 5);
+  EXPECT_EQ(serve(90ms).size(), 3);
+  queries.renew_time();
+  EXPECT_THAT(answered(serve(90ms)), ElementsAre(4, 5));
+}
+
+TEST_F(PendingQueriesTest, AQueryThatIsBeingCapturedOutlastsItsVersion) {
+  ask(kSmall);
+  ask(kLarge);
+  ASSERT_TRUE(queries.capture(versions, {100 * MiB, 0ms}));
+  leave(0);
+  run_jobs(effects, queries);
+  const std::vector<QueryPart> parts = serve(90ms, 100 * MiB, 1);
+  ASSERT_EQ(parts.size(), 2);
+  EXPECT_TRUE(parts.front().deferred);
+  EXPECT_THAT(answered(parts), ElementsAre(1));
+}
+
 TEST_F(PendingQueriesTest, ALargeWindowIsNotBegunWhileTheNextTickMayBecomeReady) {
   ask(kLarge);
   ask(kSmall);
-  while (queries.capture(shard, 0, {100 * MiB, kNoNextTick, false, true})) run_jobs(effects, queries);
+  while (queries.capture(versions, {100 * MiB, kNoNextTick, false, true})) run_jobs(effects, queries);
   ASSERT_EQ(effects.sends.size(), 1);
   EXPECT_THAT(answered(serve(90ms)), ElementsAre(2, 1));
 }
 
 /// Runs it, and returns how many tasks each stage has had.
-std::vector<std::size_t> tasks_of_next_job(PendingQueries& queries, const std::shared_ptr<const grid::Shard>& shard,
+std::vector<std::size_t> tasks_of_next_job(PendingQueries& queries, const Versions& versions,
                                            Effects& effects) {
-  EXPECT_TRUE(queries.capture(shard, 0, {100 * MiB, Duration::max()}));
+  EXPECT_TRUE(queries.capture(versions, {100 * MiB, Duration::max()}));
   std::vector<std::size_t> tasks;
   for (Stage& stage : effects.jobs.at(0).job.stages) {
     stage.prepare = [&tasks, prepare = stage.prepare](const JobThread& thread) {
@@ -184,7 +223,7 @@ std::vector<std::size_t> tasks_of_next_job(PendingQueries& queries, const std::s
 
 TEST_F(PendingQueriesTest, PointsShareOneTaskSoThatNoOtherThreadIsWoken) {
   for (i64 x = 0; x < 20; ++x) ask({{x, 0, 1, 1}});
-  EXPECT_THAT(tasks_of_next_job(queries, shard, effects), ElementsAre(1, 1, 0));
+  EXPECT_THAT(tasks_of_next_job(queries, versions, effects), ElementsAre(1, 1, 0));
   EXPECT_EQ(answered(serve(kNoNextTick)).size(), 20);
 }
 
@@ -193,10 +232,13 @@ TEST_F(PendingQueriesTest, EachBlockOfAWindowIsATaskThatAnyThreadMayTake) {
   shard = grid::Shard::create(context.kernel->schema(), 4);
   grid::step_and_wait(*grid::ShardStepper::create(shard),
                       {0, model<Blocks<kBlocks>>().create({.settings = Settings(nullptr)})});
+  context.options.self.threads = 4;
+  versions = {};
+  versions.keep(*shard, 0);
   for (const grid::Reduce reduce : {grid::Reduce::sample, grid::Reduce::max}) {
     const grid::Window window{{0, 0, kBlocks * grid::kBlockSide, grid::kBlockSide}, 32, reduce};
     ask(window);
-    EXPECT_THAT(tasks_of_next_job(queries, shard, effects), ElementsAre(kBlocks, kBlocks, 0));
+    EXPECT_THAT(tasks_of_next_job(queries, versions, effects), ElementsAre(kBlocks, kBlocks, 0));
     EXPECT_EQ(serve(kNoNextTick).at(0).rows.size(), kBlocks * 4 * grid::row_bytes(context.kernel->schema()));
   }
 }

@@ -78,6 +78,22 @@ TEST(ThreadPool, AnExceptionEndsItsJobAndLeavesThePoolUsable) {
   EXPECT_EQ(std::any_cast<int>(pool.run(serial_job("test", [] { return 5; })).at(0)), 5);
 }
 
+TEST(ThreadPool, AnUrgentJobRunsBetweenTwoTasksOfAnother) {
+  WatchedPool watched(1);
+  std::string order;
+  const auto note = [&](char letter) { return [&, letter](const JobThread&) { order += letter; }; };
+  Stage stage = parallel_stage(3, [&](const JobThread&, std::size_t task) {
+    order += 't';
+    if (task > 0) return;
+    watched.pool.submit(JobId{1}, {"usual", {serial_stage(note('x'))}});
+    watched.pool.submit(JobId{2}, {"urgent", {serial_stage(note('u')), serial_stage(note('v'))}, true});
+  });
+  stage.resume = note('r');
+  watched.pool.submit(JobId{0}, {"test", {stage}});
+  watched.await(JobId{1});
+  EXPECT_EQ(order, "tuvrttx");
+}
+
 TEST(ThreadPool, ACancelledJobSkipsItsTasksAndReleasesWhatItHolds) {
   WatchedPool watched(1);
   const auto ran = std::make_shared<int>(0);

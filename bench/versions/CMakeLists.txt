@@ -1,0 +1,2 @@
+add_executable(versions_bench EXCLUDE_FROM_ALL main.cpp)
+target_link_libraries(versions_bench PRIVATE tickgrid_models tickgrid_runtime tickgrid_scenario)

@@ -1,0 +1,85 @@
+// The part of TickLoop that decides which versions of the tiles are kept, and when queries read them.
+#include "protocol/worker/tick_loop.hpp"
+
+namespace tickgrid::protocol {
+namespace {
+
+/// No event says that an answer has left and has made room for the next, so that is polled this often.
+constexpr Duration kPollUnsentAnswersEvery = 1ms;
+
+}  // namespace
+
+PendingQueries::Budget TickLoop::query_budget(Duration until_next_tick) const {
+  const u64 arrived_bytes = shard_job_.running() ? 0 : shard_->inbox().bytes();
+  const u64 message_bytes = std::max({arrived_bytes, waiting_message_bytes_, inherited_message_bytes_});
+  return {budget_.answer_bytes(shard_->tiles().weight(), message_bytes), until_next_tick, checkpoint_.is_awaited()};
+}
+
+/// Returns whether a capture is running.
+bool TickLoop::capture_at_boundary(Duration until_next_tick) {
+  if (queries_.has_query_for(tick_)) versions_.keep(*shard_, tick_);
+  return queries_.capture(versions_, query_budget(until_next_tick));
+}
+
+/// A worker that is behind has no idle time at the boundary, but it has some while it waits for its neighbours. Their
+/// messages are for the next tick, so unless they also bring tiles, its cells are final already.
+void TickLoop::pin_while_waiting(Instant now) {
+  if (shard_job_.running() || now < next_tick_due() || neighbours_.gains_ranges || !queries_.has_query_for(tick_)) return;
+  versions_.keep(*shard_, tick_);
+}
+
+/// Large windows wait for the boundary, unless there will be none. Returns when to be called again.
+Instant TickLoop::capture_beside_step(Instant now) {
+  const std::deque<Versions::Kept>& kept = versions_.all();
+  if (kept.empty() || !queries_.has_query_through(kept.back().tick)) return kNever;
+  if (!std::holds_alternative<AtBoundary>(phase_)) {
+    PendingQueries::Budget budget = query_budget(shard_job_.running() ? Duration{} : Duration::max());
+    budget.only_small_windows = !is_retired();
+    queries_.capture(versions_, budget);
+  }
+  return queries_.is_capturing() ? kNever : now + kPollUnsentAnswersEvery;
+}
+
+u64 TickLoop::version_room_bytes() const {
+  const u64 room =
+      budget_.version_bytes(shard_->tiles().weight(), std::max(waiting_message_bytes_, inherited_message_bytes_));
+  return room - std::min(room, sent_log_.bytes() + sender_.bytes_kept_before(tick_));
+}
+
+/// Whether the next step could leave this tick's tiles as they are, and still end no later than if it began when it is
+/// due, and changed them. So a run that cannot afford the copies makes none.
+bool TickLoop::can_keep_version(Duration until_due) const {
+  const u64 copies = checkpoint_.is_packing() ? 2 : 1;
+  return next_tick_allowed() < next_tick_due() && until_due > versions_.cost(*shard_) &&
+         versions_.bytes() + copies * shard_->tiles().weight() <= version_room_bytes();
+}
+
+/// A step beside a snapshot makes a third copy of the tiles. An unpaced run would gain nothing by that.
+bool TickLoop::waits_for_packing() const {
+  return checkpoint_.is_packing() && (!context_.paced || shard_->tiles().weight() > version_room_bytes());
+}
+
+void TickLoop::release_versions_before(Tick tick) {
+  versions_.release_before(tick);
+  queries_.leave_before(tick);
+}
+
+/// Versions give way to the tiles, oldest first.
+void TickLoop::fit_versions() {
+  const u64 room = version_room_bytes();
+  const grid::Tiles& tiles = shard_->tiles();
+  if (versions_.bytes() > room) release_versions_before(versions_.first_that_fits(room, tick_));
+  if (tiles.bytes_with_versions() > tiles.bytes() + room) shard_->free_versions();
+}
+
+void TickLoop::warm_memory() const {
+  if (!context_.options.expect_memory) return;
+  const grid::Tiles& tiles = shard_->tiles();
+  // Tiles that vary in size come from the heap, and pages that were warmed for them would only take their room.
+  const bool varies = tiles.sizes().varies();
+  const u64 for_tiles = budget_.warm_bytes(varies ? 0 : tiles.bytes(), tiles.stored_bytes() + shard_->inbox().bytes());
+  const u64 for_versions = varies ? 0 : std::min(tiles.bytes_with_versions() - tiles.bytes(), version_room_bytes());
+  context_.options.expect_memory(for_tiles + for_versions);
+}
+
+}  // namespace tickgrid::protocol
