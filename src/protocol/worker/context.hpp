@@ -28,7 +28,7 @@ struct WorkerContext {
 
   bool paced = false;
   TickClock clock;
-  /// How long before it is due a tick may be stepped.
+  /// How long before a tick is due it may be stepped.
   Duration lead{};
   Tick sample_every = 1;
   std::vector<std::string> slow_links;  ///< see Bulletin
