@@ -171,6 +171,16 @@ struct ReplicaReport {
   WorkerTick timing;
 };
 
+/// When a paced run's ticks are due, in a form that needs no common clock: when this was sent, tick 0 had been due for
+/// `elapsed`.
+struct Pace {
+  LogIndex id{};  ///< a pace with a higher id replaces this one
+  Duration elapsed{};
+  Duration period{};
+  /// This pace began with this tick. Earlier ticks are replays, and are all due together with it.
+  Tick first_tick = 0;
+};
+
 /// One tick's reports from a branch of the tree. It goes to the parent or, from the top level, to the leader and the
 /// gateways.
 struct Report {
@@ -178,6 +188,8 @@ struct Report {
   Tick tick = 0;
   WorkerId sender{};
   std::vector<ReplicaReport> replicas;
+  /// From the top level. Whoever has a tick so knows when it is due, even if it has heard nothing else lately.
+  std::optional<Pace> pace;
 };
 
 struct ProfileReport {
@@ -198,16 +210,6 @@ struct Relay {
 };
 
 // ---- Worker and coordinator ----
-
-/// When a paced run's ticks are due, in a form that needs no common clock: when this was sent, tick 0 had been due for
-/// `elapsed`.
-struct Pace {
-  LogIndex id{};  ///< a pace with a higher id replaces this one
-  Duration elapsed{};
-  Duration period{};
-  /// This pace began with this tick. Earlier ticks are replays, and are all due together with it.
-  Tick first_tick = 0;
-};
 
 struct ScheduleEntry {
   LogPosition position;

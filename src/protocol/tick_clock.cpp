@@ -2,12 +2,6 @@
 
 namespace tickgrid::protocol {
 
-TickClock TickClock::never_due() {
-  TickClock clock;
-  clock.start({}, 1ns, 0, kNever - 1h);
-  return clock;
-}
-
 void TickClock::start(LogIndex id, Duration period, Tick tick, Instant due) {
   id_ = id;
   period_ = period;

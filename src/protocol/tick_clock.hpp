@@ -11,9 +11,6 @@ constexpr Duration rest_in(Duration period) { return std::max(period - kUsualPer
 /// Says when each tick of a paced run is due, by this process's own clock. No result depends on it.
 class TickClock {
  public:
-  /// For a process that has yet to hear the pace of a paced run.
-  static TickClock never_due();
-
   /// Starts a new pace, in which `tick` and all the ticks before it are due at `due`.
   void start(LogIndex id, Duration period, Tick tick, Instant due);
   /// Adopts the leader's pace. Each Pace message is late by its transit time, so the one that gives the earliest due

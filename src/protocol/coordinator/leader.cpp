@@ -50,7 +50,7 @@ void Leader::handle(Instant now, Received received) {
   next_review_ = std::min(next_review_, reviewed_at_ + kDraftEvery);
   std::visit(Overloaded{
                  [&](Report& report) {
-                   publisher_.add(std::move(report));
+                   publisher_.add(now, std::move(report));
                    publish(now);
                  },
                  [&](WorkerHeartbeat& heartbeat) { hear(now, heartbeat); },

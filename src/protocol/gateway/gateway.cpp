@@ -46,6 +46,7 @@ void Gateway::handle(Instant now, Event event) {
                    [&](LogUpdate& update) { receive(now, received->from, update); },
                    [&](Published& published) { receive(now, published); },
                    [&](Report& report) {
+                     if (report.pace) clock_.follow(now, *report.pace);
                      assembler_.add(std::move(report));
                      publish_due_ticks(now);
                    },
@@ -190,17 +191,9 @@ void Gateway::receive(Instant now, Published& published) {
   // again through the log.
   if (record.generation != schedule.generation() || record.tick > schedule.horizon()) return;
   sent_by_leader_ = std::max(sent_by_leader_, record.tick);
-  if (const auto own = assembler_.reserve_of(record.tick, clock_); own && published.reserve) published.reserve = own;
+  if (const auto own = assembler_.reserve_of(record.tick, clock())) published.reserve = own;
   publish(now, std::move(published));
   publish_due_ticks(now);
-}
-
-TickClock Gateway::clock() const {
-  // That of an earlier launch may have another period.
-  if (clock_.period() == status_.period) return clock_;
-  // A pace may begin with the generation's first tick. Until it has heard one, it leaves the later ones to the leader.
-  const bool needs_pace = status_.period > Duration{} && assembler_.tick() >= state_.schedule().generation_first_tick();
-  return needs_pace ? TickClock::never_due() : TickClock{};
 }
 
 void Gateway::publish_due_ticks(Instant now) try {

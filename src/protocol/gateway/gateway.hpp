@@ -81,8 +81,8 @@ class Gateway : public StateMachine {
   bool is_contradicted() const { return status_.credit == LogCredit::contradicted; }
   void publish_due_ticks(Instant now);
   void publish(Instant now, Published published);
-  /// The one by which it publishes the next tick.
-  TickClock clock() const;
+  /// The pace of an earlier launch does not count if it has another period.
+  TickClock clock() const { return clock_.period() == status_.period ? clock_ : TickClock{}; }
   void adopt(RunImage image);
   void apply(const Entry& entry);
   void raise_alarm(Instant now, Alarm alarm);

@@ -24,7 +24,8 @@ bool TickLoop::capture_at_boundary(Duration until_next_tick) {
 /// A worker that is behind has no idle time at the boundary, but it has some while it waits for its neighbours. Their
 /// messages are for the next tick, so unless they also bring tiles, its cells are final already.
 void TickLoop::pin_while_waiting(Instant now) {
-  if (shard_job_.running() || now < next_tick_due() || neighbours_.gains_ranges || !queries_.has_query_for(tick_)) return;
+  if (shard_job_.running() || now < next_tick_due() || neighbours_.gains_ranges || !queries_.has_query_for(tick_))
+    return;
   versions_.keep(*shard_, tick_);
 }
 

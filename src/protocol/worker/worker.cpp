@@ -102,6 +102,7 @@ class Worker final : public StateMachine {
       context_.uplink.send(context_.leader, next_heartbeat(now), Uplink::Urgency::at_once, effects_);
     }
     news_ = missed_update_ = false;
+    add_pace_to_reports(now);
     return std::min({next, link_warmer_.advance(now), next_heartbeat_});
   }
 
@@ -144,6 +145,17 @@ class Worker final : public StateMachine {
     if (options.router == nullptr || options.router->has_settled())
       context_.uplink.send_heartbeat(now, next_heartbeat(now), effects_);
     context_.uplink.ask_for_ending(options.ending_question, effects_);
+  }
+
+  void add_pace_to_reports(Instant now) {
+    for (Send& send : effects_.sends) {
+      auto* relay = std::get_if<Relay>(&send.message);
+      auto* report = relay != nullptr ? std::get_if<Report>(&relay->message) : std::get_if<Report>(&send.message);
+      if (report == nullptr || report->pace) continue;
+      const Address& to = relay != nullptr ? relay->to : send.to;
+      if (to == context_.leader || std::ranges::count(context_.gateways, to) > 0)
+        report->pace = context_.clock.pace(now);
+    }
   }
 
   void abandon_work() {

@@ -134,26 +134,5 @@ TEST(Reserve, ComesBackAfterTheLeadersClockHasStoodStill) {
   }
 }
 
-TEST(Reserve, KeepsAMachineThatNoClientWaitsFor) {
-  const auto is_evicted = [](Duration lead) {
-    Plan plan = steady_plan(8, 10);
-    plan.run.lead = lead;
-    WatchedRun run(plan);
-    run.run_ticks(30);
-    Process& victim = run.cluster().posts_of(Role::worker).front()->process;
-    run.checker().slow_nodes.insert(victim.node());
-    for (int lumps = 0; lumps < 100; ++lumps) {
-      victim.stolen_share = 0.93;
-      run.run_ticks(1);
-      victim.stolen_share = 0;
-      run.run_ticks(5);
-      if (std::ranges::count(run.checker().state().metadata().slow_machines, 0.0, &SlowMachine::share) > 0) return true;
-    }
-    return false;
-  };
-  EXPECT_TRUE(is_evicted(0ms));
-  EXPECT_FALSE(is_evicted(700ms));
-}
-
 }  // namespace
 }  // namespace tickgrid::sim

@@ -23,7 +23,8 @@ Plan plan_with(u32 replicas, u32 workers) {
   return plan;
 }
 
-/// Watches who leads, when seals leave for the workers, and when the workers begin their ticks and send frames.
+/// Watches who leads, when seals leave for the workers, when the workers begin their ticks and send frames, and when
+/// the gateway publishes them.
 class TakeoverRun : public WatchedRun {
  public:
   explicit TakeoverRun(Plan plan) : WatchedRun(std::move(plan)) {
@@ -37,8 +38,13 @@ class TakeoverRun : public WatchedRun {
         stepped.note(now(), report->tick, timing.finished - timing.began);
       }
     });
+    Post& post = *cluster().posts_of(Role::gateway).front();
+    post.process.after_advance = [this, &post, others = post.process.after_advance] {
+      if (const auto head = post.gateway->stream_head()) shown.note(now(), head->published);
+      others();
+    };
     pass(3s);
-    sealed.longest_wait = stepped.longest_wait = framed.longest_wait = {};
+    shown.longest_wait = sealed.longest_wait = stepped.longest_wait = framed.longest_wait = {};
   }
 
   void pass(Duration length) {
@@ -81,6 +87,7 @@ class TakeoverRun : public WatchedRun {
   Progress sealed;
   Progress stepped;
   Progress framed;
+  Progress shown;
   Term term{};
 
  private:
@@ -99,9 +106,15 @@ class TakeoverRun : public WatchedRun {
 
 class Takeover : public testing::TestWithParam<u32> {
  protected:
-  /// The workers must never run out of sealed ticks, and the term must rise by so much in each round.
   static void expect_no_late_tick(u64 takeovers, const std::function<void(TakeoverRun&)>& fault) {
-    TakeoverRun run(plan_with(GetParam(), 12));
+    for (const Duration lead : {Duration{}, CoordinatorOptions().lead}) expect_no_late_tick(lead, takeovers, fault);
+  }
+
+  /// The term must rise by so much in each round. Workers that are not ahead must never run out of sealed ticks.
+  static void expect_no_late_tick(Duration lead, u64 takeovers, const std::function<void(TakeoverRun&)>& fault) {
+    Plan plan = plan_with(GetParam(), 12);
+    plan.run.lead = lead;
+    TakeoverRun run(plan);
     for (int round = 0; round < kRounds; ++round) {
       const Term before = run.term;
       run.pass(kPeriod / kRounds);
@@ -111,6 +124,9 @@ class Takeover : public testing::TestWithParam<u32> {
     }
     fmt::print("the longest wait for a seal was {:.0f} ms\n", in_ms(run.sealed.longest_wait));
     EXPECT_LT(in_ms(run.sealed.longest_wait), in_ms(takeover_timing(GetParam(), kPeriod).lookahead));
+    EXPECT_LT(in_ms(run.shown.longest_wait), in_ms(kPeriod * 5 / 4));
+    EXPECT_LT(in_ms(run.now() - run.shown.seen_at), in_ms(kPeriod * 5 / 4));
+    if (lead > Duration{}) return;
     EXPECT_LT(in_ms(run.stepped.longest_wait), in_ms(kPeriod * 5 / 4));
     EXPECT_LT(in_ms(run.now() - run.stepped.seen_at), in_ms(kPeriod * 5 / 4));
     EXPECT_LT(in_ms(run.framed.longest_wait), in_ms(kPeriod * 5 / 4));
@@ -178,7 +194,8 @@ TEST_P(Takeover, InAClusterWithAggregatorsDelaysNoTickAndDialsNobody) {
   run.silence_leader();
   run.pass(kOutage + 2s);
   EXPECT_EQ(run.term, successor(before));
-  EXPECT_LT(in_ms(run.stepped.longest_wait), in_ms(kPeriod * 5 / 4));
+  EXPECT_LT(in_ms(run.shown.longest_wait), in_ms(kPeriod * 5 / 4));
+  EXPECT_LT(in_ms(run.now() - run.shown.seen_at), in_ms(kPeriod * 5 / 4));
 }
 
 INSTANTIATE_TEST_SUITE_P(Replicas, Takeover, testing::Values(1u, 2u), testing::PrintToStringParamName());
@@ -201,7 +218,8 @@ TEST(LargeCluster, HeartbeatsForALostLeaderDoNotFloodTheHubsWithProbes) {
     EXPECT_LT(std::exchange(probes, 0), 4 * kMachines);
   }
   EXPECT_EQ(run.term, successor(before));
-  EXPECT_LT(in_ms(run.stepped.longest_wait), in_ms(kPeriod * 5 / 4));
+  EXPECT_LT(in_ms(run.shown.longest_wait), in_ms(kPeriod * 5 / 4));
+  EXPECT_LT(in_ms(run.now() - run.shown.seen_at), in_ms(kPeriod * 5 / 4));
 }
 
 TEST(LargeCluster, OneStalledLinkDoesNotChangeTheLeader) {

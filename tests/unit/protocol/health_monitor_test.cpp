@@ -64,6 +64,32 @@ TEST(HealthMonitor, AStepWithinTheBudgetIsLateIfItIsHalfABudgetLongerThanTheUsua
   EXPECT_TRUE(overruns_a_tick(75ms));
 }
 
+/// Whether a machine is to be evicted if, in every fifth step, it is not run for 230 ms.
+bool evicts_lumpy_machine(Duration reserve) {
+  Roster roster;
+  Published published;
+  for (u32 id = 0; id < 5; ++id) {
+    roster.push_back({.id = WorkerId{id}, .machine = std::to_string(id), .shard = ShardId{id}});
+    published.workers.push_back({.worker = WorkerId{id}, .busy = 20ms});
+  }
+  const FailureDetector detector;
+  HealthMonitor monitor(detector, 100ms);
+  for (int tick = 0; tick < 150; ++tick) {
+    WorkerTick& lumpy = published.workers.back();
+    lumpy.busy = tick % 5 == 0 ? 250ms : 20ms;
+    lumpy.stolen = lumpy.busy - 20ms;
+    published.reserve = reserve - lumpy.busy;
+    const auto health = monitor.observe(Instant() + tick * 100ms, published, roster);
+    if (health && health->machines.at("4").verdict == Verdict::delays_ticks) return true;
+  }
+  return false;
+}
+
+TEST(HealthMonitor, EvictsNoMachineForStepsThatTheReserveHides) {
+  EXPECT_TRUE(evicts_lumpy_machine(0ms));
+  EXPECT_FALSE(evicts_lumpy_machine(700ms));
+}
+
 /// The machines that are found to delay the ticks within 15 s, if the first two lose most of their processor time but
 /// have short steps, and every fifth tick takes this long.
 std::set<std::string> found_to_delay(u32 machines, Duration fifth_tick) {

@@ -18,16 +18,16 @@ void Publisher::restart(Instant now) {
   make_replay_due(now);
 }
 
+void Publisher::add(Instant now, Report report) {
+  if (report.pace) adopt(now, *report.pace);
+  assembler_.add(std::move(report));
+}
+
 std::optional<Published> Publisher::take_next(Instant now) {
   if (closed_) return std::nullopt;
   const Tick whole_before = whole();
   assembler_.note_whole(now);
   if (whole() > whole_before) whole_at_ = now;
-  // Reports can reach a new leader before any heartbeat, and only those tell of a pace that the workers have already.
-  // Without one they step only the generation's first tick.
-  const bool may_lack_pace = context_.options.period > Duration{} && !clock_.running() && !hears_a_worker();
-  if (may_lack_pace && tick() >= context_.schedule().generation_first_tick()) return std::nullopt;
-
   const Instant since = waits_since();
   std::optional<Published> published = assembler_.take_next(now, clock_);
   if (!published) return std::nullopt;
@@ -37,14 +37,9 @@ std::optional<Published> Publisher::take_next(Instant now) {
   step_ = {};
   for (const WorkerTick& worker : published->all_reports())
     step_ = std::min(std::max(step_, worker.busy), rest_in(context_.options.period));
-  if (!clock_.running() && !may_lack_pace) set_pace(now);
+  if (!clock_.running()) set_pace(now);
   unrecorded_.push_back(published->record);
   return published;
-}
-
-bool Publisher::hears_a_worker() const {
-  const auto is_heard = [&](const Member& worker) { return context_.detector.heartbeat_of(worker) != nullptr; };
-  return context_.begun() && std::ranges::any_of(*context_.schedule().newest().roster, is_heard);
 }
 
 Instant Publisher::end_of_rest(Instant began, Tick next, Duration lead) const {

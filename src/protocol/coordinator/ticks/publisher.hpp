@@ -22,7 +22,7 @@ class Publisher {
   /// Publishes no more of this generation, whose last records are on their way to the log.
   void close() { closed_ = true; }
 
-  void add(Report report) { assembler_.add(std::move(report)); }
+  void add(Instant now, Report report);
   /// The next tick, if it is whole and due. Throws a Violation if replicas differ, or if a tick does not add up.
   std::optional<Published> take_next(Instant now);
   /// Adds the ticks that have been agreed since the last entry, but none beyond `limit`.
@@ -66,7 +66,6 @@ class Publisher {
 
  private:
   Instant end_of_rest(Instant began, Tick next, Duration lead) const;
-  bool hears_a_worker() const;
   /// No query is answered during a replay, so the pace is brought forward if any replayed tick would wait for it.
   void make_replay_due(Instant now);
   TickClock new_clock(Instant last_due) const;

@@ -4,7 +4,7 @@
 namespace tickgrid::protocol::gateway {
 namespace {
 
-/// The workers have reported ticks 0 to 2, and the gateway has heard no pace.
+/// The workers have reported ticks 0 to 2, of which the first is due. Only they have told the gateway the pace.
 class GatewaysReserve : public Stage {
  protected:
   GatewaysReserve() {
@@ -12,32 +12,15 @@ class GatewaysReserve : public Stage {
       for (const Member& member : *log.schedule().newest().roster) {
         const Coverage coverage = coverage_of(log.schedule().newest().table.ranges_of(member.shard));
         const ReplicaReport replica{{.coverage = coverage}, {.worker = member.id, .shard = member.shard}};
-        hear(Report{Generation{1}, tick, member.id, {replica}});
+        hear(Report{Generation{1}, tick, member.id, {replica}, Pace{LogIndex{1}, 0ms, 100ms}});
       }
     }
-  }
-
-  void hear_that_tick_0_is_due(u64 pace, Duration period = 100ms) {
-    hear(LogUpdate{.gateway = kIncarnation,
-                   .term = term,
-                   .position = log.position(),
-                   .status = status,
-                   .pace = Pace{LogIndex{pace}, 0ms, period}});
   }
 
   Tick published() const { return gateway.stream_head().value().published; }
 };
 
-TEST_F(GatewaysReserve, WaitsForAPaceOfTheRunsPeriod) {
-  wait(1s);
-  EXPECT_EQ(published(), 0);
-  hear_that_tick_0_is_due(1, 10ms);
-  wait(1s);
-  EXPECT_EQ(published(), 0);
-}
-
 TEST_F(GatewaysReserve, IsPublishedByItsOwnClockWithoutTheLeader) {
-  hear_that_tick_0_is_due(1);
   EXPECT_EQ(gateway.advance(now), now + 100ms);
   wait(99ms);
   EXPECT_EQ(published(), 0);
@@ -48,9 +31,12 @@ TEST_F(GatewaysReserve, IsPublishedByItsOwnClockWithoutTheLeader) {
 }
 
 TEST_F(GatewaysReserve, FollowsALaterPace) {
-  hear_that_tick_0_is_due(1);
   wait(50ms);
-  hear_that_tick_0_is_due(2);
+  hear(LogUpdate{.gateway = kIncarnation,
+                 .term = term,
+                 .position = log.position(),
+                 .status = status,
+                 .pace = Pace{LogIndex{2}, 0ms, 100ms}});
   wait(99ms);
   EXPECT_EQ(published(), 0);
   wait(1ms);
@@ -59,7 +45,7 @@ TEST_F(GatewaysReserve, FollowsALaterPace) {
 
 TEST_F(GatewaysReserve, StaysUnpublishedOnceTheLeaderWithholdsTicks) {
   status.withholds_ticks = true;
-  hear_that_tick_0_is_due(1);
+  update();
   wait(1s);
   EXPECT_EQ(published(), 0);
 }
