@@ -65,7 +65,7 @@ TEST(HealthMonitor, AStepWithinTheBudgetIsLateIfItIsHalfABudgetLongerThanTheUsua
 }
 
 /// Whether a machine is to be evicted if, in every fifth step, it is not run for 230 ms.
-bool evicts_lumpy_machine(Duration reserve) {
+bool evicts_lumpy_machine(Duration lead) {
   Roster roster;
   Published published;
   for (u32 id = 0; id < 5; ++id) {
@@ -78,8 +78,9 @@ bool evicts_lumpy_machine(Duration reserve) {
     WorkerTick& lumpy = published.workers.back();
     lumpy.busy = tick % 5 == 0 ? 250ms : 20ms;
     lumpy.stolen = lumpy.busy - 20ms;
-    published.reserve = reserve - lumpy.busy;
-    const auto health = monitor.observe(Instant() + tick * 100ms, published, roster);
+    published.reserve = std::min(lead, published.reserve.value_or(lead) + 100ms) - lumpy.busy;
+    published.lateness = std::max(-*published.reserve, 0ns);
+    const auto health = monitor.observe(Instant() + tick * 100ms + published.lateness, published, roster);
     if (health && health->machines.at("4").verdict == Verdict::delays_ticks) return true;
   }
   return false;

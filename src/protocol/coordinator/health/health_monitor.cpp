@@ -73,6 +73,7 @@ double HealthMonitor::Window::usual_gap_ms() const {
 }
 
 std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published& published, const Roster& roster) {
+  if (published.reserve) now -= published.lateness + *published.reserve;  // when it was whole
   if (!window_) begin_window(now, now, published.lateness);
   // The good ticks before a sudden long one would only dilute it. Those after it show whether it was a stall.
   const double long_ms = std::max(in_ms(kLeastWindow), kVeryLateTick * in_ms(period_));
@@ -83,7 +84,7 @@ std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published
 
   ClusterHealth health{.tick_budget = std::max({period_, from_ms(kBudgetPerStep * usual_step_ms()), kLeastTickBudget}),
                        .tick_interval = (now - window_->began) / window_->ticks};
-  health.is_late = health.tick_interval > kLateMeanTick * health.tick_budget;
+  health.is_late = !is_hidden() && health.tick_interval > kLateMeanTick * health.tick_budget;
   describe_machines(health, roster);
   const Blamed blamed = blame_round_trips(std::max(health.tick_budget / 2, from_ms(kOutlier * usual_round_trip_ms())));
   // A later finding replaces an earlier one, because eviction helps most with a link and least with a disk.
@@ -111,7 +112,7 @@ void HealthMonitor::add(Instant now, const Published& published, const Roster& r
   Window& window = *window_;
   const u32 tick = window.ticks++;
   window.gaps_ms.push_back(in_ms(now - std::exchange(window.last_tick_at, now)));
-  window.is_on_time &= published.reserve > Duration{};
+  window.kept_a_reserve &= published.reserve > Duration{};
   for (const WorkerTick& report : published.all_reports()) {
     const Member* worker = find_member(roster, report.worker);
     if (worker == nullptr) continue;
@@ -140,6 +141,12 @@ double HealthMonitor::median_over_machines(auto&& measure) const {
   std::vector<double> values;
   for (const auto& [machine, sums] : window_->machines) values.push_back(measure(sums));
   return partition::median_of(values);
+}
+
+/// Whether no client has waited in this window, and none is about to. Ticks that are mostly slow will drain the
+/// reserve.
+bool HealthMonitor::is_hidden() const {
+  return window_->kept_a_reserve && window_->usual_gap_ms() <= kLateMeanTick * in_ms(period_);
 }
 
 double HealthMonitor::usual_step_ms() const {
@@ -198,7 +205,7 @@ void HealthMonitor::examine_processors(ClusterHealth& health) const {
       continue;
     MachineHealth& machine = health.machines[name];
     machine.symptom = SlowCause::processor;
-    machine.overran_a_tick = !window_->is_on_time && in_ms(std::ranges::max(sums.steps)) > late_ms;
+    machine.overran_a_tick = !is_hidden() && in_ms(std::ranges::max(sums.steps)) > late_ms;
   }
 }
 
@@ -304,7 +311,7 @@ Lateness HealthMonitor::share_out_lateness(const ClusterHealth& health, const Bl
       with_all[one.tick] = without[one.tick] = std::max(without[one.tick], usual_step + one.took);
   }
   Lateness lateness{.allowed = allowed * window_->ticks};
-  if (window_->is_on_time) return lateness;
+  if (is_hidden()) return lateness;
   for (const auto& [name, sums] : window_->machines) {
     const auto delays = blamed.find(name);
     Duration* its = is_suspect(name) ? &lateness.by_suspect[name] : nullptr;
@@ -366,7 +373,7 @@ bool HealthMonitor::is_better_gone(Instant now, const std::string& name, const C
 
 void HealthMonitor::confirm(Instant now, ClusterHealth& health) {
   std::map<std::string, BadWindows> counts;
-  const bool has_late_tick = window_->longest_gap_ms() > kLateTick * in_ms(health.tick_budget);
+  const bool has_late_tick = !is_hidden() && window_->longest_gap_ms() > kLateTick * in_ms(health.tick_budget);
   for (auto& [name, machine] : health.machines) {
     const bool should_go = is_better_gone(now, name, health);
     const u32 weight = !machine.delays_most_ticks ? 1 : machine.outlasts_stalls ? kWindowsToConfirm : 2;

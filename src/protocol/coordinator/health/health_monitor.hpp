@@ -56,7 +56,8 @@ struct ClusterHealth {
 
 /// Sums up the workers' reports over windows of about a second, and compares each machine with the median. It goes by
 /// the time that markers spent in transit, that threads were not being run and that writes were queued. It never goes
-/// by how late a worker was, because in lockstep one slow machine makes all of them late.
+/// by how late a worker was, because in lockstep one slow machine makes all of them late. Its gaps are those between
+/// whole ticks, but no machine is evicted for any that the reserve hides.
 class HealthMonitor {
  public:
   /// `period` is 0 in an unpaced run.
@@ -96,8 +97,7 @@ class HealthMonitor {
     u32 ticks = 0;
     Instant last_tick_at = began;
     std::vector<double> gaps_ms;
-    /// Every tick was whole before it was due, so no client has waited for any machine.
-    bool is_on_time = true;
+    bool kept_a_reserve = true;
     Duration thread_time{};
     Duration work{};
     Duration stolen{};
@@ -124,6 +124,7 @@ class HealthMonitor {
   void begin_window(Instant began, Instant now, Duration lateness);
   void add(Instant now, const Published& published, const Roster& roster);
   double median_over_machines(auto&& measure) const;
+  bool is_hidden() const;
   double usual_step_ms() const;
   double late_step_ms(Duration budget) const;
   double usual_round_trip_ms() const;
