@@ -112,10 +112,8 @@ void TileStepper::step_tile(u32 n) {
 
 /// A memo is read and written anew in any case, so copying it takes no time worth measuring.
 TileRecord& TileStepper::unshare(TileRecord& tile) {
-  if (tile.memo_bytes > 0) return writer_.unshare(tile);
-  const Instant began = stopwatch_();
   TileRecord& copy = writer_.unshare(tile);
-  results_.copying += stopwatch_() - began;
+  if (tile.memo_bytes == 0) results_.copying += stopwatch_() - lap_;
   return copy;
 }
 

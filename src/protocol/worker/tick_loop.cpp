@@ -301,7 +301,7 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
     news_ |= std::exchange(timing_.waited_for, Wait::replica) != Wait::replica;
     return kNever;
   }
-  is_early ? versions_.keep(*shard_, tick_) : release_versions_before(tick_ + 1);
+  is_early ? keep_version(now) : release_versions_before(tick_ + 1);
   begin_tick(now, due);
   return kNever;
 }

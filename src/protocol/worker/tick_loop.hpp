@@ -112,6 +112,7 @@ class TickLoop {
   u64 version_room_bytes() const;
   bool can_keep_version(Duration until_due) const;
   bool waits_for_packing() const;
+  void keep_version(Instant now);
   void release_versions_before(Tick tick);
   void fit_versions();
   void warm_memory() const;

@@ -59,6 +59,15 @@ bool TickLoop::waits_for_packing() const {
   return checkpoint_.is_packing() && (!context_.paced || shard_->tiles().weight() > version_room_bytes());
 }
 
+/// A gateway asks for a tick only until the next is due, which the log says a little later. The step that begins now can
+/// so reuse the memory of one more version.
+void TickLoop::keep_version(Instant now) {
+  versions_.keep(*shard_, tick_);
+  Tick first = versions_.all().front().tick;
+  while (first < tick_ && context_.clock.due(first + 1) <= now && !queries_.has_query_for(first)) ++first;
+  release_versions_before(first);
+}
+
 void TickLoop::release_versions_before(Tick tick) {
   versions_.release_before(tick);
   queries_.leave_before(tick);

@@ -3,10 +3,13 @@
 namespace tickgrid::protocol {
 namespace {
 
-/// A copy is also written back from the cache, and freed. That takes about as long again as making it.
-constexpr double kCostOverCopying = 2;
-/// Fresh pages or a stolen core make one step's copies slow. Unless that is forgotten, the worker never tries again.
+/// Of the time in the copies, the step would have spent the rest on fetching the same tiles. A fifth to a third has been
+/// measured with tiles of one size, and three quarters with the wildfire, whose copies are few.
+constexpr double kCostOverCopying = 0.5;
+/// Fresh pages or a stolen core make a step's copies slow. Unless that is forgotten, the worker never tries again. So each
+/// step without copies keeps this much of the excess over the best one, and this much of the best one's time.
 constexpr double kKeptOfSlowness = 0.75;
+constexpr double kKeptOfLeast = 1 - 1.0 / 512;
 
 }  // namespace
 
@@ -33,8 +36,9 @@ Tick Versions::first_that_fits(u64 room_bytes, Tick live) const {
 void Versions::observe(const grid::TickOutcome& outcome) {
   if (outcome.copying > Duration{} && outcome.tile_bytes > 0) {
     ns_per_byte_ = double(outcome.copying.count()) / double(outcome.tile_bytes);
-    least_ns_per_byte_ = std::min(least_ns_per_byte_.value_or(kUsualNsPerByte), ns_per_byte_);
+    least_ns_per_byte_ = std::min(least_ns_per_byte_.value_or(ns_per_byte_), ns_per_byte_);
   } else if (least_ns_per_byte_) {
+    *least_ns_per_byte_ *= kKeptOfLeast;
     ns_per_byte_ = *least_ns_per_byte_ + kKeptOfSlowness * (ns_per_byte_ - *least_ns_per_byte_);
   }
 }

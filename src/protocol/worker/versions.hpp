@@ -33,7 +33,7 @@ class Versions {
 
  private:
   /// Copying into memory that is not in the cache.
-  static constexpr double kUsualNsPerByte = 0.15;
+  static constexpr double kUsualNsPerByte = 0.2;
 
   std::deque<Kept> kept_;
   /// The time for copying, for each byte of tiles: the least that any step has taken, and what the next is expected to.
