@@ -1,5 +1,5 @@
-// What versions of the tiles cost. Two shards step one scenario, tick by tick in turn, so that a busy machine slows both
-// alike. One of them keeps versions from the first tick that is measured.
+// What versions of the tiles cost. Two shards step one scenario, tick by tick in turn, so that a busy machine slows
+// both alike. One of them keeps versions from the first tick that is measured.
 #include <fmt/format.h>
 
 #include <ctime>

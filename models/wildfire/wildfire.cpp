@@ -197,7 +197,8 @@ class Wildfire : public Waking,
     burning_.begin(memo.alight);
     const bool may_catch = !memo.has_all_burnt() && (hears_of_fire || !memo.waiting.empty());
     const std::uint64_t embers = may_catch ? spread(tile, memo) : 0;
-    const bool has_aged = burning_.burn(options_.start_of(tile.tick() + 1) / 1000.0, smoke_, [&]() -> auto& { return tile.cells().phase; });
+    const bool has_aged = burning_.burn(options_.start_of(tile.tick() + 1) / 1000.0, smoke_,
+                                        [&]() -> auto& { return tile.cells().phase; });
     memo.alight = burning_.cells();
     blow(tile, memo);
     const DiaryPieces diary = places_.note(memo.diary, tile.origin(), tile.tick(), memo.haze);

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <deque>
 #include <cmath>
+#include <deque>
 #include <mutex>
 #include <ranges>
 #include <set>

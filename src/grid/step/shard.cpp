@@ -53,7 +53,9 @@ Job Shard::load(std::vector<Bytes> chunks, Ranges ranges) {
   return {"load", {parallel_stage(pending->size(), load_chunk), serial_stage(commit)}};
 }
 
-ShardView Shard::view() const { return {std::make_shared<const Tiles::Index>(tiles_.blocks()), tiles_.sizes(), inbox_}; }
+ShardView Shard::view() const {
+  return {std::make_shared<const Tiles::Index>(tiles_.blocks()), tiles_.sizes(), inbox_};
+}
 
 void Shard::free_versions() {
   tiles_.recycle_versions();

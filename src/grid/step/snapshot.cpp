@@ -13,7 +13,10 @@ ShardView pinned_view(Shard& shard) {
 }  // namespace
 
 Snapshot::Snapshot(Shard& shard, Ranges ranges, u64 chunk_bytes)
-    : shard_(shard.shared_from_this()), view_(pinned_view(shard)), ranges_(std::move(ranges)), chunk_bytes_(chunk_bytes) {}
+    : shard_(shard.shared_from_this()),
+      view_(pinned_view(shard)),
+      ranges_(std::move(ranges)),
+      chunk_bytes_(chunk_bytes) {}
 
 void Snapshot::lay_out() {
   if (laid_out_) return;

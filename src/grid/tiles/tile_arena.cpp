@@ -126,7 +126,8 @@ std::vector<std::byte*> TileArena::begin_compaction() {
   u64 holes = 0;
   for (Slab* slab : std::views::values(open_)) holes += candidates.emplace_back(slab)->free.size();
   const u64 surplus = holes - std::min(holes, slab_slots_ / kTilesPerSpareHole);
-  const std::size_t count = std::min(surplus / slots_per_slab_, std::max(filling_.size(), surplus / slots_per_slab_ / 4));
+  const std::size_t count =
+      std::min(surplus / slots_per_slab_, std::max(filling_.size(), surplus / slots_per_slab_ / 4));
   if (count == 0) return {};
 
   std::ranges::stable_sort(candidates, std::greater{}, [](const Slab* slab) { return slab->free.size(); });

@@ -41,8 +41,8 @@ class TileArena {
   u64 bytes_in_use() const { return slab_slots_ * slot_bytes_ + loose_bytes_; }
 
   /// If much memory lies in the holes that dropped tiles have left, this picks the emptiest slabs, at most one for each
-  /// thread or a quarter of the surplus, and returns their slots that are in use. Such a slab is not filled again, and is
-  /// freed once the caller has given them all back.
+  /// thread or a quarter of the surplus, and returns their slots that are in use. Such a slab is not filled again, and
+  /// is freed once the caller has given them all back.
   std::vector<std::byte*> begin_compaction();
 
  private:

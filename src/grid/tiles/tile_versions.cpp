@@ -1,6 +1,6 @@
-// The part of Tiles that keeps versions. A version is a copy of the index, so it holds a slot exactly if it points to it.
-// A slot that a writer gives up goes to the newest version, if that holds it. When a version is released, each of its
-// slots goes likewise to the next older one, or is free. See journal/versions-of-tiles.md.
+// The part of Tiles that keeps versions. A version is a copy of the index, so it holds a slot exactly if it points to
+// it. A slot that a writer gives up goes to the newest version, if that holds it. When a version is released, each of
+// its slots goes likewise to the next older one, or is free. See journal/versions-of-tiles.md.
 #include "grid/tiles/tiles.hpp"
 
 namespace tickgrid::grid {
@@ -78,7 +78,8 @@ std::shared_ptr<const Tiles::Version> Tiles::pin(std::shared_ptr<const void> own
   // Whoever pins often and never steps must not collect indexes. The others are left to the next step's threads.
   while (!versions_.empty() && versions_.back().is_released_ && versions_.back().retired_.empty()) versions_.pop_back();
   for (Writer& writer : writers_) writer.looked_up_ = {kEndKey, nullptr};
-  return {&versions_.emplace_back(blocks_), [owner = std::move(owner)](Version* version) { version->is_released_ = true; }};
+  return {&versions_.emplace_back(blocks_),
+          [owner = std::move(owner)](Version* version) { version->is_released_ = true; }};
 }
 
 void Tiles::recycle_versions() {

@@ -87,7 +87,8 @@ TileRecord& Tiles::Writer::reshape(TileRecord& tile, u32 blank_bytes, u32 memo_b
   const bool are_held = gives_up_planes && has_pinned_planes(tile);
   if (apart_bytes != apart.size())
     moved.planes_apart = apart_bytes > 0 ? tiles_.arena_.take(thread_, apart_bytes) : nullptr;
-  if (moved.cells() != planes) std::memcpy(moved.cells(), planes, sizes.planes(std::max(blank_bytes, tile.blank_bytes)));
+  if (moved.cells() != planes)
+    std::memcpy(moved.cells(), planes, sizes.planes(std::max(blank_bytes, tile.blank_bytes)));
   moved.blank_bytes = blank_bytes;
   moved.memo_bytes = memo_bytes;
   if (gives_up_planes) give_up(moved, apart, are_held);

@@ -24,8 +24,8 @@ struct alignas(64) TileRecord {
   u32 active_cells = 0;
   u32 cost_ns = 0;
   u32 last_step_ns = 0;
-  u32 foreseen_ns = 0;    ///< what the model expects a coming step to take beyond `cost_ns`
-  u64 planes_digest = 0;  ///< zero unless it has a memo
+  u32 foreseen_ns = 0;                ///< what the model expects a coming step to take beyond `cost_ns`
+  u64 planes_digest = 0;              ///< zero unless it has a memo
   std::byte* planes_apart = nullptr;  ///< null as it is shipped and saved
 
   // The state, which the digest covers from here up to the blank bytes at the end of the cells. It also covers the
@@ -245,8 +245,8 @@ class Tiles {
   /// The tiles that must now be relocated, to give back the memory of dropped ones.
   std::vector<TileRecord*> begin_compaction();
 
-  /// Makes a version, which lasts for as long as the pointer has a copy, and keeps `owner` alive. Any thread may drop the
-  /// last one. For this call and the next two, all changes must be committed, and no writer may be at work.
+  /// Makes a version, which lasts for as long as the pointer has a copy, and keeps `owner` alive. Any thread may drop
+  /// the last one. For this call and the next two, all changes must be committed, and no writer may be at work.
   std::shared_ptr<const Version> pin(std::shared_ptr<const void> owner);
   /// Takes back the slots that only released versions hold, for the next copies.
   void recycle_versions();

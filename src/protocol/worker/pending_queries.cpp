@@ -70,8 +70,7 @@ class Captures {
     end_batch();
     if (result.took >= kJobTime) stopped_ = true;
     while (!stopped_ && windows_.size() < end) {
-      windows_.emplace_back(tiles->blocks(), model->schema(), result.captures[windows_.size()].query.window,
-                            historian);
+      windows_.emplace_back(tiles->blocks(), model->schema(), result.captures[windows_.size()].query.window, historian);
       add_pieces(windows_.size() - 1);
     }
     return divide_into_tasks(kCountedAtOnce);

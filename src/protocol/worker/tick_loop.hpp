@@ -3,8 +3,8 @@
 //   Loading --> AtBoundary(t) --> Stepping(t+1) --> AwaitingNeighbours(t+1) --> AtBoundary(t+1) --> ...
 //
 // AtBoundary(t) lies between ticks t and t+1. Only there does it hold tick t whole, that is, with all the tiles and
-// messages that t+1 starts from. So that is when it pins its tiles, for snapshots and for queries. All work on the shard
-// is done by jobs. This class decides when each may run, and never calls the model itself.
+// messages that t+1 starts from. So that is when it pins its tiles, for snapshots and for queries. All work on the
+// shard is done by jobs. This class decides when each may run, and never calls the model itself.
 #pragma once
 
 #include "grid/step/shard_stepper.hpp"

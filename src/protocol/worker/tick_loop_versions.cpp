@@ -24,7 +24,8 @@ bool TickLoop::capture_at_boundary(Duration until_next_tick) {
 /// A worker that is behind has no idle time at the boundary, but it has some while it waits for its neighbours. Their
 /// messages are for the next tick, so unless they also bring tiles, its cells are final already.
 void TickLoop::pin_while_waiting(Instant now) {
-  if (shard_job_.running() || now < next_tick_due() || neighbours_.gains_ranges || !queries_.has_query_for(tick_)) return;
+  if (shard_job_.running() || now < next_tick_due() || neighbours_.gains_ranges || !queries_.has_query_for(tick_))
+    return;
   versions_.keep(*shard_, tick_);
 }
 
@@ -59,8 +60,8 @@ bool TickLoop::waits_for_packing() const {
   return checkpoint_.is_packing() && (!context_.paced || shard_->tiles().weight() > version_room_bytes());
 }
 
-/// A gateway asks for a tick only until the next is due, which the log says a little later. The step that begins now can
-/// so reuse the memory of one more version.
+/// A gateway asks for a tick only until the next is due, which the log says a little later. The step that begins now
+/// can so reuse the memory of one more version.
 void TickLoop::keep_version(Instant now) {
   versions_.keep(*shard_, tick_);
   Tick first = versions_.all().front().tick;

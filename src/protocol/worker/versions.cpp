@@ -3,11 +3,11 @@
 namespace tickgrid::protocol {
 namespace {
 
-/// Of the time in the copies, the step would have spent the rest on fetching the same tiles. A fifth to a third has been
-/// measured with tiles of one size, and three quarters with the wildfire, whose copies are few.
+/// Of the time in the copies, the step would have spent the rest on fetching the same tiles. A fifth to a third has
+/// been measured with tiles of one size, and three quarters with the wildfire, whose copies are few.
 constexpr double kCostOverCopying = 0.5;
-/// Fresh pages or a stolen core make a step's copies slow. Unless that is forgotten, the worker never tries again. So each
-/// step without copies keeps this much of the excess over the best one, and this much of the best one's time.
+/// Fresh pages or a stolen core make a step's copies slow. Unless that is forgotten, the worker never tries again. So
+/// each step without copies keeps this much of the excess over the best one, and this much of the best one's time.
 constexpr double kKeptOfSlowness = 0.75;
 constexpr double kKeptOfLeast = 1 - 1.0 / 512;
 

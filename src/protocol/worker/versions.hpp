@@ -8,8 +8,8 @@
 
 namespace tickgrid::protocol {
 
-/// The ticks for which a worker can answer queries, which are consecutive, and what it costs to keep them. A worker that
-/// steps a tick before it is due keeps the one before, since that may not even be published yet.
+/// The ticks for which a worker can answer queries, which are consecutive, and what it costs to keep them. A worker
+/// that steps a tick before it is due keeps the one before, since that may not even be published yet.
 class Versions {
  public:
   struct Kept {

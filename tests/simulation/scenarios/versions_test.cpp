@@ -65,7 +65,7 @@ TEST(Versions, AreNotMadeByARunThatCanOnlyJustKeepThePace) {
   const auto lags_with = [](Duration lead) {
     Plan plan = steady_plan(1, 100);
     plan.stores = 3;
-    plan.slowest_step = 800us;
+    plan.slowest_step = 550us;
     plan.run.lead = lead;
     WatchedRun run(plan);
     run.run_ticks(30);

@@ -140,7 +140,9 @@ TEST_P(Versions, CostNothingOnceReleased) {
   };
   const auto before = places();
   run.step();
-  EXPECT_GT(std::ranges::count_if(places(), [&](const auto& tile) { return before.contains(tile.first) && before.at(tile.first) == tile.second; }),
+  EXPECT_GT(std::ranges::count_if(
+                places(),
+                [&](const auto& tile) { return before.contains(tile.first) && before.at(tile.first) == tile.second; }),
             kTiles / 10);
   EXPECT_LT(run.tiles().bytes_with_versions(), run.tiles().bytes() * 11 / 10);
 }

@@ -208,8 +208,7 @@ TEST_F(PendingQueriesTest, ALargeWindowIsNotBegunWhileTheNextTickMayBecomeReady)
 }
 
 /// Runs it, and returns how many tasks each stage has had.
-std::vector<std::size_t> tasks_of_next_job(PendingQueries& queries, const Versions& versions,
-                                           Effects& effects) {
+std::vector<std::size_t> tasks_of_next_job(PendingQueries& queries, const Versions& versions, Effects& effects) {
   EXPECT_TRUE(queries.capture(versions, {100 * MiB, Duration::max()}));
   std::vector<std::size_t> tasks;
   for (Stage& stage : effects.jobs.at(0).job.stages) {
