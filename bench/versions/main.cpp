@@ -40,7 +40,7 @@ void compare(const Scenario& scenario, u32 threads, Tick first, Tick end, std::s
     run.outcome = grid::step_and_wait(*run.stepper, {tick, scenario.kernel}, pool).outcome;
     run.processor_ms = double(std::clock() - began) * 1000 / CLOCKS_PER_SEC;
   };
-  std::vector<double> plain_ms, ratios, copying;
+  std::vector<double> plain_ms, ratios;
   for (Tick tick = 0; tick < end; ++tick) {
     step(plain, tick, 0);
     step(ahead, tick, tick >= first - Tick(versions) ? versions : 0);
@@ -48,10 +48,9 @@ void compare(const Scenario& scenario, u32 threads, Tick first, Tick end, std::s
     if (tick < first) continue;
     plain_ms.push_back(plain.processor_ms);
     ratios.push_back(ahead.processor_ms / plain.processor_ms);
-    copying.push_back(in_ms(ahead.outcome.copying) / plain.processor_ms);
   }
-  fmt::print("a step: {:.1f} ms of processor time, and {:.3f} times that with versions, of which {:.3f} in copying\n",
-             median(plain_ms), median(ratios), median(copying));
+  fmt::print("a step: {:.1f} ms of processor time, and {:.3f} times that with versions\n", median(plain_ms),
+             median(ratios));
   fmt::print("tiles: {} MiB, and {} with versions; messages: {}\n", plain.shard->tiles().bytes() / MiB,
              ahead.shard->tiles().bytes_with_versions() / MiB, plain.outcome.sent_bytes / MiB);
 }

@@ -169,7 +169,6 @@ void ShardStepper::collect(TileStepper::Results results) {
   std::ranges::move(results.local_messages, std::back_inserter(shard_->inbox_.sorted));
   lacking_pages_.insert(lacking_pages_.end(), results.lacking_pages.begin(), results.lacking_pages.end());
   outcome_.preempted += results.preempted;
-  outcome_.copying += results.copying;
   times_ += results.times;
 }
 

@@ -71,7 +71,6 @@ struct TickOutcome {
   Duration elapsed{};
   Duration stepping{};   ///< in the model and in digests, added up over the threads
   Duration preempted{};  ///< while threads had tiles to step but were descheduled, added up likewise
-  Duration copying{};    ///< the part of `stepping` in which planes were copied for versions
   /// See TileTimer.
   double speed = 0;
   double overhead_ns = 0;

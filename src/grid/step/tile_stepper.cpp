@@ -90,7 +90,7 @@ void TileStepper::step_tile(u32 n) {
   Tiles::Block* const block = open_.work->tiles;
   TileRecord* before = check_out(n);
   if (before == nullptr) return;
-  if (writer_.is_pinned(*before)) before = &unshare(*before);
+  if (writer_.is_pinned(*before)) before = &writer_.unshare(*before);
   run_model(*before, prefetch_tile(n));
   outbox_.post_cell_messages(step_);
   if (step_.sent_messages.size() * sizeof(u32) > kSentScratchBytes) step_.sent_messages = std::vector<u32>();
@@ -110,19 +110,10 @@ void TileStepper::step_tile(u32 n) {
   writer_.check_in(*tile, block);
 }
 
-/// A memo is read and written anew in any case, so copying it takes no time worth measuring.
-TileRecord& TileStepper::unshare(TileRecord& tile) {
-  TileRecord& copy = writer_.unshare(tile);
-  if (tile.memo_bytes == 0) results_.copying += stopwatch_() - lap_;
-  return copy;
-}
-
 void TileStepper::unshare_planes() {
-  const Instant began = stopwatch_();
   writer_.unshare_planes(*in_model_);
   step_.cells = in_model_->cells();
   step_.cells_are_shared = false;
-  results_.copying += stopwatch_() - began;
 }
 
 void TileStepper::run_model(TileRecord& tile, const TileRecord* next) {

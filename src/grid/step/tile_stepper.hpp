@@ -41,7 +41,6 @@ class alignas(64) TileStepper final : private Router {
     u64 moved_bytes = 0;
     TileTimer::Sums times;
     Duration preempted{};
-    Duration copying{};
   };
 
   TileStepper(const BatchFormat& format, Tiles& tiles, u32 thread, Stopwatch stopwatch, const TileTimer& timer);
@@ -70,7 +69,6 @@ class alignas(64) TileStepper final : private Router {
   void open(const BlockWork& work);
   void step_tile(u32 n);
   TileRecord* check_out(u32 n);
-  TileRecord& unshare(TileRecord& tile);
   void unshare_planes();
   void run_model(TileRecord& tile, const TileRecord* next);
   void post_if_many();

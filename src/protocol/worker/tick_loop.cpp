@@ -415,7 +415,7 @@ void TickLoop::finish_tick(Instant now, grid::TickOutcome outcome) {
   budget_.set_aside(last_outcome_.index_bytes);
   if (last_outcome_.overflowed) return overflow({});
 
-  versions_.observe(last_outcome_);
+  versions_.observe(last_outcome_, began_at_ < due_at_);
   sender_.finish([&](WorkerId to) { return link_meter_.stamp(now, to); });
   sent_log_.finish(last_outcome_.summary);
   report(last_outcome_);

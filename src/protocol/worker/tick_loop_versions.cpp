@@ -51,7 +51,7 @@ u64 TickLoop::version_room_bytes() const {
 /// due, and changed them. So a run that cannot afford the copies makes none.
 bool TickLoop::can_keep_version(Duration until_due) const {
   const u64 copies = checkpoint_.is_packing() ? 2 : 1;
-  return next_tick_allowed() < next_tick_due() && until_due > versions_.cost(*shard_) &&
+  return next_tick_allowed() < next_tick_due() && until_due > versions_.cost() &&
          versions_.bytes() + copies * shard_->tiles().weight() <= version_room_bytes();
 }
 

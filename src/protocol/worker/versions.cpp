@@ -3,13 +3,9 @@
 namespace tickgrid::protocol {
 namespace {
 
-/// Of the time in the copies, the step would have spent the rest on fetching the same tiles. A fifth to a third has
-/// been measured with tiles of one size, and three quarters with the wildfire, whose copies are few.
-constexpr double kCostOverCopying = 0.5;
-/// Fresh pages or a stolen core make a step's copies slow. Unless that is forgotten, the worker never tries again. So
-/// each step without copies keeps this much of the excess over the best one, and this much of the best one's time.
-constexpr double kKeptOfSlowness = 0.75;
-constexpr double kKeptOfLeast = 1 - 1.0 / 512;
+/// Fresh pages or a change of the load can make copies seem costly. Unless that is forgotten, the worker never tries
+/// again.
+constexpr double kForgottenInEachStep = 1.0 / 64;
 
 }  // namespace
 
@@ -33,18 +29,16 @@ Tick Versions::first_that_fits(u64 room_bytes, Tick live) const {
   return first != kept_.end() ? first->tick : live;
 }
 
-void Versions::observe(const grid::TickOutcome& outcome) {
-  if (outcome.copying > Duration{} && outcome.tile_bytes > 0) {
-    ns_per_byte_ = double(outcome.copying.count()) / double(outcome.tile_bytes);
-    least_ns_per_byte_ = std::min(least_ns_per_byte_.value_or(ns_per_byte_), ns_per_byte_);
-  } else if (least_ns_per_byte_) {
-    *least_ns_per_byte_ *= kKeptOfLeast;
-    ns_per_byte_ = *least_ns_per_byte_ + kKeptOfSlowness * (ns_per_byte_ - *least_ns_per_byte_);
+/// The cost is measured whenever a step with copies follows one without, which is often where it matters.
+void Versions::observe(const grid::TickOutcome& outcome, bool was_early) {
+  const Duration work = outcome.stepping - outcome.preempted;
+  if (was_early && plain_work_ > Duration{}) {
+    extra_share_ = std::max(in_ms(work) / in_ms(plain_work_) - 1, kLeastExtraShare);
+  } else {
+    extra_share_ += kForgottenInEachStep * (kUsualExtraShare - extra_share_);
   }
-}
-
-Duration Versions::cost(const grid::Shard& shard) const {
-  return Duration(i64(kCostOverCopying * ns_per_byte_ * double(shard.tiles().bytes()) / shard.threads()));
+  plain_work_ = was_early ? Duration{} : work;
+  plain_step_ = std::chrono::round<Duration>(outcome.elapsed / (was_early ? 1 + extra_share_ : 1));
 }
 
 }  // namespace tickgrid::protocol

@@ -27,18 +27,20 @@ class Versions {
   /// The earliest tick from which on they fit in so much memory, or `live`, which costs nothing before the next step.
   Tick first_that_fits(u64 room_bytes, Tick live) const;
 
-  void observe(const grid::TickOutcome& outcome);
+  /// Takes note of a step, and of whether it kept a version.
+  void observe(const grid::TickOutcome& outcome, bool was_early);
   /// By how much keeping a version would lengthen the next step.
-  Duration cost(const grid::Shard& shard) const;
+  Duration cost() const { return std::chrono::round<Duration>(extra_share_ * plain_step_); }
 
  private:
-  /// Copying into memory that is not in the cache.
-  static constexpr double kUsualNsPerByte = 0.2;
+  /// By what share copies lengthen a step: as a rule at most, and at the least.
+  static constexpr double kUsualExtraShare = 0.25;
+  static constexpr double kLeastExtraShare = 0.1;
 
   std::deque<Kept> kept_;
-  /// The time for copying, for each byte of tiles: the least that any step has taken, and what the next is expected to.
-  std::optional<double> least_ns_per_byte_;
-  double ns_per_byte_ = kUsualNsPerByte;
+  double extra_share_ = kUsualExtraShare;
+  Duration plain_step_{};  ///< how long the last step took, or would have without copies
+  Duration plain_work_{};  ///< its processor time, or 0 if it made copies
 };
 
 }  // namespace tickgrid::protocol

@@ -17,6 +17,7 @@ Duration usual_reserve(WatchedRun& run, std::size_t ticks = 21) {
 TEST(Versions, AnswerForThePublishedTickAtOnce) {
   Plan plan = steady_plan(4, 10);
   plan.clients = true;
+  plan.slowest_step = 100us;  // Their inputs make the fire grow.
   WatchedRun run(plan);
   run.run_ticks(30);
   int of_published_tick = 0;
@@ -60,23 +61,22 @@ TEST(Versions, GiveWayToAFireThatGrows) {
   EXPECT_EQ(run.checker().state().schedule().generation(), Generation{1});
 }
 
-/// In the simulator, a step with copies takes half as long again.
 TEST(Versions, AreNotMadeByARunThatCanOnlyJustKeepThePace) {
-  const auto lags_with = [](Duration lead) {
-    Plan plan = steady_plan(1, 100);
-    plan.stores = 3;
-    plan.slowest_step = 550us;
-    plan.run.lead = lead;
-    WatchedRun run(plan);
-    run.run_ticks(30);
-    run.ticks.clear();
-    run.run_ticks(100);
-    return std::ranges::max(run.ticks, {}, &WatchedRun::PublishedTick::lag).lag;
-  };
-  const Duration without = lags_with(0ms);
-  ASSERT_GT(without, 80ms);
-  ASSERT_LT(without, 110ms);
-  EXPECT_LT(lags_with(700ms), without + 10ms);
+  Plan plan = steady_plan(1, 100);
+  plan.stores = 3;
+  WatchedRun run(plan);
+  Duration& slowest_step = run.cluster().posts_of(Role::worker).front()->process.slowest_step;
+  slowest_step = 700us;
+  run.run_ticks(40);
+  ASSERT_LT(usual_reserve(run, 3), -100ms);
+  slowest_step = 450us;
+  run.run_ticks(200);
+  const Duration reserve = usual_reserve(run, 100);
+  EXPECT_LT(reserve, -80ms);
+  EXPECT_GT(reserve, -100ms);
+  slowest_step = 350us;
+  run.run_ticks(50);
+  EXPECT_GT(usual_reserve(run), 600ms);
 }
 
 }  // namespace
