@@ -51,13 +51,22 @@ u64 TickLoop::version_room_bytes() const {
 /// due, and changed them. So a run that cannot afford the copies makes none.
 bool TickLoop::can_keep_version(Duration until_due) const {
   const u64 copies = checkpoint_.is_packing() ? 2 : 1;
-  return next_tick_allowed() < next_tick_due() && until_due > versions_.cost(*shard_) &&
+  return next_tick_allowed() < next_tick_due() && until_due > versions_.cost() &&
          versions_.bytes() + copies * shard_->tiles().weight() <= version_room_bytes();
 }
 
 /// A step beside a snapshot makes a third copy of the tiles. An unpaced run would gain nothing by that.
 bool TickLoop::waits_for_packing() const {
   return checkpoint_.is_packing() && (!context_.paced || shard_->tiles().weight() > version_room_bytes());
+}
+
+/// A gateway asks for a tick only until the next is due, which the log says a little later. The step that begins now
+/// can so reuse the memory of one more version.
+void TickLoop::keep_version(Instant now) {
+  versions_.keep(*shard_, tick_);
+  Tick first = versions_.all().front().tick;
+  while (first < tick_ && context_.clock.due(first + 1) <= now && !queries_.has_query_for(first)) ++first;
+  release_versions_before(first);
 }
 
 void TickLoop::release_versions_before(Tick tick) {
