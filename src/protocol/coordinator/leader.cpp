@@ -41,7 +41,7 @@ Leader::Leader(LeaderContext context, Instant now)
   for (const auto& [address, heard] : detector.gateways()) broadcaster_.hear(address, heard.heartbeat);
   for (const auto& [id, heard] : detector.workers()) {
     trust_.cross_check(heard.heartbeat.position);
-    if (heard.heartbeat.pace) publisher_.adopt(heard.heartbeat_at, *heard.heartbeat.pace);
+    if (heard.heartbeat.pace) publisher_.adopt(now, *heard.heartbeat.pace, heard.heartbeat_at);
   }
   if (!trust_.is_in_doubt()) broadcaster_.introduce(now);
 }
@@ -116,7 +116,7 @@ void Leader::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   trust_.cross_check(heartbeat.position);
   if (trust_.is_in_doubt()) return;
   const Instant sent_at = context_.detector.workers().at(heartbeat.member.id).heartbeat_at;
-  if (heartbeat.pace) publisher_.adopt(sent_at, *heartbeat.pace);
+  if (heartbeat.pace) publisher_.adopt(now, *heartbeat.pace, sent_at);
   // The leader that published the generation's first tick may have died before it told anybody the pace.
   const bool awaits_pace = heartbeat.generation == context_.schedule().generation() && !publisher_.clock().running() &&
                            heartbeat.whole_tick >= context_.schedule().generation_first_tick() &&

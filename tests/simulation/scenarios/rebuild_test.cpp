@@ -308,7 +308,7 @@ TEST(Rebuild, ALogThatHasGivenWayEndsInARollback) {
 TEST(Rebuild, AnHeirThatDiesAsItsPredecessorDidIsLeftToTheLimitOnRollbacks) {
   RebuildingRun run(rebuilding(steady_plan(5, 12)));
   run.checker().worker_lost = true;
-  const Tick fatal = run.schedule().recorded() + 5;
+  const Tick fatal = run.schedule().horizon() + 5;
   const ShardId shard = run.roster().front().shard;
   run.world().on_effects = [&](Process& process, Effects& effects) {
     const auto is_fatal = [&](const Send& send) {

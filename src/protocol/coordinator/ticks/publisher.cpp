@@ -19,7 +19,7 @@ void Publisher::restart(Instant now) {
 }
 
 void Publisher::add(Instant now, Report report) {
-  if (report.pace) adopt(now, *report.pace);
+  if (report.pace) adopt(now, *report.pace, now);
   assembler_.add(std::move(report));
 }
 
@@ -67,14 +67,14 @@ void Publisher::record(Entry& entry, Tick limit) {
   if (!agreed.records.empty()) entry.metadata.emplace_back(std::move(agreed));
 }
 
-void Publisher::adopt(Instant now, const Pace& pace) {
+void Publisher::adopt(Instant now, const Pace& pace, Instant sent_at) {
   const bool newer = !clock_.running() || pace.id > clock_.id();
   // The gateways would go on publishing by the right time, and with that much less in reserve.
   const bool stood_still =
       pace.id == clock_.id() &&
-      now - pace.elapsed + pace.first_tick * pace.period + kClockStoodStill < clock_.due(pace.first_tick);
+      sent_at - pace.elapsed + pace.first_tick * pace.period + kClockStoodStill < clock_.due(pace.first_tick);
   if (!(newer || stood_still) || pace.period != context_.options.period) return;
-  clock_.follow(now, pace);
+  clock_.follow(sent_at, pace);
   make_replay_due(now);
   // Workers keep their pace through a spell of unpaced ticks, after which it would have the run wait for hours.
   if (clock_.due(tick()) > now + 2 * pace.period) set_pace(now);

@@ -56,7 +56,7 @@ class Publisher {
 
   /// When ticks are due. A new leader learns this from the workers, and so does one whose machine has stood still.
   const TickClock& clock() const { return clock_; }
-  void adopt(Instant now, const Pace& pace);
+  void adopt(Instant now, const Pace& pace, Instant sent_at);
   /// Starts a new pace. Any ticks to be replayed are due at once, and the first new tick in one period.
   void set_pace(Instant now);
   /// Starts a new pace after a pause. The time of the pause is not made up, but it counts towards the rest.
