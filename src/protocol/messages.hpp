@@ -117,8 +117,8 @@ struct WorkerTick {
   u64 cells = 0;
   u64 memory_bytes = 0;
   Duration busy{};
-  /// When it began and finished, measured from when the tick was due or, in an unpaced run, from when it finished the
-  /// tick before.
+  /// When it began and finished, measured from when the tick was due to be published or, in an unpaced run, from when
+  /// it finished the tick before. They are negative while it is ahead.
   Duration began{};
   Duration finished{};
   /// What it was still waiting for when it could otherwise have begun.
@@ -171,6 +171,16 @@ struct ReplicaReport {
   WorkerTick timing;
 };
 
+/// When a paced run's ticks are due, in a form that needs no common clock: when this was sent, tick 0 had been due for
+/// `elapsed`.
+struct Pace {
+  LogIndex id{};  ///< a pace with a higher id replaces this one
+  Duration elapsed{};
+  Duration period{};
+  /// This pace began with this tick. Earlier ticks are replays, and are all due together with it.
+  Tick first_tick = 0;
+};
+
 /// One tick's reports from a branch of the tree. It goes to the parent or, from the top level, to the leader and the
 /// gateways.
 struct Report {
@@ -178,6 +188,8 @@ struct Report {
   Tick tick = 0;
   WorkerId sender{};
   std::vector<ReplicaReport> replicas;
+  /// From the top level. Whoever has a tick so knows when it is due, even if it has heard nothing else lately.
+  std::optional<Pace> pace;
 };
 
 struct ProfileReport {
@@ -198,16 +210,6 @@ struct Relay {
 };
 
 // ---- Worker and coordinator ----
-
-/// When a paced run's ticks are due, in a form that needs no common clock: when this was sent, tick 0 had been due for
-/// `elapsed`.
-struct Pace {
-  LogIndex id{};  ///< a pace with a higher id replaces this one
-  Duration elapsed{};
-  Duration period{};
-  /// This pace began with this tick. Earlier ticks are replays, and are all due together with it.
-  Tick first_tick = 0;
-};
 
 struct ScheduleEntry {
   LogPosition position;
@@ -231,6 +233,8 @@ struct ScheduleUpdate {
   Bytes delta;
   bool paced = false;
   std::optional<Pace> pace;
+  /// How long before it is due a tick may be stepped.
+  Duration lead{};
   Tick sample_every = 1;
   /// The whole grid's MemoryBudget::message_share(), if it is known.
   std::optional<double> message_share;
@@ -805,6 +809,8 @@ struct Status {
   /// Earlier leaders may have published the ticks through this one, with or without a record.
   Tick must_reach = kNoTick;
   Duration period{};
+  /// As in a ScheduleUpdate, but 0 in an unpaced run.
+  Duration lead{};
   /// Live workers that are leaving, and live workers that are in no roster.
   std::vector<WorkerId> leaving;
   std::vector<Spare> spare;
@@ -877,8 +883,8 @@ struct HeadWritten {
   std::string entry;
 };
 
-/// A tick for which every shard has reported. The leader sends it to the gateways, in case their own copies of the
-/// reports are delayed. A later entry repeats the record, but not the timings.
+/// A tick that is due, and that every shard has reported. The leader sends it to the gateways, in case their own copies
+/// of the reports are delayed. A later entry repeats the record, but not the timings.
 struct Published {
   Term term{};
   TickRecord record;
@@ -886,9 +892,11 @@ struct Published {
   Duration lateness{};
   /// The timings from each shard's first report.
   std::vector<WorkerTick> workers;
-  /// The timings from the second replicas' reports that have arrived since the previous tick was published. Most belong
-  /// to that previous tick.
+  /// The timings from the second replicas' reports of this tick or earlier ones, each with the first tick to be
+  /// published after it has arrived.
   std::vector<WorkerTick> partners;
+  /// How long before it was due it was whole, which is negative if it was late. Nothing in an unpaced run.
+  std::optional<Duration> reserve;
 
   std::vector<WorkerTick> all_reports() const {
     std::vector<WorkerTick> all = workers;
