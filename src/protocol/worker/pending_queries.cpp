@@ -224,6 +224,7 @@ bool PendingQueries::capture(const Versions& versions, Budget budget) {
   if (job_.running()) return true;
   if (versions.all().empty()) return false;
   until_next_tick_ = budget.until_next_tick;
+  is_beside_step_ = budget.is_beside_step;
   if (until_next_tick_ != Duration::max()) {
     if (spent_.tick_delay >= kMostTickDelay) return false;
     budget.only_small_windows |= spent_.on_large_windows >= kMostLargeWindowTime;
@@ -298,7 +299,7 @@ void PendingQueries::charge(bool large, Duration took) {
   spent_.tick_delay += delay;
   if (!large) return;
   spent_.on_large_windows += took;
-  spent_.tick_delay_by_large_windows += delay;
+  spent_.tick_delay_by_large_windows += is_beside_step_ ? std::max(spent_.tick_delay - kMostTickDelay, 0ns) : delay;
 }
 
 /// A job that is running has its version pinned, so its queries may yet be answered.

@@ -15,7 +15,7 @@ namespace tickgrid::protocol {
 /// Memory: a window is counted before it is copied, and all unsent answers together fit in the budget.
 /// Time: queries may use the time until the next tick is due, and kMostTickDelay beyond it. Large windows come last,
 /// and get only kMostLargeWindowTime of that. A capture is never interrupted, so either limit can be passed by one
-/// batch of windows, which all threads share. All the time beside a step counts as beyond. A query that gets no time
+/// batch of windows, which all threads share. They get as much again beside a step. A query that gets no time
 /// while its version lasts is deferred, and the gateway binds it to a later tick.
 class PendingQueries {
  public:
@@ -30,6 +30,8 @@ class PendingQueries {
     bool shares_link = false;
     /// Set when the next tick may become ready at any moment.
     bool only_small_windows = false;
+    /// The step is early, so no client waits for the time that queries are given beside it.
+    bool is_beside_step = false;
   };
 
   PendingQueries(const WorkerContext& context, Effects& effects, Tick earliest)
@@ -45,7 +47,7 @@ class PendingQueries {
   void handle(const LinkBroken& broken);
   bool has_query_through(Tick tick) const { return !waiting_.empty() && waiting_.begin()->first.tick <= tick; }
   bool has_query_for(Tick tick) const;
-  /// A step begins, and so the time is given out anew.
+  /// A step begins or a boundary does, and so the time is given out anew.
   void renew_time() { spent_ = {}; }
   /// The worker gives up the ticks before this one. Queries that still wait for them are told so.
   void leave_before(Tick tick);
@@ -67,7 +69,7 @@ class PendingQueries {
     std::optional<u64> rows;  ///< once counted
   };
 
-  /// What queries have cost since the last step began.
+  /// What queries have cost since the time was last renewed.
   struct Spent {
     Duration tick_delay{};
     Duration on_large_windows{};
@@ -96,6 +98,7 @@ class PendingQueries {
   /// The running job's queries, and how long after its start the next tick was due.
   std::vector<Key> capturing_;
   Duration until_next_tick_{};
+  bool is_beside_step_ = false;
   Spent spent_;
   std::shared_ptr<std::atomic<u64>> unsent_bytes_ = std::make_shared<std::atomic<u64>>(0);
 };

@@ -266,7 +266,7 @@ void TickLoop::reach_boundary() {
   whole_tick_ = tick_;
   waiting_message_bytes_ = shard_->inbox().weight();
   fit_versions();
-  warm_memory();
+  queries_.renew_time();
   const Schedule& schedule = context_.schedule;
   if (schedule.awaits_commit() && schedule.horizon() == tick_ + 1) {
     effects_.debug("cutover_prepared", fmt::format("epoch {}", raw(schedule.newest().epoch)));
@@ -276,10 +276,13 @@ void TickLoop::reach_boundary() {
 
 Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
   checkpoint_.begin_if_ordered(now, *shard_, tick_, neighbours_.owned_next);
-  if (!std::exchange(boundary.sampled, true) && (tick_ + 1) % context_.sample_every == 0) start_profile();
+  if (std::exchange(boundary.is_new, false)) {
+    if ((tick_ + 1) % context_.sample_every == 0) start_profile();
+    warm_memory(context_.clock.running() && context_.clock.due(tick_ + 1) - now > versions_.cost());
+  }
 
   const Instant due = next_tick_due();
-  const bool is_early = now < due && can_keep_version(due - now);
+  const bool is_early = can_keep_version(now);
   const Instant begins = is_early ? next_tick_allowed() : due;
   // A step that keeps no version would have to copy the tiles for a capture, which takes longer than waiting for it.
   if (capture_at_boundary(begins == kNever ? Duration::max() : begins - now) && !is_early) return kNever;
@@ -301,7 +304,8 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
     news_ |= std::exchange(timing_.waited_for, Wait::replica) != Wait::replica;
     return kNever;
   }
-  is_early ? keep_version(now) : release_versions_before(tick_ + 1);
+  if (is_early) versions_.keep(*shard_, tick_);
+  release_versions_before(is_early ? first_needed_version(now) : tick_ + 1);
   begin_tick(now, due);
   return kNever;
 }

@@ -65,7 +65,7 @@ class TickLoop {
     std::set<ChunkName> loaded;
   };
   struct AtBoundary {
-    bool sampled = false;
+    bool is_new = true;
     /// Until then the link is left to an overdue checkpoint.
     std::optional<Instant> held_until;
   };
@@ -110,12 +110,13 @@ class TickLoop {
   void pin_while_waiting(Instant now);
   Instant capture_beside_step(Instant now);
   u64 version_room_bytes() const;
-  bool can_keep_version(Duration until_due) const;
+  Tick first_needed_version(Instant now) const;
+  Duration cold_copy_time(u64 needed_version_bytes) const;
+  bool can_keep_version(Instant now) const;
   bool waits_for_packing() const;
-  void keep_version(Instant now);
   void release_versions_before(Tick tick);
   void fit_versions();
-  void warm_memory() const;
+  void warm_memory(bool may_get_ahead) const;
 
   void start_profile();
   void begin_tick(Instant now, Instant due);

@@ -1,4 +1,5 @@
 // The part of TickLoop that decides which versions of the tiles are kept, and when queries read them.
+#include "base/pages.hpp"
 #include "protocol/worker/tick_loop.hpp"
 
 namespace tickgrid::protocol {
@@ -6,6 +7,8 @@ namespace {
 
 /// No event says that an answer has left and has made room for the next, so that is polled this often.
 constexpr Duration kPollUnsentAnswersEvery = 1ms;
+/// A virtual machine can take this long over the first touch of memory.
+constexpr double kColdNsPerByte = 5;
 
 }  // namespace
 
@@ -29,13 +32,14 @@ void TickLoop::pin_while_waiting(Instant now) {
   versions_.keep(*shard_, tick_);
 }
 
-/// Large windows wait for the boundary, unless there will be none. Returns when to be called again.
+/// Returns when to be called again.
 Instant TickLoop::capture_beside_step(Instant now) {
   const std::deque<Versions::Kept>& kept = versions_.all();
   if (kept.empty() || !queries_.has_query_through(kept.back().tick)) return kNever;
   if (!std::holds_alternative<AtBoundary>(phase_)) {
     PendingQueries::Budget budget = query_budget(shard_job_.running() ? Duration{} : Duration::max());
-    budget.only_small_windows = !is_retired();
+    budget.only_small_windows = now >= next_tick_due() && !is_retired();
+    budget.is_beside_step = shard_job_.running();
     queries_.capture(versions_, budget);
   }
   return queries_.is_capturing() ? kNever : now + kPollUnsentAnswersEvery;
@@ -47,26 +51,37 @@ u64 TickLoop::version_room_bytes() const {
   return room - std::min(room, sent_log_.bytes() + sender_.bytes_kept_before(tick_));
 }
 
+/// A gateway asks for a tick only until the next is due, which the log says a little later.
+Tick TickLoop::first_needed_version(Instant now) const {
+  Tick first = versions_.all().empty() ? tick_ : versions_.all().front().tick;
+  while (first < tick_ && context_.clock.due(first + 1) <= now && !queries_.has_query_for(first)) ++first;
+  return first;
+}
+
+/// What the next step's copies may take beyond their usual cost, for lack of memory that has been touched before.
+Duration TickLoop::cold_copy_time(u64 needed_version_bytes) const {
+  const grid::Tiles& tiles = shard_->tiles();
+  if (!context_.options.expect_memory || tiles.sizes().varies()) return {};
+  const double warm = double(tiles.bytes_with_versions() - tiles.bytes() + spare_page_bytes());
+  const double cold = std::clamp(double(needed_version_bytes + tiles.bytes()) - warm, 0.0, double(tiles.bytes()));
+  return Duration(i64(kColdNsPerByte * cold / context_.threads()));
+}
+
 /// Whether the next step could leave this tick's tiles as they are, and still end no later than if it began when it is
 /// due, and changed them. So a run that cannot afford the copies makes none.
-bool TickLoop::can_keep_version(Duration until_due) const {
+bool TickLoop::can_keep_version(Instant now) const {
+  const Instant due = next_tick_due();
+  if (next_tick_allowed() >= due) return false;
+  const Instant begins = std::max(now, next_tick_allowed());
+  const u64 kept_bytes = versions_.bytes(first_needed_version(begins));
   const u64 copies = checkpoint_.is_packing() ? 2 : 1;
-  return next_tick_allowed() < next_tick_due() && until_due > versions_.cost() &&
-         versions_.bytes() + copies * shard_->tiles().weight() <= version_room_bytes();
+  return due - begins > versions_.cost() + cold_copy_time(kept_bytes) &&
+         kept_bytes + copies * shard_->tiles().weight() <= version_room_bytes();
 }
 
 /// A step beside a snapshot makes a third copy of the tiles. An unpaced run would gain nothing by that.
 bool TickLoop::waits_for_packing() const {
   return checkpoint_.is_packing() && (!context_.paced || shard_->tiles().weight() > version_room_bytes());
-}
-
-/// A gateway asks for a tick only until the next is due, which the log says a little later. The step that begins now
-/// can so reuse the memory of one more version.
-void TickLoop::keep_version(Instant now) {
-  versions_.keep(*shard_, tick_);
-  Tick first = versions_.all().front().tick;
-  while (first < tick_ && context_.clock.due(first + 1) <= now && !queries_.has_query_for(first)) ++first;
-  release_versions_before(first);
 }
 
 void TickLoop::release_versions_before(Tick tick) {
@@ -82,14 +97,17 @@ void TickLoop::fit_versions() {
   if (tiles.bytes_with_versions() > tiles.bytes() + room) shard_->free_versions();
 }
 
-void TickLoop::warm_memory() const {
+/// A worker that has the time to get further ahead wants pages for one more version.
+void TickLoop::warm_memory(bool may_get_ahead) const {
   if (!context_.options.expect_memory) return;
   const grid::Tiles& tiles = shard_->tiles();
   // Tiles that vary in size come from the heap, and pages that were warmed for them would only take their room.
   const bool varies = tiles.sizes().varies();
   const u64 for_tiles = budget_.warm_bytes(varies ? 0 : tiles.bytes(), tiles.stored_bytes() + shard_->inbox().bytes());
-  const u64 for_versions = varies ? 0 : std::min(tiles.bytes_with_versions() - tiles.bytes(), version_room_bytes());
-  context_.options.expect_memory(for_tiles + for_versions);
+  const u64 held = tiles.bytes_with_versions() - tiles.bytes();
+  const u64 most = may_get_ahead ? tiles.bytes() * u64(context_.lead / context_.clock.period()) : 0;
+  const u64 wanted = std::max(held, std::min(held + tiles.bytes(), most));
+  context_.options.expect_memory(for_tiles + (varies ? 0 : std::min(wanted, version_room_bytes())));
 }
 
 }  // namespace tickgrid::protocol

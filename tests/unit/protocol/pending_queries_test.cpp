@@ -187,6 +187,15 @@ TEST_F(PendingQueriesTest, AWorkerThatIsAheadKeepsLargeWindowsForItsNextTurn) {
   EXPECT_THAT(answered(serve(90ms)), ElementsAre(4, 5));
 }
 
+TEST_F(PendingQueriesTest, BesideAStepQueriesGetOnlySoLongAndOnlyTheExcessCountsAsDelay) {
+  versions.keep(*shard, 1);
+  ask(kLarge, 5);
+  while (queries.capture(versions, {.unsent_bytes = 100 * MiB, .is_beside_step = true})) run_jobs(effects, queries);
+  ASSERT_EQ(effects.sends.size(), 2);
+  EXPECT_EQ(std::get<QueryPart>(effects.sends[0].message).tick_delay, 0ms);
+  EXPECT_EQ(std::get<QueryPart>(effects.sends[1].message).tick_delay, 1ms);
+}
+
 TEST_F(PendingQueriesTest, AQueryThatIsBeingCapturedOutlastsItsVersion) {
   ask(kSmall);
   ask(kLarge);
