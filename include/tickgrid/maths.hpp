@@ -3,7 +3,9 @@
 // are.
 #pragma once
 
+#include <bit>
 #include <cmath>
+#include <cstdint>
 #include <numbers>
 
 namespace tickgrid::maths {
@@ -15,13 +17,18 @@ inline double exp(double x) {
   const double rest = x - doublings * std::numbers::ln2;
   double series = 1;
   for (int n = 13; n > 0; --n) series = 1 + series * rest * (1.0 / n);
-  return std::ldexp(series, int(doublings));
+  return series * std::bit_cast<double>(std::uint64_t(int(doublings) + 1023) << 52);  // as ldexp(), with no call
 }
 
 /// x must be positive.
 inline double log(double x) {
-  int doublings = 0;
-  const double near_one = std::frexp(x, &doublings) * std::numbers::sqrt2;
+  // As frexp(), with no call for a normal number.
+  const auto bits = std::bit_cast<std::uint64_t>(x);
+  int doublings = int(bits >> 52) - 1022;
+  double fraction = std::bit_cast<double>(bits - (std::uint64_t(doublings) << 52));
+  if (doublings < -1021 || doublings > 1024) [[unlikely]]
+    fraction = std::frexp(x, &doublings);
+  const double near_one = fraction * std::numbers::sqrt2;
   const double z = (near_one - 1) / (near_one + 1);
   double series = 0;
   for (int n = 21; n > 0; n -= 2) series = 1.0 / n + series * z * z;

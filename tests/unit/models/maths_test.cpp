@@ -20,6 +20,17 @@ TEST(Maths, AgreesWithLibm) {
   EXPECT_EQ(maths::pow(0, 0.46), 0);
 }
 
+// Stored runs go on only if every bit stays as it is.
+TEST(Maths, KeepsItsBitsOverTheWholeRange) {
+  std::uint64_t hash = 0;
+  const auto add = [&](double result) { hash = hash * 1'000'003 + std::bit_cast<std::uint64_t>(result); };
+  for (int n = -7100; n <= 7100; ++n) add(maths::exp(n / 10.0));
+  for (int n = -1074; n <= 1023; ++n) {
+    for (const double fraction : {1.0, 1.37, 1.999}) add(maths::log(std::ldexp(fraction, n)));
+  }
+  EXPECT_EQ(hash, U);
+}
+
 TEST(Random, NeighbouringCellsAndTicksAreUniformAndUnrelated) {
   constexpr int kDraws = 100'000;
   double sum = 0;
