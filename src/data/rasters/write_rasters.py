@@ -11,13 +11,13 @@ import shutil
 import struct
 import sys
 import tempfile
+import threading
 import time
 import zlib
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import datetime, timedelta
-from functools import cached_property
 
 
 def refuse(fix):
@@ -44,6 +44,13 @@ ENSEMBLE_FIELDS = ["burn_probability", *(f"{name}_s" for name in ARRIVALS)]
 FORECAST_FILES = ["forecast.json", "forecast_inputs.jsonl"]
 PLACES_FILE, PLACES_BEGIN = "places.csv", b"name,odds,"
 OPTIONS = ["TILED=YES", "SPARSE_OK=YES", "COMPRESS=DEFLATE", "ZLEVEL=1", "BIGTIFF=IF_SAFER", f"NUM_THREADS={CORES}"]
+
+
+def system_named(name: str) -> osr.SpatialReference:
+    crs = osr.SpatialReference()
+    crs.SetFromUserInput(name)
+    crs.SetAxisMappingStrategy(osr.OAMS_TRADITIONAL_GIS_ORDER)
+    return crs
 
 
 def read_record(channel):
@@ -110,22 +117,31 @@ class Rim:
         at = np.searchsorted(self.keys, keys).clip(max=len(self.keys) - 1)
         return at, self.keys[at] == keys
 
-    def facts_of(self, *patches: ogr.Geometry) -> dict[str, str | int]:
+    def cells_of(self, patch: ogr.Geometry) -> np.ndarray:
+        """The numbers of those that touch its rings."""
+        west_m, side_m, _, north_m, *_ = self.export.geotransform
+        points, lengths, _ = rings_of(patch)
+        turns = np.rint((points - (west_m, north_m)) / (side_m, -side_m)).astype("i8")
+        runs = np.diff(turns, axis=0)
+        steps = np.abs(runs).sum(axis=1)
+        steps[lengths.cumsum()[:-1] - 1] = 0  # from one ring to the next
+        along = np.arange(steps.sum()) - (steps.cumsum() - steps).repeat(steps)
+        x, y = (turns[:-1].repeat(steps, axis=0) + np.sign(runs).repeat(steps, axis=0) * along[:, None]).T
+        at, is_at_rim = self.find(np.unique((y << 32 | x)[:, None] - (0, 1, 1 << 32, (1 << 32) + 1)))
+        return at[is_at_rim]
+
+    def facts_of(self, at: np.ndarray | slice) -> dict[str, str | int]:
         """Each cell has its longitude and latitude, in 1e-7 degrees from the last one's, and its age in seconds."""
         west_m, side_m, _, north_m, *_ = self.export.geotransform
-        corners = []
-        for ring in (ring for patch in patches for ring in patch):
-            turns = np.rint((np.array(ring.GetPoints()) - (west_m, north_m)) / (side_m, -side_m)).astype("i8")
-            runs = np.diff(turns, axis=0)
-            corners.append(turns[0] + np.sign(runs).repeat(np.abs(runs).sum(axis=1), axis=0).cumsum(axis=0))
-        x, y = np.concatenate(corners).T
-        at, is_at_rim = self.find(np.unique((y << 32 | x)[:, None] - (0, 1, 1 << 32, (1 << 32) + 1)))
-        y, x = np.divmod(self.keys[at := at[is_at_rim]], 1 << 32)
+        y, x = np.divmod(self.keys[at], 1 << 32)
         centres = np.column_stack([west_m + (x + 0.5) * side_m, north_m - (y + 0.5) * side_m])
-        places = np.rint(np.array(self.export.to_degrees.TransformPoints(centres.tolist()))[:, :2] * 1e7)
+        # As one line, since the bindings would make a list of each point.
+        line = ogr.CreateGeometryFromWkb(struct.pack("<BII", 1, ogr.wkbLineString, len(centres)) + centres.tobytes())
+        line.Transform(self.export.to_degrees)
+        places = np.rint(np.frombuffer(line.ExportToWkb(ogr.wkbNDR), "<f8", offset=9).reshape(-1, 2) * 1e7)
         cells = np.column_stack([np.diff(places, axis=0, prepend=0), np.rint(self.ages_s[at]).clip(0)])
-        ages = " ".join(f"{lon},{lat},{age_s}" for lon, lat, age_s in cells.astype("i8").tolist())
-        return {"fire_age_s": self.fire_age_s, "rim_ages": ages + "."}
+        ages = text_of_numbers(cells.ravel(), 0, [",", " "], np.tile([0, 0, 1], len(cells)))
+        return {"fire_age_s": self.fire_age_s, "rim_ages": ages[:-1] + "."}
 
 
 class Export:
@@ -134,9 +150,7 @@ class Export:
         self.fields = {field["name"]: field for field in model["fields"]}
         self.row_type = np.dtype([("x", "<u4"), ("y", "<u4")] + [(n, f["type"]) for n, f in self.fields.items()])
         self.width, self.height = -(-place["width"] // step), -(-place["height"] // step)
-        self.crs = osr.SpatialReference()
-        self.crs.SetFromUserInput(place["crs"])
-        self.crs.SetAxisMappingStrategy(osr.OAMS_TRADITIONAL_GIS_ORDER)
+        self.crs_name, self.of_thread = place["crs"], threading.local()
         # A pixel is centred on the cell that it samples.
         side, back = place["cell_m"] * step, place["cell_m"] * (step - 1) / 2
         self.geotransform = (place["west_m"] - back, side, 0, place["north_m"] + back, 0, -side)
@@ -154,12 +168,12 @@ class Export:
         ]
         self.checksums = {name: {} for name in self.fields}
 
-    @cached_property
+    @property
     def to_degrees(self) -> osr.CoordinateTransformation:
-        lon_lat = osr.SpatialReference()
-        lon_lat.SetWellKnownGeogCS("WGS84")
-        lon_lat.SetAxisMappingStrategy(osr.OAMS_TRADITIONAL_GIS_ORDER)
-        return osr.CoordinateTransformation(self.crs, lon_lat)
+        """No two threads may share one."""
+        if not hasattr(self.of_thread, "to_degrees"):
+            self.of_thread.to_degrees = osr.CoordinateTransformation(system_named(self.crs_name), system_named("WGS84"))
+        return self.of_thread.to_degrees
 
     def moment_of(self, name):
         ticks_run = self.tick + (name not in self.at_tick_start)
@@ -209,7 +223,7 @@ class Export:
         number = gdal_array.NumericTypeCodeToGDALTypeCode(np.dtype(stored))
         path = os.path.join(self.folder, field["name"] + ".tif")
         raster = gdal.GetDriverByName("GTiff").Create(path, self.width, self.height, 1, number, OPTIONS)
-        raster.SetSpatialRef(self.crs)
+        raster.SetSpatialRef(system_named(self.crs_name))
         raster.SetGeoTransform(self.geotransform)
         raster.SetMetadata({key: str(value) for key, value in self.moment_of(field["name"]).items()})
         band = raster.GetRasterBand(1)
@@ -298,16 +312,22 @@ class Export:
             mask.GetRasterBand(1).WriteArray((self.drawn(values) & (values <= until)).astype("u1"), x - west, y - north)
         return mask
 
-    def write_features(self, name: str, features: Iterable[tuple[ogr.Geometry, dict]]) -> None:
-        """As RFC 7946 has it. GDAL's own driver is several times slower, and ignores a write that fails."""
-        to_degrees = ogr.GeomTransformer(self.to_degrees, ["WRAPDATELINE=YES"])
+    def feature_of(self, area: ogr.Geometry, facts: dict) -> str:
+        """As RFC 7946 has it. GDAL's own driver is many times slower, and ignores a write that fails."""
+        reals = {key: float(value) for key, value in facts.items() if key.endswith("_s")}
+        properties = json.dumps(facts | reals | {"area_ha": round(area.Area() / 1e4, 7)})
+        (placed := area.Clone()).Transform(self.to_degrees)
+        west, east, *_ = placed.GetEnvelope()
+        # Looking for longitude 180 takes GDAL milliseconds, and a fire may have a thousand patches.
+        if east - west > 180 or max(-west, east) > 180:
+            placed = ogr.GeomTransformer(self.to_degrees, ["WRAPDATELINE=YES"]).Transform(area)
+        return f'{{"type": "Feature", "properties": {properties}, "geometry": {geojson_of(placed)}}}'
+
+    def write_features(self, name: str, features: Iterable[str]) -> None:
         with open(os.path.join(self.folder, f"{name}.geojson"), "w") as file:
             file.write(f'{{"type": "FeatureCollection", "name": "{name}", "features": [')
-            for number, (geometry, facts) in enumerate(features):
-                reals = {key: float(value) for key, value in facts.items() if key.endswith("_s")}
-                properties = json.dumps(facts | reals | {"area_ha": round(geometry.Area() / 1e4, 7)})
-                file.write(f'{"," if number else ""}\n{{"type": "Feature", "properties": {properties}, "geometry": ')
-                file.write(geojson_of(to_degrees.Transform(geometry)) + "}")
+            for number, feature in enumerate(features):
+                file.write(f'{"," if number else ""}\n{feature}')
             file.write("\n]}\n")
         sync(file.name)
 
@@ -322,21 +342,23 @@ class Export:
         facts, now = facts | self.weather_facts(time_s), self.edge_facts()
         return facts | {"cut_off": now["cut_off"] if now.get("reached_edge_s", 0) <= time_s else "no"}
 
+    def last_features(self) -> list[str]:
+        facts = self.moment_of(self.outlined["field"]) | self.edge_facts() | self.weather_facts()
+        patches, rim = self.perimeter(math.inf)
+        return [self.feature_of(one, facts | (rim.facts_of(rim.cells_of(one)) if rim else {})) for one in patches]
+
+    def feature_at(self, at_s: int) -> str | None:
+        patches, rim = self.perimeter(at_s)
+        facts = self.facts_at(at_s) | (rim.facts_of(slice(None)) if rim else {})
+        return self.feature_of(united(patches), facts) if patches else None
+
     def write_perimeters(self) -> None:
         """A model that has an edge outlines the times at which its cells were reached, so it has hourly ones too."""
-        hours_s = self.hours_s() if self.edge else []
         with ThreadPoolExecutor(CORES) as pool:
-            perimeters = pool.map(self.perimeter, [math.inf, *hours_s])
-            facts = self.moment_of(self.outlined["field"]) | self.edge_facts() | self.weather_facts()
-            patches, rim = next(perimeters)
-            self.write_features("perimeter", ((one, facts | (rim.facts_of(one) if rim else {})) for one in patches))
-            hourly = (
-                (united(patches), self.facts_at(at_s) | (rim.facts_of(*patches) if rim else {}))
-                for at_s, (patches, rim) in zip(hours_s, perimeters)
-                if patches
-            )
+            last = pool.submit(self.last_features)
             if self.edge:
-                self.write_features("hourly_perimeters", hourly)
+                self.write_features("hourly_perimeters", filter(None, pool.map(self.feature_at, self.hours_s())))
+            self.write_features("perimeter", last.result())
 
     def finish(self):
         # A raster is written to its end only when its last reference goes, so no variable may keep one.
@@ -404,26 +426,53 @@ def table_of_places(export: Export, places: list[dict], odds: list[list[float]])
     return text.getvalue()
 
 
-def text_of_ring(ring: ogr.Geometry, is_hole: bool) -> str:
-    """Only a hole runs clockwise."""
-    points = ring.GetPoints()
-    # The least point is a convex corner, so the ring turns there as it does on the whole.
-    least = points.index(min(points))
-    (ax, ay), (x, y), (bx, by) = points[least - 1 if least else -2], points[least], points[least + 1]
-    if ((x - ax) * (by - y) < (y - ay) * (bx - x)) != is_hole:
-        points.reverse()
-    return f"[{','.join(map('[%.8f,%.8f]'.__mod__, points))}]"
+def text_of_numbers(numbers: np.ndarray, decimals: int, marks: list[str], mark_after: np.ndarray) -> str:
+    """Each number is followed by one of the marks. A perimeter may have millions, so all get a digit at a time."""
+    rest = np.rint(np.abs(numbers) * 10**decimals).astype("u8")
+    digits = max(len(str(rest.max(initial=0))), decimals + 1)
+    rest = rest.astype(np.min_scalar_type(10**digits))
+    columns = []  # from the right, with a zero byte where a number has no character
+    for place in range(digits):
+        is_shown = place <= decimals or rest > 0
+        rest, tens = rest // 10, rest
+        columns.append(((tens - 10 * rest).astype("u1") + ord("0")) * np.uint8(is_shown))
+        if place + 1 == decimals:
+            columns.append(np.full(len(rest), ord("."), "u1"))
+    columns.append((numbers < 0) * np.uint8(ord("-")))
+    after = np.array(marks, "S")[mark_after].view("u1").reshape(len(rest), max(map(len, marks)))
+    characters = np.column_stack([*columns[::-1], after]).ravel()
+    return characters[characters != 0].tobytes().decode()
+
+
+def rings_of(area: ogr.Geometry) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """All points of its polygons, how many each ring has, and which rings are holes. A fire may have 10,000 rings,
+    which the bindings would take long to walk through."""
+    parts = [area] if area.GetGeometryType() == ogr.wkbPolygon else area
+    rings, is_hole = [], []
+    for wkb in (part.ExportToWkb(ogr.wkbNDR) for part in parts if part.GetGeometryType() == ogr.wkbPolygon):
+        at = 9
+        for number in range(struct.unpack_from("<I", wkb, 5)[0]):
+            rings.append(wkb[at + 4 : (at := at + 4 + 16 * struct.unpack_from("<I", wkb, at)[0])])
+            is_hole.append(number > 0)
+    points = np.frombuffer(b"".join(rings), "<f8").reshape(-1, 2)
+    return points, np.array([len(ring) // 16 for ring in rings]), np.array(is_hole)
 
 
 def geojson_of(area: ogr.Geometry) -> str:
-    def text_of(polygon: ogr.Geometry) -> str:
-        return f"[{','.join(text_of_ring(ring, number > 0) for number, ring in enumerate(polygon))}]"
-
-    parts = [area] if area.GetGeometryType() == ogr.wkbPolygon else area
-    polygons = [text_of(part) for part in parts if part.GetGeometryType() == ogr.wkbPolygon]
-    if len(polygons) == 1:
-        return f'{{"type": "Polygon", "coordinates": {polygons[0]}}}'
-    return f'{{"type": "MultiPolygon", "coordinates": [{",".join(polygons)}]}}'
+    """Only a hole runs clockwise."""
+    points, lengths, is_hole = rings_of(area)
+    ends = lengths.cumsum()
+    starts, order = ends - lengths, np.arange(len(points))
+    x, y = (points - points[starts].repeat(lengths, axis=0)).T
+    is_clockwise = np.add.reduceat(x * np.roll(y, -1) - np.roll(x, -1) * y, starts) < 0
+    order = np.where((is_clockwise != is_hole).repeat(lengths), (starts + ends - 1).repeat(lengths) - order, order)
+    mark_after = np.tile([0, 1], (len(points), 1))
+    mark_after[ends - 1, 1] = np.where(np.roll(is_hole, -1), 2, 3)
+    text = text_of_numbers(points[order].ravel(), 8, [",", "],[", "]],[[", "]]],[[["], mark_after.ravel())
+    polygons = f"[[[{text.removesuffix(',[[[')}"
+    if (~is_hole).sum() == 1:
+        return f'{{"type": "Polygon", "coordinates": {polygons}}}'
+    return f'{{"type": "MultiPolygon", "coordinates": [{polygons}]}}'
 
 
 def united(patches: list[ogr.Geometry]) -> ogr.Geometry:
