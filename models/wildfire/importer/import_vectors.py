@@ -89,6 +89,8 @@ def open_table(name: str) -> gdal.Dataset:
     if table := open_with_shapes(name):
         return table
     text = bytes_of(name)
+    if b"\0" in text[:4]:
+        raise RuntimeError("it is not UTF-8 text, but perhaps UTF-16; save it as UTF-8")
     for end in itertools.islice(re.finditer(rb"[\r\n]+", text), MOST_TITLE_LINES):
         gdal.FileFromMemBuffer(untitled := "/vsimem/untitled.csv", text[end.end() :])
         if table := open_with_shapes(untitled):
