@@ -97,15 +97,16 @@ void run_members(const data::Future& future, const FutureArguments& arguments, c
     throw UserError(fmt::format("--part: there are only {} members; ask for no more parts than that", draw.members));
   std::vector<std::string> fields = arguments.fields;
   if (arguments.smoke) fields.emplace_back(kSmokeField);
-  const std::vector<data::Measure> measures = data::measures_of(future.scenario, fields);
+  const data::Survey survey{data::measures_of(future.scenario, fields), future.scenario.kernel->describe().place,
+                            places};
   const data::Members members(future, draw, std::ranges::count(fields, kSmokeField) > 0, models);
   const Schema& schema = future.scenario.kernel->schema();
   data::Ensemble ensemble{.settings = settings_of(future, draw, fields, places),
                           .members = draw.members,
                           .tick = future.end - 1,
-                          .headings = members.headings() + data::Outcome::headings(schema, measures),
+                          .headings = members.headings() + data::Outcome::headings(schema, survey.measures),
                           .tables = std::move(tables)};
-  ensemble.describe(model_at_end(future), schema, measures, places);
+  ensemble.describe(model_at_end(future), schema, survey.measures, places);
   const u64 fingerprint = hash_text(ensemble.to_json());
 
   const u32 cores = arguments.threads.value_or(os::usable_cores());
@@ -119,7 +120,7 @@ void run_members(const data::Future& future, const FutureArguments& arguments, c
       const Scenario scenario = members.scenario_of(n);
       data::Replay last = future.compute(scenario, std::max<u32>(1, cores / numbers.size()), [&] { progress.add(1); });
       keep(n,
-           data::Outcome::of(ensemble.label_of(n, fingerprint), members.cells_of(n), scenario, last, measures, places));
+           data::Outcome::of(ensemble.label_of(n, fingerprint), members.cells_of(n), survey, *scenario.kernel, last));
     });
   };
 

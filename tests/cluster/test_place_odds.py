@@ -118,6 +118,8 @@ def test_doubtful_places_are_refused_before_anything_is_written(tmp_path):
         json.dumps(dict(features=[town], properties=dict(exceededTransferLimit=True)))
     )
     assert "only part of a download" in refusal(*ensemble, tmp_path / "page.geojson")
+    (tmp_path / "wide.csv").write_text("name,longitude,latitude\nMill,0.01,-0.01\n", "utf-16")
+    assert "perhaps UTF-16" in refusal(*ensemble, tmp_path / "wide.csv")
     assert "absent.geojson" in refusal(*ensemble, tmp_path / "absent.geojson")
     assert not (tmp_path / "out").exists()
     done = tickgrid(*ensemble, write_features(tmp_path / "towns.geojson", town, abroad))

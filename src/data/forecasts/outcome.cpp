@@ -129,19 +129,19 @@ std::string Outcome::headings(const Schema& schema, std::span<const Measure> mea
   return line + ",digest";
 }
 
-Outcome Outcome::of(Label label, std::string cells, const Scenario& scenario, Replay& member,
-                    std::span<const Measure> measures, const Places& places) {
-  const Schema& schema = scenario.kernel->schema();
+Outcome Outcome::of(Label label, std::string cells, const Survey& survey, const Kernel& model, Replay& member) {
+  const std::vector<Measure>& measures = survey.measures;
+  const Schema& schema = model.schema();
   Buffer tiles;
   if (!measures.empty()) {
-    const Georeference place = scenario.kernel->describe().place.value();
+    const Georeference& place = survey.place.value();
     const u64 reached = append_tiles(member.shard().tiles(), schema, place, measures, tiles);
     if (measures.front().kind != Measure::Kind::value)
       cells += fmt::format(",{:.2f}", double(reached) * place.cell_m * place.cell_m / 1e4);
   }
   if (!has_kind(measures, Measure::Kind::arrival)) cells += totals_of(schema, member.summary());
   const std::vector<float> firsts =
-      places.names.empty() ? std::vector<float>() : firsts_in(places, measures.front(), *scenario.kernel, member);
+      survey.places.names.empty() ? std::vector<float>() : firsts_in(survey.places, measures.front(), model, member);
 
   Buffer all(sizeof(Head) + cells.size() + firsts.size() * sizeof(float) + tiles.size());
   all.append_value(Head{.label = label, .row_bytes = u32(cells.size()), .places = u32(firsts.size())});

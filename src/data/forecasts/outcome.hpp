@@ -30,6 +30,13 @@ std::vector<Measure> measures_of(const Scenario& scenario, std::vector<std::stri
 /// The least value of a measure in each place, or infinity if it has none there.
 std::vector<float> firsts_in(const Places& places, const Measure& outlined, const Kernel& model, Replay& replay);
 
+/// What is taken of each member.
+struct Survey {
+  std::vector<Measure> measures;
+  std::optional<Georeference> place;
+  const Places& places;
+};
+
 /// Its bytes are a Head, the row, the places' values, and then each tile's key and Cells for each measure.
 class Outcome {
  public:
@@ -48,8 +55,7 @@ class Outcome {
 
   Outcome() = default;
   /// `cells` begin the member's row of members.csv.
-  static Outcome of(Label label, std::string cells, const Scenario& scenario, Replay& member,
-                    std::span<const Measure> measures, const Places& places);
+  static Outcome of(Label label, std::string cells, const Survey& survey, const Kernel& model, Replay& member);
   /// The headings of what of() adds to the row.
   static std::string headings(const Schema& schema, std::span<const Measure> measures);
   /// Nothing if they are damaged, or have another label.

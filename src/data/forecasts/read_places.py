@@ -138,14 +138,16 @@ def name_of(properties: Table) -> str:
     if is_empty(name := properties.get("name")) or isinstance(name, dict | list):
         raise Refusal('it has no property "name"; add one, or rename the one that has its name')
     try:
-        return str(name).encode().decode()
+        return str(name).strip().encode().decode()
     except UnicodeError:
         raise Refusal("its name is not Unicode text; save the file as UTF-8")
 
 
 def require_whole(path: str, collection: Table) -> None:
     for feature in collection["features"]:
-        raise Refusal(f"{path}, feature {feature['number']}: it has no geometry; give it one, or remove it")
+        raise Refusal(
+            f"{path}, feature {feature['number']}: it has no geometry; give it one, in plain numbers, or remove it"
+        )
     facts = collection | collection.get("properties", {})
     matched = facts.get("numberMatched")
     if facts.get("exceededTransferLimit") is True or (isinstance(matched, int) and matched > facts["number"]):
