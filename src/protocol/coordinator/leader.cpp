@@ -259,7 +259,7 @@ void Leader::write(Instant now) {
     std::optional<RunImage> new_base = archiver_.propose(entry);
     draft(now, entry);
     if (!entry.metadata.empty() || !entry.schedule.empty()) {
-      next_draft_ = now + kDraftEvery;
+      next_draft_ = now + sealer_.draft_every();
       return log.append(std::move(entry), std::move(new_base));
     }
   }

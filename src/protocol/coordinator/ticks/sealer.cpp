@@ -24,6 +24,7 @@ constexpr u64 kUrgencyDivisorOfPairs = 4;
 /// The lookahead of an unpaced run is short, because a stall of etcd only pauses it briefly, and moves take effect
 /// sooner.
 constexpr Duration kUnpacedLookahead = 80ms;
+constexpr int kEntriesInUnpacedLookahead = 2;
 constexpr Tick kLeastLookaheadTicks = 4;
 /// Slow ticks shorten a paced run's lookahead no further (journal/bug-full-links-starve-the-saving.md).
 constexpr Tick kLeastShortenedLookaheadTicks = 5;
@@ -177,6 +178,12 @@ Tick Sealer::sample_every() const {
   const u64 least = context_.detector.workers().size() > kFewWorkers ? 4 : 2;
   if (is_cautious()) return Tick(least);
   return Tick(std::clamp<u64>(std::bit_ceil(u64(ticks_in(kSampleEvery, publisher_.interval()))), least, 16));
+}
+
+Duration Sealer::draft_every() const {
+  if (context_.options.period > Duration{} || is_cautious()) return kDraftEvery;
+  const Duration ahead = std::min(lookahead_ticks() * publisher_.interval(), kUnpacedLookahead);
+  return std::max(ahead / kEntriesInUnpacedLookahead, kDraftEvery);
 }
 
 Tick Sealer::extend(Instant now, Tick limit, Entry& entry) {

@@ -39,6 +39,9 @@ class Sealer {
   /// Whether the next tick cannot be sealed until a plan has been made.
   bool awaits_plan() const { return awaits_plan_; }
   Tick sample_every() const;
+  /// The least time between two entries. Each costs etcd milliseconds, so an unpaced run writes only as many as keep
+  /// most of its lookahead sealed.
+  Duration draft_every() const;
   std::span<const RangeLoad> known_load() const { return samples_->known_load(); }
   /// If not 0, the grid is about to outgrow the workers, and needs this many.
   u32 workers_needed() const { return workers_needed_; }
