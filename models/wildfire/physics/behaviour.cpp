@@ -207,7 +207,7 @@ std::optional<Timing> Behaviour::time_along(const Segment& line, double at_ms) {
 
 std::optional<Timing> Behaviour::time_front(const Segment& line, Vector normal, double at_ms, double progress) {
   return walk(line, at_ms, progress, [normal](const Ellipse& shape, Vector run) {
-    return shape.is_too_wet() ? HUGE_VAL : dot(normal, run) / shape.speed_facing(normal);
+    return shape.is_too_wet() ? HUGE_VAL : dot(normal, run) / shape.speed_facing(pair_of(normal));
   });
 }
 

@@ -1,7 +1,7 @@
 // The shape of a fire on one kind of ground, seen from above.
 #pragma once
 
-#include "wildfire/geometry/vector.hpp"
+#include "wildfire/geometry/pair.hpp"
 
 namespace tickgrid::models::fire {
 
@@ -10,7 +10,7 @@ class Ellipse {
  public:
   /// How a point of the outline moves, in cells a millisecond.
   struct Motion {
-    Vector velocity;
+    Pair velocity;
     double radius = 0;  ///< of the outline's curve there
   };
 
@@ -27,9 +27,7 @@ class Ellipse {
     const Vector centre = Vector{yy * lead.x - xy * lead.y, xx * lead.y - xy * lead.x} * over_determinant;
     const double scale = (1 + dot(lead, centre)) * over_determinant / (pace * pace);
     centre_ = Floats(centre * (1 / pace));
-    xx_ = float(yy * scale);
-    xy_ = float(-xy * scale);
-    yy_ = float(xx * scale);
+    inverse_ = {float(yy * scale), float(-xy * scale), float(xx * scale)};
   }
 
   bool is_too_wet() const { return pace_ == HUGE_VALF; }
@@ -49,40 +47,39 @@ class Ellipse {
   }
 
   /// That of the point which faces along this unit vector. No other gets as far in that direction.
-  Motion facing(Vector normal) const {
-    const double over_depth = 1 / std::sqrt(dot(normal, outwards(normal)));
-    const double determinant = double{xx_} * yy_ - double{xy_} * xy_;
-    return {centre_.wide() + outwards(normal) * over_depth, determinant * over_depth * over_depth * over_depth};
+  Motion facing(Pair normal) const {
+    const double over_depth = 1 / std::sqrt(sum_of(normal * outwards(normal)));
+    const Pair products = widened(&inverse_[0]) * swapped(widened(&inverse_[1]));
+    const double determinant = products[0] - products[1];
+    return {centre_.pair() + outwards(normal) * over_depth, determinant * over_depth * over_depth * over_depth};
   }
   /// How fast that point goes in that direction.
-  double speed_facing(Vector normal) const {
-    return dot(normal, centre_.wide()) + std::sqrt(dot(normal, outwards(normal)));
+  double speed_facing(Pair normal) const {
+    return sum_of(normal * centre_.pair()) + std::sqrt(sum_of(normal * outwards(normal)));
   }
 
  private:
   struct Floats {
     Floats() = default;
-    explicit Floats(Vector v) : x(float(v.x)), y(float(v.y)) {}
-    Vector wide() const { return {x, y}; }
+    explicit Floats(Vector v) : parts{float(v.x), float(v.y)} {}
+    Pair pair() const { return widened(parts.data()); }
+    Vector wide() const { return {parts[0], parts[1]}; }
 
-    float x = 0;
-    float y = 0;
+    std::array<float, 2> parts = {};
   };
 
   double length_on_slope(Vector run) const {
     const double rise = dot(gradient_.wide(), run);
     return std::sqrt(dot(run, run) + rise * rise);
   }
-  Vector outwards(Vector normal) const { return {xx_ * normal.x + xy_ * normal.y, xy_ * normal.x + yy_ * normal.y}; }
+  Pair outwards(Pair normal) const { return widened(&inverse_[0]) * normal[0] + widened(&inverse_[1]) * normal[1]; }
 
   Floats gradient_;
   Floats lead_;
   float pace_ = 0;
   /// The outline after a millisecond: its centre, and the inverse of the matrix of its equation.
   Floats centre_;
-  float xx_ = 0;
-  float xy_ = 0;
-  float yy_ = 0;
+  std::array<float, 3> inverse_ = {};  ///< xx, xy and yy
 };
 
 }  // namespace tickgrid::models::fire

@@ -463,7 +463,7 @@ Flames Front::flames_of(const Letter& letter) {
     burns_ms = std::min(burns_ms, rounded(unheld.due_ms) - 1);
   }
   if (letter.path.course() == Course::tacking) {
-    run = behaviour_.ellipse_at(centre, burns_ms).facing(normal_of(letter.path.bearing())).velocity;
+    run = vector_of(behaviour_.ellipse_at(centre, burns_ms).facing(pair_of(normal_of(letter.path.bearing()))).velocity);
   }
   return behaviour_.flames(centre, run, burns_ms);
 }

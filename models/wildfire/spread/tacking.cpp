@@ -1,7 +1,5 @@
 #include "wildfire/spread/tacking.hpp"
 
-#include <utility>
-
 #include "wildfire/geometry/pair.hpp"
 #include "wildfire/spread/bearings.hpp"
 
@@ -24,10 +22,12 @@ struct InPlots {
     return most_of((border_ahead(speed) - at) / speed, Pair{}) + where(speed == 0, both(HUGE_VAL));
   }
   template <int Axis>
-  void enter_next(int step) {
-    at[Axis] = plot[Axis] + std::max(step, 0);
-    entered[Axis] = step;
-    plot[Axis] += step;
+  void enter_next(Pair speed) {
+    const int step = speed[Axis] > 0 ? 1 : -1;
+    const Pair steps = where(speed > 0, both(2)) - 1;
+    at = with_part<Axis>(at, border_ahead(speed));
+    entered = with_part<Axis>(entered, steps);
+    plot = with_part<Axis>(plot, plot + steps);
     place += Axis == 0 ? place_of(step, 0) : place_of(0, step);
   }
   void move(Pair distance) {
@@ -42,95 +42,122 @@ struct InPlots {
   std::int64_t place = place_of(std::int64_t(plot[0]), std::int64_t(plot[1]));
 };
 
+/// A box around a line, whose corners are well within the widest tack.
+class Lane {
+ public:
+  Lane() = default;
+  explicit Lane(const Segment& line) {
+    constexpr double kBox = 0.7 * Tacking::kWidestTack;
+    const Vector run = line.to - line.from;
+    const double half = dot(run, run) / 2;
+    east_ = Pair{run.x, -run.y};
+    south_ = Pair{run.y, run.x};
+    middle_ = Pair{half, 0};
+    bounds_ = middle_ + kBox * length(run);
+  }
+
+  /// From the line's start.
+  bool holds(Pair gone) const {
+    return bits_of(magnitude(gone[0] * east_ + gone[1] * south_ - middle_) < bounds_) == 3;
+  }
+
+ private:
+  Pair east_ = {};
+  Pair south_ = {};
+  Pair middle_ = {};
+  Pair bounds_ = {};
+};
+
 /// A ray on its way, until it is `distance` further along `normal`.
 struct Runner {
   /// Runs to the end of the period, of the plot or of a stretch, whichever is first. Returns whether it goes on.
   bool run_on(const Ellipse& shape, double end_ms, auto may_go_on) {
     constexpr double kStretch = 0.5;
-    auto [velocity, radius] = shape.facing(normal);
-    if (const int turns = bits_of(among.would_turn_back(pair_of(velocity))); turns != 0) [[unlikely]] {
+    auto [velocity, its_radius] = shape.facing(normal);
+    if (const Truths turns = among.would_turn_back(velocity); bits_of(turns) != 0) [[unlikely]] {
       // Two plots drive it towards each other, so it runs along their border.
-      const Vector along{turns % 2 != 0 ? 0 : velocity.x, turns / 2 != 0 ? 0 : velocity.y};
-      if (dot(along, normal) <= 0) return false;
-      velocity = along * (1 / shape.crossing_ms(along));
+      const Pair along = where(~turns, velocity);
+      if (sum_of(along * normal) <= 0) return false;
+      velocity = along * (1 / shape.crossing_ms(vector_of(along)));
     }
-    const Pair plots = pair_of(velocity) * plots_per_cell;
-    const double across_ms = among.until_border_ms(plots)[0];
-    const double down_ms = among.until_border_ms(plots)[1];
-    const double arrives_ms = std::max(0.0, distance - dot(ray.at - from, normal)) / dot(velocity, normal);
-    const double stretch_ms =
-        longest_stretch < HUGE_VAL ? longest_stretch / (std::abs(velocity.x) + std::abs(velocity.y)) : HUGE_VAL;
-    const double step_ms =
-        std::min(std::min(std::min(across_ms, down_ms), std::min(arrives_ms, stretch_ms)), end_ms - ray.time_ms);
+    const Pair plots = velocity * plots_per_cell;
+    const Pair borders_ms = among.until_border_ms(plots);
+    const double arrives_ms = std::max(0.0, distance - sum_of((at - from) * normal)) / sum_of(velocity * normal);
+    const double stretch_ms = longest_stretch < HUGE_VAL ? longest_stretch / sum_of(magnitude(velocity)) : HUGE_VAL;
+    const double step_ms = std::min(std::min(std::min(borders_ms[0], borders_ms[1]), std::min(arrives_ms, stretch_ms)),
+                                    end_ms - time_ms);
 
-    ray.at = ray.at + velocity * step_ms;
-    ray.radius += radius * step_ms;
-    ray.time_ms = step_ms == end_ms - ray.time_ms ? end_ms : ray.time_ms + step_ms;
+    at += velocity * step_ms;
+    radius += its_radius * step_ms;
+    time_ms = step_ms == end_ms - time_ms ? end_ms : time_ms + step_ms;
     among.move(plots * step_ms);
-    if (const Vector stretch = ray.at - checked; step_ms == arrives_ms || dot(stretch, stretch) > kStretch * kStretch) {
-      if (!may_go_on(Segment{std::exchange(checked, ray.at), ray.at})) return false;
+    arrived = step_ms == arrives_ms;
+    // Whether a stretch ends here cannot be guessed, so that takes a branch only where it matters.
+    const Pair squares = (at - checked) * (at - checked);
+    const Truths ends_stretch = squares + swapped(squares) > kStretch * kStretch;
+    if (!clear.holds(at - from) && (arrived || bits_of(ends_stretch) != 0) &&
+        !may_go_on(Segment{vector_of(checked), vector_of(at)})) [[unlikely]] {
+      return arrived = false;
     }
-    ray.arrived = step_ms == arrives_ms;
-    if (ray.arrived || (step_ms != across_ms && step_ms != down_ms)) return !ray.arrived;
+    checked = either(ends_stretch, at, checked);
+    const int borders = bits_of(borders_ms == step_ms);
+    if (arrived || borders == 0) return !arrived;
     // With branches, the processor starts on the next plot before it knows that this is the way.
-    if (step_ms == across_ms) {
-      plots[0] > 0 ? among.enter_next<0>(1) : among.enter_next<0>(-1);
-    } else {
-      plots[1] > 0 ? among.enter_next<1>(1) : among.enter_next<1>(-1);
-    }
+    borders % 2 != 0 ? among.enter_next<0>(plots) : among.enter_next<1>(plots);
     return --borders_left > 0;
   }
 
   InPlots among;
-  Vector from;
-  Vector normal;
+  Pair from;
+  Pair normal;
+  Lane clear;  ///< where it may go on without asking
   double distance;
   double longest_stretch;
   double plots_per_cell;
-  Ray ray;
-  Vector checked = from;
+  double time_ms;
+  double radius = 0;
+  Pair at = from;
+  Pair checked = from;
+  bool arrived = false;
   int borders_left = 256;  ///< Four plots can hand a ray round their corner for ever.
 };
 
-}  // namespace
-
-bool Tacking::may_run(const Segment& stretch) const {
-  const Vector run = line_.to - line_.from;
-  const Vector gone = stretch.to - line_.from;
-  // Most stretches end in a box around the line whose corners are well within the limit.
-  constexpr double kBox = 0.7 * kWidestTack;
-  const double half = dot(run, run) / 2;
-  if (std::max(std::abs(cross(run, gone)), std::abs(dot(run, gone) - half) - half) < kBox * length_)
-    return !firebreaks_.block(stretch);
-  const Vector astray = gone - run * std::clamp(dot(gone, run) / dot(run, run), 0.0, 1.0);
-  return dot(astray, astray) <= kWidestTack * kWidestTack && !firebreaks_.block(stretch);
-}
-
 /// Follows a ray over the ground that it really meets, until it is abreast of the goal or is stopped. `may_go_on` sees
-/// each stretch of half a cell or more. One ends where the ray bends, or after about `longest_stretch` cells.
-Ray Tacking::follow(Vector normal, double longest_stretch, auto may_go_on) {
-  const Vector from = line_.from;
-  Runner runner{.among = {behaviour_.in_plots(pair_of(from))},
-                .from = from,
-                .normal = normal,
-                .distance = dot(line_.to - from, normal),
+/// each stretch of half a cell or more that ends outside `clear`. One ends where the ray bends, or after about
+/// `longest_stretch` cells.
+Ray follow(Behaviour& behaviour, const Segment& line, double left_ms, Vector normal, const Lane& clear,
+           double longest_stretch, auto may_go_on) {
+  Runner runner{.among = {behaviour.in_plots(pair_of(line.from))},
+                .from = pair_of(line.from),
+                .normal = pair_of(normal),
+                .clear = clear,
+                .distance = dot(line.to - line.from, normal),
                 .longest_stretch = longest_stretch,
-                .plots_per_cell = behaviour_.plots_per_cell(),
-                .ray = {.at = from, .time_ms = left_ms_, .present_at = from}};
-  Ray& ray = runner.ray;
-  for (bool goes_on = true; goes_on && ray.time_ms < HUGE_VAL;) {
-    const Span span = behaviour_.span_at(ray.time_ms);
-    while (goes_on && ray.time_ms < span.end_ms) {
-      const Behaviour::Known& plot = behaviour_.known(runner.among.place, span.start_ms);
-      if (plot.ellipse.is_too_wet()) {
-        ray.time_ms = behaviour_.wet_until_ms(span);
+                .plots_per_cell = behaviour.plots_per_cell(),
+                .time_ms = left_ms};
+  Pair present_at = runner.at;
+  for (bool goes_on = true; goes_on && runner.time_ms < HUGE_VAL;) {
+    const Span span = behaviour.span_at(runner.time_ms);
+    while (goes_on && runner.time_ms < span.end_ms) {
+      const Behaviour::Known& plot = behaviour.known(runner.among.place, span.start_ms);
+      if (plot.ellipse.is_too_wet()) [[unlikely]] {
+        runner.time_ms = behaviour.wet_until_ms(span);
       } else {
         goes_on = plot.burns() && runner.run_on(plot.ellipse, span.end_ms, may_go_on);
       }
     }
-    if (!span.is_present()) ray.present_at = ray.at;
+    if (!span.is_present()) present_at = runner.at;
   }
-  return ray;
+  return {vector_of(runner.at), runner.time_ms, runner.radius, vector_of(present_at), runner.arrived};
+}
+
+}  // namespace
+
+[[gnu::noinline]] bool Tacking::may_run(const Segment& stretch) const {
+  const Vector run = line_.to - line_.from;
+  const Vector gone = stretch.to - line_.from;
+  const Vector astray = gone - run * std::clamp(dot(gone, run) / dot(run, run), 0.0, 1.0);
+  return dot(astray, astray) <= kWidestTack * kWidestTack && !firebreaks_.block(stretch);
 }
 
 /// Newton's method, which falls back on halving.
@@ -142,6 +169,7 @@ Ray Tacking::follow(Vector normal, double longest_stretch, auto may_go_on) {
 
   const Vector run = line_.to - line_.from;
   const double line_deg = bearing_of(run);
+  const Lane clear = firebreaks_.any() ? Lane() : Lane(line_);
   double least_deg = -kWidestAngle_deg;
   double most_deg = kWidestAngle_deg;
   double angle_deg = guess_deg - line_deg;
@@ -150,7 +178,7 @@ Ray Tacking::follow(Vector normal, double longest_stretch, auto may_go_on) {
   for (int rays = 0; rays < kMostRays; ++rays) {
     const Vector normal = line_deg + angle_deg == guess_deg ? normal_of(guess) : heading(line_deg + angle_deg);
     const double distance = dot(run, normal);
-    const Ray ray = follow(normal, HUGE_VAL, [&](const Segment& s) { return may_run(s); });
+    const Ray ray = follow(behaviour_, line_, left_ms_, normal, clear, HUGE_VAL, [&](const Segment& s) { return may_run(s); });
     if (ray.time_ms >= to_beat_ms) break;
     if (ray.arrived && length(ray.at - line_.to) <= kLargestMiss * length(run)) {
       return {{ray.time_ms, dot(ray.present_at - line_.from, normal) / distance}, line_deg + angle_deg, true};
@@ -166,7 +194,7 @@ Ray Tacking::follow(Vector normal, double longest_stretch, auto may_go_on) {
 [[gnu::flatten]] std::optional<Ray> Tacking::approach(double bearing_deg, double cells) {
   const Vector normal = heading(bearing_deg);
   bool is_near = false;
-  const Ray ray = follow(normal, 1, [&](const Segment& stretch) {
+  const Ray ray = follow(behaviour_, line_, left_ms_, normal, Lane(), 1, [&](const Segment& stretch) {
     if (!may_run(stretch)) return false;
     is_near = length(stretch.to - line_.to) <= cells;
     return !is_near;

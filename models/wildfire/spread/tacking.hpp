@@ -39,13 +39,11 @@ class Tacking {
   std::optional<Ray> approach(double bearing_deg, double cells);
 
  private:
-  Ray follow(Vector normal, double longest_stretch, auto may_go_on);
   bool may_run(const Segment& stretch) const;
 
   Behaviour& behaviour_;
   const Firebreaks::Nearby& firebreaks_;
   Segment line_;
-  double length_ = length(line_.to - line_.from);
   double left_ms_;
 };
 
