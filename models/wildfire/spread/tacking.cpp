@@ -24,10 +24,12 @@ struct InPlots {
   template <int Axis>
   void enter_next(Pair speed) {
     const int step = speed[Axis] > 0 ? 1 : -1;
-    const Pair steps = where(speed > 0, both(2)) - 1;
+    // Setting one half of a pair that lies in memory would make the processor wait for that write.
+    constexpr Pair kAlong{1 - Axis, Axis};
+    const Pair steps = where(speed > 0, 2 * kAlong) - kAlong;
     at = with_part<Axis>(at, border_ahead(speed));
-    entered = with_part<Axis>(entered, steps);
-    plot = with_part<Axis>(plot, plot + steps);
+    entered = entered * (1 - kAlong) + steps;
+    plot += steps;
     place += Axis == 0 ? place_of(step, 0) : place_of(0, step);
   }
   void move(Pair distance) {
@@ -84,8 +86,8 @@ struct Runner {
     const Pair borders_ms = among.until_border_ms(plots);
     const double arrives_ms = std::max(0.0, distance - sum_of((at - from) * normal)) / sum_of(velocity * normal);
     const double stretch_ms = longest_stretch < HUGE_VAL ? longest_stretch / sum_of(magnitude(velocity)) : HUGE_VAL;
-    const double step_ms = std::min(std::min(std::min(borders_ms[0], borders_ms[1]), std::min(arrives_ms, stretch_ms)),
-                                    end_ms - time_ms);
+    const double border_ms = std::min(borders_ms[0], borders_ms[1]);
+    const double step_ms = std::min(std::min(border_ms, std::min(arrives_ms, stretch_ms)), end_ms - time_ms);
 
     at += velocity * step_ms;
     radius += its_radius * step_ms;
@@ -100,10 +102,9 @@ struct Runner {
       return arrived = false;
     }
     checked = either(ends_stretch, at, checked);
-    const int borders = bits_of(borders_ms == step_ms);
-    if (arrived || borders == 0) return !arrived;
+    if (arrived || step_ms != border_ms) return !arrived;
     // With branches, the processor starts on the next plot before it knows that this is the way.
-    borders % 2 != 0 ? among.enter_next<0>(plots) : among.enter_next<1>(plots);
+    borders_ms[1] < borders_ms[0] ? among.enter_next<1>(plots) : among.enter_next<0>(plots);
     return --borders_left > 0;
   }
 
