@@ -136,8 +136,12 @@ void BlockMessages::gather(std::span<const BatchGroup> groups) {
   batches_.clear();
   for (const BatchGroup& group : groups) batches_.insert(batches_.end(), group.batches.begin(), group.batches.end());
   for (const Batch& batch : batches_) {
-    if (batch.contents == Contents::cell_messages)
+    if (batch.contents == Contents::cell_messages) {
       prefetch(batch.items.data(), std::min<std::size_t>(batch.items.size(), kPrefetchBytes));
+      continue;
+    }
+    const std::size_t size = format_.item_bytes(batch.contents);
+    for (std::size_t at = 0; at < batch.items.size(); at += size) __builtin_prefetch(batch.items.data() + at);
   }
 }
 
