@@ -8,33 +8,42 @@
 namespace tickgrid::grid {
 namespace {
 
-/// Up to this many messages, inserting them one by one is quicker than any other sort.
+/// Up to this many messages, comparing each with every other is quicker than any other sort.
 constexpr std::size_t kFewMessages = 12;
 constexpr std::size_t kPrefetchBytes = 1 * KiB;
 /// A thread holds no more far messages than this, unless they are all for the tile that it is stepping.
 constexpr std::size_t kMostCopiedBytes = 2 * MiB;
 
+/// By place, and then by the payload as one number. It takes no branch.
 template <std::size_t Words>
 [[gnu::always_inline]] inline bool precedes(const CellMessage<Words>& a, const CellMessage<Words>& b) {
-  const auto lead = [](const CellMessage<Words>& message) { return u64{message.place} << 32 | message.payload.back(); };
-  if (Words == 1 || lead(a) != lead(b)) return lead(a) < lead(b);
-  for (std::size_t word = Words - 1; word-- > 1;) {
-    if (a.payload[word] != b.payload[word]) return a.payload[word] < b.payload[word];
-  }
-  return a.payload[0] < b.payload[0];
+  const auto payload_of = [](const CellMessage<Words>& message) {
+    std::conditional_t<Words <= 2, u64, __uint128_t> number = 0;
+    std::memcpy(&number, message.payload.data(), sizeof message.payload);
+    return number;
+  };
+  return a.place < u64{b.place} + u64{payload_of(a) < payload_of(b)};
 }
 
 template <class Item>
 void sort_by_comparing(std::span<Item> messages) {
-  if (messages.size() > kFewMessages) {
-    std::ranges::sort(messages, [](const Item& a, const Item& b) { return precedes(a, b); });
-    return;
-  }
-  for (std::size_t next = 1; next < messages.size(); ++next) {
-    const Item message = messages[next];
-    std::size_t at = next;
-    for (; at > 0 && precedes(message, messages[at - 1]); --at) messages[at] = messages[at - 1];
-    messages[at] = message;
+  std::ranges::sort(messages, [](const Item& a, const Item& b) { return precedes(a, b); });
+}
+
+/// Of a few messages, each goes to its rank among the others, since no branch of a sort could be guessed.
+template <class Item>
+void sort_into(std::span<const Item> messages, Item* sorted) {
+  if (messages.size() > kFewMessages) [[unlikely]]
+    return sort_by_comparing(std::span(sorted, std::ranges::copy(messages, sorted).out));
+  std::array<u32, kFewMessages> ranks = {};
+  for (std::size_t n = 0; n < messages.size(); ++n) {
+    u32 rank = ranks[n];
+    for (std::size_t later = n + 1; later < messages.size(); ++later) {
+      const u32 comes_first = precedes(messages[later], messages[n]);
+      rank += comes_first;
+      ranks[later] += 1 - comes_first;
+    }
+    sorted[rank] = messages[n];
   }
 }
 
@@ -92,21 +101,17 @@ template <class Item>
   return true;
 }
 
-/// Returns the sorted messages, which lie in one span or the other.
+/// It reorders `messages` too.
 template <class Item>
-std::span<const Item> sort_messages(std::span<Item> messages, std::span<Item> scratch) {
+void sort_messages(std::span<Item> messages, std::span<Item> sorted) {
   static const bool counts_bits = simd::level() >= simd::Level::avx2;
-  if (messages.size() <= kFewMessages) {
-    sort_by_comparing(messages);
-    return messages;
-  }
-  if (counts_bits && sort_by_rank(messages, scratch)) return scratch;
-  sort_by_cell(messages, scratch);
-  for (std::size_t first = 0, end = 1; end < messages.size(); first = end++) {
+  if (messages.size() <= kFewMessages) return sort_into<Item>(messages, sorted.data());
+  if (counts_bits && sort_by_rank(messages, sorted)) return;
+  sort_by_cell(messages, sorted);
+  for (std::size_t first = 0, end = 1; first < messages.size(); first = end++) {
     while (end < messages.size() && messages[end].place == messages[first].place) ++end;
-    if (end > first + 1) sort_by_comparing(messages.subspan(first, end - first));
+    sort_into<Item>(messages.subspan(first, end - first), &sorted[first]);
   }
-  return messages;
 }
 
 u32 tile_of(const auto& message) { return (message.place >> kCellBits) % kBlockTiles; }
@@ -211,12 +216,12 @@ std::span<const u32> BlockMessages::sorted_cell_messages(u32 n) {
   const u32 skipped = first_message_[copied_from_];
   const std::span<Item> messages =
       messages_in<Item>(message_words_, first_message_[n + 1] - skipped).subspan(first_message_[n] - skipped);
-  std::span<const Item> sorted = messages;
+  std::span<Item> sorted = messages;
   // The quicker sorts need a second copy.
   if (messages.size_bytes() > kMostCopiedBytes)
     sort_by_comparing(messages);
   else
-    sorted = sort_messages(messages, messages_in<Item>(scratch_words_, messages.size()));
+    sort_messages(messages, sorted = messages_in<Item>(scratch_words_, messages.size()));
   return {&sorted.front().place, sorted.size_bytes() / sizeof(u32)};
 }
 
