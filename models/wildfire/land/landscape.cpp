@@ -319,20 +319,21 @@ Landscape::Landscape(const Imported& imported) {
   source_ = std::make_shared<const Overview>(std::move(overview));
 }
 
-Ground Landscape::generated(std::int64_t column, std::int64_t row) const {
-  const auto* valleys = std::get_if<Valleys>(&source_);
-  return valleys != nullptr ? valleys->ground(column, row) : std::get<Uniform>(source_);
+Ground Landscape::generated(Source& source, std::int64_t column, std::int64_t row) {
+  auto* valleys = std::get_if<Valleys>(&source);
+  return valleys != nullptr ? valleys->ground(column, row) : std::get<Uniform>(source);
 }
 
 Overview Landscape::overview() const {
   if (const auto* rasters = std::get_if<Rasters>(&source_)) return **rasters;
-  const auto* valleys = std::get_if<Valleys>(&source_);
+  Source source = source_;
+  auto* valleys = std::get_if<Valleys>(&source);
   const int step = int((place_.width + kMostOverviewPixels - 1) / kMostOverviewPixels);
   Overview overview{step, int(place_.width / step), int(place_.height / step)};
   for (int row = step / 2; row < overview.height * step; row += step) {
     for (int column = step / 2; column < overview.width * step; column += step) {
       overview.elevation_m.push_back(std::int16_t(valleys != nullptr ? valleys->elevation_m(column, row) + 0.5 : 0));
-      overview.fuel.push_back(generated(column, row).fuel);
+      overview.fuel.push_back(generated(source, column, row).fuel);
     }
   }
   return overview;
@@ -416,7 +417,7 @@ void Landscape::open(PageNumber number) {
   open_page_ = std::as_bytes(std::span(*generated_pages_[number])).data();
 }
 
-std::shared_ptr<const GroundPage> Landscape::generate(PageNumber number) const {
+std::shared_ptr<const GroundPage> Landscape::generate(PageNumber number) {
   std::unique_lock lock(shared_->mutex);
   if (const auto known = shared_->pages.find(number); known != shared_->pages.end()) return known->second;
   lock.unlock();
@@ -425,7 +426,7 @@ std::shared_ptr<const GroundPage> Landscape::generate(PageNumber number) const {
   const std::int64_t west = number % pages_across() * kPageSide;
   const std::int64_t north = number / pages_across() * kPageSide;
   for (int plot = 0; plot < kPageSide * kPageSide; ++plot) {
-    (*page)[plot] = generated(west + plot % kPageSide, north + plot / kPageSide);
+    (*page)[plot] = generated(source_, west + plot % kPageSide, north + plot / kPageSide);
   }
   lock.lock();
   if (shared_->pages.size() == kMostGeneratedPages) shared_->pages.clear();

@@ -70,6 +70,7 @@ class Landscape {
  private:
   using Rasters = std::shared_ptr<const Overview>;
   using Uniform = Ground;
+  using Source = std::variant<Rasters, Valleys, Uniform>;
   using GeneratedPages = std::map<PageNumber, std::shared_ptr<const GroundPage>>;
   /// The pages that any copy has generated lately, so that a new copy need not generate them again.
   struct SharedPages {
@@ -77,15 +78,15 @@ class Landscape {
     GeneratedPages pages;
   };
 
-  Ground generated(std::int64_t column, std::int64_t row) const;
+  static Ground generated(Source& source, std::int64_t column, std::int64_t row);
   std::int64_t pages_across() const { return (place_.width + kPageSide - 1) / kPageSide; }
   PageNumber page_number(std::int64_t x, std::int64_t y) const { return PageNumber(y * pages_across() + x); }
   std::int64_t zones_across_page() const { return kPageSide >> zone_bits_; }
   PageNumber weather_page(PageNumber ground, int band) const;
   void open(PageNumber number);
-  std::shared_ptr<const GroundPage> generate(PageNumber number) const;
+  std::shared_ptr<const GroundPage> generate(PageNumber number);
 
-  std::variant<Rasters, Valleys, Uniform> source_;
+  Source source_;
   Georeference place_;
   double true_north_deg_ = 0;
   std::shared_ptr<const NorthTurns> north_turns_;  ///< none on a narrow landscape

@@ -4,15 +4,11 @@
 #include <numeric>
 
 #include "tickgrid/random.hpp"
-#include "wildfire/geometry/vector.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
 
 constexpr double kLakeLevel_m = 300;
-constexpr int kOctaves = 6;
-
-enum Pattern { kBendX = kOctaves, kBendY, kBasins, kStands, kPatches };
 
 struct Vegetation {
   double above_m;
@@ -33,19 +29,27 @@ constexpr std::array<Vegetation, 7> kBelts{{
 
 }  // namespace
 
-double Valleys::noise(double x, double y, int layer) const {
-  const double west = std::floor(x);
-  const double north = std::floor(y);
-  const auto corner = [&](int dx, int dy) {
-    const Point at{std::uint32_t(std::int64_t(west) + dx), std::uint32_t(std::int64_t(north) + dy)};
+[[gnu::noinline]] Valleys::Square Valleys::square_at(double x, double y, int layer) const {
+  Square square{{std::floor(x), std::floor(y)}};
+  for (int n = 0; n < 4; ++n) {
+    const Point at{std::uint32_t(floor_of(x) + n % 2), std::uint32_t(floor_of(y) + n / 2)};
     const std::uint64_t bits = Random(seed_, at, layer).bits();
-    return dot({std::int16_t(bits) / 16384.0, std::int16_t(bits >> 16) / 16384.0}, {x - west - dx, y - north - dy});
-  };
-  const auto blend = [](double a, double b, double t) { return a + (b - a) * t * t * t * (t * (6 * t - 15) + 10); };
-  return blend(blend(corner(0, 0), corner(1, 0), x - west), blend(corner(0, 1), corner(1, 1), x - west), y - north);
+    square.gradients[n] = {std::int16_t(bits) / 16384.0, std::int16_t(bits >> 16) / 16384.0};
+  }
+  return square;
 }
 
-double Valleys::elevation_m(std::int64_t column, std::int64_t row) const {
+[[gnu::always_inline]] inline double Valleys::noise(double x, double y, int layer) {
+  Square& square = last_squares_[layer];
+  const auto& [west, north] = square.north_west;
+  if (x < west || x >= west + 1 || y < north || y >= north + 1) square = square_at(x, y, layer);
+  const Vector within{x - west, y - north};
+  const auto corner = [&](int dx, int dy) { return dot(square.gradients[2 * dy + dx], {within.x - dx, within.y - dy}); };
+  const auto blend = [](double a, double b, double t) { return a + (b - a) * t * t * t * (t * (6 * t - 15) + 10); };
+  return blend(blend(corner(0, 0), corner(1, 0), within.x), blend(corner(0, 1), corner(1, 1), within.x), within.y);
+}
+
+double Valleys::elevation_m(std::int64_t column, std::int64_t row) {
   const Vector plain = Vector{double(column), double(row)} * (kPlot_m / 9000);
   Vector at = plain + Vector{noise(2 * plain.x, 2 * plain.y, kBendX), noise(2 * plain.x, 2 * plain.y, kBendY)} * 0.12;
   // Valley floors lie where the broadest pattern crosses zero. Gullies are cut deeper the higher the ground.
@@ -70,7 +74,7 @@ std::vector<Ground> Valleys::fastest() {
   return grounds;
 }
 
-Ground Valleys::ground(std::int64_t column, std::int64_t row) const {
+Ground Valleys::ground(std::int64_t column, std::int64_t row) {
   const double here_m = elevation_m(column, row);
   if (here_m == kLakeLevel_m) return {.fuel = 98};
   const Vector uphill =
