@@ -45,7 +45,6 @@ struct CellMessage {
 
   u64 hash(TileKey block) const {
     u64 sum = hash_pair(u64{payload[0]} << 32 | place, block);
-#pragma GCC unroll 4
     for (std::size_t word = 1; word < Words; ++word) sum = hash_pair(sum, payload[word]);
     return sum;
   }
