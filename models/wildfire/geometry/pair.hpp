@@ -14,9 +14,7 @@ inline Pair both(double value) { return Pair{value, value}; }
 inline Pair pair_of(Vector v) { return Pair{v.x, v.y}; }
 inline Vector vector_of(Pair values) { return {values[0], values[1]}; }
 /// Of two floats that lie side by side.
-inline Pair widened(const float* two) {
-  return _mm_cvtps_pd(_mm_castsi128_ps(_mm_loadu_si64(two)));
-}
+inline Pair widened(const float* two) { return _mm_cvtps_pd(_mm_castsi128_ps(_mm_loadu_si64(two))); }
 inline Pair swapped(Pair values) { return Pair{values[1], values[0]}; }
 inline double sum_of(Pair values) { return values[0] + values[1]; }
 /// With one coordinate taken from `other`.

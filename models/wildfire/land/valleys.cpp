@@ -44,7 +44,9 @@ constexpr std::array<Vegetation, 7> kBelts{{
   const auto& [west, north] = square.north_west;
   if (x < west || x >= west + 1 || y < north || y >= north + 1) square = square_at(x, y, layer);
   const Vector within{x - west, y - north};
-  const auto corner = [&](int dx, int dy) { return dot(square.gradients[2 * dy + dx], {within.x - dx, within.y - dy}); };
+  const auto corner = [&](int dx, int dy) {
+    return dot(square.gradients[2 * dy + dx], {within.x - dx, within.y - dy});
+  };
   const auto blend = [](double a, double b, double t) { return a + (b - a) * t * t * t * (t * (6 * t - 15) + 10); };
   return blend(blend(corner(0, 0), corner(1, 0), within.x), blend(corner(0, 1), corner(1, 1), within.x), within.y);
 }

@@ -179,7 +179,8 @@ Ray follow(Behaviour& behaviour, const Segment& line, double left_ms, Vector nor
   for (int rays = 0; rays < kMostRays; ++rays) {
     const Vector normal = line_deg + angle_deg == guess_deg ? normal_of(guess) : heading(line_deg + angle_deg);
     const double distance = dot(run, normal);
-    const Ray ray = follow(behaviour_, line_, left_ms_, normal, clear, HUGE_VAL, [&](const Segment& s) { return may_run(s); });
+    const Ray ray =
+        follow(behaviour_, line_, left_ms_, normal, clear, HUGE_VAL, [&](const Segment& s) { return may_run(s); });
     if (ray.time_ms >= to_beat_ms) break;
     if (ray.arrived && length(ray.at - line_.to) <= kLargestMiss * length(run)) {
       return {{ray.time_ms, dot(ray.present_at - line_.from, normal) / distance}, line_deg + angle_deg, true};
