@@ -52,7 +52,8 @@ TickReader::TickReader(RunSource& source, std::optional<Tick> tick)
 
 void TickReader::replay() {
   // Tiles take at least their stored size, and their messages and the next tick's need room as well.
-  if (const u64 bytes = excerpt_.checkpoint ? excerpt_.checkpoint->bytes() : 0; bytes > os::usable_memory_bytes() / 2) {
+  const u64 bytes = excerpt_.checkpoint ? excerpt_.checkpoint->decompressed_bytes() : 0;
+  if (bytes > os::usable_memory_bytes() / 2) {
     throw UserError(
         fmt::format("--tick: a replay must hold the whole grid, and {} MiB are too much for this machine; ask for tick "
                     "{}, which needs none, and start a cluster --from that",
@@ -110,9 +111,9 @@ void TickReader::pack(const JobRunner& runner, const Take& take) {
   manifest.chunks.resize(grid->chunk_count());
   Progress progress(fmt::format("packing tick {}", tick_), manifest.chunks.size());
   const auto pack_one = [&](const JobThread&, std::size_t number) {
-    auto [part, contents, hash, load] = protocol::pack_chunk(*grid, u32(number), budget);
-    manifest.chunks[number] = {{{.part = part}, contents.batches.size(), hash}, contents.range, std::move(load)};
-    if (!contents.batches.empty()) take(manifest.chunks[number], contents.batches);
+    const protocol::PackedChunk packed = protocol::pack_chunk(*grid, u32(number), budget);
+    manifest.chunks[number] = packed.listing;
+    if (!packed.bytes.empty()) take(packed.listing, packed.bytes);
     progress.add(1);
   };
   runner.run({"pack_chunks", {parallel_stage(manifest.chunks.size(), pack_one)}});

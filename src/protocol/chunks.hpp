@@ -53,6 +53,8 @@ struct CheckpointChunk {
   ChunkRef ref;
   Range range;
   std::vector<RangeLoad> load;
+  /// How much larger it is once it is decompressed.
+  u64 bytes_spared = 0;
 };
 
 /// A saved tick. Its chunks' ranges cover the keys exactly once.
@@ -67,6 +69,11 @@ struct Manifest {
   u64 bytes() const {
     u64 sum = 0;
     for (const CheckpointChunk& chunk : chunks) sum += chunk.ref.size;
+    return sum;
+  }
+  u64 decompressed_bytes() const {
+    u64 sum = bytes();
+    for (const CheckpointChunk& chunk : chunks) sum += chunk.bytes_spared;
     return sum;
   }
 };

@@ -43,6 +43,8 @@ constexpr std::size_t kPlainSize<Retirement> = 2;
 template <>
 constexpr std::size_t kPlainSize<Founding> = 2;
 template <>
+constexpr std::size_t kPlainSize<CheckpointChunk> = 3;
+template <>
 constexpr std::size_t kPlainSize<Beginning> = 2;
 template <>
 constexpr std::size_t kPlainSize<Excerpt> = 6;
@@ -54,6 +56,8 @@ template <class T>
 constexpr u32 kLaterVersion = 11;
 template <>
 constexpr u32 kLaterVersion<Input> = 12;
+template <>
+constexpr u32 kLaterVersion<CheckpointChunk> = 13;
 template <>
 constexpr u32 kLaterVersion<Commanded> = 12;
 

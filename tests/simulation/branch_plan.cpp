@@ -19,9 +19,8 @@ Manifest take_snapshot(Plan& plan, std::span<const Input> inputs, Tick last, u64
   std::vector<Bytes> chunks;
   for (u32 part = 0; part < snapshot->chunk_count(); ++part) {
     const PackedChunk packed = pack_chunk(*snapshot, part, MemoryBudget(1024 * MiB, 1));
-    manifest.chunks.push_back(
-        {{{.part = part}, packed.contents.batches.size(), packed.hash}, packed.contents.range, packed.load});
-    chunks.push_back(packed.contents.batches);
+    manifest.chunks.push_back(packed.listing);
+    chunks.push_back(packed.bytes);
   }
   plan.run.read_first_chunk = [chunks = std::move(chunks)](const ChunkRef& ref) { return chunks.at(ref.name.part); };
   return manifest;

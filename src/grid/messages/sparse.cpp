@@ -4,6 +4,8 @@
 #include <array>
 #include <vector>
 
+#include "grid/messages/compressed.hpp"
+
 namespace tickgrid::grid {
 namespace {
 
@@ -51,6 +53,7 @@ bool is_sparse(std::span<const std::byte> bytes) {
 }
 
 Bytes make_dense(const Bytes& bytes) {
+  if (is_compressed(bytes.span())) return decompress(bytes);
   if (!is_sparse(bytes.span())) return bytes;
   const u64 dense_bytes = read_value<Header>(bytes.data()).dense_bytes;
   const Bytes kept = bytes.slice(sizeof(Header), stretches_in(dense_bytes));

@@ -11,7 +11,7 @@ namespace tickgrid::grid {
 Bytes make_sparse(const Bytes& batches);
 bool is_sparse(std::span<const std::byte> bytes);
 
-/// The batches again, from either form. Throws a Violation if the bytes are damaged.
+/// The batches again, from the plain, the sparse or the compressed form. Throws a Violation if the bytes are damaged.
 Bytes make_dense(const Bytes& bytes);
 
 }  // namespace tickgrid::grid

@@ -80,16 +80,15 @@ void CheckpointWriter::handle(JobOutput& output) {
   if (const auto* count = job_.output<ChunkCount>(output)) chunk_count_ = count->chunks;
   auto* packed = job_.output<PackedChunk>(output);
   if (packed == nullptr) return;
-  ChunkRef ref{.name = {ChunkName::Kind::checkpoint, part_.order, context_.id(), packed->part},
-               .size = packed->contents.batches.size(),
-               .hash = packed->hash};
+  ChunkRef& ref = packed->listing.ref;
+  ref.name = {ChunkName::Kind::checkpoint, part_.order, context_.id(), ref.name.part};
   if (ref.size > 0) {
     for (const StoreLocation& store : copyset_) ref.stores.push_back(store.id);
-    queued_.push_back({ref, packed->contents.batches});
+    queued_.push_back({ref, packed->bytes});
   }
-  part_.chunks.push_back({ref, packed->contents.range, std::move(packed->load)});
-  part_.digest += packed->contents.digest;
-  part_.pending += packed->contents.pending;
+  part_.chunks.push_back(std::move(packed->listing));
+  part_.digest += packed->digest;
+  part_.pending += packed->pending;
 }
 
 void CheckpointWriter::handle(const JobDone& done) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "grid/step/snapshot.hpp"
-#include "partition/forecast/load.hpp"
+#include "protocol/chunks.hpp"
 #include "protocol/memory/budget.hpp"
 
 namespace tickgrid::protocol {
@@ -10,10 +10,11 @@ inline constexpr u64 kUsualChunkBytes = 4 * MiB;
 
 /// A chunk of a checkpoint as it is stored, with what its manifest says of it.
 struct PackedChunk {
-  u32 part = 0;
-  grid::Snapshot::Chunk contents;
-  u64 hash = 0;
-  std::vector<RangeLoad> load;
+  /// It has no stores yet, and of its name only the part.
+  CheckpointChunk listing;
+  Bytes bytes;
+  u64 digest = 0;
+  grid::Ledger pending;
 };
 
 PackedChunk pack_chunk(grid::Snapshot& snapshot, u32 part, const MemoryBudget& budget);
