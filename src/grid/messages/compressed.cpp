@@ -41,7 +41,8 @@ bool may_shrink(std::span<const std::byte> batches) {
 
 Bytes compress(const Bytes& batches) {
   const std::size_t most_bytes = most_bytes_for(batches.size());
-  if (most_bytes <= sizeof(Header) || batches.size() > LZ4_MAX_INPUT_SIZE || !may_shrink(batches.span())) return batches;
+  if (most_bytes <= sizeof(Header) || batches.size() > LZ4_MAX_INPUT_SIZE || !may_shrink(batches.span()))
+    return batches;
   Buffer out(most_bytes);
   out.append_value(Header{.plain_bytes = batches.size()});
   const int room = int(most_bytes - sizeof(Header));

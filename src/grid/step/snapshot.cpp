@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "grid/messages/merge.hpp"
+
 namespace tickgrid::grid {
 
 Snapshot::Snapshot(std::shared_ptr<const Shard> shard, Ranges ranges, u64 chunk_bytes)
@@ -19,7 +21,10 @@ void Snapshot::lay_out() {
 
 void Snapshot::lay_out(Range range) {
   std::map<TileKey, u64> message_bytes;
-  for (const BatchGroup& group : messages_->groups(range)) message_bytes[group.block] += group.bytes;
+  for (const BatchGroup& group : messages_->groups(range)) {
+    u64& bytes = message_bytes.try_emplace(group.block, kMergedHeaderBytes).first->second;
+    bytes += group.bytes - group.batches.size() * sizeof(BatchHeader);
+  }
   for (auto at = view_.blocks.lower_bound(block_of(range.from)); at != view_.blocks.end() && at->first < range.end;
        ++at)
     message_bytes.try_emplace(at->first);
@@ -43,12 +48,9 @@ void Snapshot::lay_out_crowded(Range part) {
   std::array<u64, kBlockTiles> message_bytes{};
   for (const BatchGroup& group : messages_->groups(part)) {
     for (const Batch& batch : group.batches) {
-      TileSet addressed = 0;
       shard_->format().for_each_item(batch, [&](u32 n, std::span<const std::byte> item) {
-        message_bytes[n] += item.size();
-        addressed |= TileSet{1} << n;
+        message_bytes[n] = std::max(message_bytes[n], kMergedHeaderBytes) + item.size();
       });
-      for_each_column(addressed, [&](int n) { message_bytes[n] += sizeof(BatchHeader); });
     }
   }
   for (TileKey key = part.from; key < part.end; ++key) {
@@ -114,7 +116,7 @@ void Snapshot::copy(Slot& slot, ChunkSpace& space) {
   --uncopied_;
 }
 
-Snapshot::Chunk Snapshot::pack(std::size_t index) {
+Snapshot::Chunk Snapshot::pack(std::size_t index, Form form) {
   lay_out();
   ChunkSpace& space = chunks_.at(index);
   const std::size_t end_slot = index + 1 < chunks_.size() ? chunks_[index + 1].first_slot : slots_.size();
@@ -132,9 +134,8 @@ Snapshot::Chunk Snapshot::pack(std::size_t index) {
   for (const Slot& slot : slots)
     chunk.digest += read_value<u64>(buffer.data() + slot.offset + sizeof(BatchHeader) + offsetof(TileRecord, digest));
   const BatchFormat& format = shard_->format();
-  for (const BatchGroup& group : messages_->groups(chunk.range)) {
-    for (const Batch& batch : group.batches) format.append(batch, tiles_within(batch.block, {&chunk.range, 1}), buffer);
-  }
+  append_merged(format, messages_->groups(chunk.range), chunk.range, buffer);
+  if (form == Form::canonical) make_canonical(format, buffer);
   for (const Batch& batch : format.parse(buffer.span().subspan(space.tile_bytes)))
     chunk.pending += format.ledger_of(batch);
   chunk.batches = buffer.share();

@@ -19,6 +19,9 @@ class Snapshot {
     Ledger pending;
   };
 
+  /// The canonical form has the same bytes in every shard that holds the same state, at the price of a sort.
+  enum class Form : u8 { as_held, canonical };
+
   /// Use Shard::snapshot(). A chunk has at most `chunk_bytes`, unless one block's messages take up half of that.
   /// If they take up more than all of it, they are shared out by tile.
   Snapshot(std::shared_ptr<const Shard> shard, Ranges ranges, u64 chunk_bytes);
@@ -26,7 +29,7 @@ class Snapshot {
   /// The chunks' ranges add up to those of the snapshot.
   std::size_t chunk_count();
   /// May be called once for each chunk.
-  Chunk pack(std::size_t chunk);
+  Chunk pack(std::size_t chunk, Form form = Form::as_held);
   const ShardView& view() const { return view_; }
   const MessageIndex& messages();
 

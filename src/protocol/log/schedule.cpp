@@ -44,6 +44,19 @@ const Copyset& CheckpointOrder::copyset_of(const Member& writer) const {
   return copysets[(rank + hash_pair(raw(id), 0) % copysets.size()) % copysets.size()];
 }
 
+const WriterPair* CheckpointOrder::pair_of(WorkerId writer) const {
+  const auto found = std::ranges::find_if(
+      pairs, [&](const WriterPair& pair) { return pair.first.worker == writer || pair.second.worker == writer; });
+  return found != pairs.end() ? &*found : nullptr;
+}
+
+const StoreLocation& CheckpointOrder::location_of(StoreId store) const {
+  for (const Copyset& stores : copysets) {
+    if (const auto found = std::ranges::find(stores, store, &StoreLocation::id); found != stores.end()) return *found;
+  }
+  throw Violation("a pair's store is in no copyset");
+}
+
 Layout Layout::after(const Cutover& cutover) const {
   ensure(cutover.epoch == successor(epoch) && cutover.first_tick > first_tick, "an epoch is out of order");
   Layout next{cutover.epoch, cutover.first_tick, table.after(cutover.moves), roster, shards};

@@ -57,7 +57,18 @@ struct Input {
   std::optional<u64> body_hash;
 };
 
-/// Asks one replica of each shard to store the state after `tick`. Tiles that move have been shipped by then, so the
+/// Two replicas that share their shard's part of a checkpoint, each with the store on its own machine.
+struct WriterPair {
+  struct Writer {
+    WorkerId worker{};
+    StoreId store{};
+  };
+
+  Writer first;
+  Writer second;
+};
+
+/// Asks each shard to store the state after `tick`. Tiles that move have been shipped by then, so the
 /// shards and their ranges are those of tick+1. It replaces any order before it, and one without writers does only
 /// that.
 struct CheckpointOrder {
@@ -66,12 +77,17 @@ struct CheckpointOrder {
   std::vector<Copyset> copysets;
   /// The uploads are spread evenly over this time, so that they do not compete with the ticks' messages.
   Duration spread{};
-  /// Ascending. The replicas of a shard cut their chunks differently, so its whole part comes from one of them.
+  /// Ascending. One replica of each shard, or both of those in `pairs`.
   std::vector<WorkerId> writers;
+  /// Their stores are in the copysets, and never in the same one.
+  std::vector<WriterPair> pairs;
 
   /// One on the worker's machine if there is any: a copy then costs no network, and a reload is likely to find it
   /// there.
   const Copyset& copyset_of(const Member& writer) const;
+  /// Null if it writes alone.
+  const WriterPair* pair_of(WorkerId writer) const;
+  const StoreLocation& location_of(StoreId store) const;
 };
 
 /// Nothing about the ticks through `horizon` will change in this generation. Tick t may run once t+1 is sealed.

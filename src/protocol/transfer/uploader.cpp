@@ -19,12 +19,14 @@ u64 reached_by_quorum(const std::map<StoreId, u64>& received) {
 }
 
 /// None if the quorum needs every store. The quorum spans two zones if it can, and has the copy on this machine, which
-/// costs no network.
-std::vector<StoreId> stores_for_last_copy(const Copyset& copyset, std::string_view machine) {
+/// costs no network. With a partner's copy, it spans three.
+std::vector<StoreId> stores_for_last_copy(const Copyset& copyset, std::string_view machine,
+                                          const StoreLocation* partner_store) {
   if (copyset.size() <= kQuorum) return {};
   const auto worth = [&](const StoreLocation& store) {
-    return std::pair(std::ranges::count(copyset, store.zone, &StoreLocation::zone) == 1,
-                     !machine.empty() && store.machine == machine);
+    return std::tuple(std::ranges::count(copyset, store.zone, &StoreLocation::zone) == 1,
+                      !machine.empty() && store.machine == machine,
+                      partner_store == nullptr || store.zone != partner_store->zone);
   };
   const auto least = worth(*std::ranges::min_element(copyset, {}, worth));
   std::vector<StoreId> candidates;
@@ -39,20 +41,29 @@ std::vector<StoreId> stores_for_last_copy(const Copyset& copyset, std::string_vi
 Uploader::Uploader(u32 sharers, std::string machine)
     : budget_bytes_(kMachineBulkBytes / std::max(sharers, 1u)), machine_(std::move(machine)) {}
 
-void Uploader::add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset, Instant last_copy_at) {
+void Uploader::add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset, Instant last_copy_at,
+                   const StoreLocation* partner_store) {
   ensure(bytes.size() == ref.size, "a chunk has the wrong size");
-  const auto upload =
-      uploads_.insert(uploads_.end(), {ref.name, ref.hash, std::move(bytes), copyset.size(), last_copy_at});
-  const std::vector<StoreId> candidates = stores_for_last_copy(copyset, machine_);
+  const std::size_t copies = partner_store != nullptr ? kQuorum : copyset.size();
+  const auto upload = uploads_.insert(uploads_.end(), {ref.name, ref.hash, std::move(bytes), copies, last_copy_at});
+  const std::vector<StoreId> candidates = stores_for_last_copy(copyset, machine_, partner_store);
   const std::size_t turn = raw(ref.name.worker) + ref.name.part;
   for (const StoreLocation& store : copyset) {
     const bool may_be_last = std::ranges::count(candidates, store.id) > 0;
     const bool is_last = may_be_last && store.id == candidates[turn % candidates.size()];
-    Route& route = routes_[store.id];
-    route.address = store.address;
-    route.copies.insert(std::ranges::upper_bound(route.copies, is_last, {}, &Copy::is_last),
-                        {upload, is_last, may_be_last});
+    enqueue(store, {upload, is_last, may_be_last});
   }
+}
+
+void Uploader::add_last_copy(const ChunkRef& ref, Bytes bytes, const StoreLocation& store) {
+  const Upload upload{.name = ref.name, .hash = ref.hash, .bytes = std::move(bytes), .copies = 1, .quorum = 0};
+  enqueue(store, {.upload = uploads_.insert(uploads_.end(), upload), .is_last = true});
+}
+
+void Uploader::enqueue(const StoreLocation& store, Copy copy) {
+  Route& route = routes_[store.id];
+  route.address = store.address;
+  route.copies.insert(std::ranges::upper_bound(route.copies, copy.is_last, {}, &Copy::is_last), copy);
 }
 
 void Uploader::hurry() {
@@ -63,6 +74,7 @@ void Uploader::cancel_all() {
   while (!uploads_.empty()) release(uploads_.begin());
   durable_chunks_ = 0;
   counted_.clear();
+  quorums_.clear();
   arrived_bytes_ = 0;
   // What a link could carry during the last checkpoint says little about it now.
   for (auto& [id, route] : routes_) {
@@ -100,14 +112,13 @@ void Uploader::handle(Instant now, const ChunkAck& ack) {
     case ChunkAck::State::synced:
       route.window.forget(ack.name);
       route.copies.erase(copy);
-      if (const SyncedCopy word{ack.store, ack.process};
-          upload->synced < kQuorum && std::ranges::count(counted_, word) == 0)
-        counted_.push_back(word);
-      if (++upload->synced == kQuorum) {
-        upload->release_at = now + kLeaveCopyToRepairAfter;
-        ++durable_chunks_;
+      if (upload->synced < upload->quorum) {
+        const SyncedCopy word{ack.store, ack.process};
+        if (std::ranges::count(counted_, word) == 0) counted_.push_back(word);
+        quorums_[ack.name].push_back(ack.store);
       }
-      if (upload->synced >= std::max(kQuorum, upload->copies)) release(upload);
+      if (++upload->synced == upload->quorum) ++durable_chunks_;
+      if (upload->synced >= std::max(upload->quorum, upload->copies)) release(upload);
       break;
   }
   route.timeout_at = route.copies.empty() ? kNever : now + kUploadAckTimeout;
@@ -138,6 +149,8 @@ Instant Uploader::advance(Instant now, bool yield, Effects& effects) {
   for (auto each = uploads_.begin(); each != uploads_.end();) {
     const auto upload = each++;
     upload->began = std::min(upload->began, now);
+    if (upload->synced >= upload->quorum)
+      upload->release_at = std::min(upload->release_at, now + kLeaveCopyToRepairAfter);
     if (upload->last_copy_at <= now) upload->last_copy_at.reset();
     if (upload->last_copy_at) {
       next = std::min(next, *upload->last_copy_at);
@@ -177,7 +190,7 @@ std::size_t Uploader::unsent_chunks() const {
 }
 
 bool Uploader::all_durable() const {
-  return std::ranges::all_of(uploads_, [](const Upload& upload) { return upload.synced >= kQuorum; });
+  return std::ranges::all_of(uploads_, [](const Upload& upload) { return upload.synced >= upload.quorum; });
 }
 
 /// The last copies may have to stand in for this store's.
@@ -217,7 +230,7 @@ void Uploader::rewind(Route& route, Instant resume_at) {
 /// about to begin one first changes places with a busy store, for the newest chunk which that has yet to begin.
 bool Uploader::take_over_for_quorum(Route& route) {
   for (Copy& own : route.copies | std::views::reverse) {
-    if (!own.is_last || !own.is_due() || own.sent > 0 || own.upload->synced >= kQuorum) continue;
+    if (!own.is_last || !own.is_due() || own.sent > 0 || own.upload->synced >= own.upload->quorum) continue;
     for (Route& other : routes_ | std::views::values) {
       const auto queued = std::ranges::find(other.copies, own.upload, &Copy::upload);
       if (other.window.idle() || queued == other.copies.end()) continue;

@@ -17,7 +17,12 @@ class Uploader {
 
   /// `ref.stores` names the copyset's stores, and `ref.hash` is hash_bytes() of `bytes`. The copy that the quorum can
   /// do without is not begun before `last_copy_at`, unless another store fails or falls silent.
-  void add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset, Instant last_copy_at = Instant::min());
+  ///
+  /// If another writer gives the chunk to a `partner_store`, the last copy only stands by, and ends with the quorum.
+  void add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset, Instant last_copy_at = Instant::min(),
+           const StoreLocation* partner_store = nullptr);
+  /// The last copy of a chunk whose quorum is another writer's task.
+  void add_last_copy(const ChunkRef& ref, Bytes bytes, const StoreLocation& store);
   /// The last copies no longer wait for their time.
   void hurry();
   void cancel_all();
@@ -41,6 +46,8 @@ class Uploader {
   u32 durable_chunks() const { return durable_chunks_; }
   /// The stores' processes that have made up those quorums, each named once.
   const std::vector<SyncedCopy>& counted() const { return counted_; }
+  /// The stores that were the first to sync one of those chunks, up to kQuorum.
+  const std::vector<StoreId>& quorum_of(const ChunkName& name) const { return quorums_.at(name); }
   /// How many of their bytes have reached kQuorum stores. Those that must be sent again count only once.
   u64 arrived_bytes() const { return arrived_bytes_; }
   /// How many chunks are due and not wholly sent to the store that is furthest behind.
@@ -56,6 +63,8 @@ class Uploader {
     std::size_t copies = 0;
     /// Set while the last copy waits for its time.
     std::optional<Instant> last_copy_at;
+    /// How many of its copies it needs to be durable.
+    std::size_t quorum = kQuorum;
     std::size_t synced = 0;
     /// The most that each store has had of it.
     std::map<StoreId, u64> received;
@@ -104,6 +113,7 @@ class Uploader {
     Effort effort;
   };
 
+  void enqueue(const StoreLocation& store, Copy copy);
   void note_received(Upload& upload, StoreId store, u64 bytes);
   static void note_waiting(Instant now, Route& route);
   static void do_without(Route& route);
@@ -121,6 +131,7 @@ class Uploader {
   u64 sent_bytes_ = 0;
   u32 durable_chunks_ = 0;
   std::vector<SyncedCopy> counted_;
+  std::map<ChunkName, std::vector<StoreId>> quorums_;
   u64 arrived_bytes_ = 0;
   std::list<Upload> uploads_;
   std::map<StoreId, Route> routes_;

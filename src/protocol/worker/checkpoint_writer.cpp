@@ -29,13 +29,13 @@ struct ChunkCount {
 /// Packs at most one chunk on each thread, so that a tick which is queued behind the job waits only a millisecond or
 /// two.
 Job pack_job(const std::shared_ptr<grid::Snapshot>& snapshot, std::size_t first, u32 threads,
-             const MemoryBudget& budget) {
+             const MemoryBudget& budget, grid::Snapshot::Form form) {
   const auto count = [=](const JobThread& thread) {
     thread.emit(ChunkCount{snapshot->chunk_count()});
     return std::min<std::size_t>(snapshot->chunk_count() - first, threads);
   };
   const auto pack = [=](const JobThread& thread, std::size_t task) {
-    thread.emit(pack_chunk(*snapshot, u32(first + task), budget));
+    thread.emit(pack_chunk(*snapshot, u32(first + task), budget, form));
   };
   return {"pack_chunks", {{count, pack}}};
 }
@@ -49,7 +49,8 @@ void CheckpointWriter::begin_if_ordered(Instant now, grid::Shard& shard, Tick ti
   if (!std::ranges::binary_search(order.writers, context_.id())) return;
   effects_.debug("snapshot_begun", fmt::format("tick {}", order.tick));
   abandon();
-  snapshot_ = shard.snapshot(ranges, kUsualChunkBytes);
+  shared_ = SharedPart::find(order, context_.id(), shard, ranges);
+  snapshot_ = shard.snapshot(shared_ ? shared_->ranges : ranges, kUsualChunkBytes);
   part_ = {.order = order.id, .worker = context_.id()};
   copyset_ = order.copyset_of(context_.options.self);
   spread_ = order.spread;
@@ -63,6 +64,7 @@ void CheckpointWriter::abandon() {
   uploader_.cancel_all();
   if (snapshot_) std::exchange(snapshot_, nullptr)->discard();
   part_ = {};
+  packed_count_ = 0;
   queued_.clear();
   next_release_.reset();
   spread_until_ = deadline_ = kNever;
@@ -73,19 +75,23 @@ void CheckpointWriter::abandon() {
 }
 
 void CheckpointWriter::pack_more() {
-  job_.start(pack_job(snapshot_, part_.chunks.size(), context_.threads(), budget_));
+  using enum grid::Snapshot::Form;
+  job_.start(pack_job(snapshot_, packed_count_, context_.threads(), budget_, shared_ ? canonical : as_held));
 }
 
 void CheckpointWriter::handle(JobOutput& output) {
   if (const auto* count = job_.output<ChunkCount>(output)) chunk_count_ = count->chunks;
   auto* packed = job_.output<PackedChunk>(output);
   if (packed == nullptr) return;
+  ++packed_count_;
+  const bool is_own = !shared_ || shared_->is_own(packed->listing.range);
   ChunkRef& ref = packed->listing.ref;
-  ref.name = {ChunkName::Kind::checkpoint, part_.order, context_.id(), ref.name.part};
+  ref.name = {ChunkName::Kind::checkpoint, part_.order, is_own ? context_.id() : shared_->partner, ref.name.part};
   if (ref.size > 0) {
     for (const StoreLocation& store : copyset_) ref.stores.push_back(store.id);
     queued_.push_back({ref, packed->bytes});
   }
+  if (!is_own) return;
   part_.chunks.push_back(std::move(packed->listing));
   part_.digest += packed->digest;
   part_.pending += packed->pending;
@@ -93,7 +99,7 @@ void CheckpointWriter::handle(JobOutput& output) {
 
 void CheckpointWriter::handle(const JobDone& done) {
   if (!job_.ends(done)) return;
-  if (part_.chunks.size() < chunk_count_) return pack_more();
+  if (packed_count_ < chunk_count_) return pack_more();
   snapshot_.reset();
 }
 
@@ -115,11 +121,27 @@ Instant CheckpointWriter::release_chunks(Instant now) {
     next_release_ = now + time_for(queued_.front()) * i64(hash_pair(raw(context_.id()), 0) % 16) / 16;
   }
   for (; !queued_.empty() && (hurry || now >= *next_release_); queued_.pop_front()) {
-    uploader_.add(queued_.front().ref, queued_.front().bytes, copyset_,
-                  hurry ? now : *next_release_ + last_copies_after_);
+    upload(queued_.front(), hurry ? now : *next_release_ + last_copies_after_);
     *next_release_ += time_for(queued_.front());
   }
   return queued_.empty() ? kNever : *next_release_;
+}
+
+void CheckpointWriter::upload(const Queued& chunk, Instant last_copy_at) {
+  if (shared_ && chunk.ref.name.worker == shared_->partner)
+    uploader_.add_last_copy(chunk.ref, chunk.bytes, shared_->own_store);
+  else
+    uploader_.add(chunk.ref, chunk.bytes, copyset_, last_copy_at, shared_ ? &shared_->partner_store : nullptr);
+}
+
+void CheckpointWriter::list_shared_copies() {
+  if (!shared_) return;
+  for (CheckpointChunk& chunk : part_.chunks) {
+    if (chunk.ref.size == 0) continue;
+    chunk.ref.stores = uploader_.quorum_of(chunk.ref.name);
+    chunk.ref.stores.push_back(shared_->partner_store.id);
+    std::ranges::sort(chunk.ref.stores);
+  }
 }
 
 void CheckpointWriter::handle(Instant now, const ChunkAck& ack) {
@@ -156,6 +178,7 @@ Instant CheckpointWriter::advance(Instant now, bool may_send) {
   if (!stored_ && part_.order != LogIndex{} && !snapshot_ && queued_.empty() && uploader_.all_durable()) {
     stored_ = true;
     part_.synced = uploader_.counted();
+    list_shared_copies();
     effects_.debug("part_stored", fmt::format("{} chunks", part_.chunks.size()));
     resend();
   }

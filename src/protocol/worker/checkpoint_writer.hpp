@@ -7,6 +7,7 @@
 #include "protocol/memory/budget.hpp"
 #include "protocol/transfer/uploader.hpp"
 #include "protocol/worker/context.hpp"
+#include "protocol/worker/shared_part.hpp"
 
 namespace tickgrid::protocol {
 
@@ -70,6 +71,9 @@ class CheckpointWriter {
   void adjust_pressure(Instant now);
   /// Hands the uploader the chunks whose time has come, and returns that of the next.
   Instant release_chunks(Instant now);
+  void upload(const Queued& chunk, Instant last_copy_at);
+  /// The chunks of a shared part name the two stores that have turned out to be their quorum, and the partner's.
+  void list_shared_copies();
 
   const WorkerContext& context_;
   const MemoryBudget& budget_;
@@ -80,7 +84,9 @@ class CheckpointWriter {
   PartStored part_;
   Copyset copyset_;
   std::shared_ptr<grid::Snapshot> snapshot_;  ///< until all its chunks are packed
+  std::optional<SharedPart> shared_;
   std::size_t chunk_count_ = 0;
+  std::size_t packed_count_ = 0;
   std::deque<Queued> queued_;
   Duration spread_{};
   Instant spread_until_ = kNever;

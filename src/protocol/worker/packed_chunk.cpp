@@ -6,9 +6,9 @@
 
 namespace tickgrid::protocol {
 
-PackedChunk pack_chunk(grid::Snapshot& snapshot, u32 part, const MemoryBudget& budget) {
+PackedChunk pack_chunk(grid::Snapshot& snapshot, u32 part, const MemoryBudget& budget, grid::Snapshot::Form form) {
   constexpr std::size_t kPiecesPerChunk = 4;
-  const grid::Snapshot::Chunk chunk = snapshot.pack(part);
+  const grid::Snapshot::Chunk chunk = snapshot.pack(part, form);
   const Bytes bytes = grid::compress(chunk.batches);
   const std::span range(&chunk.range, 1);
   const std::vector<RangeLoad> load = load_of(snapshot.view(), budget, range, &snapshot.messages());

@@ -17,6 +17,7 @@ struct PackedChunk {
   grid::Ledger pending;
 };
 
-PackedChunk pack_chunk(grid::Snapshot& snapshot, u32 part, const MemoryBudget& budget);
+PackedChunk pack_chunk(grid::Snapshot& snapshot, u32 part, const MemoryBudget& budget,
+                       grid::Snapshot::Form form = grid::Snapshot::Form::as_held);
 
 }  // namespace tickgrid::protocol

@@ -330,11 +330,10 @@ void Checkpoints::keep_probing(Instant now, std::optional<StoreProbe>& probe, st
 std::vector<Copyset> Checkpoints::working_copysets() const {
   std::vector<Copyset> working;
   std::ranges::copy_if(current_->order.copysets, std::back_inserter(working), [&](const Copyset& stores) {
-    const auto is_on_them = [&](const CheckpointChunk& chunk) {
-      return std::ranges::equal(chunk.ref.stores, stores, {}, {}, &StoreLocation::id);
-    };
-    return std::ranges::any_of(current_->parts,
-                               [&](const auto& part) { return std::ranges::any_of(part.second.chunks, is_on_them); });
+    return std::ranges::any_of(current_->parts, [&](const auto& part) {
+      const WorkerHeartbeat* heartbeat = heartbeat_of(part.first);
+      return heartbeat != nullptr && has_bytes(part.second) && current_->order.copyset_of(heartbeat->member) == stores;
+    });
   });
   return working;
 }
@@ -481,17 +480,31 @@ void Checkpoints::hurry_if_waited_for(Entry& entry) {
   entry.schedule.emplace_back(std::move(at_once));
 }
 
-WorkerId Checkpoints::choose_writer(const ReplicaSet& shard, const CheckpointOrder& order) const {
+void Checkpoints::choose_writers(const Layout& layout, CheckpointOrder& order) const {
   const bool saves_again = order.tick == context_.state().saved_tick();
   const auto drawbacks = [&](const Member* replica) {
-    // Other things being equal, both sides have half of the work, and the replicas take turns.
-    return std::tuple(saves_again && !holds(replica->id, order.tick), !context_.detector.was_heard_lately(*replica),
+    return std::array{saves_again && !holds(replica->id, order.tick), !context_.detector.was_heard_lately(*replica),
                       !publisher_.reports().is_current(*replica),
                       quarantine_.share_of(*replica) < 1 || quarantine_.avoids_stores_of(replica->machine),
-                      slow_writers_.contains(replica->id),
-                      (hash_pair(raw(order.id), raw(shard.shard)) + replica->side) % 2);
+                      slow_writers_.contains(replica->id)};
   };
-  return (*std::ranges::min_element(shard.members, {}, drawbacks))->id;
+  const auto is_fit = [&](const Member* replica) { return std::ranges::none_of(drawbacks(replica), std::identity{}); };
+  const PairFinder finder(order.copysets);
+  for (const ReplicaSet& shard : *layout.shards) {
+    // Other things being equal, both sides have half of the work, and the replicas take turns.
+    const auto rank = [&](const Member* replica) {
+      return std::pair(drawbacks(replica), (hash_pair(raw(order.id), raw(shard.shard)) + replica->side) % 2);
+    };
+    const Member& writer = **std::ranges::min_element(shard.members, {}, rank);
+    order.writers.push_back(writer.id);
+    // An attempt after a failure rests on as few machines as it can.
+    if (!shard.is_pair() || failures_ > 0 || !std::ranges::all_of(shard.members, is_fit)) continue;
+    if (const std::optional<WriterPair> pair = finder.find(writer, *shard.partner_of(writer.id))) {
+      order.writers.push_back(pair->second.worker);
+      order.pairs.push_back(*pair);
+    }
+  }
+  std::ranges::sort(order.writers);
 }
 
 void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_to_rest, Entry& entry) {
@@ -522,8 +535,7 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
                         .tick = tick,
                         .copysets = flapping_.leave_out_of(context_, choose_copysets(context_, failures_)),
                         .spread = is_urgent ? Duration{} : spread_of(every) - waited};
-  for (const ReplicaSet& shard : *next.shards) order.writers.push_back(choose_writer(shard, order));
-  std::ranges::sort(order.writers);
+  choose_writers(next, order);
   if (tick == saved && !std::ranges::all_of(order.writers, [&](WorkerId writer) { return holds(writer, tick); }))
     return;
   if (order.copysets.empty()) return;

@@ -95,8 +95,8 @@ class Checkpoints {
   bool is_waited_for() const;
   /// Gives the same order again, with no time to be spread over.
   void hurry_if_waited_for(Entry& entry);
-  /// The replica that should store the shard's part.
-  WorkerId choose_writer(const ReplicaSet& shard, const CheckpointOrder& order) const;
+  /// Both replicas share a shard's part if both are fit for it. Otherwise the fitter one stores it.
+  void choose_writers(const Layout& layout, CheckpointOrder& order) const;
   /// Null if it is not heard, or knows nothing of this generation.
   const WorkerHeartbeat* heartbeat_of(WorkerId writer) const;
   bool has_lost_its_part(WorkerId writer) const;

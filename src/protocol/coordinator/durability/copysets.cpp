@@ -149,6 +149,22 @@ bool is_any_void(const LeaderContext& context, std::span<const SyncedCopy> copie
   });
 }
 
+PairFinder::PairFinder(std::span<const Copyset> copysets) {
+  for (const Copyset& stores : copysets) {
+    for (const StoreLocation& store : stores) {
+      if (store.is_lasting) lasting_stores_[store.machine] = store.id;
+      for (const StoreLocation& other : stores) together_.emplace(store.machine, other.machine);
+    }
+  }
+}
+
+std::optional<WriterPair> PairFinder::find(const Member& first, const Member& second) const {
+  if (!lasting_stores_.contains(first.machine) || !lasting_stores_.contains(second.machine) ||
+      together_.contains({first.machine, second.machine}))
+    return std::nullopt;
+  return WriterPair{{first.id, lasting_stores_.at(first.machine)}, {second.id, lasting_stores_.at(second.machine)}};
+}
+
 void FlappingStores::note_failure(const LeaderContext& context, std::span<const SyncedCopy> copies) {
   std::set<StoreId> stores;
   for (const SyncedCopy& copy : copies) {

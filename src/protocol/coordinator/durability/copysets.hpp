@@ -21,6 +21,20 @@ bool is_any_void(const LeaderContext& context, std::span<const SyncedCopy> copie
 /// If the chunk's copyset was short, names further stores, which fetch their copies once the chunk is in the log.
 void assign_missing_copies(const LeaderContext& context, ChunkRef& chunk);
 
+/// Finds the pairs whose own two stores can hold two of their chunks' three copies.
+class PairFinder {
+ public:
+  explicit PairFinder(std::span<const Copyset> copysets);
+
+  /// Nothing unless each replica has a lasting store on its machine, and those two could make no chunk's quorum.
+  std::optional<WriterPair> find(const Member& first, const Member& second) const;
+
+ private:
+  std::map<std::string_view, StoreId> lasting_stores_;
+  /// The machines that share a copyset, in both orders, and each with itself.
+  std::set<std::pair<std::string_view, std::string_view>> together_;
+};
+
 /// A store that keeps restarting would void every attempt at an upload, so it is left to fetch its copies afterwards.
 class FlappingStores {
  public:
