@@ -60,3 +60,11 @@ what a replica keeps for its partner. The replay would also take processors from
 
 A rollback at each drop would make guarantee 32 hold only if it came after every tick that the dropped replica may have stepped is recorded. It would not keep a wrong tick from being saved:
 the bit may flip after the replay, in a shard that has one replica. So it would cost every lost replica a rollback, and would change only the case in which the alarm already halts the run for good.
+
+## Two more rules, not built
+
+- **A gateway forgets a dropped replica's reports.** No alarm could then doubt a saved tick, so the guarantee would hold to the letter. But the tick would be as wrong, and nobody would be told.
+- **The last checkpoint that both replicas computed is kept, and a late alarm goes back to it.** That would spare the operator a branch. But the doubted tick has been announced by then, so it trades guarantee 32 for guarantee 8,
+  and a fourth checkpoint must stay on the disks for as long as any gateway is away.
+
+Waiting for the third copy, or having both replicas write, changes nothing here: the sound replica is gone before the save begins.
