@@ -117,7 +117,10 @@ void Uploader::handle(Instant now, const ChunkAck& ack) {
         if (std::ranges::count(counted_, word) == 0) counted_.push_back(word);
         quorums_[ack.name].push_back(ack.store);
       }
-      if (++upload->synced == upload->quorum) ++durable_chunks_;
+      if (++upload->synced == upload->quorum) {
+        upload->release_at = now + kLeaveCopyToRepairAfter;
+        ++durable_chunks_;
+      }
       if (upload->synced >= std::max(upload->quorum, upload->copies)) release(upload);
       break;
   }
@@ -149,8 +152,7 @@ Instant Uploader::advance(Instant now, bool yield, Effects& effects) {
   for (auto each = uploads_.begin(); each != uploads_.end();) {
     const auto upload = each++;
     upload->began = std::min(upload->began, now);
-    if (upload->synced >= upload->quorum)
-      upload->release_at = std::min(upload->release_at, now + kLeaveCopyToRepairAfter);
+    if (upload->quorum == 0) upload->release_at = upload->began + kLeaveCopyToRepairAfter;
     if (upload->last_copy_at <= now) upload->last_copy_at.reset();
     if (upload->last_copy_at) {
       next = std::min(next, *upload->last_copy_at);

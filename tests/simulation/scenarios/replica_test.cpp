@@ -285,7 +285,10 @@ TEST(Replicas, AreNeverTheQuorumOfAnyChunkWhichStillGetsThreeCopies) {
     std::map<ChunkName, std::set<NodeId>> uploaded_to;
     run.watch_sends([&](const Process& sender, const Send& send) {
       const auto* ack = std::get_if<ChunkAck>(&send.message);
-      if (ack != nullptr && ack->state == ChunkAck::State::synced) uploaded_to[ack->name].insert(sender.node());
+      if (ack == nullptr || ack->state != ChunkAck::State::synced || ack->name.kind == ChunkName::Kind::archive) return;
+      // A partner's copy is no part of the quorum, since the writer never hears of it.
+      if (send.to == run.cluster().worker(ack->name.worker).process.endpoint().address)
+        uploaded_to[ack->name].insert(sender.node());
     });
     run.pass(12s);
     ASSERT_EQ(run.unprotected(), 0);
