@@ -96,7 +96,10 @@ A **tile record** (`src/grid/tiles/tiles.hpp`) has zeros in its gaps:
 
 A tick's digest is the sum of its tiles' digests, modulo 2^64.
 
-A checkpoint chunk is kept **sparse** if that saves at least an eighth: 8 bytes of `ff`, the size of its batches (8), a byte for each 256
+A checkpoint chunk is kept **compressed** if that saves at least an eighth: `fe` and 7 bytes of `ff`, the size of its batches (8), and one LZ4 block.
+Its entry in the manifest then says how many bytes that spares, which makes the manifest storage version 13.
+
+Earlier versions kept it **sparse**, as tiles are still shipped: 8 bytes of `ff`, the size of its batches (8), a byte for each 256
 bytes of them that is 0 if they are all zeros, and then the others.
 
 ## etcd
