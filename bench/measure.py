@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs a scenario, or watches a cluster that runs it, and prints the figures of docs/internals/benchmarking.md.
 
-Options that are not listed here go to `tickgrid up`. The exit status is 1 if any answer was wrong, or if a
-fault found no victim.
+Options that are not listed here go to `tickgrid up`, or with --link-mbit to `tickgrid init`. The exit status is 1 if
+any answer was wrong, or if a fault found no victim.
 """
 
 import argparse
@@ -49,7 +49,10 @@ def parse(words):
     where = parser.add_mutually_exclusive_group(required=True)
     where.add_argument("--workers", type=int, help="start a local cluster with this many")
     where.add_argument("--attach", metavar="URL", help="watch the cluster behind this gateway")
-    add("--link-mbit", type=int, metavar="N", help="cap each worker's link, both ways; needs root")
+    add("--link-mbit", type=int, metavar="N", help="put each worker and a store behind this link; needs root")
+    # It gains the processor costs of one-core machines. Off, since it needs a quiet core for each; turn it on to compare
+    # with such machines. See journal/saves-that-yield.md.
+    add("--pin", action="store_true", help="with --link-mbit: give each machine one of this process's cores, in turn")
     add("--ca", metavar="FILE", help="with --attach: the authority that signed the gateway's certificate")
     add("--token-file", metavar="FILE", help="with --attach: holds a token")
     add("--tickgrid", default=TICKGRID, metavar="PROGRAM", help="the build to measure")
@@ -90,7 +93,7 @@ def open_cluster(options, stack):
     settings = ["--tick-ms", options.tick_ms, "--ticks", options.ticks, *options.for_up]
     if options.link_mbit:
         network = stack.enter_context(closing(Network()))
-        return CappedCluster(network, options.link_mbit, *run, settings, options.tickgrid)
+        return CappedCluster(network, options.link_mbit, options.pin, *run, settings, options.tickgrid)
     return LocalCluster(*run, ["--stay", *settings], options.tickgrid)
 
 
@@ -138,18 +141,20 @@ def observe(options):
         queries = forecasters.finish() if options.forecasters else None
         if queries:
             queries["phases"] = query_phases([gateways.live().get("/metrics").body.decode()])
-        return observer, queries, gateways.live().get("/v1/slow-ticks").json()["slow_ticks"]
+        links = cluster.links() if options.link_mbit else None
+        return observer, queries, links, gateways.live().get("/v1/slow-ticks").json()["slow_ticks"]
 
 
 def measure(options):
     """The figures, and the records of the ticks that were timed."""
-    observer, queries, slow_ticks = observe(options)
+    observer, queries, links, slow_ticks = observe(options)
     ticks, struck = observer.live_ticks(), observer.injector.struck
     return {
         **figures.of_cluster(ticks, options.tick_ms, options.cell_bytes, observer.events),
         **aftermath.of_run(ticks, options.tick_ms, struck, observer.protection.changes, observer.sender.inputs),
         "faults_missed": [each.describe() for each in observer.injector.waiting],
         "usage": observer.usage.by_role(),
+        "links": links,
         "queries": queries,
         "slow_ticks": slow_ticks,
         "totals": golden.check(observer.ticks, *expected_totals(options)),

@@ -1,41 +1,56 @@
-"""A cluster on this machine whose workers are each behind a slow link."""
+"""A cluster on this machine whose working machines are each behind a slow link."""
 
+import os
 import subprocess
 from pathlib import Path
 
 from .gateway import Gateway
 from .local import TIED_TO_US, kill_with_children, listed_processes
 
-SERVICE_MACHINES = 3
+HEADS = 3
 
 
 class CappedCluster:
-    """A `tickgrid node` on each machine of `network`: three on free links for the other roles, and one for each worker."""
+    """A `tickgrid node` on each machine of `network`, with TLS. Three heads are on free links. Each other machine has a
+    worker and a store, as on real machines, so ticks and saves share its link. With `pin` it has one core, too."""
 
-    def __init__(self, network, link_mbit, scenario, workers, folder, options, program):
+    def __init__(self, network, link_mbit, pin, scenario, workers, folder, options, program):
         self._folder = Path(folder)
-        services = [network.add_machine() for _ in range(SERVICE_MACHINES)]
-        working = [network.add_machine(link_mbit) for _ in range(workers)]
-        self.gateway = Gateway(f"http://{services[0].address}:8700")
+        self._link_mbit = link_mbit
+        heads = [network.add_machine() for _ in range(HEADS)]
+        self._working = [network.add_machine(link_mbit) for _ in range(workers)]
 
-        init = [program, "init", scenario, "--dir", self._folder / "cluster", "--insecure", "--workers-per-machine", 1]
-        for option, default_of_up in {"--replicas": "1", "--recovery": "rollback"}.items():  # It stands in for `up`.
+        init = [program, "init", scenario, "--dir", self._folder / "cluster", "--workers-per-machine", 1]
+        for option, default in {"--threads": 1, "--worker-memory": "2GiB"}.items():
             if not any(str(word).startswith(option) for word in options):
-                init += [option, default_of_up]
+                init += [option, default]
         for option, machines in {
-            "--machines": services + working,
-            "--no-workers": services,
-            "--no-store": working,
+            "--machines": heads + self._working,
+            "--no-workers": heads,
+            "--no-store": heads,
+            "--gateways": heads[:1],
         }.items():
             init += [option, ",".join(machine.address for machine in machines)]
         subprocess.run([str(word) for word in [*init, *options]], check=True, stdout=subprocess.DEVNULL)
-        self._nodes = {machine.address: self._start(machine, program) for machine in services + working}
+        credentials = self._folder / "cluster/credentials"
+        token = (credentials / "operator.token").read_text().strip()
+        self.gateway = Gateway(f"https://{heads[0].address}:8700", str(credentials / "authority.pem"), token)
 
-    def _start(self, machine, program):
+        cores = sorted(os.sched_getaffinity(0))
+        self._nodes = {machine.address: self._start(machine, [], program) for machine in heads}
+        for number, machine in enumerate(self._working):
+            pinning = ["taskset", "-c", str(cores[number % len(cores)])] if pin else []
+            self._nodes[machine.address] = self._start(machine, pinning, program)
+
+    def _start(self, machine, pinning, program):
         data = self._folder / machine.address
         command = [program, "node", self._folder / "cluster", "--name", machine.address, "--data", data, "--stay"]
         with open(f"{data}.log", "wb") as log:
-            return subprocess.Popen([*machine.prefix, *TIED_TO_US, *command], stdout=log, stderr=log)
+            return subprocess.Popen([*pinning, *machine.prefix, *TIED_TO_US, *command], stdout=log, stderr=log)
+
+    def links(self):
+        """What each working machine has sent so far."""
+        return {"mbit": self._link_mbit, "sent_bytes": [machine.sent_bytes() for machine in self._working]}
 
     def check(self):
         for name, node in self._nodes.items():

@@ -39,6 +39,10 @@ class Machine:
             for device, prefix in ((port, ()), ("eth0", self.prefix)):
                 shell(f"tc qdisc add dev {device} root tbf rate {link_mbit}mbit {BUCKET}", prefix)
 
+    def sent_bytes(self):
+        devices = Path(f"/proc/{self._holder.pid}/net/dev").read_text()
+        return int(devices.partition("eth0:")[2].split()[8])
+
     def close(self):
         self._holder.communicate()
 

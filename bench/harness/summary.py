@@ -50,6 +50,12 @@ def work_rows(figures):
         f"{figures['checkpoints']} checkpoints; saved tick up to {figures['oldest_saved_s']:.1f} s old;"
         f" {figures['rollbacks']} rollbacks"
     )
+    if links := figures.get("links"):
+        sent_mb = [each / 1e6 for each in links["sent_bytes"]]
+        yield "links", (
+            f"{sum(sent_mb):.0f} MB sent; {max(sent_mb):.0f} by the busiest machine,"
+            f" which takes its link {max(sent_mb) * 8 / links['mbit']:.1f} s"
+        )
     for role, used in figures["usage"].items():
         yield role, f"{used['cpu_s']:.1f} CPU s; peak {used['peak_mib_one']:.0f} MiB, {used['peak_mib_all']:.0f} in all"
 
