@@ -101,8 +101,20 @@ std::string panel_of(const cluster::RunStatus& status, const std::vector<double>
                      paint(status.unprotected_shards > 0 ? kYellow : kDim, protection_text(status)));
 }
 
+/// Empty while the saves keep to their interval.
+std::string saving_line(const cluster::RunStatus& status) {
+  static const std::map<std::string_view, std::string_view> kWhy{
+      {"ticks", "saves take only what the ticks leave of the links"},
+      {"urgent", "the next save is awaited, and yields to no tick"},
+      {"links", "a link or a disk is too slow for the saves"},
+      {"stores", "the next save is waiting for the stores"}};
+  const auto why = kWhy.find(status.save_waits_for);
+  if (why == kWhy.end() || status.saved_age_s == 0) return {};
+  return fmt::format("saving      {} s behind; {}\n", status.saved_age_s, why->second);
+}
+
 std::string loss_lines(const cluster::RunStatus& status) {
-  std::string lines;
+  std::string lines = saving_line(status);
   if (status.missing_copies > 0) lines += fmt::format("missing     {} copies of chunks\n", status.missing_copies);
   if (status.given_up_tick != kNoTick) lines += fmt::format("given up    saved tick {}\n", status.given_up_tick);
   if (!status.snapshot_problem.empty()) lines += fmt::format("snapshot    has failed: {}\n", status.snapshot_problem);

@@ -91,6 +91,7 @@ struct Delivery {
   u64 bytes = 0;
   Duration took{};
   ShardId target_shard{};
+  u64 blank_bytes = 0;  ///< the part of `bytes` that their sparse form left out
 };
 
 /// The transit times of two markers, one each way, added up.
@@ -107,7 +108,8 @@ struct LinkUse {
   Duration second_slowest{};
   /// The part of `bytes` that went to or came from the slowest's machine.
   u64 bytes_with_slowest = 0;
-  /// What it sent besides, of an overdue checkpoint. Frames that wait behind those are no sign of a slow link.
+  /// What it sent besides, of a checkpoint that lags or presses. Frames that wait behind those are no sign of a slow
+  /// link.
   u64 overdue_bytes = 0;
 };
 
@@ -316,8 +318,12 @@ struct WorkerHeartbeat {
   u64 arrived_bytes = 0;
   /// The checkpoint for which its stores have long been silent, if any.
   LogIndex stuck_order{};
-  /// The time over which its part was to be spread is over, and some chunk that is ready does not count yet.
+  /// Once the time over which its part was to be spread is over, an upload either keeps the pace of its floor while it
+  /// yields to the ticks, or lags behind even that. See UploadFloor.
+  bool upload_yields = false;
   bool upload_lags = false;
+  /// The messages that it keeps for a rebuild are near their budget, and only a save makes room.
+  bool needs_save = false;
   Activity activity;
   /// The lanes on which it has lately had LinkReceiving.
   std::vector<Lane> receiving_lanes;
@@ -789,6 +795,10 @@ struct Status {
     friend bool operator==(const AilingStore&, const AilingStore&) = default;
   };
 
+  /// What the next save is waiting for.
+  enum class Saving : u8 { interval, ticks, urgent, links, stores };
+  static constexpr std::array kSavingNames{"interval", "ticks", "urgent", "links", "stores"};
+
   RunPhase phase = RunPhase::starting;
   HaltReason reason;
   /// The last tick published in the current generation or, until there is one, the tick that it started from.
@@ -819,6 +829,9 @@ struct Status {
   u64 missing_copies = 0;
   /// Whether the stores that are up hold two copies of every chunk of the tick that clients are told is saved.
   bool saved_tick_is_held = true;
+  /// For how long there has been a newer tick than that, in whole seconds.
+  u32 saved_age_s = 0;
+  Saving saving = Saving::interval;
   /// The highest saved tick that the run has ever had to give up.
   Tick given_up_tick = kNoTick;
   /// Every store and worker that is up has been asked to drain, so there is nowhere to drain to.

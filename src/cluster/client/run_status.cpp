@@ -77,6 +77,8 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
                    .run = member<std::string>(root, "run"),
                    .tick = member(root, "current_tick", kNoTick),
                    .saved_tick = member(root, "saved_tick", kNoTick),
+                   .saved_age_s = member<u32>(root, "saved_age_s"),
+                   .save_waits_for = member<std::string>(root, "save_waits_for"),
                    .save_pending = member<bool>(root, "save_pending"),
                    .last_tick = member(root, "last_tick", kNoTick),
                    .ticks_needed = member<Tick>(root, "ticks_needed"),

@@ -38,6 +38,8 @@ struct RunStatus {
   /// Where the workers are, which after a rollback is behind the newest tick published.
   Tick tick = kNoTick;
   Tick saved_tick = kNoTick;
+  u32 saved_age_s = 0;
+  std::string save_waits_for;
   bool save_pending = false;
   Tick last_tick = kNoTick;  ///< unknown until there is a leader
   /// If not 0, the run has been told to end before a tick that it may have published.

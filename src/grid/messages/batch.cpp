@@ -121,14 +121,4 @@ bool starts_with_tile(std::span<const std::byte> batches) {
   return batches.size() >= sizeof(BatchHeader) && read_value<BatchHeader>(batches.data()).contents == Contents::tile;
 }
 
-u64 item_bytes_in(std::span<const std::byte> batches) {
-  u64 bytes = 0;
-  while (!batches.empty()) {
-    const u32 item_bytes = read_value<BatchHeader>(batches.data()).item_bytes;
-    bytes += item_bytes;
-    batches = batches.subspan(sizeof(BatchHeader) + item_bytes);
-  }
-  return bytes;
-}
-
 }  // namespace tickgrid::grid

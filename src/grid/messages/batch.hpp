@@ -123,8 +123,6 @@ void write_tile_batch(const TileRecord& tile, std::size_t stored_bytes, std::byt
 /// Whether the first batch is a tile. What a worker sends is either all tiles or all messages, and only tiles
 /// are ever sent in sparse form.
 bool starts_with_tile(std::span<const std::byte> batches);
-/// The size of some whole batches without their headers. For messages, it does not depend on how they were batched.
-u64 item_bytes_in(std::span<const std::byte> batches);
 
 template <class Item>
 std::span<const Item> cell_messages_in(const Batch& batch) {

@@ -221,6 +221,8 @@ std::string status_json(const gateway::Overview& run, bool with_workers, std::sp
        {"run", run.run != protocol::RunId{} ? json::value(name_of(run.run)) : json::value()},
        {"tick", json_tick(run.tick)},
        {"saved_tick", json_tick(run.saved_tick)},
+       {"saved_age_s", run.status.saved_age_s},
+       {"save_waits_for", protocol::Status::kSavingNames.at(raw(run.status.saving))},
        {"save_pending", run.save_pending},
        {"epoch", raw(run.epoch)},
        {"leader", run.leader ? json::value(raw(*run.leader)) : json::value()},

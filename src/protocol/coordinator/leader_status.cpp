@@ -126,6 +126,7 @@ Status Leader::status(Instant now) const {
                 .awaits_founding = context_.awaits_founding(),
                 .ailing_stores = ailing_stores(context_),
                 .etcd_members = context_.options.etcd_members};
+  checkpoints_.describe(now, status);
   status.lacks_owners = status.at_rest && context_.begun() && !explain_missing_state(now, context_, publisher_).empty();
   if (run_phase == RunPhase::starting) status.awaited_machines = unheard_machines(context_.options, context_.detector);
   for (const GivenUp& lost : context_.metadata().given_up)

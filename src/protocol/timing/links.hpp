@@ -33,6 +33,9 @@ static_assert(kLinkSilenceTimeout < kLinkIdleTimeout);
 /// waits for this long after the step, but leaves at least kTimeToRelay before the next tick is due.
 inline constexpr Duration kMostWaitToRelay = 60ms;
 inline constexpr Duration kTimeToRelay = 15ms;
+/// On a crowded link, copies of frames wait up to this much longer, whether they would go through a relay or to the
+/// other side. That outlasts the retransmission of a packet which a full queue has dropped.
+inline constexpr Duration kMostAllowanceForQueues = 400ms;
 /// A path that has held a tick up for this long seems to be cut. Its copies then no longer wait for credit, and any
 /// worker may relay them. Until then only the neighbours of both ends do, since they notice if the target itself has
 /// stopped.
@@ -42,6 +45,7 @@ inline constexpr Duration kPathCutAfter = 2s;
 inline constexpr Duration kPathStaysCutFor = 60s;
 
 static_assert(kStalledAfter < kMostWaitToRelay && kMostWaitToRelay + kTimeToRelay < kUsualPeriod);
+static_assert(kMostAllowanceForQueues < kPathCutAfter);
 static_assert(kPathCutAfter < kLinkSilenceTimeout && kLinkSilenceTimeout < kPathStaysCutFor);
 
 }  // namespace tickgrid::protocol

@@ -40,6 +40,7 @@ inline constexpr Duration kDropBlockingLaggardAfter = kHeartbeatInterval;
 inline constexpr Duration kRetryPairsAfter = 60s;
 
 static_assert(kLeastWaitToCover < kMostWaitToCover && kMostWaitToCover + kTimeToCover < kUsualPeriod);
+static_assert(kRequestFramesBothLackAfter + kMostAllowanceForQueues < kDropLaggardAfter);
 static_assert(kMostWaitToCover <= kRequestFramesAfter && kRequestFramesAfter < kRequestFramesBothLackAfter);
 static_assert(kRequestFramesBothLackAfter < kDropBlockingLaggardAfter && kDropBlockingLaggardAfter < kDropLaggardAfter);
 

@@ -44,6 +44,9 @@ static_assert(kFirstPageTimeout < kLongestPageTimeout && kLongestPageTimeout < k
 
 /// A worker tells the leader that it cannot reach its stores when they have owed it an answer for this long.
 inline constexpr Duration kStoresUnreachableAfter = 5s;
+/// A part of a checkpoint that yields to the ticks takes at most this much longer than its order's spread, unless its
+/// link or its stores are too slow for that.
+inline constexpr Duration kLongestYield = 15s;
 /// A saved tick is normally less than two intervals old. The status reports one that is this much older.
 inline constexpr Duration kReportSlowSavingAfter = 20s;
 /// If a checkpoint makes no progress for this long, it is tried again on other copysets, with twice
@@ -58,7 +61,7 @@ inline constexpr Duration kFirstQuarantine = 20s;
 inline constexpr Duration kLongestQuarantine = 320s;
 
 static_assert(2 * kUploadAckTimeout < kStoresUnreachableAfter && kStoresUnreachableAfter < kReportSlowSavingAfter);
-static_assert(kReportSlowSavingAfter < kCheckpointTimeout);
+static_assert(kLongestYield < kReportSlowSavingAfter && kReportSlowSavingAfter < kCheckpointTimeout);
 static_assert(kQuarantineTrialStep < kFirstQuarantine && kFirstQuarantine < kLongestQuarantine);
 
 }  // namespace tickgrid::protocol

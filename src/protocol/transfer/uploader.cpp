@@ -50,6 +50,8 @@ void Uploader::add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset, Ins
     const bool is_last = may_be_last && store.id == candidates[turn % candidates.size()];
     Route& route = routes_[store.id];
     route.address = store.address;
+    route.is_remote = machine_.empty() || store.machine != machine_;
+    if (route.is_remote) remote_bytes_ += ref.size;
     route.copies.insert(std::ranges::upper_bound(route.copies, is_last, {}, &Copy::is_last),
                         {upload, is_last, may_be_last});
   }
@@ -63,7 +65,7 @@ void Uploader::cancel_all() {
   while (!uploads_.empty()) release(uploads_.begin());
   durable_chunks_ = 0;
   counted_.clear();
-  arrived_bytes_ = 0;
+  arrived_bytes_ = remote_bytes_ = sent_bytes_ = 0;
   // What a link could carry during the last checkpoint says little about it now.
   for (auto& [id, route] : routes_) {
     route.window.collapse();
@@ -142,7 +144,8 @@ Instant Uploader::advance(Instant now, bool yield, Effects& effects) {
     if (upload->last_copy_at) {
       next = std::min(next, *upload->last_copy_at);
       upload->kept_until = *upload->last_copy_at + kLeaveCopyToRepairAfter;
-    } else if (const Instant release_at = std::max(upload->release_at, upload->kept_until); now < release_at) {
+    } else if (const Instant release_at = std::max({upload->release_at, upload->kept_until, kept_until_});
+               now < release_at) {
       next = std::min(next, release_at);
     } else {
       effects.debug("copy_left_to_repair", "a store lags behind the quorum, and will fetch its copy itself");
@@ -261,7 +264,7 @@ void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& eff
       effects.send(route.address, Lane::bulk,
                    ChunkPart{upload.name, size, upload.hash, copy.sent, upload.bytes.slice(copy.sent, length)});
       copy.sent += length;
-      sent_bytes_ += length;
+      if (route.is_remote) sent_bytes_ += length;
       route.effort.began = std::min(route.effort.began, now);
       route.effort.sent_bytes += length;
       copy.finished = copy.is_refused || copy.sent == size;

@@ -32,7 +32,11 @@ class Uploader {
   void keep_windows_open(u64 bytes) { least_window_bytes_ = bytes; }
   /// See BulkWindow::set_overdue().
   void set_overdue(Duration overdue) { overdue_ = overdue; }
-  /// How many bytes it has sent since the last call.
+  /// No copy is left to the stores' repair before then.
+  void keep_last_copies_until(Instant until) { kept_until_ = until; }
+  /// The size of all the copies for other machines that were added since cancel_all().
+  u64 remote_bytes() const { return remote_bytes_; }
+  /// How many bytes it has sent to other machines since the last call.
   u64 take_sent_bytes() { return std::exchange(sent_bytes_, 0); }
 
   /// Whether kQuorum stores have synced each chunk added since cancel_all().
@@ -94,6 +98,7 @@ class Uploader {
   /// Each store has a queue and a window of its own, so that a slow one holds up no other.
   struct Route {
     Address address;
+    bool is_remote = true;
     BulkWindow window;
     std::deque<Copy> copies;
     Instant resume_at = Instant::min();
@@ -118,6 +123,8 @@ class Uploader {
   std::string machine_;
   u64 least_window_bytes_ = 0;
   Duration overdue_{};
+  Instant kept_until_ = Instant::min();
+  u64 remote_bytes_ = 0;
   u64 sent_bytes_ = 0;
   u32 durable_chunks_ = 0;
   std::vector<SyncedCopy> counted_;

@@ -10,17 +10,11 @@ namespace {
 
 /// Less than this crowds nobody, and leaves sooner in proportion.
 constexpr u64 kLeastSpreadBytes = 32 * MiB;
-/// In a paced run, a part is overdue once it has taken twice the time over which it was to be spread, or this much
-/// more.
-constexpr Duration kLongestGrace = 7500ms;
-constexpr u64 kOverdueWindowBytes = 512 * KiB;
+/// A part has a backlog if more than this many chunks that are due wait for one store.
+constexpr std::size_t kMostUnsentChunks = 2;
+constexpr u64 kUnpacedWindowBytes = 512 * KiB;
 /// A machine that is still evicted after this long has nowhere to hand its tiles to.
 constexpr Duration kLongestHandOver = 40s;
-/// An overdue part keeps a late tick waiting, once more for as long as the frames took with each of these that passes.
-constexpr Duration kClaimGrowsEvery = 4s;
-constexpr double kMostClaimTimes = 8;
-/// Well below the time after which a tick is said to stand still.
-constexpr Duration kLongestClaim = 2s;
 
 struct ChunkCount {
   std::size_t chunks = 0;
@@ -54,7 +48,6 @@ void CheckpointWriter::begin_if_ordered(Instant now, grid::Shard& shard, Tick ti
   copyset_ = order.copyset_of(context_.options.self);
   spread_ = order.spread;
   spread_until_ = now + spread_;
-  deadline_ = now + spread_ + (context_.paced ? std::min(spread_, kLongestGrace) : 0s);
   pack_more();
 }
 
@@ -65,8 +58,10 @@ void CheckpointWriter::abandon() {
   part_ = {};
   queued_.clear();
   next_release_.reset();
-  spread_until_ = deadline_ = kNever;
-  stored_ = stuck_ = lags_ = false;
+  floor_.reset();
+  part_bytes_ = released_bytes_ = 0;
+  spread_until_ = kNever;
+  stored_ = stuck_ = yields_ = lags_ = false;
   pressure_ = {};
   unanswered_since_.reset();
   failing_stores_.clear();
@@ -108,10 +103,11 @@ Instant CheckpointWriter::release_chunks(Instant now) {
   if (!next_release_) {
     // A large chunk that began last would crawl on alone, with only one connection's share of a crowded link.
     if (hurry) std::ranges::stable_sort(queued_, std::greater{}, [](const Queued& chunk) { return chunk.ref.size; });
-    u64 bytes = 0;
-    for (const Queued& chunk : queued_) bytes += chunk.ref.size;
-    release_ns_per_byte_ = double(spread_.count()) / 2 / double(std::max(bytes, kLeastSpreadBytes));
-    last_copies_after_ = Duration(i64(double(bytes) * release_ns_per_byte_));
+    for (const Queued& chunk : queued_) part_bytes_ += chunk.ref.size;
+    const auto spread_bytes = double(std::max(part_bytes_, kLeastSpreadBytes));
+    release_ns_per_byte_ = double(spread_.count()) / 2 / spread_bytes;
+    last_copies_after_ = Duration(i64(double(part_bytes_) * release_ns_per_byte_));
+    floor_.emplace(std::max(now, spread_until_), double(part_bytes_) / spread_bytes);
     // Workers take turns, rather than all sending their first chunk at once.
     next_release_ = now + time_for(queued_.front()) * i64(hash_pair(raw(context_.id()), 0) % 16) / 16;
   }
@@ -119,6 +115,7 @@ Instant CheckpointWriter::release_chunks(Instant now) {
     uploader_.add(queued_.front().ref, queued_.front().bytes, copyset_,
                   hurry ? now : *next_release_ + last_copies_after_);
     *next_release_ += time_for(queued_.front());
+    released_bytes_ += queued_.front().ref.size;
   }
   return queued_.empty() ? kNever : *next_release_;
 }
@@ -134,7 +131,7 @@ void CheckpointWriter::handle(Instant now, const ChunkAck& ack) {
   if (!has_failed && !failing_stores_.contains(ack.store)) unanswered_since_.reset();
 }
 
-Instant CheckpointWriter::advance(Instant now, bool may_send) {
+Instant CheckpointWriter::advance(Instant now, bool have_time) {
   if (part_.order == LogIndex{}) return kNever;
   const std::optional<CheckpointOrder>& order = context_.schedule.checkpoint();
   if (!stored_ && (!order || order->id != part_.order)) abandon();
@@ -142,16 +139,9 @@ Instant CheckpointWriter::advance(Instant now, bool may_send) {
   if (order && order->id == part_.order && order->spread < spread_) {
     spread_ = order->spread;
     spread_until_ = std::min(spread_until_, now + spread_);
-    deadline_ = std::min(deadline_, now + spread_);
   }
-  makes_way_ = context_.has_slow_link(context_.options.self.machine) && now - kLongestHandOver < deadline_;
-  lags_ = now > spread_until_ && !uploader_.all_durable();
-  adjust_pressure(now);
   const Instant next_release = release_chunks(now);
-  // The ticks of an unpaced run keep the link's queue long for ever, and the windows would shut. They are kept open in
-  // proportion to the threads, as the bytes to be saved and those of the ticks are.
-  const bool is_crowded_out = !context_.paced && (is_overdue(now) || has_backlog());
-  uploader_.keep_windows_open(is_crowded_out ? kOverdueWindowBytes * context_.threads() : 0);
+  const bool may_send = set_pace(now) || have_time;
   if (may_send && !unanswered_since_ && !uploader_.all_durable()) unanswered_since_ = now;
   stuck_ = unanswered_since_ && now - *unanswered_since_ > kStoresUnreachableAfter;
   if (!stored_ && part_.order != LogIndex{} && !snapshot_ && queued_.empty() && uploader_.all_durable()) {
@@ -160,29 +150,42 @@ Instant CheckpointWriter::advance(Instant now, bool may_send) {
     effects_.debug("part_stored", fmt::format("{} chunks", part_.chunks.size()));
     resend();
   }
-  return std::min(next_release, uploader_.advance(now, !may_send, effects_));
+  const Instant next = std::min(next_release, uploader_.advance(now, !may_send, effects_));
+  if (!floor_ || !uploading()) return next;
+  const u64 sent_bytes = uploader_.take_sent_bytes();
+  if (floor_->least_window_bytes(now) > 0 || pressure_ > 0s) pressing_bytes_ += sent_bytes;
+  const double released = double(released_bytes_ + 1) / double(part_bytes_ + 1);
+  floor_->count(now, sent_bytes, u64(double(uploader_.remote_bytes()) / released));
+  return may_send ? next : std::min(next, floor_->resumes_at());
 }
 
-/// A part that is overdue only because it is large has most of the link already. It would gain little by making the
-/// ticks late.
-void CheckpointWriter::adjust_pressure(Instant now) {
+bool CheckpointWriter::set_pace(Instant now) {
   const Instant before = std::exchange(advanced_at_, now);
-  const Duration passed = presses(now) ? now - std::max(before, deadline_) : 0s;
+  if (!floor_) return false;
+  const bool is_late = now > spread_until_;
+  lags_ = is_late && uploading() && now > floor_->lags_at();
+  yields_ = is_late && uploading() && !lags_;
+  // The stores can fetch the last copies from each other, or leave out a store, and so go round a slow link.
+  const auto is_slow = [&](const auto& process) { return context_.has_slow_link(process.machine); };
+  const bool has_slow_way = is_slow(context_.options.self) || std::ranges::any_of(copyset_, is_slow);
+  uploader_.keep_last_copies_until(has_slow_way ? Instant::min() : floor_->lags_at());
+
+  // A machine that is being emptied for its slow link needs that for the moves. The order will be given again.
+  const bool makes_way = is_slow(context_.options.self) && now - kLongestHandOver < spread_until_;
+  const bool is_hurried = spread_ == Duration{} || is_awaited() || (is_late && !context_.paced);
+  const bool presses = is_hurried && !stored_ && !makes_way;
+  // A part that has most of the link already would gain little by making the ticks late.
   const bool rises = is_crowded_ || !context_.paced || is_awaited();
-  pressure_ = presses(now) ? std::max(pressure_ + (rises ? passed : -passed), 0ns) : 0s;
+  pressure_ = presses ? std::max(pressure_ + (rises ? now - before : before - now), 0ns) : 0s;
   uploader_.set_overdue(pressure_);
-}
 
-Duration CheckpointWriter::time_claimed(Instant now, Duration frames_took) const {
-  // The link is of no use to it while the stores do not answer.
-  if (!presses(now) || (unanswered_since_ && now - *unanswered_since_ > kLongestClaim)) return {};
-  const double times = std::min(in_ms(pressure_) / in_ms(kClaimGrowsEvery), kMostClaimTimes);
-  return std::min(Duration(i64(times * double(frames_took.count()))), kLongestClaim);
-}
-
-u64 CheckpointWriter::take_pressing_bytes(Instant now) {
-  const u64 bytes = uploader_.take_sent_bytes();
-  return is_overdue(now) && !makes_way_ ? bytes : 0;
+  u64 window_bytes = makes_way ? 0 : floor_->least_window_bytes(now);
+  // The ticks of an unpaced run keep the link's queue long for ever, and the windows would shut. They are kept open in
+  // proportion to the threads, as the bytes to be saved and those of the ticks are.
+  if (!context_.paced && (is_late || uploader_.unsent_chunks() > kMostUnsentChunks))
+    window_bytes = std::max(window_bytes, kUnpacedWindowBytes * context_.threads());
+  uploader_.keep_windows_open(window_bytes);
+  return presses || is_awaited() || now >= floor_->resumes_at();
 }
 
 void CheckpointWriter::resend() {
@@ -197,6 +200,7 @@ void CheckpointWriter::describe(WorkerHeartbeat& heartbeat) const {
   heartbeat.stored_chunks = uploader_.durable_chunks();
   heartbeat.arrived_bytes = uploader_.arrived_bytes();
   heartbeat.stuck_order = stuck_order();
+  heartbeat.upload_yields = yields_;
   heartbeat.upload_lags = lags_;
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "grid/messages/tight.hpp"
 #include "protocol/worker/measured_load.hpp"
 #include "protocol/worker/page_mirror.hpp"
 
@@ -17,14 +18,6 @@ constexpr Duration kShortLookahead = 2 * kUsualPeriod;
 
 /// After an unpaced worker has stepped or waited for this long, the time to wake a thread no longer matters.
 constexpr Duration kBusyPollFor = 30ms;
-
-/// Uploads stop this long before a tick is due, so that the bytes in flight have arrived.
-constexpr Duration kClearTheLink = 5ms;
-/// Uploads take up to two of a machine's cores. With this many threads, they so delay a tick by half of the time for
-/// which they overlap it.
-constexpr u32 kThreadsPerOverlap = 4;
-/// For this part of the period, at its end, a tick that is not whole has the links to itself.
-constexpr int kLastPartOfPeriod = 5;
 
 /// Of the latest tick, in the mean share of the stepping that was preempted.
 constexpr double kWeightOfLatestTick = 1.0 / 32;
@@ -121,6 +114,7 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
 
 void TickLoop::receive(Instant now, Frame frame, const Address& from) {
   if (frame.to != context_.shard()) return;
+  frame.batches = grid::loosen(format_, std::move(frame.batches));
   link_meter_.count_received(now, from, frame);
   if (frame.ships_tiles) effects_.send(from, Lane::tick, Receipt{frame.generation, frame.tick, context_.id()});
   sender_.heard_from(frame);
@@ -170,6 +164,7 @@ void TickLoop::handle(Instant now, JobOutput& output) {
     limit_received(progress->sent_bytes);
     for (grid::SendBuffer& buffer : progress->buffers) {
       link_meter_.count_sent(buffer, context_.schedule.layout_at(tick_ + 1));
+      sender_.tighten(buffer);
       sent_log_.add(buffer);
       sender_.send(std::move(buffer));
     }
@@ -212,35 +207,12 @@ Instant TickLoop::advance(Instant now) {
         phase_);
   }
   relay_.advance(now);
-  if (const Instant overlap = overlap_begins(); now < overlap) next = std::min(next, overlap);
   return std::min({next, partner_.advance(now), page_fetcher_.advance(now)});
 }
 
-/// All workers step at the same time and then send their frames, and uploads would take processors and links from both.
-/// So in a paced run they get the time between ticks, and some overlap, until the checkpoint is overdue. After that
-/// they make way only for the moves that relieve a slow link, since the checkpoint is ordered again once its worker has
-/// left.
-bool TickLoop::may_upload(Instant now) const {
-  if (!context_.paced || checkpoint_.is_awaited() || checkpoint_.presses(now)) return true;
-  const bool is_packing = std::holds_alternative<Stepping>(phase_) && neighbours_.owned != neighbours_.owned_next;
-  const bool is_moving = is_packing || sender_.shipping();
-  const bool has_time = now < next_tick_due() - kClearTheLink;
-  if (checkpoint_.is_overdue(now)) return has_time || !is_moving;
-  if (std::holds_alternative<AtBoundary>(phase_)) return has_time && !is_moving;
-  const TickClock& clock = context_.clock;
-  return now >= overlap_begins() && now < clock.due(tick_ + 1) - clock.period() / kLastPartOfPeriod &&
-         !sender_.shipping();
-}
-
-/// Uploads for which the time between ticks is too short may begin before the tick is whole, by as much as would use
-/// half of the last tick's slack. They overlap the wait for neighbours, and only a late quorum overlaps the step too.
-/// See journal/younger-saves.md.
-Instant TickLoop::overlap_begins() const {
-  const bool is_wanted = std::holds_alternative<AwaitingNeighbours>(phase_)
-                             ? checkpoint_.has_backlog()
-                             : std::holds_alternative<Stepping>(phase_) && checkpoint_.quorum_is_late();
-  if (!is_wanted || !context_.clock.running() || context_.has_slow_link(context_.options.self.machine)) return kNever;
-  return context_.clock.due(tick_ + 1) - slack_ - slack_ * context_.threads() / kThreadsPerOverlap;
+/// Uploads take processors and links from the ticks, so they make way for a tick that is late, and for moves.
+bool TickLoop::has_time_for_uploads(Instant now) const {
+  return !context_.paced || (now < next_tick_due() && !sender_.shipping());
 }
 
 Instant TickLoop::advance(Instant now, Loading& loading) {
@@ -287,10 +259,6 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
     timing_.waited_for = due == kNever ? Wait::seal : Wait::nothing;
     return queries_.has_query_for(tick_) ? std::min(due, now + kPollUnsentAnswersEvery) : due;
   }
-  // Frames that fill the link leave no time between ticks, so a tick that is late already waits a little longer.
-  if (!boundary.held_until)
-    boundary.held_until = now + (now - due > frames_took_ / 2 ? checkpoint_.time_claimed(now, frames_took_) : 0s);
-  if (now < *boundary.held_until && checkpoint_.presses(now)) return *boundary.held_until;
   if (!model_.for_tick(tick_ + 1)) {
     timing_.waited_for = Wait::inputs;
     return kNever;
@@ -451,12 +419,14 @@ void TickLoop::report(const grid::TickOutcome& outcome) {
   timing_.stolen = outcome.preempted / context_.threads();
   timing_.work = std::max(outcome.stepping - outcome.preempted, 0ns) / context_.threads();
   timing_.link = link_meter_.take();
-  timing_.link.overdue_bytes = checkpoint_.take_pressing_bytes(finished_at_);
-  frames_took_ = timing_.link.slowest.took;
+  const Duration allowance = link_meter_.allowance_for_queues();
+  relay_.allow_for_queues(allowance);
+  partner_.allow_for_queues(allowance);
+  timing_.link.overdue_bytes = checkpoint_.take_pressing_bytes();
   // Frames that crowd only other workers' paths show here as a run that is losing ground.
   const Duration period = context_.clock.period();
   const Duration interval = finished_at_ - std::exchange(finished_before_, finished_at_);
-  checkpoint_.set_crowded(frames_took_ > period / 2 || interval > period * 5 / 4);
+  checkpoint_.set_crowded(timing_.link.slowest.took > period / 2 || interval > period * 5 / 4);
   timing_.deliveries = sender_.take_deliveries();
   const ShardResult result{.summary = outcome.summary,
                            .coverage = coverage_of(neighbours_.owned),
@@ -520,8 +490,6 @@ Instant TickLoop::advance(Instant now, AwaitingNeighbours& awaiting) {
                                                   tick_ + 1, partition::total_of(dropped).bytes));
     overflow(added_message_load(dropped));
   } else {
-    const TickClock& clock = context_.clock;
-    slack_ = clock.running() ? std::clamp(clock.due(tick_ + 1) - now, 0ns, clock.period()) : 0ns;
     reach_boundary();
   }
   receiver_.close_tick();
@@ -549,6 +517,9 @@ void TickLoop::describe(WorkerHeartbeat& heartbeat) const {
   heartbeat.waits_for_replicas = timing_.waited_for == Wait::replica && waits_for_replicas();
   heartbeat.rebuild_means = {sent_log_.lacks_through(), sent_log_.first_tick(), backlog_budget_bytes(),
                              u8(100 * preempted_share_)};
+  // Once it has had to forget some, a save that pressed would come too late.
+  heartbeat.needs_save = context_.saved_tick && sent_log_.lacks_through() <= *context_.saved_tick &&
+                         sent_log_.bytes() > backlog_budget_bytes() / 4 * 3;
   heartbeat.fails_heir |= sender_.fails_heir();
   heartbeat.activity = activity();
   heartbeat.activity.received = received_;

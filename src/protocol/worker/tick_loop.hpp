@@ -40,7 +40,7 @@ class TickLoop {
 
   Instant advance(Instant now);
   Instant busy_poll_until() const;
-  bool may_upload(Instant now) const;
+  bool has_time_for_uploads(Instant now) const;
   /// How much it may hold of the frames that it passes on for others.
   u64 relay_room_bytes() const;
   /// The memory for frames that are kept for replicas which are behind, and likewise for those that come early. With
@@ -66,8 +66,6 @@ class TickLoop {
   };
   struct AtBoundary {
     bool sampled = false;
-    /// Until then the link is left to an overdue checkpoint.
-    std::optional<Instant> held_until;
   };
   struct Stepping {};
   /// The step has stopped at blocks whose imported pages are not here yet.
@@ -96,8 +94,6 @@ class TickLoop {
   Instant next_tick_due() const;
   /// Since when it has had reason to expect the frames of tick_.
   Instant waiting_since() const;
-  /// From when uploads may go in this phase of the tick; kNever if they may not.
-  Instant overlap_begins() const;
   bool short_of_lookahead() const;
   bool waits_for_replicas() const;
   void reach_boundary();
@@ -153,8 +149,6 @@ class TickLoop {
   PendingQueries queries_;
 
   WorkerTick timing_;
-  Duration frames_took_{};  ///< the longest round trip in the last report
-  Duration slack_{};        ///< from the last boundary until the next tick was due
   Instant due_at_;
   Instant began_at_;
   Instant finished_at_;

@@ -91,8 +91,8 @@ class Worker final : public StateMachine {
         next = loop_->advance(now);
         news_ |= loop_->take_news();
       }
-      const bool may_upload = !loop_ || loop_->may_upload(now) || rebuilder_.owes_time_to_uploads(now);
-      next = std::min(next, checkpoint_.advance(now, may_upload));
+      const bool has_time = !loop_ || loop_->has_time_for_uploads(now) || rebuilder_.owes_time_to_uploads(now);
+      next = std::min(next, checkpoint_.advance(now, has_time));
       next = std::min(next, rebuilder_.advance(now, rebuild_room_bytes()));
     });
     if (now >= next_heartbeat_) {

@@ -1,6 +1,7 @@
 // Whole simulated clusters whose checkpoints need more of the links than the time between ticks gives.
 #include <gtest/gtest.h>
 
+#include "protocol/timing/storage.hpp"
 #include "scenarios/watched_run.hpp"
 
 namespace tickgrid::sim {
@@ -19,6 +20,7 @@ class LargePartsRun : public WatchedRun {
     run_ticks(first.tick + 1 - ticks.size());
   }
 
+  Status status() { return cluster().posts_of(Role::gateway).front()->gateway->overview().status; }
   const RunState& log() { return checker().state(); }
 
   /// It has just reached this order's tick.
@@ -48,12 +50,21 @@ TEST(LargeParts, OverlapTicksThatHaveSlackAndMakeNoneLate) {
   EXPECT_EQ(run.log().saved_tick(), run.first.tick);
 }
 
-TEST(LargeParts, LeaveTicksThatHaveNoSlackAloneUntilTheyAreOverdue) {
+TEST(LargeParts, TakeNothingFromLateTicksUntilTheirSpreadIsOverAndThenOnlyTheirFloor) {
   LargePartsRun run(4);
   ASSERT_GT(run.ticks.back().lag, run.plan().run.period);
-  run.run_ticks(30);
-  EXPECT_EQ(run.sent_bytes, 0);
-  EXPECT_TRUE(run.world().timeline.run_until(run.now() + 2 * run.first.spread, [&] { return run.sent_bytes > 0; }));
+  Timeline& timeline = run.world().timeline;
+  const Duration floor_begins = run.now() + run.first.spread;
+  EXPECT_FALSE(timeline.run_until(floor_begins - 200ms, [&] { return run.sent_bytes > 0; }));
+  // The quorum needs half of the bytes that leave a machine, and the link could carry those in 3 s.
+  const auto is_saved = [&] { return run.log().saved_tick() == run.first.tick; };
+  EXPECT_FALSE(timeline.run_until(floor_begins + kLongestYield / 3, is_saved));
+  EXPECT_EQ(run.status().saving, Status::Saving::ticks);
+  EXPECT_NEAR(run.status().saved_age_s, in_ms(run.now()) / 1000, 2);
+  ASSERT_TRUE(timeline.run_until(floor_begins + kLongestYield, is_saved));
+  const auto is_ordered_again = [&] { return run.log().schedule().checkpoint().value().id != run.first.id; };
+  EXPECT_TRUE(timeline.run_until(floor_begins + kLongestYield + 5s, is_ordered_again));
+  EXPECT_EQ(run.repaired_bytes, 0);
 }
 
 TEST(LargeParts, AreGivenTimeForTheirLastCopiesBeforeTheNextOrder) {

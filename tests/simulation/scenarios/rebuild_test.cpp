@@ -305,6 +305,20 @@ TEST(Rebuild, ALogThatHasGivenWayEndsInARollback) {
   EXPECT_THAT(run.events["rebuild_begun"], IsEmpty());
 }
 
+TEST(Rebuild, ASavePressesOnlyOnceALogNearsItsBudget) {
+  for (const bool is_scarce : {false, true}) {
+    Plan plan = rebuilding(steady_plan(4, 24, 15'000));
+    plan.run.checkpoint_every = 1s;
+    plan.scarce_memory_bytes = is_scarce ? 8 * MiB : 0;
+    RebuildingRun run(plan);
+    run.world().network.should_drop = [](const Endpoint&, const Send& send) {
+      return std::holds_alternative<ChunkPart>(send.message);
+    };
+    const auto presses = [&] { return run.schedule().checkpoint() && run.schedule().checkpoint()->spread == 0s; };
+    EXPECT_EQ(run.world().timeline.run_until(run.now() + 5s, presses), is_scarce);
+  }
+}
+
 TEST(Rebuild, AnHeirThatDiesAsItsPredecessorDidIsLeftToTheLimitOnRollbacks) {
   RebuildingRun run(rebuilding(steady_plan(5, 12)));
   run.checker().worker_lost = true;

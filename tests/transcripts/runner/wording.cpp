@@ -6,6 +6,7 @@
 #include <set>
 
 #include "grid/messages/sparse.hpp"
+#include "grid/messages/tight.hpp"
 #include "protocol/log/log_copy.hpp"
 #include "protocol/store/files.hpp"
 
@@ -96,7 +97,7 @@ class Writer {
   void add(const Frame& frame) {
     say("tiles", frame.ships_tiles);
     say("marker", frame.last);
-    detail(field("messages", format_->messages_in(grid::make_dense(frame.batches).span())));
+    detail(field("messages", format_->messages_in(grid::make_dense(grid::loosen(*format_, frame.batches)).span())));
   }
   void add(const Relay& relay) {
     say(field("for", relay.to));

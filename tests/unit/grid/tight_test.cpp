@@ -47,5 +47,27 @@ TEST(TightBatches, SaveOverAFifthOfTheSmallestMessagesAndAreRefusedIfCutShort) {
     EXPECT_THROW(loosen(format, std::string_view(tight).substr(0, size)), Violation) << size;
 }
 
+TEST(TightBatches, AreTakenInEitherFormAndCopiedOnlyForAGain) {
+  const BatchFormat format = format_with(1);
+  Buffer buffer;
+  add_batch(format, Contents::halo_sides, 2, buffer);
+  add_batch(format, Contents::cell_messages, 101, buffer);
+  const Bytes loose = buffer.share();
+  const Bytes tight = tighten(format, loose);
+  EXPECT_LT(tight.size(), loose.size() * 5 / 6);
+  EXPECT_TRUE(loosen(format, tight).text() == loose.text());
+  EXPECT_EQ(item_bytes_in(format, tight.span()), loose.size() - 2 * sizeof(BatchHeader));
+  std::string again;
+  append_tight(format, tight.span(), again);
+  EXPECT_TRUE(again == tight.text());
+  EXPECT_EQ(tighten(format, tight).data(), tight.data());
+  EXPECT_EQ(loosen(format, loose).data(), loose.data());
+
+  add_batch(format, Contents::halo_sides, 100, buffer);
+  add_batch(format, Contents::cell_messages, 4, buffer);
+  const Bytes mostly_strips = buffer.share();
+  EXPECT_EQ(tighten(format, mostly_strips).data(), mostly_strips.data());
+}
+
 }  // namespace
 }  // namespace tickgrid::grid

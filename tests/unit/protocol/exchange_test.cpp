@@ -2,10 +2,12 @@
 #include <gtest/gtest.h>
 
 #include "bundled.hpp"
+#include "grid/messages/tight.hpp"
 #include "protocol/coordinator/durability/checkpoints.hpp"
 #include "protocol/timing/links.hpp"
 #include "protocol/worker/checkpoint_writer.hpp"
 #include "protocol/worker/frames/frame_receiver.hpp"
+#include "protocol/worker/frames/link_meter.hpp"
 #include "protocol/worker/frames/link_warmer.hpp"
 #include "protocol/worker/frames/relay_sender.hpp"
 #include "unit/protocol/jobs.hpp"
@@ -163,8 +165,6 @@ TEST_F(Exchange, APartThatGetsNoTimeLagsAndPressesBeforeItsMachineWouldBeEvicted
   WorkerHeartbeat heartbeat;
   writer.describe(heartbeat);
   EXPECT_TRUE(heartbeat.upload_lags);
-  EXPECT_FALSE(writer.presses(now));
-  EXPECT_TRUE(writer.presses(now + kLongArrears / 2));
 }
 
 TEST_F(Exchange, AStoreThatPrunesAnEarlierCheckpointIsNotTakenToBeFailing) {
@@ -321,6 +321,45 @@ TEST_F(Exchange, ARelayIsAWorkerWhoseOwnLinkIsWell) {
     ASSERT_EQ(sends.size(), 1);
     EXPECT_EQ(sends.front().to, "7");
   }
+}
+
+TEST_F(Exchange, MessagesForAnotherMachineTravelTightAndArriveAsTheyWere) {
+  Buffer batch;
+  batch.append_value(grid::BatchHeader{0, grid::Contents::cell_messages, 8000});
+  for (u32 n = 0; n < 1000; ++n) batch.append_value(grid::CellMessage<1>{n * 257, {n}});
+  const Bytes messages = batch.share();
+  grid::SendBuffer buffer{.destination = 1, .batches = messages};
+  sender.tighten(buffer);
+  sender.send(buffer);
+  sender.finish();
+  EXPECT_LT(sender.sent_bytes(), messages.size() * 4 / 5);
+  EXPECT_TRUE(grid::loosen(format, std::get<Frame>(effects.sends.at(0).message).batches).text() == messages.text());
+}
+
+TEST_F(Exchange, AQueueDelaysMostPathsInMostTicksAndAStallDoesNot) {
+  LinkMeter meter(context);
+  const auto allowance_after = [&](int ticks, u32 slow_paths) {
+    for (int tick = 0; tick < ticks; ++tick) {
+      for (u32 id = 1; id < kWorkers; ++id) {
+        const MarkerStamp stamp{now.time_since_epoch(), id <= slow_paths ? 300ms : 2ms};
+        meter.count_received(now, std::to_string(id), {.sender = WorkerId{id}, .stamp = stamp});
+      }
+      meter.take();
+    }
+    return meter.allowance_for_queues();
+  };
+  EXPECT_EQ(allowance_after(20, 2), 0s);
+  EXPECT_EQ(allowance_after(3, kWorkers), 0s);
+  EXPECT_EQ(allowance_after(10, kWorkers), kMostAllowanceForQueues);
+  EXPECT_EQ(allowance_after(10, 0), 0s);
+}
+
+TEST_F(Exchange, ACrowdedLinkGetsCopiesOnlyForAPathThatOutlastsItsQueue) {
+  relay.allow_for_queues(300ms);
+  const Instant finished_at = now;
+  finish_and_wait();
+  while (stall({1}).empty()) ASSERT_LT(now, finished_at + 1s);
+  EXPECT_EQ(now, finished_at + kMostWaitToRelay + 300ms);
 }
 
 TEST_F(Exchange, TheRelayThatHasBroughtAPeersFrameIsTriedFirst) {

@@ -40,6 +40,13 @@ TEST_F(LinkBudgetsTest, ABudgetGrowsToWhatItsLinkCarriesInAQuarterOfATick) {
   EXPECT_NEAR(budget(), 1'250'000, 10'000);
 }
 
+TEST_F(LinkBudgetsTest, TilesThatAreMostlyBlankDoNotMakeAThinLinkLookFast) {
+  run(20, 40, 10ms);
+  const Delivery front{.target = WorkerId{1}, .bytes = 400'000, .took = 8ms, .blank_bytes = 360'000};
+  budgets.observe({{WorkerTick{.worker = sender.id, .deliveries = {front}}}}, 100ms);
+  EXPECT_LE(budget(), 2 * 125'000);
+}
+
 TEST_F(LinkBudgetsTest, AFastLinkIsLimitedByTheThreadsThatPackTheTiles) {
   run(20, 100'000, 10ms);
   EXPECT_EQ(budget(), 4 * MiB);

@@ -14,6 +14,7 @@ constexpr u64 kMostBytesPerThread = 4 * MiB;
 /// tiles that were forecast.
 constexpr int kShippingTimesPerTick = 4;
 constexpr Duration kLeastShippingTime = 10ms;
+constexpr double kMostGainBySparseForm = 2;
 constexpr u32 kTicksUntilStale = 30;
 /// Messages that fill a link delay every tick, and stalls only some. So a short delay counts for more than a long one.
 constexpr double kLinkTimeRise = 1.0 / 16;
@@ -24,13 +25,17 @@ constexpr Duration kLongestPerByte = 500ns;
 /// What one worker sent, or what it received, in one tick.
 struct Traffic {
   u64 bytes = 0;
+  u64 blank_bytes = 0;
   Duration took{};
 };
 
 /// Busy workers and queues of messages can account for a delay of up to `explained`.
 double revised(double bytes_per_ms, Traffic traffic, Duration shipping_time, Duration explained) {
   // A short burst can pass faster than the link sustains, and one stall says little, so both steps are bounded.
-  const double proven = double(traffic.bytes) / in_ms(std::max(traffic.took, shipping_time / 2));
+  // Tiles at a front are mostly blank, and so pass far faster than the next ones will.
+  const double carried = double(traffic.bytes - traffic.blank_bytes) / in_ms(traffic.took + 1us);
+  const double proven = std::min(double(traffic.bytes) / in_ms(std::max(traffic.took, shipping_time / 2)),
+                                 kMostGainBySparseForm * carried);
   const bool large = double(traffic.bytes) >= bytes_per_ms * in_ms(shipping_time) / 4;
   const bool link_is_slow = large && traffic.took > std::max(shipping_time, explained);
   return std::max(proven, link_is_slow ? bytes_per_ms / 2 : bytes_per_ms);
@@ -57,7 +62,8 @@ void LinkBudgets::observe(std::span<const WorkerTick> workers, Duration period) 
     for (const Delivery& delivery : source.deliveries) {
       for (Traffic* link :
            {&links[{source.worker, delivery.tick, false}], &links[{delivery.target, delivery.tick, true}]}) {
-        *link = {link->bytes + delivery.bytes, std::max(link->took, delivery.took)};
+        *link = {link->bytes + delivery.bytes, link->blank_bytes + delivery.blank_bytes,
+                 std::max(link->took, delivery.took)};
       }
     }
   }

@@ -5,6 +5,7 @@
 #include "base/backoff.hpp"
 #include "base/hash.hpp"
 #include "protocol/coordinator/durability/retention.hpp"
+#include "protocol/timing/leader.hpp"
 #include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol {
@@ -18,9 +19,6 @@ constexpr std::string_view kWriterSlow = "a writer is slow, so its partner is tr
 /// Progress is a further chunk that counts, or this many bytes at stores that keep up. If they do not, others may.
 constexpr u64 kLeastProgressBytes = 128 * KiB;
 constexpr Duration kSlow = 30s;
-/// A save that has outlasted both its spread and this was bound by its links, and so are its last copies.
-constexpr Duration kLongSave = 3s;
-constexpr Duration kLongestWaitForLastCopies = 5s;
 constexpr Duration kAfterStoresRecover = 5s;
 /// A replay may put the saving this far in arrears before a checkpoint is ordered.
 constexpr Duration kLongestDelayForReplay = kLongArrears / 3;
@@ -72,14 +70,13 @@ void Checkpoints::abandon(std::string_view why) {
 }
 
 void Checkpoints::restart(Instant now) {
-  saved_at_ = now;
+  saved_at_ = announced_at_ = now;
   abandon("its generation is over");
   trial_.clear();
   blame_.clear();
   stores_have_failed_ = false;
   slow_writers_.clear();
   put_off_since_.reset();
-  last_copies_until_ = now;
   const Duration every = context_.options.checkpoint_every;
   // A death does not put off the save that is owed, even if this leader has had no chance to order one.
   if (context_.metadata().failures.count > 0) owed_at_ = next_owed_at();
@@ -168,7 +165,37 @@ void Checkpoints::withdraw_abandoned_order(Entry& entry) const {
   entry.schedule.emplace_back(CheckpointOrder{.id = successor(context_.state().position().index), .tick = last->tick});
 }
 
+std::size_t Checkpoints::count_writers(bool WorkerHeartbeat::*flag) const {
+  const std::optional<CheckpointOrder>& last = context_.schedule().checkpoint();
+  if (!last) return 0;
+  return std::ranges::count_if(last->writers, [&](WorkerId writer) {
+    const WorkerHeartbeat* heartbeat = heartbeat_of(writer);
+    return heartbeat != nullptr && heartbeat->latest_order == last->id && heartbeat->*flag;
+  });
+}
+
+bool Checkpoints::is_yielding() const {
+  if (!current_) return count_writers(&WorkerHeartbeat::upload_yields) > 0;
+  const auto is_in_order = [&](WorkerId writer) {
+    const WorkerHeartbeat* heartbeat = heartbeat_of(writer);
+    return current_->parts.contains(writer) ||
+           (heartbeat != nullptr && heartbeat->latest_order == current_->order.id && heartbeat->upload_yields);
+  };
+  const std::vector<WorkerId>& writers = current_->order.writers;
+  return current_->parts.size() < writers.size() && std::ranges::all_of(writers, is_in_order);
+}
+
+void Checkpoints::follow_yielding(Instant now) {
+  if (now < followed_at_ + kLeaderReviewEvery) return;
+  const Duration passed = now - std::exchange(followed_at_, now);
+  if (owed_at_ == kNever || !is_yielding()) return;
+  owed_at_ += passed;
+  if (current_) due_at_ += passed;
+}
+
 void Checkpoints::save(Instant now, Entry& entry) {
+  follow_yielding(now);
+  if (context_.saved_is_witnessed()) announced_at_ = saved_at_;
   if (!current_) return withdraw_abandoned_order(entry);
   // Nothing bounds the wait for a tick, and little has been uploaded before it is recorded.
   if (publisher_.recorded() < current_->order.tick && holds_back_a_store()) {
@@ -188,12 +215,7 @@ void Checkpoints::save(Instant now, Entry& entry) {
     if (!write_manifest(entry)) return;
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
     const Duration every = context_.options.checkpoint_every;
-    const Duration for_last_copies =
-        age(now) > std::max(current_->order.spread, kLongSave) ? std::min(age(now), kLongestWaitForLastCopies) : 0s;
-    last_copies_until_ = now + for_last_copies;
-    owed_at_ = every > Duration{}
-                   ? std::clamp(last_copies_until_, due_at_, due_at_ + for_last_copies) + spread_of(every)
-                   : kNever;
+    owed_at_ = every > Duration{} ? due_at_ + spread_of(every) : kNever;
     flapping_ = {};
     current_.reset();
     saved_at_ = ordered_at_;
@@ -375,12 +397,31 @@ std::string Checkpoints::problem(Instant now) const {
   return slow || stores_have_failed_ ? "the last checkpoint is not reaching the stores" : "";
 }
 
-bool Checkpoints::is_far_behind(Instant now) const {
+Duration Checkpoints::age_of(Instant now, Tick saved, Instant at) const {
   // A new leader has not seen the older ticks being published.
   const Duration period = context_.options.period;
-  const Duration by_ticks = period * (publisher_.tick() - context_.state().saved_tick()) - rest_in(period);
+  return std::max(now - at, period * (publisher_.tick() - saved) - rest_in(period));
+}
+
+bool Checkpoints::is_far_behind(Instant now) const {
   const Duration every = context_.options.checkpoint_every;
-  return every > Duration{} && std::max(now - saved_at_, by_ticks) > 2 * every + kReportSlowSavingAfter;
+  return every > Duration{} &&
+         age_of(now, context_.state().saved_tick(), saved_at_) > 2 * every + kReportSlowSavingAfter;
+}
+
+void Checkpoints::describe(Instant now, Status& status) const {
+  using enum Status::Saving;
+  if (const Tick saved = context_.metadata().witnessed.saved_tick; saved < publisher_.tick())
+    status.saved_age_s = u32(age_of(now, saved, announced_at_) / 1s);
+  const bool lacks_stores = current_ ? !stores_keep_up() : !can_form_copyset(context_);
+  if (lacks_stores || !problem(now).empty())
+    status.saving = stores;
+  else if (current_ && (current_->is_hurried || current_->order.spread == Duration{}))
+    status.saving = urgent;
+  else if (count_writers(&WorkerHeartbeat::upload_lags) > 0)
+    status.saving = links;
+  else if (count_writers(&WorkerHeartbeat::upload_yields) > 0)
+    status.saving = ticks;
 }
 
 std::string Checkpoints::describe_wait() const {
@@ -465,12 +506,17 @@ bool Checkpoints::holds_back_a_store() const {
   });
 }
 
+bool Checkpoints::workers_need_save() const {
+  return std::ranges::any_of(context_.detector.workers(),
+                             [](const auto& worker) { return worker.second.heartbeat.needs_save; });
+}
+
 bool Checkpoints::is_waited_for() const {
   const auto waits_to_exit = [&](const auto& worker) {
     const WorkerHeartbeat& heartbeat = worker.second.heartbeat;
     return heartbeat.leaving && !context_.is_needed(heartbeat.member) && awaits(worker.first);
   };
-  return requested_ > context_.state().saved_tick() || holds_back_a_store() ||
+  return requested_ > context_.state().saved_tick() || holds_back_a_store() || workers_need_save() ||
          std::ranges::any_of(context_.detector.workers(), waits_to_exit);
 }
 
@@ -517,7 +563,9 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
   // After a failure the saved tick is already older than it should be.
   const bool is_urgent = awaited || failures_ > 0 || is_in_arrears;
   const bool is_routine = !is_urgent && !is_due_to_be_kept(context_.options, context_.metadata(), tick);
-  if (is_routine && (ticks_are_slow() ? waits_for_newer_tick(now) : waits_for_last_copies(now))) return;
+  // A new order would leave the last copies to the stores' repairs, which cost as many bytes and yield to no tick.
+  const bool may_wait = is_routine && !workers_need_save();
+  if (may_wait && (is_yielding() || (ticks_are_slow() && waits_for_newer_tick(now)))) return;
   const Duration waited = is_routine ? std::min(now - put_off_since_.value_or(now), longest_wait_of(every)) : 0s;
   CheckpointOrder order{.id = successor(context_.state().position().index),
                         .tick = tick,
@@ -538,19 +586,8 @@ bool Checkpoints::ticks_are_slow() const {
   return period > Duration{} && publisher_.interval() > period * 3 / 2;
 }
 
-/// A new order leaves the last copies to the stores' repairs, which cost as many bytes and do not make way for steps.
-bool Checkpoints::waits_for_last_copies(Instant now) const {
-  const std::optional<CheckpointOrder>& last = context_.schedule().checkpoint();
-  if (now >= last_copies_until_ || !last) return false;
-  const auto is_uploading = [&](WorkerId writer) {
-    const WorkerHeartbeat* heartbeat = heartbeat_of(writer);
-    return heartbeat != nullptr && heartbeat->uploading;
-  };
-  return 2 * std::ranges::count_if(last->writers, is_uploading) > std::ssize(last->writers);
-}
-
-/// Ticks that are far too slow leave an upload no time until it is overdue, and the snapshot would only grow old. So
-/// the order spends most of its spread here instead, and the save is of a newer tick, and no later.
+/// Ticks that are far too slow leave an upload only its floor. So the order spends most of its spread here instead, and
+/// the save is of a newer tick.
 bool Checkpoints::waits_for_newer_tick(Instant now) {
   if (!put_off_since_) put_off_since_ = now;
   return now < due_at_ + longest_wait_of(context_.options.checkpoint_every);

@@ -23,7 +23,6 @@ class Checkpoints {
   void note_rebuild(Instant now) {
     abandon("a shard is being rebuilt");
     due_at_ = std::min(due_at_, now);
-    last_copies_until_ = now;
   }
   void observe(Instant now, const TickRecord& record);
   void add(PartStored part);
@@ -54,6 +53,8 @@ class Checkpoints {
   std::string problem(Instant now) const;
   /// Whether the saved tick is much older than the time between checkpoints explains.
   bool is_far_behind(Instant now) const;
+  /// How old the tick is that clients are told is saved, and what the next save is waiting for.
+  void describe(Instant now, Status& status) const;
   /// The worker for which the checkpoint under way is waiting, in words for the operator. Empty if there is none.
   std::string describe_wait() const;
 
@@ -87,11 +88,14 @@ class Checkpoints {
 
   /// Like `owed_at_`, but counting the checkpoint that is due next even before it is ordered.
   Instant next_owed_at() const;
+  /// For how long there has been a newer tick than `saved`, which was the newest `at` that time.
+  Duration age_of(Instant now, Tick saved, Instant at) const;
   /// Whether the worker rests on this tick, so that it could save it again.
   bool holds(WorkerId worker, Tick tick) const;
   /// Whether the checkpoint under way goes to a store that could otherwise leave.
   bool holds_back_a_store() const;
-  /// Whether a save, or a process that could otherwise exit, is waiting for the checkpoint under way.
+  /// Whether a save, a worker's memory, or a process that could otherwise exit, is waiting for the checkpoint under
+  /// way.
   bool is_waited_for() const;
   /// Gives the same order again, with no time to be spread over.
   void hurry_if_waited_for(Entry& entry);
@@ -101,7 +105,13 @@ class Checkpoints {
   const WorkerHeartbeat* heartbeat_of(WorkerId writer) const;
   bool has_lost_its_part(WorkerId writer) const;
   bool ticks_are_slow() const;
-  bool waits_for_last_copies(Instant now) const;
+  /// How many writers of the last order have this flag set in their heartbeats.
+  std::size_t count_writers(bool WorkerHeartbeat::*flag) const;
+  /// Whether the last order is late only because its parts yield to the ticks.
+  bool is_yielding() const;
+  /// The time for which it yields puts off the next order, and is no part of the arrears.
+  void follow_yielding(Instant now);
+  bool workers_need_save() const;
   bool waits_for_newer_tick(Instant now);
   void abandon(std::string_view why);
   void withdraw_abandoned_order(Entry& entry) const;
@@ -146,12 +156,13 @@ class Checkpoints {
   Instant due_at_;
   /// Since when the order that is due has been waiting for a newer tick.
   std::optional<Instant> put_off_since_;
-  /// Until when a routine order waits for the last copies of the saved tick.
-  Instant last_copies_until_ = Instant::min();
+  Instant followed_at_ = due_at_;
   /// When the first checkpoint after the saved one would have been stored, if none had been late.
   Instant owed_at_ = kNever;
   /// When the saved tick was the newest, as far as this leader has seen.
   Instant saved_at_ = due_at_;
+  /// The same for the tick that clients are told is saved.
+  Instant announced_at_ = due_at_;
   Tick requested_ = kNoTick;
   u32 failures_ = 0;
   /// Whether any of those was for another reason than the loss of a writer.

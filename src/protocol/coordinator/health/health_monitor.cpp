@@ -240,8 +240,6 @@ void HealthMonitor::examine_links(ClusterHealth& health, const Blamed& blamed) c
            (sums.mean_ms(&Sums::busy) + sums.mean_ms(&Sums::second_slowest) + 1);
   });
 
-  const bool few_are_overdue = median_over_machines([](const Sums& sums) { return double(sums.overdue_bytes); }) == 0;
-
   for (const auto& [name, delays] : blamed) {
     if (!window_->machines.contains(name)) continue;
     if (double(delays.size()) < kLeastShareOfTicksDelayed * window_->ticks) continue;
@@ -251,11 +249,6 @@ void HealthMonitor::examine_links(ClusterHealth& health, const Blamed& blamed) c
     const double took_ms = sums.mean_ms(&Sums::busy) + in_ms(delay);
     MachineHealth& machine = health.machines[name];
     machine.link_bytes_per_ms = bytes_per_tick(sums) / std::min(took_ms, in_ms(health.tick_interval));
-    // A worker holds its ticks back for an overdue checkpoint. If few must, and its link was slow before, that is why.
-    if (sums.overdue_bytes > 0 && few_are_overdue && suspects_.contains(name)) {
-      machine.symptom = SlowCause::link;
-      machine.delays_ticks = health.is_late;
-    }
     // A machine that merely has much to send takes about as little time for each byte as the others.
     if (2 * double(sums.bytes + sums.overdue_bytes) / window_->ticks / took_ms > usual_rate) continue;
     machine.symptom = SlowCause::link;
@@ -319,9 +312,6 @@ Lateness HealthMonitor::share_out_lateness(const ClusterHealth& health, const Bl
   }
   for (const Duration took : with_all) lateness.total += took - allowed;
   for (const Duration took : without) lateness.without_suspects += took - allowed;
-  // An overdue checkpoint holds the ticks back, and may itself be a slow link's doing.
-  if (std::ranges::any_of(window_->machines, [](const auto& each) { return each.second.overdue_bytes > 0; }))
-    return lateness;
   const Duration seen = window_->ticks * (from_ms(window_->usual_gap_ms()) - health.tick_budget);
   const Duration unexplained = std::max(seen - lateness.total, Duration{});
   lateness.total += unexplained;

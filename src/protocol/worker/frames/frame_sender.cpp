@@ -47,7 +47,7 @@ bool FrameSender::add_to_subframe(const grid::SendBuffer& buffer) {
   const auto open = open_subframes_.find(ShardId{buffer.destination});
   if (open == open_subframes_.end()) return false;
   auto& [to, subframe] = *open;
-  if (buffer.tile_bytes == 0 && (subframe.item_bytes += grid::item_bytes_in(buffer.batches.span())) <=
+  if (buffer.tile_bytes == 0 && (subframe.item_bytes += grid::item_bytes_in(format_, buffer.batches.span())) <=
                                     neighbours_.forwarding.most_subframe_bytes) {
     subframe.batches.push_back(buffer.batches);
     return true;
@@ -55,6 +55,12 @@ bool FrameSender::add_to_subframe(const grid::SendBuffer& buffer) {
   for (Bytes& batches : subframe.batches) send(kept_for(to), {.batches = std::move(batches)});
   open_subframes_.erase(open);
   return false;
+}
+
+void FrameSender::tighten(grid::SendBuffer& buffer) const {
+  const ReplicaSet& receivers = context_.schedule.layout_at(tick_ + 1).replicas_of(ShardId{buffer.destination});
+  if (receivers.on_side(context_.replica.side).machine != context_.options.self.machine)
+    buffer.batches = grid::tighten(format_, std::move(buffer.batches));
 }
 
 void FrameSender::send(grid::SendBuffer buffer) {
@@ -67,6 +73,7 @@ void FrameSender::send(grid::SendBuffer buffer) {
     Shipment& shipment =
         shipments_.try_emplace({tick_, recipient.id}, Shipment{to, context_.options.stopwatch()}).first->second;
     shipment.bytes += buffer.tile_bytes;
+    shipment.blank_bytes += buffer.tile_bytes - std::min<u64>(buffer.tile_bytes, buffer.batches.size());
     ++shipment.receipts_due;
   }
   send(kept, {.ships_tiles = buffer.tile_bytes > 0, .batches = std::move(buffer.batches)});
@@ -256,8 +263,8 @@ void FrameSender::note_deliveries() {
   std::erase_if(shipments_, [&](const auto& entry) {
     const auto& [key, shipment] = entry;
     if (key.first > finished_tick_ || shipment.receipts_due > 0) return false;
-    deliveries_.push_back(
-        {key.first, key.second, shipment.bytes, shipment.last_receipt - shipment.began, shipment.shard});
+    deliveries_.push_back({key.first, key.second, shipment.bytes, shipment.last_receipt - shipment.began,
+                           shipment.shard, shipment.blank_bytes});
     return true;
   });
 }

@@ -23,6 +23,8 @@ class FrameSender {
       : context_(context), neighbours_(neighbours), effects_(effects) {}
 
   void begin(Tick tick);
+  /// Gives the buffer the form in which it should be sent and kept: the tight one, if it leaves this machine.
+  void tighten(grid::SendBuffer& buffer) const;
   void send(grid::SendBuffer buffer);
   /// Sends the end-of-tick markers, with its subframes inside those for its forwarders. The markers for its own group
   /// wait for forward().
@@ -96,6 +98,7 @@ class FrameSender {
     ShardId shard{};
     Instant began;
     u64 bytes = 0;
+    u64 blank_bytes = 0;
     u32 receipts_due = 0;
     Instant last_receipt;
   };

@@ -1,6 +1,23 @@
 #include "protocol/worker/frames/link_meter.hpp"
 
+#include "protocol/timing/links.hpp"
+
 namespace tickgrid::protocol {
+namespace {
+
+constexpr std::size_t kRecentTicks = 15;
+constexpr Duration kLongestFreeTrip = 10ms;
+/// Behind a queue, the slowest frames take many times as long as the usual one.
+constexpr int kAllowancePerQueueing = 32;
+
+Duration lower_median(std::vector<Duration> trips) {
+  if (trips.empty()) return {};
+  const auto median = trips.begin() + (std::ssize(trips) - 1) / 2;
+  std::ranges::nth_element(trips, median);
+  return *median;
+}
+
+}  // namespace
 
 MarkerStamp LinkMeter::stamp(Instant now, WorkerId to) {
   const auto echo = echoes_.extract(to);
@@ -31,12 +48,21 @@ LinkUse LinkMeter::take() {
   const auto busier = total_.sent_bytes > total_.received_bytes ? &Traffic::sent_bytes : &Traffic::received_bytes;
   LinkUse use{.bytes = std::exchange(total_, {}).*busier};
   std::map<std::string, Traffic> by_machine = std::exchange(by_machine_, {});
+  std::vector<Duration> trips;
   for (const auto& [machine, round_trip] : std::exchange(round_trips_, {})) {
+    trips.push_back(round_trip.took);
     if (round_trip.took > use.slowest.took) use.bytes_with_slowest = by_machine[machine].*busier;
     const RoundTrip shorter = round_trip.took > use.slowest.took ? std::exchange(use.slowest, round_trip) : round_trip;
     use.second_slowest = std::max(use.second_slowest, shorter.took);
   }
+  usual_trips_.push_back(lower_median(std::move(trips)));
+  if (usual_trips_.size() > kRecentTicks) usual_trips_.pop_front();
   return use;
+}
+
+Duration LinkMeter::allowance_for_queues() const {
+  const Duration usual = lower_median({usual_trips_.begin(), usual_trips_.end()});
+  return std::clamp(kAllowancePerQueueing * (usual - kLongestFreeTrip), 0ns, kMostAllowanceForQueues);
 }
 
 const Member* LinkMeter::remote(WorkerId worker) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "grid/messages/router.hpp"
@@ -7,7 +8,8 @@
 
 namespace tickgrid::protocol {
 
-/// Measures a worker's traffic with other machines, and how long end-of-tick markers are in transit.
+/// Measures a worker's traffic with other machines, and how long end-of-tick markers are in transit. Messages
+/// count at their loose size, whichever way they travel.
 ///
 /// Clocks are not synchronised, so a marker's apparent transit time includes the offset between two clocks. Each marker
 /// echoes the apparent transit time of the last one that went the other way. As in NTP, the offsets cancel in the sum,
@@ -25,6 +27,9 @@ class LinkMeter {
 
   /// What has been measured since the last call.
   LinkUse take();
+  /// How much longer than on a free link a frame must be missing before a copy of it is worth its bytes. A stall hits
+  /// one path, now and then. A queue delays most paths in most ticks, and a copy would only lengthen it.
+  Duration allowance_for_queues() const;
 
  private:
   struct Traffic {
@@ -41,6 +46,8 @@ class LinkMeter {
   std::map<WorkerId, Duration> echoes_;
   /// The longest for each machine.
   std::map<std::string, RoundTrip> round_trips_;
+  /// For each of the last ticks, the median of those.
+  std::deque<Duration> usual_trips_;
 };
 
 }  // namespace tickgrid::protocol

@@ -25,8 +25,8 @@ void PartnerWatch::finish(Instant now, Tick tick, Hop hop, Instant next_due) {
   if (progress <= partner_) return;
   const bool partner_is_behind = partner_ < covered_;
   const Duration time_left = next_due > now ? next_due - now - kTimeToCover : kMostWaitToCover;
-  unmatched_.push_back(
-      {progress, partner_is_behind ? now : now + std::clamp(time_left, kLeastWaitToCover, kMostWaitToCover)});
+  const Duration wait = partner_is_behind ? 0s : std::clamp(time_left, kLeastWaitToCover, kMostWaitToCover);
+  unmatched_.push_back({progress, now + wait + allowance_});
 }
 
 void PartnerWatch::handle(const TickFinished& finished) {
@@ -56,7 +56,7 @@ Instant PartnerWatch::request_frames(Instant now, Tick tick, std::span<const Sha
   const bool partner_has_them = partner_.tick > tick;
   if (missing.size() > kMostRequests) return kNever;
   const Duration wait = partner_has_them ? kRequestFramesAfter : kRequestFramesBothLackAfter + late_tick_;
-  const Instant due = std::max(since + wait, next_request_);
+  const Instant due = std::max(since + wait + allowance_, next_request_);
   if (now < due) return due;
   for (const ShardId shard : missing) {
     const ReplicaSet& senders = context_.schedule.layout_at(tick).replicas_of(shard);

@@ -22,6 +22,8 @@ class PartnerWatch {
   PartnerWatch(const WorkerContext& context, FrameSender& frames, Reporter& reports, Effects& effects)
       : context_(context), frames_(frames), reports_(reports), effects_(effects) {}
 
+  /// See LinkMeter::allowance_for_queues().
+  void allow_for_queues(Duration allowance) { allowance_ = allowance; }
   /// Call it when this replica has sent the markers of a hop, and its report. It tells the partner, and starts the wait
   /// before covering. `next_due` is when the next tick may begin, or kNever.
   void finish(Instant now, Tick tick, Hop hop, Instant next_due);
@@ -55,6 +57,7 @@ class PartnerWatch {
   std::optional<Instant> finished_at_;
   /// How long its last tick took, if the next was due by then.
   Duration late_tick_{};
+  Duration allowance_{};
   u64 covered_ticks_ = 0;
   /// The hops that only this replica has finished, and has not covered yet.
   std::deque<Unmatched> unmatched_;

@@ -18,6 +18,8 @@ class RelaySender {
   void handle(const LinkStalled& link) { stalled_[{link.peer, link.lane}] = link; }
   /// Paths are mostly cut in both directions, so the relay that has brought a peer's frame is the first to try for it.
   void heard_from(const Frame& frame, const Address& from);
+  /// See LinkMeter::allowance_for_queues().
+  void allow_for_queues(Duration allowance) { allowance_ = allowance; }
   /// Acts on the stalls that have been reported since the last call. It serves one link at most, so the cost stays
   /// small when the fault is at this end and many links stall at once.
   void advance(Instant now);
@@ -54,6 +56,7 @@ class RelaySender {
   bool must_forward_ = false;
   /// When the first copy of that tick is worth sending.
   Instant first_copy_at_;
+  Duration allowance_{};
   std::map<PeerLink, Attempts> attempts_;
   CopyCredit credit_;
 };

@@ -1,6 +1,7 @@
 #include "protocol/worker/rebuilding/log_feed.hpp"
 
 #include "grid/messages/sparse.hpp"
+#include "grid/messages/tight.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -23,7 +24,7 @@ std::vector<ReplayPart> cut_by_window(const RebuildOrder& order, const grid::Bat
       while (body.size() % kPieceAlignment != 0) body.append_value(u8{0});
       offsets.push_back(body.size());
     }
-    const Bytes dense = grid::make_dense(batches);
+    const Bytes dense = grid::make_dense(grid::loosen(format, batches));
     for (const grid::Batch& batch : format.parse(dense.span())) {
       const std::size_t last = order.window_at(batch.block + grid::kBlockTiles - 1);
       for (std::size_t window = order.window_at(batch.block); window <= last; ++window) {
