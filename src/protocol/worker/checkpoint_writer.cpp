@@ -108,18 +108,23 @@ Instant CheckpointWriter::release_chunks(Instant now) {
   if (!next_release_) {
     // A large chunk that began last would crawl on alone, with only one connection's share of a crowded link.
     if (hurry) std::ranges::stable_sort(queued_, std::greater{}, [](const Queued& chunk) { return chunk.ref.size; });
-    for (const Queued& chunk : queued_) part_bytes_ += chunk.ref.size;
-    const auto spread_bytes = double(std::max(part_bytes_, kLeastSpreadBytes));
+    u64 bytes = 0;
+    for (const Queued& chunk : queued_) {
+      bytes += chunk.ref.size;
+      // The floor is for the links, which the partner's half does not cross.
+      if (chunk.ref.name.worker == context_.id()) part_bytes_ += chunk.ref.size;
+    }
+    const auto spread_bytes = double(std::max(bytes, kLeastSpreadBytes));
     release_ns_per_byte_ = double(spread_.count()) / 2 / spread_bytes;
-    last_copies_after_ = Duration(i64(double(part_bytes_) * release_ns_per_byte_));
-    floor_.emplace(std::max(now, spread_until_), double(part_bytes_) / spread_bytes);
+    last_copies_after_ = Duration(i64(double(bytes) * release_ns_per_byte_));
+    floor_.emplace(std::max(now, spread_until_), double(bytes) / spread_bytes);
     // Workers take turns, rather than all sending their first chunk at once.
     next_release_ = now + time_for(queued_.front()) * i64(hash_pair(raw(context_.id()), 0) % 16) / 16;
   }
   for (; !queued_.empty() && (hurry || now >= *next_release_); queued_.pop_front()) {
     upload(queued_.front(), hurry ? now : *next_release_ + last_copies_after_);
     *next_release_ += time_for(queued_.front());
-    released_bytes_ += queued_.front().ref.size;
+    if (queued_.front().ref.name.worker == context_.id()) released_bytes_ += queued_.front().ref.size;
   }
   return queued_.empty() ? kNever : *next_release_;
 }
