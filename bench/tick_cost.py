@@ -1,0 +1,210 @@
+#!/usr/bin/env python3
+"""Counts what a tick costs a one-core machine of a routed cluster: packets, bytes, wake-ups and processor time.
+
+Each machine is a `node` with TLS in a network namespace, and has the load that storm-600m gives one of 300. It needs
+root. Times are those for which a thread ran, so the machines may share a few cores if the period is long enough.
+"""
+
+import argparse
+import collections
+import json
+import math
+import os
+import socket
+import statistics
+import subprocess
+import tempfile
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
+from pathlib import Path
+
+from harness import golden
+from harness.documents import Document
+from harness.gateway import Gateway
+from harness.local import TICKGRID, TIED_TO_US, kill_with_children, listed_processes
+from harness.network import Machine, Network, shell
+
+HEADS = 3
+# The cluster file is padded with machines that have no role, since only a larger cluster than this has routers.
+MOST_FULLY_LINKED = 100
+MTU = 60000
+BASE_PORT = 8700
+WORKER_PORT = 8710
+ALL_PROTOCOLS = 3
+BULK_TOS = 0x28
+
+Counts = collections.Counter[str]
+
+
+def steady_fire(cells: float, ticks: int) -> str:
+    """One of storm-600m's fires at its plateau, with its costly rim."""
+    radius = round(math.sqrt(cells / math.pi))
+    spots = [(16, 0), (96, round(radius * 0.894))]
+    text = f'model = "hotspot"\nseed = 19\nticks = {ticks}\n[hotspot]\nember_rate = 1700\nember_reach = 5000\n'
+    return text + "".join(
+        f"[[hotspot.spots]]\nrounds = {rounds}\nkeys = [[0, 1048000, 1049500, {radius}, {hole}]]\n"
+        for rounds, hole in spots
+    )
+
+
+class PacketCounter:
+    """Sorts the packets that one machine sends by their lane, and by whether they carry anything."""
+
+    def __init__(self, device: str, address: str) -> None:
+        self.counts: Counts = collections.Counter()
+        self._source = socket.inet_aton(address)
+        self._socket = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ALL_PROTOCOLS))
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 26)
+        self._socket.bind((device, ALL_PROTOCOLS))
+        threading.Thread(target=self._count, daemon=True).start()
+
+    def _count(self) -> None:
+        with suppress(OSError):
+            while True:
+                packet = self._socket.recv(64)
+                if packet[12:16] != self._source or packet[9] != socket.IPPROTO_TCP:
+                    continue
+                payload = int.from_bytes(packet[2:4]) - 20 - 4 * (packet[32] >> 4)
+                port = min(int.from_bytes(packet[20:22]), int.from_bytes(packet[22:24]))
+                link = "bulk" if packet[1] == BULK_TOS else "workers" if port == WORKER_PORT else "others"
+                self.counts[f"packets: {link}, {'data' if payload else 'acknowledgements'}"] += 1
+
+
+def thread_counts(pid: int, role: str) -> Counts:
+    counts: Counts = collections.Counter()
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        name = role if role != "worker" else "loop" if task.name == str(pid) else "step"
+        with suppress(OSError):
+            ran_ns, _, turns = map(int, (task / "schedstat").read_text().split())
+            counts[f"us: {name}"] += ran_ns // 1000
+            counts[f"turns on a core: {name}"] += turns
+    return counts
+
+
+class Rig:
+    def __init__(self, options: argparse.Namespace, scenario: Path, folder: Path, stack: ExitStack) -> None:
+        network = stack.enter_context(closing(Network()))
+        machines = [network.add_machine() for _ in range(options.machines + HEADS)]
+        for number, machine in enumerate(machines):
+            shell(f"ip link set port{number} mtu {MTU} gso_max_segs 1")
+            shell(f"ip link set eth0 mtu {MTU} gso_max_segs 1", machine.prefix)
+        self._folder, self._working, heads = folder, machines[:-HEADS], machines[-HEADS:]
+        self._init(options, scenario, [each.address for each in machines], [each.address for each in heads])
+        cores = sorted(os.sched_getaffinity(0))
+        self._nodes = {}
+        for number, machine in enumerate(machines):
+            pin = ["taskset", "-c", str(cores[number % len(cores)])] if machine in self._working else []
+            self._nodes[machine.address] = stack.enter_context(self._node([*pin, *machine.prefix], machine, options))
+        credentials = folder / "cluster/credentials"
+        token = (credentials / "operator.token").read_text().strip()
+        self.gateway = Gateway(f"https://{heads[0].address}:{BASE_PORT}", str(credentials / "authority.pem"), token)
+        watched = list(enumerate(self._working))[5::11]
+        self._counters = [PacketCounter(f"port{number}", machine.address) for number, machine in watched]
+
+    def _init(self, options: argparse.Namespace, scenario: Path, present: list[str], heads: list[str]) -> None:
+        absent = [f"10.213.200.{1 + n}" for n in range(0 if options.unrouted else MOST_FULLY_LINKED + 1 - len(present))]
+        command = [options.program, "init", scenario, "--dir", self._folder / "cluster", "--use-all-workers"]
+        command += ["--workers-per-machine", 1, "--threads", 1, "--worker-memory", "2048MiB"]
+        # A checkpoint comes every 50 ticks, as by default.
+        command += ["--tick-ms", options.tick_ms, "--checkpoint-every", options.tick_ms / 20 * options.saves]
+        for option, names in {
+            "--machines": present + absent,
+            "--no-workers": heads + absent,
+            "--no-store": absent,
+            "--etcd": heads,
+            "--coordinators": heads[1:],
+            "--gateways": heads[:1],
+        }.items():
+            command += [option, ",".join(names)] if names else []
+        subprocess.run([str(word) for word in [*command, *options.more]], check=True, stdout=subprocess.DEVNULL)
+
+    @contextmanager
+    def _node(self, prefix: list[str], machine: Machine, options: argparse.Namespace) -> Iterator[int]:
+        data = self._folder / machine.address
+        command = [options.program, "node", self._folder / "cluster", "--name", machine.address, "--data", data]
+        with open(f"{data}.log", "wb") as log:
+            node = subprocess.Popen([*prefix, *TIED_TO_US, *command, "--stay"], stdout=log, stderr=log)
+        try:
+            yield node.pid
+        finally:
+            kill_with_children(node, data)
+
+    def workers(self) -> list[int]:
+        return [one["pid"] for each in self._working for one in listed_processes(self._folder / each.address, "worker")]
+
+    def counts(self) -> dict[str, float]:
+        """So far, for the mean machine."""
+        total: Counts = collections.Counter()
+        for machine in self._working:
+            total += thread_counts(self._nodes[machine.address], "node")
+            for process in listed_processes(self._folder / machine.address):
+                total += thread_counts(process["pid"], process["role"])
+        for line in Path("/proc/thread-self/net/dev").read_text().splitlines()[2:]:
+            device, sent_bytes, packets, *_ = line.replace(":", " ").split()
+            if device.startswith("port") and int(device[4:]) < len(self._working):
+                total += collections.Counter({"KiB sent": int(sent_bytes) // 1024, "packets": int(packets)})
+        sorted_packets: Counts = sum((each.counts.copy() for each in self._counters), collections.Counter())
+        return {name: count / len(self._working) for name, count in total.items()} | {
+            name: count / len(self._counters) for name, count in sorted_packets.items()
+        }
+
+
+def measure(options: argparse.Namespace, rig: Rig) -> tuple[Document, list[Document]]:
+    records, arrivals, hook = [], [], None
+    for arrival, record in rig.gateway.ticks():
+        records.append(record)
+        if record["tick"] == options.warm_up:
+            before, saved_before = rig.counts(), rig.gateway.status()["saved_tick"]
+            if options.beside:
+                environment = {**os.environ, "WORKERS": ",".join(map(str, rig.workers()))}
+                hook = subprocess.Popen(options.beside, shell=True, env=environment)
+        if record["tick"] >= options.warm_up:
+            arrivals.append(arrival)
+        if record["tick"] == options.warm_up + options.ticks:
+            break
+    result: Document = {
+        name: round((count - before.get(name, 0)) / options.ticks, 1) for name, count in sorted(rig.counts().items())
+    }
+    result["ms between ticks"] = round(1000 * statistics.mean(b - a for a, b in zip(arrivals, arrivals[1:])))
+    result["saved ticks"] = [saved_before, rig.gateway.status()["saved_tick"]]
+    if hook:
+        hook.wait()
+    return result, records
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--program", default=TICKGRID)
+    parser.add_argument("--machines", type=int, default=48, help="that have a worker; three more have the other roles")
+    parser.add_argument("--cells", type=float, default=2e6, help="for each machine")
+    parser.add_argument("--tick-ms", type=int, default=400)
+    parser.add_argument("--warm-up", type=int, default=50, metavar="TICKS")
+    parser.add_argument("--ticks", type=int, default=50, help="that are counted")
+    parser.add_argument("--no-saves", dest="saves", action="store_false")
+    parser.add_argument("--unrouted", action="store_true", help="do not pad the cluster file")
+    parser.add_argument("--beside", metavar="COMMAND", help="run it while ticks are counted, with pids in $WORKERS")
+    parser.add_argument("--golden", type=Path, help="the fire's totals; the file is computed if it is missing")
+    parser.add_argument("more", nargs="*", help="options for `tickgrid init`, after --")
+    options = parser.parse_args()
+
+    with ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        scenario = folder / "fire.toml"
+        scenario.write_text(steady_fire(options.cells * options.machines, 100_000))
+        last_tick = options.warm_up + options.ticks
+        if options.golden and options.golden.exists():
+            expected = golden.read(options.golden)
+        else:
+            expected = golden.reference(scenario, "--ticks", last_tick + 1, program=options.program)
+            if options.golden:
+                options.golden.write_text("".join(json.dumps(record) + "\n" for record in expected))
+        result, records = measure(options, Rig(options, scenario, folder, stack))
+    checked, wrong = golden.compare(records, expected)
+    print(json.dumps(result | {"checked ticks": checked, "wrong ticks": wrong}, indent=1))
+    if wrong or checked < len(records):
+        raise SystemExit("some ticks were wrong or unchecked")
+
+
+if __name__ == "__main__":
+    main()
