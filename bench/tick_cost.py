@@ -26,6 +26,7 @@ from harness.local import TICKGRID, TIED_TO_US, kill_with_children, listed_proce
 from harness.network import Machine, Network, shell
 
 HEADS = 3
+CELLS_PER_MACHINE = 2e6
 # The cluster file is padded with machines that have no role, since only a larger cluster than this has routers.
 MOST_FULLY_LINKED = 100
 MTU = 60000
@@ -37,15 +38,14 @@ BULK_TOS = 0x28
 Counts = collections.Counter[str]
 
 
-def steady_fire(cells: float, ticks: int) -> str:
-    """One of storm-600m's fires at its plateau, with its costly rim."""
-    radius = round(math.sqrt(cells / math.pi))
-    spots = [(16, 0), (96, round(radius * 0.894))]
-    text = f'model = "hotspot"\nseed = 19\nticks = {ticks}\n[hotspot]\nember_rate = 1700\nember_reach = 5000\n'
-    return text + "".join(
-        f"[[hotspot.spots]]\nrounds = {rounds}\nkeys = [[0, 1048000, 1049500, {radius}, {hole}]]\n"
-        for rounds, hole in spots
-    )
+def steady_fire(machines: int, share: float) -> str:
+    """One of storm-600m's fires at its plateau. With only a share of the cells, it throws as many embers as far."""
+    radius = round(math.sqrt(machines * CELLS_PER_MACHINE * share / math.pi))
+    text = 'model = "hotspot"\nseed = 19\nticks = 100000\n[hotspot]\n'
+    text += f"ember_rate = {round(1700 / share)}\nember_reach = {round(5000 * math.sqrt(share))}\n"
+    for rounds, hole in (16, 0), (96, round(radius * 0.894)):
+        text += f"[[hotspot.spots]]\nrounds = {rounds}\nkeys = [[0, 1048000, 1049500, {radius}, {hole}]]\n"
+    return text
 
 
 class PacketCounter:
@@ -177,7 +177,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", default=TICKGRID)
     parser.add_argument("--machines", type=int, default=48, help="that have a worker; three more have the other roles")
-    parser.add_argument("--cells", type=float, default=2e6, help="for each machine")
+    parser.add_argument("--share", type=float, default=1, help="of the cells, with all of the messages; at least 0.03")
     parser.add_argument("--tick-ms", type=int, default=400)
     parser.add_argument("--warm-up", type=int, default=50, metavar="TICKS")
     parser.add_argument("--ticks", type=int, default=50, help="that are counted")
@@ -191,7 +191,7 @@ def main() -> None:
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         scenario = folder / "fire.toml"
-        scenario.write_text(steady_fire(options.cells * options.machines, 100_000))
+        scenario.write_text(steady_fire(options.machines, options.share))
         last_tick = options.warm_up + options.ticks
         if options.golden and options.golden.exists():
             expected = golden.read(options.golden)
