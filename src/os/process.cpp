@@ -5,9 +5,10 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
+#include <cstdlib>
 #include <filesystem>
-#include <sstream>
 
 #include "base/bytes.hpp"
 #include "base/pages.hpp"
@@ -43,10 +44,8 @@ u64 resident_bytes() {
   static const int statm = ::open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
   std::array<char, 128> text{};
   ensure(::pread(statm, text.data(), text.size() - 1, 0) > 0, "cannot read /proc/self/statm");
-  u64 mapped_pages = 0;
-  u64 resident_pages = 0;
-  std::istringstream(text.data()) >> mapped_pages >> resident_pages;
-  return resident_pages * ::getpagesize();
+  // The mapped pages come first.
+  return std::strtoull(std::ranges::find(text, ' '), nullptr, 10) * ::getpagesize();
 }
 
 void tune_allocator() {

@@ -13,7 +13,8 @@ namespace tickgrid::runtime {
 namespace {
 
 constexpr auto kLookEvery = std::chrono::milliseconds(1);
-/// About how much a worker may allocate between two checks, in addition to what each of its threads may.
+constexpr u64 kMostLooksSkipped = 100;
+/// About how much a worker may allocate in that time, in addition to what each of its threads may.
 constexpr u64 kLeastMarginBytes = 14 * MiB;
 constexpr u64 kMarginBytesPerThread = 4 * MiB;
 constexpr u64 kStepBytes = 3 * MiB;
@@ -22,8 +23,8 @@ constexpr int kWarmingNiceness = 15;
 }  // namespace
 
 SpareMemory::SpareMemory(u64 limit_bytes, u32 threads, std::function<u64()> resident_bytes)
-    : high_bytes_(limit_bytes - std::min(limit_bytes / 2, std::max(kLeastMarginBytes + threads * kMarginBytesPerThread,
-                                                                   limit_bytes / 32))),
+    : margin_bytes_(kLeastMarginBytes + threads * kMarginBytesPerThread),
+      high_bytes_(limit_bytes - std::min(limit_bytes / 2, std::max(margin_bytes_, limit_bytes / 32))),
       resident_bytes_(std::move(resident_bytes)),
       warming_thread_(os::start_background_thread([this] { keep_warming(); })) {}
 
@@ -43,8 +44,9 @@ void SpareMemory::shed() {
   // Others wait while one thread frees memory, or they would take more meanwhile.
   const std::lock_guard lock(mutex_);
   if (now < next_look_.load()) return;
-  next_look_ = now + kLookEvery;
   const u64 resident = resident_bytes_();
+  const u64 margins_left = (high_bytes_ - std::min(high_bytes_, resident)) / margin_bytes_;
+  next_look_ = now + kLookEvery * (1 + std::min(margins_left, kMostLooksSkipped));
   floor_bytes_ = std::min(floor_bytes_, resident);
   if (resident < std::max(high_bytes_, floor_bytes_ + kStepBytes)) return;
   release_spare_pages();

@@ -20,7 +20,7 @@ class SpareMemory {
   ~SpareMemory();
 
   /// Returns both pools to the system if the limit is near. Any thread may call it as often as it likes: it looks
-  /// once a millisecond.
+  /// once a millisecond near the limit, and further from it only before the process could have got there.
   void shed();
   /// Prefaults spare pages in the background until they and the pages in use add up to this much, unless the limit is
   /// near.
@@ -29,6 +29,7 @@ class SpareMemory {
  private:
   void keep_warming();
 
+  const u64 margin_bytes_;
   const u64 high_bytes_;
   const std::function<u64()> resident_bytes_;
   std::atomic<Instant> next_look_ = Instant::min();
