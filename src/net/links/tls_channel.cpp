@@ -15,6 +15,25 @@ constexpr std::size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 /// Small enough to stay in the processor's cache between the cipher and the kernel.
 constexpr std::size_t kBatchBytes = 128 * KiB;
 
+/// Room for a batch. A thread's channels borrow the same memory in turn, so that it stays in the processor's cache.
+class BatchBuffer : public Buffer {
+ public:
+  void borrow() {
+    if (capacity() == 0) std::swap<Buffer>(*this, spare());
+    reserve(kBatchBytes + 2 * kRecordBytes);
+  }
+  void give_back() {
+    clear();
+    if (capacity() > 0) spare() = std::move(*this);
+  }
+
+ private:
+  static Buffer& spare() {
+    thread_local Buffer buffer;
+    return buffer;
+  }
+};
+
 class TlsChannel final : public Channel {
  public:
   TlsChannel(int socket, SSL_CTX* context, End end, u64 records_per_key)
@@ -31,10 +50,11 @@ class TlsChannel final : public Channel {
     socket_drained_ = false;
     if (!established() && !handshake()) return {.blocked = true};
     // Another user of OpenSSL on this thread may have left an error, which SSL_get_error would take for this link's.
-    ERR_clear_error();
+    if (ERR_peek_error() != 0) ERR_clear_error();
     Transfer transfer;
     for (std::span<std::byte> space : {first, second}) {
       while (!space.empty()) {
+        if (socket_drained_ && unread_.empty() && SSL_pending(ssl_.get()) == 0) return {transfer.bytes, true};
         std::size_t count = 0;
         const int status = SSL_read_ex(ssl_.get(), space.data(), space.size(), &count);
         if (status != 1 && transfer.bytes > 0 && closed_) return transfer;
@@ -49,7 +69,7 @@ class TlsChannel final : public Channel {
     return transfer;
   }
 
-  bool established() const override { return SSL_is_init_finished(ssl_.get()) == 1; }
+  bool established() const override { return is_established_; }
 
   /// The peer can read nothing of a record until it has all of it.
   std::size_t withheld_bytes() const override { return records_.size() - records_written_ + kRecordBytes; }
@@ -58,20 +78,24 @@ class TlsChannel final : public Channel {
     if (!flush()) return {.blocked = true};
     Transfer transfer;
     // Short pieces share a record. The rest is encrypted from where it lies.
-    Buffer record;
+    std::array<std::byte, kRecordBytes> record;
+    std::size_t filled = 0;
     for (const iovec& piece : pieces) {
       std::span rest(static_cast<const std::byte*>(piece.iov_base), piece.iov_len);
       while (!rest.empty() && !transfer.blocked) {
-        const bool direct = record.empty() && rest.size() >= kRecordBytes;
-        const auto part = rest.first(std::min(rest.size(), kRecordBytes - record.size()));
-        direct ? encrypt(part) : record.append(part);
+        const auto part = rest.first(std::min(rest.size(), kRecordBytes - filled));
+        if (part.size() == kRecordBytes) {
+          encrypt(part);
+        } else {
+          std::ranges::copy(part, record.begin() + std::exchange(filled, filled + part.size()));
+        }
         rest = rest.subspan(part.size());
         transfer.bytes += part.size();
-        if (record.size() == kRecordBytes) encrypt(std::exchange(record, {}).span());
+        if (filled == kRecordBytes) encrypt({record.data(), std::exchange(filled, 0)});
         if (records_.size() >= kBatchBytes) transfer.blocked = !flush();
       }
     }
-    if (!record.empty()) encrypt(record.span());
+    if (filled > 0) encrypt({record.data(), filled});
     transfer.blocked = transfer.blocked || !flush();
     return transfer;
   }
@@ -106,13 +130,14 @@ class TlsChannel final : public Channel {
     if (overfed_) return 0;
     std::copy_n(unread_.begin(), count, space.begin());
     unread_ = unread_.subspan(count);
-    if (unread_.empty()) fetched_ = {};
+    if (unread_.empty()) fetched_.give_back();
     return count;
   }
 
   /// Runs inside OpenSSL, through which no LinkError may be thrown.
   void read_ahead() {
     if (socket_drained_ || closed_) return;
+    fetched_.borrow();
     try {
       const std::span space(fetched_.extend(kBatchBytes), kBatchBytes);
       const Transfer transfer = socket_->read(space, {});
@@ -124,7 +149,7 @@ class TlsChannel final : public Channel {
   }
 
   void keep(std::span<const std::byte> record) {
-    if (record.size() >= kRecordBytes) records_.reserve(kBatchBytes + 2 * kRecordBytes);
+    records_.borrow();
     records_.append(record);
   }
 
@@ -136,7 +161,7 @@ class TlsChannel final : public Channel {
     if (overfed_) throw Refusal("TLS: its handshake is too long");
     if (status != 1) require_only_blocked(status);
     if (status == 1) intake_.reset();
-    return status == 1;
+    return is_established_ = status == 1;
   }
 
   void require_only_blocked(int status) const {
@@ -163,7 +188,7 @@ class TlsChannel final : public Channel {
     const iovec piece{records_.data() + records_written_, records_.size() - records_written_};
     records_written_ += socket_->write({&piece, 1}).bytes;
     if (records_written_ < records_.size()) return false;
-    records_ = {};
+    records_.give_back();
     records_written_ = 0;
     return true;
   }
@@ -177,12 +202,13 @@ class TlsChannel final : public Channel {
   const u64 records_per_key_;
   u64 encrypted_records_ = 0;
   std::optional<Intake> intake_;  ///< at the listening end, until the peer has shown its certificate
+  bool is_established_ = false;
   bool overfed_ = false;
-  Buffer fetched_;
+  BatchBuffer fetched_;
   std::span<const std::byte> unread_;
   bool socket_drained_ = false;
   std::optional<LinkError> closed_;
-  Buffer records_;
+  BatchBuffer records_;
   std::size_t records_written_ = 0;
 };
 
