@@ -52,7 +52,7 @@ void Links::send(std::vector<protocol::Send> sends) {
     if (!link) link = std::make_shared<Outbound>(common_, to, lane);
     if (best_effort && !link->is_clear(now)) continue;
     link->push(std::move(message), now);
-    if (polled_.empty()) poll_soon();
+    poll_by(link->poll_at(now));
     polled_.insert(link);
     touched.at(raw(lane)).push_back(link.get());
   }
@@ -72,8 +72,9 @@ void Links::find_owner(const Address& peer) {
   });
 }
 
-void Links::poll_soon() {
-  poll_timer_.expires_after(protocol::kPollLinksEvery);
+void Links::poll_by(Instant time) {
+  if (time >= poll_at_) return;
+  poll_timer_.expires_at(poll_at_ = time);
   poll_timer_.async_wait([this](ErrorCode cancelled) {
     if (!cancelled) poll();
   });
@@ -92,7 +93,9 @@ void Links::poll() {
   // One slow path is no sign of congestion.
   if (queueing <= 1) common_.events.insert(common_.events.end(), stalled.begin(), stalled.end());
   std::erase_if(polled_, [](const auto& link) { return !link->awaits_acknowledgement(); });
-  if (!polled_.empty()) poll_soon();
+  Instant next = poll_at_ = kNever;
+  for (const auto& link : polled_) next = std::min(next, link->poll_at(now));
+  poll_by(next);
 }
 
 bool Links::sending() const {

@@ -101,6 +101,13 @@ Outbound::Condition Outbound::poll(Instant now) {
   return {.queueing = is_moving(now), .stalled = now - owed_since_ >= protocol::kStalledAfter};
 }
 
+/// Nearly everything has been acknowledged by the time that it could count as a queue, so one poll is then enough.
+Instant Outbound::poll_at(Instant now) const {
+  const Instant soon = now + protocol::kPollLinksEvery;
+  if (lane_ == protocol::Lane::bulk) return soon;
+  return std::max(soon, owed_since_ + protocol::kBackloggedAfter - protocol::kPollLinksEvery);
+}
+
 u64 Outbound::undelivered_bytes() const {
   return queue_.held_bytes() + unacknowledged_bytes_ + (channel_ ? channel_->withheld_bytes() : 0);
 }

@@ -31,6 +31,8 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
 
   /// Asks the kernel what the peer has acknowledged since the last call.
   Condition poll(Instant now);
+  /// When that is next needed, if it awaits an acknowledgement.
+  Instant poll_at(Instant now) const;
 
   /// Whether anything that was pushed had not been acknowledged at the last poll, or has been pushed since.
   bool awaits_acknowledgement() const { return unacknowledged_bytes_ > 0 || sending(); }
