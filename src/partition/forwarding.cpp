@@ -40,7 +40,8 @@ bool is_crowded(const Table& table, std::span<const ShardId> shards, u32 reach, 
   std::size_t crowded = 0;
   for (std::size_t sample = 0; sample < kSamples; ++sample) {
     const ShardId shard = shards[(2 * sample + 1) * shards.size() / (2 * kSamples)];
-    crowded += owners_within_reach(table, table.ranges_of(shard), reach).size() > most_neighbours + 1 ? 1 : 0;
+    const Sought crowd{.enough = std::size_t{most_neighbours} + 2};
+    crowded += owners_within_reach(table, table.ranges_of(shard), reach, crowd).size() >= crowd.enough ? 1 : 0;
     if (crowded > kSamples / 2 || sample + 1 - crowded > kSamples / 2) break;
   }
   return crowded > kSamples / 2;
@@ -150,8 +151,8 @@ Forwarding find_forwarding(const Table& now, const Table& next, u32 reach, Shard
   Forwarding forwarding{.most_subframe_bytes = by_seats ? kMostRoutedSubframeBytes : kMostSubframeBytes,
                         .group = {own_group.begin(), own_group.end()}};
   std::ranges::sort(forwarding.group);
-  forwarding.feeders = owners_within_reach(now, ranges_of_all(next, forwarding.group), reach);
-  std::erase_if(forwarding.feeders, [&](ShardId sender) { return groups.forwarder(sender, self) != self; });
+  const Sought feeders{.among = [&](ShardId sender) { return groups.forwarder(sender, self) == self; }};
+  forwarding.feeders = owners_within_reach(now, ranges_of_all(next, forwarding.group), reach, feeders);
   std::erase(forwarding.group, self);
   for (const ShardId receiver : receivers) {
     if (const std::optional<ShardId> forwarder = groups.forwarder(self, receiver))

@@ -1,14 +1,24 @@
 // Finds the workers that can exchange messages.
 #pragma once
 
+#include <functional>
+
 #include "partition/table.hpp"
 
 namespace tickgrid::partition {
 
+/// Cuts a search short.
+struct Sought {
+  /// If set, no other workers are found.
+  std::function<bool(ShardId)> among;
+  /// It may stop once it has found this many.
+  std::size_t enough = SIZE_MAX;
+};
+
 /// The workers, in ascending order, that own in `table` a tile which a message from `ranges` can reach, or from which
 /// one can reach `ranges`. `reach` is in cells along each axis; adjacent tiles, diagonal ones too, always count.
 /// The relation is exactly symmetric, so a sender and a receiver that ask from their own ends agree.
-std::vector<ShardId> owners_within_reach(const Table& table, std::span<const Range> ranges, u32 reach);
+std::vector<ShardId> owners_within_reach(const Table& table, std::span<const Range> ranges, u32 reach, const Sought& sought = {});
 
 /// The workers, in ascending order, that own any cell of the box.
 std::vector<ShardId> owners_in(const Table& table, const grid::Box& box);

@@ -54,6 +54,20 @@ RC_GTEST_PROP(Neighbours, AreThoseThatATileByTileSearchFinds, ()) {
   RC_ASSERT(owners_within_reach(table, ranges, reach) == owners_tile_by_tile(table, boxes));
 }
 
+RC_GTEST_PROP(Neighbours, AreTheSameInASearchThatIsCutShort, ()) {
+  const Table table = any_table(kWorkers, 40);
+  const auto reach = static_cast<u32>(any_magnitude(15));
+  const Ranges ranges = table.ranges_of(table.rows.front().worker);
+  std::vector<ShardId> all = owners_within_reach(table, ranges, reach);
+  const std::size_t enough = any_up_to(kWorkers);
+  const std::vector<ShardId> some = owners_within_reach(table, ranges, reach, {.enough = enough});
+  RC_ASSERT(std::ranges::includes(all, some) && some.size() >= std::min(enough, all.size()));
+
+  const auto is_odd = [](ShardId shard) { return raw(shard) % 2 == 1; };
+  std::erase_if(all, std::not_fn(is_odd));
+  RC_ASSERT(owners_within_reach(table, ranges, reach, {.among = is_odd}) == all);
+}
+
 RC_GTEST_PROP(Neighbours, AreSymmetricOverTheWholeMap, ()) {
   const Table table = any_table(kWorkers, 40);
   const auto reach = static_cast<u32>(any_magnitude(15));
