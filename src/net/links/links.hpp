@@ -34,6 +34,8 @@ class Links {
   /// Writes at once what it can: a system call for each link, the urgent lanes first.
   void send(std::vector<protocol::Send> sends);
   bool sending() const;
+  /// Lets the tick lane wait: see SocketSet::doze().
+  Instant doze(Instant now, Duration pause) { return inbound_.doze(now, pause); }
   /// Closes the links to that peer as if they had long been idle, unless they have something to write.
   void close(const Address& peer);
 
@@ -42,7 +44,7 @@ class Links {
  private:
   /// An address that two processes claim belongs to the one that a new call reaches.
   void find_owner(const Address& peer);
-  void poll_soon();
+  void poll_by(Instant time);
   void poll();
   void sweep();
 
@@ -54,6 +56,7 @@ class Links {
   /// The links that await an acknowledgement. They are polled for as long as there are any.
   std::set<std::shared_ptr<Outbound>> polled_;
   asio::steady_timer poll_timer_;
+  Instant poll_at_ = kNever;
   asio::steady_timer sweep_timer_;
 };
 
