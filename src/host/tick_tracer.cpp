@@ -46,7 +46,7 @@ void TickTracer::note_effects(Instant now, protocol::Effects& effects) {
     const auto* frame = std::get_if<protocol::Frame>(&send.message);
     if (frame == nullptr) continue;
     ++row_.frames;
-    (frame->ships_tiles ? row_.tile_bytes : row_.bytes) += frame->payload_bytes();
+    (frame->ships_tiles ? row_.tile_bytes : row_.bytes) += frame->batches.size();
     if (!frame->stamp || frame->tick < row_.tick) continue;
     row_.last_sent_at = Instant(frame->stamp->sent_at);
     if (std::exchange(row_.tick, frame->tick) == kNoTick) row_.first_sent_at = row_.last_sent_at;

@@ -24,12 +24,12 @@ struct MarkerStamp {
   std::optional<Duration> echo;
 };
 
-/// A small frame that travels inside markers, by way of a forwarder. It holds all that one shard sends another in one
+/// Of a small frame that travels inside markers, by way of a forwarder. It holds all that one shard sends another in one
 /// tick. See partition/forwarding.hpp.
-struct Subframe {
+struct SubframeHeader {
   ShardId from{};
   ShardId to{};
-  std::string batches;  ///< see grid/messages/tight.hpp
+  u64 bytes = 0;
 };
 
 /// Part of what one shard sends another in one tick: messages, and tiles that change owner.
@@ -42,21 +42,16 @@ struct Frame {
   /// The end-of-tick marker: the sender has sent frames 0 .. sequence, and will send no more.
   bool last = false;
   bool ships_tiles = false;
+  /// Those of its subframes come last, in their order. Messages may be tight: see grid/messages/tight.hpp.
   Bytes batches;
   std::optional<MarkerStamp> stamp;
   ShardId shard{};  ///< the sender's
   /// Set only in a marker. A subframe whose `from` is this marker's `shard` is on its first hop, and the receiver must
   /// forward it. Any other is on its second hop, and is for the receiver itself.
-  std::vector<Subframe> subframes;
+  std::vector<SubframeHeader> subframes;
   Tick rebuilt_at = kNoTick;  ///< the sender's
   /// The process at a lost worker's address may have inherited another shard before all senders have heard of that.
   ShardId to{};
-
-  u64 payload_bytes() const {
-    u64 bytes = batches.size();
-    for (const Subframe& subframe : subframes) bytes += subframe.batches.size();
-    return bytes;
-  }
 };
 
 /// A worker sends its markers when it has stepped. If it is a forwarder, those for its group follow in a second hop.

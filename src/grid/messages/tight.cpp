@@ -126,21 +126,18 @@ Bytes tighten(const BatchFormat& format, Bytes batches) {
   return tight.share();
 }
 
-void append_tight(const BatchFormat& format, std::span<const std::byte> batches, std::string& tight) {
-  const std::size_t before = tight.size();
-  tight.resize(before + sizes_of(format, batches).tight);
-  write_tight(format, batches, reinterpret_cast<std::byte*>(tight.data() + before));
-}
-
 Bytes loosen(const BatchFormat& format, Bytes batches) {
   if (starts_with_tile(batches.span())) return batches;
   const std::size_t bytes = sizes_of(format, batches.span()).loose;
   return bytes == batches.size() ? std::move(batches) : loose_copy(format, batches.span(), bytes);
 }
 
-Bytes loosen(const BatchFormat& format, std::string_view tight) {
-  const auto batches = std::as_bytes(std::span(tight));
-  return tight.empty() ? Bytes{} : loose_copy(format, batches, sizes_of(format, batches).loose);
+Bytes loose_copy(const BatchFormat& format, std::span<const std::byte> batches) {
+  return batches.empty() ? Bytes{} : loose_copy(format, batches, sizes_of(format, batches).loose);
+}
+
+u64 loose_size(const BatchFormat& format, std::span<const std::byte> batches) {
+  return starts_with_tile(batches) ? batches.size() : sizes_of(format, batches).loose;
 }
 
 u64 item_bytes_in(const BatchFormat& format, std::span<const std::byte> batches) {

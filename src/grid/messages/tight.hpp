@@ -4,21 +4,20 @@
 // Each batch says whether it is tight, so these functions take runs of either form, or of both.
 #pragma once
 
-#include <string>
-
 #include "grid/messages/batch.hpp"
 
 namespace tickgrid::grid {
 
 /// The tight form, or the very same bytes if they are tiles or would hardly shrink.
 Bytes tighten(const BatchFormat& format, Bytes batches);
-/// The tight forms of several runs of messages may follow each other.
-void append_tight(const BatchFormat& format, std::span<const std::byte> batches, std::string& tight);
 
 /// The batches again, which are copied only if some are tight. Throws a Violation if the bytes are cut short.
 Bytes loosen(const BatchFormat& format, Bytes batches);
-Bytes loosen(const BatchFormat& format, std::string_view tight);
+/// The same for messages, but always a copy. They need not be aligned.
+Bytes loose_copy(const BatchFormat& format, std::span<const std::byte> batches);
 
+/// What loosen() would give.
+u64 loose_size(const BatchFormat& format, std::span<const std::byte> batches);
 /// The size of some batches of messages when they are loose, without their headers. It does not depend on how the
 /// messages were batched.
 u64 item_bytes_in(const BatchFormat& format, std::span<const std::byte> batches);

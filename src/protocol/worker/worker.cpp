@@ -109,6 +109,8 @@ class Worker final : public StateMachine {
     return std::max(loop_ ? loop_->busy_poll_until() : Instant::min(), rebuilder_.busy_poll_until());
   }
 
+  Duration tick_lane_can_wait() const override { return loop_ ? loop_->frames_can_wait() : 0s; }
+
   std::vector<Metric> metrics() const override {
     std::vector<Metric> metrics{
         {"tickgrid_worker_threads", "The threads that step its tiles.", double(context_.threads())},
@@ -191,9 +193,9 @@ class Worker final : public StateMachine {
   /// If the link from here is stalled too, the fault is at the far end, and more copies would only add to its backlog.
   /// Nor is a copy queued without room for it: its sender tries again, and the original is still on its way.
   void pass_on(Relay relay) {
-    if (auto* frame = std::get_if<Frame>(&relay.message); frame != nullptr && frame->payload_bytes() > 0) {
+    if (auto* frame = std::get_if<Frame>(&relay.message); frame != nullptr && !frame->batches.empty()) {
       if (*relayed_bytes_ >= (loop_ ? loop_->relay_room_bytes() : budget_.relay_bytes(0, 0))) return;
-      frame->batches = count_while_held(frame->batches, frame->payload_bytes());
+      frame->batches = count_while_held(frame->batches);
     }
     const Lane lane = relay.to == context_.leader ? Lane::control : Lane::tick;
     std::visit(
@@ -203,10 +205,9 @@ class Worker final : public StateMachine {
         relay.message);
   }
 
-  /// A link holds a frame's batches, even if they are empty, for as long as it holds the frame's subframes.
-  Bytes count_while_held(const Bytes& batches, u64 bytes) {
-    *relayed_bytes_ += bytes;
-    const auto release = [batches, bytes, relayed = relayed_bytes_](const void*) { *relayed -= bytes; };
+  Bytes count_while_held(const Bytes& batches) {
+    *relayed_bytes_ += batches.size();
+    const auto release = [batches, relayed = relayed_bytes_](const void*) { *relayed -= batches.size(); };
     return {std::shared_ptr<const void>(batches.data(), release), batches.span()};
   }
 

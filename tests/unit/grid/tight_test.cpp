@@ -29,9 +29,10 @@ TEST(TightBatches, ComeBackAsTheyWere) {
       Buffer batches;
       add_batch(format, Contents::cell_messages, messages, batches);
       add_batch(format, Contents::halo_sides, 2, batches);
-      append_tight(format, batches.span(), tight);
-      whole += batches.share().text();
-      EXPECT_TRUE(loosen(format, tight).text() == whole) << words << " words, " << messages << " messages";
+      const Bytes loose = batches.share();
+      tight += tighten(format, loose).text();
+      whole += loose.text();
+      EXPECT_TRUE(loose_copy(format, std::as_bytes(std::span(tight))).text() == whole) << words << " words, " << messages << " messages";
     }
   }
 }
@@ -40,11 +41,10 @@ TEST(TightBatches, SaveOverAFifthOfTheSmallestMessagesAndAreRefusedIfCutShort) {
   const BatchFormat format = format_with(1);
   Buffer batches;
   add_batch(format, Contents::cell_messages, 100, batches);
-  std::string tight;
-  append_tight(format, batches.span(), tight);
+  const Bytes tight = tighten(format, Bytes::copy_of(batches.span()));
   EXPECT_LT(tight.size(), batches.size() * 4 / 5);
   for (std::size_t size = 1; size < tight.size(); ++size)
-    EXPECT_THROW(loosen(format, std::string_view(tight).substr(0, size)), Violation) << size;
+    EXPECT_THROW(loose_copy(format, tight.span().first(size)), Violation) << size;
 }
 
 TEST(TightBatches, AreTakenInEitherFormAndCopiedOnlyForAGain) {
@@ -57,9 +57,7 @@ TEST(TightBatches, AreTakenInEitherFormAndCopiedOnlyForAGain) {
   EXPECT_LT(tight.size(), loose.size() * 5 / 6);
   EXPECT_TRUE(loosen(format, tight).text() == loose.text());
   EXPECT_EQ(item_bytes_in(format, tight.span()), loose.size() - 2 * sizeof(BatchHeader));
-  std::string again;
-  append_tight(format, tight.span(), again);
-  EXPECT_TRUE(again == tight.text());
+  EXPECT_EQ(loose_size(format, tight.span()), loose.size());
   EXPECT_EQ(tighten(format, tight).data(), tight.data());
   EXPECT_EQ(loosen(format, loose).data(), loose.data());
 

@@ -128,7 +128,7 @@ TEST_F(Exchange, AWorkerHoldsOnlyAsMuchForOthersAsItHasRoomFor) {
 
 TEST_F(Exchange, TheSubframesOfARelayedMarkerTakeRoomToo) {
   const auto worker = make_worker({.kernel = context.kernel}, {.self = context.options.self, .memory_bytes = 48 * MiB});
-  const Frame marker{.last = true, .subframes = {{.batches = std::string(1 * MiB, 'x')}}};
+  const Frame marker = marker_with({}, std::array{Subframe{.batches = {Bytes::copy_of(std::string(1 * MiB, 'x'))}}});
   for (int n = 0; n < 50; ++n) worker->handle(now, Received{"1", Relay{"2", marker}});
   const std::size_t queued = worker->take_effects().sends.size();
   EXPECT_GE(queued, 2);
@@ -220,23 +220,23 @@ struct ForwardedExchange : Exchange {
     for (const Send& send : std::exchange(effects.sends, {})) {
       const auto& frame = std::get<Frame>(send.message);
       if (frame.last) markers[send.to];
-      for (const Subframe& subframe : frame.subframes)
+      for (const SubframeHeader& subframe : frame.subframes)
         markers[send.to].emplace_back(raw(subframe.from), raw(subframe.to));
     }
     return markers;
   }
 
   void hear_marker(u32 shard, Tick tick, std::vector<Subframe> subframes = {}) {
-    receiver.add({.epoch = Epoch{1},
-                  .tick = tick,
-                  .sender = WorkerId{shard},
-                  .last = true,
-                  .shard = ShardId{shard},
-                  .subframes = std::move(subframes)});
+    Frame marker = marker_with({}, subframes);
+    marker.epoch = Epoch{1};
+    marker.tick = tick;
+    marker.sender = WorkerId{shard};
+    marker.shard = ShardId{shard};
+    receiver.add(std::move(marker));
   }
 
   static Subframe subframe(u32 from, u32 to) {
-    return {ShardId{from}, ShardId{to}, std::string(batch_of(grid::Contents::cell_messages, 1 * KiB).text())};
+    return {ShardId{from}, ShardId{to}, {batch_of(grid::Contents::cell_messages, 1 * KiB)}};
   }
 };
 
@@ -260,6 +260,31 @@ TEST_F(ForwardedExchange, TheGroupGetsItsMarkersOnceEveryFeederHasBeenHeard) {
   for (const u32 member : {1, 2, 3}) hear_marker(member, 0, {subframe(member + 4, 0)});
   EXPECT_TRUE(receiver.missing(neighbours).empty());
   EXPECT_EQ(receiver.take_batches(neighbours).size(), 3);
+}
+
+TEST_F(ForwardedExchange, AMemberOfTheGroupGetsOneFrameOfWhichTheReceiverKeepsOnlyWhatItCounts) {
+  post_to(1, 2 * KiB);
+  post_to(1, 3 * KiB);
+  sender.finish();
+  effects.sends.clear();
+  sender.forward({subframe(4, 1), {ShardId{5}, ShardId{1}}});
+  ASSERT_EQ(std::ranges::count(effects.sends, "1", &Send::to), 1);
+  const Frame marker = std::get<Frame>(effects.sends.front().message);
+
+  receiver.add(marker);
+  std::vector<std::size_t> sizes;
+  for (const Bytes& batches : receiver.take_batches(neighbours = {.next_epoch = Epoch{1}, .senders = {ShardId{0}, ShardId{4}, ShardId{5}}})) {
+    sizes.push_back(batches.size());
+    EXPECT_TRUE(batches.data() < marker.batches.data() || batches.data() >= marker.batches.data() + marker.batches.size());
+  }
+  constexpr std::size_t kHeader = sizeof(grid::BatchHeader);
+  EXPECT_EQ(sizes, (std::vector{1 * KiB + kHeader, 5 * KiB + 2 * kHeader}));
+}
+
+TEST_F(ForwardedExchange, AMarkerWhoseSubframesAreCutShortIsRefused) {
+  Frame marker = marker_with({}, std::array{subframe(4, 1), subframe(4, 3)});
+  marker.batches = marker.batches.slice(0, marker.batches.size() - 1);
+  EXPECT_THROW(receiver.add(marker), Violation);
 }
 
 TEST_F(ForwardedExchange, AReplicaThatHadNoRoomForASubframeForwardsNothingAndWaitsForNobody) {

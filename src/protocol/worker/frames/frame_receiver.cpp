@@ -11,6 +11,12 @@ constexpr std::size_t kDroppedPieces = 1024;
 }  // namespace
 
 bool FrameReceiver::add(Frame frame) {
+  std::vector<Subframe> subframes = split_off_subframes(frame);
+  const bool is_a_part = !subframes.empty();
+  return add(std::move(frame), std::move(subframes), is_a_part);
+}
+
+bool FrameReceiver::add(Frame frame, std::vector<Subframe> subframes, bool is_a_part) {
   if (frame.tick < awaited_tick_) return false;
   Received& received = ticks_[frame.tick];
   if (received.complete.contains(frame.shard)) return false;
@@ -18,30 +24,31 @@ bool FrameReceiver::add(Frame frame) {
   const ShardId shard = frame.shard;
   FromReplica& from = received.incomplete[shard].replicas[{frame.sender, frame.rebuilt_at}];
   if (from.frames.contains(frame.sequence)) return false;
+  frame.batches = is_a_part ? grid::loose_copy(format_, frame.batches.span()) : grid::loosen(format_, frame.batches);
+  if (frame.last) from.subframes = std::move(subframes);
   frame.batches = admit(frame);
   from.frames.emplace(frame.sequence, std::move(frame));
   if (!from.is_complete()) return true;
-  std::map<u32, Frame> frames = std::move(from.frames);
+  FromReplica whole = std::move(from);
   received.incomplete.erase(shard);
   received.complete.insert(shard);
-  for (auto& [sequence, whole] : frames) {
-    for (Subframe& subframe : std::exchange(whole.subframes, {})) unpack(whole, std::move(subframe));
-    received.frames.push_back(std::move(whole));
-  }
+  for (Subframe& subframe : whole.subframes) unpack(whole.frames.rbegin()->second, std::move(subframe));
+  for (auto& [sequence, part] : whole.frames) received.arrivals.push_back({shard, part.epoch, std::move(part.batches)});
   return true;
 }
 
 void FrameReceiver::unpack(const Frame& marker, Subframe subframe) {
+  const u64 bytes = subframe.bytes();
   if (subframe.from != marker.shard) {
     add({.epoch = marker.epoch,
          .tick = marker.tick,
          .sender = marker.sender,
          .last = true,
-         .batches = grid::loosen(format_, subframe.batches),
-         .shard = subframe.from});
-  } else if (subframe.batches.empty() || count_backlog(marker.tick, subframe.batches.size())) {
+         .batches = bytes > 0 ? subframe.batches.front() : Bytes{},
+         .shard = subframe.from}, {}, true);
+  } else if (bytes == 0 || count_backlog(marker.tick, bytes)) {
     // The group waits for these, so they are kept, and leave less room for this shard's own messages.
-    if (!subframe.batches.empty()) count_messages(ticks_[marker.tick], subframe.batches.size());
+    if (bytes > 0) count_messages(ticks_[marker.tick], bytes);
     ticks_[marker.tick].to_forward.push_back(std::move(subframe));
   } else {
     ticks_[marker.tick].lacks_subframes = true;
@@ -114,7 +121,7 @@ std::optional<std::vector<Subframe>> FrameReceiver::take_subframes(const Neighbo
 
 std::vector<Bytes> FrameReceiver::take_batches(const Neighbours& neighbours) {
   std::vector<Bytes> batches;
-  for (Frame& frame : std::exchange(ticks_[awaited_tick_].frames, {})) {
+  for (Arrival& frame : std::exchange(ticks_[awaited_tick_].arrivals, {})) {
     ensure(neighbours.hears(frame.shard), "a frame came from beyond the model's reach");
     ensure(frame.epoch == neighbours.next_epoch, "a frame was addressed by the wrong table");
     if (!frame.batches.empty()) batches.push_back(std::move(frame.batches));

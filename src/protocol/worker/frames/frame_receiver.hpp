@@ -1,11 +1,12 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
-#include <set>
 
 #include "grid/messages/batch.hpp"
 #include "partition/forecast/load.hpp"
+#include "protocol/worker/frames/subframes.hpp"
 #include "protocol/worker/neighbours.hpp"
 
 namespace tickgrid::protocol {
@@ -45,23 +46,30 @@ class FrameReceiver {
   WorkerId last_sender() const { return last_sender_; }
 
  private:
+  // Most shards send one frame from one replica, which then takes no allocation.
   struct FromReplica {
-    std::map<u32, Frame> frames;
+    boost::container::small_flat_map<u32, Frame, 1> frames;
+    std::vector<Subframe> subframes;
     u64 message_bytes = 0;
 
     bool is_complete() const { return frames.rbegin()->second.last && frames.rbegin()->first + 1 == frames.size(); }
   };
   struct FromShard {
     /// By their ids and their Member::rebuilt_at.
-    std::map<std::pair<WorkerId, Tick>, FromReplica> replicas;
+    boost::container::small_flat_map<std::pair<WorkerId, Tick>, FromReplica, 1> replicas;
     /// The most that any one replica has sent.
     u64 message_bytes = 0;
   };
+  struct Arrival {
+    ShardId shard{};
+    Epoch epoch{};
+    Bytes batches;
+  };
   struct Received {
-    std::map<ShardId, FromShard> incomplete;
+    boost::container::flat_map<ShardId, FromShard> incomplete;
     boost::unordered_flat_set<ShardId> complete;
     /// The frames of the complete shards, until they are taken.
-    std::vector<Frame> frames;
+    std::vector<Arrival> arrivals;
     std::vector<Subframe> to_forward;
     u64 bytes = 0;
     u64 message_bytes = 0;
@@ -71,6 +79,8 @@ class FrameReceiver {
     std::vector<RangeLoad> dropped;
   };
 
+  /// Batches that are a part of a marker's are copied, or they would keep all of those alive.
+  bool add(Frame frame, std::vector<Subframe> subframes, bool is_a_part);
   /// Each returns whether the bytes are within the limit.
   bool count_messages(Received& received, u64 bytes) const;
   bool count_backlog(Tick tick, u64 bytes);

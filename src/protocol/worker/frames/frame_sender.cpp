@@ -14,6 +14,8 @@ constexpr u64 kWorthSendingBytes = 48 * KiB;
 /// tick.
 constexpr Tick kRequestLasts = 8;
 
+using Markers = boost::container::flat_map<ShardId, std::vector<Subframe>>;
+
 void erase_recipients(auto& recipients, auto&& leaves) {
   recipients.erase(std::remove_if(recipients.begin(), recipients.end(), leaves), recipients.end());
 }
@@ -52,7 +54,7 @@ bool FrameSender::add_to_subframe(const grid::SendBuffer& buffer) {
     subframe.batches.push_back(buffer.batches);
     return true;
   }
-  for (Bytes& batches : subframe.batches) send(kept_for(to), {.batches = std::move(batches)});
+  for (Bytes& batches : subframe.batches) send_messages(kept_for(to), std::move(batches));
   open_subframes_.erase(open);
   return false;
 }
@@ -68,31 +70,43 @@ void FrameSender::send(grid::SendBuffer buffer) {
   ensure(std::ranges::binary_search(neighbours_.receivers, to), "a message is for a shard beyond the model's reach");
   if (add_to_subframe(buffer)) return;
   Kept& kept = kept_for(to);
+  if (buffer.tile_bytes == 0) return send_messages(kept, std::move(buffer.batches));
   for (const Recipient& recipient : kept.recipients) {
-    if (buffer.tile_bytes == 0 || !recipient.is_served) continue;
+    if (!recipient.is_served) continue;
     Shipment& shipment =
         shipments_.try_emplace({tick_, recipient.id}, Shipment{to, context_.options.stopwatch()}).first->second;
     shipment.bytes += buffer.tile_bytes;
     shipment.blank_bytes += buffer.tile_bytes - std::min<u64>(buffer.tile_bytes, buffer.batches.size());
     ++shipment.receipts_due;
   }
-  send(kept, {.ships_tiles = buffer.tile_bytes > 0, .batches = std::move(buffer.batches)});
+  send_held(kept);
+  send(kept, {.ships_tiles = true, .batches = std::move(buffer.batches)});
+}
+
+void FrameSender::send_messages(Kept& kept, Bytes batches) {
+  kept.held_bytes += batches.size();
+  kept.held.push_back(std::move(batches));
+  if (kept.held_bytes >= kWorthSendingBytes) send_held(kept);
+}
+
+void FrameSender::send_held(Kept& kept) {
+  kept.held_bytes = 0;
+  for (Bytes& batches : std::exchange(kept.held, {})) send(kept, {.batches = std::move(batches)});
 }
 
 void FrameSender::finish(const Stamper& stamp) {
   const partition::Forwarding& forwarding = neighbours_.forwarding;
-  std::map<ShardId, std::vector<Subframe>> markers;
+  Markers markers;
   for (const ShardId forwarder : forwarding.forwarders()) markers[forwarder];
   for (const ShardId receiver : neighbours_.receivers) {
     if (const auto open = open_subframes_.extract(receiver)) {
-      Subframe& subframe =
-          markers[forwarding.forwarder_of.at(receiver)].emplace_back(Subframe{context_.shard(), receiver});
-      for (const Bytes& batches : open.mapped().batches) grid::append_tight(format_, batches.span(), subframe.batches);
+      markers[forwarding.forwarder_of.at(receiver)].push_back(
+          {context_.shard(), receiver, std::move(open.mapped().batches)});
     } else if (!neighbours_.is_in_group(receiver)) {
       markers[receiver];
     }
   }
-  for (auto& [to, subframes] : markers) send_marker(to, std::move(subframes), stamp);
+  for (const auto& [to, subframes] : markers) send_marker(to, subframes, stamp);
   // It may be told to cover before it has sent its group anything.
   for (const ShardId member : forwarding.group) kept_for(member);
   finished_tick_ = tick_;
@@ -101,22 +115,25 @@ void FrameSender::finish(const Stamper& stamp) {
 }
 
 void FrameSender::forward(std::vector<Subframe> subframes, const Stamper& stamp) {
-  std::map<ShardId, std::vector<Subframe>> markers;
+  Markers markers;
   for (const ShardId member : neighbours_.forwarding.group) markers[member];
   for (Subframe& subframe : subframes) {
     ensure(markers.contains(subframe.to), "a subframe is for a shard outside its forwarder's group");
     markers[subframe.to].push_back(std::move(subframe));
   }
-  for (auto& [to, its_subframes] : markers) send_marker(to, std::move(its_subframes), stamp);
+  for (const auto& [to, its_subframes] : markers) send_marker(to, its_subframes, stamp);
   closed_tick_ = tick_;
 }
 
-void FrameSender::send_marker(ShardId to, std::vector<Subframe> subframes, const Stamper& stamp) {
+void FrameSender::send_marker(ShardId to, std::span<const Subframe> subframes, const Stamper& stamp) {
   Kept& kept = kept_for(to);
   for (Recipient& recipient : kept.recipients) {
     if (recipient.is_served) recipient.stamp = stamp(recipient.id);
   }
-  send(kept, {.last = true, .subframes = std::move(subframes)});
+  // With so many neighbours that it forwards, a frame fewer for each is well worth a copy.
+  if (neighbours_.forwarding.most_subframe_bytes == 0) send_held(kept);
+  const auto held = std::exchange(kept.held, {});
+  send(kept, marker_with({held.data(), held.size()}, subframes));
 }
 
 void FrameSender::send(Kept& kept, Frame frame) {
@@ -128,12 +145,9 @@ void FrameSender::send(Kept& kept, Frame frame) {
   frame.rebuilt_at = context_.replica.rebuilt_at;
   frame.to = kept.to;
   frame.sequence = kept.frames.size();
-  for (u64* bytes : {&kept.bytes, &kept.held_bytes, &sent_bytes_}) *bytes += frame.payload_bytes();
-  const bool goes_now = frame.last || frame.ships_tiles || kept.held_bytes >= kWorthSendingBytes;
+  for (u64* bytes : {&kept.bytes, &sent_bytes_}) *bytes += frame.batches.size();
   kept.frames.push_back(std::move(frame));
-  if (!goes_now) return;
   for (Recipient& recipient : kept.recipients) release(kept, recipient);
-  kept.held_bytes = 0;
 }
 
 void FrameSender::release(const Kept& kept, Recipient& recipient) {
@@ -186,7 +200,7 @@ std::vector<Frame> FrameSender::last_sent_to(const Address& peer, u64 bytes) con
     if (recipient == kept.recipients.end()) continue;
     for (std::size_t n = recipient->released; n > 0 && bytes > 0; --n) {
       const Frame& frame = kept.frames[n - 1];
-      bytes -= std::min<u64>(bytes, frame.payload_bytes());
+      bytes -= std::min<u64>(bytes, frame.batches.size());
       if (key.second <= finished_tick_) frames.push_back(frame);
     }
   }

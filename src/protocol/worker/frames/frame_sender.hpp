@@ -4,6 +4,7 @@
 
 #include "grid/messages/batch.hpp"
 #include "grid/messages/router.hpp"
+#include "protocol/worker/frames/subframes.hpp"
 #include "protocol/worker/neighbours.hpp"
 
 namespace tickgrid::protocol {
@@ -82,7 +83,8 @@ class FrameSender {
     Hop hop = Hop::first;
     std::vector<Frame> frames;
     u64 bytes = 0;
-    /// The size of the last frames, which are held back because they are too small to be worth a packet yet.
+    /// Messages that are too few to be worth a packet yet.
+    boost::container::small_vector<Bytes, 2> held;
     u64 held_bytes = 0;
     boost::container::static_vector<Recipient, kMostReplicas> recipients;
     /// Of the worker that they were last addressed to.
@@ -91,7 +93,7 @@ class FrameSender {
   };
   /// The messages for a shard that has a forwarder, for as long as they are few enough for a subframe.
   struct OpenSubframe {
-    std::vector<Bytes> batches;
+    decltype(Subframe::batches) batches;
     u64 item_bytes = 0;
   };
   struct Shipment {
@@ -106,7 +108,9 @@ class FrameSender {
   Kept& kept_for(ShardId to);
   /// Returns whether the buffer has gone into a subframe.
   bool add_to_subframe(const grid::SendBuffer& buffer);
-  void send_marker(ShardId to, std::vector<Subframe> subframes, const Stamper& stamp);
+  void send_messages(Kept& kept, Bytes batches);
+  void send_held(Kept& kept);
+  void send_marker(ShardId to, std::span<const Subframe> subframes, const Stamper& stamp);
   void send(Kept& kept, Frame frame);
   void release(const Kept& kept, Recipient& recipient);
   /// Sends the kept frames, and any that follow them, to the recipients that `chosen(tick, hop, recipient)` selects.

@@ -1,5 +1,6 @@
 #include "protocol/worker/frames/link_meter.hpp"
 
+#include "grid/messages/tight.hpp"
 #include "protocol/timing/links.hpp"
 
 namespace tickgrid::protocol {
@@ -20,41 +21,49 @@ Duration lower_median(std::vector<Duration> trips) {
 }  // namespace
 
 MarkerStamp LinkMeter::stamp(Instant now, WorkerId to) {
-  const auto echo = echoes_.extract(to);
-  return {now.time_since_epoch(), echo ? std::optional(echo.mapped()) : std::nullopt};
+  MarkerStamp stamp{now.time_since_epoch()};
+  if (const auto echo = echoes_.find(to); echo != echoes_.end()) {
+    stamp.echo = echo->second;
+    echoes_.erase(echo);
+  }
+  return stamp;
 }
 
 void LinkMeter::count_sent(const grid::SendBuffer& buffer, const Layout& next) {
   const Member* receiver = remote(next.replicas_of(ShardId{buffer.destination}).on_side(context_.replica.side).id);
   if (receiver == nullptr) return;
   total_.sent_bytes += buffer.batches.size();
-  by_machine_[receiver->machine].sent_bytes += buffer.batches.size();
+  machines_[hash_text(receiver->machine)].traffic.sent_bytes += buffer.batches.size();
 }
 
 void LinkMeter::count_received(Instant now, const Address& from, const Frame& frame) {
   const Member* sender = remote(frame.sender);
   if (sender == nullptr || sender->address != from) return;
-  total_.received_bytes += frame.payload_bytes();
-  by_machine_[sender->machine].received_bytes += frame.payload_bytes();
+  Machine& machine = machines_[hash_text(sender->machine)];
+  const u64 bytes = grid::loose_size(format_, frame.batches.span());
+  total_.received_bytes += bytes;
+  machine.traffic.received_bytes += bytes;
   if (!frame.stamp) return;
   const Duration apparent = echoes_[frame.sender] = now.time_since_epoch() - frame.stamp->sent_at;
   if (!frame.stamp->echo) return;
   const Duration took = apparent + *frame.stamp->echo;
-  RoundTrip& longest = round_trips_[sender->machine];
+  RoundTrip& longest = machine.longest ? *machine.longest : machine.longest.emplace();
   if (took > longest.took) longest = {frame.sender, took};
 }
 
 LinkUse LinkMeter::take() {
   const auto busier = total_.sent_bytes > total_.received_bytes ? &Traffic::sent_bytes : &Traffic::received_bytes;
   LinkUse use{.bytes = std::exchange(total_, {}).*busier};
-  std::map<std::string, Traffic> by_machine = std::exchange(by_machine_, {});
   std::vector<Duration> trips;
-  for (const auto& [machine, round_trip] : std::exchange(round_trips_, {})) {
+  for (const auto& [hash, machine] : machines_) {
+    if (!machine.longest) continue;
+    const RoundTrip& round_trip = *machine.longest;
     trips.push_back(round_trip.took);
-    if (round_trip.took > use.slowest.took) use.bytes_with_slowest = by_machine[machine].*busier;
+    if (round_trip.took > use.slowest.took) use.bytes_with_slowest = machine.traffic.*busier;
     const RoundTrip shorter = round_trip.took > use.slowest.took ? std::exchange(use.slowest, round_trip) : round_trip;
     use.second_slowest = std::max(use.second_slowest, shorter.took);
   }
+  machines_.clear();
   usual_trips_.push_back(lower_median(std::move(trips)));
   if (usual_trips_.size() > kRecentTicks) usual_trips_.pop_front();
   return use;

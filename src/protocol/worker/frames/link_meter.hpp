@@ -1,8 +1,9 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <deque>
-#include <map>
 
+#include "grid/messages/batch.hpp"
 #include "grid/messages/router.hpp"
 #include "protocol/worker/context.hpp"
 
@@ -36,17 +37,21 @@ class LinkMeter {
     u64 sent_bytes = 0;
     u64 received_bytes = 0;
   };
+  struct Machine {
+    Traffic traffic;
+    std::optional<RoundTrip> longest;
+  };
 
   /// Null unless the worker is in a roster, and on another machine.
   const Member* remote(WorkerId worker) const;
 
   const WorkerContext& context_;
+  const grid::BatchFormat format_{context_.kernel->schema()};
   Traffic total_;
-  std::map<std::string, Traffic> by_machine_;
-  std::map<WorkerId, Duration> echoes_;
-  /// The longest for each machine.
-  std::map<std::string, RoundTrip> round_trips_;
-  /// For each of the last ticks, the median of those.
+  /// By the hashes of the machines' names.
+  boost::container::flat_map<u64, Machine> machines_;
+  boost::container::flat_map<WorkerId, Duration> echoes_;
+  /// For each of the last ticks, the median of the machines' longest round trips.
   std::deque<Duration> usual_trips_;
 };
 

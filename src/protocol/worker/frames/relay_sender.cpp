@@ -82,7 +82,7 @@ bool RelaySender::send_copies(Instant now, const PeerLink& link, u64 bytes) {
   ++attempts.tried[relay->id];
   u64 copied_bytes = 0;
   for (Relay& copy : copies) {
-    if (const auto* frame = std::get_if<Frame>(&copy.message)) copied_bytes += frame->payload_bytes();
+    if (const auto* frame = std::get_if<Frame>(&copy.message)) copied_bytes += frame->batches.size();
     effects_.send(relay->address, Lane::tick, std::move(copy));
   }
   if (copied_bytes > 0) credit_.spend(copied_bytes);
