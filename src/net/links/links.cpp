@@ -92,7 +92,8 @@ void Links::poll() {
   }
   // One slow path is no sign of congestion.
   if (queueing <= 1) common_.events.insert(common_.events.end(), stalled.begin(), stalled.end());
-  std::erase_if(polled_, [](const auto& link) { return !link->awaits_acknowledgement(); });
+  const auto is_done = [](const auto& link) { return !link->awaits_acknowledgement(); };
+  polled_.erase(std::remove_if(polled_.begin(), polled_.end(), is_done), polled_.end());
   Instant next = poll_at_ = kNever;
   for (const auto& link : polled_) next = std::min(next, link->poll_at(now));
   poll_by(next);

@@ -1,8 +1,9 @@
 // All of a process's links. They turn Sends into bytes, and bytes into Received and the events of links.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <map>
-#include <set>
+#include <unordered_map>
 
 #include "net/links/inbound.hpp"
 #include "net/links/outbound.hpp"
@@ -51,10 +52,10 @@ class Links {
   Listener listener_;
   LinkCommon common_;
   Inbound inbound_;
-  std::array<std::map<Address, std::shared_ptr<Outbound>>, kLanes> outbound_;
+  std::array<std::unordered_map<Address, std::shared_ptr<Outbound>>, kLanes> outbound_;
   std::map<Address, std::shared_ptr<Outbound>> calls_;
   /// The links that await an acknowledgement. They are polled for as long as there are any.
-  std::set<std::shared_ptr<Outbound>> polled_;
+  boost::container::flat_set<std::shared_ptr<Outbound>> polled_;
   asio::steady_timer poll_timer_;
   Instant poll_at_ = kNever;
   asio::steady_timer sweep_timer_;

@@ -110,7 +110,7 @@ class Contacts {
   Seating& seating_;
   std::vector<Address> introducers_;
   std::vector<Send>& sends_;
-  std::map<Address, Contact> contacts_;
+  std::unordered_map<Address, Contact> contacts_;
   std::vector<Address> closures_;
   std::map<std::pair<Address, Lane>, Instant> stalled_until_;
   std::size_t wanted_machines_ = 0;

@@ -119,7 +119,7 @@ class Router {
   Seating seating_;
   Contacts contacts_;
   Transit transit_{seating_, contacts_, sends_};
-  std::map<Address, Peer> peers_;
+  std::unordered_map<Address, Peer> peers_;
   u64 last_flow_;
   Instant review_at_ = kNever;
   CopyCredit credit_;
