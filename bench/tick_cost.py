@@ -15,22 +15,17 @@ import statistics
 import subprocess
 import tempfile
 import threading
-from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from harness import golden
+from harness.capped import CappedCluster
 from harness.documents import Document
-from harness.gateway import Gateway
-from harness.local import TICKGRID, TIED_TO_US, kill_with_children, listed_processes
-from harness.network import Machine, Network, shell
+from harness.local import TICKGRID
+from harness.network import Network
 
-HEADS = 3
 CELLS_PER_MACHINE = 2e6
-# The cluster file is padded with machines that have no role, since only a larger cluster than this has routers.
-MOST_FULLY_LINKED = 100
 MTU = 60000
-BASE_PORT = 8700
 WORKER_PORT = 8710
 ALL_PROTOCOLS = 3
 BULK_TOS = 0x28
@@ -84,68 +79,35 @@ def thread_counts(pid: int, role: str) -> Counts:
 
 class Rig:
     def __init__(self, options: argparse.Namespace, scenario: Path, folder: Path, stack: ExitStack) -> None:
-        network = stack.enter_context(closing(Network()))
-        machines = [network.add_machine() for _ in range(options.machines + HEADS)]
-        for number, machine in enumerate(machines):
-            shell(f"ip link set port{number} mtu {MTU} gso_max_segs 1")
-            shell(f"ip link set eth0 mtu {MTU} gso_max_segs 1", machine.prefix)
-        self._folder, self._working, heads = folder, machines[:-HEADS], machines[-HEADS:]
-        self._init(options, scenario, [each.address for each in machines], [each.address for each in heads])
-        cores = sorted(os.sched_getaffinity(0))
-        self._nodes = {}
-        for number, machine in enumerate(machines):
-            pin = ["taskset", "-c", str(cores[number % len(cores)])] if machine in self._working else []
-            self._nodes[machine.address] = stack.enter_context(self._node([*pin, *machine.prefix], machine, options))
-        credentials = folder / "cluster/credentials"
-        token = (credentials / "operator.token").read_text().strip()
-        self.gateway = Gateway(f"https://{heads[0].address}:{BASE_PORT}", str(credentials / "authority.pem"), token)
-        watched = list(enumerate(self._working))[5::11]
-        self._counters = [PacketCounter(f"port{number}", machine.address) for number, machine in watched]
-
-    def _init(self, options: argparse.Namespace, scenario: Path, present: list[str], heads: list[str]) -> None:
-        absent = [f"10.213.200.{1 + n}" for n in range(0 if options.unrouted else MOST_FULLY_LINKED + 1 - len(present))]
-        command = [options.program, "init", scenario, "--dir", self._folder / "cluster", "--use-all-workers"]
-        command += ["--workers-per-machine", 1, "--threads", 1, "--worker-memory", "2048MiB"]
+        network = stack.enter_context(closing(Network(MTU)))
         # A checkpoint comes every 50 ticks, as by default.
-        command += ["--tick-ms", options.tick_ms, "--checkpoint-every", options.tick_ms / 20 * options.saves]
-        for option, names in {
-            "--machines": present + absent,
-            "--no-workers": heads + absent,
-            "--no-store": absent,
-            "--etcd": heads,
-            "--coordinators": heads[1:],
-            "--gateways": heads[:1],
-        }.items():
-            command += [option, ",".join(names)] if names else []
-        subprocess.run([str(word) for word in [*command, *options.more]], check=True, stdout=subprocess.DEVNULL)
-
-    @contextmanager
-    def _node(self, prefix: list[str], machine: Machine, options: argparse.Namespace) -> Iterator[int]:
-        data = self._folder / machine.address
-        command = [options.program, "node", self._folder / "cluster", "--name", machine.address, "--data", data]
-        with open(f"{data}.log", "wb") as log:
-            node = subprocess.Popen([*prefix, *TIED_TO_US, *command, "--stay"], stdout=log, stderr=log)
-        try:
-            yield node.pid
-        finally:
-            kill_with_children(node, data)
+        init = [
+            "--use-all-workers",
+            "--tick-ms",
+            options.tick_ms,
+            "--checkpoint-every",
+            options.tick_ms / 20,
+            *options.more,
+        ]
+        self._cluster = CappedCluster(
+            network, None, True, scenario, options.machines, folder, init, options.program, options.routed
+        )
+        stack.callback(self._cluster.stop)
+        self.gateway = self._cluster.gateway
+        self._counters = [PacketCounter(machine.port, machine.address) for machine in self._cluster.working[::-11]]
 
     def workers(self) -> list[int]:
-        return [one["pid"] for each in self._working for one in listed_processes(self._folder / each.address, "worker")]
+        return [process["pid"] for process in self._cluster.processes("worker")]
 
     def counts(self) -> dict[str, float]:
         """So far, for the mean machine."""
         total: Counts = collections.Counter()
-        for machine in self._working:
-            total += thread_counts(self._nodes[machine.address], "node")
-            for process in listed_processes(self._folder / machine.address):
+        for machine in self._cluster.working:
+            total.update({"KiB sent": machine.sent_bytes() // 1024, "packets": machine.sent_packets()})
+            for process in self._cluster.processes_of(machine):
                 total += thread_counts(process["pid"], process["role"])
-        for line in Path("/proc/thread-self/net/dev").read_text().splitlines()[2:]:
-            device, sent_bytes, packets, *_ = line.replace(":", " ").split()
-            if device.startswith("port") and int(device[4:]) < len(self._working):
-                total += collections.Counter({"KiB sent": int(sent_bytes) // 1024, "packets": int(packets)})
         sorted_packets: Counts = sum((each.counts.copy() for each in self._counters), collections.Counter())
-        return {name: count / len(self._working) for name, count in total.items()} | {
+        return {name: count / len(self._cluster.working) for name, count in total.items()} | {
             name: count / len(self._counters) for name, count in sorted_packets.items()
         }
 
@@ -181,8 +143,7 @@ def main() -> None:
     parser.add_argument("--tick-ms", type=int, default=400)
     parser.add_argument("--warm-up", type=int, default=50, metavar="TICKS")
     parser.add_argument("--ticks", type=int, default=50, help="that are counted")
-    parser.add_argument("--no-saves", dest="saves", action="store_false")
-    parser.add_argument("--unrouted", action="store_true", help="do not pad the cluster file")
+    parser.add_argument("--unrouted", dest="routed", action="store_false", help="for 97 machines at most")
     parser.add_argument("--beside", metavar="COMMAND", help="run it while ticks are counted, with pids in $WORKERS")
     parser.add_argument("--golden", type=Path, help="the fire's totals; the file is computed if it is missing")
     parser.add_argument("more", nargs="*", help="options for `tickgrid init`, after --")
@@ -196,7 +157,9 @@ def main() -> None:
         if options.golden and options.golden.exists():
             expected = golden.read(options.golden)
         else:
-            expected = golden.reference(scenario, "--ticks", last_tick + 1, program=options.program)
+            expected = golden.reference(
+                scenario, "--ticks", last_tick + 1, "--threads", len(os.sched_getaffinity(0)), program=options.program
+            )
             if options.golden:
                 options.golden.write_text("".join(json.dumps(record) + "\n" for record in expected))
         result, records = measure(options, Rig(options, scenario, folder, stack))

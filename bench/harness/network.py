@@ -22,7 +22,7 @@ def shell(script, prefix=()):
 
 
 class Machine:
-    def __init__(self, number, link_mbit):
+    def __init__(self, number, link_mbit, mtu):
         self.address = f"10.213.{1 + number // 250}.{1 + number % 250}"
         # The namespace lasts as long as this process, which ends when its input is closed.
         self._holder = subprocess.Popen(
@@ -30,18 +30,26 @@ class Machine:
         )
         self._holder.stdout.readline()
         self.prefix = ["nsenter", "--net", "--target", str(self._holder.pid)]
-        port = f"port{number}"
+        self.port = port = f"port{number}"
         shell(f"ip link add {port} type veth peer name eth0 netns {self._holder.pid}")
         shell(f"ip address add {ROUTER_ADDRESS} peer {self.address} dev {port}; ip link set {port} up")
         shell(f"ip address add {self.address} peer {ROUTER_ADDRESS} dev eth0; ip link set eth0 up", self.prefix)
         shell(f"ip link set lo up; ip route add default via {ROUTER_ADDRESS}", self.prefix)
-        if link_mbit:
-            for device, prefix in ((port, ()), ("eth0", self.prefix)):
+        for device, prefix in ((port, ()), ("eth0", self.prefix)):
+            if mtu:
+                shell(f"ip link set {device} mtu {mtu} gso_max_segs 1", prefix)
+            if link_mbit:
                 shell(f"tc qdisc add dev {device} root tbf rate {link_mbit}mbit {BUCKET}", prefix)
 
     def sent_bytes(self):
+        return self._statistic(8)
+
+    def sent_packets(self):
+        return self._statistic(9)
+
+    def _statistic(self, column):
         devices = Path(f"/proc/{self._holder.pid}/net/dev").read_text()
-        return int(devices.partition("eth0:")[2].split()[8])
+        return int(devices.partition("eth0:")[2].split()[column])
 
     def close(self):
         self._holder.communicate()
@@ -50,7 +58,9 @@ class Machine:
 class Network:
     """Until close(), the calling thread is on the router, and so are the threads and processes that it starts."""
 
-    def __init__(self):
+    def __init__(self, mtu=None):
+        """With an `mtu`, each packet is passed on by itself, so that it can be counted."""
+        self._mtu = mtu
         self._machines = []
         self._outside = open("/proc/thread-self/ns/net")
         call_libc("unshare", CLONE_NEWNET)
@@ -59,7 +69,7 @@ class Network:
 
     def add_machine(self, link_mbit=None):
         """Its link is capped at `link_mbit` each way."""
-        self._machines.append(Machine(len(self._machines), link_mbit))
+        self._machines.append(Machine(len(self._machines), link_mbit, self._mtu))
         return self._machines[-1]
 
     def close(self):
