@@ -13,7 +13,9 @@ bool covers(const grid::Box& box, Square square) {
 }
 
 /// No box within the bounds can then cover the square, and sorting them out would drop few.
-bool is_far_larger(Square square, const grid::Box& bounds) { return square.side > std::max(bounds.width, bounds.height); }
+bool is_far_larger(Square square, const grid::Box& bounds) {
+  return square.side > std::max(bounds.width, bounds.height);
+}
 
 /// Finds the owners under some boxes in one walk down the quadtree, which goes only where a box meets a boundary of an
 /// owner that is still sought.
@@ -103,7 +105,8 @@ Range first_node(Range range) {
 
 }  // namespace
 
-std::vector<ShardId> owners_within_reach(const Table& table, std::span<const Range> ranges, u32 reach, const Sought& sought) {
+std::vector<ShardId> owners_within_reach(const Table& table, std::span<const Range> ranges, u32 reach,
+                                         const Sought& sought) {
   const i64 margin = std::max<i64>(1, (i64{reach} + kTileSide - 1) / kTileSide) * kTileSide;
   std::vector<grid::Box> boxes;
   for (Range rest : ranges) {

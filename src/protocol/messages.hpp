@@ -24,8 +24,8 @@ struct MarkerStamp {
   std::optional<Duration> echo;
 };
 
-/// Of a small frame that travels inside markers, by way of a forwarder. It holds all that one shard sends another in one
-/// tick. See partition/forwarding.hpp.
+/// Of a small frame that travels inside markers, by way of a forwarder. It holds all that one shard sends another in
+/// one tick. See partition/forwarding.hpp.
 struct SubframeHeader {
   ShardId from{};
   ShardId to{};

@@ -20,7 +20,7 @@ constexpr Duration kBusyPollFor = 30ms;
 
 constexpr std::size_t kLeastNeighboursToDoze = 12;
 constexpr std::size_t kLastFewFrames = 3;
-constexpr Duration kDoze = 4ms;
+constexpr int kDozesPerPeriod = 25;
 
 /// Of the latest tick, in the mean share of the stepping that was preempted.
 constexpr double kWeightOfLatestTick = 1.0 / 32;
@@ -210,7 +210,7 @@ Instant TickLoop::advance(Instant now) {
         phase_);
   }
   relay_.advance(now);
-  frames_can_wait_ = may_doze() ? kDoze : 0s;
+  frames_can_wait_ = may_doze() ? std::min(context_.clock.period(), kUsualPeriod) / kDozesPerPeriod : 0s;
   return std::min({next, partner_.advance(now), page_fetcher_.advance(now)});
 }
 

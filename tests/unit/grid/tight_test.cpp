@@ -32,7 +32,8 @@ TEST(TightBatches, ComeBackAsTheyWere) {
       const Bytes loose = batches.share();
       tight += tighten(format, loose).text();
       whole += loose.text();
-      EXPECT_TRUE(loose_copy(format, std::as_bytes(std::span(tight))).text() == whole) << words << " words, " << messages << " messages";
+      EXPECT_TRUE(loose_copy(format, std::as_bytes(std::span(tight))).text() == whole)
+          << words << " words, " << messages << " messages";
     }
   }
 }

@@ -273,9 +273,11 @@ TEST_F(ForwardedExchange, AMemberOfTheGroupGetsOneFrameOfWhichTheReceiverKeepsOn
 
   receiver.add(marker);
   std::vector<std::size_t> sizes;
-  for (const Bytes& batches : receiver.take_batches(neighbours = {.next_epoch = Epoch{1}, .senders = {ShardId{0}, ShardId{4}, ShardId{5}}})) {
+  for (const Bytes& batches :
+       receiver.take_batches(neighbours = {.next_epoch = Epoch{1}, .senders = {ShardId{0}, ShardId{4}, ShardId{5}}})) {
     sizes.push_back(batches.size());
-    EXPECT_TRUE(batches.data() < marker.batches.data() || batches.data() >= marker.batches.data() + marker.batches.size());
+    EXPECT_TRUE(batches.data() < marker.batches.data() ||
+                batches.data() >= marker.batches.data() + marker.batches.size());
   }
   constexpr std::size_t kHeader = sizeof(grid::BatchHeader);
   EXPECT_EQ(sizes, (std::vector{1 * KiB + kHeader, 5 * KiB + 2 * kHeader}));

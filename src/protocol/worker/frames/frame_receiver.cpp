@@ -45,7 +45,8 @@ void FrameReceiver::unpack(const Frame& marker, Subframe subframe) {
          .sender = marker.sender,
          .last = true,
          .batches = bytes > 0 ? subframe.batches.front() : Bytes{},
-         .shard = subframe.from}, {}, true);
+         .shard = subframe.from},
+        {}, true);
   } else if (bytes == 0 || count_backlog(marker.tick, bytes)) {
     // The group waits for these, so they are kept, and leave less room for this shard's own messages.
     if (bytes > 0) count_messages(ticks_[marker.tick], bytes);
