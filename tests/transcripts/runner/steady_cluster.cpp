@@ -7,7 +7,7 @@ using sim::Post;
 using sim::Process;
 
 constexpr Duration kRound = sim::Random::kSteadyDelay;
-constexpr sim::Network::Conditions kNetwork{.latency = kRound, .node_bytes_per_s = 1e18, .local_latency = kRound};
+const sim::Network::Conditions kNetwork{.latency = kRound, .node_bytes_per_s = 1e18, .local_latency = kRound};
 const std::string kGateway = "gateway0";
 
 }  // namespace
