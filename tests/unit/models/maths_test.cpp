@@ -28,7 +28,7 @@ TEST(Maths, KeepsItsBitsOverTheWholeRange) {
   for (int n = -1074; n <= 1023; ++n) {
     for (const double fraction : {1.0, 1.37, 1.999}) add(maths::log(std::ldexp(fraction, n)));
   }
-  EXPECT_EQ(hash, U);
+  EXPECT_EQ(hash, 0x12a020707468aef0U);
 }
 
 TEST(Random, NeighbouringCellsAndTicksAreUniformAndUnrelated) {
