@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kPollUnsentAnswersEvery = 1ms;
 /// A virtual machine can take this long over the first touch of memory.
 constexpr double kColdNsPerByte = 5;
+/// Rather than spend more of the reserve on that, a worker waits for an old version's memory or for warmed pages.
+constexpr Duration kLongestColdCopy = 20ms;
 
 }  // namespace
 
@@ -63,7 +65,12 @@ Duration TickLoop::cold_copy_time(u64 needed_version_bytes) const {
   const grid::Tiles& tiles = shard_->tiles();
   if (!context_.options.expect_memory || tiles.sizes().varies()) return {};
   const double warm = double(tiles.bytes_with_versions() - tiles.bytes() + spare_page_bytes());
-  const double cold = std::clamp(double(needed_version_bytes + tiles.bytes()) - warm, 0.0, double(tiles.bytes()));
+  // A checkpoint keeps its own share of the warm pages, and while it is packed, a version too.
+  const u64 for_checkpoint = checkpoint_.is_packing()  ? tiles.stored_bytes() + tiles.bytes()
+                             : checkpoint_.uploading() ? 0
+                                                       : tiles.stored_bytes();
+  const double cold =
+      std::clamp(double(needed_version_bytes + for_checkpoint + tiles.bytes()) - warm, 0.0, double(tiles.bytes()));
   return Duration(i64(kColdNsPerByte * cold / context_.threads()));
 }
 
@@ -75,7 +82,8 @@ bool TickLoop::can_keep_version(Instant now) const {
   const Instant begins = std::max(now, next_tick_allowed());
   const u64 kept_bytes = versions_.bytes(first_needed_version(begins));
   const u64 copies = checkpoint_.is_packing() ? 2 : 1;
-  return due - begins > versions_.cost() + cold_copy_time(kept_bytes) &&
+  const Duration cold = cold_copy_time(kept_bytes);
+  return cold <= kLongestColdCopy && due - begins > versions_.cost() + cold &&
          kept_bytes + copies * shard_->tiles().weight() <= version_room_bytes();
 }
 
