@@ -4,7 +4,7 @@ add_library(tickgrid_models STATIC ${sources})
 target_include_directories(tickgrid_models PUBLIC .)
 target_compile_options(tickgrid_models PRIVATE -O3)
 target_link_libraries(tickgrid_models PUBLIC tickgrid_api)
-foreach(part bands barriers canopy fuels ignitions kml landscape layers margins messages places sources terrain values vectors weather weather_labels weather_times labels winds coordinates netcdf)
+foreach(part bands barriers canopy fuels ignitions kml landscape layers margins messages places sources terrain values vectors weather weather_labels weather_times labels winds coordinates netcdf news)
   tickgrid_embed_text(tickgrid_models ${CMAKE_CURRENT_SOURCE_DIR} wildfire/importer/import_${part}.py)
 endforeach()
 

@@ -85,6 +85,18 @@ struct WeatherReport {
   std::optional<double> ran_out_s;
 };
 
+/// New weather, as a user has it. Its paths are relative to one folder.
+struct WeatherFiles {
+  /// What a TOML file holds, or else a table whose `files` lists their paths.
+  Settings settings;
+  /// The contents of a file, as a string of JSON.
+  std::function<std::string(const Settings& path)> quote_file;
+  /// Runs the program as an import is run, and returns all that it writes to descriptor 3.
+  std::function<std::string(const Import&)> run;
+  /// All the scenario's imported pages.
+  const Pages& pages;
+};
+
 /// For a model whose weather the status, the map and exports tell of.
 class Forecasting {
  public:
@@ -95,6 +107,11 @@ class Forecasting {
   virtual WeatherReport weather_in(Tick tick) const = 0;
   /// Throws a UserError if the weather runs out within so many ticks.
   virtual void require_weather(Tick ticks) const = 0;
+  /// The JSON of an input, of any size, that brings that weather in that tick or a later one. It is asked of a model
+  /// that has had no input.
+  virtual std::string input_for(const WeatherFiles& /*files*/, Tick /*tick*/) const {
+    throw UserError("this model reads no files of weather");
+  }
 };
 
 /// Those that a model has. They live as long as its kernel.

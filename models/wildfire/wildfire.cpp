@@ -10,6 +10,8 @@
 #include "wildfire/smoke/smoke.hpp"
 #include "wildfire/spread/front.hpp"
 #include "wildfire/spread/speed_limit.hpp"
+#include "wildfire/weather/gridded_news.hpp"
+#include "wildfire/weather/weather_files.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
@@ -98,24 +100,18 @@ class Wildfire : public Waking,
     }
     observation_.forget();
     if (kind == "ignite") return events_.ignite(input, tick);
-    if (kind == "observed") return events_.observe(input, tick);
+    if (kind == "observed") return events_.observe(input, tick, parts_);
     if (kind == "firebreak") {
       events_.cut_firebreak(input, tick);
     } else if (kind == "part") {
-      events_.add_part(input, tick);
+      parts_.add(input, tick);
     } else if (kind == "wind") {
       speed_limit_.check_live_wind(input["speed_m_s"], weather_);
       change_weather(tick, [&](Milliseconds from_ms) { weather_.turn_wind(input, from_ms); });
     } else if (kind == "lift_wind") {
       change_weather(tick, [&](Milliseconds from_ms) { weather_.lift_wind(from_ms); });
     } else if (kind == "forecast") {
-      auto news = weather_.read_news(input, options_.start_of(tick));
-      if (news.begin()->first > std::uint64_t{options_.start_of(tick)} + kLongestForesight_ms)
-        input["text"].refuse_if_new("begins over 10 days from now, so it would change nothing; correct its dates");
-      while (news.size() > 1 && std::next(news.begin())->first <= options_.start_of(tick)) news.erase(news.begin());
-      speed_limit_.admit_news(weather_.variation().worst_of(news),
-                              weather_.strongest_live_wind_m_s(options_.start_of(tick)), input["text"]);
-      change_weather(tick, [&](Milliseconds from_ms) { weather_.revise(news, from_ms); });
+      GriddedNews::is_in(input) ? take_gridded_news(input, tick) : take_news(input, tick);
     } else {
       input["kind"].refuse(R"(must be "ignite", "firebreak", "wind", "lift_wind", "forecast" or "observed")");
     }
@@ -146,15 +142,17 @@ class Wildfire : public Waking,
   }
 
   std::vector<std::string> condense(const Settings& input, std::size_t most_bytes) const override {
-    if (input["kind"].text() != "observed") return {};
-    return events_.condense_observation(input, most_bytes);
+    const std::string kind = input["kind"].text();
+    if (kind == "forecast")
+      return GriddedNews::condense(input, most_bytes, behaviour_.landscape(), weather_.calendar());
+    return kind == "observed" ? events_.condense_observation(input, most_bytes) : std::vector<std::string>();
   }
 
   void check_variation() const override { speed_limit_.check_variation(weather_, options_.start_of(ticks_)); }
 
   bool changes_weather(const Settings& input) const override {
     const std::string kind = input["kind"].text();
-    return kind == "wind" || kind == "lift_wind" || kind == "forecast";
+    return kind == "wind" || kind == "lift_wind" || kind == "forecast" || kind == "part";
   }
 
   WeatherReport weather_in(Tick tick) const override {
@@ -163,6 +161,10 @@ class Wildfire : public Waking,
   }
 
   void require_weather(Tick ticks) const override { weather_.require_until(options_.start_of(ticks)); }
+
+  std::string input_for(const WeatherFiles& files, Tick tick) const override {
+    return forecast_from(files, options_.start_of(tick), behaviour_.landscape(), weather_);
+  }
 
   std::span<const NamedPlace> places() const override { return places_.all(); }
 
@@ -261,6 +263,34 @@ class Wildfire : public Waking,
     }
     for (const Settings& rim : site.earlier_rims ? site.earlier_rims->list() : std::vector<Settings>())
       events_.add_rim_ages(rim);
+  }
+
+  void require_timely(const Settings& news, Milliseconds begins_ms, Milliseconds runs_out_ms, Tick tick) const {
+    if (runs_out_ms <= options_.start_of(tick))
+      news.refuse_if_new("has run out already; correct its dates, or send a newer forecast");
+    if (begins_ms > std::uint64_t{options_.start_of(tick)} + kLongestForesight_ms)
+      news.refuse_if_new("begins over 10 days from now, so it would change nothing; correct its dates");
+  }
+
+  void take_news(const Settings& input, Tick tick) {
+    auto news = weather_.read_news(input);
+    require_timely(input["text"], news.begin()->first, news.rbegin()->second.runs_out_ms, tick);
+    while (news.size() > 1 && std::next(news.begin())->first <= options_.start_of(tick)) news.erase(news.begin());
+    speed_limit_.admit_news(weather_.variation().worst_of(news),
+                            weather_.strongest_live_wind_m_s(options_.start_of(tick)), input["text"]);
+    change_weather(tick, [&](Milliseconds from_ms) { weather_.revise(news, from_ms); });
+  }
+
+  void take_gridded_news(const Settings& input, Tick tick) {
+    const GriddedNews news = GriddedNews::read(input, tick, behaviour_.landscape(), weather_.calendar(), parts_);
+    const std::vector<WeatherGrid::Band>& bands = news.grid->bands();
+    require_timely(input, bands.front().start_ms, bands.back().runs_out_ms, tick);
+    if (bands.back().runs_out_ms <= bands.front().start_ms) input.refuse("has run out by its `from`; correct that");
+    change_weather(tick, [&](Milliseconds from_ms) { weather_.revise(news, from_ms, input); });
+    behaviour_.refine_zones(news.grid->zone_bits());
+    const Milliseconds now_ms = options_.start_of(tick);
+    speed_limit_.admit_news(weather_.worst_from(std::max(now_ms, bands.front().start_ms)),
+                            weather_.strongest_live_wind_m_s(now_ms), input);
   }
 
   void change_weather(Tick tick, auto&& change) {
@@ -540,6 +570,7 @@ class Wildfire : public Waking,
   Options options_;
   Georeference grid_;
   Weather weather_;
+  InputParts parts_;
   Events events_;
   Observation observation_;
   Behaviour behaviour_;

@@ -87,6 +87,16 @@ struct UpgradeArguments {
   Path replay;
 };
 
+struct WeatherArguments {
+  /// Either this or `from` is given.
+  RunLocation where;
+  Path from;
+  std::vector<Path> files;
+  /// Gains the input as a text for other programs to send, which is nothing to measure. Off, since the command is
+  /// there to send it. Turn it on to bind it to a tick with --inputs (journal/new-weather.md).
+  bool print = false;
+};
+
 struct DrainArguments {
   RunLocation where;
   std::vector<u32> workers;
@@ -151,6 +161,7 @@ int run(const cluster::NodeArguments& node, scenario::Models models);
 int run(const StatusArguments& status);
 int run(const OrderArguments& order);
 int run(const UpgradeArguments& upgrade, scenario::Models models);
+int run(const WeatherArguments& weather, scenario::Models models);
 int run(const DrainArguments& drain);
 int run(const ForgetArguments& forget);
 int run(const SnapshotArguments& snapshot, scenario::Models models);

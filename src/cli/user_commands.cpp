@@ -29,6 +29,9 @@ void add_start(CLI::App& command, cluster::StartArguments& start) {
   CLI::Option* from = add_path(command, "--from", "FOLDER", start.from, "Start after this snapshot's tick");
   add_path(command, "--inputs", "FILE", start.inputs,
            "Inputs that are bound to their ticks, as GET /v1/inputs gives them");
+  command.add_option("--weather", start.weather, "New weather from then on: a table, rasters of the wind, or TOML")
+      ->type_name("FILE")
+      ->needs(from);
   command.add_flag("--keep-pause", start.keep_pause, "Begin paused if the snapshot's run was paused")->needs(from);
   command.add_flag("--force-upgrade", start.force_upgrade,
                    "Go on from another build's tick without checking that this computes the same");
@@ -233,6 +236,15 @@ void add_upgrade(CommandLine& line) {
       ->excludes(force);
 }
 
+void add_weather(CommandLine& line) {
+  auto [command, weather] = line.add<WeatherArguments>(kOperate, "weather", "Give a live run new weather, from now on");
+  command.add_option("FILES", weather.files, "A table, rasters of the wind, or TOML with a scenario's weather")
+      ->type_name("")
+      ->required();
+  CLI::Option* print = command.add_flag("--print", weather.print, "Print the input, and do not send it");
+  add_path(add_location(command, weather.where), "--from", "FOLDER", weather.from, "A snapshot")->needs(print);
+}
+
 void add_export(CommandLine& line) {
   auto [command, arguments] =
       line.add<ExportArguments>(kOperate, "export", "Write one tick as GeoTIFFs and a GeoJSON perimeter");
@@ -306,6 +318,7 @@ void add_user_commands(CommandLine& line) {
   add_order(line, "trust-log", "Vouch for etcd's log where the stores cannot. A mistake can lose inputs");
   add_forget(line);
   add_upgrade(line);
+  add_weather(line);
   add_export(line);
   add_verify(line);
   add_snapshot(line);

@@ -8,11 +8,13 @@
 #include "data/snapshots/snapshot_index.hpp"
 #include "grid/model/judge_input.hpp"
 #include "grid/model/large_input.hpp"
+#include "grid/model/weather.hpp"
 #include "grid/windows/survey.hpp"
 #include "os/build.hpp"
 #include "os/resources.hpp"
 #include "protocol/memory/inputs.hpp"
 #include "scenario/input_log.hpp"
+#include "scenario/weather_input.hpp"
 #include "tickgrid/extras.hpp"
 
 namespace tickgrid::data {
@@ -57,6 +59,14 @@ std::vector<protocol::Input> as_logged(const std::vector<protocol::Input>& given
   return inputs;
 }
 
+void require_room_in_log(const std::vector<protocol::Input>& inputs, const Path& file) {
+  u64 bytes = 0;
+  for (const protocol::Input& input : protocol::plan_inputs(inputs)) bytes += logged_bytes(input);
+  if (bytes > protocol::kMostInputLogBytes)
+    throw UserError(fmt::format("{}: a run's inputs may take {} MiB in all; put some in the scenario", file.string(),
+                                protocol::kMostInputLogBytes / MiB));
+}
+
 /// Adds those of the file. It may repeat the snapshot's own, as a log does to which lines have been added.
 void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance acceptance, Tick past,
                         std::vector<protocol::Input>& inputs) {
@@ -96,11 +106,23 @@ void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance a
     inputs.push_back(std::move(input));
   }
   inherit_through(std::numeric_limits<Tick>::max());
-  u64 bytes = 0;
-  for (const protocol::Input& input : protocol::plan_inputs(inputs)) bytes += logged_bytes(input);
-  if (inputs.size() > inherited && bytes > protocol::kMostInputLogBytes)
-    throw UserError(fmt::format("{}: a run's inputs may take {} MiB in all; put some in the scenario", file.string(),
-                                protocol::kMostInputLogBytes / MiB));
+  if (inputs.size() > inherited) require_room_in_log(inputs, file);
+}
+
+/// Binds it to the tick after `past`. The inputs ascend by tick.
+void add_weather(const Scenario& scenario, std::span<const Path> files, Tick past,
+                 std::vector<protocol::Input>& inputs) {
+  const protocol::Input weather{.tick = past + 1, .json = scenario::weather_input(scenario, files, past + 1)};
+  const auto later = std::ranges::upper_bound(inputs, weather.tick, {}, &protocol::Input::tick);
+  try {
+    grid::add_input(*grid::with_weather_inputs(*scenario.kernel, std::span(inputs.begin(), later)), weather.json,
+                    weather.tick, Acceptance::offered);
+  } catch (const UserError& error) {
+    throw UserError(fmt::format("{}: {}", files.front().string(), error.what()));
+  }
+  const std::vector<protocol::Input> parts = as_logged({weather}, scenario, files.front());
+  inputs.insert(later, parts.begin(), parts.end());
+  require_room_in_log(inputs, files.front());
 }
 
 /// Only the run's cells show some inputs to be a mistake, so it is computed here as far as the last that may be one.
@@ -180,6 +202,7 @@ Start Start::read(const cluster::StartArguments& arguments, const Path& run_fold
                                 arguments.from.string(), past, past + 1));
   if (!resumes) tell_of_later_inputs(arguments.from, excerpt.inputs, past);
   const Acceptance acceptance = start.snapshot && !resumes ? Acceptance::offered : start.scenario.acceptance;
+  if (!arguments.weather.empty()) add_weather(start.scenario, arguments.weather, past, excerpt.inputs);
   const std::size_t inherited = excerpt.inputs.size();
   if (!arguments.inputs.empty()) add_further_inputs(start.scenario, arguments.inputs, acceptance, past, excerpt.inputs);
   std::set<Tick> new_ticks;

@@ -49,7 +49,8 @@ class HttpClient::Connection {
     if (secure_) trust_authority();
   }
 
-  HttpAnswer request(http::verb method, const std::string& target, Duration timeout, const std::stop_token& stop) {
+  HttpAnswer request(http::verb method, const std::string& target, Duration timeout, const std::stop_token& stop,
+                     const Posted& posted = {}) {
     deadline_ = std::chrono::steady_clock::now() + timeout;
     stop_ = stop;
     const auto wake = wake_on(stop);
@@ -58,7 +59,7 @@ class HttpClient::Connection {
     if (stream_) {
       if (HttpAnswer answer = exchange(method, target); answer.status != 0) return answer;
     }
-    return exchange(method, target);
+    return exchange(method, target, posted);
   }
 
   void follow(const std::string& target, const std::function<void(std::string_view)>& on_event,
@@ -100,9 +101,9 @@ class HttpClient::Connection {
     tls_.set_verify_callback(asio::ssl::host_name_verification(host_));
   }
 
-  HttpAnswer exchange(http::verb method, const std::string& target) {
+  HttpAnswer exchange(http::verb method, const std::string& target, const Posted& posted = {}) {
     try {
-      send(method, target);
+      send(method, target, posted);
       http::response_parser<http::string_body> parser;
       parser.body_limit(kMaxAnswerBytes);
       await([&](auto& stream, auto done) { http::async_read(stream, buffer_, parser, done); });
@@ -116,12 +117,14 @@ class HttpClient::Connection {
     }
   }
 
-  void send(http::verb method, const std::string& target) {
+  void send(http::verb method, const std::string& target, const Posted& posted = {}) {
     if (!stream_) connect();
-    http::request<http::empty_body> request(method, prefix_ + target, 11);
+    http::request<http::string_body> request(method, prefix_ + target, 11, posted.json);
     request.set(http::field::host, host_header_);
     if (!server.token.empty()) request.set(http::field::authorization, "Bearer " + server.token);
     if (!run.empty()) request.set("Tickgrid-Run", run);
+    if (!posted.json.empty()) request.set(http::field::content_type, "application/json");
+    if (!posted.key.empty()) request.set("Idempotency-Key", posted.key);
     request.prepare_payload();
     await([&](auto& stream, auto done) { http::async_write(stream, request, done); });
   }
@@ -195,8 +198,9 @@ HttpAnswer HttpClient::get(const std::string& target, Duration timeout, const st
   return connection_->request(http::verb::get, target, timeout, stop);
 }
 
-HttpAnswer HttpClient::post(const std::string& target, Duration timeout, const std::stop_token& stop) {
-  return connection_->request(http::verb::post, target, timeout, stop);
+HttpAnswer HttpClient::post(const std::string& target, Duration timeout, const std::stop_token& stop,
+                            const Posted& posted) {
+  return connection_->request(http::verb::post, target, timeout, stop, posted);
 }
 
 void HttpClient::name_run(std::string run) { connection_->run = std::move(run); }

@@ -40,6 +40,12 @@ struct HttpAnswer {
   std::map<std::string, std::string, IgnoringCase> headers = {};
 };
 
+/// The body of a POST, which must outlive it, and its Idempotency-Key.
+struct Posted {
+  std::string_view json;
+  std::string key;
+};
+
 /// Keeps its connection from one request to the next. For one thread at a time.
 class HttpClient {
  public:
@@ -52,7 +58,8 @@ class HttpClient {
 
   /// A request that is stopped closes its connection, and has no answer.
   HttpAnswer get(const std::string& target, Duration timeout, const std::stop_token& stop = {});
-  HttpAnswer post(const std::string& target, Duration timeout, const std::stop_token& stop = {});
+  HttpAnswer post(const std::string& target, Duration timeout, const std::stop_token& stop = {},
+                  const Posted& posted = {});
   /// Later requests are meant for this run, and any other refuses them. Empty means whichever answers.
   void name_run(std::string run);
 

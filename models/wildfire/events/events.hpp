@@ -5,7 +5,7 @@
 #include "tickgrid/extras.hpp"
 #include "wildfire/events/firebreaks.hpp"
 #include "wildfire/events/geojson.hpp"
-#include "wildfire/events/observed_parts.hpp"
+#include "wildfire/events/input_parts.hpp"
 #include "wildfire/events/rim_ages.hpp"
 #include "wildfire/geometry/shape.hpp"
 #include "wildfire/options.hpp"
@@ -25,6 +25,21 @@ struct Ignition {
   Area within = {};              ///< It lights nothing beyond.
 };
 
+/// What a condensed observation says beside its text.
+struct ObservedFacts {
+  static ObservedFacts of(const Settings& condensed);
+  /// JSON, with a comma after each key.
+  std::string as_keys() const;
+
+  /// The earliest and the latest time of its features, if they have any.
+  std::vector<double> seen_s;
+  /// It has only points, and puts nothing out.
+  bool only_adds = false;
+  bool may_erase_most = false;
+  /// So many of the text's polygons, from the first on, are the land that was seen.
+  std::size_t within = 0;
+};
+
 class Events {
  public:
   Events(Georeference grid, Milliseconds tick_ms, Calendar calendar);
@@ -41,12 +56,11 @@ class Events {
   std::vector<Ignition> read_live_ignitions(const Settings& input, Tick tick) const;
   IgnitionSite ignite(const Settings& input, Tick tick);
   /// Lights an observed perimeter, and puts out all that is beyond it on the land that was seen.
-  IgnitionSite observe(const Settings& input, Tick tick);
+  IgnitionSite observe(const Settings& input, Tick tick, InputParts& parts);
   /// A cause and a mend, if the last observation of that tick would erase most of the fire, and does not say so.
   std::optional<std::string> doubt_about_erasure(Tick tick, const std::function<Survey()>& survey_burnt_cells) const;
-  /// The inputs that stand for a large observation, and one of those that come before the last.
+  /// The inputs that stand for a large observation.
   std::vector<std::string> condense_observation(const Settings& input, std::size_t most_bytes) const;
-  void add_part(const Settings& input, Tick tick) { parts_.add(input, tick); }
   void cut_firebreak(const Settings& input, Tick tick);
   /// Like schedule_file().
   void add_barriers(const Settings& imported, double cells_per_plot, const Setup& setup);
@@ -91,7 +105,7 @@ class Events {
   struct Sighting {
     std::vector<Polygon> fire;
     std::vector<Polygon> within;
-    ObservedParts::Facts facts;
+    ObservedFacts facts;
   };
 
   Milliseconds time_of(const Settings& ignition) const;
@@ -109,7 +123,7 @@ class Events {
   std::vector<Feature> read_geojson(const Settings& input, const Settings& geojson, Use use) const;
   std::vector<Feature> read_polygons(const Settings& input, std::string_view key, Use use) const;
   Sighting<Rings> read_observed(const Settings& input) const;
-  Sighting<Shape> take_condensed(const Settings& input, Tick tick);
+  Sighting<Shape> take_condensed(const Settings& input, Tick tick, InputParts& parts) const;
   void require_fire(const Settings& perimeter, const Sighting<Shape>& sighting) const;
   double half_width_of(std::optional<double> width_m) const;
   void add_firebreaks(const std::vector<Feature>& features, Tick earliest);
@@ -128,7 +142,6 @@ class Events {
   InputIndex<Ignition> ignitions_;
   InputIndex<Observed> observations_;
   InputIndex<Glimpse> glimpses_;
-  ObservedParts parts_;
   std::shared_ptr<RimAges> rim_ages_ = std::make_shared<RimAges>();  ///< No input changes them.
   bool has_earlier_fire_ = false;
   std::size_t ignitions_added_ = 0;

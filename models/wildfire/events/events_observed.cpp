@@ -78,6 +78,28 @@ Bounds tile_at(Point origin) { return surroundings({origin.x, origin.y, kTileSid
 
 }  // namespace
 
+ObservedFacts ObservedFacts::of(const Settings& condensed) {
+  ObservedFacts facts;
+  if (const auto times = condensed.find("seen_s")) {
+    for (const Settings& time : times->list()) facts.seen_s.push_back(time.number(-1e12, 1e12));
+  }
+  if (const auto only_adds = condensed.find("only_adds")) facts.only_adds = only_adds->flag();
+  if (const auto erase = condensed.find("erase")) facts.may_erase_most = erase->flag();
+  if (const auto within = condensed.find("within")) facts.within = std::size_t(within->integer(1, INT32_MAX));
+  return facts;
+}
+
+std::string ObservedFacts::as_keys() const {
+  std::string keys;
+  for (const double time_s : seen_s)
+    keys += (keys.empty() ? R"("seen_s":[)" : ",") + std::to_string(std::int64_t(time_s));
+  if (!keys.empty()) keys += "],";
+  if (only_adds) keys += R"("only_adds":true,)";
+  if (may_erase_most) keys += R"("erase":true,)";
+  if (within > 0) keys += R"("within":)" + std::to_string(within) + ",";
+  return R"("kind":"observed",)" + keys;
+}
+
 std::vector<Feature> Events::read_polygons(const Settings& input, std::string_view key, Use use) const {
   const Settings given = input[key];
   if (!given.is_list()) return read_geojson(input, given, use);
@@ -171,12 +193,12 @@ std::vector<std::string> Events::condense_observation(const Settings& input, std
   if (facts.within == 0 && !within.empty())
     input["within"].refuse("has no cell of the landscape; give the area that was seen");
   for (const Rings& rings : fire) add(rings);
-  return ObservedParts::inputs_for(text, facts, most_bytes);
+  return InputParts::inputs_for(facts.as_keys(), text, most_bytes);
 }
 
-Events::Sighting<Shape> Events::take_condensed(const Settings& input, Tick tick) {
-  Sighting<Shape> sighting{.facts = ObservedParts::facts_of(input)};
-  std::istringstream text(parts_.take_text(input, tick));
+Events::Sighting<Shape> Events::take_condensed(const Settings& input, Tick tick, InputParts& parts) const {
+  Sighting<Shape> sighting{.facts = ObservedFacts::of(input)};
+  std::istringstream text(parts.take_text(input, tick));
   std::size_t letters = 0;
   for (std::string one; std::getline(text, one, '.');) {
     if (one.empty()) continue;
@@ -192,12 +214,12 @@ Events::Sighting<Shape> Events::take_condensed(const Settings& input, Tick tick)
   return sighting;
 }
 
-IgnitionSite Events::observe(const Settings& input, Tick tick) {
+IgnitionSite Events::observe(const Settings& input, Tick tick, InputParts& parts) {
   const bool is_condensed = input.find("cells").has_value();
   const Settings perimeter = input[is_condensed ? "cells" : "perimeter"];
   Sighting<Shape> sighting;
   if (is_condensed) {
-    sighting = take_condensed(input, tick);
+    sighting = take_condensed(input, tick, parts);
   } else {
     const Sighting<Rings> read = read_observed(input);
     sighting = {polygons_of(read.fire), polygons_of(read.within), read.facts};

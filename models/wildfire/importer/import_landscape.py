@@ -3,6 +3,7 @@
 The arguments are KEY=VALUE, with the keys of the scenario's [wildfire.landscape] table.
 """
 
+import itertools
 import json
 import math
 import os
@@ -32,6 +33,7 @@ try:
         parse_crs,
         supply_missing_crs,
     )
+    from import_news import read_news
     from import_sources import require_readable, sources_of, versions_of
     from import_terrain import lay_terrain, read_elevation
     from import_weather import read_weather
@@ -236,14 +238,19 @@ def pages_of(ground):
             yield page.tobytes()
 
 
-def records(options):
+def from_unchanging_files(options, key, output_of):
+    """`output_of` is given the list of the sources."""
     sources, unreported = sources_of(options)
     versions = versions_of(sources)
-    yield b"".join(os.fsencode(path) + b"\0" for path in sources)
-    yield from contents(options)
+    yield from output_of(sources)
     if versions_of(sources) != versions:
-        refuse("landscape", "its files changed while they were being read; try again")
+        refuse(key, "its files changed while they were being read; try again")
     require_readable(versions, versions_of(unreported))
+
+
+def records(options, sources):
+    for record in itertools.chain([b"".join(os.fsencode(path) + b"\0" for path in sources)], contents(options)):
+        yield struct.pack("<I", len(record)) + record
 
 
 def contents(options):
@@ -271,9 +278,16 @@ if __name__ == "__main__":
     ogr.UseExceptions()
     osr.UseExceptions()
     gdal.PushErrorHandler("CPLQuietErrorHandler")
+    given = dict(argument.split("=", 1) for argument in sys.argv[1:])
+    subject = "weather" if "news.crs" in given else "landscape"
+
+    def output_of(sources):
+        if subject == "landscape":
+            return records(given, sources)
+        return [json.dumps(read_news(given), separators=(",", ":")).encode()]
+
     with os.fdopen(3, "wb") as output:
         try:
-            for record in records(dict(argument.split("=", 1) for argument in sys.argv[1:])):
-                output.write(struct.pack("<I", len(record)) + record)
+            output.writelines(from_unchanging_files(given, subject, output_of))
         except RuntimeError as error:
-            refuse("landscape", f"GDAL cannot use these files: {error}")
+            refuse(subject, f"GDAL cannot use these files: {error}")

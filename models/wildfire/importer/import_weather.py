@@ -50,21 +50,16 @@ def place(bands: list[Layer], options: Options) -> None:
     supply_missing_crs({str(n): layer for n, layer in enumerate(bands)}, options)
 
 
-def keys_of(options: Options) -> list[str]:
+def keys_of(options: Options, needs_moisture: bool) -> list[str]:
     """The speed's comes first, unless the wind has files of its own."""
     given = {key.split(".")[1] for key in options if key.startswith("weather")}
     if len(speeds := sorted(given & {*M_S, "wind"})) != 1 or {"wind", "wind_from_deg"} <= given:
         refuse("weather", "must have either wind, or wind_from_deg and one of " + ", ".join(M_S))
-    keys = MOISTURES if "wind" in given else [*speeds, "wind_from_deg", *MOISTURES]
+    keys = [] if "wind" in given else [*speeds, "wind_from_deg"]
+    keys += MOISTURES if needs_moisture or given & {*MOISTURES} else []
     if missing := [key for key in keys if key not in given]:
         refuse(f"weather.{missing[0]}", "is missing; give a number or a raster")
     return keys
-
-
-def zone_bits_for(rasters: list[list[Layer]], grid: Grid, bands: int) -> int:
-    finest = min(np.linalg.norm(layers[0].pixel_on(grid)[1], axis=1).min() for layers in rasters)
-    fitting = math.sqrt(grid.columns * grid.rows * bands * LOCAL_WEATHER.itemsize / USUAL_BYTES)
-    return int(np.clip(max(math.floor(math.log2(finest) + 0.01), math.ceil(math.log2(fitting))), 1, 6))
 
 
 def read_band(layer: Layer, zones: Grid, needed: Array) -> Array:
@@ -111,59 +106,98 @@ def pages_of(weather: Array, side: int, bands_in_page: int) -> Iterator[bytes]:
                 yield weather[band : band + bands_in_page, row : row + side, column : column + side].tobytes()
 
 
+class Rasters:
+    """All those of one forecast. Each has as many bands as the others, or only one."""
+
+    def __init__(self, options: Options, needs_moisture: bool = True) -> None:
+        self.options, self.keys = options, keys_of(options, needs_moisture)
+        self.layers = {key: open_bands(key, options) for key in self.keys if f"weather.{key}" in options}
+        paths = [path for key, path in options.items() if key.startswith("weather.wind.")]
+        self.wind = find_wind(paths, options) if paths else {}
+        self.layers |= zip(["wind", "wind's other half"], self.wind.values())
+        self.bands = max(map(len, self.layers.values()))
+        require_few("weather", self.bands)
+        for layers in self.layers.values():
+            place(layers, options)
+            if len(layers) not in (1, self.bands):
+                layers[0].refuse(
+                    f"has {len(layers)} bands, but another has {self.bands}; give each as many, or only one"
+                )
+        self.times = shared_times(list(self.layers.values()), float(options["band_s"]) if "band_s" in options else None)
+
+    def date_a_lone_wind(self) -> None:
+        if self.bands == 1 and "band_s" not in self.options:
+            dated = [times_of(layers, None) for key, layers in self.layers.items() if key.startswith("wind")]
+            self.times = max(dated, default=[])
+
+    def drop(self, first_bands: int) -> None:
+        for layers in (layers for layers in self.layers.values() if len(layers) > 1):
+            del layers[:first_bands]
+        self.bands, self.times = self.bands - first_bands, self.times[first_bands:]
+
+    def read(self, grid: Grid, zone_bits: int, fuel: Array, fuel_bits: int = 0) -> tuple[Array, Array]:
+        """The weather by band and zone, and which zones have fuel. They fill whole pages.
+
+        `fuel` has a flag for each square of 2 to the power `fuel_bits` plots.
+        """
+        options, flags = self.options, 1 << zone_bits - fuel_bits
+        whole_pages = np.pad(fuel, [(0, -count % max(PAGE_SIDE >> fuel_bits, flags)) for count in fuel.shape])
+        needed = whole_pages.reshape(len(whole_pages) // flags, flags, -1, flags).any(axis=(1, 3))
+        zones = replace(grid, plot_m=grid.plot_m * (1 << zone_bits), rows=needed.shape[0], columns=needed.shape[1])
+
+        def values_of(key: str) -> Array:
+            if key in self.layers:
+                values = np.array([read_band(layer, zones, needed) for layer in self.layers[key]])
+            else:
+                values = np.full((1, *needed.shape), float(options[f"weather_everywhere.{key}"]))
+            check_values(key, values[:, needed], key)
+            return values
+
+        weather = np.zeros((self.bands, *needed.shape), LOCAL_WEATHER)
+        to_height = factor_for_height(self.layers.get("wind" if self.wind else self.keys[0], []), options)
+        if self.wind:
+            speeds_m_s, from_deg = speeds_and_directions(
+                self.wind, lambda layer: read_band(layer, zones, needed), zones, options
+            )
+            check_values("wind_m_s", speeds_m_s[:, needed], "wind")
+            if DIRECTION in self.wind:
+                check_values("wind_from_deg", from_deg[:, needed], "wind")
+        else:
+            speeds_m_s = values_of(self.keys[0]) * M_S[self.keys[0]]
+            directions = self.layers.get("wind_from_deg", [])
+            from_deg = from_true_north(values_of("wind_from_deg"), directions, False, zones, options)
+        weather["speed"] = np.rint(speeds_m_s * to_height * 100)
+        weather["bearing"] = np.rint((from_deg + 180 + grid.true_north_deg()) * 10) % 3600
+        for n, key in enumerate(MOISTURES if MOISTURES[0] in self.keys else []):
+            weather["moistures"][..., n] = np.rint(values_of(key) * 10)
+        return weather, needed
+
+    def add_dates(self, bands: list[dict[str, Any]]) -> None:
+        for band, time in zip(bands, self.times):
+            band["time"] = time
+        alone = {key: times_of(layers, None) for key, layers in self.layers.items() if len(layers) == 1}
+        if lone_bands := [{"key": key, "time": dates[0]} for key, dates in alone.items() if dates]:
+            bands[0]["lone_bands"] = lone_bands
+
+
+def zone_bits_for(rasters: Rasters, grid: Grid) -> int:
+    finest = min(np.linalg.norm(layers[0].pixel_on(grid)[1], axis=1).min() for layers in rasters.layers.values())
+    fitting = math.sqrt(grid.columns * grid.rows * rasters.bands * LOCAL_WEATHER.itemsize / USUAL_BYTES)
+    return int(np.clip(max(math.floor(math.log2(finest) + 0.01), math.ceil(math.log2(fitting))), 1, 6))
+
+
 def read_weather(options: Options, grid: Grid, fuel: Array) -> tuple[dict[str, Any], Iterator[bytes]]:
     """The facts and the pages, of which there are none unless the weather has rasters."""
     if not any(key.startswith("weather.") for key in options):
         return {}, iter(())
-    keys = keys_of(options)
-    rasters = {key: open_bands(key, options) for key in keys if f"weather.{key}" in options}
-    paths = [path for key, path in options.items() if key.startswith("weather.wind.")]
-    wind = find_wind(paths, options) if paths else {}
-    rasters |= zip(["wind", "wind's other half"], wind.values())
-    require_few("weather", bands := max(map(len, rasters.values())))
-    for layers in rasters.values():
-        place(layers, options)
-        if len(layers) not in (1, bands):
-            layers[0].refuse(f"has {len(layers)} bands, but another has {bands}; give each as many, or only one")
-    zone_bits = zone_bits_for(list(rasters.values()), grid, bands)
-    plots, side = 1 << zone_bits, PAGE_SIDE >> zone_bits
-    whole_pages = np.pad(fuel, [(0, -count % PAGE_SIDE) for count in fuel.shape])
-    needed = whole_pages.reshape(len(whole_pages) // plots, plots, -1, plots).any(axis=(1, 3))
-    zones = replace(grid, plot_m=grid.plot_m * plots, rows=needed.shape[0], columns=needed.shape[1])
-
-    def values_of(key: str) -> Array:
-        if key in rasters:
-            values = np.array([read_band(layer, zones, needed) for layer in rasters[key]])
-        else:
-            values = np.full((1, *needed.shape), float(options[f"weather_everywhere.{key}"]))
-        check_values(key, values[:, needed], key)
-        return values
-
-    weather = np.zeros((bands, *needed.shape), LOCAL_WEATHER)
-    to_height = factor_for_height(rasters.get("wind" if wind else keys[0], []), options)
-    if wind:
-        speeds_m_s, from_deg = speeds_and_directions(
-            wind, lambda layer: read_band(layer, zones, needed), zones, options
-        )
-        check_values("wind_m_s", speeds_m_s[:, needed], "wind")
-        if DIRECTION in wind:
-            check_values("wind_from_deg", from_deg[:, needed], "wind")
-    else:
-        speeds_m_s = values_of(keys[0]) * M_S[keys[0]]
-        from_deg = from_true_north(values_of("wind_from_deg"), rasters.get("wind_from_deg", []), False, zones, options)
-    weather["speed"] = np.rint(speeds_m_s * to_height * 100)
-    weather["bearing"] = np.rint((from_deg + 180 + grid.true_north_deg()) * 10) % 3600
-    for n, key in enumerate(MOISTURES):
-        weather["moistures"][..., n] = np.rint(values_of(key) * 10)
+    rasters = Rasters(options)
+    zone_bits = zone_bits_for(rasters, grid)
+    weather, needed = rasters.read(grid, zone_bits, fuel)
+    side = PAGE_SIDE >> zone_bits
     bands_in_page = MOST_PAGE_BYTES // (side * side * LOCAL_WEATHER.itemsize)
     facts = {"zone_bits": zone_bits, "bands_in_page": bands_in_page}
     facts_of_bands = [facts_of_band(band[needed]) for band in weather]
-    times = shared_times(list(rasters.values()), float(options["band_s"]) if "band_s" in options else None)
-    if bands > 1 and not times:
+    if rasters.bands > 1 and not rasters.times:
         note("the weather's bands have no dates, so the first holds from the run's start")
-    for band, time in zip(facts_of_bands, times):
-        band["time"] = time
-    alone = {key: times_of(layers, None) for key, layers in rasters.items() if len(layers) == 1}
-    if lone_bands := [{"key": key, "time": dates[0]} for key, dates in alone.items() if dates]:
-        facts_of_bands[0]["lone_bands"] = lone_bands
+    rasters.add_dates(facts_of_bands)
     return facts | {"weather_bands": facts_of_bands}, pages_of(weather, side, bands_in_page)

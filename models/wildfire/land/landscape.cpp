@@ -82,42 +82,14 @@ constexpr const char* kImporter =
     "add_module('import_weather', r'''"
 #include "wildfire/importer/import_weather.py.inc"
     "''')\n"
+    "add_module('import_news', r'''"
+#include "wildfire/importer/import_news.py.inc"
+    "''')\n"
 #include "wildfire/importer/import_landscape.py.inc"
     ;
 
 constexpr std::size_t kMostGeneratedPages = 128;
 constexpr std::int64_t kMostOverviewPixels = 1024;
-
-/// The wind and the dead fuels' moistures, if any of them is a raster.
-std::vector<std::string> arguments_for_weather(const Settings& wildfire) {
-  const Settings weather = wildfire["weather"];
-  std::vector<std::string> arguments;
-  if (!weather.is_table()) return arguments;
-  bool has_rasters = false;
-  for (const std::string key :
-       {"wind_m_s", "wind_km_h", "wind_mph", "wind_knots", "wind_from_deg", "m1_pct", "m10_pct", "m100_pct"}) {
-    const auto value = weather.find(key);
-    if (!value) continue;
-    has_rasters |= value->is_text();
-    arguments.push_back(value->is_text() ? "weather." + key + "=" + value->text()
-                                         : "weather_everywhere." + key + "=" + std::to_string(value->number(0, 400)));
-  }
-  if (const auto wind = weather.find("wind")) {
-    has_rasters = true;
-    for (const Settings& path : wind->is_list() ? wind->list() : std::vector{*wind})
-      arguments.push_back("weather.wind." + std::to_string(arguments.size()) + "=" + path.text());
-  }
-  if (!has_rasters) return {};
-  if (const auto north = weather.find("wind_north")) arguments.push_back("wind_north=" + north->text());
-  if (const auto labels = weather.find("ignore_labels")) {
-    std::string& lines = arguments.emplace_back("ignore_labels=");
-    for (const Settings& label : labels->list()) lines += label.text() + "\n";
-  }
-  if (const auto height = wildfire.find("wind_height")) arguments.push_back("wind_height=" + height->text());
-  if (const auto band_s = weather.find("band_s"))
-    arguments.push_back("band_s=" + std::to_string(band_s->number(-HUGE_VAL, HUGE_VAL)));
-  return arguments;
-}
 
 Import plan_import(const Settings& wildfire) {
   const Settings landscape = wildfire["landscape"];
@@ -132,10 +104,11 @@ Import plan_import(const Settings& wildfire) {
   }
   if (const auto barriers = wildfire.find("barriers")) add_file("barriers", *barriers);
   if (const auto places = wildfire.find("places"); places && places->is_text()) add_file("places", *places);
-  for (const std::string& argument : arguments_for_weather(wildfire)) {
+  if (const auto weather = arguments_for_weather(wildfire["weather"]); !weather.empty()) {
     if (!landscape.is_text() && landscape.find("generate"))
       wildfire["weather"].refuse("has rasters, which need a landscape of rasters; write numbers without quotes");
-    import.arguments.push_back(argument);
+    import.arguments.insert(import.arguments.end(), weather.begin(), weather.end());
+    if (const auto height = wildfire.find("wind_height")) import.arguments.push_back("wind_height=" + height->text());
   }
   if (landscape.is_text()) add_file("file", landscape);
   if (landscape.is_text() || landscape.find("generate")) return import;
@@ -255,6 +228,36 @@ Georeference made_up_place(std::int64_t plots) {
 
 }  // namespace
 
+std::string_view importer() { return kImporter; }
+
+std::vector<std::string> arguments_for_weather(const Settings& weather) {
+  std::vector<std::string> arguments;
+  if (!weather.is_table()) return arguments;
+  bool has_rasters = false;
+  for (const std::string key :
+       {"wind_m_s", "wind_km_h", "wind_mph", "wind_knots", "wind_from_deg", "m1_pct", "m10_pct", "m100_pct"}) {
+    const auto value = weather.find(key);
+    if (!value) continue;
+    has_rasters |= value->is_text();
+    arguments.push_back(value->is_text() ? "weather." + key + "=" + value->text()
+                                         : "weather_everywhere." + key + "=" + std::to_string(value->number(0, 400)));
+  }
+  if (const auto wind = weather.find("wind")) {
+    has_rasters = true;
+    for (const Settings& path : wind->is_list() ? wind->list() : std::vector{*wind})
+      arguments.push_back("weather.wind." + std::to_string(arguments.size()) + "=" + path.text());
+  }
+  if (!has_rasters) return {};
+  if (const auto north = weather.find("wind_north")) arguments.push_back("wind_north=" + north->text());
+  if (const auto labels = weather.find("ignore_labels")) {
+    std::string& lines = arguments.emplace_back("ignore_labels=");
+    for (const Settings& label : labels->list()) lines += label.text() + "\n";
+  }
+  if (const auto band_s = weather.find("band_s"))
+    arguments.push_back("band_s=" + std::to_string(band_s->number(-HUGE_VAL, HUGE_VAL)));
+  return arguments;
+}
+
 Site read_site(const Setup& setup) {
   const Settings table = setup.settings["landscape"];
   Import import = plan_import(setup.settings);
@@ -314,6 +317,7 @@ Landscape::Landscape(const Imported& imported) {
     north_turns_ = std::make_shared<const NorthTurns>(*turns);
     zone_bits_ = std::min(zone_bits_, std::countr_zero(unsigned{kPageSide}));
   }
+  finest_zone_bits_ = zone_bits_;
   const auto margin = facts.find("margin");
   margin_ = std::make_shared<const Boxes>(margin ? read_boxes(*margin) : margins_of(overview));
   source_ = std::make_shared<const Overview>(std::move(overview));
@@ -380,10 +384,10 @@ PageNumber Landscape::weather_page(PageNumber ground, int band) const {
   return first + ground * ((bands_ + bands_in_page_ - 1) / bands_in_page_) + (band - 1) / bands_in_page_;
 }
 
-LocalWeather Landscape::weather_in(std::uint32_t zone, int band) const {
+LocalWeather Landscape::weather_in(Point plot, int band) const {
   const std::int64_t side = zones_across_page();
-  const std::int64_t x = zone & 0xffff;
-  const std::int64_t y = zone >> 16;
+  const std::int64_t x = plot.x >> zone_bits_;
+  const std::int64_t y = plot.y >> zone_bits_;
   const auto bytes = pages_->page(weather_page(page_number(x / side, y / side), band));
   const std::size_t at = (((band - 1) % bands_in_page_ * side + y % side) * side + x % side) * sizeof(LocalWeather);
   if (at + sizeof(LocalWeather) > bytes.size()) throw std::logic_error("a page of the weather has the wrong size");
@@ -392,12 +396,13 @@ LocalWeather Landscape::weather_in(std::uint32_t zone, int band) const {
   return weather;
 }
 
-Vector Landscape::turned_for(std::uint32_t zone, Vector wind) const {
+Vector Landscape::turned_for(Point plot, std::optional<int> zone_bits, Vector wind) const {
   if (!north_turns_) return wind;
-  const auto share = [&](std::uint32_t zones, std::int64_t plots) {
-    return (zones + 0.5) * double(std::int64_t{1} << zone_bits_) / double(plots);
+  const int bits = std::min(zone_bits.value_or(zone_bits_), std::countr_zero(unsigned{kPageSide}));
+  const auto share = [&](std::uint32_t at, std::int64_t plots) {
+    return ((at >> bits) + 0.5) * double(1 << bits) / double(plots);
   };
-  return north_turns_->turned(wind, {share(zone & 0xffff, place_.width), share(zone >> 16, place_.height)});
+  return north_turns_->turned(wind, {share(plot.x, place_.width), share(plot.y, place_.height)});
 }
 
 void Landscape::open(PageNumber number) {

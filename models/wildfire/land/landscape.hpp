@@ -29,6 +29,7 @@ class Landscape {
   const Georeference& place() const { return place_; }
   /// Where north lies in the middle, clockwise from the top of the map.
   double true_north_deg() const { return true_north_deg_; }
+  bool is_imported() const { return std::holds_alternative<Rasters>(source_); }
   Overview overview() const;
   /// For each fuel, ground on which it burns as fast as anywhere in the landscape.
   const std::vector<Ground>& fastest() const { return fastest_; }
@@ -57,15 +58,22 @@ class Landscape {
     return std::bit_cast<Ground>(first | std::uint64_t{last >> 8 * (sizeof(Ground) - plot_bytes_)} << 32);
   }
 
-  /// The number of the square of plots that shares this one's weather. It is 0 everywhere if there are no rasters of
-  /// that, and one north will do for the whole landscape.
+  /// The number of a square of plots that have the same weather at all times. It is 0 everywhere if no weather is
+  /// gridded, and one north will do for the whole landscape.
   std::uint32_t zone_of(std::int64_t column, std::int64_t row) const {
-    return std::uint32_t(row >> zone_bits_ << 16 | column >> zone_bits_);
+    return std::uint32_t(row >> finest_zone_bits_ << 16 | column >> finest_zone_bits_);
   }
-  /// Bands count from 1.
-  LocalWeather weather_in(std::uint32_t zone, int band) const;
-  /// A wind that was laid on the map by true_north_deg(), as it blows by that zone's own north.
-  Vector turned_for(std::uint32_t zone, Vector wind) const;
+  Point first_plot_of(std::uint32_t zone) const {
+    return {std::uint32_t(std::int64_t{zone & 0xffff} << finest_zone_bits_),
+            std::uint32_t(std::int64_t{zone >> 16} << finest_zone_bits_)};
+  }
+  /// For weather that comes later, in zones of 2 to this power plots. No result depends on it.
+  void refine_zones(int zone_bits) { finest_zone_bits_ = std::min(finest_zone_bits_, zone_bits); }
+  /// Of the scenario's rasters, whose bands count from 1.
+  LocalWeather weather_in(Point plot, int band) const;
+  /// A wind that was laid on the map by true_north_deg(), as it blows by the north of that plot's zone. The zones are
+  /// the scenario's, unless those of later weather are given.
+  Vector turned_for(Point plot, std::optional<int> zone_bits, Vector wind) const;
 
  private:
   using Rasters = std::shared_ptr<const Overview>;
@@ -93,6 +101,7 @@ class Landscape {
   /// A zone is 2 to this power plots wide. Each page of ground has pages of weather, which follow all of the ground's.
   /// Each of those holds some bands, one after another.
   int zone_bits_ = 62;
+  int finest_zone_bits_ = zone_bits_;
   int bands_ = 0;
   int bands_in_page_ = 1;
   std::vector<Ground> fastest_;
@@ -115,6 +124,11 @@ struct Site {
   std::optional<Settings> weather_bands = {};
   std::optional<Settings> places_file = {};  ///< what that file says of itself
 };
+
+/// The program that reads rasters and vector files.
+std::string_view importer();
+/// Its arguments for the wind and the dead fuels' moistures, if any of them is a raster.
+std::vector<std::string> arguments_for_weather(const Settings& weather);
 
 /// Runs the import only if the scenario names rasters or vector files.
 Site read_site(const Setup& setup);

@@ -242,23 +242,35 @@ double Behaviour::front_m_s(Vector at, double intensity_kw_m, Milliseconds at_ms
 }
 
 Conditions Behaviour::weather_in(std::uint32_t zone, const Period& period) const {
-  Conditions here{landscape_.turned_for(zone, period.wind_m_s), period.moisture_pct};
-  if (period.band == 0) return here;
-  const LocalWeather local = landscape_.weather_in(zone, period.band);
-  here.wind_m_s = landscape_.turned_for(zone, heading_of<3600>(local.wind_to_tenths_deg) * (local.wind_cm_s / 100.0));
+  const Point plot = landscape_.first_plot_of(zone);
+  if (period.wind_band == 0) return {landscape_.turned_for(plot, {}, period.wind_m_s), period.moisture_pct};
+  const auto local_in = [&](std::uint32_t number) {
+    const Band& band = weather_->band(number);
+    return band.grid ? band.grid->at(band.number_in_grid, plot) : landscape_.weather_in(plot, int(number));
+  };
+  const auto turned = [&, &grid = weather_->band(period.wind_band).grid](Vector wind_m_s) {
+    return landscape_.turned_for(plot, grid ? std::optional(grid->zone_bits()) : std::nullopt, wind_m_s);
+  };
+  const Variation& variation = weather_->variation();
+  LocalWeather local = local_in(period.wind_band);
+  Conditions here{turned(heading_of<3600>(local.wind_to_tenths_deg) * (local.wind_cm_s / 100.0)), period.moisture_pct};
+  if (period.is_varied) here.wind_m_s = variation.wind_m_s(here.wind_m_s);
+  here.wind_m_s = blend(here.wind_m_s, turned(period.live_m_s), period.live_share);
+  if (period.moisture_band == 0) return here;
+  if (period.moisture_band != period.wind_band) local = local_in(period.moisture_band);
   for (const FuelClass dead : {kDead1h, kDead10h, kDead100h})
     here.moisture_pct[dead] = local.dead_moisture_tenths_pct[dead] / 10.0;
-  const Variation& variation = weather_->variation();
-  if (period.is_varied) here = {variation.wind_m_s(here.wind_m_s), variation.moisture_pct(here.moisture_pct)};
-  return {blend(here.wind_m_s, landscape_.turned_for(zone, period.live_m_s), period.live_share), here.moisture_pct};
+  if (period.is_varied) here.moisture_pct = variation.moisture_pct(here.moisture_pct);
+  return here;
 }
 
-/// The live fuels of all bands are alike.
 const FuelBed& Behaviour::fuel_bed(std::uint8_t fuel, const ByClass& moisture_pct, const Period& period) {
   if (fuel_beds_.size() > kMostFuelBeds) fuel_beds_.clear();
   const auto tenths = [&](FuelClass dead) { return std::uint64_t(nearest_to(moisture_pct[dead] * 10)); };
-  const std::uint64_t moisture =
-      period.band == 0 ? period.moisture_ends_ms : tenths(kDead1h) << 32 | tenths(kDead10h) << 16 | tenths(kDead100h);
+  const std::uint64_t moisture = period.moisture_band == 0
+                                     ? period.moisture_ends_ms
+                                     : std::uint64_t{period.live_fuels + 1} << 36 | tenths(kDead1h) << 24 |
+                                           tenths(kDead10h) << 12 | tenths(kDead100h);
   return fuel_beds_.try_emplace(moisture << 8 | fuel, *find_fuel_model(fuel), moisture_pct).first->second;
 }
 

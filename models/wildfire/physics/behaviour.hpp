@@ -65,6 +65,8 @@ class Behaviour {
   void use_pages(const Pages& pages) { landscape_.begin_step(pages); }
   /// Must be called when a period is added or changed.
   void forget();
+  /// See Landscape. It goes with forget().
+  void refine_zones(int zone_bits) { landscape_.refine_zones(zone_bits); }
 
   Ground ground(Vector at) { return landscape_.at(plot_of(at.x), plot_of(at.y)); }
 

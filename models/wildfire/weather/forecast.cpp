@@ -27,11 +27,6 @@ constexpr double kLargestFraction = 3;
 constexpr double kDriestLiveWood_pct = 20;
 constexpr double kWettestDeadFuel_pct = 250;
 
-double m_s_in_one(std::string_view speed_key) {
-  if (speed_key == "wind_knots") return 1852.0 / 3600;
-  return speed_key == "wind_mph" ? 0.44704 : speed_key == "wind_km_h" ? 1 / 3.6 : 1;
-}
-
 std::string unit_of(std::string_view key) {
   return key == kDirectionKey ? "deg" : plain_name(key.substr(key.find('_')));
 }
@@ -262,19 +257,33 @@ Source source_of(const Settings& table) {
 }
 
 Reading read_table(const Settings& table, double expected_m_s) {
+  const Source source = source_of(table);
+  const Reading reading = read_reading(source, speed_key_of(table), expected_m_s);
+  if (may_be_radians({reading.wind.from_deg})) source.doubt(kDirectionKey, kRadians);
+  return reading;
+}
+
+}  // namespace
+
+double m_s_in_one(std::string_view speed_key) {
+  if (speed_key == "wind_knots") return 1852.0 / 3600;
+  return speed_key == "wind_mph" ? 0.44704 : speed_key == "wind_km_h" ? 1 / 3.6 : 1;
+}
+
+std::string_view speed_key_of(const Settings& table) {
   const auto* key = std::ranges::find_if(kSpeedKeys, [&](std::string_view one) { return table.find(one).has_value(); });
   if (key == kSpeedKeys.end()) table.refuse("has no wind_mph, wind_km_h or wind_m_s; add one");
   for (const std::string_view other : kSpeedKeys) {
     if (other != *key && table.find(other))
       table.refuse_if_new(sentence("has both ", *key, " and ", other, "; keep one"));
   }
-  const Source source = source_of(table);
-  const Reading reading = read_reading(source, *key, expected_m_s);
-  if (may_be_radians({reading.wind.from_deg})) source.doubt(kDirectionKey, kRadians);
-  return reading;
+  return *key;
 }
 
-}  // namespace
+std::string exceeds_strongest(double wind_m_s, double strongest_m_s) {
+  return sentence("has a wind of ", wind_m_s, " m/s, but the run allows ", strongest_m_s,
+                  "; check its unit, or start a run with a higher strongest_wind_m_s");
+}
 
 ReadingRules::ReadingRules(const Setup& setup) {
   if (const auto height = setup.settings.find("wind_height")) wind_height = height->text();
@@ -320,9 +329,7 @@ std::map<Milliseconds, Reading> read_news(const Settings& input, const Calendar&
   if (dated.start() != calendar.start()) text.refuse("has dates, but the run has none; give hours_since_start");
   if (readings.empty()) text.refuse("begins over 49 days after the run's start; correct its times");
   for (const auto& [start_ms, reading] : readings) {
-    if (reading.wind.speed_m_s <= strongest_m_s) continue;
-    text.refuse(sentence("has a wind of ", reading.wind.speed_m_s, " m/s, but the run allows ", strongest_m_s,
-                         "; check its unit, or start a run with a higher strongest_wind_m_s"));
+    if (reading.wind.speed_m_s > strongest_m_s) text.refuse(exceeds_strongest(reading.wind.speed_m_s, strongest_m_s));
   }
   return readings;
 }

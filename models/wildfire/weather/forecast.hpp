@@ -16,6 +16,13 @@ inline constexpr double kStrongestLikelyWind_m_s = 44;
 /// What is said of a wind that is stronger than that.
 std::string doubt_about_wind(double wind_m_s);
 
+/// And of one in a live forecast that is stronger than the run allows.
+std::string exceeds_strongest(double wind_m_s, double strongest_m_s);
+
+/// The one key of a table that gives the wind's speed, such as wind_mph.
+std::string_view speed_key_of(const Settings& table);
+double m_s_in_one(std::string_view speed_key);
+
 struct Wind {
   double speed_m_s = 0;
   double from_deg = 0;  ///< clockwise from true north

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "wildfire/weather/forecast_times.hpp"
+#include "wildfire/weather/band_times.hpp"
+#include "wildfire/weather/gridded_news.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
@@ -11,48 +12,17 @@ namespace {
 constexpr double kUsualStrongestWind_m_s = 30;
 /// A reading foretells the wind better than a forecast does only for an hour or two.
 constexpr double kUsualFade_s = 7200;
-/// Fewer were probably meant as hours or minutes.
-constexpr double kShortestBand_s = 60;
 
-/// From the run's start, which is the first band's time unless the scenario has one.
-std::vector<double> times_of_bands_s(const Settings& table, const std::vector<Settings>& bands, Calendar& calendar) {
-  std::vector<double> times_s;
-  const auto first_time = bands.front().find("time");
-  if (!first_time) {
-    const double band_s = bands.size() > 1 || table.find("band_s") ? table["band_s"].number(kShortestBand_s, 1e7) : 0;
-    while (times_s.size() < bands.size()) times_s.push_back(double(times_s.size()) * band_s);
-    return times_s;
-  }
-  if (const auto band_s = table.find("band_s")) band_s->refuse("the bands have dates of their own; remove this");
-  const Moment first = calendar.read(*first_time);
-  const Moment start = calendar.start_by_default(first);
-  if (const auto mend = calendar.doubt_about_zone(first)) table.refuse("the time of its first band " + *mend);
-  for (const Settings& band : bands) times_s.push_back(double((calendar.read(band["time"]).time - start.time).count()));
-  if (times_s.front() > 0) {
-    table.refuse("its bands are from " + first.text() + " to " + bands.back()["time"].text() +
-                 ", but the run starts at " + start.text() + "; correct wildfire.start, or name other rasters");
-  }
-  return times_s;
+/// Moistures that a forecast never changes were given as numbers, and do not run out with it.
+void note_when_moistures_run_out(std::vector<Period>& forecast) {
+  const auto is_as_first = [&](const Period& period) { return period.moisture_pct == forecast.front().moisture_pct; };
+  const bool are_steady = std::ranges::all_of(forecast, is_as_first);
+  for (Period& period : forecast) period.moisture_runs_out_ms = are_steady ? kNeverMs : period.runs_out_ms;
 }
 
-/// When the rasters that have one band, and a date, have run out. A moisture's is taken to be its day's.
-double end_of_lone_bands_s(const Settings& table, const Settings& first_band, Calendar calendar) {
-  double end_s = HUGE_VAL;
-  const auto listed = first_band.find("lone_bands");
-  for (const Settings& band : listed ? listed->list() : std::vector<Settings>()) {
-    const Moment moment = calendar.read(band["time"]);
-    const double time_s = double((moment.time - calendar.start_by_default(moment).time).count());
-    const std::string key = band["key"].text();
-    const double lasts_s = last_line_lasts_s(key.starts_with("wind") ? 3600 : 86'400);
-    if (const auto mend = calendar.doubt_about_zone(moment))
-      table.refuse_if_new("the time of its " + key + " " + *mend);
-    if (time_s > lasts_s) {
-      table.refuse_if_new("its " + key + " is of " + moment.text() + ", but the run starts at " +
-                          calendar.start()->text() + "; correct wildfire.start, or name another raster");
-    }
-    end_s = std::min(end_s, time_s + lasts_s);
-  }
-  return end_s;
+bool have_same_sources(const Period& one, const Period& other) {
+  return one.wind_band == other.wind_band && one.moisture_band == other.moisture_band &&
+         one.moisture_pct == other.moisture_pct && one.is_varied == other.is_varied;
 }
 
 }  // namespace
@@ -73,6 +43,7 @@ Weather::Weather(const Setup& setup, double true_north_deg, const std::optional<
       forecast.push_back(period_of(row, start_ms));
     }
   }
+  note_when_moistures_run_out(forecast);
   adopt(std::move(forecast));
   if (runs_out_ms() == 0) {
     setup.settings["weather"].refuse_if_new(
@@ -95,33 +66,29 @@ Weather::Forecast Weather::read_bands(const Settings& wildfire, const Settings& 
   const std::vector<Settings> listed = bands.list();
   if (listed.empty()) bands.refuse("has no band");
   const std::vector<double> times_s = times_of_bands_s(table, listed, calendar_);
+  const std::vector<Milliseconds> ends_ms = ends_of_bands_ms(table, listed, times_s, 0, calendar_);
   const double likely_m_s = std::max(kStrongestLikelyWind_m_s, strongest_wind_m_s_);
   Forecast forecast;
-  std::vector<Extremes> extremes;
+  std::vector<Band> kept;
   for (const Settings& band : listed) {
-    const Milliseconds start_ms = clamped_ms(times_s[extremes.size()]);
+    const Milliseconds start_ms = clamped_ms(times_s[kept.size()]);
     if (start_ms == kNeverMs) break;
     if (start_ms == 0) forecast.clear();
     const auto moistures = [&](std::string_view key) { return with_live_moistures(band[key], table); };
     const auto speed = [&](std::string_view key) { return band[key].number(-kHurricane_m_s, kHurricane_m_s); };
+    const auto number = std::uint32_t(kept.size() + 1);
     forecast.push_back({.start_ms = start_ms,
                         .wind_m_s = {speed("east_m_s"), speed("south_m_s")},
                         .moisture_pct = moistures("mean_pct"),
-                        .band = std::uint16_t(extremes.size() + 1)});
-    extremes.push_back({moistures("driest_pct"), speed("strongest_m_s")});
-    strongest_wind_m_s_ = std::max(strongest_wind_m_s_, extremes.back().wind_m_s);
+                        .wind_band = number,
+                        .moisture_band = number,
+                        .runs_out_ms = ends_ms[kept.size()]});
+    kept.push_back({{moistures("driest_pct"), speed("strongest_m_s")}});
+    strongest_wind_m_s_ = std::max(strongest_wind_m_s_, kept.back().extremes.wind_m_s);
   }
-  const bool is_steady = listed.size() == 1 && !table.find("band_s");
-  const double step_s =
-      listed.size() > 1 ? times_s.back() - times_s.rbegin()[1] : number_or(table, "band_s", 0, 0, 1e7);
-  const Milliseconds end_ms = clamped_ms(std::min(is_steady ? HUGE_VAL : times_s.back() + last_line_lasts_s(step_s),
-                                                  end_of_lone_bands_s(table, listed.front(), calendar_)));
-  const double longest_s = listed.front().find("time") ? last_line_lasts_s(HUGE_VAL) : HUGE_VAL;
-  for (Period& period : forecast)
-    period.runs_out_ms = std::min(end_ms, clamped_ms(times_s[period.band - 1] + longest_s));
   if (strongest_wind_m_s_ > likely_m_s)
     table.refuse_if_new("its strongest wind " + doubt_about_wind(strongest_wind_m_s_));
-  extremes_ = std::make_shared<const std::vector<Extremes>>(std::move(extremes));
+  bands_ = std::make_shared<const std::vector<Band>>(std::move(kept));
   return forecast;
 }
 
@@ -145,10 +112,14 @@ void Weather::adopt(Forecast forecast) {
   for (std::size_t n = forecast.size() - 1; n > 0; --n) {
     const Period& next = forecast[n];
     Period& period = forecast[n - 1];
-    const bool holds = next.moisture_pct == period.moisture_pct && next.band == period.band &&
-                       (period.band == 0 || next.is_varied == period.is_varied);
+    const bool holds = next.moisture_pct == period.moisture_pct && next.moisture_band == period.moisture_band &&
+                       (period.moisture_band == 0 || next.is_varied == period.is_varied);
     period.moisture_ends_ms = holds ? next.moisture_ends_ms : next.start_ms;
   }
+  const auto live_fuels = [&](std::size_t n) { return std::span(forecast[n].moisture_pct).subspan(kLiveHerb); };
+  for (std::size_t n = 1; n < forecast.size(); ++n)
+    forecast[n].live_fuels =
+        forecast[n - 1].live_fuels + (std::ranges::equal(live_fuels(n), live_fuels(n - 1)) ? 0 : 1);
   forecast_ = std::make_shared<const Forecast>(std::move(forecast));
 }
 
@@ -178,29 +149,105 @@ Period Weather::LiveWind::over(const Period& row, Milliseconds time_ms) const {
   return period;
 }
 
-std::map<Milliseconds, Reading> Weather::read_news(const Settings& input, Milliseconds issued_ms) const {
-  auto news = fire::read_news(input, calendar_, rules_, strongest_wind_m_s_);
-  if (news.rbegin()->second.runs_out_ms <= issued_ms)
-    input["text"].refuse_if_new("has run out already; correct its dates, or send a newer forecast");
-  return news;
+void Weather::revise(const std::map<Milliseconds, Reading>& news, Milliseconds issued_ms) {
+  Forecast periods;
+  for (const auto& [start_ms, row] : news) {
+    if (start_ms <= issued_ms) periods.clear();
+    periods.push_back(period_of(row, std::max(start_ms, issued_ms)));
+  }
+  note_when_moistures_run_out(periods);
+  replace_by(periods, issued_ms);
 }
 
-void Weather::revise(const std::map<Milliseconds, Reading>& news, Milliseconds issued_ms) {
-  const Milliseconds from_ms = std::max(issued_ms, news.begin()->first);
+/// Keeps its bands. The periods are not varied, and have only the moistures that it gives.
+Weather::Forecast Weather::periods_of(const GriddedNews& news, const Settings& input) {
+  auto bands = std::make_shared<std::vector<Band>>(*bands_);
+  Forecast periods;
+  for (const WeatherGrid::Band& given : news.grid->bands()) {
+    const LocalWeather worst = news.grid->worst_of(periods.size());
+    Extremes extremes{.wind_m_s = worst.wind_cm_s / 100.0};
+    for (const FuelClass dead : {kDead1h, kDead10h, kDead100h})
+      extremes.moisture_pct[dead] = worst.dead_moisture_tenths_pct[dead] / 10.0;
+    if (extremes.wind_m_s > strongest_wind_m_s_)
+      input.refuse(exceeds_strongest(extremes.wind_m_s, strongest_wind_m_s_));
+    if (length(given.mean_m_s) > extremes.wind_m_s + 0.002)
+      input.refuse("has a mean wind that is stronger than any in its band; leave out east_m_s and south_m_s");
+    bands->push_back({extremes, news.grid, periods.size()});
+    const auto number = std::uint32_t(bands->size());
+    periods.push_back({.start_ms = given.start_ms,
+                       .wind_m_s = given.mean_m_s,
+                       .moisture_pct = extremes.moisture_pct,
+                       .wind_band = number,
+                       .moisture_band = news.grid->has_moisture() ? number : 0,
+                       .runs_out_ms = given.runs_out_ms});
+  }
+  bands_ = std::move(bands);
+  note_when_moistures_run_out(periods);
+  return periods;
+}
+
+/// One of those periods, for as long as it overlaps one of the forecast before. That may have been varied already.
+Period Weather::beneath(const Period& winds, const Period& before, const GriddedNews& news) const {
+  Period period = winds.since(before.start_ms);
+  period.is_varied = before.is_varied;
+  if (period.is_varied) {
+    period.wind_m_s = variation_.wind_m_s(period.wind_m_s);
+    period.moisture_pct = variation_.moisture_pct(period.moisture_pct);
+  }
+  if (!news.grid->has_moisture()) {
+    period.moisture_pct = before.moisture_pct;
+    period.moisture_band = before.moisture_band;
+    period.moisture_runs_out_ms = before.moisture_runs_out_ms;
+    period.runs_out_ms = std::min(period.runs_out_ms, period.moisture_runs_out_ms);
+  }
+  period.moisture_pct[kLiveHerb] = news.herb_pct.value_or(before.moisture_pct[kLiveHerb]);
+  period.moisture_pct[kLiveWoody] = news.woody_pct.value_or(before.moisture_pct[kLiveWoody]);
+  return period;
+}
+
+void Weather::revise(const GriddedNews& news, Milliseconds issued_ms, const Settings& input) {
+  const Forecast given = periods_of(news, input);
+  Forecast periods;
+  for (auto winds = given.begin(); winds != given.end(); ++winds) {
+    const Milliseconds from_ms = std::max(winds->start_ms, issued_ms);
+    const Milliseconds until_ms = std::next(winds) != given.end() ? std::next(winds)->start_ms : kNeverMs;
+    for (auto before = std::prev(forecast_after(from_ms));
+         before != forecast_->end() && std::max(before->start_ms, from_ms) < until_ms; ++before) {
+      const Period next = beneath(winds->since(from_ms), *before, news);
+      // Each change of weather costs time, so one that changes nothing is left out.
+      if (periods.empty() || !have_same_sources(periods.back(), next) || periods.back().runs_out_ms < next.start_ms)
+        periods.push_back(next);
+      periods.back().runs_out_ms = next.runs_out_ms;
+      periods.back().moisture_runs_out_ms = next.moisture_runs_out_ms;
+    }
+  }
+  replace_by(periods, issued_ms);
+}
+
+void Weather::replace_by(const Forecast& news, Milliseconds issued_ms) {
+  const Milliseconds from_ms = news.front().start_ms;
   Milliseconds until_ms = kNeverMs;
   revisions_.for_each({.first = Tick{issued_ms} + 1},
                       [&](Milliseconds later) { until_ms = std::min(until_ms, later); });
   revisions_.add({.first = issued_ms, .last = issued_ms}, from_ms);
   if (from_ms >= until_ms) return;
 
-  const auto first_from = [&](Milliseconds ms) {
-    return std::ranges::lower_bound(*forecast_, ms, {}, &Period::start_ms);
+  const auto first_from = [](const Forecast& periods, Milliseconds ms) {
+    return std::ranges::lower_bound(periods, ms, {}, &Period::start_ms);
   };
-  Forecast revised(forecast_->begin(), first_from(from_ms));
-  for (auto row = std::prev(news.upper_bound(from_ms)); row != news.lower_bound(until_ms); ++row)
-    revised.push_back(period_of(row->second, std::max(row->first, from_ms)));
-  revised.insert(revised.end(), first_from(until_ms), forecast_->end());
+  Forecast revised(forecast_->begin(), first_from(*forecast_, from_ms));
+  revised.insert(revised.end(), news.begin(), first_from(news, until_ms));
+  revised.insert(revised.end(), first_from(*forecast_, until_ms), forecast_->end());
   adopt(std::move(revised));
+}
+
+std::map<Milliseconds, Reading> Weather::worst_from(Milliseconds from_ms) const {
+  std::map<Milliseconds, Reading> worst;
+  for (auto period = std::prev(forecast_after(from_ms)); period != forecast_->end(); ++period) {
+    const auto [moisture_pct, wind_m_s] = extremes(*period);
+    worst[period->start_ms] = {{wind_m_s}, moisture_pct};
+  }
+  return worst;
 }
 
 double Weather::strongest_live_wind_m_s(Milliseconds from_ms) const {
@@ -220,10 +267,14 @@ Period Weather::at(Milliseconds time_ms) const {
 }
 
 Extremes Weather::extremes(const Period& period) const {
-  if (period.band == 0) return {period.moisture_pct, length(period.wind_m_s)};
-  Extremes band = extremes_->at(period.band - 1);
-  if (period.is_varied) band = {variation_.moisture_pct(band.moisture_pct), band.wind_m_s * variation_.wind_factor()};
-  return {band.moisture_pct, (1 - period.live_share) * band.wind_m_s + period.live_share * length(period.live_m_s)};
+  if (period.wind_band == 0) return {period.moisture_pct, length(period.wind_m_s)};
+  ByClass moisture_pct = period.moisture_pct;
+  if (period.moisture_band != 0) {
+    std::copy_n(band(period.moisture_band).extremes.moisture_pct.begin(), kDead100h + 1, moisture_pct.begin());
+    if (period.is_varied) moisture_pct = variation_.moisture_pct(moisture_pct);
+  }
+  const double wind_m_s = band(period.wind_band).extremes.wind_m_s * (period.is_varied ? variation_.wind_factor() : 1);
+  return {moisture_pct, (1 - period.live_share) * wind_m_s + period.live_share * length(period.live_m_s)};
 }
 
 Milliseconds Weather::next_line_ms(Milliseconds time_ms) const {

@@ -13,8 +13,11 @@
 #include "wildfire/physics/fuel_models.hpp"
 #include "wildfire/variation.hpp"
 #include "wildfire/weather/forecast.hpp"
+#include "wildfire/weather/weather_grid.hpp"
 
 namespace tickgrid::models::fire {
+
+struct GriddedNews;
 
 /// The weather at one place and time.
 struct Conditions {
@@ -35,12 +38,18 @@ struct Period {
   ByClass moisture_pct = {};
   /// When the forecast next changes the moisture.
   Milliseconds moisture_ends_ms = kNeverMs;
-  /// From 1, the band of the rasters that hold the weather of each place. The values above are then its means.
-  std::uint16_t band = 0;
-  /// The values above have been varied, and those of its band must be.
+  /// From 1, the bands that hold the wind and the dead fuels' moistures of each place. The values above then only stand
+  /// for them. The second is 0 if the first is.
+  std::uint32_t wind_band = 0;
+  std::uint32_t moisture_band = 0;
+  /// How often the forecast has changed the live fuels' moistures by then.
+  std::uint32_t live_fuels = 0;
+  /// The values above have been varied, and those of its bands must be.
   bool is_varied = false;
   /// The weather runs out then, unless a later period has begun.
   Milliseconds runs_out_ms = kNeverMs;
+  /// Likewise for its moistures alone, under a later forecast of only the wind.
+  Milliseconds moisture_runs_out_ms = kNeverMs;
   /// `wind_m_s` has been blended with this wind, and those of its band must be.
   Vector live_m_s = {};
   double live_share = 0;
@@ -58,6 +67,14 @@ struct Extremes {
   double wind_m_s = 0;
 };
 
+/// One time of some gridded weather.
+struct Band {
+  Extremes extremes;
+  /// Null for the scenario's, which are in the landscape's pages.
+  std::shared_ptr<const WeatherGrid> grid = {};
+  std::size_t number_in_grid = 0;
+};
+
 class Weather {
  public:
   /// `true_north_deg` is where north lies, clockwise from the top of the map. `bands` is what the import has found in
@@ -68,17 +85,24 @@ class Weather {
   void turn_wind(const Settings& input, Milliseconds from_ms);
   /// From then on the forecast's blows again.
   void lift_wind(Milliseconds from_ms) { live_winds_.replace({.first = from_ms, .last = from_ms}, {from_ms}); }
-  /// The readings of a live forecast that is issued then.
-  std::map<Milliseconds, Reading> read_news(const Settings& input, Milliseconds issued_ms) const;
+  /// The readings of a live forecast that is a table.
+  std::map<Milliseconds, Reading> read_news(const Settings& input) const {
+    return fire::read_news(input, calendar_, rules_, strongest_wind_m_s_);
+  }
   /// These readings replace the forecast, from the first of them but no sooner than `issued_ms`, until news that is
   /// issued later does so. Any live wind blows on.
   void revise(const std::map<Milliseconds, Reading>& news, Milliseconds issued_ms);
+  /// Likewise. The moistures that it lacks stay those of the forecast that it replaces.
+  void revise(const GriddedNews& news, Milliseconds issued_ms, const Settings& input);
+  /// The extremes of the forecast's periods that start then or later.
+  std::map<Milliseconds, Reading> worst_from(Milliseconds from_ms) const;
   /// Of the live winds that blow at that time or later.
   double strongest_live_wind_m_s(Milliseconds from_ms) const;
 
   /// The period that is under way at that time.
   Period at(Milliseconds time_ms) const;
   Extremes extremes(const Period& period) const;
+  const Band& band(std::uint32_t from_1) const { return (*bands_)[from_1 - 1]; }
   /// When the forecast's next line after that time starts, or the live wind of that time next fades, if either ever
   /// does.
   Milliseconds next_line_ms(Milliseconds time_ms) const;
@@ -98,6 +122,7 @@ class Weather {
   double strongest_wind_m_s() const { return strongest_wind_m_s_ * std::max(1.0, variation_.wind_factor()); }
   const Variation& variation() const { return variation_; }
   const Calendar& calendar() const { return calendar_; }
+  const ReadingRules& rules() const { return rules_; }
 
  private:
   using Forecast = std::vector<Period>;  ///< in order
@@ -125,6 +150,10 @@ class Weather {
   Milliseconds runs_out_ms() const;
   std::string says_it_runs_out() const;
   Period period_of(const Reading& row, Milliseconds start_ms) const;
+  Forecast periods_of(const GriddedNews& news, const Settings& input);
+  Period beneath(const Period& winds, const Period& before, const GriddedNews& news) const;
+  /// They begin no sooner than `issued_ms`.
+  void replace_by(const Forecast& news, Milliseconds issued_ms);
   void vary(Forecast& forecast) const;
   void adopt(Forecast forecast);
   Vector on_map(Wind wind) const { return heading(wind.from_deg + 180 + true_north_deg_) * wind.speed_m_s; }
@@ -136,9 +165,9 @@ class Weather {
   bool winds_hold_;  ///< unless they say otherwise
   Variation variation_;
   std::shared_ptr<const Forecast> forecast_;
-  std::shared_ptr<const std::vector<Extremes>> extremes_;  ///< by band
-  InputIndex<Milliseconds> revisions_;                     ///< from when each holds, by the time at which it was issued
-  InputIndex<LiveWind> live_winds_;                        ///< by their starts, in milliseconds rather than ticks
+  std::shared_ptr<const std::vector<Band>> bands_ = std::make_shared<const std::vector<Band>>();
+  InputIndex<Milliseconds> revisions_;  ///< from when each holds, by the time at which it was issued
+  InputIndex<LiveWind> live_winds_;     ///< by their starts, in milliseconds rather than ticks
 };
 
 bool Weather::any_past_period(Milliseconds from_ms, Milliseconds now_ms, auto&& ends_in) const {

@@ -50,11 +50,12 @@ HttpAnswer GatewayClient::get(const std::string& target, Duration timeout) {
              target.starts_with("/v1/status"));
 }
 
-HttpAnswer GatewayClient::post(const std::string& target, Duration timeout) {
+HttpAnswer GatewayClient::post(const std::string& target, Duration timeout, const net::Posted& posted) {
   // A gateway that hears no leader holds an order for up to a minute, so first find one that does.
   if (gateways_.size() > 1) brief_status(kLookForLeaderTimeout);
-  return ask([&](HttpClient& gateway, const std::stop_token& stop) { return gateway.post(target, timeout, stop); },
-             false);
+  return ask(
+      [&](HttpClient& gateway, const std::stop_token& stop) { return gateway.post(target, timeout, stop, posted); },
+      false);
 }
 
 HttpAnswer GatewayClient::post_once(const std::string& target, Duration timeout) {

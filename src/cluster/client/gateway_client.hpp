@@ -21,7 +21,7 @@ class GatewayClient {
   void give_up_when(std::function<bool()> is_interrupted) { is_interrupted_ = std::move(is_interrupted); }
 
   net::HttpAnswer get(const std::string& target, Duration timeout);
-  net::HttpAnswer post(const std::string& target, Duration timeout);
+  net::HttpAnswer post(const std::string& target, Duration timeout, const net::Posted& posted = {});
   /// For an order that must not be repeated: it goes to one gateway, whatever that answers.
   net::HttpAnswer post_once(const std::string& target, Duration timeout);
   std::optional<RunStatus> status(Duration timeout);

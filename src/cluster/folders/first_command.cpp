@@ -36,6 +36,7 @@ StartArguments start_of_launch(const UpArguments& up, const std::function<bool(c
   if (note && note == note_of(up) && is_as_left(from_of(up).filename())) {
     start.from.clear();
     start.inputs.clear();
+    start.weather.clear();
   }
   if (start.scenario.empty() && start.from.empty()) start.scenario = scenario::scenario_copy_in(up.dir);
   return start;

@@ -18,6 +18,8 @@ struct StartArguments {
   Path scenario;
   Path from;
   Path inputs;
+  /// Files of the weather that follows the snapshot.
+  std::vector<Path> weather;
   /// Skips the replay that checks a new build; the time saved was not measured. Off, since the run may then mix two
   /// models. Turn it on if you mean the model to change, or the check does not fit one machine (journal/upgrades.md).
   bool force_upgrade = false;

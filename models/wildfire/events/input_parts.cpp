@@ -1,4 +1,4 @@
-#include "wildfire/events/observed_parts.hpp"
+#include "wildfire/events/input_parts.hpp"
 
 #include <boost/crc.hpp>
 
@@ -18,7 +18,8 @@ std::string checksum_of(std::string_view text) {
 
 }  // namespace
 
-std::vector<std::string> ObservedParts::inputs_for(std::string_view text, const Facts& facts, std::size_t most_bytes) {
+std::vector<std::string> InputParts::inputs_for(const std::string& keys, std::string_view text,
+                                                std::size_t most_bytes) {
   std::vector<std::string> inputs;
   std::string names;
   for (const std::size_t letters = most_bytes - kBytesBesideText; text.size() > letters; text.remove_prefix(letters)) {
@@ -26,45 +27,26 @@ std::vector<std::string> ObservedParts::inputs_for(std::string_view text, const 
     inputs.push_back(R"({"kind":"part","cells":")" + part + "\"}");
     names += (names.empty() ? "\"" : ",\"") + checksum_of(part) + '"';
   }
-  std::string more;
-  for (const double time_s : facts.seen_s)
-    more += (more.empty() ? R"("seen_s":[)" : ",") + std::to_string(std::int64_t(time_s));
-  if (!more.empty()) more += "],";
-  if (facts.only_adds) more += R"("only_adds":true,)";
-  if (facts.may_erase_most) more += R"("erase":true,)";
-  if (facts.within > 0) more += R"("within":)" + std::to_string(facts.within) + ",";
-  inputs.push_back(R"({"kind":"observed",)" + more + R"("parts":[)" + names + R"(],"cells":")" + std::string(text) +
-                   "\"}");
+  inputs.push_back('{' + keys + R"("parts":[)" + names + R"(],"cells":")" + std::string(text) + "\"}");
   return inputs;
 }
 
-ObservedParts::Facts ObservedParts::facts_of(const Settings& observed) {
-  Facts facts;
-  if (const auto times = observed.find("seen_s")) {
-    for (const Settings& time : times->list()) facts.seen_s.push_back(time.number(-1e12, 1e12));
-  }
-  if (const auto only_adds = observed.find("only_adds")) facts.only_adds = only_adds->flag();
-  if (const auto erase = observed.find("erase")) facts.may_erase_most = erase->flag();
-  if (const auto within = observed.find("within")) facts.within = std::size_t(within->integer(1, INT32_MAX));
-  return facts;
-}
-
-void ObservedParts::add(const Settings& part, Tick tick) {
+void InputParts::add(const Settings& part, Tick tick) {
   const auto text = std::make_shared<const std::string>(part["cells"].text());
   if (text->size() < kFewestLetters) part["cells"].refuse("is cut short; copy the log's line as it is");
   unused_.emplace(std::pair(checksum_of(*text), tick), text);
 }
 
-std::string ObservedParts::take_text(const Settings& observed, Tick tick) {
+std::string InputParts::take_text(const Settings& last, Tick tick) {
   std::string text;
-  for (const Settings& name : observed["parts"].list()) {
+  for (const Settings& name : last["parts"].list()) {
     const auto part = unused_.lower_bound({name.text(), 0});
     if (part == unused_.end() || part->first > std::pair(name.text(), tick))
       name.refuse(
           R"(that part is missing or changed; keep each line of the kind "part" before this, in no later tick)");
     text += *unused_.extract(part).mapped();
   }
-  return text + observed["cells"].text();
+  return text + last["cells"].text();
 }
 
 }  // namespace tickgrid::models::fire
