@@ -113,6 +113,8 @@ class Forecasting {
   virtual std::string input_for(const WeatherFiles& /*files*/, Tick /*tick*/) const {
     throw UserError("this model reads no files of weather");
   }
+  /// Whether it would take the place of such an input.
+  virtual bool is_forecast(const Settings& /*input*/) const { return false; }
 };
 
 /// Those that a model has. They live as long as its kernel.

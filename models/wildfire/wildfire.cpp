@@ -166,6 +166,8 @@ class Wildfire : public Waking,
     return forecast_from(files, options_.start_of(tick), behaviour_.landscape(), weather_);
   }
 
+  bool is_forecast(const Settings& input) const override { return input["kind"].text() == "forecast"; }
+
   std::span<const NamedPlace> places() const override { return places_.all(); }
 
   PlaceHistory history(std::size_t place, std::span<const std::byte> memo, Tick tick) const override {

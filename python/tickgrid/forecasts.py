@@ -50,24 +50,32 @@ def words_for(key: str, value: Any, scratch: Path) -> Iterator[str]:
         yield from (f"{option}={one}" for one in (value if isinstance(value, (list, tuple)) else [value]))
 
 
-def call(command: str, paths: Iterable[PathLike], options: dict[str, Any]) -> Any:
-    """Passes its progress and its warnings on to sys.stderr. Returns the results, or the folder of a part."""
+def output_of(command: str, paths: Iterable[PathLike], options: dict[str, Any]) -> str:
+    """Passes its progress and its warnings on to sys.stderr."""
     program = options.pop("program", None) or os.environ.get("TICKGRID", "tickgrid")
-    with tempfile.TemporaryDirectory() as scratch:
+    with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryFile("w+") as output:
         words = [word for key, value in options.items() for word in words_for(key, value, Path(scratch))]
         words += [os.path.abspath(path) for path in paths]
-        how: dict[str, Any] = {"stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE, "errors": "replace"}
+        how: dict[str, Any] = {"stdout": output, "stderr": subprocess.PIPE, "errors": "replace"}
         with subprocess.Popen([program, command, *words], encoding="utf-8", **how) as child:
             try:
                 said = [line for line in child.stderr or () if sys.stderr.write(line)]
             except BaseException:
                 child.terminate()
                 raise
+        output.seek(0)
+        printed = output.read()
     cause = "".join(said).rpartition("tickgrid: ")[2].strip()
     if child.returncode == MISUSED:
         raise Refused(400, cause)
     if child.returncode != 0:
         raise RuntimeError(f"tickgrid {command} ended with {child.returncode}: {cause[-1000:]}")
+    return printed
+
+
+def call(command: str, paths: Iterable[PathLike], options: dict[str, Any]) -> Any:
+    """Returns the results, or the folder of a part."""
+    output_of(command, paths, options)
     return Path(options["out"]) if options.get("part") else open_results(options["out"])
 
 
@@ -84,10 +92,19 @@ def location_of(run: Run | PathLike) -> dict[str, Any]:
 def forecast(run: Run | PathLike, hours: float | None = None, *, out: PathLike, **options: Any) -> Any:
     """The next hours of a Run, or of the folder of an `up`, a cluster or a snapshot. It leaves the run alone.
 
-    `inputs` is a file, or a list of inputs for a what-if. `places` is a file, or GeoJSON. With `members`, it is an
-    ensemble, whose `vary` maps settings to their least and most. With part=(I, N) it returns the folder, for merge().
+    `inputs` is a file, or a list of inputs for a what-if. `weather` is a file or a list of them, as for
+    send_weather(). `places` is a file, or GeoJSON. With `members`, it is an ensemble, whose `vary` maps settings to
+    their least and most. With part=(I, N) it returns the folder, for merge().
     """
     return call("forecast", [], location_of(run) | options | {"hours": hours, "out": out})
+
+
+def send_weather(run: Run | PathLike, *files: PathLike, **options: Any) -> int:
+    """Gives a live run a table, rasters of the wind, or a TOML file with a scenario's weather. Returns its tick."""
+    tick: int = json.loads(output_of("weather", files, location_of(run) | options))["tick"]
+    if isinstance(run, Run):
+        run.min_tick = max(run.min_tick, tick)
+    return tick
 
 
 def ensemble(start: PathLike, *, out: PathLike, **options: Any) -> Any:

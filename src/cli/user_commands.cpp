@@ -23,15 +23,18 @@ CLI::Option* add_accept_incomplete(CLI::App& command, bool& accepts) {
   return command.add_flag("--accept-incomplete", accepts, "Use a snapshot from too few stores, which may lack inputs");
 }
 
+CLI::Option* add_new_weather(CLI::App& command, std::vector<Path>& files) {
+  return command.add_option("--weather", files, "New weather from then on: a table, rasters of the wind, or TOML")
+      ->type_name("FILE");
+}
+
 void add_start(CLI::App& command, cluster::StartArguments& start) {
   command.add_option("SCENARIO", start.scenario, "A scenario's TOML file; with --from, only to change `ticks`")
       ->type_name("");
   CLI::Option* from = add_path(command, "--from", "FOLDER", start.from, "Start after this snapshot's tick");
   add_path(command, "--inputs", "FILE", start.inputs,
            "Inputs that are bound to their ticks, as GET /v1/inputs gives them");
-  command.add_option("--weather", start.weather, "New weather from then on: a table, rasters of the wind, or TOML")
-      ->type_name("FILE")
-      ->needs(from);
+  add_new_weather(command, start.weather)->needs(from);
   command.add_flag("--keep-pause", start.keep_pause, "Begin paused if the snapshot's run was paused")->needs(from);
   command.add_flag("--force-upgrade", start.force_upgrade,
                    "Go on from another build's tick without checking that this computes the same");
@@ -316,6 +319,7 @@ void add_forecast(CommandLine& line) {
   length.get_option("--ticks")->description("Until the run would have this many ticks");
   add_tick(command, forecast.tick)->description("Start after this tick, and not after the newest");
   add_path(command, "--inputs", "FILE", start.inputs, "More inputs, for a what-if; one with no tick applies at once");
+  add_new_weather(command, start.weather);
   command.add_flag("--force-upgrade", start.force_upgrade,
                    "Go on from another build's tick without checking that this computes the same");
   add_accept_incomplete(command, start.accept_incomplete)->needs(from);

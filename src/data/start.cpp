@@ -110,10 +110,16 @@ void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance a
   if (inputs.size() > inherited) require_room_in_log(inputs, file);
 }
 
-/// Binds it to the tick after `past`. The inputs ascend by tick.
+/// Binds it to the tick after `past`, in place of the forecasts of later ticks. The inputs ascend by tick.
 void add_weather(const Scenario& scenario, std::span<const Path> files, Tick past,
                  std::vector<protocol::Input>& inputs) {
   const protocol::Input weather{.tick = past + 1, .json = scenario::weather_input(scenario, files, past + 1)};
+  const auto is_replaced = [&](const protocol::Input& input) {
+    return input.tick > weather.tick &&
+           extras_of(*scenario.kernel).forecasting->is_forecast(Document::from_json("input", input.json).root());
+  };
+  if (std::erase_if(inputs, is_replaced) > 0)
+    fmt::print(stderr, "{}: replaces the forecasts that the run has for later ticks\n", files.front().string());
   const auto later = std::ranges::upper_bound(inputs, weather.tick, {}, &protocol::Input::tick);
   try {
     grid::add_input(*grid::with_weather_inputs(*scenario.kernel, std::span(inputs.begin(), later)), weather.json,
@@ -175,6 +181,7 @@ void plan_branch(const Scenario& scenario, RunSource* source, const cluster::Sta
                  protocol::Excerpt& excerpt) {
   const Tick past = excerpt.checkpoint ? excerpt.checkpoint->tick : kNoTick;
   const Acceptance acceptance = source != nullptr && !resumes ? Acceptance::offered : scenario.acceptance;
+  if (!arguments.weather.empty()) add_weather(scenario, arguments.weather, past, excerpt.inputs);
   const std::size_t inherited = excerpt.inputs.size();
   if (!arguments.inputs.empty()) add_further_inputs(scenario, arguments.inputs, acceptance, past, excerpt.inputs);
   std::set<Tick> new_ticks;
