@@ -34,11 +34,16 @@ const ReplicaSet& Layout::replicas_of(ShardId shard) const {
 
 const Copyset& CheckpointOrder::copyset_of(const Member& writer) const {
   ensure(!copysets.empty(), "a checkpoint has no copysets");
-  // The writers take turns, as far as their machines leave a choice.
+  // The writers take turns, as far as their machines leave a choice. A copyset that begins with a machine's store is
+  // meant for that machine.
   const std::size_t rank = std::ranges::lower_bound(writers, writer.id) - writers.begin();
-  for (std::size_t tried = 0; tried < copysets.size(); ++tried) {
-    const Copyset& stores = copysets[(rank + tried) % copysets.size()];
-    if (std::ranges::count(stores, writer.machine, &StoreLocation::machine) > 0) return stores;
+  const auto is_local = [&](const StoreLocation& store) { return store.machine == writer.machine; };
+  for (const bool must_begin_with_it : {true, false}) {
+    for (std::size_t tried = 0; tried < copysets.size(); ++tried) {
+      const Copyset& stores = copysets[(rank + tried) % copysets.size()];
+      const auto local = std::ranges::find_if(stores, is_local);
+      if (local != stores.end() && (local == stores.begin() || !must_begin_with_it)) return stores;
+    }
   }
   // There may be fewer writers than copysets, so each checkpoint begins elsewhere.
   return copysets[(rank + hash_pair(raw(id), 0) % copysets.size()) % copysets.size()];

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/hash.hpp"
+#include "protocol/coordinator/durability/even_copysets.hpp"
 #include "protocol/routing/router.hpp"
 
 namespace tickgrid::protocol {
@@ -63,6 +64,10 @@ std::vector<StoreLocation> stores_to_use(const LeaderContext& context) {
   return stores;
 }
 
+bool may_share(const StoreLocation& one, const StoreLocation& other, const PairedMachines& pairs) {
+  return failure_domain(one) != failure_domain(other) && !pairs.contains({one.machine, other.machine});
+}
+
 /// Every store is in some copyset. One that would be short is filled up with stores that are in another already.
 /// Stores from a further zone come first, since skipping a partner would otherwise lead back to the same zone. If none
 /// is left, one is used again, so that no copyset is lost with a zone.
@@ -77,10 +82,8 @@ std::vector<Copyset> deal(const std::vector<StoreLocation>& stores, const Paired
     Copyset& copyset = copysets.emplace_back();
     const auto add = [&](const StoreLocation& store, bool from_new_zone) {
       if (from_new_zone && std::ranges::count(copyset, store.zone, &StoreLocation::zone) > 0) return false;
-      const auto conflicts = [&](const StoreLocation& member) {
-        return failure_domain(member) == failure_domain(store) || pairs.contains({member.machine, store.machine});
-      };
-      if (std::ranges::any_of(copyset, conflicts)) return false;
+      if (!std::ranges::all_of(copyset, [&](const auto& member) { return may_share(member, store, pairs); }))
+        return false;
       copyset.push_back(store);
       unused.erase(store.id);
       return true;
@@ -115,6 +118,18 @@ std::vector<std::vector<StoreLocation>> linked_sets(const routing::Router* route
   return sets;
 }
 
+EvenCopysetRules even_copyset_rules(const LeaderContext& context, const PairedMachines& pairs) {
+  EvenCopysetRules rules;
+  for (const Member& member : *context.schedule().newest().roster) rules.writing.insert(member.machine);
+  rules.are_alike = [router = context.options.router](const StoreLocation& one, const StoreLocation& other) {
+    const bool is_routing = router != nullptr && router->is_routing();
+    return one.is_lasting == other.is_lasting && one.zone == other.zone &&
+           (!is_routing || router->plan().place_of(raw(one.id)) == router->plan().place_of(raw(other.id)));
+  };
+  rules.may_share = [&](const StoreLocation& one, const StoreLocation& other) { return may_share(one, other, pairs); };
+  return rules;
+}
+
 }  // namespace
 
 std::vector<Copyset> choose_copysets(const LeaderContext& context, u32 rotation) {
@@ -129,8 +144,9 @@ std::vector<Copyset> choose_copysets(const LeaderContext& context, u32 rotation)
         stores.insert(stores.end(), spread.begin(), spread.end());
     }
   }
-  std::vector<Copyset> copysets =
-      deal(stores, context.begun() ? paired_machines(context.schedule().newest()) : PairedMachines{});
+  const PairedMachines pairs = context.begun() ? paired_machines(context.schedule().newest()) : PairedMachines{};
+  std::vector<Copyset> copysets = deal(stores, pairs);
+  if (context.begun()) copysets = even_out(std::move(copysets), even_copyset_rules(context, pairs));
   std::erase_if(copysets, [&](const Copyset& copyset) { return !has_quorum(context, copyset); });
   return copysets.empty() ? deal(stores, {}) : copysets;
 }
