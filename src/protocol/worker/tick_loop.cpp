@@ -213,9 +213,13 @@ Instant TickLoop::advance(Instant now) {
   return std::min({next, partner_.advance(now), page_fetcher_.advance(now)});
 }
 
-/// Uploads take processors and links from the ticks, so they make way for a tick that is late, and for moves.
+/// Uploads take processors and links from the ticks, so they make way for moves, and for a step that has used up
+/// half of the reserve.
 bool TickLoop::has_time_for_uploads(Instant now) const {
-  return !context_.paced || (now < next_tick_due() && !sender_.shipping());
+  if (!context_.paced) return true;
+  const Instant due = next_tick_due();
+  const Duration kept_in_hand = std::holds_alternative<AtBoundary>(phase_) ? 0s : context_.lead / 2;
+  return now < due - kept_in_hand && !sender_.shipping();
 }
 
 Instant TickLoop::advance(Instant now, Loading& loading) {
