@@ -150,7 +150,7 @@ TEST_F(Exchange, AWriterThatHoldsAChunkBackAsksItsStoresBeforeItCallsThemSilent)
   }
 }
 
-TEST_F(Exchange, APartThatGetsNoTimeLagsAndPressesBeforeItsMachineWouldBeEvicted) {
+TEST_F(Exchange, APartThatGetsNoTimeLagsAndIsSentBeforeItsMachineWouldBeEvicted) {
   const Copyset stores{{StoreId{0}, "a", "a"}, {StoreId{1}, "b", "b"}, {StoreId{2}, "c", "c"}};
   constexpr Duration kSpread = 30s;
   context.paced = true;
@@ -161,7 +161,10 @@ TEST_F(Exchange, APartThatGetsNoTimeLagsAndPressesBeforeItsMachineWouldBeEvicted
   CheckpointWriter writer(context, budget, effects);
   writer.begin_if_ordered(now, *shard, 4, {grid::kAllKeys});
   run_jobs(effects, writer);
-  for (const Instant end = now + kSpread + 1s; now < end;) writer.advance(now += 100ms, false);
+  for (const Instant end = now + kSpread - 100ms; now < end;) writer.advance(now += 100ms, false);
+  EXPECT_EQ(take_sends(), 0);
+  for (const Instant end = now + 1s; now < end;) writer.advance(now += 100ms, false);
+  EXPECT_GT(take_sends(), 0);
   WorkerHeartbeat heartbeat;
   writer.describe(heartbeat);
   EXPECT_TRUE(heartbeat.upload_lags);
