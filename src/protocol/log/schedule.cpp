@@ -34,16 +34,18 @@ const ReplicaSet& Layout::replicas_of(ShardId shard) const {
 
 const Copyset& CheckpointOrder::copyset_of(const Member& writer) const {
   ensure(!copysets.empty(), "a checkpoint has no copysets");
-  // The writers take turns, as far as their machines leave a choice. A copyset that begins with a machine's store is
-  // meant for that machine.
+  // Where all the members of a copyset begin one, each of those is meant for the machine of its first store.
+  const auto begun_by = [&](const std::string& machine) {
+    return std::ranges::find(copysets, machine, [](const Copyset& stores) -> auto& { return stores.front().machine; });
+  };
+  const auto begins_one = [&](const StoreLocation& store) { return begun_by(store.machine) != copysets.end(); };
+  if (const auto own = begun_by(writer.machine); own != copysets.end() && std::ranges::all_of(*own, begins_one))
+    return *own;
+  // Otherwise the writers take turns, as far as their machines leave a choice.
   const std::size_t rank = std::ranges::lower_bound(writers, writer.id) - writers.begin();
-  const auto is_local = [&](const StoreLocation& store) { return store.machine == writer.machine; };
-  for (const bool must_begin_with_it : {true, false}) {
-    for (std::size_t tried = 0; tried < copysets.size(); ++tried) {
-      const Copyset& stores = copysets[(rank + tried) % copysets.size()];
-      const auto local = std::ranges::find_if(stores, is_local);
-      if (local != stores.end() && (local == stores.begin() || !must_begin_with_it)) return stores;
-    }
+  for (std::size_t tried = 0; tried < copysets.size(); ++tried) {
+    const Copyset& stores = copysets[(rank + tried) % copysets.size()];
+    if (std::ranges::count(stores, writer.machine, &StoreLocation::machine) > 0) return stores;
   }
   // There may be fewer writers than copysets, so each checkpoint begins elsewhere.
   return copysets[(rank + hash_pair(raw(id), 0) % copysets.size()) % copysets.size()];

@@ -57,10 +57,18 @@ class Evener {
  private:
   bool writes(const Copyset& home) const { return rules_.writing.contains(home.front().machine); }
 
+  /// Like spread_copysets(), it leaves no copyset within a third of the list.
+  bool stays_spread(const Copyset& home, StoreId replaced, StoreId by) const {
+    std::set<StoreId> ids;
+    for (const StoreLocation& store : home) ids.insert(store.id == replaced ? by : store.id);
+    return std::distance(homes_.find(*ids.begin()), homes_.find(*ids.rbegin())) >= std::ssize(homes_) / 3;
+  }
+
   const StoreLocation* stand_in(const StoreLocation& store, const Copyset& home) {
     for (const StoreLocation& other : short_) {
       const auto fits = [&](const StoreLocation& one) { return one.id == store.id || rules_.may_share(one, other); };
-      if (rules_.are_alike(other, store) && received_[other.id] < kEvenParts && std::ranges::all_of(home, fits))
+      if (rules_.are_alike(other, store) && received_[other.id] < kEvenParts && std::ranges::all_of(home, fits) &&
+          stays_spread(home, store.id, other.id))
         return &other;
     }
     return nullptr;
