@@ -183,7 +183,7 @@ Instant CheckpointWriter::advance(Instant now, bool have_time) {
   if (floor_->least_window_bytes(now) > 0 || pressure_ > 0s) pressing_bytes_ += sent_bytes;
   const double released = double(released_bytes_ + 1) / double(part_bytes_ + 1);
   floor_->count(now, sent_bytes, u64(double(uploader_.remote_bytes()) / released));
-  return may_send ? next : std::min(next, floor_->resumes_at());
+  return may_send || now >= floor_->resumes_at() ? next : std::min(next, floor_->resumes_at());
 }
 
 bool CheckpointWriter::set_pace(Instant now) {
@@ -212,7 +212,7 @@ bool CheckpointWriter::set_pace(Instant now) {
   if (!context_.paced && (is_late || uploader_.unsent_chunks() > kMostUnsentChunks))
     window_bytes = std::max(window_bytes, kUnpacedWindowBytes * context_.threads());
   uploader_.keep_windows_open(window_bytes);
-  return presses || is_awaited() || now >= floor_->resumes_at();
+  return presses || is_awaited() || (now >= floor_->resumes_at() && !makes_way);
 }
 
 void CheckpointWriter::resend() {

@@ -230,7 +230,15 @@ TEST(FarTooSlowLink, ThatTheGridNeedsCarriesALoadToItsEnd) {
   EXPECT_TRUE(run.world().timeline.run_until(run.now() + 1200s, [&] { return run.events["loaded"] == loads + 3; }));
   // A run that rebuilds first loads for its crew, and then again for the rollback.
   const u64 loadings = run.plan().run.recovery == RecoveryMode::rebuild ? 2 : 1;
-  EXPECT_LT(sent_bytes, loadings * run.checker().state().metadata().saved->bytes()) << "it loads a third of that";
+  const RunState& log = run.checker().state();
+  const Ranges ranges = log.schedule().layouts().front().table.ranges_of(ShardId{2});
+  u64 overlapping_bytes = 0;
+  for (const CheckpointChunk& chunk : log.metadata().saved.value().chunks)
+    overlapping_bytes += grid::overlaps(ranges, chunk.range) ? chunk.ref.size : 0;
+  // Its ranges are a third of the grid, but how many chunks they touch depends on the cut. A crew loads others first.
+  const u64 saved_bytes = log.metadata().saved->bytes();
+  EXPECT_LE(needed_bytes, loadings == 1 ? overlapping_bytes : saved_bytes) << "it loads chunks that it does not need";
+  EXPECT_LT(sent_bytes, loadings * std::max(saved_bytes, overlapping_bytes * 5 / 4));
   EXPECT_LT(sent_bytes, loadings * needed_bytes * 3 / 2) << "most bytes come twice";
 }
 

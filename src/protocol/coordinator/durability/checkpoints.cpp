@@ -576,9 +576,11 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
   const bool is_urgent = awaited || failures_ > 0 || is_in_arrears;
   const bool is_routine = !is_urgent && !is_due_to_be_kept(context_.options, context_.metadata(), tick);
   // A new order would leave the last copies to the stores' repairs, which cost as many bytes and yield to no tick.
+  const Instant reached_at = now + publisher_.interval() * std::max<Tick>(tick - publisher_.tick(), 0);
   const bool may_wait = is_routine && !workers_need_save();
-  if (may_wait && (is_yielding() || (ticks_are_slow() && waits_for_newer_tick(now)))) return;
-  const Duration waited = is_routine ? std::min(now - put_off_since_.value_or(now), longest_wait_of(every)) : 0s;
+  if (may_wait && (is_yielding() || (ticks_are_slow() && waits_for_newer_tick(now, reached_at)))) return;
+  const Instant since = is_routine ? put_off_since_.value_or(kNever) : kNever;
+  const Duration waited = since != kNever ? std::min(reached_at - since, longest_wait_of(every)) : 0s;
   CheckpointOrder order{.id = successor(context_.state().position().index),
                         .tick = tick,
                         .copysets = flapping_.leave_out_of(context_, choose_copysets(context_, failures_)),
@@ -588,7 +590,7 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
     return;
   if (order.copysets.empty()) return;
   begin(now, std::move(order));
-  due_at_ -= waited;
+  due_at_ -= std::min(waited, now - std::min(since, now));
   entry.schedule.emplace_back(current_->order);
 }
 
@@ -599,9 +601,9 @@ bool Checkpoints::ticks_are_slow() const {
 
 /// Ticks that are far too slow leave an upload only its floor. So the order spends most of its spread here instead, and
 /// the save is of a newer tick.
-bool Checkpoints::waits_for_newer_tick(Instant now) {
+bool Checkpoints::waits_for_newer_tick(Instant now, Instant reached_at) {
   if (!put_off_since_) put_off_since_ = now;
-  return now < due_at_ + longest_wait_of(context_.options.checkpoint_every);
+  return reached_at < due_at_ + longest_wait_of(context_.options.checkpoint_every);
 }
 
 void Checkpoints::begin(Instant now, CheckpointOrder order) {

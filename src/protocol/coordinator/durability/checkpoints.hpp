@@ -112,7 +112,8 @@ class Checkpoints {
   /// The time for which it yields puts off the next order, and is no part of the arrears.
   void follow_yielding(Instant now);
   bool workers_need_save() const;
-  bool waits_for_newer_tick(Instant now);
+  /// `reached_at` is when the workers would reach the tick of an order that was given now.
+  bool waits_for_newer_tick(Instant now, Instant reached_at);
   void abandon(std::string_view why);
   void withdraw_abandoned_order(Entry& entry) const;
   void begin(Instant now, CheckpointOrder order);
