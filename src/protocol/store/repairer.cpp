@@ -68,6 +68,8 @@ void Repairer::review(Instant now) {
     const bool may_come = condition == ChunkFiles::Condition::absent && now < gap.since + kLeaveCopyToRepairAfter;
     if (uploads_.has_been_receiving(key, now - kCrawlsAfter)) crawling_.emplace(ref.name.entry, ref.name.worker);
     gap.fetching |= crawling_.contains({ref.name.entry, ref.name.worker}) || (!may_come && !uploads_.is_receiving(key));
+    // A later order makes the writers give up their last copies.
+    gap.fetching |= ref.name.kind == ChunkName::Kind::checkpoint && ref.name.entry < assignment_.dead_before;
     if (gap.fetching) fetch(ref);
   }
   for (const auto& [name, gap] : gaps_) fetcher_.cancel(name);

@@ -573,14 +573,17 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
   if (tick < saved || (tick == saved && !context_.saved_is_in_danger())) return;
 
   // After a failure the saved tick is already older than it should be.
-  const bool is_urgent = awaited || failures_ > 0 || is_in_arrears;
-  const bool is_routine = !is_urgent && !is_due_to_be_kept(context_.options, context_.metadata(), tick);
+  const bool is_urgent = awaited || failures_ > 0;
+  const bool is_routine =
+      !is_urgent && !is_in_arrears && !is_due_to_be_kept(context_.options, context_.metadata(), tick);
   // A new order would leave the last copies to the stores' repairs, which cost as many bytes and yield to no tick.
   const Instant reached_at = now + publisher_.interval() * std::max<Tick>(tick - publisher_.tick(), 0);
   const bool may_wait = is_routine && !workers_need_save();
   if (may_wait && (is_yielding() || (ticks_are_slow() && waits_for_newer_tick(now, reached_at)))) return;
   const Instant since = is_routine ? put_off_since_.value_or(kNever) : kNever;
-  const Duration waited = since != kNever ? std::min(reached_at - since, longest_wait_of(every)) : 0s;
+  // An order that is in arrears has done its waiting. It does not press, which would make a late run later.
+  const Duration waited =
+      std::min(is_in_arrears ? Duration::max() : reached_at - std::min(since, reached_at), longest_wait_of(every));
   CheckpointOrder order{.id = successor(context_.state().position().index),
                         .tick = tick,
                         .copysets = flapping_.leave_out_of(context_, choose_copysets(context_, failures_)),
