@@ -384,12 +384,19 @@ TEST_F(Exchange, AQueueDelaysMostPathsInMostTicksAndAStallDoesNot) {
   EXPECT_EQ(allowance_after(10, 0), 0s);
 }
 
-TEST_F(Exchange, ACrowdedLinkGetsCopiesOnlyForAPathThatOutlastsItsQueue) {
+TEST_F(Exchange, OnACrowdedLinkAPathThatMovesWaitsOutItsQueueAndASilentOneDoesNot) {
   relay.allow_for_queues(300ms);
   const Instant finished_at = now;
   finish_and_wait();
-  while (stall({1}).empty()) ASSERT_LT(now, finished_at + 1s);
+  for (take_sends(); effects.sends.empty(); relay.advance(now += kPollLinksEvery)) {
+    ASSERT_LT(now, finished_at + 1s);
+    relay.handle({"1", Lane::tick, 1 * MiB, true});
+  }
   EXPECT_EQ(now, finished_at + kMostWaitToRelay + 300ms);
+
+  sender.begin(1);
+  finish_and_wait();
+  EXPECT_FALSE(stall({2}).empty());
 }
 
 TEST_F(Exchange, TheRelayThatHasBroughtAPeersFrameIsTriedFirst) {

@@ -7,9 +7,8 @@ namespace tickgrid::protocol {
 namespace {
 
 constexpr std::size_t kRecentTicks = 15;
-constexpr Duration kLongestFreeTrip = 10ms;
 /// Behind a queue, the slowest frames take many times as long as the usual one.
-constexpr int kAllowancePerQueueing = 32;
+constexpr int kAllowancePerQueueing = 16;
 
 Duration lower_median(std::vector<Duration> trips) {
   if (trips.empty()) return {};
@@ -71,7 +70,7 @@ LinkUse LinkMeter::take() {
 
 Duration LinkMeter::allowance_for_queues() const {
   const Duration usual = lower_median({usual_trips_.begin(), usual_trips_.end()});
-  return std::clamp(kAllowancePerQueueing * (usual - kLongestFreeTrip), 0ns, kMostAllowanceForQueues);
+  return std::clamp(kAllowancePerQueueing * (usual - kBackloggedAfter), 0ns, kMostAllowanceForQueues);
 }
 
 const Member* LinkMeter::remote(WorkerId worker) const {

@@ -48,13 +48,13 @@ void RelaySender::advance(Instant now) {
   // A worker that has left the roster may have forgotten the table, but by then its frames are not needed.
   if (tick_ == kNoTick || tick_ < context_.schedule.recorded()) return stalled_.clear();
   const auto due = [&](const auto& link) {
-    const bool has_frames = link.second.lane != Lane::control;
-    const Instant first_at = first_copy_at_ + (has_frames ? allowance_ : 0s);
-    const Instant next_at = attempts_.try_emplace(link.first, Attempts{.next_at = first_at}).first->second.next_at;
+    const Instant next_at =
+        attempts_.try_emplace(link.first, Attempts{.next_at = first_copy_at_}).first->second.next_at;
     // Reports are small, and need no credit.
-    if (!has_frames) return next_at;
+    if (link.second.lane == Lane::control) return next_at;
+    // A path that is silent is waiting for a retransmission, whatever the queues. One that moves may be in a queue.
     if (credit_.allows_copy(link.second.is_moving))
-      return link.second.is_moving ? std::max(next_at, first_at) : next_at;
+      return link.second.is_moving && allowance_ > 0s ? std::max(next_at, first_copy_at_ + allowance_) : next_at;
     return link.second.is_moving ? kNever : std::max(next_at, first_copy_at_) + kPathCutAfter;
   };
   while (!stalled_.empty()) {
