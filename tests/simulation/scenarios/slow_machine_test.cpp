@@ -31,7 +31,7 @@ struct Stretch {
 /// test, and so does the naming of a healthy machine.
 class Running {
  public:
-  explicit Running(Plan plan) : simulation_(std::move(plan), seed_asked_for(), detail_asked_for()) {
+  explicit Running(Plan plan) : simulation_(with_lead_asked_for(std::move(plan)), seed_asked_for(), detail_asked_for()) {
     simulation_.checker().ticks_may_be_late = true;
     world().on_send = [this, check = world().on_send](Process& process, const Send& send) {
       check(process, send);

@@ -20,6 +20,12 @@ inline u64 seed_asked_for() {
   return other != nullptr ? std::stoull(other) : 1;
 }
 
+/// TICKGRID_LEAD_MS tries another, which shows what computing ahead has to do with a failure.
+inline Plan with_lead_asked_for(Plan plan) {
+  if (const char* other = std::getenv("TICKGRID_LEAD_MS")) plan.run.lead = std::stoi(other) * 1ms;
+  return plan;
+}
+
 /// ctest runs each scenario as it is written, and again with TICKGRID_REBUILDS set.
 inline Plan with_recovery_asked_for(Plan plan) {
   if (std::getenv("TICKGRID_REBUILDS") != nullptr) plan.run.recovery = RecoveryMode::rebuild;
@@ -40,7 +46,7 @@ class WatchedRun {
   };
 
   explicit WatchedRun(Plan plan, u64 seed = seed_asked_for())
-      : simulation_(with_recovery_asked_for(std::move(plan)), seed, detail_asked_for()) {
+      : simulation_(with_recovery_asked_for(with_lead_asked_for(std::move(plan))), seed, detail_asked_for()) {
     simulation_.checker().ticks_may_be_late = true;
     watch_sends([this](const Process&, const Send& send) {
       const auto* tick = std::get_if<Published>(&send.message);
