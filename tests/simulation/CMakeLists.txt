@@ -7,6 +7,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp checkers/*.cpp)
 list(FILTER sources EXCLUDE REGEX "/main.cpp$")
 add_library(simulated_cluster STATIC ${sources})
 target_link_libraries(simulated_cluster PUBLIC simulated_world tickgrid_models)
+set_property(SOURCE stalling_run.cpp PROPERTY COMPILE_DEFINITIONS TRACES="${CMAKE_CURRENT_SOURCE_DIR}/traces")
 
 add_executable(simulate main.cpp)
 target_link_libraries(simulate PRIVATE simulated_cluster)
@@ -101,7 +102,7 @@ endif()
 
 # Stores that are lost, removed or unreadable, in a run that rests.
 add_executable(custody_tests scenarios/custody_test.cpp scenarios/cold_start_test.cpp
-                             scenarios/lost_founding_test.cpp)
+                             scenarios/lost_founding_test.cpp scenarios/saved_copies_test.cpp)
 target_link_libraries(custody_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 gtest_discover_tests(custody_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 

@@ -5,6 +5,7 @@
 #include "base/backoff.hpp"
 #include "base/hash.hpp"
 #include "protocol/coordinator/durability/retention.hpp"
+#include "protocol/timing/leader.hpp"
 #include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol {
@@ -18,9 +19,6 @@ constexpr std::string_view kWriterSlow = "a writer is slow, so its partner is tr
 /// Progress is a further chunk that counts, or this many bytes at stores that keep up. If they do not, others may.
 constexpr u64 kLeastProgressBytes = 128 * KiB;
 constexpr Duration kSlow = 30s;
-/// A save that has outlasted both its spread and this was bound by its links, and so are its last copies.
-constexpr Duration kLongSave = 3s;
-constexpr Duration kLongestWaitForLastCopies = 5s;
 constexpr Duration kAfterStoresRecover = 5s;
 /// A replay may put the saving this far in arrears before a checkpoint is ordered.
 constexpr Duration kLongestDelayForReplay = kLongArrears / 3;
@@ -72,14 +70,13 @@ void Checkpoints::abandon(std::string_view why) {
 }
 
 void Checkpoints::restart(Instant now) {
-  saved_at_ = now;
+  saved_at_ = announced_at_ = now;
   abandon("its generation is over");
   trial_.clear();
   blame_.clear();
   stores_have_failed_ = false;
   slow_writers_.clear();
   put_off_since_.reset();
-  last_copies_until_ = now;
   const Duration every = context_.options.checkpoint_every;
   // A death does not put off the save that is owed, even if this leader has had no chance to order one.
   if (context_.metadata().failures.count > 0) owed_at_ = next_owed_at();
@@ -168,7 +165,37 @@ void Checkpoints::withdraw_abandoned_order(Entry& entry) const {
   entry.schedule.emplace_back(CheckpointOrder{.id = successor(context_.state().position().index), .tick = last->tick});
 }
 
+std::size_t Checkpoints::count_writers(bool WorkerHeartbeat::*flag) const {
+  const std::optional<CheckpointOrder>& last = context_.schedule().checkpoint();
+  if (!last) return 0;
+  return std::ranges::count_if(last->writers, [&](WorkerId writer) {
+    const WorkerHeartbeat* heartbeat = heartbeat_of(writer);
+    return heartbeat != nullptr && heartbeat->latest_order == last->id && heartbeat->*flag;
+  });
+}
+
+bool Checkpoints::is_yielding() const {
+  if (!current_) return count_writers(&WorkerHeartbeat::upload_yields) > 0;
+  const auto is_in_order = [&](WorkerId writer) {
+    const WorkerHeartbeat* heartbeat = heartbeat_of(writer);
+    return current_->parts.contains(writer) ||
+           (heartbeat != nullptr && heartbeat->latest_order == current_->order.id && heartbeat->upload_yields);
+  };
+  const std::vector<WorkerId>& writers = current_->order.writers;
+  return current_->parts.size() < writers.size() && std::ranges::all_of(writers, is_in_order);
+}
+
+void Checkpoints::follow_yielding(Instant now) {
+  if (now < followed_at_ + kLeaderReviewEvery) return;
+  const Duration passed = now - std::exchange(followed_at_, now);
+  if (owed_at_ == kNever || !is_yielding()) return;
+  owed_at_ += passed;
+  if (current_) due_at_ += passed;
+}
+
 void Checkpoints::save(Instant now, Entry& entry) {
+  follow_yielding(now);
+  if (context_.saved_is_witnessed()) announced_at_ = saved_at_;
   if (!current_) return withdraw_abandoned_order(entry);
   // Nothing bounds the wait for a tick, and little has been uploaded before it is recorded.
   if (publisher_.recorded() < current_->order.tick && holds_back_a_store()) {
@@ -187,12 +214,7 @@ void Checkpoints::save(Instant now, Entry& entry) {
     if (!write_manifest(entry)) return;
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
     const Duration every = context_.options.checkpoint_every;
-    const Duration for_last_copies =
-        age(now) > std::max(current_->order.spread, kLongSave) ? std::min(age(now), kLongestWaitForLastCopies) : 0s;
-    last_copies_until_ = now + for_last_copies;
-    owed_at_ = every > Duration{}
-                   ? std::clamp(last_copies_until_, due_at_, due_at_ + for_last_copies) + spread_of(every)
-                   : kNever;
+    owed_at_ = every > Duration{} ? due_at_ + spread_of(every) : kNever;
     flapping_ = {};
     current_.reset();
     saved_at_ = ordered_at_;
@@ -330,11 +352,10 @@ void Checkpoints::keep_probing(Instant now, std::optional<StoreProbe>& probe, st
 std::vector<Copyset> Checkpoints::working_copysets() const {
   std::vector<Copyset> working;
   std::ranges::copy_if(current_->order.copysets, std::back_inserter(working), [&](const Copyset& stores) {
-    const auto is_on_them = [&](const CheckpointChunk& chunk) {
-      return std::ranges::equal(chunk.ref.stores, stores, {}, {}, &StoreLocation::id);
-    };
-    return std::ranges::any_of(current_->parts,
-                               [&](const auto& part) { return std::ranges::any_of(part.second.chunks, is_on_them); });
+    return std::ranges::any_of(current_->parts, [&](const auto& part) {
+      const WorkerHeartbeat* heartbeat = heartbeat_of(part.first);
+      return heartbeat != nullptr && has_bytes(part.second) && current_->order.copyset_of(heartbeat->member) == stores;
+    });
   });
   return working;
 }
@@ -374,12 +395,31 @@ std::string Checkpoints::problem(Instant now) const {
   return slow || stores_have_failed_ ? "the last checkpoint is not reaching the stores" : "";
 }
 
-bool Checkpoints::is_far_behind(Instant now) const {
+Duration Checkpoints::age_of(Instant now, Tick saved, Instant at) const {
   // A new leader has not seen the older ticks being published.
   const Duration period = context_.options.period;
-  const Duration by_ticks = period * (publisher_.tick() - context_.state().saved_tick()) - rest_in(period);
+  return std::max(now - at, period * (publisher_.tick() - saved) - rest_in(period));
+}
+
+bool Checkpoints::is_far_behind(Instant now) const {
   const Duration every = context_.options.checkpoint_every;
-  return every > Duration{} && std::max(now - saved_at_, by_ticks) > 2 * every + kReportSlowSavingAfter;
+  return every > Duration{} &&
+         age_of(now, context_.state().saved_tick(), saved_at_) > 2 * every + kReportSlowSavingAfter;
+}
+
+void Checkpoints::describe(Instant now, Status& status) const {
+  using enum Status::Saving;
+  if (const Tick saved = context_.metadata().witnessed.saved_tick; saved < publisher_.tick())
+    status.saved_age_s = u32(age_of(now, saved, announced_at_) / 1s);
+  const bool lacks_stores = current_ ? !stores_keep_up() : !can_form_copyset(context_);
+  if (lacks_stores || !problem(now).empty())
+    status.saving = stores;
+  else if (current_ && (current_->is_hurried || current_->order.spread == Duration{}))
+    status.saving = urgent;
+  else if (count_writers(&WorkerHeartbeat::upload_lags) > 0)
+    status.saving = links;
+  else if (count_writers(&WorkerHeartbeat::upload_yields) > 0)
+    status.saving = ticks;
 }
 
 std::string Checkpoints::describe_wait() const {
@@ -464,12 +504,17 @@ bool Checkpoints::holds_back_a_store() const {
   });
 }
 
+bool Checkpoints::workers_need_save() const {
+  return std::ranges::any_of(context_.detector.workers(),
+                             [](const auto& worker) { return worker.second.heartbeat.needs_save; });
+}
+
 bool Checkpoints::is_waited_for() const {
   const auto waits_to_exit = [&](const auto& worker) {
     const WorkerHeartbeat& heartbeat = worker.second.heartbeat;
     return heartbeat.leaving && !context_.is_needed(heartbeat.member) && awaits(worker.first);
   };
-  return requested_ > context_.state().saved_tick() || holds_back_a_store() ||
+  return requested_ > context_.state().saved_tick() || holds_back_a_store() || workers_need_save() ||
          std::ranges::any_of(context_.detector.workers(), waits_to_exit);
 }
 
@@ -481,17 +526,31 @@ void Checkpoints::hurry_if_waited_for(Entry& entry) {
   entry.schedule.emplace_back(std::move(at_once));
 }
 
-WorkerId Checkpoints::choose_writer(const ReplicaSet& shard, const CheckpointOrder& order) const {
+void Checkpoints::choose_writers(const Layout& layout, CheckpointOrder& order) const {
   const bool saves_again = order.tick == context_.state().saved_tick();
   const auto drawbacks = [&](const Member* replica) {
-    // Other things being equal, both sides have half of the work, and the replicas take turns.
-    return std::tuple(saves_again && !holds(replica->id, order.tick), !context_.detector.was_heard_lately(*replica),
+    return std::array{saves_again && !holds(replica->id, order.tick), !context_.detector.was_heard_lately(*replica),
                       !publisher_.reports().is_current(*replica),
                       quarantine_.share_of(*replica) < 1 || quarantine_.avoids_stores_of(replica->machine),
-                      slow_writers_.contains(replica->id),
-                      (hash_pair(raw(order.id), raw(shard.shard)) + replica->side) % 2);
+                      slow_writers_.contains(replica->id)};
   };
-  return (*std::ranges::min_element(shard.members, {}, drawbacks))->id;
+  const auto is_fit = [&](const Member* replica) { return std::ranges::none_of(drawbacks(replica), std::identity{}); };
+  const PairFinder finder(order.copysets);
+  for (const ReplicaSet& shard : *layout.shards) {
+    // Other things being equal, both sides have half of the work, and the replicas take turns.
+    const auto rank = [&](const Member* replica) {
+      return std::pair(drawbacks(replica), (hash_pair(raw(order.id), raw(shard.shard)) + replica->side) % 2);
+    };
+    const Member& writer = **std::ranges::min_element(shard.members, {}, rank);
+    order.writers.push_back(writer.id);
+    // After a failure or a loss of copies, it rests on as few workers as it can.
+    if (failures_ > 0 || saves_again || !shard.is_pair() || !std::ranges::all_of(shard.members, is_fit)) continue;
+    if (const std::optional<WriterPair> pair = finder.find(writer, *shard.partner_of(writer.id))) {
+      order.writers.push_back(pair->second.worker);
+      order.pairs.push_back(*pair);
+    }
+  }
+  std::ranges::sort(order.writers);
 }
 
 void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_to_rest, Entry& entry) {
@@ -516,14 +575,15 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
   // After a failure the saved tick is already older than it should be.
   const bool is_urgent = awaited || failures_ > 0 || is_in_arrears;
   const bool is_routine = !is_urgent && !is_due_to_be_kept(context_.options, context_.metadata(), tick);
-  if (is_routine && (ticks_are_slow() ? waits_for_newer_tick(now) : waits_for_last_copies(now))) return;
+  // A new order would leave the last copies to the stores' repairs, which cost as many bytes and yield to no tick.
+  const bool may_wait = is_routine && !workers_need_save();
+  if (may_wait && (is_yielding() || (ticks_are_slow() && waits_for_newer_tick(now)))) return;
   const Duration waited = is_routine ? std::min(now - put_off_since_.value_or(now), longest_wait_of(every)) : 0s;
   CheckpointOrder order{.id = successor(context_.state().position().index),
                         .tick = tick,
                         .copysets = flapping_.leave_out_of(context_, choose_copysets(context_, failures_)),
                         .spread = is_urgent ? Duration{} : spread_of(every) - waited};
-  for (const ReplicaSet& shard : *next.shards) order.writers.push_back(choose_writer(shard, order));
-  std::ranges::sort(order.writers);
+  choose_writers(next, order);
   if (tick == saved && !std::ranges::all_of(order.writers, [&](WorkerId writer) { return holds(writer, tick); }))
     return;
   if (order.copysets.empty()) return;
@@ -537,19 +597,8 @@ bool Checkpoints::ticks_are_slow() const {
   return period > Duration{} && publisher_.interval() > period * 3 / 2;
 }
 
-/// A new order leaves the last copies to the stores' repairs, which cost as many bytes and do not make way for steps.
-bool Checkpoints::waits_for_last_copies(Instant now) const {
-  const std::optional<CheckpointOrder>& last = context_.schedule().checkpoint();
-  if (now >= last_copies_until_ || !last) return false;
-  const auto is_uploading = [&](WorkerId writer) {
-    const WorkerHeartbeat* heartbeat = heartbeat_of(writer);
-    return heartbeat != nullptr && heartbeat->uploading;
-  };
-  return 2 * std::ranges::count_if(last->writers, is_uploading) > std::ssize(last->writers);
-}
-
-/// Ticks that are far too slow leave an upload no time until it is overdue, and the snapshot would only grow old. So
-/// the order spends most of its spread here instead, and the save is of a newer tick, and no later.
+/// Ticks that are far too slow leave an upload only its floor. So the order spends most of its spread here instead, and
+/// the save is of a newer tick.
 bool Checkpoints::waits_for_newer_tick(Instant now) {
   if (!put_off_since_) put_off_since_ = now;
   return now < due_at_ + longest_wait_of(context_.options.checkpoint_every);

@@ -4,6 +4,7 @@
 
 #include "grid/messages/batch.hpp"
 #include "grid/messages/router.hpp"
+#include "protocol/worker/frames/subframes.hpp"
 #include "protocol/worker/neighbours.hpp"
 
 namespace tickgrid::protocol {
@@ -23,6 +24,8 @@ class FrameSender {
       : context_(context), neighbours_(neighbours), effects_(effects) {}
 
   void begin(Tick tick);
+  /// Gives the buffer the form in which it should be sent and kept: the tight one, if it leaves this machine.
+  void tighten(grid::SendBuffer& buffer) const;
   void send(grid::SendBuffer buffer);
   /// Sends the end-of-tick markers, with its subframes inside those for its forwarders. The markers for its own group
   /// wait for forward().
@@ -80,7 +83,8 @@ class FrameSender {
     Hop hop = Hop::first;
     std::vector<Frame> frames;
     u64 bytes = 0;
-    /// The size of the last frames, which are held back because they are too small to be worth a packet yet.
+    /// Messages that are too few to be worth a packet yet.
+    boost::container::small_vector<Bytes, 2> held;
     u64 held_bytes = 0;
     boost::container::static_vector<Recipient, kMostReplicas> recipients;
     /// Of the worker that they were last addressed to.
@@ -89,13 +93,14 @@ class FrameSender {
   };
   /// The messages for a shard that has a forwarder, for as long as they are few enough for a subframe.
   struct OpenSubframe {
-    std::vector<Bytes> batches;
+    decltype(Subframe::batches) batches;
     u64 item_bytes = 0;
   };
   struct Shipment {
     ShardId shard{};
     Instant began;
     u64 bytes = 0;
+    u64 blank_bytes = 0;
     u32 receipts_due = 0;
     Instant last_receipt;
   };
@@ -103,7 +108,9 @@ class FrameSender {
   Kept& kept_for(ShardId to);
   /// Returns whether the buffer has gone into a subframe.
   bool add_to_subframe(const grid::SendBuffer& buffer);
-  void send_marker(ShardId to, std::vector<Subframe> subframes, const Stamper& stamp);
+  void send_messages(Kept& kept, Bytes batches);
+  void send_held(Kept& kept);
+  void send_marker(ShardId to, std::span<const Subframe> subframes, const Stamper& stamp);
   void send(Kept& kept, Frame frame);
   void release(const Kept& kept, Recipient& recipient);
   /// Sends the kept frames, and any that follow them, to the recipients that `chosen(tick, hop, recipient)` selects.
