@@ -309,7 +309,8 @@ void Leader::draft(Instant now, Entry& entry) {
     entry.metadata.emplace_back(Build{context_.options.build, context_.state().saved_tick() + 1, *basis, forced_at});
   }
   founder_.propose(entry);
-  if (!rebuilds_.is_under_way()) rollback_limit_.count(now, recovery_.cause_since(), entry);
+  const Tick reserve_through = publisher_.whole() > publisher_.tick() ? publisher_.whole() : kNoTick;
+  if (!rebuilds_.is_under_way()) rollback_limit_.count(now, recovery_.cause_since(), reserve_through, entry);
   // A machine that is leaving does not restart a worker that crashes.
   rollback_limit_.note_ending(is_ending(), context_.detector.all_workers_are_leaving() ? 0 : 1);
   const Phase current = phase(now);

@@ -193,11 +193,15 @@ TEST(Rebuild, AWrongSuspicionCostsNoTickAndSavingGoesOn) {
 }
 
 /// The leader dies once the workers have passed the tick of its checkpoint. Returns whether that very tick is saved.
-bool checkpoint_survives_its_leader(Duration stall_of_a_worker) {
-  RebuildingRun run(rebuilding(steady_plan(9, 24)), 70);
+bool checkpoint_survives_its_leader(Duration stall_of_a_worker, Duration lead = 0s) {
+  Plan plan = rebuilding(steady_plan(9, 24));
+  plan.run.lead = lead;
+  RebuildingRun run(plan, 70);
   const std::optional<CheckpointOrder>& order = run.schedule().checkpoint();
   const auto saved_tick = [&] { return run.checker().state().saved_tick(); };
-  run.run_until([&] { return order && order->tick > saved_tick() && run.schedule().recorded() > order->tick; });
+  // Workers that are ahead have stored their parts before the tick is recorded.
+  const Tick ahead = lead / kUsualPeriod;
+  run.run_until([&] { return order && order->tick > saved_tick() && run.schedule().recorded() + ahead > order->tick; });
   const Tick tick = order->tick;
   const Process* lost = run.leader;
   run.leader->pause(kForGood);
@@ -209,7 +213,10 @@ bool checkpoint_survives_its_leader(Duration stall_of_a_worker) {
   return saved_tick() == tick;
 }
 
-TEST(Rebuild, ACheckpointSurvivesItsLeader) { EXPECT_TRUE(checkpoint_survives_its_leader(0s)); }
+TEST(Rebuild, ACheckpointSurvivesItsLeader) {
+  EXPECT_TRUE(checkpoint_survives_its_leader(0s));
+  EXPECT_TRUE(checkpoint_survives_its_leader(0s, CoordinatorOptions().lead));
+}
 
 TEST(KnownIssue, ACheckpointSurvivesItsLeaderThoughAWorkerStalls) {
   EXPECT_TRUE(checkpoint_survives_its_leader(900ms));

@@ -123,14 +123,16 @@ TEST(Replicas, ANewLeaderKeepsThePaceThoughReportsComeBeforeHeartbeats) {
 TEST(Replicas, ANewGatewayDoesNotGoBackToTheLeadersTick) {
   ReplicatedRun run(light_plan(6, 0));
   run.cluster().slowest_restart = 20ms;
+  // The leader keeps up for as long as its reserve lasts.
+  const Duration lead = run.plan().run.lead;
   for (int round = 0; round < 8; ++round) {
     for (Post* coordinator : run.cluster().posts_of(Role::coordinator)) {
       for (Post* worker : run.cluster().posts_of(Role::worker))
-        run.world().network.stall_path(worker->process.node(), coordinator->process.node(), 1s);
+        run.world().network.stall_path(worker->process.node(), coordinator->process.node(), lead + 1s);
     }
     const Tick before = run.gateway().overview().tick;
     run.ticks.clear();
-    run.pass(400ms);
+    run.pass(lead + 400ms);
     const Tick published = run.gateway().overview().tick;
     ASSERT_GT(published - before, std::ssize(run.ticks)) << "the leader has kept up";
     run.cluster().posts_of(Role::gateway).front()->process.kill();

@@ -31,7 +31,8 @@ struct Stretch {
 /// test, and so does the naming of a healthy machine.
 class Running {
  public:
-  explicit Running(Plan plan) : simulation_(with_lead_asked_for(std::move(plan)), seed_asked_for(), detail_asked_for()) {
+  explicit Running(Plan plan)
+      : simulation_(with_lead_asked_for(std::move(plan)), seed_asked_for(), detail_asked_for()) {
     simulation_.checker().ticks_may_be_late = true;
     world().on_send = [this, check = world().on_send](Process& process, const Send& send) {
       check(process, send);
@@ -141,9 +142,19 @@ TEST(SlowMachine, HalfAProcessorAndSomeLossAreNamedAndRelieved) {
 TEST(SlowMachine, AProcessorThatMakesATickLateNowAndThenIsEvicted) {
   Plan plan = steady_plan(kMachines, kFewTiles);
   plan.slowest_step *= 3;
+  plan.run.lead = 0ms;
   Running run(plan);
   run.post(Role::worker, run.victim()).process.stolen_share = 0.5;
   EXPECT_TRUE(run.passes_until(5s, [&] { return run.victims_share().value_or(1) < 1; }));
+}
+
+TEST(SlowMachine, ThatProcessorIsOnlyNamedIfTheReserveHidesIt) {
+  Plan plan = steady_plan(kMachines, kFewTiles);
+  plan.slowest_step *= 3;
+  Running run(plan);
+  run.post(Role::worker, run.victim()).process.stolen_share = 0.5;
+  EXPECT_LT(in_ms(run.pass(15s).worst_gap), 110);
+  EXPECT_EQ(run.victims_share(), 1);
 }
 
 /// The shares are those of five workers on two cores, of which one is stopped for three quarters of the time.

@@ -19,13 +19,13 @@ void RollbackLimit::hear(const WorkerHeartbeat& heartbeat) {
     whole_ticks_[heartbeat.member.id] = *heartbeat.whole_tick;
 }
 
-void RollbackLimit::count(Instant now, Instant stands_since, const Entry& entry) {
+void RollbackLimit::count(Instant now, Instant stands_since, Tick reserve_through, const Entry& entry) {
   const Schedule& schedule = context_.schedule();
   const Records* published = find_change<Records>(entry.metadata);
   const Tick tick = 1 + std::max({context_.metadata().highest_recorded, schedule.recorded(),
                                   published != nullptr ? published->records.back().tick : kNoTick});
-  if (failures_.tick != tick) reset();
-  if (!context_.begun() || (failures_.tick == tick && failures_.generation == schedule.generation())) return;
+  if (failures_.tick < tick) reset();
+  if (!context_.begun() || (failures_.tick >= tick && failures_.generation == schedule.generation())) return;
 
   // A worker that dies in a paused or finished run, having loaded and replayed everything, was not attempting anything.
   const auto was_at_rest = [&](const Member& member) {
@@ -37,10 +37,11 @@ void RollbackLimit::count(Instant now, Instant stands_since, const Entry& entry)
     return context_.detector.is_dead(member) && !context_.has_sound_partner(member) && !was_at_rest(member);
   });
   if (lost == roster.end()) return;
-  failures_ = {tick, schedule.generation(), lost->id, failures_.count + 1};
+  const Tick failing = std::max({tick, reserve_through + 1, failures_.count > 0 ? failures_.tick : tick});
+  failures_ = {failing, schedule.generation(), lost->id, failures_.count + 1};
   failed_at_ = std::min(now, stands_since);
   // That attempt may have failed in a later tick, so it is not the last.
-  if (schedule.horizon() > tick + 1) gives_up_at_.reset();
+  if (schedule.horizon() > failing + 1) gives_up_at_.reset();
   if (halts(now)) context_.effects.error("rollback_limit_reached", describe());
 }
 

@@ -30,7 +30,8 @@ class RollbackLimit {
 
   /// Counts this generation as a failed attempt, if it is one. The entry must already have its records. The time for
   /// which the run has already stood, as when no entry could be written, is part of the halt.
-  void count(Instant now, Instant stands_since, const Entry& entry);
+  /// No tick through `reserve_through` is to blame, since each is whole.
+  void count(Instant now, Instant stands_since, Tick reserve_through, const Entry& entry);
   /// Starts the count again from 0.
   void reset();
   /// Says whether the run is to end, and if so, how many attempts the tick that fails gets beyond the limit.
