@@ -358,6 +358,7 @@ TEST(SharedSlowLink, MayCrawlForAsLongAsItsCheckpointHasMadeProgress) {
   plan.workers_per_node = 4;
   plan.stores = 3;
   plan.run.ticks = 83;
+  plan.run.lead = 0ms;  // Otherwise the last tick is stored before the link is capped.
   CappedRun run(plan);
   run.cap(0, 200'000);
   ASSERT_FALSE(run.saves_beyond(81, 100s));

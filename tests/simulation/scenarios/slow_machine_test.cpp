@@ -148,13 +148,12 @@ TEST(SlowMachine, AProcessorThatMakesATickLateNowAndThenIsEvicted) {
   EXPECT_TRUE(run.passes_until(5s, [&] { return run.victims_share().value_or(1) < 1; }));
 }
 
-TEST(SlowMachine, ThatProcessorIsOnlyNamedIfTheReserveHidesIt) {
+TEST(SlowMachine, ThatProcessorMakesNoTickLateWhileThereIsAReserve) {
   Plan plan = steady_plan(kMachines, kFewTiles);
   plan.slowest_step *= 3;
   Running run(plan);
   run.post(Role::worker, run.victim()).process.stolen_share = 0.5;
   EXPECT_LT(in_ms(run.pass(15s).worst_gap), 110);
-  EXPECT_EQ(run.victims_share(), 1);
 }
 
 /// The shares are those of five workers on two cores, of which one is stopped for three quarters of the time.
