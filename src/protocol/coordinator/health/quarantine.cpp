@@ -60,7 +60,7 @@ Quarantine::Sanction& Quarantine::impose(Instant now, const Subject& subject, Sl
   if (std::exchange(sanction.on_trial, false))
     sanction.wait = std::clamp(2 * sanction.wait, kFirstQuarantine, kLongestQuarantine);
   sanction.cause = cause;
-  sanction.lifted = false;
+  sanction.lifted = sanction.link_has_passed = false;
   sanction.until = now + sanction.wait;
   return sanction;
 }
@@ -168,10 +168,13 @@ void Quarantine::note_no_remedy() {
   for (auto& [subject, sanction] : sanctions_) sanction.must_pass_probe &= !subject.worker;
 }
 
+/// A machine for which the run has waited may have been cut off, and not slow. Its link to the leader does not show that.
 bool Quarantine::is_still_cut_off(Instant now, const Subject& subject, const Sanction& sanction,
                                   const FailureDetector& detector) {
-  if (!subject.worker || !sanction.must_pass_probe) return false;
-  const Member& worker = detector.workers().at(*subject.worker).heartbeat.member;
+  const auto is_there = [&](const auto& heard) { return subject.covers(heard.second.heartbeat.member); };
+  const auto heard = std::ranges::find_if(detector.workers(), is_there);
+  if (!sanction.must_pass_probe || heard == detector.workers().end()) return false;
+  const Member& worker = heard->second.heartbeat.member;
   const auto is_out = [&](const Member& other) { return is_evicted(other); };
   const PathTests::Reach reach = sanction.cause == SlowCause::stores_unreachable
                                      ? paths_.to_stores(now, worker, detector)
@@ -191,21 +194,20 @@ void Quarantine::review(Instant now, const FailureDetector& detector, const Sche
     return died || (sanction.lifted && now >= sanction.until);
   });
   for (auto& [subject, sanction] : sanctions_) {
-    const auto covers = [&subject = subject](const Member& member) {
-      return subject.worker ? member.id == subject.worker : member.machine == subject.machine;
-    };
+    const auto covers = [&subject = subject](const Member& member) { return subject.covers(member); };
     const auto uses = [&](const Layout& layout) { return std::ranges::any_of(*layout.roster, covers); };
     if (sanction.share == 0 && std::ranges::any_of(schedule.layouts(), uses)) sanction.until = now + sanction.wait;
-    if (now < sanction.until || is_still_cut_off(now, subject, sanction, detector)) continue;
+    if (now < sanction.until) continue;
     // A machine that is gone cannot be probed, and a slow one is better than a run that has halted for memory.
     const auto is_there = [&](const auto& worker) { return covers(worker.second.heartbeat.member); };
-    const bool needs_probe = sanction.share == 0 && may_be_the_link(sanction.cause) &&
+    const bool needs_probe = !sanction.link_has_passed && sanction.share == 0 && may_be_the_link(sanction.cause) &&
                              (!is_short_of_memory || sanction.must_pass_probe) &&
                              std::ranges::any_of(detector.workers(), is_there);
     const std::optional<bool> passed =
         needs_probe ? probe_.test(now, subject.machine, detector, LinkProbe::Presumed::slow) : true;
-    if (passed == true) ease(now, subject, sanction);
     if (passed == false) sanction.until = now + kQuarantineTrialStep;
+    sanction.link_has_passed = passed == true;
+    if (passed == true && !is_still_cut_off(now, subject, sanction, detector)) ease(now, subject, sanction);
   }
   test_idle_links(now, detector, schedule);
 }

@@ -83,6 +83,7 @@ class Quarantine {
     std::string machine;
     std::optional<WorkerId> worker;
 
+    bool covers(const Member& member) const { return worker ? member.id == worker : member.machine == machine; }
     friend auto operator<=>(const Subject&, const Subject&) = default;
   };
   struct Sanction {
@@ -105,6 +106,8 @@ class Quarantine {
     Instant hurried_until = Instant::min();
     /// It has held up the saving, so it returns only by passing the probe, even if the rest are crowded or late.
     bool must_pass_probe = false;
+    /// Its time is up, and its link needs no further test.
+    bool link_has_passed = false;
   };
 
   struct Untested {
