@@ -43,6 +43,10 @@ the gateways, whose clocks are right, with that much less reserve for good.
 drained the reserve, 1.4 s later, and three scenarios missed their 15 s. It now goes by the times at which ticks were whole. It excuses a window in which the reserve
 never ran out, unless most of its gaps are long, since then it soon will.
 
+**A coin that every change of timing tossed again.** Two workers that reach only each other were both evicted as slow, and only one was then called cut off.
+The other passed the test of its link to the leader, and its return halted the run for 25 s, in half of the seeds, with or without a lead. A machine for which the run has
+waited must now also reach a worker that is not evicted. All eight seeds pass.
+
 ## What was not done
 
 **A rollback gives up the reserve.** To delay the rollback until the reserve is published gives the same gap, the load and the replay, but later, and with longer
