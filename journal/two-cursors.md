@@ -31,10 +31,9 @@ rebuild (`Reserve.HidesAQuickRebuild`), and costs a slow one nothing, since the 
 **Reports carry the pace.** A leader or a gateway that holds a tick must know when it is due. Our first rule was to hold ticks until some heartbeat or
 log update had told the pace. The simulator's new checker, `not-early`, failed 10 seeds of 2,800, by up to 226 ms: a new leader had taken
 an old pace from a spare, which hears of none while it is idle. The workers that stepped a tick always have the pace under which it was sealed, so they now send it
-along, and both waiting rules are gone. The checker then found two more:
-
-- A new leader judged a pace by the time of an old heartbeat, and began a new one in the past. That bug was old, and had only hurried the workers.
-- A gateway that had not yet heard of a rollback took the new generation's pace, by which its whole reserve was due.
+along, and both waiting rules are gone. The checker then found an old bug, which had only hurried the workers: a new leader judged a pace by the time
+of an old heartbeat, and began a new one in the past. For a while a gateway took the pace only from reports of the generation that it knew. A new one, whose reports
+came before its log, then had no pace at all.
 
 **A leader whose clock has stood still** now takes the workers' time. It used to publish whatever they reported. Holding ticks by a late clock would have left
 the gateways, whose clocks are right, with that much less reserve for good.

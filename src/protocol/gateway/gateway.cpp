@@ -46,8 +46,7 @@ void Gateway::handle(Instant now, Event event) {
                    [&](LogUpdate& update) { receive(now, received->from, update); },
                    [&](Published& published) { receive(now, published); },
                    [&](Report& report) {
-                     if (report.pace && report.generation == state_.schedule().generation())
-                       clock_.follow(now, *report.pace);
+                     if (report.pace) clock_.follow(now, *report.pace);
                      assembler_.add(std::move(report));
                      publish_due_ticks(now);
                    },

@@ -120,10 +120,16 @@ void Checker::see_send(const Process& from, const Send& send) {
   if (const auto* frame = std::get_if<Frame>(&send.message); frame && log()) log_.check_frame(*frame, send.to);
   if (const auto* published = std::get_if<Published>(&send.message)) see_published(*published);
   if (const auto* update = std::get_if<LogUpdate>(&send.message)) see_status(from.clock(), *update);
+  if (const auto* update = std::get_if<ScheduleUpdate>(&send.message); update && update->leader == from.name())
+    see_pace(update->pace);
   if (const auto* heartbeat = std::get_if<StoreHeartbeat>(&send.message)) {
     if (heartbeat->is_current) current_stores_.insert(heartbeat->location.id);
     if (heartbeat->witnessed == LogPosition{}) doubt_disk(heartbeat->location.id);
   }
+}
+
+void Checker::see_pace(const std::optional<Pace>& pace) {
+  if (pace) pace_.see_pace(world_.timeline.now(), *pace, highest_published(), state().highest_runnable());
 }
 
 /// It goes by the leader's own clock, since one whose machine was suspended cannot know for how long.
@@ -134,8 +140,7 @@ void Checker::see_status(Instant now, const LogUpdate& update) {
   for (const SlowMachine& slow : status.slow_machines) see_quarantine(slow);
   if (status.tick > highest_published() && log())
     pace_.see_new_tick(world_.timeline.now(), {.tick = status.tick, .replay = status.tick <= status.must_reach});
-  if (update.pace)
-    pace_.see_pace(world_.timeline.now(), *update.pace, highest_published(), state().schedule().horizon() - 1);
+  see_pace(update.pace);
   auto& [tick, since] = standing_.try_emplace(update.term, status.tick, now).first->second;
   if (std::exchange(tick, status.tick) != status.tick) since = now;
   const Duration stood = now - since - rest_in(plan_.run.period);
