@@ -16,13 +16,15 @@ constexpr u64 kFewCellsPerThread = 8 * kTileSide * kTileSide;
 void BalanceChecker::see(const Published& published) {
   const Tick tick = published.record.tick;
   if (tick < kSettledFrom || published.workers.empty()) return;
-  std::map<WorkerId, const Process*> processes;
-  for (const Post* post : cluster_.posts_of(Role::worker)) processes[WorkerId{post->id}] = &post->process;
+  // One that has drained may be gone before its last tick is due.
+  const auto process_of = [&](const WorkerTick& worker) -> const Process& {
+    return cluster_.worker(worker.worker).process;
+  };
   const auto cells_per_thread = [&](const WorkerTick& worker) {
-    return worker.cells / processes.at(worker.worker)->threads.count;
+    return worker.cells / process_of(worker).threads.count;
   };
   const auto work_of = [&](const WorkerTick& worker) {
-    return double(cells_per_thread(worker)) * in_ms(processes.at(worker.worker)->slowest_step);
+    return double(cells_per_thread(worker)) * in_ms(process_of(worker).slowest_step);
   };
 
   std::vector<WorkerTick> workers = published.workers;
