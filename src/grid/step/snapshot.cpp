@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "grid/messages/merge.hpp"
+
 namespace tickgrid::grid {
 namespace {
 
@@ -29,7 +31,10 @@ void Snapshot::lay_out() {
 
 void Snapshot::lay_out(Range range) {
   std::map<TileKey, u64> message_bytes;
-  for (const BatchGroup& group : messages_->groups(range)) message_bytes[group.block] += group.bytes;
+  for (const BatchGroup& group : messages_->groups(range)) {
+    u64& bytes = message_bytes.try_emplace(group.block, kMergedHeaderBytes).first->second;
+    bytes += group.bytes - group.batches.size() * sizeof(BatchHeader);
+  }
   for (auto at = view_.blocks.lower_bound(block_of(range.from)); at != view_.blocks.end() && at->first < range.end;
        ++at)
     message_bytes.try_emplace(at->first);
@@ -53,12 +58,9 @@ void Snapshot::lay_out_crowded(Range part) {
   std::array<u64, kBlockTiles> message_bytes{};
   for (const BatchGroup& group : messages_->groups(part)) {
     for (const Batch& batch : group.batches) {
-      TileSet addressed = 0;
       shard_->format().for_each_item(batch, [&](u32 n, std::span<const std::byte> item) {
-        message_bytes[n] += item.size();
-        addressed |= TileSet{1} << n;
+        message_bytes[n] = std::max(message_bytes[n], kMergedHeaderBytes) + item.size();
       });
-      for_each_column(addressed, [&](int n) { message_bytes[n] += sizeof(BatchHeader); });
     }
   }
   for (TileKey key = part.from; key < part.end; ++key) {
@@ -100,7 +102,7 @@ const MessageIndex& Snapshot::messages() {
   return *messages_;
 }
 
-Snapshot::Chunk Snapshot::pack(std::size_t index) {
+Snapshot::Chunk Snapshot::pack(std::size_t index, Form form) {
   lay_out();
   const ChunkSpace& space = chunks_.at(index);
   const std::size_t end_slot = index + 1 < chunks_.size() ? chunks_[index + 1].first_slot : slots_.size();
@@ -114,9 +116,8 @@ Snapshot::Chunk Snapshot::pack(std::size_t index) {
     chunk.digest += slot.source->digest;
   }
   const BatchFormat& format = shard_->format();
-  for (const BatchGroup& group : messages_->groups(chunk.range)) {
-    for (const Batch& batch : group.batches) format.append(batch, tiles_within(batch.block, {&chunk.range, 1}), buffer);
-  }
+  append_merged(format, messages_->groups(chunk.range), chunk.range, buffer);
+  if (form == Form::canonical) make_canonical(format, buffer);
   for (const Batch& batch : format.parse(buffer.span().subspan(space.tile_bytes)))
     chunk.pending += format.ledger_of(batch);
   chunk.batches = buffer.share();

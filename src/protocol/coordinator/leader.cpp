@@ -41,7 +41,7 @@ Leader::Leader(LeaderContext context, Instant now)
   for (const auto& [address, heard] : detector.gateways()) broadcaster_.hear(address, heard.heartbeat);
   for (const auto& [id, heard] : detector.workers()) {
     trust_.cross_check(heard.heartbeat.position);
-    if (heard.heartbeat.pace) publisher_.adopt(heard.heartbeat_at, *heard.heartbeat.pace);
+    if (heard.heartbeat.pace) publisher_.adopt(now, *heard.heartbeat.pace, heard.heartbeat_at);
   }
   if (!trust_.is_in_doubt()) broadcaster_.introduce(now);
 }
@@ -50,7 +50,7 @@ void Leader::handle(Instant now, Received received) {
   next_review_ = std::min(next_review_, reviewed_at_ + kDraftEvery);
   std::visit(Overloaded{
                  [&](Report& report) {
-                   publisher_.add(std::move(report));
+                   publisher_.add(now, std::move(report));
                    publish(now);
                  },
                  [&](WorkerHeartbeat& heartbeat) { hear(now, heartbeat); },
@@ -116,7 +116,7 @@ void Leader::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   trust_.cross_check(heartbeat.position);
   if (trust_.is_in_doubt()) return;
   const Instant sent_at = context_.detector.workers().at(heartbeat.member.id).heartbeat_at;
-  if (heartbeat.pace) publisher_.adopt(sent_at, *heartbeat.pace);
+  if (heartbeat.pace) publisher_.adopt(now, *heartbeat.pace, sent_at);
   // The leader that published the generation's first tick may have died before it told anybody the pace.
   const bool awaits_pace = heartbeat.generation == context_.schedule().generation() && !publisher_.clock().running() &&
                            heartbeat.whole_tick >= context_.schedule().generation_first_tick() &&
@@ -150,7 +150,6 @@ void Leader::publish(Instant now) {
       broadcaster_.publish(*published);
       sealer_.observe(now, *published);
       checkpoints_.observe(now, published->record);
-      inputs_.observe(published->record);
       if (published->record.replay) context_.quarantine.note_replay_progress(now);
       watch_health(now, *published);
       just_published_ = true;
@@ -264,7 +263,7 @@ void Leader::write(Instant now) {
     std::optional<RunImage> new_base = archiver_.propose(entry);
     draft(now, entry);
     if (!entry.metadata.empty() || !entry.schedule.empty()) {
-      next_draft_ = now + kDraftEvery;
+      next_draft_ = now + sealer_.draft_every();
       return log.append(std::move(entry), std::move(new_base));
     }
   }

@@ -40,7 +40,8 @@ class TickLoop {
 
   Instant advance(Instant now);
   Instant busy_poll_until() const;
-  bool may_upload(Instant now) const;
+  bool has_time_for_uploads(Instant now) const;
+  Duration frames_can_wait() const { return frames_can_wait_; }
   /// How much it may hold of the frames that it passes on for others.
   u64 relay_room_bytes() const;
   /// The memory for frames that are kept for replicas which are behind, and likewise for those that come early. With
@@ -66,8 +67,6 @@ class TickLoop {
   };
   struct AtBoundary {
     bool is_new = true;
-    /// Until then the link is left to an overdue checkpoint.
-    std::optional<Instant> held_until;
   };
   struct Stepping {};
   /// The step has stopped at blocks whose imported pages are not here yet.
@@ -98,8 +97,6 @@ class TickLoop {
   Instant next_tick_allowed() const;
   /// Since when it has had reason to expect the frames of tick_.
   Instant waiting_since() const;
-  /// From when uploads may go in this phase of the tick; kNever if they may not.
-  Instant overlap_begins() const;
   bool short_of_lookahead() const;
   bool waits_for_replicas() const;
   void reach_boundary();
@@ -124,6 +121,7 @@ class TickLoop {
   void finish_tick(Instant now, grid::TickOutcome outcome);
   void report(const grid::TickOutcome& outcome);
   void forward_subframes(Instant now);
+  bool may_doze() const;
   void limit_received(u64 sent_bytes);
   /// The load of the next tick's messages, beyond that of this tick's.
   std::vector<RangeLoad> added_message_load(std::span<const RangeLoad> dropped) const;
@@ -161,6 +159,7 @@ class TickLoop {
   FrameSender sender_;
   SentLog sent_log_;
   LinkMeter link_meter_{context_};
+  Duration frames_can_wait_{};
   Reporter reporter_;
   RelaySender relay_{context_, neighbours_, sender_, reporter_, effects_};
   PartnerWatch partner_{context_, sender_, reporter_, effects_};
@@ -169,8 +168,6 @@ class TickLoop {
   PendingQueries queries_;
 
   WorkerTick timing_;
-  Duration frames_took_{};  ///< the longest round trip in the last report
-  Duration slack_{};        ///< from the last boundary until the next tick was due
   Instant due_at_;
   Instant began_at_;
   Instant finished_at_;
