@@ -161,6 +161,8 @@ PathWaits::Machines PathWaits::find_culprits() const {
     const bool stands_out = suspect.total > ranked[1].second.total + kUsualWait;
     if (least_ms < (stands_out && !at_fault.empty() ? kHiddenOutlier : kOutlier) * in_ms(kUsualWait)) break;
     culprits.insert(name);
+    // With no third machine to compare them with, the tests of their links decide.
+    if (!stands_out && sizes.size() == 2) return failed_links();
     if (!stands_out) continue;
     if (least_ms >= kOutlier * in_ms(longest_wait_without(culprits))) return culprits;
     at_fault = culprits;
