@@ -34,7 +34,14 @@ const ReplicaSet& Layout::replicas_of(ShardId shard) const {
 
 const Copyset& CheckpointOrder::copyset_of(const Member& writer) const {
   ensure(!copysets.empty(), "a checkpoint has no copysets");
-  // The writers take turns, as far as their machines leave a choice.
+  // Where all the members of a copyset begin one, each of those is meant for the machine of its first store.
+  const auto begun_by = [&](const std::string& machine) {
+    return std::ranges::find(copysets, machine, [](const Copyset& stores) -> auto& { return stores.front().machine; });
+  };
+  const auto begins_one = [&](const StoreLocation& store) { return begun_by(store.machine) != copysets.end(); };
+  if (const auto own = begun_by(writer.machine); own != copysets.end() && std::ranges::all_of(*own, begins_one))
+    return *own;
+  // Otherwise the writers take turns, as far as their machines leave a choice.
   const std::size_t rank = std::ranges::lower_bound(writers, writer.id) - writers.begin();
   for (std::size_t tried = 0; tried < copysets.size(); ++tried) {
     const Copyset& stores = copysets[(rank + tried) % copysets.size()];
