@@ -293,7 +293,8 @@ bool Checkpoints::stores_are_proven(Instant now, const Member& writer) const {
   const auto was_troubled = [&](const StoreLocation& store) {
     return troubled_at_.contains(store.id) && now < troubled_at_.at(store.id) + kAfterStoresRecover;
   };
-  return std::ranges::none_of(stores, was_troubled) && is_proven(stores);
+  // A leader that doubts its log takes no note of trouble.
+  return keeps_up(stores) && std::ranges::none_of(stores, was_troubled) && is_proven(stores);
 }
 
 bool Checkpoints::is_proven(const Copyset& stores) const {
