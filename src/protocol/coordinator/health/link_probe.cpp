@@ -38,7 +38,7 @@ void LinkProbe::note(Test& test, bool is_in_time) {
   if (test.is_of_own_machine && !is_in_time) ++late_from_own_;
   test.awaits_answer = false;
   if (is_in_time != (test.presumed == Presumed::sound)) {
-    if (++test.against == test.probes_to_overturn) test.passed = is_in_time;
+    ++test.against;
   } else if (is_in_time && test.bytes < bytes_) {
     test.bytes = std::min(kGrowth * test.bytes, bytes_);
     test.against = 0;
@@ -77,7 +77,7 @@ std::optional<bool> LinkProbe::test(Instant now, const std::string& machine, con
   if (!tests_.contains(machine) && tests_.size() == kMostTests) return std::nullopt;
   const auto [found, is_new] = tests_.try_emplace(
       machine,
-      Test{presumed, machine == own_machine_, presumed == Presumed::sound ? kFirstProbeBytes : bytes_, probes});
+      Test{presumed, machine == own_machine_, presumed == Presumed::sound ? kFirstProbeBytes : bytes_});
   Test& test = found->second;
   if (test.presumed != presumed) return std::nullopt;
   test.continued_at = now;
@@ -86,6 +86,8 @@ std::optional<bool> LinkProbe::test(Instant now, const std::string& machine, con
     const bool is_overdue = presumed == Presumed::slow ? now - test.sent_at > time_limit(test)
                                                        : worker->second.heartbeat_at - test.sent_at > kLongestEcho;
     if (test.awaits_answer && is_overdue && now - test.sent_at > time_limit(test)) note(test, false);
+    // Another judge may have begun the test, and have wanted more probes or fewer.
+    if (!test.passed && test.against >= probes) test.passed = presumed == Presumed::slow;
     if (test.passed) return tests_.extract(found).mapped().passed;
     if (test.awaits_answer || (test.against > 0 && now < test.sent_at + budget_)) return std::nullopt;
   }

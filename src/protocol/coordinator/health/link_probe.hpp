@@ -30,7 +30,6 @@ class LinkProbe {
     Presumed presumed{};
     bool is_of_own_machine = false;
     u64 bytes = 0;
-    u32 probes_to_overturn = 0;
     Instant continued_at;
     Instant sent_at;
     u64 id = 0;
