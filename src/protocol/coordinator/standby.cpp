@@ -124,7 +124,8 @@ bool Standby::hears_more_than(Instant now, const Head& head) const {
   // Heartbeats that trickle through a slow link reach the coordinators in turn, which says nothing of the leader.
   const auto trickles = [&](const auto& worker) {
     const Duration silence = now - worker.second.at;
-    return silence >= kLeaderDeafAfter && silence < kHeardLately;
+    const bool has_slow_link = worker.second.heartbeat.is_receiving(Lane::tick);
+    return (has_slow_link || silence >= kLeaderDeafAfter) && silence < kHeardLately;
   };
   const u32 margin = is_large_cluster(detector_, options_) ? options_.aggregator_group * 3 / 2
                                                            : u32(std::ranges::count_if(detector_.workers(), trickles));
