@@ -100,6 +100,7 @@ TileArena::Slab& TileArena::slab_with_room() {
   Slab slab{++slabs_made_, Buffer(slab_bytes_)};
   std::byte* start = slab.memory.data();
   for (std::size_t n = slots_per_slab_; n-- > 0;) slab.free.push_back(start + n * slot_bytes_);
+  ++slab_count_;
   return slabs_.emplace(start, std::move(slab)).first->second;
 }
 
@@ -118,6 +119,7 @@ void TileArena::give_back_to_slab(std::byte* slot) {
   open_.erase(slab.number);
   std::ranges::replace(filling_, &slab, nullptr);
   slabs_.erase(place);
+  --slab_count_;
 }
 
 std::vector<std::byte*> TileArena::begin_compaction() {

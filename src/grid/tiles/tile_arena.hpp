@@ -39,6 +39,7 @@ class TileArena {
   void trim_stock(double share);
   /// Of the slots that have been taken, and of the stock.
   u64 bytes_in_use() const { return slab_slots_ * slot_bytes_ + loose_bytes_; }
+  u64 slab_bytes() const { return slab_count_ * slab_bytes_; }
 
   /// If much memory lies in the holes that dropped tiles have left, this picks the emptiest slabs, at most one for each
   /// thread or a quarter of the surplus, and returns their slots that are in use. Such a slab is not filled again, and
@@ -73,6 +74,7 @@ class TileArena {
   const std::size_t slot_bytes_;
   const std::size_t slab_bytes_;
   const std::size_t slots_per_slab_;
+  std::atomic<u64> slab_count_ = 0;
   std::atomic<u64> slab_slots_ = 0;
   std::atomic<u64> loose_bytes_ = 0;
 

@@ -234,6 +234,8 @@ class Tiles {
   u64 weight() const { return bytes() + tile_count_ * kTileWeight + block_count_ * kBlockWeight; }
   /// The memory that the tiles and their versions really take. Likewise.
   u64 bytes_with_versions() const { return arena_.bytes_in_use(); }
+  /// All that the slabs take, with their holes. Likewise.
+  u64 slab_bytes() const { return arena_.slab_bytes(); }
   /// The size of all the tiles, without their blank bytes.
   u64 stored_bytes() const { return stored_bytes_; }
   /// The totals, cells and digest of all the tiles.

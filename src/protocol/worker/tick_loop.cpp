@@ -254,7 +254,8 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
   checkpoint_.begin_if_ordered(now, *shard_, tick_, neighbours_.owned_next);
   if (std::exchange(boundary.is_new, false)) {
     if ((tick_ + 1) % context_.sample_every == 0) start_profile();
-    warm_memory(context_.clock.running() && context_.clock.due(tick_ + 1) - now > versions_.cost());
+    warm_memory(context_.lead > 0s && context_.clock.running() &&
+                context_.clock.due(tick_ + 1) - now > versions_.cost());
   }
 
   const Instant due = next_tick_due();

@@ -1,4 +1,6 @@
 // The part of TickLoop that decides which versions of the tiles are kept, and when queries read them.
+#include <cmath>
+
 #include "base/pages.hpp"
 #include "protocol/worker/tick_loop.hpp"
 
@@ -64,7 +66,7 @@ Tick TickLoop::first_needed_version(Instant now) const {
 Duration TickLoop::cold_copy_time(u64 needed_version_bytes) const {
   const grid::Tiles& tiles = shard_->tiles();
   if (!context_.options.expect_memory || tiles.sizes().varies()) return {};
-  const double warm = double(tiles.bytes_with_versions() - tiles.bytes() + spare_page_bytes());
+  const double warm = double(tiles.slab_bytes() - tiles.bytes() + spare_page_bytes());
   // A checkpoint keeps its own share of the warm pages, and while it is packed, a version too.
   const u64 for_checkpoint = checkpoint_.is_packing()  ? tiles.stored_bytes() + tiles.bytes()
                              : checkpoint_.uploading() ? 0
@@ -112,10 +114,13 @@ void TickLoop::warm_memory(bool may_get_ahead) const {
   // Tiles that vary in size come from the heap, and pages that were warmed for them would only take their room.
   const bool varies = tiles.sizes().varies();
   const u64 for_tiles = budget_.warm_bytes(varies ? 0 : tiles.bytes(), tiles.stored_bytes() + shard_->inbox().bytes());
-  const u64 held = tiles.bytes_with_versions() - tiles.bytes();
-  const u64 most = may_get_ahead ? tiles.bytes() * u64(context_.lead / context_.clock.period()) : 0;
-  const u64 wanted = std::max(held, std::min(held + tiles.bytes(), most));
-  context_.options.expect_memory(for_tiles + (varies ? 0 : std::min(wanted, version_room_bytes())));
+  u64 for_versions = 0;
+  if (may_get_ahead && !varies) {
+    const double most_versions = std::ceil(in_ms(context_.lead) / in_ms(context_.clock.period()));
+    for_versions = tiles.slab_bytes() - tiles.bytes();
+    if (double(for_versions) < (most_versions - 0.5) * double(tiles.bytes())) for_versions += tiles.bytes();
+  }
+  context_.options.expect_memory(for_tiles + std::min(for_versions, version_room_bytes()));
 }
 
 }  // namespace tickgrid::protocol
