@@ -65,9 +65,10 @@ Our first remedy let a worker pay for that whenever it had the time in hand. It 
 [warms pages](spare-pages.md) keeps one version ahead, and a worker waits for it. It also leaves the checkpoint its share, without which one step
 took 561 ms. Tiles from the heap cannot be warmed. Their versions are smaller, and showed no such steps.
 
-**Memory.** Versions get half of the free memory, less the sent log and the frames that are kept for replicas. The other half is what one tick may
-add to the tiles. At each boundary the oldest versions go until the rest fit. The answers and a rebuild have their own shares, so all of them
-at their limits, beside a checkpoint, would pass the free memory by a fifth until the next boundary.
+**Memory.** Versions get five twelfths of the free memory, less the sent log and the frames that are kept for replicas. That leaves the answers and a
+rebuild their shares, or one tick its half for new tiles. At each boundary the oldest versions go until the rest fit. The full lead so needs a
+`--worker-memory` of about 20 times the tiles, of which it uses 9. Nothing is set aside for relayed frames, which may take an eighth: the limit holds
+unless those, the answers, a rebuild and a checkpoint are all near their largest at once.
 
 A step beside a snapshot makes a third copy: the tiles, the pinned ones and the chunks. Releasing the pin chunk by chunk would not help, since a
 slab is freed only whole. So a worker without that room packs its chunks before it steps on, and so does an unpaced one, which has nothing to gain.

@@ -118,10 +118,9 @@ class MemoryBudget {
   u64 relay_bytes(u64 tile_bytes, u64 received_bytes) const {
     return free_bytes(tile_bytes, received_bytes) / kRelayDivisor + kLeastBacklogBytes;
   }
-  /// For the versions of its tiles, together with what the backlogs hold now. The other half of the free memory is what
-  /// a single tick may add to the tiles. Versions go at the next boundary, before any checkpoint needs room for those.
+  /// For the versions of its tiles, together with the frames that it keeps.
   u64 version_bytes(u64 tile_bytes, u64 received_bytes) const {
-    return u64(double(free_bytes(tile_bytes, received_bytes)) / kTileCopies);
+    return u64(double(free_bytes(tile_bytes, received_bytes)) * kVersionShare);
   }
 
  private:

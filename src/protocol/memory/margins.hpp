@@ -57,6 +57,11 @@ inline constexpr u64 kAnswerDivisor = 3;
 inline constexpr u64 kBacklogDivisor = 4;
 inline constexpr u64 kRelayDivisor = 8;
 static_assert(1.0 / kAnswerDivisor + 2.0 / kBacklogDivisor + 1.0 / kRelayDivisor <= 1);
+/// Versions of the tiles share this much of the free memory with the frames that are kept. It leaves the answers and a
+/// rebuild theirs, and one tick may still add to the tiles as much as ever. The versions then go at the next boundary,
+/// before a checkpoint needs room for those.
+inline constexpr double kVersionShare = 1 - 1.0 / kAnswerDivisor - 1.0 / kBacklogDivisor;
+static_assert(kVersionShare + 1 / kTileCopies < 1);
 inline constexpr u64 kLeastBacklogBytes = 2 * MiB;
 
 static_assert(kUsualMessageShare < kMostReceivedShare && kMostReceivedShare < kMostMessageShare);
