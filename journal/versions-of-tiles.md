@@ -75,14 +75,14 @@ slab is freed only whole. So a worker without that room packs its chunks before 
 
 ## Queries
 
-A capture is an urgent job, which threads take up between two tasks of a step. Under the forecasters' load, at a load of 50 on the machine:
+A capture is an urgent job, which threads take up between two tasks of a step. These runs had the forecasters, and other work on the machine:
 
 | the storm on 4 workers, ms | median | p99 |
 | --- | --- | --- |
 | at first, on a busier machine | 21 | 1,591 |
 | the time beside a step no longer counts against the boundary's | 7.2 | 188 |
 | large windows too go beside a step, and pause only if they pass its allowance; no cold pages | 6.2 | 39 |
-| the same, when the machine was quieter | 1.8 | 19 |
+| the checkpoint keeps its warm pages; two runs, as the machine became quieter | 4.2, 1.8 | 38, 19 |
 
 **A worker that is not ahead still lets a capture end before it steps**, with the same bounds as before. We had meant to delete that. But a query
 that is pinned at the boundary makes the step copy what it reads, and one sampled view of the whole fire reads nearly every tile. That costs a tenth to a
