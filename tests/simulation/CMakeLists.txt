@@ -78,7 +78,7 @@ add_executable(scenario_tests scenarios/blame_test.cpp scenarios/busy_cluster_te
                               scenarios/replica_test.cpp scenarios/large_cluster_test.cpp scenarios/takeover_test.cpp
                               scenarios/cold_network_test.cpp scenarios/slow_spares_test.cpp
                               scenarios/stuck_saving_test.cpp scenarios/upgrade_test.cpp scenarios/reserve_test.cpp
-                              scenarios/versions_test.cpp)
+                              scenarios/versions_test.cpp scenarios/unpaced_test.cpp)
 target_link_libraries(scenario_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 if(NOT TICKGRID_SANITIZE)
   gtest_discover_tests(scenario_tests TEST_FILTER "-KnownIssue.*:AThousandMachines.*" DISCOVERY_MODE PRE_TEST
