@@ -40,7 +40,7 @@ Seconds to finish in those three runs, and etcd's processor seconds.
   With 320 KiB, light's tick is whole 0.4 ms sooner and its last flush is 0.15 ms shorter, but there are twice as many batches to weigh and index, which takes back 0.2 ms. With 160 KiB those cancel the gain.
 
 The rest were measured by running `reference` in both builds at once on one core of a busy machine with AVX-512. Every tick's digest was the same. The figures are user time over that of the build before.
-Differences of 1% are noise.
+Differences of 1% are noise. All together, `windy` takes **0.95** of its time, and `ordinary` 0.98.
 
 | | `windy` | `gusty`, 330 ticks | `fire-125m`, 200 ticks | light, a quarter |
 | --- | --- | --- | --- | --- |
@@ -80,7 +80,7 @@ Huge pages do gain, but that switch is for the whole process, and would round a 
 | ellipses, and finding their ground | 9% | Three series whose bits are fixed |
 | carrying waiting paths, with their copies and digests | 13% | Near what memory allows. They are part of the digest |
 
-Only stepping the rays of several paths side by side would break that chain. A tile that settles any has 17 in a tick, in order of time, and each can spare the next. If all rays and walks cost half, a cell would take 0.72 of what it did, and the target is 0.64.
+Only stepping the rays of several paths side by side would break that chain. A tile that settles any has 17 in a tick, in order of time, and each can spare the next. If all rays and walks cost half, a cell would take 0.74 of what it did, and the target is 0.64.
 So the target needs fewer paths, which changes results.
 
 **The fire outside its model.** On 8 cores with AVX-512, before the changes, 35 of 69 core-seconds were the model's. The rest were messages 6, digests and copies 3.3, other work for tiles 4, etcd 6, the kernel 4, and idle cores, loops and the other roles 11.
