@@ -38,6 +38,16 @@ void in_parallel(std::span<const u32> numbers, u32 threads, const std::function<
   for (std::future<void>& thread : running) thread.get();
 }
 
+/// One for each core, as far as memory allows. If the last few would leave most of the machine's cores idle, they run
+/// beside the others.
+u32 members_at_once(u32 members, u32 cores, const data::Future& future) {
+  constexpr u64 kRoomToGrow = 4;
+  const u64 each_bytes = 1 + kRoomToGrow * (future.checkpoint ? future.checkpoint->bytes() : 0);
+  const u32 rounds = std::max<u32>(1, members / cores);
+  const u32 wanted = cores < os::usable_cores() ? std::min(members, cores) : (members + rounds - 1) / rounds;
+  return u32(std::max<u64>(1, std::min<u64>(wanted, os::usable_memory_bytes() / each_bytes)));
+}
+
 /// All that the members' outcomes depend on, in the order in which a difference is best explained.
 boost::json::object settings_of(const data::Future& future, const data::Draw& draw, std::span<const std::string> fields,
                                 const data::Places& places) {
@@ -116,9 +126,10 @@ void run_members(const data::Future& future, const FutureArguments& arguments, c
   const auto compute = [&](const std::function<void(u32, data::Outcome)>& keep) {
     data::Progress progress(fmt::format("running {} members", numbers.size()),
                             numbers.size() * (future.end - future.first()));
-    in_parallel(numbers, cores, [&](u32 n) {
+    const u32 at_once = members_at_once(u32(numbers.size()), cores, future);
+    in_parallel(numbers, at_once, [&](u32 n) {
       const Scenario scenario = members.scenario_of(n);
-      data::Replay last = future.compute(scenario, std::max<u32>(1, cores / numbers.size()), [&] { progress.add(1); });
+      data::Replay last = future.compute(scenario, std::max<u32>(1, cores / at_once), [&] { progress.add(1); });
       keep(n,
            data::Outcome::of(ensemble.label_of(n, fingerprint), members.cells_of(n), survey, *scenario.kernel, last));
     });

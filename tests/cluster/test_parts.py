@@ -112,6 +112,7 @@ def test_dask_gives_the_same_bytes_though_a_worker_is_lost(up, tmp_path, monkeyp
 def test_a_model_with_no_place_gets_each_members_totals(tmp_path):
     words = ["ensemble", TINY, "--ticks=40", "--members=3", "--vary=ember_rate=1000:9000"]
     succeed("merge", *run_parts(words, tmp_path, "0/2", "1/2"), "--out", tmp_path / "out")
+    assert "no wind and moisture" in refusal(*words, "--wind-percent=5", "--out", tmp_path / "out")
     rows = rows_of(tmp_path / "out/members.csv")
     assert sorted(row["ember_rate"] for row in rows) == ["2333", "5000", "7667"]
     for row in rows:

@@ -121,6 +121,9 @@ Members::Members(const Future& future, const Draw& draw, bool with_smoke, scenar
     add("wind_turn_deg", [&](double at) { return at * draw.wind_degrees; });
     add("moisture_factor", [&](double at) { return 1 + at * draw.moisture_percent / 100; });
     std::ranges::transform(columns_.front().values, columns_.back().values, costs_.begin(), std::minus());
+  } else if (const Draw usual; draw.wind_percent != usual.wind_percent || draw.wind_degrees != usual.wind_degrees ||
+                               draw.moisture_percent != usual.moisture_percent) {
+    throw UserError("this model has no wind and moisture to vary; name its own settings with --vary");
   }
   for (u32 n = 0; n < draw.members; ++n) seeds_.push_back(u32(random.bits()));
   for (const std::string& range : draw.ranges) add_range(range, strata(draw.members, random));
