@@ -55,14 +55,23 @@ class Varying {
   virtual void check_variation() const = 0;
 };
 
-/// For live inputs that may undo much of a run, which only its totals can show.
+/// An even sample of the cells whose Weighing::surveyed_field() is not zero, as a tick has left them.
+struct Survey {
+  Tick tick = 0;
+  std::vector<Point> cells;
+};
+
+/// For live inputs that may undo much of a run, which only its cells can show.
 class Weighing {
  public:
   virtual ~Weighing() = default;
 
-  /// A cause and a mend, if the inputs of that tick should be refused. The totals are of a tick shortly before it, or
-  /// zero if none is known. It is never asked of inputs that a run has accepted.
-  virtual std::optional<std::string> doubt_about_inputs(Tick tick, std::span<const std::uint64_t> totals) const = 0;
+  virtual std::string_view surveyed_field() const = 0;
+  /// Whether a live run must be surveyed for this input. It is asked of a model that has had no input.
+  virtual bool may_undo(const Settings& input) const = 0;
+  /// A cause and a mend, if the inputs of that tick should be refused. `survey` may take long. It is of a tick shortly
+  /// before, or empty if none is known. This is never asked of inputs that a run has accepted.
+  virtual std::optional<std::string> doubt_about_inputs(Tick tick, const std::function<Survey()>& survey) const = 0;
 };
 
 struct WeatherReport {
@@ -77,6 +86,18 @@ struct WeatherReport {
   std::optional<double> ran_out_s;
 };
 
+/// New weather, as a user has it. Its paths are relative to one folder.
+struct WeatherFiles {
+  /// What a TOML file holds, or else a table whose `files` lists their paths.
+  Settings settings;
+  /// The contents of a file, as a string of JSON.
+  std::function<std::string(const Settings& path)> quote_file;
+  /// Runs the program as an import is run, and returns all that it writes to descriptor 3.
+  std::function<std::string(const Import&)> run;
+  /// All the scenario's imported pages.
+  const Pages& pages;
+};
+
 /// For a model whose weather the status, the map and exports tell of.
 class Forecasting {
  public:
@@ -87,6 +108,13 @@ class Forecasting {
   virtual WeatherReport weather_in(Tick tick) const = 0;
   /// Throws a UserError if the weather runs out within so many ticks.
   virtual void require_weather(Tick ticks) const = 0;
+  /// The JSON of an input, of any size, that brings that weather in that tick or a later one. It is asked of a model
+  /// that has had no input.
+  virtual std::string input_for(const WeatherFiles& /*files*/, Tick /*tick*/) const {
+    throw UserError("this model reads no files of weather");
+  }
+  /// Whether it would take the place of such an input.
+  virtual bool is_forecast(const Settings& /*input*/) const { return false; }
 };
 
 /// Those that a model has. They live as long as its kernel.
