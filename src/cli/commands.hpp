@@ -21,7 +21,7 @@ struct FutureArguments {
   data::Draw draw;
   /// Of an ensemble, which of their values are summed up.
   std::vector<std::string> fields;
-  /// Gains the percentiles of pm25. Off, since a member then costs up to three times as much. Turn it on if you need
+  /// Gains the percentiles of pm25. Off, since a member then costs up to twice as much. Turn it on if you need
   /// those (journal/forecasts.md).
   bool smoke = false;
   std::optional<data::Part> part;

@@ -31,8 +31,9 @@ def test_the_day(up, tmp_path):
 
     noon, what_if, odds = (places_in(tmp_path / name) for name in ("noon", "what-if", "odds"))
     assert (noon["Millbrook"]["odds"], what_if["Millbrook"]["odds"], odds["Millbrook"]["odds"]) == ("1", "0", "1")
-    assert odds["Millbrook"]["arrival_p10"] < noon["Millbrook"]["arrival_p50"] < odds["Millbrook"]["arrival_p90"]
-    assert 0 < float(odds["Eastvale"]["odds"]) < 1
+    newer = places_in(tmp_path / "new-weather")["North Camp"]
+    assert (noon["North Camp"]["odds"], newer["odds"]) == ("0", "1") and 0 < float(odds["Ridge Road"]["odds"]) < 1
+    assert odds["North Camp"]["arrival_p10"] < newer["arrival_p50"] < odds["North Camp"]["arrival_p90"]
     assert "[[40,340],[120,350]]" in (tmp_path / "noon/forecast_inputs.jsonl").read_text()
     assert (
         files_in(tmp_path / "all").keys()
