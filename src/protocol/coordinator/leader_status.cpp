@@ -111,6 +111,7 @@ Status Leader::status(Instant now) const {
                 .ticks_needed = context_.ends_too_soon() ? context_.must_reach() + 1 : 0,
                 .must_reach = context_.must_reach(),
                 .period = context_.options.period,
+                .lead = context_.options.period > Duration{} ? context_.options.lead : Duration{},
                 .damaged_etcd_members = context_.etcd.damaged_members(),
                 .missing_etcd_members = context_.etcd.missing_members(),
                 .slow_machines = slow_machines(context_.quarantine, context_.etcd),
@@ -126,6 +127,7 @@ Status Leader::status(Instant now) const {
                 .awaits_founding = context_.awaits_founding(),
                 .ailing_stores = ailing_stores(context_),
                 .etcd_members = context_.options.etcd_members};
+  checkpoints_.describe(now, status);
   status.lacks_owners = status.at_rest && context_.begun() && !explain_missing_state(now, context_, publisher_).empty();
   if (run_phase == RunPhase::starting) status.awaited_machines = unheard_machines(context_.options, context_.detector);
   for (const GivenUp& lost : context_.metadata().given_up)

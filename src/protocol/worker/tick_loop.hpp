@@ -3,8 +3,8 @@
 //   Loading --> AtBoundary(t) --> Stepping(t+1) --> AwaitingNeighbours(t+1) --> AtBoundary(t+1) --> ...
 //
 // AtBoundary(t) lies between ticks t and t+1. Only there does it hold tick t whole, that is, with all the tiles and
-// messages that t+1 starts from. So that is when it takes snapshots and answers most queries. All work on the shard is
-// done by jobs. This class decides when each may run, and never calls the model itself.
+// messages that t+1 starts from. So that is when it pins its tiles, for snapshots and for queries. All work on the
+// shard is done by jobs. This class decides when each may run, and never calls the model itself.
 #pragma once
 
 #include "grid/step/shard_stepper.hpp"
@@ -40,7 +40,8 @@ class TickLoop {
 
   Instant advance(Instant now);
   Instant busy_poll_until() const;
-  bool may_upload(Instant now) const;
+  bool has_time_for_uploads(Instant now) const;
+  Duration frames_can_wait() const { return frames_can_wait_; }
   /// How much it may hold of the frames that it passes on for others.
   u64 relay_room_bytes() const;
   /// The memory for frames that are kept for replicas which are behind, and likewise for those that come early. With
@@ -65,9 +66,7 @@ class TickLoop {
     std::set<ChunkName> loaded;
   };
   struct AtBoundary {
-    bool sampled = false;
-    /// Until then the link is left to an overdue checkpoint.
-    std::optional<Instant> held_until;
+    bool is_new = true;
   };
   struct Stepping {};
   /// The step has stopped at blocks whose imported pages are not here yet.
@@ -94,21 +93,35 @@ class TickLoop {
   Activity activity() const;
   /// When the tick after tick_ may begin: kNever while it is not sealed.
   Instant next_tick_due() const;
+  /// When the clock lets it begin, if the worker keeps a version.
+  Instant next_tick_allowed() const;
   /// Since when it has had reason to expect the frames of tick_.
   Instant waiting_since() const;
-  /// From when uploads may go in this phase of the tick; kNever if they may not.
-  Instant overlap_begins() const;
   bool short_of_lookahead() const;
   bool waits_for_replicas() const;
   void reach_boundary();
+
+  // These are in tick_loop_versions.cpp.
   PendingQueries::Budget query_budget(Duration until_next_tick) const;
-  void capture_while_waiting(Instant now);
+  bool capture_at_boundary(Duration until_next_tick);
+  void pin_while_waiting(Instant now);
+  Instant capture_beside_step(Instant now);
+  u64 version_room_bytes() const;
+  Tick first_needed_version(Instant now) const;
+  Duration cold_copy_time(u64 needed_version_bytes) const;
+  bool can_keep_version(Instant now) const;
+  bool waits_for_packing() const;
+  void release_versions_before(Tick tick);
+  void fit_versions();
+  void warm_memory(bool may_get_ahead) const;
+
   void start_profile();
   void begin_tick(Instant now, Instant due);
   grid::TickPlan plan_tick() const;
   void finish_tick(Instant now, grid::TickOutcome outcome);
   void report(const grid::TickOutcome& outcome);
   void forward_subframes(Instant now);
+  bool may_doze() const;
   void limit_received(u64 sent_bytes);
   /// The load of the next tick's messages, beyond that of this tick's.
   std::vector<RangeLoad> added_message_load(std::span<const RangeLoad> dropped) const;
@@ -146,15 +159,15 @@ class TickLoop {
   FrameSender sender_;
   SentLog sent_log_;
   LinkMeter link_meter_{context_};
+  Duration frames_can_wait_{};
   Reporter reporter_;
   RelaySender relay_{context_, neighbours_, sender_, reporter_, effects_};
   PartnerWatch partner_{context_, sender_, reporter_, effects_};
   CheckpointWriter& checkpoint_;
+  Versions versions_;
   PendingQueries queries_;
 
   WorkerTick timing_;
-  Duration frames_took_{};  ///< the longest round trip in the last report
-  Duration slack_{};        ///< from the last boundary until the next tick was due
   Instant due_at_;
   Instant began_at_;
   Instant finished_at_;

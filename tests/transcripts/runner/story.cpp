@@ -76,6 +76,8 @@ void set_option(sim::Plan& plan, std::string_view option) {
     plan.stores = u32(parse_number(value));
   else if (name == "memory")
     plan.scarce_memory_bytes = parse_number(value, "KiB") * KiB;
+  else if (name == "lead")
+    plan.run.lead = parse_duration(value);
   else if (name == "period")
     plan.run.period = parse_duration(value);
   else if (name == "checkpoint-every")
@@ -133,6 +135,7 @@ void Story::start(const Words& arguments) {
   plan.workers = plan.run.expected_workers = 2;
   plan.coordinators = 1;
   plan.run.ticks = plan.scenario.ticks;
+  plan.run.lead = {};
   plan.run.balance = false;
   plan.run.checkpoint_every = {};
   for (const std::string& option : std::span(arguments).subspan(1)) set_option(plan, option);
