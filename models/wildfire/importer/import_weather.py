@@ -62,11 +62,26 @@ def keys_of(options: Options, needs_moisture: bool) -> list[str]:
     return keys
 
 
+def boxes_around(flags: Array) -> Iterator[tuple[slice, slice]]:
+    """The last row that has any, and then the rest. Most often only that row and one column jut out of a raster.
+
+    Each has a margin, as GDAL warps nothing into a box that barely touches the raster.
+    """
+    rows, columns = np.nonzero(flags)
+    in_last = rows == rows.max(initial=0)
+    for part in (part for part in (in_last, ~in_last) if part.any()):
+        down, across = (slice(max(at[part].min() - 2, 0), at[part].max() + 3) for at in (rows, columns))
+        yield down, across
+
+
 def read_band(layer: Layer, zones: Grid, needed: Array) -> Array:
-    """The value at the middle of each zone, or else any that the zone has."""
+    """The value at the middle of each zone, or else any that the zone has, which is slow to find."""
     values = layer.read(zones)
-    if np.isnan(values[needed]).any():
-        values = np.where(np.isnan(values), layer.read(zones, "mode"), values)
+    for rows, columns in boxes_around(np.isnan(values) & needed):
+        west, north = zones.west + columns.start * zones.plot_m, zones.north - rows.start * zones.plot_m
+        box = values[rows, columns]
+        modes = layer.read(replace(zones, west=west, north=north, rows=box.shape[0], columns=box.shape[1]), "mode")
+        box[:] = np.where(np.isnan(box), modes, box)
     if missing := np.isnan(values[needed]).mean():
         layer.refuse(
             f"has no values over {missing:.1%} of the fuel in band {layer.band}; fill them, or cut the landscape"
