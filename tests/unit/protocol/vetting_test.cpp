@@ -64,6 +64,25 @@ TEST(Vetting, EachActivationTakesFromWhatThoseBeforeItLeaveHoweverLateItIs) {
   EXPECT_EQ(batch.activations.at(17).count, 0) << "a refused input has stayed in the model";
 }
 
+TEST(Vetting, LargeForecastsLeaveTheEndOfTheLogToOtherInputs) {
+  constexpr const char* kScenario = R"(model = "wildfire"
+seed = 1
+ticks = 100
+[wildfire]
+tick_s = 10
+landscape = { generate = "uniform", fuel = 102, side_m = 3000 }
+weather = { wind_m_s = 0, wind_from_deg = 0, m1_pct = 4, m10_pct = 5, m100_pct = 6, mherb_pct = 30, mwoody_pct = 60 })";
+  const auto fire = grid::read_scenario("test", kScenario, models::bundled(), {}).kernel;
+  const std::string forecast = R"({"kind":"forecast","bands":[{"wind_m_s":3,"wind_from_deg":0}]})";
+  const std::string padding(5000, ' ');
+  const std::array inputs{Input{10, "a", forecast + padding}, Input{10, "b", forecast + padding},
+                          Input{10, "c", forecast}, Input{10, "d", R"({"kind":"lift_wind"})" + padding}};
+  InputBudget room = room_for_tiles(1000);
+  room.log_bytes = 3 * MiB + 8000;
+  EXPECT_THAT(outcomes(vet(*fire, inputs, room, 99)),
+              ElementsAre(Outcome::done, Outcome::conflict, Outcome::done, Outcome::done));
+}
+
 /// An input lights the first tile, which keeps a memo as large as it says. The step fails on a second.
 struct Hoard {
   static constexpr std::string_view name = "hoard";

@@ -18,6 +18,9 @@ namespace {
 using Outcome = CommandReply::Outcome;
 
 constexpr u64 kCapacityPerSmallInput = 16;
+/// No input ever leaves the log, so a feed of gridded weather would otherwise shut out all else.
+constexpr u64 kLogBytesKeptFromForecasts = 3 * MiB;
+constexpr u64 kSmallForecastBytes = 4 * KiB;
 
 u64 minus(u64 from, u64 taken) { return from - std::min(from, taken); }
 
@@ -142,6 +145,11 @@ class Vetting {
     if (foresee_) foresee_(*model_with(input));
     InputBudget left = room_;
     if (auto refusal = take_room_for_input(input, left)) return refusal;
+    if (left.log_bytes < kLogBytesKeptFromForecasts && is_large_forecast(input)) {
+      return conflict(
+          fmt::format("the last {} MiB of the run's input log are kept for other inputs; send weather of under {} KiB",
+                      kLogBytesKeptFromForecasts / MiB, kSmallForecastBytes / KiB));
+    }
 
     // However late it is, since a later launch may have more ticks.
     if (ignition) {
@@ -190,6 +198,12 @@ class Vetting {
     std::unique_ptr<Kernel> with = model_->clone();
     grid::add_input(*with, input.json, input.tick, Acceptance::offered);
     return with;
+  }
+
+  bool is_large_forecast(const Input& input) const {
+    const Forecasting* const model = extras_of(*model_).forecasting;
+    return model != nullptr && input.json.size() > kSmallForecastBytes &&
+           model->is_forecast(Document::from_json("input", input.json).root());
   }
 
   std::optional<Ignition> try_safely(const Input& input) {
