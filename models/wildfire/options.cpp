@@ -53,7 +53,7 @@ Milliseconds tick_ms_of(const Setup& setup) {
   return Milliseconds(std::floor(setup.settings["tick_s"].number(0.01, 3600) * 1000 + 0.5));
 }
 
-Options::Options(const Setup& setup, double ground_m) {
+Options::Options(const Setup& setup, double ground_m) : fuels(setup) {
   const Settings& table = setup.settings;
   cell_m = number_or(table, "cell_m", ground_m, 0.1, ground_m * 1.001);
   tick_ms = tick_ms_of(setup);

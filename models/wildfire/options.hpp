@@ -5,6 +5,7 @@
 #include <string>
 
 #include "tickgrid/settings.hpp"
+#include "wildfire/physics/fuels.hpp"
 
 namespace tickgrid::models::fire {
 
@@ -30,6 +31,7 @@ struct Options {
   Milliseconds start_of(Tick tick) const { return Milliseconds(tick) * tick_ms; }
   double tick_s() const { return tick_ms / 1000.0; }
 
+  Fuels fuels;
   double cell_m = 0;
   Milliseconds tick_ms = 0;
   std::string wind_height;  ///< empty unless the scenario gives it

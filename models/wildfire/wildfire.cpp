@@ -112,8 +112,11 @@ class Wildfire : public Waking,
       change_weather(tick, [&](Milliseconds from_ms) { weather_.lift_wind(from_ms); });
     } else if (kind == "forecast") {
       GriddedNews::is_in(input) ? take_gridded_news(input, tick) : take_news(input, tick);
+    } else if (kind == "controls") {
+      take_controls(input, tick);
     } else {
-      input["kind"].refuse(R"(must be "ignite", "firebreak", "wind", "lift_wind", "forecast" or "observed")");
+      input["kind"].refuse(
+          R"(must be "ignite", "firebreak", "wind", "lift_wind", "forecast", "controls" or "observed")");
     }
     return std::nullopt;
   }
@@ -152,7 +155,7 @@ class Wildfire : public Waking,
 
   bool changes_weather(const Settings& input) const override {
     const std::string kind = input["kind"].text();
-    return kind == "wind" || kind == "lift_wind" || kind == "forecast" || kind == "part";
+    return kind == "wind" || kind == "lift_wind" || kind == "forecast" || kind == "controls" || kind == "part";
   }
 
   WeatherReport weather_in(Tick tick) const override {
@@ -186,7 +189,7 @@ class Wildfire : public Waking,
             .tick_s = options_.tick_s(),
             .layers = layers(double(ticks_) * options_.tick_s()),
             .backdrop = shaded_relief(landscape.overview(), landscape.place().cell_m, options_.cell_m),
-            .inputs = {"ignite", "firebreak", "wind", "lift_wind", "forecast", "observed"},
+            .inputs = {"ignite", "firebreak", "wind", "lift_wind", "forecast", "observed", "controls"},
             .winds = weather_.describe_winds(),
             .start = start ? std::optional(start->text()) : std::nullopt,
             .edge = landscape.edge(grid_)};
@@ -236,7 +239,7 @@ class Wildfire : public Waking,
       : ticks_(setup.ticks),
         options_(setup, site.landscape.place().cell_m),
         grid_(divided_into_cells(site.landscape.place(), options_.cell_m)),
-        weather_(setup, site.landscape.true_north_deg(), site.weather_bands),
+        weather_(setup, options_.fuels, site.landscape.true_north_deg(), site.weather_bands),
         events_(grid_, options_.tick_ms, weather_.calendar()),
         behaviour_(site.landscape, options_),
         speed_limit_(setup, options_, site.landscape, weather_),
@@ -295,6 +298,15 @@ class Wildfire : public Waking,
                             weather_.strongest_live_wind_m_s(now_ms), input);
   }
 
+  void take_controls(const Settings& input, Tick tick) {
+    change_weather(tick, [&](Milliseconds from_ms) {
+      if (!weather_.set_controls(input, options_.fuels, from_ms))
+        input.refuse("give spread_factors, burn_period or both");
+    });
+    if (const auto factors = input.find("spread_factors"))
+      speed_limit_.admit_factors(weather_, options_.start_of(tick), *factors);
+  }
+
   void change_weather(Tick tick, auto&& change) {
     smoke_.expect_wind(options_.start_of(tick), weather_);
     change(options_.start_of(tick));
@@ -331,7 +343,7 @@ class Wildfire : public Waking,
     const Square map{0, 0, kMapSide};
     const Firebreaks::Nearby firebreaks(events_.firebreaks(), map, 0, ignition.at_ms / options_.tick_ms);
     const auto is_on_landscape = [&](Vector at) { return at.x < double(grid_.width) && at.y < double(grid_.height); };
-    const auto has_fuel = [&](Vector at) { return find_fuel_model(behaviour.ground(at).fuel) != nullptr; };
+    const auto has_fuel = [&](Vector at) { return is_burnable(behaviour.ground(at).fuel); };
     if (any_cell(ignition, part, map, [&](Vector at) { return has_fuel(at) && !firebreaks.block({at, at}); }))
       return std::nullopt;
     if (any_cell(ignition, part, map, has_fuel)) return "it lies on a barrier or a firebreak";

@@ -269,3 +269,7 @@ class Run:
     def observe(self, perimeter, key=None, **settings):
         """`perimeter` is GeoJSON, or a list of rings in cells. So is `within`, the area that was seen."""
         return self.send({**settings, "kind": "observed", "perimeter": perimeter}, key)
+
+    def controls(self, key: "str | None" = None, **controls: object) -> int:
+        """Either or both of spread_factors={102: 1.5} and burn_period=["08:00", "20:00"], from now on."""
+        return self.send({**controls, "kind": "controls"}, key)

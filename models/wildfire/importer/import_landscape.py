@@ -46,14 +46,14 @@ WITHOUT_CROWNS = [("fuel", "u1"), ("slope", "u1"), ("aspect", "<u2"), ("cover", 
 GROUND = np.dtype([*WITHOUT_CROWNS, ("base", "u1"), ("density", "u1")])
 
 
-def join_barriers(fuel, layer, grid):
+def join_barriers(fuel, layer, grid, known):
     """Fire does not pass between two plots of a road that touch at a corner. On another grid they may not touch.
 
     So a line is drawn across each such corner.
     """
     width, height = layer.view.RasterXSize, layer.view.RasterYSize
     codes = np.nan_to_num(layer.read(None)).round()
-    is_open = burnable(codes) & np.isin(codes, import_fuels.KNOWN)
+    is_open = burnable(codes) & np.isin(codes, known)
     for east in (0, 1):
         upper, lower = np.s_[:-1, east : width - 1 + east], np.s_[1:height, 1 - east : width - east]
         beside_upper, beside_lower = np.s_[:-1, lower[1]], np.s_[1:, upper[1]]
@@ -63,7 +63,7 @@ def join_barriers(fuel, layer, grid):
         start = layer.corners_on(grid, zip(columns + east + 0.5, rows + 0.5))
         end = layer.corners_on(grid, zip(columns + 1.5 - east, rows + 1.5))
         road = codes[upper][rows, columns]
-        road[~np.isin(road, import_fuels.KNOWN)] = 0
+        road[~np.isin(road, known)] = 0
         steps = np.ceil(np.abs(end - start).max(axis=1, keepdims=True))
         for step in range(int(steps.max()) + 1):
             x, y = np.floor(start + (end - start) * np.minimum(step / steps, 1)).astype(int).T
@@ -88,12 +88,14 @@ def read_fuel(layer, grid, options):
     codes = np.rint(values)
     if np.abs(values - codes).max() > 0.01:
         layer.refuse("has codes between whole numbers, as smooth resampling leaves them; use nearest neighbour")
-    unknown = ~np.isin(codes, import_fuels.KNOWN)
+    custom = list(map(int, options.get("custom_fuels", "").split()))
+    known = import_fuels.KNOWN + custom
+    unknown = ~np.isin(codes, known)
     lenient = choice(options, "unknown_fuel", ["refuse", "unburnable"], "refuse") == "unburnable"
     if np.isin([*range(110, 121), *range(125, 141)], codes).all() and not lenient:
         layer.refuse("has every code between the real ones; if it is a fuel map, resample it by nearest neighbour")
     if not choice(options, "fuel_codes", ["us"], ""):
-        require_american_codes(layer, codes, grid)
+        require_american_codes(layer, np.where(np.isin(codes, custom), 0, codes) if custom else codes, grid)
     if unknown.any() and not lenient:
         listed = ", ".join(str(int(code)) for code in np.unique(codes[unknown])[:8])
         layer.refuse(
@@ -106,7 +108,7 @@ def read_fuel(layer, grid, options):
         layer.refuse("has no fuel that burns")
     fuel = codes.astype("u1")
     if not layer.has_the_plots_of(grid):
-        join_barriers(fuel, layer, grid)
+        join_barriers(fuel, layer, grid, known)
     return fuel, import_margins.boxes_of(margins & grown(burnable(fuel), 1))
 
 

@@ -6,7 +6,6 @@
 
 #include "wildfire/geometry/vector.hpp"
 #include "wildfire/options.hpp"
-#include "wildfire/physics/fuel_models.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
@@ -138,9 +137,10 @@ int read_whole(const Settings& value, int least, int most) {
   return int(number);
 }
 
-Ground read_uniform_ground(const Settings& table) {
+Ground read_uniform_ground(const Settings& table, const Fuels& fuels) {
   const auto fuel = std::uint8_t(read_whole(table["fuel"], 1, 255));
-  if (find_fuel_model(fuel) == nullptr) table["fuel"].refuse("must be an Anderson or a Scott and Burgan fuel model");
+  if (fuels.find(fuel) == nullptr)
+    table["fuel"].refuse("must be an Anderson or a Scott and Burgan fuel model, or one of custom_fuels");
   const auto whole = [&](std::string_view key, int most) {
     return table.find(key) ? read_whole(table[key], 0, most) : 0;
   };
@@ -261,13 +261,18 @@ std::vector<std::string> arguments_for_weather(const Settings& weather) {
 Site read_site(const Setup& setup) {
   const Settings table = setup.settings["landscape"];
   Import import = plan_import(setup.settings);
+  const Fuels fuels(setup);
   if (table.is_text() || !table.find("generate")) {
+    if (!fuels.custom().empty()) {
+      std::string& codes = import.arguments.emplace_back("custom_fuels=");
+      for (const FuelModel& model : fuels.custom()) codes += std::to_string(model.code) + " ";
+    }
     const Imported imported = setup.import(import);
     const Settings& facts = imported.facts;
     return {Landscape(imported),        facts["ignitions"],          facts.find("barriers"),   facts.find("places"),
             facts.find("earlier_rims"), facts.find("weather_bands"), facts.find("places_file")};
   }
-  const Landscape made_up(table, setup.seed);
+  const Landscape made_up(table, setup.seed, fuels);
   if (import.arguments.empty()) return {made_up};
   import.arguments.push_back("made_up_plots=" + std::to_string(made_up.place().width));
   const Settings facts = setup.import(import).facts;
@@ -275,13 +280,13 @@ Site read_site(const Setup& setup) {
           {},      facts.find("places_file")};
 }
 
-Landscape::Landscape(const Settings& table, std::uint32_t seed) {
+Landscape::Landscape(const Settings& table, std::uint32_t seed, const Fuels& fuels) {
   const Settings kind = table["generate"];
   if (kind.text() == "valleys") {
     source_ = Valleys(seed);
     fastest_ = Valleys::fastest();
   } else if (kind.text() == "uniform") {
-    fastest_ = {read_uniform_ground(table)};
+    fastest_ = {read_uniform_ground(table, fuels)};
     source_ = fastest_.front();
   } else {
     kind.refuse(R"(must be "valleys" or "uniform")");

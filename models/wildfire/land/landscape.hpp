@@ -13,6 +13,7 @@
 #include "wildfire/land/ground.hpp"
 #include "wildfire/land/north_turns.hpp"
 #include "wildfire/land/valleys.hpp"
+#include "wildfire/physics/fuels.hpp"
 
 namespace tickgrid::models::fire {
 
@@ -22,7 +23,7 @@ class Landscape {
   using Boxes = std::vector<std::array<std::int64_t, 4>>;
 
   /// A generated one.
-  Landscape(const Settings& table, std::uint32_t seed);
+  Landscape(const Settings& table, std::uint32_t seed, const Fuels& fuels);
   explicit Landscape(const Imported& imported);
 
   /// Its cells are the plots.

@@ -63,7 +63,7 @@ std::uint64_t bits_of(Ground ground) { return std::bit_cast<std::uint64_t>(groun
 
 std::size_t hash_of(std::uint64_t key, int bits) { return key * 0x9e3779b97f4a7c15 >> (64 - bits); }
 
-bool burns(Ground ground) { return find_fuel_model(ground.fuel) != nullptr; }
+bool burns(Ground ground) { return is_burnable(ground.fuel); }
 
 double heat_kj_m2(const FuelBed& bed) { return bed.reaction_btu_ft2_min() * bed.residence_min() * kKjM2InOneBtuFt2; }
 
@@ -86,8 +86,8 @@ struct Slope {
 double midflame_ft_min(const Options& options, Ground ground) {
   if (options.wind_is_midflame) return 60 / kFoot_m;
   const double shelter =
-      options.wind_to_20ft *
-      wind_adjustment(*find_fuel_model(ground.fuel), ground.canopy_cover_pct / 100.0, ground.canopy_height_m / kFoot_m);
+      options.wind_to_20ft * wind_adjustment(*options.fuels.find(ground.fuel), ground.canopy_cover_pct / 100.0,
+                                             ground.canopy_height_m / kFoot_m);
   return shelter * 60 / kFoot_m;
 }
 
@@ -264,14 +264,16 @@ Conditions Behaviour::weather_in(std::uint32_t zone, const Period& period) const
   return here;
 }
 
-const FuelBed& Behaviour::fuel_bed(std::uint8_t fuel, const ByClass& moisture_pct, const Period& period) {
+const FuelBed& Behaviour::fuel_bed(std::uint8_t fuel, bool is_of_crowns, const ByClass& moisture_pct,
+                                   const Period& period) {
   if (fuel_beds_.size() > kMostFuelBeds) fuel_beds_.clear();
   const auto tenths = [&](FuelClass dead) { return std::uint64_t(nearest_to(moisture_pct[dead] * 10)); };
   const std::uint64_t moisture = period.moisture_band == 0
                                      ? period.moisture_ends_ms
                                      : std::uint64_t{period.live_fuels + 1} << 36 | tenths(kDead1h) << 24 |
                                            tenths(kDead10h) << 12 | tenths(kDead100h);
-  return fuel_beds_.try_emplace(moisture << 8 | fuel, *find_fuel_model(fuel), moisture_pct).first->second;
+  const FuelModel* model = is_of_crowns ? find_fuel_model(fuel) : options_.fuels.find(fuel);
+  return fuel_beds_.try_emplace(moisture << 8 | (is_of_crowns ? 0 : fuel), *model, moisture_pct).first->second;
 }
 
 const Behaviour::Stand& Behaviour::stand(Plot plot, bool is_of_crowns, Milliseconds period_ms) {
@@ -282,11 +284,17 @@ const Behaviour::Stand& Behaviour::stand(Plot plot, bool is_of_crowns, Milliseco
   if (found.key == key && found.zone == plot.zone) return found;
   const Period period = period_ms < present_.start_ms ? weather_->at(period_ms) : present_;
   const Conditions weather = weather_in(plot.zone, period);
-  const FuelBed& bed = fuel_bed(ground.fuel, weather.moisture_pct, period);
+  const FuelBed& bed = fuel_bed(ground.fuel, is_of_crowns, weather.moisture_pct, period);
   const Vector wind_ft_min =
       weather.wind_m_s * (is_of_crowns ? in_crowns_ft_min(options_) : midflame_ft_min(options_, ground));
   const CrownWeather above{length(weather.wind_m_s) * options_.wind_to_20ft, weather.moisture_pct[kDead1h]};
-  return found = {key, plot.zone, bed, wind_ft_min, bed.wind_factor(length(wind_ft_min)), above};
+  return found = {key,
+                  plot.zone,
+                  bed,
+                  wind_ft_min,
+                  bed.wind_factor(length(wind_ft_min)),
+                  above,
+                  period.rests ? 0 : weather_->factors(period).of(ground.fuel)};
 }
 
 Spread Behaviour::spread_in(const Stand& level, Ground ground) const {
@@ -297,7 +305,8 @@ Spread Behaviour::spread_in(const Stand& level, Ground ground) const {
 
 Behaviour::Head Behaviour::head_of(Plot plot, Milliseconds period_ms) {
   const Stand& level = stand(plot, false, period_ms);
-  const Spread surface = spread_in(level, plot.ground);
+  Spread surface = spread_in(level, plot.ground);
+  surface.head_ft_min *= level.spread_factor;
   Head head{surface, surface.head_m_s(), heat_kj_m2(level.bed.value())};
   if (!plot.ground.has_crowns()) return head;
   const Crowns crowns(plot.ground, options_.foliar_moisture_pct, head.heat_kj_m2);

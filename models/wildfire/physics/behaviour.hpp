@@ -48,7 +48,7 @@ class Behaviour {
     Ground ground = {};
     Ellipse ellipse = {};
 
-    bool burns() const { return find_fuel_model(ground.fuel) != nullptr; }
+    bool burns() const { return is_burnable(ground.fuel); }
   };
 
   Behaviour(Landscape landscape, const Options& options);
@@ -120,6 +120,7 @@ class Behaviour {
     Vector wind_ft_min;
     double wind_factor = 0;
     CrownWeather above;
+    double spread_factor = 1;
   };
 
   struct Head {
@@ -137,7 +138,7 @@ class Behaviour {
   const Known& known_at(Vector at, Milliseconds at_ms);
   Conditions weather_in(std::uint32_t zone, const Period& period) const;
   const Stand& stand(Plot plot, bool is_of_crowns, Milliseconds period_ms);
-  const FuelBed& fuel_bed(std::uint8_t fuel, const ByClass& moisture_pct, const Period& period);
+  const FuelBed& fuel_bed(std::uint8_t fuel, bool is_of_crowns, const ByClass& moisture_pct, const Period& period);
   Spread spread_in(const Stand& level, Ground ground) const;
   Head head_of(Plot plot, Milliseconds period_ms);
   Known work_out(Plot plot, Milliseconds period_ms);

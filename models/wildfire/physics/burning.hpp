@@ -28,7 +28,7 @@ class Burning {
   explicit Burning(const Options& options) : cell_m_(options.cell_m) {
     const double ug_for_lb_ft2 = kKgM2InOneLbFt2 * options.cell_m * options.cell_m * options.smoke.g_per_kg * 1e6;
     for (std::size_t code = 0; code < yields_.size(); ++code) {
-      const FuelModel* fuel = find_fuel_model(std::uint8_t(code));
+      const FuelModel* fuel = options.fuels.find(std::uint8_t(code));
       if (fuel == nullptr) continue;
       const ByClass& load = fuel->load_lb_ft2;
       yields_[code] = {(load[kDead1h] + load[kLiveHerb] + load[kLiveWoody]) * ug_for_lb_ft2,

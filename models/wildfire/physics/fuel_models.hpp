@@ -23,7 +23,10 @@ struct FuelModel {
 
 extern const std::array<const FuelModel*, 256> kFuelModelsByCode;
 
-/// Null for a code that does not burn.
+/// Of a code in a landscape, where 0 is unmapped.
+constexpr bool is_burnable(std::uint8_t code) { return code != 0 && (code < 90 || code > 99); }
+
+/// Null for a code that is not one of these models'.
 inline const FuelModel* find_fuel_model(std::uint8_t code) { return kFuelModelsByCode[code]; }
 
 }  // namespace tickgrid::models::fire

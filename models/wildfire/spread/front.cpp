@@ -211,7 +211,7 @@ void Front::land(const Letter& ember) {
 
 bool Front::can_ever_burn(Point cell) {
   const Vector centre = centre_of(cell);
-  return find_fuel_model(behaviour_.ground(centre).fuel) != nullptr && !firebreaks_.block({centre, centre});
+  return is_burnable(behaviour_.ground(centre).fuel) && !firebreaks_.block({centre, centre});
 }
 
 /// The fire of a perimeter is at its rim. What lies within has burnt already.
@@ -374,7 +374,7 @@ void Front::release(const Letter& letter) {
   if (path.left_ms >= present_.start_ms) {
     if (const auto timing = behaviour_.time_along(line, path.left_ms))
       woken_.add(timed(letter, Course::steady, 0, *timing));
-  } else if (find_fuel_model(behaviour_.ground(line.to).fuel) != nullptr) {
+  } else if (is_burnable(behaviour_.ground(line.to).fuel)) {
     const auto like = path.hold() == Hold::with_bearing ? std::optional(path.bearing()) : std::nullopt;
     const std::uint32_t bearing = guess_bearing(line, path.left_ms, like);
     if (const auto timing = behaviour_.time_front(line, normal_of(bearing), path.left_ms))

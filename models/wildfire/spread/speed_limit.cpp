@@ -46,10 +46,11 @@ std::map<ByClass, double> strongest_winds(const Weather& weather, Milliseconds e
 SpeedLimit::SpeedLimit(const Setup& setup, const Options& options, const Landscape& landscape, const Weather& weather)
     : options_(options),
       grounds_(landscape.fastest()),
+      factors_(weather.factors(weather.at(0))),
       has_one_tile_(double(std::max(landscape.place().width, landscape.place().height)) * landscape.place().cell_m <=
                     kTileSide * options.cell_m),
       strongest_live_wind_m_s_(weather.strongest_wind_m_s()) {
-  std::erase_if(grounds_, [](Ground ground) { return find_fuel_model(ground.fuel) == nullptr; });
+  std::erase_if(grounds_, [](Ground ground) { return !is_burnable(ground.fuel); });
   if (has_one_tile_) {
     check_time_for_embers(setup.settings["tick_s"], weather);
     return;
@@ -90,8 +91,15 @@ void SpeedLimit::lower_live_wind_for(const ByClass& moisture_pct) {
   while (live_m_s > 0 && !can_follow(moisture_pct, live_m_s)) live_m_s = (std::ceil(live_m_s * 10 - 0.5) - 1) / 10;
 }
 
-bool SpeedLimit::can_follow(const ByClass& moisture_pct, double wind_m_s) const {
-  return has_one_tile_ || most_steps_in_tick_ * step_ms(fastest(moisture_pct, wind_m_s).speed_m_s) >= options_.tick_ms;
+bool SpeedLimit::can_follow(const ByClass& moisture_pct, double wind_m_s, const SpreadFactors* factors) const {
+  if (has_one_tile_) return true;
+  const double fire_m_s = fastest(moisture_pct, wind_m_s, factors != nullptr ? *factors : factors_).speed_m_s;
+  return most_steps_in_tick_ * step_ms(fire_m_s) >= options_.tick_ms;
+}
+
+void SpeedLimit::admit_factors(const Weather& weather, Milliseconds from_ms, const Settings& input) {
+  factors_ = weather.factors(weather.at(from_ms));
+  admit_news(weather.worst_from(from_ms), weather.strongest_live_wind_m_s(from_ms), input);
 }
 
 void SpeedLimit::admit_news(const std::map<Milliseconds, Reading>& news, double live_m_s, const Settings& text) {
@@ -111,7 +119,7 @@ void SpeedLimit::admit_news(const std::map<Milliseconds, Reading>& news, double 
 void SpeedLimit::check_variation(const Weather& weather, Milliseconds end_ms) const {
   const auto check = [&](const Period& period, Milliseconds /*until_ms*/) {
     const auto [moisture_pct, wind_m_s] = weather.extremes(period);
-    if (can_follow(moisture_pct, wind_m_s)) return false;
+    if (can_follow(moisture_pct, wind_m_s, &weather.factors(period))) return false;
     std::ostringstream mend;
     mend << "a member's wind of " << wind_m_s << " m/s, " << period.start_ms / 3'600'000.0
          << " hours after the start, could drive the fire further in a tick than the model can follow; "
@@ -161,21 +169,23 @@ Milliseconds SpeedLimit::step_ms(const Weather& weather, const Period& period) {
   Milliseconds& known_ms = steps_ms_[period.start_ms];
   if (known_ms != 0) return known_ms;
   const auto [moisture_pct, wind_m_s] = weather.extremes(period);
-  return known_ms = step_ms(fastest(moisture_pct, wind_m_s).speed_m_s);
+  return known_ms = step_ms(fastest(moisture_pct, wind_m_s, weather.factors(period)).speed_m_s);
 }
 
-SpeedLimit::Fastest SpeedLimit::fastest(const ByClass& moisture_pct, double wind_m_s) const {
+SpeedLimit::Fastest SpeedLimit::fastest(const ByClass& moisture_pct, double wind_m_s,
+                                        const SpreadFactors& factors) const {
   Fastest worst;
   for (const Ground ground : grounds_) {
-    const auto speed_m_s = [&](std::uint8_t fuel, double ft_min) {
-      return head_m_s(options_, ground, FuelBed(*find_fuel_model(fuel), moisture_pct), {wind_m_s * ft_min, 0});
+    const auto speed_m_s = [&](const FuelModel* fuel, double ft_min) {
+      return head_m_s(options_, ground, FuelBed(*fuel, moisture_pct), {wind_m_s * ft_min, 0});
     };
-    const double surface_m_s = speed_m_s(ground.fuel, midflame_ft_min(options_, ground));
+    const double surface_m_s =
+        factors.of(ground.fuel) * speed_m_s(options_.fuels.find(ground.fuel), midflame_ft_min(options_, ground));
     const auto crowns_m_s = [&] {
       const CrownWeather above{wind_m_s * options_.wind_to_20ft, moisture_pct[kDead1h]};
       return options_.crown_fire == Options::CrownFire::cruz
                  ? above.active_fire_m_s(ground.canopy_density_kg_100m3 / 100.0)
-                 : Crowns::kSpeedUp * speed_m_s(Crowns::kFuel, in_crowns_ft_min(options_));
+                 : Crowns::kSpeedUp * speed_m_s(find_fuel_model(Crowns::kFuel), in_crowns_ft_min(options_));
     };
     worst = std::ranges::max(worst, {ground, std::max(surface_m_s, ground.has_crowns() ? crowns_m_s() : 0)}, {},
                              &Fastest::speed_m_s);

@@ -24,6 +24,8 @@ class SpeedLimit {
   void check_live_wind(const Settings& speed_m_s, const Weather& weather) const;
   /// Likewise for a new forecast, under which a live wind of up to `live_m_s` blows on.
   void admit_news(const std::map<Milliseconds, Reading>& news, double live_m_s, const Settings& text);
+  /// Likewise for the spread factors that hold from then on.
+  void admit_factors(const Weather& weather, Milliseconds from_ms, const Settings& input);
   /// Likewise for all that holds from when the variation begins, whichever inputs it came from.
   void check_variation(const Weather& weather, Milliseconds end_ms) const;
 
@@ -41,18 +43,22 @@ class SpeedLimit {
     double speed_m_s = 0;
   };
 
-  Fastest fastest(const ByClass& moisture_pct, double wind_m_s) const;
+  Fastest fastest(const ByClass& moisture_pct, double wind_m_s, const SpreadFactors& factors) const;
+  Fastest fastest(const ByClass& moisture_pct, double wind_m_s) const {
+    return fastest(moisture_pct, wind_m_s, factors_);
+  }
   Milliseconds step_ms(double fire_m_s) const;
   Milliseconds longest_tick_ms(double fire_m_s) const;
   void check_time_for_embers(const Settings& tick_s, const Weather& weather);
   void lower_live_wind_for(const ByClass& moisture_pct);
-  bool can_follow(const ByClass& moisture_pct, double wind_m_s) const;
+  bool can_follow(const ByClass& moisture_pct, double wind_m_s, const SpreadFactors* factors = nullptr) const;
   Milliseconds latest_end_ms(const Weather& weather, Tick ticks) const;
   void refuse_tick(const Settings& tick_s, Fastest fire) const;
 
   Options options_;
   std::vector<Ground> grounds_;
-  bool has_one_tile_;  ///< which no fire can outrun
+  SpreadFactors factors_;  ///< the latest
+  bool has_one_tile_;      ///< which no fire can outrun
   bool may_have_wind_ = true;
   double strongest_live_wind_m_s_;
   std::uint32_t most_steps_in_tick_ = Halo::kWidth;

@@ -27,7 +27,7 @@ bool have_same_sources(const Period& one, const Period& other) {
 
 }  // namespace
 
-Weather::Weather(const Setup& setup, double true_north_deg, const std::optional<Settings>& bands)
+Weather::Weather(const Setup& setup, const Fuels& fuels, double true_north_deg, const std::optional<Settings>& bands)
     : true_north_deg_(true_north_deg),
       strongest_wind_m_s_(number_or(setup.settings, "strongest_wind_m_s", kUsualStrongestWind_m_s, 0, kHurricane_m_s)),
       calendar_(setup.settings),
@@ -45,6 +45,7 @@ Weather::Weather(const Setup& setup, double true_north_deg, const std::optional<
   }
   note_when_moistures_run_out(forecast);
   adopt(std::move(forecast));
+  set_controls(setup.settings, fuels, 0);
   if (runs_out_ms() == 0) {
     setup.settings["weather"].refuse_if_new(
         "has run out before the run starts" + (calendar_.start() ? ", at " + calendar_.start()->text() : "") +
@@ -106,14 +107,46 @@ void Weather::vary(Forecast& forecast) const {
   }
 }
 
+bool Weather::set_controls(const Settings& table, const Fuels& fuels, Milliseconds from_ms) {
+  const auto later = std::ranges::upper_bound(*controls_, from_ms, {}, &Timeline::value_type::first);
+  const std::optional<Controls> changed = std::prev(later)->second.changed_by(table, fuels, calendar_);
+  if (!changed) return false;
+  auto controls = std::make_shared<Timeline>(*controls_);
+  controls->emplace(controls->begin() + (later - controls_->begin()), from_ms, *changed);
+  controls_ = std::move(controls);
+  adopt(*forecast_);
+  return true;
+}
+
+/// Its periods are cut wherever the controls change, and wherever a burn period begins or ends.
+Weather::Forecast Weather::with_controls(const Forecast& forecast) const {
+  Forecast cut;
+  auto row = forecast.begin();
+  auto set = controls_->begin();
+  for (Milliseconds at_ms = 0; at_ms != kNeverMs;) {
+    if (std::next(row) != forecast.end() && std::next(row)->start_ms == at_ms) ++row;
+    while (std::next(set) != controls_->end() && std::next(set)->first == at_ms) ++set;
+    const std::optional<BurnPeriod>& daily = set->second.burn_period;
+    Period& period = cut.emplace_back(row->since(at_ms));
+    period.controls = std::uint32_t(set - controls_->begin());
+    period.rests = daily && !daily->holds(at_ms);
+    at_ms = std::min({std::next(row) != forecast.end() ? std::next(row)->start_ms : kNeverMs,
+                      std::next(set) != controls_->end() ? std::next(set)->first : kNeverMs,
+                      daily ? daily->next_change_ms(at_ms) : kNeverMs});
+  }
+  return cut;
+}
+
 void Weather::adopt(Forecast forecast) {
   vary(forecast);
+  if (controls_->size() > 1) forecast = with_controls(forecast);
   forecast.back().moisture_ends_ms = kNeverMs;
   for (std::size_t n = forecast.size() - 1; n > 0; --n) {
     const Period& next = forecast[n];
     Period& period = forecast[n - 1];
     const bool holds = next.moisture_pct == period.moisture_pct && next.moisture_band == period.moisture_band &&
-                       (period.moisture_band == 0 || next.is_varied == period.is_varied);
+                       (period.moisture_band == 0 || next.is_varied == period.is_varied) &&
+                       next.controls == period.controls && next.rests == period.rests;
     period.moisture_ends_ms = holds ? next.moisture_ends_ms : next.start_ms;
   }
   const auto live_fuels = [&](std::size_t n) { return std::span(forecast[n].moisture_pct).subspan(kLiveHerb); };

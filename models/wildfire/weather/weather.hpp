@@ -12,6 +12,7 @@
 #include "wildfire/options.hpp"
 #include "wildfire/physics/fuel_models.hpp"
 #include "wildfire/variation.hpp"
+#include "wildfire/weather/controls.hpp"
 #include "wildfire/weather/forecast.hpp"
 #include "wildfire/weather/weather_grid.hpp"
 
@@ -36,7 +37,7 @@ struct Period {
   Milliseconds start_ms = 0;
   Vector wind_m_s;
   ByClass moisture_pct = {};
-  /// When the forecast next changes the moisture.
+  /// When the moisture, or what the analyst makes of it, next changes.
   Milliseconds moisture_ends_ms = kNeverMs;
   /// From 1, the bands that hold the wind and the dead fuels' moistures of each place. The values above then only stand
   /// for them. The second is 0 if the first is.
@@ -46,6 +47,10 @@ struct Period {
   std::uint32_t live_fuels = 0;
   /// The values above have been varied, and those of its bands must be.
   bool is_varied = false;
+  /// It is outside the burn period, so every fuel is as if too wet.
+  bool rests = false;
+  /// From 1, those that the analyst has set.
+  std::uint32_t controls = 0;
   /// The weather runs out then, unless a later period has begun.
   Milliseconds runs_out_ms = kNeverMs;
   /// Likewise for its moistures alone, under a later forecast of only the wind.
@@ -79,7 +84,7 @@ class Weather {
  public:
   /// `true_north_deg` is where north lies, clockwise from the top of the map. `bands` is what the import has found in
   /// the weather's rasters, if it has any.
-  Weather(const Setup& setup, double true_north_deg, const std::optional<Settings>& bands = {});
+  Weather(const Setup& setup, const Fuels& fuels, double true_north_deg, const std::optional<Settings>& bands = {});
 
   /// From then on this wind blows in place of the forecast's, into which it fades unless it is to hold.
   void turn_wind(const Settings& input, Milliseconds from_ms);
@@ -94,6 +99,9 @@ class Weather {
   void revise(const std::map<Milliseconds, Reading>& news, Milliseconds issued_ms);
   /// Likewise. The moistures that it lacks stay those of the forecast that it replaces.
   void revise(const GriddedNews& news, Milliseconds issued_ms, const Settings& input);
+  /// From then on, whatever forecasts follow. Returns whether the table or the input has any.
+  bool set_controls(const Settings& table, const Fuels& fuels, Milliseconds from_ms);
+  const SpreadFactors& factors(const Period& period) const { return *(*controls_)[period.controls].second.factors; }
   /// The extremes of the forecast's periods that start then or later.
   std::map<Milliseconds, Reading> worst_from(Milliseconds from_ms) const;
   /// Of the live winds that blow at that time or later.
@@ -126,6 +134,8 @@ class Weather {
 
  private:
   using Forecast = std::vector<Period>;  ///< in order
+  /// From when each holds, in order. The first are the defaults.
+  using Timeline = std::vector<std::pair<Milliseconds, Controls>>;
   /// Each change of weather costs time, so a wind does not fade smoothly.
   static constexpr std::uint32_t kStepsOfFade = 12;
   struct LiveWind {
@@ -155,6 +165,7 @@ class Weather {
   /// They begin no sooner than `issued_ms`.
   void replace_by(const Forecast& news, Milliseconds issued_ms);
   void vary(Forecast& forecast) const;
+  Forecast with_controls(const Forecast& forecast) const;
   void adopt(Forecast forecast);
   Vector on_map(Wind wind) const { return heading(wind.from_deg + 180 + true_north_deg_) * wind.speed_m_s; }
 
@@ -166,6 +177,7 @@ class Weather {
   Variation variation_;
   std::shared_ptr<const Forecast> forecast_;
   std::shared_ptr<const std::vector<Band>> bands_ = std::make_shared<const std::vector<Band>>();
+  std::shared_ptr<const Timeline> controls_ = std::make_shared<const Timeline>(1);
   InputIndex<Milliseconds> revisions_;  ///< from when each holds, by the time at which it was issued
   InputIndex<LiveWind> live_winds_;     ///< by their starts, in milliseconds rather than ticks
 };

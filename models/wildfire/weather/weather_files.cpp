@@ -34,7 +34,7 @@ std::string fuel_in(Zones zones, Landscape landscape, const Pages& pages) {
     for (std::int64_t plot = 0; plot < side * side; ++plot) {
       const Ground ground =
           landscape.at(zone % zones.columns * side + plot % side, zone / zones.columns * side + plot / side);
-      if (find_fuel_model(ground.fuel) != nullptr) return true;
+      if (is_burnable(ground.fuel)) return true;
     }
     return false;
   };

@@ -1120,7 +1120,7 @@ TEST(Wildfire, TheWindsOfAWetNightCostNothingInTheMorning) {
   const Landscape landscape = read_site(setup).landscape;
   const Options options(setup, landscape.place().cell_m);
   const auto timing_and_cost = [&](Tick readings) {
-    Weather weather(setup, 0);
+    Weather weather(setup, options.fuels, 0);
     for (Tick n = readings; n > 0; --n) {
       const Document wind = Document::from_json("input", wind_input(3, double(260 + n % 20)));
       weather.turn_wind(wind.root(), options.start_of(kDawn - n));
