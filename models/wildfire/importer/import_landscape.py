@@ -10,7 +10,7 @@ import os
 import struct
 import sys
 
-from import_messages import choice, note, refuse
+from import_messages import SUBJECT, choice, note, refuse
 
 try:
     import import_barriers
@@ -240,19 +240,21 @@ def pages_of(ground):
             yield page.tobytes()
 
 
-def from_unchanging_files(options, key, output_of):
-    """`output_of` is given the list of the sources."""
-    sources, unreported = sources_of(options)
-    versions = versions_of(sources)
-    yield from output_of(sources)
-    if versions_of(sources) != versions:
-        refuse(key, "its files changed while they were being read; try again")
-    require_readable(versions, versions_of(unreported))
-
-
 def records(options, sources):
     for record in itertools.chain([b"".join(os.fsencode(path) + b"\0" for path in sources)], contents(options)):
         yield struct.pack("<I", len(record)) + record
+
+
+def output_of(options):
+    sources, unreported = sources_of(options)
+    versions = versions_of(sources)
+    if SUBJECT == "weather":
+        yield json.dumps(read_news(options), separators=(",", ":")).encode()
+    else:
+        yield from records(options, sources)
+    if versions_of(sources) != versions:
+        refuse("landscape", "its files changed while they were being read; try again")
+    require_readable(versions, versions_of(unreported))
 
 
 def contents(options):
@@ -280,16 +282,8 @@ if __name__ == "__main__":
     ogr.UseExceptions()
     osr.UseExceptions()
     gdal.PushErrorHandler("CPLQuietErrorHandler")
-    given = dict(argument.split("=", 1) for argument in sys.argv[1:])
-    subject = "weather" if "news.crs" in given else "landscape"
-
-    def output_of(sources):
-        if subject == "landscape":
-            return records(given, sources)
-        return [json.dumps(read_news(given), separators=(",", ":")).encode()]
-
     with os.fdopen(3, "wb") as output:
         try:
-            output.writelines(from_unchanging_files(given, subject, output_of))
+            output.writelines(output_of(dict(argument.split("=", 1) for argument in sys.argv[1:])))
         except RuntimeError as error:
-            refuse(subject, f"GDAL cannot use these files: {error}")
+            refuse("landscape", f"GDAL cannot use these files: {error}")

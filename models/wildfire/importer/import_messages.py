@@ -7,18 +7,20 @@ from typing import NoReturn
 
 
 Options = dict[str, str]
+# What is being imported: a whole scenario, or only new weather.
+SUBJECT = "weather" if any(argument.startswith("news.") for argument in sys.argv[1:]) else "landscape"
 
 
 def refuse(key: str, mend: str) -> NoReturn:
     # Only the last line is shown, and some of GDAL's errors have several.
-    print(f"{key}:", *mend.splitlines(), file=sys.stderr)
+    print(f"{SUBJECT if key == 'landscape' else key}:", *mend.splitlines(), file=sys.stderr)
     sys.exit(2)
 
 
 @functools.cache
 def note(text: str) -> None:
     """Said once, though the landscape is read twice."""
-    print(f"landscape: {text}", file=sys.stderr)
+    print(f"{SUBJECT}: {text}", file=sys.stderr)
 
 
 def choice(options: Options, key: str, allowed: Collection[str], otherwise: str) -> str:
