@@ -24,12 +24,12 @@ struct MarkerStamp {
   std::optional<Duration> echo;
 };
 
-/// A small frame that travels inside markers, by way of a forwarder. It holds all that one shard sends another in one
-/// tick. See partition/forwarding.hpp.
-struct Subframe {
+/// Of a small frame that travels inside markers, by way of a forwarder. It holds all that one shard sends another in
+/// one tick. See partition/forwarding.hpp.
+struct SubframeHeader {
   ShardId from{};
   ShardId to{};
-  std::string batches;  ///< see grid/messages/tight.hpp
+  u64 bytes = 0;
 };
 
 /// Part of what one shard sends another in one tick: messages, and tiles that change owner.
@@ -42,21 +42,16 @@ struct Frame {
   /// The end-of-tick marker: the sender has sent frames 0 .. sequence, and will send no more.
   bool last = false;
   bool ships_tiles = false;
+  /// Those of its subframes come last, in their order. Messages may be tight: see grid/messages/tight.hpp.
   Bytes batches;
   std::optional<MarkerStamp> stamp;
   ShardId shard{};  ///< the sender's
   /// Set only in a marker. A subframe whose `from` is this marker's `shard` is on its first hop, and the receiver must
   /// forward it. Any other is on its second hop, and is for the receiver itself.
-  std::vector<Subframe> subframes;
+  std::vector<SubframeHeader> subframes;
   Tick rebuilt_at = kNoTick;  ///< the sender's
   /// The process at a lost worker's address may have inherited another shard before all senders have heard of that.
   ShardId to{};
-
-  u64 payload_bytes() const {
-    u64 bytes = batches.size();
-    for (const Subframe& subframe : subframes) bytes += subframe.batches.size();
-    return bytes;
-  }
 };
 
 /// A worker sends its markers when it has stepped. If it is a forwarder, those for its group follow in a second hop.
@@ -91,6 +86,7 @@ struct Delivery {
   u64 bytes = 0;
   Duration took{};
   ShardId target_shard{};
+  u64 blank_bytes = 0;  ///< the part of `bytes` that their sparse form left out
 };
 
 /// The transit times of two markers, one each way, added up.
@@ -107,7 +103,8 @@ struct LinkUse {
   Duration second_slowest{};
   /// The part of `bytes` that went to or came from the slowest's machine.
   u64 bytes_with_slowest = 0;
-  /// What it sent besides, of an overdue checkpoint. Frames that wait behind those are no sign of a slow link.
+  /// What it sent besides, of a checkpoint that lags or presses. Frames that wait behind those are no sign of a slow
+  /// link.
   u64 overdue_bytes = 0;
 };
 
@@ -117,8 +114,8 @@ struct WorkerTick {
   u64 cells = 0;
   u64 memory_bytes = 0;
   Duration busy{};
-  /// When it began and finished, measured from when the tick was due or, in an unpaced run, from when it finished the
-  /// tick before.
+  /// When it began and finished, measured from when the tick was due to be published or, in an unpaced run, from when
+  /// it finished the tick before. They are negative while it is ahead.
   Duration began{};
   Duration finished{};
   /// What it was still waiting for when it could otherwise have begun.
@@ -171,6 +168,16 @@ struct ReplicaReport {
   WorkerTick timing;
 };
 
+/// When a paced run's ticks are due, in a form that needs no common clock: when this was sent, tick 0 had been due for
+/// `elapsed`.
+struct Pace {
+  LogIndex id{};  ///< a pace with a higher id replaces this one
+  Duration elapsed{};
+  Duration period{};
+  /// This pace began with this tick. Earlier ticks are replays, and are all due together with it.
+  Tick first_tick = 0;
+};
+
 /// One tick's reports from a branch of the tree. It goes to the parent or, from the top level, to the leader and the
 /// gateways.
 struct Report {
@@ -178,6 +185,8 @@ struct Report {
   Tick tick = 0;
   WorkerId sender{};
   std::vector<ReplicaReport> replicas;
+  /// From the top level. Whoever has a tick so knows when it is due, even if it has heard nothing else lately.
+  std::optional<Pace> pace;
 };
 
 struct ProfileReport {
@@ -198,16 +207,6 @@ struct Relay {
 };
 
 // ---- Worker and coordinator ----
-
-/// When a paced run's ticks are due, in a form that needs no common clock: when this was sent, tick 0 had been due for
-/// `elapsed`.
-struct Pace {
-  LogIndex id{};  ///< a pace with a higher id replaces this one
-  Duration elapsed{};
-  Duration period{};
-  /// This pace began with this tick. Earlier ticks are replays, and are all due together with it.
-  Tick first_tick = 0;
-};
 
 struct ScheduleEntry {
   LogPosition position;
@@ -231,6 +230,8 @@ struct ScheduleUpdate {
   Bytes delta;
   bool paced = false;
   std::optional<Pace> pace;
+  /// How long before it is due a tick may be stepped.
+  Duration lead{};
   Tick sample_every = 1;
   /// The whole grid's MemoryBudget::message_share(), if it is known.
   std::optional<double> message_share;
@@ -316,8 +317,12 @@ struct WorkerHeartbeat {
   u64 arrived_bytes = 0;
   /// The checkpoint for which its stores have long been silent, if any.
   LogIndex stuck_order{};
-  /// The time over which its part was to be spread is over, and some chunk that is ready does not count yet.
+  /// Once the time over which its part was to be spread is over, an upload either keeps the pace of its floor while it
+  /// yields to the ticks, or lags behind even that. See UploadFloor.
+  bool upload_yields = false;
   bool upload_lags = false;
+  /// The messages that it keeps for a rebuild are near their budget, and only a save makes room.
+  bool needs_save = false;
   Activity activity;
   /// The lanes on which it has lately had LinkReceiving.
   std::vector<Lane> receiving_lanes;
@@ -789,6 +794,10 @@ struct Status {
     friend bool operator==(const AilingStore&, const AilingStore&) = default;
   };
 
+  /// What the next save is waiting for.
+  enum class Saving : u8 { interval, ticks, urgent, links, stores };
+  static constexpr std::array kSavingNames{"interval", "ticks", "urgent", "links", "stores"};
+
   RunPhase phase = RunPhase::starting;
   HaltReason reason;
   /// The last tick published in the current generation or, until there is one, the tick that it started from.
@@ -805,6 +814,8 @@ struct Status {
   /// Earlier leaders may have published the ticks through this one, with or without a record.
   Tick must_reach = kNoTick;
   Duration period{};
+  /// As in a ScheduleUpdate, but 0 in an unpaced run.
+  Duration lead{};
   /// Live workers that are leaving, and live workers that are in no roster.
   std::vector<WorkerId> leaving;
   std::vector<Spare> spare;
@@ -819,6 +830,9 @@ struct Status {
   u64 missing_copies = 0;
   /// Whether the stores that are up hold two copies of every chunk of the tick that clients are told is saved.
   bool saved_tick_is_held = true;
+  /// For how long there has been a newer tick than that, in whole seconds.
+  u32 saved_age_s = 0;
+  Saving saving = Saving::interval;
   /// The highest saved tick that the run has ever had to give up.
   Tick given_up_tick = kNoTick;
   /// Every store and worker that is up has been asked to drain, so there is nowhere to drain to.
@@ -877,8 +891,8 @@ struct HeadWritten {
   std::string entry;
 };
 
-/// A tick for which every shard has reported. The leader sends it to the gateways, in case their own copies of the
-/// reports are delayed. A later entry repeats the record, but not the timings.
+/// A tick that is due, and that every shard has reported. The leader sends it to the gateways, in case their own copies
+/// of the reports are delayed. A later entry repeats the record, but not the timings.
 struct Published {
   Term term{};
   TickRecord record;
@@ -886,9 +900,11 @@ struct Published {
   Duration lateness{};
   /// The timings from each shard's first report.
   std::vector<WorkerTick> workers;
-  /// The timings from the second replicas' reports that have arrived since the previous tick was published. Most belong
-  /// to that previous tick.
+  /// The timings from the second replicas' reports of this tick or earlier ones, each with the first tick to be
+  /// published after it has arrived.
   std::vector<WorkerTick> partners;
+  /// How long before it was due it was whole, which is negative if it was late. Nothing in an unpaced run.
+  std::optional<Duration> reserve;
 
   std::vector<WorkerTick> all_reports() const {
     std::vector<WorkerTick> all = workers;

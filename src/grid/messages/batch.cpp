@@ -113,22 +113,12 @@ u64 BatchFormat::messages_in(std::span<const std::byte> batches) const {
 void write_tile_batch(const TileRecord& tile, std::size_t stored_bytes, std::byte* to) {
   const BatchHeader header{block_of(tile.key), Contents::tile, u32(stored_bytes)};
   std::memcpy(to, &header, sizeof header);
-  std::memcpy(to + sizeof header, &tile, stored_bytes);
+  write_stored(tile, stored_bytes, to + sizeof header);
 }
 
 bool starts_with_tile(std::span<const std::byte> batches) {
   if (is_sparse(batches)) return true;
   return batches.size() >= sizeof(BatchHeader) && read_value<BatchHeader>(batches.data()).contents == Contents::tile;
-}
-
-u64 item_bytes_in(std::span<const std::byte> batches) {
-  u64 bytes = 0;
-  while (!batches.empty()) {
-    const u32 item_bytes = read_value<BatchHeader>(batches.data()).item_bytes;
-    bytes += item_bytes;
-    batches = batches.subspan(sizeof(BatchHeader) + item_bytes);
-  }
-  return bytes;
 }
 
 }  // namespace tickgrid::grid

@@ -8,9 +8,6 @@
 namespace tickgrid::protocol {
 namespace {
 
-/// No event says that an answer has left and has made room for the next, so that is polled this often.
-constexpr Duration kPollUnsentAnswersEvery = 1ms;
-
 /// With no more than this sealed ahead, a paced worker suspects that a schedule update is stuck on its way. A tick
 /// counts for at least a usual period.
 constexpr Duration kShortLookahead = 2 * kUsualPeriod;
@@ -18,13 +15,9 @@ constexpr Duration kShortLookahead = 2 * kUsualPeriod;
 /// After an unpaced worker has stepped or waited for this long, the time to wake a thread no longer matters.
 constexpr Duration kBusyPollFor = 30ms;
 
-/// Uploads stop this long before a tick is due, so that the bytes in flight have arrived.
-constexpr Duration kClearTheLink = 5ms;
-/// Uploads take up to two of a machine's cores. With this many threads, they so delay a tick by half of the time for
-/// which they overlap it.
-constexpr u32 kThreadsPerOverlap = 4;
-/// For this part of the period, at its end, a tick that is not whole has the links to itself.
-constexpr int kLastPartOfPeriod = 5;
+constexpr std::size_t kLeastNeighboursToDoze = 12;
+constexpr std::size_t kLastFewFrames = 3;
+constexpr int kDozesPerPeriod = 25;
 
 /// Of the latest tick, in the mean share of the stepping that was preempted.
 constexpr double kWeightOfLatestTick = 1.0 / 32;
@@ -121,7 +114,8 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
 
 void TickLoop::receive(Instant now, Frame frame, const Address& from) {
   if (frame.to != context_.shard()) return;
-  link_meter_.count_received(now, from, frame);
+  // The time for which it has probably lain unread was not spent on the link.
+  link_meter_.count_received(now - frames_can_wait_ / 2, from, frame);
   if (frame.ships_tiles) effects_.send(from, Lane::tick, Receipt{frame.generation, frame.tick, context_.id()});
   sender_.heard_from(frame);
   relay_.heard_from(frame, from);
@@ -170,6 +164,7 @@ void TickLoop::handle(Instant now, JobOutput& output) {
     limit_received(progress->sent_bytes);
     for (grid::SendBuffer& buffer : progress->buffers) {
       link_meter_.count_sent(buffer, context_.schedule.layout_at(tick_ + 1));
+      sender_.tighten(buffer);
       sent_log_.add(buffer);
       sender_.send(std::move(buffer));
     }
@@ -196,6 +191,7 @@ void TickLoop::schedule_changed() {
   sender_.schedule_changed();
   news_ |= sender_.fails_heir();
   reporter_.schedule_changed();
+  release_versions_before(std::min(context_.schedule.recorded(), tick_));
 }
 
 void TickLoop::leader_changed() { reporter_.resend_to(context_.leader); }
@@ -211,36 +207,15 @@ Instant TickLoop::advance(Instant now) {
         },
         phase_);
   }
+  next = std::min(next, capture_beside_step(now));
   relay_.advance(now);
-  if (const Instant overlap = overlap_begins(); now < overlap) next = std::min(next, overlap);
+  frames_can_wait_ = may_doze() ? std::min(context_.clock.period(), kUsualPeriod) / kDozesPerPeriod : 0s;
   return std::min({next, partner_.advance(now), page_fetcher_.advance(now)});
 }
 
-/// All workers step at the same time and then send their frames, and uploads would take processors and links from both.
-/// So in a paced run they get the time between ticks, and some overlap, until the checkpoint is overdue. After that
-/// they make way only for the moves that relieve a slow link, since the checkpoint is ordered again once its worker has
-/// left.
-bool TickLoop::may_upload(Instant now) const {
-  if (!context_.paced || checkpoint_.is_awaited() || checkpoint_.presses(now)) return true;
-  const bool is_packing = std::holds_alternative<Stepping>(phase_) && neighbours_.owned != neighbours_.owned_next;
-  const bool is_moving = is_packing || sender_.shipping();
-  const bool has_time = now < next_tick_due() - kClearTheLink;
-  if (checkpoint_.is_overdue(now)) return has_time || !is_moving;
-  if (std::holds_alternative<AtBoundary>(phase_)) return has_time && !is_moving;
-  const TickClock& clock = context_.clock;
-  return now >= overlap_begins() && now < clock.due(tick_ + 1) - clock.period() / kLastPartOfPeriod &&
-         !sender_.shipping();
-}
-
-/// Uploads for which the time between ticks is too short may begin before the tick is whole, by as much as would use
-/// half of the last tick's slack. They overlap the wait for neighbours, and only a late quorum overlaps the step too.
-/// See journal/younger-saves.md.
-Instant TickLoop::overlap_begins() const {
-  const bool is_wanted = std::holds_alternative<AwaitingNeighbours>(phase_)
-                             ? checkpoint_.has_backlog()
-                             : std::holds_alternative<Stepping>(phase_) && checkpoint_.quorum_is_late();
-  if (!is_wanted || !context_.clock.running() || context_.has_slow_link(context_.options.self.machine)) return kNever;
-  return context_.clock.due(tick_ + 1) - slack_ - slack_ * context_.threads() / kThreadsPerOverlap;
+/// Uploads take processors and links from the ticks, so they make way for a tick that is late, and for moves.
+bool TickLoop::has_time_for_uploads(Instant now) const {
+  return !context_.paced || (now < next_tick_due() && !sender_.shipping());
 }
 
 Instant TickLoop::advance(Instant now, Loading& loading) {
@@ -266,10 +241,8 @@ void TickLoop::reach_boundary() {
   limit_received(last_outcome_.sent_bytes);
   whole_tick_ = tick_;
   waiting_message_bytes_ = shard_->inbox().weight();
-  // Tiles that vary in size come from the heap, and pages that were warmed for them would only take their room.
-  const u64 slab_bytes = shard_->tiles().sizes().varies() ? 0 : shard_->tiles().bytes();
-  if (const auto& expect_memory = context_.options.expect_memory)
-    expect_memory(budget_.warm_bytes(slab_bytes, shard_->tiles().stored_bytes() + shard_->inbox().bytes()));
+  fit_versions();
+  queries_.renew_time();
   const Schedule& schedule = context_.schedule;
   if (schedule.awaits_commit() && schedule.horizon() == tick_ + 1) {
     effects_.debug("cutover_prepared", fmt::format("epoch {}", raw(schedule.newest().epoch)));
@@ -279,18 +252,21 @@ void TickLoop::reach_boundary() {
 
 Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
   checkpoint_.begin_if_ordered(now, *shard_, tick_, neighbours_.owned_next);
-  if (!std::exchange(boundary.sampled, true) && (tick_ + 1) % context_.sample_every == 0) start_profile();
+  if (std::exchange(boundary.is_new, false)) {
+    if ((tick_ + 1) % context_.sample_every == 0) start_profile();
+    warm_memory(context_.clock.running() && context_.clock.due(tick_ + 1) - now > versions_.cost());
+  }
 
   const Instant due = next_tick_due();
-  if (queries_.capture(shard_, tick_, query_budget(due == kNever ? Duration::max() : due - now))) return kNever;
-  if (now < due) {
+  const bool is_early = can_keep_version(now);
+  const Instant begins = is_early ? next_tick_allowed() : due;
+  // A step that keeps no version would have to copy the tiles for a capture, which takes longer than waiting for it.
+  if (capture_at_boundary(begins == kNever ? Duration::max() : begins - now) && !is_early) return kNever;
+  if (now < begins) {
     timing_.waited_for = due == kNever ? Wait::seal : Wait::nothing;
-    return queries_.has_query_for(tick_) ? std::min(due, now + kPollUnsentAnswersEvery) : due;
+    return begins;
   }
-  // Frames that fill the link leave no time between ticks, so a tick that is late already waits a little longer.
-  if (!boundary.held_until)
-    boundary.held_until = now + (now - due > frames_took_ / 2 ? checkpoint_.time_claimed(now, frames_took_) : 0s);
-  if (now < *boundary.held_until && checkpoint_.presses(now)) return *boundary.held_until;
+  if (!is_early && waits_for_packing()) return kNever;
   if (!model_.for_tick(tick_ + 1)) {
     timing_.waited_for = Wait::inputs;
     return kNever;
@@ -300,6 +276,8 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
     news_ |= std::exchange(timing_.waited_for, Wait::replica) != Wait::replica;
     return kNever;
   }
+  if (is_early) versions_.keep(*shard_, tick_);
+  release_versions_before(is_early ? first_needed_version(now) : tick_ + 1);
   begin_tick(now, due);
   return kNever;
 }
@@ -317,20 +295,6 @@ bool TickLoop::waits_for_replicas() const {
   return std::holds_alternative<AtBoundary>(phase_) && sender_.bytes_kept_before(tick_) > backlog_budget_bytes();
 }
 
-PendingQueries::Budget TickLoop::query_budget(Duration until_next_tick) const {
-  const u64 message_bytes = std::max({shard_->inbox().bytes(), waiting_message_bytes_, inherited_message_bytes_});
-  return {budget_.answer_bytes(shard_->tiles().weight(), message_bytes), until_next_tick, checkpoint_.is_awaited()};
-}
-
-/// A worker that is behind has no idle time at the boundary, but it has some while it waits for its neighbours. Their
-/// messages are for the next tick, so unless they also bring tiles, its cells are final already.
-void TickLoop::capture_while_waiting(Instant now) {
-  if (shard_job_.running() || now < next_tick_due() || neighbours_.gains_ranges) return;
-  PendingQueries::Budget budget = query_budget(Duration::max());
-  budget.only_small_windows = true;
-  queries_.capture(shard_, tick_, budget);
-}
-
 Instant TickLoop::next_tick_due() const {
   const Tick next = tick_ + 1;
   if (context_.schedule.horizon() <= next) return kNever;
@@ -339,15 +303,22 @@ Instant TickLoop::next_tick_due() const {
   return next == context_.schedule.generation_first_tick() ? finished_at_ : kNever;
 }
 
-/// A worker that joins hears of its first tick long before its neighbours step the one before.
-Instant TickLoop::waiting_since() const {
-  return whole_tick_ || !context_.clock.running() ? finished_at_
-                                                  : std::max(finished_at_, context_.clock.due(tick_ + 1));
+Instant TickLoop::next_tick_allowed() const {
+  const Instant due = next_tick_due();
+  return due == kNever ? kNever : due - context_.lead;
 }
 
+/// A worker that joins hears of its first tick long before its neighbours step the one before.
+Instant TickLoop::waiting_since() const {
+  return whole_tick_ || !context_.clock.running()
+             ? finished_at_
+             : std::max(finished_at_, context_.clock.due(tick_ + 1) - context_.lead);
+}
+
+/// A worker that is ahead always stands at the horizon, and has the time to wait for the leader's own timeout.
 bool TickLoop::short_of_lookahead() const {
   const Duration period = std::max(context_.clock.period(), kUsualPeriod);
-  return context_.paced && (context_.schedule.horizon() - tick_) * period <= kShortLookahead;
+  return context_.paced && began_at_ >= due_at_ && (context_.schedule.horizon() - tick_) * period <= kShortLookahead;
 }
 
 void TickLoop::start_profile() {
@@ -364,8 +335,8 @@ void TickLoop::start_profile() {
 }
 
 void TickLoop::begin_tick(Instant now, Instant due) {
-  queries_.leave(tick_++);
-  news_ |= short_of_lookahead();
+  ++tick_;
+  queries_.renew_time();
   // The last tick's next table is this one's.
   std::shared_ptr<const partition::Table> table = neighbours_.next_table;
   neighbours_.find(context_, tick_);
@@ -374,6 +345,7 @@ void TickLoop::begin_tick(Instant now, Instant due) {
   sent_log_.begin(tick_, std::move(table), neighbours_.receivers);
   due_at_ = due;
   began_at_ = now;
+  news_ |= short_of_lookahead();
   sender_.begin(tick_);
   limit_received(0);
   inherited_digest_ = shard_->tiles().sum().digest;
@@ -419,6 +391,7 @@ void TickLoop::finish_tick(Instant now, grid::TickOutcome outcome) {
   budget_.set_aside(last_outcome_.index_bytes);
   if (last_outcome_.overflowed) return overflow({});
 
+  versions_.observe(last_outcome_, began_at_ < due_at_);
   sender_.finish([&](WorkerId to) { return link_meter_.stamp(now, to); });
   sent_log_.finish(last_outcome_.summary);
   report(last_outcome_);
@@ -451,12 +424,14 @@ void TickLoop::report(const grid::TickOutcome& outcome) {
   timing_.stolen = outcome.preempted / context_.threads();
   timing_.work = std::max(outcome.stepping - outcome.preempted, 0ns) / context_.threads();
   timing_.link = link_meter_.take();
-  timing_.link.overdue_bytes = checkpoint_.take_pressing_bytes(finished_at_);
-  frames_took_ = timing_.link.slowest.took;
+  const Duration allowance = link_meter_.allowance_for_queues();
+  relay_.allow_for_queues(allowance);
+  partner_.allow_for_queues(allowance);
+  timing_.link.overdue_bytes = checkpoint_.take_pressing_bytes();
   // Frames that crowd only other workers' paths show here as a run that is losing ground.
   const Duration period = context_.clock.period();
   const Duration interval = finished_at_ - std::exchange(finished_before_, finished_at_);
-  checkpoint_.set_crowded(frames_took_ > period / 2 || interval > period * 5 / 4);
+  checkpoint_.set_crowded(timing_.link.slowest.took > period / 2 || interval > period * 5 / 4);
   timing_.deliveries = sender_.take_deliveries();
   const ShardResult result{.summary = outcome.summary,
                            .coverage = coverage_of(neighbours_.owned),
@@ -508,7 +483,7 @@ Instant TickLoop::advance(Instant now, AwaitingNeighbours& awaiting) {
   }
   if (const std::vector<ShardId> missing = receiver_.missing(neighbours_); !missing.empty()) {
     timing_.waited_for = Wait::neighbour;
-    capture_while_waiting(now);
+    pin_while_waiting(now);
     return partner_.request_frames(now, tick_, missing, waiting_since());
   }
   if (shard_job_.running()) return kNever;
@@ -520,8 +495,6 @@ Instant TickLoop::advance(Instant now, AwaitingNeighbours& awaiting) {
                                                   tick_ + 1, partition::total_of(dropped).bytes));
     overflow(added_message_load(dropped));
   } else {
-    const TickClock& clock = context_.clock;
-    slack_ = clock.running() ? std::clamp(clock.due(tick_ + 1) - now, 0ns, clock.period()) : 0ns;
     reach_boundary();
   }
   receiver_.close_tick();
@@ -531,6 +504,15 @@ Instant TickLoop::advance(Instant now, AwaitingNeighbours& awaiting) {
 /// Only unpaced runs busy-poll: it saves about 0.5 ms a tick, which a 100 ms period does not need.
 Instant TickLoop::busy_poll_until() const {
   return context_.paced ? Instant::min() : std::max(began_at_, finished_at_) + kBusyPollFor;
+}
+
+/// The loop of a worker with one thread takes its time from the step, mostly by waking for small frames one by one. But
+/// the last few that a tick waits for are read at once.
+bool TickLoop::may_doze() const {
+  if (!context_.paced || context_.threads() > 1 || neighbours_.senders.size() < kLeastNeighboursToDoze) return false;
+  const bool awaits_many =
+      std::holds_alternative<AwaitingNeighbours>(phase_) && receiver_.missing(neighbours_).size() > kLastFewFrames;
+  return awaits_many || std::holds_alternative<Stepping>(phase_);
 }
 
 void TickLoop::describe(WorkerHeartbeat& heartbeat) const {
@@ -549,6 +531,9 @@ void TickLoop::describe(WorkerHeartbeat& heartbeat) const {
   heartbeat.waits_for_replicas = timing_.waited_for == Wait::replica && waits_for_replicas();
   heartbeat.rebuild_means = {sent_log_.lacks_through(), sent_log_.first_tick(), backlog_budget_bytes(),
                              u8(100 * preempted_share_)};
+  // Once it has had to forget some, a save that pressed would come too late.
+  heartbeat.needs_save = context_.saved_tick && sent_log_.lacks_through() <= *context_.saved_tick &&
+                         sent_log_.bytes() > backlog_budget_bytes() / 4 * 3;
   heartbeat.fails_heir |= sender_.fails_heir();
   heartbeat.activity = activity();
   heartbeat.activity.received = received_;
@@ -613,6 +598,9 @@ void TickLoop::add_metrics(std::vector<Metric>& metrics) const {
   metrics.push_back(
       {"tickgrid_worker_tick", "The last tick that it has held whole.", double(whole_tick_.value_or(kNoTick))});
   metrics.push_back({"tickgrid_worker_tile_bytes", "The tiles that it holds.", double(shard_->tiles().bytes())});
+  const grid::Tiles& tiles = shard_->tiles();
+  metrics.push_back({"tickgrid_worker_version_bytes", "What it holds beside them, to answer for earlier ticks.",
+                     std::max(double(tiles.bytes_with_versions()) - double(tiles.bytes()), 0.0)});
   metrics.push_back({"tickgrid_worker_sent_log_bytes",
                      "What it has sent since the saved tick, and keeps for a rebuild.", double(sent_log_.bytes())});
   metrics.push_back({"tickgrid_worker_stepping_seconds_total",

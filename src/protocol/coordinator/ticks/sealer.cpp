@@ -24,6 +24,7 @@ constexpr u64 kUrgencyDivisorOfPairs = 4;
 /// The lookahead of an unpaced run is short, because a stall of etcd only pauses it briefly, and moves take effect
 /// sooner.
 constexpr Duration kUnpacedLookahead = 80ms;
+constexpr int kEntriesInUnpacedLookahead = 2;
 constexpr Tick kLeastLookaheadTicks = 4;
 /// Slow ticks shorten a paced run's lookahead no further (journal/bug-full-links-starve-the-saving.md).
 constexpr Tick kLeastShortenedLookaheadTicks = 5;
@@ -135,7 +136,7 @@ void Sealer::observe(Instant now, ProfileReport report) {
 }
 
 void Sealer::take_sample(Instant now) {
-  std::optional<partition::LoadSample> sample = samples_->take(now, publisher_.tick());
+  std::optional<partition::LoadSample> sample = samples_->take(now, publisher_.whole());
   if (!sample) return;
   context_.effects.debug("sampled", fmt::format("tick {}", sample->tick));
   budgets_.add_link_time(*sample, workers_);
@@ -150,7 +151,8 @@ bool Sealer::is_cautious() const { return is_unpaced() && (filling_ || samples_-
 bool Sealer::is_unpaced() const { return context_.options.period == Duration{} || publisher_.ticks_to_replay() > 0; }
 
 Duration Sealer::lookahead() const {
-  return takeover_timing(context_.options.replicas, context_.options.period).lookahead;
+  const CoordinatorOptions& options = context_.options;
+  return std::max(takeover_timing(options.replicas, options.period).lookahead, options.lead);
 }
 
 Tick Sealer::lookahead_ticks() const {
@@ -177,6 +179,12 @@ Tick Sealer::sample_every() const {
   const u64 least = context_.detector.workers().size() > kFewWorkers ? 4 : 2;
   if (is_cautious()) return Tick(least);
   return Tick(std::clamp<u64>(std::bit_ceil(u64(ticks_in(kSampleEvery, publisher_.interval()))), least, 16));
+}
+
+Duration Sealer::draft_every() const {
+  if (context_.options.period > Duration{} || is_cautious()) return kDraftEvery;
+  const Duration ahead = std::min(lookahead_ticks() * publisher_.interval(), kUnpacedLookahead);
+  return std::max(ahead / kEntriesInUnpacedLookahead, kDraftEvery);
 }
 
 Tick Sealer::extend(Instant now, Tick limit, Entry& entry) {

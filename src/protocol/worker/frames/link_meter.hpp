@@ -1,13 +1,16 @@
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
+#include <deque>
 
+#include "grid/messages/batch.hpp"
 #include "grid/messages/router.hpp"
 #include "protocol/worker/context.hpp"
 
 namespace tickgrid::protocol {
 
-/// Measures a worker's traffic with other machines, and how long end-of-tick markers are in transit.
+/// Measures a worker's traffic with other machines, and how long end-of-tick markers are in transit. Messages
+/// count at their loose size, whichever way they travel.
 ///
 /// Clocks are not synchronised, so a marker's apparent transit time includes the offset between two clocks. Each marker
 /// echoes the apparent transit time of the last one that went the other way. As in NTP, the offsets cancel in the sum,
@@ -25,22 +28,31 @@ class LinkMeter {
 
   /// What has been measured since the last call.
   LinkUse take();
+  /// How much longer than on a free link a frame must be missing before a copy of it is worth its bytes. A stall hits
+  /// one path, now and then. A queue delays most paths in most ticks, and a copy would only lengthen it.
+  Duration allowance_for_queues() const;
 
  private:
   struct Traffic {
     u64 sent_bytes = 0;
     u64 received_bytes = 0;
   };
+  struct Machine {
+    Traffic traffic;
+    std::optional<RoundTrip> longest;
+  };
 
   /// Null unless the worker is in a roster, and on another machine.
   const Member* remote(WorkerId worker) const;
 
   const WorkerContext& context_;
+  const grid::BatchFormat format_{context_.kernel->schema()};
   Traffic total_;
-  std::map<std::string, Traffic> by_machine_;
-  std::map<WorkerId, Duration> echoes_;
-  /// The longest for each machine.
-  std::map<std::string, RoundTrip> round_trips_;
+  /// By the hashes of the machines' names.
+  boost::container::flat_map<u64, Machine> machines_;
+  boost::container::flat_map<WorkerId, Duration> echoes_;
+  /// For each of the last ticks, the median of the machines' longest round trips.
+  std::deque<Duration> usual_trips_;
 };
 
 }  // namespace tickgrid::protocol
