@@ -2,7 +2,7 @@
 
 **The problem.** Unpaced, the model's own code got under half of the cores. `storm-120m` took 0.77 of the saving `peer`'s time, for a target of 0.65, and `light-120m` 1.07, for 0.9.
 `fire-125m` was to spend half as many core-seconds outside its model, and a burnt cell in a strong wind was to take 14 µs in place of 22. No digest was to change.
-**All of these are still missed.** The changes gain 3 to 7% each where they apply.
+**All of these are still missed**, since the changes gain only 3 to 6% each where they apply. The `peer` was not run again.
 
 ## Where a tick's time goes
 
@@ -38,6 +38,7 @@ Seconds to finish in those three runs, and etcd's processor seconds.
   A longer lookahead saves etcd a little more, but no time, and would delay inputs and moves.
 - **Earlier messages.** A thread of these runs makes about 700 KiB in a tick, so nearly all of it left as the step ended, through the worker's one loop.
   With 320 KiB, light's tick is whole 0.4 ms sooner and its last flush is 0.15 ms shorter, but there are twice as many batches to weigh and index, which takes back 0.2 ms. With 160 KiB those cancel the gain.
+  Storm's runs differ too much to show anything. It was not measured on real links, where it doubles the batches' headers.
 
 The rest were measured by running `reference` in both builds at once on one core of a busy machine with AVX-512. Every tick's digest was the same. The figures are user time over that of the build before.
 Differences of 1% are noise. All together, `windy` takes **0.95** of its time, and `ordinary` 0.98.
