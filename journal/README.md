@@ -108,6 +108,8 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [A live wind fades](fading-winds.md), [weather that runs out](weather-that-runs-out.md), and [labels are understood or refused](understood-labels.md)
 - [One reader for vector input](one-vector-reader.md), and [observations of part of a fire](partial-observations.md)
 - [Ensembles](ensembles.md)
+- [A forecast is a tick and an input log](forecasts.md): towns, parts, and what a member costs
+- [New gridded weather is an input](new-weather.md), and so are [spread factors and burn periods](analysts-controls.md)
 - [What the model is checked against](wildfire-checks.md)
 - [An independent trial of crowns, local weather, the day's news and ensembles](analyst-on-the-days-news.md); [the files that it left misread](bug-guessed-units.md)
 - [An independent trial of units, large perimeters, named places and the supervisors](analyst-on-perimeters-and-places.md)
