@@ -12,6 +12,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Where the runtime's time goes, and cheaper coarse windows](runtime-profile.md)
 - [The step at its roofline, and windows that are written once](step-roofline.md)
 - [Queries are answered from the published tick](published-tick.md)
+- [Whole ticks wait to be due](two-cursors.md), so that a stall reaches no client, and workers keep [versions of the tiles](versions-of-tiles.md)
 - [Queries and checkpoints are served while a worker rests](resting.md), and [queries ride the tick](queries.md)
 - [What queries may cost a worker](query-cost.md), and [what clients may cost a listener](admission.md)
 
@@ -36,6 +37,9 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Workers in reserve](reserve.md)
 - [A router with bounded links](router.md), and its runs on 300 machines
 - [What a tick costs a one-core machine beside its step](one-core-costs.md)
+- [What a frame costs a one-core machine](frame-cost.md), and [what an unpaced tick waits for](unpaced-cost.md)
+- [Saves take what the ticks leave](saves-that-yield.md), and have [fewer bytes](fewer-saved-bytes.md)
+- [Those saves and computing ahead, on real machines](real-runs-ahead.md)
 - [What grew on the leader's thread](leader-costs.md), and [starting a thousand machines without all of them](large-cold-start.md)
 - [Between machines, packets cost more than bytes](fewer-packets.md), so [small frames take two hops](forwarding.md)
 - [One overloaded machine](overload.md)
@@ -80,6 +84,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [The audit of the fixes that made the tests steady](audit-of-the-last-fixes.md), and [with rebuilding as the default](audit-of-the-release.md)
 - [Trials of rebuilding by default, blame, local links and routing](trials-of-the-last-changes.md)
 - [Simulating machines that have one core](one-core-simulation.md), and the checkers for late workers and for balance
+- [Simulated hosts that stall as real ones did](simulated-stalls.md)
 - [Transcripts that survive changes to the protocol](transcripts.md)
 - [Checking and measuring from outside](outside-checks.md)
 - [What the Python client costs](python-client-cost.md)
