@@ -142,11 +142,11 @@ void LateWorkerChecker::see_ping(Duration now, const Address& from, const Addres
 
 void LateWorkerChecker::see_probe(Duration now, const Address& from, const Address& to, const PathProbe& probe) {
   if (probe.is_echo) {
-    if (--workers_[to].links[from].unanswered_probes < 0) forbid_if_late(from, to, "an echo, unasked");
+    if (--unanswered_probes_[{to, from}] < 0) forbid_if_late(from, to, "an echo, unasked");
     return;
   }
   auto& link = workers_[from].links[to];
-  ++link.unanswered_probes;
+  ++unanswered_probes_[{from, to}];
   std::erase_if(link.probed_at, [&](Duration at) { return now - at >= kHeartbeatInterval; });
   link.probed_at.push_back(now);
   if (link.probed_at.size() > 2) forbid_if_late(from, to, "a needless probe");

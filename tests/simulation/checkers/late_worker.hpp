@@ -66,7 +66,6 @@ class LateWorkerChecker {
     std::optional<Moment> reports_excused_through;
     std::optional<Duration> pinged_at;
     std::vector<Duration> probed_at;
-    int unanswered_probes = 0;
     Moment repeats_excused_through{Generation{}, kNoTick};
   };
   struct Worker {
@@ -94,6 +93,8 @@ class LateWorkerChecker {
   u32 most_direct_neighbours_;
   std::unordered_map<Address, Worker> workers_;
   std::unordered_map<Address, Heir> heirs_;
+  /// By prober and far end. The echo of a probe may come after the prober has been restarted.
+  std::map<std::pair<Address, Address>, int> unanswered_probes_;
   /// By reader, mirror and page.
   std::map<std::tuple<Address, Address, PageNumber>, AskedPage> asked_pages_;
 };

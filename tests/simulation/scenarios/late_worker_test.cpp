@@ -36,6 +36,17 @@ TEST(LateWorkerChecker, ExcusesOnlyTheRelayedReportsNearAStallEvenIfTheSenderHas
   EXPECT_ANY_THROW(relay_report(29));
 }
 
+TEST(LateWorkerChecker, AllowsOneEchoForEachProbeEvenAfterTheProberHasBeenRestarted) {
+  LateWorkerChecker checker(1, UINT16_MAX);
+  const auto echo = [&] { checker.see_send({}, "ahead", {"late", Lane::tick, PathProbe{.is_echo = true}}); };
+  checker.see_send({}, "late", {"ahead", Lane::tick, PathProbe{}});
+  checker.see_send({}, "late", {"leader", Lane::control, WorkerHeartbeat{.member = {.incarnation = Incarnation{2}}}});
+  checker.see_send({}, "late", {"ahead", Lane::tick, Frame{.tick = 20, .last = true}});
+  checker.see_send({}, "ahead", {"late", Lane::tick, Frame{.tick = 21, .last = true}});
+  EXPECT_NO_THROW(echo());
+  EXPECT_ANY_THROW(echo());
+}
+
 /// One worker has finished tick 20, and the other tick 21.
 struct LateWorkerInARebuild : testing::Test {
   LateWorkerInARebuild() {
