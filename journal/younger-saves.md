@@ -1,5 +1,7 @@
 # Uploads overlap the ticks, as far as their slack allows
 
+These rules have been replaced: see [saves take what the ticks leave](saves-that-yield.md).
+
 ## The problem
 
 At [the full size](full-size-proofs.md) a save took 9 to 18 s, and the next began at once. So the saved tick was up to 43 s old, and a rebuild replayed 157 ticks.
