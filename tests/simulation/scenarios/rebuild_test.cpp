@@ -201,7 +201,8 @@ bool checkpoint_survives_its_leader(Duration stall_of_a_worker, Duration lead = 
   const auto saved_tick = [&] { return run.checker().state().saved_tick(); };
   // Workers that are ahead have stored their parts before the tick is recorded.
   const Tick ahead = lead / kUsualPeriod;
-  run.run_until([&] { return order && order->tick > saved_tick() && run.schedule().recorded() + ahead >= order->tick; });
+  run.run_until(
+      [&] { return order && order->tick > saved_tick() && run.schedule().recorded() + ahead >= order->tick; });
   const Tick tick = order->tick;
   const Process* lost = run.leader;
   run.leader->pause(kForGood);

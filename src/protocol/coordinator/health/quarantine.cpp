@@ -168,7 +168,7 @@ void Quarantine::note_no_remedy() {
   for (auto& [subject, sanction] : sanctions_) sanction.must_pass_probe &= !subject.worker;
 }
 
-/// A machine for which the run has waited may have been cut off, and not slow. Its link to the leader does not show that.
+/// A machine for which the run has waited may have been cut off, which its link to the leader does not show.
 bool Quarantine::is_still_cut_off(Instant now, const Subject& subject, const Sanction& sanction,
                                   const FailureDetector& detector) {
   const auto is_there = [&](const auto& heard) { return subject.covers(heard.second.heartbeat.member); };
