@@ -213,9 +213,13 @@ Instant TickLoop::advance(Instant now) {
   return std::min({next, partner_.advance(now), page_fetcher_.advance(now)});
 }
 
-/// Uploads take processors and links from the ticks, so they make way for a tick that is late, and for moves.
+/// Uploads take processors and links from the ticks, so they make way for moves, and for a step that has used up
+/// half of the reserve.
 bool TickLoop::has_time_for_uploads(Instant now) const {
-  return !context_.paced || (now < next_tick_due() && !sender_.shipping());
+  if (!context_.paced) return true;
+  const Instant due = next_tick_due();
+  const Duration kept_in_hand = std::holds_alternative<AtBoundary>(phase_) ? 0s : context_.lead / 2;
+  return now < due - kept_in_hand && !sender_.shipping();
 }
 
 Instant TickLoop::advance(Instant now, Loading& loading) {
@@ -254,7 +258,8 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
   checkpoint_.begin_if_ordered(now, *shard_, tick_, neighbours_.owned_next);
   if (std::exchange(boundary.is_new, false)) {
     if ((tick_ + 1) % context_.sample_every == 0) start_profile();
-    warm_memory(context_.clock.running() && context_.clock.due(tick_ + 1) - now > versions_.cost());
+    warm_memory(context_.lead > 0s && context_.clock.running() &&
+                context_.clock.due(tick_ + 1) - now > versions_.cost());
   }
 
   const Instant due = next_tick_due();

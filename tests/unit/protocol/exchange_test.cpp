@@ -150,7 +150,7 @@ TEST_F(Exchange, AWriterThatHoldsAChunkBackAsksItsStoresBeforeItCallsThemSilent)
   }
 }
 
-TEST_F(Exchange, APartThatGetsNoTimeLagsAndPressesBeforeItsMachineWouldBeEvicted) {
+TEST_F(Exchange, APartThatGetsNoTimeLagsAndIsSentBeforeItsMachineWouldBeEvicted) {
   const Copyset stores{{StoreId{0}, "a", "a"}, {StoreId{1}, "b", "b"}, {StoreId{2}, "c", "c"}};
   constexpr Duration kSpread = 30s;
   context.paced = true;
@@ -161,7 +161,10 @@ TEST_F(Exchange, APartThatGetsNoTimeLagsAndPressesBeforeItsMachineWouldBeEvicted
   CheckpointWriter writer(context, budget, effects);
   writer.begin_if_ordered(now, *shard, 4, {grid::kAllKeys});
   run_jobs(effects, writer);
-  for (const Instant end = now + kSpread + 1s; now < end;) writer.advance(now += 100ms, false);
+  for (const Instant end = now + kSpread - 100ms; now < end;) writer.advance(now += 100ms, false);
+  EXPECT_EQ(take_sends(), 0);
+  for (const Instant end = now + 1s; now < end;) writer.advance(now += 100ms, false);
+  EXPECT_GT(take_sends(), 0);
   WorkerHeartbeat heartbeat;
   writer.describe(heartbeat);
   EXPECT_TRUE(heartbeat.upload_lags);
@@ -381,12 +384,19 @@ TEST_F(Exchange, AQueueDelaysMostPathsInMostTicksAndAStallDoesNot) {
   EXPECT_EQ(allowance_after(10, 0), 0s);
 }
 
-TEST_F(Exchange, ACrowdedLinkGetsCopiesOnlyForAPathThatOutlastsItsQueue) {
+TEST_F(Exchange, OnACrowdedLinkAPathThatMovesWaitsOutItsQueueAndASilentOneDoesNot) {
   relay.allow_for_queues(300ms);
   const Instant finished_at = now;
   finish_and_wait();
-  while (stall({1}).empty()) ASSERT_LT(now, finished_at + 1s);
+  for (take_sends(); effects.sends.empty(); relay.advance(now += kPollLinksEvery)) {
+    ASSERT_LT(now, finished_at + 1s);
+    relay.handle({"1", Lane::tick, 1 * MiB, true});
+  }
   EXPECT_EQ(now, finished_at + kMostWaitToRelay + 300ms);
+
+  sender.begin(1);
+  finish_and_wait();
+  EXPECT_FALSE(stall({2}).empty());
 }
 
 TEST_F(Exchange, TheRelayThatHasBroughtAPeersFrameIsTriedFirst) {
