@@ -11,3 +11,8 @@ The rigs on one machine have no tunnels, no cold links and no hosts that stall, 
 5. On 300 one-core machines, what do a tick's loop, packets and other work cost now, and how far behind does `storm-600m` fall? Links go cold only above 256 machines.
 
 d4218dbd and the bare lockstep take turns with the new build on each set.
+
+The first runs showed a regression, and raised these, again written before the machines were borrowed:
+
+6. Which change makes a late tick of `storm-2b` 20 ms longer than in d4218dbd? The suspects are tightening on the loop's thread, the allowance for queues, the smaller frames, the later poll of links, the lead and the saves' floor. No rig on one machine shows it.
+7. Is it gone once those are mended?
