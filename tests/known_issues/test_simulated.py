@@ -42,7 +42,8 @@ def test_a_slow_machine_is_relieved_in_time_whatever_the_seed(scenario):
     ],
 )
 def test_large_shards_keep_the_limits_of_time(program, scenario):
-    assert_passes(program, scenario, 1)
+    for seed in 1, 2:
+        assert_passes(program, scenario, seed)
 
 
 @pytest.mark.xfail(shows=r"\(gap_ms\)", strict=True, reason="the fault is told from a stall only by waiting")
@@ -106,10 +107,11 @@ def test_a_checkpoint_survives_its_leader_though_a_worker_stalls():
 
 @pytest.mark.xfail(
     shows=r"run_ticks\(40\)",
-    strict=True,
+    strict=False,
     reason="only a shipment or an overdue checkpoint shows that a link has slowed",
 )
 def test_a_move_just_after_a_cap_is_sized_for_the_slow_link():
+    """Whether a large move falls just after the cap is chance, and a change to the protocol tosses it again."""
     assert_passes("scenario_tests", "AMoveJustAfterTheLinksAreCappedMakesNoTickLate", 1)
 
 
