@@ -65,23 +65,24 @@ Our first remedy let a worker pay for that whenever it had the time in hand. It 
 [warms pages](spare-pages.md) keeps one version ahead, and a worker waits for it. It also leaves the checkpoint its share, without which one step
 took 561 ms. Tiles from the heap cannot be warmed. Their versions are smaller, and showed no such steps.
 
-**Memory.** Versions get half of the free memory, less the sent log and the frames that are kept for replicas. The other half is what one tick may
-add to the tiles. At each boundary the oldest versions go until the rest fit. The answers and a rebuild have their own shares, so all of them
-at their limits, beside a checkpoint, would pass the free memory by a fifth until the next boundary.
+**Memory.** Versions get five twelfths of the free memory, less the sent log and the frames that are kept for replicas. That leaves the answers and a
+rebuild their shares, or one tick its half for new tiles. At each boundary the oldest versions go until the rest fit. The full lead so needs a
+`--worker-memory` of about 20 times the tiles, of which it uses 9. Nothing is set aside for relayed frames, which may take an eighth: the limit holds
+unless those, the answers, a rebuild and a checkpoint are all near their largest at once.
 
 A step beside a snapshot makes a third copy: the tiles, the pinned ones and the chunks. Releasing the pin chunk by chunk would not help, since a
 slab is freed only whole. So a worker without that room packs its chunks before it steps on, and so does an unpaced one, which has nothing to gain.
 
 ## Queries
 
-A capture is an urgent job, which threads take up between two tasks of a step. Under the forecasters' load, at a load of 50 on the machine:
+A capture is an urgent job, which threads take up between two tasks of a step. These runs had the forecasters, and other work on the machine:
 
 | the storm on 4 workers, ms | median | p99 |
 | --- | --- | --- |
 | at first, on a busier machine | 21 | 1,591 |
 | the time beside a step no longer counts against the boundary's | 7.2 | 188 |
 | large windows too go beside a step, and pause only if they pass its allowance; no cold pages | 6.2 | 39 |
-| the same, when the machine was quieter | 1.8 | 19 |
+| the checkpoint keeps its warm pages; two runs, as the machine became quieter | 4.2, 1.8 | 38, 19 |
 
 **A worker that is not ahead still lets a capture end before it steps**, with the same bounds as before. We had meant to delete that. But a query
 that is pinned at the boundary makes the step copy what it reads, and one sampled view of the whole fire reads nearly every tile. That costs a tenth to a
