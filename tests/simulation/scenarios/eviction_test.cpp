@@ -27,11 +27,10 @@ class NoisyRun : public WatchedRun {
     run_ticks(30);
   }
 
-  /// The machine's link then takes this long over the messages of a usual tick. Returns its bytes a second.
-  double cap(NodeId node, Duration time) {
-    const double bytes_per_s = 1000 * partition::median_of(link_bytes_.at(WorkerId{node})) / in_ms(time);
-    world().network.impair(node, {.bytes_per_s = bytes_per_s});
-    return bytes_per_s;
+  /// The machine's link then takes this long over the messages of a usual tick.
+  void cap(NodeId node, Duration time) {
+    const double bytes = partition::median_of(link_bytes_.at(WorkerId{node}));
+    world().network.impair(node, {.bytes_per_s = 1000 * bytes / in_ms(time)});
   }
   Process& worker(NodeId node) { return cluster().worker(WorkerId{node}).process; }
   bool is_in_roster(NodeId node) {
@@ -124,17 +123,8 @@ TEST(Eviction, ItsShardIsRebuiltElsewhereWithinThatTime) {
   for (const std::size_t ticks_before : {30, 32, 35}) {
     NoisyRun run(plan);
     run.run_ticks(ticks_before);
-    const double bytes_per_s = run.cap(5, 1s);
-    // A move that is sealed before any tick has shown the cap makes one tick longer. That is a known issue.
-    Duration deadline = run.now() + 5s;
-    run.watch_sends([&, sealed = run.checker().state().schedule().horizon()](const Process&, const Send& send) {
-      const auto* frame = std::get_if<Frame>(&send.message);
-      if (frame != nullptr && frame->ships_tiles && frame->to == ShardId{5} && frame->tick <= sealed)
-        deadline += Duration(i64(1e9 * double(frame->batches.size()) / bytes_per_s));
-    });
-    run.world().timeline.run_until(run.now() + 20s, [&] { return !run.is_in_roster(5) || run.now() > deadline; });
-    EXPECT_LE(run.now(), deadline) << ticks_before;
-    EXPECT_FALSE(run.is_in_roster(5)) << ticks_before;
+    run.cap(5, 1s);
+    EXPECT_TRUE(run.world().timeline.run_until(run.now() + 5s, [&] { return !run.is_in_roster(5); })) << ticks_before;
   }
 }
 
