@@ -8,8 +8,8 @@ namespace tickgrid::grid {
 namespace {
 
 /// Messages leave in mid-tick once there are this many bytes of them, so that the network works while the processor
-/// does. What every thread still holds at the end crosses while all wait (journal/unpaced-cost.md).
-constexpr u64 kSendEarlyBytes = 320 * KiB;
+/// does.
+constexpr u64 kSendEarlyBytes = 640 * KiB;
 /// But messages that are spread thinly over many blocks wait longer, or they would be mostly headers.
 constexpr u64 kLeastMeanBatchBytes = 128;
 /// Messages also leave early beyond this many buckets, which would otherwise take more memory than the messages.
