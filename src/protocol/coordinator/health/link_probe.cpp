@@ -76,8 +76,7 @@ std::optional<bool> LinkProbe::test(Instant now, const std::string& machine, con
   if (worker == detector.workers().end()) return std::nullopt;
   if (!tests_.contains(machine) && tests_.size() == kMostTests) return std::nullopt;
   const auto [found, is_new] = tests_.try_emplace(
-      machine,
-      Test{presumed, machine == own_machine_, presumed == Presumed::sound ? kFirstProbeBytes : bytes_});
+      machine, Test{presumed, machine == own_machine_, presumed == Presumed::sound ? kFirstProbeBytes : bytes_});
   Test& test = found->second;
   if (test.presumed != presumed) return std::nullopt;
   test.continued_at = now;
