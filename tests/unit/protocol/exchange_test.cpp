@@ -375,10 +375,11 @@ struct Spray {
 };
 
 TEST_F(Exchange, MessagesForAnotherMachineTravelTightAndArriveAsTheyWere) {
-  const std::shared_ptr<const Kernel> model = tickgrid::model<Spray>().create({.seed = 1, .settings = Settings(nullptr)});
+  const std::shared_ptr<const Kernel> model =
+      tickgrid::model<Spray>().create({.seed = 1, .settings = Settings(nullptr)});
   const auto step = [&](std::vector<u32> remote) {
     const auto stepper = grid::ShardStepper::create(grid::Shard::create(model->schema(), 1));
-    const auto to_other = [](TileKey) { return grid::Route{1, kEndKey}; };
+    const auto to_other = [](TileKey) { return grid::Route{1, grid::kEndKey}; };
     return step_and_wait(*stepper, {.model = model, .route = to_other, .remote = std::move(remote)}).sent.at(0);
   };
   const Bytes messages = step({}).batches;
