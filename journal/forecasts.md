@@ -31,7 +31,7 @@ GDAL's buffers were not tried, as they make polygons of circles.
 
 ## Where the time went
 
-All figures are processor seconds on a host with two to three times as many busy threads as cores, which makes them up to a third too high. Old and new ran side by side.
+All figures are processor seconds on a host with two to three times as many busy threads as cores, or more, which can double them. Old and new ran side by side.
 
 | change | case | before | after |
 | --- | --- | --- | --- |
@@ -40,6 +40,27 @@ All figures are processor seconds on a host with two to three times as many busy
 | perimeters are written with whole arrays, on threads | Camp's 36 hourly perimeters, 67 MB | 28.6 | 17.0 + 1.1 |
 | GDAL looks for longitude 180 only in a shape that spans it | the same | 18.0 | 12.5; 10.6 on one core |
 | the model is described once, and not for each member | a member of Camp | 0.035 more | |
+| members skip smoke | a member of Camp's 36 hours, with every other change | 56.6 | 30.0 |
+| all together | the same, taking turns on one core | 65.8 | 30.0 |
+| all together | two members of Santa Ana at 1 m, to which nothing was tuned | 128 | 69 |
+| all together | two members of Tubbs's first 5.5 hours, with their files | 9.4 | 8.5 |
+
+The perimeters' bytes are the same, but for a tie in the last decimal, which is a millimetre: one of Santa Ana's 12,000 numbers.
+
+## The targets
+
+Neither has been timed on a quiet machine. `bench/forecasts.py` does that.
+
+| case | on four cores of that host |
+| --- | --- |
+| 12 hours of Tubbs beside its live run, with mean weather and no crown fire | 4.1 to 4.8 s and 5 processor seconds; 7.4 s at worst |
+| the same with gridded weather and crown fire, which burns four times as much, before the perimeters and `exp` were made cheaper | 14 to 17 s, in which it got one core |
+| 40 members of the first on four Dask workers, of which one is killed | 21 s, twice the processor time over the cores. A member takes only a second, and each part starts a process and reads the places |
+
+So 1,000 members of Camp cost 30,000 processor seconds on that host at its busiest, where they cost 66,000. From quieter runs of its first 31 hours we estimate 13,000 on idle cores.
+Five minutes then takes about 60 cores, or 130 at the higher figure.
+
+While a process of the run was killed every 2.5 s, 69 of 69 forecasts began after the newest tick that had been seen, had every acknowledged input, and equalled `reference`.
 
 Merging 1,000 members of Camp takes 12 processor seconds for the percentiles, on all cores, and the perimeters after that.
 10,000 places take about 4 s to read, and four take 0.3 s, while the tick is being fetched.
