@@ -60,7 +60,40 @@ simulated shards one replica sent up to 62%. If a save is hurried or late, a cop
 
 ## The race
 
-RACE
+The branch `copies-stripes` has a prototype of parity stripes, and both harnesses: `bench/stripes_race.sh` and `stripes_race_test.cpp`. A chunk goes to its writer's own store and to one of the five that follow in a ring.
+The parity of four chunks, by ISA-L, goes to the fifth. The rival has [even copysets](saves-that-yield.md), and the same saves that yield.
+
+**On the rig**: eight machines of one core each, three rigs at once on a quiet host of 32 cores, three runs each. Every tick of all 18 runs had its golden totals.
+
+| | link, Mbit/s | oldest saved tick, s | saves | worst lag, s |
+| --- | --- | --- | --- | --- |
+| `storm-42m`, **the third copy** | 120 | 30.8, 24.9, 31.6 | 8, 9, 8 | 0.01, 0.00, 0.01 |
+| stripes | 120 | 21.1, 19.8, 24.4 | 11, 11, 11 | 0.00, 0.19, 0.00 |
+| **the third copy** | 100 | 55.1, 41.9, 41.1 | 6, 7, 8 | 2.5, 2.0, 3.8 |
+| stripes | 100 | 29.9, 34.4, 23.9 | 9, 8, 9 | 0.8, 2.2, 0.0 |
+| `storm-21m` with two replicas, of which one writes | 120 | 36.5, 26.8, 35.3 | 7, 9, 8 | 0.01, 0.01, 0.59 |
+| **both write** | 120 | 12.4, 15.7, 12.3 | 14, 14, 14 | 0.01, 0.01, 0.01 |
+
+**In the simulator**: a steady fire on the same eight links of 120 Mbit/s, one seed. No tick was late.
+
+| oldest saved tick, s | frames take 26% of the links | 49% | two replicas, 13% |
+| --- | --- | --- | --- |
+| the third copy, from one writer | 19.7 | 35.4 | 17.6 |
+| stripes | 12.4 | 21.7 | |
+| both replicas write | | | 7.7 |
+
+**Both replicas writing takes over half off the saved tick's age. Stripes win too, by about a third, but are not in the product.** Without them one replica misses the target of 30 s in two runs of three, by under 2 s.
+
+The prototype writes the parity, and waits for it, so its times are fair. But no manifest lists it, so two lost disks would lose the tick. To be safe it needs all of this:
+
+- The manifest lists each stripe. The census then counts a chunk as whole with two copies, if its stripe's parity and siblings are on other disks.
+- A chunk that has lost both copies is rebuilt on the parity's store, before the leader gives the tick up. A reader then only waits, as for any repair.
+- Any lost or leaving store turns its stripes back into three copies. That is simpler than making new parity, and the next save is striped again.
+- `snapshot --stores` and `verify` decode, since they have no leader. Kept checkpoints get three copies.
+- A chunk's two copies are in different zones, and the ring has six lasting machines. Smaller clusters keep the third copy, so both ways stay.
+- Debian has ISA-L only as a shared library, and the program is linked statically. One parity is an exclusive or, which needs no library.
+
+That adds a second kind of durability to the part of the protocol where a mistake loses data. Build it if real machines show that the third copy misses by much more than the rig does.
 
 ## Tests
 
