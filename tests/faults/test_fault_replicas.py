@@ -288,7 +288,11 @@ def test_replicas_are_given_up_before_the_run_halts(tmp_path, mode):
 
 
 def ticks_logged(machines, role, event):
-    lines = [line for machine in machines for line in json_lines(machine.logged(role).rpartition("\n")[0])]
+    """A machine whose disk was replaced has its earlier logs beside it."""
+    logs = [machine.logged(role) for machine in machines]
+    for machine in machines:
+        logs += [path.read_text() for path in machine.disk.parent.glob(f"{machine.name}.logs-until-*/{role}-*.log")]
+    lines = [line for log in logs for line in json_lines(log.rpartition("\n")[0])]
     return {int(line["text"].split()[1].rstrip(",")) for line in lines if line["event"] == event}
 
 
