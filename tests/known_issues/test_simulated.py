@@ -107,12 +107,13 @@ def test_a_checkpoint_survives_its_leader_though_a_worker_stalls():
 
 @pytest.mark.xfail(
     shows=r"run_ticks\(40\)",
-    strict=False,
+    strict=True,
     reason="only a shipment or an overdue checkpoint shows that a link has slowed",
 )
 def test_a_move_just_after_a_cap_is_sized_for_the_slow_link():
     """Whether a large move falls just after the cap is chance, and a change to the protocol tosses it again."""
-    assert_passes("scenario_tests", "AMoveJustAfterTheLinksAreCappedMakesNoTickLate", 1)
+    for seed in range(2, 10):
+        assert_passes("scenario_tests", "AMoveJustAfterTheLinksAreCappedMakesNoTickLate", seed)
 
 
 @pytest.mark.xfail(

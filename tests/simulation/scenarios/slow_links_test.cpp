@@ -402,6 +402,7 @@ TEST(FreeLinks, CarryTheQuorumInTheFirstHalfOfTheSpreadAndTheLastCopiesInTheSeco
 TEST(KnownIssue, AMoveJustAfterTheLinksAreCappedMakesNoTickLate) {
   for (u32 tiles = 570; tiles <= 650; tiles += 10) {
     Plan plan = steady_plan(4, tiles, 50);
+    plan.run.lead = 0ms;  // A reserve hides a move of this size.
     plan.run.checkpoint_every = 1s;
     CappedRun run(plan);
     for (NodeId node = 0; node < 4; ++node) run.cap(node, 5e6);

@@ -181,8 +181,10 @@ TEST_P(Takeover, ANewLeaderDialsNobodyBeforeItsFirstSeal) {
   ASSERT_TRUE(run.world().timeline.run_until(run.now() + kOutage, [&] { return run.sealed.tick > horizon; }));
 }
 
-TEST_P(Takeover, InAClusterWithAggregatorsDelaysNoTickAndDialsNobody) {
-  TakeoverRun run(plan_with(GetParam(), 80));
+void take_over_among_aggregators(u32 replicas, Duration lead) {
+  Plan plan = plan_with(replicas, 80);
+  plan.run.lead = lead;
+  TakeoverRun run(plan);
   // The links from before the aggregators were handed out are closed by then.
   run.pass(kLinkIdleTimeout + 2s);
   run.world().network.on_wait_for_dial = [](const Endpoint& from, const Send& send) {
@@ -196,13 +198,23 @@ TEST_P(Takeover, InAClusterWithAggregatorsDelaysNoTickAndDialsNobody) {
   EXPECT_EQ(run.term, successor(before));
   EXPECT_LT(in_ms(run.shown.longest_wait), in_ms(kPeriod * 5 / 4));
   EXPECT_LT(in_ms(run.now() - run.shown.seen_at), in_ms(kPeriod * 5 / 4));
+  if (lead > Duration{}) return;
+  EXPECT_LT(in_ms(run.stepped.longest_wait), in_ms(kPeriod * 5 / 4));
 }
+
+TEST_P(Takeover, InAClusterWithAggregatorsDelaysNoTickAndDialsNobody) {
+  take_over_among_aggregators(GetParam(), CoordinatorOptions().lead);
+}
+
+TEST_P(Takeover, InAClusterWithAggregatorsDelaysNoStepWithoutALead) { take_over_among_aggregators(GetParam(), 0ms); }
 
 INSTANTIATE_TEST_SUITE_P(Replicas, Takeover, testing::Values(1u, 2u), testing::PrintToStringParamName());
 
-TEST(LargeCluster, HeartbeatsForALostLeaderDoNotFloodTheHubsWithProbes) {
+void take_over_among_hubs(Duration lead) {
   constexpr u32 kMachines = 112;
-  TakeoverRun run(plan_with(1, kMachines));
+  Plan plan = plan_with(1, kMachines);
+  plan.run.lead = lead;
+  TakeoverRun run(plan);
   run.pass(1s);
   u32 probes = 0;
   auto& on_queued = run.world().network.on_queued;
@@ -220,7 +232,15 @@ TEST(LargeCluster, HeartbeatsForALostLeaderDoNotFloodTheHubsWithProbes) {
   EXPECT_EQ(run.term, successor(before));
   EXPECT_LT(in_ms(run.shown.longest_wait), in_ms(kPeriod * 5 / 4));
   EXPECT_LT(in_ms(run.now() - run.shown.seen_at), in_ms(kPeriod * 5 / 4));
+  if (lead > Duration{}) return;
+  EXPECT_LT(in_ms(run.stepped.longest_wait), in_ms(kPeriod * 5 / 4));
 }
+
+TEST(LargeCluster, HeartbeatsForALostLeaderDoNotFloodTheHubsWithProbes) {
+  take_over_among_hubs(CoordinatorOptions().lead);
+}
+
+TEST(LargeCluster, NorDoTheyDelayAStepWithoutALead) { take_over_among_hubs(0ms); }
 
 TEST(LargeCluster, OneStalledLinkDoesNotChangeTheLeader) {
   TakeoverRun run(plan_with(1, 100));
