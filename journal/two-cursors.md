@@ -46,6 +46,22 @@ never ran out, unless most of its gaps are long, since then it soon will.
 The other passed the test of its link to the leader, and its return halted the run for 25 s, in half of the seeds, with or without a lead. A machine for which the run has
 waited must now also reach a worker that is not evicted. All eight seeds pass.
 
+## What it gains
+
+`valleys-8m` on two workers and two gateways, 300 ticks, on a host whose load was 160. A worker, the leader, etcd's leader, a store and a gateway were each frozen for 500 ms.
+It is one run of each, without queries. `bench/freezes.py` is the full-size version.
+
+| ms | `--lead 0` | the default |
+| --- | --- | --- |
+| gap, p99; worst | 121; 525 | 107; 110 |
+| whole gap, worst | 523 | 663 |
+| reserve, median; least | -9; -429 | 666; 108 |
+| input delay before the faults, worst of six | 895 | 915 |
+| input delay under the faults, worst | 1,186 | 1,186 |
+| the workers' peak memory, MiB | 148 | 386 |
+
+The whole gap is longer, since a frozen leader or etcd now holds up the workers, who wait for each seal, where it held up nothing before.
+
 ## What was not done
 
 **A rollback gives up the reserve.** To delay the rollback until the reserve is published gives the same gap, the load and the replay, but later, and with longer
