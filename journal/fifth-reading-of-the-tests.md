@@ -15,13 +15,13 @@ It built nothing. It made a few small runs in the simulator, which are named bel
 
 | test | is the default covered as strictly? |
 | --- | --- |
-| All 156 transcripts | **No.** One new story has a lead, and no fault but a freeze. Sweeps draw the default in 8 seeds of 13, but check only the general promises. See below. |
+| All 155 transcripts | **No.** One new story has a lead, and no fault but a freeze. Sweeps draw the default in 8 seeds of 13, but check only the general promises. See below. |
 | `SharedSlowLink.MayCrawl...` | **No.** Its last tick would be stored before the cap, so the original could not stay. An earlier cap would have kept the default. The timeout under test does not read the lead, so little is lost. |
 | A checkpoint survives its leader though a worker stalls | No, and this is not listed: the expected failure takes the helper's default, which is no lead. Its sibling without a stall has both. |
 | `AProcessorThatMakesATickLate...IsEvicted` | Yes. The product rightly keeps such a machine, and a twin demands no gap over 110 ms for 15 s. |
 | `test_series.py`, a late tick | Nearly. `test_http.py` traces a longer freeze to its worker with the default, but not through a series' report. |
 
-We played the transcripts with `lead=700ms`, and ignored their printed output. Of 155, 135 meet every `expect`. Most of the other 20 await or hold a tick that the workers have already stepped.
+We played the transcripts with `lead=700ms`, and ignored their printed output. 135 meet every `expect`, and one could not find its scenario in our copy. Most of the other 19 seem to await or hold a tick that the workers have already stepped.
 They include those for overflows and for the limit on rollbacks, whose code now reads the reserve. With the fatal tick ten later, stories 430 and 431 pass.
 So does a short form of story 07: the run saves the last tick that fits, halts, and goes on when a worker joins. We adapted none of the others. These three are worth keeping as twins.
 
