@@ -96,7 +96,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [A shorter manual](a-shorter-manual.md), with [its fine print](fine-print.md) and [the byte layouts](byte-layouts.md)
 - [Unit tests that failed by chance](steady-unit-tests.md)
 - [Tests on real processes that failed by chance](steady-cluster-tests.md)
-- [Tests that were replaced or narrowed](replaced-tests.md), and who was right
+- [Tests that were replaced or narrowed](replaced-tests.md), and who was right; [a fifth reading](fifth-reading-of-the-tests.md)
 
 **Writing a model**
 

@@ -53,7 +53,7 @@ void Checker::see_log_event(const Process& process, const LogEvent& logged) {
 
 void Checker::see_record(const TickRecord& record) {
   truth_.claim_summary(record.tick, record.summary);
-  if (record.tick > highest_published() && log()) pace_.see_new_tick(world_.timeline.now(), record);
+  see_new_tick(record);
   see_called_saved(record.saved_tick);
   const Generation first = generation_by_epoch_.try_emplace(record.epoch, record.generation).first->second;
   demand(first == record.generation, "ownership", "ticks of two generations name epoch {}", raw(record.epoch));
@@ -128,6 +128,12 @@ void Checker::see_send(const Process& from, const Send& send) {
   }
 }
 
+/// A run that is restarted unpaced owes nothing to its old pace.
+void Checker::see_new_tick(const TickRecord& record) {
+  if (record.tick > highest_published() && log() && plan_.run.period > Duration{})
+    pace_.see_new_tick(world_.timeline.now(), record);
+}
+
 void Checker::see_pace(const std::optional<Pace>& pace) {
   if (pace) pace_.see_pace(world_.timeline.now(), *pace, highest_published(), state().highest_runnable());
 }
@@ -138,8 +144,7 @@ void Checker::see_status(Instant now, const LogUpdate& update) {
   const Status& status = update.status;
   if (status.reason.kind == HaltReason::Kind::log_lost) see_alarm("the status", status.reason);
   for (const SlowMachine& slow : status.slow_machines) see_quarantine(slow);
-  if (status.tick > highest_published() && log())
-    pace_.see_new_tick(world_.timeline.now(), {.tick = status.tick, .replay = status.tick <= status.must_reach});
+  see_new_tick({.tick = status.tick, .replay = status.tick <= status.must_reach});
   see_pace(update.pace);
   auto& [tick, since] = standing_.try_emplace(update.term, status.tick, now).first->second;
   if (std::exchange(tick, status.tick) != status.tick) since = now;

@@ -65,6 +65,7 @@ class Checker {
   void see_republished(const TickRecord& record);
   void see_published(const Published& published);
   void see_pace(const std::optional<Pace>& pace);
+  void see_new_tick(const TickRecord& record);
   void see_status(Instant now, const LogUpdate& update);
   void see_quarantine(const SlowMachine& slow) const;
   void see_alarm(std::string_view source, const HaltReason& reason);

@@ -159,10 +159,10 @@ TEST(Laggards, NeitherAFrozenStoreNorAFrozenReplicaStopsACheckpointOrASample) {
   EXPECT_GE(run.events["sampled"].size(), 40);
 }
 
-TEST(LostStores, AreNotBlamedOnTheWorkersThatWereWritingToThem) {
-  LargeRun run(12);
+void expect_no_blame_for_lost_stores(Plan plan, Duration lost_after_order) {
+  LargeRun run(std::move(plan));
   const CheckpointOrder order = run.await_next_order();
-  run.pass(50ms);
+  run.pass(lost_after_order);
   for (const StoreLocation& store : order.copysets.back()) run.process_at(store.address).pause(2 * kOutage);
   // Without etcd, the leader cannot abandon the checkpoint before its writers report that they are stuck.
   for (const bool is_silent : {true, false}) {
@@ -171,6 +171,17 @@ TEST(LostStores, AreNotBlamedOnTheWorkersThatWereWritingToThem) {
   }
   EXPECT_THAT(run.events["checkpoint_abandoned"], testing::Contains(testing::HasSubstr("lost its quorum")));
   EXPECT_THAT(run.events["worker_evicted"], testing::IsEmpty());
+}
+
+/// Workers that are ahead have the ordered tick already, and store it within 40 ms.
+TEST(LostStores, AreNotBlamedOnTheWorkersThatWereWritingToThem) {
+  expect_no_blame_for_lost_stores(one_core_plan(12, 9), 10ms);
+}
+
+TEST(LostStores, AreNotBlamedOnTheWorkersWithoutALeadEither) {
+  Plan plan = one_core_plan(12, 9);
+  plan.run.lead = 0ms;
+  expect_no_blame_for_lost_stores(std::move(plan), 50ms);
 }
 
 TEST(LostStores, AreRepairedOnDifferentStores) {
