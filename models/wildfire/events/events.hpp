@@ -93,12 +93,16 @@ class Events {
     Tick tick = 0;
     /// That of the tick's last observation of all the land, if it has one.
     std::optional<std::size_t> first_ignition;
+    /// Whether that one says `erase`.
     bool may_erase_most = false;
+    /// Whether any that is not overruled lacks `erase`.
+    bool is_weighed = false;
   };
   /// An observation of part of the land.
   struct Glimpse {
     Area within;
     std::size_t first_ignition = 0;
+    bool may_erase_most = false;
   };
   /// An observation as it is read, whether it is condensed or not. Its points are tiny polygons.
   template <class Polygon>
@@ -130,6 +134,7 @@ class Events {
   /// What is left of an ignition's cells by the area that it was seen in, and by the later observations of its tick.
   Shape::Cover confined(Shape::Cover cover, const Ignition& ignition, Point origin) const;
   Mask cells_refuted(Point origin, Tick tick) const;
+  Mask cells_given_up(Point origin, Tick tick) const;
   bool refutes_any(Square square, Tick tick) const;
   double share_erased(const Survey& burnt, Tick tick) const;
   bool misses_most_ignitions(Tick tick) const;

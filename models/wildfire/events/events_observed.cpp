@@ -229,14 +229,14 @@ IgnitionSite Events::observe(const Settings& input, Tick tick, InputParts& parts
   const Area within =
       sighting.within.empty() ? nullptr : std::make_shared<Area::element_type>(std::move(sighting.within));
   if (!sighting.facts.only_adds) {
-    Observed observed{tick, ignitions_added_, sighting.facts.may_erase_most};
+    const bool may_erase_most = sighting.facts.may_erase_most;
+    Observed observed{tick, ignitions_added_, may_erase_most, !may_erase_most};
     if (within) {
       const Observed earlier = observes(tick) ? *observations_.latest_by(tick) : Observed{};
-      observed.first_ignition = earlier.first_ignition;
-      observed.may_erase_most |= earlier.may_erase_most;
+      observed = {tick, earlier.first_ignition, earlier.may_erase_most, earlier.is_weighed || !may_erase_most};
       Bounds bounds = within->front().bounds();
       for (const Shape& shape : *within) bounds = bounds.hull(shape.bounds());
-      glimpses_.add({bounds, tick, tick}, {within, ignitions_added_});
+      glimpses_.add({bounds, tick, tick}, {within, ignitions_added_, may_erase_most});
     }
     observations_.replace({.first = tick, .last = tick}, observed);
   }
@@ -290,6 +290,25 @@ Mask Events::cells_refuted(Point origin, Tick tick) const {
   return refuted;
 }
 
+/// Those of a tile that an observation of the tick that says `erase` has seen, and has not found burnt.
+Mask Events::cells_given_up(Point origin, Tick tick) const {
+  const std::vector<const Ignition*> lit = ignitions({origin.x, origin.y, kTileSide}, tick);
+  Mask given_up{};
+  const auto add = [&](Mask seen, const Area& within) {
+    for (const Ignition* fire : lit) {
+      if (!fire->is_observed || fire->within != within) continue;
+      const Mask cells = fire->shape.cover(origin).all;
+      for (int r = 0; r < kTileSide; ++r) seen[r] &= ~cells[r];
+    }
+    for (int r = 0; r < kTileSide; ++r) given_up[r] |= seen[r];
+  };
+  if (observations_.latest_by(tick)->may_erase_most) add(cells_seen(origin, tick), nullptr);
+  glimpses_.for_each({tile_at(origin), tick, tick}, [&](const Glimpse& glimpse) {
+    if (glimpse.may_erase_most) add(cover_of(*glimpse.within, origin).all, glimpse.within);
+  });
+  return given_up;
+}
+
 bool Events::refutes_any(Square square, Tick tick) const {
   if (square.x >= grid_.width || square.y >= grid_.height) return false;
   if (!observes_all(tick) && !glimpses_.any_of({surroundings(square, 0), tick, tick}, [](auto&) { return true; }))
@@ -301,7 +320,7 @@ bool Events::refutes_any(Square square, Tick tick) const {
   });
 }
 
-/// Of what the observations between the survey and that tick have left.
+/// Of what the observations between the survey and that tick have left. What is given up does not count as erased.
 double Events::share_erased(const Survey& burnt, Tick tick) const {
   std::map<std::pair<std::uint32_t, std::uint32_t>, Mask> tiles;
   for (const auto [x, y] : burnt.cells)
@@ -310,7 +329,8 @@ double Events::share_erased(const Survey& burnt, Tick tick) const {
     int left = 0;
     for (auto& [origin, cells] : tiles) {
       const Mask refuted = cells_refuted({origin.first, origin.second}, observed);
-      for (int r = 0; r < kTileSide; ++r) left += std::popcount(cells[r] &= ~refuted[r]);
+      const Mask given_up = observed == tick ? cells_given_up({origin.first, origin.second}, tick) : Mask{};
+      for (int r = 0; r < kTileSide; ++r) left += std::popcount(cells[r] &= ~refuted[r] | given_up[r]);
     }
     return left;
   };
@@ -344,7 +364,7 @@ bool Events::misses_most_ignitions(Tick tick) const {
 
 std::optional<std::string> Events::doubt_about_erasure(Tick tick,
                                                        const std::function<Survey()>& survey_burnt_cells) const {
-  if (!observes(tick) || observations_.latest_by(tick)->may_erase_most || !refutes_any({0, 0, kMapSide}, tick))
+  if (!observes(tick) || !observations_.latest_by(tick)->is_weighed || !refutes_any({0, 0, kMapSide}, tick))
     return std::nullopt;
   const std::string mend = R"(; add "within", the area that was seen, if it shows only part of the fire, or )"
                            R"(add "erase": true if the rest has not burnt)";
@@ -352,7 +372,8 @@ std::optional<std::string> Events::doubt_about_erasure(Tick tick,
     return "this observation would erase most of the fire, as about " + std::to_string(std::lround(100 * share)) +
            "% of what has burnt lies beyond it" + mend;
   }
-  if (!observes_all(tick) || !misses_most_ignitions(tick)) return std::nullopt;
+  if (!observes_all(tick) || observations_.latest_by(tick)->may_erase_most || !misses_most_ignitions(tick))
+    return std::nullopt;
   return "this observation would erase most of a fire, as it is far from where that was lit or last seen" + mend;
 }
 

@@ -134,6 +134,23 @@ TEST(Observation, ThatWouldEraseMostOfTheFireMustSaySo) {
   EXPECT_NO_THROW(burn({observed(box(70, 100, 150, 160))}));
 }
 
+TEST(Observation, ThatMayEraseSpeaksForNoOtherOfItsTick) {
+  const std::string erase = R"(,"erase":true)";
+  const std::string all = glimpsed("[]", box(0, 0, 450, 450));
+  const std::string corner = observed("[]", erase + R"(,"within":)" + box(0, 0, 9, 9));
+  const std::string whole_fire = observed(box(0, 0, 300, 300), erase);
+  for (const Inputs& inputs : std::vector<Inputs>{{corner, all}, {all, corner}, {whole_fire, all}})
+    EXPECT_THAT([&] { burn(inputs); }, ThrowsMessage<UserError>(HasSubstr("would erase most"))) << inputs[0];
+
+  const std::string head = glimpsed("[]", box(130, 0, 300, 300));
+  const std::string flank = glimpsed("[]", box(0, 0, 110, 126));
+  for (const Inputs& inputs : std::vector<Inputs>{{without_head("[]", 300), head},
+                                                  {observed(box(70, 120, 90, 136), erase), head},
+                                                  {flank, without_head("[]", 300)},
+                                                  {whole_fire, flank, without_head("[]", 300)}})
+    EXPECT_NO_THROW(burn(inputs)) << inputs[0];
+}
+
 TEST(Observation, IsWeighedAgainstWhatEarlierOnesHaveLeftOfASurvey) {
   Survey survey{kSeen - 1, {}};
   for (u32 x = 0; x < 100; ++x) survey.cells.push_back({x, 128});
