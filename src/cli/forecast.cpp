@@ -48,6 +48,15 @@ Tick end_of(const ForecastArguments& arguments, std::optional<double> tick_s, Ti
   return first + Tick(ticks);
 }
 
+/// A run binds an input a few ticks ahead, so one that was sent just now would overrule a what-if that applied sooner.
+Tick tick_of_last_live_input(std::span<const protocol::Input> inputs) {
+  Tick last = 0;
+  for (const protocol::Input& input : inputs) {
+    if (!protocol::is_planned(input)) last = std::max(last, input.tick);
+  }
+  return last;
+}
+
 /// Said before the wait, so that the user can stop and give better weather.
 void tell_of_weather(const data::Future& future, double tick_s) {
   const auto kernel = grid::with_weather_inputs(*future.scenario.kernel, future.inputs);
@@ -119,7 +128,12 @@ int run(const ForecastArguments& arguments, scenario::Models models) {
     future.scenario =
         scenario::changed(of_run, arguments.hours ? "--hours" : "--ticks", of_run.text, future.end, models);
   }
-  data::plan_branch(future.scenario, &start, arguments.start, false, excerpt);
+  const Path& snapshot = arguments.start.from;
+  const bool is_from_now = snapshot.empty() && !arguments.tick;
+  if (!is_from_now)
+    data::tell_of_later_inputs(snapshot.empty() ? "the run" : snapshot.string(), excerpt.inputs, future.first() - 1);
+  data::plan_branch(future.scenario, &start, arguments.start, false, excerpt,
+                    is_from_now ? tick_of_last_live_input(excerpt.inputs) : 0);
   future.inputs = std::move(excerpt.inputs);
 
   fmt::print(stderr, "forecasting ticks {} to {}\n", future.first(), future.end - 1);

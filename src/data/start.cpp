@@ -37,14 +37,6 @@ std::vector<std::string> parts_in_log(const Scenario& scenario, const std::strin
   return grid::condense_input(*scenario.kernel, json, protocol::kMaxInputBytes, Acceptance::accepted);
 }
 
-/// Whoever goes back to an earlier tick may mean to do without them, and leaving them out of `--inputs` does not.
-void tell_of_later_inputs(const Path& snapshot, const std::vector<protocol::Input>& inputs, Tick past) {
-  const auto first = std::ranges::find_if(inputs, [&](const protocol::Input& input) { return input.tick > past; });
-  if (first == inputs.end()) return;
-  fmt::print(stderr, "{}: has inputs for later ticks, from tick {} on. They apply here too, whatever --inputs has\n",
-             snapshot.string(), first->tick);
-}
-
 /// A file's inputs, each in a form that fits the log.
 std::vector<protocol::Input> as_logged(const std::vector<protocol::Input>& given, const Scenario& scenario,
                                        const Path& file) {
@@ -68,7 +60,7 @@ void require_room_in_log(const std::vector<protocol::Input>& inputs, const Path&
 }
 
 /// Adds those of the file. It may repeat the snapshot's own, as a log does to which lines have been added.
-void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance acceptance, Tick past,
+void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance acceptance, Tick past, Tick now,
                         std::vector<protocol::Input>& inputs) {
   const std::unique_ptr<Kernel> model = scenario.kernel->clone();
   const std::size_t inherited = inputs.size();
@@ -95,7 +87,7 @@ void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance a
   };
   for (protocol::Input& input :
        as_logged(scenario::add_inputs(*model, scenario, file, os::read_required_file(file), acceptance, is_repeat,
-                                      past != kNoTick ? std::optional(past + 1) : std::nullopt),
+                                      past != kNoTick ? std::optional(now) : std::nullopt),
                  scenario, file)) {
     if (known.extract({input.tick, input.json})) continue;
     if (input.tick <= past) {
@@ -110,10 +102,10 @@ void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance a
   if (inputs.size() > inherited) require_room_in_log(inputs, file);
 }
 
-/// Binds it to the tick after `past`, in place of the forecasts of later ticks. The inputs ascend by tick.
-void add_weather(const Scenario& scenario, std::span<const Path> files, Tick past,
+/// Binds it to the tick `now`, in place of the forecasts of later ticks. The inputs ascend by tick.
+void add_weather(const Scenario& scenario, std::span<const Path> files, Tick now,
                  std::vector<protocol::Input>& inputs) {
-  const protocol::Input weather{.tick = past + 1, .json = scenario::weather_input(scenario, files, past + 1)};
+  const protocol::Input weather{.tick = now, .json = scenario::weather_input(scenario, files, now)};
   const auto is_replaced = [&](const protocol::Input& input) {
     return input.tick > weather.tick &&
            extras_of(*scenario.kernel).forecasting->is_forecast(Document::from_json("input", input.json).root());
@@ -177,13 +169,21 @@ std::vector<protocol::Build> builds_of_branch(std::vector<protocol::Build> build
 
 }  // namespace
 
+void tell_of_later_inputs(std::string_view source, const std::vector<protocol::Input>& inputs, Tick past) {
+  const auto first = std::ranges::find_if(inputs, [&](const protocol::Input& input) { return input.tick > past; });
+  if (first == inputs.end()) return;
+  fmt::print(stderr, "{}: has inputs for later ticks, from tick {} on. They apply here too, whatever --inputs has\n",
+             source, first->tick);
+}
+
 void plan_branch(const Scenario& scenario, RunSource* source, const cluster::StartArguments& arguments, bool resumes,
-                 protocol::Excerpt& excerpt) {
+                 protocol::Excerpt& excerpt, Tick not_before) {
   const Tick past = excerpt.checkpoint ? excerpt.checkpoint->tick : kNoTick;
+  const Tick now = std::max(past + 1, not_before);
   const Acceptance acceptance = source != nullptr && !resumes ? Acceptance::offered : scenario.acceptance;
-  if (!arguments.weather.empty()) add_weather(scenario, arguments.weather, past, excerpt.inputs);
+  if (!arguments.weather.empty()) add_weather(scenario, arguments.weather, now, excerpt.inputs);
   const std::size_t inherited = excerpt.inputs.size();
-  if (!arguments.inputs.empty()) add_further_inputs(scenario, arguments.inputs, acceptance, past, excerpt.inputs);
+  if (!arguments.inputs.empty()) add_further_inputs(scenario, arguments.inputs, acceptance, past, now, excerpt.inputs);
   std::set<Tick> new_ticks;
   for (const protocol::Input& input : std::span(excerpt.inputs).subspan(inherited)) new_ticks.insert(input.tick);
   excerpt.inputs = protocol::plan_inputs(std::move(excerpt.inputs));
@@ -222,7 +222,7 @@ Start Start::read(const cluster::StartArguments& arguments, const Path& run_fold
   if (end <= past)
     throw UserError(fmt::format("{}: is of tick {}, so the run must have at least {} ticks; raise `ticks` or --ticks",
                                 arguments.from.string(), past, past + 1));
-  if (!resumes) tell_of_later_inputs(arguments.from, excerpt.inputs, past);
+  if (!resumes) tell_of_later_inputs(arguments.from.string(), excerpt.inputs, past);
   plan_branch(start.scenario, start.snapshot.get(), arguments, resumes, excerpt);
 
   start.offered = {{{.planned_inputs = std::move(excerpt.inputs)}, std::move(excerpt.checkpoint)}};

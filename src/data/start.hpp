@@ -20,8 +20,12 @@ struct Start {
 };
 
 /// Adds the arguments' inputs to the excerpt's, and checks that this build may go on from its checkpoint. `source` has
-/// the chunks of that, and is null if there is none. Throws a UserError.
+/// the chunks of that, and is null if there is none. What names no tick is bound to the next, or to `not_before`.
+/// Throws a UserError.
 void plan_branch(const Scenario& scenario, RunSource* source, const cluster::StartArguments& arguments, bool resumes,
-                 protocol::Excerpt& excerpt);
+                 protocol::Excerpt& excerpt, Tick not_before = 0);
+
+/// Whoever goes back to an earlier tick may mean to do without them, and leaving them out of `--inputs` does not.
+void tell_of_later_inputs(std::string_view source, const std::vector<protocol::Input>& inputs, Tick past);
 
 }  // namespace tickgrid::data

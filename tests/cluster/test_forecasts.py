@@ -82,6 +82,20 @@ def test_a_what_if_applies_at_once_or_at_its_tick_but_not_in_the_past(up, tmp_pa
     assert assert_true_forecast(out, scenario)[0]["tick"] == 68
 
 
+def test_a_what_if_comes_after_what_the_run_has_just_been_sent(up, tmp_path):
+    planned = write_inputs(tmp_path / "planned", [dict(tick=50, input=BREAK)])
+    cluster = up(scenario := grass_fire(tmp_path), 1, tick_ms=600_000, inputs=planned)
+    cluster.await_tick(0)
+    wind, lift = dict(kind="wind", speed_m_s=0, from_deg=0, hold=True), dict(kind="lift_wind")
+    sent = cluster.gateway.add_input(wind, "wind")
+    forecast = ["forecast", "--dir", cluster.run_dir, "--hours=0.2", "--out", tmp_path / "out"]
+    forecast += ["--inputs", write_inputs(tmp_path / "what-if", [dict(input=lift)])]
+    succeed(*forecast)
+    log = assert_true_forecast(tmp_path / "out", scenario)[1]
+    assert [(line["tick"], line["input"]) for line in log] == [(sent, wind), (sent, lift), (50, BREAK)]
+    assert f"has inputs for later ticks, from tick {sent} on" in tickgrid(*forecast, "--tick=0").stderr
+
+
 def test_it_warns_of_weather_that_runs_out_and_of_a_wind_that_is_held(up, tmp_path):
     lines = [f"{hour},7,270,4,5,6,30,60\n" for hour in range(2)]
     (tmp_path / "weather.csv").write_text(f"hours_since_start,{','.join(CALM)}\n" + "".join(lines))
