@@ -303,6 +303,8 @@ def test_gentle_slopes_that_were_made_from_feet_are_refused_even_with_their_unit
     layers = dict(fuel=land.values["fuel"], elevation=feet, slope=too_steep_deg)
     landscape = {key: land.write(f"{key}.tif", values) for key, values in layers.items()} | dict(slope_unit="degrees")
     assert "set elevation_unit" in refusal(land.scenario(landscape))
+    land.write("slope.tif", 1.3 * too_steep_deg)  # as from finer elevations
+    assert "leave it out" in refusal(land.scenario(landscape | dict(elevation_unit="ft")))
 
 
 def test_slopes_that_were_made_from_feet_do_not_prove_metres(tmp_path):

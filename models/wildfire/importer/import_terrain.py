@@ -192,9 +192,9 @@ def aspect_on_grid(layer: Layer, values: Array, measured_slope: Array, measured_
 
 
 def were_made_as_from_metres(given_deg: Array, measured_deg: Array) -> bool:
-    """For elevations in feet."""
+    """For elevations in feet. Slopes that were made from finer ones are steeper still."""
     as_metres_deg = arctan2_deg(np.tan(np.radians(measured_deg)), METRES["ft"])
-    return 0.85 < import_values.steepness_ratio(given_deg, as_metres_deg) < 1.15
+    return import_values.steepness_ratio(given_deg, as_metres_deg) > 0.85
 
 
 def is_of_landfire(layers: dict[str, Layer], values: Array, fuel: Array) -> bool:
