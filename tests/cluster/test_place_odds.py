@@ -1,5 +1,7 @@
 """`--places`, and the places.csv that it gives."""
 
+import csv
+import io
 import json
 import subprocess
 from datetime import datetime, timedelta
@@ -86,12 +88,16 @@ def test_odds_and_arrivals_are_those_of_the_members_own_runs(tmp_path):
 
 
 def test_names_stay_text_in_any_kind_of_file(tmp_path):
-    names = ["007", "NA", 'Cañón, "el 高"', "=1+1", "'=2", "'s-Graveland", "-", "two\nlines", "<b>"]
+    names = ["007", "NA", 'Cañón, "el 高"', "=1+1", "'=2", "'s-Graveland", "-", "two\nlines", "<b>", "a;=1+1;", "b\t=2"]
     towns = write_features(tmp_path / "towns.geojson", *(feature(name, "Point", (25.5, 140.5)) for name in names))
     export = ["export", "--scenario", grass_fire(tmp_path, 3), "--out", tmp_path / "out", "--places"]
     succeed(*export, towns)
     table = (tmp_path / "out/places.csv").read_bytes()
     assert list(places_in(tmp_path / "out")) == [*names[:3], "'=1+1", "''=2", "'s-Graveland", "'-", *names[7:]]
+    for mark in ";\t":
+        assert not any(
+            cell.startswith("=") for row in csv.reader(io.StringIO(table.decode()), delimiter=mark) for cell in row
+        )
     assert list(client.open_results(tmp_path / "out").places.place.values) == names
     for name, *options in [
         ["t.gpkg", "-t_srs", "EPSG:32631"],
@@ -120,6 +126,10 @@ def test_doubtful_places_are_refused_before_anything_is_written(tmp_path):
     assert "only part of a download" in refusal(*ensemble, tmp_path / "page.geojson")
     (tmp_path / "wide.csv").write_text("name,longitude,latitude\nMill,0.01,-0.01\n", "utf-16")
     assert "perhaps UTF-16" in refusal(*ensemble, tmp_path / "wide.csv")
+    (tmp_path / "german.csv").write_text("name;longitude;latitude;radius_m\nMill;0,01;-0,01;1.200\n")
+    assert "decimal commas" in refusal(*ensemble, tmp_path / "german.csv")
+    (tmp_path / "total.csv").write_text("WKT,name\nPOINT (0.01 -0.01),Mill\nTotal,\n")
+    assert "in place of a shape" in refusal(*ensemble, tmp_path / "total.csv")
     assert "absent.geojson" in refusal(*ensemble, tmp_path / "absent.geojson")
     assert not (tmp_path / "out").exists()
     done = tickgrid(*ensemble, write_features(tmp_path / "towns.geojson", town, abroad))

@@ -128,7 +128,8 @@ def load(path: str) -> Any:
     except (ValueError, RecursionError) as error:
         raise Refusal(f"{path} is not JSON ({error}); correct it there, or convert it with ogr2ogr -f GeoJSON")
     except RuntimeError as error:
-        raise Refusal(f"cannot read {path} as points, lines or polygons: {error}")
+        cause = str(error) or "one of its rows has something else in place of a shape; correct or remove that"
+        raise Refusal(f"cannot read {path} as points, lines or polygons: {cause}")
 
 
 def strict(value: Any, depth: int = 4) -> Any:

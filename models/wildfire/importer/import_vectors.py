@@ -14,6 +14,8 @@ from osgeo import gdal, ogr, osr
 
 WKT = re.compile(rb"(POINT|STRING|POLYGON)\s*Z?M?\s*\([\s(]*[-+.\d]+[\s,]+[-+.\d]", re.IGNORECASE)
 POSITION = re.compile(rb"\d[.,]\d+\"?[,;\t] ?\"?-?\d+[.,]\d")
+DECIMAL_COMMAS = re.compile(rb"\d,\d+\"?[;\t] ?\"?-?\d+,\d")
+THOUSANDS = re.compile(r"\s*[1-9]\d{0,2}\.\d{3}\s*")
 # Where a table with no column WKT may have its shapes, in the order in which they are tried.
 COLUMNS = [
     ["X_POSSIBLE_NAMES=longitude,lon,long,lng", "Y_POSSIBLE_NAMES=latitude,lat"],
@@ -167,8 +169,11 @@ def deleted_records(dataset: gdal.Dataset, layer: ogr.Layer) -> int:
 
 def check_rows(table: bytes, features: list[dict[str, Any]]) -> None:
     """GDAL reads on from a stray quotation mark to the next, and takes a shape that it cannot read for none."""
+    has_commas = DECIMAL_COMMAS.search(table)
     for number, feature in enumerate(features, 1):
         for key, value in feature["properties"].items():
+            if has_commas and re.match("radius|width", key.lower()) and THOUSANDS.fullmatch(str(value)):
+                raise RuntimeError(f"it has decimal commas, but {value} as a {key}; write that without the point")
             if key.upper() == "WKT" and (value or "").strip() and not feature["geometry"]:
                 raise RuntimeError(
                     f"its row {number} has {value!a:.60} as its WKT; write a shape such as POINT (-117.5 33.8)"

@@ -408,7 +408,8 @@ def odds_in_raster(export: Export, places: list[dict]) -> list[list[float]]:
 
 
 def table_of_places(export: Export, places: list[dict], odds: list[list[float]]) -> str:
-    """A spreadsheet would run a name that looks like a formula, so that gets an apostrophe."""
+    """A spreadsheet would run a name that looks like a formula, so that gets an apostrophe. Many split a line at
+    semicolons or tabs, so a name with one is quoted."""
     west_m, side_m, _, north_m, *_ = export.geotransform
     moment = export.moment_of("")
     facts = {key: moment[key] for key in ("time_s", "time") if key in moment}
@@ -422,7 +423,8 @@ def table_of_places(export: Export, places: list[dict], odds: list[list[float]])
         centre = west_m + (place["x"] + 0.5) * side_m, north_m - (place["y"] + 0.5) * side_m
         degrees = [f"{one:.6f}" for one in export.to_degrees.TransformPoint(*centre)[:2]]
         name = "'" * bool(re.match(r"[\s']*[-=+@]", place["name"])) + place["name"]
-        rows.writerow([name, f"{share:.6g}", *seconds, *never, *dates, *never, *degrees, *facts.values()])
+        text.write('"{}",'.format(name.replace('"', '""')) if re.search(r'[,;"\t\r\n]', name) else f"{name},")
+        rows.writerow([f"{share:.6g}", *seconds, *never, *dates, *never, *degrees, *facts.values()])
     return text.getvalue()
 
 
