@@ -142,8 +142,8 @@ TEST(Replicas, ANewGatewayDoesNotGoBackToTheLeadersTick) {
 }
 
 /// Only a replica that lags still holds such a tick, and it is heard only if its partner does not answer first.
-TEST(Replicas, ANewGatewayAnswersNoQueryFromATickThatOnlyLaggardsHold) {
-  ReplicatedRun run(light_plan(6, 0));
+void expect_no_answer_from_laggards(Plan plan) {
+  ReplicatedRun run(std::move(plan));
   run.cluster().slowest_restart = 20ms;
   for (Post* coordinator : run.cluster().posts_of(Role::coordinator)) {
     for (Post* worker : run.cluster().posts_of(Role::worker))
@@ -162,6 +162,15 @@ TEST(Replicas, ANewGatewayAnswersNoQueryFromATickThatOnlyLaggardsHold) {
   run.pass(3s);
   EXPECT_GE(run.client().highest_answered(), published);
 }
+
+/// With a lead, even a replica that pauses has the published tick.
+TEST(Replicas, ANewGatewayAnswersNoQueryFromATickThatOnlyLaggardsHold) {
+  Plan plan = light_plan(6, 0);
+  plan.run.lead = 0ms;
+  expect_no_answer_from_laggards(std::move(plan));
+}
+
+TEST(Replicas, ANewGatewayAnswersNoQueryFromAnOldVersion) { expect_no_answer_from_laggards(light_plan(6, 0)); }
 
 TEST(Replicas, HideLossesOnBothSidesJustAfterTheyHaveFinishedInARunThatIsBehind) {
   ReplicatedRun run(with_replicas(steady_plan(4, 12)));
