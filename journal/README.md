@@ -45,7 +45,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [One overloaded machine](overload.md)
 - [Seeing a slow machine, and doing without it](slow-machines.md)
 - [Evicting a machine only if the run is better off](who-holds-the-run-up.md)
-- [Bulk bytes follow the delay](bulk-bytes.md), and [uploads overlap the ticks that have slack](younger-saves.md)
+- [Bulk bytes follow the delay](bulk-bytes.md), and [uploads once overlapped the ticks that had slack](younger-saves.md)
 - [Large buffers reuse their pages](spare-pages.md)
 - [Links](transport.md), and [their encoding](encoding.md)
 - [A store's writes and etcd's fsync](disk-writes.md)
@@ -115,6 +115,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Ensembles](ensembles.md)
 - [A forecast is a tick and an input log](forecasts.md): towns, parts, and what a member costs
 - [New gridded weather is an input](new-weather.md), and so are [spread factors and burn periods](analysts-controls.md)
+- [An independent trial of forecasts, places, parts and new weather](trial-of-a-forecasters-day.md)
 - [What the model is checked against](wildfire-checks.md)
 - [An independent trial of crowns, local weather, the day's news and ensembles](analyst-on-the-days-news.md); [the files that it left misread](bug-guessed-units.md)
 - [An independent trial of units, large perimeters, named places and the supervisors](analyst-on-perimeters-and-places.md)
