@@ -18,6 +18,10 @@ using Pages = std::span<std::byte>;
 
 /// A checkpoint's chunk takes two consecutive pages, so spares are warmed in pairs.
 constexpr std::size_t kWarmedAtOnce = 2 * kHugePageBytes;
+/// Idle pages go by this much at a time, or by this share if that is more. A virtual machine that hands gigabytes back
+/// to its host stalls for seconds, and a worker that has fallen behind will want the pages of its versions again.
+constexpr std::size_t kReleasedAtOnceBytes = 128 * MiB;
+constexpr std::size_t kIdleShareReleased = 16;
 
 /// A best-fit allocator over the pages that have been given back.
 class Spares {
@@ -137,7 +141,11 @@ void warm_pages() {
   give_back_pages(pages);
 }
 
-void release_idle_pages() { release(spares().begin_period()); }
+void release_idle_pages() {
+  const std::size_t idle_bytes = spares().begin_period();
+  const std::size_t share = idle_bytes / kIdleShareReleased / kHugePageBytes * kHugePageBytes;
+  release(std::min(idle_bytes, std::max(share, kReleasedAtOnceBytes)));
+}
 
 void release_spare_pages() { release(SIZE_MAX); }
 

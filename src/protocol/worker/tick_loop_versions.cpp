@@ -89,9 +89,11 @@ bool TickLoop::can_keep_version(Instant now) const {
          kept_bytes + copies * shard_->tiles().weight() <= version_room_bytes();
 }
 
-/// A step beside a snapshot makes a third copy of the tiles. An unpaced run would gain nothing by that.
+/// A step beside a snapshot makes a third copy of the tiles. An unpaced run would gain nothing by that, and on cold
+/// pages it takes longer than the packing.
 bool TickLoop::waits_for_packing() const {
-  return checkpoint_.is_packing() && (!context_.paced || shard_->tiles().weight() > version_room_bytes());
+  return checkpoint_.is_packing() &&
+         (!context_.paced || shard_->tiles().weight() > version_room_bytes() || cold_copy_time(0) > kLongestColdCopy);
 }
 
 void TickLoop::release_versions_before(Tick tick) {

@@ -32,6 +32,15 @@ TEST_F(Pages, AreReusedForAnotherSizeAndReleasedOnlyOnceIdle) {
   EXPECT_EQ(spare_page_bytes(), 0);
 }
 
+TEST_F(Pages, GoBackLittleByLittleIfManyAreIdle) {
+  give_back_pages(take_pages(1024 * MiB));
+  release_idle_pages();
+  release_idle_pages();
+  EXPECT_EQ(spare_page_bytes(), 896 * MiB);
+  for (int period = 0; period < 7; ++period) release_idle_pages();
+  EXPECT_EQ(spare_page_bytes(), 0);
+}
+
 TEST_F(Pages, AreNeverSharedAndDoNotPileUp) {
   constexpr u8 kAlive = 4;
   std::deque<std::span<std::byte>> alive;
