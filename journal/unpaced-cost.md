@@ -31,14 +31,14 @@ Seconds to finish in those three runs, and etcd's processor seconds.
 | **two entries for each lookahead of 80 ms** | 12.7, 13.5, 12.5 | 5.2 to 6.0 | 12.0, 12.2, 12.4 | 25.5, 22.7, 23.2 |
 | and a lookahead of 120 ms | 12.8, 13.1, 13.1 | 4.6 to 5.0 | 12.8, 11.7, 12.1 | |
 | and one of 200 ms | 12.8, 13.3, 12.4 | 3.9 to 4.1 | | |
-| two entries, and **messages leave from 320 KiB**, not 640 (storm: 240) | | | 11.6, 12.0, 12.0 | 24.9, 24.1, 21.1 |
+| two entries, and messages leave from 320 KiB, not 640 (storm: 240) | | | 11.6, 12.0, 12.0 | 24.9, 24.1, 21.1 |
 | from 160 KiB | | | 12.4, 11.8, 12.4 | |
 
 - **Fewer entries** take 6% off a run whose cores are all in use, and next to nothing off one that has cores to spare. A command in an unpaced run may wait 30 ms longer for its entry.
   A longer lookahead saves etcd a little more, but no time, and would delay inputs and moves.
 - **Earlier messages.** A thread of these runs makes about 700 KiB in a tick, so nearly all of it left as the step ended, through the worker's one loop.
   With 320 KiB, light's tick is whole 0.4 ms sooner and its last flush is 0.15 ms shorter, but there are twice as many batches to weigh and index, which takes back 0.2 ms. With 160 KiB those cancel the gain.
-  Storm's runs differ too much to show anything. It was not measured on real links, where it doubles the batches' headers.
+  Storm's runs differ too much to show anything. On [real machines](real-runs-ahead.md) it made a late tick 6 ms longer, so 640 KiB is back.
 
 The rest were measured by running `reference` in both builds at once on one core of a busy machine with AVX-512. Every tick's digest was the same. The figures are user time over that of the build before.
 Differences of 1% are noise. All together, `windy` takes **0.95** of its time, and `ordinary` 0.98.

@@ -72,6 +72,7 @@ unless those, the answers, a rebuild and a checkpoint are all near their largest
 
 A step beside a snapshot makes a third copy: the tiles, the pinned ones and the chunks. Releasing the pin chunk by chunk would not help, since a
 slab is freed only whole. So a worker without that room packs its chunks before it steps on, and so does an unpaced one, which has nothing to gain.
+So does one that would copy onto cold pages, since that [took 1.5 s on real machines](real-runs-ahead.md).
 
 ## Queries
 
