@@ -19,11 +19,22 @@ So each became overdue after 7.5 s, and then [held up the ticks](bug-full-links-
 | Messages that leave their machine are tight, also in the sent log | tight subframes only |
 | If the median marker of the median recent tick takes over 20 ms there and back, copies of frames wait 16 times the excess, and 400 ms at most. A silent path is still relayed at once | fixed waits |
 
-RESULTS
+## What we measured
+
+On a quiet machine, three runs each. These builds also compute ahead, and both replicas share a part.
+
+| the rig | worst lag | oldest saved tick, s (target 30) |
+| --- | --- | --- |
+| one replica | 6 ms | 30.8, 24.9, 31.6 |
+| two replicas | 15 ms | 12.4, 15.7, 12.3 |
+| two replicas, of which one writes | | 36.5, 26.8, 35.3 |
+
+**One replica misses the age by up to 1.6 s.** The saved tick's greatest age is two saves, and a save is bound by the busiest machine's link. At the end that machine holds 6.3 million cells where the mean is 5.2.
+Its two remote copies are 100 MB, and its messages and moves leave them about 6.5 MB/s of 15. So a save takes 15 s, with that link full. Only fewer bytes would shorten it.
 
 ## Did announcing on three copies stop the saving?
 
-It did not stop it, but it made the saved tick older, through a rule that predates it. A new order made the writers drop their third copies, and the next order came at most 5 s after the manifest.
+By the code and the rig's records, it did not stop it. But it made the saved tick older, through a rule that predates it. A new order made the writers drop their third copies, and the next order came at most 5 s after the manifest.
 The stores then fetched those copies over links on which the next save was already pressing, and until they had, neither that tick nor the next could be announced.
 On the rig the old build announced tick 417 only at tick 750, after tick 269 at 499. The promise stays. Writers now send all three copies before the next order, and a store that still lacks one fetches it as soon as it hears of a later order.
 
@@ -42,6 +53,8 @@ On the rig the old build announced tick 417 only at tick 750, after tick 269 at 
 ## Costs
 
 - Tightening takes 2 to 3 ns a message on the worker's loop, and loosening as long, on a loaded machine. On pages that are not warm they took 3.5 and 7. Each saves 1.75 bytes, which cost a one-core machine about 19 ns.
+  That sum misled us. On machines of 8 cores the loop is on the tick's path, and tightening there cost a late tick 21 ms, give or take 6. It belongs on the stepping threads.
 - When every link is full, a save is slower than it was: 29 s against 20 in `AllLinksFull`, where the ticks get the difference.
+- An eviction can take over 5 s if tiles are on their way to a link that has just slowed, since only ticks that have ended are judged. That was so before, but its scenario now meets it with its own seed.
 - Uploads overlap steps now. Without a reserve, that [lengthens some gaps](younger-saves.md#options).
 - Even copysets add up to four copysets, and so as many triples of disks whose loss is fatal. Clusters of under seven stores keep the old ones for that reason.
