@@ -21,16 +21,33 @@ So each became overdue after 7.5 s, and then [held up the ticks](bug-full-links-
 
 ## What we measured
 
-On a quiet machine, three runs each. These builds also compute ahead, and both replicas share a part.
+Four rigs ran side by side on a machine of 32 cores, with `--pin`. Every tick was right. The new builds also compute ahead, and both replicas share a part. They still tightened on the loop.
 
-| the rig | worst lag | oldest saved tick, s (target 30) |
-| --- | --- | --- |
-| one replica | 6 ms | 30.8, 24.9, 31.6 |
-| two replicas | 15 ms | 12.4, 15.7, 12.3 |
-| two replicas, of which one writes | | 36.5, 26.8, 35.3 |
+| | one replica: worst lag, s | oldest saved, s | two replicas: worst lag, s | oldest saved, s |
+| --- | --- | --- | --- | --- |
+| target | 0.6 | 30 | 0.6 | 30 |
+| before (a9d8fd78) | 11.5, 13.3, 18.1 | 64, 63, 69 | 35.3, 36.6, 35.1 | 66, 59, 77 |
+| **now** | 0.01, **2.7**, 0.43 | **30.5, 38.0, 34.7** | 0.02, 0.02, **0.95** | 22.1, 15.5, 27.0 |
+| another series, while every copy of a frame still waited on a crowded link | 0.01 at worst | **30.8**, 24.9, **31.6** | 0.02 at worst | 12.4, 15.7, 12.3 |
 
-**One replica misses the age by up to 1.6 s.** The saved tick's greatest age is two saves, and a save is bound by the busiest machine's link. At the end that machine holds 6.3 million cells where the mean is 5.2.
-Its two remote copies are 100 MB, and its messages and moves leave them about 6.5 MB/s of 15. So a save takes 15 s, with that link full. Only fewer bytes would shorten it.
+Each run below leaves something out. Runs of one build differ by seconds, so small differences mean little.
+
+| without | one replica: worst lag, s | oldest saved, s | two replicas: worst lag, s | oldest saved, s |
+| --- | --- | --- | --- | --- |
+| tight frames | 10.1 | 48 | 0.01 | 31 |
+| the allowance for queues | 4.1 | 43 | 1.5 | 30 |
+| even copysets | 0.2, 3.0 | 39, 45 | 5.4 | 41 |
+| computing ahead | 0.43 | 34 | 0.33 | 22 |
+| that, and the allowance | | | 3.2 | 22 |
+| all four, so that only the saves yield | 14.4 | 41 | 9.8 | 55 |
+
+So yielding alone makes the saved tick younger, but with one replica it gains no lag. The links must carry fewer bytes too.
+
+**Two runs of six miss the lag.** In the worse, the host kept the machine's cores waiting for 73 s in all, and the mean step took 34 ms where the rig is meant to have 23. But the best had nearly as much, and we did not trace either.
+The other series suggests that this rig prefers the longer allowance, which real machines did not.
+
+**One replica misses the age in five runs of six.** The saved tick's greatest age is two saves, and a save is bound by the busiest machine's link. At the end that machine holds 6.3 million cells where the mean is 5.2.
+Its two remote copies are 100 MB, and its messages and moves leave them about 6.5 MB/s of 15. So a save takes 15 s or more, with that link full. Only fewer bytes would shorten it.
 
 ## Did announcing on three copies stop the saving?
 
@@ -43,7 +60,7 @@ On the rig the old build announced tick 417 only at tick 750, after tick 269 at 
 - **"With the rules changed, the saves will fill the links."** They took 17 to 20 s, with the mean link 59% full. Sampling each link showed one store receiving 14 MB/s all the time, and its machine was evicted as slow.
   Eight stores make two copysets and a short one, which borrowed that store. So do 25, 50 and 80. With nine machines and the same capacity in all, a save took 13 s.
 - **"A crowded link should get no relays."** The first rule delayed every copy, from a usual round trip of 10 ms. On 43 real machines that is common with no queue, and paths that wait for a retransmission are too.
-  That build relayed 2,146 times where d4218dbd did 7,056, and fell 20 s behind against 5. It had other changes too. Only a path that moves now waits.
+  That build relayed 2,146 times where d4218dbd did 7,056, and fell 20 s behind against 5, though much of that was the tightening, below. Only a path that moves now waits.
 - **"A part that lags needs a wider window."** With all links full, in the simulator, four times the window took the first save from 37.5 s to 39.6. Connections share a link equally whatever their windows, and the last copies took more.
 - **"Last copies are always best sent by their writer."** Sent to or from a machine that was being emptied for its link, they stretched its hand-over from 10 s to 15. They are left to the stores there.
 - **"Tight frames change only sizes."** They exposed two old bugs, by changing which moves were made and how long a tick took:
