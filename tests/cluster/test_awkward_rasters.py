@@ -306,7 +306,7 @@ def test_files_that_change_as_they_are_read_are_refused(land, capsys, monkeypatc
     tiff = str(land.folder / land.write("fuel.tif", all_grass(land), crs=None))
     gdal.Translate(str(land.folder / "fuel.zarr"), tiff, format="Zarr", creationOptions=["ARRAY_NAME=codes"])
     importer = runpy.run_path(str(IMPORTER))
-    records = importer["records"]({"fuel": str(land.folder / name), "crs": land.CRS})
+    records = importer["output_of"]({"fuel": str(land.folder / name), "crs": land.CRS})
     next(records)
     os.utime(land.folder / name / part, (1, 1))
     with pytest.raises(SystemExit):
