@@ -63,6 +63,8 @@ On the rig the old build announced tick 417 only at tick 750, after tick 269 at 
   That build relayed 2,146 times where d4218dbd did 7,056, and fell 20 s behind against 5, though much of that was the tightening, below. Only a path that moves now waits.
 - **"A part that lags needs a wider window."** With all links full, in the simulator, four times the window took the first save from 37.5 s to 39.6. Connections share a link equally whatever their windows, and the last copies took more.
 - **"Last copies are always best sent by their writer."** Sent to or from a machine that was being emptied for its link, they stretched its hand-over from 10 s to 15. They are left to the stores there.
+- **"Writers that lag may as well leave their last copies to the stores."** If most lag and the stores share their links, an order at once threw half-sent copies away, and `FullLinks.DoNotStarveTheSavingWhileTilesMove` failed.
+  Waiting for all of them took 28 s, after a save of 25. So the order waits 5 s at most there, as it used to, and what is still unsent then is fetched again.
 - **"Tight frames change only sizes."** They exposed two old bugs, by changing which moves were made and how long a tick took:
   - Tiles at a front are mostly blank, and were counted at their full size. One such shipment raised a thin link's budget from 124 KB to 736, and the next move made a gap of 229 ms. A link is now credited with at most twice what it carried.
   - With only two workers, a far too slow link was noticed only if one tick took 25 s. The tests of their links now decide between them.
