@@ -128,6 +128,19 @@ TEST(Eviction, ItsShardIsRebuiltElsewhereWithinThatTime) {
   }
 }
 
+TEST(KnownIssue, AShardIsRebuiltElsewhereWithinFiveSecondsThoughTilesAreOnTheirWayToIt) {
+  Plan plan = steady_plan(12, 40);
+  plan.run.recovery = RecoveryMode::rebuild;
+  plan.run.use_all_workers = false;
+  plan.run.always_used_workers = plan.workers;
+  for (const std::size_t ticks_before : {30, 32, 35}) {
+    NoisyRun run(plan);
+    run.run_ticks(ticks_before);
+    run.cap(5, 1s);
+    EXPECT_TRUE(run.world().timeline.run_until(run.now() + 5s, [&] { return !run.is_in_roster(5); })) << ticks_before;
+  }
+}
+
 /// Its messages take half of the period, and its part of each checkpoint more than the rest.
 TEST(Eviction, ALinkThatIsTooSlowOnlyForItsCheckpointsDoesNotKeepTheRunBehind) {
   NoisyRun run(loaded(steady_plan(12, 30)));
