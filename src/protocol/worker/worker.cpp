@@ -82,6 +82,7 @@ class Worker final : public StateMachine {
                  },
                  event);
     });
+    add_pace_to_reports(now);
   }
 
   Instant advance(Instant now) override {

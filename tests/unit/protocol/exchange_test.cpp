@@ -4,6 +4,7 @@
 #include "bundled.hpp"
 #include "grid/messages/tight.hpp"
 #include "grid/step/shard_stepper.hpp"
+#include "protocol/codec.hpp"
 #include "protocol/coordinator/durability/checkpoints.hpp"
 #include "protocol/timing/links.hpp"
 #include "protocol/worker/checkpoint_writer.hpp"
@@ -135,6 +136,21 @@ TEST_F(Exchange, TheSubframesOfARelayedMarkerTakeRoomToo) {
   const std::size_t queued = worker->take_effects().sends.size();
   EXPECT_GE(queued, 2);
   EXPECT_LE(queued, 5);
+}
+
+/// A host sends what an event has caused before it calls advance(). A leader with no pace would publish at once.
+TEST_F(Exchange, AReportThatLeavesStraightAfterAnEventHasThePace) {
+  const auto worker = make_worker({.kernel = context.kernel}, {.self = context.options.self, .memory_bytes = 48 * MiB});
+  const Pace pace{.id = LogIndex{7}, .elapsed = 1s, .period = 3s};
+  worker->handle(now, Received{"leader", ScheduleUpdate{.leader = "leader", .delta = encode_delta({}), .pace = pace}});
+  worker->take_effects();
+  worker->handle(now + 2s, Received{"1", Relay{"leader", Report{}}});
+  const std::vector<Send> sends = worker->take_effects().sends;
+  ASSERT_EQ(sends.size(), 1);
+  const std::optional<Pace> sent = std::get<Report>(sends[0].message).pace;
+  ASSERT_TRUE(sent);
+  EXPECT_EQ(sent->id, pace.id);
+  EXPECT_EQ(sent->elapsed, 3s);
 }
 
 TEST_F(Exchange, AWriterThatHoldsAChunkBackAsksItsStoresBeforeItCallsThemSilent) {
