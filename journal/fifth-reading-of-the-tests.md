@@ -7,7 +7,7 @@ It built nothing. It made a few small runs in the simulator, which are named bel
 
 | change | verdict |
 | --- | --- |
-| `Eviction.ItsShardIsRebuiltElsewhereWithinThatTime` | **The original was right, and the new one was weaker.** Its 5 s grew by the link's time for whatever the leader had chosen to ship, so a larger mistake earned a longer limit. The change was reverted. |
+| `Eviction.ItsShardIsRebuiltElsewhereWithinThatTime` | **The original was right, and the new one was weaker.** Its 5 s grew by the link's time for whatever the leader had chosen to ship, so a larger mistake earned a longer limit. The change was reverted, **but the system was not mended**: one of its three moments, which passed at a9d8fd78, now fails. The whole body is a strict expected failure, and the ordinary test keeps the other two. That hides nothing, but it is a test lost to an open bug. |
 | A move just after a cap | **Its mark was made non-strict** when seed 1 began to pass, which left the bug with no test that shows it. It is strict again, without a lead and over seeds 2 to 9. With the default lead, no seed is known to show it. |
 | Takeovers among aggregators, and among hubs | **Weaker, and not listed as such.** They judged only the gateway's gaps, behind a reserve of 0.7 s, so the workers could have stood still for that long. Each now has a twin without a lead, with the old limit. |
 
@@ -55,9 +55,22 @@ In seed 1 the losses cost 227 ms, and the long gap is the test's own pause, whic
 | Observations that now say `erase`, slopes in percent, an ensemble of hotspot | The product changed, and the changelog must say so for the first two. The inputs that were accepted are now tested as refusals, or with the new key. |
 | Queries, windows, tight batches, subframes | Only the calls changed, and checks were added. |
 
+## Late changes
+
+| change | verdict |
+| --- | --- |
+| `not-early` in a run that is restarted unpaced | The checker was wrong: such a run has no due times. Paced runs are judged as before. |
+| `LostStores.AreNotBlamed...` | Stricter. The old body runs without a lead. With one, the stores go 40 ms sooner, and it still demands that the checkpoint lost its quorum. |
+| `ANewGatewayAnswersNoQueryFrom...` | Stricter. The reserve had taken its premise while it went on passing. It now has both leads. Other scenarios may have lost theirs as silently. |
+| `test_files_that_change_as_they_are_read...` | It calls the importer by another name, and demands the same. |
+| `FullLinks.DoNotStarveTheSavingWhileTilesMove` | It failed, and the system was mended. The test is unchanged, and the new wait for last copies is bounded. |
+
 ## The protocol
 
-We found no sequence that loses data, gives a wrong answer or halts a run. These are the suspicions that we followed, and why each fails.
+We found no sequence that loses data, gives a wrong answer or halts a run. We missed one that a trial on real processes found:
+reports that left straight after an event had no pace, so a restarted leader published a tick early. The simulator cannot show that, and a unit test now does.
+
+These are the suspicions that we followed, and why each fails.
 
 - **A trial's copysets replace those of an order that has pairs**, and `location_of` throws. But a trial follows only a failure, and an order after a failure has no pairs. Nothing asserts this.
 - **The replicas cut their halves differently.** The middle depends only on sizes that the digest covers. `assemble` checks the cover, the digest and the messages, and a partner's copy with other bytes is not counted as held.
@@ -68,10 +81,11 @@ We found no sequence that loses data, gives a wrong answer or halts a run. These
 - **A pace of another period holds a gateway's ticks.** The gateway ignores a clock whose period is not the status's.
 - **A reader meets a compressed chunk.** All go through `make_dense`, and the decoder checks both sizes.
 
-Two lesser effects are argued, and were not run.
+Two lesser effects are argued, and we did not run them.
 
 **With three stores, a healthy run can announce a save on two disks.** If the ticks leave no slack, a large part is sent at its floor, over 15 s, and the last copies are the second half.
 The manifest is logged after 7.5 s, and `lacks_copies` gives up 5 s later, since it counts from then and not from the store's last progress. So for about 2.5 s some chunks of a saved tick have two copies.
 The guarantees allow for a copy that is 5 s late, but blame the store. To use `idle_for` there would close the gap.
+The trace of the failing `FullLinks` scenario later showed such an announcement. Its remedy leaves `lacks_copies` as it is.
 
 **A death in the last 0.7 s before a pause is counted against a tick beyond the rest.** The count then stays at 1 until the run goes on, and meanwhile a further loss is rolled back and not rebuilt. That costs only time.
