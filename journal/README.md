@@ -644,6 +644,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 
 **Since d4218dbd**
 
+- [A move delays an eviction](bug-move-delays-an-eviction.md)
 - [A branch halted for good if its first tick was late](bug-late-branch-halts.md)
 - [Seven failing seeds had three causes](seven-seeds.md)
 - [A load crossed a slow link up to three times](bug-load-crosses-a-slow-link-thrice.md)

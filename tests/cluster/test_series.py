@@ -234,7 +234,7 @@ def test_faults_find_their_victims_and_leave_nothing_behind_for_the_next_run(ser
         {"kind": "cut_off", "tick": 140, "for_s": 1},
         {"kind": "destroy", "tick": 180, "victims": "gateway"},
     ]
-    init = ["--workers-per-machine", "1", "--use-all-workers", "--recovery", "rollback"]
+    init = ["--workers-per-machine", "1", "--use-all-workers", "--recovery", "rollback", "--lead", "0"]
     load = {"forecasters": True, "input_every_s": 1, "tick_ms": 100, "ticks": 220, "init": init, **FIRE}
     with closing(Network()) as network:
         made = series({"zones": 2, "faults": faults, **load}, {"ticks": 40}, clients=2, network=network)
@@ -246,7 +246,7 @@ def test_faults_find_their_victims_and_leave_nothing_behind_for_the_next_run(ser
     heads, workers = made.hosts[2:5], made.hosts[5:]
     assert paused["victims"][0] in heads and destroyed["victims"] == [heads[0]]
     assert all(fault["victims"][0] in workers for fault in (capped, dropped, cut_off))
-    # With one replica and no rebuilding, every tick waits for a worker that is not heard.
+    # With one replica, no lead and no rebuilding, every tick waits for a worker that is not heard.
     assert min(dropped["worst_gap_ms"], cut_off["worst_gap_ms"]) > 800
     assert any(fault["worst_input_delay_ms"] for fault in struck["faults"]) and struck["queries"]["went_back"] == 0
 
