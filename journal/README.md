@@ -83,6 +83,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [The audit after the replicas were merged](audit-of-the-merge.md), and [after the router](audit-of-the-router.md)
 - [The audit of the fixes that made the tests steady](audit-of-the-last-fixes.md), and [with rebuilding as the default](audit-of-the-release.md)
 - [Trials of rebuilding by default, blame, local links and routing](trials-of-the-last-changes.md)
+- [The audit of the reserve and of the saves that yield](audit-of-the-reserve-and-the-saves.md)
 - [Simulating machines that have one core](one-core-simulation.md), and the checkers for late workers and for balance
 - [Simulated hosts that stall as real ones did](simulated-stalls.md)
 - [Transcripts that survive changes to the protocol](transcripts.md)
