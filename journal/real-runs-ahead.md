@@ -93,8 +93,8 @@ These are all the other runs of `storm-2b` on the second set, in order. "Half me
 
 After the first pair we thought that the regression was gone. The next two pairs showed that it was not.
 
-- **Pages that went back at once.** In every half-mended run with a lead, TCP's retransmissions rose five- to tenfold for about 10 s, and in three of the four, ticks then took 140 to 200 ms. That began 12 to 15 s after the run had lost its lead.
-  It is when the pages of the versions, up to 2.8 GB, count as idle and are returned. These guests report free pages to their hosts. We inferred the cause from the timing, and did not trace the hosts.
+- **Pages that went back at once.** In every half-mended run with a lead, TCP's retransmissions rose five- to tenfold for about 10 s, and in three of the four, ticks then took 140 to 200 ms. That began about 12 s after the run had lost its lead.
+  It is when the pages of the versions, which are up to seven copies of 400 MB, count as idle and are returned. These guests report free pages to their hosts. We inferred the cause from the timing, and did not trace the hosts.
   Now 128 MiB or a sixteenth goes back every 12 s, whichever is more. A worker that catches up also finds its pages still warm. Near its memory limit, all go at once as before.
 - **A step beside a snapshot, on cold pages.** Without a lead, each run had a gap of 1.5 s. In the two that we looked into, it was the step after a save's tick, which copies all 400 MB of tiles. The rule against cold copies had covered only early steps.
   Now such a worker packs its chunks first. No test covers this, since the simulator has no cold pages.
