@@ -10,9 +10,9 @@ processes failed. Each record was then checked against `reference` and the guara
 | Nothing shows before its tick is due (guarantee 6). | Seven runs, with periods of 10 ms to 3 s and leads of 0.013 to 5 s. Each had kills of a worker, the leader and the gateways, freezes, a pause, a drain, and a stop or SIGTERM. | Broken once; see below. |
 | Whole-grid answers are `reference`'s, through moves, drains and freezes (1, 6). | The same, and four storms of random faults. Both models, with one replica and with two. | Held. |
 | Pauses, stops and inputs mean what they did (10). | The same, and one run with a period of 60 s. | Held. |
-| Each chunk of a saved tick is on three stores (8, 34). | Power cuts at four moments of a save, with 3, 4 and 5 stores, and one replica or two. After each, `snapshot --stores` was run without each pair of stores. | Held. With three stores, the lone store's snapshot was checked for missing chunks, but not for its tick. |
+| Each chunk of a saved tick is on three stores (8, 34). | Power cuts at four moments of a save, with 3, 4 and 5 stores, and one replica or two. After each, `snapshot --stores` was run without each pair of stores. Once, a writer or a store also failed as each save began. | Held. With three stores, the lone store's snapshot was checked for missing chunks, but not for its tick. |
 | Damage is found and repaired (14). | Two copies of each compressed chunk were damaged or cut short. Then came `verify`, `snapshot --stores`, a restart and exports. | Held, with one replica and with two. |
-| Versions stay within `--worker-memory`, and halt nothing (28). | Fires that grow up to ninefold in a tick, some with an ember from each cell, and leads up to 5 s. | Held: the peaks were at most 90% of the limit. The three that were also run on the build before ended or halted alike. |
+| Versions stay within `--worker-memory`, and halt nothing (28). | Fires that grow up to ninefold in a tick, some with an ember from each cell, and leads up to 5 s. | Held: the peaks were at most 91% of the limit. Six fires that were too large halted. Three of those were run on the build before, and halted too: at the same tick, five ticks sooner and one later. |
 | Old folders go on. | d4218dbd's runs of both models were killed, and resumed with `--force-upgrade`. | Held. |
 
 Not tried: a stall shorter than the reserve (26), replicas that differ (32), a checked upgrade, a lost zone as such, and saves on full links.
