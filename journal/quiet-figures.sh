@@ -1,0 +1,52 @@
+#!/bin/bash
+# The runs of quiet-figures.md, on 32 cores. Give the names of parts. $OLD is a built checkout of a9d8fd78.
+cd "$(dirname "$0")/.." || exit
+PY=/usr/bin/python3 FIRE=bench/fires/fire-125m.toml
+
+# NAME COMMAND...: a run of measure.py or freezes.py, in one line.
+line() {
+  local name=$1 out; shift; out=$(mktemp)
+  timeout 170 "$@" --out "$out" > "$out.log" 2>&1
+  $PY - "$name" "$out" <<'END' 2>/dev/null || echo "$name BROKE: $(tail -c 400 "$out.log")"
+import json, sys
+f = json.load(open(sys.argv[2]))["figures"]
+three = lambda s: "{p50:.1f}/{p99:.1f}/{max:.1f}".format(**s)
+gap, used, t, q = f["gap_ms"], f["usage"], f["totals"], f["queries"]
+first, last = f["timed_ticks"]
+w = [sys.argv[1], f"checked {t['checked']}/{t['seen']} wrong {len(t['wrong'])} rollbacks {f['rollbacks']}"]
+w += [f"finish {f['finish_s']:.2f} step {f['balance']['mean_total_s'] * 1000 / (last - first):.2f}"]
+w += ["workers {cpu_s:.1f}s {peak_mib_all:.0f}MiB".format(**used["worker"]), f"etcd {used['etcd']['cpu_s']:.1f}s"]
+w += [f"all {sum(u['cpu_s'] for u in used.values()):.1f}s saves {f['checkpoints']} age {f['oldest_saved_s']:.1f}"]
+if f["lag_ms"]:
+    w += ["gap", three(gap["all"]), "worst", *(f"{g['gap_ms']:.0f}@{g['tick']}" for g in gap["worst"])]
+    if f["whole_gap_ms"]: w += ["whole", three(f["whole_gap_ms"]), "reserve {least:.0f}/{p50:.0f}".format(**f["reserve_ms"])]
+if f["input_delay_ms"]: w += ["input", three(f["input_delay_ms"]), f"unseen {f['inputs_unseen']}"]
+if q: w += ["queries", three(q["latency_ms"]), f"{q['answered_per_s']:.0f}/s errors {q['errors']} back {q['went_back']}"]
+if f["faults"]: w += [f"missed {len(f['faults_missed'])} gap:input"]
+w += [f"{x['worst_gap_ms']:.0f}:{x['worst_input_delay_ms'] or 0:.0f}" for x in f["faults"]]
+if f["lag_ms"]: w += [f"[{s['tick']} {s['why'][:110]}]" for s in sorted(f["slow_ticks"], key=lambda s: -s["gap_ms"])[:1]]
+print(*w)
+END
+}
+
+prepare() { build/bin/tickgrid reference $FIRE --threads 32 > /tmp/fire.jsonl; tail -1 /tmp/fire.jsonl; }
+storm() { line "storm $*" $PY bench/measure.py scenarios/storm-120m.toml --workers 6 --threads 4 --forecasters --input-every 0.37 "$@"; }
+fire() { line "fire ${*:2}" taskset -c "$1" $PY bench/measure.py $FIRE --workers 4 --threads 2 --golden /tmp/fire.jsonl "${@:2}"; }
+
+ahead() {
+  line freezes $PY bench/freezes.py
+  storm
+  timeout 60 build/bin/versions_bench scenarios/storm-60m.toml 8 300 360 7 2>&1 | xargs echo versions storm &
+  timeout 60 build/bin/versions_bench $FIRE 8 600 660 7 2>&1 | xargs echo versions fire &
+  wait
+}
+
+no_lead() {
+  line "freezes --lead 0" taskset -c 0-15 $PY bench/freezes.py --lead 0 &
+  fire 16-23 &
+  fire 24-31 --lead 0 &
+  wait
+  storm --lead 0
+}
+
+for part; do $part; done
