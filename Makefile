@@ -5,7 +5,7 @@ NODE_PACKAGES := $(if $(shell command -v npm),,nodejs npm)
 BUILD_PACKAGES := g++ lld cmake ninja-build ccache etcd-server libprotozero-dev libutfcpp-dev \
   libboost1.81-dev libboost-json1.81-dev \
   libboost-url1.81-dev libcli11-dev libfmt-dev libmsgpuck-dev libssl-dev libtomlplusplus-dev libxxhash-dev \
-  libhowardhinnant-date-dev libdeflate-dev libipsec-mb-dev liblz4-dev libstb-dev python3-gdal tzdata curl $(NODE_PACKAGES)
+  libhowardhinnant-date-dev libdeflate-dev libipsec-mb-dev libisal-dev liblz4-dev libstb-dev python3-gdal tzdata curl $(NODE_PACKAGES)
 TEST_PACKAGES := libgmock-dev libgtest-dev librapidcheck-dev python3-numpy python3-pytest python3-pytest-xdist \
   python3-pytest-instafail python3-pytest-timeout golly spin iproute2 openssl nftables prometheus strace systemd chromium python3-jsonschema python3-pil gdal-bin python3-xarray \
   python3-matplotlib tini nginx haproxy python3-rasterio python3-netcdf4 python3-distributed

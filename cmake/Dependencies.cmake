@@ -7,9 +7,10 @@ find_package(Threads REQUIRED)
 find_library(DEFLATE libdeflate.a REQUIRED)
 find_library(IPSEC_MB libIPSec_MB.a REQUIRED)
 find_library(LZ4 liblz4.a REQUIRED)
+find_library(ISAL isal REQUIRED)
 find_library(MSGPUCK libmsgpuck.a REQUIRED)
 
 add_library(tickgrid_dependencies INTERFACE)
 target_link_libraries(tickgrid_dependencies INTERFACE
-  Boost::json Boost::url OpenSSL::SSL Threads::Threads ${DEFLATE} ${IPSEC_MB} ${LZ4} ${MSGPUCK})
+  Boost::json Boost::url OpenSSL::SSL Threads::Threads ${DEFLATE} ${IPSEC_MB} ${ISAL} ${LZ4} ${MSGPUCK})
 target_link_options(tickgrid_dependencies INTERFACE -static-libstdc++ -static-libgcc -Wl,--build-id)

@@ -52,7 +52,8 @@ int main(int argc, char** argv) try {
       ->needs(sizes);
   app.add_option("--replicas", replicas, "How many of them step each shard")->check(CLI::Range(1, 2))->needs(sizes);
 
-  auto* stalls = app.add_subcommand("stalls", "Measure one run on one-core machines whose hosts stall as real ones did");
+  auto* stalls =
+      app.add_subcommand("stalls", "Measure one run on one-core machines whose hosts stall as real ones did");
   stalls->option_defaults()->always_capture_default();
   stalls->add_option("--machines", stalling.machines)->check(CLI::PositiveNumber);
   stalls->add_option("--ticks", stalling.ticks, "How many to measure, after the start");

@@ -246,7 +246,8 @@ Plan steady_plan(u32 workers, u32 tiles_each, u32 ember_rate) {
 
 Plan one_core_plan(u32 workers, u32 neighbours, u32 tiles_each, u32 ember_rate) {
   const double region_side = kTileSide * std::sqrt(tiles_each);
-  Plan plan = steady_fire(workers, tiles_each, ember_rate, static_cast<i64>(region_side * (std::sqrt(neighbours) - 2) / 2));
+  Plan plan =
+      steady_fire(workers, tiles_each, ember_rate, static_cast<i64>(region_side * (std::sqrt(neighbours) - 2) / 2));
   plan.network.one_core.emplace();
   return plan;
 }

@@ -46,6 +46,7 @@ void Uploader::add(const ChunkRef& ref, Bytes bytes, const Copyset& copyset, Ins
   ensure(bytes.size() == ref.size, "a chunk has the wrong size");
   const std::size_t copies = partner_store != nullptr ? kQuorum : copyset.size();
   const auto upload = uploads_.insert(uploads_.end(), {ref.name, ref.hash, std::move(bytes), copies, last_copy_at});
+  if (copyset.size() == 1) upload->quorum = 1;
   const std::vector<StoreId> candidates = stores_for_last_copy(copyset, machine_, partner_store);
   const std::size_t turn = raw(ref.name.worker) + ref.name.part;
   for (const StoreLocation& store : copyset) {

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "protocol/stripe_width.hpp"
 #include "protocol/timing/storage.hpp"
 #include "protocol/worker/packed_chunk.hpp"
+#include "protocol/worker/stripes.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -47,6 +49,7 @@ void CheckpointWriter::begin_if_ordered(Instant now, grid::Shard& shard, Tick ti
   snapshot_ = shard.snapshot(shared_ ? shared_->ranges : ranges, kUsualChunkBytes);
   part_ = {.order = order.id, .worker = context_.id()};
   copyset_ = order.copyset_of(context_.options.self);
+  ring_ = shared_ ? Copyset() : stores_for_stripes(order, context_.options.self.machine, stripe_width());
   spread_ = order.spread;
   spread_until_ = now + spread_;
   pack_more();
@@ -96,6 +99,30 @@ void CheckpointWriter::handle(const JobDone& done) {
   if (!job_.ends(done)) return;
   if (packed_count_ < chunk_count_) return pack_more();
   snapshot_.reset();
+  if (!ring_.empty()) deal_stripes();
+}
+
+/// Chunks of like size share a stripe, since the parity is as long as the longest.
+void CheckpointWriter::deal_stripes() {
+  constexpr u32 kFirstParityPart = 1 << 20;
+  const std::span peers = std::span(ring_).subspan(1);
+  std::deque<Queued> chunks = std::exchange(queued_, {});
+  std::ranges::stable_sort(chunks, std::greater{}, [](const Queued& chunk) { return chunk.ref.size; });
+  for (u32 stripe = 0; !chunks.empty(); ++stripe) {
+    std::vector<Bytes> members;
+    const auto next_peer = [&] { return peers[(stripe + members.size()) % peers.size()]; };
+    for (; !chunks.empty() && members.size() + 1 < peers.size(); chunks.pop_front()) {
+      Queued& chunk = queued_.emplace_back(std::move(chunks.front()));
+      chunk.stores = {ring_.front(), next_peer()};
+      chunk.ref.stores = {chunk.stores[0].id, chunk.stores[1].id};
+      const auto name_of = [](const CheckpointChunk& listed) { return listed.ref.name; };
+      std::ranges::find(part_.chunks, chunk.ref.name, name_of)->ref = chunk.ref;
+      members.push_back(chunk.bytes);
+    }
+    const Bytes parity = parity_of(members);
+    const ChunkName name{ChunkName::Kind::checkpoint, part_.order, context_.id(), kFirstParityPart + stripe};
+    queued_.push_back({{name, parity.size(), hash_bytes(parity.span()), {next_peer().id}}, parity, {next_peer()}});
+  }
 }
 
 Instant CheckpointWriter::release_chunks(Instant now) {
@@ -130,7 +157,9 @@ Instant CheckpointWriter::release_chunks(Instant now) {
 }
 
 void CheckpointWriter::upload(const Queued& chunk, Instant last_copy_at) {
-  if (shared_ && chunk.ref.name.worker == shared_->partner)
+  if (!chunk.stores.empty())
+    uploader_.add(chunk.ref, chunk.bytes, chunk.stores);
+  else if (shared_ && chunk.ref.name.worker == shared_->partner)
     uploader_.add_last_copy(chunk.ref, chunk.bytes, shared_->own_store);
   else
     uploader_.add(chunk.ref, chunk.bytes, copyset_, last_copy_at, shared_ ? &shared_->partner_store : nullptr);

@@ -58,9 +58,12 @@ class CheckpointWriter {
   struct Queued {
     ChunkRef ref;
     Bytes bytes;
+    /// If it is in a stripe.
+    Copyset stores;
   };
 
   void pack_more();
+  void deal_stripes();
   /// Sets the windows, and returns whether the part is sent even if the ticks have no time for it.
   bool set_pace(Instant now);
   /// Hands the uploader the chunks whose time has come, and returns that of the next.
@@ -77,6 +80,8 @@ class CheckpointWriter {
 
   PartStored part_;
   Copyset copyset_;
+  /// See stores_for_stripes().
+  Copyset ring_;
   std::shared_ptr<grid::Snapshot> snapshot_;  ///< until all its chunks are packed
   std::optional<SharedPart> shared_;
   std::size_t chunk_count_ = 0;

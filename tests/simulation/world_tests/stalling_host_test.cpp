@@ -49,11 +49,10 @@ TEST(StallingHost, KeepsItsMoodForSeconds) {
 TEST(StallingHost, HoldsUpThePacketsOfItsMachineAlone) {
   Timeline timeline{Timeline::Detail::none};
   Random random{1};
-  Network network{timeline,
-                  random,
-                  {.one_core = NetworkCosts{},
-                   .stalls = std::make_shared<StallTrace>(trace_of("310\n")),
-                   .stalling_nodes = 1}};
+  Network network{
+      timeline,
+      random,
+      {.one_core = NetworkCosts{}, .stalls = std::make_shared<StallTrace>(trace_of("310\n")), .stalling_nodes = 1}};
   std::array<Duration, 2> delivered{};
   const auto open = [&](NodeId node) {
     return network.open(std::to_string(node), node, [&, node](const Event&) { delivered.at(node) = timeline.now(); });

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/stripe_width.hpp"
 #include "protocol/timing/heartbeats.hpp"
 
 namespace tickgrid::protocol {
@@ -52,7 +53,7 @@ std::size_t count_copies_wanted(const RunMetadata& metadata, const FailureDetect
       quick.insert(failure_domain(store));
     if (quick.size() == kCopies) break;
   }
-  return std::min({kCopies, able.size(), std::max({quick.size(), kQuorum, (lasting_stores + 1) / 2})});
+  return std::min({full_copies(), able.size(), std::max({quick.size(), kQuorum, (lasting_stores + 1) / 2})});
 }
 
 /// In the order of their names, and without those that have no bytes.
@@ -330,7 +331,7 @@ void ChunkCopyCounts::recount(Instant now, const ChunkName& name, Chunk& chunk, 
     copy.is_overdue |= is_awaited && has_source && copy.state == State::out_of_reach;
   }
   const auto stays = [](const Copy& copy) { return copy.state == State::held && copy.standing == Standing::staying; };
-  chunk.is_settled = std::ranges::all_of(chunk.copies, stays) && chunk.machines(stays) >= kCopies &&
+  chunk.is_settled = std::ranges::all_of(chunk.copies, stays) && chunk.machines(stays) >= full_copies() &&
                      chunk.zones(stays) >= zones_wanted_;
 }
 
@@ -359,7 +360,8 @@ void ChunkCopyCounts::sum_up(const RunMetadata& metadata) {
   for (const auto& [name, chunk] : unsettled_chunks()) {
     const std::size_t copies = chunk.machines(may_be_held);
     const std::size_t lacking_zones = zones_wanted_ - std::min(chunk.zones(may_be_held), zones_wanted_);
-    if (chunk.use != Use::previous) missing_copies_ += std::max(kCopies - std::min(copies, kCopies), lacking_zones);
+    if (chunk.use != Use::previous)
+      missing_copies_ += std::max(full_copies() - std::min(copies, full_copies()), lacking_zones);
     if (chunk.use != Use::archive && chunk.machines(is_proven) < kQuorum) unproven_.insert(name.entry);
     if (chunk.use != Use::saved || copies >= kQuorum) continue;
     if (danger_.empty()) danger_ = describe_danger(chunk, metadata);

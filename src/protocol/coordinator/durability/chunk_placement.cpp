@@ -6,6 +6,7 @@
 
 #include "protocol/coordinator/durability/copysets.hpp"
 #include "protocol/coordinator/durability/founder.hpp"
+#include "protocol/stripe_width.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -271,7 +272,7 @@ Rehome ChunkPlacement::find_homes(std::span<const StoreLocation> hosts) const {
     };
     const bool has_surplus = std::ranges::any_of(chunk.copies, is_surplus);
     const bool has_source = std::ranges::count(chunk.copies, State::held, &Copy::state) > 0;
-    const bool is_placed = chunk.machines(is_home) >= kCopies && chunk.zones(is_home) >= zones;
+    const bool is_placed = chunk.machines(is_home) >= full_copies() && chunk.zones(is_home) >= zones;
     if (!has_surplus && (is_placed || !has_source)) continue;
 
     std::vector<StoreId> stores;

@@ -6,6 +6,7 @@
 #include "base/hash.hpp"
 #include "protocol/coordinator/durability/even_copysets.hpp"
 #include "protocol/routing/router.hpp"
+#include "protocol/stripe_width.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -200,7 +201,7 @@ std::vector<Copyset> FlappingStores::leave_out_of(const LeaderContext& context, 
 }
 
 void assign_missing_copies(const LeaderContext& context, ChunkRef& chunk) {
-  if (chunk.size == 0 || chunk.stores.size() >= kCopies) return;
+  if (chunk.size == 0 || chunk.stores.size() >= full_copies()) return;
   const std::vector<StoreLocation>& known = context.metadata().stores;
   std::set<std::string> machines;
   for (const StoreLocation& store : known) {
