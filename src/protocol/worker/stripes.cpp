@@ -2,6 +2,9 @@
 
 #include <isa-l/erasure_code.h>
 
+#include <array>
+#include <map>
+
 namespace tickgrid::protocol {
 
 Copyset stores_for_stripes(const CheckpointOrder& order, std::string_view machine, std::size_t width) {

@@ -2,6 +2,7 @@
 // whichever two disks are lost, a stripe lacks at most one of its members.
 #pragma once
 
+#include "base/bytes.hpp"
 #include "protocol/log/schedule.hpp"
 
 namespace tickgrid::protocol {
