@@ -544,6 +544,7 @@ void Checkpoints::choose_writers(const Layout& layout, CheckpointOrder& order) c
     const Member& writer = **std::ranges::min_element(shard.members, {}, rank);
     order.writers.push_back(writer.id);
     // After a failure or a loss of copies, it rests on as few workers as it can.
+    if (std::getenv("TICKGRID_NO_PAIRS") != nullptr) continue;  // for the race
     if (failures_ > 0 || saves_again || !shard.is_pair() || !std::ranges::all_of(shard.members, is_fit)) continue;
     if (const std::optional<WriterPair> pair = finder.find(writer, *shard.partner_of(writer.id))) {
       order.writers.push_back(pair->second.worker);
