@@ -4,7 +4,7 @@ cd "$(dirname "$0")/.."
 heat=$1 more=("${@:2}") first=0
 rig() {
   (env $2 taskset -c $first-$((first + 9)) bench/measure.py scenarios/$3.toml --workers 8 --use-all-workers --replicas $4 \
-    --link-mbit $5 "${more[@]}" 2>&1 | grep -Ei "^ *(gap|lag|links|totals|verdict|.*error)|checkpoints;|wrong|right" | tr -s ' ' | cut -c1-130 |
+    --link-mbit $5 "${more[@]}" 2>&1 | grep -Ei "^ *(gap, all|lag|links|totals|verdict|.*error)|checkpoints;|wrong|right" | tr -s ' ' | cut -c1-130 |
     sed "1s/^/== $1\n/" | sponge_) &
   first=$((first + 10))
 }
