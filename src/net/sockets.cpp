@@ -61,8 +61,10 @@ void resolve(asio::io_context& context, const Address& address, Haste haste,
 }
 
 void set_option(Tcp::socket& socket, int level, int name, int value) {
-  ::setsockopt(socket.native_handle(), level, name, &value, sizeof value);
+  set_option(socket.native_handle(), level, name, value);
 }
+
+void set_option(int socket, int level, int name, int value) { ::setsockopt(socket, level, name, &value, sizeof value); }
 
 Listener::Listener(asio::io_context& context, const Address& address, bool port_is_kept)
     : acceptor_(context), rest_(context) {

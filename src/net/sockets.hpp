@@ -39,6 +39,7 @@ Tcp::endpoint far_end(const Tcp::socket& socket);
 
 /// Best effort, because older kernels lack some options.
 void set_option(Tcp::socket& socket, int level, int name, int value);
+void set_option(int socket, int level, int name, int value);
 
 class Listener {
  public:

@@ -38,6 +38,10 @@ void LinkCommon::note_refusal(std::string_view direction, std::string_view peer,
                              fmt::format("the link {} {}: {}", direction, peer, refusal.what()));
 }
 
+bool is_of_routers(const protocol::Message& message) {
+  return std::holds_alternative<protocol::Greeting>(message) || std::holds_alternative<protocol::Parcel>(message);
+}
+
 void tune_dialled(Tcp::socket& socket, protocol::Lane lane) {
   tune_either_end(socket, 1s);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, protocol::kLinkSilenceTimeout / 1ms);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <unordered_map>
 #include <vector>
 
 #include "net/links/channel.hpp"
@@ -23,6 +24,19 @@ struct LaneCounts {
   u64 breaks = 0;
 };
 
+/// A connection between two routers on the tick lane, which Inbound reads and to which an Outbound may write. The
+/// frames in one direction then carry TCP's acknowledgements of those in the other.
+struct TwoWay {
+  int socket = -1;
+  std::shared_ptr<Channel> channel;
+  u64 process = 0;
+  bool was_dialled = false;
+  Instant written_at = Instant::min();
+  std::function<void()> close;
+  /// Set by the writer.
+  std::function<void()> on_end;
+};
+
 struct LinkCommon {
   asio::io_context& context;
   /// Links only append to these events, and never call the state machine.
@@ -32,12 +46,19 @@ struct LinkCommon {
   u32 threads = 1;
   std::vector<Address> aliases;
 
+  /// Has Inbound read a connection that was dialled. `rest` came after the hello.
+  std::function<TwoWay*(Tcp::socket, std::shared_ptr<Channel>, const Hello&, std::span<const std::byte> rest)> adopt;
+  /// Those that the peers' routers have dialled.
+  std::unordered_map<Address, TwoWay*> accepted;
+
   std::array<LaneCounts, kLanes> lanes{};
   u64 refusals = 0;
 
   std::unique_ptr<Channel> make_channel(Tcp::socket& socket, Channel::End end) const;
   void note_refusal(std::string_view direction, std::string_view peer, const Refusal& refusal);
 };
+
+bool is_of_routers(const protocol::Message& message);
 
 /// Sets the options that journal/transport.md explains.
 void tune_dialled(Tcp::socket& socket, protocol::Lane lane);

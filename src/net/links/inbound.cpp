@@ -1,5 +1,7 @@
 #include "net/links/inbound.hpp"
 
+#include <netinet/tcp.h>
+
 #include <boost/asio/post.hpp>
 
 #include "net/resolver.hpp"
@@ -28,7 +30,9 @@ struct Inbound::Connection {
   std::optional<SocketSet::Member> in_set;
   bool is_posted = false;
   asio::steady_timer delay;
-  std::unique_ptr<Channel> channel;  ///< once it has sent something
+  const int descriptor = socket.native_handle();
+  std::optional<TwoWay> two_way;
+  std::shared_ptr<Channel> channel;  ///< once it has sent something
   Connections::iterator place;
   Instant accepted_at = clock_now();
   std::optional<Admission::Ticket> ticket;  ///< until it is a member
@@ -56,6 +60,7 @@ Inbound::Inbound(LinkCommon& common, Listener& listener, std::size_t most_handsh
       admission_(kMostStrangers),
       handshakes_(most_handshakes),
       tick_lane_(common.context) {
+  common.adopt = std::bind_front(&Inbound::adopt, this);
   listener.accept([this](Tcp::socket socket) {
     accept(std::move(socket));
     return std::max(admission_.accept_at(), pace_.ready_at()) - clock_now();
@@ -89,6 +94,7 @@ void Inbound::dismiss(Connection& member) {
     common_.note_refusal("from", member.peer,
                          Refusal("its name leads to another machine; if it was replaced, switch it off"));
   member.is_dismissed = true;
+  end_two_way(member);
   if (member.in_set) member.in_set->ignore();
   member.ownership.reset();
   member.delay.expires_after(kKeepDismissedFor);
@@ -137,6 +143,7 @@ void Inbound::serve_again(Connection& connection, bool has_more) {
 
 void Inbound::serve(Connection& connection) {
   if (connection.is_dismissed) return;
+  if (connection.member && !connection.ownership) return on_dispute_(connection.peer);
   const Instant now = clock_now();
   const Instant ready_at = connection.member ? now : serve_at(connection);
   if (now < ready_at) {
@@ -159,7 +166,39 @@ void Inbound::serve(Connection& connection) {
 void Inbound::close(Connection& connection, const LinkError& error) {
   if (const auto* refusal = dynamic_cast<const Refusal*>(&error))
     common_.note_refusal("from", connection.peer, *refusal);
+  end_two_way(connection);
   (connection.member ? members_ : strangers_).erase(connection.place);
+}
+
+TwoWay* Inbound::adopt(Tcp::socket socket, std::shared_ptr<Channel> channel, const Hello& theirs,
+                       std::span<const std::byte> rest) {
+  Connection& member = *members_.emplace_back(std::make_shared<Connection>(std::move(socket)));
+  member.place = std::prev(members_.end());
+  member.channel = std::move(channel);
+  member.member = true;
+  member.peer = theirs.address;
+  member.lane = theirs.lane;
+  member.process = theirs.process;
+  member.after_hello.assign(rest.begin(), rest.end());
+  const std::shared_ptr<const u64>& owner = owners_[member.peer];
+  if (!is_held(owner) || *owner == member.process) begin_to_hear(member);
+  make_two_way(member).was_dialled = true;
+  serve_again(member, true);
+  return &*member.two_way;
+}
+
+TwoWay& Inbound::make_two_way(Connection& member) {
+  return member.two_way.emplace(TwoWay{
+      .socket = member.descriptor, .channel = member.channel, .process = member.process, .close = [this, &member] {
+        close(member, LinkError("given up"));
+      }});
+}
+
+void Inbound::end_two_way(Connection& member) {
+  if (!member.two_way) return;
+  const auto listed = common_.accepted.find(member.peer);
+  if (listed != common_.accepted.end() && listed->second == &*member.two_way) common_.accepted.erase(listed);
+  if (const auto on_end = std::exchange(member.two_way->on_end, nullptr)) on_end();
 }
 
 void Inbound::charge(Connection& stranger, Duration since) {
@@ -237,6 +276,11 @@ bool Inbound::receive(Connection& member) {
     take(member, direct);
     copy_in(member, std::span(overflow_).first(transfer.bytes - direct));
     if (transfer.bytes > 0) report_progress(member);
+    if (static const bool prompt = getenv("TG_PROMPT");
+        prompt && transfer.blocked && member.two_way && member.two_way->written_at > clock_now() - 40ms) {
+      // No frame will leave soon, so the acknowledgement goes now. The next one waits again.
+      for (const int at_once : {1, 0}) set_option(member.descriptor, IPPROTO_TCP, TCP_QUICKACK, at_once);
+    }
     if (transfer.blocked) return false;
     total += transfer.bytes;
   }
@@ -267,6 +311,9 @@ void Inbound::take(Connection& member, std::size_t count) {
   if (std::optional<protocol::Message> message = member.messages.filled(count)) {
     ++counts.received_messages;
     member.report_at.reset();
+    if (static const bool on = getenv("TG_DUPLEX");
+        on && !member.two_way && member.lane == protocol::Lane::tick && is_of_routers(*message))
+      common_.accepted[member.peer] = &make_two_way(member);
     common_.events.emplace_back(protocol::Received{member.peer, std::move(*message)});
   }
 }

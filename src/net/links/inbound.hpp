@@ -38,6 +38,10 @@ class Inbound {
   void serve(Connection& connection);
   auto serve_later(Connection& connection);
   void serve_again(Connection& connection, bool has_more);
+  TwoWay* adopt(Tcp::socket socket, std::shared_ptr<Channel> channel, const Hello& theirs,
+                std::span<const std::byte> rest);
+  TwoWay& make_two_way(Connection& member);
+  void end_two_way(Connection& member);
   void open_channel(Connection& stranger);
   bool greet(Connection& stranger);
   void admit(Connection& stranger, const Hello& theirs);

@@ -1,5 +1,6 @@
 #include "net/links/outbound.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
@@ -30,9 +31,9 @@ bool has_name(const Address& address) {
   return not_numeric.failed();
 }
 
-u64 count_of(Tcp::socket& socket, unsigned long request) {
+u64 count_of(int socket, unsigned long request) {
   int bytes = 0;
-  return ::ioctl(socket.native_handle(), request, &bytes) == 0 ? u64(bytes) : 0;
+  return ::ioctl(socket, request, &bytes) == 0 ? u64(bytes) : 0;
 }
 
 }  // namespace
@@ -59,17 +60,62 @@ void Outbound::push(protocol::Message message, Instant now) {
   frame_bytes_ = std::min(frame_bytes_, queue_.held_bytes());
   if (const auto* frame = std::get_if<protocol::Frame>(&message); frame != nullptr && lane_ == protocol::Lane::tick)
     frame_bytes_ += frame->batches.size();
+  // Routers notice a loss by themselves, and on their many quiet links the probes would outnumber the messages.
+  const bool is_routed = is_of_routers(message);
+  if (static const bool on = getenv("TG_DUPLEX"); on && is_routed && lane_ == protocol::Lane::tick) share(now);
   if (!awaits_acknowledgement()) owed_since_ = now;
   const bool is_ping = std::holds_alternative<protocol::Ping>(message);
-  // Routers notice a loss by themselves, and on their many quiet links the probes would outnumber the messages.
-  const bool is_routed =
-      std::holds_alternative<protocol::Greeting>(message) || std::holds_alternative<protocol::Parcel>(message);
   queue_.push(put_in_envelope(std::move(message)));
   ++common_.lanes.at(raw(lane_)).sent_messages;
   last_used_ = now;
   if (is_routed) return stop_probing();
   if (!is_ping && std::exchange(unprobed_, false) && socket_.is_open())
     set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+Outbound::~Outbound() {
+  if (two_way_ != nullptr) leave_two_way(two_way_->was_dialled);
+}
+
+/// If both ends have dialled, the one with the higher address gives its connection up.
+void Outbound::share(Instant /*now*/) {
+  wants_two_way_ = true;
+  if (two_way_ == nullptr && channel_ && !answer_) hand_over({});
+  const bool yields = two_way_ != nullptr && two_way_->was_dialled && common_.self.address > peer_;
+  if ((attempting_ && !yields) || awaits_acknowledgement()) return;
+  const auto accepted = common_.accepted.find(peer_);
+  if (accepted == common_.accepted.end()) return;
+  if (yields) leave_two_way(true);
+  write_to(*accepted->second);
+}
+
+void Outbound::hand_over(std::span<const std::byte> rest) {
+  ++attempt_;
+  ErrorCode ignored;
+  socket_.cancel(ignored);
+  write_to(*common_.adopt(std::move(socket_), channel_, theirs_, rest));
+  write_scheduled_ = true;
+  asio::post(common_.context, in_this_attempt([this] { write(); }));
+}
+
+void Outbound::write_to(TwoWay& connection) {
+  two_way_ = &connection;
+  channel_ = connection.channel;
+  reached_process_ = connection.process;
+  attempting_ = true;
+  answer_.reset();
+  set_option(connection.socket, IPPROTO_TCP, TCP_USER_TIMEOUT, protocol::kLinkSilenceTimeout / 1ms);
+  connection.on_end = [this] {
+    two_way_ = nullptr;
+    const bool was_idle = !awaits_acknowledgement() && clock_now() - last_used_ > protocol::kLinkIdleTimeout / 2;
+    was_idle ? forget_connection() : fail(LinkError("closed by the other end"));
+  };
+}
+
+void Outbound::leave_two_way(bool closes) {
+  TwoWay& connection = *std::exchange(two_way_, nullptr);
+  connection.on_end = nullptr;
+  if (closes) std::function(connection.close)();
 }
 
 void Outbound::stop_probing() {
@@ -88,13 +134,13 @@ void Outbound::break_unless_to(u64 process) {
 }
 
 Outbound::Condition Outbound::poll(Instant now) {
-  const u64 bytes = channel_ && channel_->established() ? count_of(socket_, SIOCOUTQ) : 0;
+  const u64 bytes = channel_ && channel_->established() ? count_of(descriptor(), SIOCOUTQ) : 0;
   if (bytes < std::exchange(unacknowledged_bytes_, bytes)) {
     acknowledged_at_ = now;
-  } else if (bytes > 0 && count_of(socket_, SIOCOUTQNSD) == bytes) {
+  } else if (bytes > 0 && count_of(descriptor(), SIOCOUTQNSD) == bytes) {
     // Nothing is in flight, so the path is not at fault. Either the peer is not reading, or this machine's own queue
     // has refused a packet. Linux would try that again only after 200 ms, and setting this option makes it try now.
-    set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+    set_option(descriptor(), IPPROTO_TCP, TCP_NODELAY, 1);
     return {};
   }
   if (is_caught_up(now)) return {};
@@ -180,6 +226,7 @@ void Outbound::time_out_after(Duration timeout) {
 void Outbound::watch() {
   while (read_answer()) {
   }
+  if (two_way_ != nullptr) return;
   socket_.async_wait(Tcp::socket::wait_read, in_this_attempt([this](ErrorCode error) {
                        check(error);
                        watch();
@@ -205,6 +252,11 @@ bool Outbound::read_answer() {
     timer_.expires_at(kNever);
     reached_process_ = theirs->process;
     if (tell_who_answers_) throw LinkError("the call is over");
+    theirs_ = *theirs;
+    if (wants_two_way_) {
+      hand_over(bytes);
+      return false;
+    }
   }
   if (!bytes.empty()) throw Refusal("it sent more than a hello");
   return !transfer.blocked;
@@ -224,6 +276,15 @@ void Outbound::write() {
   unacknowledged_bytes_ += transfer.bytes;
   common_.lanes.at(raw(lane_)).sent_bytes += transfer.bytes;
 
+  if (two_way_ != nullptr) {
+    two_way_->written_at = last_used_;
+    set_option(two_way_->socket, IPPROTO_TCP, TCP_QUICKACK, 0);
+    // While the loop has the socket, whatever arrives on it wakes the loop.
+    ErrorCode error;
+    if (socket_.is_open()) socket_.close(error);
+    if (transfer.blocked) socket_.assign(Tcp::v4(), ::fcntl(two_way_->socket, F_DUPFD_CLOEXEC, 0), error);
+    check(error);
+  }
   write_scheduled_ = transfer.blocked || !writable().empty();
   if (transfer.blocked) {
     socket_.async_wait(Tcp::socket::wait_write, in_this_attempt([this](ErrorCode error) {
@@ -243,7 +304,15 @@ void Outbound::fail(const LinkError& error) {
                 fmt::format("the {} link to {}: {}", kLaneNames.at(raw(lane_)), peer_, error.what()));
   ++common_.lanes.at(raw(lane_)).breaks;
   common_.events.emplace_back(protocol::LinkBroken{peer_, lane_, refusal != nullptr ? refusal->what() : ""});
+  forget_connection();
+}
 
+void Outbound::forget_connection() {
+  if (two_way_ != nullptr) {
+    const linger reset{1, 0};
+    ::setsockopt(two_way_->socket, SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
+    leave_two_way(true);
+  }
   ++attempt_;
   attempting_ = write_scheduled_ = false;
   queue_ = {};

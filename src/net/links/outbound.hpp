@@ -18,6 +18,7 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   };
 
   Outbound(LinkCommon& common, Address peer, protocol::Lane lane);
+  ~Outbound();
 
   /// Nothing is written to the socket until flush().
   void push(protocol::Message message, Instant now);
@@ -59,6 +60,12 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   }
   bool is_moving(Instant now) const { return now - acknowledged_at_ < protocol::kBackloggedAfter; }
   SendQueue& writable() { return introduction_ ? *introduction_ : queue_; }
+  int descriptor() { return two_way_ != nullptr ? two_way_->socket : socket_.native_handle(); }
+  void share(Instant now);
+  void write_to(TwoWay& connection);
+  void hand_over(std::span<const std::byte> rest);
+  void leave_two_way(bool closes);
+  void forget_connection();
   void dial();
   void connect(const Tcp::endpoint& endpoint);
   void greet();
@@ -87,7 +94,10 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   Instant next_dial_;
   asio::steady_timer timer_;
   Tcp::socket socket_;
-  std::unique_ptr<Channel> channel_;
+  std::shared_ptr<Channel> channel_;
+  TwoWay* two_way_ = nullptr;
+  bool wants_two_way_ = false;
+  Hello theirs_;
   std::optional<HelloReader> answer_;  ///< until the peer's hello has come
   /// Holds the hello alone until the answer has shown that the peer is there, since a guess or a name may be stale.
   std::optional<SendQueue> introduction_;
