@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "os/threads.hpp"
+#include "base/trial.hpp"
 
 namespace tickgrid::runtime {
 namespace {
@@ -173,12 +174,14 @@ void ThreadPool::run_tasks(Running& running, const JobThread& thread) {
     ran = true;
     if (callbacks_.after_task) callbacks_.after_task();
   }
+  if (stage.flush && ran) mark("dry", running.stage);
   if (ran && stage.flush && !running.stopped) stage.flush(thread);
 }
 
 void ThreadPool::leave(Running& running, Lock& lock) {
   if (--running.threads_inside > 0 || (!running.stopped && !running.runs.empty())) return;
   running.prepared = false;
+  if (std::string_view(running.job.name) == "step") mark("stage", running.stage);
   if (!running.stopped && ++running.stage < running.job.stages.size()) return;
 
   std::list<Running> ended;

@@ -3,13 +3,14 @@
 #include <fmt/format.h>
 
 #include <boost/container/flat_map.hpp>
+#include "base/trial.hpp"
 
 namespace tickgrid::grid {
 namespace {
 
 /// Messages leave in mid-tick once there are this many bytes of them, so that the network works while the processor
 /// does.
-constexpr u64 kSendEarlyBytes = 640 * KiB;
+const u64 kSendEarlyBytes = knob("TG_EARLY", 640) * KiB;
 /// But messages that are spread thinly over many blocks wait longer, or they would be mostly headers.
 constexpr u64 kLeastMeanBatchBytes = 128;
 /// Messages also leave early beyond this many buckets, which would otherwise take more memory than the messages.

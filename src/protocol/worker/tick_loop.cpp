@@ -4,6 +4,7 @@
 
 #include "protocol/worker/measured_load.hpp"
 #include "protocol/worker/page_mirror.hpp"
+#include "base/trial.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -262,6 +263,7 @@ Instant TickLoop::advance(Instant now, Loading& loading) {
 }
 
 void TickLoop::reach_boundary() {
+  mark("whole", tick_);
   phase_ = AtBoundary{};
   limit_received(last_outcome_.sent_bytes);
   whole_tick_ = tick_;
@@ -372,6 +374,7 @@ void TickLoop::begin_tick(Instant now, Instant due) {
   if (!context_.saved_tick) sent_log_.forget_through(tick_);
   if (!table) table = std::make_shared<const partition::Table>(context_.schedule.layout_at(tick_).table);
   sent_log_.begin(tick_, std::move(table), neighbours_.receivers);
+  mark("begin", tick_);
   due_at_ = due;
   began_at_ = now;
   sender_.begin(tick_);
@@ -413,6 +416,7 @@ void TickLoop::limit_received(u64 sent_bytes) {
 }
 
 void TickLoop::finish_tick(Instant now, grid::TickOutcome outcome) {
+  mark("finish", tick_);
   finished_at_ = now;
   if (outcome.overflowed) outcome.summary = last_outcome_.summary;
   last_outcome_ = std::move(outcome);

@@ -8,6 +8,7 @@
 #include "protocol/memory/margins.hpp"
 #include "protocol/routing/router.hpp"
 #include "protocol/timing/leader.hpp"
+#include "base/trial.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -23,8 +24,8 @@ constexpr u64 kSlicesOfUnprotected = 3;
 constexpr u64 kUrgencyDivisorOfPairs = 4;
 /// The lookahead of an unpaced run is short, because a stall of etcd only pauses it briefly, and moves take effect
 /// sooner.
-constexpr Duration kUnpacedLookahead = 80ms;
-constexpr int kEntriesInUnpacedLookahead = 2;
+const Duration kUnpacedLookahead = 1ms * knob("TG_LOOK", 80);
+const int kEntriesInUnpacedLookahead = int(knob("TG_DRAFT", 2));
 constexpr Tick kLeastLookaheadTicks = 4;
 /// Slow ticks shorten a paced run's lookahead no further (journal/bug-full-links-starve-the-saving.md).
 constexpr Tick kLeastShortenedLookaheadTicks = 5;
@@ -32,7 +33,7 @@ constexpr Tick kMostLookaheadTicks = 64;
 /// Enough to outlast a takeover with a period of 10 ms.
 constexpr Tick kMostPacedLookaheadTicks = kCautiousTakeover.lookahead / 10ms;
 
-constexpr Duration kSampleEvery = 40ms;
+const Duration kSampleEvery = 1ms * knob("TG_SAMPLE", 40);
 /// Beyond this many workers, profiles are asked for half as often.
 constexpr std::size_t kFewWorkers = 64;
 
