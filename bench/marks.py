@@ -21,4 +21,4 @@ for n,ws in T.items():
     S["tiles"]+=m(lambda w:dry(w)-w[4]); S["flush"]+=m(lambda w:w[5]-dry(w)); S["finish"]+=m(lambda w:w["finish"]-w[5])
     last=max(w["finish"] for w in ws); S["imbal"]+=m(lambda w:last-w["finish"]); S["frames"]+=m(lambda w:w["whole"]-last)
     S["rest"]+=st.mean(w["begin"] for w in nx)-m(lambda w:w["whole"])
-print(" ".join(f"{k[:4]} {v/N/1000:.2f}" for k,v in S.items()))
+print(" ".join(f"{k[:2]}{v/N/1000:.2f}" for k,v in S.items()))
