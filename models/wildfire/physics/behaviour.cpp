@@ -127,6 +127,8 @@ void Behaviour::forget() {
   stands_.clear();
   spans_.clear();
   fuel_beds_.clear();
+  walks_.forget();
+  ways_.forget();
 }
 
 Span Behaviour::find_span(Milliseconds at_ms) {
@@ -201,12 +203,21 @@ Span Behaviour::find_span(Milliseconds at_ms) {
   }
 }
 
+[[gnu::always_inline]] inline std::optional<Timing> Behaviour::recall_walk(const Segment& line, double at_ms,
+                                                                           Vector normal, double progress,
+                                                                           auto crossing_ms) {
+  constexpr double kFewPlots = 6;
+  const auto walk_it = [&] { return walk(line, at_ms, progress, crossing_ms); };
+  if (sum_of(magnitude(pair_of(line.to - line.from))) * plots_per_cell_ < kFewPlots) return walk_it();
+  return walks_.ask({line, at_ms, normal, progress, present_.start_ms}, walk_it);
+}
+
 std::optional<Timing> Behaviour::time_along(const Segment& line, double at_ms) {
-  return walk(line, at_ms, 0, [](const Ellipse& shape, Vector run) { return shape.crossing_ms(run); });
+  return recall_walk(line, at_ms, {}, 0, [](const Ellipse& shape, Vector run) { return shape.crossing_ms(run); });
 }
 
 std::optional<Timing> Behaviour::time_front(const Segment& line, Vector normal, double at_ms, double progress) {
-  return walk(line, at_ms, progress, [normal](const Ellipse& shape, Vector run) {
+  return recall_walk(line, at_ms, normal, progress, [normal](const Ellipse& shape, Vector run) {
     return shape.is_too_wet() ? HUGE_VAL : dot(normal, run) / shape.speed_facing(pair_of(normal));
   });
 }

@@ -9,6 +9,7 @@
 #include "wildfire/land/landscape.hpp"
 #include "wildfire/physics/crowns.hpp"
 #include "wildfire/physics/ellipse.hpp"
+#include "wildfire/physics/recall.hpp"
 #include "wildfire/physics/rothermel.hpp"
 #include "wildfire/weather/weather.hpp"
 
@@ -24,6 +25,13 @@ struct Timing {
   double due_ms = 0;
   /// The share of the line that it had run when the present period of weather began.
   double progress = 0;
+};
+
+/// How a path runs, if it is free to tack (spread/tacking.hpp).
+struct Way {
+  Timing timing;
+  double bearing_deg = 0;  ///< which way the front faces
+  bool tacks = false;      ///< If not, no ray was found that is quicker than the line.
 };
 
 /// A plot's column and row in one number, so that a step is one addition.
@@ -75,6 +83,11 @@ class Behaviour {
   /// way at `at_ms`; it does not look at the ground behind it. No fire on such ground is quicker than that, however it
   /// tacks.
   std::optional<Timing> time_front(const Segment& line, Vector normal, double at_ms, double progress = 0);
+
+  /// What `find_way` returns, or has returned for these same arguments in the present weather.
+  Way recall_way(const Segment& line, double left_ms, Vector normal, double soonest_ms, auto find_way) {
+    return ways_.ask({line, left_ms, normal, soonest_ms, present_.start_ms}, find_way);
+  }
 
   double plots_per_cell() const { return plots_per_cell_; }
   /// Nudged, so that a cell whose centre is on the border of a plot lies clearly inside it.
@@ -130,6 +143,7 @@ class Behaviour {
   std::int64_t place_at(Vector at) const { return place_of(plot_of(at.x), plot_of(at.y)); }
   Plot plot_at(std::int64_t place);
   std::optional<Timing> walk(const Segment& line, double at_ms, double progress, auto crossing_ms);
+  std::optional<Timing> recall_walk(const Segment& line, double at_ms, Vector normal, double progress, auto crossing_ms);
   Timing cross(std::int64_t place, Vector run, double left_ms, auto crossing_ms);
   Span find_span(Milliseconds at_ms);
   const Known& known_at(Vector at, Milliseconds at_ms);
@@ -157,6 +171,8 @@ class Behaviour {
   std::size_t last_plot_ = 0;  ///< one less than the size of `plots_`
   std::size_t look_ups_ = 0;   ///< since that changed
   std::unordered_map<std::uint64_t, FuelBed> fuel_beds_;
+  Recall<std::optional<Timing>, 12> walks_;
+  Recall<Way, 10> ways_;
 };
 
 Span Behaviour::span_at(double at_ms) {

@@ -415,7 +415,7 @@ void Front::settle(const Letter& letter) {
   ++settled_;
   const Segment line = line_of(letter);
   const Path& path = letter.path;
-  Tacking::Way way = Tacking(behaviour_, firebreaks_, line, path.left_ms).quickest(path.bearing(), path.due_ms);
+  Way way = Tacking(behaviour_, firebreaks_, line, path.left_ms).quickest(path.bearing(), path.due_ms);
   const std::uint32_t bearing = nearest_bearing(way.bearing_deg);
   if (!way.tacks && way.timing.due_ms >= end_ms_ - 1) {
     // A later wind may yet make a tack pay. But where the ground forbids that, the front says nothing once it is past.

@@ -160,8 +160,14 @@ Ray follow(Behaviour& behaviour, const Segment& line, double left_ms, Vector nor
   return dot(astray, astray) <= kWidestTack * kWidestTack && !firebreaks_.block(stretch);
 }
 
+/// Firebreaks come with time, so a way that one might bar is not kept.
+Way Tacking::quickest(std::uint32_t guess, double soonest_ms) {
+  const auto find_way = [&] { return search(guess, soonest_ms); };
+  return firebreaks_.any() ? find_way() : behaviour_.recall_way(line_, left_ms_, normal_of(guess), soonest_ms, find_way);
+}
+
 /// Newton's method, which falls back on halving.
-[[gnu::flatten]] Tacking::Way Tacking::quickest(std::uint32_t guess, double soonest_ms) {
+[[gnu::flatten, gnu::noinline]] Way Tacking::search(std::uint32_t guess, double soonest_ms) {
   const double guess_deg = degrees_of(guess);
   const Timing straight = behaviour_.time_along(line_, left_ms_).value();
   const double to_beat_ms = left_ms_ + (straight.due_ms - left_ms_) * (1 - kLeastGain);

@@ -22,12 +22,6 @@ class Tacking {
   /// In cells: how far from its line a ray may stray. The fire makes wider turns by steps from cell to cell.
   static constexpr int kWidestTack = 8;
 
-  struct Way {
-    Timing timing;
-    double bearing_deg = 0;  ///< which way the front faces
-    bool tacks = false;      ///< If not, no ray was found that is quicker than the line.
-  };
-
   /// No firebreak may block the line, and all its ground must be able to burn.
   Tacking(Behaviour& behaviour, const Firebreaks::Nearby& firebreaks, const Segment& line, double left_ms)
       : behaviour_(behaviour), firebreaks_(firebreaks), line_(line), left_ms_(left_ms) {}
@@ -39,6 +33,7 @@ class Tacking {
   std::optional<Ray> approach(double bearing_deg, double cells);
 
  private:
+  Way search(std::uint32_t guess, double soonest_ms);
   bool may_run(const Segment& stretch) const;
 
   Behaviour& behaviour_;
