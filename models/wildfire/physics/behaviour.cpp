@@ -150,7 +150,7 @@ Span Behaviour::find_span(Milliseconds at_ms) {
 
 [[gnu::always_inline]] inline std::optional<Timing> Behaviour::walk(const Segment& line, double at_ms, double progress,
                                                                     auto crossing_ms) {
-  const Vector whole = line.to - line.from;
+  const Pair whole = pair_of(line.to) - pair_of(line.from);
   PlotWalk plots(in_plots(pair_of(line.from)), in_plots(pair_of(line.to)));
   while (progress > 0 && plots.until() <= progress) plots.advance();
   Timing timing{at_ms, progress};
@@ -160,7 +160,7 @@ Span Behaviour::find_span(Milliseconds at_ms) {
     const Known& plot = known(plots.place(), span.start_ms);
     if (!plot.burns()) return std::nullopt;
     if (until > from) [[likely]] {
-      const Vector run = whole * (until - from);
+      const Pair run = whole * (until - from);
       const double due_ms = timing.due_ms + crossing_ms(plot.ellipse, run);
       if (due_ms >= span.start_ms && (span.is_present() || due_ms < span.end_ms)) [[likely]] {
         timing = {due_ms, span.is_present() ? timing.progress : timing.progress + (until - from)};
@@ -181,7 +181,7 @@ Span Behaviour::find_span(Milliseconds at_ms) {
 }
 
 /// A run within one plot, during which the weather changes.
-[[gnu::always_inline]] inline Timing Behaviour::cross(std::int64_t place, Vector run, double left_ms,
+[[gnu::always_inline]] inline Timing Behaviour::cross(std::int64_t place, Pair run, double left_ms,
                                                       auto crossing_ms) {
   double share_left = 1;
   for (double time_ms = left_ms;;) {
@@ -197,17 +197,17 @@ Span Behaviour::find_span(Milliseconds at_ms) {
     run = run * rest;
     share_left *= rest;
     time_ms = span.end_ms;
-    if (run == Vector{}) return {time_ms, 1};
+    if (vector_of(run) == Vector{}) return {time_ms, 1};
   }
 }
 
 std::optional<Timing> Behaviour::time_along(const Segment& line, double at_ms) {
-  return walk(line, at_ms, 0, [](const Ellipse& shape, Vector run) { return shape.crossing_ms(run); });
+  return walk(line, at_ms, 0, [](const Ellipse& shape, Pair run) { return shape.crossing_ms(run); });
 }
 
 std::optional<Timing> Behaviour::time_front(const Segment& line, Vector normal, double at_ms, double progress) {
-  return walk(line, at_ms, progress, [normal](const Ellipse& shape, Vector run) {
-    return shape.is_too_wet() ? HUGE_VAL : dot(normal, run) / shape.speed_facing(pair_of(normal));
+  return walk(line, at_ms, progress, [facing = pair_of(normal)](const Ellipse& shape, Pair run) {
+    return shape.is_too_wet() ? HUGE_VAL : sum_of(facing * run) / shape.speed_facing(facing);
   });
 }
 

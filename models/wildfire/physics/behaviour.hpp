@@ -130,7 +130,7 @@ class Behaviour {
   std::int64_t place_at(Vector at) const { return place_of(plot_of(at.x), plot_of(at.y)); }
   Plot plot_at(std::int64_t place);
   std::optional<Timing> walk(const Segment& line, double at_ms, double progress, auto crossing_ms);
-  Timing cross(std::int64_t place, Vector run, double left_ms, auto crossing_ms);
+  Timing cross(std::int64_t place, Pair run, double left_ms, auto crossing_ms);
   Span find_span(Milliseconds at_ms);
   const Known& known_at(Vector at, Milliseconds at_ms);
   Conditions weather_in(std::uint32_t zone, const Period& period) const;

@@ -31,11 +31,12 @@ class Ellipse {
   }
 
   bool is_too_wet() const { return pace_ == HUGE_VALF; }
-  double crossing_ms(Vector run) const { return pace_ * (length_on_slope(run) - dot(lead_.wide(), run)); }
+  double crossing_ms(Pair run) const { return pace_ * (length_on_slope(run) - sum_of(lead_.pair() * run)); }
+  double crossing_ms(Vector run) const { return crossing_ms(pair_of(run)); }
 
   /// Which way the front faces where the fire runs in this direction. It is not a unit vector.
   Vector normal_at(Vector run) const {
-    return (run + gradient_.wide() * dot(gradient_.wide(), run)) * (1 / length_on_slope(run)) - lead_.wide();
+    return (run + gradient_.wide() * dot(gradient_.wide(), run)) * (1 / length_on_slope(pair_of(run))) - lead_.wide();
   }
 
   /// The time in which the front there moves a cell at right angles to itself, along the slope.
@@ -68,9 +69,9 @@ class Ellipse {
     std::array<float, 2> parts = {};
   };
 
-  double length_on_slope(Vector run) const {
-    const double rise = dot(gradient_.wide(), run);
-    return std::sqrt(dot(run, run) + rise * rise);
+  double length_on_slope(Pair run) const {
+    const double rise = sum_of(gradient_.pair() * run);
+    return std::sqrt(sum_of(run * run) + rise * rise);
   }
   Pair outwards(Pair normal) const { return widened(&inverse_[0]) * normal[0] + widened(&inverse_[1]) * normal[1]; }
 

@@ -80,7 +80,7 @@ struct Runner {
       // Two plots drive it towards each other, so it runs along their border.
       const Pair along = where(~turns, velocity);
       if (sum_of(along * normal) <= 0) return false;
-      velocity = along * (1 / shape.crossing_ms(vector_of(along)));
+      velocity = along * (1 / shape.crossing_ms(along));
     }
     const Pair plots = velocity * plots_per_cell;
     const Pair borders_ms = among.until_border_ms(plots);
