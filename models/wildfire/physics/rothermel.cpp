@@ -13,6 +13,9 @@ constexpr double kParticleDensity_lb_ft3 = 32;
 constexpr double kTotalMinerals = 0.0555;
 constexpr double kEffectiveMinerals = 0.010;
 constexpr double kFeetAMinuteInOneMph = 88;
+/// The greatest ratio of length to width, and a wind that is sure to give it.
+constexpr double kNarrowest = 8;
+constexpr double kNarrowestFrom_ft_min = 19.1 * kFeetAMinuteInOneMph;
 
 struct Particles {
   double load = 0;
@@ -84,7 +87,7 @@ double live_extinction(const Category& dead, const Category& live, double dead_e
 /// Anderson (1983), as Behave has it.
 double length_to_width(double effective_wind_ft_min) {
   const double mph = effective_wind_ft_min / kFeetAMinuteInOneMph;
-  return mph > 0 ? std::clamp(0.936 * exp(0.1147 * mph) + 0.461 * exp(-0.0692 * mph) - 0.397, 1.0, 8.0) : 1;
+  return mph > 0 ? std::clamp(0.936 * exp(0.1147 * mph) + 0.461 * exp(-0.0692 * mph) - 0.397, 1.0, kNarrowest) : 1;
 }
 
 }  // namespace
@@ -112,6 +115,7 @@ FuelBed::FuelBed(const FuelModel& fuel, const ByClass& moisture_pct) {
   wind_scale_ = 7.47 * exp(-0.133 * pow(surface, 0.55)) * pow(relative_packing, -0.715 * exp(-3.59e-4 * surface));
   wind_exponent_ = 0.02526 * pow(surface, 0.54);
   slope_scale_ = 5.275 * pow(packing, -0.3);
+  narrowest_factor_ = wind_factor(kNarrowestFrom_ft_min);
 }
 
 double FuelBed::wind_factor(double midflame_wind_ft_min) const {
@@ -126,6 +130,7 @@ Spread FuelBed::spread(const Drive& drive, double its_wind_factor) const {
 
   double factor = length(push);
   const Vector direction = factor > 0 ? push * (1 / factor) : Vector{1, 0};
+  if (factor > narrowest_factor_ && !drive.wind_limit) return {calm_spread_ft_min_ * (1 + factor), direction, kNarrowest};
   double effective_wind = pow(factor / wind_scale_, 1 / wind_exponent_);
   if (drive.wind_limit && effective_wind > 0.9 * reaction_btu_ft2_min_) {
     effective_wind = 0.9 * reaction_btu_ft2_min_;

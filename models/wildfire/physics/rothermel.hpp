@@ -50,6 +50,7 @@ class FuelBed {
   double wind_scale_ = 0;
   double wind_exponent_ = 0;
   double slope_scale_ = 0;
+  double narrowest_factor_ = 0;
 };
 
 /// Byram (1959).
