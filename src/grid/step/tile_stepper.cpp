@@ -1,7 +1,10 @@
 #include "grid/step/tile_stepper.hpp"
 
 #include "grid/messages/sparse.hpp"
+#include "base/trial.hpp"
+#include "grid/messages/tight.hpp"
 
+static const tickgrid::Trial tight("TG_TIGHT",1,3);
 namespace tickgrid::grid {
 namespace {
 
@@ -269,6 +272,7 @@ void TileStepper::send(SendBuffer buffer) {
     local_.add(format_, std::move(buffer.batches));
   } else {
     results_.cross_worker += format_.messages_in(buffer.batches.span());
+    if (tight() == 1) buffer.batches = tighten(format_, std::move(buffer.batches));
     remote_.push_back(std::move(buffer));
   }
 }

@@ -4,7 +4,15 @@
 
 #include "protocol/worker/measured_load.hpp"
 #include "protocol/worker/page_mirror.hpp"
+#include "base/trial.hpp"
+#include "grid/messages/tight.hpp"
 
+static const tickgrid::Trial tight("TG_TIGHT",1,3);
+static const tickgrid::Trial hasty("TG_HASTY",2);
+static const tickgrid::Trial noneed("TG_NO_NEED",9);
+static const tickgrid::Trial nopin("TG_NO_PIN",5);
+static const tickgrid::Trial nohalf("TG_NO_HALF",10);
+static const tickgrid::Trial nodoze("TG_NO_DOZE",6);
 namespace tickgrid::protocol {
 namespace {
 
@@ -164,7 +172,7 @@ void TickLoop::handle(Instant now, JobOutput& output) {
     limit_received(progress->sent_bytes);
     for (grid::SendBuffer& buffer : progress->buffers) {
       link_meter_.count_sent(buffer, context_.schedule.layout_at(tick_ + 1));
-      sender_.tighten(buffer);
+      if (tight() == 0) sender_.tighten(buffer);
       sent_log_.add(buffer);
       sender_.send(std::move(buffer));
     }
@@ -218,7 +226,7 @@ Instant TickLoop::advance(Instant now) {
 bool TickLoop::has_time_for_uploads(Instant now) const {
   if (!context_.paced) return true;
   const Instant due = next_tick_due();
-  const Duration kept_in_hand = std::holds_alternative<AtBoundary>(phase_) ? 0s : context_.lead / 2;
+  const Duration kept_in_hand = std::holds_alternative<AtBoundary>(phase_) || nohalf() ? 0s : context_.lead / 2;
   return now < due - kept_in_hand && !sender_.shipping();
 }
 
@@ -339,7 +347,7 @@ void TickLoop::start_profile() {
 }
 
 void TickLoop::begin_tick(Instant now, Instant due) {
-  ++tick_;
+  trial_tick = ++tick_;
   queries_.renew_time();
   // The last tick's next table is this one's.
   std::shared_ptr<const partition::Table> table = neighbours_.next_table;
@@ -428,7 +436,7 @@ void TickLoop::report(const grid::TickOutcome& outcome) {
   timing_.stolen = outcome.preempted / context_.threads();
   timing_.work = std::max(outcome.stepping - outcome.preempted, 0ns) / context_.threads();
   timing_.link = link_meter_.take();
-  const Duration allowance = link_meter_.allowance_for_queues();
+  const Duration allowance = hasty() ? Duration{} : link_meter_.allowance_for_queues();
   relay_.allow_for_queues(allowance);
   partner_.allow_for_queues(allowance);
   timing_.link.overdue_bytes = checkpoint_.take_pressing_bytes();
@@ -487,7 +495,7 @@ Instant TickLoop::advance(Instant now, AwaitingNeighbours& awaiting) {
   }
   if (const std::vector<ShardId> missing = receiver_.missing(neighbours_); !missing.empty()) {
     timing_.waited_for = Wait::neighbour;
-    pin_while_waiting(now);
+    if (!nopin()) pin_while_waiting(now);
     return partner_.request_frames(now, tick_, missing, waiting_since());
   }
   if (shard_job_.running()) return kNever;
@@ -513,7 +521,7 @@ Instant TickLoop::busy_poll_until() const {
 /// The loop of a worker with one thread takes its time from the step, mostly by waking for small frames one by one. But
 /// the last few that a tick waits for are read at once.
 bool TickLoop::may_doze() const {
-  if (!context_.paced || context_.threads() > 1 || neighbours_.senders.size() < kLeastNeighboursToDoze) return false;
+  if (nodoze() || !context_.paced || context_.threads() > 1 || neighbours_.senders.size() < kLeastNeighboursToDoze) return false;
   const bool awaits_many =
       std::holds_alternative<AwaitingNeighbours>(phase_) && receiver_.missing(neighbours_).size() > kLastFewFrames;
   return awaits_many || std::holds_alternative<Stepping>(phase_);
@@ -536,7 +544,7 @@ void TickLoop::describe(WorkerHeartbeat& heartbeat) const {
   heartbeat.rebuild_means = {sent_log_.lacks_through(), sent_log_.first_tick(), backlog_budget_bytes(),
                              u8(100 * preempted_share_)};
   // Once it has had to forget some, a save that pressed would come too late.
-  heartbeat.needs_save = context_.saved_tick && sent_log_.lacks_through() <= *context_.saved_tick &&
+  heartbeat.needs_save = !noneed() && context_.saved_tick && sent_log_.lacks_through() <= *context_.saved_tick &&
                          sent_log_.bytes() > backlog_budget_bytes() / 4 * 3;
   heartbeat.fails_heir |= sender_.fails_heir();
   heartbeat.activity = activity();

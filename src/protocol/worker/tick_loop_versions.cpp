@@ -1,7 +1,10 @@
 // The part of TickLoop that decides which versions of the tiles are kept, and when queries read them.
 #include "base/pages.hpp"
 #include "protocol/worker/tick_loop.hpp"
+#include "base/trial.hpp"
+#include "grid/messages/tight.hpp"
 
+static const tickgrid::Trial noversions("TG_NO_VERSIONS",12);
 namespace tickgrid::protocol {
 namespace {
 
@@ -78,7 +81,7 @@ Duration TickLoop::cold_copy_time(u64 needed_version_bytes) const {
 /// due, and changed them. So a run that cannot afford the copies makes none.
 bool TickLoop::can_keep_version(Instant now) const {
   const Instant due = next_tick_due();
-  if (next_tick_allowed() >= due) return false;
+  if (noversions() || next_tick_allowed() >= due) return false;
   const Instant begins = std::max(now, next_tick_allowed());
   const u64 kept_bytes = versions_.bytes(first_needed_version(begins));
   const u64 copies = checkpoint_.is_packing() ? 2 : 1;
@@ -113,7 +116,7 @@ void TickLoop::warm_memory(bool may_get_ahead) const {
   const bool varies = tiles.sizes().varies();
   const u64 for_tiles = budget_.warm_bytes(varies ? 0 : tiles.bytes(), tiles.stored_bytes() + shard_->inbox().bytes());
   const u64 held = tiles.bytes_with_versions() - tiles.bytes();
-  const u64 most = may_get_ahead ? tiles.bytes() * u64(context_.lead / context_.clock.period()) : 0;
+  const u64 most = may_get_ahead && !noversions() ? tiles.bytes() * u64(context_.lead / context_.clock.period()) : 0;
   const u64 wanted = std::max(held, std::min(held + tiles.bytes(), most));
   context_.options.expect_memory(for_tiles + (varies ? 0 : std::min(wanted, version_room_bytes())));
 }
