@@ -23,6 +23,8 @@ struct TickPlan {
   std::function<Route(TileKey)> route = [](TileKey) { return Route{0, kEndKey}; };
   /// What is routed to this destination goes straight into the shard's own inbox.
   u32 self = 0;
+  /// The destinations on other machines, in order. Their messages are emitted in the tight form.
+  std::vector<u32> remote;
 
   /// The total time for which the calling thread has been descheduled. Only differences between readings mean anything.
   std::function<Duration()> time_not_running = [] { return Duration{}; };

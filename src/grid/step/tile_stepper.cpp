@@ -1,6 +1,7 @@
 #include "grid/step/tile_stepper.hpp"
 
 #include "grid/messages/sparse.hpp"
+#include "grid/messages/tight.hpp"
 
 namespace tickgrid::grid {
 namespace {
@@ -269,6 +270,8 @@ void TileStepper::send(SendBuffer buffer) {
     local_.add(format_, std::move(buffer.batches));
   } else {
     results_.cross_worker += format_.messages_in(buffer.batches.span());
+    if (std::ranges::binary_search(tick_->plan.remote, buffer.destination))
+      buffer.batches = tighten(format_, std::move(buffer.batches));
     remote_.push_back(std::move(buffer));
   }
 }

@@ -164,7 +164,6 @@ void TickLoop::handle(Instant now, JobOutput& output) {
     limit_received(progress->sent_bytes);
     for (grid::SendBuffer& buffer : progress->buffers) {
       link_meter_.count_sent(buffer, context_.schedule.layout_at(tick_ + 1));
-      sender_.tighten(buffer);
       sent_log_.add(buffer);
       sender_.send(std::move(buffer));
     }
@@ -370,6 +369,7 @@ grid::TickPlan TickLoop::plan_tick() const {
                 return grid::Route{raw(table->rows[row].worker), table->range_of(row).end};
               },
           .self = raw(context_.shard()),
+          .remote = sender_.remote_receivers(),
           .time_not_running = context_.options.time_not_running,
           .most_tile_bytes = [budget = budget_, received = inherited_message_bytes_](
                                  u64 sent_bytes) { return budget.most_tile_bytes(sent_bytes, received); },

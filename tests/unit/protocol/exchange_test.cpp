@@ -353,17 +353,37 @@ TEST_F(Exchange, ARelayIsAWorkerWhoseOwnLinkIsWell) {
   }
 }
 
+struct Spray {
+  static constexpr std::string_view name = "spray";
+  struct Cells {
+    Plane<u32> got;
+  };
+  static constexpr std::tuple fields{Field{"got", &Cells::got}};
+  using Far = u32;
+
+  explicit Spray(const Setup& /*setup*/) {}
+  static u32 reach() { return 512; }
+  static bool ignites(Square square, Tick tick) { return tick == 0 && square.x == 0 && square.y == 0; }
+  static void step(Tile<Spray>& tile) {
+    for (u32 n = 0; n < 1000; ++n) tile.send({n * 7 % 512, n % 512}, Far{n});
+  }
+};
+
 TEST_F(Exchange, MessagesForAnotherMachineTravelTightAndArriveAsTheyWere) {
-  Buffer batch;
-  batch.append_value(grid::BatchHeader{0, grid::Contents::cell_messages, 8000});
-  for (u32 n = 0; n < 1000; ++n) batch.append_value(grid::CellMessage<1>{n * 257, {n}});
-  const Bytes messages = batch.share();
-  grid::SendBuffer buffer{.destination = 1, .batches = messages};
-  sender.tighten(buffer);
-  sender.send(buffer);
+  const std::shared_ptr<const Kernel> model = tickgrid::model<Spray>().create({.seed = 1, .settings = Settings(nullptr)});
+  const auto step = [&](std::vector<u32> remote) {
+    const auto stepper = grid::ShardStepper::create(grid::Shard::create(model->schema(), 1));
+    const auto to_other = [](TileKey) { return grid::Route{1, kEndKey}; };
+    return step_and_wait(*stepper, {.model = model, .route = to_other, .remote = std::move(remote)}).sent.at(0);
+  };
+  const Bytes messages = step({}).batches;
+  sender.send(step(sender.remote_receivers()));
   sender.finish();
   EXPECT_LT(sender.sent_bytes(), messages.size() * 4 / 5);
   EXPECT_TRUE(grid::loosen(format, std::get<Frame>(effects.sends.at(0).message).batches).text() == messages.text());
+
+  context.options.self.machine = "1";
+  EXPECT_EQ(std::ranges::count(sender.remote_receivers(), 1), 0) << "they stay on the machine";
 }
 
 TEST_F(Exchange, AQueueDelaysMostPathsInMostTicksAndAStallDoesNot) {

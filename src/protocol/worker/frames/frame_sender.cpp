@@ -59,10 +59,14 @@ bool FrameSender::add_to_subframe(const grid::SendBuffer& buffer) {
   return false;
 }
 
-void FrameSender::tighten(grid::SendBuffer& buffer) const {
-  const ReplicaSet& receivers = context_.schedule.layout_at(tick_ + 1).replicas_of(ShardId{buffer.destination});
-  if (receivers.on_side(context_.replica.side).machine != context_.options.self.machine)
-    buffer.batches = grid::tighten(format_, std::move(buffer.batches));
+std::vector<u32> FrameSender::remote_receivers() const {
+  const Layout& next = context_.schedule.layout_at(tick_ + 1);
+  std::vector<u32> remote;
+  for (const ShardId to : neighbours_.receivers) {
+    if (next.replicas_of(to).on_side(context_.replica.side).machine != context_.options.self.machine)
+      remote.push_back(raw(to));
+  }
+  return remote;
 }
 
 void FrameSender::send(grid::SendBuffer buffer) {

@@ -24,8 +24,8 @@ class FrameSender {
       : context_(context), neighbours_(neighbours), effects_(effects) {}
 
   void begin(Tick tick);
-  /// Gives the buffer the form in which it should be sent and kept: the tight one, if it leaves this machine.
-  void tighten(grid::SendBuffer& buffer) const;
+  /// This tick's receivers on other machines, for TickPlan::remote.
+  std::vector<u32> remote_receivers() const;
   void send(grid::SendBuffer buffer);
   /// Sends the end-of-tick markers, with its subframes inside those for its forwarders. The markers for its own group
   /// wait for forward().

@@ -31,8 +31,9 @@ MarkerStamp LinkMeter::stamp(Instant now, WorkerId to) {
 void LinkMeter::count_sent(const grid::SendBuffer& buffer, const Layout& next) {
   const Member* receiver = remote(next.replicas_of(ShardId{buffer.destination}).on_side(context_.replica.side).id);
   if (receiver == nullptr) return;
-  total_.sent_bytes += buffer.batches.size();
-  machines_[hash_text(receiver->machine)].traffic.sent_bytes += buffer.batches.size();
+  const u64 bytes = grid::loose_size(format_, buffer.batches.span());
+  total_.sent_bytes += bytes;
+  machines_[hash_text(receiver->machine)].traffic.sent_bytes += bytes;
 }
 
 void LinkMeter::count_received(Instant now, const Address& from, const Frame& frame) {
