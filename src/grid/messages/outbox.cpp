@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include <boost/container/flat_map.hpp>
+#include "base/trial.hpp"
+#include "grid/messages/tight.hpp"
 
+static const tickgrid::Trial early("TG_EARLY",3,3);
 namespace tickgrid::grid {
 namespace {
 
@@ -222,7 +225,7 @@ Outbox::BlockBuckets Outbox::find_buckets(TileKey block) {
 bool Outbox::is_full() const {
   u64 bytes = 0;
   for (const Queue& queue : queues_) bytes += queue.items.size();
-  return bytes >= std::max(kSendEarlyBytes, kLeastMeanBatchBytes * buckets_.size()) || buckets_.size() > kMostBuckets;
+  return bytes >= std::max(kSendEarlyBytes << early(), kLeastMeanBatchBytes * buckets_.size()) || buckets_.size() > kMostBuckets;
 }
 
 void Outbox::flush() {

@@ -4,7 +4,9 @@
 
 #include "net/resolver.hpp"
 #include "protocol/timing/heartbeats.hpp"
+#include "base/trial.hpp"
 
+static const tickgrid::Trial noset("TG_NO_SET",11);
 namespace tickgrid::net {
 namespace {
 
@@ -125,7 +127,7 @@ void Inbound::serve_again(Connection& connection, bool has_more) {
     connection.is_posted = true;
     return asio::post(common_.context, serve_later(connection));
   }
-  if (!connection.ownership || connection.lane != protocol::Lane::tick)
+  if (noset() || !connection.ownership || connection.lane != protocol::Lane::tick)
     return connection.socket.async_wait(Tcp::socket::wait_read, serve_later(connection));
   if (connection.in_set) return;
   connection.in_set.emplace(tick_lane_, connection.socket, [this, &connection] {

@@ -9,7 +9,9 @@
 
 #include "os/log.hpp"
 #include "protocol/timing/links.hpp"
+#include "base/trial.hpp"
 
+static const tickgrid::Trial polls("TG_POLL",4);
 namespace tickgrid::net {
 namespace {
 
@@ -104,7 +106,7 @@ Outbound::Condition Outbound::poll(Instant now) {
 /// Nearly everything has been acknowledged by the time that it could count as a queue, so one poll is then enough.
 Instant Outbound::poll_at(Instant now) const {
   const Instant soon = now + protocol::kPollLinksEvery;
-  if (lane_ == protocol::Lane::bulk) return soon;
+  if (lane_ == protocol::Lane::bulk || polls()) return soon;
   return std::max(soon, owed_since_ + protocol::kBackloggedAfter - protocol::kPollLinksEvery);
 }
 

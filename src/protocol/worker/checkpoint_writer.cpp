@@ -4,7 +4,10 @@
 
 #include "protocol/timing/storage.hpp"
 #include "protocol/worker/packed_chunk.hpp"
+#include "base/trial.hpp"
+#include "grid/messages/tight.hpp"
 
+static const tickgrid::Trial phase("TG_A",13,3);
 namespace tickgrid::protocol {
 namespace {
 
@@ -212,6 +215,7 @@ bool CheckpointWriter::set_pace(Instant now) {
   if (!context_.paced && (is_late || uploader_.unsent_chunks() > kMostUnsentChunks))
     window_bytes = std::max(window_bytes, kUnpacedWindowBytes * context_.threads());
   uploader_.keep_windows_open(window_bytes);
+  if (phase() == 1 ? trial_stepping : phase() == 2 && !trial_stepping) return presses || is_awaited();
   return presses || is_awaited() || (now >= floor_->resumes_at() && !makes_way);
 }
 

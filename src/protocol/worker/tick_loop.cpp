@@ -4,7 +4,12 @@
 
 #include "protocol/worker/measured_load.hpp"
 #include "protocol/worker/page_mirror.hpp"
+#include "base/trial.hpp"
+#include "grid/messages/tight.hpp"
 
+static const tickgrid::Trial hasty("TG_HASTY",2);
+static const tickgrid::Trial loose("TG_B",14);
+static const tickgrid::Trial nodoze("TG_NO_DOZE",6);
 namespace tickgrid::protocol {
 namespace {
 
@@ -215,6 +220,7 @@ Instant TickLoop::advance(Instant now) {
 /// Uploads take processors and links from the ticks, so they make way for moves, and for a step that has used up
 /// half of the reserve.
 bool TickLoop::has_time_for_uploads(Instant now) const {
+  trial_stepping = std::holds_alternative<Stepping>(phase_);
   if (!context_.paced) return true;
   const Instant due = next_tick_due();
   const Duration kept_in_hand = std::holds_alternative<AtBoundary>(phase_) ? 0s : context_.lead / 2;
@@ -339,7 +345,7 @@ void TickLoop::start_profile() {
 }
 
 void TickLoop::begin_tick(Instant now, Instant due) {
-  ++tick_;
+  trial_tick = ++tick_;
   queries_.renew_time();
   // The last tick's next table is this one's.
   std::shared_ptr<const partition::Table> table = neighbours_.next_table;
@@ -369,7 +375,7 @@ grid::TickPlan TickLoop::plan_tick() const {
                 return grid::Route{raw(table->rows[row].worker), table->range_of(row).end};
               },
           .self = raw(context_.shard()),
-          .remote = sender_.remote_receivers(),
+          .remote = loose() ? std::vector<u32>{} : sender_.remote_receivers(),
           .time_not_running = context_.options.time_not_running,
           .most_tile_bytes = [budget = budget_, received = inherited_message_bytes_](
                                  u64 sent_bytes) { return budget.most_tile_bytes(sent_bytes, received); },
@@ -429,7 +435,7 @@ void TickLoop::report(const grid::TickOutcome& outcome) {
   timing_.stolen = outcome.preempted / context_.threads();
   timing_.work = std::max(outcome.stepping - outcome.preempted, 0ns) / context_.threads();
   timing_.link = link_meter_.take();
-  const Duration allowance = link_meter_.allowance_for_queues();
+  const Duration allowance = hasty() ? Duration{} : link_meter_.allowance_for_queues();
   relay_.allow_for_queues(allowance);
   partner_.allow_for_queues(allowance);
   timing_.link.overdue_bytes = checkpoint_.take_pressing_bytes();
@@ -514,7 +520,7 @@ Instant TickLoop::busy_poll_until() const {
 /// The loop of a worker with one thread takes its time from the step, mostly by waking for small frames one by one. But
 /// the last few that a tick waits for are read at once.
 bool TickLoop::may_doze() const {
-  if (!context_.paced || context_.threads() > 1 || neighbours_.senders.size() < kLeastNeighboursToDoze) return false;
+  if (nodoze() || !context_.paced || context_.threads() > 1 || neighbours_.senders.size() < kLeastNeighboursToDoze) return false;
   const bool awaits_many =
       std::holds_alternative<AwaitingNeighbours>(phase_) && receiver_.missing(neighbours_).size() > kLastFewFrames;
   return awaits_many || std::holds_alternative<Stepping>(phase_);

@@ -1,7 +1,10 @@
 #include "protocol/worker/upload_floor.hpp"
 
 #include "protocol/timing/storage.hpp"
+#include "base/trial.hpp"
+#include "grid/messages/tight.hpp"
 
+static const tickgrid::Trial slow("TG_SLOW",16);
 namespace tickgrid::protocol {
 namespace {
 
@@ -15,11 +18,11 @@ Duration share_of(Duration time, double share) { return Duration(i64(share * dou
 }  // namespace
 
 UploadFloor::UploadFloor(Instant from, double share_of_time)
-    : whole_(share_of(kLongestYield, share_of_time)), below_at_(from), resumes_at_(from), sent_at_(from) {}
+    : whole_(share_of(kLongestYield * (1 + slow()), share_of_time)), below_at_(from), resumes_at_(from), sent_at_(from) {}
 
 void UploadFloor::count(Instant now, u64 bytes, u64 all_bytes) {
   if (all_bytes == 0) return;
-  window_bytes_ = u64(double(all_bytes) * in_ms(kWindowLasts) / in_ms(kLongestYield));
+  window_bytes_ = u64(double(all_bytes) * in_ms(kWindowLasts) / in_ms(kLongestYield * (1 + slow())));
   if (bytes == 0) return;
   const Duration earned = share_of(whole_, double(bytes) / double(all_bytes));
   sent_at_ = std::max(sent_at_, now);
