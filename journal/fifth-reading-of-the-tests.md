@@ -89,3 +89,7 @@ The guarantees allow for a copy that is 5 s late, but blame the store. To use `i
 The trace of the failing `FullLinks` scenario later showed such an announcement. Its remedy leaves `lacks_copies` as it is.
 
 **A death in the last 0.7 s before a pause is counted against a tick beyond the rest.** The count then stays at 1 until the run goes on, and meanwhile a further loss is rolled back and not rebuilt. That costs only time.
+
+## Changed after this reading
+
+`test_series.py` demands that its faults show as gaps of over 800 ms, to prove that they struck. The reserve hid part of one, so that run now has `--lead 0`, with the same assertion. Nobody else has read this change.
