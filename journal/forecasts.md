@@ -57,7 +57,7 @@ Neither has been timed on a quiet machine. `bench/forecasts.py` does that.
 | the same with gridded weather and crown fire, which burns four times as much, before the perimeters and `exp` were made cheaper | 14 to 17 s, in which it got one core |
 | 40 members of the first on four Dask workers, of which one is killed | 21 s, twice the processor time over the cores. A member takes only a second, and each part starts a process and reads the places |
 
-So 1,000 members of Camp cost 30,000 processor seconds on that host at its busiest, where they cost 66,000. From quieter runs of its first 31 hours we estimate 13,000 on idle cores.
+So 1,000 members of Camp cost 30,000 processor seconds on that host at its busiest, where they cost 66,000. From quieter runs of its first 31 hours we estimate 13,000 on idle cores. [On a quiet machine](quiet-figures.md) a member took 27 core-seconds, so that estimate was half of the truth.
 Five minutes then takes about 60 cores, or 130 at the higher figure.
 
 While a process of the run was killed every 2.5 s, 69 of 69 forecasts began after the newest tick that had been seen, had every acknowledged input, and equalled `reference`.
