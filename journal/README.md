@@ -12,6 +12,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Where the runtime's time goes, and cheaper coarse windows](runtime-profile.md)
 - [The step at its roofline, and windows that are written once](step-roofline.md)
 - [Queries are answered from the published tick](published-tick.md)
+- [Whole ticks wait to be due](two-cursors.md), so that a stall reaches no client, and workers keep [versions of the tiles](versions-of-tiles.md)
 - [Queries and checkpoints are served while a worker rests](resting.md), and [queries ride the tick](queries.md)
 - [What queries may cost a worker](query-cost.md), and [what clients may cost a listener](admission.md)
 
@@ -36,12 +37,15 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Workers in reserve](reserve.md)
 - [A router with bounded links](router.md), and its runs on 300 machines
 - [What a tick costs a one-core machine beside its step](one-core-costs.md)
+- [What a frame costs a one-core machine](frame-cost.md), and [what an unpaced tick waits for](unpaced-cost.md)
+- [Saves take what the ticks leave](saves-that-yield.md), and have [fewer bytes](fewer-saved-bytes.md)
+- [Those saves and computing ahead, on real machines](real-runs-ahead.md), and [on one quiet machine](quiet-figures.md)
 - [What grew on the leader's thread](leader-costs.md), and [starting a thousand machines without all of them](large-cold-start.md)
 - [Between machines, packets cost more than bytes](fewer-packets.md), so [small frames take two hops](forwarding.md)
 - [One overloaded machine](overload.md)
 - [Seeing a slow machine, and doing without it](slow-machines.md)
 - [Evicting a machine only if the run is better off](who-holds-the-run-up.md)
-- [Bulk bytes follow the delay](bulk-bytes.md), and [uploads overlap the ticks that have slack](younger-saves.md)
+- [Bulk bytes follow the delay](bulk-bytes.md), and [uploads once overlapped the ticks that had slack](younger-saves.md)
 - [Large buffers reuse their pages](spare-pages.md)
 - [Links](transport.md), and [their encoding](encoding.md)
 - [A store's writes and etcd's fsync](disk-writes.md)
@@ -79,7 +83,9 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [The audit after the replicas were merged](audit-of-the-merge.md), and [after the router](audit-of-the-router.md)
 - [The audit of the fixes that made the tests steady](audit-of-the-last-fixes.md), and [with rebuilding as the default](audit-of-the-release.md)
 - [Trials of rebuilding by default, blame, local links and routing](trials-of-the-last-changes.md)
+- [The audit of the reserve and of the saves that yield](audit-of-the-reserve-and-the-saves.md)
 - [Simulating machines that have one core](one-core-simulation.md), and the checkers for late workers and for balance
+- [Simulated hosts that stall as real ones did](simulated-stalls.md)
 - [Transcripts that survive changes to the protocol](transcripts.md)
 - [Checking and measuring from outside](outside-checks.md)
 - [What the Python client costs](python-client-cost.md)
@@ -91,7 +97,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [A shorter manual](a-shorter-manual.md), with [its fine print](fine-print.md) and [the byte layouts](byte-layouts.md)
 - [Unit tests that failed by chance](steady-unit-tests.md)
 - [Tests on real processes that failed by chance](steady-cluster-tests.md)
-- [Tests that were replaced or narrowed](replaced-tests.md), and who was right
+- [Tests that were replaced or narrowed](replaced-tests.md), and who was right; [a fifth reading](fifth-reading-of-the-tests.md)
 
 **Writing a model**
 
@@ -108,6 +114,9 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [A live wind fades](fading-winds.md), [weather that runs out](weather-that-runs-out.md), and [labels are understood or refused](understood-labels.md)
 - [One reader for vector input](one-vector-reader.md), and [observations of part of a fire](partial-observations.md)
 - [Ensembles](ensembles.md)
+- [A forecast is a tick and an input log](forecasts.md): towns, parts, and what a member costs
+- [New gridded weather is an input](new-weather.md), and so are [spread factors and burn periods](analysts-controls.md)
+- [An independent trial of forecasts, places, parts and new weather](trial-of-a-forecasters-day.md)
 - [What the model is checked against](wildfire-checks.md)
 - [An independent trial of crowns, local weather, the day's news and ensembles](analyst-on-the-days-news.md); [the files that it left misread](bug-guessed-units.md)
 - [An independent trial of units, large perimeters, named places and the supervisors](analyst-on-perimeters-and-places.md)
@@ -636,6 +645,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 
 **Since d4218dbd**
 
+- [A move delays an eviction](bug-move-delays-an-eviction.md)
 - [A branch halted for good if its first tick was late](bug-late-branch-halts.md)
 - [Seven failing seeds had three causes](seven-seeds.md)
 - [A load crossed a slow link up to three times](bug-load-crosses-a-slow-link-thrice.md)

@@ -5,6 +5,7 @@
 #include "cluster/settings/arguments.hpp"
 #include "cluster/settings/cluster_file.hpp"
 #include "cluster/settings/run_options.hpp"
+#include "data/forecasts/draw.hpp"
 #include "scenario/scenario_files.hpp"
 
 namespace tickgrid::cli {
@@ -15,17 +16,29 @@ struct ReferenceArguments {
   u32 threads = 1;
 };
 
+/// What `ensemble` and `forecast` have in common.
+struct FutureArguments {
+  data::Draw draw;
+  /// Of an ensemble, which of their values are summed up.
+  std::vector<std::string> fields;
+  /// Gains the percentiles of pm25. Off, since a member then costs up to twice as much. Turn it on if you need
+  /// those (journal/forecasts.md).
+  bool smoke = false;
+  std::optional<data::Part> part;
+  Path places;
+  std::optional<u32> threads;
+  Path out;
+};
+
 struct EnsembleArguments {
   cluster::StartArguments start;
   std::optional<Tick> ticks;
-  std::optional<u32> threads;
+  FutureArguments future{.draw = {.members = 100}};
+};
+
+struct MergeArguments {
+  std::vector<Path> parts;
   Path out;
-  u32 members = 100;
-  u32 seed = 1;
-  /// How far a member may differ from the forecast, either way.
-  double wind_percent = 20;
-  double wind_degrees = 20;
-  double moisture_percent = 20;
 };
 
 struct CheckArguments {
@@ -60,6 +73,19 @@ struct RunLocation {
   Path authority;
 };
 
+struct ForecastArguments {
+  /// Either this or `start.from` is given.
+  RunLocation where;
+  cluster::StartArguments start;
+  /// By default the newest.
+  std::optional<Tick> tick;
+  /// One of these is given.
+  std::optional<double> hours;
+  std::optional<Tick> ticks;
+  /// With no members, it is one forecast that is not varied.
+  FutureArguments future;
+};
+
 struct StatusArguments {
   RunLocation where;
   /// These gain a status that is renewed each second, and one that a program can read. Off, since a person usually asks
@@ -85,6 +111,16 @@ struct UpgradeArguments {
   bool force = false;
   /// A snapshot in which this build has computed the run again, or empty to do that in this process.
   Path replay;
+};
+
+struct WeatherArguments {
+  /// Either this or `from` is given.
+  RunLocation where;
+  Path from;
+  std::vector<Path> files;
+  /// Gains the input as a text for other programs to send, which is nothing to measure. Off, since the command is
+  /// there to send it. Turn it on to bind it to a tick with --inputs (journal/new-weather.md).
+  bool print = false;
 };
 
 struct DrainArguments {
@@ -134,6 +170,7 @@ struct ExportArguments {
   Path inputs;
   Path out;
   i64 step = 1;
+  Path places;
   Path from;
   /// As StartArguments::accept_incomplete, and for the same reasons (journal/snapshots.md).
   bool accept_incomplete = false;
@@ -142,6 +179,8 @@ struct ExportArguments {
 
 int run(const ReferenceArguments& reference, scenario::Models models);
 int run(const EnsembleArguments& arguments, scenario::Models models);
+int run(const ForecastArguments& arguments, scenario::Models models);
+int run(const MergeArguments& arguments);
 int run(const CheckArguments& check, scenario::Models models);
 int run(const VerifyArguments& verify, scenario::Models models);
 int run(const cluster::UpArguments& up, scenario::Models models);
@@ -151,6 +190,7 @@ int run(const cluster::NodeArguments& node, scenario::Models models);
 int run(const StatusArguments& status);
 int run(const OrderArguments& order);
 int run(const UpgradeArguments& upgrade, scenario::Models models);
+int run(const WeatherArguments& weather, scenario::Models models);
 int run(const DrainArguments& drain);
 int run(const ForgetArguments& forget);
 int run(const SnapshotArguments& snapshot, scenario::Models models);

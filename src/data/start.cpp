@@ -8,10 +8,13 @@
 #include "data/snapshots/snapshot_index.hpp"
 #include "grid/model/judge_input.hpp"
 #include "grid/model/large_input.hpp"
+#include "grid/model/weather.hpp"
+#include "grid/windows/survey.hpp"
 #include "os/build.hpp"
 #include "os/resources.hpp"
 #include "protocol/memory/inputs.hpp"
 #include "scenario/input_log.hpp"
+#include "scenario/weather_input.hpp"
 #include "tickgrid/extras.hpp"
 
 namespace tickgrid::data {
@@ -34,14 +37,6 @@ std::vector<std::string> parts_in_log(const Scenario& scenario, const std::strin
   return grid::condense_input(*scenario.kernel, json, protocol::kMaxInputBytes, Acceptance::accepted);
 }
 
-/// Whoever goes back to an earlier tick may mean to do without them, and leaving them out of `--inputs` does not.
-void tell_of_later_inputs(const Path& snapshot, const std::vector<protocol::Input>& inputs, Tick past) {
-  const auto first = std::ranges::find_if(inputs, [&](const protocol::Input& input) { return input.tick > past; });
-  if (first == inputs.end()) return;
-  fmt::print(stderr, "{}: has inputs for later ticks, from tick {} on. They apply here too, whatever --inputs has\n",
-             snapshot.string(), first->tick);
-}
-
 /// A file's inputs, each in a form that fits the log.
 std::vector<protocol::Input> as_logged(const std::vector<protocol::Input>& given, const Scenario& scenario,
                                        const Path& file) {
@@ -56,8 +51,16 @@ std::vector<protocol::Input> as_logged(const std::vector<protocol::Input>& given
   return inputs;
 }
 
+void require_room_in_log(const std::vector<protocol::Input>& inputs, const Path& file) {
+  u64 bytes = 0;
+  for (const protocol::Input& input : protocol::plan_inputs(inputs)) bytes += logged_bytes(input);
+  if (bytes > protocol::kMostInputLogBytes)
+    throw UserError(fmt::format("{}: a run's inputs may take {} MiB in all; put some in the scenario", file.string(),
+                                protocol::kMostInputLogBytes / MiB));
+}
+
 /// Adds those of the file. It may repeat the snapshot's own, as a log does to which lines have been added.
-void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance acceptance, Tick past,
+void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance acceptance, Tick past, Tick now,
                         std::vector<protocol::Input>& inputs) {
   const std::unique_ptr<Kernel> model = scenario.kernel->clone();
   const std::size_t inherited = inputs.size();
@@ -83,45 +86,64 @@ void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance a
     return true;
   };
   for (protocol::Input& input :
-       as_logged(scenario::add_inputs(*model, scenario, file, os::read_required_file(file), acceptance, is_repeat),
+       as_logged(scenario::add_inputs(*model, scenario, file, os::read_required_file(file), acceptance, is_repeat,
+                                      past != kNoTick ? std::optional(now) : std::nullopt),
                  scenario, file)) {
     if (known.extract({input.tick, input.json})) continue;
     if (input.tick <= past) {
       throw UserError(
-          fmt::format("{}: an input's `tick` is {}, but the snapshot is of tick {}; bind it to a later tick, or take a "
-                      "snapshot of an earlier --tick",
+          fmt::format("{}: an input's `tick` is {}, but the snapshot is of tick {}; bind it to a later tick, or leave "
+                      "`tick` out to bind it to the next, or start from an earlier --tick",
                       file.string(), input.tick, past));
     }
     inputs.push_back(std::move(input));
   }
   inherit_through(std::numeric_limits<Tick>::max());
-  u64 bytes = 0;
-  for (const protocol::Input& input : protocol::plan_inputs(inputs)) bytes += logged_bytes(input);
-  if (inputs.size() > inherited && bytes > protocol::kMostInputLogBytes)
-    throw UserError(fmt::format("{}: a run's inputs may take {} MiB in all; put some in the scenario", file.string(),
-                                protocol::kMostInputLogBytes / MiB));
+  if (inputs.size() > inherited) require_room_in_log(inputs, file);
 }
 
-/// Only the run's totals show some inputs to be a mistake, so it is computed here as far as the last that may be one.
+/// Binds it to the tick `now`, in place of the forecasts of later ticks. The inputs ascend by tick.
+void add_weather(const Scenario& scenario, std::span<const Path> files, Tick now,
+                 std::vector<protocol::Input>& inputs) {
+  const protocol::Input weather{.tick = now, .json = scenario::weather_input(scenario, files, now)};
+  const auto is_replaced = [&](const protocol::Input& input) {
+    return input.tick > weather.tick &&
+           extras_of(*scenario.kernel).forecasting->is_forecast(Document::from_json("input", input.json).root());
+  };
+  if (std::erase_if(inputs, is_replaced) > 0)
+    fmt::print(stderr, "{}: replaces the forecasts that the run has for later ticks\n", files.front().string());
+  const auto later = std::ranges::upper_bound(inputs, weather.tick, {}, &protocol::Input::tick);
+  try {
+    grid::add_input(*grid::with_weather_inputs(*scenario.kernel, std::span(inputs.begin(), later)), weather.json,
+                    weather.tick, Acceptance::offered);
+  } catch (const UserError& error) {
+    throw UserError(fmt::format("{}: {}", files.front().string(), error.what()));
+  }
+  const std::vector<protocol::Input> parts = as_logged({weather}, scenario, files.front());
+  inputs.insert(later, parts.begin(), parts.end());
+  require_room_in_log(inputs, files.front());
+}
+
+/// Only the run's cells show some inputs to be a mistake, so it is computed here as far as the last that may be one.
 /// The excerpt's inputs are sorted, and `ticks` are those of the new ones.
-void weigh_planned_inputs(const Start& start, const protocol::Excerpt& excerpt, const Path& file,
-                          const std::set<Tick>& ticks) {
-  const std::unique_ptr<Kernel> model = start.scenario.kernel->clone();
+void weigh_planned_inputs(const Scenario& scenario, RunSource* source, const protocol::Excerpt& excerpt,
+                          const Path& file, const std::set<Tick>& ticks) {
+  const std::unique_ptr<Kernel> model = scenario.kernel->clone();
   if (extras_of(*model).weighing == nullptr) return;
   for (const protocol::Input& input : excerpt.inputs) grid::add_input(*model, input.json, input.tick);
-  grid::Totals greatest;
-  greatest.fill(UINT64_MAX);
   std::optional<Replay> replay;
   for (const Tick tick : ticks) {
-    if (tick >= start.scenario.ticks || !grid::weigh_inputs(*model, tick, greatest)) continue;
-    fmt::print(stderr, "{}: the input of tick {} could undo much of the run, so it is tried first\n", file.string(),
-               tick);
-    if (!replay) {
-      replay.emplace(start.scenario, excerpt.inputs, os::usable_cores());
-      if (excerpt.checkpoint) replay->load(*start.snapshot, *excerpt.checkpoint);
-    }
-    replay->step_through(tick - 1);
-    if (const auto doubt = grid::weigh_inputs(*model, tick, replay->summary().totals))
+    const auto survey = [&] {
+      fmt::print(stderr, "{}: the input of tick {} could undo much of the run, so it is tried first\n", file.string(),
+                 tick);
+      if (!replay) {
+        replay.emplace(scenario, excerpt.inputs, os::usable_cores());
+        if (excerpt.checkpoint) replay->load(*source, *excerpt.checkpoint);
+      }
+      replay->step_through(tick - 1);
+      return grid::survey_of(replay->shard().tiles(), replay->summary().cells, *model, tick - 1);
+    };
+    if (const auto doubt = tick < scenario.ticks ? grid::weigh_inputs(*model, tick, survey) : std::nullopt)
       throw UserError(fmt::format("{}: the input of tick {}: {}", file.string(), tick, *doubt));
   }
 }
@@ -146,6 +168,29 @@ std::vector<protocol::Build> builds_of_branch(std::vector<protocol::Build> build
 }
 
 }  // namespace
+
+void tell_of_later_inputs(std::string_view source, const std::vector<protocol::Input>& inputs, Tick past) {
+  const auto first = std::ranges::find_if(inputs, [&](const protocol::Input& input) { return input.tick > past; });
+  if (first == inputs.end()) return;
+  fmt::print(stderr, "{}: has inputs for later ticks, from tick {} on. They apply here too, whatever --inputs has\n",
+             source, first->tick);
+}
+
+void plan_branch(const Scenario& scenario, RunSource* source, const cluster::StartArguments& arguments, bool resumes,
+                 protocol::Excerpt& excerpt, Tick not_before) {
+  const Tick past = excerpt.checkpoint ? excerpt.checkpoint->tick : kNoTick;
+  const Tick now = std::max(past + 1, not_before);
+  const Acceptance acceptance = source != nullptr && !resumes ? Acceptance::offered : scenario.acceptance;
+  if (!arguments.weather.empty()) add_weather(scenario, arguments.weather, now, excerpt.inputs);
+  const std::size_t inherited = excerpt.inputs.size();
+  if (!arguments.inputs.empty()) add_further_inputs(scenario, arguments.inputs, acceptance, past, now, excerpt.inputs);
+  std::set<Tick> new_ticks;
+  for (const protocol::Input& input : std::span(excerpt.inputs).subspan(inherited)) new_ticks.insert(input.tick);
+  excerpt.inputs = protocol::plan_inputs(std::move(excerpt.inputs));
+  const bool is_forced = arguments.force_upgrade || was_forced(excerpt.builds, past);
+  if (!resumes && !is_forced) require_same_model(scenario, excerpt, "--force-upgrade");
+  if (acceptance == Acceptance::offered) weigh_planned_inputs(scenario, source, excerpt, arguments.inputs, new_ticks);
+}
 
 Start Start::read(const cluster::StartArguments& arguments, const Path& run_folder, std::optional<Tick> ticks,
                   scenario::Models models) {
@@ -177,21 +222,14 @@ Start Start::read(const cluster::StartArguments& arguments, const Path& run_fold
   if (end <= past)
     throw UserError(fmt::format("{}: is of tick {}, so the run must have at least {} ticks; raise `ticks` or --ticks",
                                 arguments.from.string(), past, past + 1));
-  if (!resumes) tell_of_later_inputs(arguments.from, excerpt.inputs, past);
-  const Acceptance acceptance = start.snapshot && !resumes ? Acceptance::offered : start.scenario.acceptance;
-  const std::size_t inherited = excerpt.inputs.size();
-  if (!arguments.inputs.empty()) add_further_inputs(start.scenario, arguments.inputs, acceptance, past, excerpt.inputs);
-  std::set<Tick> new_ticks;
-  for (const protocol::Input& input : std::span(excerpt.inputs).subspan(inherited)) new_ticks.insert(input.tick);
-  excerpt.inputs = protocol::plan_inputs(std::move(excerpt.inputs));
-  const bool is_forced = arguments.force_upgrade || was_forced(excerpt.builds, past);
-  if (!resumes && !is_forced) require_same_model(start.scenario, excerpt, "--force-upgrade");
-  if (acceptance == Acceptance::offered) weigh_planned_inputs(start, excerpt, arguments.inputs, new_ticks);
+  if (!resumes) tell_of_later_inputs(arguments.from.string(), excerpt.inputs, past);
+  plan_branch(start.scenario, start.snapshot.get(), arguments, resumes, excerpt);
 
   start.offered = {{{.planned_inputs = std::move(excerpt.inputs)}, std::move(excerpt.checkpoint)}};
   if (!start.snapshot) return start;
   protocol::Beginning& beginning = start.offered->beginning;
   beginning.founding.origin = {excerpt.run, past};
+  const bool is_forced = arguments.force_upgrade || was_forced(excerpt.builds, past);
   beginning.founding.builds = builds_of_branch(std::move(excerpt.builds), past, is_forced);
   beginning.founding.refused_inputs = std::move(excerpt.refused_inputs);
   beginning.is_paused = arguments.keep_pause && excerpt.is_paused;

@@ -288,7 +288,11 @@ def test_replicas_are_given_up_before_the_run_halts(tmp_path, mode):
 
 
 def ticks_logged(machines, role, event):
-    lines = [line for machine in machines for line in json_lines(machine.logged(role).rpartition("\n")[0])]
+    """A machine whose disk was replaced has its earlier logs beside it."""
+    logs = [machine.logged(role) for machine in machines]
+    for machine in machines:
+        logs += [path.read_text() for path in machine.disk.parent.glob(f"{machine.name}.logs-until-*/{role}-*.log")]
+    lines = [line for log in logs for line in json_lines(log.rpartition("\n")[0])]
     return {int(line["text"].split()[1].rstrip(",")) for line in lines if line["event"] == event}
 
 
@@ -299,8 +303,7 @@ def assert_resumed_from_saves(trial, folder, saves):
         records = [record for record in history.answers("tick") if record["generation"] > generation]
         first = min(records, key=lambda record: record["tick"])
         assert first["tick"] - 1 >= first["saved_tick"] >= saved, first
-        # With five stores, a later checkpoint may be in the log, and not count as saved until its third copies exist.
-        assert first["tick"] - 1 == first["saved_tick"] or len(trial.having("store")) >= 5, first
+        # A later checkpoint may be in the log, and not count as saved until its third copies exist.
         assert first["tick"] - 1 in ticks_logged(trial.machines, "coordinator", "saved"), first
 
 

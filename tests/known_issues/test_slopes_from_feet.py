@@ -1,7 +1,4 @@
-"""Elevations that name no unit should be asked about, whatever unit their slopes have.
-
-See journal/breaking-the-weather.md.
-"""
+"""Elevations that name no unit should be asked about. See journal/bug-classes-of-feet.md."""
 
 import numpy as np
 import pytest
@@ -13,15 +10,13 @@ class TakenForMetres(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=TakenForMetres, reason="slope_unit vouches for the elevations too")
-def test_slopes_that_were_made_from_feet_are_refused_even_with_their_unit(tmp_path, monkeypatch):
+@pytest.mark.xfail(strict=True, raises=TakenForMetres, reason="with LANDFIRE's trees, whole slopes pass for its own")
+def test_whole_slopes_that_were_made_from_feet_are_refused_beside_landfires_trees(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     land = Landscape(tmp_path)
-    feet = land.values["elevation"] / 4 / 0.3048
-    too_steep_deg = np.degrees(np.arctan(np.hypot(*np.gradient(feet, 30))))
-    layers = dict(fuel=land.values["fuel"], elevation=feet, slope=too_steep_deg)
-    landscape = {key: land.write(f"{key}.tif", values) for key, values in layers.items()} | dict(slope_unit="degrees")
-    done = tickgrid("reference", land.scenario(landscape, ticks=1))
+    land.values["elevation"] = feet = np.rint(land.values["elevation"] / 4 / 0.3048)
+    land.values["slope"] = np.rint(np.degrees(np.arctan(np.hypot(*np.gradient(feet, 30)))))
+    done = tickgrid("reference", land.scenario(land.layers(), ticks=1))
     if done.returncode == 0:
         raise TakenForMetres
     assert "elevation_unit" in done.stderr

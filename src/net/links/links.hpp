@@ -1,8 +1,9 @@
 // All of a process's links. They turn Sends into bytes, and bytes into Received and the events of links.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <map>
-#include <set>
+#include <unordered_map>
 
 #include "net/links/inbound.hpp"
 #include "net/links/outbound.hpp"
@@ -34,6 +35,8 @@ class Links {
   /// Writes at once what it can: a system call for each link, the urgent lanes first.
   void send(std::vector<protocol::Send> sends);
   bool sending() const;
+  /// Lets the tick lane wait: see SocketSet::doze().
+  Instant doze(Instant now, Duration pause) { return inbound_.doze(now, pause); }
   /// Closes the links to that peer as if they had long been idle, unless they have something to write.
   void close(const Address& peer);
 
@@ -42,18 +45,19 @@ class Links {
  private:
   /// An address that two processes claim belongs to the one that a new call reaches.
   void find_owner(const Address& peer);
-  void poll_soon();
+  void poll_by(Instant time);
   void poll();
   void sweep();
 
   Listener listener_;
   LinkCommon common_;
   Inbound inbound_;
-  std::array<std::map<Address, std::shared_ptr<Outbound>>, kLanes> outbound_;
+  std::array<std::unordered_map<Address, std::shared_ptr<Outbound>>, kLanes> outbound_;
   std::map<Address, std::shared_ptr<Outbound>> calls_;
   /// The links that await an acknowledgement. They are polled for as long as there are any.
-  std::set<std::shared_ptr<Outbound>> polled_;
+  boost::container::flat_set<std::shared_ptr<Outbound>> polled_;
   asio::steady_timer poll_timer_;
+  Instant poll_at_ = kNever;
   asio::steady_timer sweep_timer_;
 };
 

@@ -41,7 +41,7 @@ Leader::Leader(LeaderContext context, Instant now)
   for (const auto& [address, heard] : detector.gateways()) broadcaster_.hear(address, heard.heartbeat);
   for (const auto& [id, heard] : detector.workers()) {
     trust_.cross_check(heard.heartbeat.position);
-    if (heard.heartbeat.pace) publisher_.adopt(heard.heartbeat_at, *heard.heartbeat.pace);
+    if (heard.heartbeat.pace) publisher_.adopt(now, *heard.heartbeat.pace, heard.heartbeat_at);
   }
   if (!trust_.is_in_doubt()) broadcaster_.introduce(now);
 }
@@ -50,7 +50,7 @@ void Leader::handle(Instant now, Received received) {
   next_review_ = std::min(next_review_, reviewed_at_ + kDraftEvery);
   std::visit(Overloaded{
                  [&](Report& report) {
-                   publisher_.add(std::move(report));
+                   publisher_.add(now, std::move(report));
                    publish(now);
                  },
                  [&](WorkerHeartbeat& heartbeat) { hear(now, heartbeat); },
@@ -116,14 +116,15 @@ void Leader::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   trust_.cross_check(heartbeat.position);
   if (trust_.is_in_doubt()) return;
   const Instant sent_at = context_.detector.workers().at(heartbeat.member.id).heartbeat_at;
-  if (heartbeat.pace) publisher_.adopt(sent_at, *heartbeat.pace);
+  if (heartbeat.pace) publisher_.adopt(now, *heartbeat.pace, sent_at);
   // The leader that published the generation's first tick may have died before it told anybody the pace.
   const bool awaits_pace = heartbeat.generation == context_.schedule().generation() && !publisher_.clock().running() &&
                            heartbeat.whole_tick >= context_.schedule().generation_first_tick() &&
                            publisher_.tick() >= context_.schedule().generation_first_tick();
   if (awaits_pace && context_.options.period > Duration{}) publisher_.set_pace(now);
-  if (!heartbeat.alarm.empty() && heartbeat.generation == context_.schedule().generation()) {
-    raise({fmt::format("worker {}: {}", raw(heartbeat.member.id), heartbeat.alarm)});
+  if (!heartbeat.alarm.empty() && heartbeat.generation == context_.schedule().generation() && !coming_alarm_) {
+    coming_alarm_ = {publisher_.whole(), {fmt::format("worker {}: {}", raw(heartbeat.member.id), heartbeat.alarm)}};
+    publish(now);
   }
   broadcaster_.answer(now, heartbeat, sent_at);
   checkpoints_.hear(heartbeat);
@@ -143,12 +144,12 @@ void Leader::hear(Instant now, const WorkerHeartbeat& heartbeat) {
 void Leader::publish(Instant now) {
   try {
     while (!alarmed() && !trust_.is_in_doubt() && !context_.awaits_upgrade()) {
+      if (coming_alarm_ && publisher_.tick() >= coming_alarm_->after) break;
       const std::optional<Published> published = publisher_.take_next(now);
-      if (!published) return;
+      if (!published) break;
       broadcaster_.publish(*published);
       sealer_.observe(now, *published);
       checkpoints_.observe(now, published->record);
-      inputs_.observe(published->record);
       if (published->record.replay) context_.quarantine.note_replay_progress(now);
       watch_health(now, *published);
       just_published_ = true;
@@ -156,6 +157,8 @@ void Leader::publish(Instant now) {
   } catch (const Violation& violation) {
     raise(alarm_for(violation));
   }
+  if (coming_alarm_ && (publisher_.tick() >= coming_alarm_->after || !publisher_.holds_next(now)))
+    raise(std::exchange(coming_alarm_, std::nullopt)->alarm);
 }
 
 void Leader::watch_health(Instant now, const Published& published) {
@@ -208,6 +211,7 @@ void Leader::call_roll(Instant now) {
 }
 
 Instant Leader::advance(Instant now) {
+  if (now >= publisher_.next_due()) publish(now);
   // A published tick is sent to the gateways before any time is spent on planning.
   if (std::exchange(just_published_, false)) return next_review_ = now;
   const Instant upload = std::min(archiver_.advance(now), founder_.advance(now));
@@ -245,7 +249,7 @@ Instant Leader::advance(Instant now) {
     const u32 heard = !trust_.is_in_doubt() && loss_guard_.is_unheard() ? 0 : context_.detector.heard_lately();
     context_.etcd.submit(now, context_.log.next_transaction(heard).value());
   }
-  return std::min(upload, next_review_);
+  return std::min({upload, next_review_, publisher_.holds_next(now) ? publisher_.next_due() : kNever});
 }
 
 void Leader::write(Instant now) {
@@ -259,7 +263,7 @@ void Leader::write(Instant now) {
     std::optional<RunImage> new_base = archiver_.propose(entry);
     draft(now, entry);
     if (!entry.metadata.empty() || !entry.schedule.empty()) {
-      next_draft_ = now + kDraftEvery;
+      next_draft_ = now + sealer_.draft_every();
       return log.append(std::move(entry), std::move(new_base));
     }
   }
@@ -305,13 +309,14 @@ void Leader::draft(Instant now, Entry& entry) {
     entry.metadata.emplace_back(Build{context_.options.build, context_.state().saved_tick() + 1, *basis, forced_at});
   }
   founder_.propose(entry);
-  if (!rebuilds_.is_under_way()) rollback_limit_.count(now, recovery_.cause_since(), entry);
+  const Tick reserve_through = publisher_.whole() > publisher_.tick() ? publisher_.whole() : kNoTick;
+  if (!rebuilds_.is_under_way()) rollback_limit_.count(now, recovery_.cause_since(), reserve_through, entry);
   // A machine that is leaving does not restart a worker that crashes.
   rollback_limit_.note_ending(is_ending(), context_.detector.all_workers_are_leaving() ? 0 : 1);
   const Phase current = phase(now);
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
   const bool may_restart = std::holds_alternative<Restarting>(current) && !context_.awaits_founding() &&
-                           !has_any<Manifest, ManifestPart>(entry);
+                           !coming_alarm_ && !has_any<Manifest, ManifestPart>(entry);
   if (may_restart && recovery_.propose(now, entry)) {
     close_generation();
   } else {

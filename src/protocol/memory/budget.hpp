@@ -118,6 +118,10 @@ class MemoryBudget {
   u64 relay_bytes(u64 tile_bytes, u64 received_bytes) const {
     return free_bytes(tile_bytes, received_bytes) / kRelayDivisor + kLeastBacklogBytes;
   }
+  /// For the versions of its tiles, together with the frames that it keeps.
+  u64 version_bytes(u64 tile_bytes, u64 received_bytes) const {
+    return u64(double(free_bytes(tile_bytes, received_bytes)) * kVersionShare);
+  }
 
  private:
   static double share(u64 tile_bytes, u64 sent_bytes) {

@@ -82,6 +82,7 @@ class Worker final : public StateMachine {
                  },
                  event);
     });
+    add_pace_to_reports(now);
   }
 
   Instant advance(Instant now) override {
@@ -91,8 +92,8 @@ class Worker final : public StateMachine {
         next = loop_->advance(now);
         news_ |= loop_->take_news();
       }
-      const bool may_upload = !loop_ || loop_->may_upload(now) || rebuilder_.owes_time_to_uploads(now);
-      next = std::min(next, checkpoint_.advance(now, may_upload));
+      const bool has_time = !loop_ || loop_->has_time_for_uploads(now) || rebuilder_.owes_time_to_uploads(now);
+      next = std::min(next, checkpoint_.advance(now, has_time));
       next = std::min(next, rebuilder_.advance(now, rebuild_room_bytes()));
     });
     if (now >= next_heartbeat_) {
@@ -102,12 +103,15 @@ class Worker final : public StateMachine {
       context_.uplink.send(context_.leader, next_heartbeat(now), Uplink::Urgency::at_once, effects_);
     }
     news_ = missed_update_ = false;
+    add_pace_to_reports(now);
     return std::min({next, link_warmer_.advance(now), next_heartbeat_});
   }
 
   Instant busy_poll_until() const override {
     return std::max(loop_ ? loop_->busy_poll_until() : Instant::min(), rebuilder_.busy_poll_until());
   }
+
+  Duration tick_lane_can_wait() const override { return loop_ ? loop_->frames_can_wait() : 0s; }
 
   std::vector<Metric> metrics() const override {
     std::vector<Metric> metrics{
@@ -144,6 +148,17 @@ class Worker final : public StateMachine {
     if (options.router == nullptr || options.router->has_settled())
       context_.uplink.send_heartbeat(now, next_heartbeat(now), effects_);
     context_.uplink.ask_for_ending(options.ending_question, effects_);
+  }
+
+  void add_pace_to_reports(Instant now) {
+    for (Send& send : effects_.sends) {
+      auto* relay = std::get_if<Relay>(&send.message);
+      auto* report = relay != nullptr ? std::get_if<Report>(&relay->message) : std::get_if<Report>(&send.message);
+      if (report == nullptr || report->pace) continue;
+      const Address& to = relay != nullptr ? relay->to : send.to;
+      if (to == context_.leader || std::ranges::count(context_.gateways, to) > 0)
+        report->pace = context_.clock.pace(now);
+    }
   }
 
   void abandon_work() {
@@ -191,9 +206,9 @@ class Worker final : public StateMachine {
   /// If the link from here is stalled too, the fault is at the far end, and more copies would only add to its backlog.
   /// Nor is a copy queued without room for it: its sender tries again, and the original is still on its way.
   void pass_on(Relay relay) {
-    if (auto* frame = std::get_if<Frame>(&relay.message); frame != nullptr && frame->payload_bytes() > 0) {
+    if (auto* frame = std::get_if<Frame>(&relay.message); frame != nullptr && !frame->batches.empty()) {
       if (*relayed_bytes_ >= (loop_ ? loop_->relay_room_bytes() : budget_.relay_bytes(0, 0))) return;
-      frame->batches = count_while_held(frame->batches, frame->payload_bytes());
+      frame->batches = count_while_held(frame->batches);
     }
     const Lane lane = relay.to == context_.leader ? Lane::control : Lane::tick;
     std::visit(
@@ -203,10 +218,9 @@ class Worker final : public StateMachine {
         relay.message);
   }
 
-  /// A link holds a frame's batches, even if they are empty, for as long as it holds the frame's subframes.
-  Bytes count_while_held(const Bytes& batches, u64 bytes) {
-    *relayed_bytes_ += bytes;
-    const auto release = [batches, bytes, relayed = relayed_bytes_](const void*) { *relayed -= bytes; };
+  Bytes count_while_held(const Bytes& batches) {
+    *relayed_bytes_ += batches.size();
+    const auto release = [batches, relayed = relayed_bytes_](const void*) { *relayed -= batches.size(); };
     return {std::shared_ptr<const void>(batches.data(), release), batches.span()};
   }
 
@@ -230,6 +244,7 @@ class Worker final : public StateMachine {
     context_.leader = update.leader;
     context_.gateways = update.gateways;
     context_.paced = update.paced;
+    context_.lead = update.lead;
     context_.slow_links = update.slow_links;
     context_.saved_tick = update.saved_tick;
     context_.sample_every = std::max<Tick>(update.sample_every, 1);

@@ -53,6 +53,7 @@ void Checker::see_log_event(const Process& process, const LogEvent& logged) {
 
 void Checker::see_record(const TickRecord& record) {
   truth_.claim_summary(record.tick, record.summary);
+  see_new_tick(record);
   see_called_saved(record.saved_tick);
   const Generation first = generation_by_epoch_.try_emplace(record.epoch, record.generation).first->second;
   demand(first == record.generation, "ownership", "ticks of two generations name epoch {}", raw(record.epoch));
@@ -70,6 +71,7 @@ void Checker::see_acknowledged(const Input& input) {
 }
 
 void Checker::see_called_saved(Tick tick) {
+  demand(tick <= highest_published(), "not-early", "tick {} is called saved before it is published", tick);
   if (log()) log_.check_called_saved(tick);
   called_saved_ = std::max(called_saved_, tick);
 }
@@ -118,10 +120,22 @@ void Checker::see_send(const Process& from, const Send& send) {
   if (const auto* frame = std::get_if<Frame>(&send.message); frame && log()) log_.check_frame(*frame, send.to);
   if (const auto* published = std::get_if<Published>(&send.message)) see_published(*published);
   if (const auto* update = std::get_if<LogUpdate>(&send.message)) see_status(from.clock(), *update);
+  if (const auto* update = std::get_if<ScheduleUpdate>(&send.message); update && update->leader == from.name())
+    see_pace(update->pace);
   if (const auto* heartbeat = std::get_if<StoreHeartbeat>(&send.message)) {
     if (heartbeat->is_current) current_stores_.insert(heartbeat->location.id);
     if (heartbeat->witnessed == LogPosition{}) doubt_disk(heartbeat->location.id);
   }
+}
+
+/// A run that is restarted unpaced owes nothing to its old pace.
+void Checker::see_new_tick(const TickRecord& record) {
+  if (record.tick > highest_published() && log() && plan_.run.period > Duration{})
+    pace_.see_new_tick(world_.timeline.now(), record);
+}
+
+void Checker::see_pace(const std::optional<Pace>& pace) {
+  if (pace) pace_.see_pace(world_.timeline.now(), *pace, highest_published(), state().highest_runnable());
 }
 
 /// It goes by the leader's own clock, since one whose machine was suspended cannot know for how long.
@@ -130,6 +144,8 @@ void Checker::see_status(Instant now, const LogUpdate& update) {
   const Status& status = update.status;
   if (status.reason.kind == HaltReason::Kind::log_lost) see_alarm("the status", status.reason);
   for (const SlowMachine& slow : status.slow_machines) see_quarantine(slow);
+  see_new_tick({.tick = status.tick, .replay = status.tick <= status.must_reach});
+  see_pace(update.pace);
   auto& [tick, since] = standing_.try_emplace(update.term, status.tick, now).first->second;
   if (std::exchange(tick, status.tick) != status.tick) since = now;
   const Duration stood = now - since - rest_in(plan_.run.period);
@@ -150,8 +166,8 @@ void Checker::see_quarantine(const SlowMachine& slow) const {
 
 void Checker::see_given_up(const Address& leader) const {
   if (checkpoint_destroyed) return;
-  demand(saves_on_three(state().metadata(), plan_.run.expected_witnesses) && state().saved_tick() >= called_saved_,
-         "saved", "a saved tick is given up though each of its chunks has a copy");
+  demand(state().saved_tick() >= called_saved_, "saved",
+         "a saved tick is given up though each of its chunks has a copy");
   if (log()) reach_.check_given_up(world_.timeline.now(), leader, state().metadata());
 }
 

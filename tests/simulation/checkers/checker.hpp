@@ -5,6 +5,7 @@
 #include "checkers/late_worker.hpp"
 #include "checkers/links.hpp"
 #include "checkers/log.hpp"
+#include "checkers/pace.hpp"
 #include "checkers/reach.hpp"
 #include "checkers/repeats.hpp"
 #include "checkers/truth.hpp"
@@ -63,6 +64,8 @@ class Checker {
   void see_given_up(const Address& leader) const;
   void see_republished(const TickRecord& record);
   void see_published(const Published& published);
+  void see_pace(const std::optional<Pace>& pace);
+  void see_new_tick(const TickRecord& record);
   void see_status(Instant now, const LogUpdate& update);
   void see_quarantine(const SlowMachine& slow) const;
   void see_alarm(std::string_view source, const HaltReason& reason);
@@ -72,6 +75,7 @@ class Checker {
   LogChecker log_;
   TruthChecker truth_;
   CopiesChecker copies_;
+  PaceChecker pace_;
   ReachChecker reach_;
   LateWorkerChecker late_worker_;
   RepeatsChecker repeats_;

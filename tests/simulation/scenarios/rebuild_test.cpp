@@ -193,11 +193,16 @@ TEST(Rebuild, AWrongSuspicionCostsNoTickAndSavingGoesOn) {
 }
 
 /// The leader dies once the workers have passed the tick of its checkpoint. Returns whether that very tick is saved.
-bool checkpoint_survives_its_leader(Duration stall_of_a_worker) {
-  RebuildingRun run(rebuilding(steady_plan(9, 24)), 70);
+bool checkpoint_survives_its_leader(Duration stall_of_a_worker, Duration lead = 0s) {
+  Plan plan = rebuilding(steady_plan(9, 24));
+  plan.run.lead = lead;
+  RebuildingRun run(plan, 70);
   const std::optional<CheckpointOrder>& order = run.schedule().checkpoint();
   const auto saved_tick = [&] { return run.checker().state().saved_tick(); };
-  run.run_until([&] { return order && order->tick > saved_tick() && run.schedule().recorded() > order->tick; });
+  // Workers that are ahead have stored their parts before the tick is recorded.
+  const Tick ahead = lead / kUsualPeriod;
+  run.run_until(
+      [&] { return order && order->tick > saved_tick() && run.schedule().recorded() + ahead >= order->tick; });
   const Tick tick = order->tick;
   const Process* lost = run.leader;
   run.leader->pause(kForGood);
@@ -209,7 +214,10 @@ bool checkpoint_survives_its_leader(Duration stall_of_a_worker) {
   return saved_tick() == tick;
 }
 
-TEST(Rebuild, ACheckpointSurvivesItsLeader) { EXPECT_TRUE(checkpoint_survives_its_leader(0s)); }
+TEST(Rebuild, ACheckpointSurvivesItsLeader) {
+  EXPECT_TRUE(checkpoint_survives_its_leader(0s));
+  EXPECT_TRUE(checkpoint_survives_its_leader(0s, CoordinatorOptions().lead));
+}
 
 TEST(KnownIssue, ACheckpointSurvivesItsLeaderThoughAWorkerStalls) {
   EXPECT_TRUE(checkpoint_survives_its_leader(900ms));
@@ -305,10 +313,24 @@ TEST(Rebuild, ALogThatHasGivenWayEndsInARollback) {
   EXPECT_THAT(run.events["rebuild_begun"], IsEmpty());
 }
 
+TEST(Rebuild, ASavePressesOnlyOnceALogNearsItsBudget) {
+  for (const bool is_scarce : {false, true}) {
+    Plan plan = rebuilding(steady_plan(4, 24, 15'000));
+    plan.run.checkpoint_every = 1s;
+    plan.scarce_memory_bytes = is_scarce ? 8 * MiB : 0;
+    RebuildingRun run(plan);
+    run.world().network.should_drop = [](const Endpoint&, const Send& send) {
+      return std::holds_alternative<ChunkPart>(send.message);
+    };
+    const auto presses = [&] { return run.schedule().checkpoint() && run.schedule().checkpoint()->spread == 0s; };
+    EXPECT_EQ(run.world().timeline.run_until(run.now() + 5s, presses), is_scarce);
+  }
+}
+
 TEST(Rebuild, AnHeirThatDiesAsItsPredecessorDidIsLeftToTheLimitOnRollbacks) {
   RebuildingRun run(rebuilding(steady_plan(5, 12)));
   run.checker().worker_lost = true;
-  const Tick fatal = run.schedule().recorded() + 5;
+  const Tick fatal = run.schedule().horizon() + 5;
   const ShardId shard = run.roster().front().shard;
   run.world().on_effects = [&](Process& process, Effects& effects) {
     const auto is_fatal = [&](const Send& send) {

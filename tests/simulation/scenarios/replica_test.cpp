@@ -123,14 +123,16 @@ TEST(Replicas, ANewLeaderKeepsThePaceThoughReportsComeBeforeHeartbeats) {
 TEST(Replicas, ANewGatewayDoesNotGoBackToTheLeadersTick) {
   ReplicatedRun run(light_plan(6, 0));
   run.cluster().slowest_restart = 20ms;
+  // The leader keeps up for as long as its reserve lasts.
+  const Duration lead = run.plan().run.lead;
   for (int round = 0; round < 8; ++round) {
     for (Post* coordinator : run.cluster().posts_of(Role::coordinator)) {
       for (Post* worker : run.cluster().posts_of(Role::worker))
-        run.world().network.stall_path(worker->process.node(), coordinator->process.node(), 1s);
+        run.world().network.stall_path(worker->process.node(), coordinator->process.node(), lead + 1s);
     }
     const Tick before = run.gateway().overview().tick;
     run.ticks.clear();
-    run.pass(400ms);
+    run.pass(lead + 400ms);
     const Tick published = run.gateway().overview().tick;
     ASSERT_GT(published - before, std::ssize(run.ticks)) << "the leader has kept up";
     run.cluster().posts_of(Role::gateway).front()->process.kill();
@@ -140,8 +142,8 @@ TEST(Replicas, ANewGatewayDoesNotGoBackToTheLeadersTick) {
 }
 
 /// Only a replica that lags still holds such a tick, and it is heard only if its partner does not answer first.
-TEST(Replicas, ANewGatewayAnswersNoQueryFromATickThatOnlyLaggardsHold) {
-  ReplicatedRun run(light_plan(6, 0));
+void expect_no_answer_from_laggards(Plan plan) {
+  ReplicatedRun run(std::move(plan));
   run.cluster().slowest_restart = 20ms;
   for (Post* coordinator : run.cluster().posts_of(Role::coordinator)) {
     for (Post* worker : run.cluster().posts_of(Role::worker))
@@ -160,6 +162,15 @@ TEST(Replicas, ANewGatewayAnswersNoQueryFromATickThatOnlyLaggardsHold) {
   run.pass(3s);
   EXPECT_GE(run.client().highest_answered(), published);
 }
+
+/// With a lead, even a replica that pauses has the published tick.
+TEST(Replicas, ANewGatewayAnswersNoQueryFromATickThatOnlyLaggardsHold) {
+  Plan plan = light_plan(6, 0);
+  plan.run.lead = 0ms;
+  expect_no_answer_from_laggards(std::move(plan));
+}
+
+TEST(Replicas, ANewGatewayAnswersNoQueryFromAnOldVersion) { expect_no_answer_from_laggards(light_plan(6, 0)); }
 
 TEST(Replicas, HideLossesOnBothSidesJustAfterTheyHaveFinishedInARunThatIsBehind) {
   ReplicatedRun run(with_replicas(steady_plan(4, 12)));
@@ -285,7 +296,10 @@ TEST(Replicas, AreNeverTheQuorumOfAnyChunkWhichStillGetsThreeCopies) {
     std::map<ChunkName, std::set<NodeId>> uploaded_to;
     run.watch_sends([&](const Process& sender, const Send& send) {
       const auto* ack = std::get_if<ChunkAck>(&send.message);
-      if (ack != nullptr && ack->state == ChunkAck::State::synced) uploaded_to[ack->name].insert(sender.node());
+      if (ack == nullptr || ack->state != ChunkAck::State::synced || ack->name.kind == ChunkName::Kind::archive) return;
+      // A partner's copy is no part of the quorum, since the writer never hears of it.
+      if (send.to == run.cluster().worker(ack->name.worker).process.endpoint().address)
+        uploaded_to[ack->name].insert(sender.node());
     });
     run.pass(12s);
     ASSERT_EQ(run.unprotected(), 0);

@@ -20,6 +20,12 @@ inline u64 seed_asked_for() {
   return other != nullptr ? std::stoull(other) : 1;
 }
 
+/// TICKGRID_LEAD_MS tries another, which shows what computing ahead has to do with a failure.
+inline Plan with_lead_asked_for(Plan plan) {
+  if (const char* other = std::getenv("TICKGRID_LEAD_MS")) plan.run.lead = std::stoi(other) * 1ms;
+  return plan;
+}
+
 /// ctest runs each scenario as it is written, and again with TICKGRID_REBUILDS set.
 inline Plan with_recovery_asked_for(Plan plan) {
   if (std::getenv("TICKGRID_REBUILDS") != nullptr) plan.run.recovery = RecoveryMode::rebuild;
@@ -36,15 +42,17 @@ class WatchedRun {
     Epoch epoch{};
     Tick saved_tick = kNoTick;
     std::size_t workers = 0;
+    Duration reserve{};
   };
 
   explicit WatchedRun(Plan plan, u64 seed = seed_asked_for())
-      : simulation_(with_recovery_asked_for(std::move(plan)), seed, detail_asked_for()) {
+      : simulation_(with_recovery_asked_for(with_lead_asked_for(std::move(plan))), seed, detail_asked_for()) {
     simulation_.checker().ticks_may_be_late = true;
     watch_sends([this](const Process&, const Send& send) {
       const auto* tick = std::get_if<Published>(&send.message);
       if (tick == nullptr) return;
-      ticks.push_back({now(), tick->lateness, tick->record.epoch, tick->record.saved_tick, tick->workers.size()});
+      ticks.push_back({now(), tick->lateness, tick->record.epoch, tick->record.saved_tick, tick->workers.size(),
+                       tick->reserve.value_or(0s)});
     });
   }
 

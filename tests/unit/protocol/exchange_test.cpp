@@ -2,12 +2,17 @@
 #include <gtest/gtest.h>
 
 #include "bundled.hpp"
+#include "grid/messages/tight.hpp"
+#include "grid/step/shard_stepper.hpp"
+#include "protocol/codec.hpp"
 #include "protocol/coordinator/durability/checkpoints.hpp"
 #include "protocol/timing/links.hpp"
 #include "protocol/worker/checkpoint_writer.hpp"
 #include "protocol/worker/frames/frame_receiver.hpp"
+#include "protocol/worker/frames/link_meter.hpp"
 #include "protocol/worker/frames/link_warmer.hpp"
 #include "protocol/worker/frames/relay_sender.hpp"
+#include "tickgrid/model.hpp"
 #include "unit/protocol/jobs.hpp"
 
 namespace tickgrid::protocol {
@@ -126,11 +131,26 @@ TEST_F(Exchange, AWorkerHoldsOnlyAsMuchForOthersAsItHasRoomFor) {
 
 TEST_F(Exchange, TheSubframesOfARelayedMarkerTakeRoomToo) {
   const auto worker = make_worker({.kernel = context.kernel}, {.self = context.options.self, .memory_bytes = 48 * MiB});
-  const Frame marker{.last = true, .subframes = {{.batches = std::string(1 * MiB, 'x')}}};
+  const Frame marker = marker_with({}, std::array{Subframe{.batches = {Bytes::copy_of(std::string(1 * MiB, 'x'))}}});
   for (int n = 0; n < 50; ++n) worker->handle(now, Received{"1", Relay{"2", marker}});
   const std::size_t queued = worker->take_effects().sends.size();
   EXPECT_GE(queued, 2);
   EXPECT_LE(queued, 5);
+}
+
+/// A host sends what an event has caused before it calls advance(). A leader with no pace would publish at once.
+TEST_F(Exchange, AReportThatLeavesStraightAfterAnEventHasThePace) {
+  const auto worker = make_worker({.kernel = context.kernel}, {.self = context.options.self, .memory_bytes = 48 * MiB});
+  const Pace pace{.id = LogIndex{7}, .elapsed = 1s, .period = 3s};
+  worker->handle(now, Received{"leader", ScheduleUpdate{.leader = "leader", .delta = encode_delta({}), .pace = pace}});
+  worker->take_effects();
+  worker->handle(now + 2s, Received{"1", Relay{"leader", Report{}}});
+  const std::vector<Send> sends = worker->take_effects().sends;
+  ASSERT_EQ(sends.size(), 1);
+  const std::optional<Pace> sent = std::get<Report>(sends[0].message).pace;
+  ASSERT_TRUE(sent);
+  EXPECT_EQ(sent->id, pace.id);
+  EXPECT_EQ(sent->elapsed, 3s);
 }
 
 TEST_F(Exchange, AWriterThatHoldsAChunkBackAsksItsStoresBeforeItCallsThemSilent) {
@@ -148,7 +168,7 @@ TEST_F(Exchange, AWriterThatHoldsAChunkBackAsksItsStoresBeforeItCallsThemSilent)
   }
 }
 
-TEST_F(Exchange, APartThatGetsNoTimeLagsAndPressesBeforeItsMachineWouldBeEvicted) {
+TEST_F(Exchange, APartThatGetsNoTimeLagsAndIsSentBeforeItsMachineWouldBeEvicted) {
   const Copyset stores{{StoreId{0}, "a", "a"}, {StoreId{1}, "b", "b"}, {StoreId{2}, "c", "c"}};
   constexpr Duration kSpread = 30s;
   context.paced = true;
@@ -159,12 +179,13 @@ TEST_F(Exchange, APartThatGetsNoTimeLagsAndPressesBeforeItsMachineWouldBeEvicted
   CheckpointWriter writer(context, budget, effects);
   writer.begin_if_ordered(now, *shard, 4, {grid::kAllKeys});
   run_jobs(effects, writer);
-  for (const Instant end = now + kSpread + 1s; now < end;) writer.advance(now += 100ms, false);
+  for (const Instant end = now + kSpread - 100ms; now < end;) writer.advance(now += 100ms, false);
+  EXPECT_EQ(take_sends(), 0);
+  for (const Instant end = now + 1s; now < end;) writer.advance(now += 100ms, false);
+  EXPECT_GT(take_sends(), 0);
   WorkerHeartbeat heartbeat;
   writer.describe(heartbeat);
   EXPECT_TRUE(heartbeat.upload_lags);
-  EXPECT_FALSE(writer.presses(now));
-  EXPECT_TRUE(writer.presses(now + kLongArrears / 2));
 }
 
 TEST_F(Exchange, AStoreThatPrunesAnEarlierCheckpointIsNotTakenToBeFailing) {
@@ -220,23 +241,23 @@ struct ForwardedExchange : Exchange {
     for (const Send& send : std::exchange(effects.sends, {})) {
       const auto& frame = std::get<Frame>(send.message);
       if (frame.last) markers[send.to];
-      for (const Subframe& subframe : frame.subframes)
+      for (const SubframeHeader& subframe : frame.subframes)
         markers[send.to].emplace_back(raw(subframe.from), raw(subframe.to));
     }
     return markers;
   }
 
   void hear_marker(u32 shard, Tick tick, std::vector<Subframe> subframes = {}) {
-    receiver.add({.epoch = Epoch{1},
-                  .tick = tick,
-                  .sender = WorkerId{shard},
-                  .last = true,
-                  .shard = ShardId{shard},
-                  .subframes = std::move(subframes)});
+    Frame marker = marker_with({}, subframes);
+    marker.epoch = Epoch{1};
+    marker.tick = tick;
+    marker.sender = WorkerId{shard};
+    marker.shard = ShardId{shard};
+    receiver.add(std::move(marker));
   }
 
   static Subframe subframe(u32 from, u32 to) {
-    return {ShardId{from}, ShardId{to}, std::string(batch_of(grid::Contents::cell_messages, 1 * KiB).text())};
+    return {ShardId{from}, ShardId{to}, {batch_of(grid::Contents::cell_messages, 1 * KiB)}};
   }
 };
 
@@ -260,6 +281,33 @@ TEST_F(ForwardedExchange, TheGroupGetsItsMarkersOnceEveryFeederHasBeenHeard) {
   for (const u32 member : {1, 2, 3}) hear_marker(member, 0, {subframe(member + 4, 0)});
   EXPECT_TRUE(receiver.missing(neighbours).empty());
   EXPECT_EQ(receiver.take_batches(neighbours).size(), 3);
+}
+
+TEST_F(ForwardedExchange, AMemberOfTheGroupGetsOneFrameOfWhichTheReceiverKeepsOnlyWhatItCounts) {
+  post_to(1, 2 * KiB);
+  post_to(1, 3 * KiB);
+  sender.finish();
+  effects.sends.clear();
+  sender.forward({subframe(4, 1), {ShardId{5}, ShardId{1}}});
+  ASSERT_EQ(std::ranges::count(effects.sends, "1", &Send::to), 1);
+  const Frame marker = std::get<Frame>(effects.sends.front().message);
+
+  receiver.add(marker);
+  std::vector<std::size_t> sizes;
+  for (const Bytes& batches :
+       receiver.take_batches(neighbours = {.next_epoch = Epoch{1}, .senders = {ShardId{0}, ShardId{4}, ShardId{5}}})) {
+    sizes.push_back(batches.size());
+    EXPECT_TRUE(batches.data() < marker.batches.data() ||
+                batches.data() >= marker.batches.data() + marker.batches.size());
+  }
+  constexpr std::size_t kHeader = sizeof(grid::BatchHeader);
+  EXPECT_EQ(sizes, (std::vector{1 * KiB + kHeader, 5 * KiB + 2 * kHeader}));
+}
+
+TEST_F(ForwardedExchange, AMarkerWhoseSubframesAreCutShortIsRefused) {
+  Frame marker = marker_with({}, std::array{subframe(4, 1), subframe(4, 3)});
+  marker.batches = marker.batches.slice(0, marker.batches.size() - 1);
+  EXPECT_THROW(receiver.add(marker), Violation);
 }
 
 TEST_F(ForwardedExchange, AReplicaThatHadNoRoomForASubframeForwardsNothingAndWaitsForNobody) {
@@ -321,6 +369,76 @@ TEST_F(Exchange, ARelayIsAWorkerWhoseOwnLinkIsWell) {
     ASSERT_EQ(sends.size(), 1);
     EXPECT_EQ(sends.front().to, "7");
   }
+}
+
+struct Spray {
+  static constexpr std::string_view name = "spray";
+  struct Cells {
+    Plane<u32> got;
+  };
+  static constexpr std::tuple fields{Field{"got", &Cells::got}};
+  static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
+  static constexpr std::array totals{Total{"got"}};
+  static constexpr std::array omits{Optional::habitable, Optional::add_input, Optional::pages, Optional::describe};
+  using Far = u32;
+
+  explicit Spray(const tickgrid::Setup& /*setup*/) {}
+  static u32 reach() { return 512; }
+  static bool ignites(Square square, Tick tick) { return tick == 0 && square.x == 0 && square.y == 0; }
+  static void step(Tile<Spray>& tile) {
+    for (u32 n = 0; n < 1000; ++n) tile.send({n * 7 % 512, n % 512}, Far{n});
+  }
+};
+
+TEST_F(Exchange, MessagesForAnotherMachineTravelTightAndArriveAsTheyWere) {
+  const std::shared_ptr<const Kernel> model =
+      tickgrid::model<Spray>().create({.seed = 1, .settings = Settings(nullptr)});
+  const auto step = [&](std::vector<u32> remote) {
+    const auto stepper = grid::ShardStepper::create(grid::Shard::create(model->schema(), 1));
+    const auto to_other = [](TileKey) { return grid::Route{1, grid::kEndKey}; };
+    return step_and_wait(*stepper, {.model = model, .route = to_other, .remote = std::move(remote)}).sent.at(0);
+  };
+  const Bytes messages = step({}).batches;
+  sender.send(step(sender.remote_receivers()));
+  sender.finish();
+  EXPECT_LT(sender.sent_bytes(), messages.size() * 4 / 5);
+  EXPECT_TRUE(grid::loosen(format, std::get<Frame>(effects.sends.at(0).message).batches).text() == messages.text());
+
+  context.options.self.machine = "1";
+  EXPECT_EQ(std::ranges::count(sender.remote_receivers(), 1), 0) << "they stay on the machine";
+}
+
+TEST_F(Exchange, AQueueDelaysMostPathsInMostTicksAndAStallDoesNot) {
+  LinkMeter meter(context);
+  const auto allowance_after = [&](int ticks, u32 slow_paths) {
+    for (int tick = 0; tick < ticks; ++tick) {
+      for (u32 id = 1; id < kWorkers; ++id) {
+        const MarkerStamp stamp{now.time_since_epoch(), id <= slow_paths ? 300ms : 2ms};
+        meter.count_received(now, std::to_string(id), {.sender = WorkerId{id}, .stamp = stamp});
+      }
+      meter.take();
+    }
+    return meter.allowance_for_queues();
+  };
+  EXPECT_EQ(allowance_after(20, 2), 0s);
+  EXPECT_EQ(allowance_after(3, kWorkers), 0s);
+  EXPECT_EQ(allowance_after(10, kWorkers), kMostAllowanceForQueues);
+  EXPECT_EQ(allowance_after(10, 0), 0s);
+}
+
+TEST_F(Exchange, OnACrowdedLinkAPathThatMovesWaitsOutItsQueueAndASilentOneDoesNot) {
+  relay.allow_for_queues(300ms);
+  const Instant finished_at = now;
+  finish_and_wait();
+  for (take_sends(); effects.sends.empty(); relay.advance(now += kPollLinksEvery)) {
+    ASSERT_LT(now, finished_at + 1s);
+    relay.handle({"1", Lane::tick, 1 * MiB, true});
+  }
+  EXPECT_EQ(now, finished_at + kMostWaitToRelay + 300ms);
+
+  sender.begin(1);
+  finish_and_wait();
+  EXPECT_FALSE(stall({2}).empty());
 }
 
 TEST_F(Exchange, TheRelayThatHasBroughtAPeersFrameIsTriedFirst) {

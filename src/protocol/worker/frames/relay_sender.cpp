@@ -51,7 +51,10 @@ void RelaySender::advance(Instant now) {
     const Instant next_at =
         attempts_.try_emplace(link.first, Attempts{.next_at = first_copy_at_}).first->second.next_at;
     // Reports are small, and need no credit.
-    if (link.second.lane == Lane::control || credit_.allows_copy(link.second.is_moving)) return next_at;
+    if (link.second.lane == Lane::control) return next_at;
+    // A path that is silent is waiting for a retransmission, whatever the queues. One that moves may be in a queue.
+    if (credit_.allows_copy(link.second.is_moving))
+      return link.second.is_moving && allowance_ > 0s ? std::max(next_at, first_copy_at_ + allowance_) : next_at;
     return link.second.is_moving ? kNever : std::max(next_at, first_copy_at_) + kPathCutAfter;
   };
   while (!stalled_.empty()) {
@@ -79,7 +82,7 @@ bool RelaySender::send_copies(Instant now, const PeerLink& link, u64 bytes) {
   ++attempts.tried[relay->id];
   u64 copied_bytes = 0;
   for (Relay& copy : copies) {
-    if (const auto* frame = std::get_if<Frame>(&copy.message)) copied_bytes += frame->payload_bytes();
+    if (const auto* frame = std::get_if<Frame>(&copy.message)) copied_bytes += frame->batches.size();
     effects_.send(relay->address, Lane::tick, std::move(copy));
   }
   if (copied_bytes > 0) credit_.spend(copied_bytes);
