@@ -164,7 +164,7 @@ void TickLoop::handle(Instant now, JobOutput& output) {
     limit_received(progress->sent_bytes);
     for (grid::SendBuffer& buffer : progress->buffers) {
       link_meter_.count_sent(buffer, context_.schedule.layout_at(tick_ + 1));
-      sender_.tighten(buffer);
+      if (static const bool off = getenv("NO_TIGHT"); !off) sender_.tighten(buffer);
       sent_log_.add(buffer);
       sender_.send(std::move(buffer));
     }
@@ -428,7 +428,7 @@ void TickLoop::report(const grid::TickOutcome& outcome) {
   timing_.stolen = outcome.preempted / context_.threads();
   timing_.work = std::max(outcome.stepping - outcome.preempted, 0ns) / context_.threads();
   timing_.link = link_meter_.take();
-  const Duration allowance = link_meter_.allowance_for_queues();
+  const Duration allowance = getenv("ALLOW") ? 1ms * atoi(getenv("ALLOW")) : link_meter_.allowance_for_queues();
   relay_.allow_for_queues(allowance);
   partner_.allow_for_queues(allowance);
   timing_.link.overdue_bytes = checkpoint_.take_pressing_bytes();

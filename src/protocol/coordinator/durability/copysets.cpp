@@ -146,7 +146,7 @@ std::vector<Copyset> choose_copysets(const LeaderContext& context, u32 rotation)
   }
   const PairedMachines pairs = context.begun() ? paired_machines(context.schedule().newest()) : PairedMachines{};
   std::vector<Copyset> copysets = deal(stores, pairs);
-  if (context.begun()) copysets = even_out(std::move(copysets), even_copyset_rules(context, pairs));
+  if (context.begun() && !getenv("NO_EVEN")) copysets = even_out(std::move(copysets), even_copyset_rules(context, pairs));
   std::erase_if(copysets, [&](const Copyset& copyset) { return !has_quorum(context, copyset); });
   return copysets.empty() ? deal(stores, {}) : copysets;
 }
