@@ -46,7 +46,8 @@ void SpareMemory::shed() {
   if (now < next_look_.load()) return;
   const u64 resident = resident_bytes_();
   const u64 margins_left = (high_bytes_ - std::min(high_bytes_, resident)) / margin_bytes_;
-  next_look_ = now + kLookEvery * (1 + std::min(margins_left, kMostLooksSkipped));
+  static const bool off = getenv("TG_STATM");
+  next_look_ = now + kLookEvery * (1 + std::min(margins_left, off ? 0 : kMostLooksSkipped));
   floor_bytes_ = std::min(floor_bytes_, resident);
   if (resident < std::max(high_bytes_, floor_bytes_ + kStepBytes)) return;
   release_spare_pages();

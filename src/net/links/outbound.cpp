@@ -55,6 +55,7 @@ auto Outbound::in_this_attempt(Step step) {
 }
 
 void Outbound::push(protocol::Message message, Instant now) {
+  void account(const Address&, const Address&, protocol::Lane, const protocol::Message&); account(common_.self.address, peer_, lane_, message); // ZZ
   if (queue_.held_bytes() > kMostHeldBytes.at(raw(lane_)) + frame_bytes_)
     fail(LinkError("far too much is waiting to be sent"));
   frame_bytes_ = std::min(frame_bytes_, queue_.held_bytes());
@@ -150,7 +151,7 @@ Outbound::Condition Outbound::poll(Instant now) {
 /// Nearly everything has been acknowledged by the time that it could count as a queue, so one poll is then enough.
 Instant Outbound::poll_at(Instant now) const {
   const Instant soon = now + protocol::kPollLinksEvery;
-  if (lane_ == protocol::Lane::bulk) return soon;
+  if (static const bool off = getenv("TG_EAGER_POLL"); off || lane_ == protocol::Lane::bulk) return soon;
   return std::max(soon, owed_since_ + protocol::kBackloggedAfter - protocol::kPollLinksEvery);
 }
 

@@ -210,7 +210,7 @@ Instant TickLoop::advance(Instant now) {
         phase_);
   }
   relay_.advance(now);
-  frames_can_wait_ = may_doze() ? std::min(context_.clock.period(), kUsualPeriod) / kDozesPerPeriod : 0s;
+  frames_can_wait_ = may_doze() ? std::min(context_.clock.period(), kUsualPeriod) / [] { static const int n = getenv("TG_DOZES") ? atoi(getenv("TG_DOZES")) : kDozesPerPeriod; return n; }() : 0s;
   return std::min({next, partner_.advance(now), page_fetcher_.advance(now)});
 }
 
@@ -508,6 +508,7 @@ Instant TickLoop::busy_poll_until() const {
 /// The loop of a worker with one thread takes its time from the step, mostly by waking for small frames one by one. But
 /// the last few that a tick waits for are read at once.
 bool TickLoop::may_doze() const {
+  if (static const bool off = getenv("TG_NO_DOZE"); off) return false;
   if (!context_.paced || context_.threads() > 1 || neighbours_.senders.size() < kLeastNeighboursToDoze) return false;
   const bool awaits_many =
       std::holds_alternative<AwaitingNeighbours>(phase_) && receiver_.missing(neighbours_).size() > kLastFewFrames;

@@ -131,7 +131,7 @@ void FrameSender::send_marker(ShardId to, std::span<const Subframe> subframes, c
     if (recipient.is_served) recipient.stamp = stamp(recipient.id);
   }
   // With so many neighbours that it forwards, a frame fewer for each is well worth a copy.
-  if (neighbours_.forwarding.most_subframe_bytes == 0) send_held(kept);
+  if (static const bool off = getenv("TG_NO_JOIN"); off || neighbours_.forwarding.most_subframe_bytes == 0) send_held(kept);
   const auto held = std::exchange(kept.held, {});
   send(kept, marker_with({held.data(), held.size()}, subframes));
 }
