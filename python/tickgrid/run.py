@@ -100,6 +100,10 @@ class Run:
     def _status(self, path, patience):
         status = json.loads(self._connection.request(path, patience=patience)[1])
         self._connection.learn_gateways(status)
+        return self._best_informed(status, path, patience)
+
+    def _best_informed(self, status: dict, path: str, patience: Patience) -> dict:
+        """The present gateway's `status`, unless it hears no leader and another does."""
         if status["leader"] is not None:
             return status
         for _ in self._connection.urls[1:]:
@@ -136,7 +140,8 @@ class Run:
                     yield record
                     if tick > last_tick_in(status):
                         # A run that has finished may be gone by now.
-                        status = self._connection.glance(BRIEF_STATUS) or status
+                        if latest := self._connection.glance(BRIEF_STATUS):
+                            status = self._best_informed(latest, BRIEF_STATUS, patience)
                         if status["run"] not in (None, run) or tick > last_tick_in(status):
                             return
             self._connection.turn_to_next(patience, f"/v1/ticks: {why_no_tick(status, tick) or 'the stream broke'}")

@@ -176,6 +176,14 @@ def test_ticks_leave_a_gateway_that_cannot_serve(gateway, trouble):
     assert ticks_of(client.Run([first.url, gateway().url]).ticks(0)) == list(range(10))
 
 
+def test_ticks_end_though_the_first_gateway_has_lost_the_leader_by_the_last_one(gateway):
+    first = gateway()
+    records = client.Run([first.url, gateway().url]).ticks(8)
+    assert next(records)["tick"] == 8
+    first.status.update(leader=None)
+    assert ticks_of(records) == [9]
+
+
 @pytest.mark.parametrize("trouble", CANNOT_SERVE)
 def test_ticks_give_up_if_no_gateway_can_serve(gateway, trouble):
     with pytest.raises(client.Unavailable):
