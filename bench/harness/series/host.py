@@ -18,6 +18,7 @@ from .children import adopt_orphans, die_with_parent
 from .critical_path import traced_ticks
 from .impose import CannotImpose, Victim
 from .meter import Meter, interface_towards
+from .phases import moments
 from .plan import PORTS_USED, write_result
 
 LOG_BYTES_KEPT = 8192
@@ -95,6 +96,7 @@ class NodePart:
         scratch = self._scratch
         end_node(self._node, self._plan.cluster_folder(self._number), self._plan.hosts[self._index], scratch)
         self.kept["logs"] = {log.name: kept_of(log) for log in [scratch / "node.log", *scratch.glob("data/logs/*.log")]}
+        self.kept["moments"] = moments(scratch / "data/logs")
         self.kept["traced_ticks"] = traced_ticks(scratch / "data/logs")
 
 

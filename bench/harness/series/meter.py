@@ -61,6 +61,13 @@ def processor_seconds():
     return {"user_s": round(user + nice, 2), "kernel_s": round(system + irq + softirq, 2), "stolen_s": steal}
 
 
+def disk() -> dict[str, float]:
+    """Of the busiest disk: for how long it has had a request, and what has been written to it."""
+    rows = [line.split() for line in Path("/proc/diskstats").read_text().splitlines()]
+    busy_ms, sectors = max(((int(row[12]), int(row[9])) for row in rows), default=(0, 0))
+    return {"disk_s": busy_ms / 1000, "written_mib": round(sectors / 2048, 1)}
+
+
 def seconds_by_program() -> dict[tuple[str, str], float]:
     """The processor time of all the machine's processes, by id and name. A network's tunnel may be among them."""
     seconds = {}
@@ -122,6 +129,7 @@ class Meter:
     def result(self):
         own_s = round(time.process_time() - self._began_processor_s, 3)
         times = {"meter_s": own_s, "programs_s": dict(self._programs_s.most_common(MOST_PROGRAMS))}
+        times["began"] = {"monotonic_s": self._began, "unix_s": time.time() - time.monotonic() + self._began}
         return {"samples": self._samples, "usage": self._usage.by_role(), "metrics": self._metrics, **times}
 
     def _sample(self):
@@ -130,7 +138,7 @@ class Meter:
         at_s = round(time.monotonic() - self._began, 3)
         workers_s = round(self._usage.by_role().get("worker", {}).get("cpu_s", 0), 2)
         sample = {"at_s": at_s, "traffic": traffic(), "workers_s": workers_s, **tcp(), **processor_seconds()}
-        self._samples.append(sample)
+        self._samples.append({**sample, **disk()})
         return processes
 
     def _scrape(self, processes, timeout_s):
