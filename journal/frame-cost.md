@@ -36,7 +36,7 @@ These are all the runs of 64 machines on 32 quiet cores without AVX-512, at 100 
 | the router's peers and links are found by hash | 9.3%; 9.2% | nothing |
 | dozing: frames are read every 4 ms, until three or fewer are missing | | 2 or 3 turns fewer, and **no time that we could measure** |
 
-We expected the most of dozing. But machines that share a core get their frames in batches anyway, so this rig cannot judge it. A machine with a core to itself wakes for every frame. If real ones show no gain, delete `SocketSet`.
+We expected the most of dozing. But machines that share a core get their frames in batches anyway, so this rig cannot judge it. A machine with a core to itself wakes for every frame. [Real ones showed no gain either](real-runs-ahead.md#on-300-one-core-machines), so dozing and its `SocketSet` are deleted.
 
 ## The roofline
 

@@ -147,7 +147,7 @@ The earlier figures of 10 ms, 94 packets and 28 ms are from another set, so comp
 
 - **All three targets are missed by far.** The loop takes a tenth less than d4218dbd's, where [the rig](frame-cost.md) had shown a quarter. The bytes are 13% fewer, and the packets the same.
 - **The new source is no better here, and may be worse.** Its worst gaps were twice as long, and its saved tick 11 s older. We did not look for the cause. The race inside one run is how we would.
-- **Dozing shows no gain**, in the loop's time or in the lag. By the rule in [its journal](frame-cost.md#the-rig), `SocketSet` should be deleted. That is not done.
+- **Dozing shows no gain**, in the loop's time or in the lag. By the rule in [its journal](frame-cost.md#the-rig), `SocketSet` has since been deleted.
 
 ## Wrong guesses
 

@@ -144,7 +144,7 @@ class Host::Loop {
   }
 
   void take_turns() {
-    if (events_.empty() && net::clock_now() < wake_at() && !busy_poll()) sleep();
+    if (events_.empty() && net::clock_now() < due_ && !busy_poll()) sleep();
     const Instant began = net::clock_now();
     do {
       deliver_events();
@@ -159,16 +159,13 @@ class Host::Loop {
     links_.flush();
     if (shed_memory_) shed_memory_();
     turns_.observe(net::clock_now() - began);
-    doze_until_ = links_.doze(net::clock_now(), machine_->tick_lane_can_wait());
   }
-
-  Instant wake_at() const { return std::min(due_, doze_until_); }
 
   /// Polls for I/O without sleeping, for as long as the state machine asks. Returns whether an event has come, or the
   /// state machine's deadline has passed.
   bool busy_poll() {
     for (const Instant end = loop_may_poll_ ? machine_->busy_poll_until() : Instant::min(); net::clock_now() < end;) {
-      if (context_.poll_one() > 0 || net::clock_now() >= wake_at()) return true;
+      if (context_.poll_one() > 0 || net::clock_now() >= due_) return true;
       std::this_thread::yield();
     }
     return false;
@@ -177,8 +174,9 @@ class Host::Loop {
   /// Sleeps until an event comes, or until the state machine's deadline. Setting the timer costs a system call, so a
   /// timer that will fire too early is left as it is.
   void sleep() {
-    if (wake_at() < alarm_at_) {
-      alarm_.expires_at(alarm_at_ = wake_at());
+    if (due_ < alarm_at_) {
+      alarm_at_ = due_;
+      alarm_.expires_at(due_);
       alarm_.async_wait([this](net::ErrorCode cancelled) {
         if (!cancelled) alarm_at_ = kNever;
       });
@@ -282,7 +280,6 @@ class Host::Loop {
 
   protocol::StateMachine* machine_ = nullptr;
   Instant due_ = Instant::min();
-  Instant doze_until_ = kNever;
   bool exiting_ = false;
   asio::steady_timer alarm_{context_};
   Instant alarm_at_ = kNever;

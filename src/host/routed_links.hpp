@@ -16,7 +16,6 @@ class RoutedLinks {
   void route();
   /// Does what the router has due, and writes what it has to send. Call it once in each turn, before sleeping.
   void flush();
-  Instant doze(Instant now, Duration pause) { return links_.doze(now, pause); }
 
   const net::Links& links() const { return links_; }
   const protocol::routing::Router* router() const { return router_ ? &*router_ : nullptr; }

@@ -211,9 +211,6 @@ class StateMachine {
   /// Until then it is worth keeping idle cores busy-polling, since a sleeping core takes a while to wake.
   virtual Instant busy_poll_until() const { return Instant::min(); }
 
-  /// For how long messages on the tick lane may now lie unread, so that one wake-up serves several.
-  virtual Duration tick_lane_can_wait() const { return {}; }
-
   virtual std::vector<Metric> metrics() const { return {}; }
 
   Effects take_effects() { return std::exchange(effects_, {.last_job = effects_.last_job}); }

@@ -24,9 +24,6 @@ struct Inbound::Connection {
   explicit Connection(Tcp::socket accepted) : socket(std::move(accepted)), delay(socket.get_executor()) {}
 
   Tcp::socket socket;
-  /// A member on the tick lane gives its socket to this once it is heard.
-  std::optional<SocketSet::Member> in_set;
-  bool is_posted = false;
   asio::steady_timer delay;
   std::unique_ptr<Channel> channel;  ///< once it has sent something
   Connections::iterator place;
@@ -54,8 +51,7 @@ Inbound::Inbound(LinkCommon& common, Listener& listener, std::size_t most_handsh
       remembers_owners_(remembers_owners),
       on_dispute_(std::move(on_dispute)),
       admission_(kMostStrangers),
-      handshakes_(most_handshakes),
-      tick_lane_(common.context) {
+      handshakes_(most_handshakes) {
   listener.accept([this](Tcp::socket socket) {
     accept(std::move(socket));
     return std::max(admission_.accept_at(), pace_.ready_at()) - clock_now();
@@ -89,7 +85,6 @@ void Inbound::dismiss(Connection& member) {
     common_.note_refusal("from", member.peer,
                          Refusal("its name leads to another machine; if it was replaced, switch it off"));
   member.is_dismissed = true;
-  if (member.in_set) member.in_set->ignore();
   member.ownership.reset();
   member.delay.expires_after(kKeepDismissedFor);
   member.delay.async_wait([this, weak = std::weak_ptr(*member.place)](ErrorCode) {
@@ -108,47 +103,28 @@ void Inbound::accept(Tcp::socket socket) {
   stranger.place = strangers_.insert(strangers_.end(), connection);
   stranger.peer = join_address(remote_end(stranger.socket));
   charge(stranger, began);
-  serve_again(stranger, false);
-}
-
-auto Inbound::serve_later(Connection& connection) {
-  return [this, weak = std::weak_ptr(*connection.place)](auto... /*error*/) {
-    const auto alive = weak.lock();
-    if (!alive) return;
-    alive->is_posted = false;
-    serve(*alive);
-  };
-}
-
-void Inbound::serve_again(Connection& connection, bool has_more) {
-  if (has_more) {
-    connection.is_posted = true;
-    return asio::post(common_.context, serve_later(connection));
-  }
-  if (!connection.ownership || connection.lane != protocol::Lane::tick)
-    return connection.socket.async_wait(Tcp::socket::wait_read, serve_later(connection));
-  if (connection.in_set) return;
-  connection.in_set.emplace(tick_lane_, connection.socket, [this, &connection] {
-    const std::shared_ptr<Connection> alive = *connection.place;
-    if (!alive->is_posted) serve(*alive);
-    return !alive->is_posted && !alive->messages.is_amid_contents();
+  stranger.socket.async_wait(Tcp::socket::wait_read, [this, weak = std::weak_ptr(connection)](ErrorCode) {
+    if (const auto alive = weak.lock()) serve(*alive);
   });
 }
 
 void Inbound::serve(Connection& connection) {
   if (connection.is_dismissed) return;
+  const auto again = [this, weak = std::weak_ptr(*connection.place)](auto... /*error*/) {
+    if (const auto alive = weak.lock()) serve(*alive);
+  };
   const Instant now = clock_now();
   const Instant ready_at = connection.member ? now : serve_at(connection);
   if (now < ready_at) {
     // The delay grows with the connection's age, so that many waiting connections do not keep waking at the same time.
     connection.delay.expires_at(ready_at + (now - connection.accepted_at));
-    return connection.delay.async_wait(serve_later(connection));
+    return connection.delay.async_wait(again);
   }
   const Duration began = connection.member ? Duration{} : thread_time();
   try {
     const bool more = connection.member ? receive(connection) : greet(connection);
     if (connection.member && !connection.ownership) return on_dispute_(connection.peer);
-    serve_again(connection, more);
+    more ? asio::post(common_.context, again) : connection.socket.async_wait(Tcp::socket::wait_read, again);
     if (!connection.member) charge(connection, began);
   } catch (const LinkError& error) {
     if (!connection.member) charge(connection, began);

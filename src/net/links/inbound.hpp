@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "net/links/common.hpp"
-#include "net/links/socket_set.hpp"
 #include "net/security/admission.hpp"
 
 namespace tickgrid::net {
@@ -25,9 +24,6 @@ class Inbound {
   /// To be called every second or so.
   void close_late_strangers(Instant now);
 
-  /// For the tick lane: see SocketSet::doze().
-  Instant doze(Instant now, Duration pause) { return tick_lane_.doze(now, pause); }
-
   std::size_t members() const { return members_.size(); }
 
  private:
@@ -36,8 +32,6 @@ class Inbound {
 
   void accept(Tcp::socket socket);
   void serve(Connection& connection);
-  auto serve_later(Connection& connection);
-  void serve_again(Connection& connection, bool has_more);
   void open_channel(Connection& stranger);
   bool greet(Connection& stranger);
   void admit(Connection& stranger, const Hello& theirs);
@@ -62,7 +56,6 @@ class Inbound {
   ConnectionTable handshakes_;
   /// An Admission allows long bursts. This spreads them out, so that the members' traffic keeps half of the thread.
   TokenBucket<2, 20> pace_;
-  SocketSet tick_lane_;
   Connections strangers_;  ///< oldest first
   Connections members_;
   /// The process that is heard under each address. Its links share this.

@@ -35,8 +35,6 @@ class Links {
   /// Writes at once what it can: a system call for each link, the urgent lanes first.
   void send(std::vector<protocol::Send> sends);
   bool sending() const;
-  /// Lets the tick lane wait: see SocketSet::doze().
-  Instant doze(Instant now, Duration pause) { return inbound_.doze(now, pause); }
   /// Closes the links to that peer as if they had long been idle, unless they have something to write.
   void close(const Address& peer);
 

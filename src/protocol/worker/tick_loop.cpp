@@ -15,10 +15,6 @@ constexpr Duration kShortLookahead = 2 * kUsualPeriod;
 /// After an unpaced worker has stepped or waited for this long, the time to wake a thread no longer matters.
 constexpr Duration kBusyPollFor = 30ms;
 
-constexpr std::size_t kLeastNeighboursToDoze = 12;
-constexpr std::size_t kLastFewFrames = 3;
-constexpr int kDozesPerPeriod = 25;
-
 /// Of the latest tick, in the mean share of the stepping that was preempted.
 constexpr double kWeightOfLatestTick = 1.0 / 32;
 
@@ -114,8 +110,7 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
 
 void TickLoop::receive(Instant now, Frame frame, const Address& from) {
   if (frame.to != context_.shard()) return;
-  // The time for which it has probably lain unread was not spent on the link.
-  link_meter_.count_received(now - frames_can_wait_ / 2, from, frame);
+  link_meter_.count_received(now, from, frame);
   if (frame.ships_tiles) effects_.send(from, Lane::tick, Receipt{frame.generation, frame.tick, context_.id()});
   sender_.heard_from(frame);
   relay_.heard_from(frame, from);
@@ -208,7 +203,6 @@ Instant TickLoop::advance(Instant now) {
   }
   next = std::min(next, capture_beside_step(now));
   relay_.advance(now);
-  frames_can_wait_ = may_doze() ? std::min(context_.clock.period(), kUsualPeriod) / kDozesPerPeriod : 0s;
   return std::min({next, partner_.advance(now), page_fetcher_.advance(now)});
 }
 
@@ -509,15 +503,6 @@ Instant TickLoop::advance(Instant now, AwaitingNeighbours& awaiting) {
 /// Only unpaced runs busy-poll: it saves about 0.5 ms a tick, which a 100 ms period does not need.
 Instant TickLoop::busy_poll_until() const {
   return context_.paced ? Instant::min() : std::max(began_at_, finished_at_) + kBusyPollFor;
-}
-
-/// The loop of a worker with one thread takes its time from the step, mostly by waking for small frames one by one. But
-/// the last few that a tick waits for are read at once.
-bool TickLoop::may_doze() const {
-  if (!context_.paced || context_.threads() > 1 || neighbours_.senders.size() < kLeastNeighboursToDoze) return false;
-  const bool awaits_many =
-      std::holds_alternative<AwaitingNeighbours>(phase_) && receiver_.missing(neighbours_).size() > kLastFewFrames;
-  return awaits_many || std::holds_alternative<Stepping>(phase_);
 }
 
 void TickLoop::describe(WorkerHeartbeat& heartbeat) const {

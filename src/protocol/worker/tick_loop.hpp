@@ -41,7 +41,6 @@ class TickLoop {
   Instant advance(Instant now);
   Instant busy_poll_until() const;
   bool has_time_for_uploads(Instant now) const;
-  Duration frames_can_wait() const { return frames_can_wait_; }
   /// How much it may hold of the frames that it passes on for others.
   u64 relay_room_bytes() const;
   /// The memory for frames that are kept for replicas which are behind, and likewise for those that come early. With
@@ -121,7 +120,6 @@ class TickLoop {
   void finish_tick(Instant now, grid::TickOutcome outcome);
   void report(const grid::TickOutcome& outcome);
   void forward_subframes(Instant now);
-  bool may_doze() const;
   void limit_received(u64 sent_bytes);
   /// The load of the next tick's messages, beyond that of this tick's.
   std::vector<RangeLoad> added_message_load(std::span<const RangeLoad> dropped) const;
@@ -159,7 +157,6 @@ class TickLoop {
   FrameSender sender_;
   SentLog sent_log_;
   LinkMeter link_meter_{context_};
-  Duration frames_can_wait_{};
   Reporter reporter_;
   RelaySender relay_{context_, neighbours_, sender_, reporter_, effects_};
   PartnerWatch partner_{context_, sender_, reporter_, effects_};

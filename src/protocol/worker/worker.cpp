@@ -111,8 +111,6 @@ class Worker final : public StateMachine {
     return std::max(loop_ ? loop_->busy_poll_until() : Instant::min(), rebuilder_.busy_poll_until());
   }
 
-  Duration tick_lane_can_wait() const override { return loop_ ? loop_->frames_can_wait() : 0s; }
-
   std::vector<Metric> metrics() const override {
     std::vector<Metric> metrics{
         {"tickgrid_worker_threads", "The threads that step its tiles.", double(context_.threads())},
