@@ -10,7 +10,7 @@ from statistics import mean, median
 from ..aftermath import LONG_GAP_MS, describe_gap, describe_protection
 from ..query_phases import PHASES, query_phases
 from ..usage import MIB
-from . import critical_path, pace
+from . import critical_path, pace, phases
 from .client import counts
 from .meter import NEIGHBOURS
 from .neighbours import neighbours
@@ -41,7 +41,7 @@ def machine_figures(result, number, window, interface, by_table):
         return kept[bisect_left(times, first["at_s"]) : bisect_left(times, last["at_s"]) + 1] or kept[-1:]
 
     found = {"host": result["host"], "connections": max(sample["connections"] for sample in around(samples))}
-    for name in ("workers", "user", "kernel", "stolen"):
+    for name in ("workers", "user", "kernel", "stolen", "disk"):
         found[f"{name}_cores"] = growth(lambda sample: sample[f"{name}_s"]) / seconds
     found["linked_machines"] = samples[-1].get("linked_machines")
     found["retransmits"] = growth(lambda sample: sample["retransmits"])
@@ -114,6 +114,7 @@ def run_figures(client, hosts, options):
     if len(inside := ticks[first : last + 1]) < 2:
         return found
     found.update(window_figures(inside))
+    found["phases"] = phases.phases(hosts, first, last)
     known = "table" in client and run["reach"] is not None
     by_table = neighbours(client["table"]["ranges"], max(run["reach"], 1)) if known else {}
     for host in sorted(hosts, key=lambda host: host["index"]):
@@ -173,6 +174,7 @@ MACHINE_COLUMNS = {
     "all user": ("user_cores", ".2f"),
     "all kernel": ("kernel_cores", ".2f"),
     "stolen": ("stolen_cores", ".2f"),
+    "disk busy": ("disk_cores", ".2f"),
     "workers' peak MiB": ("workers_peak_mib", ".0f"),
 }
 
@@ -250,6 +252,9 @@ def print_pace(runs, options):
         print(f"\nPaced runs:\n\n{figures_table(paced, PACE_COLUMNS)}")
     if traced := [run for run in runs if run.get("critical_path")]:
         print(f"\nThe critical path of late ticks, mean ms:\n\n{figures_table(traced, critical_path.COLUMNS)}")
+    if traced := [run for run in runs if run.get("phases")]:
+        print(f"\nWhen half / 90% / all of the workers had got so far, ms:\n\n{figures_table(traced, phases.COLUMNS)}")
+        print(f"\nA tick of the first 90% / of the last worker, ms:\n\n{figures_table(traced, phases.SHARE_COLUMNS)}")
     if queried := [run for run in runs if run.get("queries")]:
         print(f"\nQueries, with p50 / p99 in ms for each kind:\n\n{queries_table(queried)}")
         print(f"\nTheir phases at the gateways, with bounds on p90 / p99 in ms:\n\n{query_phases_table(queried)}")
