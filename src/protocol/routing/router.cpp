@@ -113,7 +113,7 @@ void Router::pump(Instant now, Peer& peer, Sending& sending) {
   const u64 window_bytes = sending.first_hop == peer.address ? 4 * kWindowBytes : kWindowBytes;
   while (std::optional<Parcel> piece = sending.flow.next_piece(window_bytes)) {
     const u64 bytes = piece->head.size() + piece->body.size();
-    sent_bytes_ += bytes;
+    accounts_[sending.lane].sent_bytes += bytes;
     piece->wants_shortcut = wants_shortcut(now, peer, sending.lane, bytes);
     dispatch(peer, sending.first_hop, sending.lane, *std::move(piece));
   }
@@ -205,9 +205,11 @@ void Router::note_ack(Instant now, Peer& peer, const Parcel::Ack& ack, const Add
 
 void Router::go_round(Instant now, const Peer& peer, Sending& sending, const Address& first_hop) {
   if (const u64 bytes = std::min(sending.flow.bytes_on_their_way(), kWindowBytes); bytes > kSmallCopyBytes) {
-    credit_.earn(now, sent_bytes_);
-    if (!credit_.allows_copy(false)) return;
-    credit_.spend(bytes);
+    auto& [sent_bytes, credit] = accounts_[sending.lane];
+    credit.earn(now, sent_bytes);
+    // Pieces that have been overtaken for so long are lost, and a cluster that waits for them earns hardly any credit.
+    if (!credit.allows_copy(false) && now - sending.progressed_at < kLongestPatience) return;
+    credit.spend(bytes);
   }
   ++detours_;
   if (first_hop != sending.first_hop) contacts_.doubt(now, sending.first_hop);
@@ -358,10 +360,12 @@ u64 Router::most_memory_bytes(u64 connection_bytes) const {
 }
 
 std::vector<Metric> Router::metrics(Instant now) const {
+  u64 sent_bytes = 0;
+  for (const auto& [lane, account] : accounts_) sent_bytes += account.sent_bytes;
   return {
       {"tickgrid_router_missing_links", "Machines to which it should have a link, and has none.",
        double(contacts_.missing_seats(now).size())},
-      {"tickgrid_router_sent_bytes_total", "Bytes of its own that it has routed.", double(sent_bytes_)},
+      {"tickgrid_router_sent_bytes_total", "Bytes of its own that it has routed.", double(sent_bytes)},
       {"tickgrid_router_probes_total", "Probes sent for messages that were not acknowledged in time.", double(probes_)},
       {"tickgrid_router_detours_total", "Times that messages were sent again by another way.", double(detours_)},
       {"tickgrid_router_passed_bytes_total", "Bytes passed on for others.", double(transit_.passed_bytes())},

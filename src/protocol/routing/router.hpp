@@ -81,6 +81,12 @@ class Router {
     Instant report_at = kNever;
   };
 
+  /// Each lane has its own, so that no tick waits for credit that uploads have spent.
+  struct Account {
+    u64 sent_bytes = 0;
+    CopyCredit credit;
+  };
+
   struct Peer {
     Address address;
     std::map<Lane, Sending> sending;
@@ -122,8 +128,7 @@ class Router {
   std::unordered_map<Address, Peer> peers_;
   u64 last_flow_;
   Instant review_at_ = kNever;
-  CopyCredit credit_;
-  u64 sent_bytes_ = 0;
+  std::map<Lane, Account> accounts_;
   Instant aggregator_is_sound_until_ = Instant::min();
   u64 probes_ = 0;
   u64 detours_ = 0;

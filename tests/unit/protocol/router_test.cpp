@@ -255,6 +255,21 @@ TEST_F(Routers, RepeatALostPieceOverTheOnlyWayWhateverItsLatency) {
   }
 }
 
+TEST_F(Routers, RepeatWhatHubsHaveLostThoughThereIsMoreOfItThanCredit) {
+  start_all(16);
+  const std::array<u32, 8> stores{6, 7, 9, 10, 11, 13, 14, 15};
+  for (const u32 store : stores) send(0, store, 1, 700 * KiB, Lane::bulk);
+  routers[0]->take_sends();
+  pass(500ms);
+  send(0, 5, 1, 600 * KiB, Lane::tick);
+  routers[0]->take_sends();
+  pass(200ms);
+  EXPECT_THAT((arrived[{0, 5}]), ElementsAre(1)) << "no other lane spends the ticks' credit";
+  pass(1s);
+  for (const u32 store : stores) EXPECT_THAT((arrived[{0, store}]), ElementsAre(1)) << store;
+  EXPECT_THAT(broken, IsEmpty());
+}
+
 TEST_F(Routers, SendNoCopiesToAFrozenPeerAndReportItsSilence) {
   start_all(16);
   is_held = [](Link link) { return link.second == 5; };
