@@ -42,9 +42,9 @@ def host(worker, wall_clock_error_s=0.0):
 
 def test_the_tail_of_a_tick_is_found_though_the_wall_clocks_differ():
     found = phases.phases([host(worker, worker * 0.02) for worker in range(WORKERS)], 0, TICKS - 1)
-    assert found["ms"]["step begun"] == pytest.approx([5, 5, 5], abs=0.01)
-    assert found["ms"]["step ended"] == pytest.approx([15, 15, PERIOD_MS], abs=0.01)
-    assert found["ms"]["frames received"] == pytest.approx([69, 69, 69], abs=0.01)
+    assert found["ms"]["step begun"] == pytest.approx([0, 0, 0], abs=0.01)
+    assert found["ms"]["step ended"] == pytest.approx([10, 10, 60], abs=0.01)
+    assert found["ms"]["frames received"] == pytest.approx([64, 64, 64], abs=0.01)
     most, last = found["shares"].values()
     assert (most["stepping"], most["for the core"], most["for frames"], most["for the next tick"]) == (10, 0, 54, 1)
     assert (last["stepping"], last["for the core"], last["for frames"], last["for the next tick"]) == (10, 50, 0, 5)

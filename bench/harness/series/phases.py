@@ -77,13 +77,13 @@ def shares(rows: Rows, keys: list[tuple[int, int]]) -> dict[str, float]:
 
 
 def of_ticks(rows: Rows, offsets: dict[int, float], first: int, last: int) -> Document:
-    """Means over the ticks. Each is timed from the end of the last step of the tick before."""
+    """Means over the ticks. Each is timed from when half of its steps had begun."""
     by_tick = defaultdict(dict)
     for (worker, tick), row in rows.items():
         by_tick[tick][worker] = row
     spreads, early, latest = defaultdict(list), [], []
-    for tick in (tick for tick in range(first + 1, last + 1) if tick in by_tick and tick - 1 in by_tick):
-        origin = max(offsets[worker] + row.submitted + row.first_sent for worker, row in by_tick[tick - 1].items())
+    for tick in by_tick.keys() & range(first, last + 1):
+        origin = half_most_last(offsets[worker] + row.submitted + row.began for worker, row in by_tick[tick].items())[0]
         for phase, end in OF_A_TICK.items():
             ends = {worker: offsets[worker] + row.submitted + end(row) - origin for worker, row in by_tick[tick].items()}
             spreads[phase].append(half_most_last(each / UNITS_PER_MS for each in ends.values()))
