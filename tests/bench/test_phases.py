@@ -60,8 +60,12 @@ def test_the_start_and_whole_saves_are_timed_from_the_logs(tmp_path):
             (45, "snapshot_begun", "tick 100"),
             *[(46, "part_stored", "3 chunks")] * (worker < 5),
         ]
-        lines = [{"time": f"1970-01-01T00:00:{at:02}.000000Z", "id": worker, "event": e, "text": t} for at, e, t in events]
-        (tmp_path / "worker-0.log").write_text("".join(json.dumps(line, separators=(",", ":")) + "\n" for line in lines))
+        lines = [
+            {"time": f"1970-01-01T00:00:{at:02}.000000Z", "id": worker, "event": e, "text": t} for at, e, t in events
+        ]
+        (tmp_path / "worker-0.log").write_text(
+            "".join(json.dumps(line, separators=(",", ":")) + "\n" for line in lines)
+        )
         hosts.append({"began": {"unix_s": 0}, "moments": phases.moments(tmp_path)})
     assert phases.of_logs(hosts) == {"start": [5000, 9000, 10000], "save": [9000, 17000, 19000]}
 

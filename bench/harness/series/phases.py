@@ -78,14 +78,16 @@ def shares(rows: Rows, keys: list[tuple[int, int]]) -> dict[str, float]:
 
 def of_ticks(rows: Rows, offsets: dict[int, float], first: int, last: int) -> Document:
     """Means over the ticks. Each is timed from when half of its steps had begun."""
-    by_tick = defaultdict(dict)
+    by_tick: dict[int, dict[int, Row]] = defaultdict(dict)
     for (worker, tick), row in rows.items():
         by_tick[tick][worker] = row
     spreads, early, latest = defaultdict(list), [], []
     for tick in by_tick.keys() & range(first, last + 1):
         origin = half_most_last(offsets[worker] + row.submitted + row.began for worker, row in by_tick[tick].items())[0]
         for phase, end in OF_A_TICK.items():
-            ends = {worker: offsets[worker] + row.submitted + end(row) - origin for worker, row in by_tick[tick].items()}
+            ends = {
+                worker: offsets[worker] + row.submitted + end(row) - origin for worker, row in by_tick[tick].items()
+            }
             spreads[phase].append(half_most_last(each / UNITS_PER_MS for each in ends.values()))
             if phase == "step ended":
                 most = half_most_last(ends.values())[1]
@@ -106,7 +108,7 @@ def of_logs(hosts: list[Document]) -> dict[str, list[float]]:
             tick = None
             for at, event, text in lines:
                 if event == "snapshot_begun":
-                    begun[tick := text].append(at)
+                    begun[tick:=text].append(at)
                 elif event == "part_stored":
                     stored[tick].append(at)
                     tick = None
