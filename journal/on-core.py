@@ -15,9 +15,9 @@ def kind_of(tid: str, pid: str, program: str, role: str = "") -> str:
     if program == "tickgrid":
         return {"worker": ("step", "loop"), "store": ("disk", "store")}.get(role, ("other", "other"))[tid == pid]
     for kind, prefixes in {
-        "idle": "idle",
+        "idle": ("idle",),
         "network": (sys.argv[3], "ksoftirqd"),
-        "disk": "jbd2",
+        "disk": ("jbd2",),
         "meter": ("python", "on_core"),
         "kernel": ("k", "rcu", "migration"),
     }.items():
