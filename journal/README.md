@@ -578,6 +578,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [`save` was confirmed with chunks on one disk](bug-save-confirmed-on-one-copy.md)
 - [A tick was saved on disks that were gone](bug-saved-on-disks-that-are-gone.md)
 - [Two lost disks of five could lose the saved tick](bug-saved-on-two-disks.md)
+- [Three stores gave up a third copy that was still arriving](bug-third-copy-given-up.md)
 - [A damaged chunk stayed unnoticed for minutes among many small files](bug-scrub-of-many-small-files.md)
 - [A name's second address was never tried if the first was silent](bug-second-address.md)
 - [Two inputs of one tick ended the run for good](bug-second-input-of-a-tick-untried.md)

@@ -569,6 +569,8 @@ struct StoreHeartbeat {
   bool is_copy = false;
   /// Some of the chunks of which it has a file, though they are not assigned to it.
   std::vector<ChunkName> unassigned;
+  /// How many bytes of chunks this process has taken in, from writers and from other stores.
+  u64 taken_bytes = 0;
 };
 
 /// Asks a store for a heartbeat at once. Any other may have been on its way since before the leader was cut off.

@@ -153,6 +153,48 @@ INSTANTIATE_TEST_SUITE_P(Shapes, SavedCopies,
 INSTANTIATE_TEST_SUITE_P(Shapes, SavedCopiesInZones, testing::Values(Shape{6, 1, 3}, Shape{6, 2, 3}),
                          testing::PrintToStringParamName());
 
+/// No other store could take a third copy.
+class ThreeStores : public SavingRun {
+ public:
+  ThreeStores(u32 workers, u32 tiles_each) : SavingRun(plan_of(workers, tiles_each)) {}
+
+  void cap(NodeId node, double bytes_per_s) {
+    checker().slow_nodes.insert(node);
+    world().network.impair(node, {.bytes_per_s = bytes_per_s});
+  }
+
+  /// Waits for the next announcement, and returns the fewest disks that then have one of its chunks, or 0 if none
+  /// comes.
+  std::size_t copies_of_next_save(Duration limit) {
+    const LogIndex last = metadata().witnessed.checkpoint;
+    if (!world().timeline.run_until(now() + limit, [&] { return metadata().witnessed.checkpoint > last; })) return 0;
+    std::size_t fewest = kCopies;
+    for (const CheckpointChunk& chunk : announced()->chunks)
+      if (chunk.ref.size > 0) fewest = std::min(fewest, holders(chunk.ref).size());
+    return fewest;
+  }
+
+ private:
+  static Plan plan_of(u32 workers, u32 tiles_each) {
+    Plan plan = steady_plan(workers, tiles_each);
+    plan.stores = kCopies;
+    return plan;
+  }
+};
+
+TEST(ThirdCopies, AreAwaitedBehindFullLinks) {
+  ThreeStores run(3, 100);
+  for (NodeId node = 0; node < kCopies; ++node) run.cap(node, 0.5e6);
+  for (int save = 0; save < 3; ++save) EXPECT_EQ(run.copies_of_next_save(90s), kCopies);
+}
+
+/// It has no worker, so nothing names its machine as slow. Its copies would take minutes.
+TEST(ThirdCopies, OnAStoreThatIsFarSlowerThanTheOthersDoNotStopTheSaving) {
+  ThreeStores run(2, 100);
+  run.cap(2, 30e3);
+  for (int save = 0; save < 3; ++save) EXPECT_GE(run.copies_of_next_save(50s), kQuorum);
+}
+
 /// What a run sends from one machine to another for one checkpoint.
 struct Traffic {
   Traffic(SavingRun& run, LogIndex order) {

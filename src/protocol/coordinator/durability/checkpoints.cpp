@@ -19,10 +19,6 @@ constexpr std::string_view kWriterSlow = "a writer is slow, so its partner is tr
 /// Progress is a further chunk that counts, or this many bytes at stores that keep up. If they do not, others may.
 constexpr u64 kLeastProgressBytes = 128 * KiB;
 constexpr Duration kSlow = 30s;
-/// A save that has put the next this far in arrears was bound by its links, and so are its last copies.
-constexpr Duration kLongSave = 3s;
-/// To wait for all the last copies there would nearly double the time between saves.
-constexpr Duration kLongestWaitOnFullLinks = 5s;
 constexpr Duration kAfterStoresRecover = 5s;
 /// A replay may put the saving this far in arrears before a checkpoint is ordered.
 constexpr Duration kLongestDelayForReplay = kLongArrears / 3;
@@ -31,18 +27,6 @@ constexpr Backoff kTimeouts{.first = kCheckpointTimeout, .most_doublings = 6};
 Duration spread_of(Duration every) { return every * 3 / 4; }
 
 Duration longest_wait_of(Duration every) { return spread_of(every) * 7 / 8; }
-
-/// Whether most writers lag, and share their links with the stores. No single machine is then at fault, and the stores'
-/// repairs would have to send the last copies anew over the same full links.
-bool all_links_are_full(const CheckpointOrder& order, auto&& heartbeat_of) {
-  const auto lags_beside_store = [&](WorkerId writer) {
-    const WorkerHeartbeat* heartbeat = heartbeat_of(writer);
-    if (heartbeat == nullptr || heartbeat->latest_order != order.id || !heartbeat->upload_lags) return false;
-    const Member& member = heartbeat->member;
-    return std::ranges::count(order.copyset_of(member), member.machine, &StoreLocation::machine) > 0;
-  };
-  return 2 * std::ranges::count_if(order.writers, lags_beside_store) > std::ssize(order.writers);
-}
 
 bool has_bytes(const PartStored& part) {
   return std::ranges::any_of(part.chunks, [](const CheckpointChunk& chunk) { return chunk.ref.size > 0; });
@@ -597,13 +581,6 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
   const Instant reached_at = now + publisher_.interval() * std::max<Tick>(tick - publisher_.tick(), 0);
   const bool may_wait = is_routine && !workers_need_save();
   if (may_wait && (is_yielding() || (ticks_are_slow() && waits_for_newer_tick(now, reached_at)))) return;
-  const std::optional<CheckpointOrder>& last = context_.schedule().checkpoint();
-  const bool follows_long_save = last && last->id == context_.state().saved_order() && now - kLongSave > owed_at_ &&
-                                 now < progressed_at_ + kLongestWaitOnFullLinks;
-  if (follows_long_save && !is_urgent && !workers_need_save() &&
-      !is_due_to_be_kept(context_.options, context_.metadata(), tick) &&
-      all_links_are_full(*last, [this](WorkerId writer) { return heartbeat_of(writer); }))
-    return;
   const Instant since = is_routine ? put_off_since_.value_or(kNever) : kNever;
   // An order that is in arrears has done its waiting. It does not press, which would make a late run later.
   const Duration waited =
