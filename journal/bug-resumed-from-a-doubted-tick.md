@@ -68,3 +68,31 @@ the bit may flip after the replay, in a shard that has one replica. So it would 
   and a fourth checkpoint must stay on the disks for as long as any gateway is away.
 
 Waiting for the third copy, or having both replicas write, changes nothing here: the sound replica is gone before the save begins.
+
+## A save waits for the evidence
+
+The sections above treat one case, the gateway that is cut off, and had hidden three that need no second computation.
+
+| how an alarm came to doubt a saved tick | rule |
+| --- | --- |
+| A dropped replica may have stepped every tick that was sealed before its drop. Its report of a later one came after the save of an earlier one | A manifest waits until the horizon of the last drop is recorded. That tick applies the last frames that the replica can have sent |
+| A gateway had seen the difference, but its alarm was still on its way | A manifest waits until each gateway that the leader hears has compared those records, and owes no alarm. One that hears no leader is awaited for 2.5 s |
+| With no drop at all, two replicas began a tick apart. The alarm doubted the whole generation, so no restart could go on from a sound saved tick | Doubt begins after `Schedule::settled()`: the recorded tick, or while a drop is still open, the one before that drop |
+
+The first two go together with the third. Since no tick beyond `settled()` is saved, doubt that begins after it touches no saved tick.
+Nothing new is stored. A process that starts from an image of the log takes a drop to have just happened, and so doubts more.
+
+**Cost.** With two replicas a manifest follows its tick's record by one entry and a gateway's round trip. After a drop it waits for the 1.2 s that were sealed. No tick waits.
+
+**Tests.** `DifferingResult.*` in the simulator. In `replica_agreement.pml`, `CLAIM_NO_SAVED_TICK_IS_DOUBTED` holds with `GATEWAY_STAYS` and `NEVER_RESTS`, and has a counterexample without either, or without the first rule.
+
+**A wrong guess.** Our first model let any dropped replica step as far as the *last* drop's horizon. A second drop so revived the first replica, and spin found a resumption from a wrong tick that the program cannot make.
+
+## What waiting cannot find
+
+- **A gateway that is cut off** with the sound replica's report. The proof above stands: to wait for it may stop the saving for good.
+- **A run that comes to rest** within the ticks that were sealed at the drop. A neighbour may hold the sound replica's frames of the last tick, and that shows only when the next is stepped.
+  To step it first would break the pause. This needs those frames to arrive though the same replica's report reached nobody.
+
+In both, the error must strike the survivor within about a second of the drop. The alarm then doubts the saved tick, and no restart resumes from it.
+Where memory is to spare, a replay beside the run would close both, and is still not built.

@@ -58,7 +58,7 @@ These can be fixed, and no planned work is sure to do it.
 
 | row | what it needs |
 | --- | --- |
-| A saved tick that an alarm doubts | Guarantee 32 [conflicts with 23 and 31](bug-resumed-from-a-doubted-tick.md#whether-the-guarantees-conflict) only in a cluster with no memory to spare. The second reader agrees with that proof. Elsewhere a replay beside the run would do. `test_unchecked_replica.py` rings no alarm, so only spin shows this row. |
+| A saved tick that an alarm doubts | A save now [waits for all evidence that is within reach](bug-resumed-from-a-doubted-tick.md#a-save-waits-for-the-evidence). For the rest, guarantee 32 [conflicts with 23 and 31](bug-resumed-from-a-doubted-tick.md#whether-the-guarantees-conflict) only in a cluster with no memory to spare. The second reader agrees with that proof. Elsewhere a replay beside the run would do. `test_unchecked_replica.py` rings no alarm, so only spin shows this row. |
 | A gateway's old wrong tick after a reboot | A sync before each tick is published. |
 | The run saves nothing while its leader changes every 3 s | The evidence against a worker must be in the log. It was first left to the one judge, whose design does not say so. |
 | A drain beside a cut path | It was first left to the crew and the judge, of which neither names it. No test shows it. |

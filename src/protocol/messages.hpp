@@ -744,6 +744,10 @@ struct GatewayHeartbeat {
   bool lacks_figures = false;
   /// The checkpoints that its clients are copying. The stores keep their files, even once the log has let go of them.
   std::vector<LogIndex> pinned_checkpoints;
+  /// It has compared all that it has seen with the log's records through this tick.
+  Tick compared = kNoTick;
+  /// It has found a difference, and the leader has yet to take its alarm.
+  bool owes_alarm = false;
 };
 
 enum class RunPhase : u8 { starting, running, recovering, halted, finished };

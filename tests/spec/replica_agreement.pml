@@ -6,7 +6,8 @@
  * 1.
  *
  * Whatever was sent stays readable for ever, so a receiver may take either replica's frames or report, as late as it
- * likes. The leader may drop a replica of each shard, and may roll back, with nobody dead. A dropped replica runs on.
+ * likes. The leader may drop a replica of each shard, and may roll back, with nobody dead. A dropped replica runs on,
+ * as far as was sealed by then.
  * The old generation does not, since it could have done the same before the rollback, but its reports can still be
  * published. The leader remembers no report, as if it had always just taken over, and the one gateway stands for every
  * publisher.
@@ -71,13 +72,26 @@ typedef Log {
   byte horizon;
   byte replay_through;
   byte recorded;
-  byte highest_recorded
+  byte highest_recorded;
+  byte settled
 }
 
+typedef Gateway {
+  Log view;
+  bit has_log, halted, has_answered_last_tick;
+  byte tick;               /* the last that it published in this generation */
+  byte shown[TICKS + 1];   /* the summary with which it first published each tick */
+  byte earliest_answer;
+  byte alarm_from, alarm_tick /* an alarm that is on its way to the leader */
+}
+
+Gateway gateway;
 Log etcd;
 Log deposed; /* what a deposed leader still believes */
 byte records[TICKS + 1];
 byte dropped = ABSENT; /* in this generation */
+byte horizon_at_drop[2];
+byte last_disputable; /* the later of those, until that tick is recorded */
 byte input_tick;
 byte saved_tick, restarted_after;
 byte doubted_from; /* an alarm in the log says that the ticks from here through doubted_through may be wrong */
@@ -97,7 +111,7 @@ bit evidence_lost; /* a gateway restarted after it had published a wrong tick */
 
 /* These mean nothing between steps. */
 hidden byte each, this_tick, own, taken, first_report, second_report, sum, doubt;
-hidden byte record_is_right, checkpoint_is_right;
+hidden byte record_is_right, checkpoint_is_right, checkpoint_is_undoubted;
 
 /* What clients have seen. */
 byte highest_published, last_answer;
@@ -111,7 +125,8 @@ inline copy(to, from) {
   to.horizon = from.horizon;
   to.replay_through = from.replay_through;
   to.recorded = from.recorded;
-  to.highest_recorded = from.highest_recorded
+  to.highest_recorded = from.highest_recorded;
+  to.settled = from.settled
 }
 
 /* ---- The checks that the leader and the gateway share ---- */
@@ -129,13 +144,12 @@ inline copy(to, from) {
 /* If the two results did not begin alike, the error is older than the tick that shows it. It may then be in the
  * records, which nobody compares once a replica is dropped. Other publishers may be further on than the one that saw
  * it. */
-#define first_tick_of(log) (log.generation -> restarted_after + 1 : 1)
 #if defined(BUG_DOUBT_FROM_THE_DIFFERENCE)
 #define first_in_doubt(tick, began_alike, log) (tick)
 #elif defined(BUG_RECORDS_ARE_BEYOND_DOUBT)
 #define first_in_doubt(tick, began_alike, log) ((tick) <= log.recorded -> (tick) : log.recorded + 1)
 #else
-#define first_in_doubt(tick, began_alike, log) ((began_alike) -> (tick) : first_tick_of(log))
+#define first_in_doubt(tick, began_alike, log) ((began_alike) || (tick) <= log.settled -> (tick) : log.settled + 1)
 #endif
 #ifdef BUG_DOUBT_ENDS_AT_THE_DIFFERENCE
 #define last_in_doubt(tick) (tick)
@@ -146,6 +160,10 @@ inline copy(to, from) {
 /* No alarm is false, and a later one widens the range of ticks that may be wrong. */
 inline log_alarm(from, tick) {
   assert(corrupted);
+#ifdef CLAIM_NO_SAVED_TICK_IS_DOUBTED
+  checkpoint_is_undoubted = from > saved_tick;
+  assert(checkpoint_is_undoubted);
+#endif
 #ifdef CLAIM_NO_DOUBTED_RECORD_IS_WRONG
   record_is_right = from > etcd.recorded || !is_wrong(records[from]);
   assert(record_is_right);
@@ -158,7 +176,7 @@ inline log_alarm(from, tick) {
 
 #define previous(w) report(etcd.generation, stepped[me], w)
 #define starts_from_checkpoint (stepped[me] == restarted_after)
-#define may_step(source) (!has(ABSENT, me) && stepped[me] + 1 < etcd.horizon && \
+#define may_step(source) (!has(ABSENT, me) && stepped[me] + 1 < (has(dropped, me) -> horizon_at_drop[me / 2] : etcd.horizon) && \
                           (starts_from_checkpoint || previous(source) != NONE))
 #define may_fail (CORRUPTIONS && !calm && me == CORRUPTIBLE && !corrupted)
 
@@ -223,6 +241,8 @@ inline record() {
      record_is_right = !is_wrong(sum);
      assert(record_is_right || partner_dropped);
      etcd.recorded = this_tick;
+     last_disputable = (this_tick >= last_disputable -> NONE : last_disputable);
+     etcd.settled = (last_disputable == NONE -> this_tick : etcd.settled);
      etcd.highest_recorded = larger(etcd.highest_recorded, this_tick)
   fi
 }
@@ -246,7 +266,21 @@ inline record() {
 #else
 #define is_confirmed true
 #endif
-#define may_save(one, other) (is_confirmed && running && !calm && etcd.generation == 0 && saved_tick < tick_to_save && \
+/* A run that rests cannot wait for the tick after its last, nor any run for a gateway that is away. */
+#if defined(BUG_SAVE_BEFORE_A_DROP_IS_SETTLED)
+#define is_settled true
+#elif defined(NEVER_RESTS)
+#define is_settled (last_disputable == NONE)
+#else
+#define is_settled (last_disputable == NONE || etcd.recorded + 1 == etcd.horizon)
+#endif
+#ifdef GATEWAY_STAYS
+#define is_compared (gateway.view.recorded == etcd.recorded && !gateway.halted)
+#else
+#define is_compared true
+#endif
+#define may_save(one, other) (is_confirmed && is_settled && is_compared && \
+  running && !calm && etcd.generation == 0 && saved_tick < tick_to_save && \
   tick_to_save < TICKS && chunk(one) != NONE && chunk(other) != NONE && matches_record(one, other))
 
 inline save(one, other) {
@@ -264,6 +298,8 @@ inline save(one, other) {
 
 inline drop(w) {
   drops++;
+  horizon_at_drop[(w) / 2] = etcd.horizon;
+  last_disputable = etcd.horizon;
   dropped = dropped | only(w);
   corrupt_one_left = corrupt_one_left || (in_corrupt_generation && w == CORRUPTIBLE);
   partner_dropped = partner_dropped || (in_corrupt_generation && w == ITS_PARTNER)
@@ -278,6 +314,8 @@ inline roll_back() {
   etcd.generation = 1;
   etcd.horizon = saved_tick;
   etcd.recorded = saved_tick;
+  etcd.settled = saved_tick;
+  last_disputable = NONE; horizon_at_drop[0] = NONE; horizon_at_drop[1] = NONE;
   restarted_after = saved_tick;
   for (each : 0 .. 3) { stepped[each] = saved_tick }
   dropped = ABSENT;
@@ -313,17 +351,6 @@ end:
 }
 
 /* ---- The gateway ---- */
-
-typedef Gateway {
-  Log view;
-  bit has_log, halted, has_answered_last_tick;
-  byte tick;               /* the last that it published in this generation */
-  byte shown[TICKS + 1];   /* the summary with which it first published each tick */
-  byte earliest_answer;
-  byte alarm_from, alarm_tick /* an alarm that is on its way to the leader */
-}
-
-Gateway gateway;
 
 inline raise_alarm(differing, began_alike) {
   gateway.halted = true;
@@ -415,7 +442,7 @@ inline restart_gateway() {
   gateway_restarts++;
   evidence_lost = (first_wrong != NONE);
   gateway.view.term = 0; gateway.view.generation = 0; gateway.view.horizon = 0; gateway.view.replay_through = 0;
-  gateway.view.recorded = 0; gateway.view.highest_recorded = 0;
+  gateway.view.recorded = 0; gateway.view.highest_recorded = 0; gateway.view.settled = 0;
 #ifndef GATEWAY_REMEMBERS
   for (this_tick : 1 .. TICKS) { gateway.shown[this_tick] = NONE }
 #endif
