@@ -84,6 +84,8 @@ def assert_goes_on(cluster, scenario, archive, told):
     # Its key is remembered, so this adds nothing.
     first = golden.parse_lines(told["inputs"])[0]
     assert cluster.gateway.add_input(first["input"], "key-0") == first["tick"]
+    if sent := told.get("last_input"):
+        assert cluster.gateway.add_input(sent["input"], sent["key"]) == sent["tick"]
     assert cluster.gateway.get("/v1/inputs").body.decode() == told["inputs"]
     records = cluster.stream(last)
     assert [record["tick"] for record in records] == list(range(last + 1))

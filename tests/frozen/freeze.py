@@ -1,6 +1,7 @@
 """Makes a run folder for tests/cluster/test_frozen_runs.py with the program that TICKGRID names. See README.md."""
 
 import json
+import random
 import re
 import subprocess
 import sys
@@ -28,6 +29,7 @@ FIRE_INPUTS = [
     {"kind": "firebreak", "line": [[160, 60], [170, 250]], "width_m": 20},
     {"kind": "wind", "speed_m_s": 3, "from_deg": 315},
 ]
+CONTROLS = {"kind": "controls", "spread_factors": {"102": 1.5}, "burn_period": ["08:00", "20:00"]}
 CROWN_FIRE_INPUTS = [
     {"kind": "wind", "speed_m_s": 11, "from_deg": 270},
     {"kind": "observed", "perimeter": [[[60, 190], [75, 190], [75, 205], [60, 205]]], "erase": True},
@@ -51,15 +53,27 @@ def crown_fire(folder):
     return write_scenario(folder, 10_000, weather="weather.csv", cell_m=30, tick_s=20, **settings)
 
 
+def gridded_weather():
+    """Even in the log it has over 64 KiB, and so is kept in parts."""
+    luck = random.Random(1)
+    ranges = dict(wind_m_s=(2, 9), wind_from_deg=(200, 330), m1_pct=(3, 9), m10_pct=(3, 9), m100_pct=(3, 9))
+    bands = [
+        {key: [[luck.randint(*limits) for _ in range(75)] for _ in range(65)] for key, limits in ranges.items()}
+        for _ in range(5)
+    ]
+    return dict(kind="forecast", square_m=60, bands=bands, band_s=86_400, first_band_s=0)
+
+
 def scenario_and_inputs(model, folder):
     if model == "hotspot":
         spots = [[0, (1 << 20) + 70 * n, 1 << 20, 9, 0] for n in (1, 2, 3)]
         inputs = [{"spot": {"rounds": 1, "keys": [key, [ENDLESS, *key[1:]]]}} for key in spots]
         return steady_fire(ENDLESS, radius=20).write(folder), inputs
-    if model == "wildfire":
+    if model in ("wildfire", "wildfire_new_weather"):
         land = Landscape(folder)
         (folder / "weather.csv").write_text(WEATHER)
-        return land.scenario(land.layers(), ticks=ENDLESS, weather="weather.csv", tick_s=2), FIRE_INPUTS
+        inputs = FIRE_INPUTS if model == "wildfire" else [CONTROLS, gridded_weather()]
+        return land.scenario(land.layers(), ticks=ENDLESS, weather="weather.csv", tick_s=2), inputs
     if model == "wildfire_crowns":
         return crown_fire(folder), CROWN_FIRE_INPUTS
     assert model == "wildfire_long_ticks"
@@ -88,6 +102,7 @@ def play(start, order, folder, inputs, ending, wants_archive):
         # Only the log has this one.
         cluster.await_tick(cluster.gateway.add_input(inputs[0], "last-words") + 5)
     told = {"inputs": cluster.gateway.get("/v1/inputs").body.decode(), "records": cluster.stream(tick)}
+    told["last_input"] = {"key": f"key-{len(inputs) - 1}", "input": inputs[-1], "tick": bound}
     if ending == "paused":
         tick = order("pause")
         cluster.await_tick(tick, "saved_tick")
