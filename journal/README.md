@@ -38,7 +38,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [A router with bounded links](router.md), and its runs on 300 machines
 - [What a tick costs a one-core machine beside its step](one-core-costs.md)
 - [What a frame costs a one-core machine](frame-cost.md), and [what an unpaced tick waits for](unpaced-cost.md)
-- [Saves take what the ticks leave](saves-that-yield.md), and have [fewer bytes](fewer-saved-bytes.md)
+- [Saves take what the ticks leave](saves-that-yield.md), have [fewer bytes](fewer-saved-bytes.md), and [go faster while the run is ahead](saving-ahead.md)
 - [Those saves and computing ahead, on real machines](real-runs-ahead.md), and [on one quiet machine](quiet-figures.md)
 - [What grew on the leader's thread](leader-costs.md), and [starting a thousand machines without all of them](large-cold-start.md)
 - [Between machines, packets cost more than bytes](fewer-packets.md), so [small frames take two hops](forwarding.md)

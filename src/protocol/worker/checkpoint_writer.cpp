@@ -15,6 +15,12 @@ constexpr std::size_t kMostUnsentChunks = 2;
 constexpr u64 kUnpacedWindowBytes = 512 * KiB;
 /// A machine that is still evicted after this long has nowhere to hand its tiles to.
 constexpr Duration kLongestHandOver = 40s;
+/// The last copy of a part that is spread evenly begins just before the spread is over.
+constexpr Duration kSpreadOverrun = 250ms;
+/// A queue delays each tick by its length, so this many ticks could use up the spare reserve.
+constexpr int kTicksToSpendReserve = 4;
+/// Queries wait in the same queue.
+constexpr Duration kLongestAffordedQueue = 40ms;
 
 struct ChunkCount {
   std::size_t chunks = 0;
@@ -42,6 +48,7 @@ void CheckpointWriter::begin_if_ordered(Instant now, grid::Shard& shard, Tick ti
   const CheckpointOrder& order = *ordered;
   if (!std::ranges::binary_search(order.writers, context_.id())) return;
   effects_.debug("snapshot_begun", fmt::format("tick {}", order.tick));
+  had_room_ = stored_ && !uploading() && !was_late_;
   abandon();
   shared_ = SharedPart::find(order, context_.id(), shard, ranges);
   snapshot_ = shard.snapshot(shared_ ? shared_->ranges : ranges, kUsualChunkBytes);
@@ -63,7 +70,7 @@ void CheckpointWriter::abandon() {
   floor_.reset();
   part_bytes_ = released_bytes_ = 0;
   spread_until_ = kNever;
-  stored_ = stuck_ = yields_ = lags_ = false;
+  stored_ = stuck_ = yields_ = lags_ = was_late_ = false;
   pressure_ = {};
   unanswered_since_.reset();
   failing_stores_.clear();
@@ -98,8 +105,14 @@ void CheckpointWriter::handle(const JobDone& done) {
   snapshot_.reset();
 }
 
+Duration CheckpointWriter::spare_reserve() const {
+  return context_.paced && context_.lead > 0s ? std::max(reserve_ - context_.lead * 3 / 4, 0ns) : 0s;
+}
+
 Instant CheckpointWriter::release_chunks(Instant now) {
-  const bool hurry = is_awaited() || spread_ == Duration{};
+  // On a link that is too slow for the spread, the last copies would only take it from the first ones and the ticks.
+  // Those of a shared part only stand by, and must not overtake the others.
+  const bool hurry = is_awaited() || spread_ == Duration{} || (had_room_ && !shared_ && spare_reserve() > 0s);
   if (hurry) uploader_.hurry();
   if (snapshot_ || queued_.empty()) return kNever;
   const auto time_for = [&](const Queued& chunk) {
@@ -192,6 +205,7 @@ bool CheckpointWriter::set_pace(Instant now) {
   const bool is_late = now > spread_until_;
   lags_ = is_late && uploading() && now > floor_->lags_at();
   yields_ = is_late && uploading() && !lags_;
+  was_late_ |= now - kSpreadOverrun > spread_until_ && uploading();
   // The stores can fetch the last copies from each other, or leave out a store, and so go round a slow link.
   const auto is_slow = [&](const auto& process) { return context_.has_slow_link(process.machine); };
   const bool has_slow_way = is_slow(context_.options.self) || std::ranges::any_of(copyset_, is_slow);
@@ -205,6 +219,7 @@ bool CheckpointWriter::set_pace(Instant now) {
   const bool rises = is_crowded_ || !context_.paced || is_awaited();
   pressure_ = presses ? std::max(pressure_ + (rises ? now - before : before - now), 0ns) : 0s;
   uploader_.set_overdue(pressure_);
+  uploader_.afford_queue(std::min(spare_reserve() / kTicksToSpendReserve, kLongestAffordedQueue));
 
   u64 window_bytes = makes_way ? 0 : floor_->least_window_bytes(now);
   // The ticks of an unpaced run keep the link's queue long for ever, and the windows would shut. They are kept open in

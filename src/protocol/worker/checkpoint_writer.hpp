@@ -15,7 +15,8 @@ namespace tickgrid::protocol {
 /// A worker's part of a checkpoint. A snapshot freezes it at a tick boundary, jobs pack its chunks while the ticks go
 /// on, and the chunks are then uploaded evenly over the time that the order allows: the copies that make a quorum in
 /// its first half, and the last copies in the second. If the ticks leave too little of the link for that, it takes
-/// longer, down to the pace of its floor. It presses on the ticks only if the order allows no time. It outlives a tick
+/// longer, down to the pace of its floor. With reserve to spare, it goes as fast as the link allows. See
+/// journal/saving-ahead.md. It presses on the ticks only if the order allows no time. It outlives a tick
 /// loop, since a worker that has handed over its ranges may still have chunks to deliver.
 class CheckpointWriter {
  public:
@@ -45,6 +46,8 @@ class CheckpointWriter {
   bool is_awaited() const { return uploading() && context_.schedule.recorded() + 1 == context_.schedule.horizon(); }
   /// Whether the last tick has left little of the links to others.
   void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }
+  /// How long before it was due the last tick was whole here.
+  void set_reserve(Duration reserve) { reserve_ = reserve; }
   /// What it has sent since the last call, if that may have delayed the frames.
   u64 take_pressing_bytes() { return std::exchange(pressing_bytes_, 0); }
   /// The order, if its stores have long been silent.
@@ -63,6 +66,8 @@ class CheckpointWriter {
   void pack_more();
   /// Sets the windows, and returns whether the part is sent even if the ticks have no time for it.
   bool set_pace(Instant now);
+  /// The part of the reserve that is beyond the three quarters which are kept for stalls.
+  Duration spare_reserve() const;
   /// Hands the uploader the chunks whose time has come, and returns that of the next.
   Instant release_chunks(Instant now);
   void upload(const Queued& chunk, Instant last_copy_at);
@@ -87,6 +92,10 @@ class CheckpointWriter {
   bool yields_ = false;
   bool lags_ = false;
   bool is_crowded_ = false;
+  Duration reserve_{};
+  /// Whether this part has outlasted its spread, and whether the one before did not.
+  bool was_late_ = false;
+  bool had_room_ = false;
   /// For how much longer the links have been crowded than free, since the part began to press.
   Duration pressure_{};
   Instant advanced_at_;

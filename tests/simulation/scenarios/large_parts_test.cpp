@@ -40,6 +40,25 @@ class LargePartsRun : public WatchedRun {
   }
 };
 
+/// Round trips that vary by this much look like a queue, and would shut the windows.
+TEST(LargeParts, GoAtFullSpeedWhileTheRunIsAheadThoughRoundTripsVary) {
+  Plan plan = steady_plan(3, 600, 50);
+  plan.least_threads = plan.most_threads = 8;
+  plan.network.jitter = 10ms;
+  plan.run.balance = false;
+  WatchedRun run(plan);
+  run.run_ticks(30);
+  // The first shows that the links have room.
+  for (const Duration limit : {4s, 1s}) {
+    const Tick before = run.ticks.back().saved_tick;
+    while (run.ticks.back().saved_tick == before) {
+      run.run_ticks(1);
+      ASSERT_LT(run.ticks.back().lag, plan.run.period);
+    }
+    EXPECT_LT(in_ms(run.now() - run.ticks.at(run.ticks.back().saved_tick).at), in_ms(limit));
+  }
+}
+
 /// Between the ticks alone, it would take over 8 s.
 TEST(LargeParts, OverlapTicksThatHaveSlackAndMakeNoneLate) {
   LargePartsRun run(4.0 / 3);
