@@ -11,7 +11,7 @@ its copies have taken 20 s, and three times as long again as the first two took.
 | --- | --- |
 | Count from the store's last whole chunk, as the search for another home does | not built. Chunks of 4 MiB arrive side by side, so a full link may complete none in 5 s |
 | Count from its last byte, with no limit | not built. A store behind 30 kB/s would hold each save for minutes, and nothing names a machine as slow that has no worker |
-| **Count from its last byte, with a limit that follows the quorum's own time** | no save of the six is on two disks, and that slow store delays each by under 50 s |
+| **Count from its last byte, with a limit that follows the quorum's own time** | no save behind those full links is on two disks, and that slow store delays each by under 50 s |
 
 **A wrong guess.** The quorum's time was first taken from the order to the manifest. But a manifest also waits for the one before to be announced, so beside a slow store each wait was three times the last.
 

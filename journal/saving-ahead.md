@@ -48,6 +48,6 @@ Giving each chunk's last copy to one of W further stores, in turn, would cut it 
 
 - **The odds.** Of the 19,600 triples of 50 stores, about 20 hold all copies of some chunk now. With W = 8 it would be 400 to 800. So three disks that are lost before any repair would lose the saved tick in 2 to 4% of cases, and not 0.1%. Any two may still be lost.
 - **The leader judges a save by its copysets.** A chunk on stores of two copysets can lack a quorum while each copyset has one, and the save would then stand for 40 s.
-- **Above 24 machines, links are scarce.** Copysets are made of machines that are linked already, and chunks for other stores may have to pass a hub.
+- **In a routed cluster, links are scarce.** Copysets are made of machines that are linked already, and chunks for other stores may have to pass a hub.
 
 The replay is the larger part, and grows with the saved tick's age, so that came first.

@@ -6,10 +6,11 @@
 namespace tickgrid::sim {
 namespace {
 
-Plan saving_all_the_time() {
+/// A replica that freezes just after a save is no writer of the next, which is whole by the time of its drop.
+Plan saving_often() {
   Plan plan = steady_plan(4, 4);
   plan.run.replicas = 2;
-  plan.run.checkpoint_every = 200ms;
+  plan.run.checkpoint_every = 2s;
   plan.slowest_step /= 4;
   return plan;
 }
@@ -28,7 +29,7 @@ void allow_alarm(std::function<void(Arguments...)>& hook) {
 
 class DifferingResult : public testing::Test {
  protected:
-  DifferingResult() : run(saving_all_the_time()) {
+  DifferingResult() : run(saving_often()) {
     run.run_ticks(30);
     const ReplicaSet& pair = run.checker().state().schedule().newest().shards->front();
     sound = pair.members.front()->id;
@@ -44,7 +45,8 @@ class DifferingResult : public testing::Test {
         if (replica.timing.worker == wrong) reports[report->tick] = {report->generation, report->tick, {}, {replica}};
       }
     });
-    ensure(comes([&] { return log().saved_tick() > 0; }), "nothing is saved");
+    const Tick saved = log().saved_tick();
+    ensure(comes([&] { return log().saved_tick() > saved; }), "nothing is saved");
   }
 
   const RunState& log() { return run.checker().state(); }
