@@ -161,6 +161,8 @@ void add_run_options(CLI::App& command, cluster::RunOptions& run) {
       ->check(readable_by(cluster::parse_size))
       ->default_str(fmt::format("{}MiB", run.keep_bytes / MiB))
       ->needs(keep);
+  add_time("--keep-hours", "H", run.keep_hours, cluster::RunOptions::kMostHours,
+           "Without --keep-every: keep some checkpoints of the last simulated hours, for `amend`");
 }
 
 void add_memory(CLI::App& command, const std::string& name, u64& bytes) {

@@ -155,6 +155,16 @@ struct SnapshotArguments {
   Path out;
 };
 
+struct AmendArguments {
+  /// Either this, `stores` or `from` is given. Those two go with `out`.
+  RunLocation where;
+  std::vector<Path> stores;
+  Path from;
+  Path out;
+  std::vector<u64> drop;
+  Path add;
+};
+
 struct ExportArguments {
   /// Either this, `from` or `scenario` is given.
   RunLocation where;
@@ -194,6 +204,7 @@ int run(const WeatherArguments& weather, scenario::Models models);
 int run(const DrainArguments& drain);
 int run(const ForgetArguments& forget);
 int run(const SnapshotArguments& snapshot, scenario::Models models);
+int run(const AmendArguments& arguments, scenario::Models models);
 int run(const ExportArguments& arguments, scenario::Models models);
 
 }  // namespace tickgrid::cli

@@ -150,6 +150,7 @@ std::string storage_lines(const cluster::RunStatus& status) {
   if (!status.awaited_machines.empty()) add("waiting for", some_of(status.awaited_machines));
   if (!status.origin_run.empty())
     add("origin", fmt::format("tick {} of run {}", tick_text(status.origin_tick), status.origin_run));
+  if (!status.superseded.empty()) add("supersedes", "run " + status.superseded.back());
   if (!status.kept_ticks.empty()) add("kept ticks", fmt::to_string(fmt::join(status.kept_ticks, " ")));
   return lines;
 }

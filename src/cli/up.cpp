@@ -3,10 +3,12 @@
 #include <csignal>
 #include <future>
 
+#include "cli/amender.hpp"
 #include "cli/display.hpp"
 #include "cli/record_printer.hpp"
 #include "cli/upgrade.hpp"
 #include "cluster/client/gateway_client.hpp"
+#include "cluster/folders/amended_folder.hpp"
 #include "cluster/folders/begun_mark.hpp"
 #include "cluster/folders/first_command.hpp"
 #include "cluster/local_cluster.hpp"
@@ -40,19 +42,23 @@ Display::Style style_for(const cluster::UpArguments& up) {
 /// Starts a local cluster, and watches it through its gateways until there is a reason to end it.
 class Up {
  public:
-  Up(const cluster::UpArguments& up, const data::Start& start, Tick last_tick)
+  Up(const cluster::UpArguments& up, const cluster::LocalHome& home, const data::Start& start,
+     const os::StopSignals& signals, scenario::Models models)
       : up_(up),
         scenario_(start.scenario),
+        signals_(signals),
         display_(style_for(up), 1s),
-        cluster_(up, scenario_, start.offered, [this](const std::string& text) { display_.notify(text); }),
+        amender_(home.folder, scenario_, models, [this](const std::string& text) { display_.notify(text); }),
+        cluster_(up, home, scenario_, start.offered, [this](const std::string& text) { display_.notify(text); }),
         gateways_(cluster_.gateways()),
         gateway_(gateways_),
         snapshots_(up.snapshots, true, gateways_, scenario_,
                    [this](const std::string& text) { display_.notify(text); }),
-        last_tick_(last_tick),
-        status_{.last_tick = last_tick} {}
+        last_tick_(cluster::ticks_to_run(scenario_, up.run.ticks) - 1),
+        status_{.last_tick = last_tick_} {}
 
-  int run() {
+  /// Returns the exit status, or after an amendment the arguments with which the folder is to be launched again.
+  std::variant<int, cluster::UpArguments> run() {
     const Path& source = up_.start.from.empty() ? up_.start.scenario : up_.start.from;
     display_.notify(fmt::format("{} {} in {}; the map is at {}/", cluster_.resumes() ? "resuming" : "starting",
                                 source.empty() ? "the run" : source.string(), up_.dir.string(), gateways_[0].url));
@@ -70,11 +76,22 @@ class Up {
       refresh();
       if (status_.ticks_needed > 0) throw UserError(status_.reason);
       check_pending_upgrade();
-      if (const auto exit_status = ending()) return *exit_status;
+      if (amender_.poll(status_)) return amend();
+      if (const auto exit_status = amender_.is_busy() ? std::nullopt : ending()) return *exit_status;
     }
   }
 
  private:
+  cluster::UpArguments amend() {
+    cluster::UpArguments again = cluster_.as_scaled();
+    amender_.carry_out(cluster_, [this] {
+      // The stop only completes the old run's snapshot, so a run that is in trouble is not waited for.
+      if (refresh(kShutdownTimeout) && status_.state != "recovering" && (status_.state != "halted" || status_.at_rest))
+        stop_the_run(kTimeToStop, [] { return false; });
+    });
+    return again;
+  }
+
   bool refresh(Duration timeout = kStatusTimeout) {
     auto status = gateway_.status(timeout);
     if (status) status_ = std::move(*status);
@@ -166,14 +183,12 @@ class Up {
   }
 
   /// Unlike a save, a stop leaves no published tick unsaved, which the next build would have to reproduce.
-  void stop_the_run() {
-    display_.notify("saving before it stops");
+  void stop_the_run(Duration patience, const std::function<bool()>& is_interrupted) {
     const Instant began = std::chrono::steady_clock::now();
-    const Duration patience = owes_snapshot() ? kTimeToStopForSnapshot : kTimeToStop;
     // A second signal ends the wait, but not at once, since one interrupt may arrive twice.
     const auto has_time = [&] {
       const Duration waited = std::chrono::steady_clock::now() - began;
-      return waited < kShutdownTimeout || (waited < patience && !signals_.wait(0s));
+      return waited < kShutdownTimeout || (waited < patience && !is_interrupted());
     };
     while (true) {
       if (status_.intent != "stop" && status_.state != "finished")
@@ -186,7 +201,10 @@ class Up {
 
   /// Handles a signal. It reads the status again first, because a short run can start and finish between two polls.
   int interrupt(int signal) {
-    if (is_worth_stopping(refresh(kShutdownTimeout))) stop_the_run();
+    if (is_worth_stopping(refresh(kShutdownTimeout))) {
+      display_.notify("saving before it stops");
+      stop_the_run(owes_snapshot() ? kTimeToStopForSnapshot : kTimeToStop, [this] { return signals_.wait(0s).has_value(); });
+    }
     const bool is_saved = status_.stopped() || status_.finished();
     if (!is_saved && owes_snapshot())
       display_.notify(data::no_final_snapshot(up_.snapshots.folder, "it had not yet stopped"));
@@ -211,13 +229,14 @@ class Up {
 
   const cluster::UpArguments& up_;
   const Scenario& scenario_;
-  os::StopSignals signals_;
+  const os::StopSignals& signals_;
   Display display_;
   /// Destroyed after the cluster, since it may be stuck behind a reader that does not read.
   std::optional<RecordPrinter> printer_;
   /// Likewise, since it may be waiting for the gateway.
   std::jthread upgrader_;
   std::future<void> upgraded_;
+  Amender amender_;
   cluster::LocalCluster cluster_;
   const std::vector<net::HttpServer> gateways_;
   cluster::GatewayClient gateway_;
@@ -231,15 +250,29 @@ class Up {
   Instant printed_at_;
 };
 
+/// Runs the folder's run, and then each that an amendment puts in its place.
+int launch(cluster::UpArguments up, data::Start& start, scenario::Models models) {
+  const os::StopSignals signals;
+  const cluster::LocalHome home(up);
+  while (true) {
+    auto outcome = Up(up, home, start, signals, models).run();
+    if (const int* exit_status = std::get_if<int>(&outcome)) return *exit_status;
+    cluster::finish_amendment(home.folder);
+    up = std::get<cluster::UpArguments>(std::move(outcome));
+    up.refound_etcd = false;
+    start.offered.reset();
+  }
+}
+
 }  // namespace
 
 int run(const cluster::UpArguments& up, scenario::Models models) {
   os::raise_descriptor_limit();
   const data::SnapshotLinks links(up.snapshots.folder, cluster::run_in_begun_mark(cluster::begun_mark_in(up.dir)));
   const auto is_as_left = [&](const std::string& link) { return links.is_as_it_was_left(link); };
-  const data::Start start = data::Start::read(cluster::start_of_launch(up, is_as_left), up.dir, up.run.ticks, models);
+  data::Start start = data::Start::read(cluster::start_of_launch(up, is_as_left), up.dir, up.run.ticks, models);
   if (!up.snapshots.folder.empty()) os::create_writable_folder(up.snapshots.folder);
-  const int exit_status = Up(up, start, cluster::ticks_to_run(start.scenario, up.run.ticks) - 1).run();
+  const int exit_status = launch(up, start, models);
   const bool is_retracted = data::retract_final_if_behind(up.snapshots.folder, up.dir, notify_at_exit);
   return is_retracted ? std::max(exit_status, 1) : exit_status;
 }

@@ -352,6 +352,20 @@ void add_snapshot(CommandLine& line) {
            "The run's scenario, if its stores or its gateway lack some of it");
 }
 
+void add_amend(CommandLine& line) {
+  auto [command, amend] =
+      line.add<AmendArguments>(kOperate, "amend", "Take inputs back, or add some in the past, and catch up");
+  CLI::App& run = add_location(command, amend.where);
+  run.add_option("--stores", amend.stores, "The data folders of a cluster that has been stopped")->type_name("FOLDER");
+  add_path(run, "--from", "FOLDER", amend.from, "A snapshot");
+  command.add_option("--drop", amend.drop, "Take back these lines of GET /v1/inputs, counted from 0")
+      ->type_name("N")
+      ->delimiter(',')
+      ->transform(whole_number(0, std::numeric_limits<std::int32_t>::max()));
+  add_path(command, "--add", "FILE", amend.add, "Inputs to add, a line for each, with its `tick` or `time`");
+  add_path(command, "--out", "FOLDER", amend.out, "With --stores or --from: a new folder for the amended snapshot");
+}
+
 void add_order(CommandLine& line, const char* name, const char* summary) {
   auto [command, order] = line.add<OrderArguments>(kOperate, name, summary);
   order.order = name;
@@ -381,6 +395,7 @@ void add_user_commands(CommandLine& line) {
   add_forget(line);
   add_upgrade(line);
   add_weather(line);
+  add_amend(line);
   add_export(line);
   add_forecast(line);
   add_verify(line);

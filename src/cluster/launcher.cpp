@@ -54,6 +54,7 @@ void Launcher::start(const GatewayArguments& gateway, const std::vector<std::str
   std::vector<std::string> more{"--http=" + gateway.http};
   if (!gateway.snapshots.empty())
     more.push_back("--snapshots=" + std::filesystem::absolute(gateway.snapshots).string());
+  if (!gateway.amendments.empty()) more.push_back("--amendments=" + gateway.amendments.string());
   const RoleArguments& role = gateway.role;
   // Each gateway's list begins with the next gateway, so that the clients of different gateways fail over to different
   // ones.

@@ -6,10 +6,12 @@
 #include <sstream>
 #include <thread>
 
+#include "cluster/folders/amended_folder.hpp"
 #include "cluster/folders/begun_mark.hpp"
 #include "cluster/folders/first_command.hpp"
 #include "cluster/folders/store_folder.hpp"
 #include "etcd/member/executable.hpp"
+#include "http/amendment_box.hpp"
 #include "os/resources.hpp"
 #include "protocol/store/files.hpp"
 
@@ -65,6 +67,26 @@ void record_home(const Path& run, const Path& part) {
   if (os::read_file(file) != run.string()) os::replace_file(file, run.string(), os::Durability::durable);
 }
 
+std::vector<Address> reserve_http(const UpArguments& up, net::PortReservations& ports) {
+  const net::HostAndPort where = net::parse_address(up.listen);
+  if (!net::is_loopback(where.host) && !up.insecure) {
+    throw UserError(
+        fmt::format("--listen: {} is not on loopback, and `up` has neither HTTPS nor tokens; "
+                    "use `init` and `node`, or say --insecure",
+                    up.listen));
+  }
+  std::vector<Address> addresses;
+  if (where.port != 0) {
+    ports.reserve(up.listen);
+    addresses.push_back(net::join_address(where));
+  }
+  while (addresses.size() < up.gateways)
+    addresses.push_back(net::join_address({where.host, net::parse_address(ports.reserve_any()).port}));
+  // Clients cannot tell who answers, so nobody else may listen there while a gateway is starting.
+  for (const Address& address : addresses) ports.keep_for_this_user(address);
+  return addresses;
+}
+
 }  // namespace
 
 void RunFolder::require_running() const {
@@ -96,8 +118,12 @@ supervisor::RunIdentity RunFolder::identify(const Scenario& scenario) const {
   for (u32 id = 0; id < kStores; ++id) require_readable_format(store(id));
   for (u32 id = 0; id < kEtcdMembers; ++id) supervisor::refuse_other_owner(etcd(id), etcd::etcd_owner(id, run));
   for (u32 id = 0; id < kStores; ++id) check_store_folder(store(id), store_owner(id, run));
-  for (const Path& part : data_folders()) refuse_shared_folder(path, part);
+  refuse_shared_data();
   return run;
+}
+
+void RunFolder::refuse_shared_data() const {
+  for (const Path& part : data_folders()) refuse_shared_folder(path, part);
 }
 
 std::vector<Path> RunFolder::data_folders() const {
@@ -107,19 +133,23 @@ std::vector<Path> RunFolder::data_folders() const {
   return parts;
 }
 
-LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario,
+LocalHome::LocalHome(const UpArguments& up)
+    : folder{os::create_writable_folder(up.dir)}, lock(folder.path), http(reserve_http(up, ports)) {
+  finish_amendment(folder);
+}
+
+LocalCluster::LocalCluster(const UpArguments& up, const LocalHome& home, const Scenario& scenario,
                            const std::optional<OfferedBeginning>& beginning, supervisor::Notify notify)
     : up_(up),
       notify_(std::move(notify)),
       workers_(first_workers(up)),
       etcd_program_(etcd::find_etcd()),
-      folder_{os::create_writable_folder(up.dir)},
-      lock_(folder_.path),
+      folder_(home.folder),
       resumes_(scenario::holds_scenario(folder_.path, scenario)),
       identity_(folder_.identify(scenario)),
-      http_(reserve_http()),
+      http_(home.http),
       name_(fmt::format("{}/{:016x}", identity_.name, os::random_word())),
-      supervisor_(folder_.path, lock_, notify_) {
+      supervisor_(folder_.path, home.lock, notify_) {
   if (!resumes_) {
     write_beginning(folder_.path, beginning);
     remember_first_command(up);
@@ -131,6 +161,7 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario,
   scenario::copy_scenario(scenario, folder_.path);
   std::filesystem::remove(folder_.scale_request());
   std::filesystem::remove(folder_.taken_scale_request());
+  http::AmendmentBox(folder_.amendment_box()).clear();
   std::vector<std::string> urls;
   std::ranges::transform(http_, std::back_inserter(urls), url_of);
   os::replace_file(folder_.gateway_url(), fmt::to_string(fmt::join(urls, "\n")), os::Durability::transient);
@@ -155,28 +186,8 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario,
     launcher_.start(StoreArguments{role(id, RunFolder::machine_of_store(id)), folder_.store(id)});
   }
   for (u32 id = 0; id < http_.size(); ++id)
-    launcher_.start(GatewayArguments{.role = role(id), .http = http_[id], .snapshots = up_.snapshots.folder}, urls,
+    launcher_.start(GatewayArguments{.role = role(id), .http = http_[id], .snapshots = up_.snapshots.folder, .amendments = folder_.amendment_box()}, urls,
                     gateway_memories_.emplace_back(folder_.published(id)).descriptor());
-}
-
-std::vector<Address> LocalCluster::reserve_http() {
-  const net::HostAndPort where = net::parse_address(up_.listen);
-  if (!net::is_loopback(where.host) && !up_.insecure) {
-    throw UserError(
-        fmt::format("--listen: {} is not on loopback, and `up` has neither HTTPS nor tokens; "
-                    "use `init` and `node`, or say --insecure",
-                    up_.listen));
-  }
-  std::vector<Address> addresses;
-  if (where.port != 0) {
-    ports_.reserve(up_.listen);
-    addresses.push_back(net::join_address(where));
-  }
-  while (addresses.size() < up_.gateways)
-    addresses.push_back(net::join_address({where.host, net::parse_address(ports_.reserve_any()).port}));
-  // Clients cannot tell who answers, so nobody else may listen there while a gateway is starting.
-  for (const Address& address : addresses) ports_.keep_for_this_user(address);
-  return addresses;
 }
 
 RoleArguments LocalCluster::role(u32 id, std::string machine) {
@@ -256,6 +267,23 @@ void LocalCluster::scale(u32 workers) {
     // A shard's replicas never share a machine, so each worker has to count as a machine of its own.
     if (up_.run.replicas > 1) worker.machine = fmt::format("worker-{}", worker.id);
     launcher_.start(layout.worker(i, std::move(worker), up_.run));
+  }
+}
+
+UpArguments LocalCluster::as_scaled() const {
+  UpArguments up = up_;
+  if (const auto running = u32(supervisor_.workers().size()); running > 0 && running != workers_.count) {
+    up.workers = running;
+    up.threads = workers_.threads;
+  }
+  return up;
+}
+
+void LocalCluster::end_all_but_gateways() {
+  constexpr std::array kRoles{"coordinator", "store", "worker", "etcd"};
+  for (const char* role : kRoles) supervisor_.retire(role);
+  for (const char* role : kRoles) {
+    while (supervisor_.runs(role)) std::this_thread::sleep_for(2ms);
   }
 }
 

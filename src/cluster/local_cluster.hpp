@@ -38,6 +38,8 @@ struct RunFolder {
   Path taken_scale_request() const { return path / "scale-request.taken"; }
   /// If `up` could not do as the last request said, a link whose target is the reason.
   Path scale_refusal() const { return path / "scale-refusal"; }
+  /// The folder of its http::AmendmentBox.
+  Path amendment_box() const { return path / "amendment-box"; }
 
   /// Throws a UserError unless an `up` is running in it.
   void require_running() const;
@@ -48,6 +50,8 @@ struct RunFolder {
   supervisor::RunIdentity identify(const Scenario& scenario) const;
   /// Those of etcd's members and of the stores, relative to `path`.
   std::vector<Path> data_folders() const;
+  /// Throws a UserError if one of those is also another run folder's.
+  void refuse_shared_data() const;
 };
 
 /// What listens on the ports of a local etcd in its members' place.
@@ -63,10 +67,21 @@ etcd::EtcdOptions start_local_etcd(const RunFolder& run, const supervisor::RunId
                                    supervisor::Supervisor& supervisor, const supervisor::Notify& notify,
                                    bool may_refound = false, const std::function<void(std::size_t)>& on_bad_data = {});
 
+/// What an `up` keeps when one run takes the place of another: its folder, and its gateways' addresses.
+struct LocalHome {
+  /// Finishes an amendment that a crash has interrupted.
+  explicit LocalHome(const UpArguments& up);
+
+  RunFolder folder;
+  os::FolderLock lock;
+  net::PortReservations ports;
+  std::vector<Address> http;
+};
+
 class LocalCluster {
  public:
   /// Starts every role but the workers. All checks of the arguments and the folder come before any process is started.
-  LocalCluster(const UpArguments& up, const Scenario& scenario, const std::optional<OfferedBeginning>& beginning,
+  LocalCluster(const UpArguments& up, const LocalHome& home, const Scenario& scenario, const std::optional<OfferedBeginning>& beginning,
                supervisor::Notify notify);
 
   /// Whether the folder already held a run.
@@ -76,24 +91,26 @@ class LocalCluster {
   void start_workers() { scale(workers_.count); }
   void scale(u32 workers);
   void serve_scale_request();
+  /// The arguments for another launch with as many workers as there are now.
+  UpArguments as_scaled() const;
+  /// Returns once nothing can be acknowledged or stored any more.
+  void end_all_but_gateways();
   /// For when the operator has been told of an alarm. A gateway forgets them only once the log has that, which `up`
   /// does not wait for, so the next start would ring it again.
   void forget_published_ticks() const;
 
  private:
-  std::vector<Address> reserve_http();
   RoleArguments role(u32 id, std::string machine = "local");
 
   const UpArguments& up_;
   supervisor::Notify notify_;
   const WorkerLayout workers_;  ///< at the start
   Path etcd_program_;
-  RunFolder folder_;
-  os::FolderLock lock_;
+  const RunFolder& folder_;
   bool resumes_;
   supervisor::RunIdentity identity_;
   net::PortReservations ports_;
-  std::vector<Address> http_;  ///< of each gateway
+  const std::vector<Address>& http_;  ///< of each gateway
   /// The run's name and a part that is new for each launch. A process of another cluster that happens to connect to one
   /// of our ports is therefore refused.
   std::string name_;

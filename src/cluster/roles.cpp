@@ -250,6 +250,7 @@ int run(const GatewayArguments& gateway, scenario::Models models) {
                          .insecure = role.insecure,
                          .other_gateways = gateway.other_gateways,
                          .scenario_files = scenario::files_of_copy(scenario)};
+  http.amendments = gateway.amendments;
   if (!gateway.snapshots.empty()) http.remove_ends = std::bind_front(gateway.remove_ends, gateway.snapshots);
   if (!role.credentials.empty() && !role.owner_only) {
     const CredentialsFolder secrets{role.credentials};

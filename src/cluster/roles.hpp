@@ -89,6 +89,8 @@ struct GatewayArguments {
   Path snapshots;
   void (*remove_ends)(const Path& folder, protocol::RunId run, const protocol::Origin& origin,
                       std::size_t least_inputs) = nullptr;
+  /// Where its `up` looks for amendments, if it has one.
+  Path amendments;
 };
 
 /// A run keeps its fingerprint when it is made longer, but its processes must agree on how long it is.

@@ -104,6 +104,23 @@ FolderSource::FolderSource(Scenario scenario, Catalogue catalogue, std::multimap
   std::ranges::stable_sort(catalogue_.checkpoints, std::greater(), &protocol::Manifest::tick);
 }
 
+void FolderSource::add_from_log(const protocol::Excerpt& run, std::string records) {
+  protocol::Excerpt& known = catalogue_.run;
+  if (run.run != known.run) throw std::runtime_error("the stores' folders are of another run than the log");
+  if (run.inputs.size() > known.inputs.size()) known.inputs = run.inputs;
+  known.highest_tick = std::max(known.highest_tick, run.highest_tick);
+  known.refused_inputs = run.refused_inputs;
+  known.is_paused = run.is_paused;
+  if (!records.empty()) records_ = std::move(records);
+}
+
+void FolderSource::add_checkpoint(protocol::Manifest checkpoint, const Path& folder) {
+  files_.merge(chunk_files_in(folder));
+  std::vector<protocol::Manifest>& all = catalogue_.checkpoints;
+  const auto later = std::ranges::upper_bound(all, checkpoint.tick, std::greater(), &protocol::Manifest::tick);
+  all.insert(later, std::move(checkpoint));
+}
+
 std::string FolderSource::open(std::string_view what, std::span<const protocol::ChunkRef> chunks) {
   std::map<protocol::ChunkKey, std::vector<os::UniqueFd>> copies;
   for (const protocol::ChunkRef& chunk : chunks) {
@@ -150,6 +167,7 @@ Bytes FolderSource::chunk(const protocol::ChunkRef& ref) {
 }
 
 std::string FolderSource::records(Tick first, Tick last) {
+  if (records_) return std::string(select_records(*records_, first, last));
   std::string lines;
   // A tick that was replayed is given its original record.
   const auto add = [&](const protocol::Entry& entry) {

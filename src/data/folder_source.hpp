@@ -28,6 +28,11 @@ class FolderSource final : public RunSource {
   FolderSource(Scenario scenario, Catalogue catalogue, std::multimap<protocol::ChunkKey, Path> files,
                std::unique_ptr<os::ScratchFolder> scratch = nullptr);
 
+  /// For stores that have ended since: adds what only the log had, as a gateway or etcd has given it.
+  void add_from_log(const protocol::Excerpt& run, std::string records);
+  /// Adds a checkpoint of this run's past, whose chunks are in the folder.
+  void add_checkpoint(protocol::Manifest checkpoint, const Path& folder);
+
   const Scenario& scenario() const override { return scenario_; }
   /// Passes over checkpoints that are not whole.
   protocol::Excerpt excerpt(Tick tick) override;
@@ -42,6 +47,7 @@ class FolderSource final : public RunSource {
   std::unique_ptr<os::ScratchFolder> scratch_;
   Scenario scenario_;
   Catalogue catalogue_;
+  std::optional<std::string> records_;
   std::multimap<protocol::ChunkKey, Path> files_;
   /// Sound copies. They stay open, because a live run soon deletes a checkpoint.
   std::map<protocol::ChunkKey, os::UniqueFd> opened_;

@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 #include <thread>
 
+#include "cluster/folders/amended_folder.hpp"
 #include "etcd/files/disk.hpp"
 #include "etcd/member/executable.hpp"
 #include "os/resources.hpp"
@@ -48,6 +49,7 @@ cluster::RunFolder existing_run(const Path& dir) {
   if (!std::filesystem::exists(scenario::scenario_copy_in(dir))) {
     throw UserError(fmt::format("{}: holds no run; name the --dir of an `up`", dir.string()));
   }
+  cluster::refuse_unfinished_amendment(dir);
   return {std::filesystem::canonical(dir)};
 }
 

@@ -60,8 +60,10 @@ void require_room_in_log(const std::vector<protocol::Input>& inputs, const Path&
 }
 
 /// Adds those of the file. It may repeat the snapshot's own, as a log does to which lines have been added.
-void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance acceptance, Tick past, Tick now,
+void add_further_inputs(const Scenario& scenario, const cluster::StartArguments& arguments, Acceptance acceptance, Tick past, Tick now,
                         std::vector<protocol::Input>& inputs) {
+  const Path& file = arguments.inputs;
+  const std::string text = arguments.inputs_text ? *arguments.inputs_text : os::read_required_file(file);
   const std::unique_ptr<Kernel> model = scenario.kernel->clone();
   const std::size_t inherited = inputs.size();
   std::multiset<std::pair<Tick, std::string>> known;
@@ -73,7 +75,7 @@ void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance a
       for (; added < inherited && inputs[added].tick <= tick; ++added)
         grid::add_input(*model, inputs[added].json, inputs[added].tick);
     } catch (const UserError& error) {
-      throw UserError(fmt::format("{}: with these, the snapshot's input of tick {} is refused: {}", file.string(),
+      throw UserError(fmt::format("{}: with these, the run's own input of tick {} is refused: {}", file.string(),
                                   inputs[added].tick, error.what()));
     }
   };
@@ -86,7 +88,7 @@ void add_further_inputs(const Scenario& scenario, const Path& file, Acceptance a
     return true;
   };
   for (protocol::Input& input :
-       as_logged(scenario::add_inputs(*model, scenario, file, os::read_required_file(file), acceptance, is_repeat,
+       as_logged(scenario::add_inputs(*model, scenario, file, text, acceptance, is_repeat,
                                       past != kNoTick ? std::optional(now) : std::nullopt),
                  scenario, file)) {
     if (known.extract({input.tick, input.json})) continue;
@@ -183,13 +185,26 @@ void plan_branch(const Scenario& scenario, RunSource* source, const cluster::Sta
   const Acceptance acceptance = source != nullptr && !resumes ? Acceptance::offered : scenario.acceptance;
   if (!arguments.weather.empty()) add_weather(scenario, arguments.weather, now, excerpt.inputs);
   const std::size_t inherited = excerpt.inputs.size();
-  if (!arguments.inputs.empty()) add_further_inputs(scenario, arguments.inputs, acceptance, past, now, excerpt.inputs);
+  if (!arguments.inputs.empty()) add_further_inputs(scenario, arguments, acceptance, past, now, excerpt.inputs);
   std::set<Tick> new_ticks;
   for (const protocol::Input& input : std::span(excerpt.inputs).subspan(inherited)) new_ticks.insert(input.tick);
   excerpt.inputs = protocol::plan_inputs(std::move(excerpt.inputs));
   const bool is_forced = arguments.force_upgrade || was_forced(excerpt.builds, past);
   if (!resumes && !is_forced) require_same_model(scenario, excerpt, "--force-upgrade");
   if (acceptance == Acceptance::offered) weigh_planned_inputs(scenario, source, excerpt, arguments.inputs, new_ticks);
+}
+
+protocol::Beginning beginning_of_branch(protocol::Excerpt excerpt, const cluster::StartArguments& arguments) {
+  const Tick past = excerpt.checkpoint ? excerpt.checkpoint->tick : kNoTick;
+  protocol::Origin origin{excerpt.run, past};
+  if (excerpt.origin && excerpt.origin->run == excerpt.run) origin.superseded = excerpt.origin->superseded;
+  const bool is_forced = arguments.force_upgrade || was_forced(excerpt.builds, past);
+  return {.founding = {.origin = std::move(origin),
+                       .planned_inputs = std::move(excerpt.inputs),
+                       .builds = builds_of_branch(std::move(excerpt.builds), past, is_forced),
+                       .refused_inputs = std::move(excerpt.refused_inputs)},
+          .checkpoint = std::move(excerpt.checkpoint),
+          .is_paused = arguments.keep_pause && excerpt.is_paused};
 }
 
 Start Start::read(const cluster::StartArguments& arguments, const Path& run_folder, std::optional<Tick> ticks,
@@ -225,15 +240,11 @@ Start Start::read(const cluster::StartArguments& arguments, const Path& run_fold
   if (!resumes) tell_of_later_inputs(arguments.from.string(), excerpt.inputs, past);
   plan_branch(start.scenario, start.snapshot.get(), arguments, resumes, excerpt);
 
-  start.offered = {{{.planned_inputs = std::move(excerpt.inputs)}, std::move(excerpt.checkpoint)}};
-  if (!start.snapshot) return start;
-  protocol::Beginning& beginning = start.offered->beginning;
-  beginning.founding.origin = {excerpt.run, past};
-  const bool is_forced = arguments.force_upgrade || was_forced(excerpt.builds, past);
-  beginning.founding.builds = builds_of_branch(std::move(excerpt.builds), past, is_forced);
-  beginning.founding.refused_inputs = std::move(excerpt.refused_inputs);
-  beginning.is_paused = arguments.keep_pause && excerpt.is_paused;
-  start.offered->chunks = start.snapshot->chunks_folder();
+  if (start.snapshot) {
+    start.offered = {beginning_of_branch(std::move(excerpt), arguments), start.snapshot->chunks_folder()};
+  } else {
+    start.offered = {{{.planned_inputs = std::move(excerpt.inputs)}}};
+  }
   return start;
 }
 

@@ -25,6 +25,9 @@ struct Start {
 void plan_branch(const Scenario& scenario, RunSource* source, const cluster::StartArguments& arguments, bool resumes,
                  protocol::Excerpt& excerpt, Tick not_before = 0);
 
+/// For an excerpt that has been planned. If its origin names its own run, it is an AmendedRun's, and supersedes that.
+protocol::Beginning beginning_of_branch(protocol::Excerpt excerpt, const cluster::StartArguments& arguments);
+
 /// Whoever goes back to an earlier tick may mean to do without them, and leaving them out of `--inputs` does not.
 void tell_of_later_inputs(std::string_view source, const std::vector<protocol::Input>& inputs, Tick past);
 

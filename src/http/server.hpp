@@ -42,6 +42,8 @@ struct HttpOptions {
   std::string public_certificate_file;
   std::string public_key_file;
   RemoveEnds remove_ends;
+  /// The folder of an AmendmentBox, or empty if nobody would carry an amendment out.
+  std::string amendments;
 };
 
 /// Returns what Host::run() returns. Throws a UserError if it cannot listen, or if the options would leave it

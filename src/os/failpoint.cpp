@@ -34,4 +34,9 @@ std::optional<Failpoint> failpoint_from_environment() {
   return parse_failpoint(text);
 }
 
+void reach_failpoint(std::string_view event) {
+  static std::optional<Failpoint> failpoint = failpoint_from_environment();
+  if (failpoint && failpoint->event == event && --failpoint->nth == 0) std::raise(failpoint->signal);
+}
+
 }  // namespace tickgrid::os

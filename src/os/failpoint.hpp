@@ -23,4 +23,7 @@ Failpoint parse_failpoint(std::string_view text);
 /// variable is set, since it kills the process. Set it only in tests (journal/audit.md has the fault suite).
 std::optional<Failpoint> failpoint_from_environment();
 
+/// For a step that is no state machine's, such as one of `up`'s own. Only one thread may call it.
+void reach_failpoint(std::string_view event);
+
 }  // namespace tickgrid::os

@@ -87,6 +87,10 @@ void replace_file(const Path& path, std::string_view contents, Durability durabi
   if (::fsync(folder.get()) != 0) refuse(path, "sync its folder");
 }
 
+void sync_folder(const Path& folder) {
+  if (::fsync(open_to_read(folder).get()) != 0) refuse(folder, "sync it");
+}
+
 bool is_copy(const Path& file) {
   constexpr unsigned kDates = STATX_BTIME | STATX_MTIME;
   struct statx found {};

@@ -34,6 +34,9 @@ enum class Durability {
 /// A reader sees the old contents or the new, never a mixture.
 void replace_file(const Path& path, std::string_view contents, Durability durability);
 
+/// Makes it durable that files have been made, renamed or removed there.
+void sync_folder(const Path& folder);
+
 /// Replaces it durably, unless it has these contents already.
 void update_file(const Path& path, std::string_view contents);
 

@@ -64,6 +64,8 @@ struct Manifest {
   grid::TickSummary summary;
   std::vector<CheckpointChunk> chunks;
   Epoch epoch{};  ///< in which the tick ran
+  /// Nobody has asked for it to be kept, so it goes when it is old. Only set among the kept ones.
+  bool is_kept_briefly = false;
 
   /// Of one copy.
   u64 bytes() const {

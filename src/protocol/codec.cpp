@@ -52,6 +52,12 @@ template <>
 constexpr std::size_t kPlainSize<Excerpt> = 6;
 template <>
 constexpr std::size_t kPlainSize<RunMetadata> = 29;
+template <>
+constexpr std::size_t kPlainSize<Origin> = 2;
+template <>
+constexpr std::size_t kPlainSize<Retention> = 1;
+template <>
+constexpr std::size_t kPlainSize<Manifest> = 5;
 
 /// The version that a value needs if it has those later members. It never changes, since entries are hashed as encoded.
 template <class T>
@@ -64,6 +70,12 @@ template <>
 constexpr u32 kLaterVersion<CheckpointOrder> = 13;
 template <>
 constexpr u32 kLaterVersion<Commanded> = 12;
+template <>
+constexpr u32 kLaterVersion<Origin> = 14;
+template <>
+constexpr u32 kLaterVersion<Retention> = 14;
+template <>
+constexpr u32 kLaterVersion<Manifest> = 14;
 
 class Writer {
  public:

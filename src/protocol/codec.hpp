@@ -12,7 +12,7 @@ namespace tickgrid::protocol {
 /// Raised with every change to a message. Processes of different versions refuse each other.
 inline constexpr u32 kWireVersion = 19;
 /// Raised with every change to what is kept in etcd or in a chunk.
-inline constexpr u32 kStorageVersion = 13;
+inline constexpr u32 kStorageVersion = 14;
 /// Whatever needs nothing newer is written in this version. So a run that waits for its upgrade is not converted, and
 /// its old build still opens it.
 inline constexpr u32 kPlainStorageVersion = 10;
@@ -20,7 +20,7 @@ inline constexpr u32 kPlainStorageVersion = 10;
 inline constexpr u32 kOldestStorageVersion = 9;
 
 constexpr bool can_read_storage(u64 version) { return kOldestStorageVersion <= version && version <= kStorageVersion; }
-/// "format 6, and this build reads only formats 9 to 13"
+/// "format 6, and this build reads only formats 9 to 14"
 std::string describe_unreadable_storage(u64 version);
 
 /// The value of "head" in etcd: who leads, and where the log ends.

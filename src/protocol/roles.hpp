@@ -117,6 +117,10 @@ struct CoordinatorOptions {
   Tick keep_every = 0;  ///< 0: no checkpoint is kept for going back to
   /// The most that one copy of all the kept checkpoints may take.
   u64 keep_bytes = 16 * 1024 * MiB;
+  /// Without `keep_every`, some of the ordinary checkpoints of so many last ticks are kept, if they are small.
+  Tick keep_last = 0;
+  /// If set, the ticks are due by the wall clock, and this tells for how long tick 0 has been due.
+  std::function<Duration()> since_first_due;
   /// Those of the cluster file that run a worker or a store.
   std::vector<std::string> machines;
   /// The one beneath it, if there is one.

@@ -9,6 +9,7 @@
 #include "base/strict_json.hpp"
 #include "grid/model/judge_input.hpp"
 #include "http/formats/json.hpp"
+#include "scenario/run_clock.hpp"
 
 namespace tickgrid::scenario {
 namespace {
@@ -23,8 +24,16 @@ struct Line {
   std::string input;
 };
 
+Tick tick_of(const Scenario& scenario, const Settings& line, std::optional<Tick> usual_tick) {
+  if (const auto time = line.find("time")) {
+    if (line.find("tick")) time->refuse("give either this or `tick`");
+    return tick_at(scenario, *time);
+  }
+  return usual_tick && !line.find("tick") ? *usual_tick : line["tick"].integer(0, std::numeric_limits<std::int32_t>::max());
+}
+
 /// In the order in which a run takes them.
-std::vector<Line> read_lines(const std::string& source, const std::string& log, std::optional<Tick> usual_tick) {
+std::vector<Line> read_lines(const Scenario& scenario, const std::string& source, const std::string& log, std::optional<Tick> usual_tick) {
   if (log.find('\0') < 4)
     throw UserError(fmt::format("{}: is not UTF-8 text, but perhaps UTF-16; save it as UTF-8", source));
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
@@ -38,9 +47,7 @@ std::vector<Line> read_lines(const std::string& source, const std::string& log, 
     const std::string place = fmt::format("{}:{}", source, number);
     const Document document = Document::from_json(place, line, 1);
     const Settings root = document.root();
-    const Tick tick = usual_tick && !root.find("tick")
-                          ? *usual_tick
-                          : root["tick"].integer(0, std::numeric_limits<std::int32_t>::max());
+    const Tick tick = tick_of(scenario, root, usual_tick);
     root["input"].ignore();
     if (const auto key = root.find("key")) key->ignore();
     document.refuse_unread_keys();
@@ -80,7 +87,7 @@ std::vector<protocol::Input> add_inputs(Kernel& model, const Scenario& scenario,
                                         const std::function<bool(const protocol::Input&)>& is_repeat,
                                         std::optional<Tick> usual_tick) {
   std::vector<protocol::Input> inputs;
-  for (const auto& [place, tick, text] : read_lines(source, log, usual_tick)) {
+  for (const auto& [place, tick, text] : read_lines(scenario, source, log, usual_tick)) {
     protocol::Input input{.tick = tick, .json = http::minify(text)};
     // The input is read from its own text, by the function that the workers use.
     try {

@@ -83,6 +83,8 @@ struct RunStatus {
   /// Empty unless the run is a branch.
   std::string origin_run;
   Tick origin_tick = kNoTick;
+  /// The runs whose place it has taken, oldest first.
+  std::vector<std::string> superseded;
   std::vector<Tick> kept_ticks;
 
   /// Nothing if the text is not a status.

@@ -13,6 +13,8 @@ namespace fs = std::filesystem;
 
 /// A line with a checksum, and then the encoded Beginning.
 constexpr std::string_view kPlanFile = "plan";
+/// After an amendment, the plan with which the folder's first run began.
+constexpr std::string_view kFirstPlanFile = "first-plan";
 
 std::string with_checksum(std::string_view encoded) { return fmt::format("{:016x}\n{}", hash_text(encoded), encoded); }
 
@@ -21,6 +23,18 @@ std::string identity_of(const protocol::Beginning& beginning) {
   protocol::Beginning bare{{beginning.founding.origin, beginning.founding.planned_inputs}, beginning.checkpoint};
   for (protocol::Input& input : bare.founding.planned_inputs) input = {.tick = input.tick, .json = input.json};
   return protocol::encode(bare);
+}
+
+protocol::Beginning read_plan(const Path& path) {
+  const std::string file = os::read_required_file(path);
+  const std::string_view encoded = std::string_view(file).substr(file.find('\n') + 1);
+  if (with_checksum(encoded) != file) throw UserError(fmt::format("{}: is damaged; copy it again", path.string()));
+  return protocol::decode<protocol::Beginning>(encoded);
+}
+
+Path first_plan_in(const Path& run_folder) {
+  const Path folder = beginning_in(run_folder);
+  return folder / (fs::exists(folder / kFirstPlanFile) ? kFirstPlanFile : kPlanFile);
 }
 
 }  // namespace
@@ -39,20 +53,35 @@ void write_beginning(const Path& run_folder, const std::optional<OfferedBeginnin
     fs::create_hard_link(offered->chunks / name, folder / name, error);
     if (error) os::replace_file(folder / name, os::read_required_file(offered->chunks / name), os::Durability::durable);
   }
-  os::replace_file(folder / kPlanFile, with_checksum(protocol::encode(offered->beginning)), os::Durability::durable);
+  write_plan(folder, offered->beginning);
+}
+
+void write_plan(const Path& folder, const protocol::Beginning& beginning) {
+  os::replace_file(folder / kPlanFile, with_checksum(protocol::encode(beginning)), os::Durability::durable);
+}
+
+void write_chunk(const Path& folder, const protocol::ChunkRef& chunk, const Bytes& bytes) {
+  Buffer file = begin_chunk_file(key_of(chunk), bytes.size());
+  file.append(bytes.span());
+  os::replace_file(folder / chunk_file_name(key_of(chunk)), file.share().text(), os::Durability::durable);
+}
+
+void inherit_first_beginning(const Path& run_folder, const Path& folder) {
+  if (const std::optional<std::string> plan = os::read_file(first_plan_in(run_folder)))
+    os::replace_file(folder / kFirstPlanFile, *plan, os::Durability::durable);
 }
 
 void require_same_beginning(const Path& run_folder, const OfferedBeginning& offered) {
-  const Path folder = beginning_in(run_folder);
-  if (const std::optional<std::string> file = os::read_file(folder / kPlanFile)) {
+  const Path plan = first_plan_in(run_folder);
+  if (const std::optional<std::string> file = os::read_file(plan)) {
     // The checksum and the contents each tell, if the other is damaged.
     const std::string encoded = protocol::encode(offered.beginning);
     const std::string sound = with_checksum(encoded);
     if (file->ends_with(encoded) || file->starts_with(sound.substr(0, sound.find('\n')))) {
-      if (*file != sound) os::replace_file(folder / kPlanFile, sound, os::Durability::durable);
+      if (*file != sound) os::replace_file(plan, sound, os::Durability::durable);
       return;
     }
-    if (identity_of(read_beginning(folder)) == identity_of(offered.beginning)) return;
+    if (identity_of(read_plan(plan)) == identity_of(offered.beginning)) return;
   }
   throw UserError(
       fmt::format("{}: holds a run that did not begin with this --from and these --inputs; use another --dir, or leave "
@@ -61,11 +90,7 @@ void require_same_beginning(const Path& run_folder, const OfferedBeginning& offe
 }
 
 protocol::Beginning read_beginning(const Path& folder) {
-  const std::string file = os::read_required_file(folder / kPlanFile);
-  const std::string_view encoded = std::string_view(file).substr(file.find('\n') + 1);
-  if (with_checksum(encoded) != file)
-    throw UserError(fmt::format("{}: is damaged; copy it again", (folder / kPlanFile).string()));
-  auto beginning = protocol::decode<protocol::Beginning>(encoded);
+  protocol::Beginning beginning = read_plan(folder / kPlanFile);
   // Whichever build computed the checkpoint, this one must not pass for it.
   if (beginning.checkpoint && beginning.founding.builds.empty()) beginning.founding.builds = {{kUnknownBuild}};
   return beginning;

@@ -21,6 +21,13 @@ void write_beginning(const Path& run_folder, const std::optional<OfferedBeginnin
 /// For a folder that holds a run. Throws a UserError if that began otherwise, and mends a damaged plan if not.
 void require_same_beginning(const Path& run_folder, const OfferedBeginning& offered);
 
+/// Has the beginning in `folder`, which is to replace the run's, answer to the same --from and --inputs.
+void inherit_first_beginning(const Path& run_folder, const Path& folder);
+
+/// The plan comes last, when the chunks are there.
+void write_plan(const Path& folder, const protocol::Beginning& beginning);
+void write_chunk(const Path& folder, const protocol::ChunkRef& chunk, const Bytes& bytes);
+
 /// These throw a UserError that names the file if it is missing or damaged.
 protocol::Beginning read_beginning(const Path& folder);
 Bytes read_chunk(const Path& folder, const protocol::ChunkRef& chunk);

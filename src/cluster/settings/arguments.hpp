@@ -18,6 +18,8 @@ struct StartArguments {
   Path scenario;
   Path from;
   Path inputs;
+  /// If set, `inputs` only names this text.
+  std::optional<std::string> inputs_text;
   /// Files of the weather that follows the snapshot.
   std::vector<Path> weather;
   /// Skips the replay that checks a new build; the time saved was not measured. Off, since the run may then mix two

@@ -124,6 +124,7 @@ void read_run(const Settings& table, ClusterFile& cluster) {
   if (const auto every = table.find("keep_every"))
     run.keep_every = every->integer(0, std::numeric_limits<std::int32_t>::max());
   if (const auto disk = table.find("keep_disk")) run.keep_bytes = parse_setting(*disk, parse_size);
+  if (const auto hours = table.find("keep_hours")) run.keep_hours = hours->number(0, RunOptions::kMostHours);
   if (const auto beginning = table.find("has_beginning")) cluster.has_beginning = beginning->flag();
   if (const auto folder = table.find("snapshots"))
     cluster.snapshots.folder = cluster.folder / parse_setting(*folder, not_a_url);
@@ -205,6 +206,7 @@ std::string ClusterFile::text() const {
   text += line(worker_memory_bytes != 0, "worker_memory", fmt::format("\"{}MiB\"", memory_mib));
   text += line(run.keep_every > 0, "keep_every", run.keep_every > 0 ? run.keep_every : 600);
   text += line(run.keep_every > 0, "keep_disk", fmt::format("\"{}MiB\"", double(run.keep_bytes) / MiB));
+  text += line(run.keep_hours != RunOptions().keep_hours, "keep_hours", run.keep_hours);
   const bool has_snapshots = !snapshots.folder.empty();
   text += line(has_snapshots, "snapshots",
                fmt::format("{:?}", has_snapshots ? snapshots.folder.string() : "/shared/snapshots"));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
 
 #include "os/resources.hpp"
 
@@ -19,7 +20,8 @@ std::vector<std::string> RunOptions::arguments() const {
                                  "--cutover=" + name_of(cutover),
                                  fmt::format("--balance={}", balance ? "on" : "off"),
                                  fmt::format("--repartition-every={}", repartition_every_s),
-                                 fmt::format("--checkpoint-every={}", checkpoint_every_s)};
+                                 fmt::format("--checkpoint-every={}", checkpoint_every_s),
+                                 fmt::format("--keep-hours={}", keep_hours)};
   if (use_all_workers) words.emplace_back("--use-all-workers");
   if (as_large) words.emplace_back("--as-large");
   if (ticks) words.push_back(fmt::format("--ticks={}", *ticks));
@@ -29,6 +31,8 @@ std::vector<std::string> RunOptions::arguments() const {
 }
 
 protocol::CoordinatorOptions RunOptions::for_coordinator(const Scenario& scenario) const {
+  constexpr double kHour_s = 3600;
+  const std::optional<double> tick_s = scenario.kernel->describe().tick_s;
   return {.replicas = replicas,
           .recovery = recovery,
           .ticks = ticks_to_run(scenario, ticks),
@@ -40,7 +44,8 @@ protocol::CoordinatorOptions RunOptions::for_coordinator(const Scenario& scenari
           .checkpoint_every = from_seconds(checkpoint_every_s),
           .use_all_workers = use_all_workers,
           .keep_every = keep_every,
-          .keep_bytes = keep_bytes};
+          .keep_bytes = keep_bytes,
+.keep_last = tick_s > 0 ? Tick(std::min<double>(std::ceil(keep_hours * kHour_s / *tick_s), INT32_MAX)) : 0};
 }
 
 void behave_as_large(protocol::CoordinatorOptions& options) {

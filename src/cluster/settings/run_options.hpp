@@ -40,11 +40,17 @@ struct RunOptions {
   /// disk. Turn it on if you may want to go back (journal/snapshots.md).
   Tick keep_every = 0;
   u64 keep_bytes = protocol::CoordinatorOptions().keep_bytes;
+  /// Without `keep_every`: for how many simulated hours some of the ordinary checkpoints are kept, for `amend`.
+  double keep_hours = 6;
+  /// Gains a run that shows the fire of this moment, which is nothing to measure. Off, since most scenarios have no
+  /// date, or a past one. Turn it on to follow a real fire (journal/follow-clock.md).
+  bool follow_clock = false;
 
   static constexpr u32 kMostReplicas = 2;
   static constexpr double kMostMs = 3'600'000;
   /// A stop is answered once the sealed ticks are published, which must not outlast a command's timeout.
   static constexpr double kMostLeadSeconds = 5;
+  static constexpr double kMostHours = 1e6;
   static constexpr double kMostSeconds = 30 * 86'400;
 
   /// These options as arguments of the `coordinator` command.

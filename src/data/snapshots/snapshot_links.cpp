@@ -33,6 +33,11 @@ std::string certain_target_of(const Path& link) {
   return target;
 }
 
+bool is_superseded(const std::string& snapshot, const SnapshotLinks::Origin& origin) {
+  return std::ranges::any_of(origin.superseded,
+                             [&](const std::string& run) { return snapshot.starts_with(snapshot_prefix(run)); });
+}
+
 }  // namespace
 
 std::string snapshot_prefix(std::string_view run) { return fmt::format("run-{}-tick-", run); }
@@ -73,6 +78,7 @@ std::array<Path, 4> SnapshotLinks::ends() const {
 }
 
 bool SnapshotLinks::is_own_end(const std::string& target, const Origin& origin) const {
+  if (is_superseded(target, origin)) return true;
   const bool is_foreign = target.starts_with("run-") && !target.starts_with(snapshot_prefix(run_)) &&
                           !target.starts_with(snapshot_prefix(origin.run, origin.tick));
   return !target.empty() && !is_foreign;
@@ -81,7 +87,7 @@ bool SnapshotLinks::is_own_end(const std::string& target, const Origin& origin) 
 std::vector<Path> SnapshotLinks::false_ends(const cluster::RunStatus& status) const {
   std::vector<Path> links;
   for (const Path& link : ends()) {
-    if (is_own_end(target_of(link), {status.origin_run, status.origin_tick})) links.push_back(link);
+    if (is_own_end(target_of(link), {status.origin_run, status.origin_tick, status.superseded})) links.push_back(link);
   }
   return links;
 }
@@ -91,7 +97,8 @@ void SnapshotLinks::remove_ends(const Origin& origin, std::size_t least_inputs) 
   if (fs::exists(own(kEnding))) fs::remove_all(own(kEnding));
   for (const Path& link : ends()) {
     const std::string target = certain_target_of(link);
-    if (is_own_end(target, origin) && inputs_in(target) < least_inputs && fs::remove(link) &&
+    const bool is_false = is_superseded(target, origin) || (is_own_end(target, origin) && inputs_in(target) < least_inputs);
+    if (is_false && fs::remove(link) &&
         ::fsync(os::open_to_read(folder_).get()) != 0)
       os::refuse_path(folder_, "sync it", errno);
   }

@@ -18,6 +18,8 @@ class SnapshotLinks {
   struct Origin {
     std::string run;
     Tick tick = kNoTick;
+    /// It goes on in the place of these, wherever they have ended.
+    std::vector<std::string> superseded = {};
   };
 
   /// A build that awaits its upgrade adds no link with the run's name. The run's own build may go on, and not know it.

@@ -82,7 +82,9 @@ void remove_older(const Path& folder, std::string_view run, std::string_view new
 }  // namespace
 
 void remove_ends(const Path& folder, protocol::RunId run, const protocol::Origin& origin, std::size_t least_inputs) {
-  SnapshotLinks(folder, http::name_of(run)).remove_ends({http::name_of(origin.run), origin.tick}, least_inputs);
+  SnapshotLinks::Origin named{http::name_of(origin.run), origin.tick};
+  for (const protocol::Superseded& one : origin.superseded) named.superseded.push_back(http::name_of(one.run));
+  SnapshotLinks(folder, http::name_of(run)).remove_ends(named, least_inputs);
 }
 
 std::string no_final_snapshot(const Path& folder, std::string_view cause) {

@@ -181,6 +181,12 @@ json::value origin_of(const std::optional<protocol::Origin>& origin) {
   return origin ? json::object{{"run", name_of(origin->run)}, {"tick", origin->tick}} : json::value();
 }
 
+json::value superseded_json(const protocol::Superseded& superseded) {
+  return json::object{{"run", name_of(superseded.run)},
+                      {"first_changed_tick", superseded.first_changed_tick},
+                      {"last_tick", json_tick(superseded.last_tick)}};
+}
+
 std::string_view name_of(protocol::RunPhase phase) {
   return std::array{"starting", "running", "recovering", "halted", "finished"}.at(raw(phase));
 }
@@ -208,7 +214,7 @@ std::string with_weather(std::string_view model, const json::value& weather) {
 
 std::string status_json(const gateway::Overview& run, bool with_workers, std::span<const std::string> other_gateways,
                         std::span<const protocol::StoreLocation> stores, std::string_view snapshot_problem,
-                        const std::optional<WeatherReport>& weather) {
+                        const std::optional<WeatherReport>& weather, bool can_amend) {
   const gateway::Effort effort = run.timing ? gateway::effort_of(run.timing->workers) : gateway::Effort{};
   const double balance = effort.mean_busy.count() > 0 ? in_ms(effort.max_busy) / in_ms(effort.mean_busy) : 1;
   const std::vector<Address>& damaged = run.status.damaged_etcd_members;
@@ -265,6 +271,8 @@ std::string status_json(const gateway::Overview& run, bool with_workers, std::sp
        {"busy_ms", json_ms(effort.max_busy)},
        {"balance", std::round(balance * 1000) / 1000},
        {"origin", origin_of(run.origin)},
+       {"supersedes", run.origin ? array_of(run.origin->superseded, superseded_json) : json::array()},
+       {"can_amend", can_amend},
        {"kept_checkpoints", array_of(run.kept, kept_checkpoint_of)},
        {"store_count", run.store_count},
        {"stores", with_workers ? stores_of(run.status, stores) : json::array()},

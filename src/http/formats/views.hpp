@@ -18,7 +18,8 @@ std::string_view name_of(protocol::SlowCause cause);
 boost::json::value origin_of(const std::optional<protocol::Origin>& origin);
 std::string status_json(const gateway::Overview& run, bool with_workers, std::span<const std::string> other_gateways,
                         std::span<const protocol::StoreLocation> stores = {}, std::string_view snapshot_problem = {},
-                        const std::optional<WeatherReport>& weather = {});
+                        const std::optional<WeatherReport>& weather = {}, bool can_amend = false);
+boost::json::value superseded_json(const protocol::Superseded& superseded);
 boost::json::value weather_json(const std::optional<WeatherReport>& weather);
 /// What model_json() gave, with the member `weather`, for an export.
 std::string with_weather(std::string_view model, const boost::json::value& weather);

@@ -5,6 +5,7 @@
 #include "http/formats/views.hpp"
 #include "http/routes/handlers.hpp"
 #include "os/log.hpp"
+#include "tickgrid/extras.hpp"
 
 // GCC 12 takes the frames of Asio's coroutines for mismatched, depending on what it inlines (its bug 109224).
 #pragma GCC diagnostic ignored "-Wmismatched-new-delete"
@@ -36,6 +37,7 @@ const std::vector<Route>& routes() {
       {"GET", "/v1/trace", read, {"tick"}, get_trace},
       {"GET", "/v1/inputs", read, {}, get_inputs},
       {"POST", "/v1/inputs", operate, {}, post_input},
+      {"POST", "/v1/amend", operate, {}, post_amend},
       {"POST", "/v1/repartition", operate, {"after"}, post_repartition},
       {"POST", "/v1/workers/{id}/drain", operate, {"after"}, post_drain},
       {"POST", "/v1/pause", operate, {"holder", "after"}, post_pause},
@@ -106,7 +108,8 @@ void bind_parameters(const Route& route, Request& request) {
 /// A client that repeats a request may reach a run that has since taken this address.
 Task<void> require_named_run(Services& services, const Route& route, const Request& request) {
   const std::string_view named = request.header("tickgrid-run");
-  if (named.empty()) co_return;
+  // An amendment that is repeated is answered by the run that has come of it.
+  if (named.empty() || route.handle == post_amend) co_return;
   protocol::RunId run = services.gateway.run();
   if (run == protocol::RunId{}) {
     // The status then holds nothing of any run, and says what the gateway is waiting for.
@@ -117,6 +120,22 @@ Task<void> require_named_run(Services& services, const Route& route, const Reque
     if (run == protocol::RunId{}) throw Problem(503, overview.status.reason.text);
   }
   if (named != name_of(run)) throw meant_for_another_run();
+}
+
+u64 most_body_bytes(const Services& services, const Request& request) {
+  if (request.method != "POST") return kMaxBodyBytes;
+  if (request.path == "/v1/amend") return kMaxLargeBodyBytes;
+  const bool is_condensed = request.path == "/v1/inputs" && extras_of(*services.scenario.kernel).condensing != nullptr;
+  return is_condensed ? kMaxLargeBodyBytes : kMaxBodyBytes;
+}
+
+/// For a body of over kMaxBodyBytes, which is still to be read.
+Task<Response> handle_large(Services& services, Connection& connection, const Route& route, const Request& request) {
+  const ResponseBudget::Reservation for_body(services.responses, request.source, request.declared_bytes);
+  // The body must not outlive its reservation.
+  Request whole = request;
+  whole.body = co_await connection.read_body();
+  co_return co_await route.handle(services, whole);
 }
 
 TickStreams::Subscription subscription_for(const Request& request) {
@@ -161,7 +180,7 @@ Task<void> answer(Services& services, const Access& access, Connection& connecti
       co_await services.streams.serve(connection, subscription, cross_origin);
       co_return;
     }
-    Task<Response> handling = request.declared_bytes > kMaxBodyBytes ? post_large_input(services, connection, request)
+    Task<Response> handling = request.declared_bytes > kMaxBodyBytes ? handle_large(services, connection, route, request)
                                                                      : route.handle(services, request);
     response = co_await std::move(handling);
     // The open routes serve files that are part of the program. They take no memory, and anybody could ask for them.

@@ -1,6 +1,7 @@
 // The routes of docs/reference/http.md.
 #pragma once
 
+#include "http/amendment_box.hpp"
 #include "http/formats/input_log_text.hpp"
 #include "http/gateway_metrics.hpp"
 #include "http/routes/end_remover.hpp"
@@ -18,6 +19,8 @@ struct Services {
   const Description description;
   const std::vector<std::string> other_gateways;
   const std::vector<std::pair<std::string, Bytes>> scenario_files;
+  /// Only under `up`.
+  const std::optional<AmendmentBox> amendments;
   const host::Host& host;
   GatewayQueue& gateway;
   TickStreams& streams;

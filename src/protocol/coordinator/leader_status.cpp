@@ -92,6 +92,13 @@ std::string describe_replay(const LeaderContext& context) {
   return is_loading(context) ? fmt::format("loading tick {} from the stores, before {}", first - 1, replay) : replay;
 }
 
+/// A gateway that named an amended run before it had its founding would pass it for a stranger to the old one's clients.
+LogCredit credit_for_gateways(const LeaderContext& context, LogCredit credit) {
+  if (!context.awaits_founding()) return credit;
+  const std::optional<Origin>& origin = context.options.beginning->founding.origin;
+  return origin && !origin->superseded.empty() ? std::max(credit, LogCredit::unconfirmed) : credit;
+}
+
 }  // namespace
 
 Status Leader::status(Instant now) const {
@@ -120,7 +127,7 @@ Status Leader::status(Instant now) const {
                 .saved_tick_is_held = context_.saved_is_held(),
                 .everyone_is_leaving = context_.detector.everyone_is_leaving(),
                 .ending = ending(now),
-                .credit = trust_.credit(),
+                .credit = credit_for_gateways(context_, trust_.credit()),
                 .roll_call = loss_guard_.roll_call_id(),
                 .replicas = context_.options.replicas,
                 .withholds_ticks = alarmed() || trust_.is_in_doubt() || context_.awaits_upgrade(),

@@ -42,6 +42,8 @@ std::string_view clients_key(const Input& input) {
   return end_of_number == std::string::npos ? "" : std::string_view(input.key).substr(end_of_number + 1);
 }
 
+u64 hash_of_input(std::string_view key, std::string_view json) { return hash_pair(hash_text(key), hash_text(json)); }
+
 Tick last_standing_tick(std::span<const Build> builds, LogIndex entry) {
   Tick last = std::numeric_limits<Tick>::max();
   for (const Build& build : builds) {
@@ -236,6 +238,7 @@ void RunState::found(const Founding& founding) {
   metadata_.origin = founding.origin;
   metadata_.planned_inputs = founding.planned_inputs;
   metadata_.highest_recorded = metadata_.first_tick() - 1;
+  if (metadata_.is_amended()) metadata_.replay_through = founding.origin->superseded.back().last_tick;
   if (!founding.builds.empty()) metadata_.builds = founding.builds;
   for (RefusedInput refused : founding.refused_inputs) {
     refused.entry = successor(position_.index);
@@ -247,7 +250,7 @@ void RunState::retain(const Retention& retention) {
   ensure(metadata_.saved.has_value(), "a checkpoint is kept before it is saved");
   std::erase_if(metadata_.kept,
                 [&](const Manifest& kept) { return std::ranges::count(retention.dropped, kept.order) > 0; });
-  metadata_.kept.push_back(*metadata_.saved);
+  metadata_.kept.emplace_back(*metadata_.saved).is_kept_briefly = retention.is_brief;
 }
 
 void RunState::remember(const RefusedInput& refused) {

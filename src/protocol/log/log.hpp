@@ -222,10 +222,23 @@ struct ManifestPart {
   std::vector<CheckpointChunk> chunks;
 };
 
+/// A run whose place has been taken by one with amended inputs.
+struct Superseded {
+  RunId run{};
+  /// The two runs have the same ticks before this one.
+  Tick first_changed_tick = 0;
+  /// It had come this far, and its successor catches up with that as in a replay.
+  Tick last_tick = kNoTick;
+  /// The hash of the request, by which a repetition is known.
+  u64 amendment = 0;
+};
+
 /// The tick of another run from which this one has branched.
 struct Origin {
   RunId run{};
   Tick tick = kNoTick;
+  /// Oldest first. Unless it is empty, it ends with `run`.
+  std::vector<Superseded> superseded = {};
 };
 
 /// What a run is given before its first generation. With an origin, the Manifest of that tick follows in the same
@@ -244,6 +257,7 @@ struct Founding {
 /// Keeps the saved checkpoint for going back to, and gives up older ones to make room for it.
 struct Retention {
   std::vector<LogIndex> dropped;
+  bool is_brief = false;  ///< see Manifest::is_kept_briefly
 };
 
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
@@ -336,6 +350,7 @@ struct RunMetadata {
   std::vector<const Manifest*> checkpoints() const;
   /// The first tick that this run publishes.
   Tick first_tick() const { return origin ? origin->tick + 1 : 0; }
+  bool is_amended() const { return origin && !origin->superseded.empty(); }
 };
 
 /// Of the records in this entry and before it, a forced build has withdrawn those after the returned tick.
@@ -377,6 +392,8 @@ std::vector<Input> plan_inputs(std::vector<Input> inputs);
 bool is_planned(const Input& input);
 /// The key with which a client sent the input, to this run or to one from which it has branched. Empty if none did.
 std::string_view clients_key(const Input& input);
+/// As in RefusedInput.
+u64 hash_of_input(std::string_view key, std::string_view json);
 
 /// The state that results from applying the log's entries in order.
 class RunState {

@@ -34,11 +34,17 @@ constexpr auto kRunIsEnding = "the run takes no new input while it is stopped, o
 
 bool is_large(const Command::AddInput& input) { return input.json.size() > kSmallInputBytes; }
 
-u64 hash_of(std::string_view key, std::string_view json) { return hash_pair(hash_text(key), hash_text(json)); }
-
 CommandReply repeat(Tick tick, bool is_same_input) {
   if (is_same_input) return {.tick = tick};
   return {.outcome = Outcome::conflict, .detail = "this Idempotency-Key was used for another input"};
+}
+
+/// A run that takes another's place binds no input before one which that had acknowledged.
+Tick last_inherited_tick(const RunMetadata& metadata) {
+  if (!metadata.is_amended()) return 0;
+  const auto newest_first = metadata.planned_inputs | std::views::reverse;
+  const auto last = std::ranges::find_if(newest_first, [](const Input& one) { return !clients_key(one).empty(); });
+  return last != newest_first.end() ? last->tick : 0;
 }
 
 /// Whether refusals are piling up in etcd, because the stores take no archive of the log.
@@ -101,7 +107,7 @@ bool InputQueue::is_waiting(const std::string& key) const {
 }
 
 const RefusedInput* InputQueue::find_refusal(const Command::AddInput& input) const {
-  const u64 hash = hash_of(input.key, input.json);
+  const u64 hash = hash_of_input(input.key, input.json);
   for (const auto* refusals : {&context_.metadata().refused_inputs, &refusing_}) {
     const auto found = std::ranges::find(*refusals, hash, &RefusedInput::hash);
     if (found != refusals->end()) return &*found;
@@ -138,7 +144,8 @@ void InputQueue::propose_refusals(Entry& entry) {
 /// After a rollback the horizon is lower than ticks that have been published, and those must stay as they were.
 Tick InputQueue::earliest_tick(Tick horizon) const {
   const std::vector<Input>& inputs = context_.schedule().inputs();
-  return std::max({horizon + 1, context_.must_reach() + 1, inputs.empty() ? 0 : inputs.back().tick});
+  return std::max({horizon + 1, context_.must_reach() + 1, inputs.empty() ? 0 : inputs.back().tick,
+ last_inherited_tick(context_.metadata())});
 }
 
 void InputQueue::vet_next(const Entry& entry, std::span<const RangeLoad> known_load) {
@@ -215,7 +222,7 @@ void InputQueue::handle(JobOutput& output) {
     Input& input = batch_->inputs[n];
     if (const std::optional<CommandReply>& refusal = vetted->refusals.at(n)) {
       context_.effects.info("input_refused", refusal->detail);
-      refusing_.push_back({.hash = hash_of(input.key, input.json),
+      refusing_.push_back({.hash = hash_of_input(input.key, input.json),
                            .is_invalid = refusal->outcome == Outcome::invalid,
                            .reason = shortened(refusal->detail, kMostReasonBytes)});
     } else {

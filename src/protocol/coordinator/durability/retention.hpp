@@ -12,7 +12,7 @@ inline constexpr std::size_t kMostKeptCheckpoints = 64;
 bool is_due_to_be_kept(const CoordinatorOptions& options, const RunMetadata& metadata, Tick tick);
 
 /// Nothing unless the new checkpoint is due to be kept, and fits the budget by itself. Room is made by thinning the
-/// others out evenly, which keeps the longest replay short.
+/// others out evenly, which keeps the longest replay short. Without `keep_every`, it goes by `keep_last`.
 std::optional<Retention> plan_retention(const CoordinatorOptions& options, const RunMetadata& metadata,
                                         const Manifest& newest);
 
