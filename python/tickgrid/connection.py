@@ -12,6 +12,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+import warnings
 from contextlib import suppress
 from typing import Any
 
@@ -27,6 +28,7 @@ BRIEF_STATUS = "/v1/status?workers=false"
 PROBE_INTERVAL_S = 0.2
 # These refuse the request itself. The others, such as 401, are the word of one gateway alone.
 VERDICTS = (400, 409, 413)
+OTHER_RUN = 412
 # Before it sends more than this, the client makes sure that its token will do.
 LARGE_BODY_BYTES = 2**20
 
@@ -46,6 +48,17 @@ class Unavailable(TimeoutError):
     """No gateway could answer in time. If the request was an input, `key` is the one with which to send it again."""
 
     key = None
+
+
+class Superseded(UserWarning):
+    """The run has been amended, and the client now follows the run that has taken its place."""
+
+
+def first_change_since(run: "str | None", status: "dict | None") -> "int | None":
+    """The first tick in which the run of this status differs from `run`, or None unless it has superseded that."""
+    earlier = (status or {}).get("supersedes", [])
+    names = [one["run"] for one in earlier]
+    return min(one["first_changed_tick"] for one in earlier[names.index(run) :]) if run in names else None
 
 
 class Patience:
@@ -73,6 +86,10 @@ class NoRedirects(urllib.request.HTTPRedirectHandler):
 
     def redirect_request(self, *_):
         return None
+
+
+def naming(run: "str | None") -> dict:
+    return {"Tickgrid-Run": run} if run else {}
 
 
 def is_loopback(host: str) -> bool:
@@ -156,10 +173,34 @@ class Connection:
             self._turn_to(url)
             if not isinstance(outcome, Exception):
                 return outcome
+            if getattr(outcome, "code", None) == OTHER_RUN and "Tickgrid-Run" not in (headers or {}):
+                if self._follow_successor(url, outcome):
+                    continue
             obstacle = self._obstacle_in(url, outcome, may_have_acted or bool(body and pending))
             if body and not isinstance(getattr(outcome, "reason", None), ConnectionRefusedError):
                 may_have_acted = True
             self.turn_to_next(patience, f"{path}: {obstacle}")
+
+    @property
+    def run(self) -> "str | None":
+        return self._meant_for.get("Tickgrid-Run")
+
+    def _status_of_other_run(self, url: str, refusal: Any) -> "dict | None":
+        return self.glance(BRIEF_STATUS, url=url, run=refusal.headers.get("Tickgrid-Run"))
+
+    def _follow_successor(self, url: str, refusal: Any) -> bool:
+        """Whether the run that has refused a request has superseded this one, and is now the one that is meant."""
+        old = self.run
+        if refusal.headers.get("Tickgrid-Run") == old:  # Another thread has followed it already.
+            return old is not None
+        status = self._status_of_other_run(url, refusal)
+        first = first_change_since(old, status)
+        if status is None or first is None:
+            return False
+        self._meant_for = {"Tickgrid-Run": status["run"]}
+        self._learnt_from = self._learnt_from and status["run"]
+        warnings.warn(Superseded(f"run {old} is amended from tick {first} on; following run {status['run']}"))
+        return True
 
     def learn_gateways(self, status):
         """Adds those that the first status names, unless the user has given a list."""
@@ -170,24 +211,24 @@ class Connection:
             others = [url for url in status.get("other_gateways", []) if url.startswith(scheme)]
             self.urls, self._discovers = list(dict.fromkeys(self.urls + others)), False
 
-    def glance(self, path, patience=None, url=None):
+    def glance(self, path, patience=None, url=None, run=None):
         """The JSON with which a gateway, by default the present one, answers one attempt, or None."""
         most_s = max(patience.left_s(), LEAST_TRY_S) if patience else SILENCE_S
         try:
-            with self._open(url or self.urls[0], path, most_s=most_s) as answer:
+            with self._open(url or self.urls[0], path, None, naming(run), most_s) as answer:
                 return json.load(answer)
         except BROKEN:
             return None
 
-    def events(self, url, path):
+    def events(self, url, path, run=None):
         """Yields the data of each of a gateway's events, and None whenever it says that it has none.
 
-        Ends when the stream does, or breaks, or cannot be had.
+        Ends when the stream does, or breaks, or cannot be had, or when `run` has been superseded.
         """
         try:
             # If it is silent, there must be time left to ask why.
             with self._open(
-                url, path, None, {"Accept": "text/event-stream"}, min(STREAM_SILENCE_S, self.patience_s / 2)
+                url, path, None, {"Accept": "text/event-stream"} | naming(run), min(STREAM_SILENCE_S, self.patience_s / 2)
             ) as stream:
                 for line in stream:
                     if line.startswith(b"data:") and line.endswith(b"\n"):
@@ -195,7 +236,9 @@ class Connection:
                     elif line.startswith(b":"):
                         yield None
         except BROKEN as error:
-            self._obstacle_in(url, error)
+            is_other = getattr(error, "code", None) == OTHER_RUN
+            if not is_other or first_change_since(run, self._status_of_other_run(url, error)) is None:
+                self._obstacle_in(url, error)
 
     def turn_to_next(self, patience=None, obstacle=""):
         """After a pause, if there is `patience` to spend."""

@@ -2,12 +2,15 @@ import io
 import json
 import math
 import uuid
+from collections.abc import Iterable
 from contextlib import closing
+from functools import partial
+from typing import Any
 from urllib.parse import urlencode
 
 import numpy as np
 
-from .connection import BRIEF_STATUS, Connection, Patience, Refused, Unavailable
+from .connection import BRIEF_STATUS, Connection, Patience, Refused, Unavailable, first_change_since, naming
 from .earth import coordinates_on, raster_of
 from .history import table_of
 from .merged_stream import MergedStream
@@ -55,6 +58,7 @@ class Run:
         self._credentials = {"token": token or None, "authority": authority}
         self.min_tick = 0
         self._known_model = None
+        self._run_of_lines = None
 
     def _get(self, path):
         return json.loads(self._connection.request(path)[1])
@@ -118,10 +122,13 @@ class Run:
 
         It waits for as long as the run is paused or slow, but only for `patience_s` while no gateway can serve it.
         It follows two gateways at once, so that losing one delays no tick. A branch has no ticks before its first.
+        After an amendment it warns, and goes back to the first tick that has changed.
         """
         tick, run, patience = start, None, Patience(self._connection.patience_s)
         while True:
             status = self._status(BRIEF_STATUS, patience)
+            if (changed := first_change_since(run, status)) is not None:
+                run, tick = status["run"], tick and min(tick, max(changed, start or 0))
             if status["run"] not in (None, run := run or status["run"]):
                 raise Refused(409, "another run has taken this one's address; make a new Run to follow that")
             if tick is None and status["leader"] is not None and status["tick"] is not None:
@@ -135,29 +142,32 @@ class Run:
             # A gateway that hears no leader can give old ticks, but does not know the latest. One that has
             # never heard any does not know its run.
             if status["run"] is not None and (tick is not None or status["leader"] is not None):
-                for record in self._records(tick, patience):
+                for record in self._records(run, tick, patience):
                     tick = self._saw(record["tick"]) + 1
                     yield record
                     if tick > last_tick_in(status):
                         # A run that has finished may be gone by now.
                         if latest := self._connection.glance(BRIEF_STATUS):
                             status = self._best_informed(latest, BRIEF_STATUS, patience)
+                        if first_change_since(run, status) is not None:
+                            break
                         if status["run"] not in (None, run) or tick > last_tick_in(status):
                             return
             self._connection.turn_to_next(patience, f"/v1/ticks: {why_no_tick(status, tick) or 'the stream broke'}")
 
-    def _records(self, tick, patience):
+    def _records(self, run, tick, patience):
         """The records from `tick`, or from the latest, for as long as some gateway gives them."""
-        with closing(MergedStream(self._connection.urls, self._follow, tick)) as events:
+        with closing(MergedStream(self._connection.urls, partial(self._follow, run), tick)) as events:
             for record in events:
                 patience.renew()
                 if record:
                     yield record
                     patience.renew()
 
-    def _follow(self, url, tick):
+    def _follow(self, run, url, tick):
         """One gateway's events, for as long as it can serve them."""
-        with closing(self._connection.events(url, "/v1/ticks" + ("" if tick is None else f"?from={tick}"))) as events:
+        path = "/v1/ticks" + ("" if tick is None else f"?from={tick}")
+        with closing(self._connection.events(url, path, run)) as events:
             for record in events:
                 status = None if record else self._connection.glance(BRIEF_STATUS, url=url)
                 if status and why_no_tick(status, tick):
@@ -251,6 +261,42 @@ class Run:
             if isinstance(error, Unavailable):
                 error.args = (f"{error}. The input may still be added, so send it again only with key={key!r}",)
             raise
+
+    def inputs(self) -> list:
+        """Every input that the run has acknowledged, each as {"tick": T, "input": {...}}."""
+        headers, lines = self._connection.request("/v1/inputs")
+        self._run_of_lines = headers["Tickgrid-Run"]
+        return [json.loads(line) for line in lines.splitlines()]
+
+    def amend(self, drop: "int | dict | Iterable" = (), add: "dict | Iterable" = ()) -> dict:
+        """Takes inputs back, or adds some in the past. Returns the status of the new run, once that has caught up.
+
+        `drop` has items of inputs(), or their places in the list that it last gave. `add` has such items too, with
+        a `tick` or a `time`. After Unavailable the amendment may stand, so look at inputs() before you repeat it.
+        """
+
+        def plain(value: Any) -> Any:
+            return value.isoformat() if hasattr(value, "isoformat") else value.tolist()
+
+        drop, add = ([one] if isinstance(one, (dict, int, np.integer)) else list(one) for one in (drop, add))
+        self._get("/v1/model")
+        is_numbered = not all(isinstance(one, dict) for one in drop)
+        old = (is_numbered and self._run_of_lines) or self._connection.run
+        if old != self._connection.run:
+            raise Refused(412, "the run has been amended since inputs() numbered its lines; call that again")
+        lines = "".join(json.dumps(line, default=plain) + "\n" for line in add)
+        body = json.dumps({"drop": drop, "add": lines}, default=plain).encode()
+        headers = {"Content-Type": "application/json"} | naming(old)
+        last_tick = json.loads(self._connection.request("/v1/amend", body, headers)[1])["last_tick"] or 0
+        patience, reached = Patience(self._connection.patience_s), None
+        while True:
+            status = self._status("/v1/status", patience)
+            if status["run"] not in (None, old) and status["current_tick"] is not None:
+                if status["current_tick"] >= last_tick:
+                    return status
+                if reached != (reached := status["current_tick"]):
+                    patience.renew()
+            patience.pause(f"the amendment stands, but the new run has not caught up: {status['reason']}")
 
     # The wildfire model's inputs. Positions are in cells.
 

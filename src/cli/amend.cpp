@@ -124,7 +124,9 @@ int amend_live(const RunLocation& where, const std::string& body) {
   gateway.keep_to_one_run();
   require_success(gateway, retry_while_unavailable(gateway, [&] { return gateway.get("/v1/model", kStatusTimeout); }));
   const http::AmendmentRequest request{gateway.run(), body};
-  const auto send = [&] { return is_live(where) ? gateway.post("/v1/amend", kAnswerTimeout, {body}) : net::HttpAnswer{410}; };
+  const auto send = [&] {
+    return is_live(where) ? gateway.post("/v1/amend", kAnswerTimeout, {body}) : net::HttpAnswer{410};
+  };
   const net::HttpAnswer answer = retry_while_unavailable(gateway, send);
   if (answer.status != 200 && !is_live(where)) return report_from_folder(where.dir, request);
   if (answer.status == 400 || answer.status == 409 || answer.status == 413) refuse(answer);
@@ -148,7 +150,8 @@ int run(const AmendArguments& arguments, scenario::Models models) {
   const bool is_for_branch = !arguments.stores.empty() || !arguments.from.empty();
   if (is_for_branch == arguments.out.empty()) throw UserError("--out: goes with --stores or --from, and they need it");
   if (is_for_branch) return write_amended_snapshot(arguments, body, models);
-  return is_live(arguments.where) ? amend_live(arguments.where, body) : amend_at_rest(arguments.where.dir, body, models);
+  return is_live(arguments.where) ? amend_live(arguments.where, body)
+                                  : amend_at_rest(arguments.where.dir, body, models);
 }
 
 }  // namespace tickgrid::cli

@@ -14,7 +14,8 @@ constexpr Duration kTimeForLastWords = 10s;
 /// A client that has missed its answer gets it from the new run.
 constexpr Duration kTimeToTakeVerdict = 1s;
 constexpr Duration kTimeToSendVerdict = 20ms;
-constexpr const char* kRunIsEnding = "the run is being stopped; amend it once `up` has ended, or has been started again";
+constexpr const char* kRunIsEnding =
+    "the run is being stopped; amend it once `up` has ended, or has been started again";
 
 }  // namespace
 

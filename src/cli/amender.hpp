@@ -12,7 +12,8 @@ namespace tickgrid::cli {
 
 class Amender {
  public:
-  Amender(const cluster::RunFolder& folder, const Scenario& scenario, scenario::Models models, supervisor::Notify notify)
+  Amender(const cluster::RunFolder& folder, const Scenario& scenario, scenario::Models models,
+          supervisor::Notify notify)
       : folder_(folder), scenario_(scenario), models_(models), notify_(std::move(notify)) {}
 
   /// Vets the requests one at a time, in the background, while the run goes on. Returns whether one has passed.

@@ -122,6 +122,7 @@ int run(const InitArguments& init, scenario::Models models) {
   const Path file = init.dir / cluster::kClusterFileName;
   const data::Start start = data::Start::read(init.start, init.dir, wanted.run.ticks, models);
   const Scenario& scenario = start.scenario;
+  wanted.run.for_coordinator(scenario);  // It throws what would only keep the coordinators from starting.
   if (init.cluster.threads && init.cluster.worker_memory_bytes != 0)
     cluster::require_room_for_threads(init.cluster.worker_memory_bytes, *init.cluster.threads);
   const std::string text = wanted.text();

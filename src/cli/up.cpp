@@ -15,6 +15,7 @@
 #include "data/snapshots/snapshot_links.hpp"
 #include "data/snapshots/snapshot_series.hpp"
 #include "data/start.hpp"
+#include "http/formats/views.hpp"
 #include "os/process.hpp"
 #include "os/signals.hpp"
 
@@ -203,7 +204,8 @@ class Up {
   int interrupt(int signal) {
     if (is_worth_stopping(refresh(kShutdownTimeout))) {
       display_.notify("saving before it stops");
-      stop_the_run(owes_snapshot() ? kTimeToStopForSnapshot : kTimeToStop, [this] { return signals_.wait(0s).has_value(); });
+      stop_the_run(owes_snapshot() ? kTimeToStopForSnapshot : kTimeToStop,
+                   [this] { return signals_.wait(0s).has_value(); });
     }
     const bool is_saved = status_.stopped() || status_.finished();
     if (!is_saved && owes_snapshot())
@@ -269,8 +271,14 @@ int launch(cluster::UpArguments up, data::Start& start, scenario::Models models)
 int run(const cluster::UpArguments& up, scenario::Models models) {
   os::raise_descriptor_limit();
   const data::SnapshotLinks links(up.snapshots.folder, cluster::run_in_begun_mark(cluster::begun_mark_in(up.dir)));
-  const auto is_as_left = [&](const std::string& link) { return links.is_as_it_was_left(link); };
+  const auto is_as_left = [&](const std::string& link) {
+    const auto has_left_it = [&](const protocol::Superseded& earlier) {
+      return data::SnapshotLinks(up.snapshots.folder, http::name_of(earlier.run)).is_as_it_was_left(link);
+    };
+    return links.is_as_it_was_left(link) || std::ranges::any_of(cluster::superseded_in(up.dir), has_left_it);
+  };
   data::Start start = data::Start::read(cluster::start_of_launch(up, is_as_left), up.dir, up.run.ticks, models);
+  up.run.for_coordinator(start.scenario);  // It throws what would only keep the coordinators from starting.
   if (!up.snapshots.folder.empty()) os::create_writable_folder(up.snapshots.folder);
   const int exit_status = launch(up, start, models);
   const bool is_retracted = data::retract_final_if_behind(up.snapshots.folder, up.dir, notify_at_exit);

@@ -186,8 +186,11 @@ LocalCluster::LocalCluster(const UpArguments& up, const LocalHome& home, const S
     launcher_.start(StoreArguments{role(id, RunFolder::machine_of_store(id)), folder_.store(id)});
   }
   for (u32 id = 0; id < http_.size(); ++id)
-    launcher_.start(GatewayArguments{.role = role(id), .http = http_[id], .snapshots = up_.snapshots.folder, .amendments = folder_.amendment_box()}, urls,
-                    gateway_memories_.emplace_back(folder_.published(id)).descriptor());
+    launcher_.start(GatewayArguments{.role = role(id),
+                                     .http = http_[id],
+                                     .snapshots = up_.snapshots.folder,
+                                     .amendments = folder_.amendment_box()},
+                    urls, gateway_memories_.emplace_back(folder_.published(id)).descriptor());
 }
 
 RoleArguments LocalCluster::role(u32 id, std::string machine) {

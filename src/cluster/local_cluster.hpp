@@ -81,8 +81,8 @@ struct LocalHome {
 class LocalCluster {
  public:
   /// Starts every role but the workers. All checks of the arguments and the folder come before any process is started.
-  LocalCluster(const UpArguments& up, const LocalHome& home, const Scenario& scenario, const std::optional<OfferedBeginning>& beginning,
-               supervisor::Notify notify);
+  LocalCluster(const UpArguments& up, const LocalHome& home, const Scenario& scenario,
+               const std::optional<OfferedBeginning>& beginning, supervisor::Notify notify);
 
   /// Whether the folder already held a run.
   bool resumes() const { return resumes_; }

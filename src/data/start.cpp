@@ -60,8 +60,8 @@ void require_room_in_log(const std::vector<protocol::Input>& inputs, const Path&
 }
 
 /// Adds those of the file. It may repeat the snapshot's own, as a log does to which lines have been added.
-void add_further_inputs(const Scenario& scenario, const cluster::StartArguments& arguments, Acceptance acceptance, Tick past, Tick now,
-                        std::vector<protocol::Input>& inputs) {
+void add_further_inputs(const Scenario& scenario, const cluster::StartArguments& arguments, Acceptance acceptance,
+                        Tick past, Tick now, std::vector<protocol::Input>& inputs) {
   const Path& file = arguments.inputs;
   const std::string text = arguments.inputs_text ? *arguments.inputs_text : os::read_required_file(file);
   const std::unique_ptr<Kernel> model = scenario.kernel->clone();
@@ -87,10 +87,9 @@ void add_further_inputs(const Scenario& scenario, const cluster::StartArguments&
     for (const std::string& part : parts) known.extract({input.tick, part});
     return true;
   };
-  for (protocol::Input& input :
-       as_logged(scenario::add_inputs(*model, scenario, file, text, acceptance, is_repeat,
-                                      past != kNoTick ? std::optional(now) : std::nullopt),
-                 scenario, file)) {
+  for (protocol::Input& input : as_logged(scenario::add_inputs(*model, scenario, file, text, acceptance, is_repeat,
+                                                               past != kNoTick ? std::optional(now) : std::nullopt),
+                                          scenario, file)) {
     if (known.extract({input.tick, input.json})) continue;
     if (input.tick <= past) {
       throw UserError(

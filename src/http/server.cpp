@@ -31,7 +31,7 @@ class Server final : public gateway::Gateway {
                   grid::checked_description(*scenario.kernel),
                   http.other_gateways,
                   http.scenario_files,
- http.amendments.empty() ? std::nullopt : std::optional<AmendmentBox>(http.amendments),
+                  http.amendments.empty() ? std::nullopt : std::optional<AmendmentBox>(http.amendments),
                   host,
                   queue_,
                   streams_,

@@ -29,11 +29,13 @@ Tick tick_of(const Scenario& scenario, const Settings& line, std::optional<Tick>
     if (line.find("tick")) time->refuse("give either this or `tick`");
     return tick_at(scenario, *time);
   }
-  return usual_tick && !line.find("tick") ? *usual_tick : line["tick"].integer(0, std::numeric_limits<std::int32_t>::max());
+  return usual_tick && !line.find("tick") ? *usual_tick
+                                          : line["tick"].integer(0, std::numeric_limits<std::int32_t>::max());
 }
 
 /// In the order in which a run takes them.
-std::vector<Line> read_lines(const Scenario& scenario, const std::string& source, const std::string& log, std::optional<Tick> usual_tick) {
+std::vector<Line> read_lines(const Scenario& scenario, const std::string& source, const std::string& log,
+                             std::optional<Tick> usual_tick) {
   if (log.find('\0') < 4)
     throw UserError(fmt::format("{}: is not UTF-8 text, but perhaps UTF-16; save it as UTF-8", source));
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";

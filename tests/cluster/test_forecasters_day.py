@@ -34,7 +34,9 @@ def test_the_day(up, tmp_path):
     newer = places_in(tmp_path / "new-weather")["North Camp"]
     assert (noon["North Camp"]["odds"], newer["odds"]) == ("0", "1") and 0 < float(odds["Ridge Road"]["odds"]) < 1
     assert odds["North Camp"]["arrival_p10"] < newer["arrival_p50"] < odds["North Camp"]["arrival_p90"]
-    assert "[[40,340],[120,350]]" in (tmp_path / "noon/forecast_inputs.jsonl").read_text()
+    assert "[[40,340],[120,350]]" in next(cluster.run_dir.glob("superseded/*/inputs.jsonl")).read_text()
+    [line] = (tmp_path / "noon/forecast_inputs.jsonl").read_text().splitlines()
+    assert line == '{"tick":0,"input":{"kind":"firebreak","line":[[40,335],[120,345]]}}'
     assert (
         files_in(tmp_path / "all").keys()
         == files_in(tmp_path / "from-python").keys()

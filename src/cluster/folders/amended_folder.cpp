@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/folders/begun_mark.hpp"
+#include "cluster/folders/first_command.hpp"
 #include "cluster/local_cluster.hpp"
 #include "os/failpoint.hpp"
 
@@ -64,6 +65,7 @@ AmendmentDraft::AmendmentDraft(Path run_folder) : run_folder_(std::move(run_fold
   os::create_private_folder(beginning());
   os::create_writable_folder(snapshots_in(draft_in(run_folder_)));
   inherit_first_beginning(run_folder_, beginning());
+  inherit_first_command(run_folder_, beginning());
 }
 
 AmendmentDraft::~AmendmentDraft() {

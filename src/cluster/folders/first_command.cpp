@@ -29,6 +29,11 @@ void remember_first_command(const UpArguments& up) {
   if (const auto note = note_of(up)) os::replace_file(note_in(up.dir), *note, os::Durability::durable);
 }
 
+void inherit_first_command(const Path& run_folder, const Path& beginning) {
+  if (const auto note = os::read_file(note_in(run_folder)))
+    os::replace_file(beginning / note_in(run_folder).filename(), *note, os::Durability::durable);
+}
+
 StartArguments start_of_launch(const UpArguments& up, const std::function<bool(const std::string&)>& is_as_left) {
   StartArguments start = up.start;
   if (scenario::acceptance_in(up.dir) != Acceptance::accepted) return start;

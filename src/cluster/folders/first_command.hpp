@@ -10,6 +10,9 @@ namespace tickgrid::cluster {
 /// Call once the beginning has been written.
 void remember_first_command(const UpArguments& up);
 
+/// For the folder that is to replace the run's beginning-copy.
+void inherit_first_command(const Path& run_folder, const Path& beginning);
+
 /// What there is to read for this launch. A --from among the run's own --snapshots is not read again while the link of
 /// that name `is_as_left` by the run, which moves it. A folder that holds a run also has its scenario.
 StartArguments start_of_launch(const UpArguments& up, const std::function<bool(const std::string&)>& is_as_left);

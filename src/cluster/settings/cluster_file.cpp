@@ -117,6 +117,7 @@ void read_run(const Settings& table, ClusterFile& cluster) {
   run.cutover = mode->second;
   run.balance = table["balance"].flag();
   if (const auto lead = table.find("lead_s")) run.lead_s = lead->number(0, RunOptions::kMostLeadSeconds);
+  if (const auto follows = table.find("follow_clock")) run.follow_clock = follows->flag();
   if (const auto use_all = table.find("use_all_workers")) run.use_all_workers = use_all->flag();
   if (const auto as_large = table.find("as_large")) run.as_large = as_large->flag();
   run.repartition_every_s = table["repartition_every_s"].number(0, RunOptions::kMostSeconds);
@@ -199,6 +200,7 @@ std::string ClusterFile::text() const {
       fmt::format("replicas = {}  # 2: two workers step each shard, so that losing one costs no tick\n", run.replicas);
   text += fmt::format("recovery = \"{}\"  # with one replica: \"rebuild\" a lost worker's shard, or \"rollback\"\n",
                       name_of(run.recovery));
+  if (run.follow_clock) text += "follow_clock = true  # in place of tick_ms\n";
   if (run.as_large) text += "as_large = true  # for testing; it must be the same on every machine\n";
   text += line(run.ticks.has_value(), "ticks", run.ticks.value_or(1000));
   text += line(workers_per_machine.has_value(), "workers_per_machine", workers_per_machine.value_or(1));

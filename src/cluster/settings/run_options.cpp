@@ -7,15 +7,36 @@
 #include <cmath>
 
 #include "os/resources.hpp"
+#include "scenario/run_clock.hpp"
 
 namespace tickgrid::cluster {
+namespace {
+
+/// Each tick is due at the date and time at which it begins.
+void follow_wall_clock(const Scenario& scenario, protocol::CoordinatorOptions& options) {
+  const std::optional<scenario::RunClock> clock = scenario::RunClock::of(scenario);
+  if (!clock) throw UserError("--follow-clock: the scenario has no date at which it starts; give it a `start`");
+  if (!clock->start.has_zone)
+    throw UserError("--follow-clock: the scenario's start has no zone; write one in `start`, or set `time_zone`");
+  if (clock->tick_s * 1000 > RunOptions::kMostMs)
+    throw UserError("--follow-clock: a tick may last an hour at most; make `tick_s` shorter");
+  options.period = from_seconds(clock->tick_s);
+  // A count of nanoseconds holds three centuries.
+  constexpr std::chrono::duration<double> kFurthest = std::chrono::years(100);
+  options.since_first_due = [start = clock->start.time, kFurthest] {
+    const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
+    return from_seconds(std::clamp(now - start.time_since_epoch(), -kFurthest, kFurthest).count());
+  };
+}
+
+}  // namespace
 
 Duration from_seconds(double seconds) { return std::chrono::round<Duration>(std::chrono::duration<double>(seconds)); }
 
 std::vector<std::string> RunOptions::arguments() const {
   std::vector<std::string> words{fmt::format("--replicas={}", replicas),
                                  "--recovery=" + name_of(recovery),
-                                 fmt::format("--tick-ms={}", tick_ms),
+                                 follow_clock ? "--follow-clock" : fmt::format("--tick-ms={}", tick_ms),
                                  fmt::format("--lead={}", lead_s),
                                  "--cutover=" + name_of(cutover),
                                  fmt::format("--balance={}", balance ? "on" : "off"),
@@ -33,19 +54,22 @@ std::vector<std::string> RunOptions::arguments() const {
 protocol::CoordinatorOptions RunOptions::for_coordinator(const Scenario& scenario) const {
   constexpr double kHour_s = 3600;
   const std::optional<double> tick_s = scenario.kernel->describe().tick_s;
-  return {.replicas = replicas,
-          .recovery = recovery,
-          .ticks = ticks_to_run(scenario, ticks),
-          .period = from_seconds(tick_ms / 1000),
-          .lead = from_seconds(lead_s),
-          .cutover = cutover,
-          .balance = balance,
-          .repartition_every = from_seconds(repartition_every_s),
-          .checkpoint_every = from_seconds(checkpoint_every_s),
-          .use_all_workers = use_all_workers,
-          .keep_every = keep_every,
-          .keep_bytes = keep_bytes,
-.keep_last = tick_s > 0 ? Tick(std::min<double>(std::ceil(keep_hours * kHour_s / *tick_s), INT32_MAX)) : 0};
+  protocol::CoordinatorOptions options{
+      .replicas = replicas,
+      .recovery = recovery,
+      .ticks = ticks_to_run(scenario, ticks),
+      .period = from_seconds(tick_ms / 1000),
+      .lead = from_seconds(lead_s),
+      .cutover = cutover,
+      .balance = balance,
+      .repartition_every = from_seconds(repartition_every_s),
+      .checkpoint_every = from_seconds(checkpoint_every_s),
+      .use_all_workers = use_all_workers,
+      .keep_every = keep_every,
+      .keep_bytes = keep_bytes,
+      .keep_last = tick_s > 0 ? Tick(std::min<double>(std::ceil(keep_hours * kHour_s / *tick_s), INT32_MAX)) : 0};
+  if (follow_clock) follow_wall_clock(scenario, options);
+  return options;
 }
 
 void behave_as_large(protocol::CoordinatorOptions& options) {

@@ -20,7 +20,8 @@ constexpr u64 kMostEarlierBytes = 1024 * MiB;
 /// One that is damaged only makes the replay longer.
 void add_earlier_checkpoints(const Path& dir, FolderSource& run) {
   std::error_code absent;
-  for (const Path folder : fs::directory_iterator(cluster::beginning_in(dir) / kEarlierFolder, absent)) {
+  for (const fs::directory_entry& folder :
+       fs::directory_iterator(cluster::beginning_in(dir) / kEarlierFolder, absent)) {
     try {
       if (auto checkpoint = cluster::read_beginning(folder).checkpoint) run.add_checkpoint(*checkpoint, folder);
     } catch (const UserError&) {

@@ -97,9 +97,9 @@ void SnapshotLinks::remove_ends(const Origin& origin, std::size_t least_inputs) 
   if (fs::exists(own(kEnding))) fs::remove_all(own(kEnding));
   for (const Path& link : ends()) {
     const std::string target = certain_target_of(link);
-    const bool is_false = is_superseded(target, origin) || (is_own_end(target, origin) && inputs_in(target) < least_inputs);
-    if (is_false && fs::remove(link) &&
-        ::fsync(os::open_to_read(folder_).get()) != 0)
+    const bool is_false =
+        is_superseded(target, origin) || (is_own_end(target, origin) && inputs_in(target) < least_inputs);
+    if (is_false && fs::remove(link) && ::fsync(os::open_to_read(folder_).get()) != 0)
       os::refuse_path(folder_, "sync it", errno);
   }
 }

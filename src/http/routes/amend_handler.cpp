@@ -5,6 +5,9 @@
 #include "http/formats/views.hpp"
 #include "http/routes/handlers.hpp"
 
+// As in api.cpp.
+#pragma GCC diagnostic ignored "-Wmismatched-new-delete"
+
 namespace tickgrid::http {
 namespace {
 

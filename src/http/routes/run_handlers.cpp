@@ -111,8 +111,8 @@ Task<Response> get_status(Services& services, const Request& request) {
   const auto look = [](const Gateway& gateway) { return gateway.stores(); };
   if (with_workers) stores = co_await services.gateway.inspect(look);
   const auto weather = services.weather.in(std::max<Tick>(run.tick, 0), WeatherWatch::Patience::none);
-  co_return respond_with_json(
-      status_json(run, with_workers, services.other_gateways, stores, snapshot_problem, weather, services.amendments.has_value()));
+  co_return respond_with_json(status_json(run, with_workers, services.other_gateways, stores, snapshot_problem, weather,
+                                          services.amendments.has_value()));
 }
 
 Task<Response> get_weather(Services& services, const Request& request) {

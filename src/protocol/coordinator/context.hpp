@@ -62,6 +62,12 @@ struct LeaderContext {
   /// The same, with the ticks that may yet be published without another seal.
   Tick last_owed_tick() const { return std::max(must_reach(), state().last_reachable_tick()); }
 
+  /// If the run follows the wall clock, the last tick that is due by it.
+  Tick tick_of_wall_clock() const {
+    const Duration since = options.since_first_due ? options.since_first_due() : -1ns;
+    return since < Duration{} ? kNoTick : since / options.period;
+  }
+
   /// Whether clients may have ticks of which the log has no record, as after a crash. Nothing can be compared with
   /// them.
   bool lacks_records() const { return must_reach() > metadata().highest_recorded; }

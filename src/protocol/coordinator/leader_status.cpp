@@ -92,7 +92,8 @@ std::string describe_replay(const LeaderContext& context) {
   return is_loading(context) ? fmt::format("loading tick {} from the stores, before {}", first - 1, replay) : replay;
 }
 
-/// A gateway that named an amended run before it had its founding would pass it for a stranger to the old one's clients.
+/// A gateway that named an amended run before it had its founding would pass it for a stranger to the old one's
+/// clients.
 LogCredit credit_for_gateways(const LeaderContext& context, LogCredit credit) {
   if (!context.awaits_founding()) return credit;
   const std::optional<Origin>& origin = context.options.beginning->founding.origin;

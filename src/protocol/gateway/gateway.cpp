@@ -127,7 +127,9 @@ void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
 void Gateway::watch_stall(Instant now) {
   const Tick tick = std::max(status_.tick, ticks_.current());
   if (!standstill_ || standstill_->tick != tick) standstill_ = {tick, now};
-  standstill_->is_overdue = now - standstill_->since > kOverdue + status_.period;
+  // A run may be ahead of the wall clock that it follows.
+  const bool is_due = !clock_.running() || now >= clock_.due(tick + 1);
+  standstill_->is_overdue = is_due && now - standstill_->since > kOverdue + status_.period;
 }
 
 /// Takes from the status only what does not depend on the leader's log.

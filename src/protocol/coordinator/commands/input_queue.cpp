@@ -145,7 +145,7 @@ void InputQueue::propose_refusals(Entry& entry) {
 Tick InputQueue::earliest_tick(Tick horizon) const {
   const std::vector<Input>& inputs = context_.schedule().inputs();
   return std::max({horizon + 1, context_.must_reach() + 1, inputs.empty() ? 0 : inputs.back().tick,
- last_inherited_tick(context_.metadata())});
+                   last_inherited_tick(context_.metadata()), context_.tick_of_wall_clock() + 1});
 }
 
 void InputQueue::vet_next(const Entry& entry, std::span<const RangeLoad> known_load) {

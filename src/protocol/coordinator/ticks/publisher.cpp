@@ -7,6 +7,7 @@ namespace {
 
 /// Clocks that merely drift differ by far less.
 constexpr Duration kClockStoodStill = kUsualPeriod / 2;
+constexpr Duration kMostOffWallClock = 500ms;
 
 }  // namespace
 
@@ -38,18 +39,23 @@ std::optional<Published> Publisher::take_next(Instant now) {
   for (const WorkerTick& worker : published->all_reports())
     step_ = std::min(std::max(step_, worker.busy), rest_in(context_.options.period));
   if (!clock_.running()) set_pace(now);
+  keep_to_wall_clock(now);
   unrecorded_.push_back(published->record);
   return published;
 }
 
 Instant Publisher::end_of_rest(Instant began, Tick next, Duration lead) const {
   if (!clock_.running()) return began;
-  return std::clamp(clock_.due(next) - lead - kUsualPeriod, began, began + rest_in(clock_.period()));
+  return std::clamp(clock_.due(next) - lead - kUsualPeriod, began, began + longest_rest());
 }
 
-Instant Publisher::waits_since() const {
-  return std::min(rests_until() + step_, published_at_ + rest_in(context_.options.period));
+/// A run that is ahead of its wall clock waits for that, however long.
+Duration Publisher::longest_rest() const {
+  const Tick ahead = context_.options.since_first_due ? tick() - context_.tick_of_wall_clock() : -1;
+  return rest_in(context_.options.period) + std::max<Tick>(ahead + 1, 0) * context_.options.period;
 }
+
+Instant Publisher::waits_since() const { return std::min(rests_until() + step_, published_at_ + longest_rest()); }
 
 bool Publisher::awaits(WorkerId worker) const {
   const Layout& layout = context_.schedule().layout_at(whole() + 1);
@@ -80,12 +86,27 @@ void Publisher::adopt(Instant now, const Pace& pace, Instant sent_at) {
   if (clock_.due(tick()) > now + 2 * pace.period) set_pace(now);
 }
 
-void Publisher::set_pace(Instant now) { clock_ = new_clock(now); }
+void Publisher::set_pace(Instant now) { clock_ = wall_clock(now).value_or(new_clock(now)); }
 
-TickClock Publisher::new_clock(Instant last_due) const {
+std::optional<TickClock> Publisher::wall_clock(Instant now) const {
+  const CoordinatorOptions& options = context_.options;
+  if (!options.since_first_due) return std::nullopt;
+  const Tick present = context_.tick_of_wall_clock();
+  if (ticks_to_replay() > 0 && tick() + ticks_to_replay() > present) return std::nullopt;
+  const Tick first = std::max<Tick>(present, 0);
+  return new_clock(first, now - options.since_first_due() + first * options.period);
+}
+
+void Publisher::keep_to_wall_clock(Instant now) {
+  const std::optional<TickClock> wall = wall_clock(now);
+  const Tick later = std::max(tick(), context_.tick_of_wall_clock()) + 1;
+  if (wall && std::chrono::abs(wall->due(later) - clock_.due(later)) > kMostOffWallClock) clock_ = *wall;
+}
+
+TickClock Publisher::new_clock(Tick tick, Instant due) const {
   const LogIndex id = std::max(context_.state().position().index, successor(clock_.id()));
   TickClock clock = clock_;
-  clock.start(id, context_.options.period, tick() + ticks_to_replay(), last_due);
+  clock.start(id, context_.options.period, tick, due);
   return clock;
 }
 
@@ -93,6 +114,7 @@ TickClock Publisher::resumed_clock(Instant now) const {
   const Duration rest = rest_in(context_.options.period);
   // A run without a pace steps its first tick at once, be that a replay or not.
   if (!clock_.running()) return new_clock(ticks_to_replay() > 0 ? now : now - rest);
+  if (const std::optional<TickClock> wall = wall_clock(now)) return *wall;
   return new_clock(std::clamp(clock_.due(tick() + ticks_to_replay()), now - rest, now));
 }
 

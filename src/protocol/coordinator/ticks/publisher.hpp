@@ -41,6 +41,8 @@ class Publisher {
   Tick recorded() const { return tick() - std::ssize(unrecorded_); }
   /// How many more ticks this generation must publish before it has passed all that an earlier one may have published.
   Tick ticks_to_replay() const { return std::max<Tick>(context_.metadata().replay_through - tick(), 0); }
+  /// Those, or the ticks by which it is behind the wall clock that it follows. They are computed at full speed.
+  Tick ticks_to_catch_up() const { return std::max(ticks_to_replay(), context_.tick_of_wall_clock() - tick() - 1); }
   const TickAssembler& reports() const { return assembler_; }
   Instant published_at() const { return published_at_; }
   /// Whether the tick after whole() lacks a report that this worker is to send straight to the leader.
@@ -68,7 +70,13 @@ class Publisher {
   Instant end_of_rest(Instant began, Tick next, Duration lead) const;
   /// No query is answered during a replay, so the pace is brought forward if any replayed tick would wait for it.
   void make_replay_due(Instant now);
-  TickClock new_clock(Instant last_due) const;
+  TickClock new_clock(Tick tick, Instant due) const;
+  TickClock new_clock(Instant last_due) const { return new_clock(tick() + ticks_to_replay(), last_due); }
+  /// Nothing unless the run follows it. A replay that goes beyond it does not wait for it.
+  std::optional<TickClock> wall_clock(Instant now) const;
+  /// The wall clock may be set, and this machine may sleep.
+  void keep_to_wall_clock(Instant now);
+  Duration longest_rest() const;
   TickClock resumed_clock(Instant now) const;
 
   const LeaderContext& context_;

@@ -148,7 +148,7 @@ void Sealer::take_sample(Instant now) {
 /// samples the load often, while memory is filling or it has not yet seen how fast the grid grows.
 bool Sealer::is_cautious() const { return is_unpaced() && (filling_ || samples_->taken() < 2); }
 
-bool Sealer::is_unpaced() const { return context_.options.period == Duration{} || publisher_.ticks_to_replay() > 0; }
+bool Sealer::is_unpaced() const { return context_.options.period == Duration{} || publisher_.ticks_to_catch_up() > 0; }
 
 Duration Sealer::lookahead() const {
   const CoordinatorOptions& options = context_.options;
@@ -167,7 +167,7 @@ Tick Sealer::lookahead_ticks() const {
   const Tick least = std::min(kLeastShortenedLookaheadTicks, ticks_in(lookahead(), period) + 1);
   // A replay is unpaced, but its longer lookahead must not reach into the new ticks, where it would delay inputs.
   return std::max({least, std::min(ticks_in(lookahead(), tick), kMostPacedLookaheadTicks),
-                   std::min(unpaced, publisher_.ticks_to_replay())});
+                   std::min(unpaced, publisher_.ticks_to_catch_up())});
 }
 
 Tick Sealer::timely_horizon(Instant now, Duration later) const {

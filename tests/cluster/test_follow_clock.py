@@ -1,0 +1,55 @@
+"""--follow-clock, with ticks of one second."""
+
+import time
+from datetime import datetime, timezone
+
+import pytest
+from cluster import assert_undisturbed, tickgrid
+from fires import CALM, write_scenario
+from harness import golden
+from snapshots import write_inputs
+
+BEHIND_S = 900
+FIRE = dict(landscape=dict(generate="valleys", side_m=3000), weather=CALM, ignitions=[dict(x=50, y=50, radius_m=60)])
+
+
+def fire_from(folder, start_s):
+    start = datetime.fromtimestamp(start_s, timezone.utc).isoformat()
+    return write_scenario(folder, 86_400, tick_s=1, start=start, **FIRE)
+
+
+def await_present(cluster, start_s):
+    """At the pace of the clock it would never come."""
+    return cluster.await_status("the present", lambda now: (now["tick"] or 0) >= time.time() - start_s - 2)
+
+
+def test_it_runs_at_full_speed_up_to_now_and_then_keeps_to_the_clock(up, tmp_path):
+    start_s = int(time.time()) - BEHIND_S
+    scenario = fire_from(tmp_path, start_s)
+    cluster = up(scenario, 2, follow_clock=True)
+    ignition = {"kind": "ignite", "x": 20, "y": 20}
+    tick = cluster.gateway.add_input(ignition, "now")
+    assert tick > BEHIND_S
+    assert await_present(cluster, start_s)["period_ms"] == 1000
+
+    paused_on = cluster.gateway.post("/v1/pause").json()["tick"]
+    cluster.await_status("the clock to go on", lambda _: time.time() - start_s > paused_on + 4)
+    cluster.gateway.post("/v1/resume")
+    last = max(await_present(cluster, start_s)["tick"] + 3, tick)
+    records = []
+    for _, record in cluster.gateway.ticks(0, cluster.check):
+        assert record["tick"] <= time.time() - start_s + 0.5, "a tick has come early"
+        records.append(record)
+        if record["tick"] == last:
+            break
+    log = write_inputs(tmp_path / "log", [{"tick": tick, "input": ignition}])
+    assert_undisturbed(records, golden.reference(scenario, "--ticks", last + 1, "--inputs", log))
+
+
+@pytest.mark.parametrize("start, mend", [({}, "give it a `start`"), ({"start": "2024-08-01T09:00"}, "time_zone")])
+def test_it_needs_a_date_with_a_zone(tmp_path, start, mend):
+    scenario = write_scenario(tmp_path, 10, **FIRE, **start)
+    for command in ["up"], ["init", "--machines", "a,b,c"]:
+        refusal = tickgrid(*command, scenario, "--dir", tmp_path / "run", "--follow-clock")
+        assert refusal.returncode == 2 and mend in refusal.stderr
+    assert not (tmp_path / "run").exists()
