@@ -228,7 +228,11 @@ class Connection:
         try:
             # If it is silent, there must be time left to ask why.
             with self._open(
-                url, path, None, {"Accept": "text/event-stream"} | naming(run), min(STREAM_SILENCE_S, self.patience_s / 2)
+                url,
+                path,
+                None,
+                {"Accept": "text/event-stream"} | naming(run),
+                min(STREAM_SILENCE_S, self.patience_s / 2),
             ) as stream:
                 for line in stream:
                     if line.startswith(b"data:") and line.endswith(b"\n"):

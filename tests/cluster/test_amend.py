@@ -4,7 +4,6 @@ import json
 import signal
 import subprocess
 import threading
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -210,18 +209,14 @@ def test_an_input_that_gets_in_at_the_last_moment_is_kept(up, scenario, options,
     assert_follows(cluster, scenario, [PLANNED[0], last], tmp_path)
 
 
-def test_the_final_snapshot_of_a_finished_run_gives_way_to_its_successors(up, options, tmp_path):
-    scenario, final = steady_fire(40, radius=30).write(tmp_path), tmp_path / "shared/final"
-    cluster = up(scenario, 1, stay=True, snapshots=final.parent, **options)
-    eventually("a final snapshot", final.exists)
-    succeed("amend", "--url", cluster.gateway.url, "--drop", 1)
-
-    def has_amended_inputs():
-        with suppress(FileNotFoundError):
-            return golden.read(final / "inputs.jsonl") == PLANNED[:1]
-
-    eventually("the amended run's final snapshot", has_amended_inputs)
-    assert not list(final.parent.glob(f"final-{cluster.gateway.status()['supersedes'][0]['run']}"))
+def test_the_old_runs_last_snapshot_is_not_final_once_its_successor_takes_an_input(up, scenario, options, tmp_path):
+    final = tmp_path / "shared/final"
+    cluster = up(scenario, 1, snapshots=final.parent, **options)
+    cluster.finish_after(30)
+    assert final.exists()
+    succeed("amend", "--dir", cluster.run_dir, "--drop", 1)
+    up(scenario, 1, snapshots=final.parent, **options).gateway.add_input(new_fire(3), "live")
+    assert not final.exists()
 
 
 def test_a_late_perimeter_finds_its_tick_and_a_checkpoint_that_is_kept_by_default(up, tmp_path):
@@ -265,7 +260,8 @@ def test_the_python_client_follows_and_says_so(up, scenario, options, tmp_path):
 
 
 def test_a_cluster_refuses_with_steps_that_do_the_same(machines, scenario, options, tmp_path):
-    cluster = machines(scenario, 3, threads=1, **options)
+    names = ",".join(map(machine_name, range(3)))
+    cluster = machines(scenario, 3, threads=1, may_move_to=names, **options)
     cluster.start(0, 1, 2)
     old, origin = await_kept(cluster, 25)
     live = {"tick": cluster.gateway.add_input(new_fire(3), "live"), "input": new_fire(3)}
@@ -277,7 +273,7 @@ def test_a_cluster_refuses_with_steps_that_do_the_same(machines, scenario, optio
     cluster.order("stop")
     cluster.await_exit()
     succeed(*amend)
-    moved = ["--moved-from", cluster.cluster, "--machines", ",".join(map(machine_name, range(3)))]
+    moved = ["--moved-from", cluster.cluster, "--machines", names]
     cluster.cluster = cluster.folder / "new-cluster"
     succeed("init", "--from", tmp_path / "amended", "--dir", cluster.cluster, *moved)
     cluster.data = lambda number: cluster.folder / f"data-amended-{number}"

@@ -48,7 +48,7 @@ def test_it_runs_at_full_speed_up_to_now_and_then_keeps_to_the_clock(up, tmp_pat
 
 @pytest.mark.parametrize("start, mend", [({}, "give it a `start`"), ({"start": "2024-08-01T09:00"}, "time_zone")])
 def test_it_needs_a_date_with_a_zone(tmp_path, start, mend):
-    scenario = write_scenario(tmp_path, 10, **FIRE, **start)
+    scenario = write_scenario(tmp_path, 10, tick_s=30, **FIRE, **start)
     for command in ["up"], ["init", "--machines", "a,b,c"]:
         refusal = tickgrid(*command, scenario, "--dir", tmp_path / "run", "--follow-clock")
         assert refusal.returncode == 2 and mend in refusal.stderr

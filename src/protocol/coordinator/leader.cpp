@@ -370,7 +370,8 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
     if (!rebuilds_.describe())
       checkpoints_.order(now, tick, comes_to_rest ? sealer_.layout() : schedule.newest(), comes_to_rest, entry);
   }
-  const Duration tick = std::max(context_.options.period, publisher_.interval());
+  const bool is_behind_clock = publisher_.ticks_to_catch_up() > publisher_.ticks_to_replay();
+  const Duration tick = std::max(is_behind_clock ? Duration{} : context_.options.period, publisher_.interval());
   // The next leader owes every tick below the seal limit, so that too stays close to what is due.
   const Tick ceiling = std::min(limit, sealer_.timely_horizon(now, kSealLimitHeadroom * 3 / 2));
   loss_guard_.move_seal_limit(seal.horizon, alarmed() || sealer_.workers_needed() > 0 ? seal.horizon : ceiling, tick,

@@ -415,7 +415,12 @@ std::string Checkpoints::problem(Instant now) const {
 Duration Checkpoints::age_of(Instant now, Tick saved, Instant at) const {
   // A new leader has not seen the older ticks being published.
   const Duration period = context_.options.period;
-  return std::max(now - at, period * (publisher_.tick() - saved) - rest_in(period));
+  // The ticks by which a run has caught up were all due at once.
+  const bool catches_up = context_.options.since_first_due || context_.metadata().is_amended();
+  const TickClock& clock = publisher_.clock();
+  const Duration paced =
+      catches_up ? clock.due(publisher_.tick()) - clock.due(saved) : period * (publisher_.tick() - saved);
+  return std::max(now - at, paced - rest_in(period));
 }
 
 bool Checkpoints::is_far_behind(Instant now) const {
