@@ -83,7 +83,9 @@ def test_the_server_does_what_its_openapi_document_says(burning):
         for method, operation in paths[path].items():
             # A route may be unavailable for a moment, as when the leader changes. That answer is validated too.
             status = eventually(f"{method} {path}", lambda: (code := call(path, method, operation)) != 503 and code)
-            assert status == (404 if path.endswith((".png", "/forget", "/chunk")) else 200), (method, path)
+            usual = 404 if path.endswith((".png", "/forget", "/chunk")) else 200
+            # It names no run here. test_amend.py has its other answers.
+            assert status == (428 if path == "/v1/amend" else usual), (method, path)
 
 
 def test_a_stream_resumes_and_ends_with_the_run(up, reference):

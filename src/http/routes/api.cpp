@@ -124,8 +124,8 @@ Task<void> require_named_run(Services& services, const Route& route, const Reque
 
 u64 most_body_bytes(const Services& services, const Request& request) {
   if (request.method != "POST") return kMaxBodyBytes;
-  if (request.path == "/v1/amend") return kMaxLargeBodyBytes;
-  const bool is_condensed = request.path == "/v1/inputs" && extras_of(*services.scenario.kernel).condensing != nullptr;
+  const bool has_inputs = request.path == "/v1/inputs" || request.path == "/v1/amend";
+  const bool is_condensed = has_inputs && extras_of(*services.scenario.kernel).condensing != nullptr;
   return is_condensed ? kMaxLargeBodyBytes : kMaxBodyBytes;
 }
 
