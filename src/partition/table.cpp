@@ -20,6 +20,8 @@ std::string_view name_of(MoveReason reason) {
       return "merge";
     case MoveReason::requested:
       return "requested";
+    case MoveReason::rebuild:
+      return "rebuild";
   }
   return "unknown";
 }

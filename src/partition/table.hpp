@@ -28,6 +28,7 @@ enum class MoveReason : u8 {
   drain,       ///< the source is leaving
   merge,       ///< it makes a worker's region more compact
   requested,   ///< by an operator, or by --repartition-every
+  rebuild,     ///< the source is lost, and the target has computed the range again
 };
 
 std::string_view name_of(MoveReason reason);

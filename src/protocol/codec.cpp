@@ -47,6 +47,8 @@ constexpr std::size_t kPlainSize<CheckpointChunk> = 3;
 template <>
 constexpr std::size_t kPlainSize<CheckpointOrder> = 5;
 template <>
+constexpr std::size_t kPlainSize<Cutover> = 6;
+template <>
 constexpr std::size_t kPlainSize<Beginning> = 2;
 template <>
 constexpr std::size_t kPlainSize<Excerpt> = 6;
@@ -58,6 +60,8 @@ template <class T>
 constexpr u32 kLaterVersion = 11;
 template <>
 constexpr u32 kLaterVersion<Input> = 12;
+template <>
+constexpr u32 kLaterVersion<Cutover> = 14;
 template <>
 constexpr u32 kLaterVersion<CheckpointChunk> = 13;
 template <>

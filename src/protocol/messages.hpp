@@ -49,8 +49,7 @@ struct Frame {
   /// Set only in a marker. A subframe whose `from` is this marker's `shard` is on its first hop, and the receiver must
   /// forward it. Any other is on its second hop, and is for the receiver itself.
   std::vector<SubframeHeader> subframes;
-  Tick rebuilt_at = kNoTick;  ///< the sender's
-  /// The process at a lost worker's address may have inherited another shard before all senders have heard of that.
+  /// The process at a lost worker's address may have another shard before all senders have heard of that.
   ShardId to{};
 };
 
@@ -128,10 +127,11 @@ struct WorkerTick {
   Duration work{};
   LinkUse link;
   ShardId shard{};
-  Tick rebuilt_at = kNoTick;
+  /// A crew has stepped the tick in this worker's place, and the leader has added up their results.
+  bool is_rebuilt = false;
 
-  bool is_by(const Member& member) const { return worker == member.id && rebuilt_at == member.rebuilt_at; }
-  bool is_by_same(const WorkerTick& other) const { return worker == other.worker && rebuilt_at == other.rebuilt_at; }
+  bool is_by(const Member& member) const { return worker == member.id && !is_rebuilt; }
+  bool is_by_same(const WorkerTick& other) const { return worker == other.worker && is_rebuilt == other.is_rebuilt; }
 };
 
 /// What a worker holds, for a gateway that has no WorkerTick to tell it.
@@ -284,6 +284,9 @@ struct RebuildMeans {
   u64 room_bytes = 0;
   /// How much of their stepping time its threads have lately been kept from a processor.
   u8 preempted_percent = 0;
+  /// It has stepped on without the subframes that these workers were to send or to forward, so only a crew can go on
+  /// in their places.
+  std::vector<Incarnation> passed_over;
 };
 
 /// To every coordinator, four times a second, and to the leader at once when there is news.
@@ -339,8 +342,8 @@ struct WorkerHeartbeat {
   /// Its part of `latest_order` is stored, and it has said so.
   bool part_stored = false;
   RebuildMeans rebuild_means;
-  /// The log names an heir that can never go on, because this worker lacks its state or its frames.
-  bool fails_heir = false;
+  /// The log has given it ranges of a lost worker, and it does not hold them.
+  bool lacks_inheritance = false;
   /// Numbers its heartbeats, since those that go through an aggregator can arrive out of order.
   u64 sequence = 0;
   /// The first tick that it will then never report. It has reported one that it has stepped, but cannot hold whole.
@@ -446,36 +449,51 @@ struct PastTable {
 };
 
 /// From the leader to all that take part, and again to each until it is done. The crew loads what the `replayed` shards
-/// held after `saved_tick`, steps that through `last_tick` with what all other shards had sent them, and gives each
-/// heir its shard. None of this touches the live ticks.
+/// held after `saved_tick`, and steps that through `last_tick` with what all other shards had sent them. That touches
+/// no live tick. It then steps the sealed ticks in place of the `lost` workers, and keeps their tiles.
 struct RebuildOrder {
   RebuildId id;
   Generation generation{};
+  /// A worker obeys once it has the log this far.
+  LogIndex entry{};
   Tick saved_tick = kNoTick;
   Tick last_tick = kNoTick;
-  /// Ascending: the heirs' shards, and any others whose logs are missing.
+  /// The last tick that is sealed. It is set once the replay of `last_tick` has proved right.
+  std::optional<Tick> rest_tick;
+  Roster lost;
+  /// Ascending: their shards, and any others whose logs are missing.
   std::vector<ShardId> replayed;
   /// An order without a crew only ends the attempts before it.
   std::vector<CrewMember> crew;
   /// The first key of each window, ascending from 0. The members take the windows in turn. Some may be empty.
   std::vector<TileKey> windows;
-  Roster heirs;
-  /// About the most that an heir will hold.
-  u64 heir_bytes = 0;
-  /// Only for a member of the crew that has no shard, and so no log: those after `saved_tick`, through the one after
-  /// `last_tick`.
+  /// Only for a member of the crew that has no shard, and so no log: those after `saved_tick`, through `last_tick`.
   std::vector<PastTable> tables;
 
   bool replays(ShardId shard) const { return std::ranges::binary_search(replayed, shard); }
-  /// Whether the worker is in the crew or an heir. The rest only send their logs.
-  bool gives_work_to(WorkerId worker) const {
-    return std::ranges::count(crew, worker, &CrewMember::id) + std::ranges::count(heirs, worker, &Member::id) > 0;
+  /// The rest only send their logs, and step on.
+  bool has_in_crew(WorkerId worker) const { return std::ranges::count(crew, worker, &CrewMember::id) > 0; }
+  /// A member steps each lost shard by itself, in the group that has its place in `lost`, since a survivor may have
+  /// the frames of one and lack those of another. The other replayed shards make up one more group.
+  u32 groups() const { return u32(lost.size()) + 1; }
+  /// The group that takes what is sent to the shard in this tick, unless only the shard's own worker does.
+  std::optional<u32> group_of(ShardId shard, Tick sent_in) const {
+    const auto place = u32(std::ranges::find(lost, shard, &Member::shard) - lost.begin());
+    return place < lost.size() || (sent_in <= last_tick && replays(shard)) ? std::optional(place) : std::nullopt;
+  }
+  /// Calls visit(range, owner, member) for each run of the `keys` that has one owner and lies in one window.
+  void cut(const partition::Table& table, Range keys, auto&& visit) const {
+    while (!keys.empty()) {
+      const std::size_t row = table.row_at(keys.from);
+      const std::size_t window = window_at(keys.from);
+      const Range run{keys.from, std::min({keys.end, table.range_of(row).end, end_of(window)})};
+      visit(run, table.rows[row].worker, member_of(window));
+      keys.from = run.end;
+    }
   }
   std::size_t window_at(TileKey key) const { return std::ranges::upper_bound(windows, key) - windows.begin() - 1; }
-  std::size_t member_of(std::size_t window) const { return window % crew.size(); }
-  Range range_of(std::size_t window) const {
-    return {windows[window], window + 1 < windows.size() ? windows[window + 1] : grid::kEndKey};
-  }
+  u32 member_of(std::size_t window) const { return u32(window % crew.size()); }
+  TileKey end_of(std::size_t window) const { return window + 1 < windows.size() ? windows[window + 1] : grid::kEndKey; }
 };
 
 /// To the leader, in answer to each order, and whenever there is news.
@@ -486,8 +504,13 @@ struct RebuildProgress {
   u64 steps = 0;
   /// It needs a ReplayChunks for these.
   Ranges unloaded;
-  /// Set when it has done all its part: what it has logged and replayed of the order's last tick, added up.
+  /// What it has logged and replayed of the order's last tick, added up.
   std::optional<grid::TickSummary> summary;
+  bool knows_rest_tick = false;
+  /// From a member of the crew: its part of each lost shard, for each later tick that it has stepped.
+  std::vector<std::vector<ShardResult>> results;
+  /// It holds the rest tick whole, with all that it is to keep.
+  bool is_done = false;
   /// Completes "worker 3 ...".
   std::string failure;
   bool may_try_again = false;
@@ -507,11 +530,12 @@ struct ReplayPart {
   enum class Stream : u8 {
     log,       ///< from a shard to a member of the crew
     exchange,  ///< between members
-    bequest,   ///< from a member to an heir
+    output,    ///< from a member to a survivor, in place of a lost shard's frames
   };
-  /// Some batches that were sent in this tick. A bequest has the heir's first tick.
+  /// Some batches that were sent in this tick, to this group or, in an output, by it.
   struct Piece {
     Tick tick = 0;
+    u32 group = 0;
     u64 offset = 0;
     u64 bytes = 0;
   };

@@ -23,8 +23,7 @@ struct Member {
   ShardId shard{};
   u8 side = 0;  ///< 0 or 1; frames normally go to the replica that is on the same side as their sender
   Epoch joined{};
-  /// Set for an heir: the tick from which it steps in another's place. A worker that has restarted can be its own heir,
-  /// so frames and reports name this as well as the id.
+  /// Set only by a Rebuild.
   Tick rebuilt_at = kNoTick;
 
   /// Two replicas of a shard never share this.

@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kMostUnsealedTicks = 256;
 constexpr std::size_t kMostSecondReports = 16'384;
 
+}  // namespace
+
 void add_to(ShardResult& sum, const ShardResult& result) {
   sum.summary += result.summary;
   sum.coverage.keys += result.coverage.keys;
@@ -21,8 +23,6 @@ void add_to(ShardResult& sum, const ShardResult& result) {
   sum.cross_worker += result.cross_worker;
   sum.moved_bytes += result.moved_bytes;
 }
-
-}  // namespace
 
 Alarm alarm_for(const Violation& violation) {
   const auto* dispute = dynamic_cast<const Dispute*>(&violation);
@@ -53,11 +53,7 @@ void TickAssembler::add(Report report) {
     if (!known.empty()) {
       const ReplicaReport& first = reports.all[known.front()];
       if (first.timing.is_by_same(replica.timing)) continue;
-      if (known.size() == kMostReplicas) {
-        // The report of a shard's latest heir is needed, however many of its predecessors have reported the tick.
-        if (replica.timing.rebuilt_at <= reports.all[known.back()].timing.rebuilt_at) continue;
-        known.pop_back();
-      }
+      if (known.size() == kMostReplicas) continue;
       if (second_reports_.size() < kMostSecondReports) second_reports_.emplace(place, replica.timing);
       if (first.result != replica.result && !reports.difference)
         reports.difference = describe_difference(report.tick, first, replica);
@@ -217,6 +213,14 @@ Tick TickAssembler::agreed() const {
   Tick tick = state_.schedule().recorded();
   while (tick < whole_ && is_fully_reported(tick + 1) && !reports_of(tick + 1)->difference) ++tick;
   return tick;
+}
+
+grid::TickSummary TickAssembler::summary_of(Tick tick) const {
+  const Reports* reports = reports_of(tick);
+  ensure(reports != nullptr && tick <= whole_, "a tick is added up before it is whole");
+  grid::TickSummary sum;
+  for (const auto& [shard, places] : reports->by_shard) sum += reports->all[places.front()].result.summary;
+  return sum;
 }
 
 bool TickAssembler::is_current(const Member& replica) const {

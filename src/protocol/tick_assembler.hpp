@@ -15,6 +15,7 @@ struct Dispute : Violation {
 };
 
 Alarm alarm_for(const Violation& violation);
+void add_to(ShardResult& sum, const ShardResult& result);
 
 /// Puts ticks together from the workers' reports, and checks them. The leader and every gateway run one, and since a
 /// sealed tick is a pure function of the log, they all get the same records without any agreement among them.
@@ -51,6 +52,8 @@ class TickAssembler {
   /// How long before it was due the tick was whole here, if it has been, and is not recorded yet.
   std::optional<Duration> reserve_of(Tick tick, const TickClock& clock) const;
   const grid::TickSummary& summary() const { return summary_; }
+  /// Of a whole tick that is not recorded yet.
+  grid::TickSummary summary_of(Tick tick) const;
   /// The last of the whole ticks that is agreed. It may be in the reserve.
   Tick agreed() const;
   /// The replicas that have not reported this tick, in the order of the tree. It must be beyond the recorded tick.

@@ -138,6 +138,13 @@ void extend(Ranges& ranges, Range range) {
   }
 }
 
+Ranges united(Ranges ranges) {
+  std::ranges::sort(ranges);
+  Ranges all;
+  for (const Range range : ranges) extend(all, range);
+  return all;
+}
+
 RangeLoad total_of(std::span<const RangeLoad> pieces) {
   RangeLoad total;
   for (const RangeLoad& piece : pieces) {

@@ -33,6 +33,8 @@ std::vector<RangeLoad> profile_of(std::span<const RangeLoad> pieces, std::span<c
 
 /// Adds a range that starts no earlier than any in `ranges`, and joins it to the last if the two touch.
 void extend(Ranges& ranges, Range range);
+/// The same keys, ascending, with the ranges that touch joined.
+Ranges united(Ranges ranges);
 
 /// The pieces' costs and bytes, added up.
 RangeLoad total_of(std::span<const RangeLoad> pieces);

@@ -55,7 +55,9 @@ void Leader::handle(Instant now, Received received) {
                  },
                  [&](WorkerHeartbeat& heartbeat) { hear(now, heartbeat); },
                  [&](ProfileReport& report) { sealer_.observe(now, std::move(report)); },
-                 [&](RebuildProgress& progress) { rebuilds_.handle(now, progress); },
+                 [&](RebuildProgress& progress) {
+ if (rebuilds_.handle(now, progress)) next_review_ = now;
+},
                  [&](PartStored& part) { checkpoints_.add(std::move(part)); },
                  [&](StoreHeartbeat& heartbeat) {
                    trust_.cross_check(heartbeat);
@@ -233,9 +235,7 @@ Instant Leader::advance(Instant now) {
     context_.drains_at_rest = drains_at_rest(now);
     recovery_.examine(now, sealer_.has_gained_memory(), protection_.needs_restart(),
                       is_cluster_leaving() || context_.detector.all_workers_are_leaving());
-    context_.quarantine.note_rebuild(rebuilds_.is_under_way());
-    for (const Member& idle : rebuilds_.take_idle_helpers()) broadcaster_.bring_up_to_date(now, idle);
-    if (rebuilds_.next_review() > now) next_review_ = std::min(next_review_, rebuilds_.next_review());
+    follow_rebuild(now);
     // Otherwise a slow etcd would be given one touch after another, each of which ends in a lapse.
     if (!loss_guard_.awaits_answers(now)) {
       serve_requests(now);
@@ -250,6 +250,21 @@ Instant Leader::advance(Instant now) {
     context_.etcd.submit(now, context_.log.next_transaction(heard).value());
   }
   return std::min({upload, next_review_, publisher_.holds_next(now) ? publisher_.next_due() : kNever});
+}
+
+void Leader::follow_rebuild(Instant now) {
+  context_.quarantine.note_rebuild(rebuilds_.is_under_way());
+  if (rebuilds_.take_beginning()) update_unreached_helpers(now);
+  if (rebuilds_.next_review() > now) next_review_ = std::min(next_review_, rebuilds_.next_review());
+  for (Report& report : rebuilds_.take_reports()) {
+    recovery_.note_drop();
+    publisher_.add(now, std::move(report));
+    publish(now);
+  }
+}
+
+void Leader::update_unreached_helpers(Instant now) {
+  for (const Member& helper : rebuilds_.unreached_helpers()) broadcaster_.bring_up_to_date(now, helper);
 }
 
 void Leader::write(Instant now) {
@@ -348,10 +363,15 @@ void Leader::close_generation() {
 
 void Leader::draft_ticks(Instant now, Entry& entry) {
   const Schedule& schedule = context_.schedule();
+  const bool is_sound = !alarmed() && !recovery_.cause();
+  if (is_sound && rebuilds_.is_ready()) {
+    publisher_.record_all(entry);
+    entry.schedule.emplace_back(Seal{schedule.horizon(), publisher_.recorded()});
+    return rebuilds_.propose(entry);
+  }
   Seal seal{schedule.horizon(), publisher_.recorded()};
   const Tick limit = furthest_horizon();
-  const bool is_sound = !alarmed() && !recovery_.cause();
-  if (is_sound && !rebuilds_.propose(entry)) {
+  if (is_sound) {
     if (!replica_monitor_.propose(now, entry) && !recovery_.propose_drops(entry)) protection_.propose(now, entry);
     propose_spares(context_, entry);
     // An input whose vetting outlasts the last save would be missing from the final snapshot.
@@ -362,7 +382,8 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
       sealer_.try_next_tick();
     // A sealer that has run out of memory seals nothing, but must keep checking whether there is enough again.
     const Tick trusted = sealer_.workers_needed() > 0 ? limit : loss_guard_.highest_horizon(entry);
-    seal.horizon = sealer_.extend(now, std::min({limit, trusted, inputs_.highest_horizon()}), entry);
+    const Tick held = rebuilds_.holds_horizon() ? schedule.horizon() : limit;
+    seal.horizon = sealer_.extend(now, std::min({held, trusted, limit, inputs_.highest_horizon()}), entry);
     const bool comes_to_rest = seal.horizon >= limit || sealer_.workers_needed() > 0 || context_.drains_at_rest;
     // Until this entry reaches them, workers can step no further than rest_tick(), so none can miss an order for it.
     const Tick tick = comes_to_rest ? seal.horizon - 1 : context_.rest_tick();
@@ -442,11 +463,13 @@ void Leader::committed(Instant now, const Entry& entry) {
   }
   if (const auto* seal = find_change<Seal>(entry.schedule))
     effects.debug("sealed", fmt::format("through tick {}", seal->horizon));
+  update_unreached_helpers(now);
   broadcaster_.announce(now);
   placement_.committed(entry);
   loss_guard_.committed(entry);
-  if (find_change<Rebuild>(entry.schedule) != nullptr) {
+  if (const auto* cutover = find_change<Cutover>(entry.schedule); cutover != nullptr && !cutover->lost.empty()) {
     rebuilds_.committed();
+    sealer_.note_rebuild();
     checkpoints_.note_rebuild(now);
     recovery_.note_drop();
   }

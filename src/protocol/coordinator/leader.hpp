@@ -93,6 +93,8 @@ class Leader {
   void publish(Instant now);
   void watch_health(Instant now, const Published& published);
   void call_roll(Instant now);
+  void follow_rebuild(Instant now);
+  void update_unreached_helpers(Instant now);
   /// The first alarm keeps its text. A later one can only widen the doubt.
   void raise(Alarm alarm);
 

@@ -351,14 +351,20 @@ void Queries::unbind_stranded(const RunView& run) {
   }
 }
 
-/// A worker that has been replaced, dropped or drained may never answer, and its successor has not been asked.
+/// A worker that has been lost, dropped or drained may never answer, and its successor has not been asked. A rebuild
+/// also gives the next tick another table.
 void Queries::unbind_forsaken(const Schedule& schedule) {
   if (schedule.layouts().empty() || schedule.layouts().front().roster == roster_) return;
   roster_ = schedule.layouts().front().roster;
   const auto may_answer = [&](const auto& owner) { return still_step(owner.second, owner.first, schedule); };
   for (auto next = flights_.begin(); next != flights_.end();) {
     const auto at = next++;
-    if (!std::ranges::all_of(at->second.awaited, may_answer)) unbind(at, rebound_.stranded, [](Waiter&) {});
+    const Flight& flight = at->second;
+    const Tick tick = flight.query.tick + 1;
+    const bool has_other_table = !flight.awaited.empty() && tick >= schedule.layouts().front().first_tick &&
+                                 schedule.layout_at(tick).epoch != flight.next_epoch;
+    if (has_other_table || !std::ranges::all_of(flight.awaited, may_answer))
+      unbind(at, rebound_.stranded, [](Waiter&) {});
   }
 }
 

@@ -65,13 +65,16 @@ const StoreLocation& CheckpointOrder::location_of(StoreId store) const {
 }
 
 Layout Layout::after(const Cutover& cutover) const {
-  ensure(cutover.epoch == successor(epoch) && cutover.first_tick > first_tick, "an epoch is out of order");
-  Layout next{cutover.epoch, cutover.first_tick, table.after(cutover.moves), roster, shards};
+  const bool is_rebuilt = !cutover.lost.empty();
+  ensure(cutover.epoch == successor(epoch) && cutover.first_tick >= first_tick + (is_rebuilt ? 0 : 1),
+         "an epoch is out of order");
+  Layout next{cutover.epoch, cutover.first_tick, table.after(cutover.moves), roster, shards, is_rebuilt};
   if (cutover.joining.empty() && cutover.leaving.empty()) return next;
 
   Roster members = *roster;
   for (const ShardId shard : cutover.leaving) {
-    ensure(next.table.ranges_of(shard).empty(), "a shard leaves while it owns a range");
+    // A worker that has restarted may join with a part of its old shard.
+    ensure(is_rebuilt || next.table.ranges_of(shard).empty(), "a shard leaves while it owns a range");
     std::erase_if(members, [&](const Member& member) { return member.shard == shard; });
   }
   for (const Member& joiner : cutover.joining) {
@@ -123,11 +126,6 @@ void Schedule::apply(const ScheduleChange& change) {
     checkpoint_.reset();
     seal_ = {.horizon = next.first_tick, .recorded = next.first_tick - 1};
   };
-  const auto cut_over = [&](const Cutover& cutover) {
-    ensure(!layouts_.empty() && cutover.first_tick > horizon(), "an epoch starts in a sealed tick");
-    layouts_.push_back(newest().after(cutover));
-    cutovers_.push_back(cutover);
-  };
   const auto add_input = [&](const Input& input) {
     ensure(input.tick > horizon(), "an input is bound to a sealed tick");
     inputs_.push_back(input);
@@ -141,10 +139,23 @@ void Schedule::apply(const ScheduleChange& change) {
       cutovers_.pop_front();
     }
   };
-  std::visit(Overloaded{restart, cut_over, add_input, seal, [&](const CheckpointOrder& order) { checkpoint_ = order; },
+  std::visit(Overloaded{restart, [&](const Cutover& cutover) { cut_over(cutover); }, add_input, seal, [&](const CheckpointOrder& order) { checkpoint_ = order; },
                         [&](const Spares& spares) { spares_ = spares; }, [&](Drop dropped) { drop(dropped.worker); },
                         [&](const Rebuild& rebuilt) { rebuild(rebuilt); }},
              change);
+}
+
+void Schedule::cut_over(const Cutover& cutover) {
+  const bool is_at_rest = cutover.first_tick == horizon() && recorded() + 1 == horizon();
+  ensure(!layouts_.empty() && (cutover.lost.empty() ? cutover.first_tick > horizon() : is_at_rest),
+         "an epoch starts in a sealed tick");
+  if (!cutover.lost.empty()) {
+    const auto is_lost = [&](const Member& one) { return std::ranges::count(cutover.lost, one.id) > 0; };
+    edit_members([&](Roster& members) { std::erase_if(members, is_lost); });
+    checkpoint_.reset();
+  }
+  layouts_.push_back(newest().after(cutover));
+  cutovers_.push_back(cutover);
 }
 
 void Schedule::drop(WorkerId worker) {

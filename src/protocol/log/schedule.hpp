@@ -32,6 +32,11 @@ struct Cutover {
   /// Set only with `--cutover pause`. The horizon then stays at `first_tick` until every worker holds its new tiles and
   /// their messages.
   bool pauses = false;
+  /// Set if a crew has rebuilt what these workers held, and keeps it. Every tick before the horizon is then recorded,
+  /// and every survivor holds the last of them whole. So the epoch can begin with the horizon itself, which nobody has
+  /// stepped, and its moves ship nothing. The lost workers leave the earlier rosters too, and the checkpoint that was
+  /// ordered is void.
+  std::vector<WorkerId> lost;
 };
 
 /// A replica is no longer waited for, and becomes a spare. This applies to ticks that are sealed already, which is safe
@@ -40,9 +45,7 @@ struct Drop {
   WorkerId worker{};
 };
 
-/// An heir takes the place of a shard's only worker. It holds the state after the tick before its `rebuilt_at`, which
-/// is no earlier than the recorded tick, so the others still keep all that it needs. Like a Drop, this applies to ticks
-/// that are sealed already. The checkpoint that was ordered is void.
+/// Only in logs from before format 14: an heir has taken the place of a shard's only worker.
 struct Rebuild {
   WorkerId lost{};
   Member heir;
@@ -113,6 +116,8 @@ struct Layout {
   std::shared_ptr<const Roster> roster;
   /// The same members, by their shards.
   std::shared_ptr<const ReplicaSets> shards;
+  /// See Cutover::lost. What was sent in the tick before is addressed by an earlier table.
+  bool follows_rebuild = false;
 
   void set_roster(Roster members);
   /// Throws a Violation if the roster has no such shard.
@@ -169,6 +174,7 @@ class Schedule {
   bool awaits_commit() const;
 
  private:
+  void cut_over(const Cutover& cutover);
   void drop(WorkerId worker);
   void rebuild(const Rebuild& rebuild);
   /// Changes every list of members: the rosters, and those who join.

@@ -90,7 +90,6 @@ bool StoredLog::is_enlisting(WorkerId worker) const {
   const auto names = [&](const auto& members) { return std::ranges::count(members, worker, &Member::id) > 0; };
   const auto enlists = [&](const ScheduleChange& change) {
     if (const auto* restart = std::get_if<Restart>(&change)) return names(restart->roster);
-    if (const auto* rebuild = std::get_if<Rebuild>(&change)) return rebuild->heir.id == worker;
     const auto* cutover = std::get_if<Cutover>(&change);
     return cutover != nullptr && names(cutover->joining);
   };

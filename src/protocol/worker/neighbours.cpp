@@ -4,6 +4,12 @@
 
 namespace tickgrid::protocol {
 
+void Neighbours::begin_with(const WorkerContext& context, const Layout& next) {
+  *this = {.next_epoch = next.epoch,
+           .owned_next = context.member_in(next) != nullptr ? next.table.ranges_of(context.shard()) : Ranges{},
+           .next_table = std::make_shared<const partition::Table>(next.table)};
+}
+
 void Neighbours::find(const WorkerContext& context, Tick tick) {
   const Layout& now = context.schedule.layout_at(tick);
   const Layout& next = context.schedule.layout_at(tick + 1);

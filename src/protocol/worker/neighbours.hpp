@@ -17,6 +17,8 @@ struct Neighbours {
   /// The next tick's table, in a form that a job can keep.
   std::shared_ptr<const partition::Table> next_table;
 
+  /// Takes the ranges that it begins the layout's first tick with, which no step has brought it.
+  void begin_with(const WorkerContext& context, const Layout& next);
   /// Brings these up to date for a tick whose successor is sealed.
   void find(const WorkerContext& context, Tick tick);
   /// Whether the shard sends this one a marker, directly or by way of a forwarder.

@@ -14,8 +14,7 @@ void Reporter::add(Report report) {
   if (report.tick <= context_.schedule.recorded()) return;
   Node& node = ticks_[report.tick];
   for (ReplicaReport& replica : report.replicas) {
-    const Member sender{.id = replica.timing.worker, .rebuilt_at = replica.timing.rebuilt_at};
-    if (!node.has(sender)) node.reports.push_back(std::move(replica));
+    if (!node.has(Member{.id = replica.timing.worker})) node.reports.push_back(std::move(replica));
   }
   pass_up(report.tick, node);
 }
@@ -33,16 +32,15 @@ void Reporter::pass_up(Tick tick, Node& node) {
   const Layout& layout = context_.schedule.layout_at(tick);
   const ReplicaSet& own = layout.replicas_of(context_.shard());
   const TreePlace place = context_.place_in_tree(layout, own.shard);
-  const Tick parent_rebuilt_at = place.parent != nullptr ? place.parent->members.front()->rebuilt_at : kNoTick;
-  if (std::exchange(node.parent_rebuilt_at, parent_rebuilt_at) != parent_rebuilt_at) node.sent.clear();
   bool has_all = true;
   for (const ReplicaSet* child : place.children) {
     const auto has_reported = [&](const Member* replica) { return node.has(*replica); };
+    if (is_lost(*child, tick)) continue;
     if (!node.has(child->shard)) return;
     for (const Member* replica : child->members)
       has_all &= has_reported(replica) || !are_linked(own, context_.replica, *child, *replica);
   }
-  for (const Address& recipient : recipients(own, place.parent, node.covers)) {
+  for (const Address& recipient : recipients(tick, own, place.parent, node.covers)) {
     std::size_t& sent = node.sent[recipient];
     if (sent == node.reports.size() || (sent > 0 && !has_all)) continue;
     effects_.send(recipient, Lane::control, bundle(tick, std::span(node.reports).subspan(sent)));
@@ -50,13 +48,25 @@ void Reporter::pass_up(Tick tick, Node& node) {
   }
 }
 
-std::vector<Address> Reporter::recipients(const ReplicaSet& own, const ReplicaSet* parent, bool covers) const {
+void Reporter::go_round(const Roster& lost, Tick through) {
+  if (through == lost_through_ && std::ranges::equal(lost, lost_, {}, &Member::shard, &Member::shard)) return;
+  lost_ = lost;
+  lost_through_ = through;
+  for (auto& [tick, node] : ticks_) pass_up(tick, node);
+}
+
+bool Reporter::is_lost(const ReplicaSet& shard, Tick tick) const {
+  return tick <= lost_through_ && std::ranges::count(lost_, shard.shard, &Member::shard) > 0;
+}
+
+std::vector<Address> Reporter::recipients(Tick tick, const ReplicaSet& own, const ReplicaSet* parent, bool covers) const {
   std::vector<Address> addresses;
   if (parent == nullptr) {
     addresses = context_.gateways;
     addresses.push_back(context_.leader);
     return addresses;
   }
+  if (is_lost(*parent, tick)) addresses.push_back(context_.leader);
   for (const Member* replica : parent->members) {
     if (covers || are_linked(own, context_.replica, *parent, *replica)) addresses.push_back(replica->address);
   }
@@ -104,7 +114,7 @@ std::vector<WorkerId> Reporter::awaited() const {
     if (!node.has(context_.replica)) continue;
     for (const ReplicaSet* child :
          context_.place_in_tree(context_.schedule.layout_at(tick), context_.shard()).children) {
-      if (!node.has(child->shard)) awaited.push_back(child->on_side(context_.replica.side).id);
+      if (!node.has(child->shard) && !is_lost(*child, tick)) awaited.push_back(child->on_side(context_.replica.side).id);
     }
     if (!awaited.empty()) break;
   }

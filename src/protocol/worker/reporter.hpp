@@ -27,6 +27,8 @@ class Reporter {
   /// The latest, if it went to the peer and may still be needed.
   const ProfileReport* profile_sent_to(const Address& peer) const;
   void resend_to(const Address& peer);
+  /// Until this tick has passed, it waits for none of these children, and is at the top if its parent is among them.
+  void go_round(const Roster& lost, Tick through);
   void schedule_changed();
   /// The children whose reports keep it from passing on the oldest tick that it has stepped and still holds.
   std::vector<WorkerId> awaited() const;
@@ -37,21 +39,22 @@ class Reporter {
     bool covers = false;
     /// How many of the reports each recipient has been sent.
     std::map<Address, std::size_t> sent;
-    /// Of the parent. An heir has been sent nothing, though it may have its predecessor's address.
-    Tick parent_rebuilt_at = kNoTick;
 
     bool has(const Member& replica) const;
     bool has(ShardId shard) const;
   };
 
   void pass_up(Tick tick, Node& node);
-  std::vector<Address> recipients(const ReplicaSet& own, const ReplicaSet* parent, bool covers) const;
+  bool is_lost(const ReplicaSet& shard, Tick tick) const;
+  std::vector<Address> recipients(Tick tick, const ReplicaSet& own, const ReplicaSet* parent, bool covers) const;
   Report bundle(Tick tick, std::span<const ReplicaReport> reports) const;
 
   const WorkerContext& context_;
   Effects& effects_;
   std::map<Tick, Node> ticks_;
   std::optional<ProfileReport> profile_;
+  Roster lost_;
+  Tick lost_through_ = kNoTick;
 };
 
 }  // namespace tickgrid::protocol

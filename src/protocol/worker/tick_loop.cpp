@@ -40,14 +40,13 @@ std::vector<Address> page_holders(const WorkerContext& context) {
 }  // namespace
 
 TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryBudget& budget, grid::PageCache& pages,
-                   CheckpointWriter& checkpoint, Effects& effects, const Layout& first, Instant now,
-                   std::shared_ptr<grid::Shard> inherited)
+                   CheckpointWriter& checkpoint, Effects& effects, const Layout& first, Instant now)
     : context_(context),
       model_(model),
       budget_(budget),
       effects_(effects),
-      tick_((inherited ? context.replica.rebuilt_at : first.first_tick) - 1),
-      shard_(inherited ? inherited : grid::Shard::create(context.kernel->schema(), context.threads())),
+      tick_(first.first_tick - 1),
+      shard_(grid::Shard::create(context.kernel->schema(), context.threads())),
       stepper_(grid::ShardStepper::create(shard_, context.options.stopwatch)),
       shard_job_(effects),
       profile_job_(effects),
@@ -56,20 +55,18 @@ TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryB
                     [&context](PageNumber page) {
                       return mirrors_of(page, *context.schedule.layouts().front().roster, context.id());
                     }),
-      receiver_(format_, inherited || first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
+      receiver_(format_, first.follows_rebuild || first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
       sender_(context, neighbours_, effects),
-      sent_log_(tick_ + 1, inherited ? tick_ : kNoTick),
+      sent_log_(tick_ + 1),
       reporter_(context, effects),
       checkpoint_(checkpoint),
       queries_(context, effects, tick_),
       began_at_(now),
       finished_at_(now) {
   limit_received(0);
-  if (inherited) {
-    neighbours_.owned_next = context.schedule.layout_at(tick_ + 1).table.ranges_of(context.shard());
-    last_outcome_.summary.cells = shard_->tiles().sum().cells;
+  // It joins with what it has rebuilt, which it has yet to inherit().
+  if (first.follows_rebuild) {
     reach_boundary();
-    news_ = true;
     return;
   }
   if (first.first_tick > context.schedule.generation_first_tick()) {
@@ -188,7 +185,7 @@ void TickLoop::handle(const JobDone& done) {
 void TickLoop::schedule_changed() {
   sent_log_.forget_through(context_.saved_tick.value_or(kNoTick));
   sender_.schedule_changed();
-  news_ |= sender_.fails_heir();
+  std::erase_if(passed_over_, [&](const auto& worker) { return worker.second < context_.schedule.recorded(); });
   reporter_.schedule_changed();
   release_versions_before(std::min(context_.schedule.recorded(), tick_));
 }
@@ -275,7 +272,6 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
     timing_.waited_for = Wait::inputs;
     return kNever;
   }
-  if (context_.saved_tick && waits_for_replicas()) sender_.forget_delivered();
   if (waits_for_replicas()) {
     news_ |= std::exchange(timing_.waited_for, Wait::replica) != Wait::replica;
     return kNever;
@@ -420,7 +416,6 @@ void TickLoop::report(const grid::TickOutcome& outcome) {
   preempted_share_ += kWeightOfLatestTick * (preempted - preempted_share_);
   timing_.worker = context_.id();
   timing_.shard = context_.shard();
-  timing_.rebuilt_at = context_.replica.rebuilt_at;
   timing_.cells = outcome.summary.cells;
   timing_.memory_bytes = context_.options.resident_bytes();
   timing_.busy = outcome.elapsed;
@@ -536,10 +531,10 @@ void TickLoop::describe(WorkerHeartbeat& heartbeat) const {
   heartbeat.waits_for_replicas = timing_.waited_for == Wait::replica && waits_for_replicas();
   heartbeat.rebuild_means = {sent_log_.lacks_through(), sent_log_.first_tick(), backlog_budget_bytes(),
                              u8(100 * preempted_share_)};
+  for (const auto& [worker, tick] : passed_over_) heartbeat.rebuild_means.passed_over.push_back(worker);
   // Once it has had to forget some, a save that pressed would come too late.
   heartbeat.needs_save = context_.saved_tick && sent_log_.lacks_through() <= *context_.saved_tick &&
                          sent_log_.bytes() > backlog_budget_bytes() / 4 * 3;
-  heartbeat.fails_heir |= sender_.fails_heir();
   heartbeat.activity = activity();
   heartbeat.activity.received = received_;
   if (sender_.must_forward()) heartbeat.activity.forwarded = tick_ - 1;
@@ -567,6 +562,9 @@ Activity TickLoop::activity() const {
             if (waits_for_replicas())
               return {tick_, "has no room to keep more frames, and is waiting for earlier ticks to be logged"};
             return {tick_, fmt::format("is waiting for tick {} to be due, or is answering queries", tick_ + 1)};
+          },
+          [&](const Inheriting&) -> Activity {
+            return {tick_, "is taking in what it has rebuilt of a lost worker's shard"};
           },
           [&](const Stepping&) -> Activity {
             return {tick_ - 1, fmt::format("is still stepping tick {}", tick_)};

@@ -17,17 +17,16 @@
 #include "protocol/worker/live_model.hpp"
 #include "protocol/worker/page_fetcher.hpp"
 #include "protocol/worker/pending_queries.hpp"
+#include "protocol/worker/rebuilding/inheritance.hpp"
 #include "protocol/worker/rebuilding/sent_log.hpp"
 
 namespace tickgrid::protocol {
 
 class TickLoop {
  public:
-  /// `first` is the first of the generation's layouts that has this worker. An heir brings the shard that it has
-  /// inherited, unless its predecessor had yet to join.
+  /// `first` is the first of the generation's layouts that has this worker.
   TickLoop(const WorkerContext& context, const LiveModel& model, MemoryBudget& budget, grid::PageCache& pages,
-           CheckpointWriter& checkpoint, Effects& effects, const Layout& first, Instant now,
-           std::shared_ptr<grid::Shard> inherited = nullptr);
+           CheckpointWriter& checkpoint, Effects& effects, const Layout& first, Instant now);
 
   void handle(Instant now, const Address& from, Message message);
   void handle(Instant now, const LinkBroken& broken);
@@ -47,7 +46,25 @@ class TickLoop {
   /// The memory for frames that are kept for replicas which are behind, and likewise for those that come early. With
   /// one replica, the sent log has the first of these rooms, and the rebuilding of another's shard has the second.
   u64 backlog_budget_bytes() const;
+
+  // These are for rebuilds, and are in tick_loop_rebuilds.cpp.
   const SentLog& sent_log() const { return sent_log_; }
+  /// The tick whose frames it is waiting for, if it lacks any.
+  std::optional<Tick> awaited_tick() const;
+  const Neighbours& neighbours() const { return neighbours_; }
+  bool lacks_frames_of(ShardId shard) const { return neighbours_.hears(shard) && !receiver_.has(shard); }
+  /// Takes a crew's batches in place of a lost worker's frames of the awaited tick.
+  void take_in_place_of(const Member& lost, std::vector<Bytes> batches);
+  /// Sends what the order's lost workers were to pass on by other ways.
+  void go_round(const RebuildOrder& order);
+  /// Whether it holds this tick whole and has not begun the next, or has retired.
+  bool rests_on(Tick tick) const { return is_retired() || (whole_tick_ == tick && tick_ == tick && !is_computing()); }
+  bool is_computing() const { return shard_job_.running(); }
+  u64 room_for_more_tiles() const;
+  /// Whether a rebuild has given its next tick another table. It must then inherit() before anything else.
+  bool has_new_table() const;
+  /// Takes up that table. Returns false if the inheritance is not all that it gains.
+  bool inherit(Inheritance inheritance);
 
   /// Whether it has handed over its ranges and stepped its last tick.
   bool is_retired() const { return std::holds_alternative<Retired>(phase_); }
@@ -68,6 +85,8 @@ class TickLoop {
   struct AtBoundary {
     bool is_new = true;
   };
+  /// It takes in the tiles and the messages that it has rebuilt.
+  struct Inheriting {};
   struct Stepping {};
   /// The step has stopped at blocks whose imported pages are not here yet.
   struct AwaitingPages {};
@@ -83,6 +102,7 @@ class TickLoop {
   // Each returns when to be called next, unless an event comes first.
   Instant advance(Instant now, Loading& loading);
   Instant advance(Instant now, AtBoundary& boundary);
+  Instant advance(Instant now, Inheriting& inheriting);
   Instant advance(Instant now, AwaitingPages& awaiting);
   Instant advance(Instant now, AwaitingNeighbours& awaiting);
 
@@ -134,7 +154,7 @@ class TickLoop {
 
   /// The tick that the phase is about.
   Tick tick_;
-  std::variant<Loading, AtBoundary, Stepping, AwaitingPages, AwaitingNeighbours, Overflowed, Retired> phase_ =
+  std::variant<Loading, AtBoundary, Inheriting, Stepping, AwaitingPages, AwaitingNeighbours, Overflowed, Retired> phase_ =
       AwaitingNeighbours{};
   std::optional<Tick> whole_tick_;
   u64 inherited_digest_ = 0;
@@ -158,6 +178,8 @@ class TickLoop {
   FrameReceiver receiver_;
   FrameSender sender_;
   SentLog sent_log_;
+  /// See RebuildMeans::passed_over. Each is here until all have stepped the tick after this one.
+  std::map<Incarnation, Tick> passed_over_;
   LinkMeter link_meter_{context_};
   Duration frames_can_wait_{};
   Reporter reporter_;

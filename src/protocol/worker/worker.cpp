@@ -94,7 +94,7 @@ class Worker final : public StateMachine {
       }
       const bool has_time = !loop_ || loop_->has_time_for_uploads(now) || rebuilder_.owes_time_to_uploads(now);
       next = std::min(next, checkpoint_.advance(now, has_time));
-      next = std::min(next, rebuilder_.advance(now, rebuild_room_bytes()));
+      next = std::min(next, rebuilder_.advance(now, loop_.get(), rebuild_room_bytes()));
     });
     if (now >= next_heartbeat_) {
       next_heartbeat_ = now + kHeartbeatInterval;
@@ -172,7 +172,7 @@ class Worker final : public StateMachine {
     if (const auto* request = std::get_if<HeartbeatRequest>(&received.message); request && request->is_direct)
       return effects_.send(received.from, Lane::control, next_heartbeat(now));
     news_ |= std::holds_alternative<HeartbeatRequest>(received.message);
-    if (rebuilder_.take(now, received, loop_ ? &loop_->sent_log() : nullptr, rebuild_room_bytes())) return;
+    if (rebuilder_.take(now, received)) return;
     if (const auto* update = std::get_if<ScheduleUpdate>(&received.message)) return follow(now, *update);
     if (const auto* leave = std::get_if<Leave>(&received.message)) return obey(*leave);
     if (auto* probe = std::get_if<Probe>(&received.message)) return effects_.send(received.from, Lane::tick, *probe);
@@ -314,8 +314,7 @@ class Worker final : public StateMachine {
         std::ranges::find_if(schedule.layouts(), [&](const Layout& layout) { return context_.member_in(layout); });
     const Member* replica = first != schedule.layouts().end() ? context_.member_in(*first) : nullptr;
     // A worker that has been dropped, or has handed over its ranges, is a spare again. It may even have rejoined.
-    if (loop_ && (replica == nullptr || replica->joined != context_.replica.joined ||
-                  replica->rebuilt_at != context_.replica.rebuilt_at)) {
+    if (loop_ && (replica == nullptr || replica->joined != context_.replica.joined)) {
       if (!loop_->is_retired()) {
         effects_.warn("replica_dropped", "the run goes on without this replica");
         checkpoint_.abandon();
@@ -323,26 +322,24 @@ class Worker final : public StateMachine {
       loop_.reset();
       news_ = true;
     }
-    if (loop_) return loop_->schedule_changed();
-    if (replica != nullptr && alarm_.empty()) begin_loop(now, *replica, *first);
+    if (loop_)
+      loop_->schedule_changed();
+    else if (replica != nullptr && alarm_.empty() && !lacks_inheritance_)
+      begin_loop(now, *replica, *first);
+    if (loop_ && loop_->has_new_table() && !loop_->inherit(rebuilder_.take_inheritance())) {
+      abandon_work();
+      news_ = lacks_inheritance_ = true;
+    }
     std::erase_if(early_, [&](const Received& early) { return is_outdated(early.message, schedule); });
     if (!loop_) return;
     for (Received& early : std::exchange(early_, {})) receive(now, std::move(early));
   }
 
   void begin_loop(Instant now, const Member& replica, const Layout& first) {
-    std::shared_ptr<grid::Shard> inherited = rebuilder_.take_inheritance(replica);
-    if (replica.rebuilt_at < first.first_tick) {
-      inherited.reset();
-    } else if (!inherited) {
-      news_ |= !std::exchange(lacks_inheritance_, true);
-      return;
-    }
     context_.replica = replica;
-    effects_.info("tick_loop_begun", fmt::format("generation {}, tick {}", raw(context_.schedule.generation()),
-                                                 std::max(first.first_tick, replica.rebuilt_at)));
-    loop_ = std::make_unique<TickLoop>(context_, model_, budget_, pages_, checkpoint_, effects_, first, now,
-                                       std::move(inherited));
+    effects_.info("tick_loop_begun",
+                  fmt::format("generation {}, tick {}", raw(context_.schedule.generation()), first.first_tick));
+    loop_ = std::make_unique<TickLoop>(context_, model_, budget_, pages_, checkpoint_, effects_, first, now);
   }
 
   WorkerHeartbeat next_heartbeat(Instant now) {
@@ -362,7 +359,7 @@ class Worker final : public StateMachine {
     for (const auto& [lane, until] : receiving_until_) {
       if (now < until) heartbeat.receiving_lanes.push_back(lane);
     }
-    heartbeat.fails_heir = lacks_inheritance_;
+    heartbeat.lacks_inheritance = lacks_inheritance_;
     checkpoint_.describe(heartbeat);
     if (loop_) loop_->describe(heartbeat);
     return heartbeat;

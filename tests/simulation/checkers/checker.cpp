@@ -198,8 +198,6 @@ void Checker::see_entry(const Entry& entry, const Endpoint& writer) {
   }
   reach_.see_log(world_.timeline.now(), state().metadata());
   for (const ScheduleChange& change : entry.schedule) {
-    if (const auto* rebuild = std::get_if<Rebuild>(&change))
-      late_worker_.see_heir(rebuild->heir.address, state().schedule().generation(), state().schedule().horizon());
     if (const auto* input = std::get_if<Input>(&change))
       logged_[input->key] = {entry.index, count_witnesses(state().metadata())};
   }

@@ -27,7 +27,6 @@ void LogChecker::apply(const Entry& entry) {
   const LogPosition end = state_.position();
   demand(entry.index == successor(end.index) && entry.previous_hash == end.hash, "fencing",
          "entry {} is written to a log that ends at {}", raw(entry.index), raw(end.index));
-  const Epoch before = state_.schedule().layouts().empty() ? Epoch{} : state_.schedule().layouts().front().epoch;
   state_.apply(entry);
   const Schedule& schedule = state_.schedule();
   horizons_[schedule.generation()] = schedule.horizon();
@@ -36,12 +35,6 @@ void LogChecker::apply(const Entry& entry) {
     if (!epochs_.contains(layout.epoch)) epochs_[layout.epoch] = {schedule.generation(), layout};
 
   for (const ScheduleChange& change : entry.schedule) {
-    if (const auto* rebuild = std::get_if<Rebuild>(&change)) {
-      for (auto& [epoch, logged] : epochs_) {
-        const bool is_current = epoch >= before && find_shard(*logged.layout.shards, rebuild->heir.shard) != nullptr;
-        if (is_current) logged.heirs.insert(rebuild->heir.address);
-      }
-    }
     const auto* restart = std::get_if<Restart>(&change);
     if (restart == nullptr) continue;
     demand(restart->first_tick == state_.saved_tick() + 1, "saved", "the run resumes at tick {} with tick {} saved",
@@ -59,10 +52,10 @@ void LogChecker::check_sealed(Generation generation, Tick tick) const {
 
 void LogChecker::check_frame(const Frame& frame, const Address& to) const {
   check_sealed(frame.generation, frame.tick);
-  check_epoch(frame.epoch, frame.tick + 1);
+  check_epoch(frame.epoch, frame.tick + 1, Use::addressing);
   const EpochRecord& logged = epochs_.at(frame.epoch);
   const bool to_member = std::ranges::find(*logged.layout.roster, to, &Member::address) != logged.layout.roster->end();
-  demand(logged.generation == frame.generation && (to_member || logged.heirs.contains(to)), "ownership",
+  demand(logged.generation == frame.generation && to_member, "ownership",
          "a frame goes to {}, which epoch {} lacks", to, raw(frame.epoch));
 }
 
@@ -71,18 +64,18 @@ void LogChecker::check_record(const TickRecord& record) const {
   check_epoch(record.epoch, record.tick);
 }
 
-void LogChecker::check_epoch(Epoch epoch, Tick tick) const {
+void LogChecker::check_epoch(Epoch epoch, Tick tick, Use use) const {
   const auto logged = epochs_.find(epoch);
   demand(logged != epochs_.end(), "ownership", "epoch {} is not in the log", raw(epoch));
   const auto next = std::next(logged);
   const bool ended = next != epochs_.end() && next->second.generation == logged->second.generation &&
-                     next->second.layout.first_tick <= tick;
+                     next->second.layout.first_tick + (use == Use::addressing && next->second.layout.follows_rebuild) <= tick;
   demand(logged->second.layout.first_tick <= tick && !ended, "ownership", "tick {} is not in epoch {}", tick,
          raw(epoch));
 }
 
 void LogChecker::check_table(Epoch epoch, Tick first_tick, const partition::Table& table) const {
-  check_epoch(epoch, first_tick);
+  check_epoch(epoch, first_tick, Use::addressing);
   const Layout& layout = epochs_.at(epoch).layout;
   demand(layout.first_tick == first_tick && layout.table == table, "ownership", "epoch {} has two tables", raw(epoch));
 }

@@ -18,7 +18,9 @@ class LogChecker {
   void check_frame(const Frame& frame, const Address& to) const;
   void check_record(const TickRecord& record) const;
   /// The epoch was in force at that tick, in its generation.
-  void check_epoch(Epoch epoch, Tick tick) const;
+  /// What was sent in the tick before a rebuilt epoch is addressed by the table that this has replaced.
+  enum class Use : u8 { stepping, addressing };
+  void check_epoch(Epoch epoch, Tick tick, Use use = Use::stepping) const;
   void check_table(Epoch epoch, Tick first_tick, const partition::Table& table) const;
   void check_called_saved(Tick tick) const;
   void check_acknowledged(const Input& input) const;
@@ -30,7 +32,6 @@ class LogChecker {
     Generation generation{};
     Layout layout;
     /// Those who have since taken the place of one in its roster.
-    std::set<Address> heirs;
   };
 
   void apply(const Entry& entry);

@@ -19,7 +19,7 @@ class Checkpoints {
   Checkpoints(const LeaderContext& context, Quarantine& quarantine, const Publisher& publisher, Instant now);
 
   void restart(Instant now);
-  /// A Rebuild has made the order void. Until the next save, its heir has no log for another.
+  /// A rebuild has made the order void. Until the next save, another would have to replay the lost shards too.
   void note_rebuild(Instant now) {
     abandon("a shard is being rebuilt");
     due_at_ = std::min(due_at_, now);

@@ -17,7 +17,7 @@ class Impasse {
   void restart();
   /// The heartbeat tells of an overflow in this generation.
   void hear(const WorkerHeartbeat& heartbeat);
-  /// Call when the log has dropped replicas, or has given a lost shard to an heir.
+  /// Call when the log has dropped replicas, or a crew has stepped ticks in a lost worker's place.
   void note_drop() { horizon_at_drop_ = context_.schedule().horizon(); }
 
   OverflowedTick tick() const { return tick_; }

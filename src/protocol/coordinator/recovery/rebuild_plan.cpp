@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "protocol/coordinator/recovery/crew_windows.hpp"
+#include "protocol/coordinator/recovery/pairing.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -22,6 +23,11 @@ bool has(const Roster& workers, const Member& worker) {
   return std::ranges::count(workers, worker.incarnation, &Member::incarnation) > 0;
 }
 
+const Member* find_lost(const Roster& lost, WorkerId id) {
+  const auto found = std::ranges::find(lost, id, &Member::id);
+  return found != lost.end() ? &*found : nullptr;
+}
+
 /// The pieces, ascending, that begin in the ranges of the chosen shards.
 std::vector<RangeLoad> load_of(std::span<const RangeLoad> load, const partition::Table& table, auto&& is_chosen) {
   std::vector<RangeLoad> pieces;
@@ -31,65 +37,28 @@ std::vector<RangeLoad> load_of(std::span<const RangeLoad> load, const partition:
   return pieces;
 }
 
-/// One that is evicted only for its processor is better than a rollback, and is drained afterwards.
-bool has_bad_links(const Quarantine& quarantine, const Member& worker) {
-  return quarantine.is_unable_to_save(worker) ||
-         (quarantine.is_evicted(worker) && quarantine.doubts_link_of(worker.machine));
+/// Whether it is idle, and could join the roster now.
+bool is_at_hand(const LeaderContext& context, const Roster& lost, const WorkerHeartbeat& one) {
+  const WorkerId id = one.member.id;
+  const bool has_free_id = context.schedule().replicas_with(id) == nullptr || find_lost(lost, id) != nullptr;
+  return one.phase == WorkerHeartbeat::Phase::idle && !one.leaving && one.alarm.empty() && has_free_id &&
+         !context.is_needed(one.member) && context.can_hold_inputs(one) &&
+         context.detector.was_heard_lately(one.member) && context.quarantine.may_take_tiles(one.member) &&
+         !context.quarantine.is_unable_to_save(one.member) && !context.log.is_enlisting(id);
 }
 
-/// Whether it is idle, and could take a shard or a place in the crew now.
-bool is_at_hand(const LeaderContext& context, const WorkerHeartbeat& one) {
-  return one.phase == WorkerHeartbeat::Phase::idle && !one.leaving && one.alarm.empty() &&
-         context.can_hold_inputs(one) && context.detector.was_heard_lately(one.member) &&
-         !has_bad_links(context.quarantine, one.member) && !context.log.is_enlisting(one.member.id);
-}
-
-/// A spare has its links and its model already, so it is better than the lost worker's successor, unless it may have
-/// been lost together with that worker.
-const Member* choose_heir(const LeaderContext& context, const Member& lost, u64 bytes, const Roster& taken) {
-  const auto drawbacks = [&](const WorkerHeartbeat& one) {
-    return std::tuple(one.member.machine == lost.machine && one.member.id != lost.id,
-                      !context.quarantine.may_take_tiles(one.member), !one.links_ready,
-                      context.quarantine.share_of(one.member) < 1, -i64{one.member.threads});
-  };
-  const WorkerHeartbeat* best = nullptr;
-  for (const auto& [id, heard] : context.detector.workers()) {
-    const WorkerHeartbeat& one = heard.heartbeat;
-    if (!is_at_hand(context, one)) continue;
-    const bool is_free =
-        id == lost.id ? one.member.incarnation != lost.incarnation : context.schedule().replicas_with(id) == nullptr;
-    if (!is_free || one.capacity_bytes < bytes || has(taken, one.member)) continue;
-    if (best == nullptr || drawbacks(one) < drawbacks(*best)) best = &one;
-  }
-  return best != nullptr ? &best->member : nullptr;
-}
-
-bool choose_heirs(const LeaderContext& context, std::span<const RangeLoad> load, RebuildPlan& plan) {
-  RebuildOrder& order = plan.order;
-  const Tick first_tick = order.last_tick + 1;
-  const Layout& layout = context.schedule().layout_at(first_tick);
-  for (const Member& lost : plan.lost) {
-    const auto still_steps = [&](const Layout& one) {
-      return one.epoch >= layout.epoch && find_member(*one.roster, lost.id) != nullptr;
-    };
-    // If an heir is lost before it has got anywhere, the model may be crashing. Rollbacks have a limit for that.
-    if (lost.rebuilt_at >= first_tick || std::ranges::none_of(context.schedule().layouts(), still_steps)) return false;
-    const u64 bytes =
-        partition::total_of(load_of(load, layout.table, [&](ShardId shard) { return shard == lost.shard; })).bytes;
-    const Member* chosen = choose_heir(context, lost, bytes, order.heirs);
-    if (chosen == nullptr) return false;
-    Member& heir = order.heirs.emplace_back(*chosen);
-    std::tie(heir.shard, heir.joined, heir.rebuilt_at) = std::tie(lost.shard, lost.joined, first_tick);
-    order.heir_bytes = std::max(order.heir_bytes, bytes);
-  }
-  return true;
+/// What it can spare for the replay, as far as it can also keep the result.
+u64 room_of(const WorkerHeartbeat& worker) {
+  // An idle worker replays in half of its memory.
+  if (worker.phase == WorkerHeartbeat::Phase::idle) return worker.capacity_bytes / 2;
+  const u64 free_bytes = worker.capacity_bytes - std::min(worker.capacity_bytes, worker.tile_bytes);
+  return std::min(worker.rebuild_means.room_bytes, kCopiesInCrew * free_bytes);
 }
 
 /// A shard whose log is missing is replayed too, which makes again what it had sent. Returns the workers of the rest.
-std::vector<const WorkerHeartbeat*> choose_replayed(const LeaderContext& context, RebuildPlan& plan) {
-  RebuildOrder& order = plan.order;
+std::vector<const WorkerHeartbeat*> choose_replayed(const LeaderContext& context, RebuildOrder& order) {
   std::set<ShardId> replayed;
-  for (const Member& lost : plan.lost) replayed.insert(lost.shard);
+  for (const Member& lost : order.lost) replayed.insert(lost.shard);
   for (const Departure& departure : context.metadata().departures) {
     if (departure.last_tick <= order.last_tick) replayed.insert(departure.shard);
   }
@@ -115,7 +84,10 @@ std::size_t least_crew(const LeaderContext& context, const RebuildOrder& order) 
 /// that are short of processor time come last. They have the most room, since the balancer has relieved them.
 std::vector<const WorkerHeartbeat*> choose_crew(const LeaderContext& context, std::vector<const WorkerHeartbeat*> crew,
                                                 const RebuildOrder& order, u64 bytes, const Roster& behind_cuts) {
-  std::erase_if(crew, [&](const WorkerHeartbeat* one) { return one->rebuild_means.first_tick > order.saved_tick + 1; });
+  std::erase_if(crew, [&](const WorkerHeartbeat* one) {
+    return one->rebuild_means.first_tick > order.saved_tick + 1 ||
+           !has(*context.schedule().newest().roster, one->member);
+  });
   const auto do_without = [&](auto&& is_unwanted) {
     if (crew.size() - std::ranges::count_if(crew, is_unwanted) >= least_crew(context, order))
       std::erase_if(crew, is_unwanted);
@@ -124,11 +96,12 @@ std::vector<const WorkerHeartbeat*> choose_crew(const LeaderContext& context, st
   do_without([&](const WorkerHeartbeat* one) {
     return !context.detector.was_heard_lately(one->member) || context.quarantine.share_of(one->member) < 1;
   });
+  do_without([&](const WorkerHeartbeat* one) { return one->leaving; });
   const std::size_t size = std::min(crew.size(), kMostCrew);
   std::ranges::stable_sort(crew, std::greater{}, [&](const WorkerHeartbeat* one) {
     const RebuildMeans& means = one->rebuild_means;
-    return std::tuple(one->member.threads, std::min(means.room_bytes, kAmpleCopies * bytes / size),
-                      -int{means.preempted_percent}, means.room_bytes);
+    return std::tuple(one->member.threads, std::min(room_of(*one), kAmpleCopies * bytes / size),
+                      -int{means.preempted_percent}, room_of(*one));
   });
   crew.resize(size);
   return crew;
@@ -144,28 +117,30 @@ bool may_be_lost_too(const LeaderContext& context, const Roster& lost, const Mem
   });
 }
 
-/// An idle worker replays in half of its memory, beside the parts of its inheritance that are still packed.
-u64 room_of_idle(const WorkerHeartbeat& worker) { return worker.capacity_bytes / 2; }
-
-/// The heirs fill up a crew that has `size` members, and so do as many other idle workers. Any more would be more that
-/// may fail, and a run that has many has little to replay.
-std::vector<const WorkerHeartbeat*> choose_idle_crew(const LeaderContext& context, const RebuildPlan& plan,
-                                                     std::size_t size, u64 least_room_bytes) {
+/// As many idle workers as are lost take their places, if a crew that has `size` members is not full. Any more would
+/// be more that may fail, and a run that has many has little to replay.
+std::vector<const WorkerHeartbeat*> choose_idle_crew(const LeaderContext& context, const Roster& lost, std::size_t size,
+                                                     u64 least_room_bytes, const Roster& behind_cuts) {
   std::vector<const WorkerHeartbeat*> idle;
-  std::size_t others = 0;
   for (const auto& [id, heard] : context.detector.workers()) {
     const WorkerHeartbeat& one = heard.heartbeat;
-    if (size + idle.size() == kMostCrew) break;
-    if (!is_at_hand(context, one) || context.is_needed(one.member)) continue;
-    const bool is_quick = context.quarantine.may_take_tiles(one.member) &&
-                          context.quarantine.share_of(one.member) >= 1 &&
+    if (!is_at_hand(context, lost, one) || has(behind_cuts, one.member)) continue;
+    const bool is_quick = context.quarantine.share_of(one.member) >= 1 &&
                           (one.links_ready || context.schedule().input_log_bytes() <= kMostInputBytesForNewcomer);
-    if (!is_quick || room_of_idle(one) < least_room_bytes) continue;
-    if (has(plan.order.heirs, one.member) ||
-        (!may_be_lost_too(context, plan.lost, one.member) && ++others <= plan.order.heirs.size()))
+    if (is_quick && room_of(one) >= least_room_bytes && !may_be_lost_too(context, lost, one.member))
       idle.push_back(&one);
   }
+  std::ranges::stable_partition(idle, &WorkerHeartbeat::links_ready);
+  idle.resize(std::min({idle.size(), lost.size(), kMostCrew - size}));
   return idle;
+}
+
+/// A lost worker may have reported a tick whose frames it never sent, so the crew sends those of the `agreed` one again.
+/// All have the frames of a tick that is saved, or that a rebuild has ended with.
+Tick last_tick_to_replay(const LeaderContext& context, Tick agreed) {
+  const Layout& next = context.schedule().layout_at(agreed + 1);
+  const bool all_hold_it = next.follows_rebuild && next.first_tick == agreed + 1;
+  return std::max(context.state().saved_tick(), all_hold_it ? agreed : agreed - 1);
 }
 
 /// Both ends of the replay count: the `pieces`, and all of the saved tick that the `sources` did not write.
@@ -199,34 +174,36 @@ std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster los
   const Tick saved = context.state().saved_tick();
   // A rollback undoes nothing in these cases.
   if (agreed < context.schedule().generation_first_tick() || saved >= context.rest_tick()) return refuse("");
-  // A lost worker may have reported a tick whose frames it never sent, so its heir steps that one again.
+  // The log says that the generation never publishes a tick which is sealed.
+  if (context.state().last_reachable_tick() < context.rest_tick()) return refuse("");
   RebuildPlan plan{.order = {.generation = context.schedule().generation(),
+                             .entry = context.state().position().index,
                              .saved_tick = saved,
-                             .last_tick = std::max(saved, agreed - 1)},
-                   .lost = std::move(lost)};
+                             .last_tick = last_tick_to_replay(context, agreed),
+                             .lost = std::move(lost)}};
   RebuildOrder& order = plan.order;
-  if (!choose_heirs(context, load, plan)) return refuse("no worker can inherit what was lost");
-  const std::vector<const WorkerHeartbeat*> sources = choose_replayed(context, plan);
+  const std::vector<const WorkerHeartbeat*> sources = choose_replayed(context, order);
   const std::vector<RangeLoad> pieces = load_of(load, context.schedule().layout_at(order.last_tick + 1).table,
                                                 [&](ShardId shard) { return order.replays(shard); });
   const u64 bytes = partition::total_of(pieces).bytes;
   std::vector<const WorkerHeartbeat*> crew = choose_crew(context, sources, order, bytes, behind_cuts);
   u64 room_bytes = 0;
-  for (const WorkerHeartbeat* member : crew) room_bytes += member->rebuild_means.room_bytes;
+  for (const WorkerHeartbeat* member : crew) room_bytes += room_of(*member);
   if (crew.size() < least_crew(context, order)) return refuse("too few workers are left that can replay");
   // An idle worker that would only add speed must have ample room.
   const bool lacks_room = room_bytes < kCopiesInCrew * bytes;
   const u64 least_room_bytes =
       lacks_room ? kCopiesInCrew * bytes / (crew.size() + 1) : 2 * kAmpleCopies * bytes / crew.size();
 
-  plan.helpers = order.heirs;
-  if (order.last_tick > saved || lacks_room) plan.tables = past_tables.between(saved + 1, order.last_tick + 1);
-  if (!plan.tables.empty()) {
-    for (const WorkerHeartbeat* idle : choose_idle_crew(context, plan, crew.size(), least_room_bytes)) {
-      room_bytes += room_of_idle(*idle);
+  plan.helpers = survivors(context.schedule(), order);
+  if (order.last_tick > saved) plan.tables = past_tables.between(saved + 1, order.last_tick);
+  if (order.last_tick == saved ? lacks_room : !plan.tables.empty()) {
+    for (const WorkerHeartbeat* idle :
+         choose_idle_crew(context, order.lost, crew.size(), least_room_bytes, behind_cuts)) {
+      room_bytes += room_of(*idle);
       crew.push_back(idle);
       plan.idle_crew.push_back(idle->member);
-      if (!has(plan.helpers, idle->member)) plan.helpers.push_back(idle->member);
+      plan.helpers.push_back(idle->member);
     }
   }
   if (room_bytes < kCopiesInCrew * bytes) {
@@ -236,8 +213,47 @@ std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster los
   }
   for (const WorkerHeartbeat* one : crew) order.crew.push_back({one->member.id, one->member.address});
   order.windows = windows_for(context, sources, crew, pieces);
-  for (const WorkerHeartbeat* source : sources) plan.helpers.push_back(source->member);
   return plan;
+}
+
+Roster survivors(const Schedule& schedule, const RebuildOrder& order) {
+  const Epoch first = schedule.layout_at(order.last_tick + 1).epoch;
+  std::map<WorkerId, const Member*> members;
+  const Roster* last = nullptr;
+  for (const Layout& layout : schedule.layouts()) {
+    if (layout.epoch < first || std::exchange(last, layout.roster.get()) == layout.roster.get()) continue;
+    for (const Member& member : *layout.roster) members[member.id] = &member;
+  }
+  Roster all;
+  for (const auto& [id, member] : members) {
+    if (!has(order.lost, *member)) all.push_back(*member);
+  }
+  return all;
+}
+
+Cutover cutover_after(const Schedule& schedule, const RebuildOrder& order, Roster idle_crew) {
+  const Layout& layout = schedule.newest();
+  Cutover cutover{.epoch = successor(layout.epoch), .first_tick = schedule.horizon()};
+  for (const Member& lost : order.lost) {
+    cutover.lost.push_back(lost.id);
+    if (has(*layout.roster, lost)) cutover.leaving.push_back(lost.shard);
+  }
+  ShardIds ids;
+  for (const Roster* roster : schedule.rosters()) {
+    Roster staying = *roster;
+    std::erase_if(staying, [&](const Member& one) { return has(order.lost, one); });
+    ids.reserve(staying);
+  }
+  std::ranges::sort(idle_crew, {}, &Member::id);
+  cutover.joining = make_singles(std::move(idle_crew), cutover.epoch, std::move(ids));
+  order.cut(layout.table, grid::kAllKeys, [&](Range keys, ShardId owner, u32 member) {
+    const WorkerId id = order.crew[member].id;
+    const Member* joiner = find_member(cutover.joining, id);
+    const ShardId keeper = (joiner != nullptr ? joiner : find_member(*layout.roster, id))->shard;
+    if (std::ranges::count(cutover.leaving, owner) > 0 && keeper != owner)
+      cutover.moves.push_back({keys, owner, keeper, partition::MoveReason::rebuild});
+  });
+  return cutover;
 }
 
 }  // namespace tickgrid::protocol

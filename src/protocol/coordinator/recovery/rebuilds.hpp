@@ -8,9 +8,10 @@ namespace tickgrid::protocol {
 
 /// With one replica, has the shards of lost workers rebuilt, so that the generation can go on.
 ///
-/// The log hears nothing of a rebuild until the heirs hold their shards, and what was replayed adds up to the recorded
-/// tick. Until then it can be given up at no cost, so a mere suspicion is reason enough to begin one, and a new leader
-/// simply begins again. See journal/rebuild.md.
+/// Nothing more is sealed meanwhile. A crew replays the shards, and then steps the sealed ticks in the lost workers'
+/// places, so no survivor goes back. Once those are published, one entry gives each member the part that it holds.
+/// Until then the log hears nothing, so a mere suspicion is reason enough to begin, and a new leader simply begins
+/// again. See journal/the-crew-keeps-it.md.
 class Rebuilds {
  public:
   Rebuilds(const LeaderContext& context, Quarantine& quarantine, const Publisher& publisher, const Sealer& sealer)
@@ -24,23 +25,32 @@ class Rebuilds {
   void review(Instant now, const Roster& blockers);
   /// When a review is next needed, if that is soon.
   Instant next_review() const { return next_review_; }
-  void handle(Instant now, const RebuildProgress& progress);
+  /// Returns whether a review is due at once.
+  bool handle(Instant now, const RebuildProgress& progress);
   void abandon(std::string_view why);
   /// Logs why no rebuild has begun, if a worker is lost.
   void explain_rollback() const;
 
   bool is_under_way() const { return attempt_ || awaits_heartbeats_; }
   bool covers(const Member& worker) const;
-  /// The idle workers that have been sent an order since the last call. They need the schedule.
-  Roster take_idle_helpers() { return std::exchange(idle_helpers_, {}); }
-  /// The frames that the heirs will need are kept only while no later tick than this is recorded.
+  /// Whether the others have gone on in a way that the worker cannot follow.
+  bool is_passed_over(const Member& worker) const { return passed_over_.contains(worker.incarnation); }
+  bool holds_horizon() const { return attempt_.has_value(); }
+  /// The helpers that no tree brings the schedule: the idle ones, and the lost workers' children.
+  Roster unreached_helpers() const;
+  /// Whether an attempt has begun since the last call.
+  bool take_beginning() { return std::exchange(has_begun_, false); }
+  /// The lost workers' reports of the ticks that the crew has stepped since the last call.
+  std::vector<Report> take_reports();
+  /// The helpers keep the tables and the frames that they need only while no later tick than this is recorded.
   Tick last_tick_to_record() const;
   /// Why the ticks stand still, unless the workers are only suspected, or are still stepping.
   HaltReason describe() const;
 
-  /// Puts the heirs in their places, if they are ready. Returns whether it has. The entry must change no roster
-  /// besides.
-  bool propose(Entry& entry);
+  /// Whether the crew holds all that was lost, and every sealed tick is published.
+  bool is_ready() const;
+  /// Gives the crew what it holds. The entry must record those ticks first, and change no roster besides.
+  void propose(Entry& entry);
   /// That entry is in the log.
   void committed();
 
@@ -49,15 +59,25 @@ class Rebuilds {
     Member member;
     u64 steps = 0;
     std::optional<grid::TickSummary> summary;
+    std::vector<std::vector<ShardResult>> results;
+    bool is_done = false;
+    /// To the order as it is now.
     bool has_answered = false;
+    /// It is in the crew, or an order by way of its aggregator has gone unanswered.
+    bool is_told_directly = false;
     /// It is in the crew, and has no shard.
-    bool needs_tables = false;
+    bool is_idle = false;
   };
   struct Attempt {
     RebuildOrder order;
-    Roster lost;
     std::map<Incarnation, Helper> helpers;
     std::vector<PastTable> tables;
+    Roster idle_crew;
+    /// The fingerprint of the order's last tick.
+    std::optional<u64> original;
+    /// Of how many later ticks the reports have been taken.
+    std::size_t reported_ticks = 0;
+    Roster unreached;
     /// The most that any member has reported: the tick that it has begun, and when after the order it ended each phase.
     Tick replaying = kNoTick;
     Duration loaded_after{};
@@ -65,26 +85,35 @@ class Rebuilds {
     Instant begun_at;
     Instant ordered_at = begun_at;
     Instant progressed_at = begun_at;
+    Instant verified_at;
     /// Whether the run cannot go on without it.
     bool is_needed = false;
     /// Set once it has failed.
     std::optional<Instant> ends_at;
-    bool is_ready = false;
+
+    bool all(auto&& holds) const {
+      return std::ranges::all_of(helpers, [&](const auto& helper) { return bool(std::invoke(holds, helper.second)); });
+    }
+    bool is_done() const { return all(&Helper::is_done); }
+    /// How many ticks after the order's last the whole crew has stepped.
+    std::size_t stepped_ticks() const;
   };
 
   /// Each in the order of the rosters. A worker is in only one of these.
   struct Losses {
-    /// Dead, or blocking the run.
+    /// Dead, passed over, or blocking the run.
     Roster certain;
     Roster suspected;
     /// They have so slow a link that a hand-over through it would take longer.
     Roster slow;
   };
 
+  void note_passed_over();
   Losses find_losses(const Roster& blockers) const;
   std::optional<RebuildPlan> plan_for(const Roster& lost, std::string& obstacle) const;
   void begin(Instant now, const Losses& losses);
-  void send_orders(bool is_first);
+  void send_orders(bool is_repeat);
+  void send_chunks(const Member& member, const Ranges& ranges) const;
   /// Why the attempt is of no more use, if it is not.
   std::string find_change(const Losses& losses) const;
   /// An idle member of the crew that it had better do without, or null.
@@ -94,6 +123,7 @@ class Rebuilds {
   void supervise(Instant now, const Losses& losses);
   void avoid_path(const Member& sender, const std::string& failure);
   void verify(Instant now);
+  void begin_live_ticks(Instant now);
   void fail(Instant now, const std::string& why, bool may_try_again);
 
   const LeaderContext& context_;
@@ -106,13 +136,20 @@ class Rebuilds {
   std::string obstacle_;
   u64 orders_ = 0;
   bool is_being_logged_ = false;
-  /// Workers are lost, and this process has started so lately that it may not have heard their heirs and the crew.
+  /// Workers are lost, and this process has started so lately that it may not have heard enough for a crew.
   bool awaits_heartbeats_ = false;
-  Roster idle_helpers_;
+  bool has_begun_ = false;
+  std::set<Incarnation> passed_over_;
+  /// A crew has stepped ticks in their places. Ticks that are whole no longer speak for them, so they stay suspected
+  /// until they have caught up, and have reported this tick.
+  Roster stood_in_for_;
+  Tick clearing_tick_ = kNoTick;
   Instant next_review_ = kNever;
-  /// How many attempts have failed while this was the published tick.
+  /// How many attempts have failed while this was the last tick that every worker had reported.
   std::pair<Generation, Tick> failed_at_;
   u32 failures_ = 0;
+  /// How many of the attempts at that tick have lost a worker in a tick that the crew was the first to step.
+  u32 fatal_attempts_ = 0;
   /// The ends of each link that has broken in those attempts.
   Roster behind_cuts_;
   /// Nothing else watches the idle members of a crew, so after any trouble at this tick it has none.

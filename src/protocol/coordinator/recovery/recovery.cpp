@@ -38,7 +38,7 @@ void Recovery::restart() {
   blocked_workers_.restart(rounds_);
   blockers_.clear();
   obstacle_ = {};
-  chunk_lost_ = heir_failed_ = false;
+  chunk_lost_ = lacks_inheritance_ = false;
   cutter_.clear();
   overflowed_.clear();
   impasse_.restart();
@@ -58,7 +58,7 @@ void Recovery::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   if (heartbeat.activity.awaits_stores && context_.detector.workers().at(heartbeat.member.id).standstill == 0s)
     quarantine_.note_replay_progress(now);
   chunk_lost_ |= heartbeat.chunk_lost;
-  heir_failed_ |= heartbeat.fails_heir;
+  lacks_inheritance_ |= heartbeat.lacks_inheritance;
   if (!heartbeat.overflow) return;
   impasse_.hear(heartbeat);
   if (context_.has_sound_partner(heartbeat.member)) return;
@@ -215,11 +215,12 @@ HaltReason Recovery::find_cause() const {
   const Schedule& schedule = context_.schedule();
   for (const Roster* roster : schedule.rosters()) {
     for (const Member& member : *roster) {
-      if (context_.detector.is_dead(member) && !context_.has_sound_partner(member) && !rebuilds_.covers(member))
+      const bool is_gone = context_.detector.is_dead(member) || rebuilds_.is_passed_over(member);
+      if (is_gone && !context_.has_sound_partner(member) && !rebuilds_.covers(member))
         return {Kind::worker_lost, fmt::format("worker {} is gone", raw(member.id))};
     }
   }
-  if (heir_failed_) return {Kind::worker_lost, "a shard that has been rebuilt lacks what it needs to go on"};
+  if (lacks_inheritance_) return {Kind::worker_lost, "a shard that has been rebuilt lacks what it needs to go on"};
   if (chunk_lost_ && !context_.saved_is_witnessed())
     return {Kind::chunk_lost, "the newest checkpoint lost its stores before it counted as saved"};
   if (chunk_lost_) return {Kind::chunk_lost, "a chunk of the saved tick is gone from all its stores"};

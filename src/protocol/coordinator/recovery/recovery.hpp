@@ -156,7 +156,7 @@ class Recovery {
   Obstacle obstacle_;
   bool is_kept_from_beginning_ = false;
   bool chunk_lost_ = false;
-  bool heir_failed_ = false;
+  bool lacks_inheritance_ = false;
   bool outgrown_ = false;
   bool unpaired_ = false;
   bool leaving_ = false;

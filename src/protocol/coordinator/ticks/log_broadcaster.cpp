@@ -142,13 +142,16 @@ void LogBroadcaster::announce(Instant now) {
     return;
   }
 
+  // It may be there to hear this.
+  const auto tell_dropped = [&](WorkerId worker) {
+    if (const auto heard = context_.detector.workers().find(worker); heard != context_.detector.workers().end())
+      context_.effects.send(heard->second.heartbeat.member.address, Lane::control, update);
+  };
   for (const ScheduleChange& change : entry.schedule) {
-    if (const auto* drop = std::get_if<Drop>(&change); drop && context_.detector.workers().contains(drop->worker))
-      context_.effects.send(context_.detector.workers().at(drop->worker).heartbeat.member.address, Lane::control,
-                            update);
-    if (const auto* rebuild = std::get_if<Rebuild>(&change)) announce(now, *rebuild, update);
+    if (const auto* drop = std::get_if<Drop>(&change)) tell_dropped(drop->worker);
     const auto* cutover = std::get_if<Cutover>(&change);
     if (cutover == nullptr) continue;
+    std::ranges::for_each(cutover->lost, tell_dropped);
     for (const Member& joiner : cutover->joining) tell(now, joiner, position_of(joiner), true);
   }
   for (const ReplicaSet* head : top_of_tree(*schedule.newest().shards, context_.options.ids_per_machine)) {
@@ -168,14 +171,6 @@ void LogBroadcaster::announce(Instant now) {
     }
   }
   for (const Address& leaver : leavers) context_.effects.send(leaver, Lane::control, update);
-}
-
-/// The lost worker's branch of the tree has heard nothing for a while, and that worker may be there to hear this.
-void LogBroadcaster::announce(Instant now, const Rebuild& rebuild, const ScheduleUpdate& update) {
-  tell(now, rebuild.heir, position_of(rebuild.heir), true);
-  const auto lost = context_.detector.workers().find(rebuild.lost);
-  if (lost != context_.detector.workers().end() && rebuild.lost != rebuild.heir.id)
-    context_.effects.send(lost->second.heartbeat.member.address, Lane::control, update);
 }
 
 /// Beats that were held up arrive together, and the first may be from before the base, though the worker lacks nothing.

@@ -18,7 +18,9 @@ class LogBroadcaster {
   void announce(Instant now);
   void answer(Instant now, const WorkerHeartbeat& heartbeat, Instant sent_at);
   /// Sends a worker that has no place in the tree all that it lacks.
-  void bring_up_to_date(Instant now, const Member& worker) { tell(now, worker, position_of(worker), false); }
+  void bring_up_to_date(Instant now, const Member& worker) {
+    tell(now, worker, position_of(worker), !needs_image(position_of(worker)));
+  }
   void handle(const LinkBroken& broken);
 
   /// Whether this process of a gateway has yet to be heard.
@@ -60,7 +62,6 @@ class LogBroadcaster {
   UnderWay* under_way_to(const Member& worker, LogIndex known);
   /// Sends a worker at `known` all that it lacks and that is not on its way.
   void tell(Instant now, const Member& worker, LogIndex known, bool pass_down, Route route = Route::direct);
-  void announce(Instant now, const Rebuild& rebuild, const ScheduleUpdate& update);
   /// Where the worker is, by its last beat.
   LogIndex position_of(const Member& worker) const;
   /// The size of the log updates that take a gateway from one position to another.

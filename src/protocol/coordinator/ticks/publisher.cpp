@@ -61,9 +61,12 @@ bool Publisher::awaits(WorkerId worker) const {
 }
 
 void Publisher::record(Entry& entry, Tick limit) {
+  record_through(entry, std::min({assembler_.agreed(), tick(), limit}));
+}
+
+void Publisher::record_through(Entry& entry, Tick last) {
   Records agreed;
-  for (const Tick last = std::min({assembler_.agreed(), tick(), limit}); recorded() < last; unrecorded_.pop_front())
-    agreed.records.push_back(unrecorded_.front());
+  for (; recorded() < last; unrecorded_.pop_front()) agreed.records.push_back(unrecorded_.front());
   if (!agreed.records.empty()) entry.metadata.emplace_back(std::move(agreed));
 }
 

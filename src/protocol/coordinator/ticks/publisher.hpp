@@ -27,6 +27,8 @@ class Publisher {
   std::optional<Published> take_next(Instant now);
   /// Adds the ticks that have been agreed since the last entry, but none beyond `limit`.
   void record(Entry& entry, Tick limit);
+  /// Adds all that are published, though a crew has reported some in the place of workers that the entry takes out.
+  void record_all(Entry& entry) { record_through(entry, tick()); }
 
   /// The last tick published in this generation, or the one that it started from.
   Tick tick() const { return assembler_.tick(); }
@@ -65,6 +67,7 @@ class Publisher {
   Tick horizon_within(Instant now, Duration span) const;
 
  private:
+  void record_through(Entry& entry, Tick last);
   Instant end_of_rest(Instant began, Tick next, Duration lead) const;
   /// No query is answered during a replay, so the pace is brought forward if any replayed tick would wait for it.
   void make_replay_due(Instant now);

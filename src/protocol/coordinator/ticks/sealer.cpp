@@ -102,6 +102,13 @@ void Sealer::restart(std::shared_ptr<const std::vector<RangeLoad>> load, bool ha
   if (owes_repartition_) request_repartition();
 }
 
+void Sealer::note_rebuild() {
+  const auto load = std::make_shared<std::vector<RangeLoad>>(known_load().begin(), known_load().end());
+  std::ranges::sort(*load, {}, &RangeLoad::range);
+  restart(load, has_barrier_);
+  samples_.emplace(horizon_, load);
+}
+
 void Sealer::request_repartition() {
   owes_repartition_ = true;
   repartitioned_at_.reset();

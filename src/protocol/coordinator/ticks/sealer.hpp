@@ -20,6 +20,8 @@ class Sealer {
   /// `load` is what the new generation is expected to start with. `has_barrier` says that it must stop before a tick
   /// that has overflowed a worker's memory; see Recovery::barrier().
   void restart(std::shared_ptr<const std::vector<RangeLoad>> load, bool has_barrier);
+  /// A rebuild has changed the horizon's table, for which the plan and the samples were made.
+  void note_rebuild();
   void observe(Instant now, const Published& published);
   void observe(Instant now, ProfileReport report);
   /// The request stands, through rollbacks too, until a tick with its first move is published.
@@ -34,7 +36,8 @@ class Sealer {
   /// slow ticks the run is at rest, and can save, pause or stop on the tick that it has.
   Tick timely_horizon(Instant now, Duration later = {}) const;
 
-  /// The layout of the horizon that extend() has returned.
+  /// The horizon that extend() has returned, and its layout. They may not be in the log yet.
+  Tick horizon() const { return horizon_; }
   const Layout& layout() const { return layout_; }
   /// Whether the next tick cannot be sealed until a plan has been made.
   bool awaits_plan() const { return awaits_plan_; }

@@ -22,7 +22,7 @@ bool FrameReceiver::add(Frame frame, std::vector<Subframe> subframes, bool is_a_
   if (received.complete.contains(frame.shard)) return false;
   if (frame.tick == awaited_tick_) last_sender_ = frame.sender;
   const ShardId shard = frame.shard;
-  FromReplica& from = received.incomplete[shard].replicas[{frame.sender, frame.rebuilt_at}];
+  FromReplica& from = received.incomplete[shard].replicas[frame.sender];
   if (from.frames.contains(frame.sequence)) return false;
   frame.batches = is_a_part ? grid::loose_copy(format_, frame.batches.span()) : grid::loosen(format_, frame.batches);
   if (frame.last) from.subframes = std::move(subframes);
@@ -35,6 +35,16 @@ bool FrameReceiver::add(Frame frame, std::vector<Subframe> subframes, bool is_a_
   for (Subframe& subframe : whole.subframes) unpack(whole.frames.rbegin()->second, std::move(subframe));
   for (auto& [sequence, part] : whole.frames) received.arrivals.push_back({shard, part.epoch, std::move(part.batches)});
   return true;
+}
+
+void FrameReceiver::add_whole(const Member& lost, Epoch epoch, std::vector<Bytes> batches) {
+  ticks_[awaited_tick_].incomplete[lost.shard].replicas.clear();
+  Frame frame{.epoch = epoch, .tick = awaited_tick_, .sender = lost.id, .shard = lost.shard};
+  for (batches.emplace_back(); frame.sequence < batches.size(); ++frame.sequence) {
+    frame.last = frame.sequence + 1 == batches.size();
+    frame.batches = std::move(batches[frame.sequence]);
+    add(frame, {}, false);
+  }
 }
 
 void FrameReceiver::unpack(const Frame& marker, Subframe subframe) {
@@ -89,7 +99,7 @@ Bytes FrameReceiver::admit(const Frame& frame) {
   if (grid::starts_with_tile(batches.span())) return batches;
   Received& received = ticks_[frame.tick];
   FromShard& shard = received.incomplete[frame.shard];
-  const u64 from_replica = shard.replicas[{frame.sender, frame.rebuilt_at}].message_bytes +=
+  const u64 from_replica = shard.replicas[frame.sender].message_bytes +=
       grid::weight_of(batches.span());
   const u64 before = std::exchange(shard.message_bytes, std::max(shard.message_bytes, from_replica));
   if (count_messages(received, shard.message_bytes - before)) return batches;

@@ -26,6 +26,10 @@ class FrameReceiver {
 
   /// Returns false for a repeat.
   bool add(Frame frame);
+  /// Takes all that a lost worker would have sent in the awaited tick, in place of any part that it has sent.
+  void add_whole(const Member& lost, Epoch epoch, std::vector<Bytes> batches);
+  /// Whether the shard's frames of the awaited tick are all here.
+  bool has(ShardId shard) const { return missing_of({shard}).empty(); }
   /// The worker's messages to itself count against the limit too, though they are never dropped.
   void count_local(u64 bytes);
 
@@ -55,8 +59,7 @@ class FrameReceiver {
     bool is_complete() const { return frames.rbegin()->second.last && frames.rbegin()->first + 1 == frames.size(); }
   };
   struct FromShard {
-    /// By their ids and their Member::rebuilt_at.
-    boost::container::small_flat_map<std::pair<WorkerId, Tick>, FromReplica, 1> replicas;
+    boost::container::small_flat_map<WorkerId, FromReplica, 1> replicas;
     /// The most that any one replica has sent.
     u64 message_bytes = 0;
   };

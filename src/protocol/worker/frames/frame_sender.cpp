@@ -38,7 +38,6 @@ FrameSender::Kept& FrameSender::kept_for(ShardId to) {
     const bool is_served =
         !has_partner_ || member->side == context_.replica.side || requested_through_.contains(member->id);
     kept->second.recipients.push_back({member->id, member->address, is_served});
-    kept->second.rebuilt_at = member->rebuilt_at;
   }
   return kept->second;
 }
@@ -146,7 +145,6 @@ void FrameSender::send(Kept& kept, Frame frame) {
   frame.tick = tick_;
   frame.sender = context_.id();
   frame.shard = context_.shard();
-  frame.rebuilt_at = context_.replica.rebuilt_at;
   frame.to = kept.to;
   frame.sequence = kept.frames.size();
   for (u64* bytes : {&kept.bytes, &sent_bytes_}) *bytes += frame.batches.size();
@@ -228,26 +226,34 @@ void FrameSender::heard_from(const Frame& frame) {
   // A worker that is behind may still be making frames which its partner has already delivered.
   const std::pair end{frame.shard, std::min(frame.tick, closed_tick_ + 1)};
   for (auto at = kept_.lower_bound({frame.shard, kNoTick}); at != kept_.end() && at->first < end;) {
-    if (at->second.rebuilt_at != frame.rebuilt_at) return;
     erase_recipients(at->second.recipients, [&](const Recipient& recipient) { return recipient.id == frame.sender; });
-    at = at->second.recipients.empty() && !context_.saved_tick ? kept_.erase(at) : std::next(at);
+    // A forwarder that has the subframes may be lost before it has passed them on.
+    const bool may_be_needed = context_.saved_tick && at->second.has_subframes_to_forward();
+    at = at->second.recipients.empty() && !may_be_needed ? kept_.erase(at) : std::next(at);
   }
 }
 
-void FrameSender::forget_delivered() {
-  for (auto& [key, kept] : kept_) {
-    if (kept.recipients.empty() && key.second <= closed_tick_ && context_.saved_tick)
-      kept = {.to = kept.to, .rebuilt_at = kept.rebuilt_at, .is_forgotten = true};
+void FrameSender::go_round(ShardId forwarder, Tick first_tick) {
+  for (auto at = kept_.lower_bound({forwarder, first_tick}); at != kept_.end() && at->first.first == forwarder; ++at) {
+    if (!at->second.has_subframes_to_forward() || std::exchange(at->second.is_bypassed, true)) continue;
+    Frame marker = at->second.frames.back();
+    for (const Subframe& subframe : split_off_subframes(marker)) {
+      const auto [kept, is_new] = kept_.try_emplace({subframe.to, marker.tick}, Kept{subframe.to});
+      if (!is_new) continue;
+      Frame& frame = kept->second.frames.emplace_back(marker);
+      frame.to = subframe.to;
+      frame.sequence = 0;
+      frame.batches = marker_with({subframe.batches.data(), subframe.batches.size()}, {}).batches;
+      kept->second.bytes = frame.batches.size();
+      const Member& receiver = *context_.schedule.layout_at(marker.tick + 1).replicas_of(subframe.to).members.front();
+      release(kept->second, kept->second.recipients.emplace_back(Recipient{receiver.id, receiver.address, true}));
+    }
   }
 }
 
-void FrameSender::readdress(Tick tick, Kept& kept, const Member& heir) {
-  for (const Recipient& lost : std::exchange(kept.recipients, {})) shipments_.erase({tick, lost.id});
-  kept.rebuilt_at = heir.rebuilt_at;
-  if (tick < heir.rebuilt_at) return;
-  fails_heir_ |= kept.is_forgotten;
-  kept.recipients.push_back({heir.id, heir.address, true});
-  release(kept, kept.recipients.back());
+void FrameSender::forget_all() {
+  kept_.clear();
+  shipments_.clear();
 }
 
 void FrameSender::schedule_changed() {
@@ -257,10 +263,7 @@ void FrameSender::schedule_changed() {
   std::erase_if(kept_, [&](const auto& entry) { return entry.first.second < needed_from; });
   shipments_.erase(shipments_.begin(), shipments_.lower_bound({needed_from - 1, {}}));
   for (auto& [key, kept] : kept_) {
-    const Layout& next = schedule.layout_at(key.second + 1);
-    const Member& receiver = *next.replicas_of(key.first).members.front();
-    if (receiver.rebuilt_at != kept.rebuilt_at) readdress(key.second, kept, receiver);
-    const Roster& roster = *next.roster;
+    const Roster& roster = *schedule.layout_at(key.second + 1).roster;
     erase_recipients(kept.recipients, [&](const Recipient& one) { return find_member(roster, one.id) == nullptr; });
   }
   if (has_partner_ && context_.partner() == nullptr) {

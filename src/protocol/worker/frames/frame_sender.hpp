@@ -51,15 +51,14 @@ class FrameSender {
   /// Whether both shards have two replicas, so that the worker can get its frames from the other side.
   bool has_second_source(const Address& peer) const;
   /// A worker that sends a frame of tick t has received all the frames of earlier ticks, so those are no longer kept
-  /// for it. If shards are rebuilt, they are still kept for an heir.
+  /// for it.
   void heard_from(const Frame& frame);
-  /// Forgets what the log shows to be of no more use, takes over from a partner that it has dropped, and sends an heir
-  /// all that is kept for its shard.
+  /// Forgets what the log shows to be of no more use, and takes over from a partner that it has dropped.
   void schedule_changed();
-  /// Makes room by giving up the frames that are kept only in case an heir should need them.
-  void forget_delivered();
-  /// Whether an heir has come to need any of those.
-  bool fails_heir() const { return fails_heir_; }
+  /// Sends the subframes that a lost worker was to forward, from this tick on, straight to their receivers.
+  void go_round(ShardId forwarder, Tick first_tick);
+  /// Everybody is known to have all that it has sent.
+  void forget_all();
 
   void handle(const Receipt& receipt);
   /// Whether tiles that it has shipped are still on their way.
@@ -87,9 +86,11 @@ class FrameSender {
     boost::container::small_vector<Bytes, 2> held;
     u64 held_bytes = 0;
     boost::container::static_vector<Recipient, kMostReplicas> recipients;
-    /// Of the worker that they were last addressed to.
-    Tick rebuilt_at = kNoTick;
-    bool is_forgotten = false;
+    bool is_bypassed = false;
+
+    bool has_subframes_to_forward() const {
+      return hop == Hop::first && !frames.empty() && !frames.back().subframes.empty();
+    }
   };
   /// The messages for a shard that has a forwarder, for as long as they are few enough for a subframe.
   struct OpenSubframe {
@@ -115,7 +116,6 @@ class FrameSender {
   void release(const Kept& kept, Recipient& recipient);
   /// Sends the kept frames, and any that follow them, to the recipients that `chosen(tick, hop, recipient)` selects.
   void serve(auto&& chosen);
-  void readdress(Tick tick, Kept& kept, const Member& heir);
   void note_deliveries();
 
   const WorkerContext& context_;
@@ -128,7 +128,6 @@ class FrameSender {
   /// The last tick whose markers have all been sent.
   Tick closed_tick_ = kNoTick;
   bool has_partner_ = context_.partner() != nullptr;
-  bool fails_heir_ = false;
   u64 sent_bytes_ = 0;
   std::map<std::pair<ShardId, Tick>, Kept> kept_;
   std::map<ShardId, OpenSubframe> open_subframes_;

@@ -26,7 +26,11 @@ void LinkWarmer::schedule_changed(Instant now) {
   const bool is_routed = routing::is_routing(context_.options.router);
   const Layout* before = nullptr;
   for (const Layout& layout : context_.schedule.layouts()) {
-    if (layout.epoch > examined_)
+    // The layouts before a rebuild have no tick left to step, and no worker for the lost shards.
+    const bool is_over = std::ranges::any_of(context_.schedule.layouts(), [&](const Layout& later) {
+      return later.follows_rebuild && later.epoch > layout.epoch;
+    });
+    if (layout.epoch > examined_ && !is_over)
       is_routed ? want_targets_of_moves(now, layout, before) : want_links_of(now, layout, before);
     examined_ = std::max(examined_, layout.epoch);
     before = &layout;

@@ -2,38 +2,33 @@
 
 #include "protocol/worker/rebuilding/log_feed.hpp"
 #include "protocol/worker/rebuilding/replayer.hpp"
+#include "protocol/worker/rebuilding/stand_ins.hpp"
 
 namespace tickgrid::protocol {
 
-/// A worker's part in rebuilding other workers' shards. One with a shard feeds the crew from its log, and one without
-/// may be an heir. Either may be in the crew. Whatever goes wrong here fails only the attempt. See journal/rebuild.md.
+/// A worker's part in rebuilding other workers' shards. One with a shard feeds the crew from its log, and steps on with
+/// what the crew sends it. One without may be in the crew too. Whatever goes wrong here fails only the attempt. See
+/// journal/the-crew-keeps-it.md.
 class Rebuilder {
  public:
   Rebuilder(const WorkerContext& context, const LiveModel& model, Effects& effects)
       : context_(context), model_(model), effects_(effects) {}
 
-  /// Returns whether the message was for it alone. The log is null if the worker has no shard.
-  bool take(Instant now, const Received& received, const SentLog* log, u64 room_bytes);
+  /// Returns whether the message was for it alone.
+  bool take(Instant now, const Received& received);
   /// Looks for its jobs and its links in any other event.
   void handle(Instant now, Event& event);
-  /// Returns when to be called next.
-  Instant advance(Instant now, u64 room_bytes);
+  /// The loop is null if the worker has no shard. Returns when to be called next.
+  Instant advance(Instant now, TickLoop* loop, u64 room_bytes);
   /// A replayed tick takes a few milliseconds, so the time to wake a thread matters.
   Instant busy_poll_until() const { return busy_poll_until_; }
   /// A checkpoint is uploaded in the time between ticks, and an attempt that was called off has used that up.
   bool owes_time_to_uploads(Instant now) const { return now < owes_uploads_until_; }
 
-  /// The state that this member of a roster begins with, if it has that. Any other state is given up.
-  std::shared_ptr<grid::Shard> take_inheritance(const Member& heir);
+  /// The log has given the lost shards away, which ends the attempt. It is empty unless this worker was in the crew.
+  Inheritance take_inheritance();
 
  private:
-  struct Inheritance {
-    Generation generation{};
-    ShardId shard{};
-    Tick first_tick = 0;
-    std::shared_ptr<grid::Shard> state;
-  };
-
   /// Parts may come before the order.
   struct Attempt {
     Attempt(RebuildId id, const WorkerContext& context, Effects& effects);
@@ -45,42 +40,41 @@ class Rebuilder {
     Instant timed_at;
     /// Until then, a link that breaks was probably stale.
     Instant sends_again_until = kNever;
+    /// The first that has come. Later ones differ only in their rest tick.
     std::shared_ptr<const RebuildOrder> order;
+    std::shared_ptr<const RebuildOrder> verified_order;
     Address leader;
-    /// What is added up for RebuildProgress::summary.
-    grid::TickSummary summary;
-    /// Each is empty once that part is done.
+    /// What its own shard has added to the order's last tick.
+    grid::TickSummary logged_summary;
+    /// Set once it has begun.
+    std::optional<ReplayTables> tables;
     std::optional<LogFeed> feed;
     std::optional<Replayer> replayer;
-    std::optional<Inheritance> arriving;
-    JobHandle loading;
+    std::optional<StandIns> stand_ins;
     bool has_news = false;
-
-    bool is_over() const { return progress.summary || !progress.failure.empty(); }
   };
 
   /// Null if a later attempt is known.
   Attempt* attempt_with(Instant now, RebuildId id);
-  void obey(Instant now, const Address& leader, const RebuildOrder& order, const SentLog* log, u64 room_bytes);
-  void begin(const SentLog* log, u64 room_bytes);
-  void begin_from_log(const SentLog& log, u64 room_bytes);
-  void join_crew(Replayer::Tables tables, u64 room_bytes);
+  void obey(Instant now, const Address& leader, const RebuildOrder& order);
   void add(Instant now, const ReplayPart& part);
-  void note_progress_of_replay(Instant now);
-  Instant work(Instant now, u64 room_bytes);
-  void inherit(u64 room_bytes);
+  void begin(Instant now, const TickLoop* loop, u64 room_bytes);
+  void join_crew(u64 room_bytes);
+  void begin_live_ticks(Instant now, u64 room_bytes);
+  Instant work(Instant now, TickLoop* loop, u64 room_bytes);
+  void follow_replay(Instant now, const TickLoop* loop);
   /// Runs `work` if an attempt is under way, which fails if that throws.
   void guarded(auto&& work);
   void fail(std::string why, bool may_try_again);
-  /// Whether the run has gone on, so that nobody can begin with this tick any more.
-  bool is_outdated(Generation generation, Tick first_tick) const;
+  /// Whether the run has gone on without the attempt.
+  bool is_outdated(const RebuildOrder& order) const;
 
   const WorkerContext& context_;
   const LiveModel& model_;
   Effects& effects_;
   std::optional<Attempt> attempt_;
-  /// It outlives its attempt, since the entry that names this worker may be on its way.
-  std::optional<Inheritance> inheritance_;
+  /// It outlives its attempt, since the entry that gives it to this worker may be on its way.
+  Inheritance inheritance_;
   Instant busy_poll_until_ = Instant::min();
   Instant owes_uploads_until_ = Instant::min();
 };

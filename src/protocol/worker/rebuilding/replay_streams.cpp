@@ -40,8 +40,8 @@ void ReplayStreams::transmit(const PeerLink& link, ReplayPart part) {
   effects_.send(link.first, link.second, std::move(part));
 }
 
-void ReplayStreams::send(const Address& to, Stream stream, u32 sender, Tick tick, Bytes batches) {
-  const ReplayPart::Piece piece{tick, 0, batches.size()};
+void ReplayStreams::send(const Address& to, Stream stream, u32 sender, Tick tick, u32 group, Bytes batches) {
+  const ReplayPart::Piece piece{tick, group, 0, batches.size()};
   send(to, {.stream = stream, .sender = sender, .pieces = {piece}, .batches = std::move(batches)});
 }
 
@@ -52,7 +52,7 @@ void ReplayStreams::add(const ReplayPart& part) {
   if (part.sequence != incoming.parts) return;
   incoming = {incoming.parts + 1, std::max(incoming.through, part.through)};
   for (const ReplayPart::Piece& piece : part.pieces) {
-    held_[piece.tick].push_back(part.batches.slice(piece.offset, piece.bytes));
+    held_[{part.stream == Stream::output, piece.tick, piece.group}].push_back(part.batches.slice(piece.offset, piece.bytes));
     held_bytes_ += piece.bytes;
   }
 }
@@ -62,8 +62,8 @@ bool ReplayStreams::has(Stream stream, u32 sender, Tick tick) const {
   return incoming != incoming_.end() && incoming->second.through >= tick;
 }
 
-std::vector<Bytes> ReplayStreams::take(Tick tick) {
-  auto held = held_.extract(tick);
+std::vector<Bytes> ReplayStreams::take(const Key& key) {
+  auto held = held_.extract(key);
   if (!held) return {};
   for (const Bytes& batches : held.mapped()) held_bytes_ -= batches.size();
   return std::move(held.mapped());

@@ -21,9 +21,9 @@ class ReplayStreams {
   /// Numbers the part and sends it, or takes it in at once if it is for this worker.
   void send(const Address& to, ReplayPart part);
   /// The same, for a part that has only these batches.
-  void send(const Address& to, Stream stream, u32 sender, Tick tick, Bytes batches);
+  void send(const Address& to, Stream stream, u32 sender, Tick tick, u32 group, Bytes batches);
   bool has_used(const LinkBroken& link) const { return links_.contains({link.peer, link.lane}); }
-  /// Call it before anything is sent. All parts are kept until they exceed this.
+  /// All parts on the links that it has not used yet are kept, until they exceed this.
   void keep_first_parts(u64 most_bytes) { keepable_bytes_ = most_bytes; }
   void forget_first_parts();
   /// Makes up for what the link may have lost. Returns false if it cannot, or if the link has broken before.
@@ -35,8 +35,10 @@ class ReplayStreams {
   void add(const ReplayPart& part);
   /// Whether the stream has brought all that it has for the tick.
   bool has(Stream stream, u32 sender, Tick tick) const;
-  /// What has come for the tick since the last call.
-  std::vector<Bytes> take(Tick tick);
+  /// What the logs and the exchange have brought a group for the tick, since the last call.
+  std::vector<Bytes> take_input(Tick tick, u32 group) { return take({false, tick, group}); }
+  /// Likewise, what the crew has sent this worker's own shard in a group's place.
+  std::vector<Bytes> take_output(Tick tick, u32 group) { return take({true, tick, group}); }
   u64 held_bytes() const { return held_bytes_; }
   void discard_held();
 
@@ -46,6 +48,10 @@ class ReplayStreams {
     Tick through = std::numeric_limits<Tick>::min();
   };
 
+  /// Whether it is an output, its tick and its group.
+  using Key = std::tuple<bool, Tick, u32>;
+
+  std::vector<Bytes> take(const Key& key);
   void transmit(const PeerLink& link, ReplayPart part);
 
   RebuildId id_;
@@ -57,7 +63,7 @@ class ReplayStreams {
   u64 keepable_bytes_ = 0;
   std::shared_ptr<std::atomic<u64>> unsent_bytes_ = std::make_shared<std::atomic<u64>>(0);
   std::map<std::pair<Stream, u32>, Incoming> incoming_;
-  std::map<Tick, std::vector<Bytes>> held_;
+  std::map<Key, std::vector<Bytes>> held_;
   u64 held_bytes_ = 0;
 };
 

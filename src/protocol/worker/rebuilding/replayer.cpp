@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "grid/messages/sparse.hpp"
 #include "grid/step/snapshot.hpp"
 #include "partition/neighbours.hpp"
 #include "protocol/routing/router.hpp"
@@ -18,53 +17,56 @@ constexpr const char* kNoRoom = "has no room for its part of the replay";
 /// A stale routed link must break before it carries a tick's exchange. Loading usually takes longer than this anyway.
 constexpr Duration kTimeToTryLinks = 30ms;
 
-struct Bequest {
-  Address heir;
-  Bytes batches;
-};
+void append(Job& job, Job more) { std::ranges::move(more.stages, std::back_inserter(job.stages)); }
 
 }  // namespace
 
 Replayer::Replayer(const WorkerContext& context, const LiveModel& model, std::shared_ptr<const RebuildOrder> order,
-                   u32 place, Tables tables, u64 room_bytes, ReplayStreams& streams, Effects& effects)
+                   u32 place, ReplayTables& tables, u64 room_bytes, ReplayStreams& streams, Effects& effects)
     : context_(context),
       model_(model),
       order_(std::move(order)),
       place_(place),
-      tables_(std::move(tables)),
+      tables_(tables),
       room_bytes_(room_bytes),
       streams_(streams),
-      effects_(effects) {
+      effects_(effects),
+      parts_(order_->lost.size() + (order_->replayed.size() > order_->lost.size() ? 1 : 0)) {
+  for (Part& part : parts_) {
+    part.shard = grid::Shard::create(context_.kernel->schema(), context_.threads());
+    part.stepper = grid::ShardStepper::create(part.shard, context_.options.stopwatch);
+  }
+  find_next_ranges();
+  knows_chunks_ = tick_ == kNoTick || owned_next().empty();
   if (is_routed()) fetcher_.expect_stale_links();
 }
 
 bool Replayer::is_routed() const { return context_.options.router != nullptr && context_.options.router->is_routing(); }
 
-const std::shared_ptr<const partition::Table>& Replayer::table_of(Tick tick) const {
-  return tables_.at(tick - order_->saved_tick - 1);
-}
-
-Ranges Replayer::ranges_in(Tick tick, const std::function<bool(ShardId)>& is_chosen) const {
-  const partition::Table& table = *table_of(tick);
-  Ranges ranges;
-  for (std::size_t at = place_; at < order_->windows.size(); at += order_->crew.size()) {
-    const Range window = order_->range_of(at);
-    for (TileKey from = window.from; from < window.end;) {
-      const std::size_t row = table.row_at(from);
-      const Range range{from, std::min(table.range_of(row).end, window.end)};
-      if (is_chosen(table.rows[row].worker)) partition::extend(ranges, range);
-      from = range.end;
-    }
+void Replayer::find_next_ranges() {
+  for (Part& part : parts_) part.owned = std::exchange(part.owned_next, {});
+  const std::shared_ptr<const partition::Table> table = tables_.at(tick_ + 1);
+  for (std::size_t window = place_; window < order_->windows.size(); window += order_->crew.size()) {
+    order_->cut(*table, {order_->windows[window], order_->end_of(window)}, [&](Range keys, ShardId owner, u32) {
+      if (const auto group = order_->group_of(owner, tick_)) partition::extend(parts_.at(*group).owned_next, keys);
+    });
   }
-  return ranges;
 }
 
-Ranges Replayer::owned_in(Tick tick) const {
-  return ranges_in(tick, [&](ShardId shard) { return order_->replays(shard); });
+Ranges Replayer::owned_next() const {
+  Ranges all;
+  for (const Part& part : parts_) all.insert(all.end(), part.owned_next.begin(), part.owned_next.end());
+  return partition::united(std::move(all));
+}
+
+u64 Replayer::weight() const {
+  u64 sum = 0;
+  for (const Part& part : parts_) sum += part.shard->tiles().weight();
+  return sum;
 }
 
 Ranges Replayer::unloaded() const {
-  return phase_ == Phase::loading && (!knows_chunks_ || fetcher_.stuck()) ? owned_next_ : Ranges{};
+  return phase_ == Phase::loading && (!knows_chunks_ || fetcher_.stuck()) ? owned_next() : Ranges{};
 }
 
 void Replayer::handle(Instant now, const LoadOrder& order) {
@@ -82,24 +84,20 @@ void Replayer::handle(const PageReply& reply) {
 
 void Replayer::handle(JobOutput& output) {
   if (auto* progress = job_.output<grid::StepProgress>(output)) {
-    for (grid::SendBuffer& buffer : progress->buffers) {
-      if (buffer.destination == order_->crew.size()) continue;
-      const Address& member = order_->crew[buffer.destination].address;
-      streams_.send(member, Stream::exchange, place_, tick_, std::move(buffer.batches));
-    }
+    for (grid::SendBuffer& buffer : progress->buffers) send(std::move(buffer));
   } else if (const auto* needed = job_.output<grid::PagesNeeded>(output)) {
     page_fetcher_.require(*needed);
     phase_ = Phase::awaiting_pages;
   } else if (const auto* outcome = job_.output<grid::TickOutcome>(output)) {
-    finish_tick(*outcome);
-  } else if (auto* bequest = job_.output<Bequest>(output)) {
-    streams_.send(bequest->heir, Stream::bequest, place_, tick_ + 1, std::move(bequest->batches));
+    finish_part(*outcome);
+  } else if (auto* chunk = job_.output<Bytes>(output)) {
+    inheritance_.chunks.push_back(std::move(*chunk));
   }
 }
 
 Instant Replayer::advance(Instant now) {
   // The tiles are held twice at the end, when they are packed.
-  ensure(2 * shard_->tiles().weight() + streams_.held_bytes() <= room_bytes_, kNoRoom);
+  ensure(2 * weight() + streams_.held_bytes() <= room_bytes_, kNoRoom);
   if (may_step_at_ == kNever) may_step_at_ = is_routed() ? now + kTimeToTryLinks : now;
   for (std::optional<Phase> before; !job_.running() && std::exchange(before, phase_) != phase_;) go_on(now);
   return std::min(
@@ -111,21 +109,21 @@ void Replayer::go_on(Instant now) {
     case Phase::loading:
       return load(now);
     case Phase::at_boundary:
-      return tick_ < order_->last_tick ? begin_tick() : bequeath();
+      if (tick_ == rest_tick_) return pack();
+      if (tick_ < rest_tick_.value_or(order_->last_tick)) begin_tick();
+      return;
+    case Phase::stepping:
+      return step_on();
     case Phase::awaiting_pages:
       if (!pages_.wanted().empty()) return;
-      job_.start(stepper_->resume(pages_.contents()));
+      job_.start(parts_[group_].stepper->resume(pages_.contents()));
       phase_ = Phase::stepping;
       return;
     case Phase::gathering:
       return gather();
-    case Phase::bequeathing:
-      for (const Member& heir : order_->heirs)
-        streams_.send(heir.address, {.stream = Stream::bequest, .sender = place_, .through = tick_ + 1});
-      phase_ = Phase::done;
-      return;
-    case Phase::stepping:
+    case Phase::packing:
     case Phase::done:
+      phase_ = Phase::done;
       return;
   }
 }
@@ -136,47 +134,110 @@ void Replayer::load(Instant now) {
   for (Fetcher::Fetched& chunk : fetcher_.take_fetched()) {
     if (loaded_.insert(chunk.name).second) chunks.push_back(std::move(chunk.bytes));
   }
-  if (!chunks.empty()) return job_.start(shard_->load(std::move(chunks), owned_next_));
+  Job job{"load"};
+  for (const Part& part : parts_) {
+    if (!chunks.empty() && !part.owned_next.empty()) append(job, part.shard->load(chunks, part.owned_next));
+  }
+  if (!job.stages.empty()) return job_.start(std::move(job));
   if (!knows_chunks_ || fetcher_.busy() || now < may_step_at_) return;
-  effects_.info("replay_loaded", fmt::format("tick {}, {} bytes", tick_, shard_->tiles().bytes()));
+  effects_.info("replay_loaded", fmt::format("tick {}, {} bytes", tick_, weight()));
+  if (tick_ == order_->last_tick) summary_.emplace();
   phase_ = Phase::at_boundary;
 }
 
 void Replayer::begin_tick() {
-  // An idle worker may not have heard of all the tick's inputs yet.
-  if (context_.schedule.generation() != order_->generation || context_.schedule.horizon() <= tick_ + 1) return;
-  std::shared_ptr<const Kernel> model = model_.for_tick(tick_ + 1);
-  if (!model) return;
+  // It may not have heard of all the tick's inputs yet.
+  if (context_.schedule.horizon() <= tick_ + 1) return;
+  tick_model_ = model_.for_tick(tick_ + 1);
+  if (!tick_model_) return;
   ++tick_;
-  Ranges owned = std::exchange(owned_next_, owned_in(tick_ + 1));
-  senders_ = partition::owners_within_reach(*table_of(tick_), owned_next_, context_.kernel->schema().reach);
-  std::erase_if(senders_, [&](ShardId shard) { return order_->replays(shard); });
-  const auto route = [order = order_, table = table_of(tick_ + 1)](TileKey key) {
-    const std::size_t row = table->row_at(key);
-    const TileKey end = table->range_of(row).end;
-    if (!order->replays(table->rows[row].worker)) return grid::Route{u32(order->crew.size()), end};
-    const std::size_t window = order->window_at(key);
-    return grid::Route{u32(order->member_of(window)), std::min(end, order->range_of(window).end)};
-  };
-  const auto half_of_room = [bytes = room_bytes_ / 2](u64) { return bytes; };
-  job_.start(stepper_->begin({.tick = tick_,
-                              .model = std::move(model),
-                              .owned = std::move(owned),
-                              .owned_next = owned_next_,
-                              .route = route,
-                              .self = place_,
-                              .most_tile_bytes = half_of_room,
-                              .most_sent_bytes = half_of_room},
-                             pages_.contents()));
+  if (is_live()) parts_.resize(order_->lost.size());
+  find_next_ranges();
+  senders_ = partition::owners_within_reach(*tables_.at(tick_), owned_next(), context_.kernel->schema().reach);
+  std::erase_if(senders_, [&](ShardId shard) { return order_->group_of(shard, tick_).has_value(); });
+  for (Part& part : parts_)
+    part.result = {.coverage = coverage_of(part.owned), .inherited_digest = part.shard->tiles().sum().digest};
+  group_ = 0;
   phase_ = Phase::stepping;
 }
 
-void Replayer::finish_tick(const grid::TickOutcome& outcome) {
+std::function<grid::Route(TileKey)> Replayer::route() const {
+  return [order = order_, table = tables_.at(tick_ + 1), tick = tick_, nowhere = nowhere()](TileKey key) {
+    const std::size_t row = table->row_at(key);
+    const ShardId owner = table->rows[row].worker;
+    const TileKey end = table->range_of(row).end;
+    const std::optional<u32> group = order->group_of(owner, tick);
+    if (!group) return grid::Route{tick > order->last_tick ? nowhere + 1 + raw(owner) : nowhere, end};
+    const std::size_t window = order->window_at(key);
+    return grid::Route{order->member_of(window) * order->groups() + *group, std::min(end, order->end_of(window))};
+  };
+}
+
+void Replayer::step_on() {
+  while (group_ < parts_.size() && parts_[group_].owned.empty()) ++group_;
+  if (group_ == parts_.size()) return finish_tick();
+  const Part& part = parts_[group_];
+  const u64 others_bytes = weight() - part.shard->tiles().weight();
+  const auto half_of_room = [bytes = room_bytes_ / 2 - others_bytes](u64) { return bytes; };
+  job_.start(part.stepper->begin({.tick = tick_,
+                                  .model = tick_model_,
+                                  .owned = part.owned,
+                                  .owned_next = part.owned_next,
+                                  .route = route(),
+                                  .self = place_ * order_->groups() + group_,
+                                  .most_tile_bytes = half_of_room,
+                                  .most_sent_bytes = half_of_room},
+                                 pages_.contents()));
+}
+
+const Address& Replayer::address_of(ShardId survivor) const {
+  return context_.schedule.layout_at(tick_ + 1).replicas_of(survivor).members.front()->address;
+}
+
+void Replayer::send(grid::SendBuffer buffer) {
+  if (buffer.destination == nowhere()) return;
+  if (buffer.destination > nowhere()) {
+    return streams_.send(address_of(ShardId{buffer.destination - nowhere() - 1}), Stream::output, place_, tick_, group_,
+                         std::move(buffer.batches));
+  }
+  const u32 group = buffer.destination % order_->groups();
+  // These would not have left the lost worker.
+  if (Part& part = parts_[group_]; is_live() && group == group_)
+    part.result.cross_worker -= part.shard->format().messages_in(buffer.batches.span());
+  streams_.send(order_->crew[buffer.destination / order_->groups()].address, Stream::exchange, place_, tick_, group,
+                std::move(buffer.batches));
+}
+
+void Replayer::finish_part(const grid::TickOutcome& outcome) {
   ensure(!outcome.overflowed, kNoRoom);
-  summary_ = outcome.summary;
+  ShardResult& result = parts_[group_++].result;
+  result.summary = outcome.summary;
+  result.cross_worker += outcome.cross_worker;
+  result.moved_bytes = outcome.moved_bytes;
+}
+
+void Replayer::finish_tick() {
   for (const CrewMember& member : order_->crew)
     streams_.send(member.address, {.stream = Stream::exchange, .sender = place_, .through = tick_});
   phase_ = Phase::gathering;
+  if (tick_ == order_->last_tick) {
+    effects_.info("replayed", fmt::format("through tick {}, {} bytes", tick_, weight()));
+    summary_.emplace();
+    for (const Part& part : parts_) *summary_ += part.result.summary;
+  }
+  if (!is_live()) return;
+
+  Ranges owned;
+  results_.emplace_back();
+  for (const Part& part : parts_) {
+    results_.back().push_back(part.result);
+    owned.insert(owned.end(), part.owned.begin(), part.owned.end());
+  }
+  for (const ShardId shard : partition::owners_within_reach(
+           *tables_.at(tick_ + 1), partition::united(std::move(owned)), context_.kernel->schema().reach)) {
+    if (!order_->group_of(shard, tick_))
+      streams_.send(address_of(shard), {.stream = Stream::output, .sender = place_, .through = tick_});
+  }
 }
 
 void Replayer::gather() {
@@ -184,30 +245,34 @@ void Replayer::gather() {
     if (!streams_.has(Stream::exchange, member, tick_)) return;
   }
   if (!std::ranges::all_of(senders_, [&](ShardId one) { return streams_.has(Stream::log, raw(one), tick_); })) return;
-  std::vector<Bytes> tiles;
-  for (Bytes& batches : streams_.take(tick_)) {
-    grid::starts_with_tile(batches.span()) ? tiles.push_back(std::move(batches))
-                                           : shard_->accept_messages(std::move(batches));
+  Job job{"adopt_tiles"};
+  for (u32 group = 0; group < parts_.size(); ++group) {
+    grid::Shard& shard = *parts_[group].shard;
+    std::vector<Bytes> tiles;
+    for (Bytes& batches : streams_.take_input(tick_, group)) {
+      grid::starts_with_tile(batches.span()) ? tiles.push_back(std::move(batches))
+                                             : shard.accept_messages(std::move(batches));
+    }
+    if (!tiles.empty()) append(job, shard.adopt_tiles(std::move(tiles)));
   }
-  if (!tiles.empty()) job_.start(shard_->adopt_tiles(std::move(tiles)));
+  if (!job.stages.empty()) job_.start(std::move(job));
   phase_ = Phase::at_boundary;
 }
 
-void Replayer::bequeath() {
-  effects_.info("replayed", fmt::format("through tick {}, {} bytes", tick_, shard_->tiles().bytes()));
-  Job job{"bequeath"};
-  for (const Member& heir : order_->heirs) {
-    Ranges ranges = ranges_in(tick_ + 1, [&](ShardId shard) { return shard == heir.shard; });
-    if (ranges.empty()) continue;
-    const std::shared_ptr<grid::Snapshot> snapshot = shard_->snapshot(std::move(ranges), kUsualChunkBytes);
-    const auto pack = [snapshot, to = heir.address](const JobThread& thread, std::size_t chunk) {
-      const Bytes batches = snapshot->pack(chunk).batches;
-      if (!batches.empty()) thread.emit(Bequest{to, grid::make_sparse(batches)});
+void Replayer::pack() {
+  parts_.resize(order_->lost.size());
+  inheritance_ = {order_->generation, tick_, owned_next()};
+  Job job{"pack_inheritance"};
+  for (const Part& part : parts_) {
+    if (part.owned_next.empty()) continue;
+    const std::shared_ptr<grid::Snapshot> snapshot = part.shard->snapshot(part.owned_next, kUsualChunkBytes);
+    const auto pack_chunk = [snapshot](const JobThread& thread, std::size_t chunk) {
+      if (Bytes batches = snapshot->pack(chunk).batches; !batches.empty()) thread.emit(std::move(batches));
     };
-    job.stages.push_back({[snapshot](const JobThread&) { return snapshot->chunk_count(); }, pack});
+    job.stages.push_back({[snapshot](const JobThread&) { return snapshot->chunk_count(); }, pack_chunk});
   }
   if (!job.stages.empty()) job_.start(std::move(job));
-  phase_ = Phase::bequeathing;
+  phase_ = Phase::packing;
 }
 
 }  // namespace tickgrid::protocol

@@ -1,26 +1,25 @@
 // One member of a crew. In each tick it owns what the replayed shards own within its windows, so no tile ever moves
-// between members, and they exchange only messages. What the shards sent to others has arrived long ago, and is
-// dropped.
+// between members, and they exchange only messages. Through the order's last tick, what the shards sent to others has
+// arrived long ago, and is dropped. In later ticks it goes to the survivors, who are waiting for it.
 //
-//   loading --> at_boundary --> stepping --> gathering --> at_boundary --> ... --> bequeathing --> done
+//   loading --> at_boundary --> stepping --> gathering --> at_boundary --> ... --> packing --> done
 #pragma once
 
 #include "grid/step/shard_stepper.hpp"
 #include "protocol/transfer/fetcher.hpp"
 #include "protocol/worker/live_model.hpp"
 #include "protocol/worker/page_fetcher.hpp"
+#include "protocol/worker/rebuilding/inheritance.hpp"
 #include "protocol/worker/rebuilding/replay_streams.hpp"
+#include "protocol/worker/rebuilding/replay_tables.hpp"
 
 namespace tickgrid::protocol {
 
 /// Its functions throw if the replay cannot go on.
 class Replayer {
  public:
-  /// Those of the ticks after the order's saved tick, through the one after its last.
-  using Tables = std::vector<std::shared_ptr<const partition::Table>>;
-
   Replayer(const WorkerContext& context, const LiveModel& model, std::shared_ptr<const RebuildOrder> order, u32 place,
-           Tables tables, u64 room_bytes, ReplayStreams& streams, Effects& effects);
+           ReplayTables& tables, u64 room_bytes, ReplayStreams& streams, Effects& effects);
 
   void handle(Instant now, const LoadOrder& order);
   void handle(Instant now, const ChunkPart& part) { fetcher_.handle(now, part); }
@@ -29,6 +28,8 @@ class Replayer {
   void handle(const PageReply& reply);
   void handle(JobOutput& output);
   void handle(const JobDone& done) { job_.ends(done); }
+  /// Lets it go on beyond the order's last tick.
+  void step_through(Tick rest_tick) { rest_tick_ = rest_tick; }
   /// Returns when to be called next.
   Instant advance(Instant now);
 
@@ -36,35 +37,56 @@ class Replayer {
   Ranges unloaded() const;
   bool is_computing() const { return job_.running(); }
   bool is_loading() const { return phase_ == Phase::loading; }
-  bool is_bequeathing() const { return phase_ == Phase::bequeathing; }
   /// The last that it has begun.
   Tick tick() const { return tick_; }
+  /// Of the order's last tick, once it has stepped that.
+  const std::optional<grid::TickSummary>& summary() const { return summary_; }
+  /// See RebuildProgress::results.
+  const std::vector<std::vector<ShardResult>>& results() const { return results_; }
+  u64 weight() const;
   bool is_done() const { return phase_ == Phase::done; }
-  /// Of the last tick that it has stepped.
-  const grid::TickSummary& summary() const { return summary_; }
+  Inheritance take_inheritance() { return std::move(inheritance_); }
 
  private:
-  enum class Phase : u8 { loading, at_boundary, stepping, awaiting_pages, gathering, bequeathing, done };
+  enum class Phase : u8 { loading, at_boundary, stepping, awaiting_pages, gathering, packing, done };
 
-  const std::shared_ptr<const partition::Table>& table_of(Tick tick) const;
-  /// What the chosen shards own of its windows in that tick.
-  Ranges ranges_in(Tick tick, const std::function<bool(ShardId)>& is_chosen) const;
-  Ranges owned_in(Tick tick) const;
+  /// Its part of one of the order's groups.
+  struct Part {
+    std::shared_ptr<grid::Shard> shard;
+    std::shared_ptr<grid::ShardStepper> stepper;
+    Ranges owned;
+    Ranges owned_next;
+    ShardResult result;
+  };
+
+  bool is_live() const { return tick_ > order_->last_tick; }
+  /// Finds what each part owns after tick_.
+  void find_next_ranges();
+  /// Of all its parts together.
+  Ranges owned_next() const;
+  /// Routes go to each group of each member, then nowhere, and then to each survivor's shard.
+  u32 nowhere() const { return u32(order_->crew.size()) * order_->groups(); }
+  std::function<grid::Route(TileKey)> route() const;
+  void send(grid::SendBuffer buffer);
+  const Address& address_of(ShardId survivor) const;
 
   /// Does what the phase allows, once no job is running.
   void go_on(Instant now);
   void load(Instant now);
   bool is_routed() const;
   void begin_tick();
-  void finish_tick(const grid::TickOutcome& outcome);
+  /// Begins the next part that owns anything, or else finishes the tick.
+  void step_on();
+  void finish_part(const grid::TickOutcome& outcome);
+  void finish_tick();
   void gather();
-  void bequeath();
+  void pack();
 
   const WorkerContext& context_;
   const LiveModel& model_;
   std::shared_ptr<const RebuildOrder> order_;
   u32 place_;
-  Tables tables_;
+  ReplayTables& tables_;
   u64 room_bytes_;
   ReplayStreams& streams_;
   Effects& effects_;
@@ -72,16 +94,21 @@ class Replayer {
   Phase phase_ = Phase::loading;
   Instant may_step_at_ = kNever;
   Tick tick_ = order_->saved_tick;
-  Ranges owned_next_ = owned_in(tick_ + 1);
+  std::optional<Tick> rest_tick_;
+  std::shared_ptr<const Kernel> tick_model_;
+  /// By group.
+  std::vector<Part> parts_;
+  /// The one that is being stepped.
+  u32 group_ = 0;
   /// The shards whose logs the tick needs.
   std::vector<ShardId> senders_;
-  grid::TickSummary summary_;
+  std::optional<grid::TickSummary> summary_;
+  std::vector<std::vector<ShardResult>> results_;
+  Inheritance inheritance_;
 
-  std::shared_ptr<grid::Shard> shard_ = grid::Shard::create(context_.kernel->schema(), context_.threads());
-  std::shared_ptr<grid::ShardStepper> stepper_ = grid::ShardStepper::create(shard_, context_.options.stopwatch);
   JobHandle job_{effects_};
   Fetcher fetcher_{context_.options.self.machine, Fetcher::Urgency::urgent};
-  bool knows_chunks_ = tick_ == kNoTick || owned_next_.empty();
+  bool knows_chunks_ = false;
   std::set<ChunkName> loaded_;
   /// The worker's own cache is left to the tick that it will step next.
   grid::PageCache pages_{context_.kernel->imported, std::min(context_.page_bytes(), room_bytes_ / 8)};

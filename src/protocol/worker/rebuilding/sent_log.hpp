@@ -24,8 +24,8 @@ class SentLog {
     u64 bytes = 0;
   };
 
-  /// A shard that joins has sent nothing before its first tick, whereas an heir lacks what its predecessor sent.
-  SentLog(Tick first_tick, Tick lacks_through) : first_tick_(first_tick), lacks_through_(lacks_through) {}
+  /// A shard that joins has sent nothing before its first tick.
+  explicit SentLog(Tick first_tick) : first_tick_(first_tick) {}
 
   void begin(Tick tick, std::shared_ptr<const partition::Table> table, const std::vector<ShardId>& receivers);
   /// These two concern the tick that has begun last, unless that is forgotten already.
@@ -47,7 +47,7 @@ class SentLog {
   void count(u64 bytes);
 
   Tick first_tick_;
-  Tick lacks_through_;
+  Tick lacks_through_ = kNoTick;
   std::deque<LoggedTick> ticks_;
   u64 bytes_ = 0;
 };
