@@ -24,6 +24,10 @@ void LateWorkerChecker::see_send(Duration now, const Address& from, const Send& 
   }
   if (const auto* report = std::get_if<Report>(&send.message); report && report->sender == workers_[from].id)
     workers_[from].reported = std::max(workers_[from].reported, {report->generation, report->tick});
+  if (const auto* order = std::get_if<RebuildOrder>(&send.message); order && order->rest_tick) {
+    for (Tick tick = order->last_tick + 1; tick <= *order->rest_tick; ++tick)
+      ticks_of_crews_.emplace(order->generation, tick);
+  }
   if (send.lane != Lane::tick) return;
   std::visit(Overloaded{[&](const Frame& frame) { see_frame(from, send.to, frame, false); },
                         [&](const Relay& relay) {
@@ -62,7 +66,8 @@ void LateWorkerChecker::see_frame(const Address& from, const Address& to, const 
   if (frame.last) sender.finished = std::max(sender.finished.value_or(moment), moment);
 
   Link& link = sender.links[to];
-  const bool is_new = !relayed && (has_replicas_ || moment >= link.furthest) && link.sent.add(frame);
+  const bool may_go_back = has_replicas_ || ticks_of_crews_.contains(moment);
+  const bool is_new = !relayed && (may_go_back || moment >= link.furthest) && link.sent.add(frame);
   if (is_new) link.furthest = std::max(link.furthest, moment);
   // The link's failure may concern frames of the tick that the sender is stepping, which it has not sent yet.
   if (const std::optional<Moment> finished = std::exchange(link.failed_after, std::nullopt)) {
@@ -70,11 +75,7 @@ void LateWorkerChecker::see_frame(const Address& from, const Address& to, const 
     if (finished->first == latest.first) latest.second = std::min(latest.second, finished->second + 1);
     link.repeats_excused_through = {latest.first, latest.second + 1};
   }
-  const auto inherits = [&](const Address& end) {
-    const auto heir = heirs_.find(end);
-    return heir != heirs_.end() && moment < heir->second.horizon && heir->second.repeats[{from, to}].add(frame);
-  };
-  if (!is_new && moment > link.repeats_excused_through && !inherits(from) && !inherits(to))
+  if (!is_new && moment > link.repeats_excused_through)
     forbid_if_late(from, to, fmt::format("a frame of tick {} again, though their link has not failed", frame.tick));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <unordered_map>
 
 #include "protocol/state_machine.hpp"
@@ -26,8 +27,6 @@ class LateWorkerChecker {
   void see_link_problem(const Address& from, const Address& to);
   /// Likewise for the link that carries reports. It excuses copies of them through the tick that `from` is stepping.
   void see_control_stall(const Address& from, const Address& to);
-  /// The log has named an heir. It may be sent, and send, once more the frames of the ticks that were sealed by then.
-  void see_heir(const Address& heir, Generation generation, Tick horizon) { heirs_[heir] = {{generation, horizon}}; }
 
  private:
   /// Ticks recur after a rollback, so the generation comes first.
@@ -39,11 +38,6 @@ class LateWorkerChecker {
 
     /// By tick, since a replica that covers for its partner may go back to any tick that is not recorded yet.
     std::map<Generation, std::vector<u32>> next_sequences;
-  };
-  struct Heir {
-    Moment horizon;
-    /// By sender and receiver.
-    std::map<std::pair<Address, Address>, SentFrames> repeats;
   };
   struct Replay {
     RebuildId id;
@@ -92,7 +86,8 @@ class LateWorkerChecker {
   bool has_replicas_;
   u32 most_direct_neighbours_;
   std::unordered_map<Address, Worker> workers_;
-  std::unordered_map<Address, Heir> heirs_;
+  /// The ticks that a crew was told to step. What a lost forwarder had of those goes straight to its receivers, once.
+  std::set<Moment> ticks_of_crews_;
   /// By prober and far end. The echo of a probe may come after the prober has been restarted.
   std::map<std::pair<Address, Address>, int> unanswered_probes_;
   /// By reader, mirror and page.

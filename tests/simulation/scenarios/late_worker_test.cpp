@@ -58,9 +58,7 @@ struct LateWorkerInARebuild : testing::Test {
   LateWorkerChecker checker{1, UINT16_MAX};
 };
 
-TEST_F(LateWorkerInARebuild, IsSentEachSealedFrameOnlyOnceMoreAsAnHeir) {
-  checker.see_heir("late", Generation{}, 21);
-  EXPECT_NO_THROW(send(Frame{.tick = 20, .last = true}));
+TEST_F(LateWorkerInARebuild, IsSentNoFrameAgain) {
   EXPECT_ANY_THROW(send(Frame{.tick = 20, .last = true}));
   EXPECT_ANY_THROW(send(Frame{.tick = 21, .last = true}));
 }

@@ -2,6 +2,7 @@
 // as the checkers know, so a rollback fails them unless the test allows it.
 #include <gmock/gmock.h>
 
+#include "protocol/codec.hpp"
 #include "protocol/timing/heartbeats.hpp"
 #include "protocol/timing/links.hpp"
 #include "protocol/tree.hpp"
@@ -114,7 +115,7 @@ TEST(Rebuild, AllTheShardsOfALostMachineAreRebuiltTogether) {
   ASSERT_EQ(run.roster().size(), 9);
   run.silence(0);
   EXPECT_LT(run.run_ticks(20), 1300);
-  EXPECT_EQ(run.events["inherited"].size(), 3);
+  EXPECT_THAT(run.events["shard_rebuilt"], testing::ElementsAre(HasSubstr("what workers 0, 1, 2 held")));
   run.expect_right_ticks_without_rollback();
 }
 
@@ -327,22 +328,29 @@ TEST(Rebuild, ASavePressesOnlyOnceALogNearsItsBudget) {
   }
 }
 
-TEST(Rebuild, AnHeirThatDiesAsItsPredecessorDidIsLeftToTheLimitOnRollbacks) {
-  RebuildingRun run(rebuilding(steady_plan(5, 12)));
+/// Whoever steps that tick of the first shard dies, in a crew too.
+TEST(Rebuild, ACrewThatDiesAsTheLostWorkerDidIsLeftToTheLimitOnRollbacks) {
+  RebuildingRun run(rebuilding(steady_plan(9, 12)));
   run.checker().worker_lost = true;
   const Tick fatal = run.schedule().horizon() + 5;
   const ShardId shard = run.roster().front().shard;
+  std::size_t deaths_in_crews = 0;
   run.world().on_effects = [&](Process& process, Effects& effects) {
     const auto is_fatal = [&](const Send& send) {
-      const auto* frame = std::get_if<Frame>(&send.message);
-      return frame != nullptr && frame->tick == fatal && frame->shard == shard;
+      if (const auto* frame = std::get_if<Frame>(&send.message)) return frame->tick == fatal && frame->shard == shard;
+      const auto* part = std::get_if<ReplayPart>(&send.message);
+      const bool is_crews = part != nullptr && part->stream == ReplayPart::Stream::exchange && part->sender == 0 &&
+                            part->through == fatal;
+      deaths_in_crews += is_crews ? 1 : 0;
+      return is_crews;
     };
     if (std::ranges::none_of(effects.sends, is_fatal)) return;
     effects.sends.clear();
     run.world().timeline.after(0s, [&process] { process.kill(); });
   };
   run.run_until([&] { return !run.events["rollback_limit_reached"].empty(); });
-  EXPECT_EQ(run.rebuilds(), 1);
+  EXPECT_EQ(deaths_in_crews, 2);
+  EXPECT_EQ(run.rebuilds(), 0);
 }
 
 /// As when a process has restarted at its old address, and has inherited another's shard.
@@ -377,7 +385,7 @@ TEST(Rebuild, StaleLinksAreAllFoundBeforeAnythingIsReplayed) {
   std::size_t found_late = 0;
   run.watch_sends([&](const Process& sender, const Send& send) {
     const auto* part = std::get_if<ReplayPart>(&send.message);
-    if (part == nullptr || part->stream == ReplayPart::Stream::log) return;
+    if (part == nullptr || part->stream != ReplayPart::Stream::exchange) return;
     if (used.insert({sender.name(), {send.to, send.lane}}).second && !part->pieces.empty()) ++found_late;
   });
   run.stepping(1).process.kill();
@@ -493,7 +501,6 @@ TEST(KnownIssue, ALargeShardIsRebuiltBehindThinLinksWithinTwoSeconds) {
   EXPECT_LT(gap_ms, 2000);
 }
 
-/// The restarted worker is then the heir.
 TEST(Rebuild, ASpareOnTheSameMachineHelpsOnceARestartShowsThatTheMachineIsUp) {
   Plan plan = rebuilding(steady_plan(9, 12));
   plan.workers_per_node = 3;
@@ -502,7 +509,7 @@ TEST(Rebuild, ASpareOnTheSameMachineHelpsOnceARestartShowsThatTheMachineIsUp) {
   ASSERT_EQ(run.roster().size(), 8);
   EXPECT_EQ(kill_and_see_crew(run, 7).size(), 9);
   run.run_until_saved();
-  EXPECT_THAT(run.events["rebuild_begun"], testing::ElementsAre(HasSubstr("worker 7 held, for worker 7")));
+  EXPECT_THAT(run.events["rebuild_begun"], testing::ElementsAre(HasSubstr("worker 7 held: a crew of 9")));
   run.expect_right_ticks_without_rollback();
 }
 
@@ -579,16 +586,26 @@ TEST(Rebuild, AReplayThatIsWellUnderWayOutlivesALaterSave) {
   run.expect_right_ticks_without_rollback();
 }
 
-enum class Victim : u8 { heir, neighbour, leader };
+enum class Victim : u8 { spare, neighbour, leader };
+
+bool ends_rebuild(const ScheduleUpdate& update) {
+  const auto gives_shard_away = [](const ScheduleChange& change) {
+    const auto* cutover = std::get_if<Cutover>(&change);
+    return cutover != nullptr && !cutover->lost.empty();
+  };
+  return std::ranges::any_of(decode_delta(update.delta).entries, [&](const ScheduleEntry& entry) {
+    return std::ranges::any_of(entry.changes, gives_shard_away);
+  });
+}
 
 bool is_step_of_rebuild(const Message& message) {
   // The members of the crew exchange much the same in every tick.
   if (const auto* part = std::get_if<ReplayPart>(&message))
     return part->stream != ReplayPart::Stream::exchange || (part->sender == 0 && part->pieces.empty());
-  const auto* frame = std::get_if<Frame>(&message);
+  const auto* update = std::get_if<ScheduleUpdate>(&message);
   return std::holds_alternative<RebuildOrder>(message) || std::holds_alternative<RebuildProgress>(message) ||
          std::holds_alternative<ReplayChunks>(message) || std::holds_alternative<ChunkRequest>(message) ||
-         (frame != nullptr && frame->rebuilt_at != kNoTick && frame->tick <= frame->rebuilt_at + 1);
+         (update != nullptr && ends_rebuild(*update));
 }
 
 /// Kills a worker, and then the victim as well at that step of its rebuild. Returns false if there is no such step.
@@ -599,18 +616,15 @@ bool lose_victim_at(Victim victim, std::size_t step) {
   RebuildingRun run(plan, 24);
   Process* const victims[] = {&run.cluster().worker(WorkerId{5}).process, &run.stepping(2).process, run.leader};
   std::size_t steps = 0;
-  bool has_heir_begun = false;
   run.watch_sends([&](const Process&, const Send& send) {
     if (!is_step_of_rebuild(send.message) || steps++ != step) return;
-    has_heir_begun = !run.events["inherited"].empty();
     run.world().timeline.after(0s, [&] { victims[raw(victim)]->kill(step % 2 == 0); });
   });
   run.checker().worker_lost = true;
   run.stepping(1).process.kill();
   run.run_until_saved();
   run.checker().conclude();
-  // Only an heir that is lost just as it takes over costs a rollback, since the model may be what kills it.
-  EXPECT_TRUE(run.schedule().generation() == Generation{1} || (victim == Victim::heir && has_heir_begun));
+  EXPECT_EQ(run.schedule().generation(), Generation{1});
   return steps > step;
 }
 
@@ -626,10 +640,10 @@ TEST_P(SecondLoss, AtEveryStepOfARebuildCostsNoWrongTick) {
 }
 
 std::string name_of(const testing::TestParamInfo<Victim>& each) {
-  return std::array{"Heir", "Neighbour", "Leader"}.at(raw(each.param));
+  return std::array{"Spare", "Neighbour", "Leader"}.at(raw(each.param));
 }
 
-INSTANTIATE_TEST_SUITE_P(Rebuild, SecondLoss, testing::Values(Victim::heir, Victim::neighbour, Victim::leader),
+INSTANTIATE_TEST_SUITE_P(Rebuild, SecondLoss, testing::Values(Victim::spare, Victim::neighbour, Victim::leader),
                          name_of);
 
 }  // namespace

@@ -46,6 +46,30 @@ TEST(Schedule, AnHeirTakesItsPlaceInEveryLayoutButNotBeforeTheRecordedTick) {
   EXPECT_FALSE(copy.checkpoint());
 }
 
+TEST(Schedule, ARebuildGivesTheHorizonAnotherTableOnceEveryEarlierTickIsRecorded) {
+  Schedule schedule;
+  schedule.apply(restart(1, 1, 0));
+  schedule.apply(cutover(2, 9));
+  schedule.apply(CheckpointOrder{.tick = 8});
+  schedule.apply(Seal{9, 7});
+  const Cutover rebuilt{.epoch = Epoch{3},
+                        .first_tick = 9,
+                        .moves = {{{10, 20}, kB, kA}},
+                        .leaving = {kB},
+                        .lost = {WorkerId{2}}};
+  EXPECT_THROW(schedule.apply(rebuilt), Violation);
+  schedule.apply(Seal{9, 8});
+  schedule.apply(rebuilt);
+  const Schedule copy(schedule.image());
+  EXPECT_EQ(copy.layout_at(8).epoch, Epoch{1});
+  EXPECT_EQ(copy.layout_at(9).epoch, Epoch{3});
+  EXPECT_EQ(copy.layout_at(9).table.owner_of(10), kA);
+  EXPECT_EQ(copy.replicas_with(WorkerId{2}), nullptr);
+  EXPECT_FALSE(copy.checkpoint());
+  EXPECT_EQ(encode(Entry{.schedule = {rebuilt}}).front(), 14);
+  EXPECT_EQ(encode(Entry{.schedule = {cutover(2, 9)}}).front(), kPlainStorageVersion);
+}
+
 TEST(Schedule, KeepsATableUntilATickOfTheNextIsRecorded) {
   Schedule schedule;
   schedule.apply(restart(1, 1, 0));

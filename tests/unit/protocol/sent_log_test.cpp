@@ -12,7 +12,7 @@ void step(SentLog& log, Tick tick) {
 }
 
 TEST(SentLog, GivesUpItsOldestTicksAndSaysSo) {
-  SentLog log(0, kNoTick);
+  SentLog log(0);
   for (Tick tick = 0; tick < 10; ++tick) step(log, tick);
   log.forget_through(2);
   EXPECT_EQ(log.ticks().front().tick, 3);
@@ -23,7 +23,7 @@ TEST(SentLog, GivesUpItsOldestTicksAndSaysSo) {
 }
 
 TEST(SentLog, KeepsNoPartOfATickThatGaveWayInItsMidst) {
-  SentLog log(0, kNoTick);
+  SentLog log(0);
   log.begin(0, std::make_shared<const partition::Table>(), {});
   log.fit_into(0);
   log.add({1, Bytes::copy_of("late")});

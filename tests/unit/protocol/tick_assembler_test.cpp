@@ -25,11 +25,11 @@ class TickAssemblerTest : public testing::Test {
     log.apply({successor(log.position().index), Term{1}, log.position().hash, {}, std::move(changes)});
   }
 
-  void report(u32 worker, Tick tick, u64 cells = 1, Tick rebuilt_at = kNoTick) {
+  void report(u32 worker, Tick tick, u64 cells = 1, bool is_rebuilt = false) {
     const ShardId shard{worker / 2};
     const Coverage coverage = coverage_of(log.schedule().newest().table.ranges_of(shard));
     const ReplicaReport replica{{.summary = {.cells = cells}, .coverage = coverage},
-                                {.worker = WorkerId{worker}, .shard = shard, .rebuilt_at = rebuilt_at}};
+                                {.worker = WorkerId{worker}, .shard = shard, .is_rebuilt = is_rebuilt}};
     assembler.add({Generation{1}, tick, WorkerId{worker}, {replica}});
   }
 
@@ -55,19 +55,14 @@ TEST_F(TickAssemblerTest, ADroppedReplicaIsNotWaitedFor) {
   EXPECT_THROW(commit({Drop{WorkerId{3}}}), Violation);
 }
 
-TEST_F(TickAssemblerTest, ATickIsNotAgreedUntilTheLatestHeirHasReportedItThoughAllHaveOneId) {
+TEST_F(TickAssemblerTest, ACrewsReportMakesATickWholeButOnlyTheWorkersOwnMakesItAgreed) {
   commit({Drop{WorkerId{1}}, Drop{WorkerId{3}}});
-  const auto rebuild = [&](Tick tick) {
-    commit({Rebuild{WorkerId{2}, {.id = WorkerId{2}, .shard = ShardId{1}, .rebuilt_at = tick}}});
-  };
-  for (const u32 worker : {0, 2}) report(worker, 0);
+  report(0, 0);
+  for (int attempt = 0; attempt < 3; ++attempt) report(2, 0, 1, true);
   ASSERT_TRUE(assembler.take_next());
-  for (const Tick heir : {0, 1}) {
-    rebuild(heir);
-    EXPECT_EQ(assembler.agreed(), kNoTick);
-    report(2, 0, 1, heir);
-    EXPECT_EQ(assembler.agreed(), 0);
-  }
+  EXPECT_EQ(assembler.agreed(), kNoTick);
+  report(2, 0);
+  EXPECT_EQ(assembler.agreed(), 0);
 }
 
 TEST_F(TickAssemblerTest, ATickIsNotPublishedUntilTheLogHereHasSealedTheNext) {

@@ -117,8 +117,8 @@ bool may_be_lost_too(const LeaderContext& context, const Roster& lost, const Mem
   });
 }
 
-/// As many idle workers as are lost take their places, if a crew that has `size` members is not full. Any more would
-/// be more that may fail, and a run that has many has little to replay.
+/// Up to two idle workers for each that is lost fill up a crew that has `size` members. Any more would be
+/// more that may fail, and a run that has many has little to replay.
 std::vector<const WorkerHeartbeat*> choose_idle_crew(const LeaderContext& context, const Roster& lost, std::size_t size,
                                                      u64 least_room_bytes, const Roster& behind_cuts) {
   std::vector<const WorkerHeartbeat*> idle;
@@ -131,7 +131,7 @@ std::vector<const WorkerHeartbeat*> choose_idle_crew(const LeaderContext& contex
       idle.push_back(&one);
   }
   std::ranges::stable_partition(idle, &WorkerHeartbeat::links_ready);
-  idle.resize(std::min({idle.size(), lost.size(), kMostCrew - size}));
+  idle.resize(std::min({idle.size(), 2 * lost.size(), kMostCrew - size}));
   return idle;
 }
 
