@@ -33,6 +33,7 @@ TEST(Schedule, NothingChangesASealedTick) {
   EXPECT_THROW(schedule.layout_at(6), Violation);
 }
 
+/// Earlier builds have written such entries.
 TEST(Schedule, AnHeirTakesItsPlaceInEveryLayoutButNotBeforeTheRecordedTick) {
   Schedule schedule;
   schedule.apply(restart(1, 1, 0));

@@ -226,23 +226,42 @@ TEST_F(GatewayQueries, AfterARollbackNothingIsAnsweredBelowTheOldHorizon) {
   EXPECT_EQ(std::pair(again.generation, again.tick), std::pair(Generation{2}, Tick{4}));
 }
 
-TEST_F(GatewayQueries, AQueryThatWasWithALostWorkerGoesToItsHeirAtOnce) {
-  commit({}, {Seal{20, kNoTick}});
+/// The crew is the western worker and one that joins at `address`, which may be the lost worker's own.
+Cutover east_is_rebuilt(const char* address) {
+  return {.epoch = Epoch{2},
+          .first_tick = 5,
+          .moves = {{{2, grid::kEndKey}, kEast, kWest}},
+          .joining = {{.id = kEastWorker, .incarnation = Incarnation{2}, .address = address, .shard = kEast}},
+          .leaving = {kEast},
+          .lost = {kEastWorker}};
+}
+
+class RebuiltOwner : public GatewayQueries, public testing::WithParamInterface<const char*> {};
+
+TEST_P(RebuiltOwner, IsAskedAtOnceForWhatWasWithTheLostWorker) {
   publish({0});
   ask(AskCells{kBothOwners});
-  for (const auto& [lost, heir] : {std::pair{2, 3}, std::pair{3, 4}}) {
-    answer(take_query(), {kWest});
-    const Tick tick = heir - 1;
-    publish({tick - 1, tick});
-    const Member member{.id = WorkerId(heir), .address = std::to_string(heir), .shard = kEast, .rebuilt_at = tick};
-    commit({}, {Rebuild{WorkerId(lost), member}});
-    EXPECT_EQ(std::ranges::count(sent, member.address, &Send::to), 1);
-  }
+  answer(take_query(), {kWest});
+  publish({1, 2, 3, 4});
+  commit({}, {Seal{5, 4}, east_is_rebuilt(GetParam())});
+  EXPECT_EQ(std::ranges::count(sent, GetParam(), &Send::to), 1);
   const Query query = take_query();
   EXPECT_EQ(query.tick, 4);
-  commit({}, {Seal{21, kNoTick}});
   answer(query, {kWest, kEast});
-  publish({4});
+  EXPECT_EQ(take_answer<Cells>().parts.size(), 2U);
+}
+
+INSTANTIATE_TEST_SUITE_P(GatewayQueries, RebuiltOwner, testing::Values("east", "spare"),
+                         [](const auto& each) { return std::string(each.param); });
+
+TEST_F(GatewayQueries, ASurvivorIsAskedAgainByTheTableThatFollowsARebuild) {
+  publish({0, 1, 2, 3, 4});
+  ask(AskCells{{{0, 0, 8, 8}}});
+  ASSERT_EQ(take_sent<Query>().size(), 1U);
+  commit({}, {Seal{5, 4}, east_is_rebuilt("east")});
+  const std::vector<Query> again = take_sent<Query>();
+  ASSERT_EQ(again.size(), 1U);
+  answer(again.front(), {kWest});
   EXPECT_EQ(take_answer<Cells>().tick, 4);
 }
 
@@ -261,22 +280,6 @@ TEST_F(GatewayQueries, OnlyTheSilentOwnerIsAskedAgain) {
   gateway.handle(now, LinkBroken{"east"});
   wait(50ms);
   ASSERT_EQ(take_sent<Query>().size(), 1U);
-}
-
-TEST_F(GatewayQueries, AnHeirIsAskedAtOnceEvenAtTheLostWorkersAddress) {
-  Tick tick = 0;
-  for (const char* address : {"east", "spare"}) {
-    publish({tick++});
-    ask(AskCells{kBothOwners});
-    answer(take_query(), {kWest});
-    const Member heir{
-        .id = kEastWorker, .incarnation = Incarnation(tick), .address = address, .shard = kEast, .rebuilt_at = tick};
-    commit({}, {Rebuild{kEastWorker, heir}});
-    EXPECT_THAT(sent, testing::Contains(testing::Field(&Send::to, address)));
-    answer(take_query(), {kWest, kEast});
-    publish({tick++});
-    EXPECT_EQ(take_answer<Cells>().parts.size(), 2U);
-  }
 }
 
 TEST_F(GatewayQueries, AnOwnerIsAwaitedUntilItHasLeftEveryLayout) {
