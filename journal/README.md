@@ -68,6 +68,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Towards a thousand real machines](a-thousand-machines.md): two sets of 300 missed the pace
 - [The finished source at full size](final-proofs.md), and its audit on 160 machines
 - [A lost shard is rebuilt by a crew, outside the log](rebuild.md), and [an independent trial of that](rebuild-trial.md); [its gap, beside a rollback and two replicas](rebuild-gap.md); [a crew that is chosen for speed](rebuild-crew.md)
+- [The crew keeps what it rebuilds, and no survivor goes back](the-crew-keeps-it.md)
 - [Lasting machines](lasting-machines.md): where copies go, when machines leave together
 - [Stores keep the inputs](essentials.md), and [why etcd stays](keeping-etcd.md)
 - [One snapshot serves for backups, branches, history and salvage](snapshots.md)

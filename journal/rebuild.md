@@ -1,5 +1,7 @@
 # A lost shard is rebuilt by a crew, outside the log
 
+The heir and the hand-over [are gone since](the-crew-keeps-it.md).
+
 ## The problem
 
 With one replica, a lost worker sent everybody back to the saved tick. [A rollback's time](recovery.md) is mostly the replay of the whole grid, and just before a save that is

@@ -5,9 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from faultlab.machine import Machine, cut
+from faultlab.machine import cut, wait_until
 from faultlab.program import HOTSPOT, WILDFIRE
-from faultlab.trial import Trial, in_use, spares, under_load
+from faultlab.trial import in_use, under_load
 from test_fault_strikes import by_each_action, struck
 
 LAYOUT = [
@@ -22,8 +22,7 @@ pytestmark = pytest.mark.not_in("defaults", "replicas")
 
 
 def busiest(trial):
-    """Once there is a spare to inherit from it."""
-    status = trial.wait_for("a worker is kept spare", lambda status: spares(status) and len(in_use(status)) == 6)
+    status = trial.wait_for("none is kept spare", lambda status: len(in_use(status)) == 7)
     return trial.machine_of(max(in_use(status), key=lambda worker: worker["cells"]))
 
 
@@ -54,28 +53,26 @@ def test_a_rebuild_outlives_its_leader_and_too_many_losses_end_in_a_rollback(tmp
             trial.goes_on()
 
 
-def the_spare(trial: Trial) -> Machine:
-    status = trial.wait_for("a worker is kept spare", lambda status: spares(status) and len(in_use(status)) == 6)
-    return trial.machine_of(spares(status)[0])
-
-
 @by_each_action
-def test_an_heir_is_struck_in_a_move_or_a_checkpoint(tmp_path: Path, action: str) -> None:
-    """The spare is armed, and inherits a shard. The worker that has lost it comes back, and inherits it in turn."""
+def test_a_member_of_the_crew_is_struck_in_the_rebuild_or_a_move_or_a_checkpoint(tmp_path: Path, action: str) -> None:
     with rebuilding(tmp_path, HOTSPOT) as trial:
-        for event in ("tiles_shipped:2", "snapshot_begun:2", "part_stored:2"):
-            heir = the_spare(trial)
-            # It may be struck before it has got anywhere, or before the other is back, and either costs a rollback.
-            with trial.fault(f"{action} an heir at {event}", may_roll_back=True), struck(
-                trial, heir, event, action
+        for event in ("replayed", "inherited", "tiles_shipped:2", "snapshot_begun:2", "part_stored:2"):
+            member = busiest(trial)
+            # Arming it loses it once, and so many losses in a row may cost a rollback.
+            with trial.fault(f"{action} a member at {event}", may_roll_back=True), struck(
+                trial, member, event, action
             ) as is_struck:
-                status = trial.wait_for("it is back", lambda now: len(now["workers"]) == trial.workers() or is_struck())
-                with trial.machine_of(
-                    next(each for each in in_use(status) if each["machine"] != heir.address)
-                ).paused():
-                    trial.wait_for(
-                        "it is in use", lambda now: heir in map(trial.machine_of, in_use(now)) or is_struck()
-                    )
+
+                def lose_another() -> bool:
+                    status = trial.wait_for("all are back", lambda now: len(in_use(now)) == 7 or is_struck())
+                    other = trial.machine_of(next(each for each in in_use(status) if each["machine"] != member.address))
+                    with other.paused():
+                        trial.wait_for(
+                            "it is replaced", lambda now: other not in map(trial.machine_of, in_use(now)) or is_struck()
+                        )
+                    return is_struck()
+
+                wait_until(f"{member} is in a crew", lose_another)
         assert trial.rebuilds()
 
 

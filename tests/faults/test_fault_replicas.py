@@ -386,8 +386,7 @@ def test_a_run_resumes_with_the_other_number_of_replicas(tmp_path, mode):
                 crash_together(trial.machines)
                 trial.set_replicas(replicas)
                 trial.restart_everything()
-                heirs = int(replicas == 1 and not trial.rolls_back)
-                wanted = replicas, 4 // replicas - heirs, heirs
+                wanted = replicas, 4 // replicas, 0
                 trial.wait_for("it has resumed", lambda s: (s["replicas"], len(shards(s)), len(spares(s))) == wanted)
             if replicas == 2:
                 with trial.fault("a replica is killed"):

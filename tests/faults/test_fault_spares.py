@@ -122,14 +122,11 @@ def test_spares_are_needed_before_their_silence_is_noticed(tmp_path):
 def test_a_takeover_while_spares_join_costs_no_rollback(tmp_path):
     with with_spares(tmp_path, machines=6, workers=3, options=SMALL_WORKERS) as trial:
         leader = trial.leader()
-        heirs = int(trial.replicas == 1 and not trial.rolls_back)
         with trial.fault("the leader is killed as the first spare joins"):
             light_growing_fire(trial, rings=6)
             trial.wait_for("a spare joins", lambda status: len(in_use(status)) > trial.always_used())
             with leader.down():
-                trial.wait_for(
-                    "all but an heir are in use", lambda status: len(in_use(status)) >= trial.workers() - heirs
-                )
+                trial.wait_for("all are in use", lambda status: len(in_use(status)) >= trial.workers())
                 wait_until_spares_have_cells(trial)
                 trial.goes_on()
 

@@ -311,7 +311,7 @@ class Trial:
     def rebuilds(self):
         """How often each worker's shard has been rebuilt, by its id. On a busy host that befalls sound workers too."""
         logs = "".join(machine.logged("coordinator") for machine in self.machines)
-        lists = re.findall(r"what workers? ([\d, ]+) held is stepped by", logs)
+        lists = re.findall(r"what workers? ([\d, ]+) held is kept by", logs)
         return Counter(int(worker) for each in lists for worker in each.split(","))
 
     def restart_everything(self):

@@ -33,8 +33,7 @@ TEST(BusyCluster, SparesThatJoinedForAPassingLoadLeaveAgain) {
   plan.run.use_all_workers = false;
   WatchedRun run(plan);
   run.run_ticks(50);
-  const u32 heirs = run.plan().run.rebuilds() ? 1 : 0;
-  ASSERT_EQ(run.ticks.back().workers, 12 - heirs);
+  ASSERT_EQ(run.ticks.back().workers, 12);
   for (Post* worker : run.cluster().posts_of(Role::worker)) worker->process.slowest_step /= 20;
   run.run_ticks(400);
   EXPECT_EQ(run.ticks.back().workers, plan.run.always_used_workers);

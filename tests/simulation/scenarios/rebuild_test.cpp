@@ -17,7 +17,6 @@ using testing::IsEmpty;
 
 constexpr Duration kForGood = 1h;
 
-/// The last of the workers is kept to be an heir.
 Plan rebuilding(Plan plan) {
   plan.run.recovery = RecoveryMode::rebuild;
   plan.run.use_all_workers = false;
@@ -71,7 +70,7 @@ TEST(Rebuild, AKilledWorkerCostsUnderASecondJustBeforeASaveAtAnyPointOfATick) {
   Plan plan = rebuilding(steady_plan(9, 24));
   plan.run.repartition_every = 700ms;
   RebuildingRun run(plan);
-  ASSERT_EQ(run.roster().size(), 8);
+  ASSERT_EQ(run.roster().size(), 9);
   for (std::size_t round = 0; round < 6; ++round) {
     SCOPED_TRACE(round);
     run.run_until_saved();
@@ -84,7 +83,7 @@ TEST(Rebuild, AKilledWorkerCostsUnderASecondJustBeforeASaveAtAnyPointOfATick) {
   run.expect_right_ticks_without_rollback();
 }
 
-TEST(Rebuild, ARestartedWorkerIsItsOwnHeir) {
+TEST(Rebuild, AWorkerThatIsKilledAgainAndAgainRejoinsEachTime) {
   Plan plan = rebuilding(steady_plan(3, 12));
   plan.run.checkpoint_every = 1s;
   RebuildingRun run(plan);
@@ -97,7 +96,7 @@ TEST(Rebuild, ARestartedWorkerIsItsOwnHeir) {
   run.expect_right_ticks_without_rollback();
 }
 
-TEST(Rebuild, AFrozenMachineIsReplacedLongBeforeItIsDeadAndThenIsTheNextHeir) {
+TEST(Rebuild, AFrozenMachineIsReplacedLongBeforeItIsDeadAndThenRejoins) {
   RebuildingRun run(rebuilding(steady_plan(9, 24)), 70);
   for (std::size_t round = 0; round < 3; ++round) {
     run.silence(run.stepping(round + 1).process.node(), 5s);
@@ -112,22 +111,57 @@ TEST(Rebuild, AllTheShardsOfALostMachineAreRebuiltTogether) {
   plan.workers_per_node = 3;
   plan.stores = 4;
   RebuildingRun run(plan, 70);
-  ASSERT_EQ(run.roster().size(), 9);
+  ASSERT_EQ(run.roster().size(), 12);
   run.silence(0);
   EXPECT_LT(run.run_ticks(20), 1300);
   EXPECT_THAT(run.events["shard_rebuilt"], testing::ElementsAre(HasSubstr("what workers 0, 1, 2 held")));
   run.expect_right_ticks_without_rollback();
 }
 
-TEST(Rebuild, AnotherWorkerIsDrainedToBeTheNextHeir) {
-  RebuildingRun run(rebuilding(steady_plan(9, 12)));
-  run.silence(3);
-  run.run_until([&] { return run.roster().size() == 7; });
-  run.run_until_saved();
-  run.silence(run.stepping(0).process.node());
-  EXPECT_LT(run.run_ticks(10), 1300);
-  EXPECT_EQ(run.rebuilds(), 2);
+enum class Pacing : u8 { ahead, no_lead, behind, unpaced };
+
+class WithoutASpare : public testing::TestWithParam<Pacing> {};
+
+/// Only a run that is ahead keeps versions.
+TEST_P(WithoutASpare, OneMachineAfterAnotherIsLostForGood) {
+  Plan plan = rebuilding(steady_plan(7, 12));
+  plan.run.checkpoint_every = 1s;
+  plan.stores = 3;
+  if (GetParam() == Pacing::no_lead) plan.run.lead = 0s;
+  if (GetParam() == Pacing::behind) plan.run.period = 10ms;
+  if (GetParam() == Pacing::unpaced) plan.run.period = 0s;
+  RebuildingRun run(plan);
+  for (std::size_t left = 7; left > 3; --left) {
+    ASSERT_EQ(run.roster().size(), left);
+    EXPECT_EQ(run.ticks.back().lag > 100ms, GetParam() == Pacing::behind);
+    run.silence(run.stepping(left - 1).process.node());
+    EXPECT_LT(run.run_ticks(30), 1300);
+    run.run_until_saved();
+  }
+  EXPECT_EQ(run.rebuilds(), 4);
   run.expect_right_ticks_without_rollback();
+}
+
+std::string name_of_pacing(const testing::TestParamInfo<Pacing>& each) {
+  return std::array{"Ahead", "NoLead", "Behind", "Unpaced"}.at(raw(each.param));
+}
+
+INSTANTIATE_TEST_SUITE_P(Rebuild, WithoutASpare,
+                         testing::Values(Pacing::ahead, Pacing::no_lead, Pacing::behind, Pacing::unpaced), name_of_pacing);
+
+TEST(Rebuild, MovesNoTileBetweenMachines) {
+  RebuildingRun run(rebuilding(steady_plan(6, 100, 50)), 70);
+  u64 exchanged_bytes = 0;
+  u64 loaded_bytes = 0;
+  run.watch_sends([&](const Process& sender, const Send& send) {
+    if (const auto* part = std::get_if<ReplayPart>(&send.message); part && !part->pieces.empty())
+      exchanged_bytes += grid::starts_with_tile(part->batches.span()) ? part->batches.size() : 0;
+    if (const auto* part = std::get_if<ChunkPart>(&send.message); part && sender.name().starts_with("store"))
+      loaded_bytes += part->bytes.size();
+  });
+  run.silence(run.stepping(5).process.node());
+  run.run_until([&] { return run.events["inherited"].size() == 5; });
+  EXPECT_LT(exchanged_bytes, loaded_bytes / 10);
 }
 
 TEST(Rebuild, OneLossJustAfterMostWorkersHaveLeftCostsNoRollback) {
@@ -139,7 +173,7 @@ TEST(Rebuild, OneLossJustAfterMostWorkersHaveLeftCostsNoRollback) {
     post.retired = true;
     post.process.deliver(Terminate{});
   }
-  run.run_until([&] { return run.roster().size() == 3; });
+  run.run_until([&] { return run.roster().size() == 4; });
   run.run_ticks(20);
   run.stepping(0).process.kill();
   run.run_ticks(20);
@@ -243,7 +277,7 @@ Tick oldest_saved_tick(const RebuildingRun& run) {
 
 TEST(Rebuild, ConstantWrongSuspicionCostsNoTickAndNoSave) {
   RebuildingRun suspicious(rebuilding(steady_plan(9, 24)), 48);
-  RebuildingRun trusting(steady_plan(8, 24), 48);
+  RebuildingRun trusting(steady_plan(9, 24), 48);
   EXPECT_LT(stall_one_worker_after_another(suspicious), stall_one_worker_after_another(trusting) + 50);
   EXPECT_GE(suspicious.events["rebuild_begun"].size(), 30);
   EXPECT_LE(oldest_saved_tick(suspicious), oldest_saved_tick(trusting) + 10);
@@ -282,7 +316,7 @@ auto events_after_a_kill(u64 memory_bytes) {
   return run.events;
 }
 
-TEST(Rebuild, TheHeirMakesUpForRoomThatTheOthersLack) {
+TEST(Rebuild, TheRestartedWorkerMakesUpForRoomThatTheOthersLack) {
   EXPECT_EQ(events_after_a_kill(68 * MiB)["shard_rebuilt"].size(), 1);
 }
 
@@ -411,10 +445,9 @@ TEST(Rebuild, LinksToProcessesThatHaveRestartedCostNoAttempt) {
   run.expect_right_ticks_without_rollback();
 }
 
-TEST(Rebuild, ACutPathWithinTheCrewOrToTheHeirCostsOneAttempt) {
+TEST(Rebuild, ACutPathWithinTheCrewCostsOneAttempt) {
   constexpr NodeId kMember = 5;
-  constexpr NodeId kHeir = 8;
-  for (const NodeId other : {NodeId{6}, kHeir}) {
+  for (const NodeId other : {6, 8}) {
     SCOPED_TRACE(other);
     RebuildingRun run(rebuilding(steady_plan(9, 12)), 70);
     run.plan().severity = Severity::gentle;
@@ -454,7 +487,7 @@ std::set<WorkerId> kill_and_see_crew(RebuildingRun& run, std::size_t place) {
   return *crew;
 }
 
-TEST(Rebuild, TheHeirAndTheRestartedWorkerHelpToReplayTicksWhoseTablesTheyNeverSaw) {
+TEST(Rebuild, TheRestartedWorkerHelpsToReplayTicksWhoseTablesItNeverSaw) {
   Plan plan = rebuilding(steady_plan(8, 24));
   plan.run.repartition_every = 700ms;
   RebuildingRun run(plan, 90);
@@ -505,6 +538,9 @@ TEST(Rebuild, ASpareOnTheSameMachineHelpsOnceARestartShowsThatTheMachineIsUp) {
   Plan plan = rebuilding(steady_plan(9, 12));
   plan.workers_per_node = 3;
   plan.stores = 3;
+  // So light a load leaves one worker spare.
+  plan.run.always_used_workers = 8;
+  plan.slowest_step /= 20;
   RebuildingRun run(plan, 90);
   ASSERT_EQ(run.roster().size(), 8);
   EXPECT_EQ(kill_and_see_crew(run, 7).size(), 9);
@@ -527,8 +563,8 @@ TEST(Rebuild, MachinesThatAreShortOfProcessorTimeAreLeftOutOfALargeCrew) {
 /// Those who wait for it are asked again four times a second, and say nothing until they have answered.
 TEST(Rebuild, ASilentWorkerStaysSuspectedWhileItsNeighboursAreSlowToAnswer) {
   Plan plan = rebuilding(one_core_plan(61, 40));
-  plan.run.checkpoint_every = 40s;
-  RebuildingRun run(plan, 50);
+  plan.run.checkpoint_every = 3s;
+  RebuildingRun run(plan, 70);
   const Layout& layout = run.schedule().newest();
   const auto leaf = std::ranges::find_if(run.roster(), [&](const Member& one) {
     return std::ranges::count(top_of_tree(*layout.shards, plan.run.ids_per_machine), one.shard, &ReplicaSet::shard) ==
@@ -543,9 +579,9 @@ TEST(Rebuild, ASilentWorkerStaysSuspectedWhileItsNeighboursAreSlowToAnswer) {
     others(process, effects);
     std::erase_if(effects.sends, [](const Send& one) { return std::holds_alternative<HeartbeatRequest>(one.message); });
   };
-  for (u32 id = 0; id < plan.workers; ++id) {
-    if (find_member(run.roster(), WorkerId{id}) == nullptr) run.cluster().worker(WorkerId{id}).process.pause(1s);
-  }
+  run.world().network.should_drop = [&, until = run.now() + 1s](const Endpoint&, const Send& send) {
+    return run.now() < until && std::holds_alternative<ReplayChunks>(send.message);
+  };
   run.run_until([&] { return run.rebuilds() == 1; });
   EXPECT_THAT(run.events["rebuild_abandoned"], IsEmpty());
 }
@@ -586,7 +622,8 @@ TEST(Rebuild, AReplayThatIsWellUnderWayOutlivesALaterSave) {
   run.expect_right_ticks_without_rollback();
 }
 
-enum class Victim : u8 { spare, neighbour, leader };
+/// What else happens during a rebuild.
+enum class Blow : u8 { member_dies, neighbour_dies, leader_dies, pause, save };
 
 bool ends_rebuild(const ScheduleUpdate& update) {
   const auto gives_shard_away = [](const ScheduleChange& change) {
@@ -608,43 +645,85 @@ bool is_step_of_rebuild(const Message& message) {
          (update != nullptr && ends_rebuild(*update));
 }
 
-/// Kills a worker, and then the victim as well at that step of its rebuild. Returns false if there is no such step.
-bool lose_victim_at(Victim victim, std::size_t step) {
+/// Kills a worker, and deals the blow at that step of its rebuild. Returns false if there is no such step.
+bool strike_at(Blow blow, std::size_t step) {
   Plan plan = rebuilding(steady_plan(6, 4));
   plan.run.checkpoint_every = 1s;
   plan.run.repartition_every = 300ms;
   RebuildingRun run(plan, 24);
-  Process* const victims[] = {&run.cluster().worker(WorkerId{5}).process, &run.stepping(2).process, run.leader};
+  Process* const victims[] = {&run.stepping(5).process, &run.stepping(2).process, run.leader};
+  std::optional<Tick> named;
+  const auto ask = [&](gateway::Request request) {
+    run.client().ask(std::move(request),
+                     [&](const gateway::Result& answer) { named = std::get<gateway::Done>(answer).tick; });
+  };
   std::size_t steps = 0;
   run.watch_sends([&](const Process&, const Send& send) {
     if (!is_step_of_rebuild(send.message) || steps++ != step) return;
-    run.world().timeline.after(0s, [&] { victims[raw(victim)]->kill(step % 2 == 0); });
+    run.world().timeline.after(0s, [&] {
+      if (blow < Blow::pause) return victims[raw(blow)]->kill(step % 2 == 0);
+      blow == Blow::pause ? ask(Intent::pause) : ask(Command::Save{});
+    });
   });
   run.checker().worker_lost = true;
   run.stepping(1).process.kill();
+  run.run_until([&] { return steps > step || !run.events["inherited"].empty(); });
+  run.pass(50ms);
+  if (steps <= step) return false;
+  if (blow >= Blow::pause) {
+    run.run_until([&] { return named && run.checker().state().saved_tick() >= named; });
+    ask(Intent::run);
+  }
   run.run_until_saved();
-  run.checker().conclude();
-  EXPECT_EQ(run.schedule().generation(), Generation{1});
-  return steps > step;
+  run.expect_right_ticks_without_rollback();
+  return true;
 }
 
-class SecondLoss : public testing::TestWithParam<Victim> {};
+class SecondLoss : public testing::TestWithParam<Blow> {};
 
 TEST_P(SecondLoss, AtEveryStepOfARebuildCostsNoWrongTick) {
   std::size_t step = 0;
   for (; !HasFailure(); ++step) {
     SCOPED_TRACE(step);
-    if (!lose_victim_at(GetParam(), step)) break;
+    if (!strike_at(GetParam(), step)) break;
   }
   EXPECT_GT(step, 50);
 }
 
-std::string name_of(const testing::TestParamInfo<Victim>& each) {
-  return std::array{"Spare", "Neighbour", "Leader"}.at(raw(each.param));
+std::string name_of(const testing::TestParamInfo<Blow>& each) {
+  return std::array{"Member", "Neighbour", "Leader", "Pause", "Save"}.at(raw(each.param));
 }
 
-INSTANTIATE_TEST_SUITE_P(Rebuild, SecondLoss, testing::Values(Victim::spare, Victim::neighbour, Victim::leader),
-                         name_of);
+INSTANTIATE_TEST_SUITE_P(Rebuild, SecondLoss,
+                         testing::Values(Blow::member_dies, Blow::neighbour_dies, Blow::leader_dies, Blow::pause,
+                                         Blow::save), name_of);
+
+/// Every shard forwards, so once the others have gone round the frozen one, it cannot simply go on. In every other run
+/// the leader, which knows that, dies as the crew begins the sealed ticks.
+TEST(Rebuild, ALostForwarderMayComeBackAtAnyMoment) {
+  std::size_t replaced = 0;
+  std::size_t runs = 0;
+  for (Duration frozen = 150ms; frozen < 1s && !HasFailure(); frozen += 23ms, ++runs) {
+    SCOPED_TRACE(in_ms(frozen));
+    Plan plan = rebuilding(steady_plan(12, 2));
+    plan.forwarding = {.most_direct_neighbours = 2, .group_size = 3};
+    plan.run.checkpoint_every = 1s;
+    RebuildingRun run(plan, 24);
+    run.checker().worker_lost = true;
+    bool kills_leader = runs % 2 == 1;
+    run.watch_sends([&](const Process&, const Send& send) {
+      const auto* progress = std::get_if<RebuildProgress>(&send.message);
+      if (progress != nullptr && !progress->results.empty() && std::exchange(kills_leader, false))
+        run.world().timeline.after(0s, [&] { run.leader->kill(); });
+    });
+    run.stepping(runs % 12).process.pause(frozen);
+    EXPECT_LT(run.run_ticks(30), 1300);
+    run.expect_right_ticks_without_rollback();
+    replaced += run.rebuilds();
+  }
+  EXPECT_GT(replaced, 0);
+  EXPECT_LT(replaced, runs);
+}
 
 }  // namespace
 }  // namespace tickgrid::sim

@@ -29,7 +29,7 @@ void destroy(CappedRun& run, WorkerId worker) {
   post.process.kill(true);
 }
 
-TEST(SlowSpare, IsNamedOnceItHasBeenReplacedAndIsNotTheNextHeir) {
+TEST(SlowSpare, IsNamedOnceItHasBeenReplacedAndIsNotInTheNextCrew) {
   for (const double bytes_per_s : {2'000, 5'000, 15'000}) {
     SCOPED_TRACE(bytes_per_s);
     CappedRun run(plan_with_spares());
@@ -44,22 +44,27 @@ TEST(SlowSpare, IsNamedOnceItHasBeenReplacedAndIsNotTheNextHeir) {
   }
 }
 
-TEST(SlowSpare, CostsOneRollbackAtMostIfItIsTheHeir) {
+TEST(SlowSpare, CostsOneRollbackAtMostIfItIsInTheCrew) {
   for (const double bytes_per_s : {2'000, 5'000, 15'000}) {
     SCOPED_TRACE(bytes_per_s);
-    CappedRun run(plan_with_spares());
+    // So light a load leaves one worker spare.
+    Plan plan = plan_with_spares();
+    plan.run.always_used_workers = kWorkers - 1;
+    plan.slowest_step /= 20;
+    CappedRun run(plan);
     run.allow_rollbacks();
-    NodeId heir = 0;
-    while (find_member(roster_of(run), WorkerId{heir}) != nullptr) ++heir;
-    run.cap(heir, bytes_per_s);
+    NodeId spare = 0;
+    while (find_member(roster_of(run), WorkerId{spare}) != nullptr) ++spare;
+    ASSERT_LT(spare, kWorkers);
+    run.cap(spare, bytes_per_s);
     destroy(run, roster_of(run).at(4).id);
     EXPECT_LT(run.run_ticks(300), in_ms(kLongestRebuild));
     EXPECT_LE(run.events["generation_over"], 1);
-    EXPECT_THAT(run.named, ElementsAre(fmt::format("node{}", heir)));
+    EXPECT_THAT(run.named, ElementsAre(fmt::format("node{}", spare)));
   }
 }
 
-TEST(SoundSpare, IsNotNamedForHavingBeenFrozenAndIsTheNextHeir) {
+TEST(SoundSpare, IsNotNamedForHavingBeenFrozenAndRejoins) {
   Plan plan = plan_with_spares();
   plan.run.always_used_workers = kWorkers;
   CappedRun run(plan);

@@ -28,21 +28,6 @@ TEST(Spares, WorkersWithMoreThreadsAreNeededInSmallerNumbers) {
     EXPECT_NEAR(double(worth(paced, load, kRoomy, 5)), double(worth(paced, load)) / 5, 1);
 }
 
-TEST(Spares, OneInAHundredIsKeptToInheritUnlessTheLoadNeedsIt) {
-  const CoordinatorOptions options{.recovery = RecoveryMode::rebuild};
-  const std::array worker{partition::WorkerCapacity{.capacity_bytes = kRoomy, .threads = 1}};
-  const WorkerDemand demand(options);
-  const auto on_one = [](std::size_t workers) { return std::vector<std::string_view>(workers, "a"); };
-  EXPECT_EQ(demand.workers_beside_heirs({"a", "b", "c", "d", "a", "b", "c", "d"}, {}, worker), 6);
-  EXPECT_EQ(demand.workers_beside_heirs(on_one(3), {}, worker), SIZE_MAX);
-  EXPECT_EQ(demand.workers_beside_heirs(on_one(8), {.cost_ns = 400'000'000}, worker), 7);
-  EXPECT_EQ(demand.workers_beside_heirs(on_one(8), {.cost_ns = 500'000'000}, worker), SIZE_MAX);
-  EXPECT_EQ(demand.workers_beside_heirs(on_one(8), {.bytes = 3 * kRoomy}, worker), SIZE_MAX);
-  EXPECT_EQ(demand.workers_beside_heirs(on_one(1000), {}, worker), 990);
-  EXPECT_EQ(demand.workers_beside_heirs(on_one(31), {.cost_ns = 3'000'000'000}, worker), SIZE_MAX);
-  EXPECT_EQ(demand.workers_beside_heirs(on_one(32), {.cost_ns = 3'000'000'000}, worker), 31);
-}
-
 TEST(Spares, NoneIsKeptIfTheOperatorAsksForAllWorkers) {
   const CoordinatorOptions options{.use_all_workers = true};
   EXPECT_EQ(worth(WorkerDemand(options), {.cost_ns = 1, .bytes = 1}), SIZE_MAX);

@@ -21,15 +21,6 @@ constexpr double kGain = 1.0 / 8;
 /// Releasing workers means shipping their tiles, so the load must stay low for this long first.
 constexpr Duration kLongLull = 10s;
 
-/// One worker in a hundred is kept to be an heir, if there are this many and the rest would be no busier and fuller
-/// than this. With as many machines, at least one machine's worth are kept.
-constexpr std::size_t kWorkersPerHeir = 100;
-constexpr std::size_t kLeastWorkersForHeir = 4;
-constexpr double kMostBusyBesideHeirs = 0.6;
-constexpr double kMostFullBesideHeirs = 0.8 * kCrowdedFullness * partition::kMostFill;
-/// Heirs that are no larger a part of the workers would gain a busy run too little to be worth a rollback.
-constexpr std::size_t kWorkersPerCheapHeir = 32;
-
 }  // namespace
 
 void WorkerDemand::observe(Instant now, std::span<const WorkerTick> reports) {
@@ -88,37 +79,18 @@ double WorkerDemand::workers_kept_busy(RangeLoad load, std::span<const partition
   return options_.period > Duration{} ? step_ns(load, workers) / double(options_.period.count()) : 0;
 }
 
-std::size_t WorkerDemand::workers_beside_heirs(std::vector<std::string_view> machines, RangeLoad load,
-                                               std::span<const partition::WorkerCapacity> workers) const {
-  const std::size_t usable = machines.size();
-  // An unpaced run is judged by its speed alone.
-  const bool keeps_heirs = options_.rebuilds() && options_.period > Duration{} && options_.balance &&
-                           !options_.use_all_workers && usable >= kLeastWorkersForHeir;
-  const auto staying = double(std::ranges::count(workers, false, &partition::WorkerCapacity::leaving));
-  if (!keeps_heirs || staying == 0) return SIZE_MAX;
-  std::ranges::sort(machines);
-  const std::size_t distinct = usable - std::ranges::unique(machines).size();
-  const std::size_t lost_together = distinct >= kLeastWorkersForHeir ? (usable + distinct - 1) / distinct : 1;
-  const std::size_t rest = usable - std::max(lost_together, (usable + kWorkersPerHeir - 1) / kWorkersPerHeir);
-  const double room_bytes = double(total_capacity_bytes(workers)) / staying * double(rest);
-  const bool are_cheap = (usable - rest) * kWorkersPerCheapHeir <= usable;
-  const bool suffice = (are_cheap || workers_kept_busy(load, workers) <= kMostBusyBesideHeirs * double(rest)) &&
-                       double(load.bytes) <= kMostFullBesideHeirs * room_bytes;
-  return suffice ? rest : SIZE_MAX;
-}
-
-void WorkerDemand::review(const Roster& roster, std::size_t helpful, std::size_t most) {
-  const std::size_t worth = std::min(std::max<std::size_t>(options_.always_used_workers, helpful), most);
+void WorkerDemand::review(const Roster& roster, std::size_t helpful) {
+  const std::size_t worth = std::max<std::size_t>(options_.always_used_workers, helpful);
   std::erase_if(surplus_, [&](WorkerId worker) { return find_member(roster, worker) == nullptr; });
   if (worth > roster.size() - surplus_.size()) surplus_.clear();
   const std::size_t staying = roster.size() - surplus_.size();
   const bool is_in_lull = worth < staying && helpful < (staying + 1) / 2;
-  if (!published_at_ || (!is_in_lull && staying <= most)) return oversized_since_.reset();
+  if (!published_at_ || !is_in_lull) return oversized_since_.reset();
   if (!oversized_since_) oversized_since_ = published_at_;
   if (*published_at_ - *oversized_since_ < kLongLull) return;
   // A quarter more workers are kept than the load needs, so that they are not added again at once.
   const std::size_t needed = worth > options_.always_used_workers ? worth + worth / 4 : worth;
-  const Roster kept = choose_spares(roster, {}, is_in_lull ? std::min(needed, most) : most);
+  const Roster kept = choose_spares(roster, {}, needed);
   for (const Member& worker : roster) {
     if (find_member(kept, worker.id) == nullptr) surplus_.insert(worker.id);
   }

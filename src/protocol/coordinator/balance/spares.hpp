@@ -22,14 +22,8 @@ class WorkerDemand {
   /// How many such workers the load would keep busy for the whole period. It is 0 in an unpaced run.
   double workers_kept_busy(RangeLoad load, std::span<const partition::WorkerCapacity> workers) const;
 
-  /// How many workers may step, so that some are left to inherit the shards of a machine that never returns. None are
-  /// left if the load needs them. `machines` has the machine of each usable worker.
-  std::size_t workers_beside_heirs(std::vector<std::string_view> machines, RangeLoad load,
-                                   std::span<const partition::WorkerCapacity> workers) const;
-
-  /// Once the roster has long been over twice the size that helps, or over `most`, chooses the workers that should
-  /// leave.
-  void review(const Roster& roster, std::size_t helpful, std::size_t most = SIZE_MAX);
+  /// Once the roster has long been over twice the size that helps, chooses the workers that should leave.
+  void review(const Roster& roster, std::size_t helpful);
   bool is_surplus(WorkerId worker) const { return surplus_.contains(worker); }
 
  private:

@@ -415,11 +415,7 @@ std::optional<Recovery::NextGeneration> Recovery::plan_generation(Leavers leaver
 
   // A generation that is started for lack of memory keeps no spares.
   if (outgrown_ || overflow_ || leavers == Leavers::included) return all;
-  const WorkerDemand demand(context_.options);
-  std::vector<std::string_view> machines;
-  for (const Member& worker : available) machines.emplace_back(worker.machine);
-  const std::size_t worth = std::min(demand.workers_worth_using(all.load->total, all.capacities),
-                                     demand.workers_beside_heirs(std::move(machines), all.load->total, all.capacities));
+  const std::size_t worth = WorkerDemand(context_.options).workers_worth_using(all.load->total, all.capacities);
   NextGeneration fewer = on_workers(next, available, in_pairs, worth);
   // The workers that are chosen may be smaller than the rest.
   return is_crowded(fewer.fit()) ? all : fewer;

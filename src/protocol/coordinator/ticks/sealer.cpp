@@ -49,18 +49,6 @@ Roster one_of_each(const ReplicaSets& shards) {
   return members;
 }
 
-std::size_t most_workers(const LeaderContext& context, const WorkerDemand& demand, RangeLoad load,
-                         std::span<const partition::WorkerCapacity> workers) {
-  if (!context.options.rebuilds()) return SIZE_MAX;
-  std::vector<std::string_view> machines;
-  for (const auto& [id, heard] : context.detector.workers()) {
-    const WorkerHeartbeat& one = heard.heartbeat;
-    if (!one.leaving && context.can_hold_inputs(one) && !context.quarantine.is_evicted(one.member))
-      machines.emplace_back(one.member.machine);
-  }
-  return demand.workers_beside_heirs(std::move(machines), load, workers);
-}
-
 }  // namespace
 
 Sealer::Sealer(const LeaderContext& context, const Publisher& publisher, LeaderModel& model, Protection& protection,
@@ -312,7 +300,7 @@ Roster Sealer::idle_spares() const {
 }
 
 /// Adds as many new shards as the load can use. If pairs are wanted, the unprotected shards do not count.
-Roster Sealer::choose_joiners(const Roster& spares, std::size_t worth, std::size_t most) const {
+Roster Sealer::choose_joiners(const Roster& spares, std::size_t worth) const {
   if (spares.empty()) return {};
   const bool in_pairs = protection_.wants_pairs();
   std::size_t staying = 0;
@@ -325,8 +313,7 @@ Roster Sealer::choose_joiners(const Roster& spares, std::size_t worth, std::size
   const Epoch epoch = successor(layout_.epoch);
   if (in_pairs) return make_pairs(spares, count, epoch, std::move(ids));
   const std::size_t whole = round_up_to_group(spares, *layout_.roster, count, context_.options.ids_per_machine);
-  const bool may_round_up = whole <= most - std::min(most, staying);
-  return make_singles(choose_spares(spares, *layout_.roster, may_round_up ? whole : count), epoch, std::move(ids));
+  return make_singles(choose_spares(spares, *layout_.roster, whole), epoch, std::move(ids));
 }
 
 std::vector<partition::WorkerCapacity> Sealer::capacities_for(const Layout& layout) const {
@@ -350,10 +337,9 @@ Roster Sealer::choose_workers(Instant now, Tick tick) {
   const partition::MovePlan& plan = balancer_->plan();
   workers_ = capacities_for(layout_);
   const RangeLoad load = plan.expected_load(tick);
-  const std::size_t most = is_short_of_memory() ? SIZE_MAX : most_workers(context_, demand_, load, workers_);
-  const std::size_t worth = std::min(demand_.workers_worth_using(load, workers_), most);
+  const std::size_t worth = demand_.workers_worth_using(load, workers_);
   const std::size_t helpful = demand_.workers_that_help(load, workers_);
-  demand_.review(one_of_each(*layout_.shards), plan.measured() && !is_short_of_memory() ? helpful : SIZE_MAX, most);
+  demand_.review(one_of_each(*layout_.shards), plan.measured() && !is_short_of_memory() ? helpful : SIZE_MAX);
 
   std::vector<partition::WorkerCapacity> all = workers_;
   for (partition::WorkerCapacity& shard : all) shard.leaving = false;
@@ -362,7 +348,7 @@ Roster Sealer::choose_workers(Instant now, Tick tick) {
                       .by_memory = plan.memory_fit(tick, all).fullness() * double(all.size())});
 
   const Cutover cutover{
-      .epoch = successor(layout_.epoch), .first_tick = tick, .joining = choose_joiners(idle_spares(), worth, most)};
+      .epoch = successor(layout_.epoch), .first_tick = tick, .joining = choose_joiners(idle_spares(), worth)};
   const Layout next = cutover.joining.empty() ? layout_ : layout_.after(cutover);
   if (!cutover.joining.empty()) workers_ = capacities_for(next);
   protection_.drain_unpaired(*next.shards, workers_);

@@ -66,7 +66,7 @@ class Sealer {
   bool cutover_prepared() const;
   void take_sample(Instant now);
   Roster idle_spares() const;
-  Roster choose_joiners(const Roster& spares, std::size_t worth, std::size_t most) const;
+  Roster choose_joiners(const Roster& spares, std::size_t worth) const;
   std::vector<partition::WorkerCapacity> capacities_for(const Layout& layout) const;
   bool is_unpaced() const;
   bool is_cautious() const;

@@ -1,0 +1,56 @@
+# The crew keeps what it rebuilds
+
+## The problem
+
+A lost machine stopped `storm-2b` for 3.95 s, of which 1.8 s was the [crew's hand-over](rebuild-crew.md) to the heir, through one link.
+The heir also had to be idle, so a paced run kept spares, and a run that had put them to work rolled back.
+
+The crew already holds the shard, in up to 16 parts. The difficulty is that the survivors do not stand at one tick. The lost worker's neighbours
+wait for its frames, those further away are up to seven ticks beyond them, and all have stepped by sealed tables that name the lost shard.
+
+## The options
+
+Only the last was built. The others were judged by reading the code.
+
+| option | judgement |
+| --- | --- |
+| The survivors go back to a version, and a new generation begins from memory | Only a run that is ahead keeps versions, and seven of twelve large runs were behind. Those would have needed the heirs still, or versions at 13 to 34% of each step. A version would also need its inbox. A new generation drops the reserve, the sent logs and the seal limit. |
+| The sealed tables are rewritten, so that each part is a shard with a tick loop of its own | The survivors have sent by the old tables, and the forwarders follow from those. A worker would need several ids. |
+| One survivor is the heir, with a second tick loop | It needs no spare, but the hand-over stays. |
+| An entry takes the lost worker out first, and names its successors at the horizon | The sealed ticks would then depend on a crew that the log cannot replace. A broken link would cost a rollback. |
+| **The crew steps the sealed ticks in the lost worker's place, outside the log. The table changes once all stand at the horizon.** | Chosen. It needs no versions, so it is the same for runs that are ahead, behind or unpaced. |
+
+## The design
+
+1. The leader seals no more, so the horizon H is fixed. Tick H is sealed, but nobody can step it.
+2. The crew replays as before, and the leader checks the result. It now compares it with the workers' reports, and need not wait for a record.
+3. The crew goes on through H-1, in lockstep with the survivors. They feed it from their logs as they step. It sends them what the lost worker would have, and a survivor takes
+   each tick whole from one or the other, as it does from two replicas.
+4. The leader adds the members' results up to the lost worker's report. That makes a tick whole, so it is published, but not agreed, so it is not recorded.
+   A worker that was only slow can therefore still catch up, and a new leader can begin again.
+5. When H-1 is published and everybody holds it whole, one entry records those ticks and gives H a new table: a `Cutover` with `lost`. Nobody needs the old table's frames
+   by then. Each member loads its part into its own shard, from its own memory.
+
+**Each lost shard is stepped by itself.** A message does not name its sender. A survivor may have the frames of one lost shard and lack another's,
+so the crew must be able to send them apart.
+
+**The lost worker's other duties.** Its children in the tree report to the leader, which sends them the schedule. What it was to forward goes straight to the receivers.
+A forwarder that goes on without its subframes, or a member of its group that stops waiting for its marker, has done the one thing that the lost worker cannot follow.
+Their heartbeats say so, and any leader then counts it as lost.
+
+**An epoch can have no ticks.** If H was the first tick of an epoch already, that epoch has only addressed the messages of H-1.
+
+**Why the entry waits for H-1 to be published.** Only the crew has the lost shard's results, and a later leader could not get them again. They could go into the entry, which would
+let the workers get ahead again at once. But the log would then hold ticks that are not due, and a wrong suspicion could less often be taken back.
+
+## What it costs
+
+- The reserve is empty after every rebuild, and must be earned again.
+- Queries for the lost shard wait until H-1 is published, which is 0.7 s at least in a run that is ahead.
+- The table gains up to 96 ranges, and the members are up to a sixteenth of a shard fuller, until the balancer has merged them.
+- A rollback still gives up the reserve.
+
+## What was checked
+
+`tests/spec/rebuild.pml` has a survivor that is ahead, a forwarder, takeovers, and a suspect that comes back. It finds each of eight planted mistakes.
+Two of those passed at first: its suspect could always still crash, so no run ever ended with a live one stuck. The suspect now chooses at the start.
