@@ -43,6 +43,16 @@ Their heartbeats say so, and any leader then counts it as lost.
 **Why the entry waits for H-1 to be published.** Only the crew has the lost shard's results, and a later leader could not get them again. They could go into the entry, which would
 let the workers get ahead again at once. But the log would then hold ticks that are not due, and a wrong suspicion could less often be taken back.
 
+## False alarms fed themselves
+
+On 300 real one-core machines, two rebuilds began for workers that were only late, each to replay 212 ticks. About 45 more began in the next 8 s, and were called off within 100 ms.
+The median machine went from 700 to 3,200 packets a second, one member was sent 849 MB in nine loads, and the leader was deposed.
+A wrong suspicion had been taken to be free, since it logs nothing. But it costs most where workers are late for lack of processors.
+
+Each rebuild that is called off because its worker is back now doubles the time for which the next must have been suspected, from 0.15 to 2.4 s. Every 20 s without one halves it again.
+So a burst has five at most. A worker that is known to be dead waits for nothing. The price is that a frozen machine is replaced later in a cluster that stalls often.
+This has been tried only in the simulator.
+
 ## What it costs
 
 - The reserve is empty after every rebuild, and must be earned again.

@@ -55,7 +55,9 @@ def test_large_shards_keep_the_limits_of_time(program, scenario):
     ],
 )
 def test_a_cut_path_is_soon_noticed(program, scenario):
-    assert_passes(program, scenario, 1)
+    """A link that has been stalled for long may happen to break just as it is needed."""
+    for seed in 1, 2, 3:
+        assert_passes(program, scenario, seed)
 
 
 @pytest.mark.xfail(

@@ -2,6 +2,7 @@
 // as the checkers know, so a rollback fails them unless the test allows it.
 #include <gmock/gmock.h>
 
+#include "grid/messages/batch.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/timing/heartbeats.hpp"
 #include "protocol/timing/links.hpp"
@@ -11,9 +12,12 @@
 namespace tickgrid::sim {
 namespace {
 
+using testing::AllOf;
 using testing::Contains;
+using testing::Ge;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Le;
 
 constexpr Duration kForGood = 1h;
 
@@ -222,7 +226,8 @@ TEST(Rebuild, AWrongSuspicionCostsNoTickAndSavingGoesOn) {
     run.stepping(round % 8).process.pause(kStall);
     EXPECT_LT(run.run_ticks(4), in_ms(kStall + kUsualPeriod));
   }
-  EXPECT_GE(run.events["rebuild_begun"].size(), 20);
+  EXPECT_GE(run.events["worker_suspected"].size(), 20);
+  EXPECT_THAT(run.events["rebuild_begun"].size(), AllOf(Ge(1), Le(3)));
   EXPECT_GT(run.checker().state().saved_tick(), saved + 100);
   run.expect_right_ticks_without_rollback();
 }
@@ -279,10 +284,35 @@ TEST(Rebuild, ConstantWrongSuspicionCostsNoTickAndNoSave) {
   RebuildingRun suspicious(rebuilding(steady_plan(9, 24)), 48);
   RebuildingRun trusting(steady_plan(9, 24), 48);
   EXPECT_LT(stall_one_worker_after_another(suspicious), stall_one_worker_after_another(trusting) + 50);
-  EXPECT_GE(suspicious.events["rebuild_begun"].size(), 30);
+  EXPECT_GE(suspicious.events["worker_suspected"].size(), 30);
+  EXPECT_THAT(suspicious.events["rebuild_begun"].size(), AllOf(Ge(1), Le(4)));
   EXPECT_LE(oldest_saved_tick(suspicious), oldest_saved_tick(trusting) + 10);
   EXPECT_GE(suspicious.events["saved"].size(), 2);
   suspicious.expect_right_ticks_without_rollback();
+}
+
+TEST(Rebuild, FalseAlarmsDelayTheNextRebuildOnlyForAWhile) {
+  RebuildingRun run(rebuilding(steady_plan(5, 4)));
+  const auto time_to_begin = [&] {
+    const std::size_t before = run.events["rebuild_begun"].size();
+    const Duration frozen_at = run.now();
+    run.stepping(0).process.pause(2s);
+    run.run_until([&] { return run.events["rebuild_begun"].size() > before; });
+    return run.now() - frozen_at;
+  };
+  // No attempt gets anywhere, so each is called off.
+  run.world().network.should_drop = [](const Endpoint&, const Send& send) {
+    return std::holds_alternative<ReplayPart>(send.message);
+  };
+  std::vector<Duration> times;
+  for (const Duration quiet : {3s, 3s, 45s, 0s}) {
+    times.push_back(time_to_begin());
+    run.pass(2s + quiet);
+  }
+  EXPECT_LT(times[0], 300ms);
+  EXPECT_GT(times[2], 400ms);
+  EXPECT_LT(times[3], 450ms);
+  EXPECT_EQ(run.rebuilds(), 0);
 }
 
 TEST(Rebuild, AReplayThatDiffersEndsInARollbackWithoutAnAlarm) {

@@ -80,7 +80,11 @@ TEST(Reserve, IsNotSpentSlowlyToEvenOutALongStall) {
   WatchedRun run(plan_with(700ms));
   run.plan().severity = Severity::gentle;
   Watcher client(run);
-  run.cluster().posts_of(Role::worker).front()->process.pause(950ms);
+  // A rebuild would hide the stall of only one.
+  for (Post* worker : run.cluster().posts_of(Role::worker)) {
+    worker->process.pause(950ms);
+    if (!run.plan().run.rebuilds()) break;
+  }
   run.ticks.clear();
   run.run_ticks(30);
   EXPECT_LT(std::ranges::min(run.ticks, {}, &WatchedRun::PublishedTick::reserve).reserve, -100ms);

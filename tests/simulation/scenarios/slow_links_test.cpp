@@ -94,7 +94,7 @@ TEST(FarTooSlowLink, IsDroppedOtherwise) {
   CappedRun run(steady_plan(10, 40));
   run.allow_rollbacks();
   run.cap(5, 15'000);
-  EXPECT_TRUE(run.saves_soon());
+  EXPECT_TRUE(run.saves_soon_and_names(1));
   EXPECT_THAT(run.named, ElementsAre("node5"));
 }
 
@@ -112,7 +112,7 @@ TEST(FarTooSlowLink, IsDroppedBesideAnother) {
   CappedRun run(steady_plan(10, 40));
   run.allow_rollbacks();
   for (const NodeId node : {4, 8}) run.cap(node, 15'000);
-  EXPECT_TRUE(run.saves_soon());
+  EXPECT_TRUE(run.saves_soon_and_names(2));
   EXPECT_THAT(run.named, ElementsAre("node4", "node8"));
 }
 
@@ -156,7 +156,8 @@ TEST(FarTooSlowLink, IsDroppedThoughNoCheckpointIsDue) {
   CappedRun run(plan);
   run.allow_rollbacks();
   run.cap(4, 2'000);
-  EXPECT_TRUE(run.world().timeline.run_until(run.now() + 60s, [&] { return run.events["generation_over"] > 0; }));
+  const std::string_view drop = run.plan().run.rebuilds() ? "shard_rebuilt" : "generation_over";
+  EXPECT_TRUE(run.world().timeline.run_until(run.now() + 60s, [&] { return run.events[drop] > 0; }));
 }
 
 TEST(FarTooSlowLink, IsDroppedIfItTakesLongOverEachPartOfALoad) {

@@ -72,7 +72,7 @@ void Rebuilds::note_passed_over() {
   if (publisher_.reports().agreed() >= std::max(clearing_tick_, publisher_.whole())) stood_in_for_.clear();
 }
 
-Rebuilds::Losses Rebuilds::find_losses(const Roster& blockers) const {
+Rebuilds::Losses Rebuilds::find_losses(Instant now, const Roster& blockers) {
   Losses losses;
   const std::vector<std::string> slow_links = context_.quarantine.slow_links();
   std::set<Incarnation> seen;
@@ -87,6 +87,12 @@ Rebuilds::Losses Rebuilds::find_losses(const Roster& blockers) const {
       if (std::ranges::count(slow_links, member.machine) > 0) add_to(losses.slow);
     }
   }
+  const Roster overdue = patience_.filter(now, losses.suspected);
+  next_review_ = std::min(next_review_, patience_.next_end());
+  std::erase_if(losses.suspected, [&](const Member& one) {
+    const bool is_being_rebuilt = attempt_ && covers(one);
+    return !has(overdue, one) && !is_being_rebuilt && !has(stood_in_for_, one);
+  });
   return losses;
 }
 
@@ -110,7 +116,7 @@ void Rebuilds::review(Instant now, const Roster& blockers) {
   const std::pair at{context_.schedule().generation(), publisher_.reports().agreed()};
   if (at.first != failed_at_.first) stood_in_for_.clear();
   note_passed_over();
-  const Losses losses = find_losses(blockers);
+  const Losses losses = find_losses(now, blockers);
   if (std::exchange(failed_at_, at) != at) {
     failures_ = fatal_attempts_ = 0;
     behind_cuts_.clear();
@@ -295,10 +301,13 @@ void Rebuilds::supervise(Instant now, const Losses& losses) {
       return !covers(worker) && attempt.order.has_in_crew(worker.id);
     };
     if (attempt.order.rest_tick && std::ranges::any_of(losses.certain, is_further_loss)) ++fatal_attempts_;
+    const auto is_back = [&](const Member& one) { return !has(losses.certain, one) && !has(losses.suspected, one) && !has(losses.slow, one); };
+    if (std::ranges::any_of(attempt.order.lost, is_back)) patience_.note_false_alarm(now);
     return abandon(change);
   }
   if (const Member* absent = find_absent_member(now)) {
     trusts_idle_ = false;
+    if (attempt.order.rest_tick) ++fatal_attempts_;
     return abandon(fmt::format("worker {} cannot help after all", raw(absent->id)));
   }
   if (attempt.is_done() && !attempt.ends_at) return;

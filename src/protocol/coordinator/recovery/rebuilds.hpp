@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/health/suspicion.hpp"
+#include "protocol/coordinator/recovery/patience.hpp"
 #include "protocol/coordinator/recovery/rebuild_plan.hpp"
 #include "protocol/coordinator/ticks/sealer.hpp"
 
@@ -109,7 +110,7 @@ class Rebuilds {
   };
 
   void note_passed_over();
-  Losses find_losses(const Roster& blockers) const;
+  Losses find_losses(Instant now, const Roster& blockers);
   std::optional<RebuildPlan> plan_for(const Roster& lost, std::string& obstacle) const;
   void begin(Instant now, const Losses& losses);
   void send_orders(bool is_repeat);
@@ -131,6 +132,7 @@ class Rebuilds {
   const Publisher& publisher_;
   const Sealer& sealer_;
   Suspicion suspicion_;
+  Patience patience_;
   PastTables past_tables_;
   std::optional<Attempt> attempt_;
   std::string obstacle_;
