@@ -56,8 +56,8 @@ void Leader::handle(Instant now, Received received) {
                  [&](WorkerHeartbeat& heartbeat) { hear(now, heartbeat); },
                  [&](ProfileReport& report) { sealer_.observe(now, std::move(report)); },
                  [&](RebuildProgress& progress) {
- if (rebuilds_.handle(now, progress)) next_review_ = now;
-},
+                   if (rebuilds_.handle(now, progress)) next_review_ = now;
+                 },
                  [&](PartStored& part) { checkpoints_.add(std::move(part)); },
                  [&](StoreHeartbeat& heartbeat) {
                    trust_.cross_check(heartbeat);

@@ -139,7 +139,8 @@ void Schedule::apply(const ScheduleChange& change) {
       cutovers_.pop_front();
     }
   };
-  std::visit(Overloaded{restart, [&](const Cutover& cutover) { cut_over(cutover); }, add_input, seal, [&](const CheckpointOrder& order) { checkpoint_ = order; },
+  std::visit(Overloaded{restart, [&](const Cutover& cutover) { cut_over(cutover); }, add_input, seal,
+                        [&](const CheckpointOrder& order) { checkpoint_ = order; },
                         [&](const Spares& spares) { spares_ = spares; }, [&](Drop dropped) { drop(dropped.worker); },
                         [&](const Rebuild& rebuilt) { rebuild(rebuilt); }},
              change);

@@ -59,7 +59,8 @@ bool Reporter::is_lost(const ReplicaSet& shard, Tick tick) const {
   return tick <= lost_through_ && std::ranges::count(lost_, shard.shard, &Member::shard) > 0;
 }
 
-std::vector<Address> Reporter::recipients(Tick tick, const ReplicaSet& own, const ReplicaSet* parent, bool covers) const {
+std::vector<Address> Reporter::recipients(Tick tick, const ReplicaSet& own, const ReplicaSet* parent,
+                                          bool covers) const {
   std::vector<Address> addresses;
   if (parent == nullptr) {
     addresses = context_.gateways;
@@ -114,7 +115,8 @@ std::vector<WorkerId> Reporter::awaited() const {
     if (!node.has(context_.replica)) continue;
     for (const ReplicaSet* child :
          context_.place_in_tree(context_.schedule.layout_at(tick), context_.shard()).children) {
-      if (!node.has(child->shard) && !is_lost(*child, tick)) awaited.push_back(child->on_side(context_.replica.side).id);
+      if (!node.has(child->shard) && !is_lost(*child, tick))
+        awaited.push_back(child->on_side(context_.replica.side).id);
     }
     if (!awaited.empty()) break;
   }

@@ -55,7 +55,9 @@ TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryB
                     [&context](PageNumber page) {
                       return mirrors_of(page, *context.schedule.layouts().front().roster, context.id());
                     }),
-      receiver_(format_, first.follows_rebuild || first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
+      receiver_(format_, first.follows_rebuild || first.first_tick == context.schedule.generation_first_tick()
+                             ? tick_ + 1
+                             : tick_),
       sender_(context, neighbours_, effects),
       sent_log_(tick_ + 1),
       reporter_(context, effects),

@@ -154,8 +154,8 @@ class TickLoop {
 
   /// The tick that the phase is about.
   Tick tick_;
-  std::variant<Loading, AtBoundary, Inheriting, Stepping, AwaitingPages, AwaitingNeighbours, Overflowed, Retired> phase_ =
-      AwaitingNeighbours{};
+  std::variant<Loading, AtBoundary, Inheriting, Stepping, AwaitingPages, AwaitingNeighbours, Overflowed, Retired>
+      phase_ = AwaitingNeighbours{};
   std::optional<Tick> whole_tick_;
   u64 inherited_digest_ = 0;
   /// The weight of the inbox at the last boundary, and when the last step began.

@@ -55,8 +55,8 @@ void LogChecker::check_frame(const Frame& frame, const Address& to) const {
   check_epoch(frame.epoch, frame.tick + 1, Use::addressing);
   const EpochRecord& logged = epochs_.at(frame.epoch);
   const bool to_member = std::ranges::find(*logged.layout.roster, to, &Member::address) != logged.layout.roster->end();
-  demand(logged.generation == frame.generation && to_member, "ownership",
-         "a frame goes to {}, which epoch {} lacks", to, raw(frame.epoch));
+  demand(logged.generation == frame.generation && to_member, "ownership", "a frame goes to {}, which epoch {} lacks",
+         to, raw(frame.epoch));
 }
 
 void LogChecker::check_record(const TickRecord& record) const {
@@ -68,8 +68,9 @@ void LogChecker::check_epoch(Epoch epoch, Tick tick, Use use) const {
   const auto logged = epochs_.find(epoch);
   demand(logged != epochs_.end(), "ownership", "epoch {} is not in the log", raw(epoch));
   const auto next = std::next(logged);
-  const bool ended = next != epochs_.end() && next->second.generation == logged->second.generation &&
-                     next->second.layout.first_tick + (use == Use::addressing && next->second.layout.follows_rebuild) <= tick;
+  const bool ended =
+      next != epochs_.end() && next->second.generation == logged->second.generation &&
+      next->second.layout.first_tick + (use == Use::addressing && next->second.layout.follows_rebuild) <= tick;
   demand(logged->second.layout.first_tick <= tick && !ended, "ownership", "tick {} is not in epoch {}", tick,
          raw(epoch));
 }

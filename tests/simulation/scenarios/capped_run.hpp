@@ -42,7 +42,8 @@ class CappedRun : public WatchedRun {
   /// Whether so many machines are named in that time too. A rebuild can end before the test of the link does.
   bool saves_soon_and_names(std::size_t machines) {
     const Duration end = now() + kLongestWithoutSaving;
-    return saves_soon() && (!plan().run.rebuilds() || world().timeline.run_until(end, [&] { return named.size() >= machines; }));
+    return saves_soon() &&
+           (!plan().run.rebuilds() || world().timeline.run_until(end, [&] { return named.size() >= machines; }));
   }
 
   /// Every machine that has been in quarantine.

@@ -105,7 +105,8 @@ TEST(Aggregators, DoNotDelayTheNoticeOfADeath) {
     if (victim % 4 == 0) run.process_at(run.aggregator_of.at(worker.name())).pause(kOutage);
     run.pass(kDeadAfter + 110ms);
     if (run.plan().run.rebuilds()) {
-      EXPECT_THAT(run.events["shard_rebuilt"], testing::ElementsAre(testing::HasSubstr(fmt::format("worker {} held", victim))));
+      EXPECT_THAT(run.events["shard_rebuilt"],
+                  testing::ElementsAre(testing::HasSubstr(fmt::format("worker {} held", victim))));
     } else {
       EXPECT_THAT(run.events["generation_over"], testing::ElementsAre(fmt::format("worker {} is gone", victim)));
     }
@@ -229,7 +230,9 @@ void start_move_save_take_over_and_roll_back(u32 machines, u32 replicas) {
   for (const Member* replica : log.schedule().newest().shards->back().members)
     run.cluster().worker(replica->id).process.pause(1h);
   ASSERT_TRUE(comes([&] {
- return run.plan().run.rebuilds() ? !run.events["shard_rebuilt"].empty() : log.schedule().generation() == Generation{2}; }));
+    return run.plan().run.rebuilds() ? !run.events["shard_rebuilt"].empty()
+                                     : log.schedule().generation() == Generation{2};
+  }));
   const Tick published = run.checker().highest_published();
   EXPECT_TRUE(comes([&] { return run.checker().highest_published() > published; }));
 }

@@ -151,7 +151,8 @@ std::string name_of_pacing(const testing::TestParamInfo<Pacing>& each) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Rebuild, WithoutASpare,
-                         testing::Values(Pacing::ahead, Pacing::no_lead, Pacing::behind, Pacing::unpaced), name_of_pacing);
+                         testing::Values(Pacing::ahead, Pacing::no_lead, Pacing::behind, Pacing::unpaced),
+                         name_of_pacing);
 
 TEST(Rebuild, MovesNoTileBetweenMachines) {
   RebuildingRun run(rebuilding(steady_plan(6, 100, 50)), 70);
@@ -726,7 +727,8 @@ std::string name_of(const testing::TestParamInfo<Blow>& each) {
 
 INSTANTIATE_TEST_SUITE_P(Rebuild, SecondLoss,
                          testing::Values(Blow::member_dies, Blow::neighbour_dies, Blow::leader_dies, Blow::pause,
-                                         Blow::save), name_of);
+                                         Blow::save),
+                         name_of);
 
 /// Every shard forwards, so once the others have gone round the frozen one, it cannot simply go on. In every other run
 /// the leader, which knows that, dies as the crew begins the sealed ticks.

@@ -53,11 +53,8 @@ TEST(Schedule, ARebuildGivesTheHorizonAnotherTableOnceEveryEarlierTickIsRecorded
   schedule.apply(cutover(2, 9));
   schedule.apply(CheckpointOrder{.tick = 8});
   schedule.apply(Seal{9, 7});
-  const Cutover rebuilt{.epoch = Epoch{3},
-                        .first_tick = 9,
-                        .moves = {{{10, 20}, kB, kA}},
-                        .leaving = {kB},
-                        .lost = {WorkerId{2}}};
+  const Cutover rebuilt{
+      .epoch = Epoch{3}, .first_tick = 9, .moves = {{{10, 20}, kB, kA}}, .leaving = {kB}, .lost = {WorkerId{2}}};
   EXPECT_THROW(schedule.apply(rebuilt), Violation);
   schedule.apply(Seal{9, 8});
   schedule.apply(rebuilt);

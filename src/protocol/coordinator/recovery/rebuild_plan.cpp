@@ -135,8 +135,8 @@ std::vector<const WorkerHeartbeat*> choose_idle_crew(const LeaderContext& contex
   return idle;
 }
 
-/// A lost worker may have reported a tick whose frames it never sent, so the crew sends those of the `agreed` one again.
-/// All have the frames of a tick that is saved, or that a rebuild has ended with.
+/// A lost worker may have reported a tick whose frames it never sent, so the crew sends those of the `agreed` one
+/// again. All have the frames of a tick that is saved, or that a rebuild has ended with.
 Tick last_tick_to_replay(const LeaderContext& context, Tick agreed) {
   const Layout& next = context.schedule().layout_at(agreed + 1);
   const bool all_hold_it = next.follows_rebuild && next.first_tick == agreed + 1;

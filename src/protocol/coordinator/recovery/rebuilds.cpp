@@ -17,8 +17,6 @@ namespace {
 constexpr std::array<Duration, 3> kPausesAfterFailures{10ms, 200ms, kHeardLately};
 constexpr u32 kMostFailures = kPausesAfterFailures.size() + 1;
 constexpr std::size_t kMostTriesForSlow = 2;
-/// The model may be what kills them. Rollbacks have a limit for that.
-constexpr u32 kMostFatalAttempts = 2;
 /// It may have to be dialled first.
 constexpr Duration kIdleMemberAnswersWithin = 2 * kSuspectAfter;
 
@@ -49,8 +47,7 @@ Tick Rebuilds::last_tick_to_record() const {
 
 HaltReason Rebuilds::describe() const {
   if (!attempt_ || !attempt_->is_needed) return {};
-  return {HaltReason::Kind::worker_lost,
-          fmt::format("what {} held is being rebuilt", name(attempt_->order.lost))};
+  return {HaltReason::Kind::worker_lost, fmt::format("what {} held is being rebuilt", name(attempt_->order.lost))};
 }
 
 std::size_t Rebuilds::Attempt::stepped_ticks() const {
@@ -81,8 +78,7 @@ Rebuilds::Losses Rebuilds::find_losses(Instant now, const Roster& blockers) {
       const auto add_to = [&](Roster& workers) {
         if (seen.insert(member.incarnation).second) workers.push_back(member);
       };
-      if (context_.detector.is_dead(member) || has(blockers, member) || is_passed_over(member))
-        add_to(losses.certain);
+      if (context_.detector.is_dead(member) || has(blockers, member) || is_passed_over(member)) add_to(losses.certain);
       if (suspicion_.suspects(member) || has(stood_in_for_, member)) add_to(losses.suspected);
       if (std::ranges::count(slow_links, member.machine) > 0) add_to(losses.slow);
     }
@@ -118,20 +114,29 @@ void Rebuilds::review(Instant now, const Roster& blockers) {
   note_passed_over();
   const Losses losses = find_losses(now, blockers);
   if (std::exchange(failed_at_, at) != at) {
-    failures_ = fatal_attempts_ = 0;
+    failures_ = 0;
+    live_crews_.clear();
     behind_cuts_.clear();
     trusts_idle_ = true;
   }
   if (attempt_) supervise(now, losses);
   // After a rollback, deaths count towards its limit until there is a new tick.
-  if (attempt_ || failures_ >= kMostFailures || fatal_attempts_ >= kMostFatalAttempts ||
-      context_.metadata().failures.count > 0)
+  if (attempt_ || failures_ >= kMostFailures || may_model_be_crashing() || context_.metadata().failures.count > 0)
     return;
   begin(now, losses);
   // If most are lost, the whole cluster may be starting.
   const bool are_few =
       !losses.certain.empty() && 2 * losses.certain.size() < context_.schedule().newest().roster->size();
   awaits_heartbeats_ = !attempt_ && are_few && context_.detector.uptime() < kHeardLately;
+}
+
+/// One further loss may be chance. Rollbacks have a limit for a tick that kills whoever steps it.
+bool Rebuilds::may_model_be_crashing() const {
+  std::set<std::string_view> machines;
+  for (const Member& member : live_crews_) {
+    if (context_.detector.is_dead(member)) machines.insert(member.machine);
+  }
+  return machines.size() > 1;
 }
 
 std::optional<RebuildPlan> Rebuilds::plan_for(const Roster& lost, std::string& obstacle) const {
@@ -297,17 +302,14 @@ void Rebuilds::supervise(Instant now, const Losses& losses) {
   Attempt& attempt = *attempt_;
   attempt.is_needed = !losses.certain.empty();
   if (const std::string change = find_change(losses); !change.empty()) {
-    const auto is_further_loss = [&](const Member& worker) {
-      return !covers(worker) && attempt.order.has_in_crew(worker.id);
+    const auto is_back = [&](const Member& one) {
+      return !has(losses.certain, one) && !has(losses.suspected, one) && !has(losses.slow, one);
     };
-    if (attempt.order.rest_tick && std::ranges::any_of(losses.certain, is_further_loss)) ++fatal_attempts_;
-    const auto is_back = [&](const Member& one) { return !has(losses.certain, one) && !has(losses.suspected, one) && !has(losses.slow, one); };
     if (std::ranges::any_of(attempt.order.lost, is_back)) patience_.note_false_alarm(now);
     return abandon(change);
   }
   if (const Member* absent = find_absent_member(now)) {
     trusts_idle_ = false;
-    if (attempt.order.rest_tick) ++fatal_attempts_;
     return abandon(fmt::format("worker {} cannot help after all", raw(absent->id)));
   }
   if (attempt.is_done() && !attempt.ends_at) return;
@@ -354,7 +356,10 @@ void Rebuilds::begin_live_ticks(Instant now) {
   order.rest_tick = context_.rest_tick();
   stood_in_for_ = order.lost;
   clearing_tick_ = std::min(order.last_tick + 2, *order.rest_tick);
-  for (Helper& helper : attempt_->helpers | std::views::values) helper.has_answered = false;
+  for (Helper& helper : attempt_->helpers | std::views::values) {
+    helper.has_answered = false;
+    if (order.has_in_crew(helper.member.id)) live_crews_.push_back(helper.member);
+  }
   attempt_->ordered_at = attempt_->verified_at = now;
   send_orders(false);
 }

@@ -110,6 +110,7 @@ class Rebuilds {
   };
 
   void note_passed_over();
+  bool may_model_be_crashing() const;
   Losses find_losses(Instant now, const Roster& blockers);
   std::optional<RebuildPlan> plan_for(const Roster& lost, std::string& obstacle) const;
   void begin(Instant now, const Losses& losses);
@@ -150,8 +151,8 @@ class Rebuilds {
   /// How many attempts have failed while this was the last tick that every worker had reported.
   std::pair<Generation, Tick> failed_at_;
   u32 failures_ = 0;
-  /// How many of the attempts at that tick have lost a worker in a tick that the crew was the first to step.
-  u32 fatal_attempts_ = 0;
+  /// All who have been told to step the sealed ticks after it.
+  Roster live_crews_;
   /// The ends of each link that has broken in those attempts.
   Roster behind_cuts_;
   /// Nothing else watches the idle members of a crew, so after any trouble at this tick it has none.

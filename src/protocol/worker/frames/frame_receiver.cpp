@@ -99,8 +99,7 @@ Bytes FrameReceiver::admit(const Frame& frame) {
   if (grid::starts_with_tile(batches.span())) return batches;
   Received& received = ticks_[frame.tick];
   FromShard& shard = received.incomplete[frame.shard];
-  const u64 from_replica = shard.replicas[frame.sender].message_bytes +=
-      grid::weight_of(batches.span());
+  const u64 from_replica = shard.replicas[frame.sender].message_bytes += grid::weight_of(batches.span());
   const u64 before = std::exchange(shard.message_bytes, std::max(shard.message_bytes, from_replica));
   if (count_messages(received, shard.message_bytes - before)) return batches;
   received.dropped = partition::summarise(

@@ -249,7 +249,8 @@ void Rebuilder::follow_replay(Instant now, const TickLoop* loop) {
 
 Inheritance Rebuilder::take_inheritance() {
   // The attempt's id stays, so that a late order does not begin it again.
-  if (attempt_ && attempt_->progress.is_done) attempt_.emplace(RebuildId(attempt_->progress.id), context_, effects_).progress.failure = "is done";
+  if (attempt_ && attempt_->progress.is_done)
+    attempt_.emplace(RebuildId(attempt_->progress.id), context_, effects_).progress.failure = "is done";
   return std::exchange(inheritance_, {});
 }
 

@@ -52,7 +52,8 @@ void ReplayStreams::add(const ReplayPart& part) {
   if (part.sequence != incoming.parts) return;
   incoming = {incoming.parts + 1, std::max(incoming.through, part.through)};
   for (const ReplayPart::Piece& piece : part.pieces) {
-    held_[{part.stream == Stream::output, piece.tick, piece.group}].push_back(part.batches.slice(piece.offset, piece.bytes));
+    held_[{part.stream == Stream::output, piece.tick, piece.group}].push_back(
+        part.batches.slice(piece.offset, piece.bytes));
     held_bytes_ += piece.bytes;
   }
 }

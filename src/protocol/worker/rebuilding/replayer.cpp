@@ -233,8 +233,8 @@ void Replayer::finish_tick() {
     results_.back().push_back(part.result);
     owned.insert(owned.end(), part.owned.begin(), part.owned.end());
   }
-  for (const ShardId shard : partition::owners_within_reach(
-           *tables_.at(tick_ + 1), partition::united(std::move(owned)), context_.kernel->schema().reach)) {
+  for (const ShardId shard : partition::owners_within_reach(*tables_.at(tick_ + 1), partition::united(std::move(owned)),
+                                                            context_.kernel->schema().reach)) {
     if (!order_->group_of(shard, tick_))
       streams_.send(address_of(shard), {.stream = Stream::output, .sender = place_, .through = tick_});
   }

@@ -25,7 +25,9 @@ bool StandIns::serve(TickLoop& loop) {
     for (const Member& lost : order_.lost)
       awaited_members_.push_back(members_near(lost.shard, tick_, loop.neighbours().owned_next));
   }
-  const auto has_sent_all = [&](ShardId member) { return streams_.has(ReplayPart::Stream::output, raw(member), tick_); };
+  const auto has_sent_all = [&](ShardId member) {
+    return streams_.has(ReplayPart::Stream::output, raw(member), tick_);
+  };
   bool has_served = false;
   for (u32 group = 0; group < order_.lost.size(); ++group) {
     const Member& lost = order_.lost[group];
