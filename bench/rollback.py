@@ -20,6 +20,7 @@ from contextlib import ExitStack
 from harness import golden
 from harness.documents import Document
 from harness.local import TICKGRID, LocalCluster, frozen
+from harness.monitors import INERT_INPUT
 from harness.usage import MIB, cpu_seconds, status_bytes
 
 # A client hears of a save a tick or two after it is made, and each save takes a little longer or shorter than the last.
@@ -38,6 +39,7 @@ def parse(words: list[str]) -> argparse.Namespace:
     add("--kill-from", type=int, required=True, metavar="TICK", help="the kill comes at the next such --moment")
     add("--moment", choices=["midway", "before-save"], required=True, help="in the time between two saves")
     add("--fault", choices=["kill", "freeze"], default="kill", help="what is frozen stays so")
+    add("--time-inputs", action="store_true", help="one before the fault, and one as it strikes (hotspot only)")
     add("--tickgrid", default=TICKGRID, metavar="PROGRAM", help="the build to measure")
     options, others = parser.parse_known_args(words)
     options.for_up = others
@@ -79,6 +81,12 @@ def follow(cluster: LocalCluster, options: argparse.Namespace, stack: ExitStack)
     """The records, each with its time, and how many of them came before the fault."""
     records: list[Document] = []
     struck_at = 0
+    sent_s: dict[int, float] = {}
+
+    def send_input() -> None:
+        if options.time_inputs:
+            now_s = time.monotonic()
+            sent_s[cluster.gateway.add_input(INERT_INPUT, str(now_s))] = now_s
 
     def check() -> None:
         cluster.check()
@@ -89,11 +97,17 @@ def follow(cluster: LocalCluster, options: argparse.Namespace, stack: ExitStack)
         if record["tick"] < options.paced_from:
             continue
         records.append({**record, "at_s": at_s})
+        if record["tick"] in sent_s:
+            delay_ms = 1000 * (at_s - sent_s.pop(record["tick"]))
+            print(f"an input {'at' if struck_at else 'before'} the fault showed after {delay_ms:.0f} ms")
+        if not struck_at and record["tick"] == options.kill_from - TICKS_AFTER_THE_FAULT:
+            send_input()
         if struck_at and record["tick"] >= records[struck_at - 1]["tick"] + TICKS_AFTER_THE_FAULT:
             return records, struck_at
         if not struck_at and record["tick"] == options.kill_from:
             print(describe_usage(cluster))
         if not struck_at and record["tick"] >= options.kill_from and has_come(options.moment, records):
+            send_input()
             strike(cluster, options.fault, stack)
             struck_at = len(records)
     sys.exit("The run ended before it had recovered.")
