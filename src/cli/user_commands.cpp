@@ -146,6 +146,7 @@ void add_up(CommandLine& line) {
       ->type_name("N")
       ->transform(whole_number(1, cluster::kMostLocalGateways))
       ->capture_default_str();
+  up.run.recovery = protocol::RecoveryMode::rebuild;
   add_run_options(command, up.run);
   add_snapshot_options(command, up.snapshots);
   add_memory(command, "--worker-memory", up.worker_memory_bytes);

@@ -47,6 +47,9 @@ def up(tmp_path):
             folder = tmp_path / name
             if not folder.exists():
                 stack.callback(clear_away, folder)
+            # Most tests that kill a worker do so for the sake of the rollback. None gives the default.
+            if recovery := options.pop("recovery", "rollback"):
+                options["recovery"] = recovery
             cluster = Cluster(scenario, workers, folder, **options)
             stack.callback(cluster.stop)
             return cluster

@@ -17,7 +17,7 @@ def measure(folder, *options):
 
 def test_a_run_with_load_inputs_and_a_fault(tmp_path):
     load = ["--forecasters", "--input-every", 0.5, "--kill", "worker@60", "--checkpoint-every", 1]
-    status, figures = measure(tmp_path, "--workers", 2, "--tick-ms", 40, *load)
+    status, figures = measure(tmp_path, "--workers", 2, "--tick-ms", 40, "--recovery", "rollback", *load)
     assert status == 0
     assert figures["totals"]["checked"] == 200
     assert figures["rollbacks"] >= 1

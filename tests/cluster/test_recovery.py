@@ -41,6 +41,15 @@ def test_losing_another_role_than_a_worker_rolls_nothing_back(up, reference, rol
     assert cluster.await_state("finished")["saved_tick"] == 199
 
 
+def test_by_default_losing_a_worker_rolls_nothing_back(up, endless):
+    scenario = endless(TINY)
+    cluster = up(scenario, 4, recovery=None, **BUSY)
+    cluster.await_tick(30)
+    kill(cluster, "worker")
+    last = cluster.await_tick(cluster.await_tick(0)["tick"] + 50)["tick"]
+    assert_undisturbed(cluster.stream(last), golden.reference(scenario, "--ticks", last + 1))
+
+
 @pytest.mark.parametrize("cutover", CUTOVERS)
 @pytest.mark.parametrize("scenario", [pytest.param(TINY, marks=pytest.mark.sanitized), VALLEYS_8M], ids=["tiny", "8m"])
 def test_losing_a_worker_goes_back_to_the_saved_tick(up, endless, scenario, cutover):

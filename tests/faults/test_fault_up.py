@@ -18,6 +18,7 @@ def up_command(folder, mode, workers):
     chosen = configuration.current
     command = [TICKGRID, "up", HOTSPOT, "--dir", folder / "run", f"--workers={chosen.workers_for_up(workers)}"]
     command += [f"--replicas={chosen.replicas}", f"--cutover={mode}", f"--tick-ms={chosen.tick_ms}"]
+    command += ["--recovery=rollback"] if chosen.rolls_back else []
     return command + list(chosen.options)
 
 
