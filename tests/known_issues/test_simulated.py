@@ -119,13 +119,6 @@ def test_a_move_just_after_a_cap_is_sized_for_the_slow_link():
 
 
 @pytest.mark.xfail(
-    shows=r"is_in_roster", strict=True, reason="a link is judged only by ticks that have ended, and a move prolongs one"
-)
-def test_a_move_just_after_a_cap_does_not_delay_the_eviction():
-    assert_passes("scenario_tests", "AShardIsRebuiltElsewhereWithinFiveSecondsThoughTilesAreOnTheirWayToIt", 1)
-
-
-@pytest.mark.xfail(
     shows=r"saves_soon|order->spread|\.extra", strict=False, reason="the limits are met with little margin"
 )
 @pytest.mark.parametrize(
