@@ -20,7 +20,7 @@ inline constexpr u32 kPlainStorageVersion = 10;
 inline constexpr u32 kOldestStorageVersion = 9;
 
 constexpr bool can_read_storage(u64 version) { return kOldestStorageVersion <= version && version <= kStorageVersion; }
-/// "format 6, and this build reads only formats 9 to 13"
+/// "format 6, and this build reads only formats 9 to 14"
 std::string describe_unreadable_storage(u64 version);
 
 /// The value of "head" in etcd: who leads, and where the log ends.
