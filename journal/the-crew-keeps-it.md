@@ -37,6 +37,8 @@ so the crew must be able to send them apart.
 **The lost worker's other duties.** Its children in the tree report to the leader, which sends them the schedule. What it was to forward goes straight to the receivers.
 A forwarder that goes on without its subframes, or a member of its group that stops waiting for its marker, has done the one thing that the lost worker cannot follow.
 Their heartbeats say so, and any leader then counts it as lost.
+At first the crew went on as soon as it could. A tester then saw stalls of 1 s cost a forwarder its place, and the run its whole reserve of 4.5 s.
+For a mere suspect, the crew now waits until 0.2 s of the reserve is left.
 
 **An epoch can have no ticks.** If H was the first tick of an epoch already, that epoch has only addressed the messages of H-1.
 

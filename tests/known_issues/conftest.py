@@ -35,7 +35,9 @@ def start(tmp_path):
 
         def start_cluster(text, workers, **options):
             (tmp_path / "scenario.toml").write_text(text)
-            cluster = Cluster(tmp_path / "scenario.toml", workers, tmp_path / "cluster", **{"recovery": "rollback", **options})
+            cluster = Cluster(
+                tmp_path / "scenario.toml", workers, tmp_path / "cluster", **{"recovery": "rollback", **options}
+            )
             stack.callback(cluster.crash)
             return cluster
 

@@ -67,6 +67,13 @@ def test_the_last_tick_is_saved_within_a_minute_behind_a_full_link():
     assert_passes("scenario_tests", "TheLastTickIsSavedWithinAMinuteBehindAFullLink", 1)
 
 
+@pytest.mark.xfail(
+    shows="least_reserve", strict=True, reason="the new table waits until every sealed tick is published"
+)
+def test_a_quick_rebuild_leaves_most_of_a_long_reserve() -> None:
+    assert_passes("rebuild_tests", "AQuickRebuildLeavesMostOfALongReserve", 1)
+
+
 @pytest.mark.xfail(shows="alone_ms", strict=True, reason="the gateway's pause ignores the time to send an answer")
 def test_a_reader_of_large_windows_leaves_an_unpaced_run_most_of_its_speed():
     assert_passes("scenario_tests", "AReaderOfLargeWindowsLeavesAnUnpacedRunMostOfItsSpeed", 1)

@@ -730,6 +730,36 @@ INSTANTIATE_TEST_SUITE_P(Rebuild, SecondLoss,
                                          Blow::save),
                          name_of);
 
+Plan forwarding_plan() {
+  Plan plan = rebuilding(steady_plan(12, 2));
+  plan.forwarding = {.most_direct_neighbours = 2, .group_size = 3};
+  plan.run.checkpoint_every = 1s;
+  return plan;
+}
+
+TEST(Rebuild, AForwarderThatIsBackBeforeTheReserveIsSpentStays) {
+  Plan plan = forwarding_plan();
+  plan.run.lead = 3s;
+  RebuildingRun run(plan, 40);
+  run.stepping(4).process.pause(1500ms);
+  run.ticks.clear();
+  EXPECT_LT(run.run_ticks(50), 110);
+  EXPECT_THAT(run.events["replayed"], testing::Not(IsEmpty()));
+  EXPECT_EQ(run.rebuilds(), 0);
+  EXPECT_GT(std::ranges::min(run.ticks, {}, &WatchedRun::PublishedTick::reserve).reserve, 1s);
+}
+
+TEST(KnownIssue, AQuickRebuildLeavesMostOfALongReserve) {
+  Plan plan = forwarding_plan();
+  plan.run.lead = 3s;
+  RebuildingRun run(plan, 40);
+  run.stepping(4).process.kill();
+  run.ticks.clear();
+  run.run_ticks(50);
+  const Duration least_reserve = std::ranges::min(run.ticks, {}, &WatchedRun::PublishedTick::reserve).reserve;
+  EXPECT_GT(least_reserve, 1s);
+}
+
 /// Every shard forwards, so once the others have gone round the frozen one, it cannot simply go on. In every other run
 /// the leader, which knows that, dies as the crew begins the sealed ticks.
 TEST(Rebuild, ALostForwarderMayComeBackAtAnyMoment) {
@@ -737,10 +767,7 @@ TEST(Rebuild, ALostForwarderMayComeBackAtAnyMoment) {
   std::size_t runs = 0;
   for (Duration frozen = 150ms; frozen < 1s && !HasFailure(); frozen += 23ms, ++runs) {
     SCOPED_TRACE(in_ms(frozen));
-    Plan plan = rebuilding(steady_plan(12, 2));
-    plan.forwarding = {.most_direct_neighbours = 2, .group_size = 3};
-    plan.run.checkpoint_every = 1s;
-    RebuildingRun run(plan, 24);
+    RebuildingRun run(forwarding_plan(), 24);
     run.checker().worker_lost = true;
     bool kills_leader = runs % 2 == 1;
     run.watch_sends([&](const Process&, const Send& send) {

@@ -17,6 +17,8 @@ namespace {
 constexpr std::array<Duration, 3> kPausesAfterFailures{10ms, 200ms, kHeardLately};
 constexpr u32 kMostFailures = kPausesAfterFailures.size() + 1;
 constexpr std::size_t kMostTriesForSlow = 2;
+/// A suspect that has been passed over cannot come back, so the crew waits until only this much of the reserve is left.
+constexpr Duration kTimeForLiveTicks = 2 * kUsualPeriod;
 /// It may have to be dialled first.
 constexpr Duration kIdleMemberAnswersWithin = 2 * kSuspectAfter;
 
@@ -340,7 +342,15 @@ void Rebuilds::verify(Instant now) {
   for (const Helper& helper : attempt_->helpers | std::views::values) sum += helper.summary.value();
   if (order.last_tick > order.saved_tick && attempt_->original != fingerprint(sum))
     return fail(now, fmt::format("the replay of tick {} differs from the original", order.last_tick), false);
-  if (sealer_.horizon() == context_.schedule().horizon()) begin_live_ticks(now);
+  const TickClock& clock = publisher_.clock();
+  const bool can_wait = clock.running() && !attempt_->is_needed;
+  if (const Instant needed_at = can_wait ? clock.due(publisher_.whole() + 1) - kTimeForLiveTicks : now;
+      now < needed_at) {
+    attempt_->progressed_at = now;
+    next_review_ = std::min(next_review_, needed_at);
+  } else if (sealer_.horizon() == context_.schedule().horizon()) {
+    begin_live_ticks(now);
+  }
 }
 
 /// An entry that was on its way as the attempt began may have changed the roster.
