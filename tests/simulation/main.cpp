@@ -59,6 +59,8 @@ int main(int argc, char** argv) try {
   stalls->add_option("--ticks", stalling.ticks, "How many to measure, after the start");
   stalls->add_option("--seed", stalling.seed);
   stalls->add_option("--replicas", stalling.replicas)->check(CLI::Range(1, 2));
+  stalls->add_option("--load", stalling.load, "How many machines' load they carry, if not their own");
+  stalls->add_flag("--use-all-workers", stalling.use_all_workers);
   stalls->add_option("--checkpoint-every", stalling.checkpoint_every_s, "In seconds; 0 is never");
   stalls->add_option("--network-cost", stalling.network_cost, "Of a packet and a byte, over the traced machines'");
   stalls->add_option("--trace", stalling.trace, "Choose designs on one half of the trace, and check them on the other")

@@ -19,8 +19,9 @@ constexpr Duration kSlowestTile = 200us;
 constexpr NetworkCosts kTracedCosts{.per_packet = 180us, .per_megabyte = 11ms};
 
 Plan plan_of(const StallingRun& run) {
-  Plan plan = one_core_plan(run.machines / run.replicas, kNeighbours, kTilesEach, kEmberRate);
-  plan.workers = plan.stores = plan.run.expected_workers = run.machines;
+  Plan plan = one_core_plan(run.load > 0 ? run.load : run.machines, kNeighbours, kTilesEach, kEmberRate);
+  plan.workers = plan.stores = plan.run.expected_workers = plan.run.always_used_workers = run.machines;
+  plan.run.use_all_workers = run.use_all_workers;
   // Evictions, rebuilds and rollbacks are figures here, and no failures.
   plan.severity = Severity::rough;
   plan.run.replicas = run.replicas;
@@ -106,6 +107,8 @@ StallingFigures measure(const StallingRun& settings) {
   }
   const double machine_ticks = double(settings.machines) * double(settings.ticks);
   figures.gap = spread_of(gaps);
+  figures.later_mean_gap = mean_of({gaps.begin() + std::ssize(gaps) / 2, gaps.end()});
+  figures.workers_at_end = run.ticks.back().workers;
   figures.mean_running = mean_of(running);
   figures.mean_longest_step = mean_of(longest_steps);
   figures.mean_work_outside_step = (after.worked_ms - before.worked_ms) / machine_ticks - figures.mean_running;
@@ -120,13 +123,13 @@ std::string describe(const StallingFigures& figures) {
     return fmt::format("median {:.0f}, p99 {:.0f}, most {:.0f} ms", one.median, one.p99, one.most);
   };
   return fmt::format(
-      "gap           {}\n"
+      "gap           {}; the mean of the second half is {:.0f}\n"
       "lag           {:.1f} s in {} ticks\n"
       "saved tick    up to {:.0f} s old\n"
-      "evicted       {}\n"
+      "evicted       {}, and {} shards are left\n"
       "step          {}; it runs for {:.1f} ms, and a tick's longest takes {:.0f}\n"
       "beside it     {:.1f} ms of work, {:.0f} frames, {:.0f} packets, {:.2f} MiB for the tick\n",
-      spread(figures.gap), figures.lost_ms / 1000, figures.ticks, figures.oldest_saved_ms / 1000, figures.evicted,
+      spread(figures.gap), figures.later_mean_gap, figures.lost_ms / 1000, figures.ticks, figures.oldest_saved_ms / 1000, figures.evicted, figures.workers_at_end,
       spread(figures.step), figures.mean_running, figures.mean_longest_step, figures.mean_work_outside_step,
       figures.mean_frames, figures.mean_packets, figures.mean_tick_mib);
 }

@@ -11,6 +11,9 @@ struct StallingRun {
   Tick ticks = 300;
   u64 seed = 1;
   u32 replicas = 1;
+  /// How many machines' load they carry between them. 0 is their own number.
+  u32 load = 0;
+  bool use_all_workers = false;
   double checkpoint_every_s = 5;
   double network_cost = 1;
   /// A file of traces/, or "none".
@@ -36,6 +39,9 @@ struct StallingFigures {
   double mean_packets = 0;
   double mean_tick_mib = 0;
   std::size_t evicted = 0;
+  std::size_t workers_at_end = 0;
+  /// Of the second half of the ticks, by when the leader has chosen its machines.
+  double later_mean_gap = 0;
   double oldest_saved_ms = 0;
 };
 
