@@ -20,12 +20,15 @@ constexpr u32 kWindowsRemembered = 32;
 /// The parts of the lateness that must end with the suspects' leaving.
 constexpr double kPartToLeaveTogether = 0.9;
 constexpr double kPartOfRecentLateness = 0.75;
-/// Among so many machines one is hardly missed, and each also passes on the messages of others, which its own times do
-/// not show. There it is enough that a symptom has lasted through this many windows with late ticks.
-constexpr std::size_t kManyMachines = 100;
-constexpr u32 kWindowsOfLastingSymptom = 8;
-/// Among this many, and for a replica, that holds only for the worst suspects.
-constexpr std::size_t kDozensOfMachines = 32;
+/// Among so many machines one is hardly missed, and some host stalls in nearly every tick. So the worst leave with no
+/// more evidence than a few stalls. journal/one-judge.md has the figures behind these.
+constexpr std::size_t kManyMachines = 32;
+constexpr double kTicksRemembered = 32;
+constexpr double kLeastStalledTicks = 2.5;
+/// A stall counts from this share of the budget beyond the usual step.
+constexpr double kLeastStall = 0.25;
+/// A machine leaves if its stalls cost this share of the budget, and three times what its work would cost the others.
+constexpr double kLeastCostOfStalls = 0.02;
 
 /// A symptom is this many times worse than on the median machine. Healthy machines differ by a factor of two.
 constexpr double kOutlier = 3;
@@ -95,6 +98,7 @@ std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published
   list_suspects(health, blamed);
   weigh_suspects(health, share_out_lateness(health, blamed));
   confirm(now, health);
+  find_stalls(health, blamed);
   begin_window(now, now, published.lateness);
   window_->is_second_look = std::ranges::any_of(
       health.machines, [&](const auto& each) { return each.second.delays_most_ticks && each.first != leaver_; });
@@ -112,7 +116,8 @@ void HealthMonitor::add(Instant now, const Published& published, const Roster& r
   Window& window = *window_;
   const u32 tick = window.ticks++;
   window.gaps_ms.push_back(in_ms(now - std::exchange(window.last_tick_at, now)));
-  window.kept_a_reserve &= published.reserve > Duration{};
+  window.least_reserve = std::min(window.least_reserve, published.reserve.value_or(0s));
+  most_reserve_ = std::max(most_reserve_, published.reserve.value_or(0s));
   for (const WorkerTick& report : published.all_reports()) {
     const Member* worker = find_member(roster, report.worker);
     if (worker == nullptr) continue;
@@ -126,6 +131,9 @@ void HealthMonitor::add(Instant now, const Published& published, const Roster& r
     sums.stolen += report.stolen;
     sums.steps.resize(window.ticks);
     sums.steps[tick] = std::max(sums.steps[tick], report.busy);
+    sums.stalled_steps.resize(window.ticks);
+    if (report.stolen > kLeastStolenShare * report.busy)
+      sums.stalled_steps[tick] = std::max(sums.stalled_steps[tick], report.busy);
     sums.second_slowest += report.link.second_slowest;
     sums.bytes += report.link.bytes;
     sums.overdue_bytes += report.link.overdue_bytes;
@@ -146,7 +154,7 @@ double HealthMonitor::median_over_machines(auto&& measure) const {
 /// Whether no client has waited in this window, and none is about to. Ticks that are mostly slow will drain the
 /// reserve.
 bool HealthMonitor::is_hidden() const {
-  return window_->kept_a_reserve && window_->usual_gap_ms() <= kLateMeanTick * in_ms(period_);
+  return window_->least_reserve > Duration{} && window_->usual_gap_ms() <= kLateMeanTick * in_ms(period_);
 }
 
 double HealthMonitor::usual_step_ms() const {
@@ -344,12 +352,6 @@ bool HealthMonitor::one_is_leaving(Instant now) const {
   return now < leaves_by_ && window_->machines.contains(leaver_);
 }
 
-bool HealthMonitor::is_hardly_missed(const std::string& name, const MachineHealth& machine) const {
-  const std::size_t machines = window_->machines.size();
-  return (machines >= kManyMachines && !machine.is_covered) ||
-         (machines >= kDozensOfMachines && recent_lateness_.is_among_worst(name));
-}
-
 /// A replica holds nobody up while its partner covers for it. Machines leave one at a time, since the run may then be
 /// on time, unless it is falling behind and would hardly be late at all without them.
 bool HealthMonitor::is_better_gone(Instant now, const std::string& name, const ClusterHealth& health) const {
@@ -363,7 +365,6 @@ bool HealthMonitor::is_better_gone(Instant now, const std::string& name, const C
 
 void HealthMonitor::confirm(Instant now, ClusterHealth& health) {
   std::map<std::string, BadWindows> counts;
-  const bool has_late_tick = !is_hidden() && window_->longest_gap_ms() > kLateTick * in_ms(health.tick_budget);
   for (auto& [name, machine] : health.machines) {
     const bool should_go = is_better_gone(now, name, health);
     const u32 weight = !machine.delays_most_ticks ? 1 : machine.outlasts_stalls ? kWindowsToConfirm : 2;
@@ -377,20 +378,44 @@ void HealthMonitor::confirm(Instant now, ClusterHealth& health) {
     if (is_confirmed(count.slow, machine.symptom.has_value())) machine.verdict = Verdict::slow;
     const bool overruns = is_confirmed(count.slow_worker, has_slow_worker(machine)) && count.overran_a_tick;
     count.overran_a_tick &= count.slow_worker > 0;
-    if (has_slow_worker(machine) && has_late_tick)
-      count.lasting = std::min(count.lasting + 1, kWindowsOfLastingSymptom);
-    if (!has_slow_worker(machine) && count.lasting > 0) --count.lasting;
-    const bool lasts =
-        count.lasting == kWindowsOfLastingSymptom && !one_is_leaving(now) && is_hardly_missed(name, machine);
-    if (is_confirmed(count.delaying, machine.delays_ticks && should_go) || (overruns && should_go) || lasts) {
+    if (is_confirmed(count.delaying, machine.delays_ticks && should_go) || (overruns && should_go)) {
       machine.verdict = Verdict::delays_ticks;
-      count.lasting = 0;
       leaver_ = name;
       leaves_by_ = now + kQuarantineTrialStep;
     }
-    if (count.slow + count.slow_worker + count.delaying + count.lasting > 0) counts[name] = count;
+    if (count.slow + count.slow_worker + count.delaying > 0) counts[name] = count;
   }
   bad_windows_ = std::move(counts);
+}
+
+/// A host that stalls during a step lengthens that. At any other moment it lengthens its neighbours' round trips.
+void HealthMonitor::find_stalls(ClusterHealth& health, const Blamed& blamed) {
+  const std::size_t machines = window_->machines.size();
+  if (machines < kManyMachines) return stalls_.clear();
+  const double budget_ms = in_ms(health.tick_budget);
+  const double usual_ms = usual_step_ms();
+  const double kept = std::pow(1 - 1 / kTicksRemembered, window_->ticks);
+  const double least_ms = budget_ms * std::max(kLeastCostOfStalls, kOutlier / double(machines));
+  const bool is_pressed =
+      window_->least_reserve <= most_reserve_ / 2 &&
+      (health.tick_interval > health.tick_budget || window_->longest_gap_ms() > kLateTick * budget_ms);
+  std::erase_if(stalls_, [&](const auto& each) { return !window_->machines.contains(each.first); });
+  for (const auto& [name, sums] : window_->machines) {
+    Stalls& stalls = stalls_[name];
+    stalls = {stalls.ms * kept, stalls.ticks * kept};
+    const auto delays = blamed.find(name);
+    for (u32 tick = 0; tick < sums.stalled_steps.size(); ++tick) {
+      const bool is_delayed = delays != blamed.end() && delays->second.contains(tick);
+      const double longest_ms =
+          std::max(in_ms(sums.stalled_steps[tick]) - usual_ms, is_delayed ? in_ms(delays->second.at(tick)) / 2 : 0);
+      if (const double beyond_ms = longest_ms - kLeastStall * budget_ms; beyond_ms > 0)
+        stalls = {stalls.ms + std::min(beyond_ms, budget_ms), stalls.ticks + 1};
+    }
+    MachineHealth& machine = health.machines[name];
+    machine.stall_ms = stalls.ms / kTicksRemembered;
+    if (is_pressed && stalls.ticks >= kLeastStalledTicks && machine.stall_ms >= least_ms)
+      machine.verdict = std::max(machine.verdict, Verdict::stalls);
+  }
 }
 
 }  // namespace tickgrid::protocol

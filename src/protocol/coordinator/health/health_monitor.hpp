@@ -9,8 +9,9 @@
 namespace tickgrid::protocol {
 
 /// A symptom that has lasted for long enough to act on. If it continues, the verdict is repeated some windows later.
-/// A machine `delays_ticks` only if the run would be better off without it.
-enum class Verdict : u8 { none, slow, delays_ticks };
+/// A machine `delays_ticks` only if the run would be better off without it. One that `stalls` is one of many, and has
+/// lately been among the worst of them.
+enum class Verdict : u8 { none, slow, stalls, delays_ticks };
 
 /// One machine in one window.
 struct MachineHealth {
@@ -27,6 +28,8 @@ struct MachineHealth {
   u32 workers = 0;
   u32 threads = 0;
   Duration mean_step{};
+  /// By how much its stalls have delayed the mean tick of the last few seconds.
+  double stall_ms = 0;
   /// Whether each of its workers has a partner, which covers for it.
   bool is_covered = false;
   /// If its round trips are slow: its link has shown that it carries at least this much.
@@ -75,6 +78,8 @@ class HealthMonitor {
     Duration stolen{};
     /// The longest in each tick, up to the last that it has reported.
     std::vector<Duration> steps;
+    /// The same, of those steps that lost much of their time to other work on the host.
+    std::vector<Duration> stalled_steps;
     Duration second_slowest{};
     u64 bytes = 0;
     u64 bytes_with_slowest = 0;
@@ -97,7 +102,7 @@ class HealthMonitor {
     u32 ticks = 0;
     Instant last_tick_at = began;
     std::vector<double> gaps_ms;
-    bool kept_a_reserve = true;
+    Duration least_reserve = Duration::max();
     Duration thread_time{};
     Duration work{};
     Duration stolen{};
@@ -114,8 +119,12 @@ class HealthMonitor {
     u32 slow = 0;
     u32 slow_worker = 0;  ///< by its processor or its link
     u32 delaying = 0;
-    u32 lasting = 0;              ///< like `slow_worker`, but it rises only if a tick was late
     bool overran_a_tick = false;  ///< in one of the windows that `slow_worker` counts
+  };
+  /// Sums over the last few seconds, in which older ticks count for less.
+  struct Stalls {
+    double ms = 0;
+    double ticks = 0;
   };
   /// For each tick, the longest round trip that is a machine's own fault.
   using Delays = std::map<u32, Duration>;
@@ -138,9 +147,9 @@ class HealthMonitor {
   Lateness share_out_lateness(const ClusterHealth& health, const Blamed& blamed) const;
   void weigh_suspects(ClusterHealth& health, const Lateness& lateness);
   bool one_is_leaving(Instant now) const;
-  bool is_hardly_missed(const std::string& name, const MachineHealth& machine) const;
   bool is_better_gone(Instant now, const std::string& name, const ClusterHealth& health) const;
   void confirm(Instant now, ClusterHealth& health);
+  void find_stalls(ClusterHealth& health, const Blamed& blamed);
 
   const FailureDetector& detector_;
   Duration period_;
@@ -149,6 +158,8 @@ class HealthMonitor {
   /// How many windows ago each last had a slow link or processor.
   std::map<std::string, u32> suspects_;
   Lateness recent_lateness_;
+  std::map<std::string, Stalls> stalls_;
+  Duration most_reserve_{};
   /// The last machine that was found to delay ticks. It may have to stay, with a small share.
   std::string leaver_;
   Instant leaves_by_ = Instant::min();

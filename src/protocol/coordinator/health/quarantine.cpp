@@ -9,6 +9,9 @@ namespace {
 
 constexpr double kSmallShare = 1.0 / 8;
 constexpr std::size_t kMachinesPerEviction = 10;
+constexpr std::size_t kMachinesPerStalledOne = 5;
+/// Its host will stall again sooner than most, and each change of machines ships a shard twice.
+constexpr Duration kRestAfterStalls = 3 * kFirstQuarantine;
 /// If so many machines at work fail the test that a spare has failed, the slow link is probably the leader's.
 constexpr std::size_t kFailuresThatAcquit = 3;
 
@@ -38,8 +41,20 @@ void Quarantine::propose(const RunMetadata& metadata, Entry& entry) const {
 
 void Quarantine::observe(Instant now, const ClusterHealth& health, bool may_evict) {
   probe_.set_test(health.usual_link_bytes, health.tick_budget);
+  std::multimap<double, std::string, std::greater<>> stalled;
   for (const auto& [name, machine] : health.machines) {
-    if (machine.verdict != Verdict::none) tighten(now, name, health, may_evict && !health.too_small);
+    if (machine.verdict == Verdict::stalls)
+      stalled.emplace(machine.stall_ms, name);
+    else if (machine.verdict != Verdict::none)
+      tighten(now, name, health, may_evict && !health.too_small);
+  }
+  for (const auto& [stall_ms, name] : stalled) {
+    const Sanction* before = sanction_of({name});
+    if (!may_evict || health.too_small || (before != nullptr && before->share == 0) || !can_spare(name, health))
+      continue;
+    Sanction& sanction = evict(now, name, SlowCause::processor);
+    sanction.wait = std::max(sanction.wait, kRestAfterStalls);
+    sanction.has_stalled = true;
   }
   for (auto& [subject, sanction] : sanctions_) {
     if (subject.worker || sanction.lifted) continue;
@@ -79,15 +94,16 @@ void Quarantine::tighten(Instant now, const std::string& name, const ClusterHeal
 }
 
 bool Quarantine::can_spare(const std::string& name, const ClusterHealth& health) const {
+  const bool stalls = health.machines.at(name).verdict == Verdict::stalls;
   std::size_t evicted = 1;
   u32 threads = health.threads - health.machines.at(name).threads;
   for (const auto& [subject, sanction] : sanctions_) {
     if (subject.worker || sanction.share > 0) continue;
-    ++evicted;
+    evicted += stalls || !sanction.has_stalled ? 1 : 0;
     const auto draining = health.machines.find(subject.machine);
     if (draining != health.machines.end()) threads -= draining->second.threads;
   }
-  return evicted * kMachinesPerEviction <= health.machines_with_workers &&
+  return evicted * (stalls ? kMachinesPerStalledOne : kMachinesPerEviction) <= health.machines_with_workers &&
          (threads >= health.threads_needed || health.machines.at(name).delays_most_ticks);
 }
 
@@ -248,7 +264,8 @@ bool Quarantine::test_idle_link(Instant now, Untested& untested, const FailureDe
 }
 
 void Quarantine::ease(Instant now, const Subject& subject, Sanction& sanction) {
-  const double share = std::clamp(2 * sanction.share, kSmallShare, 1.0);
+  // A host stalls for as long over a small share as over a whole one.
+  const double share = sanction.has_stalled ? 1 : std::clamp(2 * sanction.share, kSmallShare, 1.0);
   sanction = {.cause = sanction.cause,
               .share = share,
               .lifted = share == 1,

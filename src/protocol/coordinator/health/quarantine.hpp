@@ -93,6 +93,7 @@ class Quarantine {
     bool lifted = false;
     /// Whether it has been eased since the symptom was last confirmed.
     bool on_trial = true;
+    bool has_stalled = false;
     Duration wait{};
     Instant until;
     Incarnation incarnation{};  ///< if the subject is a worker
@@ -124,7 +125,7 @@ class Quarantine {
   Sanction& impose(Instant now, const Subject& subject, SlowCause cause);
   Sanction& evict(Instant now, const std::string& machine, SlowCause cause);
   void tighten(Instant now, const std::string& name, const ClusterHealth& health, bool may_evict);
-  /// Whether fewer than a tenth of the machines are evicted, and the rest could carry the load without this one.
+  /// Whether few enough machines are evicted, and the rest could carry the load without this one.
   /// No cores are worth a link that makes most ticks very late.
   bool can_spare(const std::string& name, const ClusterHealth& health) const;
   static void size_slices(Instant now, Sanction& sanction, const MachineHealth& machine, const ClusterHealth& health);
