@@ -40,6 +40,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [What a frame costs a one-core machine](frame-cost.md), and [what an unpaced tick waits for](unpaced-cost.md)
 - [Saves take what the ticks leave](saves-that-yield.md), and have [fewer bytes](fewer-saved-bytes.md)
 - [Those saves and computing ahead, on real machines](real-runs-ahead.md), and [on one quiet machine](quiet-figures.md)
+- [Where the time goes on one-core machines](where-the-time-goes.md)
 - [What grew on the leader's thread](leader-costs.md), and [starting a thousand machines without all of them](large-cold-start.md)
 - [Between machines, packets cost more than bytes](fewer-packets.md), so [small frames take two hops](forwarding.md)
 - [One overloaded machine](overload.md)
@@ -115,6 +116,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [One reader for vector input](one-vector-reader.md), and [observations of part of a fire](partial-observations.md)
 - [Ensembles](ensembles.md)
 - [A forecast is a tick and an input log](forecasts.md): towns, parts, and what a member costs
+- [An amended past is a branch that catches up](amend.md), and so does [a run that follows the clock](follow-clock.md)
 - [New gridded weather is an input](new-weather.md), and so are [spread factors and burn periods](analysts-controls.md)
 - [An independent trial of forecasts, places, parts and new weather](trial-of-a-forecasters-day.md)
 - [What the model is checked against](wildfire-checks.md)
