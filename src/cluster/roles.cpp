@@ -29,6 +29,7 @@
 #include "os/log.hpp"
 #include "os/process.hpp"
 #include "os/resources.hpp"
+#include "os/steal_meter.hpp"
 #include "os/threads.hpp"
 #include "protocol/memory/margins.hpp"
 #include "protocol/store/files.hpp"
@@ -139,6 +140,7 @@ int run(const WorkerArguments& worker, scenario::Models models) {
                                   .stopwatch = [] { return std::chrono::steady_clock::now(); },
                                   .time_not_running = os::time_not_running,
                                   .resident_bytes = os::resident_bytes,
+                                  .steal_ratio = [meter = os::StealMeter()]() mutable { return meter.ratio(); },
                                   .expect_memory = [&](u64 bytes) { spare.expect(bytes); },
                                   .router = host.router(),
                                   .ending_question = question_left_to_role(hosting)};

@@ -346,6 +346,8 @@ struct WorkerHeartbeat {
   /// The first tick that it will then never report. It has reported one that it has stepped, but cannot hold whole.
   OverflowedTick overflowed_tick;
   WorkerFigures figures;
+  /// What its machine's host has lately taken, for each second that the machine ran.
+  double steal_ratio = 0;
 
   bool is_receiving(Lane lane) const { return std::ranges::count(receiving_lanes, lane) > 0; }
 };

@@ -31,6 +31,8 @@ struct WorkerOptions {
   Stopwatch stopwatch;
   std::function<Duration()> time_not_running = [] { return Duration{}; };
   std::function<u64()> resident_bytes;
+  /// See WorkerHeartbeat::steal_ratio.
+  std::function<double()> steal_ratio = [] { return 0.0; };
   /// If set, it is told how much memory will soon be needed, so that the pages can be touched ahead of time.
   std::function<void(u64 bytes)> expect_memory;
   /// The one beneath it, if there is one.

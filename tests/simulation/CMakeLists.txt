@@ -73,6 +73,7 @@ endif()
 add_executable(scenario_tests scenarios/blame_test.cpp scenarios/busy_cluster_test.cpp scenarios/finished_run_test.cpp
                               scenarios/bulky_work_test.cpp scenarios/full_memory_test.cpp
                               scenarios/one_core_test.cpp scenarios/refusals_test.cpp scenarios/slow_links_test.cpp
+                              scenarios/starved_spares_test.cpp
                               scenarios/cut_paths_test.cpp scenarios/eviction_test.cpp scenarios/large_parts_test.cpp
                               scenarios/late_worker_test.cpp scenarios/stall_test.cpp scenarios/full_links_test.cpp
                               scenarios/replica_test.cpp scenarios/large_cluster_test.cpp scenarios/takeover_test.cpp

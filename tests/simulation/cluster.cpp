@@ -138,6 +138,7 @@ std::unique_ptr<StateMachine> Cluster::make_machine(Post& post, const Address& a
                           .stopwatch = [&post] { return post.process.stopwatch(); },
                           .time_not_running = [&post] { return post.process.stolen_time(); },
                           .resident_bytes = [] { return worker_headroom_bytes(1); },
+                          .steal_ratio = [&post] { return post.steal_ratio; },
                           .router = router});
     case Role::coordinator: {
       CoordinatorOptions options = plan_.run;

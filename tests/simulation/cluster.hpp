@@ -19,6 +19,8 @@ struct Post {
   /// A gateway's state machine, while the process is alive.
   gateway::Gateway* gateway = nullptr;
   u64 memory_bytes = 0;
+  /// What a worker is told of its host. It slows nothing.
+  double steal_ratio = 0;
   /// What a store's supervisor remembers for it.
   LogIndex remembered{};
   u32 port = 0;

@@ -356,7 +356,8 @@ class Worker final : public StateMachine {
                               .links_ready = link_warmer_.is_ready(),
                               .leaving = leaving_,
                               .alarm = alarm_,
-                              .sequence = ++heartbeats_};
+                              .sequence = ++heartbeats_,
+                              .steal_ratio = context_.options.steal_ratio()};
     for (const auto& [lane, until] : receiving_until_) {
       if (now < until) heartbeat.receiving_lanes.push_back(lane);
     }

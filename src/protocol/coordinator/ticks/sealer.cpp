@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "protocol/coordinator/balance/starved.hpp"
 #include "protocol/coordinator/recovery/pairing.hpp"
 #include "protocol/memory/margins.hpp"
 #include "protocol/routing/router.hpp"
@@ -285,7 +286,7 @@ bool Sealer::cutover_prepared() const {
                              [&](const ReplicaSet& shard) { return std::ranges::any_of(shard.members, is_prepared); });
 }
 
-/// The spare workers that have shown that they can hear the leader.
+/// The spare workers that have shown that they can hear the leader, and whose hosts let them run.
 Roster Sealer::idle_spares() const {
   const std::vector<const Roster*> rosters = context_.schedule().rosters();
   Roster members;
@@ -301,6 +302,14 @@ Roster Sealer::idle_spares() const {
       members.push_back(heartbeat.member);
     }
   }
+  const CoordinatorOptions& options = context_.options;
+  // An unpaced run has work for every core, and a partner covers for a replica that stalls.
+  const bool may_choose = options.period > Duration{} && options.replicas == 1 && !options.use_all_workers;
+  if (members.empty() || !may_choose || is_short_of_memory()) return members;
+  std::vector<const WorkerHeartbeat*> all;
+  for (const auto& [id, heard] : context_.detector.workers()) all.push_back(&heard.heartbeat);
+  const std::set<WorkerId> starved = starved_workers(all, demand_.workers_kept_busy({}, workers_));
+  std::erase_if(members, [&](const Member& spare) { return starved.contains(spare.id); });
   return members;
 }
 
