@@ -1,8 +1,10 @@
 #include "os/steal_meter.hpp"
 
+#include <algorithm>
 #include <cmath>
 #include <fstream>
 #include <sstream>
+#include <utility>
 
 namespace tickgrid::os {
 namespace {

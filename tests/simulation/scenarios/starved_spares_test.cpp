@@ -12,6 +12,7 @@ using testing::ElementsAre;
 std::vector<u32> joiners(u32 machines) {
   Plan plan = steady_plan(8, 10);
   plan.workers = plan.run.expected_workers = machines;
+  plan.slowest_step = 100us;
   plan.run.use_all_workers = false;
   plan.run.always_used_workers = 8;
   WatchedRun run(plan);
