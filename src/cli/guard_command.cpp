@@ -20,9 +20,10 @@ struct GuardArguments {
 [[noreturn]] int run(const GuardArguments& guard) {
   etcd::EtcdServiceOptions member{.own_index = guard.own_index, .folder = guard.folder};
   for (const auto& [name, beacon] : guard.seats) member.members.push_back({.name = name, .status = beacon});
-  const etcd::MemberProxy peers(guard.peers, guard.sockets / "peers:0", std::nullopt, cluster::guard_of_log(member),
-                                true);
-  const etcd::MemberProxy clients(guard.clients, guard.sockets / "clients:0", std::nullopt, {}, true);
+  const etcd::MemberProxy peers(guard.peers, guard.sockets / "peers:0", std::nullopt, etcd::SocketSpeaks::plainly,
+                                cluster::guard_of_log(member), true);
+  const etcd::MemberProxy clients(guard.clients, guard.sockets / "clients:0", std::nullopt, etcd::SocketSpeaks::plainly,
+                                  {}, true);
   while (true) ::pause();
 }
 

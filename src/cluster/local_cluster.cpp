@@ -100,6 +100,12 @@ supervisor::RunIdentity RunFolder::identify(const Scenario& scenario) const {
   return run;
 }
 
+std::vector<Path> RunFolder::etcd_folders() const {
+  std::vector<Path> folders;
+  for (u32 id = 0; id < kEtcdMembers; ++id) folders.push_back(etcd(id));
+  return folders;
+}
+
 std::vector<Path> RunFolder::data_folders() const {
   std::vector<Path> parts;
   for (u32 id = 0; id < kEtcdMembers; ++id) parts.push_back(etcd(id).lexically_relative(path));
@@ -112,7 +118,7 @@ LocalCluster::LocalCluster(const UpArguments& up, const Scenario& scenario,
     : up_(up),
       notify_(std::move(notify)),
       workers_(first_workers(up)),
-      etcd_program_(etcd::find_etcd()),
+      etcd_program_(etcd::find_etcd(RunFolder{up.dir}.etcd_folders())),
       folder_{os::create_writable_folder(up.dir)},
       lock_(folder_.path),
       resumes_(scenario::holds_scenario(folder_.path, scenario)),
@@ -221,7 +227,7 @@ etcd::EtcdOptions start_local_etcd(const RunFolder& run, const supervisor::RunId
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
     const Address metrics = ports.reserve_any();
     const std::string metrics_socket = fmt::format("peer-{}-metrics:0", id);
-    guards.proxies.emplace_back(endpoints[id], run.etcd_socket(id), credentials.tls());
+    guards.proxies.emplace_back(endpoints[id], run.etcd_socket(id), credentials.tls(), etcd::SocketSpeaks::tls);
     guards.relays.emplace_back(metrics, run.path / "etcd" / metrics_socket, net::Readers::owner);
     const etcd::EtcdServiceOptions member{.program = program,
                                           .members = members,

@@ -46,6 +46,7 @@ struct RunFolder {
   /// run. Throws a UserError if they belong to different runs or another scenario, or have been swapped. Changes
   /// nothing.
   supervisor::RunIdentity identify(const Scenario& scenario) const;
+  std::vector<Path> etcd_folders() const;
   /// Those of etcd's members and of the stores, relative to `path`.
   std::vector<Path> data_folders() const;
 };

@@ -8,6 +8,7 @@
 #include "cluster/folders/store_folder.hpp"
 #include "cluster/namesake.hpp"
 #include "cluster/settings/seats.hpp"
+#include "etcd/calls/external_etcd.hpp"
 #include "etcd/files/disk.hpp"
 #include "etcd/member/executable.hpp"
 #include "etcd/member/scrubber.hpp"
@@ -345,7 +346,7 @@ void MachineRoles::start_etcd(u32 etcd_index) {
       .run = run_,
       .cluster = cluster_.name,
       .prefix = cluster_.etcd_options().prefix,
-      .listen_peer_url = cluster_.insecure ? "unix://peers:0" : "unixs://peers:0",
+      .listen_peer_url = "unix://peers:0",
       .listen_client_url = cluster_.insecure ? "unix://clients:0" : "unixs://clients:0",
       .listen_status = listen(Port::etcd_status),
       .listen_metrics_url = "unix://metrics:0",
@@ -363,9 +364,10 @@ void MachineRoles::start_etcd(u32 etcd_index) {
   }
   // etcd has no bound on what strangers may cost it, and even loopback is open to the machine's other users.
   if (options.credentials) {
-    etcd_client_proxy_.emplace(listen(Port::etcd_client), data_.sockets() / "clients:0", *options.credentials);
+    etcd_client_proxy_.emplace(listen(Port::etcd_client), data_.sockets() / "clients:0", *options.credentials,
+                               etcd::SocketSpeaks::tls);
     etcd_peer_proxy_.emplace(listen(Port::etcd_peer), data_.sockets() / "peers:0", *options.credentials,
-                             guard_of_log(options));
+                             etcd::SocketSpeaks::plainly, guard_of_log(options));
   } else {
     supervisor_.start({.role = "etcd-guard", .id = etcd_index, .address = cluster_.address(name_, Port::etcd_peer)},
                       etcd_guard_job(options, listen(Port::etcd_peer), listen(Port::etcd_client)));
@@ -381,6 +383,7 @@ void MachineRoles::start_etcd(u32 etcd_index) {
 
 void MachineRoles::start_coordinator(u32 id) {
   const etcd::EtcdOptions etcd = cluster_.etcd_options();
+  if (!cluster_.external_etcd.empty()) external_etcd_watch_ = etcd::watch_external_etcd(etcd, notify_);
   const auto working_machines = u32(cluster_.machines.size() - cluster_.no_workers.size());
   const u32 workers_each = cluster_.workers_per_machine.value_or(u32(os::usable_numa_nodes().size()));
   Names machines = cluster_.machines;

@@ -99,6 +99,7 @@ class MachineRoles {
   std::optional<etcd::MemberProxy> etcd_peer_proxy_;
   std::optional<etcd::MemberDialler> etcd_dialler_;
   std::optional<net::MetricsRelay> etcd_metrics_relay_;
+  std::jthread external_etcd_watch_;
   std::optional<host::EndingWatcher> ending_watcher_;
   std::optional<GatewayMemory> gateway_memory_;
   supervisor::Supervisor supervisor_;

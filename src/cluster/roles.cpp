@@ -20,6 +20,7 @@
 #include "cluster/folders/store_folder.hpp"
 #include "cluster/settings/seats.hpp"
 #include "cluster/settings/worker_layout.hpp"
+#include "etcd/calls/external_etcd.hpp"
 #include "host/host.hpp"
 #include "http/server.hpp"
 #include "net/ports.hpp"
@@ -161,6 +162,9 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
   hosting.etcd = {coordinator.etcd, coordinator.etcd_prefix, tls_from(coordinator.etcd_credentials),
                   coordinator.etcd_sockets};
   host::Host host(hosting);
+  // `up` has an etcd of its own, and a `node` says these things itself.
+  const auto warn = std::bind_front(os::write_log, protocol::LogEvent::Level::warning, "etcd_settings");
+  const std::jthread watching = role.ports_are_kept ? std::jthread() : etcd::watch_external_etcd(*hosting.etcd, warn);
   protocol::CoordinatorOptions options = coordinator.run.for_coordinator(scenario);
   if (coordinator.run.as_large) behave_as_large(options);
   options.id = protocol::CoordinatorId{role.id};

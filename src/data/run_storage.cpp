@@ -128,9 +128,9 @@ RunStorage::RunStorage(const Path& dir, scenario::Models models)
   // How the copies come to an agreement is of no concern to the operator.
   const supervisor::Notify ignore = [](const std::string& /*text*/) {};
   supervisor_.emplace(copy.path, scratch_->lock(), ignore);
-  etcd_ = cluster::start_local_etcd(copy, identity, etcd::find_etcd(), etcd::DamagedMember::is_left_alone, ports_,
-                                    etcd_guards_, *supervisor_, ignore, false,
-                                    [this](std::size_t id) { has_bad_data_[id] = true; });
+  etcd_ = cluster::start_local_etcd(copy, identity, etcd::find_etcd(copy.etcd_folders()),
+                                    etcd::DamagedMember::is_left_alone, ports_, etcd_guards_, *supervisor_, ignore,
+                                    false, [this](std::size_t id) { has_bad_data_[id] = true; });
   const Instant deadline = std::chrono::steady_clock::now() + kTimeForCopiesToStart;
   for (const auto& [id, log] : logs) {
     while (etcd_disks().sound && !etcd::EtcdAdmin(etcd_).status(id) && std::chrono::steady_clock::now() < deadline)

@@ -21,11 +21,7 @@ json::object call(const EtcdOptions& options, Duration timeout, std::string_view
   const net::TlsContext tls = caller_tls(options.credentials);
   EtcdAnswer failure{"etcd has no endpoints"};
   for (const Address& address : options.endpoints) {
-    asio::io_context context(1);
-    EtcdEndpoint endpoint(context, address, tls, options.socket_of(address));
-    EtcdAnswer answer;
-    endpoint.post(path, request, net::clock_now() + timeout, [&](EtcdAnswer given) { answer = std::move(given); });
-    context.run();
+    EtcdAnswer answer = post_and_wait(address, tls, options.socket_of(address), path, request, timeout);
     if (answer.error.empty()) return std::move(answer.body);
     // An error message from etcd is more useful than another member's timeout, so it is kept.
     if (!failure.refused) failure = std::move(answer);

@@ -168,4 +168,14 @@ void EtcdEndpoint::post(std::string_view path, std::string json, Instant deadlin
   std::make_shared<Exchange>(*this, std::move(request), deadline, std::move(done))->start();
 }
 
+EtcdAnswer post_and_wait(const Address& address, const net::TlsContext& tls, const std::filesystem::path& socket,
+                         std::string_view path, const std::string& json, Duration timeout) {
+  asio::io_context context(1);
+  EtcdEndpoint endpoint(context, address, tls, socket);
+  EtcdAnswer answer;
+  endpoint.post(path, json, net::clock_now() + timeout, [&](EtcdAnswer given) { answer = std::move(given); });
+  context.run();
+  return answer;
+}
+
 }  // namespace tickgrid::etcd

@@ -45,4 +45,8 @@ class EtcdEndpoint {
   std::vector<std::unique_ptr<Connection>> idle_;
 };
 
+/// One request, on a connection of its own.
+EtcdAnswer post_and_wait(const Address& address, const net::TlsContext& tls, const std::filesystem::path& socket,
+                         std::string_view path, const std::string& json, Duration timeout);
+
 }  // namespace tickgrid::etcd

@@ -153,4 +153,10 @@ std::map<u64, std::string> read_peer_urls(const Path& database) try {
   return {};
 }
 
+std::string read_cluster_version(const Path& database) try {
+  return Database(database).get("cluster", "clusterVersion");
+} catch (const std::exception&) {
+  return {};
+}
+
 }  // namespace tickgrid::etcd

@@ -12,5 +12,7 @@ namespace tickgrid::etcd {
 u64 read_applied_index(const Path& database);
 /// Of the members that it lists, by their ids. There are none if that cannot be read.
 std::map<u64, std::string> read_peer_urls(const Path& database);
+/// The version that all its cluster's members have reached, such as "3.5.0". It is empty if that cannot be read.
+std::string read_cluster_version(const Path& database);
 
 }  // namespace tickgrid::etcd

@@ -76,6 +76,8 @@ bool EtcdDisk::has_database() const { return fs::exists(database_in(folder_)) &&
 
 u64 EtcdDisk::applied_index() const { return read_applied_index(database_in(folder_)); }
 
+std::optional<Release> EtcdDisk::series() const { return parse_release(read_cluster_version(database_in(folder_))); }
+
 WalSummary EtcdDisk::read_log() const {
   WalSummary log = read_wal(folder_);
   recall_term_starts(folder_ / "member", log);

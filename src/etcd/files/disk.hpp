@@ -1,5 +1,6 @@
 #pragma once
 
+#include "etcd/files/release.hpp"
 #include "etcd/files/wal.hpp"
 
 namespace tickgrid::etcd {
@@ -15,6 +16,8 @@ class EtcdDisk {
   bool has_database() const;
   /// The last entry that the database claims to have applied, or 0. etcd must not be running.
   u64 applied_index() const;
+  /// The series of releases to which its cluster has moved on, if the database says. No earlier one starts on it.
+  std::optional<Release> series() const;
   /// A member without a quorum answers no request, so this is the only way to learn how far its log goes.
   WalSummary read_log() const;
   /// Of one of copies().

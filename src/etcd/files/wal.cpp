@@ -20,8 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kKnownVersion = "3.4";
-
 enum class RecordType : u64 { metadata = 1, entry = 2, hard_state = 3, checksum_seed = 4, snapshot = 5 };
 
 /// The numbers of a record's three fields.
@@ -441,14 +439,6 @@ void append_to_wal(const Path& data_dir, std::span<const RaftEntry> entries) {
 
 void remove_spare_wal_files(const Path& data_dir) {
   for (const char* name : {"0.tmp", "1.tmp"}) fs::remove(wal_folder(data_dir) / name);
-}
-
-void require_known_wal_format(const Path& program, std::string_view printed_version) {
-  if (printed_version.find(fmt::format("etcd Version: {}.", kKnownVersion)) != std::string_view::npos) return;
-  throw UserError(
-      fmt::format("{} says \"{}\", but tickgrid reads etcd's write-ahead log, and knows its format only for etcd {}; "
-                  "install that, or name it in TICKGRID_ETCD",
-                  program.string(), printed_version.substr(0, printed_version.find('\n')), kKnownVersion));
 }
 
 }  // namespace tickgrid::etcd

@@ -1,5 +1,5 @@
-// The only code that knows the format of etcd's write-ahead log. That format is private to etcd, so this also says
-// which versions of etcd may be used. journal/etcd-membership.md explains why we read it.
+// The only code that knows the format of etcd's write-ahead log. That format is private to etcd, so release.hpp says
+// which releases may be used. journal/etcd-membership.md explains why we read it.
 #pragma once
 
 #include <compare>
@@ -100,8 +100,5 @@ void append_to_wal(const Path& data_dir, std::span<const RaftEntry> entries);
 
 /// Deletes the large, empty files that etcd has allocated for later use. etcd must not be running.
 void remove_spare_wal_files(const Path& data_dir);
-
-/// Throws a UserError unless read_wal() knows the format of the etcd whose `--version` printed this.
-void require_known_wal_format(const Path& program, std::string_view printed_version);
 
 }  // namespace tickgrid::etcd

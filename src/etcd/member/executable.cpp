@@ -6,7 +6,7 @@
 
 #include <sstream>
 
-#include "etcd/files/wal.hpp"
+#include "etcd/files/disk.hpp"
 #include "os/child.hpp"
 #include "os/resources.hpp"
 #include "tickgrid/settings.hpp"
@@ -33,21 +33,38 @@ Path search_for_etcd() {
   throw UserError("etcd is not on the PATH; install it (apt install etcd-server), or name it in TICKGRID_ETCD");
 }
 
-/// Older ones apply entries before they have synced them, so that a sound database could be ahead of its log.
-void require_recent_patch(const Path& program, const std::string& printed_version) {
-  constexpr int kFirstGoodPatch = 21;
-  for (int patch = 0; patch < kFirstGoodPatch; ++patch) {
-    if (printed_version.find(fmt::format("etcd Version: 3.4.{}\n", patch)) == std::string::npos) continue;
+Release require_good_release(const Path& program, const std::string& printed) {
+  constexpr std::string_view kLabel = "etcd Version: ";
+  const std::size_t label = printed.find(kLabel);
+  const auto release = label != std::string::npos ? parse_release(printed.substr(label + kLabel.size())) : std::nullopt;
+  const auto first_good = release ? first_good_release(*release) : std::nullopt;
+  if (!release || !first_good) {
     throw UserError(
-        fmt::format("{} is etcd 3.4.{}, which is too old; install 3.4.{} or later, or name it in "
-                    "TICKGRID_ETCD",
-                    program.string(), patch, kFirstGoodPatch));
+        fmt::format("{} says \"{}\", but tickgrid reads etcd's write-ahead log, and knows its format only for etcd 3.4 "
+                    "and 3.5; install one of those, or name it in TICKGRID_ETCD",
+                    program.string(), printed.substr(0, printed.find('\n'))));
+  }
+  if (*release >= *first_good) return *release;
+  throw UserError(fmt::format("{} is etcd {}, which is too old; install {} or later, or name it in TICKGRID_ETCD",
+                              program.string(), to_text(*release), to_text(*first_good)));
+}
+
+/// One folder's word is not enough, since one flipped bit makes 3.5 of 3.4.
+void refuse_to_go_back(const Path& program, Release release, std::span<const Path> folders) {
+  std::size_t later = 0;
+  for (const Path& folder : folders) {
+    const std::optional<Release> series = EtcdDisk(folder).series();
+    if (!series || *series <= release || ++later < 2) continue;
+    throw UserError(
+        fmt::format("{0} is etcd {1}, but the run has gone on under etcd {2}.{3}, and there is no way back; "
+                    "install {2}.{3}, or name it in TICKGRID_ETCD",
+                    program.string(), to_text(release), series->major, series->minor));
   }
 }
 
 }  // namespace
 
-Path find_etcd() {
+Path find_etcd(std::span<const Path> folders) {
   Path program = search_for_etcd();
   const os::UniqueFd printed(::memfd_create("printed", MFD_CLOEXEC));
   const os::Child etcd({.program = program, .arguments = {"--version"}}, printed.get(), printed.get());
@@ -55,9 +72,7 @@ Path find_etcd() {
   while (!exit) exit = etcd.wait(std::chrono::minutes(1));
   // A program that cannot even say its version writes no log, and its supervisor reports each failure to start it.
   if (exit->status != 0) return program;
-  const std::string version(os::map_file(printed).text());
-  require_known_wal_format(program, version);
-  require_recent_patch(program, version);
+  refuse_to_go_back(program, require_good_release(program, std::string(os::map_file(printed).text())), folders);
   return program;
 }
 

@@ -226,11 +226,12 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
 }  // namespace
 
 MemberProxy::MemberProxy(const Address& listen, const Path& target, const std::optional<net::Credentials>& credentials,
-                         const RequestGuard& guard, bool port_is_kept) {
+                         SocketSpeaks speaks, const RequestGuard& guard, bool port_is_kept) {
   const net::TlsContext tls = credentials ? net::load_credentials(*credentials) : nullptr;
-  const auto serve = [target, tls, guard](std::shared_ptr<MemberStream> member) {
+  const auto serve = [target, inner = speaks == SocketSpeaks::tls ? tls : nullptr,
+                      guard](std::shared_ptr<MemberStream> member) {
     net::Tcp::socket socket = net::connect_to_socket_file(member->socket().get_executor(), target);
-    std::make_shared<Tunnel>(std::move(member), std::move(socket), tls, guard)->open();
+    std::make_shared<Tunnel>(std::move(member), std::move(socket), inner, guard)->open();
   };
   server_ = std::make_unique<MemberServer>(listen, tls, serve, port_is_kept);
 }

@@ -19,13 +19,16 @@ struct RequestGuard {
   std::function<bool()> allows;
 };
 
+/// etcd 3.5 serves its peers' Unix socket without TLS, whatever it is told. Only its owner can reach that socket.
+enum class SocketSpeaks : u8 { plainly, tls };
+
 /// Stands in front of a socket of etcd, which has no limit on what strangers may cost it. It passes on the connections
-/// of members, again under TLS, and holds all others under an Admission. Without credentials it passes on all.
+/// of members, and holds all others under an Admission. Without credentials it passes on all.
 class MemberProxy {
  public:
   /// `target` is a Unix socket. Throws a UserError if it cannot listen.
   MemberProxy(const Address& listen, const Path& target, const std::optional<net::Credentials>& credentials,
-              const RequestGuard& guard = {}, bool port_is_kept = false);
+              SocketSpeaks speaks, const RequestGuard& guard = {}, bool port_is_kept = false);
   ~MemberProxy();
 
  private:

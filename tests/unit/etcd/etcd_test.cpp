@@ -1,5 +1,6 @@
 // Against real members of etcd.
 #include <fmt/format.h>
+#include <gmock/gmock.h>
 #include <spawn.h>
 #include <sys/wait.h>
 
@@ -8,6 +9,8 @@
 #include <fstream>
 #include <protozero/pbf_writer.hpp>
 
+#include "etcd/calls/endpoint.hpp"
+#include "etcd/calls/external_etcd.hpp"
 #include "etcd/files/disk.hpp"
 #include "etcd/files/majority.hpp"
 #include "etcd/files/term_history.hpp"
@@ -310,6 +313,51 @@ TEST(Etcd, TakesOurCertificatesAndNoOthers) {
   EXPECT_FALSE(EtcdAdmin(impostor).healthy());
   impostor.credentials->authority = etcd.options().credentials->authority;
   EXPECT_FALSE(EtcdAdmin(impostor).healthy());
+}
+
+std::vector<std::string> wrong_settings_of(const EtcdOptions& options, std::size_t expected) {
+  std::optional<std::vector<std::string>> findings;
+  // A member that is slow to answer is passed over.
+  EXPECT_TRUE(eventually([&] {
+    try {
+      findings = ExternalEtcd(options).find_wrong_settings();
+    } catch (const EtcdError&) {
+      return false;
+    }
+    return findings && findings->size() >= expected;
+  }));
+  return findings.value_or(std::vector<std::string>{});
+}
+
+TEST(ExternalEtcd, EachMemberMustBeListedOnce) {
+  using testing::ElementsAre, testing::HasSubstr;
+  const EtcdCluster etcd(2, true);
+  EtcdOptions options = etcd.options();
+  EXPECT_THAT(wrong_settings_of(options, 0), ElementsAre());
+  options.endpoints[1] = options.endpoints[0];
+  EXPECT_THAT(wrong_settings_of(options, 1), ElementsAre(HasSubstr("list each member once")));
+  options.endpoints.pop_back();
+  EXPECT_THAT(wrong_settings_of(options, 1), ElementsAre(HasSubstr("has 2 members")));
+}
+
+TEST(ExternalEtcd, OldRevisionsAreNoticedUntilTheyAreCompacted) {
+  const EtcdCluster etcd(1);
+  EtcdOptions options = etcd.options();
+  ExternalEtcd external(options);
+  EXPECT_FALSE(external.keeps_old_revisions());
+  EXPECT_FALSE(external.keeps_old_revisions()) << "nothing has been written";
+  for (const char* prefix : {"/a/", "/b/"}) {
+    options.prefix = prefix;
+    ASSERT_TRUE(eventually_claims(options, "x"));
+  }
+  EXPECT_TRUE(eventually([&] { return external.keeps_old_revisions(); }));
+
+  const auto post = [&](std::string_view path, const std::string& request) {
+    return post_and_wait(options.endpoints[0], nullptr, {}, path, request, kTestTimeout);
+  };
+  const std::string newest = post("/v3/maintenance/status", "{}").body.at("header").at("revision").as_string().c_str();
+  ASSERT_EQ(post("/v3/kv/compaction", R"({"revision": )" + newest + "}").error, "");
+  EXPECT_FALSE(external.keeps_old_revisions());
 }
 
 TEST(Etcd, AMemberJoinsAsALearner) {

@@ -1,0 +1,31 @@
+// Checks what the manual asks of an etcd that somebody else runs. etcd does not tell its settings, so they are judged
+// by what it does.
+#pragma once
+
+#include <functional>
+#include <thread>
+
+#include "etcd/calls/admin.hpp"
+
+namespace tickgrid::etcd {
+
+/// Blocking calls. Each finding is a sentence that names the remedy.
+class ExternalEtcd {
+ public:
+  explicit ExternalEtcd(EtcdOptions options) : options_(std::move(options)) {}
+
+  /// Of the members that answer. Nothing if they have no quorum.
+  std::optional<std::vector<std::string>> find_wrong_settings() const;
+  /// Whether it still has a revision that was out of date at the last call. It is false if that cannot be told.
+  bool keeps_old_revisions();
+  bool has_seen_an_old_revision() const { return outdated_revision_ != 0; }
+
+ private:
+  EtcdOptions options_;
+  u64 outdated_revision_ = 0;
+};
+
+/// Checks the settings once, and the revisions for as long as the thread lives.
+std::jthread watch_external_etcd(EtcdOptions options, std::function<void(const std::string&)> warn);
+
+}  // namespace tickgrid::etcd
