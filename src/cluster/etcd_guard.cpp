@@ -7,7 +7,7 @@
 namespace tickgrid::cluster {
 
 etcd::RequestGuard guard_of_log(const etcd::EtcdServiceOptions& member) {
-  return {etcd::kRequestToReplaceLog, [member] { return may_log_be_replaced(member); }};
+  return {etcd::kRequestToReplaceLog, std::bind_front(etcd::prepare_for_database, member)};
 }
 
 std::unique_ptr<supervisor::Service> etcd_guard_job(const etcd::EtcdServiceOptions& member, const Address& peers,

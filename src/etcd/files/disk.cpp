@@ -84,6 +84,12 @@ WalSummary EtcdDisk::read_log() const {
   return log;
 }
 
+void EtcdDisk::follow_log(WalSummary& reading) const {
+  const RaftPosition snapshot = reading.snapshot;
+  follow_wal(folder_, reading);
+  if (reading.snapshot != snapshot) recall_term_starts(folder_ / "member", reading);
+}
+
 WalSummary EtcdDisk::read_log_of_copy(const Path& copy) {
   WalSummary log = read_wal_of_copy(copy);
   recall_term_starts(copy, log);

@@ -22,7 +22,7 @@ class EtcdDisk {
   WalSummary read_log() const;
   /// Of one of copies().
   static WalSummary read_log_of_copy(const Path& copy);
-  void follow_log(WalSummary& reading) const { follow_wal(folder_, reading); }
+  void follow_log(WalSummary& reading) const;
   void append_to_log(std::span<const RaftEntry> entries) const { append_to_wal(folder_, entries); }
   void commit_whole_log() const { commit_whole_wal(folder_); }
 

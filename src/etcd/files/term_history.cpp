@@ -12,6 +12,7 @@ namespace {
 
 /// Inside etcd's data, so that it goes wherever the log does.
 Path history_in(const Path& member) { return member / "term-starts"; }
+Path senders_history_in(const Path& member) { return member / "senders-term-starts"; }
 
 std::string text_of(std::span<const TermStart> starts) {
   std::string lines;
@@ -39,7 +40,13 @@ std::vector<TermStart> with_earlier_terms(std::span<const TermStart> starts, std
 }
 
 void keep_term_starts(const Path& data_dir, const WalSummary& log) {
-  if (wal_files(data_dir).size() > 1) os::update_file(history_in(data_dir / "member"), text_of(log.term_starts));
+  const Path member = data_dir / "member";
+  if (wal_files(data_dir).size() > 1 || std::filesystem::exists(senders_history_in(member)))
+    os::update_file(history_in(member), text_of(log.term_starts));
+}
+
+void keep_senders_terms(const Path& data_dir, std::span<const TermStart> terms) {
+  os::update_file(senders_history_in(data_dir / "member"), text_of(terms));
 }
 
 void adopt_earlier_terms(const Path& data_dir, std::span<const TermStart> earlier, WalSummary& log) {
@@ -55,8 +62,10 @@ std::optional<Path> find_damaged_term_starts(const Path& member) {
 }
 
 void recall_term_starts(const Path& member, WalSummary& log) {
-  if (const auto kept = parse_term_starts(os::read_file(history_in(member)).value_or("")))
-    log.term_starts = with_earlier_terms(log.term_starts, *kept);
+  for (const Path& file : {senders_history_in(member), history_in(member)}) {
+    if (const auto kept = parse_term_starts(os::read_file(file).value_or("")))
+      log.term_starts = with_earlier_terms(log.term_starts, *kept);
+  }
 }
 
 }  // namespace tickgrid::etcd

@@ -54,6 +54,13 @@ MemberStatus status_by(const WalSummary& log) {
   return {.position = log.position, .committed = log.committed, .term_starts = log.term_starts};
 }
 
+/// etcd's id for the member that sent this request, or 0.
+u64 sender_of(const std::string& request) {
+  constexpr std::string_view kHeader = "\r\nX-Server-From: ";
+  const std::size_t header = request.find(kHeader);
+  return header < request.find("\r\n\r\n") ? std::strtoull(&request[header + kHeader.size()], nullptr, 16) : 0;
+}
+
 /// What lies beyond damage is unknown, so no other log can be said to hold it.
 bool is_known_to_hold(const MemberStatus& holder, const WalSummary& log) {
   return log.damage.empty() && !has_lost(holder, status_by(log));
@@ -335,7 +342,8 @@ class EtcdService final : public supervisor::Service {
                          .tail = tail_of(reading),
                          .heard = memory_.recall_heard(options_.members.size()),
                          .process = process_,
-                         .sightings = sightings_.get()});
+                         .sightings = sightings_.get(),
+                         .member = reading.member});
   }
 
   /// Their disks may be older than that of a member that is joining, and only they can found etcd again.
@@ -705,14 +713,18 @@ bool do_others_hold_its_log(const EtcdServiceOptions& member) {
   return holders > member.members.size() / 2;
 }
 
-bool may_log_be_replaced(const EtcdServiceOptions& member) try {
-  MemberStatus own = status_by(EtcdDisk(member.folder).read_log());
-  if (own.committed == RaftPosition{}) return true;
+bool prepare_for_database(const EtcdServiceOptions& member, const std::string& request) try {
+  const MemberStatus own = status_by(EtcdDisk(member.folder).read_log());
   std::vector<std::optional<MemberStatus>> all;
   for (const EtcdMemberConfig& config : member.members)
     all.push_back(all.size() == member.own_index ? own : status_of(config, member.credentials));
   lend_earlier_terms(all);
-  return is_held_by_majority(all, member.own_index);
+  if (own.committed != RaftPosition{} && !is_held_by_majority(all, member.own_index)) return false;
+  const u64 id = sender_of(request);
+  const auto sender = std::ranges::find_if(all, [&](const auto& other) { return other && other->member == id; });
+  if (id == 0 || sender == all.end() || has_lost(sender->value(), own)) return false;
+  keep_senders_terms(member.folder, sender->value().term_starts);
+  return true;
 } catch (const std::exception&) {
   return false;  // The leader will ask again.
 }

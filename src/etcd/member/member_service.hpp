@@ -69,7 +69,8 @@ bool do_others_hold_its_log(const EtcdServiceOptions& member);
 /// How the request begins in which Raft's leader sends its own database, to take the place of a member's.
 constexpr std::string_view kRequestToReplaceLog = "POST /raft/snapshot ";
 /// Whether the running member may be given that. Its log is compared with the others' now, since no clock need have
-/// counted the time for which it was away.
-bool may_log_be_replaced(const EtcdServiceOptions& member);
+/// counted the time for which it was away. A database has no earlier terms, so it passes only once its sender's are on
+/// the member's disk.
+bool prepare_for_database(const EtcdServiceOptions& member, const std::string& request);
 
 }  // namespace tickgrid::etcd

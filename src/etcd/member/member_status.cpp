@@ -11,7 +11,7 @@ namespace tickgrid::etcd {
 namespace {
 
 /// It changes with the fields, so that a supervisor of another build counts as silent, and is not misread.
-constexpr std::string_view kFormat = "standing-4";
+constexpr std::string_view kFormat = "standing-5";
 
 bool is_voter(const std::optional<MemberStatus>& member) {
   return member && !member->joining && member->position != RaftPosition{};
@@ -73,7 +73,7 @@ std::string to_text(const MemberStatus& status) {
       fmt::format("{} {:d} {:d} {:d} {:d} {:d} {} {} {} {} {}", kFormat, status.blank, status.cleared, status.served,
                   status.joining, status.has_empty_store, status.failed_turns, status.position.term,
                   status.position.index, status.committed.term, status.committed.index);
-  text += fmt::format(" {} {}", status.run, status.lot);
+  text += fmt::format(" {} {} {}", status.run, status.lot, status.member);
   text += fmt::format(" {:d} {}", status.is_excused, status.heard.size());
   for (const RaftPosition& entry : status.heard) text += fmt::format(" {} {}", entry.term, entry.index);
   text += fmt::format(" {} {}", status.process, status.sightings.size());
@@ -93,7 +93,7 @@ std::optional<MemberStatus> parse_member_status(const std::string& text) {
   words.ignore(kFormat.size());
   words >> status.blank >> status.cleared >> status.served >> status.joining >> status.has_empty_store >>
       status.failed_turns >> status.position.term >> status.position.index >> status.committed.term >>
-      status.committed.index >> status.run >> status.lot >> status.is_excused;
+      status.committed.index >> status.run >> status.lot >> status.member >> status.is_excused;
   std::size_t members = 0;
   words >> members;
   for (RaftPosition entry; status.heard.size() < members && words >> entry.term >> entry.index;)

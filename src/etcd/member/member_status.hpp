@@ -41,6 +41,8 @@ struct MemberStatus {
   u64 process = 0;
   /// By index, the process that answered under that name when it last asked, or 0.
   std::vector<u64> sightings;
+  /// etcd's id for it, or 0.
+  u64 member = 0;
 };
 
 std::string to_text(const MemberStatus& status);

@@ -196,7 +196,7 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
     };
     // A request is sent only once the last has been answered, so it begins a read.
     if (!guard_.allows || !std::string_view(buffer.data(), bytes).starts_with(guard_.beginning)) return write();
-    once_allowed(std::async(std::launch::async, guard_.allows), write);
+    once_allowed(std::async(std::launch::async, guard_.allows, std::string(buffer.data(), bytes)), write);
   }
 
   /// The other tunnels go on meanwhile, or Raft's leader would miss this member's heartbeats.

@@ -16,7 +16,8 @@ class MemberServer;
 /// connection is closed.
 struct RequestGuard {
   std::string_view beginning;
-  std::function<bool()> allows;
+  /// It is given the request's first bytes, which as a rule hold its head.
+  std::function<bool(const std::string&)> allows;
 };
 
 /// etcd 3.5 serves its peers' Unix socket without TLS, whatever it is told. Only its owner can reach that socket.
