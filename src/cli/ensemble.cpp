@@ -45,7 +45,7 @@ u32 members_at_once(u32 members, u32 cores, const data::Future& future) {
   const u64 each_bytes = 1 + kRoomToGrow * (future.checkpoint ? future.checkpoint->bytes() : 0);
   const u32 rounds = std::max<u32>(1, members / cores);
   const u32 wanted = cores < os::usable_cores() ? std::min(members, cores) : (members + rounds - 1) / rounds;
-  return u32(std::max<u64>(1, std::min<u64>(wanted, os::usable_memory_bytes() / each_bytes)));
+  return u32(std::max<u64>(1, std::min<u64>(wanted, os::process_memory_bytes() / each_bytes)));
 }
 
 /// All that the members' outcomes depend on, in the order in which a difference is best explained.

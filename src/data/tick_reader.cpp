@@ -53,7 +53,7 @@ TickReader::TickReader(RunSource& source, std::optional<Tick> tick)
 void TickReader::replay() {
   // Tiles take at least their stored size, and their messages and the next tick's need room as well.
   const u64 bytes = excerpt_.checkpoint ? excerpt_.checkpoint->decompressed_bytes() : 0;
-  if (bytes > os::usable_memory_bytes() / 2) {
+  if (bytes > os::process_memory_bytes() / 2) {
     throw UserError(
         fmt::format("--tick: a replay must hold the whole grid, and {} MiB are too much for this machine; ask for tick "
                     "{}, which needs none, and start a cluster --from that",
@@ -106,7 +106,7 @@ void TickReader::read(u32 threads, const Take& take, const Has& has) {
 
 void TickReader::pack(const JobRunner& runner, const Take& take) {
   const std::shared_ptr<grid::Snapshot> grid = replay_->shard().snapshot({grid::kAllKeys}, protocol::kUsualChunkBytes);
-  const protocol::MemoryBudget budget(os::usable_memory_bytes(), 1);
+  const protocol::MemoryBudget budget(os::process_memory_bytes(), 1);
   protocol::Manifest manifest{.tick = tick_, .summary = replay_->summary()};
   manifest.chunks.resize(grid->chunk_count());
   Progress progress(fmt::format("packing tick {}", tick_), manifest.chunks.size());

@@ -7,9 +7,11 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <set>
+#include <sstream>
 
 #include "os/files.hpp"
 #include "os/resources.hpp"
@@ -45,6 +47,18 @@ bool lets_others(const Path& folder, const Status& status, mode_t as_group, mode
   return ::getxattr(folder.c_str(), "system.posix_acl_access", nullptr, 0) > 0 || !is_own_group(status.st_gid);
 }
 
+/// The operator says that no stranger can reach it, whatever its mode, as is so of a container's own volume.
+bool is_on_trusted_volume(const Path& folder) {
+  const char* named = std::getenv("TICKGRID_TRUSTED_VOLUMES");
+  std::istringstream volumes(named != nullptr ? named : "");
+  for (std::string each; std::getline(volumes, each, ':');) {
+    std::error_code absent;
+    const Path volume = fs::canonical(each, absent);
+    if (!absent && std::ranges::mismatch(volume, folder).in1 == volume.end()) return true;
+  }
+  return false;
+}
+
 /// Follows a path as the kernel would, and checks each step before it takes the next.
 class Walk {
  public:
@@ -65,12 +79,14 @@ class Walk {
   void require_closed(bool may_be_sticky) const {
     const Status status = status_of(at_);
     if (may_be_sticky && ((status.st_mode & S_ISVTX) != 0 || above_program_.contains(at_))) return;
-    if (!lets_others(at_, status, S_IWGRP, S_IWOTH)) return;
+    if (!lets_others(at_, status, S_IWGRP, S_IWOTH) || is_on_trusted_volume(at_)) return;
     for (Path above = at_.parent_path(); above.has_relative_path(); above = above.parent_path()) {
       if (!lets_others(above, status_of(above), S_IXGRP, S_IXOTH)) return;
     }
-    throw UserError(fmt::format("{0}: other users may write in {1}; use another folder, or run `chmod go-w {1}`",
-                                wanted_.string(), at_.string()));
+    throw UserError(
+        fmt::format("{0}: other users may write in {1}; use another folder, or run `chmod go-w {1}`, or if it is a "
+                    "container's own volume, name it in TICKGRID_TRUSTED_VOLUMES",
+                    wanted_.string(), at_.string()));
   }
 
  private:

@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <array>
@@ -15,21 +16,28 @@
 namespace tickgrid::os {
 namespace {
 
-/// The contents of a file in each control group that we are in, and in their ancestors. `controller` is empty for
-/// version 2 of control groups.
-std::vector<std::string> cgroup_files(const std::string& controller, const std::string& file) {
-  std::vector<std::string> found;
-  std::istringstream lines(read_file("/proc/self/cgroup").value_or(""));
-  const std::string marker = ":" + controller + ":/";
-  for (std::string line; std::getline(lines, line);) {
-    const std::size_t at = line.find(marker);
-    if (at == std::string::npos) continue;
-    for (Path group = line.substr(at + marker.size());; group = group.parent_path()) {
-      if (auto contents = read_file(Path("/sys/fs/cgroup") / controller / group / file)) found.push_back(*contents);
+/// The control groups that we are in, and their ancestors, innermost first. `controller` is empty for version 2.
+std::vector<Path> control_groups(const std::string& controller, const Path& root) {
+  std::vector<Path> groups;
+  std::istringstream lines(read_file(root / "proc/self/cgroup").value_or(""));
+  // A line is like "2:cpu,cpuacct:/job".
+  for (std::string id, controllers, path;
+       std::getline(lines, id, ':') && std::getline(lines, controllers, ':') && std::getline(lines, path);) {
+    if (("," + controllers + ",").find("," + controller + ",") == std::string::npos) continue;
+    for (Path group = Path(path).relative_path();; group = group.parent_path()) {
+      groups.push_back(root / "sys/fs/cgroup" / controller / group);
       if (group.empty()) break;
     }
   }
-  return found;
+  return groups;
+}
+
+/// The file's first or later number. There is none for "max" or -1, which say that there is no limit.
+std::optional<u64> number_in(const Path& file, int place = 0) {
+  std::istringstream words(read_file(file).value_or(""));
+  i64 number = 0;
+  for (; place >= 0; --place) words >> number;
+  return words && number >= 0 ? std::optional<u64>(number) : std::nullopt;
 }
 
 /// Those of our cores that are on a NUMA node, which Linux lists in the form "0-3,8,10-11".
@@ -49,24 +57,50 @@ cpu_set_t own_cores_on(u32 node, const Path& sysfs) {
 
 }  // namespace
 
-u64 usable_memory_bytes() {
+u64 usable_memory_bytes(const Path& root) {
   u64 bytes = u64(::sysconf(_SC_PHYS_PAGES)) * u64(::sysconf(_SC_PAGESIZE));
-  for (const auto& limits : {cgroup_files("", "memory.max"), cgroup_files("memory", "memory.limit_in_bytes")}) {
-    for (const std::string& text : limits) {
-      if (u64 limit = 0; std::istringstream(text) >> limit) bytes = std::min(bytes, limit);
-    }
+  const auto limit_by = [&](const std::string& controller, const char* file) {
+    for (const Path& group : control_groups(controller, root))
+      bytes = std::min(bytes, number_in(group / file).value_or(bytes));
+  };
+  limit_by("", "memory.max");
+  limit_by("", "memory.high");  // Above it, the kernel all but stops the group.
+  limit_by("memory", "memory.limit_in_bytes");
+  return bytes;
+}
+
+u64 process_memory_bytes() {
+  u64 bytes = usable_memory_bytes();
+  for (const int resource : {RLIMIT_AS, RLIMIT_DATA}) {
+    if (rlimit limit{}; ::getrlimit(resource, &limit) == 0) bytes = std::min<u64>(bytes, limit.rlim_cur / 2);
   }
   return bytes;
 }
 
-u32 usable_cores() {
+u32 usable_cores(const Path& root) {
   cpu_set_t allowed;
   u64 cores =
       ::sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : ::sysconf(_SC_NPROCESSORS_ONLN);
-  for (const std::string& text : cgroup_files("", "cpu.max")) {
-    if (u64 quota = 0, period = 0; std::istringstream(text) >> quota >> period) cores = std::min(cores, quota / period);
-  }
+  const auto limit_by = [&](std::optional<u64> quota, std::optional<u64> period) {
+    if (quota && period && *period != 0) cores = std::min(cores, *quota / *period);
+  };
+  for (const Path& group : control_groups("", root))
+    limit_by(number_in(group / "cpu.max"), number_in(group / "cpu.max", 1));
+  for (const Path& group : control_groups("cpu", root))
+    limit_by(number_in(group / "cpu.cfs_quota_us"), number_in(group / "cpu.cfs_period_us"));
   return u32(std::max<u64>(cores, 1));
+}
+
+u64 count_kills_for_memory(const Path& root) {
+  constexpr std::string_view kLabel = "\noom_kill ";
+  for (const auto& [controller, file] : {std::pair("", "memory.events"), {"memory", "memory.oom_control"}}) {
+    for (const Path& group : control_groups(controller, root)) {
+      const std::string text = read_file(group / file).value_or("");
+      if (const std::size_t at = text.find(kLabel); at != std::string::npos)
+        return std::strtoull(&text[at + kLabel.size()], nullptr, 10);
+    }
+  }
+  return 0;
 }
 
 std::vector<u32> usable_numa_nodes(const Path& sysfs) {

@@ -5,11 +5,14 @@
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <atomic>
 #include <boost/json.hpp>
 #include <condition_variable>
 #include <csignal>
 #include <thread>
+
+#include "os/resources.hpp"
 
 namespace tickgrid::supervisor {
 namespace {
@@ -56,14 +59,36 @@ std::string read_log_from(const Path& log, off_t start) {
   return ::lseek(file.get(), start, SEEK_SET) == start ? os::read_file(file).value_or("") : "";
 }
 
-/// With the reason, if the process is one of ours that has refused to run.
-std::string describe(const os::Exit& exit) {
+/// The first line that has one of these. etcd's are in JSON, and Go's and C++'s runtimes have their own.
+std::string_view find_fatal_line(std::string_view output) {
+  constexpr std::array kSigns{
+      R"("level":"fatal")", R"("level":"panic")", "panic: ",     "fatal error: ",
+      "runtime/cgo: ",      "  what():  ",        "cannot run ", "error while loading shared libraries"};
+  std::size_t first = std::string_view::npos;
+  for (const char* sign : kSigns) first = std::min(first, output.find(sign));
+  if (first == std::string_view::npos) return {};
+  output.remove_prefix(output.rfind('\n', first) + 1);
+  return output.substr(0, output.find('\n'));
+}
+
+/// Why a process that wrote this has ended, if it says. Its time is left out, so that a repeat can be told.
+std::string reason_in(const std::string& output) {
   constexpr std::string_view kComplaint = "\ntickgrid: ";
-  const std::string lines = "\n" + exit.output;
-  const std::size_t found = lines.rfind(kComplaint);
-  if (found == std::string::npos) return exit.description;
-  const std::size_t start = found + kComplaint.size();
-  return fmt::format("{} ({})", exit.description, lines.substr(start, lines.find('\n', start) - start));
+  const std::string lines = "\n" + output;
+  if (const std::size_t found = lines.rfind(kComplaint); found != std::string::npos) {
+    const std::size_t start = found + kComplaint.size();
+    return lines.substr(start, lines.find('\n', start) - start);
+  }
+  const std::string_view line = find_fatal_line(output);
+  boost::system::error_code not_json;
+  const boost::json::value record = boost::json::parse(line, not_json);
+  std::vector<std::string_view> parts;
+  for (const char* field : {"/msg", "/error"}) {
+    const boost::json::value* part = record.find_pointer(field, not_json);
+    if (part != nullptr && part->is_string()) parts.emplace_back(part->get_string());
+  }
+  if (parts.empty()) parts.push_back(line.substr(std::min(line.find_first_not_of(' '), line.size())));
+  return fmt::format("{:.300}", fmt::to_string(fmt::join(parts, ": ")));
 }
 
 }  // namespace
@@ -113,14 +138,20 @@ class Supervisor::Supervised {
     os::UniqueFd output = open_log(log_, O_WRONLY | O_APPEND);
     if (!output) output = os::UniqueFd(::open("/dev/null", O_WRONLY | O_CLOEXEC));  // a full disk must not stop a run
     const off_t log_start = ::lseek(output.get(), 0, SEEK_END);
+    const u64 kills_before = os::count_kills_for_memory();
     const os::Child process(invocation, output.get(), supervisor_.lock_descriptor_);
     if (!record_child(&process)) process.signal(SIGKILL);
     std::optional<os::Exit> exit;
     while (!(exit = process.wait(kCheckEvery))) check(process);
-    if (exit->status.value_or(0) != 0) exit->output = read_log_from(log_, log_start);
+    const std::string said = exit->status != 0 ? read_log_from(log_, log_start) : "";
+    if (exit->status) exit->output = said;
     service_->ended(*exit);
     if (!record_child(nullptr, (is_worker() || draining) && exit->status == 0)) return false;
-    report(fmt::format("{}, and is started again; see {}", describe(*exit), log_.string()));
+    std::string reason = reason_in(said);
+    if (reason.empty() && !exit->status && os::count_kills_for_memory() > kills_before)
+      reason = "the kernel has killed a process of this control group for lack of memory";
+    report(fmt::format("{}{}, and is started again; see {}", exit->description,
+                       reason.empty() ? "" : " (" + reason + ")", log_.string()));
     return true;
   }
 

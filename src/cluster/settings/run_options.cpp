@@ -105,7 +105,8 @@ u64 parse_worker_memory(const std::string& text) {
 
 u64 default_worker_memory(u32 workers) {
   // The last quarter is for the other roles, for the stores' writes on their way to disk, and for the system.
-  return std::max(os::usable_memory_bytes() / 4 * 3 / std::max(workers, 1U), protocol::least_worker_memory_bytes(1));
+  const u64 share = os::usable_memory_bytes() / 4 * 3 / std::max(workers, 1U);
+  return std::max(std::min(share, os::process_memory_bytes()), protocol::least_worker_memory_bytes(1));
 }
 
 }  // namespace tickgrid::cluster

@@ -17,7 +17,7 @@ void HeldTick::read(RunSource& run, std::optional<Tick> tick) {
   constexpr u32 kReadingThreads = 4;
   const protocol::Excerpt newest = run.excerpt(protocol::kAnyTick);
   // The chunks are held beside the tiles that are loaded from them, and those grow.
-  if (const u64 bytes = newest.checkpoint ? newest.checkpoint->bytes() : 0; bytes > os::usable_memory_bytes() / 3) {
+  if (const u64 bytes = newest.checkpoint ? newest.checkpoint->bytes() : 0; bytes > os::process_memory_bytes() / 3) {
     throw UserError(
         fmt::format("a forecast must hold the whole grid, and {} MiB are too much for this machine; take a "
                     "snapshot, and start a cluster --from that",

@@ -73,7 +73,9 @@ os::Invocation member_invocation(const EtcdServiceOptions& options, const std::v
       "--strict-reconfig-check=false",
       // Nobody reads old revisions. Dropping them, and old logs, keeps memory and disk flat.
       "--auto-compaction-mode=periodic", "--auto-compaction-retention=30s", "--snapshot-count=2000", "--max-wals=2",
-      "--max-snapshots=2"};
+      "--max-snapshots=2",
+      // This is its default. Unless it is told so, it maps 10 GiB, which `ulimit -v` may forbid.
+      fmt::format("--quota-backend-bytes={}", 2 * GiB)};
   if (options.credentials) add_tls(arguments, *options.credentials);
   return {.program = options.program,
           .arguments = std::move(arguments),
