@@ -1,6 +1,8 @@
 // One machine's part of a cluster of many.
 #pragma once
 
+#include <thread>
+
 #include "cluster/folders/begun_mark.hpp"
 #include "cluster/folders/gateway_memory.hpp"
 #include "cluster/launcher.hpp"

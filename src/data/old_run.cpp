@@ -141,7 +141,7 @@ std::optional<OldLog> read_member(const Path& member, const os::ScratchFolder& s
       {.program = etcd::find_etcd(),
        .arguments = {"--data-dir=.", "--force-new-cluster", "--listen-peer-urls=unix://peers:0",
                      "--listen-client-urls=unix://clients:0", "--advertise-client-urls=unix://clients:0",
-                     "--heartbeat-interval=10", "--election-timeout=100", "--quota-backend-bytes=2147483648"},
+                     "--heartbeat-interval=10", "--election-timeout=100", "--quota-backend-bytes=2148532224"},
        .environment = std::vector<std::string>{},
        .working_folder = copy},
       output.get(), scratch.lock().descriptor());

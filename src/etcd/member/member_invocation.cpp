@@ -74,8 +74,8 @@ os::Invocation member_invocation(const EtcdServiceOptions& options, const std::v
       // Nobody reads old revisions. Dropping them, and old logs, keeps memory and disk flat.
       "--auto-compaction-mode=periodic", "--auto-compaction-retention=30s", "--snapshot-count=2000", "--max-wals=2",
       "--max-snapshots=2",
-      // This is its default. Unless it is told so, it maps 10 GiB, which `ulimit -v` may forbid.
-      fmt::format("--quota-backend-bytes={}", 2 * GiB)};
+      // With its default of just 2 GiB it maps 10, which `ulimit -v` may forbid. With this it maps 3.
+      fmt::format("--quota-backend-bytes={}", 2049 * MiB)};
   if (options.credentials) add_tls(arguments, *options.credentials);
   return {.program = options.program,
           .arguments = std::move(arguments),
