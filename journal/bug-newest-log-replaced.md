@@ -50,7 +50,21 @@ We had feared that a wrong history would keep an honest member out, because a fo
 We did not count a member without a history as one that lacks the entry: in a cluster whose members had all been replaced before, none that fell behind could ever catch up.
 The tests are `EtcdMemberStatus.AMemberThatWasSentADatabaseHidesNoFork`, `EtcdForkedWal.ShowsAForkFromBeforeItsMemberJoined` and `test_a_member_that_is_far_behind_is_given_the_leaders_database`.
 
+**An eighth way.** That loan came about a second after the member began to serve, and only if a `node` that knew the terms still answered. The rule is now that **a database passes only once its
+sender's terms are on the disk**. The guard reads the sender's id from the request, finds it among the statuses, requires it to hold what this member has committed, and syncs its terms to `member/senders-term-starts`.
+A learner's first database is no exception. So, by induction, every member has the terms since the founding. Nothing of etcd's is written.
+
+| we weighed | but |
+| --- | --- |
+| counting a member without a history as one that lacks the entry | the loss becomes a halt, in a cluster that has lost only one disk |
+| keeping the terms of whichever majority answers | one that is behind may not know the database's term |
+| taking any member whose log ends in the present term for the sender | a fork can give two terms one number |
+| writing them to `term-starts` | the supervisor may write that again before the database has arrived |
+
+It costs a member that is far behind a wait while the leader's `node` is silent. The loans stay, for folders of earlier builds and for `up`, whose members have no guard between them.
+`test_the_newest_log_outlasts_an_old_member_that_has_just_been_sent_a_database` takes a real cluster through it, and `EtcdForkedWal.ShowsAForkFromBeforeTheDatabaseThatItWasSent` tests the file.
+
 **What is left.** The run then halts, but [the stores keep its inputs and its saved tick](essentials.md).
 
 - An etcd of your own has no supervisor of ours, so no fix is possible there.
-- A member learns the earlier terms about a second after it begins to serve. If every `node` that knows them is lost before, nobody has them.
+- Terms that every member had forgotten under an earlier build are gone. They would show only a fork from before that time.

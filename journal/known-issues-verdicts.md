@@ -34,7 +34,6 @@ These rows stay. Each remedy here is untried.
 | A member of etcd stays out | A member that hangs looks like one behind a stalled disk or link. | Only from outside. Its supervisor can test both, and can start a copy of the data by itself. A learner that has caught up beside it would show that the vote can be won back. No real damage has yet made one hang. |
 | A cluster never starts, or keeps changing its leader | Any timeout is passed by a host that is short enough. | That holds for a fixed timeout. One that grows with each wrong suspicion settles on any host that is steadily slow, as etcd's elections already do on slow disks. |
 | A folder that has lost all three owner files | Nothing tells it from a copy of another store's. | That is so of today's format. If `witness` named its store, the one file whose word counts would say whose it is. Without that file the folder has no word to count twice. |
-| etcd's newest log is gone, for a member that was just sent a database | It knows no earlier terms until a `node` has answered it. | The guard hears a majority, with their terms, before it lets a database through. It could keep them then. The window is about a second, and most disks must be old. The row had been deleted, and is back. It has no expected failure, though `EtcdForkedWal.ShowsAForkFromBeforeItsMemberJoined` asserts that the fork is unseen until the terms are lent. |
 | A run with no `--snapshots` begins again | The machines hold the bytes of a first start. | They do, but [a word for each first start](bug-new-run-beside-late-stores.md) would tell. Here the price of silence is a loss, not a wait. |
 | The retry of a large input is refused after an upgrade | The body is gone. | True of inputs that d4218dbd logged. Rescued ones lack the hash only because `pack_inputs` leaves it out. |
 | A halt for memory after a series of inputs | No trial of bounded length foresees a model's growth. | True, and not promised already. But the row's expected failures show less: a halt on the forecast of a run that fits, small inputs that are weighed without the grid's messages, and a restart that forgets those. |

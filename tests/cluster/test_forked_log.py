@@ -199,6 +199,45 @@ def test_the_newest_log_outlasts_an_old_quorum_whose_nodes_do_not_answer(machine
     assert_newest_log_mends_the_run(cluster, inputs)
 
 
+def test_the_newest_log_outlasts_an_old_member_that_has_just_been_sent_a_database(machines, tmp_path):
+    """No `node` is heard that knew the terms around the fork before. Without TLS, etcd runs on while those are frozen."""
+    cluster = start_three(machines, tmp_path, insecure=True)
+    put_back = go_on_from_a_backup(cluster)
+    inputs = cluster.gateway.get("/v1/inputs").body
+    end_the_log(cluster)
+    paused = [cluster.nodes[NEWEST].pid, *(role["pid"] for role in listed_processes(cluster.data(NEWEST)))]
+    for pid in paused:
+        freeze(pid)
+    cluster.kill(*OLD)
+    old_disk = shutil.copytree(cluster.folder / f"backup/{LAGGING}/etcd", cluster.folder / "old-disk")
+    make_old_quorum(cluster, put_back)
+
+    cluster.kill(LAGGING)
+    shutil.rmtree(cluster.data(LAGGING) / "etcd")
+    old_disk.rename(cluster.data(LAGGING) / "etcd")
+    cluster.forget_disks(LAGGING)
+    (cluster.data(LAGGING) / "processes.json").unlink()
+
+    def has_no_leader():
+        """One that still led would take the old disk to have all that it had acknowledged."""
+        status = MemberClient(cluster, RESTORED).call("maintenance/status")
+        return status and "leader" not in status
+
+    eventually("the other to be left without a leader", has_no_leader)
+    with frozen(member_on(cluster, RESTORED)["pid"]):
+        cluster.start(LAGGING, trust_etcd_disk=True)
+        eventually("its guard", lambda: listed_processes(cluster.data(LAGGING), "etcd-guard"))
+        member_on(cluster, LAGGING)
+        freeze(cluster.nodes[LAGGING].pid)
+    eventually("it to be sent a database", MemberClient(cluster, LAGGING).write)
+
+    freeze(cluster.nodes[RESTORED].pid)
+    for pid in [cluster.nodes[LAGGING].pid, *paused]:
+        os.kill(pid, signal.SIGCONT)
+    within(10, lambda: "stays out" in cluster.said(NEWEST))
+    assert_newest_log_mends_the_run(cluster, inputs)
+
+
 @pytest.mark.parametrize("fault", ["no copy can be made", "reboot"])
 def test_no_member_starts_before_it_has_compared_its_log(machines, tmp_path, fault):
     cluster = start_three(machines, tmp_path, insecure=True)

@@ -345,7 +345,6 @@ TEST(ExternalEtcd, OldRevisionsAreNoticedUntilTheyAreCompacted) {
   EtcdOptions options = etcd.options();
   ExternalEtcd external(options);
   EXPECT_FALSE(external.keeps_old_revisions());
-  EXPECT_FALSE(external.keeps_old_revisions()) << "nothing has been written";
   for (const char* prefix : {"/a/", "/b/"}) {
     options.prefix = prefix;
     ASSERT_TRUE(eventually_claims(options, "x"));
@@ -598,6 +597,21 @@ TEST_F(EtcdForkedWal, ADamagedHistoryAccusesNobody) {
     std::ofstream(history()) << damaged;
     EXPECT_FALSE(is_seen_to_lack(whole_)) << at;
   }
+}
+
+TEST_F(EtcdForkedWal, ShowsAForkFromBeforeTheDatabaseThatItWasSent) {
+  fork_and_purge();
+  const EtcdDisk disk(folder_.path());
+  const WalSummary senders = disk.read_log();
+  std::filesystem::remove(history());
+  keep_senders_terms(folder_.path(), senders.term_starts);
+  EXPECT_TRUE(is_seen_to_lack(rival()));
+  EXPECT_FALSE(is_seen_to_lack(whole_));
+
+  // The next sender may know less, and its database may never arrive.
+  keep_term_starts(folder_.path(), disk.read_log());
+  keep_senders_terms(folder_.path(), std::span(senders.term_starts).last(1));
+  EXPECT_TRUE(is_seen_to_lack(rival()));
 }
 
 /// A member that joined later has no history but what another lends it.
