@@ -36,7 +36,7 @@ install(FILES ${PROJECT_BINARY_DIR}/tickgridConfig.cmake ${PROJECT_BINARY_DIR}/t
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME program)
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system)
 install(FILES deploy/debian/sysusers.conf DESTINATION lib/sysusers.d RENAME tickgrid.conf)
-install(DIRECTORY scenarios examples deploy/slurm deploy/prometheus deploy/grafana
+install(DIRECTORY scenarios examples deploy/containers deploy/slurm deploy/prometheus deploy/grafana
         DESTINATION share/tickgrid USE_SOURCE_PERMISSIONS)
 install(CODE "set(source \"${PROJECT_SOURCE_DIR}\")
               set(destination \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_DOCDIR}\")
