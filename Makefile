@@ -8,7 +8,7 @@ BUILD_PACKAGES := g++ lld cmake ninja-build ccache etcd-server libprotozero-dev 
   libhowardhinnant-date-dev libdeflate-dev libipsec-mb-dev liblz4-dev libstb-dev python3-gdal tzdata curl $(NODE_PACKAGES)
 TEST_PACKAGES := libgmock-dev libgtest-dev librapidcheck-dev python3-numpy python3-pytest python3-pytest-xdist \
   python3-pytest-instafail python3-pytest-timeout golly spin iproute2 openssl nftables prometheus strace systemd chromium python3-jsonschema python3-pil gdal-bin python3-xarray \
-  python3-matplotlib tini nginx haproxy python3-rasterio python3-netcdf4 python3-distributed
+  python3-matplotlib tini nginx haproxy python3-rasterio python3-netcdf4 python3-distributed python3-yaml
 FORMAT_PACKAGES := git clang-format-16 black
 LINT_PACKAGES := git clang-tidy-16 clang-tools-16 python3-pyflakes mypy
 SANITIZER_PACKAGES := clang-16 libclang-rt-16-dev llvm-16
@@ -21,7 +21,7 @@ CORES := $(shell nproc)
 # A compiler may need 1.5 GiB.
 JOBS ?= $(shell awk '/^MemAvailable/ { n = int($$2 / 1572864); print (n < 1 ? 1 : n < $(CORES) ? n : $(CORES)) }' /proc/meminfo)
 # Those of tools/checks/suites.py that `make test` runs, after `spec` and `api`.
-SUITES := unit cluster faults-restless
+SUITES := unit cluster etcd-3.5 faults-restless
 RUN_TESTS = tools/run_tests.py --jobs $(JOBS)
 
 sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
@@ -29,7 +29,7 @@ CXX_SOURCES = $(call sources,'*.cpp' '*.hpp')
 PYTHON_SOURCES = $(call sources,'*.py')
 
 .PHONY: build package demo check test test-build test-unit test-spec test-api test-cluster test-known-issues \
-  test-planted test-slurm asan asan-build tsan tsan-build fuzz fuzz-build format format-check lint lint-quick \
+  test-etcd-3.5 test-planted test-slurm asan asan-build tsan tsan-build fuzz fuzz-build format format-check lint lint-quick \
   lint-clang lint-odr ci-packages bench-packages clean
 .NOTPARALLEL:
 
@@ -51,10 +51,11 @@ test: test-build test-spec test-api
 
 test-build:
 	@tools/install $(BUILD_PACKAGES) $(TEST_PACKAGES)
+	@tools/unpack_etcd $(HOME)/.cache/tickgrid-etcd-3.5
 	@cmake --preset release --log-level=WARNING >/dev/null
 	ninja -C build -j$(JOBS)
 
-test-unit test-cluster test-known-issues: test-%: test-build
+test-unit test-cluster test-etcd-3.5 test-known-issues: test-%: test-build
 	$(RUN_TESTS) $*
 
 # The fault tests in one configuration, or with `others`, a sample in all but `restless`.

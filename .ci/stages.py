@@ -25,7 +25,7 @@ from checks.report import announce_failure, closing_line
 
 # Each build, with the suites that need it.
 BUILDS = {
-    "test-build": "unit cluster faults-restless faults-others known-issues",
+    "test-build": "unit cluster etcd-3.5 faults-restless faults-others known-issues",
     "asan-build": "asan-unit asan-cluster",
     "tsan-build": "tsan-unit tsan-cluster",
     "fuzz-build": "fuzz",

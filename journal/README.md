@@ -58,6 +58,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [A takeover costs no tick](takeover.md): the lookahead, the standby's suspicion, and elections in etcd
 - [Two replicas of every shard](replicas.md): covering for a late partner, and why only agreed ticks are logged
 - [Clients use several gateways](several-gateways.md): two tick streams, and probes in place of timeouts
+- [etcd 3.5, and the settings of an external etcd](etcd-3-5.md), and [containers](containers.md)
 - [When a bit flips on an etcd disk](etcd-rot.md), and who may reach a local etcd
 - [What live inputs cost, and who pays](live-inputs.md), and when repeated rollbacks halt a run
 - [Starting a new generation](recovery.md): where a rollback's time goes, the pace of a replay, which workers load the grid, and which deaths are counted

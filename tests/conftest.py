@@ -6,8 +6,19 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 import pytest
+from checks.newer_etcd import NEWER_ETCD, why_no_newer_etcd
 
 HAS_FAILED = pytest.StashKey[bool]()
+
+
+@pytest.fixture(autouse=True, scope="session")
+def chosen_etcd() -> None:
+    """With TICKGRID_NEWER_ETCD=1, the tests use etcd 3.5, or are skipped."""
+    if not os.environ.get("TICKGRID_NEWER_ETCD"):
+        return
+    if reason := why_no_newer_etcd():
+        pytest.skip(reason)
+    os.environ["PATH"] = f"{NEWER_ETCD.parent}:{os.environ['PATH']}"
 
 
 @pytest.fixture

@@ -1,5 +1,6 @@
 """Settings with which etcd would be stranded are refused before they do harm."""
 
+import subprocess
 import tomllib
 from collections.abc import Callable
 from pathlib import Path
@@ -7,16 +8,31 @@ from pathlib import Path
 import pytest
 from cluster import TIMEOUT_S, TINY, eventually, tickgrid
 from hotspot import steady_fire
-from machines import BASE_PORT, Machines
+from machines import BASE_PORT, Machines, machine_name
 
 
 def test_an_etcd_that_has_never_been_tested_is_refused(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     program = tmp_path / "etcd"
-    program.write_text("#!/bin/sh\necho 'etcd Version: 3.5.21'\n")
+    program.write_text("#!/bin/sh\necho 'etcd Version: 3.6.4'\n")
     program.chmod(0o755)
     monkeypatch.setenv("TICKGRID_ETCD", str(program))
     result = tickgrid("up", TINY, "--dir", tmp_path / "run")
-    assert result.returncode != 0 and "only for etcd 3.4;" in result.stderr
+    assert result.returncode != 0 and "only for etcd 3.4 and 3.5;" in result.stderr
+
+
+def test_a_node_names_the_setting_that_an_external_etcd_lacks(
+    machines: Callable[..., Machines], tmp_path: Path
+) -> None:
+    client, peer = (f"{machine_name(20)}:{BASE_PORT + offset}" for offset in (0, 1))
+    words = [f"--{kind}-client-urls=http://{client}" for kind in ("listen", "advertise")]
+    words += [f"--listen-peer-urls=http://{peer}", f"--data-dir={tmp_path}/etcd"]
+    with subprocess.Popen(["etcd", *words], stderr=subprocess.DEVNULL) as etcd:
+        try:
+            cluster = machines(TINY, 3, external_etcd=client, coordinators=machine_name(1), insecure=True)
+            cluster.start(1)
+            eventually("its advice", lambda: f"etcd at {client} is slow to elect a leader" in cluster.said(1))
+        finally:
+            etcd.kill()
 
 
 LAST_THREE = ["--machines", "m[1-6]", "--lasting", "m[4-6]", "--insecure"]

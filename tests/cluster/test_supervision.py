@@ -91,12 +91,13 @@ def test_an_etcd_whose_log_we_cannot_read_is_refused(tmp_path, printed):
     assert not (tmp_path / "run").exists()
 
 
-def test_an_etcd_that_cannot_serve_a_large_log_is_refused(tmp_path):
+@pytest.mark.parametrize("release, first_good", [("3.4.20", "3.4.21"), ("3.5.2", "3.5.16")])
+def test_an_etcd_that_is_too_old_for_its_series_is_refused(tmp_path, release, first_good):
     etcd = tmp_path / "etcd"
-    etcd.write_text("#!/bin/sh\necho etcd Version: 3.4.20\n")
+    etcd.write_text(f"#!/bin/sh\necho etcd Version: {release}\n")
     etcd.chmod(0o755)
     result = tickgrid("up", TINY, "--workers", 1, "--dir", tmp_path / "run", env={"TICKGRID_ETCD": str(etcd)})
-    assert result.returncode == 2 and "3.4.21 or later" in result.stderr
+    assert result.returncode == 2 and f"{first_good} or later" in result.stderr
 
 
 def test_a_full_etcd_is_not_taken_for_a_lost_quorum(up, tmp_path):

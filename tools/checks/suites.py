@@ -12,6 +12,11 @@ OTHER_FAULT_TRIALS = (
     "(in_defaults and not fault_replicas) or mixture or stays_cut or fault_bad_memory"
     " or fault_cut_paths or deaf_or_mute or a_worker_is_struck or killed_again_and_again or rebuilt_however_it_is_lost"
 )
+# Those that read or write etcd's own files, or stand between its members.
+NEWER_ETCD_TESTS = (
+    "test_etcd_last_write or test_etcd_refounding or test_false_applied_index or test_insecure_etcd"
+    " or (test_forked_log and (far_behind or just_been_sent))"
+)
 SUITES_OF_THEIR_OWN = ("api", "spec", "faults", "known_issues")
 SANITIZER_OPTIONS: dict[str, dict[str, str]] = {
     "asan": {},
@@ -38,6 +43,9 @@ SUITES: dict[str, Suite] = {
     "spec": PytestSuite(arguments=("tests/spec",), decided_by=("tests/spec/**/*",), usual=Cost(30, 30)),
     "cluster": PytestSuite(
         arguments=("tests", *(f"--ignore=tests/{folder}" for folder in SUITES_OF_THEIR_OWN)), usual=Cost(8, 9)
+    ),
+    "etcd-3.5": PytestSuite(
+        arguments=("tests/cluster", "-k", NEWER_ETCD_TESTS), environment={"TICKGRID_NEWER_ETCD": "1"}, usual=Cost(8, 9)
     ),
     "known-issues": PytestSuite(arguments=("tests/known_issues",), usual=Cost(30, 35)),
     **{f"faults-{name}": _faults(name) for name in ("restless", *OTHER_FAULT_CONFIGURATIONS)},
