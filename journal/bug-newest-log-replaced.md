@@ -62,7 +62,8 @@ A learner's first database is no exception. So, by induction, every member has t
 | writing them to `term-starts` | the supervisor may write that again before the database has arrived |
 
 It costs a member that is far behind a wait while the leader's `node` is silent. The loans stay, for folders of earlier builds and for `up`, whose members have no guard between them.
-`test_the_newest_log_outlasts_an_old_member_that_has_just_been_sent_a_database` takes a real cluster through it, and `EtcdForkedWal.ShowsAForkFromBeforeTheDatabaseThatItWasSent` tests the file.
+`test_the_newest_log_outlasts_an_old_member_that_has_just_been_sent_a_database` takes a real cluster through it, and lost the log without the rule.
+`EtcdForkedWal.ShowsAForkFromBeforeTheDatabaseThatItWasSent` tests the file.
 
 **What is left.** The run then halts, but [the stores keep its inputs and its saved tick](essentials.md).
 
