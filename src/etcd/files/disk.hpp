@@ -1,5 +1,6 @@
 #pragma once
 
+#include "etcd/files/release.hpp"
 #include "etcd/files/wal.hpp"
 
 namespace tickgrid::etcd {
@@ -15,11 +16,13 @@ class EtcdDisk {
   bool has_database() const;
   /// The last entry that the database claims to have applied, or 0. etcd must not be running.
   u64 applied_index() const;
+  /// The series of releases to which its cluster has moved on, if the database says. No earlier one starts on it.
+  std::optional<Release> series() const;
   /// A member without a quorum answers no request, so this is the only way to learn how far its log goes.
   WalSummary read_log() const;
   /// Of one of copies().
   static WalSummary read_log_of_copy(const Path& copy);
-  void follow_log(WalSummary& reading) const { follow_wal(folder_, reading); }
+  void follow_log(WalSummary& reading) const;
   void append_to_log(std::span<const RaftEntry> entries) const { append_to_wal(folder_, entries); }
   void commit_whole_log() const { commit_whole_wal(folder_); }
 
