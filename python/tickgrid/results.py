@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import codecs
 import csv
 import json
 import os
@@ -31,7 +32,7 @@ class Results:
 
 
 def columns_of(path: Path) -> dict[str, list[str]]:
-    with open(path, encoding="utf-8", newline="") as file:
+    with open(path, encoding="utf-8-sig", newline="") as file:
         headings, *rows = csv.reader(file)
     return dict(zip(headings, map(list, zip(*rows))))
 
@@ -96,7 +97,7 @@ def open_results(folder: str | os.PathLike[str]) -> Results:
     rasters, places, members = sorted(folder.glob("*.tif")), folder / "places.csv", folder / "members.csv"
     if not rasters and not members.exists():
         raise FileNotFoundError(f"{folder} has no results; the folder of a part has none until it is merged")
-    has_odds = places.exists() and places.read_bytes().startswith(b"name,odds,")
+    has_odds = places.exists() and places.read_bytes().removeprefix(codecs.BOM_UTF8).startswith(b"name,odds,")
     return Results(
         folder,
         read_cells(rasters) if rasters else None,

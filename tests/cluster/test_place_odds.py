@@ -1,5 +1,6 @@
 """`--places`, and the places.csv that it gives."""
 
+import codecs
 import csv
 import io
 import json
@@ -94,6 +95,7 @@ def test_names_stay_text_in_any_kind_of_file(tmp_path):
     succeed(*export, towns)
     table = (tmp_path / "out/places.csv").read_bytes()
     assert list(places_in(tmp_path / "out")) == [*names[:3], "'=1+1", "''=2", "'s-Graveland", "'-", *names[7:]]
+    assert table.startswith(codecs.BOM_UTF8 + b"name,odds,"), "Excel would garble the accents"
     for mark in ";\t":
         assert not any(
             cell.startswith("=") for row in csv.reader(io.StringIO(table.decode()), delimiter=mark) for cell in row
@@ -138,9 +140,11 @@ def test_doubtful_places_are_refused_before_anything_is_written(tmp_path):
 
 def test_a_table_of_earlier_odds_is_removed_but_a_users_own_list_is_kept(tmp_path):
     export, table = ["export", "--scenario", grass_fire(tmp_path, 3), "--out", tmp_path], tmp_path / "places.csv"
-    succeed(*export, "--places", write_towns(tmp_path))
-    succeed(*export)
-    assert not table.exists()
+    for name, begins in [("Mill", b"name,"), ("Cañón", codecs.BOM_UTF8)]:
+        succeed(*export, "--places", write_features(tmp_path / "towns.geojson", feature(name, "Point", (45.5, 140.5))))
+        assert table.read_bytes().startswith(begins)
+        succeed(*export)
+        assert not table.exists()
     table.write_text(own := "name,longitude,latitude\nMill,0.01,-0.01\n")
     succeed(*export)
     assert "would be replaced" in refusal(*export, "--places", table) and table.read_text() == own

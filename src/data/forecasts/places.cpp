@@ -59,7 +59,8 @@ std::string read_places(const Path& file, std::string_view model) {
 
 void require_room_for_places(const Path& folder) {
   const Path table = folder / "places.csv";
-  if (const auto text = os::read_file(table); text && !text->starts_with("name,odds,"))
+  const auto text = os::read_file(table);
+  if (text && !text->starts_with("name,odds,") && !text->starts_with("\uFEFFname,odds,"))
     throw UserError(fmt::format("{}: is no table of odds, and would be replaced; give another --out", table.string()));
 }
 

@@ -43,6 +43,7 @@ ARRIVALS = [f"arrival_{rank}" for rank in ("earliest", "p10", "p50", "p90")]
 ENSEMBLE_FIELDS = ["burn_probability", *(f"{name}_s" for name in ARRIVALS)]
 FORECAST_FILES = ["forecast.json", "forecast_inputs.jsonl"]
 PLACES_FILE, PLACES_BEGIN = "places.csv", b"name,odds,"
+BYTE_ORDER_MARK = "\ufeff"
 OPTIONS = ["TILED=YES", "SPARSE_OK=YES", "COMPRESS=DEFLATE", "ZLEVEL=1", "BIGTIFF=IF_SAFER", f"NUM_THREADS={CORES}"]
 
 
@@ -409,7 +410,7 @@ def odds_in_raster(export: Export, places: list[dict]) -> list[list[float]]:
 
 def table_of_places(export: Export, places: list[dict], odds: list[list[float]]) -> str:
     """A spreadsheet would run a name that looks like a formula, so that gets an apostrophe. Many split a line at
-    semicolons or tabs, so a name with one is quoted."""
+    semicolons or tabs, so a name with one is quoted. Excel needs a byte-order mark to read anything but ASCII."""
     west_m, side_m, _, north_m, *_ = export.geotransform
     moment = export.moment_of("")
     facts = {key: moment[key] for key in ("time_s", "time") if key in moment}
@@ -425,7 +426,7 @@ def table_of_places(export: Export, places: list[dict], odds: list[list[float]])
         name = "'" * bool(re.match(r"[\s']*[-=+@]", place["name"])) + place["name"]
         text.write('"{}",'.format(name.replace('"', '""')) if re.search(r'[,;"\t\r\n]', name) else f"{name},")
         rows.writerow([f"{share:.6g}", *seconds, *never, *dates, *never, *degrees, *facts.values()])
-    return text.getvalue()
+    return BYTE_ORDER_MARK * (not text.getvalue().isascii()) + text.getvalue()
 
 
 def text_of_numbers(numbers: np.ndarray, decimals: int, marks: list[str], mark_after: np.ndarray) -> str:
@@ -540,7 +541,7 @@ def outdated_files(model: dict) -> list[str]:
     """What an earlier result may have, and this one not. A places.csv may also be the user's own list."""
     names = [*FORECAST_FILES, *model.get("outdated", [])]
     with suppress(OSError), open(PLACES_FILE, "rb") as table:
-        names += [PLACES_FILE] * (table.read(len(PLACES_BEGIN)) == PLACES_BEGIN)
+        names += [PLACES_FILE] * table.read(64).removeprefix(BYTE_ORDER_MARK.encode()).startswith(PLACES_BEGIN)
     return names
 
 
