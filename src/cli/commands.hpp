@@ -84,6 +84,8 @@ struct ForecastArguments {
   std::optional<Tick> ticks;
   /// With no members, it is one forecast that is not varied.
   FutureArguments future;
+  /// Where to write the same forecast without `start`'s inputs and weather, if anywhere.
+  Path baseline;
 };
 
 struct StatusArguments {

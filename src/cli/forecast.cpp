@@ -113,9 +113,12 @@ void run_one(const data::Future& future, const FutureArguments& arguments, const
 
 int run(const ForecastArguments& arguments, scenario::Models models) {
   prepare_for_background_work();
+  const auto resolved = [](const Path& folder) { return weakly_canonical(absolute(folder) / "name"); };
+  if (!arguments.baseline.empty() && resolved(arguments.baseline) == resolved(arguments.future.out))
+    throw UserError("--baseline: is the same folder as --out; give another");
   std::unique_ptr<data::RunSource> source = source_of(arguments, models);
   const Scenario of_run = source->scenario();
-  std::future<data::Places> places =
+  const std::shared_future<data::Places> places =
       std::async(std::launch::async, [&] { return places_for(arguments.future, of_run); });
   data::HeldTick start(*source, arguments.tick);
   source.reset();
@@ -132,17 +135,25 @@ int run(const ForecastArguments& arguments, scenario::Models models) {
   const bool is_from_now = snapshot.empty() && !arguments.tick;
   if (!is_from_now)
     data::tell_of_later_inputs(snapshot.empty() ? "the run" : snapshot.string(), excerpt.inputs, future.first() - 1);
+  std::vector<protocol::Input> own_inputs = excerpt.inputs;
   data::plan_branch(future.scenario, &start, arguments.start, false, excerpt,
                     is_from_now ? tick_of_last_live_input(excerpt.inputs) : 0);
   future.inputs = std::move(excerpt.inputs);
 
   fmt::print(stderr, "forecasting ticks {} to {}\n", future.first(), future.end - 1);
   if (tick_s) tell_of_weather(future, *tick_s);
-  if (arguments.future.draw.members == 0) {
-    run_one(future, arguments.future, places.get(), tables_of(future, excerpt.run));
-  } else {
-    run_members(future, arguments.future, places.get(), tables_of(future, excerpt.run), models);
-  }
+  const auto write_to = [&](const Path& out) {
+    FutureArguments wanted = arguments.future;
+    wanted.out = out;
+    if (wanted.draw.members == 0) return run_one(future, wanted, places.get(), tables_of(future, excerpt.run));
+    run_members(future, wanted, places.get(), tables_of(future, excerpt.run), models);
+  };
+  write_to(arguments.future.out);
+  if (arguments.baseline.empty()) return 0;
+  fmt::print(stderr, "forecasting the baseline\n");
+  future.inputs = protocol::plan_inputs(std::move(own_inputs));
+  if (tick_s) tell_of_weather(future, *tick_s);
+  write_to(arguments.baseline);
   return 0;
 }
 

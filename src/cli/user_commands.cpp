@@ -323,9 +323,13 @@ void add_forecast(CommandLine& line) {
   command.add_flag("--force-upgrade", start.force_upgrade,
                    "Go on from another build's tick without checking that this computes the same");
   add_accept_incomplete(command, start.accept_incomplete)->needs(from);
-  for (CLI::Option* option : add_future(command, forecast.future).get_options()) {
+  CLI::App& members = add_future(command, forecast.future);
+  for (CLI::Option* option : members.get_options()) {
     if (option->get_name() != "--help") option->needs(command.get_option("--members"));
   }
+  add_path(command, "--baseline", "DIR", forecast.baseline,
+           "Also write the forecast without --inputs and --weather there, from the same tick")
+      ->excludes(members.get_option("--part"));
 }
 
 void add_verify(CommandLine& line) {
