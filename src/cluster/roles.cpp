@@ -113,6 +113,19 @@ std::span<protocol::PublishedMark> marks_in_supervisors_memory() {
   return {static_cast<protocol::PublishedMark*>(memory), memory != MAP_FAILED ? GatewayMemory::kMarks : 0};
 }
 
+/// How the commands that a gateway runs find it. The cluster's folder suits any certificate that it may show.
+std::vector<std::string> location_of(const GatewayArguments& gateway) {
+  const RoleArguments& role = gateway.role;
+  const bool has_tokens = !role.credentials.empty() && !role.owner_only;
+  if (has_tokens && !role.cluster_file.empty()) return {"--cluster=" + role.credentials.parent_path().string()};
+  const Address address =
+      role.advertise.empty() ? gateway.http : net::join_address({role.advertise, net::parse_address(gateway.http).port});
+  if (!has_tokens) return {"--url=http://" + address};
+  const CredentialsFolder secrets{role.credentials};
+  return {"--url=https://" + address, "--authority=" + Path(secrets.tls().authority).string(),
+          "--token-file=" + secrets.read_token().string()};
+}
+
 }  // namespace
 
 int run(const WorkerArguments& worker, scenario::Models models) {
@@ -249,7 +262,8 @@ int run(const GatewayArguments& gateway, scenario::Models models) {
                          .port_is_kept = role.ports_are_kept,
                          .insecure = role.insecure,
                          .other_gateways = gateway.other_gateways,
-                         .scenario_files = scenario::files_of_copy(scenario)};
+                         .scenario_files = scenario::files_of_copy(scenario),
+                         .own_location = location_of(gateway)};
   if (!gateway.snapshots.empty()) http.remove_ends = std::bind_front(gateway.remove_ends, gateway.snapshots);
   if (!role.credentials.empty() && !role.owner_only) {
     const CredentialsFolder secrets{role.credentials};

@@ -27,6 +27,7 @@ class Server final : public gateway::Gateway {
         queue_(*this, [this] { host_.post([this] { queue_.serve(); }); }),
         streams_(scenario.kernel->schema(), queue_),
         end_remover_(http.remove_ends, queue_),
+        forecasts_(http.own_location),
         services_{scenario,
                   grid::checked_description(*scenario.kernel),
                   http.other_gateways,
@@ -37,7 +38,8 @@ class Server final : public gateway::Gateway {
                   meters_,
                   renderers_,
                   condenser_,
-                  end_remover_} {
+                  end_remover_,
+                  forecasts_} {
     listener_.start(access_, [this](Connection& connection, Request request) {
       return answer(services_, access_, connection, std::move(request));
     });
@@ -82,6 +84,7 @@ class Server final : public gateway::Gateway {
   asio::thread_pool renderers_{threads_for_rendering()};
   asio::thread_pool condenser_{1};
   EndRemover end_remover_;
+  ForecastDesk forecasts_;
   Services services_;
   std::optional<gateway::StreamHead> head_;
   std::string problem_;

@@ -42,6 +42,8 @@ struct HttpOptions {
   std::string public_certificate_file;
   std::string public_key_file;
   RemoveEnds remove_ends;
+  /// The options with which a command on this machine finds the run.
+  std::vector<std::string> own_location;
 };
 
 /// Returns what Host::run() returns. Throws a UserError if it cannot listen, or if the options would leave it

@@ -58,11 +58,13 @@ void remove_abandoned_folders() {
 
 }  // namespace
 
-ScratchFolder::ScratchFolder()
-    : path_(fs::absolute(fs::temp_directory_path()) / fmt::format("{}{:08x}", kPrefix, u32(random_word()))) {
+ScratchFolder::ScratchFolder(Signals signals)
+    : signals_(signals), path_(fs::absolute(fs::temp_directory_path()) / fmt::format("{}{:08x}", kPrefix, u32(random_word()))) {
   remove_abandoned_folders();
-  doomed_folder = path_;
-  handle_signals(remove_and_die);
+  if (signals_ == Signals::taken) {
+    doomed_folder = path_;
+    handle_signals(remove_and_die);
+  }
   if (::mkdir(path_.c_str(), 0700) != 0)
     throw UserError(fmt::format("{}: cannot create it; set TMPDIR", path_.string()));
   try {
@@ -77,7 +79,7 @@ ScratchFolder::ScratchFolder()
 ScratchFolder::~ScratchFolder() {
   std::error_code ignored;
   fs::remove_all(path_, ignored);
-  handle_signals(SIG_DFL);
+  if (signals_ == Signals::taken) handle_signals(SIG_DFL);
 }
 
 }  // namespace tickgrid::os

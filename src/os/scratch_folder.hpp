@@ -8,10 +8,12 @@ namespace tickgrid::os {
 
 /// A folder that only its owner can enter, among the temporary files. It goes with this object, or with the process if
 /// SIGINT, SIGTERM, SIGHUP or SIGPIPE ends that. After any other death the next ScratchFolder removes it.
-/// A process may have one at a time.
 class ScratchFolder {
  public:
-  ScratchFolder();
+  /// A process may have one at a time that takes the signals. One that has its own use for them leaves them alone.
+  enum class Signals : bool { left_alone, taken };
+
+  explicit ScratchFolder(Signals signals = Signals::taken);
   ScratchFolder(const ScratchFolder&) = delete;
   ~ScratchFolder();
 
@@ -19,6 +21,7 @@ class ScratchFolder {
   const FolderLock& lock() const { return *lock_; }
 
  private:
+  Signals signals_;
   Path path_;
   std::unique_ptr<FolderLock> lock_;
 };

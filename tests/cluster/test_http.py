@@ -83,7 +83,9 @@ def test_the_server_does_what_its_openapi_document_says(burning):
         for method, operation in paths[path].items():
             # A route may be unavailable for a moment, as when the leader changes. That answer is validated too.
             status = eventually(f"{method} {path}", lambda: (code := call(path, method, operation)) != 503 and code)
-            assert status == (404 if path.endswith((".png", "/forget", "/chunk")) else 200), (method, path)
+            is_of_a_forecast = path.startswith("/v1/forecasts") and (method, path) != ("get", "/v1/forecasts")
+            is_absent = is_of_a_forecast or path.endswith((".png", "/forget", "/chunk"))
+            assert status == (404 if is_absent else 200), (method, path)
 
 
 def test_a_stream_resumes_and_ends_with_the_run(up, reference):

@@ -5,6 +5,7 @@
 #include "http/formats/views.hpp"
 #include "http/routes/handlers.hpp"
 #include "os/log.hpp"
+#include "tickgrid/extras.hpp"
 
 // GCC 12 takes the frames of Asio's coroutines for mismatched, depending on what it inlines (its bug 109224).
 #pragma GCC diagnostic ignored "-Wmismatched-new-delete"
@@ -45,6 +46,10 @@ const std::vector<Route>& routes() {
       {"POST", "/v1/trust-log", operate, {"roll_call"}, post_trust_log},
       {"POST", "/v1/forget", operate, {"machines", "trust_log", "roll_call"}, post_forget},
       {"POST", "/v1/upgrade", operate, {"build", "ticks", "fingerprint", "force", "after"}, post_upgrade},
+      {"GET", "/v1/forecasts", read, {}, get_forecasts},
+      {"POST", "/v1/forecasts", operate, {}, post_forecast},
+      {"GET", "/v1/forecasts/{id}/file", read, {"name"}, get_forecast_file},
+      {"POST", "/v1/forecasts/{id}/cancel", operate, {}, post_forecast_cancel},
       {"GET", "/v1/snapshot", read, {"tick"}, get_excerpt},
       {"GET", "/v1/snapshot/chunk", read, {"name"}, get_chunk},
       {"GET", "/v1/snapshot/records", read, {"from"}, get_records},
@@ -119,6 +124,22 @@ Task<void> require_named_run(Services& services, const Route& route, const Reque
   if (named != name_of(run)) throw meant_for_another_run();
 }
 
+u64 most_body_bytes(const Services& services, const Request& request) {
+  if (request.method != "POST") return kMaxBodyBytes;
+  if (request.path == "/v1/forecasts" && can_be_forecast(services.description)) return kMostOrderBytes;
+  const bool is_condensed = request.path == "/v1/inputs" && extras_of(*services.scenario.kernel).condensing != nullptr;
+  return is_condensed ? kMaxLargeBodyBytes : kMaxBodyBytes;
+}
+
+/// For a body of over kMaxBodyBytes, which is still to be read.
+Task<Response> handle_large(Services& services, Connection& connection, const Route& route, const Request& request) {
+  const ResponseBudget::Reservation for_body(services.responses, request.source, request.declared_bytes);
+  // The body must not outlive its reservation.
+  Request whole = request;
+  whole.body = co_await connection.read_body();
+  co_return co_await route.handle(services, whole);
+}
+
 TickStreams::Subscription subscription_for(const Request& request) {
   TickStreams::Subscription subscription{request.find_integer("from", 0, kLastPossibleTick),
                                          request.choice("replays", {"false", "true"}) == "true",
@@ -161,7 +182,7 @@ Task<void> answer(Services& services, const Access& access, Connection& connecti
       co_await services.streams.serve(connection, subscription, cross_origin);
       co_return;
     }
-    Task<Response> handling = request.declared_bytes > kMaxBodyBytes ? post_large_input(services, connection, request)
+    Task<Response> handling = request.declared_bytes > kMaxBodyBytes ? handle_large(services, connection, route, request)
                                                                      : route.handle(services, request);
     response = co_await std::move(handling);
     // The open routes serve files that are part of the program. They take no memory, and anybody could ask for them.

@@ -1,6 +1,7 @@
 // The routes of docs/reference/http.md.
 #pragma once
 
+#include "http/forecasts/forecast_desk.hpp"
 #include "http/formats/input_log_text.hpp"
 #include "http/gateway_metrics.hpp"
 #include "http/routes/end_remover.hpp"
@@ -27,6 +28,7 @@ struct Services {
   /// One thread, since a large input takes many times its size while it is read.
   asio::thread_pool& condenser;
   EndRemover& end_remover;
+  ForecastDesk& forecasts;
   ResponseBudget responses;
   InputLogText input_log;        ///< only within GatewayQueue::inspect()
   std::string snapshot_problem;  ///< likewise

@@ -19,11 +19,8 @@ Handler get_weather;
 Handler post_trust_log;
 Handler post_forget;
 Handler get_excerpt, get_chunk, get_records, get_scenario, post_snapshot_problem;
+Handler get_forecasts, get_forecast_file, post_forecast, post_forecast_cancel;
 Handler get_health, get_readiness;
-
-u64 most_body_bytes(const Services& services, const Request& request);
-/// For a body of over kMaxBodyBytes, which is still to be read.
-Task<Response> post_large_input(Services& services, Connection& connection, Request& request);
 
 /// A gateway that has just been cut off does not know it yet, so only this shows that something does not exist.
 Task<void> catch_up(Services& services, const Request& request);

@@ -92,11 +92,6 @@ Task<Survey> survey_for(Services& services, const Request& request, const std::s
 
 }  // namespace
 
-u64 most_body_bytes(const Services& services, const Request& request) {
-  const bool is_input = request.method == "POST" && request.path == "/v1/inputs";
-  return is_input && extras_of(*services.scenario.kernel).condensing != nullptr ? kMaxLargeBodyBytes : kMaxBodyBytes;
-}
-
 Task<Response> post_input(Services& services, const Request& request) {
   const std::string key(request.header("idempotency-key"));
   if (key.size() > kMaxKeyBytes) throw Problem(400, fmt::format("an Idempotency-Key may hold {} bytes", kMaxKeyBytes));
@@ -125,14 +120,6 @@ Task<Response> post_input(Services& services, const Request& request) {
                                      : "a retry with the same Idempotency-Key is safe"));
   }
   co_return respond_with_json(json_text(json::object{{"tick", json_tick(tick)}}));
-}
-
-Task<Response> post_large_input(Services& services, Connection& connection, Request& request) {
-  const ResponseBudget::Reservation for_body(services.responses, request.source, request.declared_bytes);
-  // The body must not outlive its reservation.
-  Request whole = request;
-  whole.body = co_await connection.read_body();
-  co_return co_await post_input(services, whole);
 }
 
 }  // namespace tickgrid::http
