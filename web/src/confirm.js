@@ -17,12 +17,13 @@ function onPress(press) {
 document.addEventListener("pointerdown", onPress, { capture: true });
 document.addEventListener("keydown", (key) => (isRepeated = key.repeat), { capture: true });
 
-/** Resolves to whether the user has agreed. */
-export function ask(question, consequence, verb) {
+/** Resolves to whether the user has agreed, or to "try" for a what-if. Without a verb, there is nothing to agree to. */
+export function ask(question, consequence, verb, mayTry = false) {
   const dialog = byId("confirm");
   byId("question").textContent = question;
   byId("consequence").textContent = consequence;
-  byId("confirm-yes").textContent = verb;
+  Object.assign(byId("confirm-yes"), { textContent: verb, hidden: !verb });
+  byId("confirm-try").hidden = !mayTry;
   return new Promise((resolve) => {
     const answer = (isAgreed) => {
       dialog.close();
@@ -32,6 +33,7 @@ export function ask(question, consequence, verb) {
     const raisingPress = lastPress;
     const isMeant = ({ detail: clicks }) => !isRepeated && (clicks === 0 || lastPress !== raisingPress);
     byId("confirm-yes").onclick = (click) => isMeant(click) && answer(true);
+    byId("confirm-try").onclick = (click) => isMeant(click) && answer("try");
     byId("confirm-no").onclick = (click) => isMeant(click) && answer(false);
     dialog.oncancel = () => resolve(false);
     dialog.showModal();

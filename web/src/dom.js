@@ -22,8 +22,9 @@ export function toast(text) {
 export const notice = (...children) => byId("notices").appendChild(element("p", { className: "card" }, ...children));
 
 /** A notice that stays until it has been read. */
-export function warn(text) {
-  const shown = notice(`${text} `, element("button", { onclick: () => shown.remove() }, "OK"));
+export function warn(text, actions = {}) {
+  const buttonOf = ([name, act]) => element("button", { onclick: () => act(shown.remove()) }, name);
+  const shown = notice(`${text} `, ...Object.entries({ ...actions, OK: () => {} }).map(buttonOf));
 }
 
 /** Each figure is its name and then its value's parts, under a key that becomes part of its id. */
@@ -35,6 +36,7 @@ export function showFigures(list, figures) {
 
 export const whole = new Intl.NumberFormat("en").format;
 export const brief = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
+export const areaInWords = (area) => whole(area < 100 ? Number(area.toFixed(1)) : Math.round(area));
 export const mebibytes = (bytes) => `${(bytes / 2 ** 20).toFixed(1)} MiB`;
 
 export function clock(seconds) {

@@ -3,12 +3,12 @@ import { byId, element, toast, warn } from "./dom.js";
 import { correctionOf, isFire } from "./fire.js";
 import { getInputLog, request } from "./gateway.js";
 import { fetchPerimeter } from "./perimeter.js";
+import { takePicture } from "./picture.js";
 import { fullDate, originInWords, secondsAfter } from "./times.js";
 
-const CAPTION_PIXELS = 30;
 const KEPT_MS = 60_000;
 
-function save(name, blob) {
+export function save(name, blob) {
   const href = URL.createObjectURL(blob);
   element("a", { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), KEPT_MS);
@@ -37,19 +37,12 @@ async function savePerimeter(model, run) {
   if (cut_off === "yes") warn("This perimeter is cut off: the fire has reached the edge of the landscape’s data.");
 }
 
-async function savePicture(model, run, map) {
+async function savePicture(model, run, map, layers) {
   if (!run.pictured) return toast("There is no picture yet");
-  map.renderSync();
-  const [width, height] = map.getSize();
-  const canvas = new OffscreenCanvas(width * devicePixelRatio, (height + CAPTION_PIXELS) * devicePixelRatio);
-  const context = canvas.getContext("2d");
-  context.scale(devicePixelRatio, devicePixelRatio);
-  context.fillStyle = "#0d1117";
-  context.fillRect(0, 0, width, height + CAPTION_PIXELS);
-  for (const layer of byId("map").querySelectorAll("canvas")) context.drawImage(layer, 0, 0, width, height);
-
+  const { scheme, title } = run.outlook ?? {};
+  const keys = layers.filter(({ shown }) => shown);
+  const finish = takePicture(map, model, scheme ? [{ ...scheme, title: `${title}. ${scheme.title}` }, ...keys] : keys);
   const tick = Math.min(run.chosen ?? Infinity, run.pictured.tick);
-  const across_km = (width * map.getView().getResolution() * model.place?.cell_m) / 1000;
   const correction = await fetchCorrection(tick, run.pictured.tick);
   const caption = [
     `tickgrid ${model.model}`,
@@ -57,16 +50,13 @@ async function savePicture(model, run, map) {
     model.tick_s && fullDate(model, secondsAfter(model, tick)),
     `tick ${tick}`,
     correction && `as corrected by the observation in tick ${correction}`,
-    model.place && `${Number(across_km.toPrecision(3))} km across`,
   ];
-  Object.assign(context, { fillStyle: "#e4e9f1", font: "13px Inter, sans-serif", textBaseline: "middle" });
-  context.fillText(caption.filter(Boolean).join(" · "), 10, height + CAPTION_PIXELS / 2, width - 20);
-  saveMoment("map", tick, correction, "png", await canvas.convertToBlob());
+  saveMoment("map", tick, correction, "png", await finish(caption.filter(Boolean).join(" · ")));
 }
 
 const saveInputs = async () => save("inputs.jsonl", await (await request("v1/inputs")).blob());
 
-export function offerDownloads(map, model, run) {
+export function offerDownloads(map, model, run, layers) {
   const dialog = byId("downloads");
   const files = [
     ...(isFire(model) ? [["Perimeter", "GeoJSON, of the whole fire at the time shown", savePerimeter]] : []),
@@ -77,7 +67,7 @@ export function offerDownloads(map, model, run) {
     const onclick = () => {
       dialog.close();
       toast(`${name}: downloading`);
-      make(model, run, map).catch((error) => warn(`${name}: not downloaded. ${error.message}`));
+      make(model, run, map, layers).catch((error) => warn(`${name}: not downloaded. ${error.message}`));
     };
     byId("files").append(element("button", { onclick }, element("b", {}, name), element("small", {}, about)));
   }

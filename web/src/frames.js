@@ -57,7 +57,7 @@ function scaleOf({ place }, step) {
   return `greatest of each ${place ? `${whole(step * place.cell_m)} m square` : `${whole(step)} × ${whole(step)} cells`}`;
 }
 
-/** Keeps the map's picture current. A frame is shown only after `onFrame` has fetched what goes with it. */
+/** Keeps the map's picture current, and returns its layer. A frame is shown only after `onFrame` has fetched what goes with it. */
 export function showFrames(map, model, layers, run, onFrame) {
   let frame, picture, glow;
   const layer = canvasLayer((context, viewport) => {
@@ -74,12 +74,13 @@ export function showFrames(map, model, layers, run, onFrame) {
   const repaint = () => {
     if (!frame) return;
     const shown = run.chosen !== null && run.chosen < frame.tick ? frameAsOf(model, frame, run.chosen) : frame;
-    [picture, glow] = [paint(model, shown, layers), paintGlow(shown, layers)];
+    [picture, glow] = [paint(model, shown, layers, Boolean(run.outlook)), paintGlow(shown, layers)];
     layer.changed();
     const caveat = lacksLeast(frame) ? ", without the squares that burnt on" : "";
     byId("frame").textContent = `tick ${whole(shown.tick)} · ${scaleOf(model, frame.window.step)}${caveat}`;
   };
   showLegend(layers, repaint);
+  run.addEventListener("outlook", repaint);
   let repainting;
   run.addEventListener("time", () => {
     cancelAnimationFrame(repainting);
@@ -105,4 +106,5 @@ export function showFrames(map, model, layers, run, onFrame) {
     repaint();
     await sleep(2 * (performance.now() - began));
   });
+  return layer;
 }

@@ -148,9 +148,22 @@ export async function getCells(window) {
   return { window, tick, epoch, ...parseNpy(await response.arrayBuffer()) };
 }
 
-export async function getInputLog() {
-  const lines = (await (await request("v1/inputs")).text()).split("\n");
-  return lines.filter(Boolean).map((line) => JSON.parse(line));
+export const parseLines = (text) => text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+export const getInputLog = async () => parseLines(await (await request("v1/inputs")).text());
+
+/** A forecast is on one gateway only, so all requests about forecasts go to the same one until that fails. */
+let desk = "";
+export async function requestDesk(path, options) {
+  const over = new AbortController();
+  const timer = setTimeout(() => over.abort(), STREAM_SILENCE_MS);
+  try {
+    return await requestFrom(desk, path, { ...options, signal: options?.body ? undefined : over.signal });
+  } catch (error) {
+    if (!error.status) [desk] = bestFirst();
+    throw error;
+  } finally {
+    clearTimeout(timer);
+  }
 }
 
 export const withNewKey = () => ({ "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") });

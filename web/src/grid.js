@@ -48,6 +48,19 @@ export function lonLatOf({ lon_lat: mesh, width, height }, [x, y]) {
   return [wrapped(base + mean(([lon]) => wrapped(lon - base))), mean(([, lat]) => lat)];
 }
 
+/** The cell that has this longitude and latitude, by Newton's method. */
+export function cellOnEarth(place, [lon, lat]) {
+  let [x, y] = [place.width / 2, place.height / 2];
+  for (let [turn, step] = [0, Infinity]; turn < 20 && step > 0.01; turn++) {
+    const here = lonLatOf(place, [x, y]);
+    const from = ([east, north]) => [wrapped(east - here[0]), north - here[1]];
+    const [[a, c], [b, d], [e, f]] = [lonLatOf(place, [x + 1, y]), lonLatOf(place, [x, y + 1]), [lon, lat]].map(from);
+    const [east, south] = [(e * d - b * f) / (a * d - b * c), (a * f - e * c) / (a * d - b * c)];
+    [x, y, step] = [x + east, y + south, Math.hypot(east, south)];
+  }
+  return [x, y].map(Math.floor);
+}
+
 export function createMap(model) {
   const world = worldOf(model);
   const projection = new Projection({

@@ -1,5 +1,5 @@
 // The figures at the top of the page. They are all of one tick, which is the latest unless the slider says otherwise.
-import { brief, byId, clock, element, showFigures, whole } from "./dom.js";
+import { areaInWords, brief, byId, clock, element, showFigures, whole } from "./dom.js";
 import { correctionOf, hectaresOf, isFire } from "./fire.js";
 import { getRecord, repeat } from "./gateway.js";
 import { fetchPast } from "./perimeter.js";
@@ -13,7 +13,6 @@ const MPH_PER_M_S = 3600 / 1609.344;
 const ACRES_PER_HECTARE = 2.47105;
 
 const aside = (text) => element("small", {}, ` ${text}`);
-const area = (number) => whole(number < 100 ? Number(number.toFixed(1)) : Math.round(number));
 
 function describeWind(wind) {
   if (!wind) return ["wind", "not known"];
@@ -27,7 +26,7 @@ function describeWind(wind) {
 function describeBurnt(model, label, cells) {
   if (cells === undefined) return [label, "not known"];
   const hectares = hectaresOf(model, cells);
-  return [label, `${area(hectares)} ha`, aside(`${area(hectares * ACRES_PER_HECTARE)} acres`)];
+  return [label, `${areaInWords(hectares)} ha`, aside(`${areaInWords(hectares * ACRES_PER_HECTARE)} acres`)];
 }
 
 /** The map and its downloads show an earlier tick as a later observation has corrected it, so its area must be that too. */

@@ -1,18 +1,16 @@
 // The tools that send live inputs, for a model that takes them. Each asks first, and is put away once it has been used.
 import { Draw } from "ol/interaction.js";
-import { Vector as VectorLayer } from "ol/layer.js";
-import { Vector as VectorSource } from "ol/source.js";
 
 import { ask } from "./confirm.js";
 import { byId, isPressed, press, toast, warn, whole } from "./dom.js";
 import { cellAt, isInWorld } from "./grid.js";
-import { markStyle, showMarks } from "./marks.js";
+import { markLayer, showMarks, sizedStyle } from "./marks.js";
 import { addInput } from "./outbox.js";
 import { dayAndTime } from "./times.js";
 import { showWindTool, windInWords } from "./wind.js";
 
-const DRAFT = markStyle("#ffffff");
-const FOR_GOOD = "This changes the run for everybody, and cannot be undone.";
+const DRAFT = "#ffffff";
+const FOR_GOOD = "This changes the run for everybody.";
 const QUESTIONS = {
   ignite: ({ radius_m }) => [`Light a fire here, with a radius of ${whole(radius_m)} m?`, FOR_GOOD, "Light it"],
   firebreak: ({ width_m }) => [`Cut this firebreak, ${whole(width_m)} m wide?`, FOR_GOOD, "Cut it"],
@@ -21,26 +19,33 @@ const QUESTIONS = {
     "It replaces the forecast’s wind from now on, everywhere and for everybody.",
     "Set it",
   ],
+  lift_wind: () => ["Let the forecast’s wind blow again?", "This ends any wind that was set by hand.", "Go back"],
 };
+const TOOLS = ["ignite", "firebreak", "wind"];
+/** What the forms call the members that a refusal may name. */
+const LABELS = { radius_m: "the radius", width_m: "the width", speed_m_s: "the speed", from_deg: "the direction" };
 
 const rounded = (coordinate) => cellAt(coordinate).map((cells) => Math.round(cells * 100) / 100);
 const optionsOf = (kind) => byId(`${kind}-options`);
 
+const numbersOf = (kind) => Object.fromEntries([...new FormData(optionsOf(kind))].map(([name, value]) => [name, Number(value)]));
+
 function inputOf(kind, coordinates) {
-  const options = [...new FormData(optionsOf(kind))].map(([name, value]) => [name, Number(value)]);
-  if (kind === "wind") options.push(["hold", true]);
   const [x, y] = kind === "ignite" ? rounded(coordinates) : [];
-  return { kind, x, y, ...(kind === "firebreak" && { line: coordinates.map(rounded) }), ...Object.fromEntries(options) };
+  const own = { firebreak: () => ({ line: coordinates.map(rounded) }), ignite: () => ({ x, y }) }[kind]?.();
+  return { kind, ...own, ...numbersOf(kind), ...(kind === "wind" && { hold: true }) };
 }
 
-function obstacleTo(model, run, { kind, x, y }) {
-  const wrong = optionsOf(kind).querySelector(":invalid");
+function obstacleTo(model, { kind, x, y }) {
+  const wrong = optionsOf(kind)?.querySelector(":invalid");
   if (wrong) return `${wrong.labels[0].firstChild.data.trim()}: ${wrong.validationMessage}`;
-  if (run.hasFinished) return "The run has finished.";
   return kind === "ignite" && !isInWorld(model, [x, y]) ? "That is outside the landscape." : null;
 }
 
-async function send(model, input, onSent) {
+const inFormsWords = (detail) => detail.replace(/^input: /, "").replace(/^`?(\w+)`?:?/, (all, key) => LABELS[key] ?? all);
+
+/** `reopen` brings its form back as it was. */
+async function send(model, input, onSent, reopen) {
   const name = byId(input.kind).textContent;
   try {
     const tick = await addInput(name, input);
@@ -48,7 +53,7 @@ async function send(model, input, onSent) {
     toast(`${name}: takes effect ${when}${input.kind === "ignite" ? ", if anything there can burn" : ""}`);
     onSent({ tick, input });
   } catch (error) {
-    warn(`${name}: refused. ${error.message}`);
+    warn(`${name}: refused. ${inFormsWords(error.message)}`, error.status === 400 && reopen ? { "Change it": reopen } : {});
   }
 }
 
@@ -60,19 +65,18 @@ function offerEnding(pen) {
   // The sketch's last point is the one that follows the pointer.
   byId("end-line").onclick = () =>
     sketch?.getGeometry().getCoordinates().length > 2 ? pen.finishDrawing() : toast("A line needs two points");
+  byId("undo-point").onclick = () => pen.removeLastPoint();
 }
 
-/** Returns a function that says whether clicks on the map belong to a tool. */
-export function offerInputs(map, model, run) {
-  const kinds = Object.keys(QUESTIONS).filter((kind) => model.inputs.includes(kind));
+/** Returns a function that says whether clicks on the map belong to a tool. `tryOut` adds an input to the what-if. */
+export function offerInputs(map, model, run, tryOut) {
+  const kinds = TOOLS.filter((kind) => model.inputs.includes(kind));
   if (kinds.length === 0) return () => false;
   const onSent = showMarks(map, model, run, showWindTool(model, run));
-  const drafts = new VectorSource();
-  map.addLayer(new VectorLayer({ source: drafts, style: DRAFT }));
-  const pens = {
-    ignite: new Draw({ type: "Point", style: DRAFT }),
-    firebreak: new Draw({ type: "LineString", style: DRAFT }),
-  };
+  const showDraft = markLayer(map, model, DRAFT);
+  const penFor = (kind, type) => new Draw({ type, style: sizedStyle(model, DRAFT, () => numbersOf(kind)) });
+  const pens = { ignite: penFor("ignite", "Point"), firebreak: penFor("firebreak", "LineString") };
+  const penInHand = () => kinds.find((kind) => pens[kind] && isPressed(byId(kind)));
 
   const choose = (chosen) => {
     for (const kind of kinds) {
@@ -82,34 +86,44 @@ export function offerInputs(map, model, run) {
     }
     if (chosen) run.dispatchEvent(new Event("tool"));
   };
-  const propose = async (kind, draft) => {
-    const input = inputOf(kind, draft?.getGeometry().getCoordinates());
-    const obstacle = obstacleTo(model, run, input);
+  const propose = async (input) => {
+    const { kind } = input;
+    const obstacle = obstacleTo(model, input) ?? (run.hasFinished && !tryOut ? "The run has finished." : null);
     if (obstacle) return toast(`${byId(kind).textContent}: not sent. ${obstacle}`);
-    if (draft) drafts.addFeature(draft);
-    const isAgreed = await ask(...QUESTIONS[kind](input));
-    if (isAgreed) choose(null);
-    if (isAgreed) await send(model, input, onSent);
-    if (draft) drafts.removeFeature(draft);
+    showDraft([input]);
+    const [question, ...rest] = QUESTIONS[kind](input);
+    const answer = await ask(question, ...(run.hasFinished ? ["The run has finished.", ""] : rest), Boolean(tryOut));
+    if (answer) choose(null);
+    if (answer === true) await send(model, input, onSent, kinds.includes(kind) && (() => choose(kind)));
+    showDraft([]);
+    if (answer === "try") tryOut(input);
   };
 
   for (const kind of kinds) {
-    Object.assign(byId(kind), { hidden: false, onclick: () => choose(isPressed(byId(kind)) ? null : kind) });
+    byId(kind).hidden = false;
+    byId(kind).onclick = ({ detail: clicks }) => {
+      choose(isPressed(byId(kind)) ? null : kind);
+      if (clicks === 0 && penInHand()) byId("map").focus();
+    };
     optionsOf(kind).onsubmit = (event) => {
       event.preventDefault();
-      if (!pens[kind]) propose(kind);
+      if (pens[kind]) byId("map").focus();
+      else propose(inputOf(kind));
     };
     if (pens[kind]) map.addInteraction(pens[kind]);
-    pens[kind]?.on("drawend", ({ feature }) => propose(kind, feature));
+    pens[kind]?.on("drawend", ({ feature }) => propose(inputOf(kind, feature.getGeometry().getCoordinates())));
   }
-  byId("lift_wind").hidden = !model.inputs.includes("lift_wind");
-  byId("lift_wind").onclick = async () => {
-    if (!(await ask("Let the forecast’s wind blow again?", "This ends any wind that was set by hand.", "Go back"))) return;
-    choose(null);
-    send(model, { kind: "lift_wind" }, onSent);
-  };
+  Object.assign(byId("lift_wind"), { hidden: !model.inputs.includes("lift_wind"), onclick: () => propose({ kind: "lift_wind" }) });
+  byId("map").addEventListener("keydown", (event) => {
+    const [kind, middle] = [penInHand(), map.getView().getCenter()];
+    if (!kind || event.target.id !== "map" || !["Enter", "Backspace"].includes(event.key)) return;
+    event.preventDefault();
+    if (event.key === "Backspace") pens[kind].removeLastPoint();
+    else if (kind === "ignite") propose(inputOf(kind, middle));
+    else pens[kind].appendCoordinates([middle]);
+  });
   offerEnding(pens.firebreak);
   document.addEventListener("keydown", ({ key }) => key === "Escape" && !byId("confirm").open && choose(null));
   choose(null);
-  return () => kinds.some((kind) => pens[kind] && isPressed(byId(kind)));
+  return () => Boolean(penInHand());
 }

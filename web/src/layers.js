@@ -8,11 +8,12 @@ import { dayAndTime, secondsAfter, timeOfDay } from "./times.js";
 const RAMP = [0x4338a8ff, 0x7e2f9cff, 0xb5327bff, 0xe0523fff, 0xf58a25ff];
 const BAND_MINUTES = [1, 2, 5, 10, 15, 30, 60, 120, 180, 360, 720, 1440, 2880, 5760, 11_520];
 const MOST_BANDS = 8;
+const FAINT = 0.25;
 /** The legend starts folded on a screen that it would cover. */
 const ROOMY = "(min-width: 861px) and (min-height: 561px)";
 
-const channels = (rgba) => [24, 16, 8, 0].map((shift) => (rgba >>> shift) & 255);
-const css = (rgba) => `#${rgba.toString(16).padStart(8, "0")}`;
+export const channels = (rgba) => [24, 16, 8, 0].map((shift) => (rgba >>> shift) & 255);
+export const css = (rgba) => `#${rgba.toString(16).padStart(8, "0")}`;
 
 export function layersOf(model) {
   const plain = ({ name }, index) => ({ field: name, title: name, stops: [], shown: index === 0, stretches: true });
@@ -27,20 +28,25 @@ export function layersOf(model) {
   }));
 }
 
+/** A round length of time that divides a span into a few bands. */
+export const bandFor = (span_s) =>
+  60 * (BAND_MINUTES.find((minutes) => span_s <= 60 * minutes * MOST_BANDS) ?? BAND_MINUTES.at(-1));
+
+export function colourAlong(colours, share) {
+  const low = Math.min(Math.floor(share * (colours.length - 1)), colours.length - 2);
+  const [from, to, part] = [channels(colours[low]), channels(colours[low + 1]), share * (colours.length - 1) - low];
+  return from.reduce((rgba, channel, c) => 256 * rgba + Math.round(channel + (to[c] - channel) * part), 0);
+}
+
 /** Colours the times so far in bands of a round length, so that the first hours of a long run can be told apart. */
 function divideIntoBands(model, layer, tick) {
   const [elapsed_s, { ramp }] = [secondsAfter(model, tick), layer];
-  const band_s = 60 * (BAND_MINUTES.find((minutes) => elapsed_s <= 60 * minutes * MOST_BANDS) ?? BAND_MINUTES.at(-1));
-  const count = Math.ceil(elapsed_s / band_s);
-  const colourAt = (share) => {
-    const low = Math.min(Math.floor(share * (ramp.length - 1)), ramp.length - 2);
-    const [from, to, part] = [channels(ramp[low].rgba), channels(ramp[low + 1].rgba), share * (ramp.length - 1) - low];
-    return from.reduce((rgba, channel, c) => 256 * rgba + Math.round(channel + (to[c] - channel) * part), 0);
-  };
+  const band_s = bandFor(elapsed_s);
+  const [count, colours] = [Math.ceil(elapsed_s / band_s), ramp.map(({ rgba }) => rgba)];
   const nameOf = band_s * MOST_BANDS > 86_400 ? dayAndTime : timeOfDay;
   layer.stops = Array.from({ length: count }, (_, n) => ({
     value: Math.max(ramp[0].value, n * band_s),
-    rgba: colourAt(n / Math.max(1, count - 1)),
+    rgba: colourAlong(colours, n / Math.max(1, count - 1)),
     label: `from ${nameOf(model, n * band_s)}`,
   }));
 }
@@ -57,7 +63,7 @@ function stretch(layer, frame) {
   layer.stops = least < most ? stops : stops.slice(-1);
 }
 
-function paintLayer(pixels, frame, { field, stops }) {
+function paintLayer(pixels, frame, { field, stops }, strength) {
   const valueOf = frame.columns[field];
   const colours = stops.map(({ rgba }) => channels(rgba));
   for (let row = 0; row < frame.rows; row++) {
@@ -68,20 +74,20 @@ function paintLayer(pixels, frame, { field, stops }) {
     const high = stops[low].label || low + 1 === stops.length ? low : low + 1;
     const share = high === low ? 0 : (value - stops[low].value) / (stops[high].value - stops[low].value);
     const [from, to, at] = [colours[low], colours[high], 4 * frame.patches[row]];
-    const opacity = from[3] + (to[3] - from[3]) * share;
+    const opacity = strength * (from[3] + (to[3] - from[3]) * share);
     pixels[at + 3] += opacity * (1 - pixels[at + 3] / 255);
     const weight = opacity / (pixels[at + 3] || 1);
     for (let c = 0; c < 3; c++) pixels[at + c] += (from[c] + (to[c] - from[c]) * share - pixels[at + c]) * weight;
   }
 }
 
-/** A canvas with a pixel for each of the frame's patches. */
-export function paint(model, frame, layers) {
+/** A canvas with a pixel for each of the frame's patches. Smoke would hide a forecast, so above one it is faint. */
+export function paint(model, frame, layers, isAboveForecast) {
   const pixels = new Uint8ClampedArray(4 * frame.across * frame.down);
   for (const layer of layers.filter(({ shown }) => shown)) {
     if (layer.stretches) stretch(layer, frame);
     if (layer.ramp) divideIntoBands(model, layer, frame.tick);
-    paintLayer(pixels, frame, layer);
+    paintLayer(pixels, frame, layer, isAboveForecast && layer.at_tick_start ? FAINT : 1);
     layer.key.replaceChildren(...keyOf(layer));
   }
   return canvasOf(pixels, frame.across, frame.down);
@@ -99,7 +105,7 @@ export function paintGlow(frame, layers) {
   return canvasOf(pixels, frame.across, frame.down);
 }
 
-function keyOf({ stops, unit }) {
+export function keyOf({ stops, unit }) {
   const swatch = (background) => element("i", { style: { background } });
   if (stops.some(({ label }) => label)) {
     return stops.map(({ rgba, label }) => element("span", { className: "category" }, swatch(css(rgba)), label));

@@ -8,6 +8,7 @@ import { offerDownloads } from "./downloads.js";
 import { watchEdge } from "./edge.js";
 import { createFinder } from "./finder.js";
 import { isFire } from "./fire.js";
+import { offerForecasts } from "./forecasts.js";
 import { showFrames } from "./frames.js";
 import { discoverGateways, followTicks, getJson, retry, request, sleep } from "./gateway.js";
 import { canvasLayer, createMap, drawOnGrid, recallView, rememberView } from "./grid.js";
@@ -54,7 +55,7 @@ offerPanel(false);
 // The status comes first, so that the model cannot be that of an earlier run.
 const status = await retry(discoverGateways, showUnreachable);
 const model = await retry(() => getJson("v1/model"), showUnreachable);
-/** It sends "time" when `chosen` changes, "tool" when the user takes one, and "frame" when one has come. */
+/** It sends "time" when `chosen` changes, "tool" when the user takes one, "outlook" when that changes, and "frame" when one has come. */
 const run = Object.assign(new EventTarget(), {
   id: status.run,
   tick: status.tick ?? 0,
@@ -67,6 +68,10 @@ const run = Object.assign(new EventTarget(), {
   log: null,
   /** The model's last report of it. */
   weather: null,
+  /** The forecast that is on the map. */
+  outlook: null,
+  /** The names of each shard's machines. */
+  machines: new Map(),
   moves: [],
   unprotected: new Set(),
   /** When the last status came, and since when another is awaited. */
@@ -75,7 +80,7 @@ const run = Object.assign(new EventTarget(), {
   /** The tick of the last frame, and when it was last the latest. */
   pictured: null,
 });
-offerPanel(!isFire(model));
+offerPanel(!isFire(model), isFire(model));
 if (isFire(model)) {
   showTimeline(model, run);
   byId("find").textContent = "Find fire";
@@ -93,16 +98,18 @@ followTicks(firstWanted, isStarved, (record) => {
 const map = createMap(model);
 if (model.backdrop) showBackdrop(map, model.backdrop);
 const firstFrame = new Promise((resolve) => run.addEventListener("frame", resolve, { once: true }));
-showFrames(map, model, layersOf(model), run, async (frame) => {
+const layers = layersOf(model);
+const fireLayer = showFrames(map, model, layers, run, async (frame) => {
   await updateOwners(frame);
-  updateProbe();
+  probe.update();
   run.dispatchEvent(new Event("frame"));
 });
 if (isFire(model)) firstFrame.then(() => watchEdge(model, run));
 if (hasWeather(model)) watchWeather(model, run);
 const updateOwners = showOwners(map, model, run);
-const updateProbe = showProbe(map, model, run, offerInputs(map, model, run));
-offerDownloads(map, model, run);
+const tryOut = isFire(model) && offerForecasts(map, model, run, fireLayer, (cell) => probe.goTo(cell));
+const probe = showProbe(map, model, run, offerInputs(map, model, run, tryOut));
+offerDownloads(map, model, run, layers);
 
 const find = createFinder(map, model);
 byId("find").onclick = () =>

@@ -1,28 +1,67 @@
 // Keeps `run.log` current, and draws the ignitions and firebreaks that are in it.
 import { Feature } from "ol";
-import { LineString, Point } from "ol/geom.js";
+import { Circle as Disc, LineString, Point } from "ol/geom.js";
 import { Vector as VectorLayer } from "ol/layer.js";
 import { Vector as VectorSource } from "ol/source.js";
+import { Circle, Fill, Stroke, Style } from "ol/style.js";
 
 import { warn, whole } from "./dom.js";
 import { getInputLog, repeat } from "./gateway.js";
 import { coordinateOf } from "./grid.js";
 import { watchIgnitions } from "./ignitions.js";
 import { whereOnEarth } from "./probe.js";
+import { windInWords } from "./wind.js";
 
 const REFRESH_MS = 3000;
 const LOOK_MS = 1000;
 const NO_FUEL = "The ground there does not burn, or has burnt already.";
 
-export const markStyle = (colour) => [
-  { "stroke-color": "#0d1117", "stroke-width": 6, "circle-radius": 6, "circle-fill-color": "#0d1117" },
-  { "stroke-color": colour, "stroke-width": 3, "circle-radius": 4, "circle-fill-color": colour },
+const markStyle = (colour) => [
+  new Style({ stroke: new Stroke({ color: "#0d1117", width: 6 }), image: new Circle({ radius: 6, fill: new Fill({ color: "#0d1117" }) }) }),
+  new Style({ stroke: new Stroke({ color: colour, width: 3 }), image: new Circle({ radius: 4, fill: new Fill({ color: colour }) }) }),
 ];
 
-function markOf({ kind, x, y, line }) {
-  if (kind === "firebreak" && line) return [new Feature(new LineString(line.map(coordinateOf)))];
-  return kind === "ignite" && x !== undefined ? [new Feature(new Point(coordinateOf([x, y])))] : [];
+/** Also shows the ground that an ignition or a firebreak covers. `inputOf` takes a feature. */
+export function sizedStyle({ place }, colour, inputOf) {
+  const [plain, color] = [markStyle(colour), `${colour}55`];
+  return (feature, resolution) => {
+    const { radius_m, width_m } = inputOf(feature);
+    const pixels = ((radius_m ?? width_m ?? 0) / (place?.cell_m ?? Infinity)) / resolution;
+    if (!(pixels > 3)) return plain;
+    if (width_m) return [new Style({ stroke: new Stroke({ color, width: pixels }) }), ...plain];
+    const geometry = new Disc(feature.getGeometry().getCoordinates(), pixels * resolution);
+    return [new Style({ geometry, fill: new Fill({ color }), stroke: new Stroke({ color: colour }) }), ...plain];
+  };
 }
+
+function markOf(input) {
+  const { kind, x, y, line } = input;
+  if (kind === "firebreak" && line) return [new Feature({ geometry: new LineString(line.map(coordinateOf)), input })];
+  return kind === "ignite" && x !== undefined ? [new Feature({ geometry: new Point(coordinateOf([x, y])), input })] : [];
+}
+
+/** Returns a function that draws a list of inputs with their sizes, in place of the last list. */
+export function markLayer(map, model, colour) {
+  const source = new VectorSource();
+  const layer = new VectorLayer({ source, style: sizedStyle(model, colour, (feature) => feature.get("input")) });
+  map.addLayer(layer);
+  return (inputs) => {
+    source.clear();
+    source.addFeatures(inputs.flatMap(markOf));
+    layer.setVisible(inputs.length > 0);
+  };
+}
+
+const KINDS = {
+  ignite: ({ radius_m }) => (radius_m ? `Ignition, ${whole(radius_m)} m in radius` : "Ignition"),
+  firebreak: ({ width_m }) => (width_m ? `Firebreak, ${whole(width_m)} m wide` : "Firebreak"),
+  wind: (wind) => `Wind, ${windInWords(wind)}`,
+  lift_wind: () => "The forecast’s wind again",
+  forecast: () => "New weather",
+  observed: () => "Observed perimeter",
+  controls: () => "Analyst’s controls",
+};
+export const inputInWords = (input) => (Object.hasOwn(KINDS, input.kind) ? KINDS[input.kind](input) : `Input ${input.kind ?? ""}`);
 
 const keyOf = ({ tick, input: { kind, x, y } }) => [tick, kind, x, y].join();
 

@@ -9,7 +9,7 @@ const MOVE_SHOWN_TICKS = 10;
 const LEAST_LABELLED_PIXELS = 28;
 const WARNING_COLOUR = "#f2c14e";
 const NOBODY = -1;
-const OPACITY = { land: 5, hatching: 120, border: 170 };
+const OPACITY = { land: 26, hatching: 120, border: 170 };
 const HATCHING = { every: 7, width: 1 };
 
 /** Converts a cell's Morton key to its tile's, which is small enough for a Number. */
@@ -73,7 +73,7 @@ function rasterize(ranges, moved, viewport, world) {
 }
 
 /** Moving a range with no cells costs nothing, so only the frame's active patches are hatched. */
-function draw(context, viewport, frame, { owners, isMoved, labels }, unprotected) {
+function draw(context, viewport, frame, { owners, isMoved, labels }, { unprotected, machines }) {
   const { columns, rows, resolution } = viewport;
   const isActive = new Uint8Array(frame.across * frame.down);
   for (const patch of frame.patches) isActive[patch] = 1;
@@ -97,8 +97,10 @@ function draw(context, viewport, frame, { owners, isMoved, labels }, unprotected
   context.drawImage(canvasOf(new Uint8ClampedArray(pixels.buffer), columns, rows), 0, 0);
   Object.assign(context, { font: "600 13px Inter, sans-serif", textAlign: "center", textBaseline: "middle" });
   Object.assign(context, { strokeStyle: "#0d1117d0", lineWidth: 3.5, lineJoin: "round" });
-  for (const [shard, { at }] of labels) {
-    const label = unprotected.has(shard) ? `shard ${shard} is unprotected` : shard;
+  for (const [shard, { at, size }] of labels) {
+    const named = [shard, machines.get(shard)?.join(", ")].filter((part) => part !== undefined).join(" · ");
+    const plain = context.measureText(named).width < 1.5 * size ? named : shard;
+    const label = unprotected.has(shard) ? `shard ${shard} is unprotected` : plain;
     context.fillStyle = unprotected.has(shard) ? WARNING_COLOUR : colourOf(shard);
     context.strokeText(label, ...at);
     context.fillText(label, ...at);
@@ -114,12 +116,12 @@ export function showOwners(map, model, run) {
     if (!frame) return;
     const moved = run.moves.filter(isShown).flatMap((move) => move.ranges);
     const keyed = moved.map(({ from, end }) => ({ from: tileKey(from), end: tileKey(end) }));
-    draw(context, viewport, frame, rasterize(ranges, keyed, viewport, worldOf(model)), run.unprotected);
+    draw(context, viewport, frame, rasterize(ranges, keyed, viewport, worldOf(model)), run);
   });
   map.addLayer(layer);
   const toggle = () => layer.setVisible(byId("owners").checked && isPressed(byId("cluster")));
   byId("owners").onchange = toggle;
-  byId("cluster").addEventListener("click", toggle);
+  byId("cluster").addEventListener("toggle", toggle);
   toggle();
   return async (next) => {
     if (next.epoch !== frame?.epoch) {

@@ -37,17 +37,28 @@ function showRun(status) {
   byId("figure-reserve")?.classList.toggle("warning", status.state === "running" && status.reserve_ms < 0);
 }
 
-/** The panel is beside the map, or under it. Unless the address says, it starts as `isUsual` does. */
-export function offerPanel(isUsual) {
-  const show = (isOpen) => {
-    press(byId("cluster"), isOpen);
-    document.querySelector("aside").hidden = !isOpen;
-  };
-  byId("cluster").onclick = () => {
-    show(!isPressed(byId("cluster")));
-    remember("cluster", Number(isPressed(byId("cluster"))));
-  };
-  show(recall("cluster") === null ? isUsual : recall("cluster") === "1");
+const PANELS = { cluster: "aside", forecast: "#forecasts" };
+
+function showPanelOf(name) {
+  for (const [button, selector] of Object.entries(PANELS)) {
+    press(byId(button), button === name);
+    document.querySelector(selector).hidden = button !== name;
+  }
+  byId("cluster").dispatchEvent(new Event("toggle"));
+}
+
+/** It takes the other's place. Null closes both. */
+export function openPanel(name) {
+  showPanelOf(name);
+  remember("cluster", Number(name === "cluster"));
+  remember("panel", name === "forecast" ? name : null);
+}
+
+/** A panel is beside the map, or under it. Unless the address says, the cluster's starts as `isUsual` does. */
+export function offerPanel(isUsual, hasForecasts = false) {
+  for (const name of Object.keys(PANELS)) byId(name).onclick = () => openPanel(isPressed(byId(name)) ? null : name);
+  const isOpen = recall("cluster") === null ? isUsual : recall("cluster") === "1";
+  showPanelOf(hasForecasts && recall("panel") === "forecast" ? "forecast" : isOpen ? "cluster" : null);
 }
 
 /** The shards that have fewer replicas than they should. */
@@ -55,6 +66,26 @@ function unprotectedIn({ workers, replicas }) {
   const counts = new Map();
   for (const { shard } of workers) if (shard !== null) counts.set(shard, (counts.get(shard) ?? 0) + 1);
   return new Set([...counts.keys()].filter((shard) => counts.get(shard) < replicas));
+}
+
+function machinesIn({ workers }) {
+  const names = new Map();
+  for (const { shard, machine } of workers) if (shard !== null) names.set(shard, [...(names.get(shard) ?? []), machine]);
+  return names;
+}
+
+/** Lists the workers with their machines, and describes the one that is chosen. */
+function showWorker(workers, titles) {
+  const [select, names] = [byId("worker"), workers.map(({ id, machine }) => `Worker ${id} on ${machine}`)];
+  if (select.dataset.names !== String(names)) {
+    const chosen = select.value;
+    select.replaceChildren(...workers.map(({ id }, n) => new Option(names[n], id, false, String(id) === chosen)));
+    select.dataset.names = names;
+  }
+  select.onchange = () => showWorker(workers, titles);
+  byId("worker-facts").textContent = titles[select.selectedIndex] ?? "";
+  byId("drain").onclick = () => select.value && drain(select.value, select.selectedOptions[0].text);
+  [...byId("load").children].forEach((column, n) => column.classList.toggle("chosen", n === select.selectedIndex));
 }
 
 /** The workers of the last status, each with its busy time averaged over all the statuses. A single tick's times would flicker. */
@@ -90,18 +121,21 @@ function showLoad(workers, { slow_machines: slowMachines, replicas }, unprotecte
   while (load.children.length < workers.length) load.append(element("div", {}, element("i"), element("span")));
   const labelWidth = 1 + Math.max(...workers.map(({ id }) => String(id).length));
   const idsFit = workers.length * labelWidth <= LABEL_CHARACTERS;
-  workers.forEach(({ id, machine, busy_ms, cells, memory_bytes, leaving, spare, shard }, index) => {
+  const facts = workers.map(({ id, machine, busy_ms, cells, memory_bytes, leaving, spare, shard }, index) => {
     const slow = slowMachines.find((one) => one.machine === machine && (one.worker ?? id) === id);
     const column = load.children[index];
     const role = replicas > 1 && !spare ? `, ${unprotected.has(shard) ? "the only" : "a"} replica of shard ${shard}` : "";
-    column.title = `Worker ${id}${role}: ${busy_ms.toFixed(1)} ms, ${brief(cells)} cells, ${mebibytes(memory_bytes)}. ${slow ? describeSlow(slow) : ""}Click to drain.`;
-    column.onclick = () => drain(id);
+    const fact = `${busy_ms.toFixed(1)} ms, ${brief(cells)} cells, ${mebibytes(memory_bytes)}${role}. ${slow ? describeSlow(slow) : ""}`;
+    column.title = `Worker ${id} on ${machine}: ${fact}`;
+    column.onclick = () => Object.assign(byId("worker"), { value: id }).onchange();
     column.className = slow ? "slow" : leaving || spare ? "idle" : "";
     column.classList.toggle("unprotected", unprotected.has(shard));
     const height = `${(80 * busy_ms) / (busiest || 1)}%`;
     Object.assign(column.firstChild.style, { height, background: colourOf(shard ?? id) });
     column.lastChild.textContent = idsFit ? id : "";
+    return fact;
   });
+  showWorker(workers, facts);
   byId("balance").textContent = `busiest ${busiest.toFixed(1)} ms, ${balance.toFixed(2)} × the mean`;
 }
 
@@ -140,8 +174,8 @@ async function operate(command, describe, headers = {}) {
   }
 }
 
-async function drain(id) {
-  if (await ask(`Drain worker ${id}?`, "It hands its cells to the others, and leaves the run.", "Drain it"))
+async function drain(id, name) {
+  if (await ask(`Drain ${name.replace("W", "w")}?`, "It hands its cells to the others, and leaves the run.", "Drain it"))
     operate(`workers/${id}/drain`, () => `Worker ${id} is leaving`);
 }
 
@@ -193,7 +227,7 @@ export function showPanel(model, run) {
     markOld(knowsLess || status.leader === null);
     if (knowsLess) return showState(status.run === null ? "connecting" : status.state, status.reason);
     if (hasGoneBack(status, tickWhenAsked, askedAt)) forgetTicksAfter((run.tick = status.tick));
-    Object.assign(run, { moves, unprotected: unprotectedIn(status), lastTick: status.last_tick });
+    Object.assign(run, { moves, machines: machinesIn(status), unprotected: unprotectedIn(status), lastTick: status.last_tick });
     Object.assign(run, { isAtRest: status.at_rest, hasFinished: status.state === "finished", origin: status.origin });
     Object.assign(byId("origin"), { hidden: !run.origin, textContent: run.origin && originInWords(model, run.origin) });
     isPaused = status.intent !== "run";

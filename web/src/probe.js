@@ -7,9 +7,11 @@ import { frameAsOf, isFire, isSetOnArrival } from "./fire.js";
 import { fetchFrame, patchAt } from "./frames.js";
 import { retry } from "./gateway.js";
 import { cellAt, coordinateOf, isInWorld, lonLatOf } from "./grid.js";
+import { PART_NAMES, percent } from "./outlook.js";
 import { dayAndTime, secondsAfter } from "./times.js";
 
 const CLEAR_PIXELS = 20;
+const CRAMPED = "(max-width: 860px)";
 const precise = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 }).format;
 
 export function whereOnEarth(place, [x, y]) {
@@ -52,6 +54,18 @@ function describe(model, [x, y], latest, chosen) {
   return [...head, element("dl", {}, ...values)];
 }
 
+/** What the forecast on the map says of a cell that had not burnt when it began. */
+function describeOutlook(model, outlook, cell) {
+  const [real] = outlook?.parts ?? [];
+  if (!real || (real.earliest.at(cell) || Infinity) < outlook.from_s) return [];
+  const inWordsOf = ({ earliest, odds }) => {
+    const when = earliest.at(cell) && dayAndTime(model, earliest.at(cell));
+    return !when ? "not reached" : odds ? `${percent(odds.at(cell))}, from ${when}` : when;
+  };
+  const rows = outlook.parts.flatMap((part, n) => [element("dt", {}, PART_NAMES[n]), element("dd", {}, inWordsOf(part))]);
+  return [element("dl", {}, ...rows)];
+}
+
 /** Moves the map if the card covers the pin: to beside the card if there is room, and otherwise to above it. */
 function uncover(map, position) {
   const pixel = map.getPixelFromCoordinate(position);
@@ -63,7 +77,7 @@ function uncover(map, position) {
   map.getView().centerOn(position, map.getSize(), left > top ? [left, y] : [x, top]);
 }
 
-/** Returns the function to call with each frame. */
+/** `update` is to be called with each frame, and `goTo` with a cell to pin. */
 export function showProbe(map, model, run, isBusy) {
   const pin = new Overlay({ element: element("i", { id: "pin" }), positioning: "center-center", stopEvent: false });
   map.addOverlay(pin);
@@ -72,7 +86,7 @@ export function showProbe(map, model, run, isBusy) {
     byId("probe-values").replaceChildren(...content);
     byId("probe").hidden = content.length === 0;
   };
-  const draw = () => answer && show(...describe(model, cell, answer, run.chosen));
+  const draw = () => answer && show(...describe(model, cell, answer, run.chosen), ...describeOutlook(model, run.outlook, cell));
   let awaited;
   const update = async () => {
     const asked = cell;
@@ -102,10 +116,16 @@ export function showProbe(map, model, run, isBusy) {
   map.getViewport().addEventListener("pointerdown", () => (wasBusy = isBusy()), { capture: true });
   map.on("singleclick", ({ coordinate }) => wasBusy || place(cellAt(coordinate)));
   byId("map").addEventListener("keydown", ({ key, target }) => {
-    if (key === "Enter" && target.id === "map") place(cellAt(map.getView().getCenter()));
+    if (key === "Enter" && target.id === "map" && !isBusy()) place(cellAt(map.getView().getCenter()));
   });
   byId("probe").querySelector("button").onclick = () => place(null);
-  run.addEventListener("time", draw);
+  for (const event of ["time", "outlook"]) run.addEventListener(event, draw);
+  // On a small screen the card would cover the tool's form.
+  run.addEventListener("tool", () => matchMedia(CRAMPED).matches && place(null));
   place(recallNumbers("pin", 2));
-  return update;
+  const goTo = (point) => {
+    map.getView().setCenter(coordinateOf(point));
+    place(point);
+  };
+  return { update, goTo };
 }

@@ -2,7 +2,7 @@
 import { recallNumbers, remember } from "./address.js";
 import { byId, isPressed, press, whole } from "./dom.js";
 import { correctionOf } from "./fire.js";
-import { dayAndTime, fullDate, secondsAfter } from "./times.js";
+import { dayAndTime, fieldTime, fullDate, secondsAfter, secondsInField } from "./times.js";
 
 const REFRESH_MS = 100;
 const REPLAY_MS = 12_000;
@@ -15,7 +15,7 @@ function noteOn({ log, chosen, tick }) {
 }
 
 export function showTimeline(model, run) {
-  const [slider, replay] = [byId("time"), byId("replay")];
+  const [slider, replay, field] = ["time", "replay", "time-field"].map(byId);
   /** The tick that the address names, until the run has got that far. */
   let awaited = recallNumbers("tick", 1)?.[0] ?? null;
   const shown = () => Math.min(run.chosen ?? Infinity, run.tick);
@@ -29,6 +29,7 @@ export function showTimeline(model, run) {
     const isEarly = awaited !== null && (!run.hasTick || run.tick < awaited);
     const wait = isEarly ? `This is not the link’s time: the run has not reached tick ${whole(awaited)}` : "";
     byId("time-note").textContent = run.chosen === null ? wait : noteOn(run);
+    if (field !== document.activeElement) field.value = fieldTime(model, secondsAfter(model, shown()));
     press(byId("latest"), run.chosen === null);
   };
   const choose = (tick) => {
@@ -57,6 +58,11 @@ export function showTimeline(model, run) {
     if (!DIRECTIONS[event.key]) return;
     event.preventDefault();
     chooseByHand(shown() + DIRECTIONS[event.key] * Math.ceil(run.tick / KEY_STEPS));
+  };
+  if (model.start) field.type = "datetime-local";
+  field.onchange = () => {
+    const seconds = secondsInField(model, field.value);
+    if (Number.isFinite(seconds)) chooseByHand(Math.ceil(seconds / model.tick_s) - 1);
   };
   byId("latest").onclick = () => chooseByHand(Infinity);
   run.addEventListener("tool", () => chooseByHand(Infinity));

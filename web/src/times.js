@@ -26,6 +26,20 @@ export function fullDate(model, seconds) {
   return inWords(model, seconds, { ...DAY, year: "numeric", ...TIME, ...zone });
 }
 
+/** As a field has it: a date to the minute, or else hours and minutes since the start. */
+export function fieldTime(model, seconds) {
+  if (!model.start) return clock(seconds).slice(0, -3);
+  const moment = momentAt(model, seconds);
+  return new Date(moment - (hasZone(model) ? 60_000 * moment.getTimezoneOffset() : 0)).toISOString().slice(0, 16);
+}
+
+/** Not finite if the text is no such time. */
+export function secondsInField(model, text) {
+  if (model.start) return (Date.parse(hasZone(model) ? text : `${text}Z`) - momentAt(model, 0)) / 1000;
+  const [, hours, minutes = 0] = text.match(/^\s*(\d+)(?::([0-5]\d))?\s*$/) ?? [];
+  return 3600 * hours + 60 * minutes;
+}
+
 export const originInWords = (model, { tick }) =>
   `a branch from ${model.tick_s ? dayAndTime(model, secondsAfter(model, tick)) : `tick ${whole(tick)}`}`;
 

@@ -1,0 +1,219 @@
+// The Forecast panel. It has a gateway run `tickgrid forecast`, and shows the result beside the live fire.
+import { containsExtent } from "ol/extent.js";
+
+import { recall, remember } from "./address.js";
+import { areaInWords, byId, element, isPressed, notice, press, warn, whole } from "./dom.js";
+import { save } from "./downloads.js";
+import { repeat, requestDesk } from "./gateway.js";
+import { extentOf } from "./grid.js";
+import { keyOf } from "./layers.js";
+import { inputInWords } from "./marks.js";
+import { entriesBeyond, fetchForecastFile, fetchOutlook, PART_NAMES } from "./outlook.js";
+import { boundsOfOutlook, schemeFor, showOverlay } from "./overlay.js";
+import { openPanel } from "./panel.js";
+import { dayAndTime } from "./times.js";
+import { showTowns } from "./towns.js";
+import { keepWhatIf } from "./whatif.js";
+
+const POLL_MS = 250;
+const IDLE_POLL_MS = 2000;
+const MOST_PLACES_BYTES = 4_000_000;
+const NONE = "none";
+const PADDING = [140, 50, 50, 50];
+
+/** The command's advice follows a semicolon, and names its options. Its files are not the user's. */
+function inPageWords(line) {
+  const [plain] = line.replace(/^(warning|tickgrid): /, "").split(/; (?=give more|to lift|run it again)/);
+  const text = plain
+    .replace(/^(--places: )?places\.geojson(: places\.csv)?/, "the file of places")
+    .replace(/^inputs:(\d+)/, "what-if $1")
+    .replace(/^--|^`(\w+)`/, "$1");
+  return `${text[0].toUpperCase()}${text.slice(1)}.`;
+}
+
+/** Returns a function that gives the places' GeoJSON, if the user has chosen any. */
+function offerPlaces() {
+  const key = `places ${location.pathname}`;
+  let chosen = JSON.parse(sessionStorage.getItem(key));
+  const choose = (file) => {
+    chosen = file;
+    byId("places-name").textContent = file?.name ?? "the scenario’s, or a GeoJSON file";
+    byId("places-clear").hidden = !file;
+    try {
+      sessionStorage.removeItem(key);
+      sessionStorage.setItem(key, JSON.stringify(file));
+    } catch {
+      // It is too large to outlive a reload.
+    }
+  };
+  const input = byId("places-file");
+  input.onchange = async () => {
+    const [file] = input.files;
+    try {
+      if (file.size > 4 * MOST_PLACES_BYTES) throw new RangeError();
+      const bytes = new Uint8Array(await file.arrayBuffer());
+      const encoding = { 255: "utf-16le", 254: "utf-16be" }[bytes[0]] ?? "utf-8";
+      const places = JSON.parse(new TextDecoder(encoding, { fatal: true }).decode(bytes));
+      if (new Blob([JSON.stringify(places)]).size > MOST_PLACES_BYTES) throw new RangeError();
+      choose({ name: file.name, places });
+    } catch (error) {
+      const why = error instanceof RangeError ? "has over 4 MB" : "is not GeoJSON in Unicode";
+      warn(`${file.name} ${why}. Convert it with ogr2ogr, or give it to tickgrid forecast --places.`);
+    }
+    input.value = "";
+  };
+  byId("places-choose").onclick = () => input.click();
+  byId("places-clear").onclick = () => choose(null);
+  choose(chosen);
+  return () => chosen?.places;
+}
+
+function describe(model, outlook) {
+  const burnt = ({ hectares }) => [...new Set([Math.min(...hectares), Math.max(...hectares)].map(areaInWords))].join(" to ");
+  const rows = [
+    ["From", dayAndTime(model, outlook.from_s)],
+    ["Until", dayAndTime(model, outlook.until_s)],
+    ...outlook.tried.map(({ tick, input }) => ["Tried", `${inputInWords(input)}, at ${dayAndTime(model, tick * model.tick_s)}`]),
+    ...outlook.parts.map((part, n) => [n ? "With the what-if" : "Burnt by then", `${burnt(part)} ha`]),
+  ];
+  byId("outlook-facts").replaceChildren(...rows.flatMap(([name, value]) => [element("dt", {}, name), element("dd", {}, value)]));
+  byId("outlook-warnings").replaceChildren(...outlook.warnings.map((line) => element("li", {}, inPageWords(line))));
+  const buttonFor = (name) => {
+    const download = () => fetchForecastFile(outlook.id, name).then((blob) => save(name.replace("/", "-"), blob));
+    return element("button", { onclick: () => download().catch(({ message }) => warn(`${name}: not downloaded. ${message}`)) }, name);
+  };
+  byId("outlook-files").replaceChildren(...outlook.files.map(buttonFor));
+}
+
+/** Returns the function that puts a forecast on the map, or null. It keeps `run.outlook`, and sends "outlook". */
+function showOutlook(map, model, run, fireLayer, whatIf, pin) {
+  const [overlay, towns] = [showOverlay(map, fireLayer), showTowns(map, model, pin)];
+  const buttons = [...byId("outlook-views").children];
+  const view = (outlook, part) => {
+    const scheme = outlook && schemeFor(model, outlook, part);
+    const title = outlook && `${part === 1 ? PART_NAMES[1] : PART_NAMES[0]} until ${dayAndTime(model, outlook.until_s)}`;
+    run.outlook = outlook && { ...outlook, scheme, title };
+    overlay(outlook, scheme);
+    towns(outlook, part);
+    whatIf.show(outlook && part !== 0 ? outlook.tried : []);
+    byId("outlook-card").hidden = byId("outlook-section").hidden = !outlook;
+    run.dispatchEvent(new Event("outlook"));
+    if (!outlook) return;
+    byId("outlook-title").textContent = title;
+    byId("outlook-key").replaceChildren(scheme.title, ...keyOf(scheme));
+    byId("outlook-views").hidden = !outlook.what_if;
+    buttons.forEach((button, n) => {
+      press(button, n === (part ?? 2));
+      button.onclick = () => view(outlook, n < 2 ? n : null);
+    });
+  };
+  setInterval(() => {
+    const isOld = run.outlook && run.log && entriesBeyond(run.log.entries, run.outlook.parts[0].inputs).length > 0;
+    byId("outlook-old").hidden = !isOld;
+  }, IDLE_POLL_MS / 2);
+  return (outlook) => {
+    if (outlook) describe(model, outlook);
+    view(outlook, outlook?.what_if ? null : 0);
+  };
+}
+
+/** Moves the map only if some of the forecast is out of sight. */
+function bringIntoView(map, outlook) {
+  const bounds = boundsOfOutlook(outlook);
+  if (!bounds || containsExtent(map.getView().calculateExtent(), extentOf(bounds))) return;
+  const share = Math.min(1, map.getSize()[1] / 600);
+  map.getView().fit(extentOf(bounds), { padding: PADDING.map((pixels) => share * pixels), duration: 400 });
+}
+
+function listForecasts(all, shownId) {
+  const nameOf = ({ hours, members, what_if }, n) =>
+    `${n === 0 ? "Newest" : "Earlier"}: ${whole(hours)} h${members ? `, ${members} members` : ""}${what_if ? ", what-if" : ""}`;
+  const done = all.filter(({ state }) => state === "done");
+  const [select, ids] = [byId("outlooks"), String(done.map(({ id }) => id))];
+  if (select.dataset.ids !== ids)
+    select.replaceChildren(...done.map((one, n) => new Option(nameOf(one, n), one.id)), new Option("None", NONE));
+  select.dataset.ids = ids;
+  select.value = shownId ?? NONE;
+  byId("outlooks-section").hidden = done.length === 0;
+}
+
+/** `pin` takes a cell to show. Returns the function that adds an input to the what-if. */
+export function offerForecasts(map, model, run, fireLayer, pin) {
+  const [whatIf, places, form] = [keepWhatIf(map, model, run), offerPlaces(), byId("order")];
+  const show = showOutlook(map, model, run, fireLayer, whatIf, pin);
+  /** The forecast to show, or null for the newest; the one that this page has asked for; and the one that is running. */
+  let [wanted, awaited, running] = [recall("forecast"), null, null];
+  let [polledAt, isLinked] = [-Infinity, wanted !== null];
+  const want = (id) => {
+    remember("forecast", (wanted = id) === NONE ? null : id);
+    polledAt = -Infinity;
+    if (id === NONE) show(null);
+  };
+  const fail = (why) => (byId("order-problem").textContent = why);
+
+  const noteEnd = (all) => {
+    const own = all.find(({ id }) => id === awaited);
+    if (!awaited || own?.state === "running") return;
+    if (own?.state === "done") want(own.id);
+    else if (own?.state !== "cancelled") fail(own ? inPageWords(own.reason) : "The gateway has lost the forecast. Ask again.");
+    if (own?.state !== "done" && !isPressed(byId("forecast"))) openPanel("forecast");
+    awaited = null;
+  };
+  const poll = async () => {
+    const isNeeded = awaited || isPressed(byId("forecast")) || (wanted && wanted !== NONE && wanted !== run.outlook?.id);
+    if (!isNeeded || (!running && !awaited && performance.now() - polledAt < IDLE_POLL_MS)) return;
+    const asked = awaited;
+    polledAt = performance.now();
+    const { forecasts: all } = await (await requestDesk("v1/forecasts")).json();
+    if (asked !== awaited) return;
+    running = all.find(({ state }) => state === "running");
+    byId("order-progress").hidden = !running;
+    byId("compute").ariaDisabled = Boolean(running);
+    if (running?.percent) byId("progress").value = running.percent;
+    else byId("progress").removeAttribute("value");
+    noteEnd(all);
+
+    const sought = wanted;
+    const listed = all.find(({ id, state }) => state === "done" && id === (sought ?? id));
+    if (listed && listed.id !== run.outlook?.id) {
+      const outlook = await fetchOutlook(model, listed);
+      if (sought !== wanted) return;
+      if (!isLinked) bringIntoView(map, outlook);
+      want(listed.id);
+      show(outlook);
+    } else if (!listed && sought && sought !== NONE && sought !== run.outlook?.id) {
+      warn("This gateway does not have that forecast. It keeps the last six, until it is restarted.");
+      want(NONE);
+    }
+    isLinked = false;
+    listForecasts(all, run.outlook?.id);
+  };
+  let doubt = null;
+  const showDoubt = () => (doubt ??= awaited && notice("Forecast: its gateway does not answer."));
+  repeat(POLL_MS, () => poll().then(() => (doubt = void doubt?.remove())), showDoubt);
+
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    if (running || awaited) return;
+    fail("");
+    const order = { hours: form.hours.valueAsNumber, members: Number(form.members.value), inputs: whatIf.lines(), places: places() };
+    try {
+      awaited = (await (await requestDesk("v1/forecasts", { method: "POST", body: JSON.stringify(order) })).json()).id;
+      byId("order-progress").hidden = false;
+    } catch (error) {
+      fail(error.status ? inPageWords(error.message) : "The gateway does not answer. Ask again.");
+    }
+  };
+  byId("cancel").onclick = () => {
+    byId("compute").focus();
+    requestDesk(`v1/forecasts/${awaited ?? running?.id}/cancel`, { method: "POST" }).catch(({ message }) => fail(inPageWords(message)));
+  };
+  byId("outlooks").onchange = () => want(byId("outlooks").value);
+  byId("outlook-close").onclick = () => want(NONE);
+  byId("forecast").hidden = false;
+  return (input) => {
+    whatIf.add(input);
+    openPanel("forecast");
+    byId("compute").focus();
+  };
+}

@@ -1,0 +1,82 @@
+// Tries a firebreak by keyboard, and compares the odds: node forecasts.cjs URL FOLDER. It saves what the page shows, and
+// tests/cluster/test_map_forecasts.py compares that with `tickgrid forecast`.
+const assert = require("node:assert/strict");
+const fs = require("node:fs");
+const { withPage } = require("./browser.cjs");
+
+const [url, folder] = process.argv.slice(2);
+const VIEW = { x: 60, y: 140, side: 200 };
+
+const hasFocus = (page, id) => page.waitForFunction((wanted) => document.activeElement.id === wanted, id);
+
+/** How many cells have the colour of those that the what-if spares. */
+function countSparedCells(side) {
+  const canvas = document.querySelectorAll("#map canvas")[1];
+  const data = canvas?.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data ?? [];
+  let pixels = 0;
+  for (let at = 0; at < data.length; at += 4) pixels += data[at] < 60 && data[at + 1] > 200 && data[at + 3] > 200;
+  return pixels * (side / canvas?.height) ** 2;
+}
+
+async function moveMap(page, key) {
+  const before = page.url().match(/view=[^&]*/)[0];
+  await page.keyboard.press(key);
+  await page.waitForURL((address) => !address.hash.includes(before));
+}
+
+async function tryFirebreak(page) {
+  await page.locator("#firebreak").press("Enter");
+  await hasFocus(page, "map");
+  await page.fill("[name=width_m]", "1500");
+  await page.keyboard.press("Enter");
+  await hasFocus(page, "map");
+  await page.keyboard.press("Enter");
+  await moveMap(page, "ArrowUp");
+  for (const key of ["Enter", "Backspace"]) await page.keyboard.press(key);
+  await moveMap(page, "ArrowUp");
+  await page.keyboard.press("Enter");
+  await page.locator("#end-line").press("Enter");
+  await page.locator("#confirm[open] #confirm-try").press("Enter");
+  await hasFocus(page, "compute");
+}
+
+withPage(async (page) => {
+  const errors = [];
+  page.on("pageerror", (error) => errors.push(error.stack));
+  await page.goto(`${url}/#view=${Object.values(VIEW)}`);
+  await page.locator("#frame", { hasText: "tick" }).waitFor();
+  await tryFirebreak(page);
+  await page.setInputFiles("#places-file", `${folder}/towns.geojson`);
+  await page.locator("#places-name", { hasText: "towns.geojson" }).waitFor();
+  await page.selectOption("[name=members]", "10");
+  await page.fill("[name=hours]", "1");
+  await page.keyboard.press("Enter");
+  await page.locator("#outlook-card:not([hidden]), #order-problem:not(:empty)").waitFor();
+  assert.equal(await page.textContent("#order-problem"), "");
+  await page.waitForURL(/forecast=\w+/);
+
+  // A colleague opens the page's address.
+  const address = page.url().replace(/view=[^&]*/, `view=${Object.values(VIEW)}`);
+  await page.evaluate(() => sessionStorage.clear());
+  await page.goto("about:blank");
+  await page.goto(address);
+  await page.locator("#outlook-facts", { hasText: "Firebreak, 1,500 m wide" }).waitFor();
+  await page.waitForFunction(() => document.querySelectorAll("#map canvas").length > 2);
+  const spared_cells = await (await page.waitForFunction(countSparedCells, VIEW.side, { polling: 200 })).jsonValue();
+  const rowsOf = (rows) => rows.slice(1).map(({ children }) => [...children].map((cell) => cell.firstChild.textContent));
+  const towns = await page.$$eval("#towns tr", rowsOf);
+
+  await page.fill("#town-search", "canon");
+  assert.deepEqual(await page.$$eval("#towns tr", rowsOf), towns.slice(1));
+  await page.fill("#town-search", "IMG");
+  await page.keyboard.press("Enter");
+  await page.locator("#probe", { hasText: "What-if" }).waitFor();
+  const probe = await page.textContent("#probe");
+
+  await page.click("text=Files");
+  const [file] = await Promise.all([page.waitForEvent("download"), page.click("text=what-if/forecast_inputs.jsonl")]);
+  await file.saveAs(`${folder}/${file.suggestedFilename()}`);
+  assert.equal(JSON.parse(fs.readFileSync(await file.path())).input.line.length, 2);
+  fs.writeFileSync(`${folder}/seen.json`, JSON.stringify({ towns, probe, spared_cells }));
+  assert.deepEqual([errors, await page.locator("img").count()], [[], 0]);
+});
