@@ -118,8 +118,9 @@ std::vector<std::string> location_of(const GatewayArguments& gateway) {
   const RoleArguments& role = gateway.role;
   const bool has_tokens = !role.credentials.empty() && !role.owner_only;
   if (has_tokens && !role.cluster_file.empty()) return {"--cluster=" + role.credentials.parent_path().string()};
-  const Address address =
-      role.advertise.empty() ? gateway.http : net::join_address({role.advertise, net::parse_address(gateway.http).port});
+  const Address address = role.advertise.empty()
+                              ? gateway.http
+                              : net::join_address({role.advertise, net::parse_address(gateway.http).port});
   if (!has_tokens) return {"--url=http://" + address};
   const CredentialsFolder secrets{role.credentials};
   return {"--url=https://" + address, "--authority=" + Path(secrets.tls().authority).string(),

@@ -59,7 +59,8 @@ void remove_abandoned_folders() {
 }  // namespace
 
 ScratchFolder::ScratchFolder(Signals signals)
-    : signals_(signals), path_(fs::absolute(fs::temp_directory_path()) / fmt::format("{}{:08x}", kPrefix, u32(random_word()))) {
+    : signals_(signals),
+      path_(fs::absolute(fs::temp_directory_path()) / fmt::format("{}{:08x}", kPrefix, u32(random_word()))) {
   remove_abandoned_folders();
   if (signals_ == Signals::taken) {
     doomed_folder = path_;

@@ -116,7 +116,7 @@ def test_the_page_shows_the_commands_what_if_and_odds(up, tmp_path):
     assert seen["towns"] == [[name, *(f"{part[n]:.0%}" for part in odds)] for n, name in enumerate(names)]
     assert odds[0][0] > odds[1][0]
     real, tried = (rasters_in(tmp_path / part) for part in ("real", "tried"))
-    assert "x 45, y 140" in seen["probe"] and f"Forecast{real['burn_probability'][140, 45]:.0%}" in seen["probe"]
+    assert "x 60, y 140" in seen["cell"] and f"Forecast{real['burn_probability'][140, 60]:.0%}, " in seen["cell"]
     spared = (real["burn_probability"] - tried["burn_probability"] > 0.05).sum()
     assert spared > 100 and seen["spared_cells"] == pytest.approx(spared, rel=0.03)
     assert cluster.gateway.get("/v1/inputs").body == b""

@@ -19,13 +19,15 @@ const POLL_MS = 250;
 const IDLE_POLL_MS = 2000;
 const MOST_PLACES_BYTES = 4_000_000;
 const NONE = "none";
-const PADDING = [140, 50, 50, 50];
+const PADDING = [70, 50, 40, 50];
 
 /** The command's advice follows a semicolon, and names its options. Its files are not the user's. */
 function inPageWords(line) {
   const [plain] = line.replace(/^(warning|tickgrid): /, "").split(/; (?=give more|to lift|run it again)/);
   const text = plain
-    .replace(/^(--places: )?places\.geojson(: places\.csv)?/, "the file of places")
+    .replace(/^places\.geojson: places\.csv leaves out the (\d+) that are/, "left out, as $1 of the places lie")
+    .replace("as 1 of the places lie", "as it lies")
+    .replace(/^(--places: )?places\.geojson/, "the file of places")
     .replace(/^inputs:(\d+)/, "what-if $1")
     .replace(/^--|^`(\w+)`/, "$1");
   return `${text[0].toUpperCase()}${text.slice(1)}.`;
@@ -96,7 +98,7 @@ function showOutlook(map, model, run, fireLayer, whatIf, pin) {
     overlay(outlook, scheme);
     towns(outlook, part);
     whatIf.show(outlook && part !== 0 ? outlook.tried : []);
-    byId("outlook-card").hidden = byId("outlook-section").hidden = !outlook;
+    byId("outlook").hidden = byId("outlook-section").hidden = !outlook;
     run.dispatchEvent(new Event("outlook"));
     if (!outlook) return;
     byId("outlook-title").textContent = title;
@@ -113,6 +115,7 @@ function showOutlook(map, model, run, fireLayer, whatIf, pin) {
   }, IDLE_POLL_MS / 2);
   return (outlook) => {
     if (outlook) describe(model, outlook);
+    if (outlook && !run.outlook) byId("legend").open = false;
     view(outlook, outlook?.what_if ? null : 0);
   };
 }
@@ -120,20 +123,22 @@ function showOutlook(map, model, run, fireLayer, whatIf, pin) {
 /** Moves the map only if some of the forecast is out of sight. */
 function bringIntoView(map, outlook) {
   const bounds = boundsOfOutlook(outlook);
+  map.updateSize();
   if (!bounds || containsExtent(map.getView().calculateExtent(), extentOf(bounds))) return;
-  const share = Math.min(1, map.getSize()[1] / 600);
-  map.getView().fit(extentOf(bounds), { padding: PADDING.map((pixels) => share * pixels), duration: 400 });
+  map.getView().fit(extentOf(bounds), { padding: PADDING, duration: 400 });
 }
 
-function listForecasts(all, shownId) {
+/** The one that is shown is listed even if the gateway no longer has it. */
+function listForecasts(all, shown) {
   const nameOf = ({ hours, members, what_if }, n) =>
     `${n === 0 ? "Newest" : "Earlier"}: ${whole(hours)} h${members ? `, ${members} members` : ""}${what_if ? ", what-if" : ""}`;
   const done = all.filter(({ state }) => state === "done");
+  if (shown && !done.some(({ id }) => id === shown.id)) done.push(shown);
   const [select, ids] = [byId("outlooks"), String(done.map(({ id }) => id))];
   if (select.dataset.ids !== ids)
     select.replaceChildren(...done.map((one, n) => new Option(nameOf(one, n), one.id)), new Option("None", NONE));
   select.dataset.ids = ids;
-  select.value = shownId ?? NONE;
+  select.value = shown?.id ?? NONE;
   byId("outlooks-section").hidden = done.length === 0;
 }
 
@@ -178,15 +183,15 @@ export function offerForecasts(map, model, run, fireLayer, pin) {
     if (listed && listed.id !== run.outlook?.id) {
       const outlook = await fetchOutlook(model, listed);
       if (sought !== wanted) return;
-      if (!isLinked) bringIntoView(map, outlook);
       want(listed.id);
       show(outlook);
+      if (!isLinked) bringIntoView(map, outlook);
     } else if (!listed && sought && sought !== NONE && sought !== run.outlook?.id) {
       warn("This gateway does not have that forecast. It keeps the last six, until it is restarted.");
       want(NONE);
     }
     isLinked = false;
-    listForecasts(all, run.outlook?.id);
+    listForecasts(all, run.outlook);
   };
   let doubt = null;
   const showDoubt = () => (doubt ??= awaited && notice("Forecast: its gateway does not answer."));

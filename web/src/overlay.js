@@ -4,7 +4,7 @@ import { bandFor, channels, colourAlong } from "./layers.js";
 import { dayAndTime, timeOfDay } from "./times.js";
 
 /** From the soonest or the likeliest. The live fire has none of these hues. */
-const RAMP = [0xffc2d9c8, 0xf56bb0c0, 0xb84fd9b8, 0x7556e8b0, 0x3d63d8a0];
+const RAMP = [0xffe0ecd0, 0xff6fb1c8, 0xb845e0c0, 0x5f55f0b8, 0x38a8e8b0];
 const ODDS = [90, 70, 50, 30, 10, 0];
 /** Odds that differ by less are drawn as the same. */
 const LEAST_CHANGE = 0.1;
@@ -29,14 +29,14 @@ function hoursOf(model, { from_s, until_s }, part) {
 function oddsOf(part) {
   const stops = ODDS.map((least, n) => ({
     rgba: colourAlong(RAMP, n / (ODDS.length - 1)),
-    label: n === 0 ? `${least}% or more` : least === 0 ? `under ${ODDS[n - 1]}%` : `${least}%`,
+    label: least === 0 ? `under ${ODDS[n - 1]}%` : `${least}%+`,
   }));
   const stopOf = (_, odds) => (odds[part] ? ODDS.findIndex((least) => odds[part] >= Math.fround(least / 100)) : -1);
-  return { title: "Odds of burning", stops, stopOf };
+  return { title: "Odds", stops, stopOf };
 }
 
 function differenceOf({ members }) {
-  const labels = members ? ["less likely", "more likely", "within 10 points"] : ["spared", "burns only then", "burns either way"];
+  const labels = members ? ["less likely", "more likely", "within 10 points"] : ["spared", "burns only with it", "burns either way"];
   const stops = [0x2dd4bfd0, 0xff3d71d8, 0xb9a7f070].map((rgba, n) => ({ rgba, label: labels[n] }));
   const stopOf = (_, [real, tried]) => {
     if (Math.abs(tried - real) > LEAST_CHANGE - 1e-6) return tried < real ? 0 : 1;

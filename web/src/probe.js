@@ -9,6 +9,7 @@ import { retry } from "./gateway.js";
 import { cellAt, coordinateOf, isInWorld, lonLatOf } from "./grid.js";
 import { PART_NAMES, percent } from "./outlook.js";
 import { dayAndTime, secondsAfter } from "./times.js";
+import { fateInWords } from "./towns.js";
 
 const CLEAR_PIXELS = 20;
 const CRAMPED = "(max-width: 860px)";
@@ -54,16 +55,20 @@ function describe(model, [x, y], latest, chosen) {
   return [...head, element("dl", {}, ...values)];
 }
 
-/** What the forecast on the map says of a cell that had not burnt when it began. */
+/** What the forecast on the map says of the place that has this cell as its own, or else of the cell if it had not burnt. */
 function describeOutlook(model, outlook, cell) {
-  const [real] = outlook?.parts ?? [];
-  if (!real || (real.earliest.at(cell) || Infinity) < outlook.from_s) return [];
-  const inWordsOf = ({ earliest, odds }) => {
+  if (!outlook) return [];
+  const [real] = outlook.parts;
+  const listOf = (inWordsOf) =>
+    element("dl", {}, ...outlook.parts.flatMap((part, n) => [element("dt", {}, PART_NAMES[n]), element("dd", {}, inWordsOf(part))]));
+  const town = real.towns.findIndex((one) => String(one.cell) === String(cell));
+  const ofTown = ({ towns }) => fateInWords(model, outlook, towns[town])[0];
+  if (town >= 0) return [element("b", {}, real.towns[town].name), listOf(ofTown)];
+  const ofCell = ({ earliest, odds }) => {
     const when = earliest.at(cell) && dayAndTime(model, earliest.at(cell));
-    return !when ? "not reached" : odds ? `${percent(odds.at(cell))}, from ${when}` : when;
+    return !when ? "not reached" : odds ? `${percent(odds.at(cell))}, first at ${when}` : when;
   };
-  const rows = outlook.parts.flatMap((part, n) => [element("dt", {}, PART_NAMES[n]), element("dd", {}, inWordsOf(part))]);
-  return [element("dl", {}, ...rows)];
+  return (real.earliest.at(cell) || Infinity) < outlook.from_s ? [] : [listOf(ofCell)];
 }
 
 /** Moves the map if the card covers the pin: to beside the card if there is room, and otherwise to above it. */

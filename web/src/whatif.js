@@ -23,7 +23,7 @@ export function keepWhatIf(map, model, run) {
     const remove = element("button", { type: "button", className: "close", ariaLabel: `Remove: ${words}`, onclick }, "×");
     return element("li", {}, element("span", {}, words), element("label", {}, "in ", hours, " h"), remove);
   };
-  const markAll = () => mark([...tried, ...shown].map(({ input }) => input));
+  const markAll = () => mark([...new Map([...tried, ...shown].map(({ input }) => [JSON.stringify(input), input])).values()]);
   const draw = () => {
     keep();
     byId("tried").replaceChildren(...tried.map(itemOf));

@@ -5,7 +5,7 @@ const fs = require("node:fs");
 const { withPage } = require("./browser.cjs");
 
 const [url, folder] = process.argv.slice(2);
-const VIEW = { x: 60, y: 140, side: 200 };
+const VIEW = { x: 60.5, y: 140.5, side: 200 };
 
 const hasFocus = (page, id) => page.waitForFunction((wanted) => document.activeElement.id === wanted, id);
 
@@ -51,7 +51,7 @@ withPage(async (page) => {
   await page.selectOption("[name=members]", "10");
   await page.fill("[name=hours]", "1");
   await page.keyboard.press("Enter");
-  await page.locator("#outlook-card:not([hidden]), #order-problem:not(:empty)").waitFor();
+  await page.locator("#outlook:not([hidden]), #order-problem:not(:empty)").waitFor();
   assert.equal(await page.textContent("#order-problem"), "");
   await page.waitForURL(/forecast=\w+/);
 
@@ -66,17 +66,19 @@ withPage(async (page) => {
   const rowsOf = (rows) => rows.slice(1).map(({ children }) => [...children].map((cell) => cell.firstChild.textContent));
   const towns = await page.$$eval("#towns tr", rowsOf);
 
+  await page.locator("#map").press("Enter");
+  await page.locator("#probe", { hasText: "What-if" }).waitFor();
+  const cell = await page.textContent("#probe");
   await page.fill("#town-search", "canon");
   assert.deepEqual(await page.$$eval("#towns tr", rowsOf), towns.slice(1));
   await page.fill("#town-search", "IMG");
   await page.keyboard.press("Enter");
-  await page.locator("#probe", { hasText: "What-if" }).waitFor();
-  const probe = await page.textContent("#probe");
+  await page.locator("#probe", { hasText: /x 45, y 140.*<img/ }).waitFor();
 
   await page.click("text=Files");
   const [file] = await Promise.all([page.waitForEvent("download"), page.click("text=what-if/forecast_inputs.jsonl")]);
   await file.saveAs(`${folder}/${file.suggestedFilename()}`);
   assert.equal(JSON.parse(fs.readFileSync(await file.path())).input.line.length, 2);
-  fs.writeFileSync(`${folder}/seen.json`, JSON.stringify({ towns, probe, spared_cells }));
+  fs.writeFileSync(`${folder}/seen.json`, JSON.stringify({ towns, cell, spared_cells }));
   assert.deepEqual([errors, await page.locator("img").count()], [[], 0]);
 });

@@ -9,8 +9,8 @@
 
 namespace tickgrid::http {
 
-/// The forecasts that this gateway has been asked for. It computes one at a time, and keeps the last few while it lives.
-/// It is thread-safe, and refuses by throwing a Problem.
+/// The forecasts that this gateway has been asked for. It computes one at a time, and keeps the last few while it
+/// lives. It is thread-safe, and refuses by throwing a Problem.
 class ForecastDesk {
  public:
   /// See HttpOptions::own_location.

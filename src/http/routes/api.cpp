@@ -182,8 +182,9 @@ Task<void> answer(Services& services, const Access& access, Connection& connecti
       co_await services.streams.serve(connection, subscription, cross_origin);
       co_return;
     }
-    Task<Response> handling = request.declared_bytes > kMaxBodyBytes ? handle_large(services, connection, route, request)
-                                                                     : route.handle(services, request);
+    Task<Response> handling = request.declared_bytes > kMaxBodyBytes
+                                  ? handle_large(services, connection, route, request)
+                                  : route.handle(services, request);
     response = co_await std::move(handling);
     // The open routes serve files that are part of the program. They take no memory, and anybody could ask for them.
     if (route.right != Right::none) until_read.emplace(services.responses, request.source, response.body.size());
