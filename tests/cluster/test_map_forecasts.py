@@ -42,8 +42,8 @@ def by_command(cluster, out, *options):
     return out
 
 
-def at_rest(up, tmp_path):
-    cluster = up(grass_fire(tmp_path, 10), 1, tick_ms=0, stay=True)
+def at_rest(up, tmp_path, **more):
+    cluster = up(grass_fire(tmp_path, 10, **more), 1, tick_ms=0, stay=True)
     cluster.await_state("finished")
     return cluster
 
@@ -56,7 +56,8 @@ def test_a_gateways_forecast_has_the_commands_bytes(up, tmp_path):
     forecast = computed(cluster.gateway, dict(hours=1, members=3, inputs=[BREAK], places=places))
     components = cluster.gateway.get("/openapi.json").json()["components"]
     jsonschema.validate(forecast, components["schemas"]["Forecast"] | {"additionalProperties": False})
-    assert (forecast["state"], forecast["percent"], forecast["warnings"]) == ("done", 100, [])
+    assert (forecast["state"], forecast["percent"]) == ("done", 100)
+    assert [line.split(":")[0] for line in forecast["warnings"]] == ["the perimeter is cut off"]
     for part, options in {"forecast": [], "what-if": ["--inputs", tmp_path / "break.jsonl"]}.items():
         folder = by_command(cluster, tmp_path / part, "--members=3", "--places", towns, *options)
         assert files_of(cluster.gateway, forecast, part) == {path.name: path.read_bytes() for path in folder.iterdir()}
@@ -90,7 +91,7 @@ def test_a_gateway_refuses_what_is_beyond_its_bounds_and_goes_on(up, tmp_path):
 
 
 def test_a_cluster_with_tokens_forecasts_too(machines, tmp_path):
-    cluster = machines(grass_fire(tmp_path, 100_000), 3, tick_ms=1000)
+    cluster = machines(grass_fire(tmp_path, 10_000), 3, tick_ms=1000)
     cluster.start(0, 1, 2)
     cluster.await_tick(0)
     forecast = computed(cluster.gateway, dict(hours=0.5))
@@ -100,11 +101,11 @@ def test_a_cluster_with_tokens_forecasts_too(machines, tmp_path):
 
 
 def test_the_page_shows_the_commands_what_if_and_odds(up, tmp_path):
-    cluster = at_rest(up, tmp_path)
+    cluster = at_rest(up, tmp_path, ignitions=[dict(x=125, y=140)])
     names = ['<img src=x onerror="document.title=1">', '=Cañón, "el 高"']
     towns = write_features(
         tmp_path / "towns.geojson",
-        feature(names[0], "Point", (45.5, 140.5), radius_m=0),
+        feature(names[0], "Point", (152.5, 135.5), radius_m=0),
         feature(names[1], "Point", (280.5, 20.5), radius_m=0),
     )
     visit(cluster, "forecasts.cjs", tmp_path, state="finished")
@@ -116,7 +117,7 @@ def test_the_page_shows_the_commands_what_if_and_odds(up, tmp_path):
     assert seen["towns"] == [[name, *(f"{part[n]:.0%}" for part in odds)] for n, name in enumerate(names)]
     assert odds[0][0] > odds[1][0]
     real, tried = (rasters_in(tmp_path / part) for part in ("real", "tried"))
-    assert "x 60, y 140" in seen["cell"] and f"Forecast{real['burn_probability'][140, 60]:.0%}, " in seen["cell"]
+    assert "x 150, y 140" in seen["cell"] and f"Forecast{real['burn_probability'][140, 150]:.0%}, " in seen["cell"]
     spared = (real["burn_probability"] - tried["burn_probability"] > 0.05).sum()
     assert spared > 100 and seen["spared_cells"] == pytest.approx(spared, rel=0.03)
     assert cluster.gateway.get("/v1/inputs").body == b""

@@ -79,7 +79,8 @@ function describe(model, outlook) {
     ...outlook.parts.map((part, n) => [n ? "With the what-if" : "Burnt by then", `${burnt(part)} ha`]),
   ];
   byId("outlook-facts").replaceChildren(...rows.flatMap(([name, value]) => [element("dt", {}, name), element("dd", {}, value)]));
-  byId("outlook-warnings").replaceChildren(...outlook.warnings.map((line) => element("li", {}, inPageWords(line))));
+  const dated = (line) => line.replace(/(\d+) s after the start( \(.*?\))?/, (_, seconds) => `at ${dayAndTime(model, Number(seconds))}`);
+  byId("outlook-warnings").replaceChildren(...outlook.warnings.map((line) => element("li", {}, inPageWords(dated(line)))));
   const buttonFor = (name) => {
     const download = () => fetchForecastFile(outlook.id, name).then((blob) => save(name.replace("/", "-"), blob));
     return element("button", { onclick: () => download().catch(({ message }) => warn(`${name}: not downloaded. ${message}`)) }, name);
@@ -214,6 +215,10 @@ export function offerForecasts(map, model, run, fireLayer, pin) {
     requestDesk(`v1/forecasts/${awaited ?? running?.id}/cancel`, { method: "POST" }).catch(({ message }) => fail(inPageWords(message)));
   };
   byId("outlooks").onchange = () => want(byId("outlooks").value);
+  byId("outlook-download").onclick = ({ target }) => {
+    target.ariaExpanded = byId("outlook-files").hidden;
+    byId("outlook-files").hidden = !byId("outlook-files").hidden;
+  };
   byId("outlook-close").onclick = () => want(NONE);
   byId("forecast").hidden = false;
   return (input) => {

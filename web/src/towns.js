@@ -32,12 +32,13 @@ const folded = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCas
 
 /** A main line, and perhaps a second. */
 export function fateInWords(model, { members, from_s, until_s }, { odds, earliest, p10, p50, p90 }) {
-  const time = (seconds) => (until_s - from_s > 86_400 ? dayAndTime : timeOfDay)(model, 60 * Math.floor(seconds / 60));
+  const isLong = until_s - from_s > 86_400;
+  const time = (seconds) => (isLong ? dayAndTime : timeOfDay)(model, 60 * Math.floor(seconds / 60));
   if (odds === 0) return [members ? "0%" : "not reached"];
   if (odds === 1 && (p90 ?? earliest) < from_s) return ["reached", dayAndTime(model, Math.floor(earliest))];
   if (!members) return [time(earliest)];
   const times = [p10, p50, p90].map((seconds) => (seconds ? time(seconds) : "–"));
-  return [percent(odds), p10 ? times.join(" · ") : `first at ${time(earliest)}`];
+  return [percent(odds), p10 ? times.join(isLong ? "\n" : " · ") : `first at ${time(earliest)}`];
 }
 
 /** Each town with its fate in each part. Those in most danger are first. */

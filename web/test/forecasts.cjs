@@ -5,17 +5,21 @@ const fs = require("node:fs");
 const { withPage } = require("./browser.cjs");
 
 const [url, folder] = process.argv.slice(2);
-const VIEW = { x: 60.5, y: 140.5, side: 200 };
+const VIEW = { x: 150.5, y: 140.5, side: 120 };
 
 const hasFocus = (page, id) => page.waitForFunction((wanted) => document.activeElement.id === wanted, id);
 
 /** How many cells have the colour of those that the what-if spares. */
 function countSparedCells(side) {
-  const canvas = document.querySelectorAll("#map canvas")[1];
-  const data = canvas?.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data ?? [];
-  let pixels = 0;
-  for (let at = 0; at < data.length; at += 4) pixels += data[at] < 60 && data[at + 1] > 200 && data[at + 3] > 200;
-  return pixels * (side / canvas?.height) ** 2;
+  // The view was set before the forecast's key took some of the map's height.
+  const pixels = document.querySelector("#map").clientHeight + document.querySelector("#outlook").offsetHeight;
+  let cells = 0;
+  for (const canvas of document.querySelectorAll("#map canvas")) {
+    const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+    for (let at = 0; at < data.length; at += 4)
+      if (data[at] < 60 && data[at + 1] > 200 && data[at + 3] > 200) cells += (side / pixels) ** 2;
+  }
+  return cells;
 }
 
 async function moveMap(page, key) {
@@ -27,7 +31,7 @@ async function moveMap(page, key) {
 async function tryFirebreak(page) {
   await page.locator("#firebreak").press("Enter");
   await hasFocus(page, "map");
-  await page.fill("[name=width_m]", "1500");
+  await page.fill("[name=width_m]", "600");
   await page.keyboard.press("Enter");
   await hasFocus(page, "map");
   await page.keyboard.press("Enter");
@@ -58,10 +62,8 @@ withPage(async (page) => {
   // A colleague opens the page's address.
   const address = page.url().replace(/view=[^&]*/, `view=${Object.values(VIEW)}`);
   await page.evaluate(() => sessionStorage.clear());
-  await page.goto("about:blank");
-  await page.goto(address);
-  await page.locator("#outlook-facts", { hasText: "Firebreak, 1,500 m wide" }).waitFor();
-  await page.waitForFunction(() => document.querySelectorAll("#map canvas").length > 2);
+  await Promise.all([page.waitForEvent("load"), page.evaluate((href) => void (location.href = href), address)]);
+  await page.locator("#outlook-facts", { hasText: "Firebreak, 600 m wide" }).waitFor();
   const spared_cells = await (await page.waitForFunction(countSparedCells, VIEW.side, { polling: 200 })).jsonValue();
   const rowsOf = (rows) => rows.slice(1).map(({ children }) => [...children].map((cell) => cell.firstChild.textContent));
   const towns = await page.$$eval("#towns tr", rowsOf);
@@ -73,7 +75,7 @@ withPage(async (page) => {
   assert.deepEqual(await page.$$eval("#towns tr", rowsOf), towns.slice(1));
   await page.fill("#town-search", "IMG");
   await page.keyboard.press("Enter");
-  await page.locator("#probe", { hasText: /x 45, y 140.*<img/ }).waitFor();
+  await page.locator("#probe", { hasText: /x 152, y 135.*<img/ }).waitFor();
 
   await page.click("text=Files");
   const [file] = await Promise.all([page.waitForEvent("download"), page.click("text=what-if/forecast_inputs.jsonl")]);
