@@ -37,6 +37,7 @@ const std::vector<Route>& routes() {
       {"GET", "/v1/trace", read, {"tick"}, get_trace},
       {"GET", "/v1/inputs", read, {}, get_inputs},
       {"POST", "/v1/inputs", operate, {}, post_input},
+      {"POST", "/v1/amend", operate, {}, post_amend},
       {"POST", "/v1/repartition", operate, {"after"}, post_repartition},
       {"POST", "/v1/workers/{id}/drain", operate, {"after"}, post_drain},
       {"POST", "/v1/pause", operate, {"holder", "after"}, post_pause},
@@ -111,7 +112,8 @@ void bind_parameters(const Route& route, Request& request) {
 /// A client that repeats a request may reach a run that has since taken this address.
 Task<void> require_named_run(Services& services, const Route& route, const Request& request) {
   const std::string_view named = request.header("tickgrid-run");
-  if (named.empty()) co_return;
+  // An amendment that is repeated is answered by the run that has come of it.
+  if (named.empty() || route.handle == post_amend) co_return;
   protocol::RunId run = services.gateway.run();
   if (run == protocol::RunId{}) {
     // The status then holds nothing of any run, and says what the gateway is waiting for.
@@ -127,6 +129,7 @@ Task<void> require_named_run(Services& services, const Route& route, const Reque
 u64 most_body_bytes(const Services& services, const Request& request) {
   if (request.method != "POST") return kMaxBodyBytes;
   if (request.path == "/v1/forecasts" && can_be_forecast(services.description)) return kMostOrderBytes;
+  if (request.path == "/v1/amend") return kMaxLargeBodyBytes;
   const bool is_condensed = request.path == "/v1/inputs" && extras_of(*services.scenario.kernel).condensing != nullptr;
   return is_condensed ? kMaxLargeBodyBytes : kMaxBodyBytes;
 }

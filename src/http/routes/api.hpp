@@ -1,6 +1,7 @@
 // The routes of docs/reference/http.md.
 #pragma once
 
+#include "http/amendment_box.hpp"
 #include "http/forecasts/forecast_desk.hpp"
 #include "http/formats/input_log_text.hpp"
 #include "http/gateway_metrics.hpp"
@@ -19,6 +20,8 @@ struct Services {
   const Description description;
   const std::vector<std::string> other_gateways;
   const std::vector<std::pair<std::string, Bytes>> scenario_files;
+  /// Only under `up`.
+  const std::optional<AmendmentBox> amendments;
   const host::Host& host;
   GatewayQueue& gateway;
   TickStreams& streams;
