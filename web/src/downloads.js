@@ -46,7 +46,7 @@ async function savePicture(model, run, map, layers) {
   const correction = await fetchCorrection(tick, run.pictured.tick);
   const caption = [
     `tickgrid ${model.model}`,
-    run.origin && originInWords(model, run.origin),
+    run.origin && originInWords(model, run),
     model.tick_s && fullDate(model, secondsAfter(model, tick)),
     `tick ${tick}`,
     correction && `as corrected by the observation in tick ${correction}`,

@@ -38,11 +38,20 @@ export class Problem extends Error {
 /** The first run that answered. Orders and streams name it, so that a run which has taken its address refuses them. */
 let run = null;
 
+/** Whether the status is of a run that has taken that one's place by an amendment. If so, requests are meant for it. */
+export function adoptSuccessor(status) {
+  const hasSucceeded = (status.supersedes ?? []).some((earlier) => earlier.run === run);
+  if (hasSucceeded) run = status.run;
+  isAmended ||= hasSucceeded;
+  return isAmended && status.run === run;
+}
+let isAmended = false;
+
 async function requestFrom(gateway, path, { headers, keepsToRun, ...options } = {}) {
   const token = currentToken();
   const credentials = token ? { Authorization: `Bearer ${token}` } : {};
   const meantFor = run && (keepsToRun || options.method === "POST") ? { "Tickgrid-Run": run } : {};
-  const response = await fetch(gateway + path, { ...options, headers: { ...headers, ...credentials, ...meantFor } });
+  const response = await fetch(gateway + path, { ...options, headers: { ...meantFor, ...headers, ...credentials } });
   run ??= response.headers.get("Tickgrid-Run");
   if (response.ok) return response;
   const refusedToken = response.status === 401 || (response.status === 403 && token);
@@ -80,7 +89,7 @@ export async function request(path, { timeoutMs = LONGEST_ANSWER_MS, ...options 
     });
     if (!others.length) return own;
     // After a 503 a command may have been carried out, and only one with a key is safe to send twice.
-    const isRepeatable = options.method !== "POST" || options.headers?.["Idempotency-Key"];
+    const isRepeatable = options.isRepeatable || options.method !== "POST" || options.headers?.["Idempotency-Key"];
     let hasFailed = false;
     const passing = own.catch((error) => {
       if (error.status < 500 || (error.status && !isRepeatable)) throw error;

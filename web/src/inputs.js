@@ -74,6 +74,7 @@ export function offerInputs(map, model, run, tryOut) {
   if (kinds.length === 0) return () => false;
   const onSent = showMarks(map, model, run, showWindTool(model, run));
   const showDraft = markLayer(map, model, DRAFT);
+  run.addEventListener("pointed", ({ detail: input }) => showDraft(input ? [input] : []));
   const penFor = (kind, type) => new Draw({ type, style: sizedStyle(model, DRAFT, () => numbersOf(kind)) });
   const pens = { ignite: penFor("ignite", "Point"), firebreak: penFor("firebreak", "LineString") };
   const penInHand = () => kinds.find((kind) => pens[kind] && isPressed(byId(kind)));

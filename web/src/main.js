@@ -20,6 +20,7 @@ import { offerPanel, showPanel } from "./panel.js";
 import { showProbe } from "./probe.js";
 import { showUnreachable } from "./state.js";
 import { showTimeline } from "./timeline.js";
+import { offerUndo } from "./undo.js";
 import { hasWeather, watchWeather } from "./wind.js";
 
 /** Darkens the terrain, so that what is drawn on top stands out. */
@@ -55,13 +56,18 @@ offerPanel(false);
 // The status comes first, so that the model cannot be that of an earlier run.
 const status = await retry(discoverGateways, showUnreachable);
 const model = await retry(() => getJson("v1/model"), showUnreachable);
-/** It sends "time" when `chosen` changes, "tool" when the user takes one, "outlook" when that changes, and "frame" when one has come. */
+/**
+ * It sends "time" when `chosen` changes, "tool" when the user takes one, "outlook" when that changes, "frame" when one has come, and
+ * "pointed" with an input to mark, or with none.
+ */
 const run = Object.assign(new EventTarget(), {
   id: status.run,
   tick: status.tick ?? 0,
   hasTick: status.tick !== null,
   /** The run and the tick from which this one has branched, if it has. */
   origin: status.origin,
+  /** The runs whose place this one has taken by amendments. */
+  supersedes: status.supersedes,
   /** The earlier tick that the user is looking at. */
   chosen: null,
   /** The input log's `entries`, whole up to `tick`, and when it was read. */
@@ -110,6 +116,7 @@ const updateOwners = showOwners(map, model, run);
 const tryOut = isFire(model) && offerForecasts(map, model, run, fireLayer, (cell) => probe.goTo(cell));
 const probe = showProbe(map, model, run, offerInputs(map, model, run, tryOut));
 offerDownloads(map, model, run, layers);
+offerUndo(model, run);
 
 const find = createFinder(map, model);
 byId("find").onclick = () =>

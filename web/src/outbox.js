@@ -1,6 +1,6 @@
 // Inputs on their way. Each is sent with one key until its fate is known, and none overtakes another.
 import { notice } from "./dom.js";
-import { post, sleep, VERDICTS, withNewKey } from "./gateway.js";
+import { adoptSuccessor, getStatus, post, sleep, VERDICTS, withNewKey } from "./gateway.js";
 
 const RETRY_MS = 1000;
 
@@ -10,6 +10,11 @@ async function deliver(input, onDoubt) {
     try {
       return (await post("v1/inputs", { headers, body: JSON.stringify(input) })).tick;
     } catch (error) {
+      // An amended run knows the keys of the one before it.
+      if (error.status === 412 && (await getStatus().then(adoptSuccessor, () => true))) {
+        await sleep(RETRY_MS);
+        continue;
+      }
       if (VERDICTS.includes(error.status) || (error.status < 500 && attempt === 1)) throw error;
       onDoubt(error.status ? error.message : "no answer");
       await sleep(RETRY_MS);
@@ -18,6 +23,7 @@ async function deliver(input, onDoubt) {
 }
 
 let previous = Promise.resolve();
+export const untilDelivered = () => previous.then(() => sleep(0));
 
 /** Resolves to the tick that the input was bound to. `name` is what the user calls it. */
 export async function addInput(name, input) {

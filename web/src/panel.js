@@ -2,11 +2,12 @@
 import { recall, reloadAfresh, remember } from "./address.js";
 import { ask } from "./confirm.js";
 import { brief, byId, element, isPressed, mebibytes, press, showFigures, toast, whole } from "./dom.js";
-import { forgetTicksAfter, getJson, getStatus, post, repeat, withNewKey } from "./gateway.js";
+import { adoptSuccessor, forgetTicksAfter, getJson, getStatus, post, repeat, withNewKey } from "./gateway.js";
 import { colourOf } from "./owners.js";
 import { markOld, showState, showUnreachable } from "./state.js";
 import { originInWords } from "./times.js";
 import { watchTroubles } from "./troubles.js";
+import { followAmendment } from "./undo.js";
 
 const POLL_MS = 400;
 const OLD_STATUS_MS = 5000;
@@ -220,7 +221,7 @@ export function showPanel(model, run) {
     const answers = Promise.all([getStatus("v1/status", options), getJson("v1/moves", options)]);
     const [status, { moves }] = await answers.finally(() => (run.askedAt = Infinity));
     run.id ??= status.run;
-    if ((status.run ?? run.id) !== run.id) return reloadAfresh();
+    if ((status.run ?? run.id) !== run.id) return adoptSuccessor(status) ? followAmendment(run, status) : reloadAfresh();
     run.heardAt = performance.now();
     // A gateway that has just started knows less than the page.
     const knowsLess = status.run === null || (status.tick === null && statuses.some(({ tick }) => tick !== null));
@@ -229,7 +230,8 @@ export function showPanel(model, run) {
     if (hasGoneBack(status, tickWhenAsked, askedAt)) forgetTicksAfter((run.tick = status.tick));
     Object.assign(run, { moves, machines: machinesIn(status), unprotected: unprotectedIn(status), lastTick: status.last_tick });
     Object.assign(run, { isAtRest: status.at_rest, hasFinished: status.state === "finished", origin: status.origin });
-    Object.assign(byId("origin"), { hidden: !run.origin, textContent: run.origin && originInWords(model, run.origin) });
+    byId("undo").hidden = !status.can_amend || model.inputs.length === 0;
+    Object.assign(byId("origin"), { hidden: !run.origin, textContent: run.origin && originInWords(model, run) });
     isPaused = status.intent !== "run";
     byId("pause").textContent = isPaused ? "Resume" : "Pause";
     if (["running", "finished"].includes(status.state) && isPictureOld(run)) {

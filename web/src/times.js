@@ -40,8 +40,12 @@ export function secondsInField(model, text) {
   return 3600 * hours + 60 * minutes;
 }
 
-export const originInWords = (model, { tick }) =>
-  `a branch from ${model.tick_s ? dayAndTime(model, secondsAfter(model, tick)) : `tick ${whole(tick)}`}`;
+export const beginningOf = (model, tick) => (model.tick_s ? dayAndTime(model, tick * model.tick_s) : `tick ${whole(tick)}`);
+
+export function originInWords(model, { origin: { tick }, supersedes }) {
+  if (supersedes?.length) return `amended from ${beginningOf(model, supersedes.at(-1).first_changed_tick)}`;
+  return `a branch from ${model.tick_s ? dayAndTime(model, secondsAfter(model, tick)) : `tick ${whole(tick)}`}`;
+}
 
 /** As an export has it. */
 export function isoDate(model, seconds) {

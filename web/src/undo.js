@@ -1,0 +1,65 @@
+// Takes an input back by amending the run, and follows the run that then takes this one's place.
+import { ask } from "./confirm.js";
+import { byId, element, notice, warn, whole } from "./dom.js";
+import { getInputLog, post, sleep } from "./gateway.js";
+import { inputInWords } from "./marks.js";
+import { untilDelivered } from "./outbox.js";
+import { beginningOf } from "./times.js";
+
+const MOST_LISTED = 50;
+const RETRY_MS = 1000;
+const NEWS = `amended ${location.pathname}`;
+
+/** The same request is safe to repeat, and the new run answers it too. It names the run whose log it has read. */
+async function takeBack(entry, name, runId) {
+  const waiting = notice(`Taking back: ${name}`);
+  for (let hasDoubt = false; ; hasDoubt = true) {
+    try {
+      await post("v1/amend", { headers: { "Tickgrid-Run": runId }, body: JSON.stringify({ drop: [entry] }), isRepeatable: true });
+      return (waiting.textContent = "Taken back. The run is starting again without it.");
+    } catch (error) {
+      if (error.status < 500 && (error.status === 400 || error.status === 412 || !hasDoubt)) {
+        waiting.remove();
+        return warn(`Not taken back: ${error.message}`);
+      }
+      await sleep(RETRY_MS);
+    }
+  }
+}
+
+export function offerUndo(model, run) {
+  const dialog = byId("inputs");
+  const itemOf = (entry) => {
+    const [name, when] = [inputInWords(entry.input), beginningOf(model, entry.tick)];
+    const onclick = async () => {
+      dialog.close();
+      run.dispatchEvent(new CustomEvent("pointed", { detail: entry.input }));
+      const consequence = `The run is computed again from ${when} without it, for everybody. It stands still meanwhile.`;
+      const isAgreed = await ask(`Take back: ${name}?`, consequence, "Take it back");
+      run.dispatchEvent(new CustomEvent("pointed"));
+      if (isAgreed) takeBack(entry, name, run.id);
+    };
+    return element("button", { onclick }, element("b", {}, name), element("small", {}, entry.tick > run.tick ? `queued for ${when}` : when));
+  };
+  const open = async () => {
+    // A large input's earlier parts do nothing by themselves.
+    const entries = (await getInputLog()).filter(({ input }) => input.kind !== "part").reverse();
+    byId("input-list").replaceChildren(...entries.slice(0, MOST_LISTED).map(itemOf));
+    const more = entries.length > MOST_LISTED ? `For the ${whole(entries.length - MOST_LISTED)} before these, run tickgrid amend.` : "";
+    byId("inputs-note").textContent = entries.length ? more : "The run has taken no input.";
+    if (!dialog.open) dialog.showModal();
+  };
+  byId("undo").onclick = () => open().catch((error) => warn(`Undo: ${error.message}`));
+
+  const changedFrom = sessionStorage.getItem(NEWS);
+  sessionStorage.removeItem(NEWS);
+  if (changedFrom) warn(`The run has been amended from ${beginningOf(model, Number(changedFrom))} on. This page now shows the new one.`);
+}
+
+/** All that the page holds may be wrong now, so it is loaded again, with the same view. Inputs on their way go first. */
+export async function followAmendment(run, { supersedes }) {
+  const since = supersedes.slice(supersedes.findIndex((earlier) => earlier.run === run.id));
+  sessionStorage.setItem(NEWS, Math.min(...since.map(({ first_changed_tick }) => first_changed_tick)));
+  await untilDelivered();
+  location.reload();
+}
