@@ -1,4 +1,4 @@
-"""The forecasts that a gateway computes, and the map's view of them."""
+"""The forecasts that a gateway computes, the map's view of them, and its Undo."""
 
 import json
 from pathlib import Path
@@ -121,3 +121,12 @@ def test_the_page_shows_the_commands_what_if_and_odds(up, tmp_path):
     spared = (real["burn_probability"] - tried["burn_probability"] > 0.05).sum()
     assert spared > 100 and seen["spared_cells"] == pytest.approx(spared, rel=0.03)
     assert cluster.gateway.get("/v1/inputs").body == b""
+
+
+def test_the_page_takes_an_input_back_and_follows_the_amended_run(up, tmp_path):
+    cluster = up(grass_fire(tmp_path, 1_000_000, tick_s=1), 1)
+    cluster.await_tick(0)
+    cluster.gateway.add_input(dict(kind="ignite", x=100.25, y=100), "lit")
+    cluster.await_tick(cluster.gateway.add_input(BREAK["input"], "cut"))
+    visit(cluster, "undo.cjs")
+    assert len(cluster.gateway.status()["supersedes"]) == 2
