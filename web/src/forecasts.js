@@ -5,10 +5,10 @@ import { recall, remember } from "./address.js";
 import { areaInWords, byId, element, isPressed, notice, press, warn, whole } from "./dom.js";
 import { save } from "./downloads.js";
 import { repeat, requestDesk } from "./gateway.js";
-import { extentOf } from "./grid.js";
+import { extentOf, landscapeOf } from "./grid.js";
 import { keyOf } from "./layers.js";
 import { inputInWords } from "./marks.js";
-import { entriesBeyond, fetchForecastFile, fetchOutlook, PART_NAMES } from "./outlook.js";
+import { fetchForecastFile, fetchOutlook, PART_NAMES } from "./outlook.js";
 import { boundsOfOutlook, schemeFor, showOverlay } from "./overlay.js";
 import { openPanel } from "./panel.js";
 import { dayAndTime } from "./times.js";
@@ -17,6 +17,7 @@ import { keepWhatIf } from "./whatif.js";
 
 const POLL_MS = 250;
 const IDLE_POLL_MS = 2000;
+const LIST_TIMEOUT_MS = 10_000;
 const MOST_PLACES_BYTES = 4_000_000;
 const NONE = "none";
 const PADDING = [70, 50, 40, 50];
@@ -34,8 +35,8 @@ function inPageWords(line) {
 }
 
 /** Returns a function that gives the places' GeoJSON, if the user has chosen any. */
-function offerPlaces() {
-  const key = `places ${location.pathname}`;
+function offerPlaces(model) {
+  const key = `places ${landscapeOf(model)}`;
   let chosen = JSON.parse(sessionStorage.getItem(key));
   const choose = (file) => {
     chosen = file;
@@ -110,10 +111,10 @@ function showOutlook(map, model, run, fireLayer, whatIf, pin) {
       button.onclick = () => view(outlook, n < 2 ? n : null);
     });
   };
-  setInterval(() => {
-    const isOld = run.outlook && run.log && entriesBeyond(run.log.entries, run.outlook.parts[0].inputs).length > 0;
-    byId("outlook-old").hidden = !isOld;
-  }, IDLE_POLL_MS / 2);
+  const lacksInputs = () => run.log?.entries.length > run.outlook?.parts[0].inputs.length;
+  const markOld = () => (byId("outlook-old").hidden = !lacksInputs());
+  run.addEventListener("outlook", markOld);
+  setInterval(markOld, POLL_MS);
   return (outlook) => {
     if (outlook) describe(model, outlook);
     if (outlook && !run.outlook) byId("legend").open = false;
@@ -145,7 +146,7 @@ function listForecasts(all, shown) {
 
 /** `pin` takes a cell to show. Returns the function that adds an input to the what-if. */
 export function offerForecasts(map, model, run, fireLayer, pin) {
-  const [whatIf, places, form] = [keepWhatIf(map, model, run), offerPlaces(), byId("order")];
+  const [whatIf, places, form] = [keepWhatIf(map, model, run), offerPlaces(model), byId("order")];
   const show = showOutlook(map, model, run, fireLayer, whatIf, pin);
   /** The forecast to show, or null for the newest; the one that this page has asked for; and the one that is running. */
   let [wanted, awaited, running] = [recall("forecast"), null, null];
@@ -156,6 +157,8 @@ export function offerForecasts(map, model, run, fireLayer, pin) {
     if (id === NONE) show(null);
   };
   const fail = (why) => (byId("order-problem").textContent = why);
+  const showRefusal = ({ status, message }) =>
+    fail(status === 401 ? "This needs the operator’s token." : status ? inPageWords(message) : "The gateway does not answer. Ask again.");
 
   const noteEnd = (all) => {
     const own = all.find(({ id }) => id === awaited);
@@ -170,7 +173,7 @@ export function offerForecasts(map, model, run, fireLayer, pin) {
     if (!isNeeded || (!running && !awaited && performance.now() - polledAt < IDLE_POLL_MS)) return;
     const asked = awaited;
     polledAt = performance.now();
-    const { forecasts: all } = await (await requestDesk("v1/forecasts")).json();
+    const { forecasts: all } = await (await requestDesk("v1/forecasts", { timeoutMs: LIST_TIMEOUT_MS })).json();
     if (asked !== awaited) return;
     running = all.find(({ state }) => state === "running");
     byId("order-progress").hidden = !running;
@@ -207,12 +210,12 @@ export function offerForecasts(map, model, run, fireLayer, pin) {
       awaited = (await (await requestDesk("v1/forecasts", { method: "POST", body: JSON.stringify(order) })).json()).id;
       byId("order-progress").hidden = false;
     } catch (error) {
-      fail(error.status ? inPageWords(error.message) : "The gateway does not answer. Ask again.");
+      showRefusal(error);
     }
   };
   byId("cancel").onclick = () => {
     byId("compute").focus();
-    requestDesk(`v1/forecasts/${awaited ?? running?.id}/cancel`, { method: "POST" }).catch(({ message }) => fail(inPageWords(message)));
+    requestDesk(`v1/forecasts/${awaited ?? running?.id}/cancel`, { method: "POST" }).catch(showRefusal);
   };
   byId("outlooks").onchange = () => want(byId("outlooks").value);
   byId("outlook-download").onclick = ({ target }) => {

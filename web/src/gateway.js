@@ -153,16 +153,12 @@ export const getInputLog = async () => parseLines(await (await request("v1/input
 
 /** A forecast is on one gateway only, so all requests about forecasts go to the same one until that fails. */
 let desk = "";
-export async function requestDesk(path, options) {
-  const over = new AbortController();
-  const timer = setTimeout(() => over.abort(), STREAM_SILENCE_MS);
+export async function requestDesk(path, { timeoutMs = LONGEST_ANSWER_MS, ...options } = {}) {
   try {
-    return await requestFrom(desk, path, { ...options, signal: options?.body ? undefined : over.signal });
+    return await requestFrom(desk, path, { ...options, signal: AbortSignal.timeout(timeoutMs) });
   } catch (error) {
     if (!error.status) [desk] = bestFirst();
     throw error;
-  } finally {
-    clearTimeout(timer);
   }
 }
 

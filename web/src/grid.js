@@ -21,6 +21,9 @@ export const worldOf = ({ place }) => ({
   height: place?.height ?? MAP_SIDE,
 });
 
+/** Tells landscapes apart, so that what a tab keeps of one is not used on another. */
+export const landscapeOf = ({ place }) => String([place.west_m, place.north_m, place.cell_m, place.width, place.height]);
+
 export function isInWorld(model, [x, y]) {
   const { width, height } = worldOf(model);
   return x >= 0 && y >= 0 && x < width && y < height;

@@ -42,7 +42,7 @@ async function fetchPart(model, { id, members, files }, part) {
 }
 
 /** The entries of one input log that another lacks. */
-export function entriesBeyond(log, other) {
+function entriesBeyond(log, other) {
   const counts = new Map();
   const keyOf = ({ tick, input }) => JSON.stringify([tick, input]);
   for (const key of other.map(keyOf)) counts.set(key, (counts.get(key) ?? 0) + 1);

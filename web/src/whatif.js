@@ -1,5 +1,6 @@
 // The inputs that are only tried: the next forecast is computed with them and without, and the run never hears of them.
 import { byId, element } from "./dom.js";
+import { landscapeOf } from "./grid.js";
 import { inputInWords, markLayer } from "./marks.js";
 
 const COLOUR = "#fde047";
@@ -7,7 +8,7 @@ const MOST_HOURS = 72;
 
 /** `lines` gives them as the lines of --inputs. `show` takes those of the forecast on the map, which are drawn too. */
 export function keepWhatIf(map, model, run) {
-  const key = `what-if ${location.pathname}`;
+  const key = `what-if ${landscapeOf(model)}`;
   let [tried, shown] = [JSON.parse(sessionStorage.getItem(key)) ?? [], []];
   const mark = markLayer(map, model, COLOUR);
   const keep = () => sessionStorage.setItem(key, JSON.stringify(tried));

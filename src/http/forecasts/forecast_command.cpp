@@ -1,5 +1,6 @@
 #include "http/forecasts/forecast_command.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
 
@@ -100,6 +101,7 @@ ForecastFiles run_forecast_command(const ForecastOrder& order, std::span<const s
                                    const std::stop_token& stop, const std::function<void(ForecastReport)>& tell) {
   const os::ScratchFolder scratch(os::ScratchFolder::Signals::left_alone);
   const os::UniqueFd output(::memfd_create("printed", MFD_CLOEXEC));
+  ::fcntl(output.get(), F_SETFL, O_APPEND);  // Reading it moves the offset, which the child shares.
   const os::Child child(invocation_for(order, location, scratch.path()), output.get(), output.get());
   // If the machine runs out of memory all the same, the kernel ends this first.
   std::ofstream(fmt::format("/proc/{}/oom_score_adj", child.pid())) << 1000;

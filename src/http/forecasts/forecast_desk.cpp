@@ -19,7 +19,6 @@ std::string ForecastDesk::begin(ForecastOrder order) {
     throw Problem(409, "this gateway is computing another forecast; wait for it, or cancel it");
   // Those that have no result never push out one that has.
   forecasts_.remove_if([](const Forecast& old) { return old.state != State::done; });
-  if (forecasts_.size() == kMostKept) forecasts_.pop_back();
   std::list<Forecast> next{{.id = fmt::format("{:016x}", os::random_word()),
                             .hours = order.hours,
                             .members = order.members,
@@ -39,6 +38,7 @@ void ForecastDesk::compute(Forecast& forecast, const ForecastOrder& order, const
       forecast.report = std::move(report);
     });
     const std::scoped_lock lock(mutex_);
+    if (forecasts_.size() > kMostKept) forecasts_.pop_back();
     forecast.files = std::move(files);
     forecast.report.percent = 100;
     forecast.state = State::done;
