@@ -7,7 +7,7 @@ import { save } from "./downloads.js";
 import { repeat, requestDesk } from "./gateway.js";
 import { extentOf, landscapeOf } from "./grid.js";
 import { keyOf } from "./layers.js";
-import { inputInWords } from "./marks.js";
+import { inFormsWords, inputInWords } from "./marks.js";
 import { fetchForecastFile, fetchOutlook, PART_NAMES } from "./outlook.js";
 import { boundsOfOutlook, schemeFor, showOverlay } from "./overlay.js";
 import { openPanel } from "./panel.js";
@@ -25,7 +25,7 @@ const PADDING = [70, 50, 40, 50];
 /** The command's advice follows a semicolon, and names its options. Its files are not the user's. */
 function inPageWords(line) {
   const [plain] = line.replace(/^(warning|tickgrid): /, "").split(/; (?=give more|to lift|run it again)/);
-  const text = plain
+  const text = inFormsWords(plain)
     .replace(/^places\.geojson: places\.csv leaves out the (\d+) that are/, "left out, as $1 of the places lie")
     .replace("as 1 of the places lie", "as it lies")
     .replace(/^(--places: )?places\.geojson/, "the file of places")

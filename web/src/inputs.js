@@ -4,7 +4,7 @@ import { Draw } from "ol/interaction.js";
 import { ask } from "./confirm.js";
 import { byId, isPressed, press, toast, warn, whole } from "./dom.js";
 import { cellAt, isInWorld } from "./grid.js";
-import { markLayer, showMarks, sizedStyle } from "./marks.js";
+import { inFormsWords, markLayer, showMarks, sizedStyle } from "./marks.js";
 import { addInput } from "./outbox.js";
 import { dayAndTime } from "./times.js";
 import { showWindTool, windInWords } from "./wind.js";
@@ -22,8 +22,6 @@ const QUESTIONS = {
   lift_wind: () => ["Let the forecast’s wind blow again?", "This ends any wind that was set by hand.", "Go back"],
 };
 const TOOLS = ["ignite", "firebreak", "wind"];
-/** What the forms call the members that a refusal may name. */
-const LABELS = { radius_m: "the radius", width_m: "the width", speed_m_s: "the speed", from_deg: "the direction" };
 
 const rounded = (coordinate) => cellAt(coordinate).map((cells) => Math.round(cells * 100) / 100);
 const optionsOf = (kind) => byId(`${kind}-options`);
@@ -41,8 +39,6 @@ function obstacleTo(model, { kind, x, y }) {
   if (wrong) return `${wrong.labels[0].firstChild.data.trim()}: ${wrong.validationMessage}`;
   return kind === "ignite" && !isInWorld(model, [x, y]) ? "That is outside the landscape." : null;
 }
-
-const inFormsWords = (detail) => detail.replace(/^input: /, "").replace(/^`?(\w+)`?:?/, (all, key) => LABELS[key] ?? all);
 
 /** `reopen` brings its form back as it was. */
 async function send(model, input, onSent, reopen) {

@@ -61,6 +61,11 @@ const KINDS = {
   observed: () => "Observed perimeter",
   controls: () => "Analyst’s controls",
 };
+const LABELS = { radius_m: "The radius", width_m: "The width", speed_m_s: "The speed", from_deg: "The direction" };
+/** A refusal names an input's members as the API does. */
+export const inFormsWords = (detail) =>
+  detail.replace(/(?:input: )?\b(radius_m|width_m|speed_m_s|from_deg):/, (_, key) => LABELS[key]).replace(/^input: /, "");
+
 export const inputInWords = (input) => (Object.hasOwn(KINDS, input.kind) ? KINDS[input.kind](input) : `Input ${input.kind ?? ""}`);
 
 const keyOf = ({ tick, input: { kind, x, y } }) => [tick, kind, x, y].join();
