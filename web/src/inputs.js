@@ -10,7 +10,7 @@ import { dayAndTime } from "./times.js";
 import { showWindTool, windInWords } from "./wind.js";
 
 const DRAFT = "#ffffff";
-const FOR_GOOD = "This changes the run for everybody.";
+const FOR_GOOD = "This changes the run for everybody, and cannot be undone.";
 const QUESTIONS = {
   ignite: ({ radius_m }) => [`Light a fire here, with a radius of ${whole(radius_m)} m?`, FOR_GOOD, "Light it"],
   firebreak: ({ width_m }) => [`Cut this firebreak, ${whole(width_m)} m wide?`, FOR_GOOD, "Cut it"],
