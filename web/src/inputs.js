@@ -10,10 +10,10 @@ import { dayAndTime } from "./times.js";
 import { showWindTool, windInWords } from "./wind.js";
 
 const DRAFT = "#ffffff";
-const FOR_GOOD = "This changes the run for everybody, and cannot be undone.";
+const forGood = () => `This changes the run for everybody${byId("undo").hidden ? ", and cannot be undone here" : ""}.`;
 const QUESTIONS = {
-  ignite: ({ radius_m }) => [`Light a fire here, with a radius of ${whole(radius_m)} m?`, FOR_GOOD, "Light it"],
-  firebreak: ({ width_m }) => [`Cut this firebreak, ${whole(width_m)} m wide?`, FOR_GOOD, "Cut it"],
+  ignite: ({ radius_m }) => [`Light a fire here, with a radius of ${whole(radius_m)} m?`, forGood(), "Light it"],
+  firebreak: ({ width_m }) => [`Cut this firebreak, ${whole(width_m)} m wide?`, forGood(), "Cut it"],
   wind: (wind) => [
     `Set the wind to ${windInWords(wind)}?`,
     "It replaces the forecast’s wind from now on, everywhere and for everybody.",

@@ -113,10 +113,10 @@ const fireLayer = showFrames(map, model, layers, run, async (frame) => {
 if (isFire(model)) firstFrame.then(() => watchEdge(model, run));
 if (hasWeather(model)) watchWeather(model, run);
 const updateOwners = showOwners(map, model, run);
+offerUndo(model, run);
 const tryOut = isFire(model) && offerForecasts(map, model, run, fireLayer, (cell) => probe.goTo(cell));
 const probe = showProbe(map, model, run, offerInputs(map, model, run, tryOut));
 offerDownloads(map, model, run, layers);
-offerUndo(model, run);
 
 const find = createFinder(map, model);
 byId("find").onclick = () =>

@@ -1,4 +1,5 @@
 // Takes an input back by amending the run, and follows the run that then takes this one's place.
+import { remember } from "./address.js";
 import { ask } from "./confirm.js";
 import { byId, element, notice, warn, whole } from "./dom.js";
 import { getInputLog, post, sleep } from "./gateway.js";
@@ -53,7 +54,10 @@ export function offerUndo(model, run) {
 
   const changedFrom = sessionStorage.getItem(NEWS);
   sessionStorage.removeItem(NEWS);
-  if (changedFrom) warn(`The run has been amended from ${beginningOf(model, Number(changedFrom))} on. This page now shows the new one.`);
+  if (!changedFrom) return;
+  // The forecast that was on the map has gone with the old run.
+  remember("forecast", null);
+  warn(`The run has been amended from ${beginningOf(model, Number(changedFrom))} on. This page now shows the new one.`);
 }
 
 /** All that the page holds may be wrong now, so it is loaded again, with the same view. Inputs on their way go first. */
