@@ -122,6 +122,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [An independent trial of units, large perimeters, named places and the supervisors](analyst-on-perimeters-and-places.md)
 - [What an import and an export cost](import-and-export-cost.md)
 - [The map as a forecaster's view](forecasters-map.md)
+- [Forecasts on the map](forecasts-on-the-map.md)
 - [Landscapes are fetched in pages](landscape-pages.md)
 - [Checkpoints drop their runs of zeros](sparse-checkpoints.md), and [ticks pass over blank planes](blank-planes.md)
 
