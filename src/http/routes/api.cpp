@@ -47,6 +47,10 @@ const std::vector<Route>& routes() {
       {"POST", "/v1/trust-log", operate, {"roll_call"}, post_trust_log},
       {"POST", "/v1/forget", operate, {"machines", "trust_log", "roll_call"}, post_forget},
       {"POST", "/v1/upgrade", operate, {"build", "ticks", "fingerprint", "force", "after"}, post_upgrade},
+      {"GET", "/v1/forecasts", read, {}, get_forecasts},
+      {"POST", "/v1/forecasts", operate, {}, post_forecast},
+      {"GET", "/v1/forecasts/{id}/file", read, {"name"}, get_forecast_file},
+      {"POST", "/v1/forecasts/{id}/cancel", operate, {}, post_forecast_cancel},
       {"GET", "/v1/snapshot", read, {"tick"}, get_excerpt},
       {"GET", "/v1/snapshot/chunk", read, {"name"}, get_chunk},
       {"GET", "/v1/snapshot/records", read, {"from"}, get_records},
@@ -124,6 +128,7 @@ Task<void> require_named_run(Services& services, const Route& route, const Reque
 
 u64 most_body_bytes(const Services& services, const Request& request) {
   if (request.method != "POST") return kMaxBodyBytes;
+  if (request.path == "/v1/forecasts" && can_be_forecast(services.description)) return kMostOrderBytes;
   const bool has_inputs = request.path == "/v1/inputs" || request.path == "/v1/amend";
   const bool is_condensed = has_inputs && extras_of(*services.scenario.kernel).condensing != nullptr;
   return is_condensed ? kMaxLargeBodyBytes : kMaxBodyBytes;
