@@ -170,7 +170,6 @@ void Leader::watch_health(Instant now, const Published& published) {
   // Without balancing, a slow machine can only be named and taken out of the copysets.
   for (auto& [name, machine] : health->machines) {
     if (!context_.options.balance) machine.verdict = std::min(machine.verdict, Verdict::slow);
-    if (!context_.options.balance || context_.options.use_all_workers) machine.stall_ms = 0;
   }
   context_.quarantine.observe(now, *health, !sealer_.is_short_of_memory());
   protection_.observe(now, *health);

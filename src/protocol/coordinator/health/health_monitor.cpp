@@ -20,16 +20,16 @@ constexpr u32 kWindowsRemembered = 32;
 /// The parts of the lateness that must end with the suspects' leaving.
 constexpr double kPartToLeaveTogether = 0.9;
 constexpr double kPartOfRecentLateness = 0.75;
-/// Among so many machines one is hardly missed, and some host stalls in nearly every tick. So the worst leave with no
-/// more evidence than a few stalls. journal/one-judge.md has the figures behind these.
-constexpr std::size_t kManyMachines = 32;
-constexpr double kTicksRemembered = 32;
-constexpr double kLeastStalledTicks = 2.5;
-constexpr double kLeastStalledSteps = 0.25;
-/// A stall counts from this share of the budget beyond the usual step.
+/// Among so many machines one is hardly missed, and each also passes on the messages of others, which its own times do
+/// not show. There it is enough that a symptom has lasted through this many windows with late ticks.
+constexpr std::size_t kManyMachines = 100;
+constexpr u32 kWindowsOfLastingSymptom = 8;
+/// Among this many, and for a replica, that holds only for the worst suspects.
+constexpr std::size_t kDozensOfMachines = 32;
+/// A step has stalled if it takes this share of the budget longer than the usual one, and that counts for so many
+/// ticks.
 constexpr double kLeastStall = 0.25;
-/// A machine leaves if its stalls cost this share of the budget, and three times what its work would cost the others.
-constexpr double kLeastCostOfStalls = 0.02;
+constexpr u32 kTicksAfterStall = 45;
 
 /// A symptom is this many times worse than on the median machine. Healthy machines differ by a factor of two.
 constexpr double kOutlier = 3;
@@ -91,7 +91,7 @@ std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published
   health.is_late = !is_hidden() && health.tick_interval > kLateMeanTick * health.tick_budget;
   describe_machines(health, roster);
   const Blamed blamed = blame_round_trips(std::max(health.tick_budget / 2, from_ms(kOutlier * usual_round_trip_ms())));
-  find_stalls(health, blamed);
+  examine_hosts(health);
   // A later finding replaces an earlier one, because eviction helps most with a link and least with a disk.
   examine_disks(health);
   examine_processors(health);
@@ -115,8 +115,7 @@ void HealthMonitor::add(Instant now, const Published& published, const Roster& r
   Window& window = *window_;
   const u32 tick = window.ticks++;
   window.gaps_ms.push_back(in_ms(now - std::exchange(window.last_tick_at, now)));
-  window.least_reserve = std::min(window.least_reserve, published.reserve.value_or(0s));
-  most_reserve_ = std::max(most_reserve_, published.reserve.value_or(0s));
+  window.kept_a_reserve &= published.reserve > Duration{};
   for (const WorkerTick& report : published.all_reports()) {
     const Member* worker = find_member(roster, report.worker);
     if (worker == nullptr) continue;
@@ -130,9 +129,7 @@ void HealthMonitor::add(Instant now, const Published& published, const Roster& r
     sums.stolen += report.stolen;
     sums.steps.resize(window.ticks);
     sums.steps[tick] = std::max(sums.steps[tick], report.busy);
-    sums.stalled_steps.resize(window.ticks);
-    if (report.stolen > kLeastStolenShare * report.busy)
-      sums.stalled_steps[tick] = std::max(sums.stalled_steps[tick], report.busy);
+    if (report.stolen > kLeastStolenShare * report.busy) sums.stalled_step = std::max(sums.stalled_step, report.busy);
     sums.second_slowest += report.link.second_slowest;
     sums.bytes += report.link.bytes;
     sums.overdue_bytes += report.link.overdue_bytes;
@@ -153,7 +150,7 @@ double HealthMonitor::median_over_machines(auto&& measure) const {
 /// Whether no client has waited in this window, and none is about to. Ticks that are mostly slow will drain the
 /// reserve.
 bool HealthMonitor::is_hidden() const {
-  return window_->least_reserve > Duration{} && window_->usual_gap_ms() <= kLateMeanTick * in_ms(period_);
+  return window_->kept_a_reserve && window_->usual_gap_ms() <= kLateMeanTick * in_ms(period_);
 }
 
 double HealthMonitor::usual_step_ms() const {
@@ -189,6 +186,18 @@ void HealthMonitor::describe_machines(ClusterHealth& health, const Roster& roste
   for (const Member& worker : roster) {
     const auto machine = health.machines.find(worker.machine);
     if (replicas[worker.shard] == 1 && machine != health.machines.end()) machine->second.is_covered = false;
+  }
+}
+
+/// Among many machines some host is always stalling. See journal/one-judge.md.
+void HealthMonitor::examine_hosts(ClusterHealth& health) {
+  for (auto& [name, ticks_ago] : stalled_hosts_) ticks_ago += window_->ticks;
+  std::erase_if(stalled_hosts_, [](const auto& each) { return each.second > kTicksAfterStall; });
+  if (window_->machines.size() < kDozensOfMachines) return;
+  const double stalled_ms = usual_step_ms() + kLeastStall * in_ms(health.tick_budget);
+  for (const auto& [name, sums] : window_->machines) {
+    if (in_ms(sums.stalled_step) > stalled_ms) stalled_hosts_[name] = 0;
+    health.machines[name].has_stalling_host = stalled_hosts_.contains(name);
   }
 }
 
@@ -351,6 +360,12 @@ bool HealthMonitor::one_is_leaving(Instant now) const {
   return now < leaves_by_ && window_->machines.contains(leaver_);
 }
 
+bool HealthMonitor::is_hardly_missed(const std::string& name, const MachineHealth& machine) const {
+  const std::size_t machines = window_->machines.size();
+  return (machines >= kManyMachines && !machine.is_covered) ||
+         (machines >= kDozensOfMachines && recent_lateness_.is_among_worst(name));
+}
+
 /// A replica holds nobody up while its partner covers for it. Machines leave one at a time, since the run may then be
 /// on time, unless it is falling behind and would hardly be late at all without them.
 bool HealthMonitor::is_better_gone(Instant now, const std::string& name, const ClusterHealth& health) const {
@@ -364,6 +379,7 @@ bool HealthMonitor::is_better_gone(Instant now, const std::string& name, const C
 
 void HealthMonitor::confirm(Instant now, ClusterHealth& health) {
   std::map<std::string, BadWindows> counts;
+  const bool has_late_tick = !is_hidden() && window_->longest_gap_ms() > kLateTick * in_ms(health.tick_budget);
   for (auto& [name, machine] : health.machines) {
     const bool should_go = is_better_gone(now, name, health);
     const u32 weight = !machine.delays_most_ticks ? 1 : machine.outlasts_stalls ? kWindowsToConfirm : 2;
@@ -377,44 +393,20 @@ void HealthMonitor::confirm(Instant now, ClusterHealth& health) {
     if (is_confirmed(count.slow, machine.symptom.has_value())) machine.verdict = Verdict::slow;
     const bool overruns = is_confirmed(count.slow_worker, has_slow_worker(machine)) && count.overran_a_tick;
     count.overran_a_tick &= count.slow_worker > 0;
-    if (is_confirmed(count.delaying, machine.delays_ticks && should_go) || (overruns && should_go)) {
+    if (has_slow_worker(machine) && has_late_tick)
+      count.lasting = std::min(count.lasting + 1, kWindowsOfLastingSymptom);
+    if (!has_slow_worker(machine) && count.lasting > 0) --count.lasting;
+    const bool lasts =
+        count.lasting == kWindowsOfLastingSymptom && !one_is_leaving(now) && is_hardly_missed(name, machine);
+    if (is_confirmed(count.delaying, machine.delays_ticks && should_go) || (overruns && should_go) || lasts) {
       machine.verdict = Verdict::delays_ticks;
+      count.lasting = 0;
       leaver_ = name;
       leaves_by_ = now + kQuarantineTrialStep;
     }
-    if (count.slow + count.slow_worker + count.delaying > 0) counts[name] = count;
+    if (count.slow + count.slow_worker + count.delaying + count.lasting > 0) counts[name] = count;
   }
   bad_windows_ = std::move(counts);
-}
-
-/// A host that stalls during a step lengthens that. At any other moment it lengthens its neighbours' round trips.
-void HealthMonitor::find_stalls(ClusterHealth& health, const Blamed& blamed) {
-  const std::size_t machines = window_->machines.size();
-  if (machines < kManyMachines) return stalls_.clear();
-  const double budget_ms = in_ms(health.tick_budget);
-  const double usual_ms = usual_step_ms();
-  const double kept = std::pow(1 - 1 / kTicksRemembered, window_->ticks);
-  const double least_ms = budget_ms * std::max(kLeastCostOfStalls, kOutlier / double(machines));
-  const bool is_pressed =
-      window_->least_reserve <= most_reserve_ / 2 &&
-      (health.tick_interval > health.tick_budget || window_->longest_gap_ms() > kLateTick * budget_ms);
-  std::erase_if(stalls_, [&](const auto& each) { return !window_->machines.contains(each.first); });
-  for (const auto& [name, sums] : window_->machines) {
-    Stalls& stalls = stalls_[name];
-    stalls = {stalls.ms * kept, stalls.ticks * kept, stalls.steps * kept};
-    const auto delays = blamed.find(name);
-    for (u32 tick = 0; tick < sums.stalled_steps.size(); ++tick) {
-      const bool is_delayed = delays != blamed.end() && delays->second.contains(tick);
-      const double step_ms = in_ms(sums.stalled_steps[tick]) - usual_ms - kLeastStall * budget_ms;
-      const double transit_ms = is_delayed ? in_ms(delays->second.at(tick)) / 2 - kLeastStall * budget_ms : 0;
-      stalls.ms += std::clamp(std::max(step_ms, transit_ms), 0.0, budget_ms);
-      stalls.ticks += step_ms > 0 || transit_ms > 0 ? 1 : 0;
-      stalls.steps += step_ms > 0 ? 1 : 0;
-    }
-    health.machines[name].has_stalling_host = stalls.steps > kLeastStalledSteps;
-    if (is_pressed && stalls.ticks >= kLeastStalledTicks && stalls.ms >= least_ms * kTicksRemembered)
-      health.machines[name].stall_ms = stalls.ms / kTicksRemembered;
-  }
 }
 
 }  // namespace tickgrid::protocol

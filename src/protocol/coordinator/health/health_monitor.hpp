@@ -30,8 +30,8 @@ class HealthMonitor {
     Duration stolen{};
     /// The longest in each tick, up to the last that it has reported.
     std::vector<Duration> steps;
-    /// The same, of those steps that lost much of their time to other work on the host.
-    std::vector<Duration> stalled_steps;
+    /// The longest that lost much of its time to other work on the host.
+    Duration stalled_step{};
     Duration second_slowest{};
     u64 bytes = 0;
     u64 bytes_with_slowest = 0;
@@ -52,7 +52,7 @@ class HealthMonitor {
     u32 ticks = 0;
     Instant last_tick_at = began;
     std::vector<double> gaps_ms;
-    Duration least_reserve = Duration::max();
+    bool kept_a_reserve = true;
     Duration thread_time{};
     Duration work{};
     Duration stolen{};
@@ -69,13 +69,8 @@ class HealthMonitor {
     u32 slow = 0;
     u32 slow_worker = 0;  ///< by its processor or its link
     u32 delaying = 0;
+    u32 lasting = 0;              ///< like `slow_worker`, but it rises only if a tick was late
     bool overran_a_tick = false;  ///< in one of the windows that `slow_worker` counts
-  };
-  /// Sums over the last few seconds, in which older ticks count for less.
-  struct Stalls {
-    double ms = 0;
-    double ticks = 0;
-    double steps = 0;
   };
   /// For each tick, the longest round trip that is a machine's own fault.
   using Delays = std::map<u32, Duration>;
@@ -90,6 +85,7 @@ class HealthMonitor {
   double usual_round_trip_ms() const;
   Blamed blame_round_trips(Duration longer_than) const;
   void describe_machines(ClusterHealth& health, const Roster& roster) const;
+  void examine_hosts(ClusterHealth& health);
   void examine_disks(ClusterHealth& health) const;
   void examine_processors(ClusterHealth& health) const;
   void examine_links(ClusterHealth& health, const Blamed& blamed) const;
@@ -98,9 +94,9 @@ class HealthMonitor {
   Lateness share_out_lateness(const ClusterHealth& health, const Blamed& blamed) const;
   void weigh_suspects(ClusterHealth& health, const Lateness& lateness);
   bool one_is_leaving(Instant now) const;
+  bool is_hardly_missed(const std::string& name, const MachineHealth& machine) const;
   bool is_better_gone(Instant now, const std::string& name, const ClusterHealth& health) const;
   void confirm(Instant now, ClusterHealth& health);
-  void find_stalls(ClusterHealth& health, const Blamed& blamed);
 
   const FailureDetector& detector_;
   Duration period_;
@@ -109,8 +105,8 @@ class HealthMonitor {
   /// How many windows ago each last had a slow link or processor.
   std::map<std::string, u32> suspects_;
   Lateness recent_lateness_;
-  std::map<std::string, Stalls> stalls_;
-  Duration most_reserve_{};
+  /// How many ticks ago a step of each last stalled, if that was lately.
+  std::map<std::string, u32> stalled_hosts_;
   /// The last machine that was found to delay ticks. It may have to stay, with a small share.
   std::string leaver_;
   Instant leaves_by_ = Instant::min();

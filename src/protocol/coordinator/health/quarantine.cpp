@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
-
 #include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol {
@@ -11,11 +9,6 @@ namespace {
 
 constexpr double kSmallShare = 1.0 / 8;
 constexpr std::size_t kMachinesPerEviction = 10;
-constexpr std::size_t kMachinesPerStalledOne = 3;
-/// The moves of those that leave together take the others' processors too.
-constexpr std::size_t kMachinesPerDrain = 10;
-/// Its host will stall again sooner than most, and each change of machines ships a shard twice.
-constexpr Duration kRestAfterStalls = 3 * kFirstQuarantine;
 
 /// How many ticks' budgets a slow link spends on tiles in one tick. If its messages alone make most ticks late, ticks
 /// are on time again soonest if there are few of them, each with many tiles.
@@ -43,7 +36,6 @@ void Quarantine::propose(const RunMetadata& metadata, Entry& entry) const {
 
 void Quarantine::observe(Instant now, const ClusterHealth& health, bool may_evict) {
   probe_.set_test(health.usual_link_bytes, health.tick_budget);
-  if (may_evict && !health.too_small) leave_out_stalling(now, health);
   for (const auto& [name, machine] : health.machines) {
     if (machine.verdict != Verdict::none) tighten(now, name, machine, health, may_evict);
   }
@@ -56,28 +48,8 @@ void Quarantine::observe(Instant now, const ClusterHealth& health, bool may_evic
     if (machine == health.machines.end()) continue;
     if (machine->second.symptom == sanction.cause)
       sanction.until = now + (sanction.on_trial ? kQuarantineTrialStep : sanction.wait);
-    if (machine->second.workers > 0 && sanction.cause == SlowCause::link && !sanction.has_stalled)
+    if (machine->second.workers > 0 && sanction.cause == SlowCause::link)
       size_slices(now, sanction, machine->second, health);
-  }
-}
-
-void Quarantine::leave_out_stalling(Instant now, const ClusterHealth& health) {
-  std::multimap<double, std::string, std::greater<>> worst_first;
-  std::size_t draining = 0;
-  for (const auto& [name, machine] : health.machines) {
-    const Sanction* before = sanction_of({name});
-    if (before != nullptr && before->share == 0)
-      ++draining;
-    else if (machine.stall_ms > 0)
-      worst_first.emplace(machine.stall_ms, name);
-  }
-  for (const std::string& name : worst_first | std::views::values) {
-    const MachineHealth& machine = health.machines.at(name);
-    if (++draining * kMachinesPerDrain > health.machines.size() || !can_spare(machine, health, true)) return;
-    Sanction& sanction = evict(now, name, machine.has_stalling_host ? SlowCause::processor : SlowCause::link);
-    sanction.wait = std::max(sanction.wait, kRestAfterStalls);
-    sanction.until = now + sanction.wait;
-    sanction.has_stalled = true;
   }
 }
 
@@ -86,7 +58,7 @@ Quarantine::Sanction& Quarantine::impose(Instant now, const Subject& subject, Sl
   if (std::exchange(sanction.on_trial, false))
     sanction.wait = std::clamp(2 * sanction.wait, kFirstQuarantine, kLongestQuarantine);
   sanction.cause = cause;
-  sanction.lifted = sanction.link_has_passed = sanction.has_stalled = false;
+  sanction.lifted = sanction.link_has_passed = false;
   sanction.until = now + sanction.wait;
   return sanction;
 }
@@ -94,8 +66,6 @@ Quarantine::Sanction& Quarantine::impose(Instant now, const Subject& subject, Sl
 void Quarantine::add_failed_link(Instant now, const std::string& name, Verdict verdict, const ClusterHealth& health,
                                  bool may_evict) {
   // A host that stalls makes probes late too. Such a machine leaves by ordinary moves, which cost the others least.
-  const Sanction* before = sanction_of({name});
-  if (before != nullptr && before->has_stalled && before->cause == SlowCause::processor) return;
   if (health.machines.contains(name) && health.machines.at(name).has_stalling_host) return;
   tighten(now, name, {.symptom = SlowCause::link, .delays_most_ticks = true, .verdict = verdict}, health, may_evict);
   Sanction& sanction = sanctions_.at({name});
@@ -109,13 +79,7 @@ void Quarantine::add_failed_link(Instant now, const std::string& name, Verdict v
 void Quarantine::tighten(Instant now, const std::string& name, const MachineHealth& machine,
                          const ClusterHealth& health, bool may_evict) {
   const Sanction* before = sanction_of({name});
-  if (before != nullptr && before->share == 0) {
-    // What looked like stalls may be a link that is too slow for ordinary slices. And its store may have slowed since.
-    const bool is_worse =
-        machine.symptom == SlowCause::disk || (before->cause == SlowCause::link && machine.delays_most_ticks);
-    if (before->has_stalled && is_worse) impose(now, {name}, machine.symptom.value_or(SlowCause::link));
-    return;
-  }
+  if (before != nullptr && before->share == 0) return;
   const std::optional<double> share_before = before != nullptr ? std::optional(before->share) : std::nullopt;
   Sanction& sanction = impose(now, {name}, machine.symptom.value_or(SlowCause::link));
   if (machine.verdict == Verdict::delays_ticks)
@@ -126,16 +90,16 @@ void Quarantine::tighten(Instant now, const std::string& name, const MachineHeal
   }
 }
 
-bool Quarantine::can_spare(const MachineHealth& machine, const ClusterHealth& health, bool stalls) const {
+bool Quarantine::can_spare(const MachineHealth& machine, const ClusterHealth& health) const {
   std::size_t evicted = 1;
   u32 threads = health.threads - machine.threads;
   for (const auto& [subject, sanction] : sanctions_) {
     if (subject.worker || sanction.share > 0) continue;
-    evicted += stalls || !sanction.has_stalled ? 1 : 0;
+    ++evicted;
     const auto draining = health.machines.find(subject.machine);
     if (draining != health.machines.end()) threads -= draining->second.threads;
   }
-  return evicted * (stalls ? kMachinesPerStalledOne : kMachinesPerEviction) <= health.machines_with_workers &&
+  return evicted * kMachinesPerEviction <= health.machines_with_workers &&
          (threads >= health.threads_needed || machine.delays_most_ticks);
 }
 
@@ -248,9 +212,9 @@ void Quarantine::review(Instant now, const FailureDetector& detector, const Sche
     if (now < sanction.until) continue;
     // A machine that is gone cannot be probed, and a slow one is better than a run that has halted for memory.
     const auto is_there = [&](const auto& worker) { return covers(worker.second.heartbeat.member); };
-    const bool needs_probe =
-        !sanction.link_has_passed && sanction.share == 0 && (may_be_the_link(sanction.cause) || sanction.has_stalled) &&
-        (!is_short_of_memory || sanction.must_pass_probe) && std::ranges::any_of(detector.workers(), is_there);
+    const bool needs_probe = !sanction.link_has_passed && sanction.share == 0 && may_be_the_link(sanction.cause) &&
+                             (!is_short_of_memory || sanction.must_pass_probe) &&
+                             std::ranges::any_of(detector.workers(), is_there);
     const std::optional<bool> passed =
         needs_probe ? probe_.test(now, subject.machine, detector, LinkProbe::Presumed::slow) : true;
     if (passed == false) sanction.until = now + kQuarantineTrialStep;
@@ -277,8 +241,7 @@ void Quarantine::test_idle_links(Instant now, const FailureDetector& detector, c
 }
 
 void Quarantine::ease(Instant now, const Subject& subject, Sanction& sanction) {
-  // A host stalls for as long over a small share as over a whole one.
-  const double share = sanction.has_stalled ? 1 : std::clamp(2 * sanction.share, kSmallShare, 1.0);
+  const double share = std::clamp(2 * sanction.share, kSmallShare, 1.0);
   sanction = {.cause = sanction.cause,
               .share = share,
               .lifted = share == 1,
@@ -309,12 +272,6 @@ bool Quarantine::is_evicted(const Member& worker) const {
 bool Quarantine::may_take_tiles(const Member& worker) const {
   const auto untested = untested_.find(worker.id);
   return !is_evicted(worker) && (untested == untested_.end() || untested->second.incarnation != worker.incarnation);
-}
-
-/// Stalls hardly delay a store, and the chunks that it takes spare the processors of the machines at work.
-bool Quarantine::avoids_stores_of(const std::string& machine) const {
-  const Sanction* sanction = sanction_of({machine});
-  return sanction != nullptr && !(sanction->has_stalled && sanction->cause == SlowCause::processor);
 }
 
 bool Quarantine::doubts_link_of(const std::string& machine) const {

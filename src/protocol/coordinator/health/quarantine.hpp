@@ -68,7 +68,7 @@ class Quarantine {
   /// It is neither evicted, nor waiting for the test of its link.
   bool may_take_tiles(const Member& worker) const;
   /// Whether checkpoints should go to other machines' stores.
-  bool avoids_stores_of(const std::string& machine) const;
+  bool avoids_stores_of(const std::string& machine) const { return sanction_of({machine}) != nullptr; }
   /// Whether the machine is in quarantine for its link, or has lately been.
   bool doubts_link_of(const std::string& machine) const;
   /// The machines that are evicted for their links, and whose hand-over needs all that those can carry.
@@ -96,8 +96,6 @@ class Quarantine {
     bool lifted = false;
     /// Whether it has been eased since the symptom was last confirmed.
     bool on_trial = true;
-    /// It is out for its stalls, so its tiles leave in ordinary slices, and it returns with its whole share.
-    bool has_stalled = false;
     Duration wait{};
     Instant until;
     Incarnation incarnation{};  ///< if the subject is a worker
@@ -119,12 +117,11 @@ class Quarantine {
   const Sanction* sanction_of(const Subject& subject) const;
   Sanction& impose(Instant now, const Subject& subject, SlowCause cause);
   Sanction& evict(Instant now, const std::string& machine, SlowCause cause);
-  void leave_out_stalling(Instant now, const ClusterHealth& health);
   void tighten(Instant now, const std::string& name, const MachineHealth& machine, const ClusterHealth& health,
                bool may_evict);
-  /// Whether few enough machines are evicted, and the rest could carry the load without this one.
+  /// Whether fewer than a tenth of the machines are evicted, and the rest could carry the load without this one.
   /// No cores are worth a link that makes most ticks very late.
-  bool can_spare(const MachineHealth& machine, const ClusterHealth& health, bool stalls = false) const;
+  bool can_spare(const MachineHealth& machine, const ClusterHealth& health) const;
   static void size_slices(Instant now, Sanction& sanction, const MachineHealth& machine, const ClusterHealth& health);
   /// Whether an evicted worker that was cut off has yet to show that this is over.
   bool is_still_cut_off(Instant now, const Subject& subject, const Sanction& sanction, const FailureDetector& detector);
