@@ -8,6 +8,7 @@
 #include "protocol/routing/router.hpp"
 #include "protocol/timing/heartbeats.hpp"
 #include "protocol/worker/frames/link_warmer.hpp"
+#include "protocol/worker/frames/relay_turns.hpp"
 #include "protocol/worker/page_mirror.hpp"
 #include "protocol/worker/rebuilding/rebuilder.hpp"
 #include "protocol/worker/tick_loop.hpp"
@@ -104,7 +105,7 @@ class Worker final : public StateMachine {
     }
     news_ = missed_update_ = false;
     add_pace_to_reports(now);
-    return std::min({next, link_warmer_.advance(now), next_heartbeat_});
+    return std::min({next, link_warmer_.advance(now), relay_turns_.advance(now), next_heartbeat_});
   }
 
   Instant busy_poll_until() const override {
@@ -181,7 +182,7 @@ class Worker final : public StateMachine {
     if (const auto* page = std::get_if<PageReply>(&received.message)) page_mirror_.handle(*page);
     if (const auto* ack = std::get_if<ChunkAck>(&received.message)) return checkpoint_.handle(now, *ack);
     if (std::holds_alternative<PartRequest>(received.message)) return checkpoint_.resend();
-    if (auto* relay = std::get_if<Relay>(&received.message)) return pass_on(std::move(*relay));
+    if (auto* relay = std::get_if<Relay>(&received.message)) return pass_on(now, received.from, std::move(*relay));
     if (const auto* ending = std::get_if<Ending>(&received.message)) {
       effects_.ending = *ending;
       return;
@@ -203,7 +204,7 @@ class Worker final : public StateMachine {
 
   /// If the link from here is stalled too, the fault is at the far end, and more copies would only add to its backlog.
   /// Nor is a copy queued without room for it: its sender tries again, and the original is still on its way.
-  void pass_on(Relay relay) {
+  void pass_on(Instant now, const Address& sender, Relay relay) {
     if (auto* frame = std::get_if<Frame>(&relay.message); frame != nullptr && !frame->batches.empty()) {
       if (*relayed_bytes_ >= (loop_ ? loop_->relay_room_bytes() : budget_.relay_bytes(0, 0))) return;
       frame->batches = count_while_held(frame->batches);
@@ -211,7 +212,9 @@ class Worker final : public StateMachine {
     const Lane lane = relay.to == context_.leader ? Lane::control : Lane::tick;
     std::visit(
         [&](auto& message) {
-          effects_.sends.push_back({.to = relay.to, .lane = lane, .message = std::move(message), .best_effort = true});
+          Send copy{.to = relay.to, .lane = lane, .message = std::move(message), .best_effort = true};
+          lane == Lane::tick ? relay_turns_.pass_on(now, sender, std::move(copy))
+                             : effects_.sends.push_back(std::move(copy));
         },
         relay.message);
   }
@@ -380,6 +383,7 @@ class Worker final : public StateMachine {
   /// Messages for a tick loop that has not begun yet.
   std::vector<Received> early_;
   /// Of the frames that it has passed on, and that its links still hold.
+  RelayTurns relay_turns_{effects_};
   std::shared_ptr<std::atomic<u64>> relayed_bytes_ = std::make_shared<std::atomic<u64>>(0);
   std::map<Lane, Instant> receiving_until_;
   std::string alarm_;
