@@ -94,6 +94,9 @@ A relay drops a copy if its own link to the target is stalled. With forwarding i
 tried eight relays in a second, and a frozen machine got 15 needless frames. A sender now tries three, and more only once the path counts as cut: 5 frames.
 The price is that a stall which takes in all three relays is not hidden for its first 2 s. That has not been measured on real machines. [The router](router.md) probes instead.
 
+Those 5 were luck. A relay whose link to the target was idle let every sender's copies through for 20 ms, and two of six seeds gave 13 and 29 frames. A relay now passes on the first sender's copies, and holds
+the others' for 25 ms, by when the link shows a stall. Seven of eight seeds then gave under 4, and one gave 6. The price is up to 25 ms for the later senders, if several paths to one machine stall at once.
+
 ## Cut paths
 
 Paths that stayed cut made a cluster that forwards crawl, in part for that limit of three. [It has an entry of its own](bug-cut-paths-crawl.md).
