@@ -18,6 +18,14 @@ std::vector<StoreLocation> witnesses_in(const RunMetadata& metadata) {
   return witnesses;
 }
 
+/// Faults have told every store to leave, and the leader has let the whole cluster go. Each `node` would now exit, but
+/// there is none here.
+bool is_let_go(Cluster& cluster) {
+  const gateway::Gateway* gateway = cluster.posts_of(Role::gateway).front()->gateway;
+  return std::ranges::all_of(cluster.posts_of(Role::store), &Post::leaving) && gateway != nullptr &&
+         gateway->overview().status.ending.leavers == Ending::Leavers::everybody;
+}
+
 }  // namespace
 
 Simulation::Simulation(Plan plan, u64 seed, Timeline::Detail detail)
@@ -58,6 +66,11 @@ void Simulation::run() {
     if (timeline.now() > progressed_at + kTimeout / 2 && is_halted_for_lost_stores()) {
       ++events_["halted_for_lost_stores"];
       cluster_.replace_lost_stores();
+      progressed_at = timeline.now();
+    }
+    if (timeline.now() > progressed_at + kTimeout / 2 && is_let_go(cluster_)) {
+      ++events_["launched_again"];
+      for (Post& post : cluster_.posts()) post.process.kill();
       progressed_at = timeline.now();
     }
     if (timeline.now() > progressed_at + kTimeout / 2 && needs_operators_word()) {
