@@ -46,6 +46,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [One overloaded machine](overload.md)
 - [Seeing a slow machine, and doing without it](slow-machines.md)
 - [Evicting a machine only if the run is better off](who-holds-the-run-up.md)
+- [Towards one judge of slow machines](one-judge.md)
 - [Bulk bytes follow the delay](bulk-bytes.md), and [uploads once overlapped the ticks that had slack](younger-saves.md)
 - [Large buffers reuse their pages](spare-pages.md)
 - [Links](transport.md), and [their encoding](encoding.md)

@@ -1,6 +1,6 @@
 # A move delays an eviction
 
-**Open.** It costs only time.
+**Fixed.** A link is now [judged in the middle of a tick](one-judge.md#a-link-is-judged-in-the-middle-of-a-tick), and the whole test is an ordinary one again. What follows is from before that.
 
 ## The symptom
 
