@@ -73,7 +73,7 @@ With heirs, the same query waited 5.0 s. This is open.
 
 A worker that joined after the saved tick cannot be in a crew. If all the survivors did, one loss costs a rollback, with "too few workers are left that can replay".
 This happened three times. With two workers: lose one, let it join again, and lose the other before the next save.
-The rule is older than this change. The manual's list of rollbacks lacked it.
+The rule is older than this change. The manual's list of rollbacks lacked it, and now has it.
 
 The same words came for single losses among five workers of 48 MiB, whose every cell sent a message. The kept messages probably did not fit, which the manual lists. That was not confirmed.
 
