@@ -60,6 +60,7 @@ This has been tried only in the simulator.
 - The reserve is empty after every rebuild, and must be earned again.
 - Queries for the lost shard wait until H-1 is published, which is 0.7 s at least in a run that is ahead.
 - The table gains up to 96 ranges, and the members are up to a sixteenth of a shard fuller, until the balancer has merged them.
+- The next save can come before a replaced worker's slow link is named. In four simulated runs that took up to 1.7 s more, and the worker gets no tiles meanwhile.
 - A rollback still gives up the reserve.
 
 ## What was checked

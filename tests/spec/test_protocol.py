@@ -21,7 +21,7 @@ SIZES = {
         "TICKS=2 FAULTS=2",
         "TICKS=3 FAULTS=1",
     ],
-    "rebuild": ["TICKS=3", "TICKS=3 FORWARDS=1"],
+    "rebuild": ["TICKS=4 DOUBTS=1", "TICKS=3", "TICKS=3 FORWARDS=1"],
     "replica_agreement": [
         "ROLLBACKS=0 GATEWAY_RESTARTS=1",
         "PAIRS=1 TICKS=3 ROLLBACKS=0",

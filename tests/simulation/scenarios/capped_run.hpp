@@ -39,12 +39,6 @@ class CappedRun : public WatchedRun {
 
   /// Whether a tick that has not been sealed yet is saved in time.
   bool saves_soon() { return saves_beyond(std::ssize(ticks) + 10); }
-  /// Whether so many machines are named in that time too. A rebuild can end before the test of the link does.
-  bool saves_soon_and_names(std::size_t machines) {
-    const Duration end = now() + kLongestWithoutSaving;
-    return saves_soon() &&
-           (!plan().run.rebuilds() || world().timeline.run_until(end, [&] { return named.size() >= machines; }));
-  }
 
   /// Every machine that has been in quarantine.
   std::set<std::string> named;

@@ -450,7 +450,7 @@ TEST(Rebuild, StaleLinksAreAllFoundBeforeAnythingIsReplayed) {
   std::size_t found_late = 0;
   run.watch_sends([&](const Process& sender, const Send& send) {
     const auto* part = std::get_if<ReplayPart>(&send.message);
-    if (part == nullptr || part->stream != ReplayPart::Stream::exchange) return;
+    if (part == nullptr || part->stream == ReplayPart::Stream::log) return;
     if (used.insert({sender.name(), {send.to, send.lane}}).second && !part->pieces.empty()) ++found_late;
   });
   run.stepping(1).process.kill();

@@ -1,6 +1,7 @@
 // Whole simulated clusters whose links are full, or far too slow, and which must go on saving.
 #include <gmock/gmock.h>
 
+#include "protocol/timing/heartbeats.hpp"
 #include "scenarios/capped_run.hpp"
 
 namespace tickgrid::sim {
@@ -89,12 +90,19 @@ TEST(FarTooSlowLink, IsHandedOverWithNoRollbackIfThatCanEndInTime) {
   EXPECT_THAT(run.named, ElementsAre("node5"));
 }
 
+/// A rebuild and the save after it can end before the probes of the replaced workers' links have.
+void await_tests_of_links(CappedRun& run, std::size_t machines) {
+  if (run.plan().run.rebuilds())
+    run.world().timeline.run_until(run.now() + kDeadAfter, [&] { return run.named.size() >= machines; });
+}
+
 /// Its tiles alone would take a minute and a half.
 TEST(FarTooSlowLink, IsDroppedOtherwise) {
   CappedRun run(steady_plan(10, 40));
   run.allow_rollbacks();
   run.cap(5, 15'000);
-  EXPECT_TRUE(run.saves_soon_and_names(1));
+  EXPECT_TRUE(run.saves_soon());
+  await_tests_of_links(run, 1);
   EXPECT_THAT(run.named, ElementsAre("node5"));
 }
 
@@ -112,7 +120,8 @@ TEST(FarTooSlowLink, IsDroppedBesideAnother) {
   CappedRun run(steady_plan(10, 40));
   run.allow_rollbacks();
   for (const NodeId node : {4, 8}) run.cap(node, 15'000);
-  EXPECT_TRUE(run.saves_soon_and_names(2));
+  EXPECT_TRUE(run.saves_soon());
+  await_tests_of_links(run, 2);
   EXPECT_THAT(run.named, ElementsAre("node4", "node8"));
 }
 

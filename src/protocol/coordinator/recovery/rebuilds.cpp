@@ -268,8 +268,10 @@ std::string Rebuilds::find_change(const Losses& losses) const {
   }
   const auto holds_it_up = [&](const Member& suspect) {
     const auto helper = attempt_->helpers.find(suspect.incarnation);
-    return helper != attempt_->helpers.end() &&
-           (!helper->second.has_answered || attempt_->ends_at || has(silent_helpers(), suspect));
+    if (helper == attempt_->helpers.end()) return false;
+    // All have answered an order that is verified, though the rest tick may still be on its way to them.
+    const bool is_unheard = !helper->second.has_answered && !attempt_->order.rest_tick;
+    return is_unheard || attempt_->ends_at || has(silent_helpers(), suspect);
   };
   std::string obstacle;
   if (std::ranges::any_of(losses.suspected, holds_it_up) &&

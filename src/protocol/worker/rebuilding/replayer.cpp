@@ -39,6 +39,17 @@ Replayer::Replayer(const WorkerContext& context, const LiveModel& model, std::sh
   find_next_ranges();
   knows_chunks_ = tick_ == kNoTick || owned_next().empty();
   if (is_routed()) fetcher_.expect_stale_links();
+
+  // The links to the survivors that it will send to are tried now, and not while those are waiting.
+  const Layout& layout = context_.schedule.layout_at(order_->last_tick + 1);
+  Ranges lost;
+  order_->cut(layout.table, grid::kAllKeys, [&](Range keys, ShardId owner, u32 member) {
+    if (member == place_ && order_->group_of(owner, order_->last_tick + 1)) partition::extend(lost, keys);
+  });
+  for (const ShardId shard : partition::owners_within_reach(layout.table, lost, context_.kernel->schema().reach)) {
+    if (!order_->group_of(shard, order_->last_tick + 1))
+      streams_.send(layout.replicas_of(shard).members.front()->address, {.stream = Stream::output, .sender = place_});
+  }
 }
 
 bool Replayer::is_routed() const { return context_.options.router != nullptr && context_.options.router->is_routing(); }

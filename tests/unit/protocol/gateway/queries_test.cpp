@@ -254,6 +254,21 @@ TEST_P(RebuiltOwner, IsAskedAtOnceForWhatWasWithTheLostWorker) {
 INSTANTIATE_TEST_SUITE_P(GatewayQueries, RebuiltOwner, testing::Values("east", "spare"),
                          [](const auto& each) { return std::string(each.param); });
 
+TEST_F(GatewayQueries, AQueryOutlivesTwoRebuildsInARow) {
+  publish({0, 1, 2, 3, 4});
+  ask(AskCells{kBothOwners});
+  answer(take_query(), {kWest});
+  commit({}, {Seal{5, 4}, east_is_rebuilt("first")});
+  answer(take_query(), {kWest});
+  Cutover again = east_is_rebuilt("second");
+  again.epoch = Epoch{3};
+  again.moves.clear();
+  commit({}, {again});
+  EXPECT_EQ(std::ranges::count(sent, "second", &Send::to), 1);
+  answer(take_query(), {kWest, kEast});
+  EXPECT_EQ(take_answer<Cells>().parts.size(), 2U);
+}
+
 TEST_F(GatewayQueries, ASurvivorIsAskedAgainByTheTableThatFollowsARebuild) {
   publish({0, 1, 2, 3, 4});
   ask(AskCells{{{0, 0, 8, 8}}});
