@@ -292,7 +292,7 @@ class Run:
         while True:
             status = self._status("/v1/status", patience)
             if status["run"] not in (None, old) and status["current_tick"] is not None:
-                if status["current_tick"] >= last_tick:
+                if status["tick"] is not None and status["tick"] >= last_tick:
                     return status
                 if reached != (reached := status["current_tick"]):
                     patience.renew()

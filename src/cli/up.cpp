@@ -87,8 +87,8 @@ class Up {
     cluster::UpArguments again = cluster_.as_scaled();
     amender_.carry_out(cluster_, [this] {
       // The stop only completes the old run's snapshot, so a run that is in trouble is not waited for.
-      if (refresh(kShutdownTimeout) && status_.state != "recovering" && (status_.state != "halted" || status_.at_rest))
-        stop_the_run(kTimeToStop, [] { return false; });
+      const bool is_halted = status_.state == "halted" && !status_.is(protocol::HaltReason::Kind::requested);
+      if (!is_halted && status_.state != "recovering") stop_the_run(kTimeToStop, [] { return false; });
     });
     return again;
   }

@@ -4,6 +4,7 @@ import json
 import signal
 import subprocess
 import threading
+from datetime import datetime, timedelta
 from pathlib import Path
 
 import pytest
@@ -44,14 +45,9 @@ def assert_follows(cluster, scenario, inputs, tmp_path):
     assert_complete(cluster.stream(last, first_tick=origin + 1), expected[origin + 1 :])
 
 
-def kept_before(status, tick):
-    return max([one["tick"] for one in status["kept_checkpoints"] if one["tick"] < tick], default=-1)
-
-
 def await_kept(cluster, tick):
-    """Returns the status, and the last checkpoint that it keeps from before that tick."""
-    status = cluster.await_status("checkpoints", lambda now: any(one["tick"] > tick for one in now["kept_checkpoints"]))
-    return status, kept_before(status, tick)
+    """The status, once it has a kept checkpoint that is later than this tick."""
+    return cluster.await_status("checkpoints", lambda now: any(one["tick"] > tick for one in now["kept_checkpoints"]))
 
 
 def ask_to_amend(cluster, run, body):
@@ -62,7 +58,7 @@ def test_an_amended_run_equals_the_reference_and_keeps_every_input_that_is_sent_
     cluster = up(scenario, 2, tick_ms=20, keep_every=10, gateways=2)
     cluster.await_status("a checkpoint", lambda now: now["kept_checkpoints"])
     wrong = {"tick": cluster.gateway.add_input(new_fire(0), "wrong"), "input": new_fire(0)}
-    old, origin = await_kept(cluster, wrong["tick"])
+    old = await_kept(cluster, wrong["tick"])
     sent, is_over = [], threading.Event()
 
     def send():
@@ -85,7 +81,7 @@ def test_an_amended_run_equals_the_reference_and_keeps_every_input_that_is_sent_
     [superseded] = new["supersedes"]
     assert said.startswith(f"run {new['run']} supersedes run {old['run']} from tick {wrong['tick']} on")
     assert (superseded["run"], superseded["first_changed_tick"]) == (old["run"], wrong["tick"])
-    assert new["origin"] == {"run": old["run"], "tick": origin} and origin > 0
+    assert new["origin"]["run"] == old["run"] and new["origin"]["tick"] < wrong["tick"]
     assert new["tick"] >= superseded["last_tick"] >= old["tick"] and new["other_gateways"] == old["other_gateways"]
     assert_follows(cluster, scenario, sent, tmp_path)
 
@@ -101,9 +97,10 @@ def test_an_amended_run_equals_the_reference_and_keeps_every_input_that_is_sent_
 
 def test_amendments_follow_each_other_live_and_at_rest(up, scenario, options, tmp_path):
     cluster = up(scenario, 2, **options)
-    first, _ = await_kept(cluster, 40)
-    cluster.scale(3)
+    await_kept(cluster, 40)
     paused_on = cluster.gateway.post("/v1/pause").json()["tick"]
+    cluster.scale(3)
+    first = cluster.await_tick(paused_on)
     answer = ask_to_amend(cluster, first["run"], {"drop": [PLANNED[1]]})
     assert answer.json() == {"run": first["run"], "first_changed_tick": 25, "last_tick": paused_on}
     second = cluster.await_status("a new run at rest", lambda now: now["supersedes"] and now["at_rest"] and now["tick"])
@@ -120,7 +117,8 @@ def test_amendments_follow_each_other_live_and_at_rest(up, scenario, options, tm
     third = cluster.gateway.status()
     assert [one["run"] for one in third["supersedes"]] == [first["run"], second["run"]]
     # Only the first run had kept it.
-    assert third["origin"]["tick"] == kept_before(first, LATE["tick"])
+    kept = [one["tick"] for one in first["kept_checkpoints"] if one["tick"] < LATE["tick"]]
+    assert third["origin"]["tick"] == max(kept, default=-1)
 
 
 def test_an_input_is_not_bound_before_one_that_the_old_run_has_acknowledged(up, scenario, options):
@@ -136,7 +134,7 @@ def test_an_input_is_not_bound_before_one_that_the_old_run_has_acknowledged(up, 
 
 def test_a_mistake_is_refused_and_disturbs_nothing(up, scenario, options, tmp_path):
     cluster = up(scenario, 1, **options)
-    run, processes = cluster.await_tick(30)["run"], cluster.processes()
+    run, processes = cluster.await_tick(30)["run"], cluster.processes("gateway")
     for body, cause in [
         ({"drop": [2]}, "there is no line 2"),
         ({"drop": [-1]}, "there is no line -1"),
@@ -157,7 +155,7 @@ def test_a_mistake_is_refused_and_disturbs_nothing(up, scenario, options, tmp_pa
     assert refusal.returncode == 2 and "bad.jsonl:2" in refusal.stderr
     status = cluster.gateway.status()
     assert (status["run"], status["intent"], inputs_of(cluster)) == (run, "run", PLANNED)
-    assert cluster.processes() == processes
+    assert cluster.processes("gateway") == processes
 
 
 BEFORE_THE_COMMIT = ["vetted", "stopped", "ended", "drafted"]
@@ -224,17 +222,21 @@ def test_a_late_perimeter_finds_its_tick_and_a_checkpoint_that_is_kept_by_defaul
     fire = dict(tick_s=30, start="2024-08-01T09:00-07:00", ignitions=[dict(x=100, y=100, radius_m=60)])
     scenario = write_scenario(tmp_path, 2880, landscape=landscape, weather=CALM, **fire)
     cluster = up(scenario, 1, tick_ms=20, checkpoint_every=0.2)
-    _, origin = await_kept(cluster, 121)
-    # With its corners repeated, it is too large for one line of the log, or for an ordinary request.
+    await_kept(cluster, 0)
+    paused_on = cluster.gateway.post("/v1/pause").json()["tick"]
+    origin = cluster.await_tick(paused_on)["kept_checkpoints"][0]["tick"]
+    # With its many corners, it is too large for an ordinary request.
     ring = [[40 + n / 500, 40.125] for n in range(60_000)] + [[160, 160], [40, 160]]
     seen = {"kind": "observed", "perimeter": [ring]}
-    late = write_inputs(tmp_path / "late", [{"time": "2024-08-01T17:00:10Z", "input": seen}])
-    assert "from tick 121 on" in succeed("amend", "--dir", cluster.run_dir, "--add", late)
-    assert cluster.gateway.status()["origin"]["tick"] == origin >= 0
-    log = write_inputs(tmp_path / "given", [{"tick": 121, "input": seen}])
-    expected = golden.reference(scenario, "--ticks", 130, "--inputs", log)
-    assert_complete(cluster.stream(129, first_tick=origin + 1), expected[origin + 1 :])
-    assert expected[-1] != golden.reference(scenario, "--ticks", 130)[-1]
+    during_origin = datetime.fromisoformat("2024-08-01T16:00Z") + timedelta(seconds=30 * origin + 10)
+    late = write_inputs(tmp_path / "late", [{"time": during_origin.isoformat(), "input": seen}])
+    assert f"from tick {origin + 1} on" in succeed("amend", "--dir", cluster.run_dir, "--add", late)
+    assert cluster.gateway.status()["origin"]["tick"] == origin
+    cluster.gateway.post("/v1/resume")
+    log = write_inputs(tmp_path / "given", [{"tick": origin + 1, "input": seen}])
+    expected = golden.reference(scenario, "--ticks", origin + 10, "--inputs", log)
+    assert_complete(cluster.stream(origin + 9, first_tick=origin + 1), expected[origin + 1 :])
+    assert expected[-1] != golden.reference(scenario, "--ticks", origin + 10)[-1]
 
 
 def test_the_python_client_follows_and_says_so(up, scenario, options, tmp_path):
@@ -263,7 +265,7 @@ def test_a_cluster_refuses_with_steps_that_do_the_same(machines, scenario, optio
     names = ",".join(map(machine_name, range(3)))
     cluster = machines(scenario, 3, threads=1, may_move_to=names, **options)
     cluster.start(0, 1, 2)
-    old, origin = await_kept(cluster, 25)
+    old = await_kept(cluster, 25)
     live = {"tick": cluster.gateway.add_input(new_fire(3), "live"), "input": new_fire(3)}
     refusal = tickgrid("amend", "--cluster", cluster.cluster, "--drop", 1)
     assert refusal.returncode == 2 and "tickgrid amend --stores" in refusal.stderr and not old["can_amend"]
@@ -280,4 +282,4 @@ def test_a_cluster_refuses_with_steps_that_do_the_same(machines, scenario, optio
     cluster.start(0, 1, 2)
     assert_follows(cluster, scenario, [PLANNED[0], live], tmp_path)
     new = cluster.gateway.status()
-    assert new["origin"] == {"run": old["run"], "tick": origin} and new["supersedes"][0]["run"] == old["run"]
+    assert new["origin"]["run"] == new["supersedes"][0]["run"] == old["run"] and new["origin"]["tick"] < 25

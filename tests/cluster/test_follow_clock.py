@@ -4,7 +4,7 @@ import time
 from datetime import datetime, timezone
 
 import pytest
-from cluster import assert_undisturbed, tickgrid
+from cluster import assert_complete, tickgrid
 from fires import CALM, write_scenario
 from harness import golden
 from snapshots import write_inputs
@@ -43,7 +43,7 @@ def test_it_runs_at_full_speed_up_to_now_and_then_keeps_to_the_clock(up, tmp_pat
         if record["tick"] == last:
             break
     log = write_inputs(tmp_path / "log", [{"tick": tick, "input": ignition}])
-    assert_undisturbed(records, golden.reference(scenario, "--ticks", last + 1, "--inputs", log))
+    assert_complete(records, golden.reference(scenario, "--ticks", last + 1, "--inputs", log))
 
 
 @pytest.mark.parametrize("start, mend", [({}, "give it a `start`"), ({"start": "2024-08-01T09:00"}, "time_zone")])
