@@ -38,8 +38,9 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [A router with bounded links](router.md), and its runs on 300 machines
 - [What a tick costs a one-core machine beside its step](one-core-costs.md)
 - [What a frame costs a one-core machine](frame-cost.md), and [what an unpaced tick waits for](unpaced-cost.md)
-- [Saves take what the ticks leave](saves-that-yield.md), and have [fewer bytes](fewer-saved-bytes.md)
+- [Saves take what the ticks leave](saves-that-yield.md), have [fewer bytes](fewer-saved-bytes.md), and [go faster while the run is ahead](saving-ahead.md)
 - [Those saves and computing ahead, on real machines](real-runs-ahead.md), and [on one quiet machine](quiet-figures.md)
+- [Where the time goes on one-core machines](where-the-time-goes.md)
 - [What grew on the leader's thread](leader-costs.md), and [starting a thousand machines without all of them](large-cold-start.md)
 - [Between machines, packets cost more than bytes](fewer-packets.md), so [small frames take two hops](forwarding.md)
 - [One overloaded machine](overload.md)
@@ -58,6 +59,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [A takeover costs no tick](takeover.md): the lookahead, the standby's suspicion, and elections in etcd
 - [Two replicas of every shard](replicas.md): covering for a late partner, and why only agreed ticks are logged
 - [Clients use several gateways](several-gateways.md): two tick streams, and probes in place of timeouts
+- [etcd 3.5, and the settings of an external etcd](etcd-3-5.md), and [containers](containers.md)
 - [When a bit flips on an etcd disk](etcd-rot.md), and who may reach a local etcd
 - [What live inputs cost, and who pays](live-inputs.md), and when repeated rollbacks halt a run
 - [Starting a new generation](recovery.md): where a rollback's time goes, the pace of a replay, which workers load the grid, and which deaths are counted
@@ -68,6 +70,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Towards a thousand real machines](a-thousand-machines.md): two sets of 300 missed the pace
 - [The finished source at full size](final-proofs.md), and its audit on 160 machines
 - [A lost shard is rebuilt by a crew, outside the log](rebuild.md), and [an independent trial of that](rebuild-trial.md); [its gap, beside a rollback and two replicas](rebuild-gap.md); [a crew that is chosen for speed](rebuild-crew.md)
+- [The crew keeps what it rebuilds, and no survivor goes back](the-crew-keeps-it.md)
 - [Lasting machines](lasting-machines.md): where copies go, when machines leave together
 - [Stores keep the inputs](essentials.md), and [why etcd stays](keeping-etcd.md)
 - [One snapshot serves for backups, branches, history and salvage](snapshots.md)
@@ -123,6 +126,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [An independent trial of units, large perimeters, named places and the supervisors](analyst-on-perimeters-and-places.md)
 - [What an import and an export cost](import-and-export-cost.md)
 - [The map as a forecaster's view](forecasters-map.md)
+- [Forecasts on the map](forecasts-on-the-map.md)
 - [Landscapes are fetched in pages](landscape-pages.md)
 - [Checkpoints drop their runs of zeros](sparse-checkpoints.md), and [ticks pass over blank planes](blank-planes.md)
 
@@ -579,6 +583,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [`save` was confirmed with chunks on one disk](bug-save-confirmed-on-one-copy.md)
 - [A tick was saved on disks that were gone](bug-saved-on-disks-that-are-gone.md)
 - [Two lost disks of five could lose the saved tick](bug-saved-on-two-disks.md)
+- [Three stores gave up a third copy that was still arriving](bug-third-copy-given-up.md)
 - [A damaged chunk stayed unnoticed for minutes among many small files](bug-scrub-of-many-small-files.md)
 - [A name's second address was never tried if the first was silent](bug-second-address.md)
 - [Two inputs of one tick ended the run for good](bug-second-input-of-a-tick-untried.md)

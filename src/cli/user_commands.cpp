@@ -146,6 +146,7 @@ void add_up(CommandLine& line) {
       ->type_name("N")
       ->transform(whole_number(1, cluster::kMostLocalGateways))
       ->capture_default_str();
+  up.run.recovery = protocol::RecoveryMode::rebuild;
   add_run_options(command, up.run);
   add_snapshot_options(command, up.snapshots);
   add_memory(command, "--worker-memory", up.worker_memory_bytes);
@@ -323,9 +324,13 @@ void add_forecast(CommandLine& line) {
   command.add_flag("--force-upgrade", start.force_upgrade,
                    "Go on from another build's tick without checking that this computes the same");
   add_accept_incomplete(command, start.accept_incomplete)->needs(from);
-  for (CLI::Option* option : add_future(command, forecast.future).get_options()) {
+  CLI::App& members = add_future(command, forecast.future);
+  for (CLI::Option* option : members.get_options()) {
     if (option->get_name() != "--help") option->needs(command.get_option("--members"));
   }
+  add_path(command, "--baseline", "DIR", forecast.baseline,
+           "Also write the forecast without --inputs and --weather there, from the same tick")
+      ->excludes(members.get_option("--part"));
 }
 
 void add_verify(CommandLine& line) {

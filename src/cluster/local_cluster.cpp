@@ -126,6 +126,12 @@ void RunFolder::refuse_shared_data() const {
   for (const Path& part : data_folders()) refuse_shared_folder(path, part);
 }
 
+std::vector<Path> RunFolder::etcd_folders() const {
+  std::vector<Path> folders;
+  for (u32 id = 0; id < kEtcdMembers; ++id) folders.push_back(etcd(id));
+  return folders;
+}
+
 std::vector<Path> RunFolder::data_folders() const {
   std::vector<Path> parts;
   for (u32 id = 0; id < kEtcdMembers; ++id) parts.push_back(etcd(id).lexically_relative(path));
@@ -143,7 +149,7 @@ LocalCluster::LocalCluster(const UpArguments& up, const LocalHome& home, const S
     : up_(up),
       notify_(std::move(notify)),
       workers_(first_workers(up)),
-      etcd_program_(etcd::find_etcd()),
+      etcd_program_(etcd::find_etcd(home.folder.etcd_folders())),
       folder_(home.folder),
       resumes_(scenario::holds_scenario(folder_.path, scenario)),
       identity_(folder_.identify(scenario)),
@@ -235,7 +241,7 @@ etcd::EtcdOptions start_local_etcd(const RunFolder& run, const supervisor::RunId
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) {
     const Address metrics = ports.reserve_any();
     const std::string metrics_socket = fmt::format("peer-{}-metrics:0", id);
-    guards.proxies.emplace_back(endpoints[id], run.etcd_socket(id), credentials.tls());
+    guards.proxies.emplace_back(endpoints[id], run.etcd_socket(id), credentials.tls(), etcd::SocketSpeaks::tls);
     guards.relays.emplace_back(metrics, run.path / "etcd" / metrics_socket, net::Readers::owner);
     const etcd::EtcdServiceOptions member{.program = program,
                                           .members = members,

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+UNDOUBTED = "CLAIM_NO_SAVED_TICK_IS_DOUBTED ROLLBACKS=0"
 ONE_REPLICA = "PAIRS=0 CORRUPTIONS=0 DROPS=0"
 SIZES = {
     "protocol": [
@@ -20,7 +21,7 @@ SIZES = {
         "TICKS=2 FAULTS=2",
         "TICKS=3 FAULTS=1",
     ],
-    "rebuild": ["TICKS=4", "TICKS=3 RESERVE=1"],
+    "rebuild": ["TICKS=3", "TICKS=3 FORWARDS=1"],
     "replica_agreement": [
         "ROLLBACKS=0 GATEWAY_RESTARTS=1",
         "PAIRS=1 TICKS=3 ROLLBACKS=0",
@@ -28,6 +29,8 @@ SIZES = {
         "PUBLISH_ONLY_RECORDS CLAIM_ONLY_A_DROPPED_PARTNER_HIDES_AN_ERROR PAIRS=1 ROLLBACKS=0 GATEWAY_RESTARTS=1",
         "GATEWAY_REMEMBERS CLAIM_ONLY_A_DROPPED_PARTNER_HIDES_AN_ERROR PAIRS=1 ROLLBACKS=0 GATEWAY_RESTARTS=1",
         "RECOMPUTE_BEFORE_SAVING CLAIM_NO_WRONG_TICK_IS_SAVED PAIRS=1 ROLLBACKS=0",
+        f"{UNDOUBTED} GATEWAY_STAYS NEVER_RESTS",
+        f"{UNDOUBTED} GATEWAY_STAYS NEVER_RESTS PAIRS=1 TICKS=3",
         "PAIRS=1 DROPS=0 GATEWAY_RESTARTS=1",
         f"{ONE_REPLICA} INPUTS=1 GATEWAY_RESTARTS=1 TAKEOVERS=1",
     ],
@@ -67,13 +70,14 @@ MISTAKES = {
         "CLAIM_NO_TICK_WAITS_FOR_A_DROP": "without_leader",
     },
     "rebuild": {
-        "BUG_DELIVERED_FRAMES_ARE_DISCARDED": "goes_on_with_heir",
-        "BUG_FRAMES_OF_HEIR_AND_SUSPECT_MIX": "is_from_one_worker",
-        "BUG_SUSPECT_REPORTS_FOR_ITS_HEIR": "goes_on_with_heir",
-        "BUG_RECORDING_GOES_ON": "goes_on_with_heir",
-        "BUG_HEIR_SKIPS_THE_AGREED_TICK": "goes_on_with_heir",
-        "BUG_HEIR_IS_NAMED_AHEAD_OF_THE_RECORD RESERVE=1 TICKS=3": "goes_on_with_heir",
-        "BUG_MISSING_LOG_PASSES_FOR_EMPTY TICKS=3": "is_right",
+        "BUG_FRAMES_OF_CREW_AND_SUSPECT_MIX": "is_from_one_source",
+        "BUG_CREW_GOES_ON_UNVERIFIED": "is_right",
+        "BUG_CREWS_TICKS_ARE_RECORDED": "goes_on",
+        "BUG_SEALING_GOES_ON": "goes_on|holds_its_ranges",
+        "BUG_PASSED_OVER_WORKER_IS_TRUSTED FORWARDS=1": "goes_on",
+        "BUG_CREW_SKIPS_THE_AGREED_TICK": "goes_on",
+        "BUG_SURVIVORS_NEED_NOT_REST TICKS=3": "goes_on",
+        "BUG_ENTRY_IS_AHEAD_OF_THE_RECORD TICKS=3": "goes_on",
     },
     "replica_agreement": {
         "BUG_RECORD_ON_FIRST_REPORTS ROLLBACKS=0": "record_is_right",
@@ -92,6 +96,9 @@ MISTAKES = {
         f"BUG_NEW_GATEWAY_WAITS_FOR_THE_HORIZON {ONE_REPLICA} GATEWAY_RESTARTS=1": "reaches_the_end",
         f"BUG_DEPOSED_LEADER_FEEDS_NEW_GATEWAY {ONE_REPLICA} GATEWAY_RESTARTS=1 TAKEOVERS=1": "last_answer",
         "CLAIM_NO_WRONG_TICK_IS_SAVED PAIRS=1 ROLLBACKS=0": "checkpoint_is_right",
+        f"BUG_SAVE_BEFORE_A_DROP_IS_SETTLED {UNDOUBTED} GATEWAY_STAYS PAIRS=1": "checkpoint_is_undoubted",
+        f"{UNDOUBTED} NEVER_RESTS PAIRS=1 TICKS=3": "checkpoint_is_undoubted",
+        f"{UNDOUBTED} GATEWAY_STAYS": "checkpoint_is_undoubted",
         "CLAIM_NO_DOUBTED_RECORD_IS_WRONG ROLLBACKS=0": "record_is_right",
         "CLAIM_ONLY_A_DROPPED_PARTNER_HIDES_AN_ERROR PAIRS=1 ROLLBACKS=0 GATEWAY_RESTARTS=1": "wrong_ticks_are_doubted",
     },

@@ -21,6 +21,9 @@ export const worldOf = ({ place }) => ({
   height: place?.height ?? MAP_SIDE,
 });
 
+/** Tells landscapes apart, so that what a tab keeps of one is not used on another. */
+export const landscapeOf = ({ place }) => String([place.west_m, place.north_m, place.cell_m, place.width, place.height]);
+
 export function isInWorld(model, [x, y]) {
   const { width, height } = worldOf(model);
   return x >= 0 && y >= 0 && x < width && y < height;
@@ -46,6 +49,19 @@ export function lonLatOf({ lon_lat: mesh, width, height }, [x, y]) {
   const mean = (of) => near.reduce((sum, [point, weight]) => sum + of(point) * weight, 0);
   const [[[base]]] = near;
   return [wrapped(base + mean(([lon]) => wrapped(lon - base))), mean(([, lat]) => lat)];
+}
+
+/** The cell that has this longitude and latitude, by Newton's method. */
+export function cellOnEarth(place, [lon, lat]) {
+  let [x, y] = [place.width / 2, place.height / 2];
+  for (let [turn, step] = [0, Infinity]; turn < 20 && step > 0.01; turn++) {
+    const here = lonLatOf(place, [x, y]);
+    const from = ([east, north]) => [wrapped(east - here[0]), north - here[1]];
+    const [[a, c], [b, d], [e, f]] = [lonLatOf(place, [x + 1, y]), lonLatOf(place, [x, y + 1]), [lon, lat]].map(from);
+    const [east, south] = [(e * d - b * f) / (a * d - b * c), (a * f - e * c) / (a * d - b * c)];
+    [x, y, step] = [x + east, y + south, Math.hypot(east, south)];
+  }
+  return [x, y].map(Math.floor);
 }
 
 export function createMap(model) {

@@ -7,9 +7,12 @@ import { frameAsOf, isFire, isSetOnArrival } from "./fire.js";
 import { fetchFrame, patchAt } from "./frames.js";
 import { retry } from "./gateway.js";
 import { cellAt, coordinateOf, isInWorld, lonLatOf } from "./grid.js";
+import { PART_NAMES, percent } from "./outlook.js";
 import { dayAndTime, secondsAfter } from "./times.js";
+import { fateInWords } from "./towns.js";
 
 const CLEAR_PIXELS = 20;
+const CRAMPED = "(max-width: 860px)";
 const precise = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 }).format;
 
 export function whereOnEarth(place, [x, y]) {
@@ -52,6 +55,22 @@ function describe(model, [x, y], latest, chosen) {
   return [...head, element("dl", {}, ...values)];
 }
 
+/** What the forecast on the map says of the place that has this cell as its own, or else of the cell if it had not burnt. */
+function describeOutlook(model, outlook, cell) {
+  if (!outlook) return [];
+  const [real] = outlook.parts;
+  const listOf = (inWordsOf) =>
+    element("dl", {}, ...outlook.parts.flatMap((part, n) => [element("dt", {}, PART_NAMES[n]), element("dd", {}, inWordsOf(part))]));
+  const town = real.towns.findIndex((one) => String(one.cell) === String(cell));
+  const ofTown = ({ towns }) => fateInWords(model, outlook, towns[town])[0];
+  if (town >= 0) return [element("b", {}, real.towns[town].name), listOf(ofTown)];
+  const ofCell = ({ earliest, odds }) => {
+    const when = earliest.at(cell) && dayAndTime(model, earliest.at(cell));
+    return !when ? "not reached" : odds ? `${percent(odds.at(cell))}, first at ${when}` : when;
+  };
+  return (real.earliest.at(cell) || Infinity) < outlook.from_s ? [] : [listOf(ofCell)];
+}
+
 /** Moves the map if the card covers the pin: to beside the card if there is room, and otherwise to above it. */
 function uncover(map, position) {
   const pixel = map.getPixelFromCoordinate(position);
@@ -63,7 +82,7 @@ function uncover(map, position) {
   map.getView().centerOn(position, map.getSize(), left > top ? [left, y] : [x, top]);
 }
 
-/** Returns the function to call with each frame. */
+/** `update` is to be called with each frame, and `goTo` with a cell to pin. */
 export function showProbe(map, model, run, isBusy) {
   const pin = new Overlay({ element: element("i", { id: "pin" }), positioning: "center-center", stopEvent: false });
   map.addOverlay(pin);
@@ -72,7 +91,7 @@ export function showProbe(map, model, run, isBusy) {
     byId("probe-values").replaceChildren(...content);
     byId("probe").hidden = content.length === 0;
   };
-  const draw = () => answer && show(...describe(model, cell, answer, run.chosen));
+  const draw = () => answer && show(...describe(model, cell, answer, run.chosen), ...describeOutlook(model, run.outlook, cell));
   let awaited;
   const update = async () => {
     const asked = cell;
@@ -102,10 +121,16 @@ export function showProbe(map, model, run, isBusy) {
   map.getViewport().addEventListener("pointerdown", () => (wasBusy = isBusy()), { capture: true });
   map.on("singleclick", ({ coordinate }) => wasBusy || place(cellAt(coordinate)));
   byId("map").addEventListener("keydown", ({ key, target }) => {
-    if (key === "Enter" && target.id === "map") place(cellAt(map.getView().getCenter()));
+    if (key === "Enter" && target.id === "map" && !isBusy()) place(cellAt(map.getView().getCenter()));
   });
   byId("probe").querySelector("button").onclick = () => place(null);
-  run.addEventListener("time", draw);
+  for (const event of ["time", "outlook"]) run.addEventListener(event, draw);
+  // On a small screen the card would cover the tool's form.
+  run.addEventListener("tool", () => matchMedia(CRAMPED).matches && place(null));
   place(recallNumbers("pin", 2));
-  return update;
+  const goTo = (point) => {
+    map.getView().setCenter(coordinateOf(point));
+    place(point);
+  };
+  return { update, goTo };
 }

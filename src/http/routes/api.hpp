@@ -2,6 +2,7 @@
 #pragma once
 
 #include "http/amendment_box.hpp"
+#include "http/forecasts/forecast_desk.hpp"
 #include "http/formats/input_log_text.hpp"
 #include "http/gateway_metrics.hpp"
 #include "http/routes/end_remover.hpp"
@@ -30,6 +31,7 @@ struct Services {
   /// One thread, since a large input takes many times its size while it is read.
   asio::thread_pool& condenser;
   EndRemover& end_remover;
+  ForecastDesk& forecasts;
   ResponseBudget responses;
   InputLogText input_log;        ///< only within GatewayQueue::inspect()
   std::string snapshot_problem;  ///< likewise

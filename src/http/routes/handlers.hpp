@@ -20,6 +20,7 @@ Handler get_weather;
 Handler post_trust_log;
 Handler post_forget;
 Handler get_excerpt, get_chunk, get_records, get_scenario, post_snapshot_problem;
+Handler get_forecasts, get_forecast_file, post_forecast, post_forecast_cancel;
 Handler get_health, get_readiness;
 
 /// A gateway that has just been cut off does not know it yet, so only this shows that something does not exist.

@@ -7,6 +7,7 @@
 #include "protocol/coordinator/durability/chunk_placement.hpp"
 #include "protocol/coordinator/durability/founder.hpp"
 #include "protocol/coordinator/durability/log_loss_guard.hpp"
+#include "protocol/coordinator/health/health_monitor.hpp"
 #include "protocol/coordinator/health/replica_monitor.hpp"
 #include "protocol/coordinator/recovery/recovery.hpp"
 #include "protocol/coordinator/recovery/rollback_limit.hpp"
@@ -93,6 +94,8 @@ class Leader {
   void publish(Instant now);
   void watch_health(Instant now, const Published& published);
   void call_roll(Instant now);
+  void follow_rebuild(Instant now);
+  void update_unreached_helpers(Instant now);
   /// The first alarm keeps its text. A later one can only widen the doubt.
   void raise(Alarm alarm);
 

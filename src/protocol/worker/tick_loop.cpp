@@ -15,10 +15,6 @@ constexpr Duration kShortLookahead = 2 * kUsualPeriod;
 /// After an unpaced worker has stepped or waited for this long, the time to wake a thread no longer matters.
 constexpr Duration kBusyPollFor = 30ms;
 
-constexpr std::size_t kLeastNeighboursToDoze = 12;
-constexpr std::size_t kLastFewFrames = 3;
-constexpr int kDozesPerPeriod = 25;
-
 /// Of the latest tick, in the mean share of the stepping that was preempted.
 constexpr double kWeightOfLatestTick = 1.0 / 32;
 
@@ -40,14 +36,13 @@ std::vector<Address> page_holders(const WorkerContext& context) {
 }  // namespace
 
 TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryBudget& budget, grid::PageCache& pages,
-                   CheckpointWriter& checkpoint, Effects& effects, const Layout& first, Instant now,
-                   std::shared_ptr<grid::Shard> inherited)
+                   CheckpointWriter& checkpoint, Effects& effects, const Layout& first, Instant now)
     : context_(context),
       model_(model),
       budget_(budget),
       effects_(effects),
-      tick_((inherited ? context.replica.rebuilt_at : first.first_tick) - 1),
-      shard_(inherited ? inherited : grid::Shard::create(context.kernel->schema(), context.threads())),
+      tick_(first.first_tick - 1),
+      shard_(grid::Shard::create(context.kernel->schema(), context.threads())),
       stepper_(grid::ShardStepper::create(shard_, context.options.stopwatch)),
       shard_job_(effects),
       profile_job_(effects),
@@ -56,20 +51,20 @@ TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryB
                     [&context](PageNumber page) {
                       return mirrors_of(page, *context.schedule.layouts().front().roster, context.id());
                     }),
-      receiver_(format_, inherited || first.first_tick == context.schedule.generation_first_tick() ? tick_ + 1 : tick_),
+      receiver_(format_, first.follows_rebuild || first.first_tick == context.schedule.generation_first_tick()
+                             ? tick_ + 1
+                             : tick_),
       sender_(context, neighbours_, effects),
-      sent_log_(tick_ + 1, inherited ? tick_ : kNoTick),
+      sent_log_(tick_ + 1),
       reporter_(context, effects),
       checkpoint_(checkpoint),
       queries_(context, effects, tick_),
       began_at_(now),
       finished_at_(now) {
   limit_received(0);
-  if (inherited) {
-    neighbours_.owned_next = context.schedule.layout_at(tick_ + 1).table.ranges_of(context.shard());
-    last_outcome_.summary.cells = shard_->tiles().sum().cells;
+  // It joins with what it has rebuilt, which it has yet to inherit().
+  if (first.follows_rebuild) {
     reach_boundary();
-    news_ = true;
     return;
   }
   if (first.first_tick > context.schedule.generation_first_tick()) {
@@ -114,8 +109,7 @@ void TickLoop::handle(Instant now, const Address& from, Message message) {
 
 void TickLoop::receive(Instant now, Frame frame, const Address& from) {
   if (frame.to != context_.shard()) return;
-  // The time for which it has probably lain unread was not spent on the link.
-  link_meter_.count_received(now - frames_can_wait_ / 2, from, frame);
+  link_meter_.count_received(now, from, frame);
   if (frame.ships_tiles) effects_.send(from, Lane::tick, Receipt{frame.generation, frame.tick, context_.id()});
   sender_.heard_from(frame);
   relay_.heard_from(frame, from);
@@ -188,7 +182,7 @@ void TickLoop::handle(const JobDone& done) {
 void TickLoop::schedule_changed() {
   sent_log_.forget_through(context_.saved_tick.value_or(kNoTick));
   sender_.schedule_changed();
-  news_ |= sender_.fails_heir();
+  std::erase_if(passed_over_, [&](const auto& worker) { return worker.second < context_.schedule.recorded(); });
   reporter_.schedule_changed();
   release_versions_before(std::min(context_.schedule.recorded(), tick_));
 }
@@ -208,7 +202,6 @@ Instant TickLoop::advance(Instant now) {
   }
   next = std::min(next, capture_beside_step(now));
   relay_.advance(now);
-  frames_can_wait_ = may_doze() ? std::min(context_.clock.period(), kUsualPeriod) / kDozesPerPeriod : 0s;
   return std::min({next, partner_.advance(now), page_fetcher_.advance(now)});
 }
 
@@ -275,7 +268,6 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
     timing_.waited_for = Wait::inputs;
     return kNever;
   }
-  if (context_.saved_tick && waits_for_replicas()) sender_.forget_delivered();
   if (waits_for_replicas()) {
     news_ |= std::exchange(timing_.waited_for, Wait::replica) != Wait::replica;
     return kNever;
@@ -420,7 +412,6 @@ void TickLoop::report(const grid::TickOutcome& outcome) {
   preempted_share_ += kWeightOfLatestTick * (preempted - preempted_share_);
   timing_.worker = context_.id();
   timing_.shard = context_.shard();
-  timing_.rebuilt_at = context_.replica.rebuilt_at;
   timing_.cells = outcome.summary.cells;
   timing_.memory_bytes = context_.options.resident_bytes();
   timing_.busy = outcome.elapsed;
@@ -437,6 +428,7 @@ void TickLoop::report(const grid::TickOutcome& outcome) {
   const Duration period = context_.clock.period();
   const Duration interval = finished_at_ - std::exchange(finished_before_, finished_at_);
   checkpoint_.set_crowded(timing_.link.slowest.took > period / 2 || interval > period * 5 / 4);
+  checkpoint_.set_reserve(context_.clock.running() ? context_.clock.due(tick_) - finished_at_ : 0s);
   timing_.deliveries = sender_.take_deliveries();
   const ShardResult result{.summary = outcome.summary,
                            .coverage = coverage_of(neighbours_.owned),
@@ -511,15 +503,6 @@ Instant TickLoop::busy_poll_until() const {
   return context_.paced ? Instant::min() : std::max(began_at_, finished_at_) + kBusyPollFor;
 }
 
-/// The loop of a worker with one thread takes its time from the step, mostly by waking for small frames one by one. But
-/// the last few that a tick waits for are read at once.
-bool TickLoop::may_doze() const {
-  if (!context_.paced || context_.threads() > 1 || neighbours_.senders.size() < kLeastNeighboursToDoze) return false;
-  const bool awaits_many =
-      std::holds_alternative<AwaitingNeighbours>(phase_) && receiver_.missing(neighbours_).size() > kLastFewFrames;
-  return awaits_many || std::holds_alternative<Stepping>(phase_);
-}
-
 void TickLoop::describe(WorkerHeartbeat& heartbeat) const {
   heartbeat.phase = fetcher() != nullptr ? WorkerHeartbeat::Phase::loading : WorkerHeartbeat::Phase::stepping;
   heartbeat.whole_tick = whole_tick_;
@@ -536,10 +519,10 @@ void TickLoop::describe(WorkerHeartbeat& heartbeat) const {
   heartbeat.waits_for_replicas = timing_.waited_for == Wait::replica && waits_for_replicas();
   heartbeat.rebuild_means = {sent_log_.lacks_through(), sent_log_.first_tick(), backlog_budget_bytes(),
                              u8(100 * preempted_share_)};
+  for (const auto& [worker, tick] : passed_over_) heartbeat.rebuild_means.passed_over.push_back(worker);
   // Once it has had to forget some, a save that pressed would come too late.
   heartbeat.needs_save = context_.saved_tick && sent_log_.lacks_through() <= *context_.saved_tick &&
                          sent_log_.bytes() > backlog_budget_bytes() / 4 * 3;
-  heartbeat.fails_heir |= sender_.fails_heir();
   heartbeat.activity = activity();
   heartbeat.activity.received = received_;
   if (sender_.must_forward()) heartbeat.activity.forwarded = tick_ - 1;
@@ -567,6 +550,9 @@ Activity TickLoop::activity() const {
             if (waits_for_replicas())
               return {tick_, "has no room to keep more frames, and is waiting for earlier ticks to be logged"};
             return {tick_, fmt::format("is waiting for tick {} to be due, or is answering queries", tick_ + 1)};
+          },
+          [&](const Inheriting&) -> Activity {
+            return {tick_, "is taking in what it has rebuilt of a lost worker's shard"};
           },
           [&](const Stepping&) -> Activity {
             return {tick_ - 1, fmt::format("is still stepping tick {}", tick_)};

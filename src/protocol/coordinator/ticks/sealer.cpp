@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "protocol/coordinator/balance/starved.hpp"
 #include "protocol/coordinator/recovery/pairing.hpp"
 #include "protocol/memory/margins.hpp"
 #include "protocol/routing/router.hpp"
@@ -49,18 +50,6 @@ Roster one_of_each(const ReplicaSets& shards) {
   return members;
 }
 
-std::size_t most_workers(const LeaderContext& context, const WorkerDemand& demand, RangeLoad load,
-                         std::span<const partition::WorkerCapacity> workers) {
-  if (!context.options.rebuilds()) return SIZE_MAX;
-  std::vector<std::string_view> machines;
-  for (const auto& [id, heard] : context.detector.workers()) {
-    const WorkerHeartbeat& one = heard.heartbeat;
-    if (!one.leaving && context.can_hold_inputs(one) && !context.quarantine.is_evicted(one.member))
-      machines.emplace_back(one.member.machine);
-  }
-  return demand.workers_beside_heirs(std::move(machines), load, workers);
-}
-
 }  // namespace
 
 Sealer::Sealer(const LeaderContext& context, const Publisher& publisher, LeaderModel& model, Protection& protection,
@@ -100,6 +89,13 @@ void Sealer::restart(std::shared_ptr<const std::vector<RangeLoad>> load, bool ha
   short_since_.reset();
   tried_tick_.reset();
   if (owes_repartition_) request_repartition();
+}
+
+void Sealer::note_rebuild() {
+  const auto load = std::make_shared<std::vector<RangeLoad>>(known_load().begin(), known_load().end());
+  std::ranges::sort(*load, {}, &RangeLoad::range);
+  restart(load, has_barrier_);
+  samples_.emplace(horizon_, load);
 }
 
 void Sealer::request_repartition() {
@@ -285,7 +281,7 @@ bool Sealer::cutover_prepared() const {
                              [&](const ReplicaSet& shard) { return std::ranges::any_of(shard.members, is_prepared); });
 }
 
-/// The spare workers that have shown that they can hear the leader.
+/// The spare workers that have shown that they can hear the leader, and whose hosts let them run.
 Roster Sealer::idle_spares() const {
   const std::vector<const Roster*> rosters = context_.schedule().rosters();
   Roster members;
@@ -301,11 +297,19 @@ Roster Sealer::idle_spares() const {
       members.push_back(heartbeat.member);
     }
   }
+  const CoordinatorOptions& options = context_.options;
+  // An unpaced run has work for every core, and a partner covers for a replica that stalls.
+  const bool may_choose = options.period > Duration{} && options.replicas == 1 && !options.use_all_workers;
+  if (members.empty() || !may_choose || is_short_of_memory()) return members;
+  std::vector<const WorkerHeartbeat*> all;
+  for (const auto& [id, heard] : context_.detector.workers()) all.push_back(&heard.heartbeat);
+  const std::set<WorkerId> starved = starved_workers(all, demand_.workers_kept_busy({}, workers_));
+  std::erase_if(members, [&](const Member& spare) { return starved.contains(spare.id); });
   return members;
 }
 
 /// Adds as many new shards as the load can use. If pairs are wanted, the unprotected shards do not count.
-Roster Sealer::choose_joiners(const Roster& spares, std::size_t worth, std::size_t most) const {
+Roster Sealer::choose_joiners(const Roster& spares, std::size_t worth) const {
   if (spares.empty()) return {};
   const bool in_pairs = protection_.wants_pairs();
   std::size_t staying = 0;
@@ -318,8 +322,7 @@ Roster Sealer::choose_joiners(const Roster& spares, std::size_t worth, std::size
   const Epoch epoch = successor(layout_.epoch);
   if (in_pairs) return make_pairs(spares, count, epoch, std::move(ids));
   const std::size_t whole = round_up_to_group(spares, *layout_.roster, count, context_.options.ids_per_machine);
-  const bool may_round_up = whole <= most - std::min(most, staying);
-  return make_singles(choose_spares(spares, *layout_.roster, may_round_up ? whole : count), epoch, std::move(ids));
+  return make_singles(choose_spares(spares, *layout_.roster, whole), epoch, std::move(ids));
 }
 
 std::vector<partition::WorkerCapacity> Sealer::capacities_for(const Layout& layout) const {
@@ -343,10 +346,9 @@ Roster Sealer::choose_workers(Instant now, Tick tick) {
   const partition::MovePlan& plan = balancer_->plan();
   workers_ = capacities_for(layout_);
   const RangeLoad load = plan.expected_load(tick);
-  const std::size_t most = is_short_of_memory() ? SIZE_MAX : most_workers(context_, demand_, load, workers_);
-  const std::size_t worth = std::min(demand_.workers_worth_using(load, workers_), most);
+  const std::size_t worth = demand_.workers_worth_using(load, workers_);
   const std::size_t helpful = demand_.workers_that_help(load, workers_);
-  demand_.review(one_of_each(*layout_.shards), plan.measured() && !is_short_of_memory() ? helpful : SIZE_MAX, most);
+  demand_.review(one_of_each(*layout_.shards), plan.measured() && !is_short_of_memory() ? helpful : SIZE_MAX);
 
   std::vector<partition::WorkerCapacity> all = workers_;
   for (partition::WorkerCapacity& shard : all) shard.leaving = false;
@@ -355,7 +357,7 @@ Roster Sealer::choose_workers(Instant now, Tick tick) {
                       .by_memory = plan.memory_fit(tick, all).fullness() * double(all.size())});
 
   const Cutover cutover{
-      .epoch = successor(layout_.epoch), .first_tick = tick, .joining = choose_joiners(idle_spares(), worth, most)};
+      .epoch = successor(layout_.epoch), .first_tick = tick, .joining = choose_joiners(idle_spares(), worth)};
   const Layout next = cutover.joining.empty() ? layout_ : layout_.after(cutover);
   if (!cutover.joining.empty()) workers_ = capacities_for(next);
   protection_.drain_unpaired(*next.shards, workers_);
