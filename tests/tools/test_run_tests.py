@@ -36,7 +36,7 @@ class Repository:
         shutil.copy(ROOT / "tools/run_tests.py", root / "tools")
         (root / "tools/checks/suites.py").write_text(SUITES)
         (root / "tests").mkdir()
-        (root / "pytest.ini").touch()
+        (root / "pytest.ini").write_text("[pytest]\npythonpath = tools\n")
         shutil.copy(ROOT / "tests/conftest.py", root / "tests")
         self.write_tests(tests)
 
