@@ -129,9 +129,10 @@ std::string describe(const StallingFigures& figures) {
       "evicted       {}, and {} shards are left\n"
       "step          {}; it runs for {:.1f} ms, and a tick's longest takes {:.0f}\n"
       "beside it     {:.1f} ms of work, {:.0f} frames, {:.0f} packets, {:.2f} MiB for the tick\n",
-      spread(figures.gap), figures.later_mean_gap, figures.lost_ms / 1000, figures.ticks, figures.oldest_saved_ms / 1000, figures.evicted, figures.workers_at_end,
-      spread(figures.step), figures.mean_running, figures.mean_longest_step, figures.mean_work_outside_step,
-      figures.mean_frames, figures.mean_packets, figures.mean_tick_mib);
+      spread(figures.gap), figures.later_mean_gap, figures.lost_ms / 1000, figures.ticks,
+      figures.oldest_saved_ms / 1000, figures.evicted, figures.workers_at_end, spread(figures.step),
+      figures.mean_running, figures.mean_longest_step, figures.mean_work_outside_step, figures.mean_frames,
+      figures.mean_packets, figures.mean_tick_mib);
 }
 
 }  // namespace tickgrid::sim

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <openssl/ssl.h>
 
-#include "etcd/calls/endpoint.hpp"
 #include "etcd/files/release.hpp"
 #include "supervisor/supervisor.hpp"
 
@@ -32,22 +31,23 @@ net::TlsContext tls_for(const EtcdOptions& options) {
   return options.credentials ? net::load_credentials(*options.credentials) : nullptr;
 }
 
-EtcdAnswer ask(const Address& member, const net::TlsContext& tls, std::string_view path, const std::string& request) {
-  return post_and_wait(member, tls, {}, path, request, kCallTimeout);
-}
-
-bool serves_without_a_certificate(const EtcdOptions& options, const Address& member) {
-  const net::TlsContext tls = tls_for(options);
-  if (!tls) return false;
+/// Null without TLS.
+net::TlsContext tls_without_a_certificate(const EtcdOptions& options) {
+  net::TlsContext tls = tls_for(options);
   const auto show_none = [](SSL* connection, void* /*argument*/) {
     SSL_certs_clear(connection);
     return 1;
   };
-  SSL_CTX_set_cert_cb(tls.get(), show_none, nullptr);
-  return ask(member, tls, kStatusPath, "{}").error.empty();
+  if (tls) SSL_CTX_set_cert_cb(tls.get(), show_none, nullptr);
+  return tls;
 }
 
 }  // namespace
+
+EtcdAnswer ExternalEtcd::ask(const Address& member, const net::TlsContext& tls, std::string_view path,
+                             const std::string& request) const {
+  return post_and_wait(member, tls, {}, path, request, timeout_);
+}
 
 std::optional<std::vector<std::string>> ExternalEtcd::find_wrong_settings() const {
   const net::TlsContext tls = tls_for(options_);
@@ -68,11 +68,11 @@ std::optional<std::vector<std::string>> ExternalEtcd::find_wrong_settings() cons
     const std::optional<Release> release = parse_release(text_at(ask(member, tls, kStatusPath, "{}").body, "/version"));
     if (const auto good = first_good_release(release.value_or(Release{})); release && good && *release < *good)
       note(fmt::format("is {}, which is too old; install {} or later", to_text(*release), to_text(*good)));
-    if (serves_without_a_certificate(options_, member))
+    if (tls && ask(member, tls_without_a_certificate(options_), kStatusPath, "{}").error.empty())
       note("serves those who show no certificate; start it with --client-cert-auth");
   }
   if (seen.empty()) return std::nullopt;
-  const std::vector<EtcdMember> members = EtcdAdmin(options_, kCallTimeout).members();
+  const std::vector<EtcdMember> members = EtcdAdmin(options_, timeout_).members();
   const auto voters = std::size_t(std::ranges::count(members, false, &EtcdMember::learner));
   if (voters > options_.endpoints.size()) {
     findings.push_back(fmt::format("etcd has {} members, and the run is told of only {}; list every member", voters,
@@ -95,7 +95,7 @@ bool ExternalEtcd::keeps_old_revisions() {
 
 std::jthread watch_external_etcd(EtcdOptions options, std::function<void(const std::string&)> warn) {
   const auto watch = [options = std::move(options), warn = std::move(warn)](const std::stop_token& stop) {
-    ExternalEtcd etcd(options);
+    ExternalEtcd etcd(options, kCallTimeout);
     std::optional<std::vector<std::string>> findings;
     bool has_warned = false;
     for (Duration rest{}; supervisor::sleep_for(rest, stop);) {

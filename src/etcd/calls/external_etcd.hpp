@@ -6,13 +6,15 @@
 #include <thread>
 
 #include "etcd/calls/admin.hpp"
+#include "etcd/calls/endpoint.hpp"
 
 namespace tickgrid::etcd {
 
 /// Blocking calls. Each finding is a sentence that names the remedy.
 class ExternalEtcd {
  public:
-  explicit ExternalEtcd(EtcdOptions options) : options_(std::move(options)) {}
+  /// A member that does not answer within `timeout` is passed over.
+  ExternalEtcd(EtcdOptions options, Duration timeout) : options_(std::move(options)), timeout_(timeout) {}
 
   /// Of the members that answer. Nothing if they have no quorum.
   std::optional<std::vector<std::string>> find_wrong_settings() const;
@@ -21,7 +23,11 @@ class ExternalEtcd {
   bool has_seen_an_old_revision() const { return outdated_revision_ != 0; }
 
  private:
+  EtcdAnswer ask(const Address& member, const net::TlsContext& tls, std::string_view path,
+                 const std::string& request) const;
+
   EtcdOptions options_;
+  Duration timeout_;
   u64 outdated_revision_ = 0;
 };
 

@@ -317,10 +317,10 @@ TEST(Etcd, TakesOurCertificatesAndNoOthers) {
 
 std::vector<std::string> wrong_settings_of(const EtcdOptions& options, std::size_t expected) {
   std::optional<std::vector<std::string>> findings;
-  // A member that is slow to answer is passed over.
+  // A member that has no leader just now is passed over.
   EXPECT_TRUE(eventually([&] {
     try {
-      findings = ExternalEtcd(options).find_wrong_settings();
+      findings = ExternalEtcd(options, kTestTimeout).find_wrong_settings();
     } catch (const EtcdError&) {
       return false;
     }
@@ -343,7 +343,7 @@ TEST(ExternalEtcd, EachMemberMustBeListedOnce) {
 TEST(ExternalEtcd, OldRevisionsAreNoticedUntilTheyAreCompacted) {
   const EtcdCluster etcd(1);
   EtcdOptions options = etcd.options();
-  ExternalEtcd external(options);
+  ExternalEtcd external(options, kTestTimeout);
   EXPECT_FALSE(external.keeps_old_revisions());
   for (const char* prefix : {"/a/", "/b/"}) {
     options.prefix = prefix;
