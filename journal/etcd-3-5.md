@@ -22,7 +22,7 @@ conda-forge had only 3.4.16. `tools/unpack_etcd` asks the machine's own Debian a
 The program runs on Debian 12. The packages still hold the etcd of the machine that builds them, whose libraries' licence notices we have.
 
 On 3.5.16, all 194 cluster tests that concern etcd passed at the first try, with forks, rot, refounding and the frozen folders among them. So did the unit tests of `src/etcd/`, and the five fault trials
-whose machines have names. The other fault trials have not been run on it. The suite `etcd-3.5` keeps 15 of the cluster tests, since all would add over 750 core-seconds.
+whose machines have names. The other fault trials have not been run on it. The suite `etcd-3.5` keeps 13 of the cluster tests, since all would add over 750 core-seconds.
 
 `test_etcd_releases.py` takes a run from 3.4 to 3.5, under `up` and one `node` at a time, with members that join from an empty disk in both releases.
 

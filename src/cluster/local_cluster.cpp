@@ -37,6 +37,13 @@ WorkerLayout first_workers(const UpArguments& up) {
   return local_workers({u32(os::usable_numa_nodes().size()) * up.run.replicas, up.threads, up.worker_memory_bytes});
 }
 
+/// A run that is refused for its workers or its etcd leaves no folder behind.
+Path create_run_folder(const UpArguments& up) {
+  first_workers(up);
+  etcd::find_etcd();
+  return os::create_writable_folder(up.dir);
+}
+
 /// A supervisor that has used up its descriptors cannot even start again what dies.
 void require_descriptors_for(u64 workers) {
   constexpr u64 kForEachWorker = 8, kForTheRest = 128;
@@ -140,7 +147,7 @@ std::vector<Path> RunFolder::data_folders() const {
 }
 
 LocalHome::LocalHome(const UpArguments& up)
-    : folder{os::create_writable_folder(up.dir)}, lock(folder.path), http(reserve_http(up, ports)) {
+    : folder{create_run_folder(up)}, lock(folder.path), http(reserve_http(up, ports)) {
   finish_amendment(folder);
 }
 

@@ -14,7 +14,7 @@ OTHER_FAULT_TRIALS = (
 )
 # Those that read or write etcd's own files, or stand between its members.
 NEWER_ETCD_TESTS = (
-    "test_etcd_last_write or test_etcd_refounding or test_false_applied_index or test_insecure_etcd"
+    "test_etcd_last_write or test_etcd_refounding or database_claims_entries"
     " or (test_forked_log and (far_behind or just_been_sent))"
 )
 SUITES_OF_THEIR_OWN = ("api", "spec", "faults", "known_issues")
