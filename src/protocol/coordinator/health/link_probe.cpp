@@ -13,6 +13,9 @@ constexpr u64 kFirstProbeBytes = 512;
 constexpr u64 kGrowth = 8;
 constexpr Duration kLongestEcho = 1s;
 constexpr u32 kProbesToPass = 10;
+/// A probe of a suspect at work waits behind its frames. It gets this many times as long as a control's, so that the
+/// worst of many busy links passes.
+constexpr int kAllowanceAtWork = 4;
 /// Sound links stall for up to a second.
 constexpr Duration kLateForLong = 2s;
 /// If no other link passes in this time, the test shows nothing.
@@ -34,7 +37,8 @@ void LinkProbe::set_test(u64 bytes, Duration budget) {
 
 Duration LinkProbe::time_limit(const Test& test) const {
   // Short ticks leave less time than a busy host may take to wake a process.
-  if (test.presumed == Presumed::sound) return std::max(budget_, kUsualPeriod);
+  if (test.presumed == Presumed::sound)
+    return std::max(budget_, kUsualPeriod) * (test.is_at_work && !test.is_control ? kAllowanceAtWork : 1);
   // The first probe may have to make the link.
   return test.against == 0 ? 10 * budget_ : budget_;
 }
@@ -60,7 +64,8 @@ void LinkProbe::note(Instant now, Test& test, bool is_in_time) {
 u64 LinkProbe::bytes_in_flight(Instant now) const {
   u64 bytes = 0;
   for (const auto& [machine, test] : tests_) {
-    if (test.awaits_answer && now - test.sent_at <= time_limit(test)) bytes += test.bytes;
+    if (test.awaits_answer && now - test.sent_at <= time_limit({.presumed = test.presumed, .against = test.against}))
+      bytes += test.bytes;
   }
   return bytes;
 }
@@ -117,6 +122,7 @@ std::optional<bool> LinkProbe::go_on(Instant now, const std::string& machine, co
   Test& test = found->second;
   if (test.presumed != fresh.presumed || test.is_control != fresh.is_control) return std::nullopt;
   test.continued_at = now;
+  test.is_at_work = worker->second.heartbeat.phase != WorkerHeartbeat::Phase::idle;
   if (!is_new) {
     // Silence counts against a sound link only if the worker is running.
     const bool is_overdue =

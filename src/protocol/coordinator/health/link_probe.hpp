@@ -40,6 +40,8 @@ class LinkProbe {
     Instant against_since;
     /// Whether a control had passed since then, when the latest was sent.
     bool follows_control = false;
+    /// Whether the link carries a worker's frames too.
+    bool is_at_work = false;
     bool awaits_answer = false;
     std::optional<bool> passed;
   };
