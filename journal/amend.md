@@ -57,3 +57,9 @@ A branch has no checkpoint before its origin, so a second amendment that went fu
 
 A `node` cannot replace its cluster: every machine needs the new beginning, and all must change over or none. That is a second protocol.
 So a cluster refuses, with four steps that are tested. The amended snapshot carries the mark, so clients follow there too.
+
+## Figures
+
+The target is 10 s to take back an input of two hours ago on Tubbs. It has been timed only on a machine with four times as many busy
+threads as cores, at the least priority. There, four amendments in a row, each of which replayed 265 to 484 ticks, took 21 to 25 s.
+So the target is not shown to hold.
