@@ -30,6 +30,19 @@ There is no mode in which the tools only pretend. Somebody who forgot that it wa
 
 **Wrong guesses.** The key began as a card on the map, where on a phone it covered the fire. A town's card gave the odds of its own cell, which is often a street: "not reached", beside 70% in the table.
 
+## Times
+
+[The figures](../docs/performance.md#how-long-does-a-forecast-take-on-the-map) are from `fire.toml` of each fire, from tick 2,160 of Tubbs and 2,400 of Camp. The live run moved on between the rows, so the later ones had a larger fire.
+Reading and drawing took 0.25 to 0.53 s, which includes up to 0.25 s until the page's address changes. The rest is the command's, so a single run pays for smoke that the map does not draw.
+The machine had cores to spare. One whose workers need all of its cores was not timed.
+
+## Undo
+
+It is [an amendment](../docs/operating/amending.md) that names the input's own line, since a line's number changes when a live input overtakes a planned one.
+The page then loads itself again, with the same view. Telling each of its caches what to forget would be one more way to show a wrong fire. An input that is on its way is first sent to the new run, under its key.
+
+The list of inputs was at first read once. The test failed in 2 of 10 runs while the host's disk stalled for seconds, most likely on a 503. The list is now read until it comes, and the test begins with a 503.
+
 ## A byte-order mark in `places.csv`
 
 Excel needs one to read UTF-8, by its maker's account; it was not tried. pandas and GDAL skip it. Python's `csv`, as usually opened, and `cut` take it for part of the first heading. `merge` does not read the table.

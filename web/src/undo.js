@@ -2,7 +2,7 @@
 import { remember } from "./address.js";
 import { ask } from "./confirm.js";
 import { byId, element, notice, warn, whole } from "./dom.js";
-import { getInputLog, post, sleep } from "./gateway.js";
+import { getInputLog, post, retry, sleep } from "./gateway.js";
 import { inputInWords } from "./marks.js";
 import { untilDelivered } from "./outbox.js";
 import { beginningOf } from "./times.js";
@@ -42,15 +42,20 @@ export function offerUndo(model, run) {
     };
     return element("button", { onclick }, element("b", {}, name), element("small", {}, entry.tick > run.tick ? `queued for ${when}` : when));
   };
-  const open = async () => {
+  const say = (text) => (byId("inputs-note").textContent = text);
+  byId("undo").onclick = async () => {
+    byId("input-list").replaceChildren();
+    say("Reading the run’s inputs…");
+    dialog.showModal();
+    const log = await retry(() => dialog.open && getInputLog(), ({ message }) => say(`Still reading the run’s inputs: ${message}`));
+    if (!log) return;
     // A large input's earlier parts do nothing by themselves.
-    const entries = (await getInputLog()).filter(({ input }) => input.kind !== "part").reverse();
+    const entries = log.filter(({ input }) => input.kind !== "part").reverse();
     byId("input-list").replaceChildren(...entries.slice(0, MOST_LISTED).map(itemOf));
     const more = entries.length > MOST_LISTED ? `For the ${whole(entries.length - MOST_LISTED)} before these, run tickgrid amend.` : "";
-    byId("inputs-note").textContent = entries.length ? more : "The run has taken no input.";
-    if (!dialog.open) dialog.showModal();
+    say(entries.length ? more : "The run has taken no input.");
+    byId("input-list").firstChild?.focus();
   };
-  byId("undo").onclick = () => open().catch((error) => warn(`Undo: ${error.message}`));
 
   const changedFrom = sessionStorage.getItem(NEWS);
   sessionStorage.removeItem(NEWS);

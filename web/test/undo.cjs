@@ -6,7 +6,16 @@ const { withPage } = require("./browser.cjs");
 const [url] = process.argv.slice(2);
 
 const shows = (page, selector, hasText) => page.locator(selector, { hasText }).waitFor();
-const kindsIn = async (page) => (await (await page.request.get(`${url}/v1/inputs`)).text()).match(/(?<="kind":")\w+/g);
+
+/** A gateway that hears no leader answers 503, and none answers during an amendment. */
+async function answerTo(send) {
+  for (;;) {
+    const reply = await send().catch(() => null);
+    if (reply && reply.status() !== 503) return reply;
+  }
+}
+
+const kindsIn = async (page) => (await (await answerTo(() => page.request.get(`${url}/v1/inputs`))).text()).match(/(?<="kind":")\w+/g);
 
 async function expectToFollow(page, action) {
   await Promise.all([page.waitForEvent("load"), action()]);
@@ -18,7 +27,10 @@ async function expectToFollow(page, action) {
 
 withPage(async (page) => {
   await page.goto(`${url}/#pin=20,140`);
+  await page.route("**/v1/inputs", (route) => route.fulfill({ status: 503, json: { detail: "no leader" } }));
   await page.locator("#undo:visible").press("Enter");
+  await shows(page, "#inputs[open]", "no leader");
+  await page.unroute("**/v1/inputs");
   await page.locator("#inputs[open] button", { hasText: "Ignition" }).press("Enter");
   await expectToFollow(page, () => page.locator("#confirm[open] #confirm-yes").press("Enter"));
   assert.deepEqual(await kindsIn(page), ["firebreak"]);
@@ -31,7 +43,7 @@ withPage(async (page) => {
   await shows(page, "#notices", "not confirmed yet");
   const { run } = await (await page.request.get(`${url}/v1/status`)).json();
   const amend = { headers: { "Tickgrid-Run": run }, data: { drop: [0] }, timeout: 0 };
-  while ((await page.request.post(`${url}/v1/amend`, amend).then((reply) => reply.status(), () => 503)) === 503);
+  assert.equal((await answerTo(() => page.request.post(`${url}/v1/amend`, amend))).status(), 200);
   await expectToFollow(page, () => page.unroute("**/v1/inputs"));
   assert.deepEqual(await kindsIn(page), ["wind"]);
 });
