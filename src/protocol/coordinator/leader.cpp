@@ -170,6 +170,8 @@ void Leader::watch_health(Instant now, const Published& published) {
   // Without balancing, a slow machine can only be named and taken out of the copysets.
   for (auto& [name, machine] : health->machines) {
     if (!context_.options.balance) machine.verdict = std::min(machine.verdict, Verdict::slow);
+    // The round trips of a slow pair's neighbour take seconds too, which a link that passes its test cannot cause.
+    if (machine.outlasts_stalls && path_waits_.has_passed(name)) machine.verdict = Verdict::none;
   }
   context_.quarantine.observe(now, *health, !sealer_.is_short_of_memory());
   protection_.observe(now, *health);

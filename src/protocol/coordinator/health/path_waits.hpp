@@ -29,6 +29,9 @@ class PathWaits {
   /// Returns those that have just failed, and for which a tick is waiting.
   std::vector<std::string> test_suspects(Instant now, Quarantine& quarantine);
   std::set<std::string> failed_links() const;
+  bool has_passed(const std::string& machine) const {
+    return tests_.contains(machine) && tests_.at(machine).has_passed;
+  }
 
  private:
   using Machines = std::set<std::string>;
