@@ -105,3 +105,11 @@ We infer that its tiles took turns with those. The logs cannot prove it, but a t
 
 - **"The step is preempted by the tunnel's bursts."** It is, but only because the machine is out of processor time altogether. That is why [priorities only moved the wait](router.md#the-critical-path).
 - **"The lead costs small machines more than it gains."** The run without it was the worst.
+
+## The second set
+
+We asked for 1,000 machines, and no more than 500 were to be had. These questions were written before they were borrowed.
+
+5. Question 4, with twice the intended load on each machine.
+6. Does `storm-600m` on 296 of them gain from the mends, and from passing over spares whose hosts take much? What does a destroyed machine cost?
+7. If one core cannot keep the pace, can half as many machines of two cores?
