@@ -46,6 +46,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [One overloaded machine](overload.md)
 - [Seeing a slow machine, and doing without it](slow-machines.md)
 - [Evicting a machine only if the run is better off](who-holds-the-run-up.md)
+- [Towards one judge of slow machines](one-judge.md)
 - [Bulk bytes follow the delay](bulk-bytes.md), and [uploads once overlapped the ticks that had slack](younger-saves.md)
 - [Large buffers reuse their pages](spare-pages.md)
 - [Links](transport.md), and [their encoding](encoding.md)
@@ -88,6 +89,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Trials of rebuilding by default, blame, local links and routing](trials-of-the-last-changes.md)
 - [The audit of the reserve and of the saves that yield](audit-of-the-reserve-and-the-saves.md)
 - [Simulating machines that have one core](one-core-simulation.md), and the checkers for late workers and for balance
+- [A simulated cluster that was let go never came back](simulated-cluster-let-go.md)
 - [Simulated hosts that stall as real ones did](simulated-stalls.md)
 - [Transcripts that survive changes to the protocol](transcripts.md)
 - [Checking and measuring from outside](outside-checks.md)
