@@ -15,11 +15,16 @@ A failed test weighs a machine's waits fourfold, so it decides between the two e
 
 | simulated; seeds that fail | before | after |
 | --- | --- | --- |
-| `Eviction.AShardIsRebuiltElsewhereWithinFiveSeconds...` | its own seed | 0 of 12, and 0 of 20 with the first version |
-| `SlowPair.GetsNoSoundNeighbourEvicted` | 7 of 40 | 0 of 41 |
-| `FarTooSlowLink.ThatTheGridNeedsCarriesALoadToItsEnd` | 1 of 12 | 0 of 12, with the first version. No change was aimed at it |
+| `Eviction.AShardIsRebuiltElsewhereWithinFiveSeconds...` | its own seed | 0 of 13 |
+| `SlowPair.GetsNoSoundNeighbourEvicted` | 7 of 40 | 0 of 140 |
+| `FarTooSlowLink.ThatTheGridNeedsCarriesALoadToItsEnd` | 1 of 12 | 0 of 12, with each recovery. No change was aimed at it |
+| `Eviction.SparesTheWorstOfManyBusyLinks` | 1 of 16 | **3 of 16** |
 
-These are from before the crew kept what it rebuilds.
+Saves and rebuilds changed in between too. The last row is an open bug: one of those three is the monitor's verdict, and one a probe's, just after a tick of 1.06 s. The third was not traced.
+
+**Wrong guess: "one budget is enough for any probe."** A probe of a machine at work waits behind its frames, and the worst busy link was evicted with 3 seeds of 9, its own among them. Such a suspect now gets four budgets, and a control one.
+
+**Wrong guess: "only `PathWaits` blames a slow pair's neighbours."** The monitor did too, since a neighbour has as many slow peers as the pair. A link that has passed its test is now not blamed for round trips of seconds.
 
 **Wrong guess: "probes are too small to matter."** The first version probed the ends of every long wait. With all links full, the first save then came after 40 s or more with four seeds of five, against 36 to 40 s.
 Hence the comparison with the median, and probes that grow rarer while no other link passes.

@@ -86,6 +86,12 @@ def test_losing_the_leader_of_a_run_with_many_inputs_delays_no_tick():
     assert_passes("scenario_tests", "LosingTheLeaderOfARunWithManyInputsDelaysNoTick", 1)
 
 
+@pytest.mark.xfail(shows=r"run\.relieved|run_ticks", strict=False, reason="the worst link is near the judges' limits")
+@pytest.mark.parametrize("seed", [3, 9])
+def test_the_worst_of_many_busy_links_is_spared_with_other_seeds(seed):
+    assert_passes("scenario_tests", "SparesTheWorstOfManyBusyLinks", seed)
+
+
 @pytest.mark.xfail(shows=r"\.lag", strict=True, reason="those that are named cause only half of the lateness")
 def test_many_links_that_are_each_a_little_too_slow_are_relieved():
     assert_passes("scenario_tests", "ManyLinksThatAreEachALittleTooSlowDoNotKeepTheRunBehind", 1)
