@@ -95,7 +95,8 @@ tried eight relays in a second, and a frozen machine got 15 needless frames. A s
 The price is that a stall which takes in all three relays is not hidden for its first 2 s. That has not been measured on real machines. [The router](router.md) probes instead.
 
 Those 5 were luck. A relay whose link to the target was idle let every sender's copies through for 20 ms, and two of six seeds gave 13 and 29 frames. A relay now passes on the first sender's copies, and holds
-the others' for 25 ms, by when the link shows a stall. Seven of eight seeds then gave under 4, and one gave 6. The price is up to 25 ms for the later senders, if several paths to one machine stall at once.
+the others' for 25 ms, by when the link shows a stall. Seven of eight seeds then gave under 4, and one gave 6. That was not enough: one sender's two ticks came through three relays. So only the first copy passes at once, and the hold is 40 ms.
+The price is up to 40 ms if a stalled path has several frames to copy. Nor does a worker get copies while a crew steps in its place, which had brought a thawed one 24 to 91.
 
 ## Cut paths
 

@@ -19,6 +19,7 @@ void TickLoop::take_in_place_of(const Member& lost, std::vector<Bytes> batches) 
 
 void TickLoop::go_round(const RebuildOrder& order) {
   reporter_.go_round(order.lost, order.rest_tick.value());
+  relay_.go_round(order.lost, order.rest_tick.value());
   for (const Member& lost : order.lost) sender_.go_round(lost.shard, order.last_tick + 1);
 }
 

@@ -182,7 +182,7 @@ class Worker final : public StateMachine {
     if (const auto* page = std::get_if<PageReply>(&received.message)) page_mirror_.handle(*page);
     if (const auto* ack = std::get_if<ChunkAck>(&received.message)) return checkpoint_.handle(now, *ack);
     if (std::holds_alternative<PartRequest>(received.message)) return checkpoint_.resend();
-    if (auto* relay = std::get_if<Relay>(&received.message)) return pass_on(now, received.from, std::move(*relay));
+    if (auto* relay = std::get_if<Relay>(&received.message)) return pass_on(now, std::move(*relay));
     if (const auto* ending = std::get_if<Ending>(&received.message)) {
       effects_.ending = *ending;
       return;
@@ -204,7 +204,7 @@ class Worker final : public StateMachine {
 
   /// If the link from here is stalled too, the fault is at the far end, and more copies would only add to its backlog.
   /// Nor is a copy queued without room for it: its sender tries again, and the original is still on its way.
-  void pass_on(Instant now, const Address& sender, Relay relay) {
+  void pass_on(Instant now, Relay relay) {
     if (auto* frame = std::get_if<Frame>(&relay.message); frame != nullptr && !frame->batches.empty()) {
       if (*relayed_bytes_ >= (loop_ ? loop_->relay_room_bytes() : budget_.relay_bytes(0, 0))) return;
       frame->batches = count_while_held(frame->batches);
@@ -213,8 +213,7 @@ class Worker final : public StateMachine {
     std::visit(
         [&](auto& message) {
           Send copy{.to = relay.to, .lane = lane, .message = std::move(message), .best_effort = true};
-          lane == Lane::tick ? relay_turns_.pass_on(now, sender, std::move(copy))
-                             : effects_.sends.push_back(std::move(copy));
+          lane == Lane::tick ? relay_turns_.pass_on(now, std::move(copy)) : effects_.sends.push_back(std::move(copy));
         },
         relay.message);
   }

@@ -26,6 +26,10 @@ void RelaySender::heard_from(const Frame& frame, const Address& from) {
     ways_in_[sender->address] = from;
 }
 
+void RelaySender::go_round(const Roster& lost, Tick rest_tick) {
+  for (const Member& worker : lost) replaced_through_[worker.address] = rest_tick;
+}
+
 void RelaySender::note_finished_tick(Instant now) {
   // The markers of the second hop must not wait out a pause that grew before they were sent.
   if (std::exchange(must_forward_, frames_.must_forward()) && !must_forward_) {
@@ -34,6 +38,7 @@ void RelaySender::note_finished_tick(Instant now) {
     }
   }
   if (std::exchange(tick_, frames_.finished_tick()) == frames_.finished_tick()) return;
+  std::erase_if(replaced_through_, [&](const auto& worker) { return worker.second < tick_; });
   first_copy_at_ = now + kMostWaitToRelay;
   if (context_.paced && context_.clock.running() && now < context_.clock.due(tick_ + 1))
     first_copy_at_ = std::min(first_copy_at_, context_.clock.due(tick_ + 1) - kTimeToRelay);
@@ -70,6 +75,7 @@ bool RelaySender::send_copies(Instant now, const PeerLink& link, u64 bytes) {
   std::vector<Relay> copies = copies_for(link, bytes);
   if (copies.empty()) return false;
   const bool is_cut = now >= first_copy_at_ + kPathCutAfter || now < attempts.cut_until;
+  if (!is_cut && replaced_through_.contains(link.first)) return false;
   if (!is_cut && link.second == Lane::tick && frames_.has_second_source(link.first)) return false;
   // With forwarding, a relay may have sent the peer nothing lately, and then cannot tell that the peer has stopped.
   const bool relays_are_blind = link.first != context_.leader && !neighbours_.forwarding.group.empty();

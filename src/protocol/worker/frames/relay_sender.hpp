@@ -18,6 +18,8 @@ class RelaySender {
   void handle(const LinkStalled& link) { stalled_[{link.peer, link.lane}] = link; }
   /// Paths are mostly cut in both directions, so the relay that has brought a peer's frame is the first to try for it.
   void heard_from(const Frame& frame, const Address& from);
+  /// A crew steps in these workers' places through that tick, so they need no copies, unless a tick stays stuck.
+  void go_round(const Roster& lost, Tick rest_tick);
   /// See LinkMeter::allowance_for_queues().
   void allow_for_queues(Duration allowance) { allowance_ = allowance; }
   /// Acts on the stalls that have been reported since the last call. It serves one link at most, so the cost stays
@@ -52,6 +54,7 @@ class RelaySender {
   std::map<PeerLink, LinkStalled> stalled_;
   /// For each peer whose last frame came through a relay, that relay.
   std::map<Address, Address> ways_in_;
+  std::map<Address, Tick> replaced_through_;
   Tick tick_ = kNoTick;
   bool must_forward_ = false;
   /// When the first copy of that tick is worth sending.

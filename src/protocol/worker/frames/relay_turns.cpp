@@ -4,9 +4,9 @@
 
 namespace tickgrid::protocol {
 
-void RelayTurns::pass_on(Instant now, const Address& sender, Send copy) {
-  Turn& turn = by_target_.try_emplace(copy.to, Turn{sender, now + kBackloggedAfter + kPollLinksEvery}).first->second;
-  (turn.sender == sender ? effects_.sends : turn.held).push_back(std::move(copy));
+void RelayTurns::pass_on(Instant now, Send copy) {
+  const auto [turn, is_first] = by_target_.try_emplace(copy.to, Turn{now + kStalledAfter});
+  (is_first ? effects_.sends : turn->second.held).push_back(std::move(copy));
 }
 
 Instant RelayTurns::advance(Instant now) {

@@ -6,18 +6,17 @@
 
 namespace tickgrid::protocol {
 
-/// Copies from several senders at once suggest that their target has stopped, but an idle link takes a moment to show
-/// that. So a relay passes on the first sender's, and holds the others' until the link would drop them.
+/// The target of some copies may have stopped, but an idle link takes a moment to show that. So a relay passes on the
+/// first copy, and holds the others until the link would drop them.
 class RelayTurns {
  public:
   explicit RelayTurns(Effects& effects) : effects_(effects) {}
 
-  void pass_on(Instant now, const Address& sender, Send copy);
+  void pass_on(Instant now, Send copy);
   Instant advance(Instant now);
 
  private:
   struct Turn {
-    Address sender;
     Instant until;
     std::vector<Send> held;
   };
