@@ -97,6 +97,7 @@ The price is that a stall which takes in all three relays is not hidden for its 
 Those 5 were luck. A relay whose link to the target was idle let every sender's copies through for 20 ms, and two of six seeds gave 13 and 29 frames. A relay now passes on the first sender's copies, and holds
 the others' for 25 ms, by when the link shows a stall. Seven of eight seeds then gave under 4, and one gave 6. That was not enough: one sender's two ticks came through three relays. So only the first copy passes at once, and the hold is 40 ms.
 The price is up to 40 ms if a stalled path has several frames to copy. Nor does a worker get copies while a crew steps in its place, which had brought a thawed one 24 to 91.
+The last needless ones came through relays outside its group, which a sender now uses only if it knows no member.
 
 ## Cut paths
 

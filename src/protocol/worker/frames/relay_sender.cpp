@@ -134,7 +134,7 @@ const Member* RelaySender::choose_relay(Instant now, const PeerLink& link, bool 
   const u64 seed = hash_text(link.first);
   const auto way_in = ways_in_.find(link.first);
   const Member* best = nullptr;
-  std::tuple<bool, u32, bool, bool, u64> best_rank;
+  std::tuple<bool, bool, u32, bool, u64> best_rank;
   for (const Member& member : *layout.roster) {
     if (member.machine == own_machine || member.machine == far_machine) continue;
     const bool is_common = is_cut || std::ranges::binary_search(common, member.shard);
@@ -142,8 +142,10 @@ const Member* RelaySender::choose_relay(Instant now, const PeerLink& link, bool 
     if (stalled_.contains({member.address, Lane::tick}) || !(is_common || is_proven || are_blind)) continue;
     // Machines that are cut off together often have consecutive ids, so the order is shuffled. It is the same for all
     // senders, so that a peer which has stopped gets its needless copies through few relays, which soon notice.
-    const std::tuple rank(seems_cut_off(now, member.address), tried.contains(member.id) ? tried.at(member.id) : 0,
-                          !is_proven, !is_common, hash_pair(seed, raw(member.id)));
+    // A relay that sends the peer nothing cannot notice, so it is used only if there is no other.
+    const std::tuple rank(seems_cut_off(now, member.address), !is_common && !is_proven,
+                          tried.contains(member.id) ? tried.at(member.id) : 0, !is_proven,
+                          hash_pair(seed, raw(member.id)));
     if (best == nullptr || rank < best_rank) std::tie(best, best_rank) = std::tuple(&member, rank);
   }
   return best;
