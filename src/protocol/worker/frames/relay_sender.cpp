@@ -26,6 +26,10 @@ void RelaySender::heard_from(const Frame& frame, const Address& from) {
     ways_in_[sender->address] = from;
 }
 
+void RelaySender::go_round(const Roster& lost, Tick rest_tick) {
+  for (const Member& worker : lost) replaced_through_[worker.address] = rest_tick;
+}
+
 void RelaySender::note_finished_tick(Instant now) {
   // The markers of the second hop must not wait out a pause that grew before they were sent.
   if (std::exchange(must_forward_, frames_.must_forward()) && !must_forward_) {
@@ -34,6 +38,7 @@ void RelaySender::note_finished_tick(Instant now) {
     }
   }
   if (std::exchange(tick_, frames_.finished_tick()) == frames_.finished_tick()) return;
+  std::erase_if(replaced_through_, [&](const auto& worker) { return worker.second < tick_; });
   first_copy_at_ = now + kMostWaitToRelay;
   if (context_.paced && context_.clock.running() && now < context_.clock.due(tick_ + 1))
     first_copy_at_ = std::min(first_copy_at_, context_.clock.due(tick_ + 1) - kTimeToRelay);
@@ -70,6 +75,7 @@ bool RelaySender::send_copies(Instant now, const PeerLink& link, u64 bytes) {
   std::vector<Relay> copies = copies_for(link, bytes);
   if (copies.empty()) return false;
   const bool is_cut = now >= first_copy_at_ + kPathCutAfter || now < attempts.cut_until;
+  if (!is_cut && replaced_through_.contains(link.first)) return false;
   if (!is_cut && link.second == Lane::tick && frames_.has_second_source(link.first)) return false;
   // With forwarding, a relay may have sent the peer nothing lately, and then cannot tell that the peer has stopped.
   const bool relays_are_blind = link.first != context_.leader && !neighbours_.forwarding.group.empty();
@@ -128,7 +134,7 @@ const Member* RelaySender::choose_relay(Instant now, const PeerLink& link, bool 
   const u64 seed = hash_text(link.first);
   const auto way_in = ways_in_.find(link.first);
   const Member* best = nullptr;
-  std::tuple<bool, u32, bool, bool, u64> best_rank;
+  std::tuple<bool, bool, u32, bool, u64> best_rank;
   for (const Member& member : *layout.roster) {
     if (member.machine == own_machine || member.machine == far_machine) continue;
     const bool is_common = is_cut || std::ranges::binary_search(common, member.shard);
@@ -136,8 +142,10 @@ const Member* RelaySender::choose_relay(Instant now, const PeerLink& link, bool 
     if (stalled_.contains({member.address, Lane::tick}) || !(is_common || is_proven || are_blind)) continue;
     // Machines that are cut off together often have consecutive ids, so the order is shuffled. It is the same for all
     // senders, so that a peer which has stopped gets its needless copies through few relays, which soon notice.
-    const std::tuple rank(seems_cut_off(now, member.address), tried.contains(member.id) ? tried.at(member.id) : 0,
-                          !is_proven, !is_common, hash_pair(seed, raw(member.id)));
+    // A relay that sends the peer nothing cannot notice, so it is used only if there is no other.
+    const std::tuple rank(seems_cut_off(now, member.address), !is_common && !is_proven,
+                          tried.contains(member.id) ? tried.at(member.id) : 0, !is_proven,
+                          hash_pair(seed, raw(member.id)));
     if (best == nullptr || rank < best_rank) std::tie(best, best_rank) = std::tuple(&member, rank);
   }
   return best;
