@@ -63,3 +63,13 @@ So a cluster refuses, with four steps that are tested. The amended snapshot carr
 The target is 10 s to take back an input of two hours ago on Tubbs. It has been timed only on a machine with four times as many busy
 threads as cores, at the least priority. There, four amendments in a row, each of which replayed 265 to 484 ticks, took 21 to 25 s.
 So the target is not shown to hold.
+
+## What a second reader found
+
+Kills of every role at random moments, under inputs, lost nothing. But four things around the run were wrong:
+
+- The link `final` outlived an acknowledged amendment, so a run that started from it silently undid that. It is now removed before the commit.
+- A forecast during the catching up started in the past. It now waits.
+- Between an amendment at rest and the next `up`, `verify` called the folder unsound.
+- A live input renumbers the planned ones after it, so a number may mean another line than the user saw. The command now prints what it takes back.
+  It does not refuse such a number, since that would leave the command no way to take back a live input from a run with planned ones.

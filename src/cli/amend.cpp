@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
+#include <sstream>
 #include <thread>
 
 #include "base/utf8.hpp"
@@ -14,6 +15,7 @@
 #include "data/folder_source.hpp"
 #include "data/snapshots/snapshot_source.hpp"
 #include "data/snapshots/snapshot_writer.hpp"
+#include "http/formats/input_log_text.hpp"
 #include "http/formats/views.hpp"
 
 namespace tickgrid::cli {
@@ -40,7 +42,18 @@ std::string body_for(const AmendArguments& arguments) {
   return json::serialize(body);
 }
 
-data::Amendment read_for(const protocol::Excerpt& run, const std::string& body) {
+/// A live input renumbers those that are planned for later ticks, so the user is shown what the numbers mean now.
+void show_dropped(std::span<const u64> drop, std::string_view log) {
+  std::istringstream lines{std::string(log)};
+  u64 number = 0;
+  for (std::string line; std::getline(lines, line); ++number) {
+    if (std::ranges::count(drop, number) > 0)
+      fmt::print(stderr, "taking back line {}: {}\n", number, shortened(line, 200));
+  }
+}
+
+data::Amendment read_for(const protocol::Excerpt& run, const AmendArguments& arguments, const std::string& body) {
+  show_dropped(arguments.drop, http::InputLogText().of(run.inputs).text());
   return data::Amendment::read({http::name_of(run.run), body}, run.inputs);
 }
 
@@ -62,20 +75,21 @@ int write_amended_snapshot(const AmendArguments& arguments, const std::string& b
     run = std::make_unique<data::SnapshotSource>(arguments.from, models);
   }
   data::require_every_input(*run);
-  data::AmendedRun amended(*run, read_for(run->excerpt(0), body), data::AmendedRun::Vetting::needed);
+  data::AmendedRun amended(*run, read_for(run->excerpt(0), arguments, body), data::AmendedRun::Vetting::needed);
   data::write_snapshot(amended, std::nullopt, arguments.out);
   fmt::print("run {} is amended from tick {} on; a run that starts --from {} supersedes it\n",
              http::name_of(amended.superseded().run), amended.superseded().first_changed_tick, arguments.out.string());
   return 0;
 }
 
-int amend_at_rest(const Path& dir, const std::string& body, scenario::Models models) {
+int amend_at_rest(const AmendArguments& arguments, const std::string& body, scenario::Models models) {
+  const Path& dir = arguments.where.dir;
   if (std::filesystem::exists(cluster::beginning_in(dir)) && !std::filesystem::exists(cluster::begun_mark_in(dir)))
     throw UserError(fmt::format("{}: its run has yet to begin; start it with the same `up` first", dir.string()));
   const std::unique_ptr<data::RunSource> run = data::FolderSource::of_run(dir, models);
   const os::FolderLock lock(dir);
   data::LastWords log = data::LastWords::of(*run);
-  const data::Amendment amendment = read_for(log.excerpt, body);
+  const data::Amendment amendment = read_for(log.excerpt, arguments, body);
   data::AmendedRun(*run, amendment, data::AmendedRun::Vetting::needed).superseded();
   const protocol::Superseded old = data::amend_folder(dir, amendment, std::move(log), models);
   cluster::finish_amendment({std::filesystem::canonical(dir)});
@@ -118,11 +132,15 @@ std::optional<cluster::RunStatus> await_successor(const RunLocation& where, std:
   throw UserError(json::value_to<std::string>(json::parse(answer.body).at("detail")));
 }
 
-int amend_live(const RunLocation& where, const std::string& body) {
+int amend_live(const AmendArguments& arguments, const std::string& body) {
+  const RunLocation& where = arguments.where;
   const std::vector<net::HttpServer> gateways = gateways_of(where);
   cluster::GatewayClient gateway(gateways);
   gateway.keep_to_one_run();
   require_success(gateway, retry_while_unavailable(gateway, [&] { return gateway.get("/v1/model", kStatusTimeout); }));
+  // A run that has halted may not vouch for its inputs, and is amended all the same if it can be.
+  if (const net::HttpAnswer log = gateway.get("/v1/inputs", kStatusTimeout); log.status == 200)
+    show_dropped(arguments.drop, log.body);
   const http::AmendmentRequest request{gateway.run(), body};
   const auto send = [&] {
     return is_live(where) ? gateway.post("/v1/amend", kAnswerTimeout, {body}) : net::HttpAnswer{410};
@@ -150,8 +168,7 @@ int run(const AmendArguments& arguments, scenario::Models models) {
   const bool is_for_branch = !arguments.stores.empty() || !arguments.from.empty();
   if (is_for_branch == arguments.out.empty()) throw UserError("--out: goes with --stores or --from, and they need it");
   if (is_for_branch) return write_amended_snapshot(arguments, body, models);
-  return is_live(arguments.where) ? amend_live(arguments.where, body)
-                                  : amend_at_rest(arguments.where.dir, body, models);
+  return is_live(arguments.where) ? amend_live(arguments, body) : amend_at_rest(arguments, body, models);
 }
 
 }  // namespace tickgrid::cli

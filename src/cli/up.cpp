@@ -12,6 +12,7 @@
 #include "cluster/folders/begun_mark.hpp"
 #include "cluster/folders/first_command.hpp"
 #include "cluster/local_cluster.hpp"
+#include "data/amendments/final_link.hpp"
 #include "data/snapshots/snapshot_links.hpp"
 #include "data/snapshots/snapshot_series.hpp"
 #include "data/start.hpp"
@@ -256,6 +257,7 @@ class Up {
 int launch(cluster::UpArguments up, data::Start& start, scenario::Models models) {
   const os::StopSignals signals;
   const cluster::LocalHome home(up);
+  data::note_snapshots_folder(home.folder.path, up.snapshots.folder);
   while (true) {
     auto outcome = Up(up, home, start, signals, models).run();
     if (const int* exit_status = std::get_if<int>(&outcome)) return *exit_status;

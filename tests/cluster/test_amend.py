@@ -81,7 +81,7 @@ def test_an_amended_run_equals_the_reference_and_keeps_every_input_that_is_sent_
     [superseded] = new["supersedes"]
     assert said.startswith(f"run {new['run']} supersedes run {old['run']} from tick {wrong['tick']} on")
     assert (superseded["run"], superseded["first_changed_tick"]) == (old["run"], wrong["tick"])
-    assert new["origin"]["run"] == old["run"] and new["origin"]["tick"] < wrong["tick"]
+    assert new["origin"]["run"] == old["run"] and 0 < new["origin"]["tick"] < wrong["tick"]
     assert new["tick"] >= superseded["last_tick"] >= old["tick"] and new["other_gateways"] == old["other_gateways"]
     assert_follows(cluster, scenario, sent, tmp_path)
 
@@ -207,14 +207,32 @@ def test_an_input_that_gets_in_at_the_last_moment_is_kept(up, scenario, options,
     assert_follows(cluster, scenario, [PLANNED[0], last], tmp_path)
 
 
-def test_the_old_runs_last_snapshot_is_not_final_once_its_successor_takes_an_input(up, scenario, options, tmp_path):
+def test_the_old_runs_last_snapshot_is_not_final_once_it_is_amended(up, scenario, options, tmp_path):
     final = tmp_path / "shared/final"
     cluster = up(scenario, 1, snapshots=final.parent, **options)
     cluster.finish_after(30)
     assert final.exists()
-    succeed("amend", "--dir", cluster.run_dir, "--drop", 1)
+    ended_on = final.readlink()
+    told = tickgrid("amend", "--dir", cluster.run_dir, "--drop", 1)
+    assert told.returncode == 0 and 'taking back line 1: {"tick":25,' in told.stderr and not final.exists()
+    assert "has yet to begin" in tickgrid("verify", "--dir", cluster.run_dir).stderr
+    # As the steps for a cluster leave it.
+    final.symlink_to(ended_on)
     up(scenario, 1, snapshots=final.parent, **options).gateway.add_input(new_fire(3), "live")
     assert not final.exists()
+
+
+def test_a_forecast_waits_until_the_amended_run_has_caught_up(up, tmp_path):
+    fire = dict(tick_s=30, weather=CALM, ignitions=[dict(x=50, y=50, radius_m=60)])
+    scenario = write_scenario(tmp_path, 100_000, landscape=dict(generate="valleys", side_m=3000), **fire)
+    cluster = up(scenario, 1, tick_ms=0)
+    old = cluster.await_tick(1000)
+    cluster.gateway.post("/v1/pause")
+    late = {"tick": 0, "input": {"kind": "ignite", "x": 20, "y": 20}}
+    last_tick = ask_to_amend(cluster, old["run"], {"add": [late]}).json()["last_tick"]
+    cluster.await_status("the new run", lambda now: now["supersedes"])
+    succeed("forecast", "--dir", cluster.run_dir, "--hours", 0.1, "--out", tmp_path / "out")
+    assert json.loads((tmp_path / "out/forecast.json").read_text())["first_tick"] == last_tick + 1
 
 
 def test_a_late_perimeter_finds_its_tick_and_a_checkpoint_that_is_kept_by_default(up, tmp_path):
@@ -265,7 +283,8 @@ def test_a_cluster_refuses_with_steps_that_do_the_same(machines, scenario, optio
     names = ",".join(map(machine_name, range(3)))
     cluster = machines(scenario, 3, threads=1, may_move_to=names, **options)
     cluster.start(0, 1, 2)
-    old = await_kept(cluster, 25)
+    await_kept(cluster, 25)
+    old = cluster.await_tick(cluster.gateway.post("/v1/pause").json()["tick"])
     live = {"tick": cluster.gateway.add_input(new_fire(3), "live"), "input": new_fire(3)}
     refusal = tickgrid("amend", "--cluster", cluster.cluster, "--drop", 1)
     assert refusal.returncode == 2 and "tickgrid amend --stores" in refusal.stderr and not old["can_amend"]
@@ -282,4 +301,6 @@ def test_a_cluster_refuses_with_steps_that_do_the_same(machines, scenario, optio
     cluster.start(0, 1, 2)
     assert_follows(cluster, scenario, [PLANNED[0], live], tmp_path)
     new = cluster.gateway.status()
-    assert new["origin"]["run"] == new["supersedes"][0]["run"] == old["run"] and new["origin"]["tick"] < 25
+    assert new["origin"]["run"] == new["supersedes"][0]["run"] == old["run"]
+    kept = [one["tick"] for one in old["kept_checkpoints"] if one["tick"] < 25]
+    assert new["origin"]["tick"] == max(kept, default=-1)

@@ -42,6 +42,7 @@ def test_it_runs_at_full_speed_up_to_now_and_then_keeps_to_the_clock(up, tmp_pat
         records.append(record)
         if record["tick"] == last:
             break
+    assert [record["tick"] for record in records] == list(range(last + 1))
     log = write_inputs(tmp_path / "log", [{"tick": tick, "input": ignition}])
     assert_complete(records, golden.reference(scenario, "--ticks", last + 1, "--inputs", log))
 

@@ -21,6 +21,14 @@ bool is_unfinished(const Path& run_folder) {
   return fs::exists(beginning_in(amendment_in(run_folder)), absent);
 }
 
+/// A beginning that is damaged is for `verify` to report.
+bool awaits_first_launch(const Path& run_folder) try {
+  return !fs::exists(begun_mark_in(run_folder)) && !os::FolderLock::is_held(run_folder) &&
+         !superseded_in(run_folder).empty();
+} catch (const UserError&) {
+  return false;
+}
+
 /// The folder itself stays, since it may be a link, or another disk.
 void empty_folder(const Path& folder) {
   if (!fs::exists(folder)) return;
@@ -101,7 +109,7 @@ void finish_amendment(const RunFolder& run) {
 }
 
 void refuse_unfinished_amendment(const Path& run_folder) {
-  if (!is_unfinished(run_folder)) return;
+  if (!is_unfinished(run_folder) && !awaits_first_launch(run_folder)) return;
   throw UserError(fmt::format("{}: has been amended, and the new run has yet to begin; start it with the same `up`",
                               run_folder.string()));
 }

@@ -1,6 +1,7 @@
 #include "data/amendments/folder_amendment.hpp"
 
 #include "cluster/folders/amended_folder.hpp"
+#include "data/amendments/final_link.hpp"
 #include "data/folder_source.hpp"
 #include "data/snapshots/snapshot_writer.hpp"
 #include "data/start.hpp"
@@ -71,6 +72,7 @@ protocol::Superseded amend_folder(const Path& dir, const Amendment& amendment, L
   const protocol::Beginning beginning = beginning_of_branch(amended.excerpt(protocol::kAnyTick), {.keep_pause = true});
   write_with_chunks(amended, beginning, draft.beginning());
   carry_checkpoints_through(beginning.founding.origin.value().tick, *run, draft.beginning());
+  remove_final_link(dir, http::name_of(log.excerpt.run));
   draft.commit();
   return amended.superseded();
 }

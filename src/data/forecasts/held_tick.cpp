@@ -3,13 +3,33 @@
 #include <fmt/format.h>
 
 #include <mutex>
+#include <thread>
 
 #include "data/tick_reader.hpp"
 #include "os/resources.hpp"
 
 namespace tickgrid::data {
+namespace {
+
+/// Until an amended run has caught up with the one that it supersedes, its newest tick is in the past.
+void await_present(RunSource& run) {
+  constexpr Duration kPatience = 120s;
+  Tick reached = kNoTick;
+  for (Instant since = std::chrono::steady_clock::now();; std::this_thread::sleep_for(100ms)) {
+    const protocol::Excerpt now = run.excerpt(0);
+    if (!now.origin || now.origin->superseded.empty()) return;
+    const Tick present = now.origin->superseded.back().last_tick;
+    if (now.highest_tick >= present) return;
+    if (std::exchange(reached, now.highest_tick) != now.highest_tick) since = std::chrono::steady_clock::now();
+    if (std::chrono::steady_clock::now() - since > kPatience)
+      throw std::runtime_error(fmt::format("the amended run has not caught up with tick {}; see its status", present));
+  }
+}
+
+}  // namespace
 
 HeldTick::HeldTick(RunSource& run, std::optional<Tick> tick) : scenario_(run.scenario()) {
+  if (!tick && run.is_live()) await_present(run);
   retry_if_checkpoint_goes([&] { read(run, tick); });
 }
 
