@@ -215,6 +215,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [Python placed a longitude and latitude up to 1.8 km off](bug-python-misplaces-lon-lat.md)
 - [Python's ticks() ended early, hung, or began at 0](bug-python-ticks-end-early.md)
 - [Python's ticks() never ended if one gateway lost the leader](bug-python-ticks-miss-the-end.md)
+- [A slice at a fire's edge ships more than was planned](bug-slices-of-sparse-patches.md)
 - [A raster that was cut short was imported, or refused in words that meant nothing](bug-raster-cut-short.md)
 - [An input that was refused could be applied](bug-refused-input-applied.md)
 - [A request that was repeated was answered by another run](bug-request-reaches-another-run.md)

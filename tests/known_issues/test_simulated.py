@@ -86,6 +86,13 @@ def test_losing_the_leader_of_a_run_with_many_inputs_delays_no_tick():
     assert_passes("scenario_tests", "LosingTheLeaderOfARunWithManyInputsDelaysNoTick", 1)
 
 
+@pytest.mark.xfail(shows=r"gap_ms", strict=False, reason="a slice of a sparse patch ships more than was planned")
+@pytest.mark.parametrize("seed", [5, 15])
+def test_a_fast_fire_behind_thin_links_makes_no_tick_late_with_other_seeds(seed, monkeypatch):
+    monkeypatch.setenv("TICKGRID_REBUILDS", "1")
+    assert_passes("scenario_tests", "AFireThatGrowsFastBehindThinLinksMakesNoTickLate", seed)
+
+
 @pytest.mark.xfail(shows=r"run\.relieved|run_ticks", strict=False, reason="the worst link is near the judges' limits")
 @pytest.mark.parametrize("seed", [3, 9])
 def test_the_worst_of_many_busy_links_is_spared_with_other_seeds(seed):

@@ -5,6 +5,9 @@ namespace {
 
 /// With a smaller budget, a range that is mostly empty would be crossed in too many steps that ship nothing.
 constexpr double kLeastSliceBytes = 4 * KiB;
+/// A slice of a patch that is partly empty may hold several times the tiles that are expected. Tidying can wait, so
+/// each of its slices leaves room for that.
+constexpr double kTidyingShare = 0.5;
 
 /// One direction of one worker's link, in one tick.
 struct Link {
@@ -69,7 +72,8 @@ std::vector<Move> take_slices(std::vector<Transfer>& transfers, std::span<const 
     const Rounding rounding = from_slow_link && out_bytes > 0 ? Rounding::up
                               : out.idle() && in.idle()       ? Rounding::up_if_empty
                                                               : Rounding::down;
-    const Range slice = slice_of(transfer, {most_ns, most_bytes}, rounding, forecast);
+    const double share = transfer.move.reason == MoveReason::merge ? kTidyingShare : 1;
+    const Range slice = slice_of(transfer, {most_ns, most_bytes * share}, rounding, forecast);
     if (slice.empty()) continue;
     const double bytes = forecast.shipped_bytes(slice);
     out.used_bytes += bytes;
