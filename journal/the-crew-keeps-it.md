@@ -45,6 +45,31 @@ For a mere suspect, the crew now waits until 0.2 s of the reserve is left.
 **Why the entry waits for H-1 to be published.** Only the crew has the lost shard's results, and a later leader could not get them again. They could go into the entry, which would
 let the workers get ahead again at once. But the log would then hold ticks that are not due, and a wrong suspicion could less often be taken back.
 
+## Figures
+
+    bench/rollback.py scenarios/storm-120m.toml --workers 8 --threads 3 --paced-from 600 --kill-from 720 --moment before-save --recovery rebuild --time-inputs --fault FAULT
+
+Three turns each, on a quiet machine of 32 AMD EPYC cores. Every tick was right, and none was published twice.
+
+| | with an heir (a34c1554) | the crew keeps it (c8343fbc) |
+| --- | --- | --- |
+| killed: gap, ms. The target is 200 | 170, 240, 110 | 150, 160, 110 |
+| frozen. The target is 300 | 260, 260, 640 | 150, 130, 140 |
+| the age of the tick that was called saved, ticks | 82 | 60 to 63 |
+| ticks replayed | 37 to 38 | 16 to 19 |
+| loading, ms | 98 to 111, once 502 | 79 to 138 |
+| the replay | 307 to 364 | 146 to 193 |
+| the hand-over; the sealed ticks | 124 to 151 | 24 to 130 |
+| input delay before the fault; at it | 900; 910 to 1,392 | 900; 900 |
+| workers that stepped | 7 | 8 |
+
+**The two columns are not equally hard.** The later build also saves differently. Its saves took 3.5 and 1.6 s in turn, so the script misjudged the moment before one, and left half as much to replay.
+Another 170 ms of replay would by arithmetic still be hidden for a kill, and only just for a freeze. That was not run.
+So this shows that the targets can be met, and not what the crew gains by itself. On one machine the hand-over crossed only loopback, and the gain can be no more than about 0.1 s.
+Nothing was timed on separate machines, where it took 0.8 to 2 s.
+
+The heir's gaps were 0.8 and 1.1 s before workers computed ahead.
+
 ## False alarms fed themselves
 
 On 300 real one-core machines, two rebuilds began for workers that were only late, each to replay 212 ticks. About 45 more began in the next 8 s, and were called off within 100 ms.
@@ -67,3 +92,7 @@ This has been tried only in the simulator.
 
 `tests/spec/rebuild.pml` has a survivor that is ahead, a forwarder, takeovers, and a suspect that comes back. It finds each of eight planted mistakes.
 Two of those passed at first: its suspect could always still crash, so no run ever ended with a live one stuck. The suspect now chooses at the start.
+
+`rebuild_test.cpp` kills a member, a neighbour or the leader, pauses the run or orders a save at every step of a rebuild. None costs a rollback.
+About 3,500 simulated seeds with `--rebuilds` had no wrong tick. The simulator's checkers catch the five planted bugs that concern the crew.
+One scenario found that a verified attempt was given up for any suspect, since no helper had yet answered the order with the rest tick.
