@@ -94,5 +94,5 @@ This has been tried only in the simulator.
 Two of those passed at first: its suspect could always still crash, so no run ever ended with a live one stuck. The suspect now chooses at the start.
 
 `rebuild_test.cpp` kills a member, a neighbour or the leader, pauses the run or orders a save at every step of a rebuild. None costs a rollback.
-About 3,500 simulated seeds with `--rebuilds` had no wrong tick. The simulator's checkers catch the five planted bugs that concern the crew.
+About 4,000 simulated runs with `--rebuilds` had no wrong tick. The simulator's checkers catch the five planted bugs that concern the crew.
 One scenario found that a verified attempt was given up for any suspect, since no helper had yet answered the order with the rest tick.
