@@ -90,6 +90,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [The audit of the reserve and of the saves that yield](audit-of-the-reserve-and-the-saves.md)
 - [Simulating machines that have one core](one-core-simulation.md), and the checkers for late workers and for balance
 - [A simulated cluster that was let go never came back](simulated-cluster-let-go.md)
+- [Trials of the kept rebuild](trials-of-the-kept-rebuild.md)
 - [Simulated hosts that stall as real ones did](simulated-stalls.md)
 - [Transcripts that survive changes to the protocol](transcripts.md)
 - [Checking and measuring from outside](outside-checks.md)
