@@ -60,9 +60,18 @@ So a cluster refuses, with four steps that are tested. The amended snapshot carr
 
 ## Figures
 
-The target is 10 s to take back an input of two hours ago on Tubbs. It has been timed only on a machine with four times as many busy
-threads as cores, at the least priority. There, four amendments in a row, each of which replayed 265 to 484 ticks, took 21 to 25 s.
-So the target is not shown to hold.
+The target is 10 s to take back an input of two hours ago on Tubbs. These are three runs on a quiet machine of 32 cores, with `up`'s own
+workers and no smoke. The run had ticks of 25 ms and a checkpoint every 1.25 s, so as many ticks between checkpoints as by default.
+Each time is from the command's start until the new run had caught up.
+
+| amendment | ticks replayed | seconds |
+| --- | --- | --- |
+| of tick 360, at tick 600, while it runs | 308 | 2.61 to 2.65 |
+| the next, of tick 370, with the run at its end | 332 | 1.70 to 1.71 |
+| the next, from Python | 332 | 1.34 to 1.53 |
+| of tick 20, with no checkpoint | 660 | 2.10 to 2.55 |
+
+On a machine with four times as many busy threads as cores, at the least priority and with four threads, it took 21 to 25 s. No larger fire was timed.
 
 ## What a second reader found
 

@@ -24,6 +24,11 @@ A tick is due when it begins, and not when it ends. So tick 0 is due at the star
   time's worth of periods, which is a few ticks for each round of the witnesses.
 - The status said that saving was far behind, since it counted 30 s for each tick that was caught up.
 
+## Figures
+
+On a quiet machine of 32 cores, 12 hours of the fire of `examples/day` in a steady wind took 1.65 to 1.73 s to catch up, in three runs. Unpaced, they took 1.02 to 1.13 s.
+The difference has not been looked into.
+
 ## Limits
 
 A generation's first tick is stepped at once. So each start of `up` may publish one tick early, after which the run waits for the clock.
