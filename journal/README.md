@@ -102,7 +102,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [A shorter manual](a-shorter-manual.md), with [its fine print](fine-print.md) and [the byte layouts](byte-layouts.md)
 - [Unit tests that failed by chance](steady-unit-tests.md)
 - [Tests on real processes that failed by chance](steady-cluster-tests.md)
-- [Tests that were replaced or narrowed](replaced-tests.md), and who was right; [a fifth reading](fifth-reading-of-the-tests.md)
+- [Tests that were replaced or narrowed](replaced-tests.md), and who was right; [a fifth reading](fifth-reading-of-the-tests.md) and [a sixth](sixth-reading-of-the-tests.md)
 
 **Writing a model**
 
@@ -120,7 +120,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [One reader for vector input](one-vector-reader.md), and [observations of part of a fire](partial-observations.md)
 - [Ensembles](ensembles.md)
 - [A forecast is a tick and an input log](forecasts.md): towns, parts, and what a member costs
-- [An amended past is a branch that catches up](amend.md), and so does [a run that follows the clock](follow-clock.md)
+- [An amended past is a branch that catches up](amend.md), and so does [a run that follows the clock](follow-clock.md); [trials of amending](trials-of-amending.md)
 - [New gridded weather is an input](new-weather.md), and so are [spread factors and burn periods](analysts-controls.md)
 - [An independent trial of forecasts, places, parts and new weather](trial-of-a-forecasters-day.md)
 - [What the model is checked against](wildfire-checks.md)
