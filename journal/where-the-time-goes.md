@@ -113,3 +113,4 @@ We asked for 1,000 machines, and no more than 500 were to be had. These question
 5. Question 4, with twice the intended load on each machine.
 6. Does `storm-600m` on 296 of them gain from the mends, and from passing over spares whose hosts take much? What does a destroyed machine cost?
 7. If one core cannot keep the pace, can half as many machines of two cores?
+8. On 50 machines of 8 cores, where does the time of `storm-2b` go, and what does a destroyed machine cost now that the crew keeps its tiles? This was added before those were borrowed.
