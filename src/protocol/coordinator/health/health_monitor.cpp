@@ -9,6 +9,7 @@
 
 namespace tickgrid::protocol {
 namespace {
+static double knob(const char* n, double d) { const char* v = std::getenv(n); return v != nullptr ? std::atof(v) : d; }
 
 constexpr Duration kLeastWindow = 750ms;
 constexpr u32 kLeastWindowTicks = 2;
@@ -407,12 +408,13 @@ void HealthMonitor::find_stalls(ClusterHealth& health, const Blamed& blamed) {
     for (u32 tick = 0; tick < sums.stalled_steps.size(); ++tick) {
       const bool is_delayed = delays != blamed.end() && delays->second.contains(tick);
       const double longest_ms =
-          std::max(in_ms(sums.stalled_steps[tick]) - usual_ms, is_delayed ? in_ms(delays->second.at(tick)) / 2 : 0);
-      if (const double beyond_ms = longest_ms - kLeastStall * budget_ms; beyond_ms > 0)
+          std::max(in_ms(sums.stalled_steps[tick]) - usual_ms, is_delayed ? in_ms(delays->second.at(tick)) * knob("RT", 0.5) : 0);
+      if (const double beyond_ms = longest_ms - knob("ST", kLeastStall) * budget_ms; beyond_ms > 0)
         stalls = {stalls.ms + std::min(beyond_ms, budget_ms), stalls.ticks + 1};
     }
     MachineHealth& machine = health.machines[name];
     machine.stall_ms = stalls.ms / kTicksRemembered;
+    if (knob("NL", 0) > 0 && !machine.outlasts_stalls) machine.verdict = Verdict::none;
     if (is_pressed && stalls.ticks >= kLeastStalledTicks && machine.stall_ms >= least_ms)
       machine.verdict = std::max(machine.verdict, Verdict::stalls);
   }

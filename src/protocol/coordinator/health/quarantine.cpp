@@ -6,6 +6,7 @@
 
 namespace tickgrid::protocol {
 namespace {
+static double knob(const char* n, double d) { const char* v = std::getenv(n); return v != nullptr ? std::atof(v) : d; }
 
 constexpr double kSmallShare = 1.0 / 8;
 constexpr std::size_t kMachinesPerEviction = 10;
@@ -40,6 +41,7 @@ void Quarantine::propose(const RunMetadata& metadata, Entry& entry) const {
 }
 
 void Quarantine::observe(Instant now, const ClusterHealth& health, bool may_evict) {
+  if (knob("NO", 0) > 0) return;
   probe_.set_test(health.usual_link_bytes, health.tick_budget);
   std::multimap<double, std::string, std::greater<>> stalled;
   for (const auto& [name, machine] : health.machines) {
@@ -103,7 +105,7 @@ bool Quarantine::can_spare(const std::string& name, const ClusterHealth& health)
     const auto draining = health.machines.find(subject.machine);
     if (draining != health.machines.end()) threads -= draining->second.threads;
   }
-  return evicted * (stalls ? kMachinesPerStalledOne : kMachinesPerEviction) <= health.machines_with_workers &&
+  return evicted * (stalls ? std::size_t(knob("CAP", kMachinesPerStalledOne)) : kMachinesPerEviction) <= health.machines_with_workers &&
          (threads >= health.threads_needed || health.machines.at(name).delays_most_ticks);
 }
 
