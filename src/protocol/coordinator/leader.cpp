@@ -168,7 +168,7 @@ void Leader::watch_health(Instant now, const Published& published) {
   // Without balancing, a slow machine can only be named and taken out of the copysets.
   for (auto& [name, machine] : health->machines) {
     if (!context_.options.balance) machine.verdict = std::min(machine.verdict, Verdict::slow);
-    if (context_.options.use_all_workers && machine.verdict == Verdict::stalls) machine.verdict = Verdict::none;
+    if (!context_.options.balance || context_.options.use_all_workers) machine.stall_ms = 0;
   }
   context_.quarantine.observe(now, *health, !sealer_.is_short_of_memory());
   protection_.observe(now, *health);
@@ -228,7 +228,10 @@ Instant Leader::advance(Instant now) {
     else if (checkpoints_.arrears(now) >= kLongArrears)
       context_.quarantine.note_arrears(now);
     context_.quarantine.review(now, context_.detector, context_.schedule(), sealer_.is_short_of_memory());
-    path_waits_.test_suspects(now, context_.quarantine);
+    for (const std::string& machine : path_waits_.test_suspects(now, context_.quarantine)) {
+      const Verdict verdict = context_.options.balance ? Verdict::delays_ticks : Verdict::slow;
+      context_.quarantine.add_failed_link(now, machine, verdict, health_, !sealer_.is_short_of_memory());
+    }
     recovery_.note_failed_links(path_waits_.failed_links());
     if (const std::optional<PathWaits::Verdict> verdict = path_waits_.judge(now)) recovery_.do_without(now, *verdict);
     context_.drains_at_rest = drains_at_rest(now);

@@ -7,6 +7,7 @@
 #include "protocol/coordinator/durability/chunk_placement.hpp"
 #include "protocol/coordinator/durability/founder.hpp"
 #include "protocol/coordinator/durability/log_loss_guard.hpp"
+#include "protocol/coordinator/health/health_monitor.hpp"
 #include "protocol/coordinator/health/replica_monitor.hpp"
 #include "protocol/coordinator/recovery/recovery.hpp"
 #include "protocol/coordinator/recovery/rollback_limit.hpp"

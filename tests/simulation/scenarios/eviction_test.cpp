@@ -130,7 +130,7 @@ void expect_rebuild_within_five_seconds(std::initializer_list<std::size_t> momen
 
 TEST(Eviction, ItsShardIsRebuiltElsewhereWithinThatTime) { expect_rebuild_within_five_seconds({30, 35}); }
 
-TEST(KnownIssue, AShardIsRebuiltElsewhereWithinFiveSecondsThoughTilesAreOnTheirWayToIt) {
+TEST(Eviction, AShardIsRebuiltElsewhereWithinFiveSecondsThoughTilesAreOnTheirWayToIt) {
   expect_rebuild_within_five_seconds({30, 32, 35});
 }
 

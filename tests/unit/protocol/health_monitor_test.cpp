@@ -91,33 +91,51 @@ TEST(HealthMonitor, EvictsNoMachineForStepsThatTheReserveHides) {
   EXPECT_FALSE(evicts_lumpy_machine(700ms));
 }
 
-/// The machines that are found to delay the ticks within 15 s, if the first two lose most of their processor time but
-/// have short steps, and every fifth tick takes this long.
-std::set<std::string> found_to_delay(u32 machines, Duration fifth_tick) {
+struct StallingRun {
+  u32 machines = 300;
+  /// The first two machines take 140 ms over so many steps, half a second apart, and lose so much of that to others.
+  int long_steps = 10;
+  Duration stolen = 130ms;
+  Duration lead = 0ms;
+};
+
+/// The machines that are to leave for their stalls within four seconds.
+std::set<std::string> found_to_stall(const StallingRun& run) {
   Roster roster;
   Published published;
-  for (u32 id = 0; id < machines; ++id) {
-    roster.push_back({.id = WorkerId{id}, .machine = std::to_string(id)});
-    roster.back().shard = ShardId{id};
-    published.workers.push_back({.worker = WorkerId{id}, .busy = 20ms, .stolen = id < 2 ? 16ms : 2ms});
+  for (u32 id = 0; id < run.machines; ++id) {
+    roster.push_back({.id = WorkerId{id}, .machine = std::to_string(id), .shard = ShardId{id}});
+    published.workers.push_back({.worker = WorkerId{id}, .busy = 10ms});
   }
   const FailureDetector detector;
   HealthMonitor monitor(detector, 100ms);
   std::set<std::string> found;
-  u32 tick = 0;
-  for (Instant now; now < Instant() + 15s; now += ++tick % 5 == 0 ? fifth_tick : 100ms) {
-    const ClusterHealth health = monitor.observe(now, published, roster).value_or(ClusterHealth());
+  for (int tick = 0; tick < 40; ++tick) {
+    const bool is_long = tick % 5 == 4 && tick / 5 < run.long_steps;
+    for (const int id : {0, 1}) {
+      published.workers[id].busy = is_long ? 140ms : 10ms;
+      published.workers[id].stolen = is_long ? run.stolen : 0ms;
+    }
+    published.reserve = run.lead - published.workers[0].busy;
+    published.lateness = std::max(-*published.reserve, 0ns);
+    const ClusterHealth health =
+        monitor.observe(Instant() + tick * 100ms + published.lateness, published, roster).value_or(ClusterHealth());
     for (const auto& [name, machine] : health.machines) {
-      if (machine.verdict == Verdict::delays_ticks) found.insert(name);
+      if (machine.stall_ms > 0) found.insert(name);
     }
   }
   return found;
 }
 
-TEST(HealthMonitor, AmongManyMachinesALastingSymptomIsEnoughWhileTicksAreLateButOneGoesAtATime) {
-  EXPECT_THAT(found_to_delay(300, 200ms), ElementsAre("0"));
-  EXPECT_THAT(found_to_delay(300, 120ms), IsEmpty());
-  EXPECT_THAT(found_to_delay(50, 200ms), IsEmpty());
+TEST(HealthMonitor, AmongManyMachinesAllThatKeepStallingLeaveWithinSeconds) {
+  EXPECT_THAT(found_to_stall({}), ElementsAre("0", "1"));
+  EXPECT_THAT(found_to_stall({.machines = 20}), IsEmpty());
+}
+
+TEST(HealthMonitor, NoMachineLeavesForTwoStallsNorForItsLoadNorWhileTheReserveHolds) {
+  EXPECT_THAT(found_to_stall({.long_steps = 2}), IsEmpty());
+  EXPECT_THAT(found_to_stall({.stolen = 0ms}), IsEmpty());
+  EXPECT_THAT(found_to_stall({.lead = 700ms}), IsEmpty());
 }
 
 /// Another machine is nearly as slow, and has no symptom.
@@ -134,8 +152,7 @@ TEST(HealthMonitor, AmongDozensTheWorstLastingSuspectGoesEvenIfItHasAPartner) {
   HealthMonitor monitor(detector, 100ms);
   bool goes = false;
   for (Instant now; now < Instant() + 15s; now += 160ms) {
-    if (const auto health = monitor.observe(now, published, roster))
-      goes |= health->machines.at("1").verdict == Verdict::delays_ticks;
+    if (const auto health = monitor.observe(now, published, roster)) goes |= health->machines.at("1").stall_ms > 0;
   }
   EXPECT_TRUE(goes);
 }

@@ -148,6 +148,17 @@ TEST_F(QuarantineTest, AtMostATenthOfTheMachinesAreEvicted) {
   EXPECT_THAT(shares(), ElementsAre(0, 0, 1.0 / 8, 1.0 / 8));
 }
 
+TEST_F(QuarantineTest, TheWorstFifthOfThoseThatStallLeaveAndReturnWithWholeShares) {
+  ClusterHealth health{.tick_budget = 100ms, .machines_with_workers = 10, .threads = 10, .threads_needed = 5};
+  for (u32 id = 0; id < 10; ++id) health.machines[worker_on(id).machine] = {.threads = 1, .stall_ms = 10.0 - id};
+  health.machines["7"].stall_ms = 20;
+  quarantine.observe(now, health, may_evict);
+  EXPECT_THAT(shares(), ElementsAre(0, 0));
+  EXPECT_TRUE(quarantine.is_evicted(worker_on(0)) && quarantine.is_evicted(worker_on(7)));
+  EXPECT_EQ(wait_for_change(), 61s) << "the probes take a second";
+  EXPECT_THAT(shares(), ElementsAre());
+}
+
 TEST_F(QuarantineTest, NoMachineIsEvictedThatTheRestCannotDoWithout) {
   threads_needed = machines - 1;
   for (int window = 0; window < 9; ++window) find_slow(2, SlowCause::link);

@@ -81,10 +81,10 @@ std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published
   if (!window_) begin_window(now, now, published.lateness);
   // The good ticks before a sudden long one would only dilute it. Those after it show whether it was a stall.
   const double long_ms = std::max(in_ms(kLeastWindow), kVeryLateTick * in_ms(period_));
-  if (!window_->is_second_look && in_ms(now - window_->last_tick_at) > long_ms && window_->longest_gap_ms() <= long_ms)
+  if (in_ms(now - window_->last_tick_at) > long_ms && window_->longest_gap_ms() <= long_ms)
     begin_window(window_->last_tick_at, now, window_->first_lateness);
   add(now, published, roster);
-  if ((window_->ticks < kLeastWindowTicks && !window_->is_second_look) || now < window_->ends_at) return std::nullopt;
+  if (window_->ticks < kLeastWindowTicks || now < window_->ends_at) return std::nullopt;
 
   ClusterHealth health{.tick_budget = std::max({period_, from_ms(kBudgetPerStep * usual_step_ms()), kLeastTickBudget}),
                        .tick_interval = (now - window_->began) / window_->ticks};
@@ -101,8 +101,6 @@ std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published
   confirm(now, health);
   find_stalls(health, blamed);
   begin_window(now, now, published.lateness);
-  window_->is_second_look = std::ranges::any_of(
-      health.machines, [&](const auto& each) { return each.second.delays_most_ticks && each.first != leaver_; });
   return health;
 }
 
@@ -412,11 +410,9 @@ void HealthMonitor::find_stalls(ClusterHealth& health, const Blamed& blamed) {
       if (const double beyond_ms = longest_ms - knob("ST", kLeastStall) * budget_ms; beyond_ms > 0)
         stalls = {stalls.ms + std::min(beyond_ms, budget_ms), stalls.ticks + 1};
     }
-    MachineHealth& machine = health.machines[name];
-    machine.stall_ms = stalls.ms / kTicksRemembered;
-    if (knob("NL", 0) > 0 && !machine.outlasts_stalls) machine.verdict = Verdict::none;
-    if (is_pressed && stalls.ticks >= kLeastStalledTicks && machine.stall_ms >= least_ms)
-      machine.verdict = std::max(machine.verdict, Verdict::stalls);
+    if (knob("NL", 0) > 0 && !health.machines[name].outlasts_stalls) { health.machines[name].verdict = Verdict::none; health.machines[name].delays_most_ticks = false; };
+    if (is_pressed && stalls.ticks >= kLeastStalledTicks && stalls.ms >= least_ms * kTicksRemembered)
+      health.machines[name].stall_ms = stalls.ms / kTicksRemembered;
   }
 }
 

@@ -12,6 +12,11 @@ constexpr u64 kMostProbeBytes = 2 * MiB;
 constexpr u64 kFirstProbeBytes = 512;
 constexpr u64 kGrowth = 8;
 constexpr Duration kLongestEcho = 1s;
+constexpr u32 kProbesToPass = 10;
+/// Sound links stall for up to a second.
+constexpr Duration kLateForLong = 2s;
+/// If no other link passes in this time, the test shows nothing.
+constexpr Duration kLongestTest = 30s;
 
 Bytes zeros(u64 count) {
   Buffer buffer;
@@ -34,11 +39,15 @@ Duration LinkProbe::time_limit(const Test& test) const {
   return test.against == 0 ? 10 * budget_ : budget_;
 }
 
-void LinkProbe::note(Test& test, bool is_in_time) {
+void LinkProbe::note(Instant now, Test& test, bool is_in_time) {
   if (test.is_of_own_machine && !is_in_time) ++late_from_own_;
   test.awaits_answer = false;
   if (is_in_time != (test.presumed == Presumed::sound)) {
     ++test.against;
+    if (is_in_time && test.against == kProbesToPass) test.passed = true;
+    if (is_in_time) return;
+    if (now - test.against_since >= kLongestTest) test.passed = true;
+    if (test.is_control || (test.follows_control && now - test.against_since >= kLateForLong)) test.passed = false;
   } else if (is_in_time && test.bytes < bytes_) {
     test.bytes = std::min(kGrowth * test.bytes, bytes_);
     test.against = 0;
@@ -68,29 +77,57 @@ Address LinkProbe::far_end(const Member& worker, const FailureDetector& detector
 }
 
 std::optional<bool> LinkProbe::test(Instant now, const std::string& machine, const FailureDetector& detector,
-                                    Presumed presumed, u32 probes) {
+                                    Presumed presumed) {
   // A machine may have left the quarantine, in which case nobody continues its test.
   std::erase_if(tests_, [&](const auto& each) { return now - each.second.continued_at > kHeardLately; });
+  if (!tests_.contains(machine) && tests_.size() >= kMostTests) return std::nullopt;
+  const u64 first_bytes = presumed == Presumed::sound ? kFirstProbeBytes : bytes_;
+  const std::optional<bool> passed = go_on(now, machine, detector, {presumed, machine == own_machine_, first_bytes});
+  if (passed || presumed == Presumed::slow || !tests_.contains(machine)) return passed;
+  const Test& test = tests_.at(machine);
+  const bool is_late = test.against > 0 || (test.awaits_answer && now - test.sent_at > time_limit(test));
+  if (is_late && !test.is_control && control_passed_at_ <= test.against_since) test_a_control(now, detector);
+  return std::nullopt;
+}
+
+/// The machines take turns. A spare will not do, since its idle link passes even if all the others are full.
+void LinkProbe::test_a_control(Instant now, const FailureDetector& detector) {
+  const auto begun = std::ranges::find_if(tests_, [](const auto& each) { return each.second.is_control; });
+  std::string machine = begun != tests_.end() ? begun->first : "";
+  if (machine.empty()) {
+    std::vector<const Member*> at_work;
+    for (const auto& [id, heard] : detector.workers()) {
+      const WorkerHeartbeat& one = heard.heartbeat;
+      if (one.phase != WorkerHeartbeat::Phase::idle && !tests_.contains(one.member.machine))
+        at_work.push_back(&one.member);
+    }
+    if (at_work.empty()) return;
+    machine = at_work[controls_++ % at_work.size()]->machine;
+  }
+  if (go_on(now, machine, detector, {Presumed::sound, machine == own_machine_, kFirstProbeBytes, true}) == true)
+    control_passed_at_ = now;
+}
+
+std::optional<bool> LinkProbe::go_on(Instant now, const std::string& machine, const FailureDetector& detector,
+                                     Test fresh) {
   const auto is_there = [&](const auto& worker) { return worker.second.heartbeat.member.machine == machine; };
   const auto worker = std::ranges::find_if(detector.workers(), is_there);
   if (worker == detector.workers().end()) return std::nullopt;
-  if (!tests_.contains(machine) && tests_.size() == kMostTests) return std::nullopt;
-  const auto [found, is_new] = tests_.try_emplace(
-      machine, Test{presumed, machine == own_machine_, presumed == Presumed::sound ? kFirstProbeBytes : bytes_});
+  const auto [found, is_new] = tests_.try_emplace(machine, fresh);
   Test& test = found->second;
-  if (test.presumed != presumed) return std::nullopt;
+  if (test.presumed != fresh.presumed || test.is_control != fresh.is_control) return std::nullopt;
   test.continued_at = now;
   if (!is_new) {
     // Silence counts against a sound link only if the worker is running.
-    const bool is_overdue = presumed == Presumed::slow ? now - test.sent_at > time_limit(test)
-                                                       : worker->second.heartbeat_at - test.sent_at > kLongestEcho;
-    if (test.awaits_answer && is_overdue && now - test.sent_at > time_limit(test)) note(test, false);
-    // Another judge may have begun the test, and have wanted more probes or fewer.
-    if (!test.passed && test.against >= probes) test.passed = presumed == Presumed::slow;
+    const bool is_overdue =
+        test.presumed == Presumed::slow || worker->second.heartbeat_at - test.sent_at > kLongestEcho;
+    if (test.awaits_answer && is_overdue && now - test.sent_at > time_limit(test)) note(now, test, false);
     if (test.passed) return tests_.extract(found).mapped().passed;
     if (test.awaits_answer || (test.against > 0 && now < test.sent_at + budget_)) return std::nullopt;
   }
   if (bytes_in_flight(now) + test.bytes > std::max(bytes_, test.bytes)) return std::nullopt;
+  if (test.against == 0) test.against_since = now;
+  test.follows_control = control_passed_at_ > test.against_since;
   test.id = ++last_id_;
   test.sent_at = now;
   test.awaits_answer = true;
@@ -100,7 +137,7 @@ std::optional<bool> LinkProbe::test(Instant now, const std::string& machine, con
 
 void LinkProbe::handle(Instant now, const Probe& reply) {
   for (auto& [machine, test] : tests_) {
-    if (test.awaits_answer && reply.id == test.id) note(test, now - test.sent_at <= time_limit(test));
+    if (test.awaits_answer && reply.id == test.id) note(now, test, now - test.sent_at <= time_limit(test));
   }
 }
 

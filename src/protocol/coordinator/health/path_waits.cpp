@@ -20,6 +20,14 @@ constexpr double kHiddenOutlier = 2;
 constexpr Duration kLongestPart = 8s;
 static_assert(kLongestPart < kOutlier * kUsualWait);
 constexpr std::size_t kMostTested = 16;
+/// A failed test weighs a machine's waits by this, so that they stand out from those of the paths' other ends.
+constexpr int kWeightOfFailure = 4;
+/// The ends of a wait for frames are tested once it has lasted for the first of these, and for as long as such waits
+/// come no further apart than the second.
+constexpr Duration kOverdueAfter = 400ms;
+constexpr Duration kOverdueLasts = 1500ms;
+constexpr Duration kPassStands = 3s;
+constexpr Duration kFailureStands = 10s;
 constexpr Backoff kTimeToHandOver{.first = 10s, .most_doublings = 10};
 /// A longer gap between heartbeats is not counted, since the worker or the leader may not have been running.
 constexpr Duration kLongestBeatGap = 4 * kHeartbeatInterval;
@@ -33,10 +41,11 @@ void PathWaits::restart() {
 }
 
 void PathWaits::forget() {
-  heard_at_.clear();
+  beats_.clear();
+  overdue_.clear();
   arrivals_.clear();
   waits_.clear();
-  has_passed_.clear();
+  tests_.clear();
   culprits_.clear();
 }
 
@@ -64,20 +73,39 @@ void PathWaits::note_saved_tick(Instant now) {
   if (is_new || context_.schedule().recorded() <= saved_tick_ || now < unsaved_since_) unsaved_since_ = now;
   if (!is_new) return;
   waits_.clear();
-  has_passed_.clear();
+  tests_.clear();
   // A save that the culprits have held up does not cut short their time to hand over.
   if (culprits_.empty()) drops_ = 0;
 }
 
+std::vector<const Member*> PathWaits::senders_awaited(const WorkerHeartbeat& heartbeat) const {
+  std::vector<const Member*> senders;
+  if (heartbeat.generation != context_.schedule().generation()) return senders;
+  for (const WorkerId id : heartbeat.activity.awaited_workers) {
+    const WorkerHeartbeat* sender = heartbeat_of(id);
+    if (sender != nullptr && sender->activity.has_sent_to(heartbeat.activity) &&
+        sender->member.machine != heartbeat.member.machine)
+      senders.push_back(&sender->member);
+  }
+  return senders;
+}
+
 void PathWaits::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   note_saved_tick(now);
+  const Member& self = heartbeat.member;
   const bool is_current = heartbeat.generation == context_.schedule().generation();
-  if (!is_current && !context_.is_needed(heartbeat.member)) return;
-  Instant& heard_at = heard_at_.try_emplace(heartbeat.member.id, now).first->second;
-  const Duration passed = std::min(now - std::exchange(heard_at, now), kLongestBeatGap);
+  if (!is_current && !context_.is_needed(self)) return;
+  const std::vector<const Member*> senders = senders_awaited(heartbeat);
+  Beat& beat = beats_.try_emplace(self.id, Beat{now}).first->second;
+  const Duration passed = std::min(now - beat.at, kLongestBeatGap);
+  const bool still_waits = !senders.empty() && beat.stepped == heartbeat.activity.stepped;
+  beat = {now, senders.empty() ? kNoTick : heartbeat.activity.stepped, still_waits ? beat.waited + passed : 0s};
+  for (const Member* sender : senders) {
+    if (beat.waited < kOverdueAfter) break;
+    for (const Member* end : {sender, &self}) overdue_[end->machine] = {now, overdue_[end->machine].total + passed};
+  }
   if (checkpoints_.arrears(now) == Duration{}) return;
 
-  const Member& self = heartbeat.member;
   const bool uploads = heartbeat.upload_lags && checkpoints_.awaits(self.id);
   const bool awaits_news =
       heartbeat.position.index < context_.state().position().index && heartbeat.is_receiving(Lane::control);
@@ -93,12 +121,9 @@ void PathWaits::hear(Instant now, const WorkerHeartbeat& heartbeat) {
     Wait& wait = waits_[{self.id, std::nullopt}];
     wait = {{self.machine}, wait.length + passed, wait.blamed + (stores_are_sound ? passed : 0s)};
   }
-  for (const WorkerId id : heartbeat.activity.awaited_workers) {
-    const WorkerHeartbeat* sender = heartbeat_of(id);
-    if (sender == nullptr || !sender->activity.has_sent_to(heartbeat.activity)) continue;
-    if (sender->member.machine == self.machine) continue;
-    Wait& wait = waits_[{self.id, id}];
-    wait = {{self.machine, sender->member.machine}, wait.length + passed, wait.blamed + passed};
+  for (const Member* sender : senders) {
+    Wait& wait = waits_[{self.id, sender->id}];
+    wait = {{self.machine, sender->machine}, wait.length + passed, wait.blamed + passed};
   }
 }
 
@@ -110,11 +135,13 @@ std::vector<std::pair<std::string, PathWaits::Suspect>> PathWaits::rank_suspects
     if (context_.is_needed(heard.heartbeat.member) && !except.contains(heard.heartbeat.member.machine))
       machines[heard.heartbeat.member.machine].tile_bytes += heard.heartbeat.tile_bytes;
   }
+  const Machines failed = failed_links();
   for (const Wait& wait : waits_ | std::views::values) {
     if (wait.involves(at_fault)) continue;
     for (const std::string& end : wait.ends) {
       const auto suspect = machines.find(end);
-      if (suspect != machines.end()) suspect->second.total += wait.blamed;
+      if (suspect != machines.end())
+        suspect->second.total += wait.blamed * (failed.contains(end) ? kWeightOfFailure : 1);
     }
   }
   std::vector<std::pair<std::string, Suspect>> ranked(machines.begin(), machines.end());
@@ -161,8 +188,6 @@ PathWaits::Machines PathWaits::find_culprits() const {
     const bool stands_out = suspect.total > ranked[1].second.total + kUsualWait;
     if (least_ms < (stands_out && !at_fault.empty() ? kHiddenOutlier : kOutlier) * in_ms(kUsualWait)) break;
     culprits.insert(name);
-    // With no third machine to compare them with, the tests of their links decide.
-    if (!stands_out && sizes.size() == 2) return failed_links();
     if (!stands_out) continue;
     if (least_ms >= kOutlier * in_ms(longest_wait_without(culprits))) return culprits;
     at_fault = culprits;
@@ -170,37 +195,37 @@ PathWaits::Machines PathWaits::find_culprits() const {
   return {};
 }
 
-void PathWaits::test_suspects(Instant now, Quarantine& quarantine) {
-  if (longest_wait_without({}) <= kUsualWait) return;
+std::vector<std::string> PathWaits::test_suspects(Instant now, Quarantine& quarantine) {
+  std::erase_if(overdue_, [&](const auto& each) { return now - each.second.at > kOverdueLasts; });
   std::vector<std::string> machines;
-  for (const auto& [name, suspect] : rank_suspects({}, {})) machines.push_back(name);
-  // Nobody waits for a spare, but a rollback would give it the culprits' tiles.
-  for (const auto& heard : context_.detector.workers() | std::views::values) {
-    const Member& member = heard.heartbeat.member;
-    if (machines.size() < kMostTested && !quarantine.is_evicted(member) &&
-        std::ranges::count(machines, member.machine) == 0)
-      machines.push_back(member.machine);
+  for (const auto& [name, overdue] : overdue_) machines.push_back(name);
+  std::ranges::stable_sort(machines, std::greater{}, [&](const std::string& name) { return overdue_.at(name).total; });
+  const auto add = [&](const std::string& name) {
+    if (machines.size() < kMostTested && std::ranges::count(machines, name) == 0) machines.push_back(name);
+  };
+  if (longest_wait_without({}) > kUsualWait) {
+    for (const auto& [name, suspect] : rank_suspects({}, {})) add(name);
+    // Nobody waits for a spare, but a rollback would give it the culprits' tiles.
+    for (const auto& heard : context_.detector.workers() | std::views::values) {
+      if (!quarantine.is_evicted(heard.heartbeat.member)) add(heard.heartbeat.member.machine);
+    }
   }
+  std::vector<std::string> failed;
   for (const std::string& name : machines | std::views::take(kMostTested)) {
-    if (has_passed_.contains(name)) continue;
-    if (const std::optional<bool> passed = quarantine.test_link(now, name, context_.detector))
-      has_passed_[name] = *passed;
+    if (tests_.contains(name) && now < tests_.at(name).stands_until) continue;
+    const std::optional<bool> passed = quarantine.test_link(now, name, context_.detector);
+    if (passed) tests_[name] = {*passed, now + (*passed ? kPassStands : kFailureStands)};
+    if (passed == false && overdue_.contains(name)) failed.push_back(name);
   }
+  return failed;
 }
 
-/// If most have failed, the leader's link may be the slow one, or all may be full.
 PathWaits::Machines PathWaits::failed_links() const {
   Machines failed;
-  for (const auto& [name, has_passed] : has_passed_) {
-    if (!has_passed) failed.insert(name);
+  for (const auto& [name, test] : tests_) {
+    if (!test.has_passed) failed.insert(name);
   }
-  if (failed.empty()) return {};
-  // A spare's idle link passes even if all the others are full.
-  int margin = 0;
-  for (const auto& [name, suspect] : rank_suspects({}, {})) {
-    if (has_passed_.contains(name)) margin += has_passed_.at(name) ? 1 : -1;
-  }
-  return margin >= 0 && 2 * failed.size() <= has_passed_.size() ? failed : Machines{};
+  return failed;
 }
 
 /// The run waits for at least as long as a rollback would set it back. And since a fault may follow the tiles, each

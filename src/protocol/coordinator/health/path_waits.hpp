@@ -1,4 +1,5 @@
-// Finds the machines whose links work, but so slowly that nothing is saved. See journal/bug-slow-link-stops-saving.md.
+// Finds the machines whose links work, but so slowly that a tick takes seconds, or nothing is saved.
+// See journal/bug-slow-link-stops-saving.md.
 #pragma once
 
 #include "protocol/coordinator/durability/checkpoints.hpp"
@@ -25,7 +26,8 @@ class PathWaits {
   /// Nothing unless the saving is long in arrears, and a few machines are far more to blame than the rest.
   std::optional<Verdict> judge(Instant now);
   /// A wait has two ends, and one slow link hides another. So after a long wait, the chief suspects' links are tested.
-  void test_suspects(Instant now, Quarantine& quarantine);
+  /// Returns those that have just failed, and for which a tick is waiting.
+  std::vector<std::string> test_suspects(Instant now, Quarantine& quarantine);
   std::set<std::string> failed_links() const;
 
  private:
@@ -46,6 +48,21 @@ class PathWaits {
     u64 count = 0;
     Instant at = Instant::min();
   };
+  /// A worker's last heartbeat, and since when it has been waiting for frames of that tick which have been sent.
+  struct Beat {
+    Instant at;
+    Tick stepped = kNoTick;
+    Duration waited{};
+  };
+  /// A machine at one end of such a wait that has lasted: when that was last seen, and how long they have been in all.
+  struct Overdue {
+    Instant at;
+    Duration total{};
+  };
+  struct Result {
+    bool has_passed = false;
+    Instant stands_until;
+  };
   /// The waits of one machine.
   struct Suspect {
     Duration total{};
@@ -54,6 +71,8 @@ class PathWaits {
 
   void forget();
   void note_saved_tick(Instant now);
+  /// The workers on other machines whose frames it is waiting for, though they have been sent.
+  std::vector<const Member*> senders_awaited(const WorkerHeartbeat& heartbeat) const;
   bool is_out_of_time(Instant now) const;
   const WorkerHeartbeat* heartbeat_of(WorkerId worker) const;
   bool stores_are_prompt() const;
@@ -65,13 +84,14 @@ class PathWaits {
 
   const LeaderContext& context_;
   const Checkpoints& checkpoints_;
-  std::map<WorkerId, Instant> heard_at_;
+  std::map<WorkerId, Beat> beats_;
+  std::map<std::string, Overdue> overdue_;
   std::map<WorkerId, Arrival> arrivals_;
   std::map<Path, Wait> waits_;
   /// The saved tick to which the waits belong.
   Tick saved_tick_ = kNoTick;
+  std::map<std::string, Result> tests_;
   /// They stay so until they have no tiles, or the saving has caught up.
-  std::map<std::string, bool> has_passed_;
   Machines culprits_;
   Instant blamed_at_;
   /// Since when the run has been doing the work that a rollback would undo.

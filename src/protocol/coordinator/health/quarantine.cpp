@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol {
@@ -13,8 +15,6 @@ constexpr std::size_t kMachinesPerEviction = 10;
 constexpr std::size_t kMachinesPerStalledOne = 5;
 /// Its host will stall again sooner than most, and each change of machines ships a shard twice.
 constexpr Duration kRestAfterStalls = 3 * kFirstQuarantine;
-/// If so many machines at work fail the test that a spare has failed, the slow link is probably the leader's.
-constexpr std::size_t kFailuresThatAcquit = 3;
 
 /// How many ticks' budgets a slow link spends on tiles in one tick. If its messages alone make most ticks late, ticks
 /// are on time again soonest if there are few of them, each with many tiles.
@@ -43,20 +43,9 @@ void Quarantine::propose(const RunMetadata& metadata, Entry& entry) const {
 void Quarantine::observe(Instant now, const ClusterHealth& health, bool may_evict) {
   if (knob("NO", 0) > 0) return;
   probe_.set_test(health.usual_link_bytes, health.tick_budget);
-  std::multimap<double, std::string, std::greater<>> stalled;
+  if (may_evict && !health.too_small) leave_out_stalling(now, health);
   for (const auto& [name, machine] : health.machines) {
-    if (machine.verdict == Verdict::stalls)
-      stalled.emplace(machine.stall_ms, name);
-    else if (machine.verdict != Verdict::none)
-      tighten(now, name, health, may_evict && !health.too_small);
-  }
-  for (const auto& [stall_ms, name] : stalled) {
-    const Sanction* before = sanction_of({name});
-    if (!may_evict || health.too_small || (before != nullptr && before->share == 0) || !can_spare(name, health))
-      continue;
-    Sanction& sanction = evict(now, name, SlowCause::processor);
-    sanction.wait = std::max(sanction.wait, kRestAfterStalls);
-    sanction.has_stalled = true;
+    if (machine.verdict != Verdict::none) tighten(now, name, machine, health, may_evict);
   }
   for (auto& [subject, sanction] : sanctions_) {
     if (subject.worker || sanction.lifted) continue;
@@ -67,8 +56,24 @@ void Quarantine::observe(Instant now, const ClusterHealth& health, bool may_evic
     if (machine == health.machines.end()) continue;
     if (machine->second.symptom == sanction.cause)
       sanction.until = now + (sanction.on_trial ? kQuarantineTrialStep : sanction.wait);
-    if (machine->second.workers > 0 && sanction.cause == SlowCause::link)
+    if (machine->second.workers > 0 && sanction.cause == SlowCause::link && !sanction.has_stalled)
       size_slices(now, sanction, machine->second, health);
+  }
+}
+
+void Quarantine::leave_out_stalling(Instant now, const ClusterHealth& health) {
+  std::multimap<double, std::string, std::greater<>> worst_first;
+  for (const auto& [name, machine] : health.machines) {
+    const Sanction* before = sanction_of({name});
+    if (machine.stall_ms > 0 && (before == nullptr || before->share > 0)) worst_first.emplace(machine.stall_ms, name);
+  }
+  for (const std::string& name : worst_first | std::views::values) {
+    const MachineHealth& machine = health.machines.at(name);
+    if (!can_spare(machine, health, true)) return;
+    Sanction& sanction = evict(now, name, machine.symptom == SlowCause::link ? SlowCause::link : SlowCause::processor);
+    sanction.wait = std::max(sanction.wait, kRestAfterStalls);
+    sanction.until = now + sanction.wait;
+    sanction.has_stalled = true;
   }
 }
 
@@ -77,28 +82,43 @@ Quarantine::Sanction& Quarantine::impose(Instant now, const Subject& subject, Sl
   if (std::exchange(sanction.on_trial, false))
     sanction.wait = std::clamp(2 * sanction.wait, kFirstQuarantine, kLongestQuarantine);
   sanction.cause = cause;
-  sanction.lifted = sanction.link_has_passed = false;
+  sanction.lifted = sanction.link_has_passed = sanction.has_stalled = false;
   sanction.until = now + sanction.wait;
   return sanction;
 }
 
-void Quarantine::tighten(Instant now, const std::string& name, const ClusterHealth& health, bool may_evict) {
-  const MachineHealth& machine = health.machines.at(name);
+void Quarantine::add_failed_link(Instant now, const std::string& name, Verdict verdict, const ClusterHealth& health,
+                                 bool may_evict) {
+  tighten(now, name, {.symptom = SlowCause::link, .delays_most_ticks = true, .verdict = verdict}, health, may_evict);
+  Sanction& sanction = sanctions_.at({name});
+  if (sanction.share == 1) return;
+  sanction.cause = SlowCause::link;
+  sanction.urgent = true;
+  // Until some ticks have shown the link's speed, its slices are the smallest.
+  sanction.slice_bytes = std::max<u64>(sanction.slice_bytes, 1);
+}
+
+void Quarantine::tighten(Instant now, const std::string& name, const MachineHealth& machine,
+                         const ClusterHealth& health, bool may_evict) {
   const Sanction* before = sanction_of({name});
-  if (before != nullptr && before->share == 0) return;
+  if (before != nullptr && before->share == 0) {
+    // What looked like stalls may be a link that is too slow for ordinary slices.
+    if (before->has_stalled && machine.delays_most_ticks) impose(now, {name}, SlowCause::link);
+    return;
+  }
   const std::optional<double> share_before = before != nullptr ? std::optional(before->share) : std::nullopt;
   Sanction& sanction = impose(now, {name}, machine.symptom.value_or(SlowCause::link));
-  if (machine.verdict == Verdict::delays_ticks) sanction.share = may_evict && can_spare(name, health) ? 0 : kSmallShare;
+  if (machine.verdict == Verdict::delays_ticks)
+    sanction.share = may_evict && !health.too_small && can_spare(machine, health) ? 0 : kSmallShare;
   if (!share_before || sanction.share < *share_before) {
     effects_.warn(sanction.share == 0 ? "machine_evicted" : "machine_slow",
                   describe({name, std::nullopt, sanction.cause, sanction.share}));
   }
 }
 
-bool Quarantine::can_spare(const std::string& name, const ClusterHealth& health) const {
-  const bool stalls = health.machines.at(name).verdict == Verdict::stalls;
+bool Quarantine::can_spare(const MachineHealth& machine, const ClusterHealth& health, bool stalls) const {
   std::size_t evicted = 1;
-  u32 threads = health.threads - health.machines.at(name).threads;
+  u32 threads = health.threads - machine.threads;
   for (const auto& [subject, sanction] : sanctions_) {
     if (subject.worker || sanction.share > 0) continue;
     evicted += stalls || !sanction.has_stalled ? 1 : 0;
@@ -106,7 +126,7 @@ bool Quarantine::can_spare(const std::string& name, const ClusterHealth& health)
     if (draining != health.machines.end()) threads -= draining->second.threads;
   }
   return evicted * (stalls ? std::size_t(knob("CAP", kMachinesPerStalledOne)) : kMachinesPerEviction) <= health.machines_with_workers &&
-         (threads >= health.threads_needed || health.machines.at(name).delays_most_ticks);
+         (threads >= health.threads_needed || machine.delays_most_ticks);
 }
 
 void Quarantine::size_slices(Instant now, Sanction& sanction, const MachineHealth& machine,
@@ -218,9 +238,9 @@ void Quarantine::review(Instant now, const FailureDetector& detector, const Sche
     if (now < sanction.until) continue;
     // A machine that is gone cannot be probed, and a slow one is better than a run that has halted for memory.
     const auto is_there = [&](const auto& worker) { return covers(worker.second.heartbeat.member); };
-    const bool needs_probe = !sanction.link_has_passed && sanction.share == 0 && may_be_the_link(sanction.cause) &&
-                             (!is_short_of_memory || sanction.must_pass_probe) &&
-                             std::ranges::any_of(detector.workers(), is_there);
+    const bool needs_probe =
+        !sanction.link_has_passed && sanction.share == 0 && (may_be_the_link(sanction.cause) || sanction.has_stalled) &&
+        (!is_short_of_memory || sanction.must_pass_probe) && std::ranges::any_of(detector.workers(), is_there);
     const std::optional<bool> passed =
         needs_probe ? probe_.test(now, subject.machine, detector, LinkProbe::Presumed::slow) : true;
     if (passed == false) sanction.until = now + kQuarantineTrialStep;
@@ -231,38 +251,19 @@ void Quarantine::review(Instant now, const FailureDetector& detector, const Sche
 }
 
 void Quarantine::test_idle_links(Instant now, const FailureDetector& detector, const Schedule& schedule) {
-  const auto is_settled = [&](Untested& untested) {
-    const Member& worker = untested.worker;
+  const auto is_settled = [&](const Member& worker) {
     if (detector.heartbeat_of(worker) == nullptr) return detector.workers().contains(worker.id);
     // The ticks show how good a link is that they use, and an evicted machine is tested before it returns.
     const auto uses_link = [&](const Roster* roster) {
       return std::ranges::count(*roster, worker.machine, &Member::machine) > 0;
     };
     if (is_evicted(worker) || std::ranges::any_of(schedule.rosters(), uses_link)) return true;
-    return !is_rebuilding_ && test_idle_link(now, untested, detector, *schedule.newest().roster);
+    const std::optional<bool> passed = is_rebuilding_ ? std::nullopt : test_link(now, worker.machine, detector);
+    if (passed == false) evict(now, worker.machine, SlowCause::link);
+    return passed.has_value();
   };
   for (auto at = untested_.begin(); at != untested_.end();)
     at = is_settled(at->second) ? untested_.erase(at) : std::next(at);
-}
-
-bool Quarantine::test_idle_link(Instant now, Untested& untested, const FailureDetector& detector,
-                                const Roster& at_work) {
-  using Step = Untested::Step;
-  if (untested.step == Step::other_machine) {
-    const auto other =
-        std::ranges::find_if(at_work, [&](const Member& one) { return !untested.failed_too.contains(one.machine); });
-    if (other == at_work.end() || untested.failed_too.size() == kFailuresThatAcquit) return true;
-    const std::optional<bool> passed = test_link(now, other->machine, detector);
-    if (passed == true) untested.step = Step::second_test;
-    if (passed == false) untested.failed_too.insert(other->machine);
-    return false;
-  }
-  const std::optional<bool> passed =
-      probe_.test(now, untested.worker.machine, detector, LinkProbe::Presumed::sound, LinkProbe::kProbes / 2);
-  if (passed != false) return passed.has_value();
-  if (std::exchange(untested.step, Step::other_machine) == Step::first_test) return false;
-  evict(now, untested.worker.machine, SlowCause::link);
-  return true;
 }
 
 void Quarantine::ease(Instant now, const Subject& subject, Sanction& sanction) {
@@ -297,8 +298,7 @@ bool Quarantine::is_evicted(const Member& worker) const {
 
 bool Quarantine::may_take_tiles(const Member& worker) const {
   const auto untested = untested_.find(worker.id);
-  return !is_evicted(worker) &&
-         (untested == untested_.end() || untested->second.worker.incarnation != worker.incarnation);
+  return !is_evicted(worker) && (untested == untested_.end() || untested->second.incarnation != worker.incarnation);
 }
 
 bool Quarantine::doubts_link_of(const std::string& machine) const {

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "partition/forecast/load.hpp"
-#include "protocol/coordinator/health/health_monitor.hpp"
+#include "protocol/coordinator/health/cluster_health.hpp"
 #include "protocol/coordinator/health/link_probe.hpp"
 #include "protocol/coordinator/health/path_tests.hpp"
 
@@ -25,6 +25,9 @@ class Quarantine {
 
   /// Acts on confirmed symptoms. Unless `may_evict` is set, no slow machine is evicted, or stays evicted.
   void observe(Instant now, const ClusterHealth& health, bool may_evict);
+  /// The same for a link that has failed its test while a tick was waiting for it. `health` is the latest.
+  void add_failed_link(Instant now, const std::string& name, Verdict verdict, const ClusterHealth& health,
+                       bool may_evict);
   /// Evicts a worker that cannot reach the stores, its neighbours or the leader, whatever the load, since nothing can
   /// be saved while it has tiles.
   void add_unable_to_save(Instant now, const Member& worker, SlowCause cause = SlowCause::stores_unreachable);
@@ -34,7 +37,7 @@ class Quarantine {
   void add_laggard(Instant now, const Member& worker);
   /// The worker has been replaced though it may be alive, or could not be sent a shard. An idle worker shows no
   /// symptom, so its link is tested.
-  void ask_for_test(const Member& worker) { untested_[worker.id] = {worker}; }
+  void ask_for_test(const Member& worker) { untested_[worker.id] = worker; }
   /// Begins or continues the test of a link that the run may be waiting for, and returns whether it has passed.
   std::optional<bool> test_link(Instant now, const std::string& machine, const FailureDetector& detector) {
     return probe_.test(now, machine, detector, LinkProbe::Presumed::sound);
@@ -93,6 +96,7 @@ class Quarantine {
     bool lifted = false;
     /// Whether it has been eased since the symptom was last confirmed.
     bool on_trial = true;
+    /// It is out for its stalls, so its tiles leave in ordinary slices, and it returns with its whole share.
     bool has_stalled = false;
     Duration wait{};
     Instant until;
@@ -111,34 +115,25 @@ class Quarantine {
     bool link_has_passed = false;
   };
 
-  struct Untested {
-    Member worker;
-    /// The probes cross the leader's link too, which may slow or heal at any time. So the worker must fail both before
-    /// and after a machine that is at work has passed.
-    enum class Step : u8 { first_test, other_machine, second_test } step = Step::first_test;
-    /// The machines at work that have failed as well.
-    std::set<std::string> failed_too;
-  };
-
   /// Null unless one is in force.
   const Sanction* sanction_of(const Subject& subject) const;
   Sanction& impose(Instant now, const Subject& subject, SlowCause cause);
   Sanction& evict(Instant now, const std::string& machine, SlowCause cause);
-  void tighten(Instant now, const std::string& name, const ClusterHealth& health, bool may_evict);
+  void leave_out_stalling(Instant now, const ClusterHealth& health);
+  void tighten(Instant now, const std::string& name, const MachineHealth& machine, const ClusterHealth& health,
+               bool may_evict);
   /// Whether few enough machines are evicted, and the rest could carry the load without this one.
   /// No cores are worth a link that makes most ticks very late.
-  bool can_spare(const std::string& name, const ClusterHealth& health) const;
+  bool can_spare(const MachineHealth& machine, const ClusterHealth& health, bool stalls = false) const;
   static void size_slices(Instant now, Sanction& sanction, const MachineHealth& machine, const ClusterHealth& health);
   /// Whether an evicted worker that was cut off has yet to show that this is over.
   bool is_still_cut_off(Instant now, const Subject& subject, const Sanction& sanction, const FailureDetector& detector);
   void ease(Instant now, const Subject& subject, Sanction& sanction);
-  /// Returns whether the test is over.
-  bool test_idle_link(Instant now, Untested& untested, const FailureDetector& detector, const Roster& at_work);
   void test_idle_links(Instant now, const FailureDetector& detector, const Schedule& schedule);
 
   Effects& effects_;
   std::map<Subject, Sanction> sanctions_;
-  std::map<WorkerId, Untested> untested_;
+  std::map<WorkerId, Member> untested_;
   bool is_rebuilding_ = false;
   LinkProbe probe_;
   PathTests paths_{effects_};

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/balance/capacities.hpp"
-#include "protocol/coordinator/health/health_monitor.hpp"
+#include "protocol/coordinator/health/cluster_health.hpp"
 
 namespace tickgrid::protocol {
 
