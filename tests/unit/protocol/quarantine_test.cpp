@@ -148,13 +148,28 @@ TEST_F(QuarantineTest, AtMostATenthOfTheMachinesAreEvicted) {
   EXPECT_THAT(shares(), ElementsAre(0, 0, 1.0 / 8, 1.0 / 8));
 }
 
-TEST_F(QuarantineTest, TheWorstFifthOfThoseThatStallLeaveAndReturnWithWholeShares) {
-  ClusterHealth health{.tick_budget = 100ms, .machines_with_workers = 10, .threads = 10, .threads_needed = 5};
-  for (u32 id = 0; id < 10; ++id) health.machines[worker_on(id).machine] = {.threads = 1, .stall_ms = 10.0 - id};
-  health.machines["7"].stall_ms = 20;
+/// A window in which all machines from `first` on are at work and stall, the earlier ones worse.
+ClusterHealth all_stall(u32 first) {
+  ClusterHealth health{.tick_budget = 100ms, .machines_with_workers = 30, .threads = 30 - first, .threads_needed = 5};
+  for (u32 id = first; id < 30; ++id)
+    health.machines[std::to_string(id)] = {.threads = 1, .stall_ms = 50.0 - id, .has_stalling_host = true};
+  return health;
+}
+
+TEST_F(QuarantineTest, TheWorstOfThoseThatStallLeaveATenthAtATimeUpToAThird) {
+  for (int window = 0; window < 2; ++window) quarantine.observe(now, all_stall(0), may_evict);
+  EXPECT_THAT(shares(), ElementsAre(0, 0, 0));
+  for (int window = 0; window < 9; ++window) quarantine.observe(now, all_stall(u32(shares().size())), may_evict);
+  for (u32 id = 0; id < 30; ++id) EXPECT_EQ(quarantine.is_evicted(worker_on(id)), id < 10) << id;
+}
+
+TEST_F(QuarantineTest, OneThatStallsLeavesByMovesKeepsItsStoreAndReturnsWithAWholeShare) {
+  const ClusterHealth health = all_stall(0);
   quarantine.observe(now, health, may_evict);
-  EXPECT_THAT(shares(), ElementsAre(0, 0));
-  EXPECT_TRUE(quarantine.is_evicted(worker_on(0)) && quarantine.is_evicted(worker_on(7)));
+  for (const char* machine : {"0", "20"})
+    quarantine.add_failed_link(now, machine, Verdict::delays_ticks, health, may_evict);
+  EXPECT_THAT(quarantine.slow_links(), ElementsAre());
+  EXPECT_FALSE(quarantine.avoids_stores_of("0"));
   EXPECT_EQ(wait_for_change(), 61s) << "the probes take a second";
   EXPECT_THAT(shares(), ElementsAre());
 }

@@ -29,6 +29,8 @@ struct MachineHealth {
   /// If it is one of many, and its stalls cost the run more than its work is worth: by how much they have delayed the
   /// mean tick of the last few seconds.
   double stall_ms = 0;
+  /// If it is one of many: whether a step of its has lately stalled. Its host then explains its slow round trips too.
+  bool has_stalling_host = false;
   /// Whether each of its workers has a partner, which covers for it.
   bool is_covered = false;
   /// If its round trips are slow: its link has shown that it carries at least this much.

@@ -26,6 +26,7 @@ constexpr double kPartOfRecentLateness = 0.75;
 constexpr std::size_t kManyMachines = 32;
 constexpr double kTicksRemembered = 32;
 constexpr double kLeastStalledTicks = 2.5;
+constexpr double kLeastStalledSteps = 0.25;
 /// A stall counts from this share of the budget beyond the usual step.
 constexpr double kLeastStall = 0.25;
 /// A machine leaves if its stalls cost this share of the budget, and three times what its work would cost the others.
@@ -91,6 +92,7 @@ std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published
   health.is_late = !is_hidden() && health.tick_interval > kLateMeanTick * health.tick_budget;
   describe_machines(health, roster);
   const Blamed blamed = blame_round_trips(std::max(health.tick_budget / 2, from_ms(kOutlier * usual_round_trip_ms())));
+  find_stalls(health, blamed);
   // A later finding replaces an earlier one, because eviction helps most with a link and least with a disk.
   examine_disks(health);
   examine_processors(health);
@@ -99,7 +101,6 @@ std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published
   list_suspects(health, blamed);
   weigh_suspects(health, share_out_lateness(health, blamed));
   confirm(now, health);
-  find_stalls(health, blamed);
   begin_window(now, now, published.lateness);
   return health;
 }
@@ -256,7 +257,7 @@ void HealthMonitor::examine_links(ClusterHealth& health, const Blamed& blamed) c
   });
 
   for (const auto& [name, delays] : blamed) {
-    if (!window_->machines.contains(name)) continue;
+    if (!window_->machines.contains(name) || health.machines[name].has_stalling_host) continue;
     if (double(delays.size()) < kLeastShareOfTicksDelayed * window_->ticks) continue;
     Duration delay{};
     for (const auto& [tick, took] : delays) delay += took / std::ssize(delays);
@@ -401,16 +402,17 @@ void HealthMonitor::find_stalls(ClusterHealth& health, const Blamed& blamed) {
   std::erase_if(stalls_, [&](const auto& each) { return !window_->machines.contains(each.first); });
   for (const auto& [name, sums] : window_->machines) {
     Stalls& stalls = stalls_[name];
-    stalls = {stalls.ms * kept, stalls.ticks * kept};
+    stalls = {stalls.ms * kept, stalls.ticks * kept, stalls.steps * kept};
     const auto delays = blamed.find(name);
     for (u32 tick = 0; tick < sums.stalled_steps.size(); ++tick) {
       const bool is_delayed = delays != blamed.end() && delays->second.contains(tick);
-      const double longest_ms =
-          std::max(in_ms(sums.stalled_steps[tick]) - usual_ms, is_delayed ? in_ms(delays->second.at(tick)) * knob("RT", 0.5) : 0);
-      if (const double beyond_ms = longest_ms - knob("ST", kLeastStall) * budget_ms; beyond_ms > 0)
-        stalls = {stalls.ms + std::min(beyond_ms, budget_ms), stalls.ticks + 1};
+      const double step_ms = in_ms(sums.stalled_steps[tick]) - usual_ms - kLeastStall * budget_ms;
+      const double transit_ms = is_delayed ? in_ms(delays->second.at(tick)) * knob("RT", 0.5) - kLeastStall * budget_ms : 0;
+      stalls.ms += std::clamp(std::max(step_ms, transit_ms), 0.0, budget_ms);
+      stalls.ticks += step_ms > 0 || transit_ms > 0 ? 1 : 0;
+      stalls.steps += step_ms > 0 ? 1 : 0;
     }
-    if (knob("NL", 0) > 0 && !health.machines[name].outlasts_stalls) { health.machines[name].verdict = Verdict::none; health.machines[name].delays_most_ticks = false; };
+    health.machines[name].has_stalling_host = stalls.steps > kLeastStalledSteps;
     if (is_pressed && stalls.ticks >= kLeastStalledTicks && stalls.ms >= least_ms * kTicksRemembered)
       health.machines[name].stall_ms = stalls.ms / kTicksRemembered;
   }

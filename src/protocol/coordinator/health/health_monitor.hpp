@@ -75,6 +75,7 @@ class HealthMonitor {
   struct Stalls {
     double ms = 0;
     double ticks = 0;
+    double steps = 0;
   };
   /// For each tick, the longest round trip that is a machine's own fault.
   using Delays = std::map<u32, Duration>;

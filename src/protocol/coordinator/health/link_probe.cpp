@@ -123,7 +123,10 @@ std::optional<bool> LinkProbe::go_on(Instant now, const std::string& machine, co
         test.presumed == Presumed::slow || worker->second.heartbeat_at - test.sent_at > kLongestEcho;
     if (test.awaits_answer && is_overdue && now - test.sent_at > time_limit(test)) note(now, test, false);
     if (test.passed) return tests_.extract(found).mapped().passed;
-    if (test.awaits_answer || (test.against > 0 && now < test.sent_at + budget_)) return std::nullopt;
+    // If all links are full, the probes grow rarer.
+    const bool is_in_vain = test.presumed == Presumed::sound && control_passed_at_ <= test.against_since;
+    const Duration pause = std::max(budget_, is_in_vain ? test.sent_at - test.against_since : 0s);
+    if (test.awaits_answer || (test.against > 0 && now < test.sent_at + pause)) return std::nullopt;
   }
   if (bytes_in_flight(now) + test.bytes > std::max(bytes_, test.bytes)) return std::nullopt;
   if (test.against == 0) test.against_since = now;

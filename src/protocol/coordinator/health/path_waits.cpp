@@ -26,6 +26,8 @@ constexpr int kWeightOfFailure = 4;
 /// come no further apart than the second.
 constexpr Duration kOverdueAfter = 400ms;
 constexpr Duration kOverdueLasts = 1500ms;
+constexpr double kOverdueOutlier = 3;
+/// While that goes on, a test is repeated after these times. Otherwise it stands until the next save.
 constexpr Duration kPassStands = 3s;
 constexpr Duration kFailureStands = 10s;
 constexpr Backoff kTimeToHandOver{.first = 10s, .most_doublings = 10};
@@ -198,7 +200,15 @@ PathWaits::Machines PathWaits::find_culprits() const {
 std::vector<std::string> PathWaits::test_suspects(Instant now, Quarantine& quarantine) {
   std::erase_if(overdue_, [&](const auto& each) { return now - each.second.at > kOverdueLasts; });
   std::vector<std::string> machines;
-  for (const auto& [name, overdue] : overdue_) machines.push_back(name);
+  // If most machines wait about as long, all links are full, and probes would only add to that.
+  std::vector<double> totals_ms(overdue_.empty() ? 0 : rank_suspects({}, {}).size());
+  totals_ms.resize(std::max(totals_ms.size(), overdue_.size()));
+  std::ranges::transform(overdue_, totals_ms.begin(), [](const auto& each) { return in_ms(each.second.total); });
+  const double usual_ms = partition::median_of(totals_ms);
+  for (const auto& [name, waits] : overdue_) {
+    if (in_ms(waits.total) > kOverdueOutlier * usual_ms) machines.push_back(name);
+  }
+  const Machines overdue(machines.begin(), machines.end());
   std::ranges::stable_sort(machines, std::greater{}, [&](const std::string& name) { return overdue_.at(name).total; });
   const auto add = [&](const std::string& name) {
     if (machines.size() < kMostTested && std::ranges::count(machines, name) == 0) machines.push_back(name);
@@ -212,10 +222,10 @@ std::vector<std::string> PathWaits::test_suspects(Instant now, Quarantine& quara
   }
   std::vector<std::string> failed;
   for (const std::string& name : machines | std::views::take(kMostTested)) {
-    if (tests_.contains(name) && now < tests_.at(name).stands_until) continue;
+    if (tests_.contains(name) && (now < tests_.at(name).stands_until || !overdue.contains(name))) continue;
     const std::optional<bool> passed = quarantine.test_link(now, name, context_.detector);
     if (passed) tests_[name] = {*passed, now + (*passed ? kPassStands : kFailureStands)};
-    if (passed == false && overdue_.contains(name)) failed.push_back(name);
+    if (passed == false && overdue.contains(name)) failed.push_back(name);
   }
   return failed;
 }

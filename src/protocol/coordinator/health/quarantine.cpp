@@ -12,7 +12,9 @@ static double knob(const char* n, double d) { const char* v = std::getenv(n); re
 
 constexpr double kSmallShare = 1.0 / 8;
 constexpr std::size_t kMachinesPerEviction = 10;
-constexpr std::size_t kMachinesPerStalledOne = 5;
+constexpr std::size_t kMachinesPerStalledOne = 3;
+/// The moves of those that leave together take the others' processors too.
+constexpr std::size_t kMachinesPerDrain = 10;
 /// Its host will stall again sooner than most, and each change of machines ships a shard twice.
 constexpr Duration kRestAfterStalls = 3 * kFirstQuarantine;
 
@@ -63,14 +65,18 @@ void Quarantine::observe(Instant now, const ClusterHealth& health, bool may_evic
 
 void Quarantine::leave_out_stalling(Instant now, const ClusterHealth& health) {
   std::multimap<double, std::string, std::greater<>> worst_first;
+  std::size_t draining = 0;
   for (const auto& [name, machine] : health.machines) {
     const Sanction* before = sanction_of({name});
-    if (machine.stall_ms > 0 && (before == nullptr || before->share > 0)) worst_first.emplace(machine.stall_ms, name);
+    if (before != nullptr && before->share == 0)
+      ++draining;
+    else if (machine.stall_ms > 0)
+      worst_first.emplace(machine.stall_ms, name);
   }
   for (const std::string& name : worst_first | std::views::values) {
     const MachineHealth& machine = health.machines.at(name);
-    if (!can_spare(machine, health, true)) return;
-    Sanction& sanction = evict(now, name, machine.symptom == SlowCause::link ? SlowCause::link : SlowCause::processor);
+    if (++draining * kMachinesPerDrain > health.machines.size() || !can_spare(machine, health, true)) return;
+    Sanction& sanction = evict(now, name, machine.has_stalling_host ? SlowCause::processor : SlowCause::link);
     sanction.wait = std::max(sanction.wait, kRestAfterStalls);
     sanction.until = now + sanction.wait;
     sanction.has_stalled = true;
@@ -89,6 +95,10 @@ Quarantine::Sanction& Quarantine::impose(Instant now, const Subject& subject, Sl
 
 void Quarantine::add_failed_link(Instant now, const std::string& name, Verdict verdict, const ClusterHealth& health,
                                  bool may_evict) {
+  // A host that stalls makes probes late too. Such a machine leaves by ordinary moves, which cost the others least.
+  const Sanction* before = sanction_of({name});
+  if (before != nullptr && before->has_stalled && before->cause == SlowCause::processor) return;
+  if (health.machines.contains(name) && health.machines.at(name).has_stalling_host) return;
   tighten(now, name, {.symptom = SlowCause::link, .delays_most_ticks = true, .verdict = verdict}, health, may_evict);
   Sanction& sanction = sanctions_.at({name});
   if (sanction.share == 1) return;
@@ -102,8 +112,10 @@ void Quarantine::tighten(Instant now, const std::string& name, const MachineHeal
                          const ClusterHealth& health, bool may_evict) {
   const Sanction* before = sanction_of({name});
   if (before != nullptr && before->share == 0) {
-    // What looked like stalls may be a link that is too slow for ordinary slices.
-    if (before->has_stalled && machine.delays_most_ticks) impose(now, {name}, SlowCause::link);
+    // What looked like stalls may be a link that is too slow for ordinary slices. And its store may have slowed since.
+    const bool is_worse =
+        machine.symptom == SlowCause::disk || (before->cause == SlowCause::link && machine.delays_most_ticks);
+    if (before->has_stalled && is_worse) impose(now, {name}, machine.symptom.value_or(SlowCause::link));
     return;
   }
   const std::optional<double> share_before = before != nullptr ? std::optional(before->share) : std::nullopt;
@@ -299,6 +311,12 @@ bool Quarantine::is_evicted(const Member& worker) const {
 bool Quarantine::may_take_tiles(const Member& worker) const {
   const auto untested = untested_.find(worker.id);
   return !is_evicted(worker) && (untested == untested_.end() || untested->second.incarnation != worker.incarnation);
+}
+
+/// Stalls hardly delay a store, and the chunks that it takes spare the processors of the machines at work.
+bool Quarantine::avoids_stores_of(const std::string& machine) const {
+  const Sanction* sanction = sanction_of({machine});
+  return sanction != nullptr && !(sanction->has_stalled && sanction->cause == SlowCause::processor);
 }
 
 bool Quarantine::doubts_link_of(const std::string& machine) const {

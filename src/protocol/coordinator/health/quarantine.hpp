@@ -68,7 +68,7 @@ class Quarantine {
   /// It is neither evicted, nor waiting for the test of its link.
   bool may_take_tiles(const Member& worker) const;
   /// Whether checkpoints should go to other machines' stores.
-  bool avoids_stores_of(const std::string& machine) const { return sanction_of({machine}) != nullptr; }
+  bool avoids_stores_of(const std::string& machine) const;
   /// Whether the machine is in quarantine for its link, or has lately been.
   bool doubts_link_of(const std::string& machine) const;
   /// The machines that are evicted for their links, and whose hand-over needs all that those can carry.
