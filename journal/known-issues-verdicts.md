@@ -34,7 +34,6 @@ These rows stay. Each remedy here is untried.
 | A member of etcd stays out | A member that hangs looks like one behind a stalled disk or link. | Only from outside. Its supervisor can test both, and can start a copy of the data by itself. A learner that has caught up beside it would show that the vote can be won back. No real damage has yet made one hang. |
 | A cluster never starts, or keeps changing its leader | Any timeout is passed by a host that is short enough. | That holds for a fixed timeout. One that grows with each wrong suspicion settles on any host that is steadily slow, as etcd's elections already do on slow disks. |
 | A folder that has lost all three owner files | Nothing tells it from a copy of another store's. | That is so of today's format. If `witness` named its store, the one file whose word counts would say whose it is. Without that file the folder has no word to count twice. |
-| etcd's newest log is gone, for a member that was just sent a database | It knows no earlier terms until a `node` has answered it. | The guard hears a majority, with their terms, before it lets a database through. It could keep them then. The window is about a second, and most disks must be old. The row had been deleted, and is back. It has no expected failure, though `EtcdForkedWal.ShowsAForkFromBeforeItsMemberJoined` asserts that the fork is unseen until the terms are lent. |
 | A run with no `--snapshots` begins again | The machines hold the bytes of a first start. | They do, but [a word for each first start](bug-new-run-beside-late-stores.md) would tell. Here the price of silence is a loss, not a wait. |
 | The retry of a large input is refused after an upgrade | The body is gone. | True of inputs that d4218dbd logged. Rescued ones lack the hash only because `pack_inputs` leaves it out. |
 | A halt for memory after a series of inputs | No trial of bounded length foresees a model's growth. | True, and not promised already. But the row's expected failures show less: a halt on the forecast of a run that fits, small inputs that are weighed without the grid's messages, and a restart that forgets those. |
@@ -58,7 +57,7 @@ These can be fixed, and no planned work is sure to do it.
 
 | row | what it needs |
 | --- | --- |
-| A saved tick that an alarm doubts | Guarantee 32 [conflicts with 23 and 31](bug-resumed-from-a-doubted-tick.md#whether-the-guarantees-conflict) only in a cluster with no memory to spare. The second reader agrees with that proof. Elsewhere a replay beside the run would do. `test_unchecked_replica.py` rings no alarm, so only spin shows this row. |
+| A saved tick that an alarm doubts | A save now [waits for all evidence that is within reach](bug-resumed-from-a-doubted-tick.md#a-save-waits-for-the-evidence). For the rest, guarantee 32 [conflicts with 23 and 31](bug-resumed-from-a-doubted-tick.md#whether-the-guarantees-conflict) only in a cluster with no memory to spare. The second reader agrees with that proof. Elsewhere a replay beside the run would do. `test_unchecked_replica.py` rings no alarm, so only spin shows this row. |
 | A gateway's old wrong tick after a reboot | A sync before each tick is published. |
 | The run saves nothing while its leader changes every 3 s | The evidence against a worker must be in the log. It was first left to the one judge, whose design does not say so. |
 | A drain beside a cut path | It was first left to the crew and the judge, of which neither names it. No test shows it. |

@@ -146,6 +146,7 @@ void add_up(CommandLine& line) {
       ->type_name("N")
       ->transform(whole_number(1, cluster::kMostLocalGateways))
       ->capture_default_str();
+  up.run.recovery = protocol::RecoveryMode::rebuild;
   add_run_options(command, up.run);
   add_snapshot_options(command, up.snapshots);
   add_memory(command, "--worker-memory", up.worker_memory_bytes);
@@ -323,9 +324,13 @@ void add_forecast(CommandLine& line) {
   command.add_flag("--force-upgrade", start.force_upgrade,
                    "Go on from another build's tick without checking that this computes the same");
   add_accept_incomplete(command, start.accept_incomplete)->needs(from);
-  for (CLI::Option* option : add_future(command, forecast.future).get_options()) {
+  CLI::App& members = add_future(command, forecast.future);
+  for (CLI::Option* option : members.get_options()) {
     if (option->get_name() != "--help") option->needs(command.get_option("--members"));
   }
+  add_path(command, "--baseline", "DIR", forecast.baseline,
+           "Also write the forecast without --inputs and --weather there, from the same tick")
+      ->excludes(members.get_option("--part"));
 }
 
 void add_verify(CommandLine& line) {
@@ -350,6 +355,20 @@ void add_snapshot(CommandLine& line) {
   add_tick(command, snapshot.tick);
   add_path(command, "--scenario", "FILE", snapshot.scenario,
            "The run's scenario, if its stores or its gateway lack some of it");
+}
+
+void add_amend(CommandLine& line) {
+  auto [command, amend] =
+      line.add<AmendArguments>(kOperate, "amend", "Take inputs back, or add some in the past, and catch up");
+  CLI::App& run = add_location(command, amend.where);
+  run.add_option("--stores", amend.stores, "The data folders of a cluster that has been stopped")->type_name("FOLDER");
+  add_path(run, "--from", "FOLDER", amend.from, "A snapshot");
+  command.add_option("--drop", amend.drop, "Take back these lines of GET /v1/inputs, counted from 0")
+      ->type_name("N")
+      ->delimiter(',')
+      ->transform(whole_number(0, std::numeric_limits<std::int32_t>::max()));
+  add_path(command, "--add", "FILE", amend.add, "Inputs to add, a line for each, with its `tick` or `time`");
+  add_path(command, "--out", "FOLDER", amend.out, "With --stores or --from: a new folder for the amended snapshot");
 }
 
 void add_order(CommandLine& line, const char* name, const char* summary) {
@@ -381,6 +400,7 @@ void add_user_commands(CommandLine& line) {
   add_forget(line);
   add_upgrade(line);
   add_weather(line);
+  add_amend(line);
   add_export(line);
   add_forecast(line);
   add_verify(line);

@@ -15,6 +15,7 @@ struct Dispute : Violation {
 };
 
 Alarm alarm_for(const Violation& violation);
+void add_to(ShardResult& sum, const ShardResult& result);
 
 /// Puts ticks together from the workers' reports, and checks them. The leader and every gateway run one, and since a
 /// sealed tick is a pure function of the log, they all get the same records without any agreement among them.
@@ -51,8 +52,12 @@ class TickAssembler {
   /// How long before it was due the tick was whole here, if it has been, and is not recorded yet.
   std::optional<Duration> reserve_of(Tick tick, const TickClock& clock) const;
   const grid::TickSummary& summary() const { return summary_; }
+  /// Of a whole tick that is not recorded yet.
+  grid::TickSummary summary_of(Tick tick) const;
   /// The last of the whole ticks that is agreed. It may be in the reserve.
   Tick agreed() const;
+  /// Whether it has two reports that differ. take_next() may have yet to throw.
+  bool sees_difference() const;
   /// The replicas that have not reported this tick, in the order of the tree. It must be beyond the recorded tick.
   std::vector<const Member*> missing_replicas(Tick tick) const;
   /// Whether the replica has reported one of the last two published ticks, or has only just joined.
@@ -73,8 +78,7 @@ class TickAssembler {
 
   void forget_recorded();
   std::vector<WorkerTick> take_second_reports();
-  /// An error that is older than the tick may be in any record of the generation, since a dropped replica is not
-  /// compared.
+  /// An error that is older than the tick may be in the records, since a dropped replica is not compared.
   Tick first_in_doubt(Tick tick, bool began_alike) const;
   Alarm describe_difference(Tick tick, const ReplicaReport& first, const ReplicaReport& second) const;
   const Reports* reports_of(Tick tick) const;

@@ -55,7 +55,9 @@ def test_large_shards_keep_the_limits_of_time(program, scenario):
     ],
 )
 def test_a_cut_path_is_soon_noticed(program, scenario):
-    assert_passes(program, scenario, 1)
+    """A link that has been stalled for long may happen to break just as it is needed."""
+    for seed in 1, 2, 3:
+        assert_passes(program, scenario, seed)
 
 
 @pytest.mark.xfail(
@@ -63,6 +65,13 @@ def test_a_cut_path_is_soon_noticed(program, scenario):
 )
 def test_the_last_tick_is_saved_within_a_minute_behind_a_full_link():
     assert_passes("scenario_tests", "TheLastTickIsSavedWithinAMinuteBehindAFullLink", 1)
+
+
+@pytest.mark.xfail(
+    shows="least_reserve", strict=True, reason="the new table waits until every sealed tick is published"
+)
+def test_a_quick_rebuild_leaves_most_of_a_long_reserve() -> None:
+    assert_passes("rebuild_tests", "AQuickRebuildLeavesMostOfALongReserve", 1)
 
 
 @pytest.mark.xfail(shows="alone_ms", strict=True, reason="the gateway's pause ignores the time to send an answer")
@@ -114,13 +123,6 @@ def test_a_move_just_after_a_cap_is_sized_for_the_slow_link():
     """Whether a large move falls just after the cap is chance, and a change to the protocol tosses it again."""
     for seed in range(2, 10):
         assert_passes("scenario_tests", "AMoveJustAfterTheLinksAreCappedMakesNoTickLate", seed)
-
-
-@pytest.mark.xfail(
-    shows=r"is_in_roster", strict=True, reason="a link is judged only by ticks that have ended, and a move prolongs one"
-)
-def test_a_move_just_after_a_cap_does_not_delay_the_eviction():
-    assert_passes("scenario_tests", "AShardIsRebuiltElsewhereWithinFiveSecondsThoughTilesAreOnTheirWayToIt", 1)
 
 
 @pytest.mark.xfail(

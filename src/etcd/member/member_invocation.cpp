@@ -73,7 +73,9 @@ os::Invocation member_invocation(const EtcdServiceOptions& options, const std::v
       "--strict-reconfig-check=false",
       // Nobody reads old revisions. Dropping them, and old logs, keeps memory and disk flat.
       "--auto-compaction-mode=periodic", "--auto-compaction-retention=30s", "--snapshot-count=2000", "--max-wals=2",
-      "--max-snapshots=2"};
+      "--max-snapshots=2",
+      // With its default of just 2 GiB it maps 10, which `ulimit -v` may forbid. With this it maps 3.
+      fmt::format("--quota-backend-bytes={}", 2049 * MiB)};
   if (options.credentials) add_tls(arguments, *options.credentials);
   return {.program = options.program,
           .arguments = std::move(arguments),

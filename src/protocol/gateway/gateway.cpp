@@ -127,7 +127,9 @@ void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
 void Gateway::watch_stall(Instant now) {
   const Tick tick = std::max(status_.tick, ticks_.current());
   if (!standstill_ || standstill_->tick != tick) standstill_ = {tick, now};
-  standstill_->is_overdue = now - standstill_->since > kOverdue + status_.period;
+  // A run may be ahead of the wall clock that it follows.
+  const bool is_due = !clock_.running() || now >= clock_.due(tick + 1);
+  standstill_->is_overdue = is_due && now - standstill_->since > kOverdue + status_.period;
 }
 
 /// Takes from the status only what does not depend on the leader's log.
@@ -165,7 +167,14 @@ void Gateway::adopt(RunImage image) {
 
 void Gateway::apply(const Entry& entry) {
   const LogIndex before = state_.position().index;
+  const Tick recorded_before = state_.schedule().recorded();
   state_.apply(entry);
+  // With two replicas, a save waits for this gateway's word.
+  const std::optional<CheckpointOrder>& order = state_.schedule().checkpoint();
+  if (status_.replicas > 1 && order && order->id > state_.saved_order() &&
+      order->tick <= state_.schedule().recorded() &&
+      (recorded_before < std::max(order->tick, state_.schedule().last_disputable()) || order->id == entry.index))
+    beat_soon();
   paired_.follow(state_.schedule());
   ticks_.withdraw_after(last_standing_tick(state_.metadata().builds, before));
   for (const ScheduleChange& change : entry.schedule) epochs_.follow(change);
@@ -257,10 +266,11 @@ Instant Gateway::read_archives(Instant now) {
 }
 
 void Gateway::heartbeat(Instant now) {
+  const bool owes_alarm = alarm_.empty() ? assembler_.sees_difference() : commands_.is_raising();
   for (const Address& coordinator : options_.coordinators) {
     effects_.send(coordinator, Lane::control,
                   GatewayHeartbeat{options_.incarnation, state_.position(), term_, news_.question(), lacks_figures(),
-                                   checkpoints_.pinned()});
+                                   checkpoints_.pinned(), state_.schedule().recorded(), owes_alarm});
   }
   last_heartbeat_ = now;
   next_heartbeat_ = now + kHeartbeatInterval;
