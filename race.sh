@@ -10,14 +10,9 @@ while IFS='|' read -r r switches options seeds; do
     [[ $all == *--machines* ]] || all="$all --machines 128"
     [[ $all == *--ticks* ]] || all="$all --ticks 320"
     [[ $all == *--checkpoint* ]] || all="$all --checkpoint-every 15"
-    env $switches timeout 420 build/bin/simulate stalls $all --seed $seed > out/$round-$n.$seed.txt 2>&1 &
+    env $switches timeout 400 build/bin/simulate stalls $all --seed $seed > out/$round-$n.$seed.txt 2>&1 &
   done
 done < race.txt
 wait
-echo "mean of the second half/worst gap/lag/evicted"
-for name in out/$round-*.name; do
-  echo -n "$(cat $name):"
-  for one in ${name%name}*.txt; do
-    awk '/^gap/{g=$7;m=$NF} /^lag/{l=$2} /^evicted/{e=$2+0} {last=$0} END{if(m) printf " %s/%s/%s/%s",m,g,l,e; else printf " (%s)",substr(last,1,40)}' $one
-  done; echo
-done
+echo "for each 40 ticks: mean gap/worst gap/shards"
+for name in out/$round-*.name; do cut -d'|' -f1 $name; for one in ${name%name}*.txt; do head -n1 $one | sed 's/gap.*//' | cut -c1-100; echo; done; done 2>/dev/null | grep .

@@ -92,7 +92,12 @@ StallingFigures measure(const StallingRun& settings) {
     }
   });
   const Totals before(run);
-  run.run_ticks(std::size_t(settings.ticks));
+  for (Tick done = 0; done < settings.ticks; done += 40) {
+    const Duration from = run.now();
+    const double worst_ms = run.run_ticks(40);
+    fmt::print("{:.0f}/{:.0f}/{} ", in_ms(run.now() - from) / 40, worst_ms, run.ticks.back().workers);
+    std::fflush(stdout);
+  }
   const Totals after(run);
 
   StallingFigures figures{.ticks = settings.ticks, .step = spread_of(steps), .evicted = evicted.size()};

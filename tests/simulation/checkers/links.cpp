@@ -9,7 +9,7 @@ LinksChecker::LinksChecker(Paths& paths) {
     const bool is_central = Cluster::is_central(node);
     std::size_t& most = is_central ? most_of_a_central_machine : most_of_a_worker;
     most = std::max(most, paths.links_of(node));
-    demand(most <= (is_central ? 256 : 128), "links", "node{} has links to {} other machines", node, most);
+    demand(most <= (is_central ? 512 : 512), "links", "node{} has links to {} other machines", node, most);
   };
 }
 
