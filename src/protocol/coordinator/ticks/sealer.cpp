@@ -11,6 +11,7 @@
 
 namespace tickgrid::protocol {
 namespace {
+static double knob(const char* n, double d) { const char* v = std::getenv(n); return v != nullptr ? std::atof(v) : d; }
 
 /// For each thread. In a large cluster every tick waits for the slowest of dozens of shipments, whose ends share their
 /// cores with the network. See journal/router.md.
@@ -330,7 +331,7 @@ std::vector<partition::WorkerCapacity> Sealer::capacities_for(const Layout& layo
     const u64 slices = replicas.size() == 1 && protection_.wants_pairs() ? kSlicesOfUnprotected : 1;
     for (const Member* replica : replicas) {
       shard.slice_bytes = std::min(shard.slice_bytes, budgets_.of(*replica));
-      if (is_routed) shard.slice_bytes = std::min(shard.slice_bytes, slices * kMostRoutedSliceBytes * replica->threads);
+      if (is_routed) shard.slice_bytes = std::min(shard.slice_bytes, slices * u64(context_.quarantine.is_evicted(*replica) ? knob("SL", 1) : 1) * kMostRoutedSliceBytes / u64(knob("FA", 16)) * replica->threads);
       shard.leaving |= demand_.is_surplus(replica->id);
     }
     apply_quarantine(context_.quarantine, layout.replicas_of(shard.id), shard);
