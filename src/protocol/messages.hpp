@@ -569,6 +569,8 @@ struct StoreHeartbeat {
   bool is_copy = false;
   /// Some of the chunks of which it has a file, though they are not assigned to it.
   std::vector<ChunkName> unassigned;
+  /// How many bytes of chunks this process has taken in, from writers and from other stores.
+  u64 taken_bytes = 0;
 };
 
 /// Asks a store for a heartbeat at once. Any other may have been on its way since before the leader was cut off.
@@ -742,6 +744,10 @@ struct GatewayHeartbeat {
   bool lacks_figures = false;
   /// The checkpoints that its clients are copying. The stores keep their files, even once the log has let go of them.
   std::vector<LogIndex> pinned_checkpoints;
+  /// It has compared all that it has seen with the log's records through this tick.
+  Tick compared = kNoTick;
+  /// It has found a difference, and the leader has yet to take its alarm.
+  bool owes_alarm = false;
 };
 
 enum class RunPhase : u8 { starting, running, recovering, halted, finished };

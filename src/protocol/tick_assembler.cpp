@@ -80,7 +80,7 @@ void TickAssembler::forget_recorded() {
 }
 
 Tick TickAssembler::first_in_doubt(Tick tick, bool began_alike) const {
-  return began_alike ? tick : std::min(tick, state_.schedule().generation_first_tick());
+  return began_alike ? tick : std::min(tick, state_.schedule().settled() + 1);
 }
 
 Alarm TickAssembler::describe_difference(Tick tick, const ReplicaReport& first, const ReplicaReport& second) const {
@@ -217,6 +217,10 @@ Tick TickAssembler::agreed() const {
   Tick tick = state_.schedule().recorded();
   while (tick < whole_ && is_fully_reported(tick + 1) && !reports_of(tick + 1)->difference) ++tick;
   return tick;
+}
+
+bool TickAssembler::sees_difference() const {
+  return overtaken_ || std::ranges::any_of(reports_, [](const auto& tick) { return tick.second.difference.has_value(); });
 }
 
 bool TickAssembler::is_current(const Member& replica) const {

@@ -53,6 +53,8 @@ class TickAssembler {
   const grid::TickSummary& summary() const { return summary_; }
   /// The last of the whole ticks that is agreed. It may be in the reserve.
   Tick agreed() const;
+  /// Whether it has two reports that differ. take_next() may have yet to throw.
+  bool sees_difference() const;
   /// The replicas that have not reported this tick, in the order of the tree. It must be beyond the recorded tick.
   std::vector<const Member*> missing_replicas(Tick tick) const;
   /// Whether the replica has reported one of the last two published ticks, or has only just joined.
@@ -73,8 +75,7 @@ class TickAssembler {
 
   void forget_recorded();
   std::vector<WorkerTick> take_second_reports();
-  /// An error that is older than the tick may be in any record of the generation, since a dropped replica is not
-  /// compared.
+  /// An error that is older than the tick may be in the records, since a dropped replica is not compared.
   Tick first_in_doubt(Tick tick, bool began_alike) const;
   Alarm describe_difference(Tick tick, const ReplicaReport& first, const ReplicaReport& second) const;
   const Reports* reports_of(Tick tick) const;

@@ -442,6 +442,7 @@ void Leader::committed(Instant now, const Entry& entry) {
   }
   if (const auto* seal = find_change<Seal>(entry.schedule))
     effects.debug("sealed", fmt::format("through tick {}", seal->horizon));
+  if (const auto* order = find_change<CheckpointOrder>(entry.schedule)) context_.copy_counts.note_order(now, order->id);
   broadcaster_.announce(now);
   placement_.committed(entry);
   loss_guard_.committed(entry);

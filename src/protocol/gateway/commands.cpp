@@ -79,6 +79,10 @@ void Commands::raise(Instant now, Alarm alarm, Generation generation) {
       .action = std::move(alarm), .next_send = now, .deadline = kNever, .raised_in = generation};
 }
 
+bool Commands::is_raising() const {
+  return std::ranges::any_of(pending_, [](const auto& one) { return std::holds_alternative<Alarm>(one.second.action); });
+}
+
 void Commands::handle(const CommandReply& reply, Term term, Answers& answers) {
   const auto found = pending_.find(reply.request);
   if (found == pending_.end() || found->second.done) return;

@@ -24,6 +24,8 @@ class Commands {
   void note_roll_call(u64 roll_call) { roll_call_ = roll_call; }
   /// Reports an alarm to the leader. Unlike a client's command, it is repeated without a time limit.
   void raise(Instant now, Alarm alarm, Generation generation);
+  /// Whether the leader has yet to take one.
+  bool is_raising() const;
 
   /// A refusal from before `term` is ignored, since the leader of that term is asked too, and may accept.
   void handle(const CommandReply& reply, Term term, Answers& answers);

@@ -165,7 +165,13 @@ void Gateway::adopt(RunImage image) {
 
 void Gateway::apply(const Entry& entry) {
   const LogIndex before = state_.position().index;
+  const Tick recorded_before = state_.schedule().recorded();
   state_.apply(entry);
+  // With two replicas, a save waits for this gateway's word.
+  const std::optional<CheckpointOrder>& order = state_.schedule().checkpoint();
+  if (status_.replicas > 1 && order && order->id > state_.saved_order() && order->tick <= state_.schedule().recorded() &&
+      (recorded_before < std::max(order->tick, state_.schedule().last_disputable()) || order->id == entry.index))
+    beat_soon();
   paired_.follow(state_.schedule());
   ticks_.withdraw_after(last_standing_tick(state_.metadata().builds, before));
   for (const ScheduleChange& change : entry.schedule) epochs_.follow(change);
@@ -257,10 +263,11 @@ Instant Gateway::read_archives(Instant now) {
 }
 
 void Gateway::heartbeat(Instant now) {
+  const bool owes_alarm = alarm_.empty() ? assembler_.sees_difference() : commands_.is_raising();
   for (const Address& coordinator : options_.coordinators) {
     effects_.send(coordinator, Lane::control,
                   GatewayHeartbeat{options_.incarnation, state_.position(), term_, news_.question(), lacks_figures(),
-                                   checkpoints_.pinned()});
+                                   checkpoints_.pinned(), state_.schedule().recorded(), owes_alarm});
   }
   last_heartbeat_ = now;
   next_heartbeat_ = now + kHeartbeatInterval;

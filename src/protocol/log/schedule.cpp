@@ -122,6 +122,7 @@ void Schedule::apply(const ScheduleChange& change) {
     cutovers_.clear();
     checkpoint_.reset();
     seal_ = {.horizon = next.first_tick, .recorded = next.first_tick - 1};
+    last_disputable_ = settled_ = recorded();
   };
   const auto cut_over = [&](const Cutover& cutover) {
     ensure(!layouts_.empty() && cutover.first_tick > horizon(), "an epoch starts in a sealed tick");
@@ -136,6 +137,7 @@ void Schedule::apply(const ScheduleChange& change) {
   const auto seal = [&](const Seal& next) {
     ensure(next.horizon >= horizon() && next.recorded >= recorded(), "the horizon goes back");
     seal_ = next;
+    if (recorded() >= last_disputable_) settled_ = recorded();
     while (layouts_.size() > 1 && layouts_[1].first_tick <= recorded()) {
       layouts_.pop_front();
       cutovers_.pop_front();
@@ -150,6 +152,7 @@ void Schedule::apply(const ScheduleChange& change) {
 void Schedule::drop(WorkerId worker) {
   const ReplicaSet* replicas = replicas_with(worker);
   ensure(replicas != nullptr && replicas->is_pair(), "a shard's last replica is dropped");
+  last_disputable_ = horizon();
   edit_members([&](Roster& members) { std::erase_if(members, [&](const Member& one) { return one.id == worker; }); });
 }
 

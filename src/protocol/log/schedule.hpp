@@ -146,6 +146,11 @@ class Schedule {
   Tick generation_first_tick() const { return generation_first_tick_; }
   Tick horizon() const { return seal_.horizon; }
   Tick recorded() const { return seal_.recorded; }
+  /// The last tick in which a dropped replica's reports or frames may still show a difference.
+  Tick last_disputable() const { return last_disputable_; }
+  /// A difference that shows from now on arose after this tick. It is the recorded one, except that it stands still
+  /// from a drop until last_disputable() is recorded.
+  Tick settled() const { return settled_; }
   const std::vector<Input>& inputs() const { return inputs_; }
   /// The sums of what memory/inputs.hpp gives for each of the inputs.
   u64 input_log_bytes() const { return input_log_bytes_; }
@@ -185,6 +190,9 @@ class Schedule {
   std::optional<CheckpointOrder> checkpoint_;
   Seal seal_;
   Spares spares_;
+  /// An image has neither, and so counts as if a replica had just been dropped.
+  Tick last_disputable_ = seal_.horizon;
+  Tick settled_ = generation_first_tick_ - 1;
 };
 
 }  // namespace tickgrid::protocol

@@ -64,6 +64,7 @@ class Store final : public StateMachine {
  private:
   void receive(Instant now, const Address& from, Message message) {
     std::visit(Overloaded{[&](const ChunkPart& part) {
+                            taken_bytes_ += part.bytes.size();
                             if (repairer_.is_store(from))
                               repairer_.fetcher().handle(now, part);
                             else
@@ -143,7 +144,8 @@ class Store final : public StateMachine {
             .keeps_catalogue = essentials_.keeps_catalogue(),
             .sequence = ++heartbeats_,
             .is_copy = options_.is_copy && !is_current(),
-            .unassigned = repairer_.unassigned()};
+            .unassigned = repairer_.unassigned(),
+            .taken_bytes = taken_bytes_};
   }
 
   bool is_current() const { return witnessed_ && current_from_ && witnessed_->index >= *current_from_; }
@@ -250,6 +252,7 @@ class Store final : public StateMachine {
   store::Aggregator aggregator_{options_.coordinators, effects_};
   Uplink uplink_{options_.coordinators};
   u64 heartbeats_ = 0;
+  u64 taken_bytes_ = 0;
   Instant heartbeat_at_ = Instant::min();
   Duration disk_backlog_{};
   bool leaving_ = false;

@@ -29,9 +29,10 @@ u64 BulkWindow::window_for_rate(double bytes_per_s, Duration most_queueing) cons
   return u64(std::min(bytes_per_s / 1000 * in_ms(std::ranges::min(recent_trips_)), *median * in_ms(most_queueing)));
 }
 
-void BulkWindow::set_overdue(Duration overdue) {
+void BulkWindow::set_patience(Duration overdue, Duration afford) {
   const double growth = std::exp2(in_ms(overdue) / in_ms(kTargetDoublesEvery));
   target_queueing_ = Duration(i64(std::min(growth * double(kTargetQueueing.count()), double(kMostQueueing.count()))));
+  target_queueing_ = std::max(target_queueing_, afford);
 }
 
 void BulkWindow::sent(Instant now, const ChunkName& chunk, u64 end, u64 bytes) {

@@ -27,8 +27,9 @@ class BulkWindow {
   u64 window_for_rate(double bytes_per_s, Duration most_queueing) const;
   bool idle() const { return flights_.empty(); }
   /// Others can keep a queue long for ever, and the window shut. So the later its bytes are, the longer a queue the
-  /// window puts up with, until they have as large a share of the link as any connection.
-  void set_overdue(Duration overdue);
+  /// window puts up with, until they have as large a share of the link as any connection. Even on time, it puts up with
+  /// one that the ticks can `afford`.
+  void set_patience(Duration overdue, Duration afford);
 
   /// The part of `chunk` that ends at offset `end` has been sent, or asked for.
   void sent(Instant now, const ChunkName& chunk, u64 end, u64 bytes);

@@ -177,7 +177,7 @@ Instant Uploader::advance(Instant now, bool yield, Effects& effects) {
   const u64 cap_bytes = budget_bytes_ / std::max<u64>(kCopies, static_cast<u64>(active));
   for (auto& [id, route] : routes_) {
     if (route.copies.empty()) continue;
-    route.window.set_overdue(overdue_);
+    route.window.set_patience(overdue_, afforded_queue_);
     if (now < route.resume_at)
       next = std::min(next, route.resume_at);
     else if (!yield)

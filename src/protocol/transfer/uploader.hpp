@@ -35,8 +35,9 @@ class Uploader {
   /// Ticks that follow each other without a pause can keep a link's queue long for ever, and the windows shut. They
   /// stay open to this size all the same.
   void keep_windows_open(u64 bytes) { least_window_bytes_ = bytes; }
-  /// See BulkWindow::set_overdue().
+  /// These are for BulkWindow::set_patience().
   void set_overdue(Duration overdue) { overdue_ = overdue; }
+  void afford_queue(Duration length) { afforded_queue_ = length; }
   /// No copy is left to the stores' repair before then.
   void keep_last_copies_until(Instant until) { kept_until_ = until; }
   /// The size of all the copies for other machines that were added since cancel_all().
@@ -133,6 +134,7 @@ class Uploader {
   std::string machine_;
   u64 least_window_bytes_ = 0;
   Duration overdue_{};
+  Duration afforded_queue_{};
   Instant kept_until_ = Instant::min();
   u64 remote_bytes_ = 0;
   u64 sent_bytes_ = 0;

@@ -15,6 +15,11 @@ constexpr std::size_t kMostUnsentChunks = 2;
 constexpr u64 kUnpacedWindowBytes = 512 * KiB;
 /// A machine that is still evicted after this long has nowhere to hand its tiles to.
 constexpr Duration kLongestHandOver = 40s;
+/// A queue delays each tick by its length, so this many ticks could use up the spare reserve.
+constexpr int kTicksToSpendReserve = 8;
+/// Queries wait in the same queue.
+constexpr Duration kLongestAffordedQueue = 40ms;
+const int kX = std::getenv("TICKGRID_X") != nullptr ? std::atoi(std::getenv("TICKGRID_X")) : 0;
 
 struct ChunkCount {
   std::size_t chunks = 0;
@@ -98,8 +103,12 @@ void CheckpointWriter::handle(const JobDone& done) {
   snapshot_.reset();
 }
 
+Duration CheckpointWriter::spare_reserve() const {
+  return context_.paced && context_.lead > 0s ? std::max(reserve_ - context_.lead / 2, 0ns) : 0s;
+}
+
 Instant CheckpointWriter::release_chunks(Instant now) {
-  const bool hurry = is_awaited() || spread_ == Duration{};
+  const bool hurry = is_awaited() || spread_ == Duration{} || ((kX & 2) != 0 && spare_reserve() > 0s);
   if (hurry) uploader_.hurry();
   if (snapshot_ || queued_.empty()) return kNever;
   const auto time_for = [&](const Queued& chunk) {
@@ -205,6 +214,7 @@ bool CheckpointWriter::set_pace(Instant now) {
   const bool rises = is_crowded_ || !context_.paced || is_awaited();
   pressure_ = presses ? std::max(pressure_ + (rises ? now - before : before - now), 0ns) : 0s;
   uploader_.set_overdue(pressure_);
+  if ((kX & 1) != 0) uploader_.afford_queue((kX & 8) != 0 ? spare_reserve() / 3 : std::min(spare_reserve() / kTicksToSpendReserve, kLongestAffordedQueue));
 
   u64 window_bytes = makes_way ? 0 : floor_->least_window_bytes(now);
   // The ticks of an unpaced run keep the link's queue long for ever, and the windows would shut. They are kept open in

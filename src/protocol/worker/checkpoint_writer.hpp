@@ -45,6 +45,8 @@ class CheckpointWriter {
   bool is_awaited() const { return uploading() && context_.schedule.recorded() + 1 == context_.schedule.horizon(); }
   /// Whether the last tick has left little of the links to others.
   void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }
+  /// How long before it was due the last tick was whole here.
+  void set_reserve(Duration reserve) { reserve_ = reserve; }
   /// What it has sent since the last call, if that may have delayed the frames.
   u64 take_pressing_bytes() { return std::exchange(pressing_bytes_, 0); }
   /// The order, if its stores have long been silent.
@@ -63,6 +65,8 @@ class CheckpointWriter {
   void pack_more();
   /// Sets the windows, and returns whether the part is sent even if the ticks have no time for it.
   bool set_pace(Instant now);
+  /// The part of the reserve that is beyond the half which is kept for stalls.
+  Duration spare_reserve() const;
   /// Hands the uploader the chunks whose time has come, and returns that of the next.
   Instant release_chunks(Instant now);
   void upload(const Queued& chunk, Instant last_copy_at);
@@ -87,6 +91,7 @@ class CheckpointWriter {
   bool yields_ = false;
   bool lags_ = false;
   bool is_crowded_ = false;
+  Duration reserve_{};
   /// For how much longer the links have been crowded than free, since the part began to press.
   Duration pressure_{};
   Instant advanced_at_;

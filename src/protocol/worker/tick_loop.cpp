@@ -437,6 +437,7 @@ void TickLoop::report(const grid::TickOutcome& outcome) {
   const Duration period = context_.clock.period();
   const Duration interval = finished_at_ - std::exchange(finished_before_, finished_at_);
   checkpoint_.set_crowded(timing_.link.slowest.took > period / 2 || interval > period * 5 / 4);
+  checkpoint_.set_reserve(context_.clock.running() ? context_.clock.due(tick_) - finished_at_ : 0s);
   timing_.deliveries = sender_.take_deliveries();
   const ShardResult result{.summary = outcome.summary,
                            .coverage = coverage_of(neighbours_.owned),

@@ -153,6 +153,47 @@ INSTANTIATE_TEST_SUITE_P(Shapes, SavedCopies,
 INSTANTIATE_TEST_SUITE_P(Shapes, SavedCopiesInZones, testing::Values(Shape{6, 1, 3}, Shape{6, 2, 3}),
                          testing::PrintToStringParamName());
 
+/// No other store could take a third copy. The workers are on the stores' machines, or have their own.
+class ThreeStores : public SavingRun {
+ public:
+  ThreeStores(u32 workers, u32 tiles_each, bool is_apart) : SavingRun(plan_of(workers, tiles_each, is_apart)) {}
+
+  void cap(NodeId node, double bytes_per_s) {
+    checker().slow_nodes.insert(node);
+    world().network.impair(node, {.bytes_per_s = bytes_per_s});
+  }
+
+  /// Waits for the next announcement, and returns the fewest disks that then have one of its chunks.
+  std::size_t copies_of_next_save(Duration limit) {
+    const LogIndex last = metadata().witnessed.checkpoint;
+    if (!world().timeline.run_until(now() + limit, [&] { return metadata().witnessed.checkpoint > last; })) return 0;
+    std::size_t fewest = kCopies;
+    for (const CheckpointChunk& chunk : announced()->chunks)
+      if (chunk.ref.size > 0) fewest = std::min(fewest, holders(chunk.ref).size());
+    return fewest;
+  }
+
+ private:
+  static Plan plan_of(u32 workers, u32 tiles_each, bool is_apart) {
+    Plan plan = steady_plan(workers, tiles_each);
+    plan.stores = kCopies;
+    if (is_apart) plan.workers += kCopies;
+    return plan;
+  }
+};
+
+TEST(BusyLinks, ThreeStoresGetTheirThirdCopiesBeforeATickIsAnnounced) {
+  for (const double rate : {1e6, 0.4e6}) {
+    ThreeStores run(3, 200, false);
+    for (NodeId node = 0; node < kCopies; ++node) run.cap(node, rate);
+    for (int save = 0; save < 3; ++save) {
+      const Duration began = run.now();
+      EXPECT_EQ(run.copies_of_next_save(400s), kCopies) << rate;
+      std::cerr << in_ms(run.now() - began) << " " << run.announced()->bytes() << "\n";
+    }
+  }
+}
+
 /// What a run sends from one machine to another for one checkpoint.
 struct Traffic {
   Traffic(SavingRun& run, LogIndex order) {

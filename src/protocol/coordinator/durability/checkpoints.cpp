@@ -222,11 +222,12 @@ void Checkpoints::save(Instant now, Entry& entry) {
   note_trouble(now);
   examine_slow_writers(now);
   probe_stores(now);
+  const bool awaits_word = may_be_disputed(now);
   if (current_->summary && current_->parts.size() == current_->order.writers.size() &&
       !is_any_void(context_, counted())) {
     // One that has lost its copies before it was announced may never be.
     const bool may_replace = context_.saved_is_witnessed() || context_.saved_is_in_danger();
-    if (!may_replace || publisher_.recorded() < current_->order.tick) return;
+    if (!may_replace || awaits_word) return;
     if (!write_manifest(entry)) return;
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
     const Duration every = context_.options.checkpoint_every;
@@ -246,6 +247,22 @@ void Checkpoints::save(Instant now, Entry& entry) {
     ++failures_;
     stores_have_failed_ |= why != kWriterGone && why != kWriterSlow && why != kStoreRestarted;
   }
+}
+
+/// See journal/bug-resumed-from-a-doubted-tick.md.
+bool Checkpoints::may_be_disputed(Instant now) {
+  const CheckpointOrder& order = current_->order;
+  if (context_.options.replicas == 1) return publisher_.recorded() < order.tick;
+  const Tick last = std::max(order.tick, std::min(context_.schedule().last_disputable(), context_.rest_tick()));
+  const bool is_recorded = context_.schedule().recorded() >= last;
+  current_->recorded_at = is_recorded ? std::min(current_->recorded_at, now) : kNever;
+  // A gateway may have reports that the leader lacks. One that hears no leader must not stop the saving.
+  const auto is_awaited = [&](const auto& gateway) {
+    const GatewayHeartbeat& word = gateway.second.heartbeat;
+    const bool has_compared = word.position.index >= order.id && word.compared >= last;
+    return word.owes_alarm || (!has_compared && now - kGatewayOutOfTouchAfter < current_->recorded_at);
+  };
+  return !is_recorded || std::ranges::any_of(context_.detector.gateways(), is_awaited);
 }
 
 bool Checkpoints::write_manifest(Entry& entry) {

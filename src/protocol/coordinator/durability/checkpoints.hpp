@@ -32,8 +32,8 @@ class Checkpoints {
   /// The next checkpoint is ordered at once, unless this tick is saved by then.
   void request(Tick tick) { requested_ = std::max(requested_, tick); }
 
-  /// Adds the manifest to the entry once every part is stored, the tick is recorded in this entry or an earlier one,
-  /// and the previous manifest is witnessed. Abandons a checkpoint that cannot finish. Throws a Violation if the parts
+  /// Adds the manifest to the entry once every part is stored, the tick is recorded and beyond dispute, and the
+  /// previous manifest is witnessed. Abandons a checkpoint that cannot finish. Throws a Violation if the parts
   /// do not add up.
   void save(Instant now, Entry& entry);
   /// Adds an order for `tick`, if one is due or `comes_to_rest` is set. That means that the workers will stop after
@@ -84,6 +84,8 @@ class Checkpoints {
     /// Stuck writers whose links are known to be slow, but that have been seen to reach no store at all.
     std::set<WorkerId> cut_off;
     u32 probes = 0;
+    /// When the last tick that could dispute it was recorded.
+    Instant recorded_at = kNever;
   };
 
   /// Like `owed_at_`, but counting the checkpoint that is due next even before it is ordered.
@@ -139,6 +141,8 @@ class Checkpoints {
   /// The words on which the parts rest.
   std::vector<SyncedCopy> counted() const;
   std::string_view hopeless(Instant now) const;
+  /// Whether an alarm may yet doubt the tick, as far as waiting can tell.
+  bool may_be_disputed(Instant now);
   Manifest assemble() const;
   /// Adds as much of the manifest as one entry takes. Returns whether that was the last of it.
   bool write_manifest(Entry& entry);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/timing/heartbeats.hpp"
+#include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -16,6 +17,9 @@ constexpr Duration kLongestFetch = 45s;
 /// The same, while a save waits for the copy. It applies twice for each chunk: two stores may be bad, but then
 /// all links may be slow.
 constexpr Duration kLongestAwaitedFetch = 5s;
+/// A store is far slower than the others if the last copies take this many times as long as the first two did, beyond
+/// the time for which their writers may yield to the ticks.
+constexpr int kFarSlower = 3;
 /// Searches that together await this many answers put off the rest. With most stores silent, every chunk has one.
 constexpr std::size_t kMostAwaited = 1024;
 
@@ -160,6 +164,10 @@ void ChunkCopyCounts::list(const RunState& log) {
   hasten();
 }
 
+void ChunkCopyCounts::note_order(Instant now, LogIndex order) {
+  if (order != ordered_.first) ordered_ = {order, now};
+}
+
 void ChunkCopyCounts::await_inspection(u64 inspection) {
   inspection_ = inspection;
   hasten();
@@ -185,6 +193,7 @@ void ChunkCopyCounts::take(Instant now, const RunMetadata& metadata, const Failu
   due_at_ = now + kHeartbeatInterval / 2;
   ++round_;
   leavers_ = find_leavers(metadata, detector);
+  note_intake(now, metadata, detector);
   const News news = adopt(gather(metadata, detector));
   const std::size_t zones = count_zones_wanted(metadata, detector, leavers_);
   const bool wants_more_zones = std::exchange(zones_wanted_, zones) < zones;
@@ -249,9 +258,27 @@ std::string ChunkCopyCounts::describe_obstacle(Instant now, Tick tick, std::size
       tick, fmt::join(stores, ", "));
 }
 
+void ChunkCopyCounts::note_intake(Instant now, const RunMetadata& metadata, const FailureDetector& detector) {
+  for (const auto& [id, heard] : detector.stores()) {
+    Intake& intake = intakes_[id];
+    if (std::exchange(intake.bytes, heard.heartbeat.taken_bytes) < heard.heartbeat.taken_bytes) intake.rose_at = now;
+  }
+  if (!metadata.saved || metadata.saved->order == quorum_took_.first) return;
+  // Of an earlier leader's order, it assumes that it took long.
+  const LogIndex order = metadata.saved->order;
+  quorum_took_ = {order, order == ordered_.first ? now - ordered_.second : kLongestYield};
+}
+
+bool ChunkCopyCounts::keeps_up(Instant now, const Copy& copy) const {
+  const auto intake = intakes_.find(copy.store);
+  const bool moves = idle_for(now, copy) <= kLongestAwaitedFetch ||
+                     (intake != intakes_.end() && intake->second.rose_at >= now - kLongestAwaitedFetch);
+  return moves && now - copy.excused_at <= kLongestAwaitedFetch + kLongestYield + kFarSlower * quorum_took_.second;
+}
+
 bool ChunkCopyCounts::lacks_copies(Instant now, std::size_t wanted, std::size_t majority) const {
   const auto is_held = [](const Copy& copy) { return copy.state == State::held; };
-  const auto is_due = [&](const Copy& copy) { return !is_held(copy) && now - copy.excused_at <= kLongestAwaitedFetch; };
+  const auto is_due = [&](const Copy& copy) { return !is_held(copy) && keeps_up(now, copy); };
   return std::ranges::any_of(unsettled_chunks() | std::views::values, [&](const Chunk& chunk) {
     const std::size_t held = chunk.machines(is_held);
     return chunk.use == Use::saved && held < wanted && (held < majority || std::ranges::any_of(chunk.copies, is_due));

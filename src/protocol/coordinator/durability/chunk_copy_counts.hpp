@@ -87,6 +87,8 @@ class ChunkCopyCounts {
 
   /// Call when the log has changed the chunks or their stores.
   void list(const RunState& log);
+  /// The time from an order to its manifest shows how long the last copies may take.
+  void note_order(Instant now, LogIndex order);
   /// The next take() is not put off.
   void hasten() { due_at_ = Instant::min(); }
   /// From now on, a store vouches for the saved tick only once it has carried out this ChunkAssignment::inspection.
@@ -155,8 +157,11 @@ class ChunkCopyCounts {
   void unsettle(const boost::unordered_flat_set<StoreId>& stores);
   void recount(Instant now, const ChunkName& name, Chunk& chunk, bool is_awaited);
   void review_searches(const RunMetadata& metadata, const FailureDetector& detector, bool reopens);
-  /// Whether some chunk of the saved tick is held on fewer machines. A majority of the lasting ones does without a copy
-  /// that is late, so that one bad store never stops the saving.
+  void note_intake(Instant now, const RunMetadata& metadata, const FailureDetector& detector);
+  /// Whether the store still takes in bytes, and is not far slower than those that made the quorum.
+  bool keeps_up(Instant now, const Copy& copy) const;
+  /// Whether some chunk of the saved tick is held on fewer machines. A majority of the lasting ones does without a
+  /// store that does not keep up, so that one bad store never stops the saving.
   bool lacks_copies(Instant now, std::size_t wanted, std::size_t majority) const;
   bool can_load_only_previous() const;
   /// For how long the copy has been due while its store has fetched nothing.
@@ -173,6 +178,15 @@ class ChunkCopyCounts {
   Testimonies testimonies_;
   /// When each store last came to hold a chunk that it had said it lacked.
   boost::unordered_flat_map<StoreId, Instant> fetched_at_;
+  struct Intake {
+    u64 bytes = 0;
+    Instant rose_at = Instant::min();
+  };
+  boost::unordered_flat_map<StoreId, Intake> intakes_;
+  /// The last order that this leader has given, and when.
+  std::pair<LogIndex, Instant> ordered_;
+  /// The saved checkpoint, and how long its first two copies took.
+  std::pair<LogIndex, Duration> quorum_took_;
   Instant taken_at_;
   std::set<StoreId> leavers_;
   Instant due_at_ = Instant::min();
