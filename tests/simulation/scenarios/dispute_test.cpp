@@ -1,4 +1,4 @@
-// Two replicas differ while ticks are being saved. The tests forge the report, so the checkers are off.
+// Two replicas differ while ticks are being saved. The tests forge the report that differs.
 #include <gmock/gmock.h>
 
 #include "watched_run.hpp"
@@ -14,114 +14,105 @@ Plan saving_all_the_time() {
   return plan;
 }
 
-class Dispute : public testing::Test {
+/// The other checkers stay on.
+template <class... Arguments>
+void allow_alarm(std::function<void(Arguments...)>& hook) {
+  hook = [checked = hook](Arguments... arguments) {
+    try {
+      checked(arguments...);
+    } catch (const std::exception& broken) {
+      if (!std::string_view(broken.what()).starts_with("alarm:")) throw;
+    }
+  };
+}
+
+class DifferingResult : public testing::Test {
  protected:
-  Dispute() : run(saving_all_the_time()) {
+  DifferingResult() : run(saving_all_the_time()) {
     run.run_ticks(30);
     const ReplicaSet& pair = run.checker().state().schedule().newest().shards->front();
     sound = pair.members.front()->id;
     wrong = pair.members.back()->id;
     World& world = run.world();
-    world.on_log_event = [](Process&, const LogEvent&) {};
-    world.etcd.on_commit = [](const Endpoint&, const Transaction&) {};
-    run.checker().copies().log_is_true = false;
-    world.on_send = [this](Process& sender, const Send& send) {
-      if (const auto* report = std::get_if<Report>(&send.message)) note(*report);
-      if (const auto* tick = std::get_if<Published>(&send.message)) published = tick->record.tick;
-      const auto* update = std::get_if<LogUpdate>(&send.message);
-      if (update == nullptr || update->entries.empty()) return;
-      leader = &sender;
-      for (const Entry& entry : update->entries) note(entry);
-    };
+    allow_alarm(world.on_log_event);
+    allow_alarm(world.etcd.on_commit);
+    allow_alarm(world.on_send);
+    run.watch_sends([this](const Process&, const Send& send) {
+      const auto* report = std::get_if<Report>(&send.message);
+      if (report == nullptr) return;
+      for (const ReplicaReport& replica : report->replicas) {
+        if (replica.timing.worker == wrong) reports[report->tick] = {report->generation, report->tick, {}, {replica}};
+      }
+    });
+    ensure(comes([&] { return log().saved_tick() > 0; }), "nothing is saved");
   }
 
+  const RunState& log() { return run.checker().state(); }
   bool comes(const std::function<bool()>& holds, Duration limit = 20s) {
     return run.world().timeline.run_until(run.now() + limit, holds);
   }
 
   /// Returns the last tick that it may have stepped.
   Tick drop_the_sound_replica() {
+    run.checker().slow_nodes.insert(run.cluster().worker(sound).process.node());
     run.cluster().worker(sound).process.pause(1h);
-    ensure(comes([&] { return dropped_before.has_value(); }), "it is not dropped");
-    return *dropped_before - 1;
+    Tick horizon = kNoTick;
+    const auto is_dropped = [&] {
+      if (log().schedule().replicas_with(sound) == nullptr) return true;
+      horizon = log().schedule().horizon();
+      last_compared = log().schedule().recorded();
+      return false;
+    };
+    ensure(comes(is_dropped), "it is not dropped");
+    return horizon - 1;
   }
 
   /// At the last moment at which it counts, the sound replica turns out to have begun this tick with other tiles.
-  void report_a_difference(Tick tick, Process& to) {
-    ensure(comes([&] { return published == tick - 1 && wrong_reports.contains(tick); }), "the tick does not come");
-    Report report = wrong_reports.at(tick);
+  void report_a_difference(Tick tick, Role to) {
+    ensure(comes([&] { return run.checker().highest_published() == tick - 1 && reports.contains(tick); }),
+           "the tick does not come");
+    Report report = reports.at(tick);
     report.sender = report.replicas.front().timing.worker = sound;
     ++report.replicas.front().result.inherited_digest;
-    to.deliver(Received{run.cluster().worker(sound).process.endpoint().address, std::move(report)});
+    const Address from = run.cluster().worker(sound).process.endpoint().address;
+    for (Post* post : run.cluster().posts_of(to)) post->process.deliver(Received{from, report});
   }
 
   void expect_an_alarm_that_doubts_no_saved_tick() {
-    ASSERT_TRUE(comes([&] { return alarm.has_value(); }));
+    ASSERT_TRUE(comes([&] { return !log().metadata().alarm.empty(); }));
     comes([] { return false; }, 5s);
-    EXPECT_GT(saved, 0);
-    EXPECT_LT(saved, alarm->first_in_doubt);
+    EXPECT_LT(log().saved_tick(), log().metadata().first_in_doubt);
   }
-
-  Process& gateway() { return run.cluster().posts_of(Role::gateway).front()->process; }
 
   WatchedRun run;
   WorkerId sound{};
   WorkerId wrong{};
-  Process* leader = nullptr;
-  Tick published = kNoTick;
-  Tick saved = kNoTick;
-  std::optional<Alarm> alarm;
-
- private:
-  void note(const Report& report) {
-    for (const ReplicaReport& replica : report.replicas) {
-      if (replica.timing.worker == wrong) wrong_reports[report.tick] = {report.generation, report.tick, {}, {replica}};
-    }
-  }
-
-  void note(const Entry& entry) {
-    for (const ScheduleChange& change : entry.schedule) {
-      if (std::holds_alternative<Drop>(change) && !dropped_before) dropped_before = horizon;
-      if (const auto* seal = std::get_if<Seal>(&change)) horizon = std::max(horizon, seal->horizon);
-    }
-    for (const MetadataChange& change : entry.metadata) {
-      if (const auto* manifest = std::get_if<Manifest>(&change)) saved = manifest->tick;
-      if (const auto* logged = std::get_if<Alarm>(&change)) alarm = *logged;
-    }
-  }
-
-  std::map<Tick, Report> wrong_reports;
-  Tick horizon = kNoTick;
-  std::optional<Tick> dropped_before;
+  Tick last_compared = kNoTick;
+  std::map<Tick, Report> reports;
 };
 
-TEST_F(Dispute, ByADroppedReplicaDoubtsNoSavedTick) {
-  ASSERT_TRUE(comes([&] { return saved > 0; }));
-  const Tick last_compared = published;
-  const Tick tick = drop_the_sound_replica();
-  report_a_difference(tick, *leader);
+TEST_F(DifferingResult, OfADroppedReplicaDoubtsEveryUncomparedTickAndNoSavedOne) {
+  report_a_difference(drop_the_sound_replica(), Role::coordinator);
   expect_an_alarm_that_doubts_no_saved_tick();
-  // Its reserve was compared too.
-  EXPECT_LE(alarm.value().first_in_doubt, last_compared + 1 + run.plan().run.lead / run.plan().run.period + 1);
+  EXPECT_EQ(log().metadata().first_in_doubt, last_compared + 1);
 }
 
-TEST_F(Dispute, ThatOnlyAGatewaySeesDoubtsNoSavedTickThoughItsAlarmIsLate) {
-  ASSERT_TRUE(comes([&] { return saved > 0; }));
+TEST_F(DifferingResult, ThatOnlyAGatewaySeesDoubtsNoSavedTickThoughItsAlarmIsLate) {
   const Tick tick = drop_the_sound_replica();
   const Duration heals_at = run.now() + 8s;
   run.world().network.should_drop = [&](const Endpoint&, const Send& send) {
     return std::holds_alternative<Command>(send.message) && run.now() < heals_at;
   };
-  report_a_difference(tick, gateway());
+  report_a_difference(tick, Role::gateway);
   expect_an_alarm_that_doubts_no_saved_tick();
 }
 
-TEST_F(Dispute, OfAPairDoubtsNoTickThatBothHaveComputedAlike) {
-  const Tick tick = run.checker().state().schedule().horizon() + 20;
+TEST_F(DifferingResult, OfAPairDoubtsNoTickThatBothHaveComputedAlike) {
+  const Tick tick = log().schedule().horizon() + 20;
   run.world().admits = [&](Process&, Event& event) {
     auto* received = std::get_if<Received>(&event);
     auto* report = received != nullptr ? std::get_if<Report>(&received->message) : nullptr;
-    if (report == nullptr || report->tick != tick || received->from.starts_with("coordinator")) return true;
+    if (report == nullptr || report->tick != tick) return true;
     for (ReplicaReport& replica : report->replicas) {
       if (replica.timing.worker == wrong) replica.result.inherited_digest = 7;
     }
@@ -130,16 +121,10 @@ TEST_F(Dispute, OfAPairDoubtsNoTickThatBothHaveComputedAlike) {
   expect_an_alarm_that_doubts_no_saved_tick();
 }
 
-TEST_F(Dispute, IsNotAwaitedForEverFromAGatewayThatHearsNoLeader) {
-  ASSERT_TRUE(comes([&] { return saved > 0; }));
+TEST_F(DifferingResult, IsNotAwaitedForEverFromAGatewayThatHearsNoLeader) {
   const Tick tick = drop_the_sound_replica();
-  const Address deaf = gateway().endpoint().address;
-  run.world().network.should_drop = [&](const Endpoint&, const Send& send) { return send.to == deaf; };
-  Tick last_saved = kNoTick;
-  run.world().on_log_event = [&](Process&, const LogEvent& note) {
-    if (note.event == "saved") last_saved = std::stoll(note.text.substr(5));
-  };
-  EXPECT_TRUE(comes([&] { return last_saved > tick; }, 10s));
+  run.world().network.should_drop = [](const Endpoint&, const Send& send) { return send.to.starts_with("gateway"); };
+  EXPECT_TRUE(comes([&] { return log().saved_tick() > tick; }, 10s));
 }
 
 }  // namespace

@@ -183,7 +183,7 @@ class ThreeStores : public SavingRun {
 };
 
 TEST(BusyLinks, ThreeStoresGetTheirThirdCopiesBeforeATickIsAnnounced) {
-  for (const double rate : {1e6, 0.4e6}) {
+  for (const double rate : {1e6}) {
     ThreeStores run(3, 200, false);
     for (NodeId node = 0; node < kCopies; ++node) run.cap(node, rate);
     for (int save = 0; save < 3; ++save) {

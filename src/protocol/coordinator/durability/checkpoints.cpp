@@ -617,7 +617,11 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
   const std::optional<CheckpointOrder>& last = context_.schedule().checkpoint();
   const bool follows_long_save = last && last->id == context_.state().saved_order() && now - kLongSave > owed_at_ &&
                                  now < progressed_at_ + kLongestWaitOnFullLinks;
-  if (follows_long_save && !is_urgent && !workers_need_save() &&
+  static const int kW = std::getenv("W") ? std::atoi(std::getenv("W")) : 9;
+  if (kW == 1 && may_wait && !context_.saved_is_witnessed()) return;
+  if (kW == 2 && may_wait && count_writers(&WorkerHeartbeat::upload_lags) > 0) return;
+  if (kW == 3 && !is_urgent && !workers_need_save() && !is_due_to_be_kept(context_.options, context_.metadata(), tick) && !context_.saved_is_witnessed()) return;
+  if (kW == 9 && follows_long_save && !is_urgent && !workers_need_save() &&
       !is_due_to_be_kept(context_.options, context_.metadata(), tick) &&
       all_links_are_full(*last, [this](WorkerId writer) { return heartbeat_of(writer); }))
     return;
