@@ -1,4 +1,6 @@
-# Where the time goes on one-core machines
+# Where the time goes on real machines
+
+**Machines mostly wait, for the one whose host has taken its cores.** One-core machines on shared hosts do not keep the pace. In one run, half as many of two cores did. No run on 1,000 has been made.
 
 ## The questions, written before the runs
 
@@ -114,3 +116,94 @@ We asked for 1,000 machines, and no more than 500 were to be had. These question
 6. Does `storm-600m` on 296 of them gain from the mends, and from passing over spares whose hosts take much? What does a destroyed machine cost?
 7. If one core cannot keep the pace, can half as many machines of two cores?
 8. On 50 machines of 8 cores, where does the time of `storm-2b` go, and what does a destroyed machine cost now that the crew keeps its tiles? This was added before those were borrowed.
+
+### The runs on 500 machines
+
+There were 494 workers' machines, three heads of 8 cores and three clients. These are all the runs, in order. Every tick that came was right, and nothing rolled back.
+d706d986 has the router's mend, a wait that doubles with each false alarm, crews that keep what they rebuild, and the choice of spares. It lacks the last change to the relays.
+`storm-2b` had the forecasters, an input each second and a forced move every 30 s. `storm-600m` had 296 of the machines.
+
+| | to tick | gap p99; worst, ms | worst lag, s | oldest saved, s | machines with tiles in ticks 300 to 449 | evicted | rebuilds begun; called off |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `storm-2b`, d706d986 | 899 | 611; **1,056** | **70**, and 23.5 at tick 449 | 40 | 477 | 9 | 7; 7 |
+| `storm-600m`, d706d986 | 899 | 309; **1,083** | **3.7**, and 0.9 at tick 549 | 25 | 264 | 2 | 5; 5 |
+| `storm-600m`, a34c1554 | **492, where it stood still** | 731; **4,511** | **22** | 46 | 262 | 10 | 77; 72 |
+| `storm-600m`, d706d986, `--use-all-workers` | 549 | 365; **618** | **7.2** | 21 | 292 | 8 | 3; 3 |
+| `storm-600m`, d706d986; one is destroyed at tick 400 | 549 | 341; **2,854** | **7.3**, and 1.1 before the fault | 23 | 262 | 2 | 4; 3 |
+| `storm-2b`, d4218dbd | 449 | 574; **1,352** | **25.6** | 24 | 487 | 12 | 19; 14 |
+| `storm-2b`, d706d986 | 449 | 515; **775** | **17.5** | 32 | 474 | 3 | 3; 3 |
+| the bare lockstep on 484: 88 and 94 ms a tick | | 282; 504 | | | | | |
+
+- **The breakdown came again in a34c1554, and in none of d706d986's five runs.** It again had a storm of false alarms, a deposed leader, and then a worker that did not hear another. We cannot say how much each of the two mends gains by itself.
+- **Passing over spares probably gains.** Ticks 300 to 449 took 103 ms each with it, and 120 with `--use-all-workers`. That is one run of each, and the option also turns off the other reasons for spares. Machines whose hosts turn bad later stay in use.
+- **The start, the links, the saves and the leader held.** Tick 0 came after 3.2 s, a worker's machine was linked to at most 91 others, nine saves were finished, and the leader never changed.
+- **`storm-2b` is hardly faster than in d4218dbd.** Ticks 300 to 449 took 213 and 201 ms, against 207. It was 0.9 s behind at 660 million cells, and 3.2 at a billion. It needs nearly all of 494 machines, so few were passed over.
+- **Its queries fell ever further behind**: 7.7 s at the median and 25 s at p99 in the whole run, though none failed. To tick 449 the median was 0.43 s, and d4218dbd's 0.51.
+  No phase at the gateways had a p99 over 1 s, so they probably queued in their clients, each of which waits for one answer at a time. Inputs showed after up to 2.9 s.
+- **A destroyed machine cost 2.9 s**, against a target of 0.5 and 2.3 on an earlier, better set. Loading took 0.8 s, the replay of 94 ticks 1.3, and the sealed ticks 1.1.
+- Two replicas were not run.
+
+### The table for `storm-2b`
+
+These are ticks 300 to 449 of the first run on 494 one-core machines, with 1.4 to 1.8 billion cells. **A tick took 213 ms. The limit is about 13**, the processor time of the mean step, or 81 with today's other costs spread evenly.
+
+| ms | half of the machines | 90% | the last | the tail |
+| --- | --- | --- | --- | --- |
+| the start | 2,911 | 2,935 | 2,936 | 1 |
+| a tick: the step has begun | 0 | 14 | 113 | 99 |
+| **the step has ended** | 20 | 47 | **197** | **150** |
+| the group's frames are forwarded | 83 | 131 | 241 | 110 |
+| all frames are here | 210 | 222 | 291 | 69 |
+| a save: the mean of the run's whole ones | 6,398 | 7,490 | 9,203 | 1,713 |
+
+| what had the core in a tick, ms | the first 90% | the last machine |
+| --- | --- | --- |
+| computing | 14.9, or 7% | 35.5, of which it ran for about 15 |
+| sending: the worker's loop; the store's; the tunnel and the kernel | 19.6; 3.8; 40.4, or 29% | 26.2; 3.7; 73.8 |
+| disk | 0.9, or 0.4% | 1.4 |
+| **nothing**; nearly all of it is the wait for frames | **137, or 63%** | **3.4** |
+
+The last machine's host took 0.43 s for each second that it ran, against 0.06 for the median machine. It also had a little more work: its step ran for 15.1 ms against 13.3, and it shipped 251 KiB of tiles against 137.
+54 machines were last in these 150 ticks.
+
+### Two cores
+
+This is a third set, of 148 machines, with d706d986. So `storm-600m` had as many cores as above. **Its hosts were better**: the bare lockstep on 144 took 52 ms a tick, with a p99 of 110.
+
+| | gap p99; worst, ms | worst lag, s | least reserve, ms | oldest saved, s |
+| --- | --- | --- | --- | --- |
+| all 900 ticks | 102; 105 | 0.01 | 74 | 9.8 |
+| to tick 549; one is destroyed at tick 400 | 167; **1,275**, and 111 before the fault | 1.3 | | 19 |
+
+Half of the steps had ended after 13 ms, 90% after 24 and the last after 50. A machine sent 135 packets in a tick, where two one-core machines send 188. It is the smallest machine that we have seen keep the pace, on one set, and without queries.
+
+### Eight cores
+
+This is `storm-2b` on a fourth set, of 50, with the forecasters, inputs and forced moves. One machine was destroyed at tick 520, with 1.8 billion cells. The bare lockstep on 36 took 30 ms a tick.
+
+| | to tick | before the fault: worst gap, ms; lag, s | the fault's gap, s | its ticks replayed | worst lag, s | oldest saved, s | queries' p50; p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| d706d986 | 899 | 166; 0.07 | **1.6** | 101 | **2.4**, and 1.6 at the end | **44** | 28; **1,283** |
+| d4218dbd | 599 | 225; 1.8 | **4.6** | 191 | **11.4** | **51** | 97; **4,872** |
+
+d4218dbd had nearly twice the ticks to replay, which flatters the new build. In the new one, loading took 1.0 s, the replay 0.9 and the sealed ticks 0.3, and the reserve hid part of that.
+
+The table is of d706d986's ticks 300 to 510. **They kept their 100 ms. The limit is about 22 ms**: the stepping threads' processor time in a tick, over all the cores.
+
+| ms | half of the machines | 90% | the last | the tail |
+| --- | --- | --- | --- | --- |
+| the start | 1,671 | 1,672 | 1,674 | 2 |
+| a tick: the step has begun | 0 | 28 | 52 | 24 |
+| the step has ended | 38 | 74 | 104 | 30 |
+| all frames are here | 94 | 122 | 143 | 21 |
+| a save: the mean of the run's whole ones | 4,498 | 5,948 | 7,400 | 1,452 |
+
+Of the mean machine's 8 cores, 1.8 computed, and 1.0 ran the loop, the store, the tunnel and the kernel. The host took 0.7, and **4.5 were idle**. A disk had a request for 9% of the time. These are the machines' counters, and not a record of switches.
+The first 90% waited 58 ms for frames, and 4 for the next tick. 38 machines were last in turn. Five of the six that were last most often lost 1.6 to 3.1 cores to their hosts, where the median machine lost 0.4.
+
+## What stands in the way
+
+- **A lockstep waits for every machine.** On the two one-core sets, one with no runtime took about 90 ms a tick. Only leaving machines out can get under that, or giving each shard a second machine.
+  Passing over spares does so cheaply, but only while there are spares. Nothing cheap yet replaces a machine whose host turns bad.
+- **A one-core machine spends four times as long on messages and saves as on its step**, and about 60% of that is in the tunnel and the kernel. A host that takes half of the core then leaves no slack. Saves are a third of the whole.
+- On 8 cores the tail is short, and the cores are idle for over half of the time. A tick there is one step and then one exchange, and they hardly overlap.
