@@ -136,8 +136,9 @@ d706d986 has the router's mend, a wait that doubles with each false alarm, crews
 
 - **The breakdown came again in a34c1554, and in none of d706d986's five runs.** It again had a storm of false alarms, a deposed leader, and then a worker that did not hear another. We cannot say how much each of the two mends gains by itself.
 - **Passing over spares probably gains.** Ticks 300 to 449 took 103 ms each with it, and 120 with `--use-all-workers`. That is one run of each, and the option also turns off the other reasons for spares. Machines whose hosts turn bad later stay in use.
+  **The choice also leaks.** In the end 293 of the 296 had tiles, and 487 of the 494 in `storm-2b`. A run that wants every worker takes a spare as soon as its figure dips under the limit, which is the likely cause. A longer memory is what we would try next.
 - **The start, the links, the saves and the leader held.** Tick 0 came after 3.2 s, a worker's machine was linked to at most 91 others, nine saves were finished, and the leader never changed.
-- **`storm-2b` is hardly faster than in d4218dbd.** Ticks 300 to 449 took 213 and 201 ms, against 207. It was 0.9 s behind at 660 million cells, and 3.2 at a billion. It needs nearly all of 494 machines, so few were passed over.
+- **`storm-2b` is hardly faster than in d4218dbd.** Ticks 300 to 449 took 213 and 201 ms, against 207. It was 0.9 s behind at 660 million cells, and 3.2 at a billion.
 - **Its queries fell ever further behind**: 7.7 s at the median and 25 s at p99 in the whole run, though none failed. To tick 449 the median was 0.43 s, and d4218dbd's 0.51.
   No phase at the gateways had a p99 over 1 s, so they probably queued in their clients, each of which waits for one answer at a time. Inputs showed after up to 2.9 s.
 - **A destroyed machine cost 2.9 s**, against a target of 0.5 and 2.3 on an earlier, better set. Loading took 0.8 s, the replay of 94 ticks 1.3, and the sealed ticks 1.1.
