@@ -66,7 +66,7 @@ std::string_view find_fatal_line(std::string_view output) {
       "runtime/cgo: ",      "  what():  ",        "cannot run ", "error while loading shared libraries"};
   std::size_t first = std::string_view::npos;
   for (const char* sign : kSigns) first = std::min(first, output.find(sign));
-  if (first == std::string_view::npos) return {};
+  if (first == std::string_view::npos) return "";
   output.remove_prefix(output.rfind('\n', first) + 1);
   return output.substr(0, output.find('\n'));
 }
