@@ -40,6 +40,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [What a frame costs a one-core machine](frame-cost.md), and [what an unpaced tick waits for](unpaced-cost.md)
 - [Saves take what the ticks leave](saves-that-yield.md), and have [fewer bytes](fewer-saved-bytes.md)
 - [Those saves and computing ahead, on real machines](real-runs-ahead.md), and [on one quiet machine](quiet-figures.md)
+- [Where the time goes on real machines](where-the-time-goes.md)
 - [What grew on the leader's thread](leader-costs.md), and [starting a thousand machines without all of them](large-cold-start.md)
 - [Between machines, packets cost more than bytes](fewer-packets.md), so [small frames take two hops](forwarding.md)
 - [One overloaded machine](overload.md)
