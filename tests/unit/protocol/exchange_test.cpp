@@ -71,6 +71,14 @@ struct Exchange : testing::Test {
     now += 60ms;
   }
 
+  /// All that a relay sends, at once or when the turns of its copies have come.
+  std::vector<Send> passed_on(StateMachine& worker) {
+    worker.advance(now += kStalledAfter);
+    std::vector<Send> sends = worker.take_effects().sends;
+    std::erase_if(sends, [](const Send& send) { return send.to != "2"; });
+    return sends;
+  }
+
   Instant now;
   WorkerContext context = first_worker(now);
   grid::BatchFormat format{context.kernel->schema()};
@@ -119,21 +127,21 @@ TEST_F(Exchange, AWorkerHoldsOnlyAsMuchForOthersAsItHasRoomFor) {
   const auto worker = make_worker({.kernel = context.kernel}, {.self = context.options.self, .memory_bytes = 48 * MiB});
   const auto pass_on = [&](std::size_t bytes) {
     worker->handle(now, Received{"1", Relay{"2", Frame{.batches = batch_of(grid::Contents::cell_messages, bytes)}}});
-    return worker->take_effects().sends;
   };
-  std::vector<Send> queued;
-  for (int n = 0; n < 50; ++n) std::ranges::move(pass_on(1 * MiB), std::back_inserter(queued));
+  for (int n = 0; n < 50; ++n) pass_on(1 * MiB);
+  std::vector<Send> queued = passed_on(*worker);
   EXPECT_GE(queued.size(), 2);
   EXPECT_LE(queued.size(), 5);
   queued.clear();
-  EXPECT_EQ(pass_on(8 * MiB).size(), 1);
+  pass_on(8 * MiB);
+  EXPECT_EQ(worker->take_effects().sends.size(), 1);
 }
 
 TEST_F(Exchange, TheSubframesOfARelayedMarkerTakeRoomToo) {
   const auto worker = make_worker({.kernel = context.kernel}, {.self = context.options.self, .memory_bytes = 48 * MiB});
   const Frame marker = marker_with({}, std::array{Subframe{.batches = {Bytes::copy_of(std::string(1 * MiB, 'x'))}}});
   for (int n = 0; n < 50; ++n) worker->handle(now, Received{"1", Relay{"2", marker}});
-  const std::size_t queued = worker->take_effects().sends.size();
+  const std::size_t queued = passed_on(*worker).size();
   EXPECT_GE(queued, 2);
   EXPECT_LE(queued, 5);
 }
