@@ -59,6 +59,7 @@ class Run:
         self.min_tick = 0
         self._known_model = None
         self._run_of_lines = None
+        self._lines: list = []
 
     def _get(self, path):
         return json.loads(self._connection.request(path)[1])
@@ -265,10 +266,15 @@ class Run:
     def inputs(self) -> list:
         """Every input that the run has acknowledged, each as {"tick": T, "input": {...}}."""
         headers, lines = self._connection.request("/v1/inputs")
-        self._run_of_lines = headers["Tickgrid-Run"]
-        return [json.loads(line) for line in lines.splitlines()]
+        self._run_of_lines, self._lines = headers["Tickgrid-Run"], lines.splitlines()
+        return [json.loads(line) for line in self._lines]
 
-    def amend(self, drop: "int | dict | Iterable" = (), add: "dict | Iterable" = ()) -> dict:
+    def _line_shown_as(self, item: Any) -> Any:
+        """The line that inputs() last gave in that place. Only a number can tell one of two equal lines."""
+        is_shown = isinstance(item, (int, np.integer)) and not isinstance(item, bool) and 0 <= item < len(self._lines)
+        return json.loads(self._lines[item]) if is_shown and self._lines.count(self._lines[item]) == 1 else item
+
+    def amend(self, drop: "int | str | dict | Iterable" = (), add: "dict | Iterable" = ()) -> dict:
         """Takes inputs back, or adds some in the past. Returns the status of the new run, once that has caught up.
 
         `drop` has items of inputs(), or their places in the list that it last gave. `add` has such items too, with
@@ -278,14 +284,14 @@ class Run:
         def plain(value: Any) -> Any:
             return value.isoformat() if hasattr(value, "isoformat") else value.tolist()
 
-        drop, add = ([one] if isinstance(one, (dict, int, np.integer)) else list(one) for one in (drop, add))
+        drop, add = ([one] if isinstance(one, (dict, str, int, np.integer)) else list(one) for one in (drop, add))
         self._get("/v1/model")
-        is_numbered = not all(isinstance(one, dict) for one in drop)
+        is_numbered = not all(isinstance(one, (dict, str)) for one in drop)
         old = (is_numbered and self._run_of_lines) or self._connection.run
         if old != self._connection.run:
             raise Refused(412, "the run has been amended since inputs() numbered its lines; call that again")
         lines = "".join(json.dumps(line, default=plain) + "\n" for line in add)
-        body = json.dumps({"drop": drop, "add": lines}, default=plain).encode()
+        body = json.dumps({"drop": list(map(self._line_shown_as, drop)), "add": lines}, default=plain).encode()
         headers = {"Content-Type": "application/json"} | naming(old)
         last_tick = json.loads(self._connection.request("/v1/amend", body, headers)[1])["last_tick"] or 0
         patience, reached = Patience(self._connection.patience_s), None

@@ -31,7 +31,11 @@ constexpr Duration kLookEvery = 50ms;
 constexpr Duration kPatience = 120s;
 
 std::string body_for(const AmendArguments& arguments) {
-  json::object body{{"drop", json::value_from(arguments.drop)}};
+  json::array drop;
+  for (const std::string& line : arguments.drop)
+    drop.push_back(line.find(':') != std::string::npos ? json::value(as_valid_utf8(line))
+                                                       : json::value(std::stoull(line)));
+  json::object body{{"drop", std::move(drop)}};
   if (!arguments.add.empty()) {
     const std::string lines = os::read_required_file(arguments.add);
     if (lines != as_valid_utf8(lines))
@@ -42,19 +46,20 @@ std::string body_for(const AmendArguments& arguments) {
   return json::serialize(body);
 }
 
-/// A live input renumbers those that are planned for later ticks, so the user is shown what the numbers mean now.
-void show_dropped(std::span<const u64> drop, std::string_view log) {
+/// A user who has miscounted then sees it.
+void show_dropped(std::span<const std::string> drop, std::string_view log) {
   std::istringstream lines{std::string(log)};
   u64 number = 0;
   for (std::string line; std::getline(lines, line); ++number) {
-    if (std::ranges::count(drop, number) > 0)
+    if (std::ranges::count(drop, std::to_string(number)) > 0)
       fmt::print(stderr, "taking back line {}: {}\n", number, shortened(line, 200));
   }
 }
 
 data::Amendment read_for(const protocol::Excerpt& run, const AmendArguments& arguments, const std::string& body) {
+  data::Amendment amendment = data::Amendment::read({http::name_of(run.run), body}, run);
   show_dropped(arguments.drop, http::InputLogText().of(run.inputs).text());
-  return data::Amendment::read({http::name_of(run.run), body}, run.inputs);
+  return amendment;
 }
 
 void say_how_to_go_on(const protocol::Superseded& old) {
@@ -139,13 +144,13 @@ int amend_live(const AmendArguments& arguments, const std::string& body) {
   gateway.keep_to_one_run();
   require_success(gateway, retry_while_unavailable(gateway, [&] { return gateway.get("/v1/model", kStatusTimeout); }));
   // A run that has halted may not vouch for its inputs, and is amended all the same if it can be.
-  if (const net::HttpAnswer log = gateway.get("/v1/inputs", kStatusTimeout); log.status == 200)
-    show_dropped(arguments.drop, log.body);
+  const net::HttpAnswer log = gateway.get("/v1/inputs", kStatusTimeout);
   const http::AmendmentRequest request{gateway.run(), body};
   const auto send = [&] {
     return is_live(where) ? gateway.post("/v1/amend", kAnswerTimeout, {body}) : net::HttpAnswer{410};
   };
   const net::HttpAnswer answer = retry_while_unavailable(gateway, send);
+  if (answer.status == 200 && log.status == 200) show_dropped(arguments.drop, log.body);
   if (answer.status != 200 && !is_live(where)) return report_from_folder(where.dir, request);
   if (answer.status == 400 || answer.status == 409 || answer.status == 413) refuse(answer);
   if (answer.status == 0 || answer.is_unavailable())

@@ -25,7 +25,7 @@ bool Amender::poll(const cluster::RunStatus& status) {
   try {
     vetted_ = vetting_.get();
     if (status.intent != "stop") return true;
-    answer({409, kRunIsEnding});
+    answer({503, kRunIsEnding});
   } catch (const UserError& refusal) {
     answer({400, refusal.what()});
   } catch (const std::exception& failure) {
@@ -46,7 +46,7 @@ void Amender::begin_vetting(const cluster::RunStatus& status) {
 Amender::Vetted Amender::vet(const std::stop_token& stop) const {
   data::GatewaySource run(gateways(), scenario_, [stop] { return stop.stop_requested(); });
   Vetted vetted{.run = run.excerpt(0)};
-  vetted.amendment = data::Amendment::read(request_.value(), vetted.run.inputs);
+  vetted.amendment = data::Amendment::read(request_.value(), vetted.run);
   data::AmendedRun(run, vetted.amendment, data::AmendedRun::Vetting::needed).superseded();
   return vetted;
 }

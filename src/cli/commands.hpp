@@ -163,7 +163,7 @@ struct AmendArguments {
   std::vector<Path> stores;
   Path from;
   Path out;
-  std::vector<u64> drop;
+  std::vector<std::string> drop;  ///< numbers of lines, or their names
   Path add;
 };
 

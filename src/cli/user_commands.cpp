@@ -357,16 +357,22 @@ void add_snapshot(CommandLine& line) {
            "The run's scenario, if its stores or its gateway lack some of it");
 }
 
+/// The run judges a name.
+std::string number_or_name(std::string& line) {
+  if (line.find(':') != std::string::npos) return {};
+  return whole_number(0, std::numeric_limits<std::int32_t>::max())(line);
+}
+
 void add_amend(CommandLine& line) {
   auto [command, amend] =
       line.add<AmendArguments>(kOperate, "amend", "Take inputs back, or add some in the past, and catch up");
   CLI::App& run = add_location(command, amend.where);
   run.add_option("--stores", amend.stores, "The data folders of a cluster that has been stopped")->type_name("FOLDER");
   add_path(run, "--from", "FOLDER", amend.from, "A snapshot");
-  command.add_option("--drop", amend.drop, "Take back these lines of GET /v1/inputs, counted from 0")
+  command.add_option("--drop", amend.drop, "Take back these lines of GET /v1/inputs, counted from 0, or by name")
       ->type_name("N")
       ->delimiter(',')
-      ->transform(whole_number(0, std::numeric_limits<std::int32_t>::max()));
+      ->transform(CLI::Validator(number_or_name, ""));
   add_path(command, "--add", "FILE", amend.add, "Inputs to add, a line for each, with its `tick` or `time`");
   add_path(command, "--out", "FOLDER", amend.out, "With --stores or --from: a new folder for the amended snapshot");
 }

@@ -1,6 +1,7 @@
 """Taking inputs back and adding them in the past, under `up` and by the steps for a cluster."""
 
 import json
+import re
 import signal
 import subprocess
 import threading
@@ -158,6 +159,49 @@ def test_a_mistake_is_refused_and_disturbs_nothing(up, scenario, options, tmp_pa
     assert cluster.processes("gateway") == processes
 
 
+FAR_AHEAD = [{"tick": 900_000, "input": new_fire(8)}, {"tick": 900_001, "input": new_fire(9)}]
+
+
+def names_in_refusal(cluster, numbers, lines):
+    """The command refuses these numbers, and shows just these lines."""
+    told = tickgrid("amend", "--dir", cluster.run_dir, "--drop", numbers)
+    assert told.returncode == 2 and "taking back" not in told.stderr, told.stderr
+    named = re.findall(r"is now (\S+), which is ([^;]+)", told.stderr)
+    assert [json.loads(line) for _, line in named] == lines
+    return [name for name, _ in named]
+
+
+def test_a_number_that_may_have_been_another_lines_is_refused(up, scenario, tmp_path):
+    plan = [PLANNED[0], *FAR_AHEAD]
+    options = dict(tick_ms=20, inputs=write_inputs(tmp_path / "plan.jsonl", plan))
+    cluster = up(scenario, 1, **options)
+    run = cluster.await_tick(5)["run"]
+    live = {"tick": cluster.gateway.add_input(new_fire(1), "another client's"), "input": new_fire(1)}
+    assert ask_to_amend(cluster, run, {"drop": [1]}).status == 400
+    _, name = names_in_refusal(cluster, "0,1,2", [live, FAR_AHEAD[0]])
+    assert inputs_of(cluster) == [PLANNED[0], live, *FAR_AHEAD]
+    succeed("amend", "--dir", cluster.run_dir, "--drop", f"0,{name}")
+    assert inputs_of(cluster) == [live, FAR_AHEAD[1]]
+
+    assert "no line has the name" in tickgrid("amend", "--dir", cluster.run_dir, "--drop", name).stderr
+    [name] = names_in_refusal(cluster, 0, [live])
+    cluster.finish_after(live["tick"])
+    assert names_in_refusal(cluster, 0, [live]) == [name]
+    succeed("amend", "--dir", cluster.run_dir, "--drop", name)
+    assert inputs_of(up(scenario, 1, **options)) == [FAR_AHEAD[1]]
+
+
+def test_the_python_client_drops_the_line_that_it_has_shown(up, scenario, tmp_path):
+    cluster = up(scenario, 1, tick_ms=20, inputs=write_inputs(tmp_path / "plan.jsonl", FAR_AHEAD))
+    cluster.await_tick(1)
+    operator = client.Run(cluster.gateway.url, patience_s=TIMEOUT_S)
+    assert operator.inputs() == FAR_AHEAD
+    live = {"tick": cluster.gateway.add_input(new_fire(1), "another client's"), "input": new_fire(1)}
+    with pytest.warns(client.Superseded):
+        operator.amend(drop=0)
+    assert inputs_of(cluster) == [live, FAR_AHEAD[1]]
+
+
 BEFORE_THE_COMMIT = ["vetted", "stopped", "ended", "drafted"]
 AFTER_IT = ["committed", "emptied:2", "emptied:5", "cleared", "replaced"]
 
@@ -178,6 +222,19 @@ def test_a_crash_at_any_step_leaves_one_whole_run(up, scenario, options, tmp_pat
     assert (cluster.gateway.status()["run"] != old["run"]) == stands
     assert (cluster.run_dir / "superseded" / old["run"] / "snapshot.json").exists() == stands
     assert not list(cluster.run_dir.glob("amendment")) + list(cluster.run_dir.glob("amendment.draft"))
+
+
+def test_a_request_that_is_repeated_after_a_crash_is_not_refused_for_good(up, scenario, options):
+    cluster = up(scenario, 1, environment={"TICKGRID_STRIKE": "amend_stopped:kill"}, **options)
+    old = cluster.await_tick(30)
+    tickgrid("amend", "--dir", cluster.run_dir, "--drop", 1)
+    assert cluster.up.wait(TIMEOUT_S) == -signal.SIGKILL
+    eventually("its folder to be free", lambda: not is_held(cluster.run_dir / "lock"))
+    # The log says that the run is stopped, until it has begun again. post() repeats a request that gets 503.
+    cluster = up(scenario, 1, **options)
+    assert cluster.gateway.post("/v1/amend", {"drop": [1]}, {"Tickgrid-Run": old["run"]}).json()["run"] == old["run"]
+    cluster.await_status("the new run", lambda now: now["supersedes"])
+    assert inputs_of(cluster) == [PLANNED[0]]
 
 
 def test_a_crash_of_the_new_run_before_it_has_caught_up_loses_nothing(up, scenario, options, tmp_path):

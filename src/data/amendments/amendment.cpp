@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
+#include <ranges>
 #include <set>
 
 #include "base/strict_json.hpp"
+#include "base/utf8.hpp"
 #include "data/start.hpp"
 #include "http/formats/json.hpp"
 #include "os/build.hpp"
@@ -19,6 +21,8 @@ namespace json = boost::json;
 constexpr std::size_t kMostSuperseded = 64;
 /// An input is within a line, a list and the request.
 constexpr std::size_t kMostDepth = kMostJsonDepth + 3;
+/// In one refusal.
+constexpr std::size_t kMostNamed = 16;
 
 /// Two texts of one input are then equal, however each spells its numbers.
 bool is_same(const json::value& one, const json::value& other) {
@@ -32,6 +36,31 @@ bool is_same(const json::value& one, const json::value& other) {
   return one.get_object().size() == other.get_object().size() && std::ranges::all_of(one.get_object(), is_in_other);
 }
 
+/// Unlike its number, this never comes to mean another line.
+std::string name_of(const protocol::Input& input) {
+  return fmt::format("{}:{:08x}", input.tick, u32(protocol::hash_of_input(input.key, input.json)));
+}
+
+/// How many of the first lines have never had another number. A live input goes in before those that are planned for
+/// later ticks, and after an amendment nothing tells what the lines were.
+std::size_t count_steady_lines(const protocol::Excerpt& run) {
+  if (run.origin && !run.origin->superseded.empty()) return 0;
+  const auto first_live = std::ranges::find_if_not(run.inputs, protocol::is_planned);
+  const bool has_cut_in = std::any_of(first_live, run.inputs.end(), protocol::is_planned);
+  return has_cut_in ? first_live - run.inputs.begin() : run.inputs.size();
+}
+
+[[noreturn]] void refuse_numbers(const std::set<std::size_t>& numbers, std::span<const protocol::Input> inputs) {
+  std::string text =
+      "drop: an amendment or a live input has renumbered the lines, so give a line's name for its number";
+  for (const std::size_t number : numbers | std::views::take(kMostNamed)) {
+    const protocol::Input& input = inputs[number];
+    text += fmt::format(R"(; line {} is now {}, which is {{"tick":{},"input":{}}})", number, name_of(input), input.tick,
+                        shortened(input.json, 200));
+  }
+  throw UserError(text);
+}
+
 /// Of equal lines, it is the first that is not `taken`.
 std::size_t line_meant_by(const json::value& entry, std::span<const protocol::Input> inputs,
                           const std::set<std::size_t>& taken) {
@@ -40,9 +69,15 @@ std::size_t line_meant_by(const json::value& entry, std::span<const protocol::In
     throw UserError(fmt::format("drop: there is no line {}; the input log has {}, counted from 0",
                                 json::serialize(entry), inputs.size()));
   }
+  if (entry.is_string() && entry.get_string().find(':') != json::string::npos) {
+    const auto named = std::ranges::find(inputs, std::string_view(entry.get_string()), name_of);
+    if (named != inputs.end()) return named - inputs.begin();
+    throw UserError(
+        fmt::format("drop: no line has the name {:.100}; an amendment gives them new ones", json::serialize(entry)));
+  }
   const json::object* line = entry.if_object();
   if (line == nullptr || !line->contains("tick") || !line->contains("input"))
-    throw UserError(R"(drop: give a line's number, or the line itself, as in {"tick": 5, "input": {...}})");
+    throw UserError(R"(drop: give a line's number, its name, or the line itself, as in {"tick": 5, "input": {...}})");
   for (std::size_t n = 0; n < inputs.size(); ++n) {
     if (is_same(line->at("tick"), inputs[n].tick) && !taken.contains(n) &&
         is_same(line->at("input"), parse_strictly(inputs[n].json)))
@@ -113,16 +148,22 @@ std::vector<protocol::Superseded> with_this_run(const protocol::Excerpt& run, Ti
 
 }  // namespace
 
-Amendment Amendment::read(const http::AmendmentRequest& request, std::span<const protocol::Input> inputs) {
+Amendment Amendment::read(const http::AmendmentRequest& request, const protocol::Excerpt& run) {
   const json::value body = parse_strictly(request.body, kMostDepth);
   constexpr const char* kForm = R"(an amendment looks like {"drop": [3], "add": [{"tick": 5, "input": {...}}]})";
   if (!body.is_object()) throw UserError(kForm);
   Amendment amendment{.hash = request.hash(), .name_of_added = "add"};
+  const std::size_t steady_lines = count_steady_lines(run);
   std::set<std::size_t> lines;
+  std::set<std::size_t> doubtful;
   for (const json::key_value_pair& member : body.get_object()) {
     const json::value& value = member.value();
     if (member.key() == "drop" && value.is_array()) {
-      for (const json::value& entry : value.get_array()) lines.insert(line_meant_by(entry, inputs, lines));
+      for (const json::value& entry : value.get_array()) {
+        const std::size_t line = line_meant_by(entry, run.inputs, lines);
+        lines.insert(line);
+        if (entry.is_number() && line >= steady_lines) doubtful.insert(line);
+      }
     } else if (member.key() == "add") {
       amendment.added = lines_of(value);
     } else if (member.key() == "file" && value.is_string() && !value.get_string().empty()) {
@@ -131,7 +172,8 @@ Amendment Amendment::read(const http::AmendmentRequest& request, std::span<const
       throw UserError(fmt::format("{:.100}: {}", std::string_view(member.key()), kForm));
     }
   }
-  for (const std::size_t line : lines) amendment.dropped.push_back(inputs[line]);
+  if (!doubtful.empty()) refuse_numbers(doubtful, run.inputs);
+  for (const std::size_t line : lines) amendment.dropped.push_back(run.inputs[line]);
   if (amendment.added.empty()) amendment.name_of_added = "drop";
   return amendment;
 }

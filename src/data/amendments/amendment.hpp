@@ -7,8 +7,8 @@
 namespace tickgrid::data {
 
 struct Amendment {
-  /// Reads the request for a run with these inputs. Throws a UserError.
-  static Amendment read(const http::AmendmentRequest& request, std::span<const protocol::Input> inputs);
+  /// Reads the request for this run. Throws a UserError, also for a number that may once have been another line's.
+  static Amendment read(const http::AmendmentRequest& request, const protocol::Excerpt& run);
 
   u64 hash = 0;  ///< the request's
   /// Their keys tell them in a log that has grown since.
