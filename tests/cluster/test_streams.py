@@ -2,12 +2,13 @@
 
 import http.client
 import os
+import re
 import signal
 import time
 from contextlib import closing
 
 import pytest
-from cluster import TIMEOUT_S, eventually
+from cluster import TIMEOUT_S, eventually, tickgrid
 from hotspot import steady_fire
 
 
@@ -48,13 +49,20 @@ def test_a_stream_of_ticks_whose_archive_is_lost_gets_503(up, endless):
     cluster = up(endless, 1, tick_ms=0)
 
     def archives():
-        return sorted(cluster.run_dir.glob("stores/*/archive*"), key=lambda path: int(path.name.split("-")[1]))
+        return list(cluster.run_dir.glob("stores/*/archive*"))
 
-    # Once a second one is being written, the first has left the log.
-    eventually("two archives", lambda: len({path.stem for path in archives()}) > 1)
+    def report():
+        return tickgrid("verify", "--dir", cluster.run_dir).stdout
+
+    def two_are_listed():
+        """A file alone proves nothing, since a deposed leader may have left it."""
+        return len({path.stem for path in archives()}) > 1 and re.search(r"(?m)^(?!1 )\d+ archives of", report())
+
+    eventually("an archive", archives)
+    eventually("two archives", two_are_listed)
+    cluster.await_all_stores()
     cluster.gateway.post("/v1/pause")
-    copies = [store / f"{archives()[0].stem}.chunk" for store in cluster.run_dir.glob("stores/*")]
-    eventually("the first one's last copy", lambda: all(copy.exists() for copy in copies))
+    eventually("their last copies", lambda: "archives of" in (now := report()) and "/archive-" not in now)
     for archive in archives():
         archive.unlink(missing_ok=True)
     old = cluster.processes("gateway")[0]["pid"]

@@ -19,8 +19,16 @@ def rest_and_save(trial):
     tick = trial.command("pause")
     trial.wait_for("it rests", lambda status: status["tick"] == tick)
     assert trial.command("save") == tick
-    contents = {name: paths[0].read_bytes() for name, paths in chunks.saved_files(trial.having("store")).items()}
-    wait_for_copies(trial.having("store"), contents)
+    stores = trial.having("store")
+
+    def listed():
+        written, names = chunks.names_on(stores), chunks.listed_names(trial)
+        kinds = "checkpoint", "archive"
+        return all(chunks.newest_entry(kind, names) >= chunks.newest_entry(kind, written) for kind in kinds) and names
+
+    names = wait_until("the log lists the newest checkpoint and archive that are on a disk", listed)
+    contents = {name: paths[0].read_bytes() for name, paths in chunks.copies_of(stores, names).items()}
+    wait_for_copies(stores, contents)
     return contents
 
 
@@ -84,18 +92,16 @@ def test_old_ticks_and_inputs_outlive_their_disks(tmp_path, mode):
         stores = trial.having("store")
         for tick in range(100, 1500, 100):
             trial.wait_for(f"tick {tick} is saved", lambda status: status["saved_tick"] >= tick)
-        wait_until(
-            "there is an archive", lambda: any(name.startswith("archive") for name in chunks.saved_files(stores))
-        )
+        wait_until("there is an archive", lambda: chunks.newest_entry("archive", chunks.names_on(stores)))
         with trial.fault("each store in turn loses its disk, and then all is killed", may_roll_back=True):
             empty_in_turn(stores, rest_and_save(trial))
             trial.restart_everything()
             trial.command("resume")
 
 
-def damage_a_copy_of_each(stores, chance):
+def damage_a_copy_of_each(stores, names, chance):
     """Returns what each damaged file held."""
-    sound = {path: path.read_bytes() for path in map(chance.choice, chunks.saved_files(stores).values())}
+    sound = {path: path.read_bytes() for path in map(chance.choice, chunks.copies_of(stores, names).values())}
     chunks.spoil(sound, chance)
     return sound
 
@@ -105,13 +111,13 @@ def test_running_stores_mend_damaged_files(tmp_path):
         stores, chance = trial.having("store"), random.Random(1)
         with trial.fault("a copy of each chunk is damaged", may_roll_back=True):
             contents = rest_and_save(trial)
-            damage_a_copy_of_each(stores, chance)
+            damage_a_copy_of_each(stores, contents, chance)
             wait_for_copies(stores, contents)
             # The leader may save the tick anew after a long standstill, so this comes last, and needs no mending.
             with contextlib.ExitStack() as pauses:
                 for store in stores:
                     pauses.enter_context(store.at_a_standstill())
-                damaged = damage_a_copy_of_each(stores, chance)
+                damaged = damage_a_copy_of_each(stores, contents, chance)
                 verdict = trial.verify()
                 for path, content in damaged.items():
                     path.write_bytes(content)
@@ -125,7 +131,7 @@ def test_one_good_copy_is_enough(tmp_path):
         with trial.fault("all is killed, and all copies but one are damaged", may_roll_back=True):
             contents = rest_and_save(trial)
             crash_together(trial.machines)
-            for paths in chunks.saved_files(stores).values():
+            for paths in chunks.copies_of(stores, contents).values():
                 chunks.spoil(chance.sample(paths, len(paths) - 1), chance)
             chunks.flip_a_bit(stores[0].disk / "store/witness", chance)
             chunks.cut_off(stores[1].disk / "store/witness", chance)
@@ -142,7 +148,7 @@ def test_without_a_good_copy_it_falls_back_and_still_gives_right_answers(tmp_pat
             contents = rest_and_save(trial)
             crash_together(trial.machines)
             name = max((name for name in contents if name.startswith("checkpoint")), key=lambda n: len(contents[n]))
-            chunks.spoil(chunks.saved_files(stores)[name], chance)
+            chunks.spoil(chunks.copies_of(stores, contents)[name], chance)
             trial.restart_everything()
             trial.command("resume")
         assert any("gone from all its stores" in machine.logged("coordinator") for machine in trial.machines)

@@ -1,17 +1,34 @@
 """The stores' files, as docs/reference/formats.md names them, and ways to spoil them."""
 
 import contextlib
+import re
+import shutil
 from collections import defaultdict
 
 
-def saved_files(stores):
-    """Of a run that rests on its saved tick: {name: paths}, for the newest checkpoint and all archives."""
-    copies = defaultdict(list)
-    for store in stores:
-        for path in store.disk.glob("store/*.chunk"):
-            copies[path.name].append(path)
-    newest = max(int(name.split("-")[1]) for name in copies if name.startswith("checkpoint"))
-    return {name: copies[name] for name in sorted(copies) if name.startswith((f"checkpoint-{newest}-", "archive-"))}
+def listed_names(trial):
+    """The files that the log lists, for the saved tick and as archives. A disk may also have some that a deposed leader
+    was writing, which nobody needs or repairs. Shown stores without any file, `verify` names each listed one as lost.
+    """
+    bare_disks = [trial.folder / "bare" / store.name for store in trial.having("store")]
+    for store, bare in zip(trial.having("store"), bare_disks):
+        (bare / "store").mkdir(parents=True, exist_ok=True)
+        shutil.copy(store.disk / "owner", bare)
+    return sorted(set(re.findall(r"(?m)^lost: (\S+\.chunk)$", trial.verify(bare_disks).stdout)))
+
+
+def names_on(stores):
+    return {path.name for store in stores for path in store.disk.glob("store/*.chunk")}
+
+
+def newest_entry(kind, names):
+    """Of the files of checkpoints, or of archives. It is 0 if there is none."""
+    return max((int(name.split("-")[1]) for name in names if name.startswith(kind)), default=0)
+
+
+def copies_of(stores, names):
+    """The paths of each file, by its name."""
+    return {name: [path for store in stores if (path := store.disk / "store" / name).exists()] for name in names}
 
 
 def holders(stores):

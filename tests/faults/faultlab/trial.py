@@ -319,8 +319,8 @@ class Trial:
         for machine in self.machines:
             machine.start()
 
-    def verify(self):
-        disks = [machine.disk for machine in self.having("store")]
+    def verify(self, disks=()):
+        disks = disks or [machine.disk for machine in self.having("store")]
         hosts_file = self.machines[0].hosts_file
         return tickgrid("verify", "--cluster", self.cluster, "--data", *disks, check=False, hosts_file=hosts_file)
 
