@@ -33,7 +33,7 @@ GPX tracks, a GeoPackage with no CRS, and roads of one point were refused, and a
 
 ## Left open
 
-All but the second have since been mended: [observations](days-news.md), and [the files](bug-guessed-units.md).
+All but the second have since been mended: [observations](days-news.md), and [the files](bugs/bug-guessed-units.md).
 
 - **An observation is refused if the whole landscape would not fit the workers**, and the message says "make it smaller". Two workers of 2 GiB take 142 million cells, so 12 km at 1 m.
   The model can wake a sleeping tile only by saying that it ignites, and does not know which tiles exist. Bounding the fire by its top speed covers any landscape within hours.

@@ -27,8 +27,8 @@ The run resumed each time, and without a feed `final` was whole.
 | promise | why |
 | --- | --- |
 | P38, P40 | The case expects a checked upgrade after a crash, which is refused on purpose. A copy that stops the run first held. |
-| P52 | [The paused drain](bug-paused-drain.md). |
-| P54 | A worker that ran a quarter of the time was not named in 12 s. The others' steps varied from 5 to 50 ms too, which fits [the known issue](bug-starved-worker-on-a-busy-host.md). It was not tried on a quiet host. |
+| P52 | [The paused drain](bugs/bug-paused-drain.md). |
+| P54 | A worker that ran a quarter of the time was not named in 12 s. The others' steps varied from 5 to 50 ms too, which fits [the known issue](bugs/bug-starved-worker-on-a-busy-host.md). It was not tried on a quiet host. |
 | P68 | `/healthz` and `/readyz` need no token, on purpose. |
 
 One wildfire no longer fills its workers within the case's minute. A copy with cells of 1 m did, and held on 61e92ed6.
@@ -84,7 +84,7 @@ That is longer than the 75 s that the systemd unit allows. Nothing was lost. The
 
 ### P54 is the known limit of a starved host
 
-The cause is [as recorded](bug-starved-worker-on-a-busy-host.md). To test that, the case was run with more and with less contention. A copy also read from the kernel
+The cause is [as recorded](bugs/bug-starved-worker-on-a-busy-host.md). To test that, the case was run with more and with less contention. A copy also read from the kernel
 how much of its runnable time each worker's busiest thread waited for a core. These are all the runs:
 
 | cores | workers' wait for a core | the starved worker is named |

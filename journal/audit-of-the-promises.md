@@ -14,19 +14,19 @@ known issues break promises that are marked as held here. Each trial ran once, w
 
 | broken | how | since then |
 | --- | --- | --- |
-| P33, P40 | After a machine has come back with an old disk and its old shared memory, the run halts until the operator acts. | [Open](bug-restored-machine-halts.md). |
-| P29, P30, P33 | A folder that has lost all three of its marks stays out. | [Open](bug-both-owner-files-lost.md). |
+| P33, P40 | After a machine has come back with an old disk and its old shared memory, the run halts until the operator acts. | [Open](bugs/bug-restored-machine-halts.md). |
+| P29, P30, P33 | A folder that has lost all three of its marks stays out. | [Open](bugs/bug-both-owner-files-lost.md). |
 | P47 | Two restarted machines of three wait for the third store, or for `trust-log`, even after a `stop`. | [After a crash no safe rule can do better](bug-two-of-three-wait.md). |
-| P52 | A drain of a paused run begins a new generation. | [Open](bug-paused-drain.md). |
-| P58 | A `node` that was frozen or cut off at the end does not exit. | [Open](bug-absent-node-misses-the-end.md). |
-| P19 | After a paused run is started again, the status gives each worker 0 cells. No trial checks this. | [Fixed](bug-restarted-pause-has-no-cells.md). |
+| P52 | A drain of a paused run begins a new generation. | [Open](bugs/bug-paused-drain.md). |
+| P58 | A `node` that was frozen or cut off at the end does not exit. | [Open](bugs/bug-absent-node-misses-the-end.md). |
+| P19 | After a paused run is started again, the status gives each worker 0 cells. No trial checks this. | [Fixed](bugs/bug-restarted-pause-has-no-cells.md). |
 | P16, P38, P44, P48, P54 | Five trials missed a limit of time. `trust-log` was answered in 8.52 s. Another build was not named in time after a crash. Two takeovers with bad name lookups took 3.3 and 4.3 s. A link of 2 Mbit/s cost a rollback, and 60 s without a save. | Not explained. All had held at 6c6397a. To tell a new bug from the host's load, we ran them once more with the same seed on both commits, side by side on a quieter host, and all held on both. That points to the load, and does not prove it. |
 
 One more trial halted because it emptied two of etcd's five disks while a third member was still rejoining. That is beyond the promise.
 
-The audit before, at 6c6397a with seed 81, broke the promises of the first six rows, and P43, P54 and P60. P43 is [fixed](bug-replaying-while-loading.md). The faults behind
-[P54](bug-starved-worker-on-a-busy-host.md) and [P60](bug-large-inputs-in-one-tick.md) are still open, though they did not show this time.
-An audit at 2abd1d4 found one fault that lost saved ticks and inputs and gave wrong ticks, which is [fixed](bug-frozen-leader.md).
+The audit before, at 6c6397a with seed 81, broke the promises of the first six rows, and P43, P54 and P60. P43 is [fixed](bugs/bug-replaying-while-loading.md). The faults behind
+[P54](bugs/bug-starved-worker-on-a-busy-host.md) and [P60](bugs/bug-large-inputs-in-one-tick.md) are still open, though they did not show this time.
+An audit at 2abd1d4 found one fault that lost saved ticks and inputs and gave wrong ticks, which is [fixed](bugs/bug-frozen-leader.md).
 
 The simulator passed all of 50,000 fresh seeds at 17350fc, from 5000001 on.
 
@@ -244,7 +244,7 @@ There were three findings on that build. None of them changed an answer.
 - When a fire that had needed 18 workers went out, 10 stayed in use, where the documents said eight. That is fixed, and
   `test_takeovers_while_spares_join_and_leave_cost_no_rollback` is in the suite.
 - When a worker that sent 13 Mbit/s was capped at 4, it was evicted within 4 s, but handing over its tiles took about 50 s. Some ticks took
-  over 7 s, and nothing was saved meanwhile. That has [since been fixed](bug-slow-link-stops-saving.md). On 00b6c6a, the saved tick stood still for up to 56 s in the trials with a capped link.
+  over 7 s, and nothing was saved meanwhile. That has [since been fixed](bugs/bug-slow-link-stops-saving.md). On 00b6c6a, the saved tick stood still for up to 56 s in the trials with a capped link.
 
 ## Promised, but not checked by this audit
 

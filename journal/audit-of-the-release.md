@@ -21,7 +21,7 @@ That audit does not check P21, P37, P73, P75 and P76. One of its wildfires no lo
 | what | on | why |
 | --- | --- | --- |
 | P38, P40, P52, P68; a `node` that was frozen for 12 s exits with 1 | both | [As before](audit-of-the-last-fixes.md#the-promises). |
-| P54: a starved worker is not named in 12 s, in 4 trials of 4 | both | It fits [the known issue](bug-starved-worker-on-a-busy-host.md), and 7f33610e failed beside it. No quiet host was tried. |
+| P54: a starved worker is not named in 12 s, in 4 trials of 4 | both | It fits [the known issue](bugs/bug-starved-worker-on-a-busy-host.md), and 7f33610e failed beside it. No quiet host was tried. |
 | P54: a link of 2 Mbit/s costs 44 s and a rollback | a1e99fae | Two moves of 1.8 MB from that worker had just been sealed. Its links timed out, the frames were sent again, and one tick took 30 s. The leader then rolled back, as it may when a save is 36 s late. With a move every 0.1 s, that happened in 2 trials of 3, and in 3 of 3 on 7f33610e. |
 | P50: a gap of 0.21 s in a move | a1e99fae | The case asks to run alone. The load is the likely cause. It was not repeated. |
 | Two slow links stop the saving for over 62 s, with seed 1 | both | A known issue. Seeds 2 and 3 took 47 and 49 s on 2927e63b. 7f33610e took 47 s with all three, and c59454af once took 68. **These are too few runs to say that it is no worse.** |

@@ -24,7 +24,7 @@ Of the 115 scripts for defects 1 to 116, 113 ended with "gone". Four of them nee
 | --- | --- | --- |
 | `removing-machines` | draining a paused run began a new generation | the product: a known issue |
 | `interface` | `/healthz` and `/readyz` need no token | the case: they are open on purpose |
-| `slow-processor` | a starved worker was not named in 12 s | probably [the known issue](bug-starved-worker-on-a-busy-host.md). At a load of 170 its steps were no longer than the others', and the run kept its pace. **Not run on a quiet host** |
+| `slow-processor` | a starved worker was not named in 12 s | probably [the known issue](bugs/bug-starved-worker-on-a-busy-host.md). At a load of 170 its steps were no longer than the others', and the run kept its pace. **Not run on a quiet host** |
 | script 26 | not set up: a step took 46 ms, where it needs under 45 | load. It was "gone" in a second run |
 | script 112 | after 60 s the reason was "etcd does not answer" | probably load, which was 175. That is not the defect, which blamed the stores after 30 s. It was "gone" in a second run, on four cores |
 

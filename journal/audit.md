@@ -37,7 +37,7 @@ Nothing tells the leader that the link has healed, so the worker is simply tried
 intervals. The simulator now bars a worker for good, and demands that the run finishes. These waits are judgement, not
 measurement.
 
-A worker that cannot *load* from the stores after a rollback was left open then, and [has since been dealt with](bug-worker-cannot-load.md).
+A worker that cannot *load* from the stores after a rollback was left open then, and [has since been dealt with](bugs/bug-worker-cannot-load.md).
 
 ## The second audit
 

@@ -16,7 +16,7 @@ tables were made after published listings, and the other files from what the tes
 | LANDFIRE's trees with a user's own elevations in feet, and slopes from `gdaldem` | Three times too steep | Slopes with fractions are not LANDFIRE's, so it asks |
 | `wind_knots` beside another speed that disagrees | The other won | Refused, like the other pairs |
 
-With `slope_unit`, slopes from feet still bore out "metres". The import [now asks there too](bug-classes-of-feet.md).
+With `slope_unit`, slopes from feet still bore out "metres". The import [now asks there too](bugs/bug-classes-of-feet.md).
 
 A few sound files were refused, each with its cause: Open-Meteo's with both `precipitation` and `rain`, an airport's `T` for a trace, Environment Canada's with an empty column of rain,
 times written as `20240801T100000`, and ERA5's older netCDFs that have two `expver`. The four tables are now read.

@@ -26,4 +26,4 @@ machine, and give the other users one share of their own.
 The difference is within the noise. Larger fires were not measured. Other users can no longer read a local run either, so a Prometheus that
 runs as another user cannot read the gateway's `/metrics`. On a kernel without `inet_diag` the gateway of an `up` serves nobody.
 
-Another user could still take a port of etcd's while its member was down, until [`up` came to listen on them itself](bug-etcd-on-loopback.md).
+Another user could still take a port of etcd's while its member was down, until [`up` came to listen on them itself](bugs/bug-etcd-on-loopback.md).

@@ -6,7 +6,7 @@
 
 **Cause.** Only the gateway's own memory knew what it had published.
 
-**Fix.** It keeps the fingerprint of each unrecorded tick in memory of its supervisor's, and the next process compares those. That takes no message and no disk, so guarantees 25 and 31 are untouched. If the whole machine is lost at that moment, [so is the evidence](bug-resumed-from-a-doubted-tick.md#what-cannot-be-fixed).
+**Fix.** It keeps the fingerprint of each unrecorded tick in memory of its supervisor's, and the next process compares those. That takes no message and no disk, so guarantees 25 and 31 are untouched. If the whole machine is lost at that moment, [so is the evidence](bugs/bug-resumed-from-a-doubted-tick.md#what-cannot-be-fixed).
 
 **Test.** `GATEWAY_REMEMBERS` in `replica_agreement.pml`, and `GatewayFollows.ATickThatAnEarlierProcessPublishedIsComparedWithTheLog`.
 

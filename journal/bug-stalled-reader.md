@@ -1,7 +1,7 @@
 # `up --json` waited for ever for a reader that had stalled
 
 **How it showed.** With a pipe that nobody read, a finished run kept its whole cluster up. After SIGTERM the cluster went, but `up` stayed.
-Found by a developer, while fixing [another](bug-stalled-terminal.md).
+Found by a developer, while fixing [another](bugs/bug-stalled-terminal.md).
 
 **Cause.** The thread that prints the records was stuck in a write, and was joined.
 

@@ -13,7 +13,7 @@ only so many handshakes, and gives unknown addresses half of its thread. The gat
 serves a copy of etcd's metrics. The gateway offers the same three groups as the links. [limits-and-timeouts.md](../docs/reference/limits-and-timeouts.md) lists every port and route.
 
 Under 4,000 unfinished handshakes from eight addresses, a worker then grew by 10 MiB, and a gateway and a `node` by about 95 MiB each. The ticks kept their pace.
-etcd's own ports on loopback had no guard against the machine's users until [a later fix](bug-etcd-on-loopback.md).
+etcd's own ports on loopback had no guard against the machine's users until [a later fix](bugs/bug-etcd-on-loopback.md).
 
 **Honest crowds.** At first every links' port kept 192 handshakes, and members that dialled together pushed each other out. 3,000 links to one store
 needed 5,250 tries and 10.4 s, where they had needed 3,000 and 3.6 s. Coordinators, stores and gateways, which every worker dials, now keep 2,048.

@@ -12,4 +12,4 @@ Found by a developer, while fixing [another](bug-other-user-joins-up.md).
 
 **Cost.** The supervisor has two more descriptors for each role.
 
-**etcd** 3.4 can neither share a port nor inherit one, so [a guard listens in its place](bug-etcd-on-loopback.md).
+**etcd** 3.4 can neither share a port nor inherit one, so [a guard listens in its place](bugs/bug-etcd-on-loopback.md).

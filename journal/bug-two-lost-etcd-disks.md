@@ -22,7 +22,7 @@ A lost disk that returns has an identity that was removed, and by the term it is
 **Two holes that were found later.** Empty stores confirm any log. One machine of three was down while an input was acknowledged, the other
 two were lost whole, and after `--refound-etcd` the run went on without the input and said nothing. Each supervisor now tells whether its
 machine's store has a witness, and nobody founds etcd again while most of the run's stores are known to have none, unless
-`--trust-etcd-disk` is given too. `up` has no such option. Stores on machines without etcd are [seen by the leader](bug-empty-stores-confirm-any-log.md).
+`--trust-etcd-disk` is given too. `up` has no such option. Stores on machines without etcd are [seen by the leader](bugs/bug-empty-stores-confirm-any-log.md).
 
 And a survivor that had been put back without its `stamp` passed for blank, so the two empty members founded a rival cluster beside it.
 A member whose log has seen an election is no longer blank, and with the option one that is blank founds nothing again.

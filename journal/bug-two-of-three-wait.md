@@ -1,8 +1,8 @@
 # Two machines of three waited for the third, though no disk was old
 
-**How it showed.** Since [restarted stores may be old](bug-old-witnesses.md), a run with one store of three away halted whenever another store
+**How it showed.** Since [restarted stores may be old](bugs/bug-old-witnesses.md), a run with one store of three away halted whenever another store
 restarted together with the leader. After a reboot, `--trust-etcd-disk` no longer brought it back: that took a stand-in for the missing store.
-Found by a developer, while fixing [another](bug-old-witnesses.md).
+Found by a developer, while fixing [another](bugs/bug-old-witnesses.md).
 
 **What is won back.**
 
@@ -12,7 +12,7 @@ Found by a developer, while fixing [another](bug-old-witnesses.md).
 - The way out after a power cut that destroys one machine. It is `--trust-etcd-disk`, and then `tickgrid trust-log`, for which the status asks.
 
 For a while a planned restart of the leader's `node` was won back too, by handing over the lead first. That relied on a leader never having to confirm its log again,
-which [lost data](bug-frozen-leader.md), so it has been taken out.
+which [lost data](bugs/bug-frozen-leader.md), so it has been taken out.
 
 **What cannot be won back.** Machines A, B and C each have a store and a member of etcd. A run must go on while one is away. Take two histories.
 
@@ -42,7 +42,7 @@ moves the wait. If C failed and B returned, A's leader could not go on, as it ca
 
 **A second reader tried to refute this**, and failed. A mark of a clean exit, or of a `stop` that all three have witnessed, does not help: A and B may have resumed since, and
 A's snapshot holds the mark. To make that resumption wait for C is the same wait. A lease would need clocks, which may jump. A boot's id is in the snapshot of a whole machine.
-The same two histories hold for [three stores of seven](bug-frozen-leader.md). The status names the missing machines and the command that ends each wait, as a waiting `node` does for etcd.
+The same two histories hold for [three stores of seven](bugs/bug-frozen-leader.md). The status names the missing machines and the command that ends each wait, as a waiting `node` does for etcd.
 
 **Tests.** Transcripts 107 and 108; `test_trusted_log.py`. The simulated operator no longer steps in for stores that were merely killed.
 `tests/known_issues/test_two_of_three.py` has what is left.

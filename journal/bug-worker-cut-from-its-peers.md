@@ -5,7 +5,7 @@ halted for as long as that lasted. Had the machine died, the run would have gone
 
 **Cause.** "Worker A does not hear worker B" was only reported.
 
-**Fix.** The deadline that [a worker which cannot load](bug-worker-cannot-load.md) has applies here too. A path counts as silent only once its sender
+**Fix.** The deadline that [a worker which cannot load](bugs/bug-worker-cannot-load.md) has applies here too. A path counts as silent only once its sender
 has stepped the tick, so a long step is never blamed. The fault is laid at the end that has more silent paths. If both have as many, both are
 left out, provided that the grid still fits. They return after 20 s, and after twice as long with each relapse.
 

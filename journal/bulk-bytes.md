@@ -47,7 +47,7 @@ that kept the windows open. And on 80 real machines, whose links had room, the s
 Three rules used to decide this: a share of each period, an override that opened the windows while the run was behind, and the withdrawal of a
 checkpoint while a slow machine was emptied. The override turned one delay into growing lag. One rule is left (`TickLoop::may_upload`). Uploads get the time
 between ticks, and [some of their slack](younger-saves.md). Once a checkpoint is overdue they may go at any time, except while their machine is emptied for a slow link. The window always applies in a paced run, but
-[it opens as the checkpoint grows later](bug-full-links-starve-the-saving.md).
+[it opens as the checkpoint grows later](bugs/bug-full-links-starve-the-saving.md).
 
 | option | result |
 | --- | --- |
@@ -113,7 +113,7 @@ repaired the older checkpoint first. We suspected those two, but they were sympt
 Each change makes the seed run differently, so these figures are rough. `repair_rate_test.cpp` isolates the effect: behind a queue of 0.2 or 1.5 s, 4 MB took 49 and 99 s,
 and with that rule 6 and 10 s. On an idle link nothing changes. One such part takes 5 ms at 100 Mbit/s, which is within the window's target.
 
-**That rule was only in commit 1759953.** The released fetcher has [another fix of the same symptom](bug-slow-repair-on-a-slow-link.md): the newest checkpoint first, and a window of 64 KiB once a copy is 10 s overdue.
+**That rule was only in commit 1759953.** The released fetcher has [another fix of the same symptom](bugs/bug-slow-repair-on-a-slow-link.md): the newest checkpoint first, and a window of 64 KiB once a copy is 10 s overdue.
 It is slower behind traffic that does not yield, where the same 4 MB take 20 and 86 s. But it bounds its own queue, whereas a least rate of 640 KiB a second asks for more than a link under 5 Mbit/s can carry.
 So an overdue repair now measures the link, by the median spacing of its last eight parts, which others' queue does not change. It is asked for at the least rate, but has no more in flight
 than the link carries in 50 ms. The 4 MB then take 15 and 26 s, of which 10 pass before the copy is overdue. Links of 1 MB/s or less gain nothing, and get no longer a queue.

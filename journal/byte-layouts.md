@@ -34,7 +34,7 @@ chooses it, all that the dialler sends after the handshake is in the clear.
 
     tickgrid VERSION BUILD CLUSTER SCENARIO LANE ADDRESS PROCESS CHECKSUM
 
-`PROCESS` is random and hexadecimal, and [tells apart two claims to one address](bug-two-machines-with-one-name.md).
+`PROCESS` is random and hexadecimal, and [tells apart two claims to one address](bugs/bug-two-machines-with-one-name.md).
 `VERSION` is decimal, and is all that is read of another version's hello. `BUILD` is the executable's GNU build id. If the
 [build has shared libraries](../docs/operating/upgrading.md#what-a-build-is), a dash and a hash of their ids follow. `CLUSTER` is the hash of the cluster's id, and `SCENARIO` the scenario's fingerprint plus the ticks that have been added to it, both in hex.
 `ADDRESS` is where the sender listens, and so where answers go. `CHECKSUM` is the XXH3 of all before the last space, in 16 hex digits.

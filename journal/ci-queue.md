@@ -95,7 +95,7 @@ In a warm run most cores stand idle for two minutes, while `lint-odr` links. Rem
 | --- | --- |
 | two structs named `Producer` | two readers that were written side by side |
 | two clusters under ThreadSanitizer | [a shared TLS context](etcd-cost.md#what-node-adds) |
-| two hopeless links, in a run that rebuilds | [a spare's link was not tested](bug-one-slow-link-hides-another.md) |
+| two hopeless links, in a run that rebuilds | [a spare's link was not tested](bugs/bug-one-slow-link-hides-another.md) |
 | the day's news, and a halted run's readiness | [the tests](fourth-reading-of-the-tests.md) |
 | a strict expected failure passed | not known. It is now an ordinary test |
 | `OneCoreMachines.HideStallsOfSinglePaths`, with gaps of 200.05 and 207 ms | **not traced, and not mended.** It passed again after unrelated changes, as did six other seeds. So its margin is thin, and a change to any message may bring it back |

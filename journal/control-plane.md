@@ -43,7 +43,7 @@ asserts that. It costs a busy aggregator about 370 messages a second.
 | The leader recalls a silent process from its aggregator | A coordinator that has just started knows nobody to recall. |
 
 A coordinator that stalls for a second is bypassed by the whole cluster at once. At the full rate it might never catch up, so a process that has
-an aggregator sends only every second heartbeat directly; [every third was too few](bug-bypass-looks-like-silence.md). A coordinator that starts in a running cluster does meet 2,000 handshakes, as it did before.
+an aggregator sends only every second heartbeat directly; [every third was too few](bugs/bug-bypass-looks-like-silence.md). A coordinator that starts in a running cluster does meet 2,000 handshakes, as it did before.
 
 A message through an aggregator can be lost with no broken link to show it. Only `PartStored` relied on that, so heartbeats now say that a
 part is stored, and the leader asks for one that it lacks.

@@ -166,10 +166,10 @@ were run in turn, three times, and every tick was right.
 | the stores' processor time, s | 6.6, 7.2, 7.2 | 9.9, 12.9, 13.0 | 1.79 |
 
 We did not find out which fix costs what. The likely ones are TLS on the links of `up`, and the checksum of each message.
-At 7b509ed Santa Ana took about three times the processor time that it had, because [thin smoke is no longer dropped](bug-short-ticks-erase-smoke.md).
-At c433745 a wildfire's spread in changing weather took 2 to 10 times as long, because [it now follows each wind](bug-swinging-wind-shrinks-the-fire.md).
-Since 7bc58da a wildfire takes 1.5 to 2.4 times as long again, because [each tile also works out the fire around it](bug-arrivals-depend-on-the-tick.md).
-Since af2b25e an import takes about 1.4 times as long, because [it reads its rasters twice](bug-failed-read-does-not-burn.md).
+At 7b509ed Santa Ana took about three times the processor time that it had, because [thin smoke is no longer dropped](bugs/bug-short-ticks-erase-smoke.md).
+At c433745 a wildfire's spread in changing weather took 2 to 10 times as long, because [it now follows each wind](bugs/bug-swinging-wind-shrinks-the-fire.md).
+Since 7bc58da a wildfire takes 1.5 to 2.4 times as long again, because [each tile also works out the fire around it](bugs/bug-arrivals-depend-on-the-tick.md).
+Since af2b25e an import takes about 1.4 times as long, because [it reads its rasters twice](bugs/bug-failed-read-does-not-burn.md).
 
 ## Paced, on 80 large and on 300 small machines
 
@@ -242,7 +242,7 @@ It is no slower. The differences are within c836766's own range, so they show no
 2.23, 2.20 and 2.16 times the median's cells from tick 150 to 250, against a target of 2.5. Paced Santa Ana's worst gap was 114, 116 and 114 ms, with 17 checkpoints in each run.
 
 **`storm-120m` on 24 workers with `--link-mbit 200` misses its targets.** No machine was evicted, but the saved tick stopped advancing once the links were full.
-It [now goes on saving](bug-full-links-starve-the-saving.md), and ticks pay for that with gaps of up to 3 s. The table is from before that.
+It [now goes on saving](bugs/bug-full-links-starve-the-saving.md), and ticks pay for that with gaps of up to 3 s. The table is from before that.
 
 | late gaps to tick 450, and in all | worst gap, ms | lag at the end, s | saved tick at tick 899 | workers' memory, MiB |
 | --- | --- | --- | --- | --- |
@@ -548,7 +548,7 @@ This list is as it was written then. Several have been met since, and [the manua
 | wildfire at 100 million cells, no gap over 200 ms | five in one run of four, on a busy host, the worst 238 ms; on a quiet one, 120 ms at worst | set a checkpoint aside without holding up the next tick |
 | with threads, unpaced on one machine: 0.85x of 063af41 as 1 worker of 24, and 0.9x as 4 of 6 | 0.84x to 0.96x, and 0.86x to 1.00x | cut the cost of each message, and the wait for the last thread: [threads.md](threads.md#what-was-serial) |
 | the same as 24 workers of 1 thread: at most 1.1x | 1.12x to 1.37x | [find the cause](threads.md#single-threaded-workers-are-slower), starting with the deleted shared-memory rings |
-| storm-120m behind 200 Mbit/s links: no gap over 200 ms, no growing lag, and a saved tick that keeps advancing | it [saves to its end](bug-full-links-starve-the-saving.md), but falls far behind, with gaps of up to 3 s | send fewer bytes for each checkpoint |
+| storm-120m behind 200 Mbit/s links: no gap over 200 ms, no growing lag, and a saved tick that keeps advancing | it [saves to its end](bugs/bug-full-links-starve-the-saving.md), but falls far behind, with gaps of up to 3 s | send fewer bytes for each checkpoint |
 | storm-2b on 80 machines: no gap over 200 ms | one gap of 207 ms in four runs, and one of 227 ms with 400 workers | [replicas](stalls.md#what-is-left) |
 | the same: query p99 within 250 ms, and the saved tick at most 20 s old | 267 to 303 ms; 17.4 to 21.1 s | trace the slowest queries, which we have not done |
 | the same: no worker above twice the median for 10 ticks | 7 to 14 ticks | see [relief.md](relief.md) |

@@ -13,7 +13,7 @@ refused input reaches a store. [formats.md](../docs/reference/formats.md#a-store
 
 | option | | |
 | --- | --- | --- |
-| Send the new inputs with the call | The leader must track what each store has and what is on its way. Repeating such messages has [flooded links before](bug-input-log-never-reaches-workers.md). | not built |
+| Send the new inputs with the call | The leader must track what each store has and what is on its way. Repeating such messages has [flooded links before](bugs/bug-input-log-never-reaches-workers.md). | not built |
 | One file, appended to | Needs a new kind of disk request, repair of torn ends, and truncation after a fork. Manifests would need a second mechanism. | not built |
 | Pieces that are named by their hash, and that the store asks for | One mechanism for new, old, damaged and upgraded stores. No file is ever changed, and a sound piece from any folder will do. An input waits for one more round trip and one more synced file. | chosen |
 

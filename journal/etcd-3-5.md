@@ -1,6 +1,6 @@
 # etcd 3.5, and the settings of an external etcd
 
-**Problem.** etcd 3.4 had its last release in June 2026, and Debian 13 has only 3.5.16. `up` and `node` refused it, since [it had never been run](bug-untested-etcd-accepted.md).
+**Problem.** etcd 3.4 had its last release in June 2026, and Debian 13 has only 3.5.16. `up` and `node` refused it, since [it had never been run](bugs/bug-untested-etcd-accepted.md).
 With the check hidden, 45 of 49 cluster tests passed. The four that failed used `node`.
 
 ## What differs

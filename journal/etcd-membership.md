@@ -30,16 +30,16 @@ Before each start (`src/etcd/member/member_service.cpp`):
 | the disk's stamp is the one remembered | start from the disk, as plain Raft would |
 | any other disk, and the others take a write | a majority now holds whatever it forgot: copy the data aside, and start from the disk |
 | any other disk, and no quorum | compare, and start or wait |
-| no data, a damaged log, or [other proof](bug-sound-member-gives-up-its-vote.md) that the data is bad, and the others take a write | remove the old identity, set the data aside, add a learner, start it, promote it |
+| no data, a damaged log, or [other proof](bugs/bug-sound-member-gives-up-its-vote.md) that the data is bad, and the others take a write | remove the old identity, set the data aside, add a learner, start it, promote it |
 | no data, and every member is known never to have been in a cluster | found one |
-| no data or a damaged log otherwise, or [it has failed its turn](bug-useless-member-keeps-others-out.md) and the others can do without it | wait, and say so |
+| no data or a damaged log otherwise, or [it has failed its turn](bugs/bug-useless-member-keeps-others-out.md) and the others can do without it | wait, and say so |
 
 No step records progress. Each leaves a state from which the same table leads on, so an interruption needs no code of its
 own. The data is set aside by one rename, and only after its vote is gone.
 
 **The stamp.** The supervisor writes the time into the member's folder five times a second, and remembers it. A folder that
 says anything else is not the disk that the member was running on. `node` remembers it in shared memory, which outlives
-the process but not a reboot, and is in no backup. A snapshot may hold it, so [the members remember each other](bug-restored-machine-halts.md) too.
+the process but not a reboot, and is in no backup. A snapshot may hold it, so [the members remember each other](bugs/bug-restored-machine-halts.md) too.
 
 **Comparing** (`standing.cpp`). Each supervisor tells the others, at a port of its own, the term and index of the last
 entry in its member's log. It reads them from etcd's files, since a member without a quorum answers nothing. Those with the
@@ -57,15 +57,15 @@ longest. Its etcd could not start, a sound member stayed out because it was behi
 
 We do both 2 and 3, since each covers what the other misses. etcd's checksum leaves out a record's length and type, so we check those
 against the record's contents. A test flips every bit of a real log in turn. A torn write is recognised by etcd's own rule, because a
-power cut can tear every member's log at once, and that must not count as damage. [Zeros before a later write](bug-zeros-in-an-etcd-log.md) are damage.
+power cut can tear every member's log at once, and that must not count as damage. [Zeros before a later write](bugs/bug-zeros-in-an-etcd-log.md) are damage.
 
 For 3, any start that comes to nothing counts. A failing member is left out only if the rest are enough for a quorum, so a cause that all share, such
 as one full disk, changes nothing in the comparison. While it is left out it does not start, since the others no longer allow for its vote.
 
-**Nothing in doubt is deleted.** The last three copies that were set aside are kept beside the member's own, and so is [any that has what the others have lost](bug-set-aside-log-discarded.md).
+**Nothing in doubt is deleted.** The last three copies that were set aside are kept beside the member's own, and so is [any that has what the others have lost](bugs/bug-set-aside-log-discarded.md).
 
 **Founding.** An empty machine cannot tell a new cluster from an old one whose other members are down. So founding takes
-evidence from all of them: each supervisor says that its folder has no stamp, and [no log that has seen an election](bug-founding-beside-unstamped-members.md). The
+evidence from all of them: each supervisor says that its folder has no stamp, and [no log that has seen an election](bugs/bug-founding-beside-unstamped-members.md). The
 price is that a new cluster waits for all of etcd's machines, not a majority.
 
 **Ports.** A disk remembers its peers' addresses, and `up` takes whichever ports are free. Its members therefore talk over
@@ -85,15 +85,15 @@ This is the manual's text at 06e14771.
 - A member whose write-ahead log is damaged is not started. One that does not serve while another waits, whatever the reason, lets
   that one have its turn. The others do not go on without it if it has committed entries that they lack. Any entries after those
   are first added to the log of one of them, since they may have been acknowledged too.
-- A member is not started if its database [claims to have applied entries](bug-false-applied-index.md) beyond its log.
+- A member is not started if its database [claims to have applied entries](bugs/bug-false-applied-index.md) beyond its log.
 - A member gives up its vote only if its log or its database is damaged, or if etcd has twice exited and blamed its data. Kills, stalls,
   a full disk and a broken link do not count. It also waits until it and Raft's leader reach each other by name, and it has room for a new copy.
 - A member that has not served the leader for 5 s is named in the status (`missing_etcd_members`), and counted in the metric
   `tickgrid_run_missing_etcd_members`. Read its `node`'s output and its log. If it never starts although its machine is sound,
   stop that `node` and move its `etcd` folder away.
 - A member that has committed entries that the others have lost says so, stays out, and keeps its data. It has the newest disk.
-  One that has heard no majority for a minute is stopped until it can [compare its log with theirs](bug-newest-log-replaced.md).
-  Nor does one start after its `node` has, or on a disk that is in doubt, until [a majority of the `node`s answer it](bug-member-starts-uncompared.md).
+  One that has heard no majority for a minute is stopped until it can [compare its log with theirs](bugs/bug-newest-log-replaced.md).
+  Nor does one start after its `node` has, or on a disk that is in doubt, until [a majority of the `node`s answer it](bugs/bug-member-starts-uncompared.md).
 - So does a member with the log of another run than the majority has, as when a `cluster/` folder was used again. Without a majority for
   either run, the members of both wait. Stop the `node` of the one that is wrong, and move its `etcd` folder away.
 

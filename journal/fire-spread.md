@@ -43,8 +43,8 @@ begun, because a live input may yet replace it.
 
 ## A wind feed
 
-The bound on a trail that this section describes [has since been removed](bug-frequent-weather-shrinks-the-fire.md), and a waiting path
-is now [always timed on from its progress](bug-swinging-wind-shrinks-the-fire.md).
+The bound on a trail that this section describes [has since been removed](bugs/bug-frequent-weather-shrinks-the-fire.md), and a waiting path
+is now [always timed on from its progress](bugs/bug-swinging-wind-shrinks-the-fire.md).
 
 At first a waiting path was timed again from its start, through every change of weather since. In a damp night all paths wait, so with
 a wind feed each tick was slower than the last. Paths from a trail had the same fault: they start at a time that may be a whole night ago.

@@ -17,5 +17,5 @@ slash. Gateways, coordinators and workers keep nothing on disk. Two stores on on
 keep a replica out until an operator came, and a mix-up of a folder whose file has also rotted takes two faults. Folders from before
 there was such a file have an older storage format, and a store refuses them for that.
 
-That proved too trusting. [A later fix](bug-foreign-data.md) keeps the file twice, refuses data that neither copy speaks for, and adds an id
+That proved too trusting. [A later fix](bugs/bug-foreign-data.md) keeps the file twice, refuses data that neither copy speaks for, and adds an id
 after all.

@@ -101,4 +101,4 @@ The last needless ones came through relays outside its group, which a sender now
 
 ## Cut paths
 
-Paths that stayed cut made a cluster that forwards crawl, in part for that limit of three. [It has an entry of its own](bug-cut-paths-crawl.md).
+Paths that stayed cut made a cluster that forwards crawl, in part for that limit of three. [It has an entry of its own](bugs/bug-cut-paths-crawl.md).

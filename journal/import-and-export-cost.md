@@ -14,7 +14,7 @@ its first 3 hours, its 48, and nine such fires. The host had four times more wor
 
 The small ones are Python's and GDAL's start.
 
-**The import** spent a quarter of its time warping layers on to the grid that they had. It also did all its arithmetic twice, where [only the reading](bug-failed-read-does-not-burn.md) needs repeating, which was another quarter.
+**The import** spent a quarter of its time warping layers on to the grid that they had. It also did all its arithmetic twice, where [only the reading](bugs/bug-failed-read-does-not-burn.md) needs repeating, which was another quarter.
 Arc tangents, a tenth, now go eight rows at a time. Those shares are from a profile: the three changes were not timed apart. The records have the same bytes.
 What is left is numpy's passes over whole layers, which also take 2.4 GB for the largest.
 

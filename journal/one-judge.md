@@ -5,7 +5,7 @@ The aim was to replace six judges by one table of waits, one trigger, one probe 
 
 ## A link is judged in the middle of a tick
 
-[A move through a very slow link](bug-move-delays-an-eviction.md) made one tick take 4.2 s, and links were judged only by ticks that had ended.
+[A move through a very slow link](bugs/bug-move-delays-an-eviction.md) made one tick take 4.2 s, and links were judged only by ticks that had ended.
 
 `PathWaits` now sees from the heartbeats when a worker has waited 400 ms for frames that have been sent. It probes the ends of such waits, if they have waited three times as long as the median machine.
 A link fails if its probes are late for 2 s, both before and after a machine at work has passed. It then leaves as one that makes most ticks late.

@@ -65,7 +65,7 @@ Cruz's fire is also faster than Finney's, so the top speed refuses some ticks in
 
 ## The cost
 
-Processor seconds of `reference` or `export` on one thread, one run each on a machine with three times as much work as cores. Differences of a fifth are noise. These include [the new smoke](bug-smoke-depends-on-the-tick.md).
+Processor seconds of `reference` or `export` on one thread, one run each on a machine with three times as much work as cores. Differences of a fifth are noise. These include [the new smoke](bugs/bug-smoke-depends-on-the-tick.md).
 
 | fire | d4218dbd | now | burnt cells | cells, before and after |
 | --- | --- | --- | --- | --- |

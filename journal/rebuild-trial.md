@@ -24,10 +24,10 @@ The tester is a model that wrote none of [the code](rebuild.md). It used the fau
 
 ## What it found
 
-1. **[Queries waited 5 s for the lost worker, and were refused.](bug-queries-wait-for-a-lost-worker.md)** Fixed. None has been refused since.
+1. **[Queries waited 5 s for the lost worker, and were refused.](bugs/bug-queries-wait-for-a-lost-worker.md)** Fixed. None has been refused since.
 2. **With the router, one loss could cost a rollback beside an idle spare.** A link to a process that had restarted was found broken only at its next use, and each such link used up one of four attempts.
    Every link is now used at once. The same ten episodes then had no rollback, but seven of them still lost two short attempts, which is a quarter of a second and half of the allowance.
-3. **One cut path within the crew, or to the heir, makes a loss cost 6 s and a rollback**, since all four attempts have the same plan. [This and the one before were mended later](bug-rebuilds-waste-attempts.md).
+3. **One cut path within the crew, or to the heir, makes a loss cost 6 s and a rollback**, since all four attempts have the same plan. [This and the one before were mended later](bugs/bug-rebuilds-waste-attempts.md).
 4. A spare or a member of the crew that freezes in mid-rebuild is waited for until it is dead, so the gap is then 2.5 s. With the router, a rebuild after a cut sometimes took 1 to 2 s in place of 0.1.
 
 One record could not be closed, because the tester's whole map did not fit in a worker's memory. The judge then lacked the last inputs, and reported wrong ticks. With those inputs, all 912 were right.

@@ -367,7 +367,7 @@ A second reader compared each with its original.
 | `BlockWhatTestingEveryEdgeGives` | The rule changed, and the seeds and bounds are the same. But it came to take its expected answer from `comes_within`, the very function that the model uses. `ComesWithinJustTheDistanceOfItsNearestPoint` now checks that by another method. |
 | Wildfire's digests in `live_inputs_test.cpp` and `test_threads.py`, and `golden/santa-ana.jsonl` | They had to change with the rules, and equality is demanded as before. They no longer tie the model to an older implementation. Those of the other models are unchanged. No test reads the Santa Ana file, and it was not made again for this reading. |
 | `check_test.cpp` | Stricter. It has more flaws, and the old ones must give the same messages. |
-| `test_other_coordinate_systems_give_nearly_the_same_fire[ESRI:54008]` | As strict: both fires use cells of 6 m, with the same tolerances. **The original was not wrong.** Its cells of 10 m are now refused on that grid, which is [a cost of the fix](bug-import-cuts-roads.md). |
+| `test_other_coordinate_systems_give_nearly_the_same_fire[ESRI:54008]` | As strict: both fires use cells of 6 m, with the same tolerances. **The original was not wrong.** Its cells of 10 m are now refused on that grid, which is [a cost of the fix](bugs/bug-import-cuts-roads.md). |
 | `test_map.py` | Only its helper has more arguments. |
 
 ## A second reader, on the tests of the stores and their copies
@@ -403,14 +403,14 @@ It prepared its newer disk by running two machines of three, which no longer res
 until that member's log has grown. What it demands is the same.
 
 A further reader checked the two changes to `test_etcd_votes.py`. `test_a_member_with_entries_that_the_others_have_lost_is_never_rebuilt` now lets all three machines
-run to make one log longer, because two restarted machines of three [no longer resume alone](bug-old-witnesses.md). It also checks that the log has grown, and its
+run to make one log longer, because two restarted machines of three [no longer resume alone](bugs/bug-old-witnesses.md). It also checks that the log has grown, and its
 demands are the same. Freezing the coordinators in `test_a_member_that_cannot_serve_gives_its_turn_to_a_sound_one` only keeps them from adding a write that the test did not intend.
 
 ## A second reader, on the tests of witnesses and of large transfers
 
 | test | verdict |
 | --- | --- |
-| The `crashed` fixture in `test_machines.py`, which has a fourth machine | **Weaker, and the original was not wrong.** What it demands of etcd is unchanged. But three of its tests also showed that two restarted machines of three resume, and they [no longer do](bug-old-witnesses.md). That demand is now in `tests/known_issues/test_two_of_three.py`. The fixture also waits for a later save now, so that the fourth store is sure to be listed. It has three machines again since. Where two of them start alone, the test [gives the word](bug-two-of-three-wait.md) that the status asks for, and one test keeps the four that need none. |
+| The `crashed` fixture in `test_machines.py`, which has a fourth machine | **Weaker, and the original was not wrong.** What it demands of etcd is unchanged. But three of its tests also showed that two restarted machines of three resume, and they [no longer do](bugs/bug-old-witnesses.md). That demand is now in `tests/known_issues/test_two_of_three.py`. The fixture also waits for a later save now, so that the fourth store is sure to be listed. It has three machines again since. Where two of them start alone, the test [gives the word](bug-two-of-three-wait.md) that the status asks for, and one test keeps the four that need none. |
 | `test_a_stopped_cluster_resumes_though_its_workers_come_last` | As strict. It took a saved tick that no store had confirmed as its sign that the heads were up, and to show that was a bug. One case keeps the old placement with another sign, and the other keeps the old sign. Both must resume. |
 | The simulated operator, who replaces lost stores | **Weaker, by the same cost.** It now also steps in when a store is lost for good and too many others have restarted. It works that out by the leader's own formula, so it would not notice a formula that waits too often. It still needs a lost store, and a reason that names the stores. It replaces stores by its old rule again since, and gives that word only after power cuts or for empty stores, never for a store that was merely killed. |
 | The planted bug `amnesia-unnoticed` | As strict. There are now two comparisons, and it removes both, as its description says. The same checker must catch it. |
@@ -437,7 +437,7 @@ the same limits. And the planted bug `no-resend` must now be caught by `healthy`
 | --- | --- |
 | `crashed` in `test_machines.py`, with three machines again | What it demands of etcd is unchanged, and the case with four is kept. It is **weaker than the first original**, by [a recorded cost](bug-two-of-three-wait.md): three tests give `trust-log` where two machines once resumed alone. That demand is in `test_two_of_three.py`. |
 | The wait for a returning store, in `test_an_old_disk_catches_up_and_a_copy_of_it_is_kept` | **Weaker, by the same cost.** The leader could once be killed before that store had caught up. The wait is for writes, not for a time. |
-| The simulated operator and referee | Stricter for stores that were merely killed or replaced. It may now give the word where most stores are empty, which is [the cost of that fix](bug-empty-stores-confirm-any-log.md). No checker has a new excuse. Seeds with amnesia or a removed store draw other faults than before. |
+| The simulated operator and referee | Stricter for stores that were merely killed or replaced. It may now give the word where most stores are empty, which is [the cost of that fix](bugs/bug-empty-stores-confirm-any-log.md). No checker has a new excuse. Seeds with amnesia or a removed store draw other faults than before. |
 | `test_foreign_data.py`, which was expected to fail | Its second run is in `test_trusted_log.py`, and is stricter. Its lost owner files are in `test_lost_owner.py`. |
 | `test_restored_machine.py` | As strict for the case that was mended. It waits until the machines have heard each other, tries both orders of starting, and also compares the inputs. Its limit is now that of every cluster test, not 40 s. |
 
@@ -459,19 +459,19 @@ The margins were measured with about ten clusters on three cores.
 | A long hello had to be closed in 240 s, and not 3 s. | **It proved nothing, and is restored.** Any handshake is given up after 10 s. |
 | The other tests that left `tests/known_issues/`: the port of a dead member, arrival times, and two hopeless links. | As strict. They have the same steps, limits and tolerances. |
 | The three seeds of large inputs left `test_simulated.py`. | **Dropped, and restored.** The sweep covers only the first 100 seeds. They pass, and are ordinary tests now. |
-| Transcript 57 kills the store that returns, where it crashed it with its supervisor. | **Weaker, by [a recorded cost](bug-frozen-leader.md).** The original now waits for ever, and is kept in `tests/known_issues/test_two_of_three.py`. Transcript 58 has its faults, and demands a reason, and recovery once the third store is back. |
+| Transcript 57 kills the store that returns, where it crashed it with its supervisor. | **Weaker, by [a recorded cost](bugs/bug-frozen-leader.md).** The original now waits for ever, and is kept in `tests/known_issues/test_two_of_three.py`. Transcript 58 has its faults, and demands a reason, and recovery once the third store is back. |
 | `crashed` in `test_machines.py`, compared with b246a04. | **Weaker, by [a recorded cost](bug-two-of-three-wait.md).** Of its three lost demands, two were in `test_two_of_three.py`. The third, that the leader may be killed as soon as the third machine is back, is now there too. |
 | The thread sanitizer skips three tests of wildfire. | Sound. The pattern matches only those three, and under `strace` none starts a thread or a process. |
 
 With its fix taken out, each of these fails: `OnlyALinkThatIsFullIsClosedToRelays`, `AHalfJoinedLearnerIsNoSurvivorUnlessItHasMore`, transcript 190 (`suspend`), and transcript 167
 (`Holdups::is_being_served`). That function knows two signs that bytes arrive, and its tests pass with either alone.
 
-This reader changed `test_a_member_whose_head_rots_is_outvoted_and_rebuilt`, [whose fault could undo itself](bug-slow-etcd-outlasts-patience.md). It now lets the frozen coordinators'
+This reader changed `test_a_member_whose_head_rots_is_outvoted_and_rebuilt`, [whose fault could undo itself](bugs/bug-slow-etcd-outlasts-patience.md). It now lets the frozen coordinators'
 writes end first, and damages the keys of the last two heads instead of one. Its limits and demands are the same. That change has had no second reader.
 
 ## Members of etcd that no longer start alone
 
-Since a member [starts only once it has heard a majority](bug-member-starts-uncompared.md), two tests could no longer reach the state that they were written for.
+Since a member [starts only once it has heard a majority](bugs/bug-member-starts-uncompared.md), two tests could no longer reach the state that they were written for.
 
 | test | change |
 | --- | --- |
@@ -502,7 +502,7 @@ Two kinds could still fail by chance:
 
 ## A second reader, on the recorder's signal
 
-The recorder [now waits for SIGTERM, and has no handler](bug-recorder-hangs.md).
+The recorder [now waits for SIGTERM, and has no handler](bugs/bug-recorder-hangs.md).
 
 | question | verdict |
 | --- | --- |

@@ -87,7 +87,7 @@ A flipped bit in one replica is tested by `test_a_flipped_bit_is_named_and_leave
 Five of the six failures were the mixed checkpoints above. Two findings are open:
 
 - **Seed 432409 fails `progress`.** Its only shard is written by a replica that needs over a minute for 27 MB, after a link was made slow for good. The partner is not tried instead.
-  No other part shows that the stores work, so nobody is blamed. The bytes were still arriving, and the status named the worker. [The partner is now tried](bug-slow-writer-keeps-its-part.md).
+  No other part shows that the stores work, so nobody is blamed. The bytes were still arriving, and the status named the worker. [The partner is now tried](bugs/bug-slow-writer-keeps-its-part.md).
 - **Seed 310347, with two replicas, failed `balance` at 014adf29,** in a first sweep of 2,500 seeds. After a forced repartition of a tiny grid, one of 34 workers had over 2.5 times the median's work for the ten ticks
   that were sealed with it, and 22 times in the last. We did not find the cause, and no later seed has shown it.
 

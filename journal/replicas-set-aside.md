@@ -13,5 +13,5 @@ out of 897f3e2, since it was new protocol that nobody had attacked, and it faile
 [runs-with-replicas.md](runs-with-replicas.md) has the runs. These failed there:
 
 - With two replicas, `test_a_random_mixture_while_spares_join` and `test_a_path_stays_cut_through_a_takeover_and_a_rollback`, before their first fault.
-  Spares had joined and stayed. [That part of the cause](bug-spares-stay-in-use.md) was in this tree too, and is fixed.
+  Spares had joined and stayed. [That part of the cause](bugs/bug-spares-stay-in-use.md) was in this tree too, and is fixed.
 - `make test`, and the fault suite with default options. The names of the tests that failed were not kept, which is why `.ci/run` now ends with them.

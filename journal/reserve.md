@@ -50,7 +50,7 @@ to unpaced runs, counted no threads, and always used 64 workers, which is nearly
   leader measures the exchange: a tick's time less its longest step. It assumes that this grows in proportion to the workers, and uses
   the number at which a step is half as long as the exchange. Stopping where they are equal would be best under that assumption,
   but would lose up to half the speed where the exchange is mostly latency.
-- Workers leave again after 10 s with over twice as many as help, [down to the eight that are always used](bug-spares-stay-in-use.md).
+- Workers leave again after 10 s with over twice as many as help, [down to the eight that are always used](bugs/bug-spares-stay-in-use.md).
 
 These rules are tested on a model of the tick and in the simulator. They have not been measured on many machines.
 

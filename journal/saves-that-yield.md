@@ -3,7 +3,7 @@
 ## The problem
 
 With default options, `storm-2b` on 25 machines of 8 cores fell 43 s behind, its saved tick grew 98 s old, and the kept messages tripled its memory. A save every 5 s cannot fit those links.
-So each became overdue after 7.5 s, and then [held up the ticks](bug-full-links-starve-the-saving.md). Late ticks brought copies of frames, which made them later.
+So each became overdue after 7.5 s, and then [held up the ticks](bugs/bug-full-links-starve-the-saving.md). Late ticks brought copies of frames, which made them later.
 
 `--link-mbit` had hidden this, since its stores were on free links. Now each capped machine has a worker and a store, and `storm-42m` behind 120 Mbit/s is a sixteenth of those 25 machines.
 

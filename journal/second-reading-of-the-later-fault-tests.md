@@ -10,15 +10,15 @@ The worst come first.
 
 | test | what changed, and what that could hide | what should be restored |
 | --- | --- | --- |
-| `test_large_wildfire_inputs_hold_up_no_tick` | This expected failure was deleted with [its fix](bug-large-inputs-in-one-tick.md). Its successor demands only that simulated inputs get different ticks. It has no wildfire, no pause and no limit of time. A worker that is still held up by adding all ten perimeters to its model would pass. | The old test, as one that must pass, with its 1.5 s for each tick that has an input. |
-| `Vetting.ATrialDoesNotStepAllTheEarlierInputsOfItsTickAgain` | It was rightly dropped, since it demanded [an unsafe shortcut](bug-second-input-of-a-tick-untried.md). But [the slow vetting](bug-sound-input-on-a-busy-host.md) is back wherever inputs still share a tick: in an unpaced run, in the last tick, and for inputs of up to 4 KiB. No test shows that. | The count of steps as an expected failure, and a known issue. |
+| `test_large_wildfire_inputs_hold_up_no_tick` | This expected failure was deleted with [its fix](bugs/bug-large-inputs-in-one-tick.md). Its successor demands only that simulated inputs get different ticks. It has no wildfire, no pause and no limit of time. A worker that is still held up by adding all ten perimeters to its model would pass. | The old test, as one that must pass, with its 1.5 s for each tick that has an input. |
+| `Vetting.ATrialDoesNotStepAllTheEarlierInputsOfItsTickAgain` | It was rightly dropped, since it demanded [an unsafe shortcut](bugs/bug-second-input-of-a-tick-untried.md). But [the slow vetting](bugs/bug-sound-input-on-a-busy-host.md) is back wherever inputs still share a tick: in an unpaced run, in the last tick, and for inputs of up to 4 KiB. No test shows that. | The count of steps as an expected failure, and a known issue. |
 | `test_a_repartition_is_done_once_whichever_gateway_gets_its_key` | It came and went among these changes. The unit test in its place is handed the number, so nothing would notice if the `Idempotency-Key` header were ignored. | A test over HTTP that sends one key twice. |
 
 ## Easier or different, with a reason
 
 - `test_a_replaced_machine_stays_out_of_etcd_though_the_leader_has_its_old_address` demands more, since it adds a cut. But it now hands etcd's lead over, after two members
-  [once elected nobody in 90 s](bug-replaced-machine-evicts-its-replacement.md). That election was not its subject, but the stall is unexplained, and deserves a test of its own.
-- `test_threaded_workers_keep_to_a_tight_memory_limit` has 72 MiB for 80, [after it failed](bug-tight-memory-trial-just-fitted.md). It was wrong to demand that a run which fits should halt.
+  [once elected nobody in 90 s](bugs/bug-replaced-machine-evicts-its-replacement.md). That election was not its subject, but the stall is unexplained, and deserves a test of its own.
+- `test_threaded_workers_keep_to_a_tight_memory_limit` has 72 MiB for 80, [after it failed](bugs/bug-tight-memory-trial-just-fitted.md). It was wrong to demand that a run which fits should halt.
   Its demands are the same, within less memory, so it is as strict. Only the simulator now has a fire that just fits.
 - Seed 163 of `--large-inputs` had ceased to show its bug. The scenario in its place also forbids a rollback, and is said to fail without the fix. It sets no limit to the gap between ticks, which is 14 s.
 - `Custody.ACopyThatIsNoLongerListedSavesTheTick` fails a disk where it paused a store, since a silent store now stays listed. Its demands are the same, and transcript 374 has the silent store.
@@ -39,12 +39,12 @@ Another model that wrote none of them read these changes, and also ran nothing. 
 
 | test | what changed, and what that could hide | what should be restored |
 | --- | --- | --- |
-| `test_a_member_of_etcd_behind_a_slow_link_gives_up_the_lead` | This expected failure was deleted with its known issue, though in one trial of [the fix](bug-bad-member-leads-etcd.md) the lead had not moved within its 10 s. Its successors hand invented times to the rule. Nothing would notice if the supervisor never asked the rule, or if real calls never met it. | The old test with its 10 s. Until it always passes, it is an expected failure that is not strict, and a known issue. |
+| `test_a_member_of_etcd_behind_a_slow_link_gives_up_the_lead` | This expected failure was deleted with its known issue, though in one trial of [the fix](bugs/bug-bad-member-leads-etcd.md) the lead had not moved within its 10 s. Its successors hand invented times to the rule. Nothing would notice if the supervisor never asked the rule, or if real calls never met it. | The old test with its 10 s. Until it always passes, it is an expected failure that is not strict, and a known issue. |
 | The simulator's `saved` | It was wrong to forbid giving up [a checkpoint that was never announced](bug-unannounced-tick-halts.md). But with five stores it now only repeats the demand that no run resumes from before a tick that was called saved. So a loss is still caught, but a leader that gave up a sound checkpoint at every recovery would pass. | The demands that the checkpoint which remains is the announced one, and that some chunk of the other was out of reach. |
 | `test_large_wildfire_inputs_get_a_tick_each` | It brings back the wildfire and the pause, but has four perimeters for ten, and still no limit of time. | The 1.5 s for each tick that has an input. |
 
 - **Easier, with a reason:** `late-worker` allows the new `PathProbe`, twice between heartbeats on each path, and one echo of each. It does not limit for how long. Its other limits are the same.
-- **Wrong before, and as strict:** `test_replicas_that_differ_halt_the_run_and_leave_no_trace` allows [the old alarm while a start waits for etcd or a leader](bug-old-alarm-in-a-slow-start.md).
+- **Wrong before, and as strict:** `test_replicas_that_differ_halt_the_run_and_leave_no_trace` allows [the old alarm while a start waits for etcd or a leader](bugs/bug-old-alarm-in-a-slow-start.md).
   The alarm and the generation must be the old ones, and no tick may be known, so a new alarm still fails it.
 - **Moved from the known issues, as strict:** the strip beside a firebreak, and the false alarm within a leap. The replica that cannot load is stricter, with 400 ticks for 40 and no new generation.
   Its case with a sound new partner remains an expected failure.
@@ -52,7 +52,7 @@ Another model that wrote none of them read these changes, and also ran nothing. 
 - **Stricter:** `test_trees_in_feet_are_not_taken_for_decimetres` has two more cases, and the model of `Vetting` throws for inputs of more ticks.
 - **As strict:** the planted bug `cut-worker-is-kept` disables both ways to find such a worker, and `progress` must still catch it. The test of a worker that cannot load keeps its twelve terms of 15 s.
   The filter of `supervisor_tests` leaves out only two new expected failures. `NeedsEachOfItsPartsOnceAndInTime` searches for an observation of two parts, and demands the same of it.
-- **Following the product:** the tests' landscape has trees of 27 m for 7 m, since [low classes no longer give a unit](bug-classes-of-feet.md). The test of marks for no data keeps its trees below the mark 255, and states their unit once the mark is declared.
+- **Following the product:** the tests' landscape has trees of 27 m for 7 m, since [low classes no longer give a unit](bugs/bug-classes-of-feet.md). The test of marks for no data keeps its trees below the mark 255, and states their unit once the mark is declared.
 
 The expected failure of etcd's leader behind a slow link was then restored. The other verdicts stand.
 

@@ -129,4 +129,4 @@ The two tests in `slow_machine_test.cpp` that were disabled now pass as they wer
   the healthy ones lost 55 to 70%, and one that was stopped for three quarters of the time lost 75%. It was named once the others were no longer preempted.
 - The time for relief grows with the machine's state over its link's speed. Only a replica could avoid that.
 - A link that is far too slow for a tick's own messages makes longer gaps. At f9d1dc1, a worker that sent 13 Mbit/s and was capped at 4 took 50 s to hand over, with ticks of up to 14 s.
-  The hand-over now [has a deadline](bug-slow-link-stops-saving.md).
+  The hand-over now [has a deadline](bugs/bug-slow-link-stops-saving.md).

@@ -2,7 +2,7 @@
 
 **The problem.** Once a run on several machines had ended, nothing could be exported until all of them were started again. There was no backup.
 A run could not be made longer. "What if we had cut a firebreak an hour ago" meant computing from tick 0 in one process. A large export paused the run,
-and [could leave it paused](bug-export-leaves-the-run-paused.md).
+and [could leave it paused](bugs/bug-export-leaves-the-run-paused.md).
 
 **The choice.** A snapshot is a checkpoint with its inputs and its scenario, and it starts a *new* run. So it needs no fencing, and the old machines may return.
 Of the options below only the chosen ones were built, so the others have reasons and no numbers.

@@ -73,7 +73,7 @@ delivery with `TICKS=3` (12.5 million states, 1.7 GB), and agreement with `PAIRS
    tick, and after the drops the run always goes on. To remove the case, "finished" would have to wait until the frames and the report
    are acknowledged.
 2. *A wrong tick can be recorded and saved if the sound partner is dropped.* An alarm may still follow, from a gateway that has both reports.
-   So an alarm can doubt ticks that are recorded or saved already, and [the run then stays halted](bug-resumed-from-a-doubted-tick.md).
+   So an alarm can doubt ticks that are recorded or saved already, and [the run then stays halted](bugs/bug-resumed-from-a-doubted-tick.md).
 3. *A wrong tick can be published with no alarm though the partner stays*, if the corrupt replica is dropped or rolled back before the leader has its
    report, and the machine of the gateway that published the tick restarts before it sees the right one. The log and the later ticks are right.
 

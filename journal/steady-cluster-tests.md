@@ -27,8 +27,8 @@ races, each of them rare, and mending the one that had shown itself did not make
 
 ## What was the product's fault
 
-- [An old leader's database could replace the only complete log](bug-newest-log-replaced.md).
-- [A tiny input was refused during a replay](bug-input-refused-for-tiles-counted-twice.md).
-- [An alarm named too few ticks](bug-alarm-names-too-few-ticks.md).
+- [An old leader's database could replace the only complete log](bugs/bug-newest-log-replaced.md).
+- [A tiny input was refused during a replay](bugs/bug-input-refused-for-tiles-counted-twice.md).
+- [An alarm named too few ticks](bugs/bug-alarm-names-too-few-ticks.md).
 - A signal to all the nodes, or Ctrl-C, could leave no final snapshot, or leave a node waiting 90 s for one.
 - `verify` gave up on a sound run whose etcd took 10 s to start.

@@ -72,5 +72,5 @@ No election in etcd deposed the leader. A cluster that shared two cores with two
 
 With one replica, a leader that stalls for 400 to 500 ms is replaced, where it took 600 to 700. That is safe, but a new leader binds no
 input below the seal limit that it finds, so inputs then take up to 4 s. etcd's members hold an election after a stall of 150 ms, and
-on slow disks [must lengthen that](bug-endless-elections.md) to finish one. The balancer's measurements are 200 or 700 ms older when its moves
+on slow disks [must lengthen that](bugs/bug-endless-elections.md) to finish one. The balancer's measurements are 200 or 700 ms older when its moves
 take effect. The simulator's `balance` checker and scenario tests pass unchanged.

@@ -3,7 +3,7 @@
 Embers [no longer wait for it](spotting.md).
 
 **The problem.** At 897f3e2 a cell that one tick showed unburnt could later be given an arrival several ticks earlier. And 0.6% of the arrivals in chaparral at 5 m
-differed between ticks of 10 and 60 s, [halos](bug-arrivals-depend-on-the-tick.md) notwithstanding. Both had one cause: influence had no top speed. A path from a trail could be due before the
+differed between ticks of 10 and 60 s, [halos](bugs/bug-arrivals-depend-on-the-tick.md) notwithstanding. Both had one cause: influence had no top speed. A path from a trail could be due before the
 cell that offered it had caught, and an ember went with the wind.
 
 **The rule.** A new path or ember is *held* for one step of the top speed for each cell between its parent and its goal. It is timed when the hold ends, and is never due before that moment.
@@ -35,7 +35,7 @@ So nothing from beyond a halo reaches its tile within a tick, and a halo can ski
 
 ## What it changes
 
-Burnt cells. "After" includes [the flanks' lower intensity](bug-flank-intensity.md), which throws fewer embers. The last column has `embers.longest_delay_s` at two ticks, so it shows nearly that change alone.
+Burnt cells. "After" includes [the flanks' lower intensity](bugs/bug-flank-intensity.md), which throws fewer embers. The last column has `embers.longest_delay_s` at two ticks, so it shows nearly that change alone.
 
 | fire | 897f3e2 | after | with the least delay |
 | --- | --- | --- | --- |
@@ -49,7 +49,7 @@ Burnt cells. "After" includes [the flanks' lower intensity](bug-flank-intensity.
 **So the delay costs fires that embers drive on coarse cells over a fifth of their area.** A default of 240 s would give most of that back at 30 m, but would refuse every tick of over 120 s. The embers' rule has never
 been calibrated, so the default is the one that refuses nothing. Whoever calibrates it should choose this setting too.
 
-| processor seconds of `reference`, one run each on a busy machine | 897f3e2 | after, with [the new smoke](bug-smoke-depends-on-direction.md) |
+| processor seconds of `reference`, one run each on a busy machine | 897f3e2 | after, with [the new smoke](bugs/bug-smoke-depends-on-direction.md) |
 | --- | --- | --- |
 | the chaparral at 5 m, which has no smoke | 2.2 | 1.1 |
 | the example, 900 ticks | 21.2 | 11.6 |

@@ -43,11 +43,11 @@ In the end `final` had the whole log, and was sound.
 
 ## The two fixes
 
-**[The third copy](bug-third-copy-given-up.md).** Three machines shared one link of 16 Mbit/s, with checkpoints of about 10 MB. We counted each chunk's files as a save was announced.
+**[The third copy](bugs/bug-third-copy-given-up.md).** Three machines shared one link of 16 Mbit/s, with checkpoints of about 10 MB. We counted each chunk's files as a save was announced.
 With the build before the fix, all three saves had a chunk on two disks. With the fix, all three were on three. The first came after 49 s, and not 33.
 A store that takes in nothing for 5 s is still done without, as the guarantees say.
 
 `missing_copies` was above 0 just after each announcement, and we first took that for the bug. It counts the newest manifest, which is probably the next one by then.
 
-**[The sender's terms](bug-newest-log-replaced.md).** We read it, and ran its test once. We suspected that a leader which has just been elected might report terms that lack its database's.
+**[The sender's terms](bugs/bug-newest-log-replaced.md).** We read it, and ran its test once. We suspected that a leader which has just been elected might report terms that lack its database's.
 But a status reads the log anew each time. A request whose sender is unknown is refused, which costs only time. We found no way round the rule.

@@ -38,7 +38,7 @@ An earlier run on five machines gave the same verdict, but its branch did not ha
 
 ## What broke
 
-- [A refused observation left its parts in the log](bug-refused-observation-keeps-its-parts.md) if its key had been used or refused before. That is fixed.
+- [A refused observation left its parts in the log](bugs/bug-refused-observation-keeps-its-parts.md) if its key had been used or refused before. That is fixed.
 - At 30 s a tick, a worker that could not reach the stores held up the saving until the next tick, in which it handed over its tiles. A `save` took 37 s, and the status named the worker.
   It is left so, since to save sooner takes a rollback.
 - Once, at 1 s a tick, an input took 8 s while two machines drained and the coordinators restarted. It was logged once. Five more tries at that period did not repeat it.

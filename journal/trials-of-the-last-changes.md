@@ -41,7 +41,7 @@ Five of the double faults, the brief freezes, the drains, the two caps and the r
 - **An heir behind a hopeless link is chosen again.** Once, at 0.5 Mbit/s, the second attempt made no progress, the rollback used that machine too, and its eviction took 36 s more and a second rollback.
   The gap was 55 s. The same trial on bc2b7978 gave 11 s and no rollback, but the choice of the heir has not changed.
 - **A capped worker is suspected again and again.** Up to 119 attempts in one trial were called off because the suspect answered.
-- Two of 400 further seeds with `--rebuilds --large-inputs` rolled back, 9300191 and 9300373 at 321a81ea. They look like [the known issue](bug-large-inputs-on-a-slow-link.md).
-- A worker that ran a quarter of the time was not named within 12 s in any of four trials, nor in three with 7f33610e. [That is known on a busy host](bug-starved-worker-on-a-busy-host.md), so the new rule was not tried on a starved machine.
+- Two of 400 further seeds with `--rebuilds --large-inputs` rolled back, 9300191 and 9300373 at 321a81ea. They look like [the known issue](bugs/bug-large-inputs-on-a-slow-link.md).
+- A worker that ran a quarter of the time was not named within 12 s in any of four trials, nor in three with 7f33610e. [That is known on a busy host](bugs/bug-starved-worker-on-a-busy-host.md), so the new rule was not tried on a starved machine.
 - The rules of eviction for 32 machines or more were only read.
 - By reading: machines that are cloned from one image of a running kernel have the same boot id. A tunnel between their loopbacks that also keeps the source port would not be encrypted.

@@ -64,5 +64,5 @@ whose records would be the run's own. Both are refused.
 ## Limits
 
 - Ticks that a crashed leader published and had not yet logged cannot be compared.
-- A forced build [replaces the unsaved ticks](bug-forced-upgrade-halts.md). An interrupted `up` used to
+- A forced build [replaces the unsaved ticks](bugs/bug-forced-upgrade-halts.md). An interrupted `up` used to
   save and run on for a few ticks, which would have made that the usual outcome. It now stops on the tick that it saves.

@@ -75,7 +75,7 @@ A shard is counted as unprotected only once the leader has dropped its replica, 
 
 With one replica or two, **losing the leader, etcd's leader or both delays no tick of a paced run**, since the gateways publish the ticks that
 are sealed already. One exception is a move under `--cutover pause`, which waits for a leader. The other is an etcd whose disks have been so slow that it
-[has lengthened its elections](bug-endless-elections.md), which its `node` or `up` reports. **A checkpoint survives its leader**, and a client that follows two gateways misses no tick when one is lost.
+[has lengthened its elections](bugs/bug-endless-elections.md), which its `node` or `up` reports. **A checkpoint survives its leader**, and a client that follows two gateways misses no tick when one is lost.
 
 ## From outside
 
@@ -83,7 +83,7 @@ are sealed already. One exception is a move under `--cutover pause`, which waits
 this page. It was written from the documents, without the code. Its first run found six faults, one of which lost saved ticks and
 acknowledged inputs ([the journal](audit.md)); a second audit found two wrong status codes. All are mended.
 No run of those two, on one machine or on eleven with real power losses, showed a wrong tick, digest or window. Later audits did, when a leader that had been
-[cut off](bug-leader-returns-to-old-disks.md) or [frozen](bug-frozen-leader.md) met a restored machine. Both are mended. [audit-of-the-promises.md](audit-of-the-promises.md) has each promise, its check and the commit.
+[cut off](bugs/bug-leader-returns-to-old-disks.md) or [frozen](bugs/bug-frozen-leader.md) met a restored machine. Both are mended. [audit-of-the-promises.md](audit-of-the-promises.md) has each promise, its check and the commit.
 
 ## What is not promised
 
@@ -94,7 +94,7 @@ No run of those two, on one machine or on eleven with real power losses, showed 
   log that was behind goes unnoticed if half of the stores or more have lost what it lacks, and some of those are old and not empty.
 - **An etcd that you run yourself is read around and named, but not repaired**, and its lead is not moved from a member with a bad disk or link. Give all of its members as endpoints: with one
   or two, damage is still noticed by its checksums, but a member that has gone back is caught only as etcd going back is.
-- **An old quorum can [overwrite the newest log of etcd](bug-newest-log-replaced.md)** if you run etcd yourself, or after 128 MB of writes and a restart.
+- **An old quorum can [overwrite the newest log of etcd](bugs/bug-newest-log-replaced.md)** if you run etcd yourself, or after 128 MB of writes and a restart.
   The run halts, and the stores still have its inputs.
 - **A flood can stop etcd where it is reached directly**: in an `--insecure` cluster, or if you run it yourself.
 - **A quorum of the stores is not always enough.** A store whose `node` has restarted, or that was restarted by hand, may have an

@@ -73,5 +73,5 @@ ceiling. The unpaced runs still took 26% longer in the mean, mostly outside the 
 
 For both halts the operator starts an empty store under the lost one's id. The simulator's faults no longer avoid these
 cases. It does what the operator would, but only in these cases, and only if the status gives a reason.
-A new leader has since had to hear more stores than this if they have restarted ([why](bug-old-witnesses.md)).
+A new leader has since had to hear more stores than this if they have restarted ([why](bugs/bug-old-witnesses.md)).
 What can still go unnoticed is in [guarantees.md](../docs/guarantees.md).

@@ -1,6 +1,6 @@
 # Arrival times depended on the length of a tick
 
-**This mended all but long ticks.** [A top speed](top-speed.md) later mended the rest.
+**This mended all but long ticks.** [A top speed](../top-speed.md) later mended the rest.
 
 **How it showed.** The guide said that arrival times do not depend on `tick_s`. At ticks of a minute they differed by up to 56 s without embers, and by
 minutes with them. Found by the review of b246a04.

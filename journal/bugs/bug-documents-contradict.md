@@ -2,9 +2,9 @@
 
 **Found by** a model that listed the promises of 1e806276, and compared them with those of 897f3e2.
 
-**Cause.** A fact stood on several pages, and a change mended one. [Shortening the manual](a-shorter-manual.md) dropped others.
+**Cause.** A fact stood on several pages, and a change mended one. [Shortening the manual](../a-shorter-manual.md) dropped others.
 
-**Fix.** Each was settled by reading the code, or the account of its fix. Where the program breaks a guarantee, that stands, and the breach is [a known issue](../docs/known-issues.md).
+**Fix.** Each was settled by reading the code, or the account of its fix. Where the program breaks a guarantee, that stands, and the breach is [a known issue](../../docs/known-issues.md).
 
 | | the question | verdict |
 | --- | --- | --- |

@@ -6,7 +6,7 @@
 - One of etcd's machines and one store were down while an input was acknowledged. The other two of each lost their disks, and the stores were on
   machines without etcd, where no supervisor sees them. After `--refound-etcd` the run went on without the input.
 
-Found by the review of b246a04, which named the cause, and in the second form by a second reader of [an earlier fix](bug-two-lost-etcd-disks.md).
+Found by the review of b246a04, which named the cause, and in the second form by a second reader of [an earlier fix](../bug-two-lost-etcd-disks.md).
 
 **Cause.** A new leader counted a store that had witnessed nothing as one that had no objection.
 

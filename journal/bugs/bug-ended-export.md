@@ -13,4 +13,4 @@ a pause that it could not confirm, and that may arrive last.
 **Cost.** A large export has one more process, which may outlive it by a little over two minutes. Once the grid has been read, a signal still waits for the files to be written.
 An export that [loses its machine](bug-export-leaves-the-run-paused.md) still leaves the run paused.
 
-**Since then** an export [no longer pauses the run](snapshots.md), so this code, its tests and what was still open are gone.
+**Since then** an export [no longer pauses the run](../snapshots.md), so this code, its tests and what was still open are gone.

@@ -1,7 +1,7 @@
 # On slow disks, etcd never finished an election
 
 **How it showed.** With every sync of etcd's taking 300 ms, a new cluster had taken no write after four minutes. Found by
-`test_a_member_rejoins_though_every_write_takes_over_half_a_second`, once the timeouts of [a quick takeover](takeover.md) had been merged with it.
+`test_a_member_rejoins_though_every_write_takes_over_half_a_second`, once the timeouts of [a quick takeover](../takeover.md) had been merged with it.
 
 **Cause.** Those cut etcd's election timeout from 300 to 150 ms. A candidate waits for one to two timeouts, and a voter syncs its vote before it
 answers. So every answer came after the candidate had begun the next election.

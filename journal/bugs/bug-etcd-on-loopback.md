@@ -1,7 +1,7 @@
 # Another user of a machine could flood its member of etcd
 
 **How it showed.** Under `node`, etcd listened on three ports on loopback. Any user of the machine could open as many connections there as
-they liked, and etcd kept each for as long as its handshake was unfinished. Found by a developer, while fixing [another](bug-strangers-cost.md).
+they liked, and etcd kept each for as long as its handshake was unfinished. Found by a developer, while fixing [another](../bug-strangers-cost.md).
 
 **Cause.** The `node` guarded the ports that other machines reach, and took loopback for private.
 

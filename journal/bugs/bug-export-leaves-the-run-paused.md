@@ -17,4 +17,4 @@ the HTTP interface has allowed so far do not. So a lease needs a new field in th
 **A false alarm.** With a read token the pause and its lifting were both refused, and the export said that the run was still paused. Found by a tester of the fix.
 It now lifts nothing after a 401 or a 403: `test_an_export_that_may_not_pause_the_run_does_not_say_that_it_is_paused`.
 
-**Since then** an export [no longer pauses the run](snapshots.md), so this code, its tests and what was still open are gone.
+**Since then** an export [no longer pauses the run](../snapshots.md), so this code, its tests and what was still open are gone.

@@ -39,7 +39,7 @@ Our first guess was that the heartbeats were the dismissed process's, and our fi
 ## The status blames the seal while a chunk is missing
 
 In 3146921, with two replicas and scarce memory, store 1 is destroyed, and then every other copy of a chunk of the saved tick.
-The run must wait for store 1, as [the guarantees say](../docs/guarantees.md#etcd-and-the-stores). But the grid has also outgrown its worker, so the next tick is not sealed, and `explain_missing_seal` does not look for
+The run must wait for store 1, as [the guarantees say](../../docs/guarantees.md#etcd-and-the-stores). But the grid has also outgrown its worker, so the next tick is not sealed, and `explain_missing_seal` does not look for
 a worker that is loading. The cause is `stalled`, and the text begins "the workers are waiting for coordinator 0 to seal tick 16". It does go on to name the chunk's store.
 The simulated operator goes by the cause, and never acts. When we made it replace the store, the run went back to tick 0 and passed.
 
@@ -49,7 +49,7 @@ In 3115212, the only worker shares a slow link with store 0. The last checkpoint
 Stores 2 and 4 then fetch three missing copies from store 0, though each could have had them from the other. All 479 requests up to the limit went through the slow link, beside the worker's own uploads.
 `Fetcher::choose_source` picks by a hash, and leaves a store only if it is silent or the leader has named its machine as slow. The leader had not. The third copies took 33 s.
 No option plays a part in that choice. This is one more way in which [a slow link outlasts the simulator](bug-slow-links-outlast-the-simulator.md).
-A repair now [leaves a store that is far slower than another has been](younger-saves.md#the-end-of-a-save-on-a-slow-link). It still stays if it has never had a chunk from the other.
+A repair now [leaves a store that is far slower than another has been](../younger-saves.md#the-end-of-a-save-on-a-slow-link). It still stays if it has never had a chunk from the other.
 
 ## The fixes
 

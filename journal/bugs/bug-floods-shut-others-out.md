@@ -14,4 +14,4 @@ That user could also pass for thousands of sources, by dialling from other addre
 **Still open** (`tests/known_issues/test_floods.py`). A flood from a client's own address on another machine, such as a proxy's, or from thousands of addresses, still shuts out its new connections.
 A token comes after the handshake, which is the cost that must be bounded. Until then the two send the same bytes, so any bound refuses both alike.
 Over 10,000 connections a second fill the kernel's queue before the process sees an address. Only a proxy or a firewall can help with these. No connection that has authenticated is ended.
-The 100 MiB that unfinished handshakes may take is [the price of honest crowds](bug-strangers-cost.md).
+The 100 MiB that unfinished handshakes may take is [the price of honest crowds](../bug-strangers-cost.md).

@@ -4,7 +4,7 @@
 A long fire also burnt 46% less if its dry spells were parted by wet ones, and 17% less if lulls were put between its spells of wind.
 Found by the review of b246a04.
 
-**The cause.** A long ellipse needs its trails and leaps ([fire-spread.md](fire-spread.md)), and three rules threw them away to save time.
+**The cause.** A long ellipse needs its trails and leaps ([fire-spread.md](../fire-spread.md)), and three rules threw them away to save time.
 A trail was dropped once it spanned 4,096 changes. A path from a trail was dropped while the fuel was wet. And it was dropped if another
 would beat it in the present weather.
 

@@ -1,6 +1,6 @@
 # Nothing was saved while the links were full
 
-The deadline and the claims below have been replaced: see [saves take what the ticks leave](saves-that-yield.md).
+The deadline and the claims below have been replaced: see [saves take what the ticks leave](../saves-that-yield.md).
 
 **How it showed.** Three workers behind links of 100 Mbit/s ran a paced fire whose messages needed a little more than that. The ticks went on, and nothing
 was saved for minutes. Often every machine was called slow, and a worker was said to be unable to reach the stores. `storm-120m` on 24 workers behind

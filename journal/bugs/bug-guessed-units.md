@@ -1,6 +1,6 @@
 # Four kinds of file gave a wrong fire in silence
 
-[An analyst's trial](analyst-on-the-days-news.md#left-open) left them open. The exceptions below have since been deleted, for [hours](bug-days-pass-for-hours.md) and for [rasters](bug-plausible-values-gave-units.md).
+[An analyst's trial](../analyst-on-the-days-news.md#left-open) left them open. The exceptions below have since been deleted, for [hours](bug-days-pass-for-hours.md) and for [rasters](bug-plausible-values-gave-units.md).
 
 ## Rain that is a running total
 
@@ -51,7 +51,7 @@ files that follow 897f3e2's manual. The second kept the usual units unless there
 
 **What cannot be told.** The scripts of two earlier reports of bugs must go on working. One has an even hillside in metres with no unit and no slopes, and the other a band `ch` that is 150 everywhere. The same bytes could
 be meant as feet. The exceptions for a plane and for `CH` exist for those two, and are as narrow as they can be: both take only rasters that were made by a formula, which no survey is.
-They are special cases, and so [known issues](analyst-on-perimeters-and-places.md#the-three-exceptions).
+They are special cases, and so [known issues](../analyst-on-perimeters-and-places.md#the-three-exceptions).
 
 A run that began with an assumed unit cannot add one, since its scenario's text is its identity. So for a run that has begun, a refused import is tried again with the usual units. The fingerprint shows that it read the same.
 

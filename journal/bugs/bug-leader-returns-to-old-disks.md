@@ -13,6 +13,6 @@ command tried again for two minutes.
 **Test.** Transcript 112 fails without either fix. On real processes the same faults now end in a halt that loses nothing.
 
 **Cost.** With one machine of three down, a restart of the other follower's `node` that leaves etcd without a quorum for 2.5 s now needs the third store, or `trust-log`.
-[The two cases look the same](bug-two-of-three-wait.md) to the leader.
+[The two cases look the same](../bug-two-of-three-wait.md) to the leader.
 
 **What was left.** A leader that had been frozen still judged by the heartbeats from before. [That is fixed too](bug-frozen-leader.md).

@@ -1,6 +1,6 @@
 # A library could be swapped without changing the build
 
-**Found by** a developer, who listed the ways [with the rule](upgrades.md#what-counts-as-a-build).
+**Found by** a developer, who listed the ways [with the rule](../upgrades.md#what-counts-as-a-build).
 
 **How it showed.** A run resumed unchecked with other physics, if the library was opened with `dlmopen`, was closed again in the constructor, or kept its build id. One that was overwritten under the same id changed a live run.
 

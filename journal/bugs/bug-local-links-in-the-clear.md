@@ -4,7 +4,7 @@
 
 **How it showed.** Whoever could capture packets read cells and messages between two processes of one machine.
 
-**Cause.** TLS only authenticated such links, [for speed](links-within-a-machine.md).
+**Cause.** TLS only authenticated such links, [for speed](../links-within-a-machine.md).
 
 **Fix.** That way round the cipher is deleted. Unix sockets would have kept the speed, but need a second kind of address throughout.
 

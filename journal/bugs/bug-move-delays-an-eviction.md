@@ -1,6 +1,6 @@
 # A move delays an eviction
 
-**Fixed.** A link is now [judged in the middle of a tick](one-judge.md#a-link-is-judged-in-the-middle-of-a-tick), and the whole test is an ordinary one again. What follows is from before that.
+**Fixed.** A link is now [judged in the middle of a tick](../one-judge.md#a-link-is-judged-in-the-middle-of-a-tick), and the whole test is an ordinary one again. What follows is from before that.
 
 ## The symptom
 
@@ -23,6 +23,6 @@ The bug is older than those changes, which only moved it to another seed:
 
 **The system is not fixed.** That needs a judge which acts in the middle of a tick, and it would change every scenario of slow links. It belongs with replacing the six judges by one.
 
-We first let the test's limit grow by the time of such a move. A second reader [rejected that](fifth-reading-of-the-tests.md), and it was reverted.
+We first let the test's limit grow by the time of such a move. A second reader [rejected that](../fifth-reading-of-the-tests.md), and it was reverted.
 The test is now a strict expected failure, with its limit, its seed and all three moments unchanged. The two moments that pass are also an ordinary test.
 So a case that used to stop a change no longer does. When the judge is replaced, make the whole test an ordinary one again.

@@ -5,7 +5,7 @@ left out as strangers. The run began again from tick 0, and a gateway answered f
 
 **Cause.** Strangers put the log in doubt only if they were as many as the stores in it.
 
-**Fix.** Until a run has begun, one is enough. If none is heard by then, nothing shows that there was a run, which [is admitted](../docs/guarantees.md#what-is-not-promised).
+**Fix.** Until a run has begun, one is enough. If none is heard by then, nothing shows that there was a run, which [is admitted](../../docs/guarantees.md#what-is-not-promised).
 
 **Test.** Transcript 154.
 

@@ -65,7 +65,7 @@ It costs a member that is far behind a wait while the leader's `node` is silent.
 `test_the_newest_log_outlasts_an_old_member_that_has_just_been_sent_a_database` takes a real cluster through it, and lost the log without the rule.
 `EtcdForkedWal.ShowsAForkFromBeforeTheDatabaseThatItWasSent` tests the file.
 
-**What is left.** The run then halts, but [the stores keep its inputs and its saved tick](essentials.md).
+**What is left.** The run then halts, but [the stores keep its inputs and its saved tick](../essentials.md).
 
 - An etcd of your own has no supervisor of ours, so no fix is possible there.
 - Terms that every member had forgotten under an earlier build are gone. They would show only a fork from before that time.

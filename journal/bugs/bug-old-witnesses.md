@@ -29,4 +29,4 @@ An entry grows by 9 bytes, the witness by 16, and the base by about 15 for each 
 **What that breaks.** "A majority of etcd's machines is enough, unless one has just rebooted" no longer holds where those three machines have
 the only stores. `tests/known_issues/test_two_of_three.py` shows it, and passes without this fix. The two machines that are left cannot tell their
 case from the one above, so only a word from outside can end the wait. We did not let `--trust-etcd-disk` be that word, since giving it by mistake was
-one of the ways to lose the input. [A later entry](bug-two-of-three-wait.md) has the proof, the cases that were won back, and a word of its own.
+one of the ways to lose the input. [A later entry](../bug-two-of-three-wait.md) has the proof, the cases that were won back, and a word of its own.

@@ -8,7 +8,7 @@ Found by the review of b246a04.
 which are locked too, were readable by all.
 
 **Fix.** Every folder that the program writes in is reached by one walk (`src/io/process/own_folder.cpp`), which checks each step before it takes or
-creates the next. [security.md](../docs/operating/security.md#whose-folders) has the rule. It covers `--dir`, `--data`, a cluster's folder, the credentials, the import
+creates the next. [security.md](../../docs/operating/security.md#whose-folders) has the rule. It covers `--dir`, `--data`, a cluster's folder, the credentials, the import
 cache and the output of `export`. Logs and locks are opened with `O_NOFOLLOW`, and only the owner can open what is locked. The Slurm job
 takes a name in `/var/tmp` that cannot be foreseen, and notes it in `slurm-disk`. The stamp in `/dev/shm` already checked its owner.
 

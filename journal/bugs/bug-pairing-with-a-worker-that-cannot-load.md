@@ -7,7 +7,7 @@
 **Cause.** Only a new generation can pair the last two workers, so the run rests until its tick is saved. Nobody asked first whether the new partner could load that tick.
 And an eviction for not reaching the stores ended by a timer.
 
-**Fix.** Both now wait until a [probe](bug-worker-cut-from-its-peers.md#measuring-the-cut) through the worker has reached a store on another machine.
+**Fix.** Both now wait until a [probe](../bug-worker-cut-from-its-peers.md#measuring-the-cut) through the worker has reached a store on another machine.
 
 **Still open.** With a sound partner the run does rest, once, for as long as the slow link takes over the save (`KnownIssue.ANewPartnerHoldsUpNoTicksOfASlowReplica`).
 To go on ticking would leave the shard unprotected, or cost a rollback.

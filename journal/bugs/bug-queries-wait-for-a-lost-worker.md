@@ -1,6 +1,6 @@
 # After a rebuild, the queries that were with the lost worker waited 5 s and were refused
 
-**How it showed.** In [a trial of rebuilds](rebuild-trial.md), each client that polled a window got a 503 after 5.3 s at about every other rebuild, while 50 new ticks were published.
+**How it showed.** In [a trial of rebuilds](../rebuild-trial.md), each client that polled a window got a 503 after 5.3 s at about every other rebuild, while 50 new ticks were published.
 The judge of the record allows any 503 that has `Retry-After`, so it showed only when the refusals were counted.
 
 **Cause.** Only a new generation made a gateway bind its queries again. Otherwise it repeats a query, and once the tick's table has left the schedule, it repeats it to whomever it had asked before.

@@ -1,6 +1,6 @@
 # A cut path or a stale link wasted a rebuild's attempts
 
-[The trial](rebuild-trial.md#what-it-found) found both. The times below are simulated, on nine workers.
+[The trial](../rebuild-trial.md#what-it-found) found both. The times below are simulated, on nine workers.
 
 ## A cut path
 

@@ -18,12 +18,12 @@ reboot, the last to start could stay out for good. It now joins a quorum as any 
 
 **What is left** (`tests/known_issues/test_restored_while_away.py`). The run still halts, and loses nothing, in three cases.
 
-- The snapshot was taken after C last heard A. The two then [cannot tell this](bug-two-of-three-wait.md) from a restart in which nothing was lost.
+- The snapshot was taken after C last heard A. The two then [cannot tell this](../bug-two-of-three-wait.md) from a restart in which nothing was lost.
 - C was only cut off, and A comes back with its etcd running. The members then elect a leader before their supervisors have spoken.
 - etcd is external, and has no supervisor of ours.
 
 Only a halt is safe then. The inputs and the saved tick's manifest are in etcd alone: a store's witness proves that something is missing, but does not hold
-it. It is on B's disk, and [the operator](../docs/operating/recovering-etcd.md) must found etcd again from that. We have not let the supervisors do so by
+it. It is on B's disk, and [the operator](../../docs/operating/recovering-etcd.md) must found etcd again from that. We have not let the supervisors do so by
 themselves. They would set aside the logs of a majority on the word of one member, which is wrong whenever the run has gone on without that member.
 
 **A second reader's check.** The argument stands. To C, an A that is restored with its memory is an A that was paused, so the two must go on while B is away, and may acknowledge inputs and publish ticks.

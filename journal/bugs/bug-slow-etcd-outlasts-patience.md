@@ -18,7 +18,7 @@ A member that is silent or has no leader still costs 500 ms.
 
 | test | cause | what we did |
 | --- | --- | --- |
-| `test_a_member_whose_head_rots_is_outvoted_and_rebuilt[key]` | The fault could undo itself. The leader was frozen with a write under way, and repeated it afterwards. That gave the member the very head that it had lost, so there was nothing to rebuild. | The member now [loses two heads](replaced-tests.md). |
+| `test_a_member_whose_head_rots_is_outvoted_and_rebuilt[key]` | The fault could undo itself. The leader was frozen with a write under way, and repeated it afterwards. That gave the member the very head that it had lost, so there was nothing to rebuild. | The member now [loses two heads](../replaced-tests.md). |
 | `test_two_members_with_damage_in_different_keys_…` | Before its fault it waits for a base image, which takes 1,024 entries. Each write took half a second, and the test waits for 240 s. | Nothing. The system was right, and this needs writes of over 230 ms for four minutes. |
 | `test_heads_stay_for_the_save_when_every_process_gets_sigterm` | See below. | It is fixed. |
 

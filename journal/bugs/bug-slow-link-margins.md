@@ -4,7 +4,7 @@
 
 | scenario | seeds that fail | how, with the first of them |
 | --- | --- | --- |
-| `FarTooSlowLink.IsDroppedBesideAnother` | 1 of 60 | the saving does not resume in time; with seed 18 the second link is named only after the rollback, [as on real processes](audit-of-the-last-fixes.md#findings) |
+| `FarTooSlowLink.IsDroppedBesideAnother` | 1 of 60 | the saving does not resume in time; with seed 18 the second link is named only after the rollback, [as on real processes](../audit-of-the-last-fixes.md#findings) |
 | `FarTooSlowLink.BetweenTheOnlyTwoWorkersIsDropped` | 3 of 20 | the same |
 | `FullLinks.MakeAnOrderWaitForANewerTickButNotBeyondItsSpread` | 1 of 8 | an order's spread ends 2 ms late |
 | both of `OneCoreMachines.AFrozenMachineReceivesLittle*` | 1 of 8 | the machine gets 14 and 13 needless messages, where 11 and 10 are allowed |

@@ -42,7 +42,7 @@ On the axis of a steady plume, the model over Q / (H √(4πKux)) is 0.96, 0.95,
 Laying and painting add a variance of half a node squared, which is the rest of the error, and a third of the peak at 100 m.
 
 Fresh smoke is gathered in doubles and rounded down once for each node. What is lost to that counts as settled, so the account is still exact.
-[The cost](real-fires.md#the-cost) is in the table of the other changes of results.
+[The cost](../real-fires.md#the-cost) is in the table of the other changes of results.
 
 ## Old checkpoints
 

@@ -1,6 +1,6 @@
 # Spares that joined for a moment's load never left
 
-**How it showed.** Two fault trials of [the work on replicas](replicas-set-aside.md) waited in vain for eight shards to be in use. Spares had joined a tiny fire at
+**How it showed.** Two fault trials of [the work on replicas](../replicas-set-aside.md) waited in vain for eight shards to be in use. Spares had joined a tiny fire at
 tick 17, probably because a stall was taken for work, and stayed for good. The same could fail `test_fault_spares.py` here on a busy machine.
 Found by a developer, in those trials.
 

@@ -5,7 +5,7 @@
 **Cause.** The display wrote with blocking calls under one mutex, from the main loop and from the threads that keep the processes.
 
 **Fix.** The display of `up` and `node` hands its text to a thread with a bounded queue. Progress is skipped while that is behind, and notices
-are dropped once it is full. The records of `--json` have [a rule of their own](bug-stalled-reader.md).
+are dropped once it is full. The records of `--json` have [a rule of their own](../bug-stalled-reader.md).
 
 **Test.** `test_a_terminal_that_takes_no_output_holds_nothing_up` in `tests/cluster/test_surroundings.py`.
 

@@ -1,10 +1,10 @@
 # A stall on the links was taken for work, and called in every spare
 
 **How it showed.** With two replicas on a busy machine, ten fault trials waited in vain for only eight shards to be in use. All spares had joined
-a tiny fire, mostly at tick 15, and stayed. Two of these trials [had failed before](replicas-set-aside.md), when we [did not learn why spares joined](bug-spares-stay-in-use.md).
+a tiny fire, mostly at tick 15, and stayed. Two of these trials [had failed before](../replicas-set-aside.md), when we [did not learn why spares joined](bug-spares-stay-in-use.md).
 A fire whose steps took 3 ms in all was forecast at 140 to 730 ms in five starts of six.
 
-**Cause.** The leader adds to the tiles' costs [the part of the markers' round trip that the steps do not explain](bulk-bytes.md), once for each thread in use.
+**Cause.** The leader adds to the tiles' costs [the part of the markers' round trip that the steps do not explain](../bulk-bytes.md), once for each thread in use.
 So a delay of a tenth of the period always asked for more workers than there were, however little they sent. The running mean also began at its first sample,
 which is usually the slowest. The same costs decide whether there is time for two replicas.
 

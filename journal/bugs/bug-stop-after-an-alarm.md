@@ -1,6 +1,6 @@
 # After an alarm, a stop ended no node
 
-**How it showed.** `stop` got 200, and every `node` stayed. Found by [a model that played an analyst](analyst-on-perimeters-and-places.md).
+**How it showed.** `stop` got 200, and every `node` stayed. Found by [a model that played an analyst](../analyst-on-perimeters-and-places.md).
 
 **Cause.** The leader and the status each had a formula for having stopped, and both waited for a save that the alarm forbids.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A slow link can take longer over one part than the leader waits, so `Checkpoints::stuck_writers` excused every such writer.
 
-**Fix.** The excuse ends if the worker echoes the leader's [probes](bug-worker-cut-from-its-peers.md#measuring-the-cut) promptly, and gets none to a store.
+**Fix.** The excuse ends if the worker echoes the leader's [probes](../bug-worker-cut-from-its-peers.md#measuring-the-cut) promptly, and gets none to a store.
 
 **Left.** A path that carries probes of 2 KiB but no part of a chunk still looks like a slow link, and so does a worker that reaches just one store.
 

@@ -1,6 +1,6 @@
 # Three stores gave up a third copy that was still arriving
 
-**Found by** [a reading of the protocol](fifth-reading-of-the-tests.md#the-protocol), which expected a window of 2.5 s. It was worse. With three machines behind links of 1 MB/s or of 0.4, the simulator announced all six saves of six on two disks.
+**Found by** [a reading of the protocol](../fifth-reading-of-the-tests.md#the-protocol), which expected a window of 2.5 s. It was worse. With three machines behind links of 1 MB/s or of 0.4, the simulator announced all six saves of six on two disks.
 
 **Cause.** With three lasting stores, the leader did without a copy 5 s after the manifest. The last copies are sent after the first two, so on a full link they are always later than that.
 

@@ -1,4 +1,4 @@
-"""No save is confirmed while two lost disks would lose it. See journal/bug-saved-on-two-disks.md."""
+"""No save is confirmed while two lost disks would lose it. See journal/bugs/bug-saved-on-two-disks.md."""
 
 from collections import Counter
 

@@ -1,4 +1,4 @@
-"""Elevations that name no unit should be asked about. See journal/bug-classes-of-feet.md."""
+"""Elevations that name no unit should be asked about. See journal/bugs/bug-classes-of-feet.md."""
 
 import numpy as np
 import pytest

@@ -1,6 +1,6 @@
 """Three stores of seven carry on without the rest, but not if a listed one starts again meanwhile.
 
-journal/bug-frozen-leader.md says why a leader may not overlook that.
+journal/bugs/bug-frozen-leader.md says why a leader may not overlook that.
 """
 
 import subprocess

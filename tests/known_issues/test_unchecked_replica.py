@@ -1,4 +1,4 @@
-"""See journal/bug-resumed-from-a-doubted-tick.md."""
+"""See journal/bugs/bug-resumed-from-a-doubted-tick.md."""
 
 import pytest
 from cluster import eventually

@@ -1,6 +1,6 @@
 """Slips that leave no sign in a file or an input should be refused, or read as they were meant.
 
-See journal/bug-slips-without-a-sign.md.
+See journal/bugs/bug-slips-without-a-sign.md.
 """
 
 import numpy as np

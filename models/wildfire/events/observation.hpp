@@ -1,5 +1,5 @@
 // The latest observed perimeter: where the fire was at one moment, and so where it was not. What agrees with it goes on
-// untouched (journal/bug-observations-stop-the-fire.md).
+// untouched (journal/bugs/bug-observations-stop-the-fire.md).
 #pragma once
 
 #include <map>

@@ -1,5 +1,5 @@
 // How long ago each cell at the rim of an exported perimeter caught fire. That tells a run which is lit from it how far
-// the front had got towards the cells beyond (journal/bug-restarts-freeze-a-slow-fire.md).
+// the front had got towards the cells beyond (journal/bugs/bug-restarts-freeze-a-slow-fire.md).
 #pragma once
 
 #include <map>

@@ -4,7 +4,7 @@ namespace tickgrid::models::fire {
 namespace {
 
 /// A step that spreads smoke further, in nodes, takes a tenth off a young plume's peak. But once a tick has spread it
-/// over several nodes, longer steps do no harm (journal/bug-smoke-depends-on-the-tick.md).
+/// over several nodes, longer steps do no harm (journal/bugs/bug-smoke-depends-on-the-tick.md).
 constexpr double kFineVariance = 0.25;
 constexpr double kMostFineSteps = 4;
 /// Unless a tick would then have too many.

@@ -2,8 +2,8 @@
 //
 // The wind crosses many cells in a tick, and spreads smoke far wider than a cell. So, as in coupled fire and weather
 // models, the air has a coarser grid of its own: a node at every 4th to 64th cell. That grid drifts with the wind, so
-// carrying smoke does not blur it (journal/bug-smoke-depends-on-direction.md). Nodes are numbered anew in each tick,
-// from the landscape's corner.
+// carrying smoke does not blur it (journal/bugs/bug-smoke-depends-on-direction.md). Nodes are numbered anew in each
+// tick, from the landscape's corner.
 //
 // The tiles are divided into square districts. The one in the middle of each, its keeper, holds the district's nodes
 // and copies of those that can diffuse into it in a tick. Any other tile hears only of smoke that it may have to show.

@@ -28,7 +28,7 @@ inline Vector nearest_leap(Vector direction) {
 
 /// A narrow fire passes between two neighbours of a cell, and reaches a cell beyond them before either. This visits the
 /// runs to such cells. It halves each pair of runs until each advances the other's front at least half as
-/// fast as that does itself, after Mirebeau (2014). See journal/bug-turned-wind-burns-too-little.md.
+/// fast as that does itself, after Mirebeau (2014). See journal/bugs/bug-turned-wind-burns-too-little.md.
 void for_each_shortcut(const Ellipse shape, auto&& visit) {
   struct Run {
     Vector cells;

@@ -7,7 +7,7 @@
 namespace tickgrid::etcd {
 
 /// A member's election timeout. A short one makes the loss of etcd's leader cheap. But a voter syncs before it answers,
-/// so on slow disks every election would time out, and the next begin. See journal/bug-endless-elections.md.
+/// so on slow disks every election would time out, and the next begin. See journal/bugs/bug-endless-elections.md.
 ///
 /// A term begins only if a majority has agreed to hold an election, so members that are down or cut off do not count
 /// towards a longer timeout.

@@ -9,7 +9,7 @@ namespace tickgrid::etcd {
 
 /// Has one member give up Raft's lead if it gets writes through badly. Every write waits for the leader's disk and
 /// link, and for no one follower's, yet Raft keeps a leader for as long as its heartbeats arrive. The checks run on a
-/// thread of their own. See journal/bug-bad-member-leads-etcd.md.
+/// thread of their own. See journal/bugs/bug-bad-member-leads-etcd.md.
 class EtcdLead {
  public:
   enum class Finding : u8 {

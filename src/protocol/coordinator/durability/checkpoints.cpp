@@ -233,7 +233,7 @@ void Checkpoints::save(Instant now, Entry& entry) {
   }
 }
 
-/// See journal/bug-resumed-from-a-doubted-tick.md.
+/// See journal/bugs/bug-resumed-from-a-doubted-tick.md.
 bool Checkpoints::may_be_disputed(Instant now) {
   const CheckpointOrder& order = current_->order;
   if (context_.options.replicas == 1) return publisher_.recorded() < order.tick;

@@ -1,5 +1,5 @@
 // Finds the machines whose links work, but so slowly that a tick takes seconds, or nothing is saved.
-// See journal/bug-slow-link-stops-saving.md.
+// See journal/bugs/bug-slow-link-stops-saving.md.
 #pragma once
 
 #include "protocol/coordinator/durability/checkpoints.hpp"

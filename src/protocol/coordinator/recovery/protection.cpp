@@ -11,7 +11,7 @@ namespace tickgrid::protocol {
 namespace {
 
 /// A stall inflates the forecast and delays heartbeats, and a spare that joined alone meanwhile would be unprotected.
-/// See journal/bug-pairs-given-up-in-a-stall.md for this and the next two.
+/// See journal/bugs/bug-pairs-given-up-in-a-stall.md for this and the next two.
 constexpr Duration kLongestDoubt = 10s;
 /// Other programs may soon give the processors back, but split pairs stay so for over a minute.
 constexpr Duration kLongestStarvation = 30s;

@@ -27,7 +27,7 @@ constexpr u64 kUrgencyDivisorOfPairs = 4;
 constexpr Duration kUnpacedLookahead = 80ms;
 constexpr int kEntriesInUnpacedLookahead = 2;
 constexpr Tick kLeastLookaheadTicks = 4;
-/// Slow ticks shorten a paced run's lookahead no further (journal/bug-full-links-starve-the-saving.md).
+/// Slow ticks shorten a paced run's lookahead no further (journal/bugs/bug-full-links-starve-the-saving.md).
 constexpr Tick kLeastShortenedLookaheadTicks = 5;
 constexpr Tick kMostLookaheadTicks = 64;
 /// Enough to outlast a takeover with a period of 10 ms.
