@@ -1,7 +1,7 @@
 # The manual's fine print
 
-These details left [the manual](../README.md#the-manual) when it was [shortened](a-shorter-manual.md), because few readers need them.
-Unlike the rest of the journal, this page describes today's program.
+These details left [the manual](../README.md) when it was [shortened](a-shorter-manual.md). They are thresholds, and cases in which the program's own message
+says what to do, so a user needs none of them beforehand. They are kept for whoever changes those rules.
 
 ## The wildfire
 
@@ -18,28 +18,54 @@ The import takes these units:
 
 | if | then |
 | --- | --- |
-| a fuel code is unknown | It is refused, unless you set `unknown_fuel = "unburnable"`. |
-| the codes look like another map's, such as Canada's | Reclassify them, or set `fuel_codes = "us"` if they are right. |
-| slope or aspect is missing | It is worked out from the elevations. With none of those either, the land is level. Slopes are rounded to whole degrees, as in FlamMap. |
+| a height or a density has LANDFIRE's name | That gives its unit only if the values are whole. |
+| elevations agree as metres with LANDFIRE's slopes | They are taken as metres, unless a tenth of the fuel is then steeper than 45 degrees. |
+| the codes are 1-13 outside the United States, or their file gives them other meanings | They look like another country's. |
+| smooth resampling has blended the codes | They are refused. A band's scale and offset are applied, and overviews are never read. |
+| slopes are worked out | They are rounded to whole degrees, as in FlamMap. |
 | aspects are from another north | They are turned to agree with the elevations. Without elevations, they are taken to be from true north. |
-| there is nodata | Declared values, masks, NaN, -9999, 32767 and 65535 are understood. Missing fuel does not burn. Terrain may be missing under 5% of the fuel. |
+| there is nodata | Declared values, masks, NaN, -9999, 32767 and 65535 are understood. A layer may be missing under 5% of the fuel, and one of the canopy that has no zeros wherever there are no trees. |
 | the layers' grids differ | Each is laid on the fuel's grid by nearest neighbour. |
 | the fuel's grid is in degrees, feet or Mercator, or is turned | It is laid on the local UTM zone, in plots half as wide, so that roads and rivers keep their gaps. |
-| a file has no CRS | It borrows that of a layer on the same grid. Otherwise give one, as `crs = "EPSG:5070"`. |
+| a file has no CRS | It borrows that of a layer on the same grid. A generated landscape lies in the sea at 0 N 0 E. |
 
-In a cluster, only the coordinators' machines need the imported `scenario-copy/imported.pages`. The cache is used until one of the files changes.
+In a cluster, only the coordinators' machines need the imported `scenario-copy/imported.pages`. The cache notices a change under a `.vrt`, in a `.zip` or in a sidecar such as a `.prj`.
 
 ### Weather and times
 
 - A CSV may have semicolons, decimal commas, titles, and headings such as `Wind (mph)`, or Synoptic's or WindNinja's.
 - The date may have its own columns: `date`, or `year`, `month` and `day`. A year has four digits. `2024/8/1 21:00 UTC` and
   `01.08.2024 23:00 +0200` are read, but `8/1/2024` is refused unless other dates show which is the month.
+- Other columns are ignored, unless they state another unit, height, station or valid time. A file in UTF-16, or one that lacks a reading, is refused.
+  So is a column `hour` that may be the clock's, or has fractions, which may be a spreadsheet's days.
+- Across a night on which any place with its offset changes the clocks, times need their own offsets, `time_zone = "UTC"`, or a line for every hour. Those nights come from `tzdata`.
+  Without it, only those of North America, Europe, Australia and New Zealand are known.
+- A lone line with a date counts as hourly, or as daily if it is a raster of moisture.
 - A wind over both 44 m/s and `strongest_wind_m_s` is refused.
 - The weather's rasters are sampled for squares of 2 to 64 plots. `band_s` is 60 or more, and counts from the start.
 - A `tick_s` is refused if the fire could run over 21 cells in one tick, or smoke could diffuse over more than 64.
 
 ### Ignitions and inputs
 
+| producer | what is read |
+| --- | --- |
+| FIRMS | `acq_date` and `acq_time`, or the KML's `Detection Time`. A pixel's footprint counts as the point at its centre, and any other polygon as a perimeter |
+| WFIGS, CAL FIRE | `poly_PolygonDateTime`, or else `poly_DateCurrent`. A point is lit at `FireDiscoveryDateTime` or `Started` |
+| NWCG's event layers | their times, or else a line's `CreateDate`, and `LineWidthFeet` and `FeatureCategory`. Only completed lines are barriers, and only fires are lit; the import says what it leaves out |
+| CWFIS | `lastdate`, or a hotspot's `rep_date` |
+| EFFIS | `FINALDATE`, or else `LASTUPDATE` |
+| OpenStreetMap, TIGER, the Forest Service's roads, the NHD | OpenStreetMap's `width` |
+
+- A polygon whose rings overlap is refused, as are a radius or a width in another unit, an unknown category, a barrier that may be only proposed, and a day with no hour.
+- A barrier stands from the first tick that begins at or after its `time`. An ignition beside one burns on its own side.
+- An ignition of `--inputs` on ground that cannot burn is taken, with a warning.
+- A live wind fades in twelve steps. A run keeps the default `fade_s` of the release that began it.
+- An observation overrules the observations and live ignitions that came before it in its tick. Fire that agrees with it goes on, with its embers.
+- An observation needs `erase` if over half of what has burnt lies beyond it, or if it is far from half of what was lit or last observed, a minute or more before. Fire outside `within` counts as left.
+  A live run judges by a sample of its latest tick, so it answers 503 while it cannot answer queries. To check one that `--inputs` plans, the run is first computed as far as its tick.
+- A shapefile cuts `rim_ages` short, and the front's place within a cell is then estimated from `fire_age_s`.
+- `embers.crosswind_m` is less in a wind under 1 m/s, and adds to an angle that is given too. In any wind, `embers.delay_s` is at least `tick_s`.
+- Custom fuels cannot replace the codes 90 to 99. Outside the burn period, embers that land go out.
 - KML's own time stamp counts as a feature's `time`.
 - With no CRS, positions are in longitude and latitude if they can be, or else in the landscape's CRS.
 - Fuel that is too wet is lit, and the fire waits there until it dries. You are warned of an ignition that can start no fire.
@@ -55,30 +81,12 @@ In a cluster, only the coordinators' machines need the imported `scenario-copy/i
   897f3e2 computed the fire.
 - `pm25` is of the tick's beginning, so its GeoTIFF and its variable in Python have a `time_s` of their own.
 - Below a tenth of `smoke.threshold_ug_m3`, smoke fades by a hundredth of the threshold in a minute.
-- In every tick, `smoke_airborne_ug` = the last tick's + `smoke_emitted_ug` - `smoke_settled_ug` - `smoke_dropped_ug` (faded, or off the edge).
 - `time_s` and `arrival_s` count from `start`. Over 240 hours, `hourly_perimeters.geojson` has a feature for every few.
 - A fire is `cut_off` at the landscape's side, at a margin with no fuel data, or at such a gap of 1,024 plots or more.
   `reached_edge_at` gives the date.
 
-| `export` with | gives the tick |
-| --- | --- |
-| `--dir`, `--cluster` or `--url` of a live run | the latest. The run is never paused. If over 4 million cells are active, they are read from a new checkpoint, or from the last one if you have only the read token. That takes the run's own build, or `--force`. `--step N` samples them instead |
-| `--dir` of a run that is down, or with `--saved` | the saved one, from the stores' folders, without disturbing the run. It is refused unless [this build](../docs/operating/upgrading.md) computed or reproduced that tick, or you say `--force` |
-| `--from FOLDER` | that of [a snapshot](../docs/operating/snapshots.md) |
-| any of those, and `--tick T` | T, [replayed from the nearest checkpoint](../docs/operating/snapshots.md#going-back) |
-| `--scenario FILE --ticks N [--inputs LOG]` | N - 1, by running it again in one process |
-
-### The science
-
-- **Spread:** Rothermel's equations, with Anderson's 13 fuel models and Scott and Burgan's 40. Wind is reduced to midflame height
-  after Albini and Baughman, under trees too, and added to slope as a vector. The fire grows as ellipses that lie on the slope,
-  and takes the quickest path. It waits while fuel is too wet. Burnt ground never burns again, unless an observation erases it, and sleeps once its smoke has gone.
-- **Crown fire:** Finney's method, as in FlamMap. Crowns catch at Van Wagner's intensity, and an active fire runs at up to Rothermel's (1991) speed.
-- **Embers:** GridFire's model. They fly ELMFIRE's lognormal distance, and after Perryman and others (2013) go out on the way, light with Schroeder's probability, and take 20 minutes to grow.
-- **Smoke:** all of a fuel model's load burns, but none of the crowns': the fine fuel while the front passes and the coarse over ten minutes. The smoke is
-  mixed at once through one layer, carried by the wind, diffused and slowly removed. **It is computed on a coarser grid than the
-  fire**, with a node at every 4th to 64th cell. Only the nodes are kept, and cells are interpolated from them when they are read. That grid drifts with the wind, so carrying smoke
-  does not blur it. A plume is never narrower than about two nodes.
+An export deletes the overviews and statistics of the files that it replaces. Two exports into one folder take turns, if its file system has locks.
+An ensemble and an export cannot share a folder, since their perimeters have the same names.
 
 ## The map
 
@@ -95,17 +103,10 @@ Figures that the page cannot refresh are marked "last known". Dates are in the b
 
 ## Writing a model
 
-A derived field names a function that paints it from the memo:
-
-```cpp
-void paint(std::span<const std::byte> memo, Selection cells, Plane<float>& values);
-
-Field{"depth", &Cells::depth, Visibility::own, "m", &paint}
-```
-
-Nobody else reads that plane while there is a memo, and a tile with no memo shows the plane itself. A sampled query asks for few cells, so
+Nobody else reads a derived field's plane while there is a memo, and a tile with no memo shows the plane itself. A sampled query asks for few cells, so
 paint only the rows and columns that are selected.
 
+- Beyond 1 MiB, a memo counts half as much again against `--worker-memory`. `check` holds up to nine copies of the grid.
 - `fields` lists each plane once, under a name of its own other than `x`, `y`, `column`, `row` and `active`.
 - If `setup.warn` is set, use it for a setting that is valid but probably not meant.
 - `step` sees all the planes of a tile that varies in size. The memory limit and the balancer weigh what the tile really holds.
@@ -120,6 +121,10 @@ paint only the rows and columns that are selected.
 ## HTTP
 
 - A gateway that does not know its run yet answers a request that has `Tickgrid-Run` with 503, except for `/v1/status`.
+- Under another name than the cluster file's, or an IPv6 address, the map cannot fail over, since gateways allow cross-origin requests only from each other's pages.
+- A pause or a stop is dropped if its client has hung up before the gateway reads it, except for a resume with `holder` and a stop with `keep_pause`.
+  Without `after`, the gateway takes what it knew as the request arrived, and the refusal is 503.
+- A repartition's key is remembered for the next 255 orders. Without one, its retry gets 409 if the first try was obeyed.
 - `window-too-large` is a 400, and `worker-short-of-memory` and `gateway-overloaded` are 503s.
 - In `/v1/table`, `from` is a key in hex and `worker` names a shard. The default is the status's `epoch`. Epochs may skip numbers, and those that a
   rollback voided keep their tables.
@@ -130,6 +135,13 @@ paint only the rows and columns that are selected.
 
 ## Limits
 
+- The parts of a large input are logged only if all of it fits, but they keep their room if its request is given up halfway.
+- While a worker has yet to receive 1 MiB of inputs, large ones wait. After 32,768 refusals, an input that would be refused gets 503 with the reason.
+- An input is refused if it would outgrow sixteen times the workers' memory. If the leader's copy cannot run, as when the model needs threads of its own, the leader tries the input itself.
+- With a long period, a short pause does not delay the next tick. If that is over 5 s away, a drain saves the tick and begins a new generation, which replays nothing.
+- A request's trailer may have 16 KiB. A tick stream waits 10 s for the stores to send an old tick, and sends 32 KiB at a time. `/v1/snapshot/scenario` gives 4 MiB at a time.
+- After a stranger's 64 KiB, a gateway throws away 33 MiB more, so that the stranger gets to read its refusal. All strangers together get twice the share of one address.
+- A port for links lets 2,048 strangers be in a handshake, or 192 at a worker, for half of the thread. etcd's ports take at most a sixteenth of the limit on open files.
 - A live input counts against `--worker-memory` as 1,280 bytes, plus ten times the size of its JSON and four times that of its key.
   The first 2 MiB are free, and the rest may take half of the room for tiles. Its messages are estimated from a sample.
 - A window is also large if it covers over about 15,000 x 15,000 cells. After large windows have delayed a tick, the gateway pauses them for seven times as long.
@@ -143,7 +155,6 @@ paint only the rows and columns that are selected.
 - A `node` exits with 1 in place of `drained` when `--grace` runs out, when etcd cannot do without its member, or when no other coordinator takes the lead.
 - A run that was only forecast not to fit in memory goes on after 10 s, and saves every tick until it is really full.
 - The status calls a cluster too small if it keeps falling behind while its mean worker steps for over 70% of the period.
-- For rebuilds, a paced run keeps one worker in a hundred as a spare, and with four machines or more at least one machine's worth.
 - Replicas are given up if the pairs would fill over 90% of their memory. They are paired again when the grid would take at most 70% of their time and memory.
 - A gateway shows `gateway.pem` to clients that ask for a host name in it. Under TLS, etcd listens only on Unix sockets, in `sockets.tmp` below `--data`.
 - Below a folder that only you can enter, permissions do not matter. A group of which you are the only member may write in a run's folder, and so may a user who
@@ -215,6 +226,11 @@ The executable and each library are known by their GNU build ids, and by a hash 
 
 ## Internals
 
+- Each stored value is written in the lowest storage version from 10 on that can hold it.
+- Raft's leader sends its own database to a member that is far behind. A `node` lets that through only if the sender and a majority hold all that its member has
+  committed, and only once the sender's terms are on the disk. So every member can show a fork from before its database.
+- Among 32 machines or more, a host that stalls explains its slow round trips too, so that machine is never hurried out as a slow link. Stalls that the reserve hides evict nobody.
+- A supervisor recognises its etcd member's disk by a file in `/dev/shm`, which is always safe to delete.
 - `snapshot` reads a checkpoint from the stores, through a gateway, so no worker takes part. A branch's first leader uploads the snapshot's chunks,
   and then starts as after a rollback.
 - If a chunk is down to one copy, the leader orders a checkpoint at once. It gives a saved tick up only when all of some chunk's stores deny having it, and
