@@ -3,6 +3,7 @@
 There is one file for each key decision: the problem and how we knew, the options with their numbers, the choice, and what we had
 guessed wrong. An entry tells how things stood when it was written; [the architecture](../docs/internals/architecture.md) tells how they stand now.
 [The bugs](bugs/README.md) have an index of their own, and [a table below](#old-names) translates names that have changed.
+The developers, testers, auditors and second readers in these entries were all models.
 
 ## Twenty decisions to read first
 

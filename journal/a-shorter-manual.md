@@ -27,3 +27,19 @@ remedies for two machines of three, three stores of seven, a restored machine, a
 | Run the README's commands, and then the guide's. | Both used `--dir run`, so the second scenario was refused. |
 
 We did not try the remedies that need slow links or disks, changing addresses, a damaged database, Slurm or systemd.
+
+## The second shortening
+
+New features had brought the manual to 36,100 words by `wc -w`, against a limit of 26,000. The wildfire's pages, the reference and the internals had 18,750 of those, and now have under 12,900.
+
+| change | where the text went |
+| --- | --- |
+| The wildfire's page no longer lists each case that the import refuses. | The refusal says what to set, and [the fine print](fine-print.md) keeps the rules. Every key is still on the page. |
+| The HTTP page no longer lists routes, parameters and members. | `/openapi.json` had them already. |
+| The internals keep the steps of each mechanism, without its thresholds. | The entries on each decision had them already, or the fine print has. |
+| The commands that run the suites left `docs/`. | They are in `tests/README.md`, so these 500 words were moved and not saved. |
+
+The manual no longer links to the fine print. That page had claimed to describe today's program, but still gave Finney's crown fire as the only one, 20 minutes for a spot fire, and spares for rebuilds.
+A page that users need belongs where it is kept up.
+
+To see that no key was lost, we listed every name in the old pages' code spans, and looked for it in the new pages, `--help` and `/openapi.json`. Those that are gone are names of classes and files, and producers' labels, which the page links to.

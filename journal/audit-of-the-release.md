@@ -35,7 +35,7 @@ The first trial of places asked for none, by a mistake of its own. The audit's r
 
 ## Today's guarantees
 
-The brief's five promises are [guarantees](../docs/guarantees.md) 1, 2, 4 with 8, 6 with 7, and 20 with 26. The added trials held on both commits unless one is named.
+The five main promises are [guarantees](../docs/guarantees.md) 1, 2, 4 with 8, 6 with 7, and 20 with 26. The added trials held on both commits unless one is named.
 
 | guarantees | checked by |
 | --- | --- |

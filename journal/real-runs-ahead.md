@@ -4,7 +4,7 @@
 
 The rigs on one machine have no tunnels, no cold links and no hosts that stall, and hold a sixteenth of the full size.
 
-1. Does `storm-2b` keep within 0.6 s of its schedule on the brief's 400 cores, with a saved tick under 20 s old? Is every gap under 110 ms? This needs 50 machines of 8 cores.
+1. Does `storm-2b` keep within 0.6 s of its schedule on the target's 400 cores, with a saved tick under 20 s old? Is every gap under 110 ms? This needs 50 machines of 8 cores.
 2. The same on 25 of them, where d4218dbd fell 43 s behind, and with two replicas on 80.
 3. Is every gap of `fire-2b` under 110 ms on 8 of them?
 4. What does the lead gain by itself? `--lead 0` answers that.

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. [The known issues](../../docs/known-issues.md) are those that are still open.
-[The journal's index](../README.md) has the decisions.
+[The journal's index](../README.md) has the decisions. The developers, testers, auditors and second readers in these entries were all models.
 
 ## Lost data
 
