@@ -81,4 +81,4 @@ Kills of every role at random moments, under inputs, lost nothing. But four thin
 - A forecast during the catching up started in the past. It now waits.
 - Between an amendment at rest and the next `up`, `verify` called the folder unsound.
 - A live input renumbers the planned ones after it, so a number may mean another line than the user saw. The command now prints what it takes back.
-  It does not refuse such a number, since that would leave the command no way to take back a live input from a run with planned ones.
+  That was not enough, and [such a number is now refused](bugs/bug-amend-dropped-another-line.md).

@@ -14,7 +14,7 @@ The host had ten times as much work as processors, so we took no times. Most run
 
 d57bc68e mends the first, third and fourth, and our trials of them then passed. On a cluster, `final` still stays until the new one has begun, as the manual now says.
 
-**The second is not mended.** The command now prints the line, but drops it all the same. It can be added again from `superseded/`. To give the line itself is safe, and the command has no option for that.
+The second was mended later, by [refusing such a number](bugs/bug-amend-dropped-another-line.md), and so was the 409 below.
 
 Two lesser things are now in the manual. A dropped input's key is refused only with the same input. And whatever snapshots the old run had in `--snapshots` stay there,
 beside the one in `superseded/`, so each amendment costs disk until somebody deletes them.
