@@ -37,7 +37,7 @@ New features had brought the manual to 36,100 words by `wc -w`, against a limit 
 | The wildfire's page no longer lists each case that the import refuses. | The refusal says what to set, and [the fine print](fine-print.md) keeps the rules. Every key is still on the page. |
 | The HTTP page no longer lists routes, parameters and members. | `/openapi.json` had them already. |
 | The internals keep the steps of each mechanism, without its thresholds. | The entries on each decision had them already, or the fine print has. |
-| The commands that run the suites left `docs/`. | They are in `tests/README.md`, so these 500 words were moved and not saved. |
+| The commands that run the suites left `docs/`. | They are in `tests/README.md`, so these 489 words were moved and not saved. |
 
 The manual no longer links to the fine print. That page had claimed to describe today's program, but still gave Finney's crown fire as the only one, 20 minutes for a spot fire, and spares for rebuilds.
 A page that users need belongs where it is kept up.
