@@ -3,6 +3,8 @@
 Each file says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. [The known issues](../../docs/known-issues.md) are those that are still open.
 [The journal's index](../README.md) has the decisions. The developers, testers, auditors and second readers in these entries were all models.
 
+The earlier bugs are grouped by the harm that they did, and those found after 1e806276 by their subject.
+
 ## Lost data
 
 - [Chunks stayed short of copies, because the leader counted living stores](bug-copies-were-not-counted.md)
@@ -262,38 +264,144 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [A worker that did not hear the leader halted the next recovery](bug-worker-misses-the-rollback.md)
 - [The documents contradicted each other, and had dropped promises](bug-documents-contradict.md)
 
-## Found after 1e806276, of all kinds
+## Later: the wildfire and its files
 
 - [A message's advice spoilt the user's netCDF](bug-advice-spoils-a-netcdf.md)
-- [Gateways that answered said that they were not ready](bug-answering-gateway-is-not-ready.md)
-- [A forced branch claimed one build](bug-branch-claims-one-build.md)
-- [A branch stopped the old run's snapshots, and no failed snapshot showed](bug-branch-stops-snapshots.md)
-- [A burst of small inputs got 503](bug-burst-of-inputs-times-out.md)
 - [A calm first row was dropped](bug-calm-first-row-dropped.md)
 - [A changed raster was taken for an old run's own](bug-changed-raster-taken-for-the-runs.md)
-- [`check` missed a read over seven rows beyond the rim](bug-check-misses-far-rows.md)
-- [A checkpoint that could not finish blocked every drain](bug-checkpoint-blocks-drains.md)
-- [A checkpoint was logged as neither saved nor abandoned](bug-checkpoint-neither-saved-nor-abandoned.md)
 - [Classes of feet passed for LANDFIRE's](bug-classes-of-feet.md)
 - [A converted perimeter froze a slow fire](bug-converted-perimeter-freezes.md)
-- [Copies stayed in one zone](bug-copies-stay-in-one-zone.md)
 - [A corrected observation kept the wrong one](bug-corrected-observation.md)
-- [One tile's millions of messages took a worker beyond its memory](bug-crowded-tile-outside-the-budget.md)
-- [A gateway that was cut off kept the alert Unprotected from firing](bug-cut-off-gateway-hides-an-alert.md)
-- [One bit in a file that was no longer needed stopped a run](bug-damaged-beginning.md)
-- [A damaged member of etcd gave up its data three times](bug-damaged-member-turns-back.md)
 - [Local times were an hour off beyond a change of the clocks](bug-daylight-saving.md)
 - [Days, and the clock's hours, passed for hours since the start](bug-days-pass-for-hours.md)
-- [A machine that died as a learner kept every other member out](bug-dead-learner.md)
-- [Nothing checked a model's description](bug-description-is-not-checked.md)
 - [A breath of wind threw embers 100 m](bug-embers-in-a-breath-of-wind.md)
 - [An ensemble left a folder with the files of two results](bug-ensemble-mixes-two-results.md)
-- [`snapshot --stores` calls folders complete that are all equally old](bug-equally-old-folders.md)
 - [Erased fire came back, and depended on the tick](bug-erased-fire-returns.md)
-- [Expected failures accepted any failure](bug-expected-failures-accept-anything.md)
-- [An input whose trial failed was accepted, and one whose trial crashed killed every leader](bug-failed-trial-of-an-input.md)
-- [Failing over crowded out a slow upload](bug-failover-crowds-out-an-upload.md)
 - [An erased false alarm slowed the true fire](bug-false-alarm-slows-the-fire.md)
+- [A table's first sign won](bug-first-sign-wins.md)
+- [Other fuel codes burnt as Anderson's](bug-foreign-codes-burn-as-andersons.md)
+- [A GPX track was lit at the start](bug-gpx-lit-at-the-start.md)
+- [Gusts and components passed for the wind](bug-gusts-pass-for-wind.md)
+- [A slow fire stood still when lit from an hourly perimeter](bug-hourly-perimeters-have-no-ages.md)
+- [Two kinds of ignition lost their time](bug-ignition-time-dropped.md)
+- [An import could differ between processors](bug-import-depends-on-the-processor.md)
+- [An inch mark swallowed ignitions](bug-inch-mark-swallows-ignitions.md)
+- [An input beyond 49 days acted at the start](bug-input-tick-wraps.md)
+- [Stale observation under another key](bug-stale-observation-under-another-key.md)
+- [Wind height in a name](bug-wind-height-in-a-name.md)
+- [KML data in its own namespace](bug-kml-data-in-its-own-namespace.md)
+- [Sound files newly refused](bug-sound-files-newly-refused.md)
+- [A killed export left files of two ticks](bug-killed-export-mixes-ticks.md)
+- [A KML lost its unburnt islands](bug-kml-loses-islands.md)
+- [A netCDF's calendar was ignored](bug-netcdf-calendar-ignored.md)
+- [A netCDF's dates were ignored](bug-netcdf-dates-ignored.md)
+- [A new importer took a run for another scenario](bug-new-importer-refuses-the-run.md)
+- [Nordic points of the compass lost their east](bug-nordic-compass.md)
+- [An observation's datum and time were ignored](bug-observation-ignores-its-labels.md)
+- [True observations stopped the fire](bug-observations-stop-the-fire.md)
+- [A GeoJSON that named one coordinate system twice was refused](bug-one-crs-by-two-names.md)
+- [Another scenario's import vouched for a changed raster](bug-other-import-vouches.md)
+- [Overlapping rings left their overlap unburnt](bug-overlapping-rings.md)
+- [A packed forecast had false gaps](bug-packed-forecast-has-gaps.md)
+- [Past weather barred an ensemble](bug-past-weather-refuses-an-ensemble.md)
+- [An observed perimeter lay beside its place](bug-perimeter-beside-its-place.md)
+- [Plausible values were taken for a unit](bug-plausible-values-gave-units.md)
+- [Rain under another heading was lost](bug-rain-under-another-heading.md)
+- [A refusal's advice made the weather an hour early](bug-repeated-hour-advice.md)
+- [A reset of the rain gauge passed for evaporation](bug-reset-passes-for-evaporation.md)
+- [Restarts from a perimeter froze a slow fire](bug-restarts-freeze-a-slow-fire.md)
+- [A roadside ignition started no fire](bug-roadside-ignition.md)
+- [A netCDF that was cut short a little was read with zeros](bug-short-netcdf-reads-zeros.md)
+- [Three slips are still taken at their word](bug-slips-without-a-sign.md)
+- [A sliver widened every ring](bug-sliver-widens-rings.md)
+- [A strip of fire beside a road lit nothing](bug-slop-over-lights-nothing.md)
+- [Smoke depends on the tick (open)](bug-smoke-depends-on-the-tick.md)
+- [Smoke ignored the wind's height](bug-smoke-ignores-wind-height.md)
+- [Sound shapefiles were refused](bug-sound-shapefiles-refused.md)
+- [Sound weather was refused by its name](bug-sound-weather-refused.md)
+- [A forecast that had run out was used](bug-stale-forecast.md)
+- [A strong wind that turned far burnt too little](bug-turned-wind-burns-too-little.md)
+- [A forecast's valid date was ignored](bug-valid-date-ignored.md)
+- [Rows of weather vanished as remarks](bug-weather-rows-vanish.md)
+- [A wide landscape turned the wind](bug-wide-landscape-turns-the-wind.md)
+- [Winds at 10 m were taken for those at 20 ft](bug-wind-height-ignored.md)
+- [Winds from wgrib2 were read as at 20 ft](bug-wind-levels-ignored.md)
+- [Winds' names and heights were misread](bug-wind-names-misread.md)
+- [WindNinja's station files were refused](bug-windninja-station-refused.md)
+- [A zip's shapes were passed over](bug-zip-hides-shapes.md)
+
+## Later: live inputs, models and memory
+
+- [A burst of small inputs got 503](bug-burst-of-inputs-times-out.md)
+- [`check` missed a read over seven rows beyond the rim](bug-check-misses-far-rows.md)
+- [One tile's millions of messages took a worker beyond its memory](bug-crowded-tile-outside-the-budget.md)
+- [Nothing checked a model's description](bug-description-is-not-checked.md)
+- [An input whose trial failed was accepted, and one whose trial crashed killed every leader](bug-failed-trial-of-an-input.md)
+- [`--from` refused a nearly full run's own inputs](bug-full-log-refused-with-its-snapshot.md)
+- [A run that had halted for memory answered no query](bug-full-run-answers-no-query.md)
+- [A run that fitted was halted on a trend that had ended](bug-halt-on-a-stale-trend.md)
+- [Two heavy tiles halted a run that had room for both](bug-heavy-tiles-could-not-be-parted.md)
+- [A file of inputs from PowerShell was "not valid JSON"](bug-inputs-with-a-byte-order-mark.md)
+- [Oversized input holds up others](bug-oversized-input-holds-up-others.md)
+- [A large input without a token never saw its 401](bug-large-body-misses-its-401.md)
+- [A large memo took a worker beyond its memory limit](bug-large-memo-breaks-the-memory-limit.md)
+- [Acknowledged inputs left the list while a save awaited its third copy](bug-late-third-copy-hides-inputs.md)
+- [A thread of the model's library let Ctrl-C kill the run unsaved](bug-library-thread-takes-the-signal.md)
+- [A live input was vetted after the inputs of later ticks](bug-live-input-vetted-after-planned-ones.md)
+- [An input whose memo could not fit was accepted](bug-memo-of-an-input-not-weighed.md)
+- [An observation of the present fire was refused for room](bug-observation-of-the-same-fire.md)
+- [A refused input could be applied after 16,384 later refusals](bug-old-refusal-forgotten.md)
+- [A branch refused its snapshot's own inputs](bug-own-inputs-refused.md)
+- [A query ended the run if the model's `paint` threw](bug-painting-ends-the-run.md)
+- [Raising `ticks` reached an input that was never weighed](bug-raised-ticks-reach-an-unweighed-input.md)
+- [A refused observation kept the room of its parts](bug-refused-observation-keeps-its-parts.md)
+- [A large observation never got through a slow link](bug-rehearsal-on-a-slow-link.md)
+- [Two inputs of one tick ended the run for good](bug-second-input-of-a-tick-untried.md)
+- [A sound input got 503 for minutes on a busy host](bug-sound-input-on-a-busy-host.md)
+- [A speckled perimeter held up all large inputs](bug-speckled-perimeter.md)
+- [A stopping gateway refused a good input](bug-stopping-gateway-refuses.md)
+- [A trial that never ended shut out every later input](bug-trial-never-ends.md)
+- [`reference` and a run took an unsorted file of inputs in different orders](bug-unsorted-inputs-differ.md)
+- [A full run answered no query after a restart](bug-full-run-loads-nothing.md)
+
+## Later: gateways, clients and access
+
+- [Gateways that answered said that they were not ready](bug-answering-gateway-is-not-ready.md)
+- [A gateway that was cut off kept the alert Unprotected from firing](bug-cut-off-gateway-hides-an-alert.md)
+- [Failing over crowded out a slow upload](bug-failover-crowds-out-an-upload.md)
+- [A flood shut out others who shared its address](bug-floods-shut-others-out.md)
+- [Cells crossed the loopback unencrypted](bug-local-links-in-the-clear.md)
+- [On a small screen the card covered its pin](bug-map-card-covers-pin.md)
+- [A double click on a button moved the map's pin](bug-map-double-click.md)
+- [The map's download disagreed with its headline](bug-map-download.md)
+- [The map's warning about the edge was wrong both ways](bug-map-edge-warning.md)
+- [The map's perimeter lit unburnt cells](bug-map-perimeter-grows.md)
+- [A pinned place kept its error on a run at rest](bug-map-pin-stays-failed.md)
+- [The map hid a queued wind](bug-map-queued-wind.md)
+- [The map stayed with a gateway that was cut off](bug-map-stays-with-a-cut-off-gateway.md)
+- [`/openapi.json` lacked two members of the status](bug-openapi-lacks-members.md)
+- [Other users read a run's snapshots, scenario and logs](bug-others-read-snapshots.md)
+- [A query for one place copied the history of all in its tile](bug-place-queries-copy-the-diary.md)
+- [The Python client failed on some users' models](bug-python-assumes-the-wildfires-shape.md)
+- [Python could not follow a branch from tick 0](bug-python-cannot-follow-a-branch.md)
+- [After a failover, Python retried a wrong request for a minute](bug-python-disbelieves-a-learnt-gateway.md)
+- [Python's `ticks()` went on following a dead stream](bug-python-follows-a-dead-stream.md)
+- [Python stuck to a gateway that it could not trust](bug-python-sticks-to-an-untrusted-gateway.md)
+- [Python's `ticks()` ended in silence at too low a `--ticks`](bug-python-ticks-end-too-soon.md)
+- [One reader of small windows slowed a run on two cores](bug-reader-takes-the-workers-cores.md)
+- [A gateway that could answer no wide window said that it was ready](bug-ready-gateway-answers-nothing.md)
+- [A run at rest was ready without its workers](bug-ready-without-workers.md)
+- [One recorder locked out every map](bug-recorder-locks-out-maps.md)
+- [`Refused` hung a process pool](bug-refused-hangs-a-pool.md)
+- [The status had a `runnable_tick` below its `tick`](bug-runnable-tick-below-the-tick.md)
+- [Unread refusals filled a gateway](bug-unread-refusals-fill-a-gateway.md)
+- [`/readyz` and a halted run](bug-readiness-of-a-halted-run.md)
+- [The map said what was not so](bug-map-misstates-earlier-times.md)
+
+## Later: orders, endings, snapshots and branches
+
+- [A branch stopped the old run's snapshots, and no failed snapshot showed](bug-branch-stops-snapshots.md)
+- [`snapshot --stores` calls folders complete that are all equally old](bug-equally-old-folders.md)
 - [`final` kept the old `ticks` of a run that was made longer at rest](bug-final-keeps-old-ticks.md)
 - [After SIGTERM to every node, `final` was older than the saved tick](bug-final-lacks-the-saved-tick.md)
 - [`final` led to a damaged snapshot](bug-final-links-a-damaged-snapshot.md)
@@ -303,226 +411,138 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 - [`final` was set after an input that it lacked](bug-final-set-after-an-input.md)
 - [SIGTERM after `stop` left no final snapshot](bug-sigterm-after-stop.md)
 - [A `final` that was behind stayed, if the run had no link of its own](bug-final-without-its-twin-stays.md)
-- [A table's first sign won](bug-first-sign-wins.md)
-- [Five stores saved on two copies once one had been away for 20 s](bug-five-stores-save-on-two.md)
-- [One store that kept crashing stopped all saving](bug-flapping-store-stops-saving.md)
-- [A flood shut out others who shared its address](bug-floods-shut-others-out.md)
-- [A paused run that was forced could not start from its snapshot](bug-forced-pause-cannot-move.md)
-- [A forced upgrade halted a run that had unsaved ticks](bug-forced-upgrade-halts.md)
-- [After an upgrade, the retry of a large input was refused](bug-retry-refused-after-an-upgrade.md)
-- [Other fuel codes burnt as Anderson's](bug-foreign-codes-burn-as-andersons.md)
-- [A frozen helper held up a rebuild until it was dead (K70)](bug-frozen-helper-holds-up-a-rebuild.md)
-- [A minority of full disks stopped a cluster of 16 stores for 20 s](bug-full-disks-stop-a-large-cluster.md)
-- [`--from` refused a nearly full run's own inputs](bug-full-log-refused-with-its-snapshot.md)
-- [A run that had halted for memory answered no query](bug-full-run-answers-no-query.md)
-- [An upgrade that was given up left a stale `final-RUN`](bug-going-back-leaves-a-stale-final.md)
-- [A GPX track was lit at the start](bug-gpx-lit-at-the-start.md)
-- [A cluster that had grown to five stores could save on two](bug-grown-cluster-saves-on-two.md)
-- [Gusts and components passed for the wind](bug-gusts-pass-for-wind.md)
-- [A run that fitted was halted on a trend that had ended](bug-halt-on-a-stale-trend.md)
-- [Two heavy tiles halted a run that had room for both](bug-heavy-tiles-could-not-be-parted.md)
-- [A slow fire stood still when lit from an hourly perimeter](bug-hourly-perimeters-have-no-ages.md)
-- [The hundredth machine number stalled a small cluster](bug-hundredth-machine-stalls-the-run.md)
-- [Two kinds of ignition lost their time](bug-ignition-time-dropped.md)
-- [An import could differ between processors](bug-import-depends-on-the-processor.md)
-- [An inch mark swallowed ignitions](bug-inch-mark-swallows-ignitions.md)
-- [An input beyond 49 days acted at the start](bug-input-tick-wraps.md)
-- [A file of inputs from PowerShell was "not valid JSON"](bug-inputs-with-a-byte-order-mark.md)
 - [An interrupt that arrived twice cancelled the final snapshot](bug-interrupt-arrives-twice.md)
 - [A snapshot that was run again was of an older tick](bug-interrupted-snapshot-keeps-an-old-tick.md)
-- [Machines whose names had only IPv6 addresses never started](bug-ipv6-names.md)
-- [A joined machine is not followed to a new address](bug-joiner-keeps-its-old-address.md)
-- [Replay across a forced upgrade](bug-replay-across-a-forced-upgrade.md)
-- [Stale observation under another key](bug-stale-observation-under-another-key.md)
-- [Wind height in a name](bug-wind-height-in-a-name.md)
-- [KML data in its own namespace](bug-kml-data-in-its-own-namespace.md)
-- [Sound files newly refused](bug-sound-files-newly-refused.md)
 - [Leaving cluster awaits a cut worker](bug-leaving-cluster-awaits-a-cut-worker.md)
-- [Drain beside a cut path](bug-drain-beside-a-cut-path.md)
-- [Oversized input holds up others](bug-oversized-input-holds-up-others.md)
-- [A trial took a new process for a dead one](bug-trial-takes-a-fork-for-a-death.md)
 - [A machine that joined undid the end of a run](bug-joining-machine-undoes-the-end.md)
-- [A killed export left files of two ticks](bug-killed-export-mixes-ticks.md)
-- [A KML lost its unburnt islands](bug-kml-loses-islands.md)
-- [A large input without a token never saw its 401](bug-large-body-misses-its-401.md)
-- [A large memo took a worker beyond its memory limit](bug-large-memo-breaks-the-memory-limit.md)
-- [The next checkpoint cut the last copies short](bug-last-copies-cut-short.md)
 - [A gateway's old alarm ended a sound run for good](bug-late-alarm-ends-a-sound-run.md)
 - [A late order passed if it named the present intent](bug-late-order-with-the-same-intent.md)
-- [A run that was behind waited for two replicas to be dropped (K85)](bug-late-run-waits-for-a-drop.md)
-- [Acknowledged inputs left the list while a save awaited its third copy](bug-late-third-copy-hides-inputs.md)
-- [Late ticks: which have a mistake behind them (open)](bug-late-ticks-behind-thin-links.md)
-- [A learner that hung at its start kept itself and another member out](bug-learner-hangs-before-its-log.md)
 - [Spot machines waited for a snapshot that nobody wrote](bug-leavers-await-a-snapshot.md)
-- [A library could be swapped without changing the build](bug-libraries-swapped-unseen.md)
-- [A thread of the model's library let Ctrl-C kill the run unsaved](bug-library-thread-takes-the-signal.md)
-- [A live input was vetted after the inputs of later ticks](bug-live-input-vetted-after-planned-ones.md)
-- [A load over a slow link was sent many times, or never ended (K65)](bug-load-floods-its-own-link.md)
-- [Cells crossed the loopback unencrypted](bug-local-links-in-the-clear.md)
-- [`verify` took a log that was cut between two records for one that is behind](bug-log-cut-between-records.md)
-- [One loss just after drains cost a rollback (144)](bug-loss-after-drains-rolls-back.md)
-- [On a small screen the card covered its pin](bug-map-card-covers-pin.md)
-- [A double click on a button moved the map's pin](bug-map-double-click.md)
-- [The map's download disagreed with its headline](bug-map-download.md)
-- [The map's warning about the edge was wrong both ways](bug-map-edge-warning.md)
-- [The map's perimeter lit unburnt cells](bug-map-perimeter-grows.md)
-- [A pinned place kept its error on a run at rest](bug-map-pin-stays-failed.md)
-- [The map hid a queued wind](bug-map-queued-wind.md)
-- [The map stayed with a gateway that was cut off](bug-map-stays-with-a-cut-off-gateway.md)
-- [An input whose memo could not fit was accepted](bug-memo-of-an-input-not-weighed.md)
-- [The trial of mending failed on a crowded host](bug-mending-trial-expects-old-names.md)
-- [Copies that had moved were never deleted](bug-moved-copies-stay.md)
 - [A moved copy of a run wrote its snapshots into the original](bug-moved-copy-writes-into-the-original.md)
 - [A Slurm job with zones failed when it moved](bug-moved-job-repeats-its-zones.md)
 - [A moved run dropped its raised ticks](bug-moved-run-drops-ticks.md)
 - [A moved run applied a retried input twice](bug-moved-run-forgets-keys.md)
 - [A moved run forgot its pause](bug-moved-run-forgets-pause.md)
 - [A run that Slurm moved lost its settings and its authority](bug-moved-run-loses-its-settings.md)
-- [A netCDF's calendar was ignored](bug-netcdf-calendar-ignored.md)
-- [A netCDF's dates were ignored](bug-netcdf-dates-ignored.md)
-- [A new importer took a run for another scenario](bug-new-importer-refuses-the-run.md)
-- [A new leader set the pace back, and the ticks stood still for seconds](bug-new-leader-resets-the-pace.md)
-- [No store kept the imported landscape](bug-no-store-keeps-the-landscape.md)
-- [Nordic points of the compass lost their east](bug-nordic-compass.md)
-- [An observation's datum and time were ignored](bug-observation-ignores-its-labels.md)
-- [An observation of the present fire was refused for room](bug-observation-of-the-same-fire.md)
-- [True observations stopped the fire](bug-observations-stop-the-fire.md)
-- [A trial took the old alarm for a new one while etcd was slow to start](bug-old-alarm-in-a-slow-start.md)
-- [Converting an old run took a minority of etcd for a majority](bug-old-members-counted-twice.md)
-- [A refused input could be applied after 16,384 later refusals](bug-old-refusal-forgotten.md)
-- [A GeoJSON that named one coordinate system twice was refused](bug-one-crs-by-two-names.md)
-- [After a drain left two stores, the loss of one had no way out](bug-one-of-two-witnesses-lost.md)
-- [Waits alone blamed the wrong end, or one slow link of two (K34, K35)](bug-one-slow-link-hides-another.md)
-- [Open streams missed the ticks that a forced build computed anew](bug-open-streams-miss-recomputed-ticks.md)
-- [`/openapi.json` lacked two members of the status](bug-openapi-lacks-members.md)
 - [A confirmed pause was missing from `final`](bug-order-after-the-final-snapshot.md)
 - [`resume` was refused for a pause that came before it](bug-order-refused-for-an-earlier-one.md)
-- [Another scenario's import vouched for a changed raster](bug-other-import-vouches.md)
-- [Other users read a run's snapshots, scenario and logs](bug-others-read-snapshots.md)
-- [A short outage between all workers evicted sound ones](bug-outage-between-all-workers-evicts.md)
-- [Overlapping rings left their overlap unburnt](bug-overlapping-rings.md)
-- [The manual's own etcd delayed ticks, and a refused login had no reason](bug-own-etcd-settings.md)
-- [A branch refused its snapshot's own inputs](bug-own-inputs-refused.md)
-- [A packed forecast had false gaps](bug-packed-forecast-has-gaps.md)
-- [A query ended the run if the model's `paint` threw](bug-painting-ends-the-run.md)
-- [The run kept resting to pair with a worker that could not load (K68)](bug-pairing-with-a-worker-that-cannot-load.md)
-- [A past tick of another model was continued unchecked](bug-past-tick-of-another-build.md)
-- [Past weather barred an ensemble](bug-past-weather-refuses-an-ensemble.md)
-- [A patched executable passed for the same build](bug-patched-executable-unseen.md)
-- [Pairs were split after a pause](bug-pause-counts-as-doubt.md)
-- [An observed perimeter lay beside its place](bug-perimeter-beside-its-place.md)
-- [A query for one place copied the history of all in its tile](bug-place-queries-copy-the-diary.md)
-- [A planted bug escaped its scenario](bug-planted-relief-bug-escapes.md)
-- [Plausible values were taken for a unit](bug-plausible-values-gave-units.md)
-- [The Python client failed on some users' models](bug-python-assumes-the-wildfires-shape.md)
-- [Python could not follow a branch from tick 0](bug-python-cannot-follow-a-branch.md)
-- [After a failover, Python retried a wrong request for a minute](bug-python-disbelieves-a-learnt-gateway.md)
-- [Python's `ticks()` went on following a dead stream](bug-python-follows-a-dead-stream.md)
-- [Python stuck to a gateway that it could not trust](bug-python-sticks-to-an-untrusted-gateway.md)
-- [Python's `ticks()` ended in silence at too low a `--ticks`](bug-python-ticks-end-too-soon.md)
-- [Rain under another heading was lost](bug-rain-under-another-heading.md)
-- [Raising `ticks` reached an input that was never weighed](bug-raised-ticks-reach-an-unweighed-input.md)
-- [One reader of small windows slowed a run on two cores](bug-reader-takes-the-workers-cores.md)
-- [A gateway that could answer no wide window said that it was ready](bug-ready-gateway-answers-nothing.md)
-- [A run at rest was ready without its workers](bug-ready-without-workers.md)
-- [A rebuild was not tried on half-empty workers, and nothing said why](bug-rebuild-ignored-the-heirs-room.md)
-- [One recorder locked out every map](bug-recorder-locks-out-maps.md)
-- [`Refused` hung a process pool](bug-refused-hangs-a-pool.md)
 - [A feed of inputs kept a finished run from ending](bug-refused-inputs-starve-final.md)
-- [A refused observation kept the room of its parts](bug-refused-observation-keeps-its-parts.md)
-- [A refused upgrade wrote a base that the old build could not read](bug-refused-upgrade-archives.md)
-- [One refusal restarted an upload several times (K75)](bug-refused-upload-restarts.md)
-- [A large observation never got through a slow link](bug-rehearsal-on-a-slow-link.md)
 - [A repartition was done twice after a takeover](bug-repartition-done-twice.md)
 - [An accepted repartition was lost if the next leader rolled back](bug-repartition-voided-by-the-next-leader.md)
-- [A refusal's advice made the weather an hour early](bug-repeated-hour-advice.md)
-- [A sound replica was evicted for its senders' slow links (K74)](bug-replica-evicted-for-its-senders.md)
-- [A reset of the rain gauge passed for evaporation](bug-reset-passes-for-evaporation.md)
-- [A gateway's restart hid a wrong tick from every alarm](../bug-restart-hides-a-wrong-tick.md)
-- [Restarts from a perimeter froze a slow fire](bug-restarts-freeze-a-slow-fire.md)
 - [`up --from snapshots/final --snapshots snapshots` could not be given again](bug-restored-run-does-not-resume.md)
 - [A resume was confirmed while nodes were exiting for the stop before it](bug-resume-loses-a-node.md)
+- [A second stop was taken for the first](bug-second-stop-taken-for-the-first.md)
+- [A snapshot over a slow link lost its checkpoint](bug-slow-snapshot-loses-its-checkpoint.md)
+- [A stale `final` outlived a restart](bug-stale-final.md)
+- [`up --from snapshots/final` resumed a folder whose run had gone on elsewhere](bug-stale-folder-resumed.md)
+- [A starting branch served an empty input log](bug-starting-branch-has-no-inputs.md)
+- [A pause or a stop of a starting branch named no tick](bug-starting-branch-names-no-tick.md)
+- [After an alarm, a stop ended no node](bug-stop-after-an-alarm.md)
+- [A stop never ended a run whose model crashes](bug-stop-hung-on-a-crashing-model.md)
+- [One `stop --keep-pause` was obeyed twice](bug-stop-that-keeps-a-pause-obeyed-twice.md)
+- [A branch that was stopped before its first tick waited for a snapshot in vain](bug-stopped-branch-has-no-snapshot.md)
+- [Under systemd, a stopped run resumed if its last snapshot failed](bug-systemd-resumes-a-stopped-run.md)
+- [A node exited with 3 beside a sound `final`](bug-undone-stop-exits-badly.md)
+- [`up` exited although its run had been resumed](bug-up-exits-on-a-resumed-run.md)
+- [A branch halted for good if its first tick was late](bug-late-branch-halts.md)
+
+## Later: builds and upgrades
+
+- [A forced branch claimed one build](bug-branch-claims-one-build.md)
+- [A paused run that was forced could not start from its snapshot](bug-forced-pause-cannot-move.md)
+- [A forced upgrade halted a run that had unsaved ticks](bug-forced-upgrade-halts.md)
+- [After an upgrade, the retry of a large input was refused](bug-retry-refused-after-an-upgrade.md)
+- [An upgrade that was given up left a stale `final-RUN`](bug-going-back-leaves-a-stale-final.md)
+- [Replay across a forced upgrade](bug-replay-across-a-forced-upgrade.md)
+- [A library could be swapped without changing the build](bug-libraries-swapped-unseen.md)
+- [Converting an old run took a minority of etcd for a majority](bug-old-members-counted-twice.md)
+- [Open streams missed the ticks that a forced build computed anew](bug-open-streams-miss-recomputed-ticks.md)
+- [A past tick of another model was continued unchecked](bug-past-tick-of-another-build.md)
+- [A patched executable passed for the same build](bug-patched-executable-unseen.md)
+- [A refused upgrade wrote a base that the old build could not read](bug-refused-upgrade-archives.md)
+- [A store that was retired before an upgrade kept the old build out](bug-retirement-locks-out-the-old-build.md)
+- [A branch that an older `init` set up went on unchecked](bug-unstarted-branch-goes-unchecked.md)
+- [A refused upgrade locked the old build out of a run that had been founded again](bug-word-converts-an-old-run.md)
+
+## Later: saving, the stores and etcd
+
+- [A checkpoint that could not finish blocked every drain](bug-checkpoint-blocks-drains.md)
+- [A checkpoint was logged as neither saved nor abandoned](bug-checkpoint-neither-saved-nor-abandoned.md)
+- [Copies stayed in one zone](bug-copies-stay-in-one-zone.md)
+- [One bit in a file that was no longer needed stopped a run](bug-damaged-beginning.md)
+- [A damaged member of etcd gave up its data three times](bug-damaged-member-turns-back.md)
+- [A machine that died as a learner kept every other member out](bug-dead-learner.md)
+- [Five stores saved on two copies once one had been away for 20 s](bug-five-stores-save-on-two.md)
+- [One store that kept crashing stopped all saving](bug-flapping-store-stops-saving.md)
+- [A minority of full disks stopped a cluster of 16 stores for 20 s](bug-full-disks-stop-a-large-cluster.md)
+- [A cluster that had grown to five stores could save on two](bug-grown-cluster-saves-on-two.md)
+- [The next checkpoint cut the last copies short](bug-last-copies-cut-short.md)
+- [A learner that hung at its start kept itself and another member out](bug-learner-hangs-before-its-log.md)
+- [`verify` took a log that was cut between two records for one that is behind](bug-log-cut-between-records.md)
+- [Copies that had moved were never deleted](bug-moved-copies-stay.md)
+- [No store kept the imported landscape](bug-no-store-keeps-the-landscape.md)
+- [After a drain left two stores, the loss of one had no way out](bug-one-of-two-witnesses-lost.md)
+- [The manual's own etcd delayed ticks, and a refused login had no reason](bug-own-etcd-settings.md)
+- [One refusal restarted an upload several times (K75)](bug-refused-upload-restarts.md)
 - [A run resumed from a saved tick that its alarm doubted](bug-resumed-from-a-doubted-tick.md)
 - [`forget` could not forget a retired store](bug-retired-store-not-forgotten.md)
-- [A store that was retired before an upgrade kept the old build out](bug-retirement-locks-out-the-old-build.md)
-- [A roadside ignition started no fire](bug-roadside-ignition.md)
 - [Rot in a machine's number kept unlisted machines out](bug-rot-in-a-machines-number.md)
-- [The status had a `runnable_tick` below its `tick`](bug-runnable-tick-below-the-tick.md)
 - [Every checkpoint went to the same three stores](bug-same-three-stores.md)
 - [`save` was confirmed with chunks on one disk](bug-save-confirmed-on-one-copy.md)
 - [A tick was saved on disks that were gone](bug-saved-on-disks-that-are-gone.md)
 - [Two lost disks of five could lose the saved tick](bug-saved-on-two-disks.md)
 - [Three stores gave up a third copy that was still arriving](bug-third-copy-given-up.md)
 - [A damaged chunk stayed unnoticed for minutes among many small files](bug-scrub-of-many-small-files.md)
-- [A name's second address was never tried if the first was silent](bug-second-address.md)
-- [Two inputs of one tick ended the run for good](bug-second-input-of-a-tick-untried.md)
-- [A second stop was taken for the first](bug-second-stop-taken-for-the-first.md)
-- [A netCDF that was cut short a little was read with zeros](bug-short-netcdf-reads-zeros.md)
-- [The simulator's scrub of etcd stopped for good](bug-simulated-scrub-stops.md)
-- [Three slips are still taken at their word](bug-slips-without-a-sign.md)
-- [A sliver widened every ring](bug-sliver-widens-rings.md)
-- [A strip of fire beside a road lit nothing](bug-slop-over-lights-nothing.md)
-- [A very slow link and a death stopped the saving for minutes](bug-slow-crew-member-stops-saving.md)
-- [A snapshot over a slow link lost its checkpoint](bug-slow-snapshot-loses-its-checkpoint.md)
-- [A spare behind a slow link was never named, and was the next heir (K66)](bug-slow-spare-is-the-next-heir.md)
-- [Smoke depends on the tick (open)](bug-smoke-depends-on-the-tick.md)
-- [Smoke ignored the wind's height](bug-smoke-ignores-wind-height.md)
-- [A sound input got 503 for minutes on a busy host](bug-sound-input-on-a-busy-host.md)
-- [Sound shapefiles were refused](bug-sound-shapefiles-refused.md)
 - [Sound stores were blamed after a crash](bug-sound-stores-blamed.md)
-- [Sound weather was refused by its name](bug-sound-weather-refused.md)
-- [A sound spare was evicted, and a slow one acquitted](bug-spare-judged-by-one-other-test.md)
-- [A speckled perimeter held up all large inputs](bug-speckled-perimeter.md)
-- [A stale `final` outlived a restart](bug-stale-final.md)
-- [`up --from snapshots/final` resumed a folder whose run had gone on elsewhere](bug-stale-folder-resumed.md)
-- [A forecast that had run out was used](bug-stale-forecast.md)
-- [A starting branch served an empty input log](bug-starting-branch-has-no-inputs.md)
-- [A pause or a stop of a starting branch named no tick](bug-starting-branch-names-no-tick.md)
-- [A trial with two replicas failed on a crowded host](bug-starved-trial-loses-its-pairs.md)
-- [After an alarm, a stop ended no node](bug-stop-after-an-alarm.md)
-- [A stop never ended a run whose model crashes](bug-stop-hung-on-a-crashing-model.md)
-- [One `stop --keep-pause` was obeyed twice](bug-stop-that-keeps-a-pause-obeyed-twice.md)
 - [`stop` was confirmed while a chunk had no copy](bug-stop-without-a-copy.md)
-- [A branch that was stopped before its first tick waited for a snapshot in vain](bug-stopped-branch-has-no-snapshot.md)
-- [A stopping gateway refused a good input](bug-stopping-gateway-refuses.md)
 - [A running store never mended its copy of the scenario](bug-store-never-mends-its-scenario.md)
 - [A damaged `scenario-ticks` passed `verify`, and the rescued run ended early](bug-stores-ticks-unchecked.md)
-- [A writer that could not reach the stores was taken to be only slow (K67)](bug-stuck-writer-passes-for-slow.md)
-- [A worker that always answered just in time held up a tick for 21 s (K62, K74)](bug-stuttering-worker-is-never-replaced.md)
-- [Under systemd, a stopped run resumed if its last snapshot failed](bug-systemd-resumes-a-stopped-run.md)
-- [A thawed aggregator showed a new leader a dead worker (K69)](bug-thawed-aggregator.md)
 - [A store that fetched nothing held up a save](bug-third-store-holds-up-a-save.md)
-- [The fire of the trial with a tight memory limit just fitted](bug-tight-memory-trial-just-fitted.md)
-- [A trial that never ended shut out every later input](bug-trial-never-ends.md)
-- [A strong wind that turned far burnt too little](bug-turned-wind-burns-too-little.md)
 - [A checkpoint that was never announced halted the run](../bug-unannounced-tick-halts.md)
-- [A failed trial's record could not tell a wrong tick from a missing input](bug-unclosed-record-excuses-wrong-ticks.md)
-- [A node exited with 3 beside a sound `final`](bug-undone-stop-exits-badly.md)
-- [Machines whose names nobody could resolve got shards, and queries failed](bug-unknown-names-get-shards.md)
-- [Unread refusals filled a gateway](bug-unread-refusals-fill-a-gateway.md)
 - [The witness of a resting run was never checked](bug-unscrubbed-witness.md)
-- [`reference` and a run took an unsorted file of inputs in different orders](bug-unsorted-inputs-differ.md)
-- [A branch that an older `init` set up went on unchecked](bug-unstarted-branch-goes-unchecked.md)
-- [`up` exited although its run had been resumed](bug-up-exits-on-a-resumed-run.md)
-- [A forecast's valid date was ignored](bug-valid-date-ignored.md)
 - [The packaged timer could verify nothing](bug-verify-needs-a-temporary-folder.md)
 - [`verify` skipped files that a restart reads](bug-verify-skips-small-files.md)
 - [`verify` called damaged inputs sound](bug-verify-skips-pieces.md)
-- [Rows of weather vanished as remarks](bug-weather-rows-vanish.md)
-- [A wide landscape turned the wind](bug-wide-landscape-turns-the-wind.md)
-- [Winds at 10 m were taken for those at 20 ft](bug-wind-height-ignored.md)
-- [Winds from wgrib2 were read as at 20 ft](bug-wind-levels-ignored.md)
-- [Winds' names and heights were misread](bug-wind-names-misread.md)
-- [WindNinja's station files were refused](bug-windninja-station-refused.md)
-- [A refused upgrade locked the old build out of a run that had been founded again](bug-word-converts-an-old-run.md)
-- [A zip's shapes were passed over](bug-zip-hides-shapes.md)
 
-## Found after d4218dbd, of all kinds
+## Later: slow links, lost machines and replicas
 
+- [A frozen helper held up a rebuild until it was dead (K70)](bug-frozen-helper-holds-up-a-rebuild.md)
+- [The hundredth machine number stalled a small cluster](bug-hundredth-machine-stalls-the-run.md)
+- [Machines whose names had only IPv6 addresses never started](bug-ipv6-names.md)
+- [A joined machine is not followed to a new address](bug-joiner-keeps-its-old-address.md)
+- [Drain beside a cut path](bug-drain-beside-a-cut-path.md)
+- [A run that was behind waited for two replicas to be dropped (K85)](bug-late-run-waits-for-a-drop.md)
+- [Late ticks: which have a mistake behind them (open)](bug-late-ticks-behind-thin-links.md)
+- [A load over a slow link was sent many times, or never ended (K65)](bug-load-floods-its-own-link.md)
+- [One loss just after drains cost a rollback (144)](bug-loss-after-drains-rolls-back.md)
+- [A new leader set the pace back, and the ticks stood still for seconds](bug-new-leader-resets-the-pace.md)
+- [Waits alone blamed the wrong end, or one slow link of two (K34, K35)](bug-one-slow-link-hides-another.md)
+- [A short outage between all workers evicted sound ones](bug-outage-between-all-workers-evicts.md)
+- [The run kept resting to pair with a worker that could not load (K68)](bug-pairing-with-a-worker-that-cannot-load.md)
+- [Pairs were split after a pause](bug-pause-counts-as-doubt.md)
+- [A rebuild was not tried on half-empty workers, and nothing said why](bug-rebuild-ignored-the-heirs-room.md)
+- [A sound replica was evicted for its senders' slow links (K74)](bug-replica-evicted-for-its-senders.md)
+- [A gateway's restart hid a wrong tick from every alarm](../bug-restart-hides-a-wrong-tick.md)
+- [A name's second address was never tried if the first was silent](bug-second-address.md)
+- [A very slow link and a death stopped the saving for minutes](bug-slow-crew-member-stops-saving.md)
+- [A spare behind a slow link was never named, and was the next heir (K66)](bug-slow-spare-is-the-next-heir.md)
+- [A sound spare was evicted, and a slow one acquitted](bug-spare-judged-by-one-other-test.md)
+- [A writer that could not reach the stores was taken to be only slow (K67)](bug-stuck-writer-passes-for-slow.md)
+- [A worker that always answered just in time held up a tick for 21 s (K62, K74)](bug-stuttering-worker-is-never-replaced.md)
+- [A thawed aggregator showed a new leader a dead worker (K69)](bug-thawed-aggregator.md)
+- [Machines whose names nobody could resolve got shards, and queries failed](bug-unknown-names-get-shards.md)
 - [A move delays an eviction](bug-move-delays-an-eviction.md)
-- [A branch halted for good if its first tick was late](bug-late-branch-halts.md)
 - [A load crossed a slow link up to three times](bug-load-crosses-a-slow-link-thrice.md)
-- [A full run answered no query after a restart](bug-full-run-loads-nothing.md)
-- [`/readyz` and a halted run](bug-readiness-of-a-halted-run.md)
-- [The map said what was not so](bug-map-misstates-earlier-times.md)
 - [Three small ways in which a slow link misled the leader](bug-three-judges-misled.md)
+
+## Later: the tests themselves
+
+- [Expected failures accepted any failure](bug-expected-failures-accept-anything.md)
+- [A trial took a new process for a dead one](bug-trial-takes-a-fork-for-a-death.md)
+- [The trial of mending failed on a crowded host](bug-mending-trial-expects-old-names.md)
+- [A trial took the old alarm for a new one while etcd was slow to start](bug-old-alarm-in-a-slow-start.md)
+- [A planted bug escaped its scenario](bug-planted-relief-bug-escapes.md)
+- [The simulator's scrub of etcd stopped for good](bug-simulated-scrub-stops.md)
+- [A trial with two replicas failed on a crowded host](bug-starved-trial-loses-its-pairs.md)
+- [The fire of the trial with a tight memory limit just fitted](bug-tight-memory-trial-just-fitted.md)
+- [A failed trial's record could not tell a wrong tick from a missing input](bug-unclosed-record-excuses-wrong-ticks.md)
