@@ -99,3 +99,12 @@ In a warm run most cores stand idle for two minutes, while `lint-odr` links. Rem
 | the day's news, and a halted run's readiness | [the tests](fourth-reading-of-the-tests.md) |
 | a strict expected failure passed | not known. It is now an ordinary test |
 | `OneCoreMachines.HideStallsOfSinglePaths`, with gaps of 200.05 and 207 ms | **not traced, and not mended.** It passed again after unrelated changes, as did six other seeds. So its margin is thin, and a change to any message may bring it back |
+
+## A host that steals
+
+For minutes on end, the host took 40 to 52% of the 32 cores, and the queue went on starting work for 23.5. The load average passed 400.
+Paced clusters keep their share of what is left, so the unpaced ones starve: a test of 26 s had nearly ended when its 240 s ran out.
+
+The queue now scales its load by the share of the last 30 s that was not stolen. No test's limit, workload or seed changed.
+It yields a third at most. The tests that keep real time need about 37,000 core-seconds, so at half the load a run could outlast CI's 90 minutes.
+A longer timeout was the other choice, and would have hidden real stalls. The gain is not measured by itself, since the steal cannot be repeated.

@@ -19,6 +19,7 @@ from checks.processes import Processes
 from checks.report import REMEMBERED, Report
 from checks.schedule import Schedule
 from checks.stalls import Stalls, time_of_day
+from checks.steal import Steal
 from checks.suites import IN_MEMORY
 
 # tini adopts the processes whose parents a test kills, so that their processor time counts as the test's.
@@ -74,11 +75,12 @@ class Runner:
     def _drain(self, jobs: list[Job], load: float, scratch: Path) -> None:
         schedule, tests = Schedule(jobs, self._cores, load), sum(len(job.tests) for job in jobs)
         is_mixed = not all(job.only_computes for job in jobs)
+        steal = Steal()
         running: dict[Future[Ending], Job] = {}
         with ThreadPoolExecutor(MOST_THREADS) as pool:
             try:
                 while True:
-                    for job in schedule.starts(running.values()):
+                    for job in schedule.starts(running.values(), steal.share()):
                         prefix = WHEN_IDLE if job.only_computes and is_mixed else []
                         running[pool.submit(self._run_job, job, prefix, scratch / job.lane)] = job
                     if not running:

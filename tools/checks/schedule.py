@@ -11,6 +11,8 @@ from checks.jobs import Job
 LEAST_WEIGHT = 0.7
 # On a smaller machine, the tests that keep real time would leave no processor time to the others.
 LEAST_CORES_TO_OVERLAP = 16
+# Some hosts take the same share however little is asked of them. Yielding more than this would then take too long.
+MOST_YIELDED = 1 / 3
 
 
 def usual_load(cores: int) -> float:
@@ -36,12 +38,12 @@ class Schedule:
         self._real_time = deque(in_order([job for job in jobs if not job.only_computes]))
         self._computing = deque(sorted((job for job in jobs if job.only_computes), key=lambda job: -job.processor_s))
 
-    def starts(self, running: Iterable[Job]) -> Iterator[Job]:
-        """Takes the jobs that may now start off the queue."""
-        running = list(running)
+    def starts(self, running: Iterable[Job], stolen: float = 0) -> Iterator[Job]:
+        """Takes the jobs that may now start off the queue. `stolen` is the share of the cores that the host takes."""
+        running, load = list(running), self._load * (1 - min(stolen, MOST_YIELDED))
         weights = [self._weight(job) for job in running if not job.only_computes]
         computing = len(running) - len(weights)
-        while self._real_time and (not weights or sum(weights) + self._weight(self._real_time[0]) <= self._load):
+        while self._real_time and (not weights or sum(weights) + self._weight(self._real_time[0]) <= load):
             weights.append(self._weight(self._real_time[0]))
             yield self._real_time.popleft()
         most = self._cores if not weights else self._cores // 2 if self._cores >= LEAST_CORES_TO_OVERLAP else 0
