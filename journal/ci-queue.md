@@ -108,3 +108,7 @@ Paced clusters keep their share of what is left, so the unpaced ones starve: a t
 The queue now scales its load by the share of the last 30 s that was not stolen. No test's limit, workload or seed changed.
 It yields a third at most. The tests that keep real time need about 37,000 core-seconds, so at half the load a run could outlast CI's 90 minutes.
 A longer timeout was the other choice, and would have hidden real stalls. The gain is not measured by itself, since the steal cannot be repeated.
+
+The same minutes failed `test_replicas_that_differ_halt_the_run_and_leave_no_trace[sound]`. It freezes the sound replica, resumes the run, and wakes the replica after two ticks.
+The resumption took so long that the replica had been silent for 2.5 s, and was dropped before it stepped. Guarantee 32 says that such a tick is never compared, so the program did as promised.
+The test is unchanged, and will fail again on a host where an order and two ticks take 2.5 s.
