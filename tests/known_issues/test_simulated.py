@@ -51,7 +51,7 @@ def test_large_shards_keep_the_limits_of_time(program, scenario):
     "program, scenario",
     [
         ("scenario_tests", "BothPathsBetweenTwoPairsAreCutWithoutALateTick"),
-        ("rebuild_tests", "APathWithinTheCrewThatWasJustCutIsSoonFound"),
+        ("rebuild_tests", "ACutPathWithinTheCrewIsSoonFound"),
     ],
 )
 def test_a_cut_path_is_soon_noticed(program, scenario):

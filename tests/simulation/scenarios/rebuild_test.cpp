@@ -493,24 +493,20 @@ TEST(Rebuild, ACutPathWithinTheCrewCostsOneAttempt) {
   }
 }
 
-/// Cuts the path between two members of the crew so many ticks before another worker is killed.
-double gap_ms_beside_a_cut_path(std::size_t ticks) {
-  RebuildingRun run(rebuilding(steady_plan(9, 12)), 70);
-  run.plan().severity = Severity::gentle;
-  run.world().network.cut(5, 8);
-  run.world().network.cut(8, 5);
-  run.run_ticks(ticks);
-  run.stepping(3).process.kill();
-  const double gap_ms = run.run_ticks(20);
-  run.expect_right_ticks_without_rollback();
-  return gap_ms;
-}
-
-TEST(Rebuild, APathWithinTheCrewThatHasLongBeenCutCostsUnderASecond) { EXPECT_LT(gap_ms_beside_a_cut_path(40), 1000); }
-
-TEST(KnownIssue, APathWithinTheCrewThatWasJustCutIsSoonFound) {
-  const double gap_ms = gap_ms_beside_a_cut_path(1);
-  EXPECT_LT(gap_ms, 1000);
+/// At some ages of the cut the gap is short by luck, so several are tried.
+TEST(KnownIssue, ACutPathWithinTheCrewIsSoonFound) {
+  for (const std::size_t ticks_since_cut : {1, 20, 40, 70}) {
+    SCOPED_TRACE(ticks_since_cut);
+    RebuildingRun run(rebuilding(steady_plan(9, 12)), 100);
+    run.plan().severity = Severity::gentle;
+    run.world().network.cut(5, 8);
+    run.world().network.cut(8, 5);
+    run.run_ticks(ticks_since_cut);
+    run.stepping(3).process.kill();
+    const double gap_ms = run.run_ticks(20);
+    EXPECT_LT(gap_ms, 1000);
+    run.expect_right_ticks_without_rollback();
+  }
 }
 
 /// Kills the worker, and returns the crew of the first attempt as soon as that has begun.
