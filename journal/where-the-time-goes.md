@@ -202,9 +202,43 @@ The table is of d706d986's ticks 300 to 510. **They kept their 100 ms. The limit
 Of the mean machine's 8 cores, 1.8 computed, and 1.0 ran the loop, the store, the tunnel and the kernel. The host took 0.7, and **4.5 were idle**. A disk had a request for 9% of the time. These are the machines' counters, and not a record of switches.
 The first 90% waited 58 ms for frames, and 4 for the next tick. 38 machines were last in turn. Five of the six that were last most often lost 1.6 to 3.1 cores to their hosts, where the median machine lost 0.4.
 
+### Eight cores again
+
+This is 4a507770 on a fifth set, of 50, whose bare lockstep took 45 to 51 ms. [The last proofs](last-proofs.md#on-400-cores) have the runs and their faults. These tables are of stretches with no fault.
+
+| | ticks | billions of cells | a tick took, ms | the limit, ms |
+| --- | --- | --- | --- | --- |
+| `fire-2b` | 300 to 489 | 0.5 to 0.85 | 100, as paced | 5 |
+| `storm-2b` | 300 to 850 | 1.4 to 2.1 | **103** | 35 |
+| `storm-2b`, with one bad host | 300 to 489 | 1.4 to 1.8 | **145** | 35 |
+
+The limit is the workers' processor time in a tick, less their loops', over all 400 cores. So the storm takes three times its limit.
+
+| ms until half; 90%; the last of the machines | `fire-2b` | `storm-2b` | with one bad host |
+| --- | --- | --- | --- |
+| the start | 2,256; 2,266; 2,266 | 1,707; 1,729; 1,734 | 1,998; 2,009; 2,011 |
+| a tick: the step has begun | 0; 2; 6 | 0; 22; 38 | 0; 56; 97 |
+| the step has ended | 5; 15; 26 | 49; 80; 103 | 52; 115; **171** |
+| all frames are here | 23; 33; 39 | 98; 119; 133 | 141; 195; 231 |
+| a save: the mean of the run's whole ones | 237; 393; 929 | 5,208; 7,275; 8,164 | 6,492; 7,511; 8,706 |
+
+| | `fire-2b` | `storm-2b` | with one bad host |
+| --- | --- | --- | --- |
+| a tick of the first 90%: in the step; waiting for frames; for the next tick, ms | 6; 18; 77 | 48; 51; 3 | 50; 92; 4 |
+| the mean machine's cores: computing | 0.4 | 2.8 | 2.0 |
+| sending and storing: the loop, the store, the tunnel and the kernel | 0.3 | 1.1 | 0.9 |
+| taken by its host | 0.15 | 0.3 | 0.4 |
+| **idle** | **7.2** | **3.8** | **4.7** |
+| the share of the time in which its disk had a request | 2% | 9% | 7% |
+
+The cores are from the machines' counters. **The storm's machines wait for half of each tick**, and the tail of its steps is 23 ms.
+49 of them were last in turn. The two that were last most often, in 18% of the ticks, lost 1.4 and 1.6 cores to their hosts, where the median machine lost 0.14.
+The bad host took 4.4 cores. Its machine was last in a quarter of the ticks, and kept its whole share. The fire's machines mostly wait for the clock.
+
 ## What stands in the way
 
 - **A lockstep waits for every machine.** On the two one-core sets, one with no runtime took about 90 ms a tick. Only leaving machines out can get under that, or giving each shard a second machine.
   Passing over spares does so cheaply, but only while there are spares. Nothing cheap yet replaces a machine whose host turns bad.
 - **A one-core machine spends four times as long on messages and saves as on its step**, and about 60% of that is in the tunnel and the kernel. A host that takes half of the core then leaves no slack. Saves are a third of the whole.
 - On 8 cores the tail is short, and the cores are idle for over half of the time. A tick there is one step and then one exchange, and they hardly overlap.
+- **Nothing takes work from a large machine whose host takes half of its cores.** With one such machine, `storm-2b`'s ticks took 145 ms, against 102 in the same ticks of a later run.
