@@ -493,15 +493,20 @@ TEST(Rebuild, ACutPathWithinTheCrewCostsOneAttempt) {
   }
 }
 
+/// At some ages of the cut the gap is short by luck, so several are tried.
 TEST(KnownIssue, ACutPathWithinTheCrewIsSoonFound) {
-  RebuildingRun run(rebuilding(steady_plan(9, 12)), 70);
-  run.plan().severity = Severity::gentle;
-  run.world().network.cut(5, 8);
-  run.world().network.cut(8, 5);
-  run.run_ticks(40);
-  run.stepping(3).process.kill();
-  const double gap_ms = run.run_ticks(10);
-  EXPECT_LT(gap_ms, 1000);
+  for (const std::size_t ticks_since_cut : {1, 20, 40, 70}) {
+    SCOPED_TRACE(ticks_since_cut);
+    RebuildingRun run(rebuilding(steady_plan(9, 12)), 100);
+    run.plan().severity = Severity::gentle;
+    run.world().network.cut(5, 8);
+    run.world().network.cut(8, 5);
+    run.run_ticks(ticks_since_cut);
+    run.stepping(3).process.kill();
+    const double gap_ms = run.run_ticks(20);
+    EXPECT_LT(gap_ms, 1000);
+    run.expect_right_ticks_without_rollback();
+  }
 }
 
 /// Kills the worker, and returns the crew of the first attempt as soon as that has begun.
