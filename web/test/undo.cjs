@@ -15,7 +15,8 @@ async function answerTo(send) {
   }
 }
 
-const kindsIn = async (page) => (await (await answerTo(() => page.request.get(`${url}/v1/inputs`))).text()).match(/(?<="kind":")\w+/g);
+const logOf = async (page) => (await answerTo(() => page.request.get(`${url}/v1/inputs`))).text();
+const kindsIn = async (page) => (await logOf(page)).match(/(?<="kind":")\w+/g);
 
 async function expectToFollow(page, action) {
   await Promise.all([page.waitForEvent("load"), action()]);
@@ -42,7 +43,7 @@ withPage(async (page) => {
   await page.locator("#confirm[open] #confirm-yes").press("Enter");
   await shows(page, "#notices", "not confirmed yet");
   const { run } = await (await page.request.get(`${url}/v1/status`)).json();
-  const amend = { headers: { "Tickgrid-Run": run }, data: { drop: [0] }, timeout: 0 };
+  const amend = { headers: { "Tickgrid-Run": run }, data: { drop: [JSON.parse(await logOf(page))] }, timeout: 0 };
   assert.equal((await answerTo(() => page.request.post(`${url}/v1/amend`, amend))).status(), 200);
   await expectToFollow(page, () => page.unroute("**/v1/inputs"));
   assert.deepEqual(await kindsIn(page), ["wind"]);
