@@ -1,0 +1,24 @@
+# A run waits for its operator after half of its stores have gone
+
+Fresh simulator seeds found two such stalls at 4a507770. Neither loses data or gives a wrong answer. Both are open.
+`test_a_run_goes_on_after_half_of_its_stores_have_gone` replays them.
+
+## Three of six stores are destroyed, with every copy of an older chunk
+
+`simulate --replay 911000071 --routed` destroys three of six stores within 8 s. They held all three copies of one chunk.
+The workers still hold that tick, and save it again on the other three. But the new save is never witnessed, and no tick follows.
+
+**Cause.** Three of six are no quorum until the lost ones are retired. `ChunkPlacement::retire` keeps a store that a chunk still needs,
+and the older checkpoint stays listed until the new one is witnessed. The rule that breaks this circle asks for a majority of the stores, and half is none.
+
+**What to do.** The status names the three machines, and says to bring them back or to `tickgrid forget` them. We did not try that on this seed.
+
+## Most lasting machines leave while the other workers are silent
+
+`simulate --replay 910005015 --rebuilds --routed` tells two of three lasting machines to leave. The only worker that stays is then silent for 3 s.
+The leader hears only workers that leave, takes that for the end of the whole cluster, and lets everybody go. That word is final, so the worker's return changes nothing.
+
+The run rests on a saved tick. The simulator [starts such a cluster again](../simulated-cluster-let-go.md) only if all its stores were told to leave.
+In a copy that does so for a majority of them, the seed passes. We left the simulator as it is, since the operator did not ask this run to end.
+
+**What to do.** Start the machines again.
