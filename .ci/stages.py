@@ -43,7 +43,7 @@ PARTS_OF_TEST = ("test-build", "test-spec", "test-api")
 MOST_STAGES_AT_ONCE = 3
 # What the tests' queue, ninja, make and the linters say of each failure, and the queue of each suite.
 NOTABLE = re.compile(
-    r"^(FAILED|ERROR)[ :]|^    from \d\d:|: (fatal )?error: |^\s+\d+:\d+\s+error |^make.*\*\*\*|^suite [\w-]+: "
+    r"^(FAILED|ERROR)[ :]|^    from \d\d:|: (fatal )?error: |^\s+\d+:\d+\s+error |^make.*\*\*\*|^suite [\w.-]+: "
 )
 LINES_SHOWN = 100
 CLOSING_LINE = re.compile(r"^(?P<passed>\d+) passed, (?P<failed>\d+) failed, (?P<skipped>\d+) skipped$", re.MULTILINE)
