@@ -1,8 +1,10 @@
 """Makes a run folder for tests/cluster/test_frozen_runs.py with the program that TICKGRID names. See README.md."""
 
 import json
+import os
 import random
 import re
+import signal
 import subprocess
 import sys
 import tempfile
@@ -12,6 +14,7 @@ from pathlib import Path
 import machines
 from cluster import Cluster, eventually, tickgrid
 from fires import CALM, Landscape, write_scenario
+from harness.local import listed_processes
 from hotspot import steady_fire
 
 ENDLESS = 100_000
@@ -65,14 +68,14 @@ def gridded_weather():
 
 
 def scenario_and_inputs(model, folder):
-    if model == "hotspot":
+    if model in ("hotspot", "hotspot_rebuilt"):
         spots = [[0, (1 << 20) + 70 * n, 1 << 20, 9, 0] for n in (1, 2, 3)]
         inputs = [{"spot": {"rounds": 1, "keys": [key, [ENDLESS, *key[1:]]]}} for key in spots]
         return steady_fire(ENDLESS, radius=20).write(folder), inputs
-    if model in ("wildfire", "wildfire_new_weather"):
+    if model in ("wildfire", "wildfire_amended", "wildfire_new_weather"):
         land = Landscape(folder)
         (folder / "weather.csv").write_text(WEATHER)
-        inputs = FIRE_INPUTS if model == "wildfire" else [CONTROLS, gridded_weather()]
+        inputs = [CONTROLS, gridded_weather()] if model == "wildfire_new_weather" else FIRE_INPUTS
         return land.scenario(land.layers(), ticks=ENDLESS, weather="weather.csv", tick_s=2), inputs
     if model == "wildfire_crowns":
         return crown_fire(folder), CROWN_FIRE_INPUTS
@@ -88,9 +91,22 @@ def ballast_like(one):
     return {"kind": "firebreak", "line": [[1 + n % 2 + 1 / 3, 1 / 3] for n in range(1500)], "width_m": 10}
 
 
-def play(start, order, folder, inputs, ending, wants_archive):
+def amend(cluster: Cluster) -> None:
+    """Takes back an input that is older than every checkpoint, so that the new run has all its ticks."""
+    cluster.await_tick(cluster.gateway.add_input(FIRE_INPUTS[0] | {"x": 200}, "mistake"))
+    tickgrid("amend", "--dir", cluster.run_dir, "--drop", 0, check=True)
+
+
+def lose_a_worker(cluster: machines.Machines) -> None:
+    os.kill(listed_processes(cluster.data(1), "worker")[0]["pid"], signal.SIGKILL)
+    eventually("a rebuild", lambda: b'"rebuild"' in cluster.gateway.get("/v1/moves").body)
+
+
+def play(start, order, folder, inputs, ending, model):
     """Returns what clients were told."""
-    cluster = start()
+    cluster, wants_archive = start(), model in ("hotspot", "wildfire")
+    if model == "wildfire_amended":
+        amend(cluster)
     for number, one in enumerate(inputs):
         if one is inputs[-1] and wants_archive:
             while len(list(folder.rglob("archive-*.chunk"))) < 3:
@@ -98,11 +114,14 @@ def play(start, order, folder, inputs, ending, wants_archive):
         cluster.await_tick(5 * number)
         bound = cluster.gateway.add_input(one, f"key-{number}")
     tick = cluster.await_tick(bound, "saved_tick")["saved_tick"]
+    if model == "hotspot_rebuilt":
+        lose_a_worker(cluster)
     if ending in ("killed", "terminated"):
         # Only the log has this one.
         cluster.await_tick(cluster.gateway.add_input(inputs[0], "last-words") + 5)
     told = {"inputs": cluster.gateway.get("/v1/inputs").body.decode(), "records": cluster.stream(tick)}
     told["last_input"] = {"key": f"key-{len(inputs) - 1}", "input": inputs[-1], "tick": bound}
+    told["supersedes"] = cluster.gateway.status().get("supersedes", [])
     if ending == "paused":
         tick = order("pause")
         cluster.await_tick(tick, "saved_tick")
@@ -141,7 +160,7 @@ def freeze(name, folder, sources, at_end):
             return cluster.up.wait()
         return cluster.finish() if launcher == "up" else cluster.await_exit()
 
-    cluster, told = play(start, order, folder, inputs, ending, model in ("hotspot", "wildfire"))
+    cluster, told = play(start, order, folder, inputs, ending, model)
     if ending == "terminated":
         for supervisor in [cluster.up] if launcher == "up" else cluster.nodes.values():
             supervisor.terminate()
@@ -155,7 +174,7 @@ def freeze(name, folder, sources, at_end):
         await_exit(start(ticks=told["saved_tick"] + 1))
     stored = where if launcher == "up" else ["--stores", *map(nodes.data, range(3))]
     tickgrid("snapshot", *stored, "--out", folder / "snapshot", check=True)
-    if model != "hotspot":
+    if model.startswith("wildfire"):
         tickgrid("export", "--from", folder / "snapshot", "--out", folder / "export", check=True)
     (folder / "told.json").write_text(json.dumps(told | {"machines": names}))
 
