@@ -562,3 +562,70 @@ This list is as it was written then. Several have been met since, and [the manua
 | one replica, one link capped: on time again within 20 s | 25 s, and the lag did not shrink, on busy hosts | measure again beside an older build |
 | 300 one-core machines keep the schedule | 5.8 s behind with one replica, and 21 s with two | [the slowest step is three times the median](forwarding.md#what-we-measured) |
 | peak-2b on schedule on 40 machines | 4.2 s behind | find the number that suffices |
+
+## Once on the performance page
+
+### Balancing
+
+Balancing is what keeps the pace. These are three runs of `valleys-120m` on one machine, at 0672314 or 58d1d5a:
+
+![Without balancing the gap between ticks grows to 400 ms; with it, it stays at 100](../docs/images/valleys-120m.png)
+
+### The three ways to recover
+
+On one machine, one of eight workers was struck just before a save, near the peak of `storm-120m`. [The rebuild's gaps](the-crew-keeps-it.md#figures) are of c8343fbc.
+They had only 16 to 19 ticks to replay, a saved tick 6 s old, and an input delay of 0.9 s.
+The rest are of 8d7ff957, where [the three ways took turns](rebuild-gap.md#the-three-ways). The last four rows cover the 120 ticks before the fault.
+
+    bench/rollback.py scenarios/storm-120m.toml --workers 8 --threads 3 --paced-from 600 --kill-from 720 --moment before-save --fault FAULT OPTION
+
+| | `--recovery rollback` | `--recovery rebuild` | `--replicas 2` |
+| --- | --- | --- | --- |
+| gap after `kill`, s | 3.23 (3.33); target 8 | 0.15 (0.16); target 0.2 | 0.11 (0.11) |
+| gap after `freeze`, s | 6.08 (6.11) | 0.14 (0.15); target 0.3 | 0.11 (0.11) |
+| worst gap with no fault, from a cold start, ms | 141 (141) | 141 (146) | 158 (168) |
+| processor seconds of all roles | 115 (118) | 116 (118) | 206 (209) |
+| the workers' peak memory, MiB | 2,665 (2,714) | 3,563 (3,715) | 4,855 (4,898) |
+| sent by the workers, checkpoints included, MiB | 6,960 (7,081) | 6,893 (7,029) | 6,757 (6,870) |
+
+### Queries against 897f3e2
+
+4fdc69b8 [took turns](one-machine-record.md#in-turn-with-897f3e2) with the last release, 897f3e2, on one machine, which 24 stepping threads, a gateway with HTTPS and the client shared.
+No gap was over 145 ms.
+
+    bench/query_rates.py scenarios/storm-120m.toml mix@1000 point@44000 mix@21000 different@7000 --seconds 4 --from-tick 280
+
+| offered each second | 897f3e2 | 4fdc69b8 | target |
+| --- | --- | --- | --- |
+| 1,000 of [the forecasters' mix](../bench/README.md#on-one-machine): median wait, ms | 67 (70) | 2.2 (2.7) | 5 |
+| their p99, ms | 130 (153) | 40 (43) | 80 |
+| 44,000 points: served | 23,900 (18,600) | 43,400 (**37,200**) | 40,000 |
+| 21,000 of the mix | 9,100 (7,900); up to 16% failed | **19,990** (**18,600**); up to 8% failed | 20,000 |
+| 7,000 windows that are all different | 3,300 (2,800); up to 4% failed | 6,800 (6,700); up to 3% failed | 6,000 |
+
+### Wildfires against 897f3e2
+
+These are processor seconds on one machine. [897f3e2's runs](wildfire-stalls.md#the-runs) were on another such machine than [a1e99fae's](one-machine-record.md#wildfires).
+
+    bench/fire_cost.py bench/fires/fire-125m.toml --threads 12
+
+| | threads | 897f3e2 | a1e99fae | target |
+| --- | --- | --- | --- | --- |
+| Santa Ana: 421 million cells, 9.2 million burnt | 12 | 654 | 103 (109) | a sixth |
+| its memory, in MiB | 12 | 6,167 | 427 (432) | an eighth |
+| its last checkpoint, in MiB | 28 | 1,206 | 263 (263), at fdb42e38 | a quarter |
+| `fire-125m`: 120 million, 6.5 million burnt | 12 | 539 | 71 (74) | a sixth |
+| `fire-2b`'s dearest tick after the first: 1.9 billion, 105 million burnt | 32 | 14.6 | 1.68 (1.88), at 823a1120 | 2 |
+| `ordinary`: 804,000, 186,000 burnt | 1 | 44.1 | 9.2 (9.3) | a quarter |
+| the same through `up`, in seconds on the clock | 4 | 13.2 | 3.7 (3.7), at fdb42e38 | 5 |
+| `ordinary-bare-300s`, in µs for each of 186,000 burnt cells | 1 | 93 | **17.2** (**17.4**) | 17 |
+
+With crown fire and the default embers, two fires grew four and eight times as large, and a burnt cell cost 0.8 to 1.0 times as much (fdb42e38; target 1.5).
+
+### Checkpoints, and the first whole version
+
+Without AVX-512, [sending and storing a checkpoint](links-within-a-machine.md#what-it-gained) took **4.1 to 4.8** processor seconds for each GB (target 3).
+That is with all three stores on the workers' machine. Each copy on another machine adds about 1.5, besides the network's own cost.
+
+The first whole version, 3d33922, [took turns with a1e99fae](one-machine-record.md#in-turn-with-3d33922) on `flash-100m`, three times. Unpaced, the later one took
+0.62 of the time, and so saved half as often. Paced, it took 0.79 of the processor time, and its worst gap was 114 ms against 146.

@@ -32,9 +32,9 @@ There is no mode in which the tools only pretend. Somebody who forgot that it wa
 
 ## Times
 
-[The figures](../docs/performance.md#how-long-does-a-forecast-take-on-the-map) are from `fire.toml` of each fire, from tick 2,160 of Tubbs and 2,400 of Camp. The live run moved on between the rows, so the later ones had a larger fire.
+[The figures](../docs/performance.md#how-long-does-a-forecast-take) are d706d986's, from `fire.toml` of each fire, from tick 2,160 of Tubbs and 2,400 of Camp. The live run moved on between the rows, so the later ones had a larger fire.
 Reading and drawing took 0.25 to 0.53 s, which includes up to 0.25 s until the page's address changes. The rest is the command's, so a single run pays for smoke that the map does not draw.
-The machine had cores to spare. One whose workers need all of its cores was not timed.
+The live run's longest gap meanwhile was 103 ms for Tubbs and 107 for Camp, and 103 with no forecast. The machine had cores to spare. One whose workers need all of its cores was not timed.
 
 ## Undo
 
