@@ -50,7 +50,7 @@ The same runs, but the fullest worker is killed at tick 500, and the fullest is 
 | the workers' peak memory, MiB | 3,193, 3,241, 3,199 | 5,013, 4,773, 4,970 | 13,182, 13,171, 13,167 |
 
 **Most of the gain over the old rebuild is the reserve's.** The rebuild itself went only from about 1.07 s to 0.78, as the whole gap shows. Every run spent all of its reserve, so a slightly larger shard would miss 200 ms.
-A query of the lost shard still waits for a second. Rebuilding by default accounts for 1.8 GB of the 10 that the workers have gained.
+A query of the lost shard still waits for a second. The workers have gained 9.7 GiB, of which rebuilding alone took 1.7 in d4218dbd.
 
 A mistake of ours: the script gave each fault the worst gap that begins before the next fault. Without a reserve, that includes the next fault's own. So these runs do not tell d4218dbd's kill from its freeze.
 
@@ -75,4 +75,4 @@ tickgrid had 4 workers of 6 threads. The `peer` saved every 250, 350 and 450 tic
 
 The new build lost all twelve pairs, though hotspot's losses are within the spread of one build's runs. Its saved tick was also older in hotspot: up to 9.1 s, against 7.1 to 7.6.
 Both fires burnt 6,540,443 cells. With their smoke they had 119.7 and 119.8 million.
-The stepping threads worked for 78 to 86% of the new build's time to finish. So twice the `peer`'s speed would need faster steps, and not only a leaner runtime.
+The stepping threads worked for 77 to 86% of the new build's time to finish. So twice the `peer`'s speed would need faster steps, and not only a leaner runtime.
