@@ -99,8 +99,9 @@ void require_one_model(const protocol::Excerpt& excerpt, Tick past) {
 std::vector<protocol::Superseded> with_this_run(const protocol::Excerpt& run, Tick first_changed, u64 amendment) {
   std::vector<protocol::Superseded> all = run.origin.value_or(protocol::Origin{}).superseded;
   // It may not have caught up with the one before yet.
-  protocol::Superseded own{run.run, first_changed,
-                           std::max(run.highest_tick, all.empty() ? kNoTick : all.back().last_tick), amendment};
+  const Tick last_known = std::max(run.highest_tick, all.empty() ? kNoTick : all.back().last_tick);
+  // A run that has crashed has published later ticks too, and its successor may bind a live input to any of those.
+  protocol::Superseded own{run.run, std::min(first_changed, last_known + 1), last_known, amendment};
   // An amended snapshot is being amended again.
   if (!all.empty() && all.back().run == run.run) {
     own.first_changed_tick = std::min(first_changed, all.back().first_changed_tick);
