@@ -25,7 +25,8 @@ double unplaced_work_ns(const SearchContext& context) {
   double work_ns = 0;
   for (const WorkerLoad& worker : context.plan.workers()) {
     const bool counts = worker.time_ns() > context.thresholds.above_even_ns(1) || context.is_free(worker);
-    if (counts && !worker.capacity.leaving) work_ns += worker.work_above(context.thresholds.even_ns);
+    if (counts && !worker.capacity.leaving)
+      work_ns += std::min(worker.work_above(context.thresholds.even_ns), context.sheddable_ns(worker));
   }
   return work_ns;
 }

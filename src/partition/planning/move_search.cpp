@@ -145,7 +145,7 @@ std::optional<Candidate> MoveSearch::carve(SegmentIndex segment, Side side, Work
   const LoadForecast& forecast = plan_.forecast();
   const Range range = plan_.segments()[segment].range;
   const Load room = room_of(target);
-  if (plan_.segments()[segment].load.within(lesser(most * 1.25, room))) return whole(segment, target);
+  if (plan_.segments()[segment].load.within(lesser(most * kMostOvershoot, room))) return whole(segment, target);
   const auto bracket = [&](Load limit) {
     return forecast.map.bracket(range, side, [&](const Estimate& part) { return forecast.expect(part).within(limit); });
   };

@@ -9,6 +9,12 @@
 
 namespace tickgrid::partition {
 
+/// A search takes a whole segment that is up to this many times as large as was asked for.
+inline constexpr double kMostOvershoot = 1.25;
+/// However long a worker takes, it keeps this much of an even load. One preemption can outlast a light step, and
+/// whether a machine is better left out is for the quarantine to say.
+inline constexpr double kLeastKeptShare = 1.0 / 8;
+
 /// What all the searches for one plan share.
 struct SearchContext {
   Plan& plan;
@@ -21,6 +27,11 @@ struct SearchContext {
   Load by_bytes() const { return {0, 1 / thresholds.mean.bytes}; }
   /// Whether a worker has so little load that it may as well make a new start anywhere on the map.
   bool is_free(const WorkerLoad& worker) const { return worker.time_ns() <= thresholds.even_ns / 2; }
+  /// The most work that a worker may shed because of its time.
+  double sheddable_ns(const WorkerLoad& worker) const {
+    const double share = worker.capacity.share * worker.capacity.threads / thresholds.mean_threads;
+    return std::max(worker.load.work_ns - kLeastKeptShare * share * thresholds.mean.work_ns, 0.0);
+  }
 };
 
 /// Which workers may be given a segment.

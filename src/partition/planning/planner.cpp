@@ -103,6 +103,12 @@ class Planner {
     }
   }
 
+  /// What to ask a search for, so that it takes this much work from a source, or else all that the source may shed.
+  std::optional<Load> relief_of(const WorkerLoad& source, double work_ns) const {
+    const double most_ns = context_.sheddable_ns(source) / kMostOvershoot;
+    return most_ns > 0 ? std::optional(Load{std::min(work_ns, most_ns), kUnlimited}) : std::nullopt;
+  }
+
   void shed_bytes(std::span<const WorkerIndex> sources, MoveReason reason, double ceiling_ns, double fill);
   void spread_activations();
   void relieve_memory();
@@ -196,7 +202,7 @@ void Planner::relieve_time(MoveReason reason) {
   const auto relieve = [&](Targets targets, double most_size, Levels levels) {
     const auto excess = [&](const WorkerLoad& source) -> std::optional<Load> {
       if (source.time_ns() <= thresholds_.above_even_ns(levels.sources_above)) return std::nullopt;
-      return Load{source.work_above(thresholds_.above_even_ns(levels.shed_to)), kUnlimited};
+      return relief_of(source, source.work_above(thresholds_.above_even_ns(levels.shed_to)));
     };
     shed(sources,
          {reason, context_.by_work(), thresholds_.above_even_ns(levels.fill_to), thresholds_.ceiling_fill, targets,
@@ -224,8 +230,9 @@ void Planner::unstick() {
     const WorkerLoad& stuck = load_of(source);
     MoveSearch search(context_, {MoveReason::time, context_.by_work(), stuck.time_ns() - thresholds_.slack_ns,
                                  thresholds_.ceiling_fill});
-    const Load most{stuck.work_above(thresholds_.even_ns) / 2, kUnlimited};
-    if (const std::optional<Candidate> candidate = search.best_candidate(source, most)) search.accept(*candidate);
+    const std::optional<Load> most = relief_of(stuck, stuck.work_above(thresholds_.even_ns) / 2);
+    if (!most) continue;
+    if (const std::optional<Candidate> candidate = search.best_candidate(source, *most)) search.accept(*candidate);
   }
 }
 

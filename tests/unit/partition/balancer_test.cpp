@@ -4,6 +4,9 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include <functional>
+#include <random>
+
 #include "arbitrary.hpp"
 
 namespace tickgrid::partition {
@@ -41,7 +44,8 @@ class Cluster {
     LoadSample sample{tick_ + 1};
     for (const WorkerCapacity& capacity : capacities) {
       const auto summary = profile_of(tiles_of(raw(capacity.id)), table.ranges_of(capacity.id));
-      sample.profiles.push_back({.worker = capacity.id, .pieces = summary});
+      const u64 busy_ns = preempted_ns ? total_of(summary).cost_ns + preempted_ns(raw(capacity.id)) : 0;
+      sample.profiles.push_back({.worker = capacity.id, .busy_ns = busy_ns, .pieces = summary});
     }
     balancer.observe(sample);
     return advance_without_sample(activations);
@@ -63,6 +67,8 @@ class Cluster {
   std::vector<WorkerCapacity> capacities;
   bool balance = true;
   u64 shipping_ns = 25'000'000;
+  /// If set, the time that a worker loses in a tick.
+  std::function<u64(u32)> preempted_ns;
   Balancer balancer{64};
   MovePlan plan;
 
@@ -280,6 +286,33 @@ TEST(Balancer, IgnoresDifferencesTooSmallToMatter) {
   Cluster cluster(2, row_of_tiles(0, 110, 2000), kHalves);
   cluster.settle();
   EXPECT_EQ(cluster.table, kHalves);
+}
+
+/// Eight workers whose steps take half a millisecond, which is less than one preemption.
+Cluster light_cluster() {
+  Cluster cluster(8, row_of_tiles(0, 8 * 22, 25'000), kAllOnOne);
+  cluster.settle();
+  return cluster;
+}
+
+TEST(Balancer, LeavesSomeTilesToAWorkerThatLosesMoreTimeThanAStepTakes) {
+  Cluster cluster = light_cluster();
+  cluster.preempted_ns = [](u32 worker) -> u64 { return worker == 0 ? 4'000'000 : 0; };
+  cluster.settle();
+  EXPECT_GE(cluster.tiles_of(0).size(), 1u);
+  EXPECT_LE(cluster.tiles_of(0).size(), 3u);
+}
+
+TEST(Balancer, EmptiesNoWorkerForPreemptionsThatComeAndGo) {
+  Cluster cluster = light_cluster();
+  std::mt19937 dice;
+  cluster.preempted_ns = [&](u32) -> u64 { return dice() % 8 == 0 ? dice() % 4'000'000 : 0; };
+  int empty = 0;
+  for (int tick = 0; tick < 2000; ++tick) {
+    cluster.advance();
+    for (u32 worker = 0; worker < 8; ++worker) empty += cluster.tiles_of(worker).empty() ? 1 : 0;
+  }
+  EXPECT_EQ(empty, 0);
 }
 
 TEST(Balancer, GivesANewcomerTilesEvenInATinyRun) {
