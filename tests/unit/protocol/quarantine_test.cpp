@@ -38,14 +38,18 @@ class QuarantineTest : public testing::Test {
   }
 
   /// How long it takes until the first machine's share changes, up to five minutes. Probes are answered after `echo`.
-  Duration wait_for_change(Duration echo = 1ms) {
+  Duration wait_for_change(Duration echo = 1ms) { return wait_for_change(std::vector{echo}); }
+
+  /// The same, with echoes that take turns.
+  Duration wait_for_change(const std::vector<Duration>& echoes) {
+    std::size_t answered = 0;
     const Instant began = now;
     for (const double share = shares().front(); !shares().empty() && shares().front() == share && now < began + 5min;) {
       detector.pass_time(now += 50ms);
       if (is_alive) detector.hear(WorkerHeartbeat{.member = worker_on(0)});
       quarantine.review(now, detector, Schedule(), is_short_of_memory);
       for (const Send& send : std::exchange(effects.sends, {}))
-        quarantine.handle(now + echo, std::get<Probe>(send.message));
+        quarantine.handle(now + echoes[answered++ % echoes.size()], std::get<Probe>(send.message));
     }
     return std::chrono::round<std::chrono::seconds>(now - began);
   }
@@ -201,6 +205,24 @@ TEST_F(QuarantineTest, AMachineThatLaggedBehindItsPartnerMustPassTheProbesToo) {
   EXPECT_THAT(shares(), ElementsAre(0));
   EXPECT_LT(wait_for_change(99ms), 15s);
   EXPECT_THAT(shares(), ElementsAre(1.0 / 8));
+}
+
+TEST_F(QuarantineTest, ALaggardReturnsThoughItsBusyHostMakesEveryThirdProbeLate) {
+  find_slow(0, SlowCause::link);
+  quarantine.add_laggard(now, worker_on(0));
+  EXPECT_LT(wait_for_change({1ms, 200ms, 1ms}), 25s);
+  EXPECT_THAT(shares(), ElementsAre(1.0 / 8));
+}
+
+TEST_F(QuarantineTest, ALaggardStaysOutWhileMostOfItsProbesAreLate) {
+  find_slow(0, SlowCause::link);
+  quarantine.add_laggard(now, worker_on(0));
+  EXPECT_EQ(wait_for_change({1ms, 200ms, 200ms}), 5min);
+}
+
+TEST_F(QuarantineTest, ALinkThatHasDelayedTicksStaysOutWhileEveryThirdProbeIsLate) {
+  find_slow(1, SlowCause::link);
+  EXPECT_EQ(wait_for_change({1ms, 200ms, 1ms}), 5min);
 }
 
 TEST_F(QuarantineTest, TheWaitDoublesForASlowLinkToo) {

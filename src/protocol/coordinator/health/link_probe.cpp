@@ -55,6 +55,8 @@ void LinkProbe::note(Instant now, Test& test, bool is_in_time) {
   } else if (is_in_time && test.bytes < bytes_) {
     test.bytes = std::min(kGrowth * test.bytes, bytes_);
     test.against = 0;
+  } else if (test.presumed == Presumed::slow_or_busy && test.excused < test.against) {
+    ++test.excused;
   } else {
     test.passed = is_in_time;
   }
@@ -88,7 +90,7 @@ std::optional<bool> LinkProbe::test(Instant now, const std::string& machine, con
   if (!tests_.contains(machine) && tests_.size() >= kMostTests) return std::nullopt;
   const u64 first_bytes = presumed == Presumed::sound ? kFirstProbeBytes : bytes_;
   const std::optional<bool> passed = go_on(now, machine, detector, {presumed, machine == own_machine_, first_bytes});
-  if (passed || presumed == Presumed::slow || !tests_.contains(machine)) return passed;
+  if (passed || presumed != Presumed::sound || !tests_.contains(machine)) return passed;
   const Test& test = tests_.at(machine);
   const bool is_late = test.against > 0 || (test.awaits_answer && now - test.sent_at > time_limit(test));
   if (is_late && !test.is_control && control_passed_at_ <= test.against_since) test_a_control(now, detector);
@@ -124,7 +126,7 @@ std::optional<bool> LinkProbe::go_on(Instant now, const std::string& machine, co
   test.continued_at = now;
   test.is_at_work = worker->second.heartbeat.phase != WorkerHeartbeat::Phase::idle;
   if (!is_new) {
-    // Silence counts against a sound link only if the worker is running.
+    // Silence counts against a link that may be sound only if the worker is running.
     const bool is_overdue =
         test.presumed == Presumed::slow || worker->second.heartbeat_at - test.sent_at > kLongestEcho;
     if (test.awaits_answer && is_overdue && now - test.sent_at > time_limit(test)) note(now, test, false);

@@ -12,7 +12,10 @@ class LinkProbe {
   /// One probe confirms this. A link that is presumed slow passes with ten in a row. One that is presumed sound fails
   /// if all are late for two seconds, both before and after some machine at work has passed. Otherwise the slow link
   /// may be the leader's, or all may be full.
-  enum class Presumed : u8 { slow, sound };
+  ///
+  /// A slow link makes every full probe late, and a busy host only some. Where it may be either, the test passes with
+  /// ten in time, unless at some point more have been late than in time.
+  enum class Presumed : u8 { slow, slow_or_busy, sound };
 
   LinkProbe(Effects& effects, std::string own_machine) : effects_(effects), own_machine_(std::move(own_machine)) {}
 
@@ -38,6 +41,8 @@ class LinkProbe {
     /// The probes that have gone against the presumption, and when the first of them was sent.
     u32 against = 0;
     Instant against_since;
+    /// The late probes that have been put down to a busy host.
+    u32 excused = 0;
     /// Whether a control had passed since then, when the latest was sent.
     bool follows_control = false;
     /// Whether the link carries a worker's frames too.

@@ -215,8 +215,9 @@ void Quarantine::review(Instant now, const FailureDetector& detector, const Sche
     const bool needs_probe = !sanction.link_has_passed && sanction.share == 0 && may_be_the_link(sanction.cause) &&
                              (!is_short_of_memory || sanction.must_pass_probe) &&
                              std::ranges::any_of(detector.workers(), is_there);
-    const std::optional<bool> passed =
-        needs_probe ? probe_.test(now, subject.machine, detector, LinkProbe::Presumed::slow) : true;
+    using enum LinkProbe::Presumed;
+    const LinkProbe::Presumed presumed = sanction.cause == SlowCause::lag ? slow_or_busy : slow;
+    const std::optional<bool> passed = needs_probe ? probe_.test(now, subject.machine, detector, presumed) : true;
     if (passed == false) sanction.until = now + kQuarantineTrialStep;
     sanction.link_has_passed = passed == true;
     if (passed == true && !is_still_cut_off(now, subject, sanction, detector)) ease(now, subject, sanction);
