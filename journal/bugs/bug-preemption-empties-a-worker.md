@@ -14,6 +14,10 @@ to make room for work that it did not have. Nothing gave the tiles back, since t
 **Fix.** No worker sheds for its time to below an eighth of an even load, and only what it may shed counts as work that needs a place.
 The quarantine decides whether a machine gets less, and its share scales the eighth.
 
+That was not enough. We gave the unit test's eight workers 18 kinds of noise, with up to 20 ms lost in every third tick, for 576,000 ticks of a worker in all.
+With the floor in relief alone, 354 of those found a worker empty. `shed_outliers` also goes by time, and `free_workers` freed workers that were
+already down to the floor. With both mended it is 4, each for one tick.
+
 | option | verdict |
 | --- | --- |
 | believe an overhead only if two samples show it | It makes the case rarer, and all relief later |
@@ -23,4 +27,5 @@ The quarantine decides whether a machine gets less, and its share scales the eig
 **Tests.** `Balancer.LeavesSomeTilesToAWorkerThatLosesMoreTimeThanAStepTakes` and `Balancer.EmptiesNoWorkerForPreemptionsThatComeAndGo` fail without the fix.
 In the second, eight workers were empty 4,331 times in 2,000 ticks, and now never are.
 
-**What is left.** Preemptions still move tiles to and fro in a light run. A worker whose machine is over eight times slower keeps too much until it is named.
+**What is left.** Preemptions still move tiles to and fro in a light run. Compaction, or a requested move, can still empty a worker for a moment.
+A worker whose machine is over eight times slower keeps too much until it is named.

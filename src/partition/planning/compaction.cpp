@@ -37,6 +37,8 @@ double room_around(const SearchContext& context, const MoveSearch& search, const
   const std::optional<Point>& centre = context.locality.centre_of(index);
   const auto moved = [&](SegmentIndex segment) { return context.plan.segments()[segment].moved; };
   if (!centre || worker.time_ns() > context.thresholds.even_ns || context.is_free(worker)) return 0;
+  // It is near the least that it keeps, so its time is not its load's, and it could take no other load either.
+  if (2 * context.sheddable_ns(worker) < worker.load.work_ns) return 0;
   if (std::ranges::any_of(worker.segments, moved) || worker.load.bytes > worker.shippable_bytes()) return 0;
   Load room;
   for (const auto& [cells, other] : context.locality.around(*centre).workers) {
@@ -101,7 +103,10 @@ void shed_outliers(const SearchContext& context) {
   for (WorkerIndex source = 0; source < plan.workers().size(); ++source) {
     outliers = context.locality.outliers_of(source);
     for (const Range range : outliers) plan.isolate(range);
-    const auto spare_ns = [&] { return plan.workers()[source].work_above(kKeptShare * context.thresholds.even_ns); };
+    const auto spare_ns = [&] {
+      const WorkerLoad& worker = plan.workers()[source];
+      return context.relief_ns(worker, worker.work_above(kKeptShare * context.thresholds.even_ns));
+    };
     const auto budget_bytes = [&] { return plan.workers()[source].shippable_bytes(); };
     while (!outliers.empty() && spare_ns() > 0 && budget_bytes() > 0) {
       const std::optional<Candidate> candidate = search.best_candidate(source, {spare_ns(), budget_bytes()});

@@ -32,6 +32,10 @@ struct SearchContext {
     const double share = worker.capacity.share * worker.capacity.threads / thresholds.mean_threads;
     return std::max(worker.load.work_ns - kLeastKeptShare * share * thresholds.mean.work_ns, 0.0);
   }
+  /// What to ask a search for, so that it takes this much work from a worker, or else all that the worker may shed.
+  double relief_ns(const WorkerLoad& worker, double work_ns) const {
+    return std::min(work_ns, sheddable_ns(worker) / kMostOvershoot);
+  }
 };
 
 /// Which workers may be given a segment.

@@ -103,10 +103,10 @@ class Planner {
     }
   }
 
-  /// What to ask a search for, so that it takes this much work from a source, or else all that the source may shed.
+  /// Nothing if the source must keep all that it has.
   std::optional<Load> relief_of(const WorkerLoad& source, double work_ns) const {
-    const double most_ns = context_.sheddable_ns(source) / kMostOvershoot;
-    return most_ns > 0 ? std::optional(Load{std::min(work_ns, most_ns), kUnlimited}) : std::nullopt;
+    if (context_.sheddable_ns(source) == 0) return std::nullopt;
+    return Load{context_.relief_ns(source, work_ns), kUnlimited};
   }
 
   void shed_bytes(std::span<const WorkerIndex> sources, MoveReason reason, double ceiling_ns, double fill);
