@@ -51,7 +51,7 @@ def test_large_shards_keep_the_limits_of_time(program, scenario):
     "program, scenario",
     [
         ("scenario_tests", "BothPathsBetweenTwoPairsAreCutWithoutALateTick"),
-        ("rebuild_tests", "APathWithinTheCrewThatWasJustCutIsSoonFound"),
+        ("rebuild_tests", "ACutPathWithinTheCrewIsSoonFound"),
     ],
 )
 def test_a_cut_path_is_soon_noticed(program, scenario):
@@ -172,6 +172,15 @@ def test_a_run_with_a_lasting_fault_ends_in_time(seed):
 def test_a_repair_leaves_a_slow_source_in_time():
     """A change to the protocol gives this seed another story."""
     command = [Path(TICKGRID).with_name("simulate"), "--replay", "3115212"]
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace")
+    assert result.returncode == 0, result.stdout[-200:]
+
+
+@pytest.mark.xfail(shows="FAILED: progress", strict=False, reason="the run waits for its operator")
+@pytest.mark.parametrize("options", ["910005015 --rebuilds --routed", "911000071 --routed"])
+def test_a_run_goes_on_after_half_of_its_stores_have_gone(options):
+    """A change to the protocol gives these seeds other stories."""
+    command = [Path(TICKGRID).with_name("simulate"), "--replay", *options.split()]
     result = subprocess.run(command, capture_output=True, text=True, errors="replace")
     assert result.returncode == 0, result.stdout[-200:]
 
