@@ -84,6 +84,8 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [A store's writes and etcd's fsync](disk-writes.md)
 - [What a checkpoint costs the processors](checkpoint-cost.md), and [what etcd does](etcd-cost.md)
 - [A link within a machine is authenticated, and not encrypted](links-within-a-machine.md)
+- [The last proofs on real machines](last-proofs.md)
+- [Old against new](old-against-new.md)
 
 ### Faults
 
@@ -142,6 +144,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [A third reading of the changed tests](third-reading-of-the-tests.md), and [a fourth](fourth-reading-of-the-tests.md)
 - [The audit of slow ticks and branches](audit-of-slow-ticks-and-branches.md)
 - Independent trials of [the endings, the upgrades and long periods](trials-of-endings-and-periods.md), with Santa Ana through faults; of [clients and the map](audit-of-clients-and-the-map.md); of [the weather and the new physics](breaking-the-weather.md); and of [the vector reader](trial-of-the-vector-reader.md)
+- [The audit of the finished source](audit-of-the-finished-source.md)
 
 ### Clients and documents
 

@@ -445,6 +445,8 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A node exited with 3 beside a sound `final`](bug-undone-stop-exits-badly.md)
 - [`up` exited although its run had been resumed](bug-up-exits-on-a-resumed-run.md)
 - [A branch halted for good if its first tick was late](bug-late-branch-halts.md)
+- [An amendment dropped another line than was meant](bug-amend-dropped-another-line.md)
+- [After a crash, an amendment let clients keep ticks that the new run changed](bug-amendment-forgot-published-ticks.md)
 
 ## Later: builds and upgrades
 
@@ -503,6 +505,7 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [The packaged timer could verify nothing](bug-verify-needs-a-temporary-folder.md)
 - [`verify` skipped files that a restart reads](bug-verify-skips-small-files.md)
 - [`verify` called damaged inputs sound](bug-verify-skips-pieces.md)
+- [A run waits for its operator after half of its stores have gone](bug-half-of-the-stores-gone.md)
 
 ## Later: slow links, lost machines and replicas
 
@@ -534,6 +537,8 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A move delays an eviction](bug-move-delays-an-eviction.md)
 - [A load crossed a slow link up to three times](bug-load-crosses-a-slow-link-thrice.md)
 - [Three small ways in which a slow link misled the leader](bug-three-judges-misled.md)
+- [A sound machine that had lagged stayed out for as long as its host was busy](bug-laggard-fails-its-probes-on-a-busy-host.md)
+- [A few preemptions took all of a worker's tiles](bug-preemption-empties-a-worker.md)
 
 ## Later: the tests themselves
 
@@ -546,3 +551,4 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A trial with two replicas failed on a crowded host](bug-starved-trial-loses-its-pairs.md)
 - [The fire of the trial with a tight memory limit just fitted](bug-tight-memory-trial-just-fitted.md)
 - [A failed trial's record could not tell a wrong tick from a missing input](bug-unclosed-record-excuses-wrong-ticks.md)
+- [A trial waited for copies of an archive that nobody needs](bug-trial-awaited-an-unlisted-archive.md)
