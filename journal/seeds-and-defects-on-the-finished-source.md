@@ -1,0 +1,49 @@
+# Fresh seeds and old defects on the finished source
+
+A model that wrote none of the code ran fresh simulator seeds and the scripts of old defects, and read the changed tests.
+The program was that of 4a507770, which lacks the last fixes to amending, the planner and the link probe.
+**Nothing showed a loss or a wrong answer. Both runs fell short of their aim**, since the host had a load of 250 to 580 on 32 cores, and lost a third of them.
+
+## Seeds
+
+Of the 20,000 that we aimed for, 8,290 ran: 5,410 from 910000000, 2,110 from 911000000 and 770 from 912000000.
+Batches of ten took 27 turns. Five had no option, and eight had `--rebuilds`. The rest had rollbacks, log loss, large inputs, two replicas, routing, spot stores, many stores, branches, or another period or lead.
+Seed 200200 passes with `--rebuilds`.
+
+Two failed, both by `progress`. [Both are open](bugs/bug-half-of-the-stores-gone.md), with expected failures.
+
+| seed | stall |
+| --- | --- |
+| `910005015 --rebuilds --routed` | Two of three lasting machines left while the other worker was silent, so the leader ended the run on a saved tick. |
+| `911000071 --routed` | Three of six stores were destroyed with every copy of a chunk, so the run waited for its operator. |
+
+## The 241 scripts of old defects
+
+| result | scripts | verdict |
+| --- | --- | --- |
+| gone | 99 | 19, 23 and 24 could not start at first, and passed in a second run. 102 passed only by an unrelated refusal, and then in a copy that names its column `hours_since_start`. |
+| gone in a mended copy | 120, 206 | They no longer fit the product, which now refuses weather that runs out, and an observation that erases most of a fire. The copies set `hold_last_weather` and `erase`. |
+| no longer fits | 9 | It looks for the build's id in the old form of `--version`. |
+| **showed** | 3, 16, 21 | **Not settled.** They judge real time: 8 to 9 s without a tick under a burst of inputs, a gap of 4.7 s beside a reader, and a deposed leader. The host may explain that, but only a quiet one can tell. Without its reader, 16 already had a gap of 0.9 s. |
+| could not set up | 20, 26 to 28, 31 to 33, 257 to 260, 262 | Their clusters did not start or keep the pace in time, so they showed nothing. 258 has long been outdated. |
+| not run | 124 | Among them are the six that need the programs of 897f3e2 or 1e806276. |
+
+Most of those that passed try users' files and the wildfire model. Most of those that lose machines did not run.
+
+## The changed tests
+
+| change | verdict |
+| --- | --- |
+| Two `Exchange` tests let a relay's held copies leave before they count them | As strict. Both fail if the room is not counted (50 copies against 5), or if held copies never leave. One fails if the room is never released. |
+| Expected failures for busy links, thin links and `amend --drop` | They only add. The four seeds fail for the stated reasons. |
+| A cut path in the crew became an ordinary test, since it had begun to pass | **It passed by luck**, as below. It is an expected failure again, at four ages of the cut. |
+| The trials of stores await only the files that the log lists | The original [was wrong](bugs/bug-trial-awaited-an-unlisted-archive.md). Limits, workloads and seeds stand. They now trust `verify` for the names. Read, not run. |
+| `undo.cjs` drops a line by its text; `test_frozen_runs.py` compares `supersedes`; fixtures of the balancer and the quarantine gain an option | No assertion is weaker. Read, not run. |
+
+Twelve seeds of twelve had passed with a cut that was 40 ticks old. But the seed hardly matters, and the age does. These are the worst gaps, in ms:
+
+| ticks since the cut | 1 | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 100 | 150 | 300 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| seed 1 | 1,504 | 765 | 1,970 | 824 | 100 | 868 | 100 | 1,376 | 144 | 1,132 | 1,555 |
+| seed 2 | 1,480 | 719 | 1,918 | 780 | 100 | 846 | 100 | 1,871 | 120 | 1,531 | 100 |
+| seed 3 | 1,485 | 738 | 1,998 | 793 | 100 | 852 | 100 | 1,315 | 134 | 1,561 | 1,532 |
