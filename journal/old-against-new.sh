@@ -8,7 +8,7 @@ TOTALS=$TICKGRID.fire.jsonl
 # NAME OPTIONS...: a run of measure.py, in one line.
 line() {
   local name=$1 out; shift; out=$(mktemp)
-  timeout 150 $PY bench/measure.py "$@" --out "$out" > "$out.log" 2>&1
+  timeout 150 $PY "${BENCH:-bench}/measure.py" "$@" --out "$out" > "$out.log" 2>&1
   $PY - "$name" "$out" <<'END' 2>/dev/null || echo "$name BROKE: $(tail -c 200 "$out.log")"
 import json, sys
 f = json.load(open(sys.argv[2]))["figures"]
@@ -19,11 +19,11 @@ w += [f"cpu {sum(u['cpu_s'] for u in used.values()):.0f} MiB {used['worker']['pe
 w += [f"all {sum(u['peak_mib_all'] for u in used.values()):.0f} saves {f['checkpoints']} age {f['oldest_saved_s']:.1f}"]
 if f["lag_ms"]: w += ["gap", three(f["gap_ms"]["all"]), f"late {f['gap_ms']['all']['late']} lag {f['lag_ms']['max']:.0f}"]
 else: w += [f"finish {f['finish_s']:.2f} stepping {f['balance']['mean_total_s']:.1f}"]
-if f["lag_ms"] and f["whole_gap_ms"]: w += [f"whole {f['whole_gap_ms']['max']:.0f} reserve {f['reserve_ms']['least']:.0f}"]
-if f["input_delay_ms"]: w += ["input", three(f["input_delay_ms"]), f"unseen {f['inputs_unseen']}"]
+if f["lag_ms"] and f.get("whole_gap_ms"): w += [f"whole {f['whole_gap_ms']['max']:.0f} reserve {f['reserve_ms']['least']:.0f}"]
+if f["input_delay_ms"]: w += ["input", three(f["input_delay_ms"]), f"unseen {f.get('inputs_unseen')}"]
 if q: w += ["queries", three(q["latency_ms"]), f"errors {sum(q['errors'].values())} back {q['went_back']}"]
-w += [f"{x['what'].split()[0]} {x['worst_gap_ms']:.0f}:{x['worst_input_delay_ms'] or 0:.0f}" for x in f["faults"]]
-print(*w, *f["faults_missed"])
+w += [f"{x['what'].split()[0]} {x['worst_gap_soon_ms']:.0f}:{x['worst_input_delay_ms'] or 0:.0f}" for x in f.get("faults", [])]
+print(*w, *f.get("faults_missed", []))
 END
 }
 
@@ -57,11 +57,25 @@ paced() { line "$1" "$STORM" --workers 8 --threads 3 --forecasters --input-every
 calm() { paced "calm$*" "$@"; }
 faults() { paced "faults$*" --fault "kill:worker@${KILL:-500}" --fault "freeze:worker@${FREEZE:-720}" "$@"; }
 
+killed() { paced "killed$*" --ticks 620 --fault kill:worker@500 "$@"; }
+
 unpaced() {
-  local run="--workers 4 --threads 6 --tick-ms 0" s
+  local run="--workers 4 --threads 6 --tick-ms 0 $*" s
   for s in storm light valleys; do line $s scenarios/$s-120m.toml $run; done
   line fire $FIRE $run --golden "$TOTALS"
-  tail -1 "$TOTALS" | grep -oE '"(cells|burnt[a-z_]*|burned[a-z_]*)": ?[0-9]+' | xargs
+}
+
+# 3d33922, built in $FIRST. It has no threads, and needs its own client, which a copy turns into one that freezes.
+first() {
+  local s BENCH=$FIRST/bench run="--workers 24 --golden tests/golden --tickgrid $FIRST/build/bin/tickgrid"
+  local load="$STORM $run --forecasters --input-every 0.37"
+  for s in storm light valleys; do line $s scenarios/$s-120m.toml $run --tick-ms 0; done
+  line calm $load
+  line killed $load --ticks 620 --kill worker@500
+  BENCH=$FIRST/freezing && rm -rf "$BENCH" && cp -r "$FIRST/bench" "$BENCH"
+  sed -i 's/SIGKILL/SIGSTOP/' "$BENCH/harness/observer.py"
+  sed -i 's/self.up.terminate()/self.crash()/' "$BENCH/harness/local.py"
+  line frozen $load --kill worker@720
 }
 
 peers() {
