@@ -170,8 +170,8 @@ def causes_of_long_gaps(gateway):
 
 
 def test_a_late_tick_is_traced_to_the_worker_that_stopped(series):
-    # A reserve would hide the stop.
-    init = ["--workers-per-machine", "1", "--lead", "0", *FIXED_TABLE]
+    # A reserve or a rebuild would hide the stop.
+    init = ["--workers-per-machine", "1", "--lead", "0", "--recovery", "rollback", *FIXED_TABLE]
     made = series({"tick_ms": 100, "ticks": 90, "init": init, "env": {"TICKGRID_LOG": "debug"}, **FIRE})
     made.start()
     last = len(made.hosts) - 1
