@@ -22,6 +22,9 @@ It also waits up to a second for each echo, so one stall costs one probe.
 | presume the link sound | One full probe passes that test, and the burst of a capped link can carry one |
 | the new rule for every evicted link | A link that loses packets would return, and with one replica it delays ticks. A laggard's partner covers for it |
 
+**Gain.** We ran the reproduction once with each build, each on two cores that it shared with 24 busy loops.
+The new build had the machine back 22 s after its eviction. The old one had not after about 90 s, when we stopped it.
+
 **Cost.** A laggard behind a slow link gets three probes in each test, not two. One behind a lossy link may return, and be dropped again.
 
 **Tests.** `QuarantineTest.ALaggardReturnsThoughItsBusyHostMakesEveryThirdProbeLate` fails without the fix. Two tests beside it hold the rule's limits.
