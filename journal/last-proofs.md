@@ -60,8 +60,87 @@ Each cell has the worst gap in ms from that fault until the next, and the worst 
 
 ## The hour
 
-This run is under way.
+**A wildfire grew from 45 million cells to 2.14 billion in 36,000 ticks, and ended 0.03 s behind its schedule. Every tick's totals and digest equal `reference`'s.**
+Memory, disks and etcd stayed small. The saved tick's age missed its target of 20 s in the last quarter, and 70 gaps were over 200 ms.
+
+This is one run of 4a507770 with its defaults, the forecasters, an input each second and a forced move every 30 s. The scenario is `fire-2b` with `tick_s = 0.27` and `ticks = 36000`.
+It began on five machines of 8 cores, beside three heads. We added two in minute 25, when the busiest step neared half of the period, and two in minute 51, after the reserve had run out.
+Their hosts took 0.2 to 3.3 cores from each of the first five. No fault was imposed, and no bare lockstep was run. `reference` ran on a machine of its own, and we compared the two afterwards.
+
+Each row has the highest of six minutes. A sum is of each machine's highest. Memory and disks were sampled every 5 s.
+
+| to minute | billions of cells | machines | worst gap, ms; gaps over 200 | lag, s | saved tick's age, s | workers' memory: all; one, GiB | stores' disks: all; one, GiB | a member of etcd: database; disk; memory, MiB | a gateway; a coordinator; a store, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 | 0.16 | 5 | **226**; 1 | 0.1 | 9 | 4.3; 1.1 | 0.5; 0.2 | 2.4; 125; 84 | 100; 41; 57 |
+| 12 | 0.30 | 5 | **302**; 3 | 0.6 | 11 | 5.2; 1.4 | 1.2; 0.4 | 2.5; 125; 92 | 104; 40; 68 |
+| 18 | 0.46 | 5 | 173; 0 | 0.1 | 16 | 6.6; 1.5 | 1.8; 0.5 | 2.8; 125; 93 | 127; 43; 73 |
+| 24 | 0.64 | 5 | **238**; 2 | 0.3 | 14 | 7.3; 1.9 | 2.4; 0.7 | 3.1; 125; 94 | 130; 44; 85 |
+| 30 | 0.85 | 7 | 144; 0 | 0.1 | 15 | 9.5; 1.8 | 2.8; 0.7 | 3.4; 187; 102 | 130; 71; 92 |
+| 36 | 1.08 | 7 | **239**; 1 | 0.2 | 9 | 9.9; 1.8 | 3.1; 0.6 | 3.6; 187; 102 | 129; 46; 84 |
+| 42 | 1.33 | 7 | **470**; 6 | 0.7 | 18 | 11.1; 1.9 | 3.4; 0.6 | 3.7; 187; 105 | 136; 48; 89 |
+| 48 | 1.57 | 7 | **1,501**; 19 | **2.3** | **27** | 12.8; 2.3 | 4.0; 0.7 | 4.0; 248; 105 | 147; 79; 94 |
+| 54 | 1.85 | 9 | **333**; 26 | 0.5 | **39** | 15.1; 2.5 | 5.3; 1.0 | 4.0; 187; 106 | 154; 83; 108 |
+| 60 | 2.14 | 9 | **350**; 12 | 0.4 | **35** | 15.7; 2.2 | 5.4; 1.1 | 4.5; 188; 113 | 153; 52; 96 |
+
+- **Memory and disks follow the grid**, and grow more slowly than it does. At the end a cell took 8 bytes of memory and 2.7 of disk.
+- **etcd's database grew by about 2 MiB in the hour**, with 3,579 inputs and nearly 34,000 epochs. So it is small, but an hour does not show that it levels off. Nor does it for the gateways' memory.
+- The gap's p99 was 127 ms. Nothing rolled back, the leader never changed, and no machine was evicted. Both joins were made with no gap over 350 ms.
+- **The worst gap came while the leader's host took 3.2 of its 4 cores.** The gateway said that the workers were waiting for the leader to seal a tick.
+- The part of the leader's log that we kept, about half, has 21 rebuilds for workers that were only late. Each was called off within 0.2 s.
+- Every input was acknowledged, and showed after 0.9 s at the median and 3.0 at worst. Of 3.5 million queries none failed, and no tick went back.
+  **Their p99 was 3.5 s** (target 250 ms), and their median 28 ms, in a sample of a tenth. We did not trace that tail.
+- `cores_needed` was empty in every status that we read, even when the reserve had run out and the status said that saving was far behind. We went by the reserve and the steps' times.
+- Only the first two half-hourly checkpoints were kept for going back. Later ones were over [the default's limit](../docs/operating/snapshots.md#going-back), so a fire of this size needs `--keep-every`.
 
 ## The promises
 
-This is still to be run, on the last fixes.
+**No tick or answer was wrong, and no saved tick or acknowledged input was lost**, in two runs of 095ea516, which has the last fixes. A model that wrote none of the product made them.
+
+There were 150 one-core machines with a worker and a store each, and three heads. Forty discs grew from 25 million cells to 32 and 36 million. The options were the defaults, but for `--use-all-workers` and a forced move every 30 s.
+The outside audit's clients recorded all that they sent and got, at three gateways: streams of ticks, statuses, tables, windows, saves, and inputs with keys, some sent twice at once and some again later. Half of the forecasters' load ran beside them.
+The windows and inputs went to a row of forty small spots between the discs, so that one window crosses many owners. At the end each run was paused, and read back from tick 0 at every gateway.
+
+| what was checked | one replica | two replicas |
+| --- | --- | --- |
+| ticks in the run | 2,291 | 1,440 |
+| tick records: in order and once in each stream, with `reference --inputs`' totals and digest, and a ledger that adds up | 16,079 | 10,158 |
+| replayed records: the same as before, and marked | 12 | 60 |
+| windows: equal to those of the audit's own hotspot, at their tick, and never going back | 3,007 | 1,863 |
+| tables: without a gap, and never changing | 989 | 668 |
+| keys of inputs: in the log once; of them acknowledged, always with the one tick that the log has | 400; 397 | 283; 279 |
+| statuses: no alarm, a saved tick that never falls, and a reason for each standstill | 4,508 | 3,119 |
+| saves: of the latest tick | 40 | 31 |
+
+Since the digests equal `reference`'s with that log, each input was applied once, at its tick. The seven keys that were never acknowledged were in the log too, which is allowed.
+
+**Of the 32 checks that applied, 31 held. The other objected to our own requests.** It wants 200 or 503 for every window, and 138 got 400.
+Every one of them asked for `reduce=max` over more than [2,097,152 patches](../docs/reference/limits-and-timeouts.md), so the refusals were right. The rehearsal's row had been too short to show that. We changed no check, and did not run again.
+Each record was also falsified in 42 ways, and the checks caught all of them. No forgery fitted the check on the form of errors.
+
+Each cell has the worst gap in seconds until the next fault, and an asterisk marks a rollback. These faults came from outside the machines. A power cut drops what was not synced.
+
+| fault, in this order | one replica | two replicas |
+| --- | --- | --- |
+| none yet | 0.11 | 0.10 |
+| a machine is destroyed | 0.11 | 0.11 |
+| one is frozen for 5 s | 0.11 | 0.11 |
+| one's outgoing traffic is lost for 8 s; with two replicas, only that to the heads | 0.11 | 0.10 |
+| one loses power for 4 s | 0.11 | |
+| one loses power, and comes back with an empty disk | **1.1** | 0.11 |
+| the leader's is cut off for 8 s, but clients still reach its gateway | 0.13 | 0.15 |
+| the next leader's loses power for 4 s; with two replicas, it comes back with an empty disk | 0.11 | 0.11 |
+| a third head loses power, and comes back with an empty disk | 0.11 | |
+| 16 machines are cut off for 12 s | **1.9** | **3.3**\* |
+| all lose power for 5 s | **17**\* | **19**\* |
+
+- With one replica, even the 16 were rebuilt with no rollback. With two, they held both replicas of seven shards, since no zones were named. After a single loss, protection was back within 4.5 s.
+- About 10 s of each power cut's gap were the wait for the machines that had been destroyed.
+- The load is light, and the clients' saves kept the saved tick a few seconds old. That is why the reserve hid most losses, which it [did not at full size](#on-400-cores).
+- No forecaster's tick went back. 422 of their queries got 503, and 6,697 a refused connection. One save that was sent as the power failed got no answer in 70 s.
+- **Not checked here:** `verify`, snapshots, exports, amendments, upgrades, old or damaged disks, memory limits, access, the wildfire, and crashes in the logs. No limit on a gap was demanded.
+  The run with two replicas had 149 workers, since the first run had destroyed one.
+
+## What was not done
+
+No run was repeated, and none had two replicas at full size or 1,000 machines. The full-size runs and the hour lack the last changes to the planner and to the probes of links.
+The three sets took 60, 77 and 29 core-hours.
