@@ -4,7 +4,7 @@
 
 The rigs on one machine have no tunnels, no cold links and no hosts that stall, and hold a sixteenth of the full size.
 
-1. Does `storm-2b` keep within 0.6 s of its schedule on the brief's 400 cores, with a saved tick under 20 s old? Is every gap under 110 ms? This needs 50 machines of 8 cores.
+1. Does `storm-2b` keep within 0.6 s of its schedule on the target's 400 cores, with a saved tick under 20 s old? Is every gap under 110 ms? This needs 50 machines of 8 cores.
 2. The same on 25 of them, where d4218dbd fell 43 s behind, and with two replicas on 80.
 3. Is every gap of `fire-2b` under 110 ms on 8 of them?
 4. What does the lead gain by itself? `--lead 0` answers that.
@@ -147,7 +147,7 @@ The earlier figures of 10 ms, 94 packets and 28 ms are from another set, so comp
 
 - **All three targets are missed by far.** The loop takes a tenth less than d4218dbd's, where [the rig](frame-cost.md) had shown a quarter. The bytes are 13% fewer, and the packets the same.
 - **The new source is no better here, and may be worse.** Its worst gaps were twice as long, and its saved tick 11 s older. We did not look for the cause. The race inside one run is how we would.
-- **Dozing shows no gain**, in the loop's time or in the lag. By the rule in [its journal](frame-cost.md#the-rig), `SocketSet` should be deleted. That is not done.
+- **Dozing shows no gain**, in the loop's time or in the lag. By the rule in [its journal](frame-cost.md#the-rig), `SocketSet` has since been deleted.
 
 ## Wrong guesses
 

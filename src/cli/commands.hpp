@@ -84,6 +84,8 @@ struct ForecastArguments {
   std::optional<Tick> ticks;
   /// With no members, it is one forecast that is not varied.
   FutureArguments future;
+  /// Where to write the same forecast without `start`'s inputs and weather, if anywhere.
+  Path baseline;
 };
 
 struct StatusArguments {
@@ -155,6 +157,16 @@ struct SnapshotArguments {
   Path out;
 };
 
+struct AmendArguments {
+  /// Either this, `stores` or `from` is given. Those two go with `out`.
+  RunLocation where;
+  std::vector<Path> stores;
+  Path from;
+  Path out;
+  std::vector<std::string> drop;  ///< numbers of lines, or their names
+  Path add;
+};
+
 struct ExportArguments {
   /// Either this, `from` or `scenario` is given.
   RunLocation where;
@@ -194,6 +206,7 @@ int run(const WeatherArguments& weather, scenario::Models models);
 int run(const DrainArguments& drain);
 int run(const ForgetArguments& forget);
 int run(const SnapshotArguments& snapshot, scenario::Models models);
+int run(const AmendArguments& arguments, scenario::Models models);
 int run(const ExportArguments& arguments, scenario::Models models);
 
 }  // namespace tickgrid::cli

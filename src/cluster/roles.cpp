@@ -20,6 +20,7 @@
 #include "cluster/folders/store_folder.hpp"
 #include "cluster/settings/seats.hpp"
 #include "cluster/settings/worker_layout.hpp"
+#include "etcd/calls/external_etcd.hpp"
 #include "host/host.hpp"
 #include "http/server.hpp"
 #include "net/ports.hpp"
@@ -29,6 +30,7 @@
 #include "os/log.hpp"
 #include "os/process.hpp"
 #include "os/resources.hpp"
+#include "os/steal_meter.hpp"
 #include "os/threads.hpp"
 #include "protocol/memory/margins.hpp"
 #include "protocol/store/files.hpp"
@@ -113,6 +115,20 @@ std::span<protocol::PublishedMark> marks_in_supervisors_memory() {
   return {static_cast<protocol::PublishedMark*>(memory), memory != MAP_FAILED ? GatewayMemory::kMarks : 0};
 }
 
+/// How the commands that a gateway runs find it. The cluster's folder suits any certificate that it may show.
+std::vector<std::string> location_of(const GatewayArguments& gateway) {
+  const RoleArguments& role = gateway.role;
+  const bool has_tokens = !role.credentials.empty() && !role.owner_only;
+  if (has_tokens && !role.cluster_file.empty()) return {"--cluster=" + role.credentials.parent_path().string()};
+  const Address address = role.advertise.empty()
+                              ? gateway.http
+                              : net::join_address({role.advertise, net::parse_address(gateway.http).port});
+  if (!has_tokens) return {"--url=http://" + address};
+  const CredentialsFolder secrets{role.credentials};
+  return {"--url=https://" + address, "--authority=" + Path(secrets.tls().authority).string(),
+          "--token-file=" + secrets.read_token().string()};
+}
+
 }  // namespace
 
 int run(const WorkerArguments& worker, scenario::Models models) {
@@ -139,6 +155,7 @@ int run(const WorkerArguments& worker, scenario::Models models) {
                                   .stopwatch = [] { return std::chrono::steady_clock::now(); },
                                   .time_not_running = os::time_not_running,
                                   .resident_bytes = os::resident_bytes,
+                                  .steal_ratio = [meter = os::StealMeter()]() mutable { return meter.ratio(); },
                                   .expect_memory = [&](u64 bytes) { spare.expect(bytes); },
                                   .router = host.router(),
                                   .ending_question = question_left_to_role(hosting)};
@@ -161,6 +178,9 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
   hosting.etcd = {coordinator.etcd, coordinator.etcd_prefix, tls_from(coordinator.etcd_credentials),
                   coordinator.etcd_sockets};
   host::Host host(hosting);
+  // `up` has an etcd of its own, and a `node` says these things itself.
+  const auto warn = std::bind_front(os::write_log, protocol::LogEvent::Level::warning, "etcd_settings");
+  const std::jthread watching = role.ports_are_kept ? std::jthread() : etcd::watch_external_etcd(*hosting.etcd, warn);
   protocol::CoordinatorOptions options = coordinator.run.for_coordinator(scenario);
   if (coordinator.run.as_large) behave_as_large(options);
   options.id = protocol::CoordinatorId{role.id};
@@ -249,7 +269,9 @@ int run(const GatewayArguments& gateway, scenario::Models models) {
                          .port_is_kept = role.ports_are_kept,
                          .insecure = role.insecure,
                          .other_gateways = gateway.other_gateways,
-                         .scenario_files = scenario::files_of_copy(scenario)};
+                         .scenario_files = scenario::files_of_copy(scenario),
+                         .own_location = location_of(gateway)};
+  http.amendments = gateway.amendments;
   if (!gateway.snapshots.empty()) http.remove_ends = std::bind_front(gateway.remove_ends, gateway.snapshots);
   if (!role.credentials.empty() && !role.owner_only) {
     const CredentialsFolder secrets{role.credentials};

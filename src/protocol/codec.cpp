@@ -47,11 +47,19 @@ constexpr std::size_t kPlainSize<CheckpointChunk> = 3;
 template <>
 constexpr std::size_t kPlainSize<CheckpointOrder> = 5;
 template <>
+constexpr std::size_t kPlainSize<Cutover> = 6;
+template <>
 constexpr std::size_t kPlainSize<Beginning> = 2;
 template <>
 constexpr std::size_t kPlainSize<Excerpt> = 6;
 template <>
 constexpr std::size_t kPlainSize<RunMetadata> = 29;
+template <>
+constexpr std::size_t kPlainSize<Origin> = 2;
+template <>
+constexpr std::size_t kPlainSize<Retention> = 1;
+template <>
+constexpr std::size_t kPlainSize<Manifest> = 5;
 
 /// The version that a value needs if it has those later members. It never changes, since entries are hashed as encoded.
 template <class T>
@@ -59,11 +67,19 @@ constexpr u32 kLaterVersion = 11;
 template <>
 constexpr u32 kLaterVersion<Input> = 12;
 template <>
+constexpr u32 kLaterVersion<Cutover> = 14;
+template <>
 constexpr u32 kLaterVersion<CheckpointChunk> = 13;
 template <>
 constexpr u32 kLaterVersion<CheckpointOrder> = 13;
 template <>
 constexpr u32 kLaterVersion<Commanded> = 12;
+template <>
+constexpr u32 kLaterVersion<Origin> = 14;
+template <>
+constexpr u32 kLaterVersion<Retention> = 14;
+template <>
+constexpr u32 kLaterVersion<Manifest> = 14;
 
 class Writer {
  public:

@@ -55,7 +55,9 @@ def test_large_shards_keep_the_limits_of_time(program, scenario):
     ],
 )
 def test_a_cut_path_is_soon_noticed(program, scenario):
-    assert_passes(program, scenario, 1)
+    """A link that has been stalled for long may happen to break just as it is needed."""
+    for seed in 1, 2, 3:
+        assert_passes(program, scenario, seed)
 
 
 @pytest.mark.xfail(
@@ -63,6 +65,13 @@ def test_a_cut_path_is_soon_noticed(program, scenario):
 )
 def test_the_last_tick_is_saved_within_a_minute_behind_a_full_link():
     assert_passes("scenario_tests", "TheLastTickIsSavedWithinAMinuteBehindAFullLink", 1)
+
+
+@pytest.mark.xfail(
+    shows="least_reserve", strict=True, reason="the new table waits until every sealed tick is published"
+)
+def test_a_quick_rebuild_leaves_most_of_a_long_reserve() -> None:
+    assert_passes("rebuild_tests", "AQuickRebuildLeavesMostOfALongReserve", 1)
 
 
 @pytest.mark.xfail(shows="alone_ms", strict=True, reason="the gateway's pause ignores the time to send an answer")
@@ -75,6 +84,19 @@ def test_a_reader_of_large_windows_leaves_an_unpaced_run_most_of_its_speed():
 )
 def test_losing_the_leader_of_a_run_with_many_inputs_delays_no_tick():
     assert_passes("scenario_tests", "LosingTheLeaderOfARunWithManyInputsDelaysNoTick", 1)
+
+
+@pytest.mark.xfail(shows=r"gap_ms", strict=False, reason="a slice of a sparse patch ships more than was planned")
+@pytest.mark.parametrize("seed", [5, 15])
+def test_a_fast_fire_behind_thin_links_makes_no_tick_late_with_other_seeds(seed, monkeypatch):
+    monkeypatch.setenv("TICKGRID_REBUILDS", "1")
+    assert_passes("scenario_tests", "AFireThatGrowsFastBehindThinLinksMakesNoTickLate", seed)
+
+
+@pytest.mark.xfail(shows=r"run\.relieved|run_ticks", strict=False, reason="the worst link is near the judges' limits")
+@pytest.mark.parametrize("seed", [3, 9])
+def test_the_worst_of_many_busy_links_is_spared_with_other_seeds(seed):
+    assert_passes("scenario_tests", "SparesTheWorstOfManyBusyLinks", seed)
 
 
 @pytest.mark.xfail(shows=r"\.lag", strict=True, reason="those that are named cause only half of the lateness")
@@ -117,13 +139,6 @@ def test_a_move_just_after_a_cap_is_sized_for_the_slow_link():
 
 
 @pytest.mark.xfail(
-    shows=r"is_in_roster", strict=True, reason="a link is judged only by ticks that have ended, and a move prolongs one"
-)
-def test_a_move_just_after_a_cap_does_not_delay_the_eviction():
-    assert_passes("scenario_tests", "AShardIsRebuiltElsewhereWithinFiveSecondsThoughTilesAreOnTheirWayToIt", 1)
-
-
-@pytest.mark.xfail(
     shows=r"saves_soon|order->spread|\.extra", strict=False, reason="the limits are met with little margin"
 )
 @pytest.mark.parametrize(
@@ -157,6 +172,15 @@ def test_a_run_with_a_lasting_fault_ends_in_time(seed):
 def test_a_repair_leaves_a_slow_source_in_time():
     """A change to the protocol gives this seed another story."""
     command = [Path(TICKGRID).with_name("simulate"), "--replay", "3115212"]
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace")
+    assert result.returncode == 0, result.stdout[-200:]
+
+
+@pytest.mark.xfail(shows="FAILED: progress", strict=False, reason="the run waits for its operator")
+@pytest.mark.parametrize("options", ["910005015 --rebuilds --routed", "911000071 --routed"])
+def test_a_run_goes_on_after_half_of_its_stores_have_gone(options):
+    """A change to the protocol gives these seeds other stories."""
+    command = [Path(TICKGRID).with_name("simulate"), "--replay", *options.split()]
     result = subprocess.run(command, capture_output=True, text=True, errors="replace")
     assert result.returncode == 0, result.stdout[-200:]
 

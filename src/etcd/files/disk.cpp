@@ -76,10 +76,18 @@ bool EtcdDisk::has_database() const { return fs::exists(database_in(folder_)) &&
 
 u64 EtcdDisk::applied_index() const { return read_applied_index(database_in(folder_)); }
 
+std::optional<Release> EtcdDisk::series() const { return parse_release(read_cluster_version(database_in(folder_))); }
+
 WalSummary EtcdDisk::read_log() const {
   WalSummary log = read_wal(folder_);
   recall_term_starts(folder_ / "member", log);
   return log;
+}
+
+void EtcdDisk::follow_log(WalSummary& reading) const {
+  const RaftPosition snapshot = reading.snapshot;
+  follow_wal(folder_, reading);
+  if (reading.snapshot != snapshot) recall_term_starts(folder_ / "member", reading);
 }
 
 WalSummary EtcdDisk::read_log_of_copy(const Path& copy) {

@@ -1,6 +1,8 @@
 // The routes of docs/reference/http.md.
 #pragma once
 
+#include "http/amendment_box.hpp"
+#include "http/forecasts/forecast_desk.hpp"
 #include "http/formats/input_log_text.hpp"
 #include "http/gateway_metrics.hpp"
 #include "http/routes/end_remover.hpp"
@@ -18,6 +20,8 @@ struct Services {
   const Description description;
   const std::vector<std::string> other_gateways;
   const std::vector<std::pair<std::string, Bytes>> scenario_files;
+  /// Only under `up`.
+  const std::optional<AmendmentBox> amendments;
   const host::Host& host;
   GatewayQueue& gateway;
   TickStreams& streams;
@@ -27,6 +31,7 @@ struct Services {
   /// One thread, since a large input takes many times its size while it is read.
   asio::thread_pool& condenser;
   EndRemover& end_remover;
+  ForecastDesk& forecasts;
   ResponseBudget responses;
   InputLogText input_log;        ///< only within GatewayQueue::inspect()
   std::string snapshot_problem;  ///< likewise

@@ -8,6 +8,7 @@
 #include "protocol/routing/router.hpp"
 #include "protocol/timing/heartbeats.hpp"
 #include "protocol/worker/frames/link_warmer.hpp"
+#include "protocol/worker/frames/relay_turns.hpp"
 #include "protocol/worker/page_mirror.hpp"
 #include "protocol/worker/rebuilding/rebuilder.hpp"
 #include "protocol/worker/tick_loop.hpp"
@@ -94,7 +95,7 @@ class Worker final : public StateMachine {
       }
       const bool has_time = !loop_ || loop_->has_time_for_uploads(now) || rebuilder_.owes_time_to_uploads(now);
       next = std::min(next, checkpoint_.advance(now, has_time));
-      next = std::min(next, rebuilder_.advance(now, rebuild_room_bytes()));
+      next = std::min(next, rebuilder_.advance(now, loop_.get(), rebuild_room_bytes()));
     });
     if (now >= next_heartbeat_) {
       next_heartbeat_ = now + kHeartbeatInterval;
@@ -104,14 +105,12 @@ class Worker final : public StateMachine {
     }
     news_ = missed_update_ = false;
     add_pace_to_reports(now);
-    return std::min({next, link_warmer_.advance(now), next_heartbeat_});
+    return std::min({next, link_warmer_.advance(now), relay_turns_.advance(now), next_heartbeat_});
   }
 
   Instant busy_poll_until() const override {
     return std::max(loop_ ? loop_->busy_poll_until() : Instant::min(), rebuilder_.busy_poll_until());
   }
-
-  Duration tick_lane_can_wait() const override { return loop_ ? loop_->frames_can_wait() : 0s; }
 
   std::vector<Metric> metrics() const override {
     std::vector<Metric> metrics{
@@ -172,7 +171,7 @@ class Worker final : public StateMachine {
     if (const auto* request = std::get_if<HeartbeatRequest>(&received.message); request && request->is_direct)
       return effects_.send(received.from, Lane::control, next_heartbeat(now));
     news_ |= std::holds_alternative<HeartbeatRequest>(received.message);
-    if (rebuilder_.take(now, received, loop_ ? &loop_->sent_log() : nullptr, rebuild_room_bytes())) return;
+    if (rebuilder_.take(now, received)) return;
     if (const auto* update = std::get_if<ScheduleUpdate>(&received.message)) return follow(now, *update);
     if (const auto* leave = std::get_if<Leave>(&received.message)) return obey(*leave);
     if (auto* probe = std::get_if<Probe>(&received.message)) return effects_.send(received.from, Lane::tick, *probe);
@@ -183,7 +182,7 @@ class Worker final : public StateMachine {
     if (const auto* page = std::get_if<PageReply>(&received.message)) page_mirror_.handle(*page);
     if (const auto* ack = std::get_if<ChunkAck>(&received.message)) return checkpoint_.handle(now, *ack);
     if (std::holds_alternative<PartRequest>(received.message)) return checkpoint_.resend();
-    if (auto* relay = std::get_if<Relay>(&received.message)) return pass_on(std::move(*relay));
+    if (auto* relay = std::get_if<Relay>(&received.message)) return pass_on(now, std::move(*relay));
     if (const auto* ending = std::get_if<Ending>(&received.message)) {
       effects_.ending = *ending;
       return;
@@ -205,7 +204,7 @@ class Worker final : public StateMachine {
 
   /// If the link from here is stalled too, the fault is at the far end, and more copies would only add to its backlog.
   /// Nor is a copy queued without room for it: its sender tries again, and the original is still on its way.
-  void pass_on(Relay relay) {
+  void pass_on(Instant now, Relay relay) {
     if (auto* frame = std::get_if<Frame>(&relay.message); frame != nullptr && !frame->batches.empty()) {
       if (*relayed_bytes_ >= (loop_ ? loop_->relay_room_bytes() : budget_.relay_bytes(0, 0))) return;
       frame->batches = count_while_held(frame->batches);
@@ -213,7 +212,8 @@ class Worker final : public StateMachine {
     const Lane lane = relay.to == context_.leader ? Lane::control : Lane::tick;
     std::visit(
         [&](auto& message) {
-          effects_.sends.push_back({.to = relay.to, .lane = lane, .message = std::move(message), .best_effort = true});
+          Send copy{.to = relay.to, .lane = lane, .message = std::move(message), .best_effort = true};
+          lane == Lane::tick ? relay_turns_.pass_on(now, std::move(copy)) : effects_.sends.push_back(std::move(copy));
         },
         relay.message);
   }
@@ -314,8 +314,7 @@ class Worker final : public StateMachine {
         std::ranges::find_if(schedule.layouts(), [&](const Layout& layout) { return context_.member_in(layout); });
     const Member* replica = first != schedule.layouts().end() ? context_.member_in(*first) : nullptr;
     // A worker that has been dropped, or has handed over its ranges, is a spare again. It may even have rejoined.
-    if (loop_ && (replica == nullptr || replica->joined != context_.replica.joined ||
-                  replica->rebuilt_at != context_.replica.rebuilt_at)) {
+    if (loop_ && (replica == nullptr || replica->joined != context_.replica.joined)) {
       if (!loop_->is_retired()) {
         effects_.warn("replica_dropped", "the run goes on without this replica");
         checkpoint_.abandon();
@@ -323,26 +322,24 @@ class Worker final : public StateMachine {
       loop_.reset();
       news_ = true;
     }
-    if (loop_) return loop_->schedule_changed();
-    if (replica != nullptr && alarm_.empty()) begin_loop(now, *replica, *first);
+    if (loop_)
+      loop_->schedule_changed();
+    else if (replica != nullptr && alarm_.empty() && !lacks_inheritance_)
+      begin_loop(now, *replica, *first);
+    if (loop_ && loop_->has_new_table() && !loop_->inherit(rebuilder_.take_inheritance())) {
+      abandon_work();
+      news_ = lacks_inheritance_ = true;
+    }
     std::erase_if(early_, [&](const Received& early) { return is_outdated(early.message, schedule); });
     if (!loop_) return;
     for (Received& early : std::exchange(early_, {})) receive(now, std::move(early));
   }
 
   void begin_loop(Instant now, const Member& replica, const Layout& first) {
-    std::shared_ptr<grid::Shard> inherited = rebuilder_.take_inheritance(replica);
-    if (replica.rebuilt_at < first.first_tick) {
-      inherited.reset();
-    } else if (!inherited) {
-      news_ |= !std::exchange(lacks_inheritance_, true);
-      return;
-    }
     context_.replica = replica;
-    effects_.info("tick_loop_begun", fmt::format("generation {}, tick {}", raw(context_.schedule.generation()),
-                                                 std::max(first.first_tick, replica.rebuilt_at)));
-    loop_ = std::make_unique<TickLoop>(context_, model_, budget_, pages_, checkpoint_, effects_, first, now,
-                                       std::move(inherited));
+    effects_.info("tick_loop_begun",
+                  fmt::format("generation {}, tick {}", raw(context_.schedule.generation()), first.first_tick));
+    loop_ = std::make_unique<TickLoop>(context_, model_, budget_, pages_, checkpoint_, effects_, first, now);
   }
 
   WorkerHeartbeat next_heartbeat(Instant now) {
@@ -358,11 +355,12 @@ class Worker final : public StateMachine {
                               .links_ready = link_warmer_.is_ready(),
                               .leaving = leaving_,
                               .alarm = alarm_,
-                              .sequence = ++heartbeats_};
+                              .sequence = ++heartbeats_,
+                              .steal_ratio = context_.options.steal_ratio()};
     for (const auto& [lane, until] : receiving_until_) {
       if (now < until) heartbeat.receiving_lanes.push_back(lane);
     }
-    heartbeat.fails_heir = lacks_inheritance_;
+    heartbeat.lacks_inheritance = lacks_inheritance_;
     checkpoint_.describe(heartbeat);
     if (loop_) loop_->describe(heartbeat);
     return heartbeat;
@@ -381,6 +379,7 @@ class Worker final : public StateMachine {
   /// Messages for a tick loop that has not begun yet.
   std::vector<Received> early_;
   /// Of the frames that it has passed on, and that its links still hold.
+  RelayTurns relay_turns_{effects_};
   std::shared_ptr<std::atomic<u64>> relayed_bytes_ = std::make_shared<std::atomic<u64>>(0);
   std::map<Lane, Instant> receiving_until_;
   std::string alarm_;

@@ -311,7 +311,7 @@ class Trial:
     def rebuilds(self):
         """How often each worker's shard has been rebuilt, by its id. On a busy host that befalls sound workers too."""
         logs = "".join(machine.logged("coordinator") for machine in self.machines)
-        lists = re.findall(r"what workers? ([\d, ]+) held is stepped by", logs)
+        lists = re.findall(r"what workers? ([\d, ]+) held is kept by", logs)
         return Counter(int(worker) for each in lists for worker in each.split(","))
 
     def restart_everything(self):
@@ -319,8 +319,8 @@ class Trial:
         for machine in self.machines:
             machine.start()
 
-    def verify(self):
-        disks = [machine.disk for machine in self.having("store")]
+    def verify(self, disks=()):
+        disks = disks or [machine.disk for machine in self.having("store")]
         hosts_file = self.machines[0].hosts_file
         return tickgrid("verify", "--cluster", self.cluster, "--data", *disks, check=False, hosts_file=hosts_file)
 

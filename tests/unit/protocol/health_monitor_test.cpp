@@ -120,6 +120,32 @@ TEST(HealthMonitor, AmongManyMachinesALastingSymptomIsEnoughWhileTicksAreLateBut
   EXPECT_THAT(found_to_delay(50, 200ms), IsEmpty());
 }
 
+/// The symptom of a machine with which all others have round trips of 300 ms, if its steps take this long and lose all
+/// that is over 10 ms.
+std::optional<SlowCause> symptom_of_slow_peer(Duration step) {
+  Roster roster;
+  Published published;
+  for (u32 id = 0; id < 50; ++id) {
+    roster.push_back({.id = WorkerId{id}, .machine = std::to_string(id), .shard = ShardId{id}});
+    published.workers.push_back({.worker = WorkerId{id}, .busy = 10ms});
+    published.workers.back().link = {
+        .bytes = MiB, .slowest = {WorkerId{id == 0 ? 1U : 0U}, 300ms}, .second_slowest = 2ms};
+  }
+  published.workers.front().busy = step;
+  published.workers.front().stolen = step - 10ms;
+  const FailureDetector detector;
+  HealthMonitor monitor(detector, 100ms);
+  for (Instant now; now < Instant() + 5s; now += 300ms) {
+    if (const auto health = monitor.observe(now, published, roster)) return health->machines.at("0").symptom;
+  }
+  return std::nullopt;
+}
+
+TEST(HealthMonitor, AmongDozensAHostThatStallsIsNotTakenForASlowLink) {
+  EXPECT_EQ(symptom_of_slow_peer(10ms), SlowCause::link);
+  EXPECT_EQ(symptom_of_slow_peer(100ms), SlowCause::processor);
+}
+
 /// Another machine is nearly as slow, and has no symptom.
 TEST(HealthMonitor, AmongDozensTheWorstLastingSuspectGoesEvenIfItHasAPartner) {
   Roster roster;

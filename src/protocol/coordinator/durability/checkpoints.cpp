@@ -19,10 +19,6 @@ constexpr std::string_view kWriterSlow = "a writer is slow, so its partner is tr
 /// Progress is a further chunk that counts, or this many bytes at stores that keep up. If they do not, others may.
 constexpr u64 kLeastProgressBytes = 128 * KiB;
 constexpr Duration kSlow = 30s;
-/// A save that has put the next this far in arrears was bound by its links, and so are its last copies.
-constexpr Duration kLongSave = 3s;
-/// To wait for all the last copies there would nearly double the time between saves.
-constexpr Duration kLongestWaitOnFullLinks = 5s;
 constexpr Duration kAfterStoresRecover = 5s;
 /// A replay may put the saving this far in arrears before a checkpoint is ordered.
 constexpr Duration kLongestDelayForReplay = kLongArrears / 3;
@@ -31,18 +27,6 @@ constexpr Backoff kTimeouts{.first = kCheckpointTimeout, .most_doublings = 6};
 Duration spread_of(Duration every) { return every * 3 / 4; }
 
 Duration longest_wait_of(Duration every) { return spread_of(every) * 7 / 8; }
-
-/// Whether most writers lag, and share their links with the stores. No single machine is then at fault, and the stores'
-/// repairs would have to send the last copies anew over the same full links.
-bool all_links_are_full(const CheckpointOrder& order, auto&& heartbeat_of) {
-  const auto lags_beside_store = [&](WorkerId writer) {
-    const WorkerHeartbeat* heartbeat = heartbeat_of(writer);
-    if (heartbeat == nullptr || heartbeat->latest_order != order.id || !heartbeat->upload_lags) return false;
-    const Member& member = heartbeat->member;
-    return std::ranges::count(order.copyset_of(member), member.machine, &StoreLocation::machine) > 0;
-  };
-  return 2 * std::ranges::count_if(order.writers, lags_beside_store) > std::ssize(order.writers);
-}
 
 bool has_bytes(const PartStored& part) {
   return std::ranges::any_of(part.chunks, [](const CheckpointChunk& chunk) { return chunk.ref.size > 0; });
@@ -222,11 +206,12 @@ void Checkpoints::save(Instant now, Entry& entry) {
   note_trouble(now);
   examine_slow_writers(now);
   probe_stores(now);
+  const bool awaits_word = may_be_disputed(now);
   if (current_->summary && current_->parts.size() == current_->order.writers.size() &&
       !is_any_void(context_, counted())) {
     // One that has lost its copies before it was announced may never be.
     const bool may_replace = context_.saved_is_witnessed() || context_.saved_is_in_danger();
-    if (!may_replace || publisher_.recorded() < current_->order.tick) return;
+    if (!may_replace || awaits_word) return;
     if (!write_manifest(entry)) return;
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
     const Duration every = context_.options.checkpoint_every;
@@ -246,6 +231,23 @@ void Checkpoints::save(Instant now, Entry& entry) {
     ++failures_;
     stores_have_failed_ |= why != kWriterGone && why != kWriterSlow && why != kStoreRestarted;
   }
+}
+
+/// See journal/bugs/bug-resumed-from-a-doubted-tick.md.
+bool Checkpoints::may_be_disputed(Instant now) {
+  const CheckpointOrder& order = current_->order;
+  if (context_.options.replicas == 1) return publisher_.recorded() < order.tick;
+  const Tick last = std::max(order.tick, std::min(context_.schedule().last_disputable(), context_.rest_tick()));
+  const bool is_recorded = context_.schedule().recorded() >= last;
+  current_->recorded_at = is_recorded ? std::min(current_->recorded_at, now) : kNever;
+  // A gateway may have reports that the leader lacks. One that hears no leader must not stop the saving.
+  const auto is_awaited = [&](const auto& gateway) {
+    const GatewayHeartbeat& word = gateway.second.heartbeat;
+    if (word.owes_alarm) return true;
+    if (word.position.index < order.id) return now - kGatewayOutOfTouchAfter < ordered_at_;
+    return word.compared < last && now - kGatewayOutOfTouchAfter < current_->recorded_at;
+  };
+  return !is_recorded || std::ranges::any_of(context_.detector.gateways(), is_awaited);
 }
 
 bool Checkpoints::write_manifest(Entry& entry) {
@@ -415,7 +417,12 @@ std::string Checkpoints::problem(Instant now) const {
 Duration Checkpoints::age_of(Instant now, Tick saved, Instant at) const {
   // A new leader has not seen the older ticks being published.
   const Duration period = context_.options.period;
-  return std::max(now - at, period * (publisher_.tick() - saved) - rest_in(period));
+  // The ticks by which a run has caught up were all due at once.
+  const bool catches_up = context_.options.since_first_due || context_.metadata().is_amended();
+  const TickClock& clock = publisher_.clock();
+  const Duration paced =
+      catches_up ? clock.due(publisher_.tick()) - clock.due(saved) : period * (publisher_.tick() - saved);
+  return std::max(now - at, paced - rest_in(period));
 }
 
 bool Checkpoints::is_far_behind(Instant now) const {
@@ -597,13 +604,6 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
   const Instant reached_at = now + publisher_.interval() * std::max<Tick>(tick - publisher_.tick(), 0);
   const bool may_wait = is_routine && !workers_need_save();
   if (may_wait && (is_yielding() || (ticks_are_slow() && waits_for_newer_tick(now, reached_at)))) return;
-  const std::optional<CheckpointOrder>& last = context_.schedule().checkpoint();
-  const bool follows_long_save = last && last->id == context_.state().saved_order() && now - kLongSave > owed_at_ &&
-                                 now < progressed_at_ + kLongestWaitOnFullLinks;
-  if (follows_long_save && !is_urgent && !workers_need_save() &&
-      !is_due_to_be_kept(context_.options, context_.metadata(), tick) &&
-      all_links_are_full(*last, [this](WorkerId writer) { return heartbeat_of(writer); }))
-    return;
   const Instant since = is_routine ? put_off_since_.value_or(kNever) : kNever;
   // An order that is in arrears has done its waiting. It does not press, which would make a late run later.
   const Duration waited =

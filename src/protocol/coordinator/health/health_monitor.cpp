@@ -26,6 +26,10 @@ constexpr std::size_t kManyMachines = 100;
 constexpr u32 kWindowsOfLastingSymptom = 8;
 /// Among this many, and for a replica, that holds only for the worst suspects.
 constexpr std::size_t kDozensOfMachines = 32;
+/// A step has stalled if it takes this share of the budget longer than the usual one, and that counts for so many
+/// ticks.
+constexpr double kLeastStall = 0.25;
+constexpr u32 kTicksAfterStall = 45;
 
 /// A symptom is this many times worse than on the median machine. Healthy machines differ by a factor of two.
 constexpr double kOutlier = 3;
@@ -77,16 +81,17 @@ std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published
   if (!window_) begin_window(now, now, published.lateness);
   // The good ticks before a sudden long one would only dilute it. Those after it show whether it was a stall.
   const double long_ms = std::max(in_ms(kLeastWindow), kVeryLateTick * in_ms(period_));
-  if (!window_->is_second_look && in_ms(now - window_->last_tick_at) > long_ms && window_->longest_gap_ms() <= long_ms)
+  if (in_ms(now - window_->last_tick_at) > long_ms && window_->longest_gap_ms() <= long_ms)
     begin_window(window_->last_tick_at, now, window_->first_lateness);
   add(now, published, roster);
-  if ((window_->ticks < kLeastWindowTicks && !window_->is_second_look) || now < window_->ends_at) return std::nullopt;
+  if (window_->ticks < kLeastWindowTicks || now < window_->ends_at) return std::nullopt;
 
   ClusterHealth health{.tick_budget = std::max({period_, from_ms(kBudgetPerStep * usual_step_ms()), kLeastTickBudget}),
                        .tick_interval = (now - window_->began) / window_->ticks};
   health.is_late = !is_hidden() && health.tick_interval > kLateMeanTick * health.tick_budget;
   describe_machines(health, roster);
   const Blamed blamed = blame_round_trips(std::max(health.tick_budget / 2, from_ms(kOutlier * usual_round_trip_ms())));
+  examine_hosts(health);
   // A later finding replaces an earlier one, because eviction helps most with a link and least with a disk.
   examine_disks(health);
   examine_processors(health);
@@ -96,8 +101,6 @@ std::optional<ClusterHealth> HealthMonitor::observe(Instant now, const Published
   weigh_suspects(health, share_out_lateness(health, blamed));
   confirm(now, health);
   begin_window(now, now, published.lateness);
-  window_->is_second_look = std::ranges::any_of(
-      health.machines, [&](const auto& each) { return each.second.delays_most_ticks && each.first != leaver_; });
   return health;
 }
 
@@ -126,6 +129,7 @@ void HealthMonitor::add(Instant now, const Published& published, const Roster& r
     sums.stolen += report.stolen;
     sums.steps.resize(window.ticks);
     sums.steps[tick] = std::max(sums.steps[tick], report.busy);
+    if (report.stolen > kLeastStolenShare * report.busy) sums.stalled_step = std::max(sums.stalled_step, report.busy);
     sums.second_slowest += report.link.second_slowest;
     sums.bytes += report.link.bytes;
     sums.overdue_bytes += report.link.overdue_bytes;
@@ -182,6 +186,18 @@ void HealthMonitor::describe_machines(ClusterHealth& health, const Roster& roste
   for (const Member& worker : roster) {
     const auto machine = health.machines.find(worker.machine);
     if (replicas[worker.shard] == 1 && machine != health.machines.end()) machine->second.is_covered = false;
+  }
+}
+
+/// Among many machines some host is always stalling. See journal/one-judge.md.
+void HealthMonitor::examine_hosts(ClusterHealth& health) {
+  for (auto& [name, ticks_ago] : stalled_hosts_) ticks_ago += window_->ticks;
+  std::erase_if(stalled_hosts_, [](const auto& each) { return each.second > kTicksAfterStall; });
+  if (window_->machines.size() < kDozensOfMachines) return;
+  const double stalled_ms = usual_step_ms() + kLeastStall * in_ms(health.tick_budget);
+  for (const auto& [name, sums] : window_->machines) {
+    if (in_ms(sums.stalled_step) > stalled_ms) stalled_hosts_[name] = 0;
+    health.machines[name].has_stalling_host = stalled_hosts_.contains(name);
   }
 }
 
@@ -249,7 +265,7 @@ void HealthMonitor::examine_links(ClusterHealth& health, const Blamed& blamed) c
   });
 
   for (const auto& [name, delays] : blamed) {
-    if (!window_->machines.contains(name)) continue;
+    if (!window_->machines.contains(name) || health.machines[name].has_stalling_host) continue;
     if (double(delays.size()) < kLeastShareOfTicksDelayed * window_->ticks) continue;
     Duration delay{};
     for (const auto& [tick, took] : delays) delay += took / std::ssize(delays);
