@@ -1,6 +1,7 @@
 # Old against new
 
-**Against d4218dbd, a lost worker no longer stops the ticks, and queries have a shorter tail. That costs four times the workers' memory and a fifth more processor time. Unpaced runs have become slower.**
+**Against d4218dbd, a lost worker no longer stops the ticks, and queries have a shorter tail. That costs four times the workers' memory and a fifth more processor time. Unpaced speed is about the same:
+one machine found it slower, and [a second](#a-second-machine-with-3d33922) did not.**
 
 The new build is 4a507770. The builds took turns, three times, on a virtual machine with 32 AMD EPYC cores and no AVX-512, which ran nothing else. Its cores waited for the host for 7 to 14 core-seconds
 in each half of a round, and for 35 in the new build's last. [old-against-new.sh](old-against-new.sh) has the commands. The same client timed every build.
@@ -52,7 +53,7 @@ The same runs, but the fullest worker is killed at tick 500, and the fullest is 
 **Most of the gain over the old rebuild is the reserve's.** The rebuild itself went only from about 1.07 s to 0.78, as the whole gap shows. Every run spent all of its reserve, so a slightly larger shard would miss 200 ms.
 A query of the lost shard still waits for a second. The workers have gained 9.7 GiB, of which rebuilding alone took 1.7 in d4218dbd.
 
-A mistake of ours: the script gave each fault the worst gap that begins before the next fault. Without a reserve, that includes the next fault's own. So these runs do not tell d4218dbd's kill from its freeze.
+A mistake of ours: the script gave each fault the worst gap that begins before the next fault. Without a reserve, that includes the next fault's own. So these runs do not tell d4218dbd's kill from its freeze. The script now takes the ten seconds after a fault.
 
 ## Unpaced
 
@@ -73,6 +74,64 @@ tickgrid had 4 workers of 6 threads. The `peer` saved every 250, 350 and 450 tic
 | | processor seconds | | 129, 122, 141 | 134, 121, 142 | |
 | | MiB | | 659, 661, 670 | 898, 822, 891 | |
 
-The new build lost all twelve pairs, though hotspot's losses are within the spread of one build's runs. Its saved tick was also older in hotspot: up to 9.1 s, against 7.1 to 7.6.
+The new build lost all twelve pairs, and we took it to be slower. The second machine did not bear that out. Its saved tick was also older in hotspot: up to 9.1 s, against 7.1 to 7.6.
 Both fires burnt 6,540,443 cells. With their smoke they had 119.7 and 119.8 million.
 The stepping threads worked for 77 to 86% of the new build's time to finish. So twice the `peer`'s speed would need faster steps, and not only a leaner runtime.
+
+## A second machine, with 3d33922
+
+This was another machine of the same kind, and the new build is 45324f51. Every tick was right again, and no query failed or went back.
+The cores waited for the host for 175 and 192 core-seconds in the halves of the first round, and for 5 to 19 in the others.
+
+    FIRST=$FIRST journal/old-against-new.sh first
+    TICKGRID=$OLD/build/bin/tickgrid journal/old-against-new.sh prepare killed 'killed --recovery rebuild' unpaced
+    journal/old-against-new.sh prepare calm faults unpaced 'unpaced --recovery rollback'
+
+3d33922 is the first whole version. It had 24 workers of one thread, and its own client. That strikes the middle worker and not the fullest, and each fault had a run of its own.
+
+| paced `storm-120m` | 3d33922 | the new build |
+| --- | --- | --- |
+| no fault: worst gap, ms | 144, 137, 136 | 104, 104, 103 |
+| a query's median, ms | 59, 59, 58 | 2.2, 1.9, 2.0 |
+| its p99 | 124, 123, 119 | 16, 13, 13 |
+| worst input delay, ms | 713, 706, 710 | 910, 905, 907 |
+| oldest saved tick, s | 9.0, 8.9, 8.2 | 7.3, 7.0, 7.1 |
+| processor seconds of all roles | 905, 878, 865 | 1,007, 938, 960 |
+| the workers' peak memory, MiB | 2,902, 2,902, 2,894 | 10,974, 11,437, 11,269 |
+| frozen at tick 720: worst gap, ms | 7,881, 8,342, 8,059 | 149, 191, 129 |
+| worst input delay then, ms | 8,430, 8,924, 8,521 | 910, 930, 905 |
+| oldest saved tick in that run, s | 20.7, 17.4, 17.2 | 10.9, 10.5, 10.5 |
+
+| killed at tick 500 | 3d33922 | d4218dbd | d4218dbd, `--recovery rebuild` | the new build |
+| --- | --- | --- | --- | --- |
+| worst gap, ms | 3,181, 3,093, 3,117 | 2,648, 2,250, 2,362 | 936, 895, 1,038 | 107, 120, 132 |
+| worst input delay, ms | 3,565, 3,433, 3,618 | 3,324, 2,906, 3,013 | 1,548, 1,512, 1,735 | 1,408, 1,282, 1,481 |
+
+So the 4.4 s of d4218dbd above were its freeze's. Since 3d33922, **an input has come to show 0.2 s later**, and the workers take 3.9 times the memory. All roles take a tenth more processor time.
+
+| unpaced, s | 3d33922 | d4218dbd | the new build | with `--recovery rollback` | new over d4218dbd |
+| --- | --- | --- | --- | --- | --- |
+| `storm-120m` | 41.5, 39.6, 39.3 | 28.4, 23.7, 24.0 | 26.3, 22.9, 24.3 | 24.3, 23.0, 23.1 | 0.93, 0.97, 1.01 |
+| `light-120m` | 20.2, 20.6, 18.9 | 13.7, 12.7, 12.2 | 13.4, 11.6, 12.0 | 12.3, 11.7, 11.6 | 0.98, 0.92, 0.99 |
+| `valleys-120m` | 23.9, 23.5, 23.4 | 15.7, 14.0, 13.8 | 14.5, 13.2, 14.2 | 15.0, 12.2, 13.2 | 0.92, 0.94, 1.03 |
+| `fire-125m` | | 4.37, 3.56, 3.77 | 4.11, 3.69, 3.94 | 4.23, 3.45, 3.87 | 0.94, 1.04, 1.05 |
+| the storm's processor seconds | 733, 726, 728 | 774, 679, 689 | 728, 657, 694 | 690, 662, 665 | |
+| its workers' MiB | 2,959, 2,920, 2,916 | 2,661, 2,639, 2,622 | 4,403, 4,888, 4,694 | 2,670, 2,743, 2,703 | |
+| its oldest saved tick, s | 8.0, 7.9, 8.2 | 7.3, 7.1, 7.2 | 9.2, 9.1, 9.0 | 9.0, 9.1, 9.1 | |
+
+The new build takes about 0.6 of 3d33922's time. Against d4218dbd it won eight of these twelve pairs, often with one save fewer. Over both machines the ratio runs from 0.92 to 1.21, so we cannot tell the two apart in hotspot.
+The fire lost five pairs of six. An unpaced run's extra memory is all for rebuilding, and its older saved tick is not.
+
+## Whether d4218dbd's runs and programs still work
+
+No loss was seen, but the check is not whole. The folders were made by d4218dbd, and opened by 4a507770, under both `up` and `node`.
+
+| what | result |
+| --- | --- |
+| `life`: finished, ended by SIGTERM, killed, paused, and halted for lack of stores or a quorum | All ten went on, and equalled `reference`. Their snapshots verified. |
+| hotspot and the wildfire, halted in the same way | All four went on, with the saved ticks' totals and digests as published. |
+| the commands of its guides to getting started and to snapshots, and `ensemble` | All ran. No command has lost an option. |
+| the example in its Python README, with its own client and with today's | Both ran. |
+| its example model | It is unchanged, and `test_deploy.py` builds and checks it. |
+| the twelve endings of hotspot and the wildfire that `tests/frozen/format-11` lacks | **Not settled.** The machine was overloaded: three folders were cut short as they were packed, and one `verify` got no answer from etcd. The rest has no recorded result. |
+| a run that had halted for memory | **Not settled.** It verified, passed the upgrade's check and had its saved tick. Then the trial's own 70 s ran out. |
