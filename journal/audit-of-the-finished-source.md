@@ -67,3 +67,14 @@ And the client asked a branch of tick 0 for tick 0, which it does not have.
 - These new cases, which did not start: two lost disks behind full links, the reserve with two replicas or a long period, crews with a long lead or none, and `up` with rare saves.
 - Amending a cluster by its four steps, dropping an input at rest in the final form of the case, and `--follow-clock`.
 - Whether the first forecast of a gateway that is cut off is stale, and forecasts with members beside a live run.
+
+## The last build
+
+The audit was repeated on the program of 095ea516, with the machine to itself: 24 trials, with 606 episodes.
+They covered 100,835 tick records, 24,810 windows, 7,783 requests for inputs, 171 snapshots, 69 forecasts and 35 amendments. All completed, and none broke a promise of time.
+No tick or window was wrong, and no input or saved tick was lost. Two checks objected, and neither was changed:
+
+| objection | verdict |
+| --- | --- |
+| An observation got 400. | The check is stale. The observation would have erased 57% of the fire, which now needs `erase`. |
+| A merge that followed a killed one gave a folder with other contents. | The killed one had left its drafts in `.unfinished-*`. In four repeats that was the only difference. It is K67, and has no test. Exports share a folder without locks, so one cannot tell another's drafts from a dead one's. |
