@@ -64,3 +64,14 @@ The program was that of 095ea516. Of 26,580 seeds from 920000000 on, in the same
 | `920020654` and `920021194`, with `--large-inputs` | A schedule with large inputs was sent while two copies were on their way. | K68. Not traced. |
 
 The verdicts are those of a model that had merged the code, and nobody else has read them.
+
+The scripts that had not yet shown their defect gone were run on that build, beside the audit. Of all 241, on the one build or the other:
+
+| result | scripts | verdict |
+| --- | --- | --- |
+| gone | 227 | 9, 102, 120 and 206 in mended copies. 28, 59, 60, 160 and 255 could not set up on the crowded host, and did in a second run. |
+| among those, **showed on the crowded host**, and not in a second run on a quieter one | 16, 161 | 16 had a gap of 519 ms, and then 111. In 161 the checkpoints were spread, but disks of 9.9 times the state filled twice, and the run halted until there was room. That is not traced, and the manual promises 9 times. |
+| shows | 259 | A drained machine that returns does not help. The guarantees list it as not promised. |
+| no longer fits | 91, 95, 191, 258 | The first two read the old form of the build's id. 191 sends an observation that now needs `erase`. |
+| could not set up | 26, 27, 30 | They need a quiet host. |
+| not run | 171, 179, 183, 301, 303, 304 | They need the programs of 897f3e2 or 1e806276. |
