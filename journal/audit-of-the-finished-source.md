@@ -67,3 +67,28 @@ And the client asked a branch of tick 0 for tick 0, which it does not have.
 - These new cases, which did not start: two lost disks behind full links, the reserve with two replicas or a long period, crews with a long lead or none, and `up` with rare saves.
 - Amending a cluster by its four steps, dropping an input at rest in the final form of the case, and `--follow-clock`.
 - Whether the first forecast of a gateway that is cut off is stale, and forecasts with members beside a live run.
+
+## The last build
+
+The audit was repeated on the program of 095ea516, with the machine to itself: 24 trials, with 606 episodes.
+They covered 100,835 tick records, 24,810 windows, 7,783 requests for inputs, 171 snapshots, 69 forecasts and 35 amendments. All completed, and none broke a promise of time.
+No tick or window was wrong, and no input or saved tick was lost. Two checks objected, and neither was changed:
+
+| objection | verdict |
+| --- | --- |
+| An observation got 400. | The check is stale. The observation would have erased 57% of the fire, which now needs `erase`. |
+| A merge that followed a killed one gave a folder with other contents. | The killed one had left its drafts in `.unfinished-*`. In four repeats that was the only difference. It is K67, and has no test. Exports share a folder without locks, so one cannot tell another's drafts from a dead one's. |
+
+The other 92 cases then ran with one seed, 15 at a time, beside other work: 891 episodes, 360,457 tick records, 73,493 windows and 17,814 requests for inputs.
+Again no tick or window was wrong, and nothing was lost. **The crowded host makes these a poor test of time.** One case did not complete, and 24 checks objected:
+
+| objection | verdict |
+| --- | --- |
+| `reduce=min` was answered | The check is stale: that is now a valid request. |
+| A `node` that was frozen through a stop stayed up | K37. |
+| A drain of a paused run began a generation | K34. |
+| Nine times, a spare was missing or in use | Probably stale, since a rebuild no longer needs one. So **seven cases of single faults and rebuilding objected at their start**, and may have tried little. |
+| Two runs on two machines of three stayed halted | The guarantees list both as not promised. |
+| After etcd was founded again from one disk, the run waited for over 60 s (two checks) | It waited for `trust-log`, and said so. |
+| Eight more of time: gaps of 0.42 and 0.70 s with two replicas, two queries of 1.2 s, an input after 1.9 s, `/readyz` twice at odds with the windows, and no reason in the status after 14.5 s | Not traced. The recorder stalled for 1 to 96 s in those trials. |
+| `k27-stop-after-an-alarm` raised no alarm with its altered program, and so did not complete | The case is stale. The run now tells the other build before any replay, and halts. |

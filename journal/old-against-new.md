@@ -124,7 +124,7 @@ The fire lost five pairs of six. An unpaced run's extra memory is all for rebuil
 
 ## Whether d4218dbd's runs and programs still work
 
-No loss was seen, but the check is not whole. The folders were made by d4218dbd, and opened by 4a507770, under both `up` and `node`.
+No loss was seen. The last two rows were settled later, as below. The folders were made by d4218dbd, and opened by 4a507770, under both `up` and `node`.
 
 | what | result |
 | --- | --- |
@@ -135,3 +135,6 @@ No loss was seen, but the check is not whole. The folders were made by d4218dbd,
 | its example model | It is unchanged, and `test_deploy.py` builds and checks it. |
 | the twelve endings of hotspot and the wildfire that `tests/frozen/format-11` lacks | **Not settled.** The machine was overloaded: three folders were cut short as they were packed, and one `verify` got no answer from etcd. The rest has no recorded result. |
 | a run that had halted for memory | **Not settled.** It verified, passed the upgrade's check and had its saved tick. Then the trial's own 70 s ran out. |
+
+On a quieter host, the last build (095ea516) then opened the remaining hotspot and wildfire folders of d4218dbd, and went on from them and their snapshots.
+They had been finished, stopped, paused, terminated or killed, under `up` or `node`, and one had halted for memory. All 25 checks passed.

@@ -4,6 +4,8 @@ A model that wrote none of the code ran fresh simulator seeds and the scripts of
 The program was that of 4a507770, which lacks the last fixes to amending, the planner and the link probe.
 **Nothing showed a loss or a wrong answer. Both runs fell short of their aim**, since the host had a load of 250 to 580 on 32 cores, and lost a third of them.
 
+[The last build](#the-last-build) was then tried on a quieter host. **Two of its seeds did lose an input.**
+
 ## Seeds
 
 Of the 20,000 that we aimed for, 8,290 ran: 5,410 from 910000000, 2,110 from 911000000 and 770 from 912000000.
@@ -47,3 +49,29 @@ Twelve seeds of twelve had passed with a cut that was 40 ticks old. But the seed
 | seed 1 | 1,504 | 765 | 1,970 | 824 | 100 | 868 | 100 | 1,376 | 144 | 1,132 | 1,555 |
 | seed 2 | 1,480 | 719 | 1,918 | 780 | 100 | 846 | 100 | 1,871 | 120 | 1,531 | 100 |
 | seed 3 | 1,485 | 738 | 1,998 | 793 | 100 | 852 | 100 | 1,315 | 134 | 1,561 | 1,532 |
+
+## The last build
+
+The program was that of 095ea516. Of 26,580 seeds from 920000000 on, in the same turns, seven failed. None is fixed. They have no expected failures yet, and K64 to K68 are not yet in the known issues.
+
+| seed | what happened | verdict |
+| --- | --- | --- |
+| `920019619 --indirect --rebuilds` | **An acknowledged input was lost, with no alarm.** Two of three stores got empty disks, and the third an old one whose witness was then damaged. All of etcd went back to entry 3, before the first generation. | K64. Empty stores count against a log only once it shows that it was witnessed (`was_ever_witnessed`), since a new run's are empty too. The guarantees' exception does not name this case. The third store's damaged witness was a sign, and a leader could wait on it. That is not tried. |
+| `920011778 --log-loss --many-stores` | **Replayed ticks lacked two inputs for half a second, and then the run halted.** etcd and 9 of 20 stores went back, 9 had missed the entries, and the 2 that remembered were cut off. | The guarantees except it: the lost entries had retired a store. But the margin that should cover one retirement is missing at this size. `witness_quorum(19)` is 11, and `assured_quorum(20)` is 12. Beginning that margin at 21 stores should close this case. That is not tried. |
+| `920004368 --rebuilds` | Tick 103 showed 77 ms early, while the run caught up after three rollbacks and three takeovers. | K65. Not traced. |
+| `920011075` | A new leader gave up a checkpoint that was logged but not announced, though its chunks were within reach. | K66. It costs a longer replay. Not traced. |
+| `920012228 --routed` | Store 0 still lacked a chunk of the last checkpoint at the end. It had just found its source silent. | K68. Not traced. |
+| `920020654` and `920021194`, with `--large-inputs` | A schedule with large inputs was sent while two copies were on their way. | K68. Not traced. |
+
+The verdicts are those of a model that had merged the code, and nobody else has read them.
+
+The scripts that had not yet shown their defect gone were run on that build, beside the audit. Of all 241, on the one build or the other:
+
+| result | scripts | verdict |
+| --- | --- | --- |
+| gone | 227 | 9, 102, 120 and 206 in mended copies. 28, 59, 60, 160 and 255 could not set up on the crowded host, and did in a second run. |
+| among those, **showed on the crowded host**, and not in a second run on a quieter one | 16, 161 | 16 had a gap of 519 ms, and then 111. In 161 the checkpoints were spread, but disks of 9.9 times the state filled twice, and the run halted until there was room. That is not traced, and the manual promises 9 times. |
+| shows | 259 | A drained machine that returns does not help. The guarantees list it as not promised. |
+| no longer fits | 91, 95, 191, 258 | The first two read the old form of the build's id. 191 sends an observation that now needs `erase`. |
+| could not set up | 26, 27, 30 | They need a quiet host. |
+| not run | 171, 179, 183, 301, 303, 304 | They need the programs of 897f3e2 or 1e806276. |
