@@ -36,5 +36,10 @@ def test_no_replay_from_the_stores_crosses_a_forced_upgrade(up, tmp_path, other_
     up(TINY, 2, tick_ms=0, ticks=110).finish()
     cluster = up(TINY, 2, tick_ms=0, ticks=120, program=other_model.path, force_upgrade=True)
     cluster.finish()
+    # The stores may exit before they have deleted tick 109, from which a replay would cross nothing.
+    orders = {path: int(path.name.split("-")[1]) for path in cluster.run_dir.glob("stores/*/checkpoint-*.chunk")}
+    for path, order in orders.items():
+        if order < max(orders.values()):
+            path.unlink()
     result = other_model("snapshot", "--stores", cluster.run_dir, "--tick", 118, "--out", tmp_path / "past")
     assert result.returncode == 2 and "build" in result.stderr, result.stdout + result.stderr
