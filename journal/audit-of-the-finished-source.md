@@ -92,3 +92,6 @@ Again no tick or window was wrong, and nothing was lost. **The crowded host make
 | After etcd was founded again from one disk, the run waited for over 60 s (two checks) | It waited for `trust-log`, and said so. |
 | Eight more of time: gaps of 0.42 and 0.70 s with two replicas, two queries of 1.2 s, an input after 1.9 s, `/readyz` twice at odds with the windows, and no reason in the status after 14.5 s | Not traced. The recorder stalled for 1 to 96 s in those trials. |
 | `k27-stop-after-an-alarm` raised no alarm with its altered program, and so did not complete | The case is stale. The run now tells the other build before any replay, and halts. |
+
+Five of the cases that had missed a time ran again on an idle machine, with a new seed. Four held, both with two replicas among them.
+**One miss is real, and open:** a gateway that is cut from a worker kept answering 503 to `/readyz`, while a window got 200.

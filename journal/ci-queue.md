@@ -112,3 +112,10 @@ A longer timeout was the other choice, and would have hidden real stalls. The ga
 The same minutes failed `test_replicas_that_differ_halt_the_run_and_leave_no_trace[sound]`. It freezes the sound replica, resumes the run, and wakes the replica after two ticks.
 The resumption took so long that the replica had been silent for 2.5 s, and was dropped before it stepped. Guarantee 32 says that such a tick is never compared, so the program did as promised.
 The test is unchanged, and will fail again on a host where an order and two ticks take 2.5 s.
+
+## Two more chance failures
+
+| test | cause | mend |
+| --- | --- | --- |
+| `test_a_late_tick_is_traced_to_the_worker_that_stopped` | A rebuild no longer needs a spare, so it often hid the stop. Three runs of twelve failed. | The test asks for rollbacks. The first stop then showed in 24 runs of 24. |
+| `test_no_replay_from_the_stores_crosses_a_forced_upgrade` | It failed once. The stores had exited before they deleted tick 109. The snapshot rightly replayed from there, and crossed no upgrade. | The test must remove that checkpoint itself. With that it passed 20 runs of 20. The mend is in the history, and has not been through CI or a second reader. |

@@ -69,9 +69,8 @@ The scripts that had not yet shown their defect gone were run on that build, bes
 
 | result | scripts | verdict |
 | --- | --- | --- |
-| gone | 227 | 9, 102, 120 and 206 in mended copies. 28, 59, 60, 160 and 255 could not set up on the crowded host, and did in a second run. |
+| gone | 230 | 9, 102, 120 and 206 in mended copies. 26 to 28, 30, 59, 60, 160 and 255 could not set up on the crowded host, and did in a second run. |
 | among those, **showed on the crowded host**, and not in a second run on a quieter one | 16, 161 | 16 had a gap of 519 ms, and then 111. In 161 the checkpoints were spread, but disks of 9.9 times the state filled twice, and the run halted until there was room. That is not traced, and the manual promises 9 times. |
 | shows | 259 | A drained machine that returns does not help. The guarantees list it as not promised. |
 | no longer fits | 91, 95, 191, 258 | The first two read the old form of the build's id. 191 sends an observation that now needs `erase`. |
-| could not set up | 26, 27, 30 | They need a quiet host. |
 | not run | 171, 179, 183, 301, 303, 304 | They need the programs of 897f3e2 or 1e806276. |
