@@ -1,0 +1,2 @@
+add_executable(leader_bench main.cpp)
+target_link_libraries(leader_bench PRIVATE tickgrid_protocol)

@@ -1,0 +1,3 @@
+add_executable(query_load main.cpp)
+target_link_libraries(query_load PRIVATE tickgrid_dependencies)
+target_compile_features(query_load PRIVATE cxx_std_20)

@@ -1,0 +1,60 @@
+#include "wildfire/dead_fuel.hpp"
+
+#include <algorithm>
+
+#include "tickgrid/maths.hpp"
+
+namespace tickgrid::models::fire {
+namespace {
+
+struct Size {
+  double lag_h;
+  double over_equilibrium;
+  double in_rain_pct;
+};
+constexpr std::array<Size, 3> kSizes{{{1, 1.03, 35}, {10, 1.28, 35}, {100, 1, 41}}};
+/// It tells how long a fall of rain lasted.
+constexpr double kUsualRain_mm_h = 1.27;
+
+double equilibrium_pct(const Air& air) {
+  const double rh = air.humidity_pct;
+  const double fahrenheit = air.temperature_c * 1.8 + 32;
+  if (rh < 10) return 0.03229 + 0.281073 * rh - 0.000578 * rh * fahrenheit;
+  if (rh < 50) return 2.22749 + 0.160107 * rh - 0.014784 * fahrenheit;
+  return 21.0606 + 0.005565 * rh * rh - 0.00035 * rh * fahrenheit - 0.483199 * rh;
+}
+
+/// Nothing is known of the time before, so each size begins with the mean of as much of the first day as it follows.
+double first_pct(std::span<const Air> readings, Size size) {
+  double sum = 0;
+  int count = 0;
+  for (const Air& air : readings) {
+    if (air.time_s - readings.front().time_s >= 3600 * std::min(size.lag_h, 24.0)) break;
+    sum += equilibrium_pct(air);
+    ++count;
+  }
+  return size.over_equilibrium * sum / count;
+}
+
+}  // namespace
+
+std::vector<std::array<double, 3>> dead_moistures_pct(std::span<const Air> readings) {
+  std::vector<std::array<double, 3>> moistures(readings.size());
+  for (std::size_t kind = 0; kind < kSizes.size(); ++kind) {
+    const Size size = kSizes[kind];
+    double pct = first_pct(readings, size);
+    const auto near = [&](double goal_pct, double hours) {
+      pct = goal_pct + (pct - goal_pct) * maths::exp(-hours / size.lag_h);
+    };
+    for (std::size_t n = 0; n < readings.size(); ++n) {
+      const double hours = n > 0 ? (readings[n].time_s - readings[n - 1].time_s) / 3600 : 0;
+      const double wet_hours = std::min(hours, readings[n].rain_mm / kUsualRain_mm_h);
+      near(size.over_equilibrium * equilibrium_pct(readings[n]), hours - wet_hours);
+      near(size.in_rain_pct, wet_hours);
+      moistures[n][kind] = std::max(1.0, std::round(pct * 10) / 10);
+    }
+  }
+  return moistures;
+}
+
+}  // namespace tickgrid::models::fire

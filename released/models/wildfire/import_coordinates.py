@@ -1,0 +1,54 @@
+"""Where a band of a netCDF lies in time and in height, by the coordinates that the CF conventions give it."""
+
+import array
+import functools
+from dataclasses import dataclass
+
+from import_layers import Layer
+from osgeo import gdal
+
+LABELS = ["units", "calendar", "standard_name", "long_name", "axis", "positive"]
+
+
+@dataclass
+class Coordinate:
+    name: str
+    labels: dict[str, str]  # Each of LABELS, which is empty if it is absent.
+    value: float
+
+    def __str__(self) -> str:
+        return f"{self.name} = {self.value:g} {self.labels['units']:.80}".strip()
+
+
+@functools.cache
+def variable_of(path: str, name: str, bands: int) -> tuple[dict[str, str], list[str], list[float]]:
+    """Its labels, dimensions and values. GDAL shows a raster only the coordinates that are its dimensions."""
+    dataset = gdal.OpenEx(path, gdal.OF_MULTIDIM_RASTER)
+    root = dataset.GetRootGroup()
+    variable = root.OpenMDArray(name) if name in root.GetMDArrayNames(["SHOW_ALL=YES"]) else None
+    if not variable or variable.GetDataType().GetClass() != gdal.GEDTC_NUMERIC:
+        return {}, [], []
+    if variable.GetTotalElementsCount() not in (1, bands):
+        return {}, [], []
+    labels = {one.GetName(): str(one.Read()) for one in variable.GetAttributes()} | {"units": variable.GetUnit()}
+    values = array.array("d", variable.Read(buffer_datatype=gdal.ExtendedDataType.Create(gdal.GDT_Float64)))
+    return labels, [one.GetName() for one in variable.GetDimensions()], list(values)
+
+
+def coordinates_of(layer: Layer) -> list[Coordinate]:
+    source, found = layer.source, []
+    axes = [key.removeprefix("NETCDF_DIM_") for key in layer.metadata if key.startswith("NETCDF_DIM_")]
+    for name in axes:
+        labels = {key: (source.GetMetadataItem(f"{name}#{key}") or "").strip() for key in LABELS}
+        if any(labels.values()):
+            try:
+                found.append(Coordinate(name, labels, float(written := layer.metadata[f"NETCDF_DIM_{name}"])))
+            except ValueError:
+                layer.refuse(f'has "{written:.40}" as the {name} of band {layer.band}; write a number there')
+    is_netcdf = source.GetDriver().ShortName == "netCDF"
+    for name in layer.metadata.get("coordinates", "").split() if is_netcdf else []:
+        labels, dimensions, values = variable_of(source.GetFileList()[0], name, source.RasterCount)
+        if values and name not in axes and set(dimensions) <= set(axes):
+            labels = {key: labels.get(key, "").strip() for key in LABELS}
+            found.append(Coordinate(name, labels, values[(layer.band - 1) % len(values)]))
+    return found

@@ -1,0 +1,197 @@
+#include "wildfire/speed_limit.hpp"
+
+#include <algorithm>
+#include <sstream>
+
+#include "wildfire/behaviour.hpp"
+#include "wildfire/smoke.hpp"
+
+namespace tickgrid::models::fire {
+namespace {
+
+/// The top speed, over that of the fastest fire. A narrow fire passes between the centres of its first cells, and
+/// lights them late, so it must be able to catch up.
+constexpr double kCatchUp = 1.5;
+/// However slow the fire. A halo's width of them lasts for the longest tick.
+constexpr double kLongestStep_ms = 3'600'000.0 / Halo::kWidth;
+/// A new forecast may be drier than the scenario's.
+constexpr ByClass kVeryDry_pct{2, 3, 4, 30, 60};
+constexpr std::size_t kMostPeriods = 256;
+
+/// Seen from above, with the wind from the worst side. The wind's share of the speed and the slope's add as vectors,
+/// and only what runs uphill looks shorter. So a wind that is strong enough does most across the slope.
+double head_m_s(const Options& options, Ground ground, const FuelBed& bed, Vector wind_ft_min) {
+  const double shortening = maths::cos_degrees(ground.slope_deg);
+  const double slope = maths::sin_degrees(ground.slope_deg) / shortening;
+  const auto head_ft_min = [&](double rise) { return bed.spread({wind_ft_min, rise, options.wind_limit}).head_ft_min; };
+  const double level = head_ft_min(0);
+  const double uphill = head_ft_min(slope);
+  const bool is_fastest_uphill = slope == 0 || uphill - level >= level * slope * slope;
+  return (is_fastest_uphill ? uphill * shortening : length({level, (uphill - level) / slope})) * kFoot_m / 60;
+}
+
+/// The strongest wind of the forecast at each moisture, until `end_ms`.
+std::map<ByClass, double> strongest_winds(const Weather& weather, Milliseconds end_ms) {
+  std::map<ByClass, double> winds_m_s;
+  for (const Period& period : weather.forecast()) {
+    if (period.start_ms >= end_ms) break;
+    const auto [moisture_pct, wind_m_s] = weather.extremes(period);
+    winds_m_s[moisture_pct] = std::max(winds_m_s[moisture_pct], wind_m_s);
+  }
+  return winds_m_s;
+}
+
+}  // namespace
+
+SpeedLimit::SpeedLimit(const Setup& setup, const Options& options, const Landscape& landscape, const Weather& weather)
+    : options_(options),
+      grounds_(landscape.fastest()),
+      has_one_tile_(double(std::max(landscape.place().width, landscape.place().height)) * landscape.place().cell_m <=
+                    kTileSide * options.cell_m),
+      strongest_live_wind_m_s_(weather.strongest_wind_m_s()) {
+  std::erase_if(grounds_, [](Ground ground) { return find_fuel_model(ground.fuel) == nullptr; });
+  if (!has_time_for_embers()) strongest_live_wind_m_s_ = 0;
+  if (has_one_tile_) {
+    check_time_for_embers(setup.settings["tick_s"], weather);
+    return;
+  }
+
+  Fastest worst;
+  for (const auto& [moisture_pct, wind_m_s] : strongest_winds(weather, options.start_of(setup.ticks))) {
+    worst = std::ranges::max(worst, fastest(moisture_pct, wind_m_s), {}, &Fastest::speed_m_s);
+  }
+  if (longest_tick_ms(worst.speed_m_s) < options.tick_ms) refuse_tick(setup.settings["tick_s"], worst);
+  check_time_for_embers(setup.settings["tick_s"], weather);
+
+  // A live wind blows on if the run is given more ticks.
+  for (const auto& [moisture_pct, wind_m_s] : strongest_winds(weather, latest_end_ms(weather, setup.ticks)))
+    lower_live_wind_for(moisture_pct);
+
+  double most_m_s = fastest(kVeryDry_pct, weather.strongest_wind_m_s()).speed_m_s;
+  for (const auto& [moisture_pct, wind_m_s] : strongest_winds(weather, kNeverMs))
+    most_m_s = std::max(most_m_s, fastest(moisture_pct, weather.strongest_wind_m_s()).speed_m_s);
+  most_steps_in_tick_ = std::min(options.tick_ms / step_ms(most_m_s) + 1, Halo::kWidth);
+}
+
+bool SpeedLimit::has_time_for_embers() const {
+  return options_.embers.per_hectare == 0 || options_.embers.delay_s >= kTicksOfEmber * options_.tick_s();
+}
+
+void SpeedLimit::check_time_for_embers(const Settings& tick_s, const Weather& weather) const {
+  const auto blows = [&](const Period& period) { return weather.extremes(period).wind_m_s > 0; };
+  if (has_time_for_embers() || std::ranges::none_of(weather.forecast(), blows)) return;
+  tick_s.refuse_if_new("a spot fire must take at least two ticks to start; " +
+                       lower_tick_to(1000 * options_.embers.delay_s / kTicksOfEmber) +
+                       ", raise embers.delay_s, or set embers.per_hectare = 0");
+}
+
+void SpeedLimit::lower_live_wind_for(const ByClass& moisture_pct) {
+  double& live_m_s = strongest_live_wind_m_s_;
+  while (live_m_s > 0 && !can_follow(moisture_pct, live_m_s)) live_m_s = (std::ceil(live_m_s * 10 - 0.5) - 1) / 10;
+}
+
+bool SpeedLimit::can_follow(const ByClass& moisture_pct, double wind_m_s) const {
+  return has_one_tile_ || most_steps_in_tick_ * step_ms(fastest(moisture_pct, wind_m_s).speed_m_s) >= options_.tick_ms;
+}
+
+void SpeedLimit::admit_news(const std::map<Milliseconds, Reading>& news, double live_m_s, const Settings& text) {
+  for (const auto& [start_ms, reading] : news) {
+    const double wind_m_s = std::max(reading.wind.speed_m_s, live_m_s);
+    if (can_follow(reading.moisture_pct, wind_m_s) && (wind_m_s == 0 || has_time_for_embers())) continue;
+    std::ostringstream mend;
+    mend << "its weather at " << start_ms / 3'600'000.0 << " hours after the start"
+         << " could drive the fire further in a tick than the model can follow; "
+         << (wind_m_s > reading.wind.speed_m_s ? "lift the live wind first, or " : "")
+         << "start a run with a shorter tick_s";
+    text.refuse_if_new(mend.str());
+  }
+  for (const auto& [start_ms, reading] : news) lower_live_wind_for(reading.moisture_pct);
+}
+
+void SpeedLimit::check_variation(const Weather& weather, Milliseconds end_ms) const {
+  const auto check = [&](const Period& period, Milliseconds /*until_ms*/) {
+    const auto [moisture_pct, wind_m_s] = weather.extremes(period);
+    if (can_follow(moisture_pct, wind_m_s)) return false;
+    std::ostringstream mend;
+    mend << "a member's wind of " << wind_m_s << " m/s, " << period.start_ms / 3'600'000.0
+         << " hours after the start, could drive the fire further in a tick than the model can follow; "
+            "vary the wind and the moisture less";
+    throw UserError(mend.str());
+  };
+  if (weather.variation().from_ms() >= end_ms) return;
+  weather.any_past_period(weather.variation().from_ms(), end_ms - 1, check);
+  check(weather.at(end_ms - 1), end_ms);
+}
+
+/// How long a run of so many ticks could be made before its tick would be refused.
+Milliseconds SpeedLimit::latest_end_ms(const Weather& weather, Tick ticks) const {
+  std::map<ByClass, double> followed_m_s;
+  for (const Period& period : weather.forecast()) {
+    if (period.start_ms < options_.start_of(ticks)) continue;
+    const auto [moisture_pct, wind_m_s] = weather.extremes(period);
+    const auto [followed, is_new] = followed_m_s.try_emplace(moisture_pct);
+    if (!is_new && wind_m_s <= followed->second) continue;
+    if (!can_follow(moisture_pct, wind_m_s)) return period.start_ms;
+    followed->second = wind_m_s;
+  }
+  return kNeverMs;
+}
+
+void SpeedLimit::refuse_tick(const Settings& tick_s, Fastest fire) const {
+  const auto longest_ms = std::min<double>(longest_tick_ms(fire.speed_m_s), Smoke::longest_tick_ms(options_));
+  std::ostringstream mend;
+  mend << "in fuel " << int(fire.ground.fuel) << (fire.ground.has_crowns() ? " and the crowns above it" : "")
+       << " on a slope of " << int(fire.ground.slope_deg) << " degrees this weather can drive a fire "
+       << std::ceil(fire.speed_m_s * options_.tick_s() / options_.cell_m)
+       << " cells in a tick, but the model can follow only " << int(Halo::kWidth / kCatchUp) << "; "
+       << lower_tick_to(longest_ms) << ", or raise cell_m";
+  tick_s.refuse_if_new(mend.str());
+}
+
+void SpeedLimit::check_live_wind(const Settings& speed_m_s, const Weather& weather) const {
+  if (speed_m_s.number(0, weather.strongest_wind_m_s()) <= strongest_live_wind_m_s_) return;
+  std::ostringstream mend;
+  mend << "could drive the fire further in a tick than the model can follow; send " << strongest_live_wind_m_s_
+       << " or less, or start a run with a shorter tick_s";
+  speed_m_s.refuse_if_new(mend.str());
+}
+
+Milliseconds SpeedLimit::step_ms(const Weather& weather, const Period& period) {
+  if (steps_ms_.size() > kMostPeriods) forget();
+  Milliseconds& known_ms = steps_ms_[period.start_ms];
+  if (known_ms != 0) return known_ms;
+  const auto [moisture_pct, wind_m_s] = weather.extremes(period);
+  return known_ms = step_ms(fastest(moisture_pct, wind_m_s).speed_m_s);
+}
+
+SpeedLimit::Fastest SpeedLimit::fastest(const ByClass& moisture_pct, double wind_m_s) const {
+  Fastest worst;
+  for (const Ground ground : grounds_) {
+    const auto speed_m_s = [&](std::uint8_t fuel, double ft_min) {
+      return head_m_s(options_, ground, FuelBed(*find_fuel_model(fuel), moisture_pct), {wind_m_s * ft_min, 0});
+    };
+    const double surface_m_s = speed_m_s(ground.fuel, midflame_ft_min(options_, ground));
+    const double crowns_m_s = ground.has_crowns() ? speed_m_s(Crowns::kFuel, in_crowns_ft_min(options_)) : 0;
+    worst = std::ranges::max(worst, {ground, std::max(surface_m_s, Crowns::kSpeedUp * crowns_m_s)}, {},
+                             &Fastest::speed_m_s);
+  }
+  return worst;
+}
+
+Milliseconds SpeedLimit::least_step_ms(const Weather& weather, Tick tick) {
+  const Milliseconds end_ms = options_.start_of(tick + 1);
+  Milliseconds least_ms = kNeverMs;
+  for (Milliseconds at_ms = options_.start_of(tick); at_ms < end_ms; at_ms = weather.next_line_ms(at_ms)) {
+    least_ms = std::min(least_ms, step_ms(weather, weather.at(at_ms)));
+  }
+  return least_ms;
+}
+
+Milliseconds SpeedLimit::step_ms(double fire_m_s) const {
+  const double top_cells_ms = kCatchUp * fire_m_s / options_.cell_m / 1000;
+  return Milliseconds(top_cells_ms > 0 ? std::clamp(1 / top_cells_ms, 1.0, kLongestStep_ms) : kLongestStep_ms);
+}
+
+Milliseconds SpeedLimit::longest_tick_ms(double fire_m_s) const { return Halo::kWidth * step_ms(fire_m_s); }
+
+}  // namespace tickgrid::models::fire

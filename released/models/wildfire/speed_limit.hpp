@@ -1,0 +1,64 @@
+// No cell's fire affects another sooner than it could get there at the top speed. That speed follows from the landscape
+// and the weather, and never from the tick. A tick is refused if the top speed crosses more than a halo in it. So each
+// tile knows of all that can reach it in a tick, and every tick that is accepted gives the same fire
+// (journal/top-speed.md).
+#pragma once
+
+#include <unordered_map>
+
+#include "wildfire/halo.hpp"
+#include "wildfire/landscape.hpp"
+#include "wildfire/weather.hpp"
+
+namespace tickgrid::models::fire {
+
+class SpeedLimit {
+ public:
+  /// Embers outrun the top speed, but take at least so many ticks to start a fire: one takes them to any tile, and one
+  /// brings the reports from around that. A run with a longer tick can have no wind, unless an earlier release began
+  /// it.
+  static constexpr int kTicksOfEmber = 2;
+
+  /// Refuses `tick_s` if it is too long for the forecast.
+  SpeedLimit(const Setup& setup, const Options& options, const Landscape& landscape, const Weather& weather);
+
+  /// Refuses a live wind that is too strong for the tick.
+  void check_live_wind(const Settings& speed_m_s, const Weather& weather) const;
+  /// Likewise for a new forecast, under which a live wind of up to `live_m_s` blows on.
+  void admit_news(const std::map<Milliseconds, Reading>& news, double live_m_s, const Settings& text);
+  /// Likewise for all that holds from when the variation begins, whichever inputs it came from.
+  void check_variation(const Weather& weather, Milliseconds end_ms) const;
+
+  /// How long the top speed takes for a step to any of a cell's eight neighbours.
+  Milliseconds step_ms(const Weather& weather, const Period& period);
+  Milliseconds least_step_ms(const Weather& weather, Tick tick);
+  /// In any weather that the run can have, but no more than a halo's width.
+  std::uint32_t most_steps_in_tick() const { return most_steps_in_tick_; }
+  /// Must be called when a period is added or changed.
+  void forget() { steps_ms_.clear(); }
+
+ private:
+  struct Fastest {
+    Ground ground;
+    double speed_m_s = 0;
+  };
+
+  Fastest fastest(const ByClass& moisture_pct, double wind_m_s) const;
+  Milliseconds step_ms(double fire_m_s) const;
+  Milliseconds longest_tick_ms(double fire_m_s) const;
+  bool has_time_for_embers() const;
+  void check_time_for_embers(const Settings& tick_s, const Weather& weather) const;
+  void lower_live_wind_for(const ByClass& moisture_pct);
+  bool can_follow(const ByClass& moisture_pct, double wind_m_s) const;
+  Milliseconds latest_end_ms(const Weather& weather, Tick ticks) const;
+  void refuse_tick(const Settings& tick_s, Fastest fire) const;
+
+  Options options_;
+  std::vector<Ground> grounds_;
+  bool has_one_tile_;  ///< which no fire can outrun
+  double strongest_live_wind_m_s_;
+  std::uint32_t most_steps_in_tick_ = Halo::kWidth;
+  std::unordered_map<Milliseconds, Milliseconds> steps_ms_;  ///< by the periods' starts
+};
+
+}  // namespace tickgrid::models::fire

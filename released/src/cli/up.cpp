@@ -1,0 +1,246 @@
+#include <fmt/format.h>
+
+#include <csignal>
+#include <future>
+
+#include "cli/display.hpp"
+#include "cli/record_printer.hpp"
+#include "cli/upgrade.hpp"
+#include "cluster/begun_mark.hpp"
+#include "cluster/first_command.hpp"
+#include "cluster/gateway_client.hpp"
+#include "cluster/local_cluster.hpp"
+#include "data/snapshot_links.hpp"
+#include "data/snapshot_series.hpp"
+#include "data/start.hpp"
+#include "os/process.hpp"
+#include "os/signals.hpp"
+
+namespace tickgrid::cli {
+namespace {
+
+constexpr Duration kPollEvery = 100ms;
+constexpr Duration kStatusTimeout = 500ms;
+/// The timeout of each request after an interrupt. It is longer, since no later poll makes up for a slow answer.
+constexpr Duration kShutdownTimeout = 3s;
+/// A stop after an interrupt waits for the sealed ticks, a checkpoint and several syncs in a row.
+constexpr Duration kTimeToStop = 10s;
+/// If the final snapshot depends on it.
+constexpr Duration kTimeToStopForSnapshot = 30s;
+/// How long the gateways stay up after the run, so that clients can receive the end of the tick stream.
+constexpr Duration kLinger = 300ms;
+/// Once the run is over, for the reader of `--json` to take the next record.
+constexpr Duration kReaderPatience = 60s;
+
+Display::Style style_for(const cluster::UpArguments& up) {
+  if (up.json) return Display::Style::none;
+  return is_terminal(stdout) ? Display::Style::panel : Display::Style::lines;
+}
+
+/// Starts a local cluster, and watches it through its gateways until there is a reason to end it.
+class Up {
+ public:
+  Up(const cluster::UpArguments& up, const data::Start& start, Tick last_tick)
+      : up_(up),
+        scenario_(start.scenario),
+        display_(style_for(up), 1s),
+        cluster_(up, scenario_, start.offered, [this](const std::string& text) { display_.notify(text); }),
+        gateways_(cluster_.gateways()),
+        gateway_(gateways_),
+        snapshots_(up.snapshots, true, gateways_, scenario_,
+                   [this](const std::string& text) { display_.notify(text); }),
+        last_tick_(last_tick),
+        status_{.last_tick = last_tick} {}
+
+  int run() {
+    const Path& source = up_.start.from.empty() ? up_.start.scenario : up_.start.from;
+    display_.notify(fmt::format("{} {} in {}; the map is at {}/", cluster_.resumes() ? "resuming" : "starting",
+                                source.empty() ? "the run" : source.string(), up_.dir.string(), gateways_[0].url));
+    // The status is read once before any worker starts, to tell the ticks of this launch from those published earlier.
+    // A tick that was about to be saved will not be published again, so that must be settled too.
+    while (up_.json && cluster_.resumes() && !(refresh() && status_.leader && !status_.save_pending)) {
+      if (const auto signal = signals_.wait(20ms)) return 128 + *signal;
+    }
+    if (up_.json) printer_.emplace(gateways_, status_);
+    cluster_.start_workers();
+    while (true) {
+      if (const auto signal = signals_.wait_for_interrupt(kPollEvery)) return interrupt(*signal);
+      if (printer_ && printer_->reader_is_gone()) return interrupt(SIGPIPE);
+      cluster_.serve_scale_request();
+      refresh();
+      if (status_.ticks_needed > 0) throw UserError(status_.reason);
+      check_pending_upgrade();
+      if (const auto exit_status = ending()) return *exit_status;
+    }
+  }
+
+ private:
+  bool refresh(Duration timeout = kStatusTimeout) {
+    auto status = gateway_.status(timeout);
+    if (status) status_ = std::move(*status);
+    status_.last_tick = last_tick_;
+    display_.show(status_);
+    if (status_.generation > 0 && !std::exchange(has_begun_, true))
+      cluster::write_begun_mark(cluster::begun_mark_in(up_.dir), status_.run,
+                                [this](const std::string& text) { display_.notify(text); });
+    return status.has_value();
+  }
+
+  /// If another build has computed the run, this one is checked in the background. Throws if it fails the check.
+  void check_pending_upgrade() {
+    if (status_.upgrade && !upgrader_.joinable()) {
+      std::packaged_task<void(std::stop_token)> task(
+          [this, status = status_, gateways = gateways_](const std::stop_token& stop) {
+            const supervisor::Notify notify = [this](const std::string& text) { display_.notify(text); };
+            if (up_.start.force_upgrade) return force_upgrade(gateways, status, notify);
+            upgrade_if_same(gateways, status.upgrade.value(), scenario_, notify, stop);
+          });
+      upgraded_ = task.get_future();
+      upgrader_ = std::jthread(std::move(task));
+    }
+    if (upgraded_.valid() && upgraded_.wait_for(0s) == std::future_status::ready) upgraded_.get();
+  }
+
+  std::optional<int> ending() {
+    if (status_.alarmed()) {
+      display_.notify("the run has halted: " + status_.alarm);
+      return 1;
+    }
+    if (!status_.stopped() && !status_.finished()) {
+      if (status_.goes_on()) snapshots_.note_that_run_goes_on(status_);
+      return std::nullopt;
+    }
+    const bool has_snapshot = leave_snapshot();
+    // The run may have been resumed while that was written.
+    if (!is_snapshot_interrupted_ && !up_.snapshots.folder.empty()) refresh(kShutdownTimeout);
+    if (status_.goes_on()) return std::nullopt;
+    if (!status_.stopped() && up_.stay && !is_snapshot_interrupted_) return std::nullopt;
+    if (has_unprinted_records()) return await_reader();
+    if (!status_.finished()) say_how_to_resume();
+    signals_.wait(kLinger);
+    return has_snapshot ? 0 : 1;
+  }
+
+  /// Returns false if the run is to leave a final snapshot, and has not.
+  bool leave_snapshot() {
+    // It may still lack the tick and the inputs that it is to start from.
+    if (!has_begun_ && status_.saved_tick == kNoTick) return true;
+    return snapshots_.conclude({.saved_tick = status_.saved_tick, .run = status_.run}, [this](Duration wait) {
+      return is_snapshot_interrupted_ |= signals_.wait(wait).has_value();
+    });
+  }
+
+  bool has_unprinted_records() const {
+    return printer_ && std::max(printer_->printed(), status_.origin_tick) < status_.saved_tick;
+  }
+
+  /// A slow reader gets every record, but one that has stalled does not keep a cluster up for ever.
+  std::optional<int> await_reader() {
+    if (!reader_has_stalled(kReaderPatience)) return std::nullopt;
+    say_what_is_unprinted();
+    return 1;
+  }
+
+  bool reader_has_stalled(Duration timeout) {
+    const Instant now = std::chrono::steady_clock::now();
+    const Tick printed = printer_ ? printer_->printed() : kNoTick;
+    if (std::exchange(printed_, printed) != printed) printed_at_ = now;
+    return now - printed_at_ >= timeout;
+  }
+
+  void say_what_is_unprinted() {
+    display_.notify(
+        fmt::format("the run is saved through tick {}, but the reader has not taken all its records; "
+                    "`up --stay` serves them at /v1/ticks",
+                    status_.saved_tick));
+  }
+
+  bool owes_snapshot() const { return !up_.snapshots.folder.empty(); }
+
+  bool is_worth_stopping(bool has_answered) const {
+    if (status_.finished()) return false;
+    // The last tick may be saved, with the stores' word on its copies still to come.
+    const bool is_under_way = status_.state == "running" || status_.state == "finished";
+    return (has_answered && is_under_way) || (has_begun_ && !status_.alarmed() && owes_snapshot());
+  }
+
+  /// Unlike a save, a stop leaves no published tick unsaved, which the next build would have to reproduce.
+  void stop_the_run() {
+    display_.notify("saving before it stops");
+    const Instant began = std::chrono::steady_clock::now();
+    const Duration patience = owes_snapshot() ? kTimeToStopForSnapshot : kTimeToStop;
+    // A second signal ends the wait, but not at once, since one interrupt may arrive twice.
+    const auto has_time = [&] {
+      const Duration waited = std::chrono::steady_clock::now() - began;
+      return waited < kShutdownTimeout || (waited < patience && !signals_.wait(0s));
+    };
+    while (true) {
+      if (status_.intent != "stop" && status_.state != "finished")
+        gateway_.post("/v1/stop?keep_pause=true", kShutdownTimeout);
+      refresh(kShutdownTimeout);
+      if (status_.stopped() || status_.finished() || !has_time()) return;
+      std::this_thread::sleep_for(kPollEvery);
+    }
+  }
+
+  /// Handles a signal. It reads the status again first, because a short run can start and finish between two polls.
+  int interrupt(int signal) {
+    if (is_worth_stopping(refresh(kShutdownTimeout))) stop_the_run();
+    const bool is_saved = status_.stopped() || status_.finished();
+    if (!is_saved && owes_snapshot())
+      display_.notify(data::no_final_snapshot(up_.snapshots.folder, "it had not yet stopped"));
+    const bool has_snapshot = is_saved && leave_snapshot();
+    if (!status_.finished()) {
+      say_how_to_resume();
+      return 128 + signal;
+    }
+    while (has_unprinted_records()) {
+      if (!printer_->reader_is_gone() && !reader_has_stalled(kShutdownTimeout) && !signals_.wait(kPollEvery)) continue;
+      say_what_is_unprinted();
+      return 128 + signal;
+    }
+    return has_snapshot ? 0 : 1;
+  }
+
+  void say_how_to_resume() {
+    display_.notify(status_.saved_tick == kNoTick
+                        ? "stopped, with no tick saved"
+                        : fmt::format("stopped; the same command resumes after tick {}", status_.saved_tick));
+  }
+
+  const cluster::UpArguments& up_;
+  const Scenario& scenario_;
+  os::StopSignals signals_;
+  Display display_;
+  /// Destroyed after the cluster, since it may be stuck behind a reader that does not read.
+  std::optional<RecordPrinter> printer_;
+  /// Likewise, since it may be waiting for the gateway.
+  std::jthread upgrader_;
+  std::future<void> upgraded_;
+  cluster::LocalCluster cluster_;
+  const std::vector<net::HttpServer> gateways_;
+  cluster::GatewayClient gateway_;
+  data::SnapshotSeries snapshots_;
+  const Tick last_tick_;
+  cluster::RunStatus status_;
+  bool has_begun_ = false;
+  bool is_snapshot_interrupted_ = false;
+  /// What had been printed when the reader was last seen to get on, after the run's end.
+  std::optional<Tick> printed_;
+  Instant printed_at_;
+};
+
+}  // namespace
+
+int run(const cluster::UpArguments& up, scenario::Models models) {
+  os::raise_descriptor_limit();
+  const data::SnapshotLinks links(up.snapshots.folder, cluster::run_in_begun_mark(cluster::begun_mark_in(up.dir)));
+  const auto is_as_left = [&](const std::string& link) { return links.is_as_it_was_left(link); };
+  const data::Start start = data::Start::read(cluster::start_of_launch(up, is_as_left), up.dir, up.run.ticks, models);
+  if (!up.snapshots.folder.empty()) os::create_writable_folder(up.snapshots.folder);
+  const int exit_status = Up(up, start, cluster::ticks_to_run(start.scenario, up.run.ticks) - 1).run();
+  const bool is_retracted = data::retract_final_if_behind(up.snapshots.folder, up.dir, notify_at_exit);
+  return is_retracted ? std::max(exit_status, 1) : exit_status;
+}
+
+}  // namespace tickgrid::cli

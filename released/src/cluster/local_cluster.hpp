@@ -1,0 +1,101 @@
+// A whole cluster on this machine, on loopback, with everything that it keeps in one folder.
+#pragma once
+
+#include <list>
+
+#include "cluster/arguments.hpp"
+#include "cluster/beginning_folder.hpp"
+#include "cluster/launcher.hpp"
+#include "cluster/worker_layout.hpp"
+#include "etcd/member_proxy.hpp"
+#include "etcd/member_service.hpp"
+#include "net/metrics_relay.hpp"
+#include "net/ports.hpp"
+
+namespace tickgrid::cluster {
+
+/// The files in the folder of an `up`.
+struct RunFolder {
+  static constexpr u32 kEtcdMembers = 3;
+  static constexpr u32 kStores = 3;
+
+  Path path;
+
+  Path etcd(u32 id) const { return path / "etcd" / std::to_string(id); }
+  Path etcd_socket(u32 id) const { return path / "etcd" / ("peer-" + std::to_string(id) + "-clients:0"); }
+  /// The links use them too.
+  Path etcd_credentials() const { return path / "etcd" / "credentials"; }
+  Path store(u32 id) const { return path / "stores" / std::to_string(id); }
+  /// Each store counts as a machine of its own, or no chunk could have three copies.
+  static std::string machine_of_store(u32 id) { return "store-" + std::to_string(id); }
+  /// This file has a line for each gateway.
+  Path gateway_url() const { return path / "gateway.url"; }
+  /// `scale` writes a number of workers here. `up` renames the file, and removes it once it has acted.
+  Path scale_request() const { return path / "scale-request"; }
+  Path taken_scale_request() const { return path / "scale-request.taken"; }
+  /// If `up` could not do as the last request said, a link whose target is the reason.
+  Path scale_refusal() const { return path / "scale-refusal"; }
+
+  /// Throws a UserError unless an `up` is running in it.
+  void require_running() const;
+  std::vector<net::HttpServer> gateways() const;
+  /// Returns the run that the folders of the stores and of etcd's members belong to, or a new identity if none names a
+  /// run. Throws a UserError if they belong to different runs or another scenario, or have been swapped. Changes
+  /// nothing.
+  supervisor::RunIdentity identify(const Scenario& scenario) const;
+  /// Those of etcd's members and of the stores, relative to `path`.
+  std::vector<Path> data_folders() const;
+};
+
+/// What listens on the ports of a local etcd in its members' place.
+struct EtcdGuards {
+  std::list<etcd::MemberProxy> proxies;
+  std::list<net::MetricsRelay> relays;
+};
+
+/// Starts the run's etcd members, and returns how to reach them. Only the folder's owner can do so: the credentials are
+/// new for each launch, and nobody else may read them.
+etcd::EtcdOptions start_local_etcd(const RunFolder& run, const supervisor::RunIdentity& identity, const Path& program,
+                                   etcd::DamagedMember damaged_member, net::PortReservations& ports, EtcdGuards& guards,
+                                   supervisor::Supervisor& supervisor, const supervisor::Notify& notify,
+                                   bool may_refound = false, const std::function<void(std::size_t)>& on_bad_data = {});
+
+class LocalCluster {
+ public:
+  /// Starts every role but the workers. All checks of the arguments and the folder come before any process is started.
+  LocalCluster(const UpArguments& up, const Scenario& scenario, const std::optional<OfferedBeginning>& beginning,
+               supervisor::Notify notify);
+
+  /// Whether the folder already held a run.
+  bool resumes() const { return resumes_; }
+  std::vector<net::HttpServer> gateways() const { return folder_.gateways(); }
+
+  void start_workers() { scale(workers_.count); }
+  void scale(u32 workers);
+  void serve_scale_request();
+
+ private:
+  std::vector<Address> reserve_http();
+  RoleArguments role(u32 id, std::string machine = "local");
+
+  const UpArguments& up_;
+  supervisor::Notify notify_;
+  const WorkerLayout workers_;  ///< at the start
+  Path etcd_program_;
+  RunFolder folder_;
+  os::FolderLock lock_;
+  bool resumes_;
+  supervisor::RunIdentity identity_;
+  net::PortReservations ports_;
+  std::vector<Address> http_;  ///< of each gateway
+  /// The run's name and a part that is new for each launch. A process of another cluster that happens to connect to one
+  /// of our ports is therefore refused.
+  std::string name_;
+  std::vector<Address> coordinators_;
+  u32 next_worker_ = 0;
+  EtcdGuards etcd_guards_;
+  supervisor::Supervisor supervisor_;
+  Launcher launcher_{supervisor_};
+};
+
+}  // namespace tickgrid::cluster

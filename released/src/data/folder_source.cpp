@@ -1,0 +1,171 @@
+#include "data/folder_source.hpp"
+
+#include <fmt/format.h>
+
+#include "data/run_storage.hpp"
+#include "http/record_json.hpp"
+#include "os/folder.hpp"
+#include "protocol/codec.hpp"
+
+namespace tickgrid::data {
+namespace {
+
+std::optional<Bytes> sound_chunk(const protocol::ChunkKey& key, const os::UniqueFd& file) try {
+  const Bytes bytes = os::read_from_disk(file);
+  return chunk_file_damage(key, bytes.span()).empty() ? std::optional(protocol::chunk_in(bytes)) : std::nullopt;
+} catch (const std::system_error&) {
+  return std::nullopt;
+}
+
+/// If the saved tick is not whole, a stale folder's may be, and shortens the replay.
+void add_older_checkpoints(const StoreRemains& remains, std::vector<protocol::Manifest>& checkpoints) {
+  for (const protocol::Testimony& store : remains.testimonies) {
+    const std::string text = protocol::text_of_chain(remains.pieces, store.essentials.saved).value_or("");
+    if (text.empty()) continue;
+    auto manifest = protocol::decode<protocol::Manifest>(text);
+    if (std::ranges::count(checkpoints, manifest.order, &protocol::Manifest::order) == 0)
+      checkpoints.push_back(std::move(manifest));
+  }
+}
+
+/// Adds what the furthest of the stores that keep the manifests has. `saved_tick` is that of the furthest of all.
+void read_catalogue(const StoreRemains& remains, Tick saved_tick, FolderSource::Catalogue& catalogue) {
+  const protocol::Testimony& keeper = *std::ranges::max_element(
+      remains.testimonies, {},
+      [](const protocol::Testimony& one) { return std::pair(one.essentials.history != 0, one.position.index); });
+  std::vector<std::string>& gaps = catalogue.gaps.other;
+  if (keeper.essentials.history == 0) {
+    gaps.emplace_back("none of these stores keeps the manifests; add the folders of the others");
+  } else if (keeper.essentials.saved_tick < saved_tick) {
+    gaps.push_back(
+        fmt::format("the folders that keep the manifests, such as {}, are older than saved tick {}; add a newer one",
+                    keeper.folder, saved_tick));
+  }
+  const auto text_of = [&](u64 chain) -> std::optional<std::string> {
+    if (chain == 0) return std::nullopt;
+    std::optional<std::string> text = protocol::text_of_chain(remains.pieces, chain);
+    if (!text)
+      gaps.push_back(protocol::describe_missing_piece(keeper, protocol::chain_of(remains.pieces, chain).back()));
+    return text;
+  };
+  for (const u64 chain : {keeper.essentials.saved, keeper.essentials.previous}) {
+    if (const auto text = text_of(chain)) catalogue.checkpoints.push_back(protocol::decode<protocol::Manifest>(*text));
+  }
+  if (const auto text = text_of(keeper.essentials.history)) {
+    auto history = protocol::decode<protocol::History>(*text);
+    catalogue.archives = std::move(history.archives);
+    catalogue.run.builds = std::move(history.builds);
+    catalogue.run.origin = history.origin;
+    std::ranges::move(history.kept, std::back_inserter(catalogue.checkpoints));
+  }
+  add_older_checkpoints(remains, catalogue.checkpoints);
+  for (const protocol::Manifest& one : catalogue.checkpoints)
+    catalogue.run.highest_tick = std::max(catalogue.run.highest_tick, one.tick);
+}
+
+}  // namespace
+
+std::unique_ptr<FolderSource> FolderSource::of_run(const Path& dir, scenario::Models models) {
+  const RunStorage storage(dir, models);
+  LogInspection inspection = inspect_sound_log(storage.etcd(), storage.folders());
+  const protocol::RunMetadata& metadata = inspection.log.value().metadata();
+  Catalogue catalogue{
+      .run = excerpt_of(*inspection.log, {}), .archives = metadata.archives, .entries = std::move(inspection.entries)};
+  catalogue.run.run = inspection.run;
+  for (const protocol::Manifest* checkpoint : metadata.checkpoints()) catalogue.checkpoints.push_back(*checkpoint);
+  std::multimap<protocol::ChunkKey, Path> files;
+  for (const auto& [machine, folder] : storage.folders()) files.merge(chunk_files_in(folder));
+  return std::make_unique<FolderSource>(storage.scenario(), std::move(catalogue), std::move(files));
+}
+
+std::unique_ptr<FolderSource> FolderSource::of_stores(StoreRemains remains, const Path& scenario,
+                                                      scenario::Models models) {
+  protocol::Salvage salvage = salvage_inputs(remains.testimonies, remains.pieces);
+  Catalogue catalogue{.run = {.run = salvage.source.provenance.run, .inputs = std::move(salvage.inputs)},
+                      .gaps = {std::move(salvage.doubts)}};
+  read_catalogue(remains, salvage.source.essentials.saved_tick, catalogue);
+  Scenario found = scenario.empty() ? remains.find_scenario(models)
+                                    : scenario::load_scenario(scenario, models, Acceptance::accepted);
+  if (found.fingerprint != remains.run.scenario)
+    throw UserError(
+        fmt::format("{}: is not the scenario with which this run began; name its scenario-copy", scenario.string()));
+  return std::make_unique<FolderSource>(std::move(found), std::move(catalogue), std::move(remains.chunks));
+}
+
+FolderSource::FolderSource(Scenario scenario, Catalogue catalogue, std::multimap<protocol::ChunkKey, Path> files,
+                           std::unique_ptr<os::ScratchFolder> scratch)
+    : scratch_(std::move(scratch)),
+      scenario_(std::move(scenario)),
+      catalogue_(std::move(catalogue)),
+      files_(std::move(files)) {
+  std::ranges::stable_sort(catalogue_.checkpoints, std::greater(), &protocol::Manifest::tick);
+}
+
+std::string FolderSource::open(std::string_view what, std::span<const protocol::ChunkRef> chunks) {
+  std::map<protocol::ChunkKey, std::vector<os::UniqueFd>> copies;
+  for (const protocol::ChunkRef& chunk : chunks) {
+    if (chunk.size == 0 || opened_.contains(key_of(chunk))) continue;
+    std::vector<os::UniqueFd>& files = copies[key_of(chunk)];
+    for (auto [copy, end] = files_.equal_range(key_of(chunk)); copy != end; ++copy)
+      files.push_back(os::open_to_read(copy->second));
+  }
+  std::vector<std::string> missing;
+  for (auto& [key, files] : copies) {
+    const auto sound = std::ranges::find_if(
+        files, [&, &key = key](const os::UniqueFd& file) { return file && sound_chunk(key, file); });
+    if (sound != files.end())
+      opened_.emplace(key, std::move(*sound));
+    else
+      missing.push_back(chunk_file_name(key));
+  }
+  if (missing.empty()) return {};
+  return fmt::format("there is no sound copy of {} of the chunks of {}; add the folder of a store that has {}",
+                     missing.size(), what, missing.front());
+}
+
+protocol::Excerpt FolderSource::excerpt(Tick tick) {
+  protocol::Excerpt found = catalogue_.run;
+  for (const protocol::Manifest& checkpoint : catalogue_.checkpoints) {
+    if (checkpoint.tick > tick) continue;
+    std::vector<protocol::ChunkRef> chunks;
+    std::ranges::transform(checkpoint.chunks, std::back_inserter(chunks), &protocol::CheckpointChunk::ref);
+    std::string gap = open(fmt::format("saved tick {}", checkpoint.tick), chunks);
+    if (gap.empty()) {
+      found.checkpoint = checkpoint;
+      break;
+    }
+    // A replay can start from any earlier tick.
+    if (tick == protocol::kAnyTick)
+      catalogue_.gaps.other.push_back(fmt::format("{}, or compute it again with --tick {}", gap, checkpoint.tick));
+  }
+  return found;
+}
+
+Bytes FolderSource::chunk(const protocol::ChunkRef& ref) {
+  if (auto bytes = sound_chunk(key_of(ref), opened_.at(key_of(ref)))) return *std::move(bytes);
+  throw std::runtime_error(fmt::format("{} can no longer be read", chunk_file_name(key_of(ref))));
+}
+
+std::string FolderSource::records(Tick first, Tick last) {
+  std::string lines;
+  // A tick that was replayed is given its original record.
+  const auto add = [&](const protocol::Entry& entry) {
+    for (const protocol::TickRecord& record : standing_records(catalogue_.run.builds, entry)) {
+      if (record.tick < first || record.tick > last) continue;
+      lines += http::record_json(scenario_.kernel->schema(), record) + '\n';
+      first = record.tick + 1;
+    }
+  };
+  for (const protocol::ArchiveRef& archive : catalogue_.archives) {
+    if (archive.last_tick < first || first > last) continue;
+    if (std::string gap = open("the records of past ticks", {&archive.chunk, 1}); !gap.empty())
+      catalogue_.gaps.other.push_back(std::move(gap));
+    else
+      std::ranges::for_each(protocol::decode<protocol::Archive>(chunk(archive.chunk).text()).entries, add);
+    opened_.erase(key_of(archive.chunk));
+  }
+  std::ranges::for_each(catalogue_.entries, add);
+  return lines;
+}
+
+}  // namespace tickgrid::data

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "data/run_source.hpp"
+#include "data/store_remains.hpp"
+#include "os/scratch_folder.hpp"
+
+namespace tickgrid::data {
+
+/// Reads a run from its stores' folders, and changes nothing in them.
+class FolderSource final : public RunSource {
+ public:
+  /// What the log says, or what the stores keep of it.
+  struct Catalogue {
+    protocol::Excerpt run;
+    std::vector<protocol::Manifest> checkpoints;
+    std::vector<protocol::ArchiveRef> archives;
+    /// Those that follow the archives.
+    std::vector<protocol::Entry> entries;
+    Gaps gaps;
+  };
+
+  /// The folder of an `up`, with its etcd.
+  static std::unique_ptr<FolderSource> of_run(const Path& dir, scenario::Models models);
+  /// Stores' folders alone. `scenario` is needed only if they have no copy of it.
+  static std::unique_ptr<FolderSource> of_stores(StoreRemains remains, const Path& scenario, scenario::Models models);
+
+  /// `scratch` is for files that must last as long as this does.
+  FolderSource(Scenario scenario, Catalogue catalogue, std::multimap<protocol::ChunkKey, Path> files,
+               std::unique_ptr<os::ScratchFolder> scratch = nullptr);
+
+  const Scenario& scenario() const override { return scenario_; }
+  /// Passes over checkpoints that are not whole.
+  protocol::Excerpt excerpt(Tick tick) override;
+  Bytes chunk(const protocol::ChunkRef& ref) override;
+  std::string records(Tick first, Tick last) override;
+  Gaps gaps() const override { return catalogue_.gaps; }
+
+ private:
+  /// Returns what to tell the operator if some have no sound copy.
+  std::string open(std::string_view what, std::span<const protocol::ChunkRef> chunks);
+
+  std::unique_ptr<os::ScratchFolder> scratch_;
+  Scenario scenario_;
+  Catalogue catalogue_;
+  std::multimap<protocol::ChunkKey, Path> files_;
+  /// Sound copies. They stay open, because a live run soon deletes a checkpoint.
+  std::map<protocol::ChunkKey, os::UniqueFd> opened_;
+};
+
+}  // namespace tickgrid::data

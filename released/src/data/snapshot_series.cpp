@@ -1,0 +1,266 @@
+#include "data/snapshot_series.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+#include <future>
+
+#include "base/hash.hpp"
+#include "data/snapshot_index.hpp"
+#include "data/snapshot_links.hpp"
+#include "data/snapshot_source.hpp"
+#include "data/snapshot_writer.hpp"
+#include "data/store_remains.hpp"
+#include "http/views.hpp"
+#include "os/build.hpp"
+
+namespace tickgrid::data {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kHasTakenInput = "it has taken an input since the last one";
+constexpr const char* kHasGoneOn = "the run has gone on, so that end leaves no final snapshot";
+constexpr const char* kDraft = "unfinished";
+constexpr Duration kTendEvery = 1s;
+constexpr Duration kStatusTimeout = 5s;
+constexpr std::size_t kMostProblemBytes = 600;
+constexpr std::size_t kSnapshotsKept = 2;
+/// For the last snapshot to get any further. A network's file system may hide a change for a minute.
+constexpr Duration kPatience = 90s;
+
+/// The earliest possible time if it is not there.
+fs::file_time_type changed_at(const Path& path) {
+  std::error_code absent;
+  return fs::last_write_time(path, absent);
+}
+
+/// Two snapshots with the same name are the same.
+std::string name_of(const protocol::Excerpt& excerpt, const Scenario& scenario) {
+  u64 rest = hash_pair(hash_pair(excerpt.builds.size(), excerpt.is_paused ? 1 : 0), scenario.ticks);
+  for (const protocol::RefusedInput& refused : excerpt.refused_inputs) rest = hash_pair(rest, refused.hash);
+  return fmt::format("{}{}-inputs-{}-{:08x}", snapshot_prefix(http::name_of(excerpt.run)),
+                     excerpt.checkpoint ? std::to_string(excerpt.checkpoint->tick) : "none", excerpt.inputs.size(),
+                     u32(rest));
+}
+
+/// A writer tries again if this fails.
+void remove_links(const std::vector<Path>& links) {
+  std::error_code failed;
+  for (const Path& link : links) {
+    if (fs::remove(link, failed)) ::fsync(os::open_to_read(link.parent_path()).get());
+  }
+}
+
+std::optional<Tick> tick_in(const Path& snapshot) try {
+  const boost::json::value tick = read_index(snapshot).at("tick");
+  return tick.is_null() ? kNoTick : tick.as_int64();
+} catch (const UserError&) {
+  return std::nullopt;
+}
+
+bool is_sound(const Path& snapshot) try {
+  check_snapshot_files(snapshot);
+  return true;
+} catch (const UserError&) {
+  return false;
+}
+
+/// The snapshots of other runs are left alone.
+void remove_older(const Path& folder, std::string_view run, std::string_view newest) {
+  std::vector<Path> older;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(snapshot_prefix(run)) && name != newest) older.push_back(entry);
+  }
+  std::ranges::sort(older, std::greater(), changed_at);
+  for (std::size_t n = kSnapshotsKept - 1; n < older.size(); ++n) fs::remove_all(older[n]);
+}
+
+}  // namespace
+
+void remove_ends(const Path& folder, const std::string& run, std::size_t least_inputs) {
+  SnapshotLinks(folder, run).remove_ends(least_inputs);
+}
+
+std::string no_final_snapshot(const Path& folder, std::string_view cause) {
+  return fmt::format("the run has left no final snapshot in {}, so keep its disks: {}", folder.string(), cause);
+}
+
+SnapshotSeries::SnapshotSeries(cluster::SnapshotOptions options, bool is_writer, std::vector<net::HttpServer> gateways,
+                               const Scenario& scenario, supervisor::Notify notify)
+    : options_(std::move(options)),
+      is_writer_(is_writer),
+      gateways_(std::move(gateways)),
+      scenario_(scenario),
+      notify_(std::move(notify)) {}
+
+void SnapshotSeries::note_that_run_goes_on(const cluster::RunStatus& status) {
+  if (options_.folder.empty() || !std::exchange(may_have_final_, false)) return;
+  conclusion_.reset();
+  remove_links(SnapshotLinks(options_.folder, status.run).false_ends(status));
+  if (is_writer_) writer_ = std::jthread([this, status](const std::stop_token& stop) { tend(status, stop); });
+}
+
+void SnapshotSeries::tend(const cluster::RunStatus& run, const std::stop_token& stop) {
+  const SnapshotLinks links(options_.folder, run.run);
+  cluster::GatewayClient gateway(gateways_);
+  const Duration every = cluster::from_seconds(options_.every_s);
+  Instant due = every > 0s ? std::chrono::steady_clock::now() + every : Instant::max();
+  std::string problem;
+  while (supervisor::sleep_for(std::min(due - std::chrono::steady_clock::now(), kTendEvery), stop)) {
+    // The folder may be mounted at any time. The status is read after the links, since the run may just have ended.
+    if (const std::vector<Path> ends = links.false_ends(run); !ends.empty()) {
+      if (const auto status = gateway.brief_status(kTendEvery); status && status->goes_on()) remove_links(ends);
+    }
+    const bool is_due = std::chrono::steady_clock::now() >= due;
+    if (is_due) {
+      // Another machine may have written one meanwhile.
+      const auto now = std::chrono::file_clock::now();
+      const Duration left = std::clamp(changed_at(links.own(SnapshotLinks::kLatest)), now - every, now) + every - now;
+      try {
+        if (left > 0s || write(std::nullopt, stop)) problem.clear();
+      } catch (const std::exception& error) {
+        problem = error.what();
+        if (!stop.stop_requested()) notify_("a snapshot has failed, and the run goes on: " + problem);
+      }
+      due = std::chrono::steady_clock::now() + (left > 0s ? left : every);
+    }
+    if (is_due || !problem.empty()) tell_gateways(problem, stop);
+  }
+}
+
+void SnapshotSeries::tell_gateways(std::string_view problem, const std::stop_token& stop) const {
+  const std::string text = boost::urls::encode(problem.substr(0, kMostProblemBytes), boost::urls::unreserved_chars);
+  for (const net::HttpServer& gateway : gateways_)
+    net::HttpClient(gateway).post("/v1/snapshot/problem?text=" + text, kTendEvery, stop);
+}
+
+bool SnapshotSeries::write(std::optional<End> end, const std::stop_token& stop) {
+  const Path folder = os::create_writable_folder(options_.folder);
+  std::optional<os::FolderLock> lock;
+  try {
+    lock.emplace(folder);
+  } catch (const os::FolderInUse&) {
+    return false;
+  }
+  GatewaySource source(gateways_, scenario_, [&] { return stop.stop_requested(); });
+  protocol::Excerpt newest = source.excerpt(protocol::kAnyTick);
+  if (end && (newest.checkpoint ? newest.checkpoint->tick : kNoTick) < end->saved_tick) return false;
+  const bool awaits_upgrade = !newest.builds.empty() && newest.builds.back().id != os::build_id();
+  const SnapshotLinks links(folder, http::name_of(newest.run), awaits_upgrade);
+  std::optional<FinalReservation> reservation;
+  if (end) {
+    reservation.emplace(links);
+    newest = source.excerpt(protocol::kAnyTick);
+  }
+  if (!is_sound(folder / name_of(newest, scenario_))) {
+    // What an interrupted attempt has left is of an older tick.
+    fs::remove_all(folder / kDraft);
+    newest = write_snapshot(source, std::nullopt, os::create_private_folder(folder / kDraft));
+    fs::remove_all(folder / name_of(newest, scenario_));
+    fs::rename(folder / kDraft, folder / name_of(newest, scenario_));
+    notify_(fmt::format("wrote the snapshot {}", (folder / name_of(newest, scenario_)).string()));
+  }
+  links.set_latest(name_of(newest, scenario_));
+  if (end) {
+    if (!has_ended_on(newest, *end, source)) return false;
+    // A run can go on without a word from any gateway.
+    if (!reservation->redeem(name_of(newest, scenario_)) || !has_ended_on(newest, *end, source)) {
+      remove_links(links.false_ends({}));
+      return false;
+    }
+    final_link_ = links.find(SnapshotLinks::kFinal);
+  }
+  remove_older(folder, http::name_of(newest.run), name_of(newest, scenario_));
+  return true;
+}
+
+bool SnapshotSeries::has_ended_on(const protocol::Excerpt& written, const End& end, GatewaySource& source) {
+  const std::optional<cluster::RunStatus> status = cluster::GatewayClient(gateways_).brief_status(kStatusTimeout);
+  if (!status || status->run != http::name_of(written.run)) return true;  // Its gateways have gone.
+  protocol::Excerpt now = source.excerpt(protocol::kAnyTick);
+  // A run that has ended refuses inputs for as long as they come.
+  now.refused_inputs = written.refused_inputs;
+  // The status alone would not tell this from a gateway that has yet to hear of the end.
+  const bool is_further = status->tick > end.saved_tick || now.inputs.size() > written.inputs.size();
+  if (is_further && status->goes_on() && status->intent != "stop") is_undone_ = true;
+  return !is_undone_ && name_of(now, scenario_) == name_of(written, scenario_);
+}
+
+bool SnapshotSeries::is_of(const End& end, const char* link) const try {
+  const Path own = end.run.empty() ? options_.folder / link : SnapshotLinks(options_.folder, end.run).find(link);
+  return tick_in(own) == end.saved_tick && !os::FolderLock::is_held(options_.folder);
+} catch (const UserError&) {
+  return false;
+}
+
+bool SnapshotSeries::write_final(const End& end, const std::stop_token& stop) try {
+  fs::file_time_type progress = fs::file_time_type::min();
+  Instant progressed_at = std::chrono::steady_clock::now();
+  while (is_writer_ ? !write(end, stop) : !is_of(end, SnapshotLinks::kFinal)) {
+    if (is_undone_) throw std::runtime_error(kHasGoneOn);
+    if (!is_writer_ && is_of(end, SnapshotLinks::kWithdrawn)) throw std::runtime_error(kHasTakenInput);
+    const Instant now = std::chrono::steady_clock::now();
+    if (const auto at = changed_at(options_.folder / kDraft / kChunksFolder); std::exchange(progress, at) != at)
+      progressed_at = now;
+    if (now > progressed_at + std::min(kPatience, end.patience))
+      throw std::runtime_error("no machine is writing it; do all share that folder?");
+    if (!supervisor::sleep_for(500ms, stop)) throw std::runtime_error("interrupted");
+  }
+  return true;
+} catch (const std::exception& error) {
+  // Another writer has been quicker, and the gateways have gone.
+  if (is_of(end, SnapshotLinks::kFinal)) return true;
+  notify_(is_undone_ ? kHasGoneOn : no_final_snapshot(options_.folder, error.what()));
+  return false;
+}
+
+bool SnapshotSeries::conclude(const End& end, const std::function<bool(Duration)>& is_interrupted,
+                              const std::function<bool()>& is_undone) {
+  if (options_.folder.empty()) return true;
+  if (std::error_code absent; !final_link_.empty() && !fs::is_symlink(final_link_, absent)) {
+    final_link_.clear();
+    conclusion_.reset();
+  }
+  if (std::exchange(concluded_tick_, end.saved_tick) == end.saved_tick && conclusion_) return *conclusion_;
+  writer_ = {};
+  may_have_final_ = true;
+  conclusion_.reset();
+  is_undone_ = false;
+  std::stop_source stop;
+  auto outcome = std::async(std::launch::async, [&] { return write_final(end, stop.get_token()); });
+  while (outcome.wait_for(0s) != std::future_status::ready) {
+    if (is_undone && is_undone()) is_undone_ = true;
+    if (is_interrupted(20ms) || is_undone_) stop.request_stop();
+  }
+  return is_undone_ ? outcome.get() : conclusion_.emplace(outcome.get());
+}
+
+std::string run_witnessed_in(const Path& store) {
+  const Bytes file = Bytes::copy_of(os::read_file(store / protocol::kWitnessFile).value_or(""));
+  const std::optional<protocol::Provenance> provenance = protocol::provenance_in_witness_file(file.span());
+  return provenance && provenance->run != protocol::RunId{} ? http::name_of(provenance->run) : "";
+}
+
+bool retract_final_if_behind(const Path& folder, const Path& store, const supervisor::Notify& notify) try {
+  if (folder.empty()) return false;
+  const StoreRemains remains = StoreRemains::read({&store, 1});
+  const protocol::Salvage witnessed = salvage_inputs(remains.testimonies, remains.pieces);
+  const SnapshotLinks links(folder, http::name_of(witnessed.source.provenance.run));
+  const Path own = links.own(SnapshotLinks::kFinal);
+  std::error_code absent;
+  const Path link = fs::is_symlink(own, absent) ? own : folder / SnapshotLinks::kFinal;
+  if (read_index(link).at("run").as_string() != http::name_of(witnessed.source.provenance.run)) return false;
+  const bool has_inputs = witnessed.inputs.size() <= read_index(link).at("inputs").to_number<std::size_t>();
+  if (has_inputs && witnessed.source.essentials.saved_tick <= tick_in(link)) return false;
+  links.withdraw_final();
+  notify(no_final_snapshot(folder, has_inputs ? "it has saved a later tick since the last one" : kHasTakenInput));
+  return true;
+} catch (const UserError&) {
+  return false;  // There is no final snapshot, or this machine has witnessed nothing.
+}
+
+}  // namespace tickgrid::data

@@ -1,0 +1,63 @@
+#include "data/snapshot_source.hpp"
+
+#include <fmt/format.h>
+
+#include "cluster/beginning_folder.hpp"
+#include "data/progress.hpp"
+#include "data/snapshot_index.hpp"
+#include "protocol/codec.hpp"
+
+namespace tickgrid::data {
+boost::json::object check_snapshot_files(const Path& folder) {
+  boost::json::object index = read_index(folder);
+  const boost::json::object& files = index.at("files").as_object();
+  Progress progress("checking the snapshot", files.size());
+  for (const auto& [name, listed] : files) {
+    const Path path = folder / std::string_view(name);
+    const os::UniqueFd file = os::open_to_read(path);
+    if (!file || listed != describe_file(os::map_file(file).text()))
+      throw UserError(
+          fmt::format("{}: is {}; copy the snapshot again", path.string(), file ? "damaged" : "missing or unreadable"));
+    progress.add(1);
+  }
+  return index;
+}
+
+SnapshotSource::SnapshotSource(const Path& folder, scenario::Models models)
+    : folder_(std::filesystem::weakly_canonical(folder)),
+      index_(check_snapshot_files(folder_)),
+      scenario_(scenario::load_scenario(scenario::scenario_copy_in(folder_), models)) {}
+
+void SnapshotSource::require_complete() const {
+  const auto [in_inputs, other] = gaps();
+  if (in_inputs.empty() && other.empty()) return;
+  throw UserError(
+      fmt::format("{}; take it again from more stores' folders, or say --accept-incomplete if those are gone",
+                  in_inputs.empty() ? other.front() : in_inputs.front()));
+}
+
+Path SnapshotSource::chunks_folder() const { return folder_ / kChunksFolder; }
+
+protocol::Excerpt SnapshotSource::excerpt(Tick tick) {
+  auto found = protocol::decode<protocol::Excerpt>(os::read_required_file(folder_ / kExcerptFile));
+  found.highest_tick = found.checkpoint ? found.checkpoint->tick : kNoTick;
+  if (found.highest_tick > tick) found.checkpoint.reset();
+  return found;
+}
+
+Bytes SnapshotSource::chunk(const protocol::ChunkRef& ref) { return cluster::read_chunk(chunks_folder(), ref); }
+
+std::string SnapshotSource::records(Tick first, Tick last) {
+  return std::string(select_records(os::read_required_file(folder_ / kRecordsFile), first, last));
+}
+
+RunSource::Gaps SnapshotSource::gaps() const {
+  const std::string name = folder_ / kIndexFile;
+  if (index_.at("has_every_input") != true)
+    return {.in_inputs = {name + ": the snapshot is incomplete, and may lack acknowledged inputs"}};
+  if (index_.at("complete") != true)
+    return {.other = {name + ": the snapshot is incomplete, and lacks the saved tick or some records"}};
+  return {};
+}
+
+}  // namespace tickgrid::data

@@ -1,0 +1,16 @@
+// The only code that knows the format of etcd's database.
+#pragma once
+
+#include <map>
+
+#include "os/files.hpp"
+
+namespace tickgrid::etcd {
+
+/// The last entry of Raft's log that the database claims to have applied, which etcd calls its consistent index. It is
+/// 0 if that cannot be read, for whatever reason. etcd must not be running.
+u64 read_applied_index(const Path& database);
+/// Of the members that it lists, by their ids. There are none if that cannot be read.
+std::map<u64, std::string> read_peer_urls(const Path& database);
+
+}  // namespace tickgrid::etcd

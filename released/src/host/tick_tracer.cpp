@@ -1,0 +1,100 @@
+#include "host/tick_tracer.hpp"
+
+#include <fmt/format.h>
+
+#include <cstdlib>
+#include <fstream>
+
+#include "os/log.hpp"
+#include "os/threads.hpp"
+
+namespace tickgrid::host {
+namespace {
+
+constexpr Tick kRowsPerLine = 10;
+constexpr Duration kUnit = 100us;
+/// More than two machines' clocks drift apart in a tick.
+constexpr Duration kDriftPerMarker = 10us;
+
+Instant wall_time() { return std::chrono::steady_clock::now(); }
+
+Duration running_time() { return wall_time().time_since_epoch() - os::time_not_running(); }
+
+}  // namespace
+
+bool TickTracer::is_wanted() { return std::getenv("TICKGRID_TRACE_TICKS") != nullptr; }
+
+TickTracer::Clocks TickTracer::Clocks::of_this_thread() {
+  i64 running_ns = 0;
+  i64 preempted_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> running_ns >> preempted_ns;
+  return {wall_time(), running_time(), Duration(preempted_ns)};
+}
+
+void TickTracer::note_arrival(Instant now, const protocol::Event& event) {
+  const auto* received = std::get_if<protocol::Received>(&event);
+  const auto* frame = received != nullptr ? std::get_if<protocol::Frame>(&received->message) : nullptr;
+  if (frame == nullptr || !frame->stamp) return;
+  const Instant sent_at(frame->stamp->sent_at);
+  Duration& quickest = quickest_.try_emplace(frame->sender, now - sent_at).first->second;
+  quickest = std::min(quickest + kDriftPerMarker, now - sent_at);
+  last_markers_[frame->tick] = {frame->sender, sent_at, now, now - sent_at - quickest};
+}
+
+void TickTracer::note_effects(Instant now, protocol::Effects& effects) {
+  for (const protocol::Send& send : effects.sends) {
+    const auto* frame = std::get_if<protocol::Frame>(&send.message);
+    if (frame == nullptr) continue;
+    ++row_.frames;
+    (frame->ships_tiles ? row_.tile_bytes : row_.bytes) += frame->payload_bytes();
+    if (!frame->stamp || frame->tick < row_.tick) continue;
+    row_.last_sent_at = Instant(frame->stamp->sent_at);
+    if (std::exchange(row_.tick, frame->tick) == kNoTick) row_.first_sent_at = row_.last_sent_at;
+    row_.before_last_sent = last_markers_[frame->tick];
+    is_writing_markers_ = true;
+  }
+  for (protocol::JobRequest& request : effects.jobs) {
+    if (request.job.name == "step") begin_row(now, request.job);
+  }
+}
+
+void TickTracer::note_written() {
+  if (std::exchange(is_writing_markers_, false)) row_.written_at = wall_time();
+}
+
+void TickTracer::begin_row(Instant now, Job& job) {
+  const Duration loop_time = running_time();
+  if (row_.step && row_.tick != kNoTick) log_row(loop_time - row_.loop_time_before);
+  is_writing_markers_ = false;
+  row_ = {.submitted_at = now, .loop_time_before = loop_time, .step = std::make_shared<Step>()};
+  const auto reading = [step = row_.step](Clocks Step::*clocks) {
+    return serial_stage([step, clocks](const JobThread&) {
+      const std::lock_guard lock(step->mutex);
+      (*step).*clocks = Clocks::of_this_thread();
+    });
+  };
+  // The last stage hands over the outcome, upon which the markers leave.
+  job.stages.insert(job.stages.end() - 1, reading(&Step::ended));
+  job.stages.insert(job.stages.begin(), reading(&Step::began));
+}
+
+void TickTracer::log_row(Duration loop_time) {
+  const std::lock_guard lock(row_.step->mutex);
+  const auto& [mutex, began, ended] = *row_.step;
+  const auto since = [&](Instant at) { return at == Instant{} ? 0 : (at - row_.submitted_at) / kUnit; };
+  auto out = std::back_inserter(rows_);
+  fmt::format_to(out, "{} {} {} {} {} {} {} {} {}", row_.tick, row_.submitted_at.time_since_epoch() / kUnit,
+                 since(began.wall), since(ended.wall), (ended.running - began.running) / kUnit,
+                 (ended.preempted - began.preempted) / kUnit, since(row_.first_sent_at), since(row_.last_sent_at),
+                 since(row_.written_at));
+  for (const Marker& marker : {row_.before_last_sent, last_markers_[row_.tick]}) {
+    fmt::format_to(out, " {} {} {} {}", raw(marker.sender), marker.sent_at.time_since_epoch() / kUnit,
+                   since(marker.arrived_at), marker.delay / kUnit);
+  }
+  fmt::format_to(out, " {} {} {} {};", loop_time / kUnit, row_.frames, row_.bytes / KiB, row_.tile_bytes / KiB);
+  last_markers_.erase(last_markers_.begin(), last_markers_.upper_bound(row_.tick));
+  if (row_.tick % kRowsPerLine == 0)
+    os::write_log(protocol::LogEvent::Level::info, "ticks_traced", std::exchange(rows_, {}));
+}
+
+}  // namespace tickgrid::host

@@ -1,0 +1,61 @@
+#include "net/links/common.hpp"
+
+#include <fmt/format.h>
+#include <netinet/ip.h>
+#include <netinet/tcp.h>
+
+#include "net/links/same_machine.hpp"
+#include "os/log.hpp"
+
+namespace tickgrid::net {
+namespace {
+
+/// TCP_RTO_MIN_US, of Linux 6.15, which Debian 12's headers lack.
+constexpr int kTcpRtoMinUs = 45;
+/// For each thread, so that a machine queues as much whether its cores are one worker or many.
+constexpr int kBulkSendBufferBytes = 64 * KiB;
+
+/// The receiving end needs the short timeout too, because it caps how long an acknowledgement is delayed.
+void tune_either_end(Tcp::socket& socket, std::chrono::seconds probe_every) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, 20ms / 1us);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(probe_every.count()));
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, static_cast<int>(probe_every.count()));
+}
+
+}  // namespace
+
+std::unique_ptr<Channel> LinkCommon::make_channel(Tcp::socket& socket, Channel::End end) const {
+  if (!tls) return make_plain_channel(socket.native_handle());
+  return make_tls_channel(socket.native_handle(), tls, end);
+}
+
+void LinkCommon::note_refusal(std::string_view direction, std::string_view peer, const Refusal& refusal) {
+  ++refusals;
+  os::write_log_rate_limited(protocol::LogEvent::Level::warning, "link_refused",
+                             fmt::format("the link {} {}: {}", direction, peer, refusal.what()));
+}
+
+void tune_dialled(Tcp::socket& socket, protocol::Lane lane) {
+  tune_either_end(socket, 1s);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, protocol::kLinkSilenceTimeout / 1ms);
+  // Its port may be one on which a process that is starting again wants to listen.
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (lane == protocol::Lane::bulk) set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_CLASS_CS1 | IPTOS_THROUGHPUT);
+}
+
+/// Within a machine there is no queue to keep short, so pacing and a small buffer would only cost processor time.
+void tune_connected(Tcp::socket& socket, protocol::Lane lane, u32 threads) {
+  if (lane != protocol::Lane::bulk) return;
+  if (!stays_on_machine(socket)) return set_option(socket, SOL_SOCKET, SO_SNDBUF, kBulkSendBufferBytes * int(threads));
+  constexpr std::string_view kCheapest = "reno";
+  ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kCheapest.data(), kCheapest.size());
+}
+
+void tune_accepted(Tcp::socket& socket) {
+  tune_either_end(socket, 20s);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
+}
+
+}  // namespace tickgrid::net

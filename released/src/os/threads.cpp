@@ -1,0 +1,33 @@
+#include "os/threads.hpp"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <ctime>
+
+namespace tickgrid::os {
+
+std::thread start_background_thread(std::function<void()> work) {
+  sigset_t all;
+  sigset_t before;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_SETMASK, &all, &before);
+  std::thread thread(std::move(work));
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return thread;
+}
+
+Duration time_not_running() {
+  timespec running{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &running);
+  return std::chrono::steady_clock::now().time_since_epoch() - std::chrono::seconds(running.tv_sec) -
+         std::chrono::nanoseconds(running.tv_nsec);
+}
+
+void lower_thread_priority(int niceness) {
+  // On Linux, each thread has a priority of its own.
+  ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, ::gettid()) + niceness);
+}
+
+}  // namespace tickgrid::os

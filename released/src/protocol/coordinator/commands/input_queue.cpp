@@ -1,0 +1,285 @@
+#include "protocol/coordinator/commands/input_queue.hpp"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "base/hash.hpp"
+#include "base/utf8.hpp"
+#include "protocol/memory/inputs.hpp"
+
+namespace tickgrid::protocol {
+namespace {
+
+using Outcome = CommandReply::Outcome;
+
+constexpr std::size_t kMostWaiting = 256;
+/// A batch goes into one entry of the log, and the next seal waits until etcd has that.
+constexpr u64 kEnoughBatchBytes = 256 * KiB;
+constexpr u64 kSmallInputBytes = 4 * KiB;
+/// A wildfire takes about this long to add a perimeter to its model, and to apply it.
+constexpr Duration kTickTimePerByte = 2us;
+/// Seals and orders queue behind these, once for each worker that shares a link.
+constexpr u64 kMostUndeliveredBytes = 1 * MiB;
+constexpr std::size_t kMostReasonBytes = 600;
+/// Twice the size at which the log is archived.
+constexpr u64 kOverdueLogBytes = 4 * MiB;
+constexpr std::size_t kFewRefusals = 1024;
+constexpr std::size_t kMostRefusals = 32'768;
+/// A planned input is scheduled this far beyond the horizon, so that it is witnessed before a seal has to wait for
+/// that. A live input that comes meanwhile is bound no earlier.
+constexpr Tick kPlannedLeadTicks = 3;
+constexpr auto kRunIsEnding = "the run takes no new input while it is stopped, or its machines are leaving";
+
+bool is_large(const Command::AddInput& input) { return input.json.size() > kSmallInputBytes; }
+
+u64 hash_of(std::string_view key, std::string_view json) { return hash_pair(hash_text(key), hash_text(json)); }
+
+CommandReply repeat(Tick tick, bool is_same_input) {
+  if (is_same_input) return {.tick = tick};
+  return {.outcome = Outcome::conflict, .detail = "this Idempotency-Key was used for another input"};
+}
+
+/// Whether refusals are piling up in etcd, because the stores take no archive of the log.
+bool refusals_fill(const StoredLog& log) {
+  const std::vector<RefusedInput>& refusals = log.state().metadata().refused_inputs;
+  return log.bytes_after_base() >= kOverdueLogBytes && refusals.size() > kFewRefusals &&
+         refusals.rbegin()[kFewRefusals].entry > log.base().position.index;
+}
+
+}  // namespace
+
+InputQueue::InputQueue(const LeaderContext& context, const LogLossGuard& loss_guard, LeaderModel& model)
+    : context_(context), loss_guard_(loss_guard), model_(model), job_(context.effects) {
+  follow_log();
+}
+
+std::optional<CommandReply> InputQueue::submit(const Command::AddInput& input, LogIndex log_end, bool is_run_ending) {
+  // Its key may be among those that the founding brings.
+  if (context_.awaits_founding()) return std::nullopt;
+  if (const Inherited* first = find_inherited(input.key))
+    return repeat(first->tick, first->json == hash_text(input.json));
+  if (const auto logged = logged_.find(input.key); logged != logged_.end()) {
+    // An input is acknowledged only once it is witnessed, so that its loss by etcd would be noticed.
+    if (logged->second >= context_.metadata().witnessed.inputs) return std::nullopt;
+    const Input& first = context_.schedule().inputs()[logged->second];
+    return repeat(first.tick, first.json == input.json);
+  }
+  if (!is_waiting(input.key)) {
+    if (const RefusedInput* refused = find_refusal(input)) return tell(*refused, log_end);
+    if (is_run_ending) return CommandReply{.outcome = Outcome::unavailable, .detail = kRunIsEnding};
+    // Any input may be refused, so none is taken while there is nowhere to put that.
+    if (refusing_.size() >= kFewRefusals || refusals_fill(context_.log)) return std::nullopt;
+    if (waiting_.size() >= kMostWaiting)
+      return CommandReply{.outcome = Outcome::unavailable, .detail = "too many inputs are waiting"};
+    waiting_.push_back(input);
+  }
+  // A finished run may have no workers whose room could be weighed. It takes no input, but still tells a bad one from a
+  // late one.
+  if (context_.state().saved_tick() >= context_.last_tick()) start_job(context_.last_tick() + 1, {});
+  return std::nullopt;
+}
+
+const InputQueue::Inherited* InputQueue::find_inherited(const std::string& key) {
+  if (!inherited_) {
+    inherited_.emplace();
+    const auto inherit = [&](const Input& input) {
+      if (is_planned(input) && !clients_key(input).empty())
+        inherited_->emplace(clients_key(input), Inherited{input.tick, hash_text(input.json)});
+    };
+    std::ranges::for_each(context_.schedule().inputs(), inherit);
+    std::ranges::for_each(context_.metadata().planned_inputs, inherit);
+  }
+  const auto found = inherited_->find(key);
+  return found != inherited_->end() ? &found->second : nullptr;
+}
+
+bool InputQueue::is_waiting(const std::string& key) const {
+  return std::ranges::count(waiting_, key, &Command::AddInput::key) > 0 ||
+         (batch_ && std::ranges::count(batch_->inputs, key, &Input::key) > 0);
+}
+
+const RefusedInput* InputQueue::find_refusal(const Command::AddInput& input) const {
+  const u64 hash = hash_of(input.key, input.json);
+  for (const auto* refusals : {&context_.metadata().refused_inputs, &refusing_}) {
+    const auto found = std::ranges::find(*refusals, hash, &RefusedInput::hash);
+    if (found != refusals->end()) return &*found;
+  }
+  return nullptr;
+}
+
+std::optional<CommandReply> InputQueue::tell(const RefusedInput& refused, LogIndex log_end) const {
+  if (refused.entry == LogIndex{} && context_.metadata().refused_inputs.size() >= kMostRefusals) {
+    return CommandReply{.outcome = Outcome::unavailable,
+                        .detail = fmt::format("{}; the run has refused {} inputs, and can make no more refusals final",
+                                              refused.reason, kMostRefusals)};
+  }
+  if (refused.entry == LogIndex{} || !loss_guard_.is_witnessed(refused.entry)) return std::nullopt;
+  CommandReply reply{.outcome = refused.is_invalid ? Outcome::invalid : Outcome::conflict,
+                     .detail = refused.reason.empty() ? "the input is refused" : refused.reason};
+  if (refused.entry <= log_end) reply.detail += "; this Idempotency-Key keeps that answer, so try again with another";
+  return reply;
+}
+
+void InputQueue::propose_refusals(Entry& entry) {
+  std::erase_if(refusing_, [](const RefusedInput& refused) { return refused.entry != LogIndex{}; });
+  // The log never forgets a refusal. Once it is full, the latest are kept here, for their clients to hear why.
+  if (context_.metadata().refused_inputs.size() >= kMostRefusals) {
+    if (refusing_.size() > kFewRefusals / 2) refusing_.erase(refusing_.begin(), refusing_.end() - kFewRefusals / 2);
+    return;
+  }
+  for (RefusedInput& refused : refusing_) {
+    refused.entry = successor(context_.state().position().index);
+    entry.metadata.emplace_back(refused);
+  }
+}
+
+/// After a rollback the horizon is lower than ticks that have been published, and those must stay as they were.
+Tick InputQueue::earliest_tick(Tick horizon) const {
+  const std::vector<Input>& inputs = context_.schedule().inputs();
+  return std::max({horizon + 1, context_.must_reach() + 1, inputs.empty() ? 0 : inputs.back().tick});
+}
+
+void InputQueue::vet_next(const Entry& entry, std::span<const RangeLoad> known_load) {
+  // The room is worked out from the log, so that must first have the inputs of this entry.
+  if (waiting_.empty() || batch_ || find_change<Input>(entry.schedule) != nullptr) return;
+  const Seal* seal = find_change<Seal>(entry.schedule);
+  if (const std::optional<InputBudget> room = find_input_budget(context_, known_load))
+    start_job(earliest_tick(seal != nullptr ? seal->horizon : context_.schedule().horizon()), *room,
+              !are_workers_backlogged());
+}
+
+Tick InputQueue::tick_with_room(Tick tick) const {
+  if (context_.options.period == Duration{} || tick >= context_.last_tick()) return tick;
+  Duration taken{};
+  for (const std::vector<Input>* inputs : {&context_.schedule().inputs(), &batch_->inputs}) {
+    for (auto input = inputs->rbegin(); input != inputs->rend() && input->tick == tick; ++input)
+      taken += kTickTimePerByte * std::ssize(input->json);
+  }
+  return taken < context_.options.period / 2 ? tick : tick + 1;
+}
+
+bool InputQueue::are_workers_backlogged() {
+  LogIndex delivered = context_.state().position().index;
+  for (const Member& member : *context_.schedule().newest().roster) {
+    if (const WorkerHeartbeat* heartbeat = context_.current_heartbeat(member))
+      delivered = std::min(delivered, heartbeat->position.index);
+  }
+  undelivered_.erase(undelivered_.begin(), undelivered_.upper_bound(delivered));
+  u64 bytes = 0;
+  for (const u64 of_entry : undelivered_ | std::views::values) bytes += of_entry;
+  return bytes >= kMostUndeliveredBytes;
+}
+
+void InputQueue::start_job(Tick earliest, const InputBudget& room, bool takes_large) {
+  const auto may_go = [&](const Command::AddInput& input) { return takes_large || !is_large(input); };
+  if (batch_ || !model_.newest() || std::ranges::none_of(waiting_, may_go)) return;
+  std::ranges::stable_partition(waiting_, may_go);
+  const Tick last_tick = context_.last_tick();
+  Tick tick = std::max(earliest, std::min(earliest + margin_, last_tick));
+  const std::vector<Input>& planned = context_.metadata().planned_inputs;
+  batch_ = {.generation = context_.schedule().generation(), .tick = tick, .earliest = earliest};
+  for (u64 bytes = 0; !waiting_.empty() && may_go(waiting_.front()) && bytes < kEnoughBatchBytes;
+       waiting_.pop_front()) {
+    Command::AddInput& next = waiting_.front();
+    const Tick own_tick = is_large(next) ? tick_with_room(tick) : tick;
+    // A batch is vetted in one piece, so no planned input may come in the middle of it.
+    if (own_tick > tick && bytes > 0 && std::ranges::binary_search(planned, own_tick, {}, &Input::tick)) break;
+    tick = own_tick;
+    if (!next.sequel.empty()) batch_->sequels[next.key] = std::move(next.sequel);
+    batch_->inputs.push_back({tick, std::move(next.key), std::move(next.json)});
+    bytes += logged_bytes(batch_->inputs.back());
+  }
+  // The leader's own model would take the batch after any input that is planned for a later tick.
+  const std::vector<Input>& logged = context_.schedule().inputs();
+  std::vector<Input> later(std::ranges::upper_bound(planned, tick, {}, &Input::tick), planned.end());
+  batch_->place = logged.size() + planned.size() - later.size();
+  const Prefix start = later.empty() ? Prefix{model_.newest(), batch_->place} : prefix_;
+  std::vector<Input> earlier;
+  for (std::size_t at = start.inputs; at < batch_->place; ++at)
+    earlier.push_back(at < logged.size() ? logged[at] : planned[at - logged.size()]);
+  job_.start(serial_job("vet_inputs", [model = start.model, earlier = std::move(earlier), later = std::move(later),
+                                       inputs = batch_->inputs, room, last_tick, sandbox = context_.options.sandbox,
+                                       sequels = batch_->sequels] {
+    return vet(*with_inputs(*model, earlier), inputs, room, last_tick, sandbox, sequels, later);
+  }));
+}
+
+void InputQueue::handle(JobOutput& output) {
+  VettedBatch* vetted = job_.output<VettedBatch>(output);
+  if (vetted == nullptr) return;
+  std::vector<Input> accepted;
+  for (std::size_t n = 0; n < batch_->inputs.size(); ++n) {
+    Input& input = batch_->inputs[n];
+    if (const std::optional<CommandReply>& refusal = vetted->refusals.at(n)) {
+      context_.effects.info("input_refused", refusal->detail);
+      refusing_.push_back({.hash = hash_of(input.key, input.json),
+                           .is_invalid = refusal->outcome == Outcome::invalid,
+                           .reason = shortened(refusal->detail, kMostReasonBytes)});
+    } else {
+      accepted.push_back(std::move(input));
+    }
+  }
+  batch_->inputs = std::move(accepted);
+  batch_->vetted = std::move(*vetted);
+  if (!batch_->inputs.empty()) return;
+  batch_.reset();
+  margin_ = 0;
+}
+
+void InputQueue::schedule_planned(Tick through, Entry& entry) {
+  const std::vector<Input>& planned = context_.metadata().planned_inputs;
+  for (; planned_in_entry_ < planned.size() && planned[planned_in_entry_].tick <= through; ++planned_in_entry_) {
+    logged_.emplace(planned[planned_in_entry_].key, logged_.size());
+    entry.schedule.emplace_back(planned[planned_in_entry_]);
+  }
+}
+
+Tick InputQueue::highest_horizon() const {
+  const std::vector<Input>& planned = context_.metadata().planned_inputs;
+  return planned_in_entry_ < planned.size() ? planned[planned_in_entry_].tick - 1 : std::numeric_limits<Tick>::max();
+}
+
+void InputQueue::follow_log() {
+  for (const Input& input : context_.schedule().inputs() | std::views::drop(logged_.size()))
+    logged_.emplace(input.key, logged_.size());
+}
+
+void InputQueue::propose(Entry& entry) {
+  follow_log();
+  planned_in_entry_ = 0;
+  propose_batch(entry);
+  schedule_planned(context_.schedule().horizon() + kPlannedLeadTicks, entry);
+}
+
+void InputQueue::propose_batch(Entry& entry) {
+  if (!batch_ || !batch_->vetted) return;
+  Batch batch = *std::exchange(batch_, std::nullopt);
+  // A new generation may have fewer workers, and so less room.
+  if (batch.generation != context_.schedule().generation()) return put_back(std::move(batch));
+  const Tick earliest = earliest_tick(context_.schedule().horizon());
+  // One tick may be sealed during even the shortest vetting, so that alone does not show that a margin is needed.
+  const Tick sealed = earliest - batch.earliest;
+  const bool is_slow = sealed + std::exchange(sealed_while_vetting_, sealed) > 1;
+  margin_ = is_slow && (batch.tick < earliest || !waiting_.empty()) ? 2 * sealed : 0;
+  if (batch.tick < earliest) return put_back(std::move(batch));
+
+  for (Input& input : batch.inputs) {
+    schedule_planned(input.tick, entry);
+    undelivered_[successor(context_.state().position().index)] += logged_bytes(input);
+    context_.effects.info("input_bound", fmt::format("to tick {}", input.tick));
+    logged_.emplace(input.key, logged_.size());
+    entry.schedule.emplace_back(std::move(input));
+  }
+  entry.metadata.insert(entry.metadata.end(), batch.vetted->reservations.begin(), batch.vetted->reservations.end());
+  prefix_ = {std::move(batch.vetted->model_so_far), batch.place + batch.inputs.size()};
+  model_.adopt(std::move(batch.vetted->model), std::move(batch.vetted->activations));
+}
+
+void InputQueue::put_back(Batch batch) {
+  context_.effects.debug("vetting_outdated", fmt::format("for tick {}", batch.tick));
+  for (Input& input : batch.inputs | std::views::reverse)
+    waiting_.push_front({input.key, std::move(input.json), std::move(batch.sequels[input.key])});
+}
+
+}  // namespace tickgrid::protocol

@@ -1,0 +1,161 @@
+#include "protocol/coordinator/durability/essentials_source.hpp"
+
+#include "base/hash.hpp"
+#include "protocol/codec.hpp"
+
+namespace tickgrid::protocol {
+namespace {
+
+/// A manifest grows with the cluster, so only this many stores are sent it.
+constexpr std::size_t kCatalogueKeepers = 7;
+/// To all stores together, so that seals and heartbeats never find a long queue on the leader's link.
+constexpr u64 kMostBytesUnderWay = 8 * kPieceBytes;
+constexpr u64 kSweepEveryBytes = 2 * MiB;
+
+/// The stores of which a majority must witness an entry.
+std::vector<StoreId> witnesses_of(const RunMetadata& metadata) {
+  std::vector<StoreId> witnesses;
+  witnesses.reserve(metadata.stores.size());
+  for (const StoreLocation& store : metadata.stores) {
+    if (store.is_lasting) witnesses.push_back(store.id);
+  }
+  return witnesses;
+}
+
+}  // namespace
+
+u64 EssentialsSource::extend(u64 last, std::string_view text) {
+  bytes_since_sweep_ += text.size() + (last != 0 ? pieces_.at(last).size() : 0);
+  return extend_chain(pieces_, last, text);
+}
+
+void EssentialsSource::follow_log() {
+  if (bytes_since_sweep_ > kSweepEveryBytes) {
+    bytes_since_sweep_ = 0;
+    older_pieces_ = std::exchange(pieces_, {});
+    for (const u64 hash : chains_of(older_pieces_, newest_)) pieces_[hash] = older_pieces_.at(hash);
+  }
+  follow_inputs();
+
+  const RunMetadata& metadata = context_.metadata();
+  std::vector<StoreId> witnesses = witnesses_of(metadata);
+  if (!lineage_ || lineage_->witnesses != witnesses || lineage_->tenures.size() != metadata.tenures.size()) {
+    lineage_ = {std::move(witnesses), metadata.tenures};
+    newest_.lineage = extend(0, encode(*lineage_));
+  }
+  const std::pair version(metadata.archives.size() + metadata.builds.size() + (metadata.origin ? 1 : 0),
+                          metadata.kept.empty() ? LogIndex{} : metadata.kept.back().order);
+  if (std::exchange(history_version_, version) != version)
+    newest_.history = extend(0, encode(History{metadata.archives, metadata.builds, metadata.origin, metadata.kept}));
+  follow_manifests();
+}
+
+/// All the planned inputs come first, whether or not they are scheduled yet, so the chain only ever grows.
+void EssentialsSource::follow_inputs() {
+  const std::span<const Input> scheduled = context_.schedule().inputs();
+  std::vector<Input> added;
+  if (newest_.inputs == 0) {
+    std::ranges::copy_if(scheduled, std::back_inserter(added), is_planned);
+    std::ranges::copy(context_.metadata().planned_inputs, std::back_inserter(added));
+  }
+  std::ranges::remove_copy_if(scheduled.subspan(std::exchange(inputs_, scheduled.size())), std::back_inserter(added),
+                              is_planned);
+  if (!added.empty()) newest_.inputs = extend(newest_.inputs, pack_inputs(added));
+}
+
+/// A manifest is cut once. Its chunks may move to other stores afterwards, and are then found by their names.
+void EssentialsSource::follow_manifests() {
+  const std::map<LogIndex, u64> known = std::exchange(manifests_, {});
+  const auto chain = [&](const std::optional<Manifest>& manifest) -> u64 {
+    if (!manifest) return 0;
+    const LogIndex order = manifest->order;
+    return manifests_[order] = known.contains(order) ? known.at(order) : extend(0, encode(*manifest));
+  };
+  newest_.saved = chain(context_.metadata().saved);
+  newest_.previous = chain(context_.metadata().previous);
+  newest_.saved_tick = context_.state().saved_tick();
+}
+
+/// A store that has begun to keep it goes on, so that no copy is dropped before another is made.
+bool EssentialsSource::keeps_catalogue(const StoreHeartbeat& heartbeat) const {
+  return heartbeat.keeps_catalogue || recruits_.contains(heartbeat.location.id) ||
+         context_.detector.stores().size() <= kCatalogueKeepers;
+}
+
+Essentials EssentialsSource::for_store(const StoreHeartbeat& heartbeat) const {
+  if (keeps_catalogue(heartbeat)) return newest_;
+  return {.inputs = newest_.inputs, .lineage = newest_.lineage, .saved_tick = newest_.saved_tick};
+}
+
+bool EssentialsSource::is_wanting(const StoreHeartbeat& heartbeat) const {
+  return heartbeat.lacks_essentials || heartbeat.keeps_catalogue != keeps_catalogue(heartbeat);
+}
+
+bool EssentialsSource::is_catalogue_kept(LogIndex entry) const {
+  const auto has_it = [&](StoreId store) {
+    if (!context_.detector.stores().contains(store)) return false;
+    const StoreHeartbeat& heartbeat = context_.detector.stores().at(store).heartbeat;
+    return heartbeat.keeps_catalogue && !heartbeat.lacks_essentials && heartbeat.witnessed.index >= entry;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(lineage_.value().witnesses, has_it), kQuorum);
+}
+
+void EssentialsSource::review() {
+  recruit_keepers();
+  std::erase_if(bytes_under_way_, [&](const auto& sent) { return !context_.detector.stores().contains(sent.first); });
+  answer_requests();
+}
+
+void EssentialsSource::recruit_keepers() {
+  std::size_t keepers = 0;
+  // In a scattered order, since neighbours in the list tend to fail together.
+  std::map<u64, StoreId> others;
+  for (const StoreId id : lineage_.value().witnesses) {
+    const auto heard = context_.detector.stores().find(id);
+    if (heard == context_.detector.stores().end()) continue;
+    const StoreHeartbeat& heartbeat = heard->second.heartbeat;
+    if (heartbeat.leaving || !context_.detector.is_usable(heartbeat.location)) continue;
+    if (!keeps_catalogue(heartbeat))
+      others[hash_pair(raw(context_.log.run()), raw(id))] = id;
+    else if (++keepers == kCatalogueKeepers)
+      return;
+  }
+  for (auto next = others.begin(); next != others.end() && keepers < kCatalogueKeepers; ++next, ++keepers)
+    recruits_.insert(next->second);
+}
+
+void EssentialsSource::handle(const PieceRequest& request) {
+  if (const auto earlier = std::ranges::find(requests_, request.store, &PieceRequest::store);
+      earlier != requests_.end())
+    *earlier = request;
+  else
+    requests_.push_back(request);
+  bytes_under_way_.erase(request.store);
+  answer_requests();
+}
+
+void EssentialsSource::hear(const StoreHeartbeat& heartbeat) {
+  if (bytes_under_way_.erase(heartbeat.location.id) > 0) answer_requests();
+}
+
+void EssentialsSource::answer_requests() {
+  if (requests_.empty()) return;
+  u64 under_way = 0;
+  for (const auto& [store, bytes] : bytes_under_way_) under_way += bytes;
+  for (; !requests_.empty() && under_way < kMostBytesUnderWay; requests_.pop_front()) {
+    const PieceRequest& request = requests_.front();
+    const Pieces& pieces = pieces_.contains(request.hash) ? pieces_ : older_pieces_;
+    const auto store = context_.detector.stores().find(request.store);
+    if (!pieces.contains(request.hash) || store == context_.detector.stores().end()) continue;
+    const Bytes& piece = pieces.at(request.hash);
+    const bool goes_on =
+        request.known_bytes < piece.size() && is_piece(request.known_hash, piece.slice(0, request.known_bytes));
+    const u64 skipped = goes_on ? request.known_bytes : 0;
+    context_.effects.send(
+        store->second.heartbeat.location.address, Lane::control,
+        PieceReply{request.hash, goes_on ? request.known_hash : 0, piece.slice(skipped, piece.size() - skipped)});
+    under_way += bytes_under_way_[request.store] = piece.size() - skipped;
+  }
+}
+
+}  // namespace tickgrid::protocol

@@ -1,0 +1,100 @@
+#include "protocol/essentials.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <ranges>
+
+#include "base/hash.hpp"
+
+namespace tickgrid::protocol {
+namespace {
+
+constexpr std::size_t kLinkBytes = sizeof(u64);
+
+struct InputHeader {
+  Tick tick = 0;
+  u32 key_bytes = 0;
+  u32 json_bytes = 0;
+};
+static_assert(sizeof(InputHeader) == 16 && std::has_unique_object_representations_v<InputHeader>);
+
+}  // namespace
+
+bool is_piece(u64 hash, const Bytes& bytes) { return bytes.size() > kLinkBytes && hash_bytes(bytes.span()) == hash; }
+
+std::string piece_file_name(u64 hash) { return fmt::format("{:016x}.piece", hash); }
+
+std::optional<u64> parse_piece_file_name(std::string_view file) {
+  u64 hash = 0;
+  std::from_chars(file.data(), file.data() + file.size(), hash, 16);
+  return piece_file_name(hash) == file ? std::optional(hash) : std::nullopt;
+}
+
+u64 extend_chain(Pieces& pieces, u64 last, std::string_view text) {
+  while (!text.empty()) {
+    Buffer piece;
+    if (last != 0 && pieces.at(last).size() < kPieceBytes)
+      piece.append(pieces.at(last).span());
+    else
+      piece.append_value(last);
+    const std::string_view taken = text.substr(0, kPieceBytes - piece.size());
+    piece.append(std::as_bytes(std::span(taken)));
+    text.remove_prefix(taken.size());
+    last = hash_bytes(piece.span());
+    pieces[last] = piece.share();
+  }
+  return last;
+}
+
+std::vector<u64> chain_of(const Pieces& pieces, u64 last) {
+  std::vector<u64> chain;
+  while (last != 0) {
+    chain.push_back(last);
+    const auto piece = pieces.find(last);
+    last = piece != pieces.end() ? read_value<u64>(piece->second.data()) : 0;
+  }
+  return chain;
+}
+
+std::vector<u64> chains_of(const Pieces& pieces, const Essentials& essentials) {
+  std::vector<u64> all;
+  const auto& [inputs, lineage, history, saved, previous, saved_tick] = essentials;
+  for (const u64 last : {inputs, lineage, history, saved, previous})
+    std::ranges::copy(chain_of(pieces, last), std::back_inserter(all));
+  return all;
+}
+
+std::optional<std::string> text_of_chain(const Pieces& pieces, u64 last) {
+  const std::vector<u64> chain = chain_of(pieces, last);
+  std::string text;
+  for (const u64 hash : chain | std::views::reverse) {
+    if (!pieces.contains(hash)) return std::nullopt;
+    text += pieces.at(hash).text().substr(kLinkBytes);
+  }
+  return text;
+}
+
+std::string pack_inputs(std::span<const Input> inputs) {
+  std::string text;
+  for (const Input& input : inputs) {
+    const InputHeader header{input.tick, u32(input.key.size()), u32(input.json.size())};
+    text.append(reinterpret_cast<const char*>(&header), sizeof header).append(input.key).append(input.json);
+  }
+  return text;
+}
+
+std::vector<Input> unpack_inputs(std::string_view text) {
+  const auto take = [&](std::size_t bytes) {
+    ensure(bytes <= text.size(), "the stores' input log ends within an input");
+    return std::exchange(text, text.substr(bytes)).substr(0, bytes);
+  };
+  std::vector<Input> inputs;
+  while (!text.empty()) {
+    const auto header = read_value<InputHeader>(reinterpret_cast<const std::byte*>(take(sizeof(InputHeader)).data()));
+    inputs.push_back({header.tick, std::string(take(header.key_bytes)), std::string(take(header.json_bytes))});
+  }
+  return inputs;
+}
+
+}  // namespace tickgrid::protocol

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "protocol/ids.hpp"
+
+namespace tickgrid::protocol {
+
+/// It is unused while it is all zeros.
+struct PublishedMark {
+  Tick tick = 0;
+  u64 fingerprint = 0;
+  RunId run{};
+  /// A hash of the inputs and builds that the tick was computed with.
+  u64 premises = 0;
+};
+
+struct GatewayOptions {
+  Incarnation incarnation{};
+  std::vector<Address> coordinators;
+  /// Archives are read from a store on this machine, if there is one.
+  std::string machine;
+  /// Its supervisor's, if it has one.
+  std::span<PublishedMark> lasting_memory;
+};
+
+}  // namespace tickgrid::protocol

@@ -1,0 +1,195 @@
+#include "protocol/log/schedule.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/memory/inputs.hpp"
+
+#include "base/hash.hpp"
+
+namespace tickgrid::protocol {
+namespace {
+
+Layout layout_of(Restart restart) {
+  ensure(restart.table.valid(), "a table does not cover the keys exactly once");
+  Layout layout{restart.epoch, restart.first_tick, std::move(restart.table)};
+  layout.set_roster(std::move(restart.roster));
+  return layout;
+}
+
+}  // namespace
+
+void Layout::set_roster(Roster members) {
+  std::ranges::sort(members, {}, &Member::id);
+  ensure(std::ranges::adjacent_find(members, {}, &Member::id) == members.end(), "two workers have one id");
+  roster = std::make_shared<const Roster>(std::move(members));
+  shards = std::make_shared<const ReplicaSets>(replica_sets_of(*roster));
+}
+
+const ReplicaSet& Layout::replicas_of(ShardId shard) const {
+  const ReplicaSet* replicas = find_shard(*shards, shard);
+  ensure(replicas != nullptr, "a range's owner is not in the roster");
+  return *replicas;
+}
+
+const Copyset& CheckpointOrder::copyset_of(const Member& writer) const {
+  ensure(!copysets.empty(), "a checkpoint has no copysets");
+  // The writers take turns, as far as their machines leave a choice.
+  const std::size_t rank = std::ranges::lower_bound(writers, writer.id) - writers.begin();
+  for (std::size_t tried = 0; tried < copysets.size(); ++tried) {
+    const Copyset& stores = copysets[(rank + tried) % copysets.size()];
+    if (std::ranges::count(stores, writer.machine, &StoreLocation::machine) > 0) return stores;
+  }
+  // There may be fewer writers than copysets, so each checkpoint begins elsewhere.
+  return copysets[(rank + hash_pair(raw(id), 0) % copysets.size()) % copysets.size()];
+}
+
+Layout Layout::after(const Cutover& cutover) const {
+  ensure(cutover.epoch == successor(epoch) && cutover.first_tick > first_tick, "an epoch is out of order");
+  Layout next{cutover.epoch, cutover.first_tick, table.after(cutover.moves), roster, shards};
+  if (cutover.joining.empty() && cutover.leaving.empty()) return next;
+
+  Roster members = *roster;
+  for (const ShardId shard : cutover.leaving) {
+    ensure(next.table.ranges_of(shard).empty(), "a shard leaves while it owns a range");
+    std::erase_if(members, [&](const Member& member) { return member.shard == shard; });
+  }
+  for (const Member& joiner : cutover.joining) {
+    ensure(find_shard(*shards, joiner.shard) == nullptr, "a worker joins a shard that has begun without it");
+    members.push_back(joiner);
+  }
+  next.set_roster(std::move(members));
+  return next;
+}
+
+Schedule::Schedule(ScheduleImage image)
+    : generation_(image.oldest.generation),
+      generation_first_tick_(image.generation_first_tick),
+      cutovers_(image.cutovers.begin(), image.cutovers.end()),
+      inputs_(std::move(image.inputs)),
+      checkpoint_(std::move(image.checkpoint)),
+      seal_(image.seal),
+      spares_(std::move(image.spares)) {
+  for (const Input& input : inputs_) count_bytes(input);
+  if (generation_ == Generation{}) return;
+  layouts_.push_back(layout_of(std::move(image.oldest)));
+  for (const Cutover& cutover : cutovers_) layouts_.push_back(newest().after(cutover));
+}
+
+bool Schedule::is_draining(ShardId shard) const {
+  const auto drains = [&](const partition::Move& move) {
+    return move.source == shard && move.reason == partition::MoveReason::drain;
+  };
+  return !cutovers_.empty() && std::ranges::any_of(cutovers_.back().moves, drains);
+}
+
+ScheduleImage Schedule::image() const {
+  ScheduleImage image{
+      generation_first_tick_, {}, {cutovers_.begin(), cutovers_.end()}, inputs_, checkpoint_, seal_, spares_};
+  if (!layouts_.empty()) {
+    const Layout& oldest = layouts_.front();
+    image.oldest = {generation_, oldest.epoch, oldest.first_tick, oldest.table, *oldest.roster};
+  }
+  return image;
+}
+
+void Schedule::apply(const ScheduleChange& change) {
+  const auto restart = [&](const Restart& next) {
+    ensure(next.generation == successor(generation_), "a generation is out of order");
+    generation_ = next.generation;
+    generation_first_tick_ = next.first_tick;
+    layouts_ = {layout_of(next)};
+    cutovers_.clear();
+    checkpoint_.reset();
+    seal_ = {.horizon = next.first_tick, .recorded = next.first_tick - 1};
+  };
+  const auto cut_over = [&](const Cutover& cutover) {
+    ensure(!layouts_.empty() && cutover.first_tick > horizon(), "an epoch starts in a sealed tick");
+    layouts_.push_back(newest().after(cutover));
+    cutovers_.push_back(cutover);
+  };
+  const auto add_input = [&](const Input& input) {
+    ensure(input.tick > horizon(), "an input is bound to a sealed tick");
+    inputs_.push_back(input);
+    count_bytes(input);
+  };
+  const auto seal = [&](const Seal& next) {
+    ensure(next.horizon >= horizon() && next.recorded >= recorded(), "the horizon goes back");
+    seal_ = next;
+    while (layouts_.size() > 1 && layouts_[1].first_tick <= recorded()) {
+      layouts_.pop_front();
+      cutovers_.pop_front();
+    }
+  };
+  std::visit(Overloaded{restart, cut_over, add_input, seal, [&](const CheckpointOrder& order) { checkpoint_ = order; },
+                        [&](const Spares& spares) { spares_ = spares; }, [&](Drop dropped) { drop(dropped.worker); },
+                        [&](const Rebuild& rebuilt) { rebuild(rebuilt); }},
+             change);
+}
+
+void Schedule::drop(WorkerId worker) {
+  const ReplicaSet* replicas = replicas_with(worker);
+  ensure(replicas != nullptr && replicas->is_pair(), "a shard's last replica is dropped");
+  edit_members([&](Roster& members) { std::erase_if(members, [&](const Member& one) { return one.id == worker; }); });
+}
+
+void Schedule::rebuild(const Rebuild& rebuild) {
+  const ReplicaSet* replicas = replicas_with(rebuild.lost);
+  ensure(replicas != nullptr && !replicas->is_pair() && replicas->shard == rebuild.heir.shard,
+         "an heir replaces a worker that is not its shard's only one");
+  ensure(rebuild.heir.rebuilt_at >= recorded() && rebuild.heir.rebuilt_at > replicas->members.front()->rebuilt_at,
+         "an heir begins too early");
+  edit_members([&](Roster& members) {
+    std::ranges::replace_if(
+        members, [&](const Member& one) { return one.id == rebuild.lost; }, rebuild.heir);
+  });
+  checkpoint_.reset();
+}
+
+void Schedule::edit_members(const std::function<void(Roster&)>& edit) {
+  std::shared_ptr<const Roster> replaced;
+  const Layout* before = nullptr;
+  for (Layout& layout : layouts_) {
+    if (std::exchange(replaced, layout.roster) == layout.roster) {
+      std::tie(layout.roster, layout.shards) = std::tie(before->roster, before->shards);
+    } else {
+      Roster members = *layout.roster;
+      edit(members);
+      layout.set_roster(std::move(members));
+    }
+    before = &layout;
+  }
+  for (Cutover& cutover : cutovers_) edit(cutover.joining);
+}
+
+const ReplicaSet* Schedule::replicas_with(WorkerId worker) const {
+  for (const Layout& layout : layouts_) {
+    if (const Member* member = find_member(*layout.roster, worker)) return &layout.replicas_of(member->shard);
+  }
+  return nullptr;
+}
+
+void Schedule::count_bytes(const Input& input) {
+  input_log_bytes_ += logged_bytes(input);
+  input_memory_bytes_ += protocol::input_memory_bytes(input);
+}
+
+const Layout& Schedule::layout_at(Tick tick) const {
+  const auto later = std::ranges::upper_bound(layouts_, tick, {}, &Layout::first_tick);
+  ensure(later != layouts_.begin() && tick <= horizon(), "a tick's table is not known");
+  return *std::prev(later);
+}
+
+std::vector<const Roster*> Schedule::rosters() const {
+  std::vector<const Roster*> distinct;
+  for (const Layout& layout : layouts_) {
+    if (distinct.empty() || distinct.back() != layout.roster.get()) distinct.push_back(layout.roster.get());
+  }
+  return distinct;
+}
+
+bool Schedule::awaits_commit() const {
+  return !cutovers_.empty() && cutovers_.back().pauses && cutovers_.back().first_tick == horizon();
+}
+
+}  // namespace tickgrid::protocol

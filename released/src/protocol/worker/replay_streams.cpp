@@ -1,0 +1,77 @@
+#include "protocol/worker/replay_streams.hpp"
+
+namespace tickgrid::protocol {
+
+void ReplayStreams::send(const Address& to, ReplayPart part) {
+  part.id = id_;
+  part.sequence = sent_parts_[{to, part.stream}]++;
+  if (to == self_) return add(part);
+  // Each replayed tick waits for the exchange, so that must not queue behind the logs of later ticks.
+  const PeerLink link{to, part.stream == Stream::exchange ? Lane::tick : Lane::bulk};
+  const bool is_new = links_.insert(link).second;
+  if (const u64 bytes = sizeof(part) + part.batches.size(); bytes > keepable_bytes_) {
+    forget_first_parts();
+  } else if (is_new || first_parts_.contains(link)) {
+    keepable_bytes_ -= bytes;
+    first_parts_[link].push_back(part);
+  }
+  transmit(link, std::move(part));
+}
+
+void ReplayStreams::forget_first_parts() {
+  first_parts_.clear();
+  keepable_bytes_ = 0;
+}
+
+bool ReplayStreams::survive(const LinkBroken& link) {
+  auto kept = first_parts_.extract({link.peer, link.lane});
+  if (!kept) return false;
+  if (link.lane == Lane::tick) return kept.mapped().size() == 1;
+  for (ReplayPart& part : kept.mapped()) transmit(kept.key(), std::move(part));
+  return true;
+}
+
+void ReplayStreams::transmit(const PeerLink& link, ReplayPart part) {
+  if (!part.batches.empty()) {
+    *unsent_bytes_ += part.batches.size();
+    const auto release = [batches = part.batches, unsent = unsent_bytes_](const void*) { *unsent -= batches.size(); };
+    part.batches = {std::shared_ptr<const void>(part.batches.data(), release), part.batches.span()};
+  }
+  effects_.send(link.first, link.second, std::move(part));
+}
+
+void ReplayStreams::send(const Address& to, Stream stream, u32 sender, Tick tick, Bytes batches) {
+  const ReplayPart::Piece piece{tick, 0, batches.size()};
+  send(to, {.stream = stream, .sender = sender, .pieces = {piece}, .batches = std::move(batches)});
+}
+
+void ReplayStreams::add(const ReplayPart& part) {
+  Incoming& incoming = incoming_[{part.stream, part.sender}];
+  // The first part of an exchange only tries the link, and may be lost.
+  if (part.stream == Stream::exchange) incoming.parts = std::max<u64>(incoming.parts, 1);
+  if (part.sequence != incoming.parts) return;
+  incoming = {incoming.parts + 1, std::max(incoming.through, part.through)};
+  for (const ReplayPart::Piece& piece : part.pieces) {
+    held_[piece.tick].push_back(part.batches.slice(piece.offset, piece.bytes));
+    held_bytes_ += piece.bytes;
+  }
+}
+
+bool ReplayStreams::has(Stream stream, u32 sender, Tick tick) const {
+  const auto incoming = incoming_.find({stream, sender});
+  return incoming != incoming_.end() && incoming->second.through >= tick;
+}
+
+std::vector<Bytes> ReplayStreams::take(Tick tick) {
+  auto held = held_.extract(tick);
+  if (!held) return {};
+  for (const Bytes& batches : held.mapped()) held_bytes_ -= batches.size();
+  return std::move(held.mapped());
+}
+
+void ReplayStreams::discard_held() {
+  held_.clear();
+  held_bytes_ = 0;
+}
+
+}  // namespace tickgrid::protocol

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <set>
+
+#include "protocol/worker/context.hpp"
+
+namespace tickgrid::protocol {
+
+/// Both ends of a worker's streams in one attempt at a rebuild.
+///
+/// A link to a process that has restarted is found broken only when it is next used. So the first parts are kept for a
+/// moment, and can be sent once more. Nothing is repeated on the tick lane, where a late worker's frames would wait.
+class ReplayStreams {
+ public:
+  using Stream = ReplayPart::Stream;
+
+  ReplayStreams(RebuildId id, Address self, Effects& effects) : id_(id), self_(std::move(self)), effects_(effects) {}
+
+  /// Numbers the part and sends it, or takes it in at once if it is for this worker.
+  void send(const Address& to, ReplayPart part);
+  /// The same, for a part that has only these batches.
+  void send(const Address& to, Stream stream, u32 sender, Tick tick, Bytes batches);
+  bool has_used(const LinkBroken& link) const { return links_.contains({link.peer, link.lane}); }
+  /// Call it before anything is sent. All parts are kept until they exceed this.
+  void keep_first_parts(u64 most_bytes) { keepable_bytes_ = most_bytes; }
+  void forget_first_parts();
+  /// Makes up for what the link may have lost. Returns false if it cannot, or if the link has broken before.
+  bool survive(const LinkBroken& link);
+  /// Of the parts that its links still hold.
+  u64 unsent_bytes() const { return *unsent_bytes_; }
+
+  /// A part that is out of turn is dropped. Its sender hears of the break, and sends it again or fails the attempt.
+  void add(const ReplayPart& part);
+  /// Whether the stream has brought all that it has for the tick.
+  bool has(Stream stream, u32 sender, Tick tick) const;
+  /// What has come for the tick since the last call.
+  std::vector<Bytes> take(Tick tick);
+  u64 held_bytes() const { return held_bytes_; }
+  void discard_held();
+
+ private:
+  struct Incoming {
+    u64 parts = 0;
+    Tick through = std::numeric_limits<Tick>::min();
+  };
+
+  void transmit(const PeerLink& link, ReplayPart part);
+
+  RebuildId id_;
+  Address self_;
+  Effects& effects_;
+  std::map<std::pair<Address, Stream>, u64> sent_parts_;
+  std::set<PeerLink> links_;
+  std::map<PeerLink, std::vector<ReplayPart>> first_parts_;
+  u64 keepable_bytes_ = 0;
+  std::shared_ptr<std::atomic<u64>> unsent_bytes_ = std::make_shared<std::atomic<u64>>(0);
+  std::map<std::pair<Stream, u32>, Incoming> incoming_;
+  std::map<Tick, std::vector<Bytes>> held_;
+  u64 held_bytes_ = 0;
+};
+
+}  // namespace tickgrid::protocol

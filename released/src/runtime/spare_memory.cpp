@@ -1,0 +1,73 @@
+#include "runtime/spare_memory.hpp"
+
+#include <malloc.h>
+
+#include <algorithm>
+
+#include <utility>
+
+#include "base/pages.hpp"
+#include "os/threads.hpp"
+
+namespace tickgrid::runtime {
+namespace {
+
+constexpr auto kLookEvery = std::chrono::milliseconds(1);
+/// About how much a worker may allocate between two checks, in addition to what each of its threads may.
+constexpr u64 kLeastMarginBytes = 14 * MiB;
+constexpr u64 kMarginBytesPerThread = 4 * MiB;
+constexpr u64 kStepBytes = 3 * MiB;
+constexpr int kWarmingNiceness = 15;
+
+}  // namespace
+
+SpareMemory::SpareMemory(u64 limit_bytes, u32 threads, std::function<u64()> resident_bytes)
+    : high_bytes_(limit_bytes - std::min(limit_bytes / 2, std::max(kLeastMarginBytes + threads * kMarginBytesPerThread,
+                                                                   limit_bytes / 32))),
+      resident_bytes_(std::move(resident_bytes)),
+      warming_thread_(os::start_background_thread([this] { keep_warming(); })) {}
+
+SpareMemory::~SpareMemory() {
+  expected_bytes_ = 0;
+  {
+    const std::lock_guard lock(warming_mutex_);
+    stopping_ = true;
+  }
+  warming_changed_.notify_one();
+  warming_thread_.join();
+}
+
+void SpareMemory::shed() {
+  const Instant now = std::chrono::steady_clock::now();
+  if (now < next_look_.load()) return;
+  // Others wait while one thread frees memory, or they would take more meanwhile.
+  const std::lock_guard lock(mutex_);
+  if (now < next_look_.load()) return;
+  next_look_ = now + kLookEvery;
+  const u64 resident = resident_bytes_();
+  floor_bytes_ = std::min(floor_bytes_, resident);
+  if (resident < std::max(high_bytes_, floor_bytes_ + kStepBytes)) return;
+  release_spare_pages();
+  ::malloc_trim(0);
+  floor_bytes_ = resident_bytes_();
+}
+
+void SpareMemory::expect(u64 total_bytes) {
+  expected_bytes_ = total_bytes;
+  if (!lacks_pages(total_bytes)) return;
+  // The thread has a low priority, so it may be descheduled while it holds the lock. The next call will tell it then.
+  if (const std::unique_lock lock(warming_mutex_, std::try_to_lock); lock) warming_wanted_ = true;
+  warming_changed_.notify_one();
+}
+
+void SpareMemory::keep_warming() {
+  os::lower_thread_priority(kWarmingNiceness);
+  for (std::unique_lock lock(warming_mutex_);; lock.lock()) {
+    warming_changed_.wait(lock, [&] { return std::exchange(warming_wanted_, false) || stopping_; });
+    if (stopping_) return;
+    lock.unlock();
+    while (lacks_pages(expected_bytes_) && resident_bytes_() + 2 * kStepBytes < high_bytes_) warm_pages();
+  }
+}
+
+}  // namespace tickgrid::runtime

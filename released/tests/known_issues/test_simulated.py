@@ -1,0 +1,182 @@
+"""Bugs that the simulator shows."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness.local import TICKGRID
+
+# Each with the seeds that have failed it. A seed takes up to a minute on a busy host.
+SLOW_MACHINE_SCENARIOS = {
+    "GapsStayShortLongAfterALinkIsCappedWithFewTiles": [32],
+    "HalfAProcessorAndSomeLossAreNamedAndRelieved": [14, 26, 35, 6],
+    "UnequalMachinesWithStallsAndForcedMovesAreLeftAlone": [46],
+}
+
+
+def assert_passes(program, test, seed):
+    command = [Path(TICKGRID).with_name(program), f"--gtest_filter=*.{test}"]
+    result = subprocess.run(command, env=os.environ | {"TICKGRID_SEED": str(seed)}, capture_output=True, text=True)
+    assert result.returncode == 0, f"with seed {seed}: {result.stdout}"
+
+
+@pytest.mark.xfail(shows="worst_gap|balance: ", strict=False, reason="the targets are met with little margin")
+@pytest.mark.parametrize("scenario", SLOW_MACHINE_SCENARIOS)
+def test_a_slow_machine_is_relieved_in_time_whatever_the_seed(scenario):
+    for seed in SLOW_MACHINE_SCENARIOS[scenario]:
+        assert_passes("slow_machine_tests", scenario, seed)
+
+
+@pytest.mark.xfail(
+    shows=r"\(gap_ms\)|run\.unprotected\(\)", strict=False, reason="so many tiles take that long through one link"
+)
+@pytest.mark.parametrize(
+    "program, scenario",
+    [
+        ("scenario_tests", "AFireThatGrowsFastBehindThinLinksMakesNoTickLate"),
+        ("scenario_tests", "ALargeShardLeavesASlowedLinkWithoutALateTick"),
+        ("scenario_tests", "ALargeShardBehindThinLinksIsProtectedAgainWithinHalfAMinute"),
+        ("rebuild_tests", "ALargeShardIsRebuiltBehindThinLinksWithinTwoSeconds"),
+    ],
+)
+def test_large_shards_keep_the_limits_of_time(program, scenario):
+    assert_passes(program, scenario, 1)
+
+
+@pytest.mark.xfail(shows=r"\(gap_ms\)", strict=False, reason="the fault is told from a stall only by waiting")
+@pytest.mark.parametrize(
+    "program, scenario",
+    [
+        ("scenario_tests", "BothPathsBetweenTwoPairsAreCutWithoutALateTick"),
+        ("rebuild_tests", "ACutPathWithinTheCrewIsSoonFound"),
+    ],
+)
+def test_a_cut_path_is_soon_noticed(program, scenario):
+    assert_passes(program, scenario, 1)
+
+
+@pytest.mark.xfail(shows=r"saves_beyond\(108", reason="it waits for a periodic checkpoint, and each fills the link")
+def test_the_last_tick_is_saved_within_a_minute_behind_a_full_link():
+    assert_passes("scenario_tests", "TheLastTickIsSavedWithinAMinuteBehindAFullLink", 1)
+
+
+@pytest.mark.xfail(shows="alone_ms", reason="the gateway's pause ignores the time to send an answer")
+def test_a_reader_of_large_windows_leaves_an_unpaced_run_most_of_its_speed():
+    assert_passes("scenario_tests", "AReaderOfLargeWindowsLeavesAnUnpacedRunMostOfItsSpeed", 1)
+
+
+@pytest.mark.xfail(shows="sealed ticks have run out", reason="a new leader first gives its model every input")
+def test_losing_the_leader_of_a_run_with_many_inputs_delays_no_tick():
+    assert_passes("scenario_tests", "LosingTheLeaderOfARunWithManyInputsDelaysNoTick", 1)
+
+
+@pytest.mark.xfail(shows=r"\.lag", strict=False, reason="those that are named cause only half of the lateness")
+def test_many_links_that_are_each_a_little_too_slow_are_relieved():
+    assert_passes("scenario_tests", "ManyLinksThatAreEachALittleTooSlowDoNotKeepTheRunBehind", 1)
+
+
+@pytest.mark.xfail(
+    shows="victims_share", strict=False, reason="a symptom must be three times as bad as on the median machine"
+)
+def test_a_starved_worker_is_named_on_a_busy_host():
+    assert_passes("slow_machine_tests", "AStarvedWorkerIsNamedThoughAllAreShortOfProcessorTime", 1)
+
+
+@pytest.mark.xfail(
+    shows="FAILED: progress",
+    strict=False,
+    reason="a repair has 64 KiB in flight from each store, and each loss stalls that",
+)
+def test_a_store_behind_a_slow_and_lossy_link_has_its_copies_within_a_minute():
+    """A change to the protocol gives this seed another story."""
+    command = [Path(TICKGRID).with_name("simulate"), "--replay", "3000388"]
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace")
+    assert result.returncode == 0, result.stdout[-200:]
+
+
+@pytest.mark.xfail(
+    shows=r"run_ticks\(40\)",
+    strict=False,
+    reason="only a shipment or an overdue checkpoint shows that a link has slowed",
+)
+def test_a_move_just_after_a_cap_is_sized_for_the_slow_link():
+    assert_passes("scenario_tests", "AMoveJustAfterTheLinksAreCappedMakesNoTickLate", 1)
+
+
+@pytest.mark.xfail(
+    shows=r"saves_soon|order->spread|\.extra", strict=False, reason="the limits are met with little margin"
+)
+@pytest.mark.parametrize(
+    "scenario, seed",
+    [
+        ("IsDroppedBesideAnother", 18),
+        ("BetweenTheOnlyTwoWorkersIsDropped", 2),
+        ("MakeAnOrderWaitForANewerTickButNotBeyondItsSpread", 3),
+        ("AFrozenMachineReceivesLittleThatItDoesNotNeed", 7),
+        ("AFrozenMachineReceivesLittleFromRouters", 3),
+        ("AFrozenMachineReceivesLittleFromRouters", 7),
+    ],
+)
+def test_slow_links_and_frozen_machines_keep_their_limits_with_other_seeds(scenario, seed):
+    """A change to the protocol gives these seeds other stories."""
+    assert_passes("scenario_tests", scenario, seed)
+
+
+@pytest.mark.xfail(
+    shows="FAILED: progress", strict=False, reason="two long waits in a row outlast the simulator's patience"
+)
+@pytest.mark.parametrize("seed", ["1212222", "1217136"])
+def test_a_run_with_a_lasting_fault_ends_in_time(seed):
+    """A change to the protocol gives these seeds other stories."""
+    command = [Path(TICKGRID).with_name("simulate"), "--replay", seed]
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace")
+    assert result.returncode == 0, result.stdout[-200:]
+
+
+@pytest.mark.xfail(shows="FAILED: progress", strict=False, reason="a repair stays with a slow source")
+def test_a_repair_leaves_a_slow_source_in_time():
+    """A change to the protocol gives this seed another story."""
+    command = [Path(TICKGRID).with_name("simulate"), "--replay", "3115212"]
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace")
+    assert result.returncode == 0, result.stdout[-200:]
+
+
+@pytest.mark.xfail(shows=r"run_ticks\(40\)", reason="no tick runs during the save before workers are paired anew")
+def test_ticks_go_on_during_a_slow_save_before_a_pairing():
+    assert_passes("scenario_tests", "ANewPartnerHoldsUpNoTicksOfASlowReplica", 1)
+
+
+@pytest.mark.xfail(shows="Value of: saves_without_a_worker", reason="the worker is given tiles again, and keeps them")
+def test_ticks_are_saved_though_the_leader_changes_every_three_seconds() -> None:
+    scenario = "TicksAreSavedWithoutAWorkerThatReachesNoStoreThoughTheLeaderChangesEveryThreeSeconds"
+    assert_passes("scenario_tests", scenario, 1)
+
+
+@pytest.mark.xfail(shows=r"\(gap_ms\)", reason="some probe gets through, so the leader waits for its deadline")
+@pytest.mark.parametrize(
+    "scenario",
+    ["APathThatCarriesProbesButNoFramesCostsOneShortHalt", "PathsThatAreCutOneWayUnderTheRouterCostOneShortHalt"],
+)
+def test_a_path_that_is_partly_cut_costs_one_short_halt(scenario):
+    assert_passes("scenario_tests", scenario, 1)
+
+
+@pytest.mark.xfail(shows=r"\(pause_in_saving_ms\(true\)\) <", reason="it looks like a slow link")
+def test_a_path_that_loses_only_chunks_is_found_as_soon_as_a_cut_one():
+    assert_passes("scenario_tests", "APathThatCarriesProbesButNoChunksStopsTheSavingNoLongerThanACutOne", 1)
+
+
+@pytest.mark.xfail(shows="it has rolled back", reason="the run goes on without it after 6 s")
+def test_a_worker_that_is_cut_off_for_a_while_costs_no_rollback():
+    assert_passes("scenario_tests", "AWorkerThatIsCutOffForFifteenSecondsCostsNoRollback", 1)
+
+
+@pytest.mark.xfail(shows="the live input is late", reason="its trial adds every planned input again")
+def test_planned_inputs_do_not_delay_a_live_one():
+    assert_passes("scenario_tests", "PlannedInputsDoNotDelayALiveOne", 1)
+
+
+@pytest.mark.xfail(shows="the replacement is displaced", reason="no one process has links from both")
+def test_a_replaced_machine_behind_another_aggregator_displaces_no_worker():
+    assert_passes("scenario_tests", "AReplacedMachineBehindAnotherAggregatorDisplacesNoWorker", 1)

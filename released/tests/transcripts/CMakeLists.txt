@@ -1,0 +1,10 @@
+file(GLOB sources CONFIGURE_DEPENDS runner/*.cpp)
+add_executable(transcripts ${sources})
+target_link_libraries(transcripts PRIVATE simulated_cluster)
+
+file(GLOB stories CONFIGURE_DEPENDS [0-9]*.txt)
+foreach(story IN LISTS stories)
+  get_filename_component(name ${story} NAME_WE)
+  add_test(NAME transcript_${name} COMMAND transcripts ${story})
+endforeach()
+add_test(NAME transcript_runner COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/runner/self-test $<TARGET_FILE:transcripts>)

@@ -1,0 +1,72 @@
+#include "protocol/tree.hpp"
+#include "stage.hpp"
+
+namespace tickgrid::protocol::gateway {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+/// The gateway has published tick 0 from one replica's report, and the leader from the other's, which differs.
+class DifferingReplicas : public Stage {
+ protected:
+  DifferingReplicas() {
+    Restart pair = restart(2, 2, 0);
+    pair.table = partition::Table{{{0, kWest}}};
+    pair.roster.back().shard = kWest;
+    pair.roster.back().side = 1;
+    commit({}, {pair, Seal{5, kNoTick}});
+    hear_report(kWestWorker, record(0).summary);
+    leaders_record = record(0);
+    ++leaders_record.summary.digest;
+    hear(Published{term, leaders_record});
+  }
+
+  void hear_report(WorkerId worker, const grid::TickSummary& summary) {
+    ReplicaReport replica{{.coverage = coverage_of({&grid::kAllKeys, 1})}, {.worker = worker, .shard = kWest}};
+    replica.result.summary = summary;
+    hear(Report{Generation{2}, 0, worker, {replica}});
+  }
+
+  TickRecord leaders_record;
+};
+
+TEST_F(DifferingReplicas, TheAlarmNamesTheShardEvenIfTheLeadersRecordOvertakesTheSecondReport) {
+  EXPECT_EQ(gateway.take_published().size(), 1);
+  EXPECT_THAT(take_sent<Command>(), IsEmpty());
+  hear_report(kEastWorker, leaders_record.summary);
+  EXPECT_THAT(gateway.overview().alarm, HasSubstr("shard 1 (workers 1 and 2) differ in tick 0"));
+}
+
+TEST_F(DifferingReplicas, WithoutTheSecondReportTheLogsRecordRaisesTheAlarm) {
+  commit({Records{{leaders_record}}}, {Seal{5, 0}});
+  EXPECT_THAT(gateway.overview().alarm, HasSubstr("tick 0 published twice"));
+}
+
+/// The gateway has published a wrong tick 2, and has slept through a rollback.
+class ThawedGateway : public Stage {
+ protected:
+  Tick first_in_doubt_after(Restart next) {
+    publish({0, 1});
+    TickRecord wrong = record(2);
+    ++wrong.summary.digest;
+    hear(Published{term, wrong});
+    update({append({}, {std::move(next)}), append({Records{{record(0), record(1), record(2)}}}, {Seal{5, 2}})});
+    return std::get<Alarm>(take_sent<Command>().at(0).action).first_in_doubt;
+  }
+};
+
+TEST_F(ThawedGateway, DoubtsNoTickThatTwoReplicasHaveComputedAnew) {
+  Restart pair = restart(2, 2, 0);
+  pair.table = partition::Table{{{0, kWest}}};
+  pair.roster.back().shard = kWest;
+  pair.roster.back().side = 1;
+  EXPECT_EQ(first_in_doubt_after(pair), Alarm::kNoDoubt);
+}
+
+TEST_F(ThawedGateway, DoubtsATickThatOneReplicaHasComputedAnew) {
+  EXPECT_EQ(first_in_doubt_after(restart(2, 2, 0)), 2);
+}
+
+}  // namespace
+}  // namespace tickgrid::protocol::gateway

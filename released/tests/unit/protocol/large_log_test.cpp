@@ -1,0 +1,384 @@
+// Whole clusters with a nearly full input log, on links of 100 Mbit/s, in simulated time.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "bundled.hpp"
+#include "cluster.hpp"
+#include "protocol/codec.hpp"
+
+namespace tickgrid::sim {
+namespace {
+
+constexpr double kLinkBytesPerSecond = 12.5e6;
+constexpr u32 kWorkers = 4;
+/// It has a worker, and no coordinator.
+constexpr NodeId kLastNode = kWorkers - 1;
+
+Plan slow_plan() {
+  const std::string text =
+      "model = 'hotspot'\nseed = 1\nticks = 100000\n[hotspot]\nember_rate = 0\nember_reach = 64\n"
+      "[[hotspot.spots]]\nrounds = 1\nkeys = [[0, 1048576, 1048576, 70, 0]]\n";
+  return {.scenario = grid::read_scenario("large-log", text, models::bundled(), {}),
+          .run = {.expected_workers = kWorkers, .ticks = 100000, .use_all_workers = true},
+          .workers = kWorkers,
+          .coordinators = 3,
+          .etcd_members = 3,
+          .network = {.latency = 500us, .node_bytes_per_s = kLinkBytesPerSecond, .timeout = 60s}};
+}
+
+u64 delta_bytes(const Message& message) {
+  const auto* update = std::get_if<ScheduleUpdate>(&message);
+  return update != nullptr ? update->delta.size() : 0;
+}
+
+class LargeLog : public testing::Test {
+ protected:
+  explicit LargeLog(Plan its_plan = slow_plan()) : plan(std::move(its_plan)) {
+    // Values travel in base 64.
+    world.etcd.bytes_per_s = kLinkBytesPerSecond * 3 / 4;
+    world.on_log_event = [this](Process& process, const LogEvent& note) {
+      ++log_events[note.event];
+      if (note.event == "leading") leader = &process;
+    };
+    world.on_send = [this](Process&, const Send& send) {
+      if (!std::holds_alternative<Published>(send.message)) return;
+      ++ticks;
+      longest_gap = std::max(longest_gap, now() - std::exchange(last_tick_at, now()));
+    };
+  }
+
+  Duration now() const { return world.timeline.now(); }
+  Post& gateway() { return *cluster.posts_of(Role::gateway).front(); }
+  u64 sent_by_leader() const { return leader->endpoint().sent[raw(Lane::control)].bytes; }
+
+  bool within(Duration limit, const std::function<bool()>& holds) {
+    return world.timeline.run_until(now() + limit, holds);
+  }
+  bool goes_on_within(Duration limit) {
+    return within(limit, [this, before = ticks] { return ticks > before + 20; });
+  }
+  bool happens_within(Duration limit, std::string_view event) {
+    return within(limit, [this, event, before = log_events[event]] { return log_events[event] > before; });
+  }
+
+  /// Standbys have copies of the log too. After this, only etcd has any.
+  void kill_coordinators() {
+    for (Post* coordinator : cluster.posts_of(Role::coordinator)) coordinator->process.kill();
+  }
+
+  /// It ignites nothing.
+  void add_input(u64 number, int key_frames = 2000) {
+    std::vector<std::string> keys;
+    for (int n = 0; n < key_frames; ++n) keys.push_back(fmt::format("[{},1000000,1000000,0,0]", 10'000'000 + n));
+    const std::string json = fmt::format(R"({{"spot":{{"rounds":1,"keys":[{}]}}}})", fmt::join(keys, ","));
+    Post& post = gateway();
+    post.process.post([&](Instant at) {
+      post.gateway->ask(at, gateway::RequestId{number}, Command::AddInput{std::to_string(number), json});
+    });
+    std::vector<gateway::Answer> answers;
+    ASSERT_TRUE(within(20s, [&] { return !(answers = post.gateway->take_answers()).empty(); }));
+    const auto* refusal = std::get_if<gateway::Refusal>(&answers.front().result);
+    ASSERT_EQ(refusal, nullptr) << refusal->detail;
+    log_bytes += json.size();
+    bound_ticks.push_back(std::get<gateway::Done>(answers.front().result).tick);
+  }
+
+  /// One after another.
+  void add_inputs(u64 bytes) {
+    ASSERT_TRUE(goes_on_within(20s));
+    for (u64 n = 1; log_bytes < bytes; ++n) ASSERT_NO_FATAL_FAILURE(add_input(n));
+  }
+
+  void fill(u64 bytes = 15 * MiB) {
+    ASSERT_NO_FATAL_FAILURE(add_inputs(bytes));
+    ASSERT_TRUE(happens_within(120s, "archived"));
+    ASSERT_TRUE(goes_on_within(20s));
+  }
+
+  const Plan plan;
+  World world{1, plan.network, {}};
+  Cluster cluster{world, plan};
+  std::map<std::string_view, u32> log_events;
+  Process* leader = nullptr;
+  u64 log_bytes = 0;
+  std::vector<Tick> bound_ticks;
+  u64 ticks = 0;
+  Duration last_tick_at{};
+  Duration longest_gap{};
+};
+
+TEST_F(LargeLog, ABeatThatWasHeldUpIsNotAnsweredWithTheWholeLog) {
+  ASSERT_TRUE(goes_on_within(20s));
+  std::optional<WorkerHeartbeat> first;
+  WorkerHeartbeat last;
+  world.network.should_drop = [&](const Endpoint&, const Send& send) {
+    const auto* heartbeat = std::get_if<WorkerHeartbeat>(&send.message);
+    if (heartbeat != nullptr && !first) first = *heartbeat;
+    if (heartbeat != nullptr && heartbeat->member.id == first->member.id) last = *heartbeat;
+    return false;
+  };
+  ASSERT_NO_FATAL_FAILURE(fill(2 * MiB));
+
+  const u64 before = sent_by_leader();
+  for (const WorkerHeartbeat& heartbeat : {first.value(), last})
+    leader->deliver(Received{heartbeat.member.address, heartbeat});
+  ASSERT_TRUE(goes_on_within(20s));
+  EXPECT_LT(sent_by_leader() - before, log_bytes / 2);
+}
+
+TEST_F(LargeLog, ALargeInputIsSentOnceAndItsAnswerAgainAfterABreak) {
+  ASSERT_TRUE(goes_on_within(20s));
+  int copies = 0;
+  bool loses_answers = true;
+  world.network.should_drop = [&](const Endpoint&, const Send& send) {
+    copies += std::holds_alternative<Command>(send.message);
+    return loses_answers && std::holds_alternative<CommandReply>(send.message);
+  };
+  std::string json = R"({"spot":{"rounds":1,"keys":[[10000000,1000000,1000000,0,0]]}})";
+  json.resize(kMaxInputBytes, ' ');
+  Post& post = gateway();
+  post.process.post([&](Instant at) { post.gateway->ask(at, gateway::RequestId{1}, Command::AddInput{"key", json}); });
+  std::vector<gateway::Answer> answers;
+  const auto is_answered = [&] { return !(answers = post.gateway->take_answers()).empty(); };
+  ASSERT_FALSE(within(3s, is_answered));
+
+  loses_answers = false;
+  leader->deliver(LinkBroken{post.process.endpoint().address, Lane::control});
+  ASSERT_TRUE(within(1s, is_answered));
+  EXPECT_TRUE(std::holds_alternative<gateway::Done>(answers.front().result));
+  EXPECT_EQ(copies, 1);
+}
+
+TEST_F(LargeLog, AWorkerThatNeedsHalfAMinuteForOneEntryIsNotTakenForDeaf) {
+  ASSERT_TRUE(goes_on_within(20s));
+  world.network.impair(kLastNode, {.bytes_per_s = 1500});
+  ASSERT_NO_FATAL_FAILURE(add_input(1));
+  EXPECT_FALSE(happens_within(30s, "generation_over"));
+  world.network.impair(kLastNode, {});
+  EXPECT_TRUE(goes_on_within(20s));
+  EXPECT_EQ(log_events["generation_begun"], 1);
+}
+
+TEST_F(LargeLog, AWorkerThatWouldNeedManyMinutesForOneEntryIsDropped) {
+  ASSERT_TRUE(goes_on_within(20s));
+  world.network.impair(kLastNode, {.bytes_per_s = 1500});
+  for (u64 n = 1; n <= 10; ++n) ASSERT_NO_FATAL_FAILURE(add_input(n));
+  EXPECT_TRUE(happens_within(50s, "generation_begun"));
+  EXPECT_TRUE(goes_on_within(10s));
+}
+
+TEST_F(LargeLog, ASlowLinkCarriesEachInputOnce) {
+  ASSERT_TRUE(goes_on_within(20s));
+  world.network.impair(kLastNode, {.bytes_per_s = 100'000});
+  for (u64 n = 1; n <= 10; ++n) ASSERT_NO_FATAL_FAILURE(add_input(n));
+  ASSERT_TRUE(goes_on_within(60s));
+  ASSERT_TRUE(goes_on_within(60s));
+  const Traffic& received = cluster.posts_of(Role::worker).back()->process.endpoint().received[raw(Lane::control)];
+  EXPECT_LT(received.bytes, 1.5 * double(log_bytes));
+}
+
+TEST_F(LargeLog, ANewLeaderSendsALargeEntryOnlyOnce) {
+  ASSERT_TRUE(goes_on_within(20s));
+  const Address stalled = cluster.posts_of(Role::worker).back()->process.endpoint().address;
+  std::map<Address, int> copies;
+  world.network.should_drop = [&](const Endpoint& from, const Send& send) {
+    const bool is_lost = send.to == stalled && delta_bytes(send.message) > 32 * KiB;
+    copies[from.address] += is_lost;
+    return is_lost;
+  };
+  ASSERT_NO_FATAL_FAILURE(add_input(1));
+  for (Post* coordinator : cluster.posts_of(Role::coordinator)) coordinator->retired = true;
+  leader->kill();
+  copies.clear();
+  ASSERT_TRUE(happens_within(4s, "leading"));
+  EXPECT_FALSE(happens_within(3s, "leading"));
+  EXPECT_EQ(copies[leader->endpoint().address], 1);
+}
+
+TEST_F(LargeLog, EachLargeInputOfABurstHasATickOfItsOwnAndSmallOnesShareIt) {
+  ASSERT_NO_FATAL_FAILURE(add_inputs(1 * MiB));
+  EXPECT_EQ(std::ranges::adjacent_find(bound_ticks), bound_ticks.end());
+  const Tick last = bound_ticks.back();
+  ASSERT_NO_FATAL_FAILURE(add_input(1000, 1));
+  EXPECT_EQ(bound_ticks.back(), last);
+}
+
+class LargeLogOnSharedLinks : public LargeLog {
+ protected:
+  static Plan with_three_workers_each(Plan base) {
+    base.workers_per_node = 3;
+    base.workers = base.run.expected_workers = 3 * kWorkers;
+    return base;
+  }
+
+  LargeLogOnSharedLinks() : LargeLog(with_three_workers_each(slow_plan())) {}
+};
+
+TEST_F(LargeLogOnSharedLinks, ABurstIsTakenNoFasterThanTheSlowestLinkCarriesIt) {
+  ASSERT_TRUE(goes_on_within(20s));
+  world.network.impair(kLastNode, {.bytes_per_s = 500e3});
+  std::string json = R"({"spot":{"rounds":1,"keys":[[10000000,1000000,1000000,0,0]]}})";
+  json.resize(kMaxInputBytes, ' ');
+  constexpr u64 kInputs = 200;
+  Post& post = gateway();
+  for (u64 n = 1; n <= kInputs; ++n) {
+    post.process.post([&, n](Instant at) {
+      post.gateway->ask(at, gateway::RequestId{n}, Command::AddInput{std::to_string(n), json});
+    });
+    within(20ms, [] { return false; });
+  }
+  for (int save = 0; save < 20 && log_events["input_bound"] < kInputs; ++save)
+    ASSERT_TRUE(happens_within(30s, "saved"));
+  EXPECT_EQ(log_events["input_bound"], kInputs);
+  EXPECT_TRUE(happens_within(30s, "saved"));
+  EXPECT_TRUE(goes_on_within(30s));
+  EXPECT_EQ(log_events["generation_begun"], 1);
+}
+
+/// The last worker is a spare, which gets its updates in answer to its heartbeats.
+class AggregatedLargeLog : public LargeLog {
+ protected:
+  static Plan with_aggregators(Plan base) {
+    base.run.most_direct_senders = 1;
+    base.run.use_all_workers = false;
+    base.run.always_used_workers = 2;
+    return base;
+  }
+
+  AggregatedLargeLog() : LargeLog(with_aggregators(slow_plan())) {}
+};
+
+TEST_F(AggregatedLargeLog, NoUpdateTakesAnAggregatorWhileALargeOneIsUnderWay) {
+  ASSERT_TRUE(goes_on_within(20s));
+  const Address spare = cluster.posts_of(Role::worker).back()->process.endpoint().address;
+  int large = 0;
+  int wrapped_before = 0;
+  int wrapped_after = 0;
+  world.network.should_drop = [&](const Endpoint&, const Send& send) {
+    if (const auto* reply = std::get_if<BatchReply>(&send.message)) {
+      for (const BatchReply::Item& item : reply->items)
+        (large == 0 ? wrapped_before : wrapped_after) +=
+            item.to == spare && delta_bytes(unwrap(item.message).value()) > 0;
+    }
+    large += send.to == spare && delta_bytes(send.message) > 32 * KiB;
+    return large > 0 && send.to == spare && delta_bytes(send.message) > 0;
+  };
+  ASSERT_TRUE(goes_on_within(20s));
+  ASSERT_NO_FATAL_FAILURE(add_input(1));
+  for (int round = 0; round < 2; ++round) ASSERT_TRUE(goes_on_within(20s));
+  EXPECT_GT(wrapped_before, 0);
+  EXPECT_EQ(large, 1);
+  EXPECT_EQ(wrapped_after, 0);
+}
+
+TEST_F(LargeLog, ArchivingItDelaysNoTickAndRepeatsNoPart) {
+  ASSERT_NO_FATAL_FAILURE(fill());
+  longest_gap = {};
+  const u64 before = world.etcd.carried_bytes;
+  ASSERT_TRUE(happens_within(120s, "archived"));
+  ASSERT_TRUE(goes_on_within(20s));
+  EXPECT_LT(in_ms(longest_gap), 200);
+  EXPECT_LT(world.etcd.carried_bytes - before, 3 * log_bytes);
+  EXPECT_EQ(log_events["leading"], 1);
+}
+
+TEST_F(LargeLog, EachStandbyReadsItOnceAndOneLeads) {
+  ASSERT_NO_FATAL_FAILURE(fill());
+  const u64 before = world.etcd.carried_bytes;
+  leader->kill();
+  ASSERT_TRUE(happens_within(4s, "leading"));
+  ASSERT_TRUE(goes_on_within(5s));
+  EXPECT_LT(world.etcd.carried_bytes - before, 4 * log_bytes);
+  EXPECT_EQ(log_events["leading"], 2);
+}
+
+TEST_F(LargeLog, AStandbyThatFollowsItTakesOverWithoutReadingItAgain) {
+  ASSERT_NO_FATAL_FAILURE(fill(3 * MiB));
+  ASSERT_TRUE(goes_on_within(5s));
+  const u64 before = world.etcd.carried_bytes;
+  leader->pause(1h);
+  ASSERT_TRUE(happens_within(kFastTakeover.longest_takeover(), "sealed"));
+  ASSERT_TRUE(goes_on_within(5s));
+  EXPECT_LT(world.etcd.carried_bytes - before, log_bytes / 4);
+  EXPECT_EQ(log_events["leading"], 2);
+}
+
+TEST_F(LargeLog, CoordinatorsThatStartTogetherReadItOnceEach) {
+  ASSERT_NO_FATAL_FAILURE(fill());
+  const u64 before = world.etcd.carried_bytes;
+  kill_coordinators();
+  ASSERT_TRUE(happens_within(10s, "leading"));
+  ASSERT_TRUE(goes_on_within(5s));
+  EXPECT_LT(world.etcd.carried_bytes - before, 4 * log_bytes);
+  EXPECT_EQ(log_events["leading"], 2);
+}
+
+TEST_F(LargeLog, ItIsPiecedTogetherIfEachMemberHasLostSomething) {
+  ASSERT_NO_FATAL_FAILURE(fill(3 * MiB));
+  kill_coordinators();
+  world.etcd.members[0].contents.lower_bound("base/")->second[9] ^= 1;
+  std::prev(world.etcd.members[1].contents.end(), 5)->second[9] ^= 1;
+  world.etcd.members[2].away = true;
+  EXPECT_TRUE(goes_on_within(15s));
+}
+
+TEST_F(LargeLog, NobodyLeadsUntilSomeMemberHasItSound) {
+  ASSERT_NO_FATAL_FAILURE(fill(3 * MiB));
+  kill_coordinators();
+  for (Etcd::Member& member : world.etcd.members) member.contents.lower_bound("base/")->second[9] ^= 1;
+  EXPECT_FALSE(happens_within(20s, "leading"));
+  EXPECT_GT(log_events["etcd_unreadable"], 0);
+  world.etcd.members[1].contents.lower_bound("base/")->second[9] ^= 1;
+  EXPECT_TRUE(goes_on_within(15s));
+}
+
+TEST_F(LargeLog, ALeaderMayDieWhileItWritesTheBase) {
+  ASSERT_NO_FATAL_FAILURE(fill(3 * MiB));
+  u32 parts = 0;
+  world.etcd.on_commit = [&](const Endpoint&, const Transaction& transaction) {
+    parts += transaction.puts.front().first.starts_with("base/") ? 1 : 0;
+  };
+  ASSERT_TRUE(within(120s, [&] { return parts == 3; }));
+  leader->kill();
+  ASSERT_TRUE(happens_within(120s, "archived"));
+  ASSERT_TRUE(goes_on_within(5s));
+  leader->kill();
+  EXPECT_TRUE(goes_on_within(10s));
+  EXPECT_EQ(log_events["etcd_member_damaged"], 0);
+}
+
+TEST_F(LargeLog, RestartedWorkersAreSentItOnceEach) {
+  ASSERT_NO_FATAL_FAILURE(fill());
+  const u64 before = sent_by_leader();
+  for (Post* worker : cluster.posts_of(Role::worker)) worker->process.kill();
+  EXPECT_TRUE(goes_on_within(15s));
+  EXPECT_LT(sent_by_leader() - before, (kWorkers + 1) * log_bytes);
+}
+
+TEST_F(LargeLog, ARestartedGatewayIsSentItOnceAndAgainAfterABreak) {
+  ASSERT_NO_FATAL_FAILURE(fill());
+  const u64 before = sent_by_leader();
+  gateway().process.kill();
+  ASSERT_TRUE(within(5s, [&] { return sent_by_leader() > before + log_bytes / 2; }));
+  world.network.break_links(leader->endpoint(), 1);
+  EXPECT_TRUE(within(10s, [&] { return gateway().gateway->overview().tick != kNoTick; }));
+  EXPECT_LT(sent_by_leader() - before, 3 * log_bytes);
+}
+
+TEST_F(LargeLog, AnArchiveIsNotBegunAgainWhileItMakesProgress) {
+  std::set<ChunkName> archives;
+  world.on_send = [&, others = world.on_send](Process& process, const Send& send) {
+    others(process, send);
+    const auto* part = std::get_if<ChunkPart>(&send.message);
+    if (part != nullptr && &process == leader && archives.insert(part->name).second)
+      world.network.impair(leader->node(), {.bytes_per_s = 200e3});
+  };
+  ASSERT_NO_FATAL_FAILURE(add_inputs(2 * MiB));
+  const Duration began = now();
+  EXPECT_TRUE(happens_within(120s, "archived"));
+  EXPECT_EQ(archives.size(), 1);
+  EXPECT_GT(now() - began, 12s) << "the upload is meant to take longer than the leader's patience";
+}
+
+}  // namespace
+}  // namespace tickgrid::sim
