@@ -118,4 +118,4 @@ The test is unchanged, and will fail again on a host where an order and two tick
 | test | cause | mend |
 | --- | --- | --- |
 | `test_a_late_tick_is_traced_to_the_worker_that_stopped` | A rebuild no longer needs a spare, so it often hid the stop. Three runs of twelve failed. | The test asks for rollbacks. The first stop then showed in 24 runs of 24. |
-| `test_no_replay_from_the_stores_crosses_a_forced_upgrade` | It failed once. The stores had exited before they deleted tick 109. The snapshot rightly replayed from there, and crossed no upgrade. | The test must remove that checkpoint itself. With that it passed 20 runs of 20. The mend is in the history, and has not been through CI or a second reader. |
+| `test_no_replay_from_the_stores_crosses_a_forced_upgrade` | It failed once. The stores had exited before they deleted tick 109. The snapshot rightly replayed from there, and crossed no upgrade. | The test must remove that checkpoint itself. With that it passed 20 runs of 20. The mend is in the history, and has not been through CI. |

@@ -74,3 +74,14 @@ The scripts that had not yet shown their defect gone were run on that build, bes
 | shows | 259 | A drained machine that returns does not help. The guarantees list it as not promised. |
 | no longer fits | 91, 95, 191, 258 | The first two read the old form of the build's id. 191 sends an observation that now needs `erase`. |
 | not run | 171, 179, 183, 301, 303, 304 | They need the programs of 897f3e2 or 1e806276. |
+
+## One more reading of the tests
+
+Another model, which wrote none of them, read the last changes. It ran nothing, and its objections are not yet met.
+
+| change | verdict |
+| --- | --- |
+| The cut path in the crew, as one expected failure over four ages | **It objects.** One age's failure hides the others', so each needs a case of its own. The age that passes should be an ordinary test. The warm-up grew from 70 ticks to 100, with no reason given. |
+| Nine failing seeds as expected failures | They weaken no test, but the program is not fixed. |
+| `test_a_late_tick_is_traced_to_the_worker_that_stopped` asks for rollbacks | Accepted. Nothing now tests that tracing in a run that rebuilds. |
+| `test_no_replay_from_the_stores_crosses_a_forced_upgrade` removes the older checkpoint | Accepted. Nothing tests a replay from such a leftover checkpoint. |
