@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 
 #include <utility>
@@ -163,6 +164,13 @@ Bytes Folder::read(const std::string& file) const try {
 }
 
 void Folder::remove(const std::string& file) { or_throw(::unlink(path_of(file).c_str()), "unlink"); }
+
+u64 Folder::free_bytes() const {
+  struct statvfs disk {};
+  // A file system with no size of its own, such as ramfs, gives zeros.
+  if (::fstatvfs(folder_.get(), &disk) != 0 || disk.f_blocks == 0) return std::numeric_limits<u64>::max();
+  return u64{disk.f_bavail} * disk.f_frsize;
+}
 
 fs::path Folder::path_of(const std::string& file) const {
   if (file.empty() || file.starts_with('.') || file.find('/') != std::string::npos) {

@@ -31,6 +31,8 @@ class Folder {
   void write(const std::string& file, std::span<const std::byte> bytes);
   Bytes read(const std::string& file) const;
   void remove(const std::string& file);
+  /// How much more its file system would take. The most that can be counted, if that is unknown. It never throws.
+  u64 free_bytes() const;
 
  private:
   std::filesystem::path path_of(const std::string& file) const;

@@ -80,6 +80,8 @@ template <>
 constexpr u32 kLaterVersion<Retention> = 14;
 template <>
 constexpr u32 kLaterVersion<Manifest> = 14;
+template <>
+constexpr u32 kLaterVersion<MetadataChange> = 15;
 
 class Writer {
  public:

@@ -597,6 +597,8 @@ struct StoreHeartbeat {
   std::vector<ChunkName> unassigned;
   /// How many bytes of chunks this process has taken in, from writers and from other stores.
   u64 taken_bytes = 0;
+  /// As in its last DiskResult.
+  u64 free_bytes = std::numeric_limits<u64>::max();
 };
 
 /// Asks a store for a heartbeat at once. Any other may have been on its way since before the leader was cut off.

@@ -167,6 +167,8 @@ struct DiskResult {
   std::string error;  ///< empty on success
   bool not_found = false;
   Bytes bytes;
+  /// How much more the disk would take afterwards. 0 if a write has failed for lack of room.
+  u64 free_bytes = std::numeric_limits<u64>::max();
 };
 
 /// A value that a job has emitted. Those from one thread arrive in order, and all arrive before the job's JobDone.

@@ -74,15 +74,18 @@ bool DiskThreads::may_begin(std::list<Job>::const_iterator job) const {
 
 protocol::DiskResult DiskThreads::carry_out(const protocol::DiskRequest& request) {
   protocol::DiskResult result{.id = request.id};
+  bool is_full = false;
   try {
     if (request.kind == Kind::write) folder_.write(request.file, request.bytes.span());
     if (request.kind == Kind::read) result.bytes = folder_.read(request.file);
     if (request.kind == Kind::remove) folder_.remove(request.file);
   } catch (const std::system_error& error) {
     result.not_found = request.kind != Kind::write && error.code() == std::errc::no_such_file_or_directory;
-    if (request.kind == Kind::remove && result.not_found) return result;
-    result.error = fmt::format("cannot {} {}: {}", kKindNames.at(raw(request.kind)), request.file, error.what());
+    is_full = error.code().value() == ENOSPC || error.code().value() == EDQUOT;
+    if (request.kind != Kind::remove || !result.not_found)
+      result.error = fmt::format("cannot {} {}: {}", kKindNames.at(raw(request.kind)), request.file, error.what());
   }
+  result.free_bytes = is_full ? 0 : folder_.free_bytes();
   return result;
 }
 

@@ -172,6 +172,7 @@ void RunState::apply(const MetadataChange& change) {
                  [&](const FailedAttempts& failures) { metadata_.failures = failures; },
                  [&](const Founding& founding) { found(founding); },
                  [&](const Retention& retention) { retain(retention); },
+                 [&](const Expiry& expiry) { drop_kept(expiry.dropped); },
              },
              change);
 }
@@ -248,9 +249,12 @@ void RunState::found(const Founding& founding) {
 
 void RunState::retain(const Retention& retention) {
   ensure(metadata_.saved.has_value(), "a checkpoint is kept before it is saved");
-  std::erase_if(metadata_.kept,
-                [&](const Manifest& kept) { return std::ranges::count(retention.dropped, kept.order) > 0; });
+  drop_kept(retention.dropped);
   metadata_.kept.emplace_back(*metadata_.saved).is_kept_briefly = retention.is_brief;
+}
+
+void RunState::drop_kept(std::span<const LogIndex> orders) {
+  std::erase_if(metadata_.kept, [&](const Manifest& kept) { return std::ranges::count(orders, kept.order) > 0; });
 }
 
 void RunState::remember(const RefusedInput& refused) {

@@ -260,11 +260,16 @@ struct Retention {
   bool is_brief = false;  ///< see Manifest::is_kept_briefly
 };
 
+/// These checkpoints are kept no longer.
+struct Expiry {
+  std::vector<LogIndex> dropped;
+};
+
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
 using MetadataChange =
     std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent, Commanded, Alarm,
                  SealLimit, Replay, Witnessed, Build, Reservation, RefusedInput, FailedAttempts, SlowMachines,
-                 Repartition, OverflowedTick, ManifestPart, Founding, Retention>;
+                 Repartition, OverflowedTick, ManifestPart, Founding, Retention, Expiry>;
 
 struct Entry {
   LogIndex index{};
@@ -436,6 +441,7 @@ class RunState {
   void restore_previous();
   void found(const Founding& founding);
   void retain(const Retention& retention);
+  void drop_kept(std::span<const LogIndex> orders);
   void remember(const RefusedInput& refused);
   void rehome(const Rehome& rehome);
   void retire(Retirement gone);

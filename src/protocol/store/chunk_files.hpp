@@ -28,6 +28,8 @@ class ChunkFiles {
   Condition condition(const ChunkKey& key) const;
   bool holds(const ChunkKey& key) const { return condition(key) >= Condition::sound; }
   bool is_empty() const { return files_.empty(); }
+  /// Whether some request, which may be a removal, has yet to go to the disk.
+  bool has_queue() const { return !queue_.empty(); }
   bool awaits_check(const ChunkKey& key) const;
   bool is_writing(const ChunkKey& key) const;
   /// Whether so much waits to be written that no more should be taken in.

@@ -17,12 +17,19 @@ void Disk::read(std::string file, Done done) {
 }
 
 void Disk::remove(std::string file, Done done) {
-  request(DiskRequest::Kind::remove, std::move(file), {}, std::move(done));
+  ++removals_;
+  request(DiskRequest::Kind::remove, std::move(file), {},
+          [this, done = std::move(done)](Instant now, const DiskResult& result) {
+            --removals_;
+            free_bytes_ = result.free_bytes;
+            done(now, result);
+          });
 }
 
 void Disk::write(std::string file, Bytes bytes, Done done) {
   request(DiskRequest::Kind::write, file, bytes,
           [this, file, bytes, done = std::move(done)](Instant now, const DiskResult& result) {
+            free_bytes_ = result.free_bytes;
             if (!result.error.empty() && problem_.empty()) {
               problem_ = result.error;
               begin_probing(now, bytes);
@@ -57,7 +64,7 @@ void Disk::probe(Instant now) {
 }
 
 void Disk::end_probe(const std::string& error) {
-  remove(kProbeFile, [this, error](Instant now, const DiskResult&) {
+  request(DiskRequest::Kind::remove, kProbeFile, {}, [this, error](Instant now, const DiskResult&) {
     if (problem_.empty() && !error.empty()) effects_.error("disk_trouble", error);
     if (!problem_.empty() && error.empty()) effects_.info("disk_recovered", "the disk can be written again");
     problem_ = error;

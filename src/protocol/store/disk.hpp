@@ -27,6 +27,8 @@ class Disk {
 
   /// Why the last write or probe failed. Empty if none has, or if a probe has worked since.
   const std::string& problem() const { return problem_; }
+  /// As the last write or removal found it. While files are being removed, it is as large as can be.
+  u64 free_bytes() const { return removals_ > 0 ? DiskResult{}.free_bytes : free_bytes_; }
 
  private:
   struct Pending {
@@ -43,6 +45,8 @@ class Disk {
   std::map<u64, Pending> pending_;
 
   std::string problem_;
+  std::size_t removals_ = 0;
+  u64 free_bytes_ = DiskResult{}.free_bytes;
   /// Set until a probe has worked.
   std::optional<Bytes> probe_bytes_;
   Instant probe_at_ = kNever;

@@ -145,7 +145,8 @@ class Store final : public StateMachine {
             .sequence = ++heartbeats_,
             .is_copy = options_.is_copy && !is_current(),
             .unassigned = repairer_.unassigned(),
-            .taken_bytes = taken_bytes_};
+            .taken_bytes = taken_bytes_,
+            .free_bytes = chunks_.has_queue() ? DiskResult{}.free_bytes : disk_.free_bytes()};
   }
 
   bool is_current() const { return witnessed_ && current_from_ && witnessed_->index >= *current_from_; }

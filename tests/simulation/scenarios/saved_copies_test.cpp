@@ -156,7 +156,17 @@ INSTANTIATE_TEST_SUITE_P(Shapes, SavedCopiesInZones, testing::Values(Shape{6, 1,
 /// No other store could take a third copy.
 class ThreeStores : public SavingRun {
  public:
-  ThreeStores(u32 workers, u32 tiles_each) : SavingRun(plan_of(workers, tiles_each)) {}
+  ThreeStores(u32 workers, u32 tiles_each, u32 spot_stores = 0)
+      : SavingRun(plan_of(workers, tiles_each, spot_stores)) {}
+
+  /// Either the store's process or its disk.
+  void stall(u32 number, bool is_silent, Duration duration) {
+    Post& store = *cluster().posts_of(Role::store).at(number);
+    checker().slow_nodes.insert(store.process.node());
+    if (is_silent) return store.process.pause(duration);
+    store.drive->added_delay = duration;
+    world().timeline.after(duration, [&store] { store.drive->added_delay = {}; });
+  }
 
   void cap(NodeId node, double bytes_per_s) {
     checker().slow_nodes.insert(node);
@@ -175,9 +185,10 @@ class ThreeStores : public SavingRun {
   }
 
  private:
-  static Plan plan_of(u32 workers, u32 tiles_each) {
+  static Plan plan_of(u32 workers, u32 tiles_each, u32 spot_stores) {
     Plan plan = steady_plan(workers, tiles_each);
-    plan.stores = kCopies;
+    plan.stores = kCopies + spot_stores;
+    plan.spot_stores = spot_stores;
     return plan;
   }
 };
@@ -193,6 +204,70 @@ TEST(ThirdCopies, OnAStoreThatIsFarSlowerThanTheOthersDoNotStopTheSaving) {
   ThreeStores run(2, 100);
   run.cap(2, 30e3);
   for (int save = 0; save < 3; ++save) EXPECT_GE(run.copies_of_next_save(50s), kQuorum);
+}
+
+TEST(ThirdCopies, AreAwaitedWhileADiskStallsOrAStoreIsSilentForUnderTwentySeconds) {
+  for (const bool is_silent : {false, true}) {
+    SCOPED_TRACE(is_silent);
+    ThreeStores run(2, 4);
+    run.plan().severity = Severity::gentle;
+    const Duration began = run.now();
+    run.stall(2, is_silent, 17s);
+    while (run.now() < began + 25s) ASSERT_EQ(run.copies_of_next_save(30s), kCopies);
+  }
+}
+
+TEST(ThirdCopies, AreDoneWithoutOnceTheStallHasLastedLonger) {
+  for (const bool is_silent : {false, true}) {
+    SCOPED_TRACE(is_silent);
+    ThreeStores run(2, 4);
+    run.plan().severity = Severity::gentle;
+    run.stall(2, is_silent, 1h);
+    run.world().timeline.run_until(run.now() + 21s, [] { return false; });
+    for (int save = 0; save < 3; ++save) EXPECT_EQ(run.copies_of_next_save(6s), kQuorum);
+  }
+}
+
+/// Three stores are lasting, so two of them are a majority.
+TEST(ThirdCopies, GoToAnIdleStoreIfTheirOwnStalls) {
+  for (u32 victim = 0; victim < 4; ++victim) {
+    SCOPED_TRACE(victim);
+    ThreeStores run(2, 4, 1);
+    run.plan().severity = Severity::gentle;
+    run.stall(victim, false, 1h);
+    for (int save = 0; save < 4; ++save) EXPECT_EQ(run.copies_of_next_save(15s), kCopies);
+  }
+}
+
+/// Each disk has room for the run's own checkpoints and two or three more, of the thirteen that would be kept.
+TEST(KeptCheckpoints, GiveWayBeforeADiskIsFull) {
+  Plan plan = plan_for({3, 1}, 40);
+  plan.run.keep_last = 120;
+  SavingRun run(plan);
+  for (Post* store : run.cluster().posts_of(Role::store)) store->drive->capacity = 6 * run.announced()->bytes();
+  bool was_full = false;
+  run.watch_sends([&](const Process&, const Send& send) {
+    const auto* ack = std::get_if<ChunkAck>(&send.message);
+    was_full |= ack != nullptr && ack->state == ChunkAck::State::failed;
+  });
+  EXPECT_TRUE(run.comes([&] { return run.metadata().witnessed.saved_tick > 300; }));
+  EXPECT_FALSE(was_full);
+  EXPECT_GE(run.metadata().kept.size(), 2);
+}
+
+TEST(KeptCheckpoints, GiveWayWhenOtherFilesHaveFilledEveryDisk) {
+  for (const bool are_asked_for : {false, true}) {
+    SCOPED_TRACE(are_asked_for);
+    Plan plan = plan_for({3, 1}, 40);
+    (are_asked_for ? plan.run.keep_every : plan.run.keep_last) = are_asked_for ? 10 : 120;
+    SavingRun run(plan);
+    ASSERT_TRUE(run.comes([&] { return run.metadata().kept.size() >= 10; }));
+    run.plan().severity = Severity::rough;
+    for (Post* store : run.cluster().posts_of(Role::store)) store->drive->capacity = 9 * run.announced()->bytes();
+    const Tick sealed = run.checker().state().schedule().horizon();
+    EXPECT_TRUE(run.comes([&] { return run.metadata().witnessed.saved_tick > sealed + 50; }));
+    EXPECT_GE(run.metadata().kept.size(), 3);
+  }
 }
 
 /// What a run sends from one machine to another for one checkpoint.

@@ -34,7 +34,21 @@ void Drive::overwrite(Files files) {
   cached_.clear();
 }
 
+u64 Drive::free_bytes() const {
+  if (health == Health::full) return 0;
+  if (capacity == std::numeric_limits<u64>::max()) return capacity;
+  u64 free = capacity;
+  for (const auto& [name, bytes] : durable_) free -= std::min<u64>(free, bytes.size());
+  return free;
+}
+
 DiskResult Drive::perform(const DiskRequest& request) {
+  DiskResult result = change_or_read(request);
+  result.free_bytes = std::min(result.free_bytes, free_bytes());
+  return result;
+}
+
+DiskResult Drive::change_or_read(const DiskRequest& request) {
   const std::string& file = request.file;
   const bool is_read = request.kind == DiskRequest::Kind::read;
   if (is_read ? (dead || unreadable) && file.ends_with(".chunk") : dead) return {request.id, "input/output error"};
@@ -48,7 +62,8 @@ DiskResult Drive::perform(const DiskRequest& request) {
       if (durable_.erase(file) > 0) on_change(file, false);
       break;
     case DiskRequest::Kind::write:
-      if (health == Health::full) return {request.id, "no space left on device"};
+      if (health == Health::full || request.bytes.size() > free_bytes())
+        return {.id = request.id, .error = "no space left on device", .free_bytes = 0};
       if (health == Health::failing_fsync) {
         cached_[file] = request.bytes;
         return {request.id, "fsync: input/output error"};

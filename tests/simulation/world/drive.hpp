@@ -34,6 +34,7 @@ class Drive {
   /// Reads of chunks fail, and on a dead disk every change too. The files are none the worse for it.
   bool dead = false;
   bool unreadable = false;
+  u64 capacity = std::numeric_limits<u64>::max();
   Duration slowest_request = 5ms;
   /// Every request takes this much longer.
   Duration added_delay{};
@@ -42,6 +43,8 @@ class Drive {
 
  private:
   DiskResult perform(const DiskRequest& request);
+  DiskResult change_or_read(const DiskRequest& request);
+  u64 free_bytes() const;
 
   Timeline& timeline_;
   Random& random_;

@@ -58,6 +58,56 @@ TEST(Retention, KeepsFewOfALargerGridByDefaultAndNoneOfALargeOne) {
   EXPECT_FALSE(plan_retention({.keep_last = 720}, {}, of_many_workers));
 }
 
+/// Checkpoints of these ticks, the last of which is the saved one. Each has 100 bytes on each of stores 0 to 2.
+RunMetadata having_kept(const std::vector<Tick>& ticks, bool briefly) {
+  RunMetadata metadata;
+  for (const Tick tick : ticks) {
+    const ChunkRef chunk{.size = 100, .stores = {StoreId{0}, StoreId{1}, StoreId{2}}};
+    metadata.saved =
+        metadata.kept.emplace_back(Manifest{.order = LogIndex(tick), .tick = tick, .chunks = {{.ref = chunk}}});
+    metadata.kept.back().is_kept_briefly = briefly;
+  }
+  return metadata;
+}
+
+std::vector<Tick> expired_ticks(const CoordinatorOptions& options, const RunMetadata& metadata,
+                                const std::vector<u64>& free = {}) {
+  std::map<StoreId, u64> free_bytes;
+  for (const u64 bytes : free) free_bytes.emplace(StoreId(free_bytes.size()), bytes);
+  std::vector<Tick> ticks;
+  for (const LogIndex order : plan_expiry(options, metadata, free_bytes).value_or(Expiry{}).dropped)
+    ticks.push_back(Tick(raw(order)));
+  return ticks;
+}
+
+TEST(Retention, DropsByTodaysOptionsThoughNoneIsAdded) {
+  EXPECT_EQ(expired_ticks({.keep_last = 0}, having_kept({10, 20}, true)), (std::vector<Tick>{10, 20}));
+  EXPECT_TRUE(expired_ticks({.keep_last = 0}, having_kept({10, 20}, false)).empty());
+  EXPECT_EQ(expired_ticks({.keep_every = 10, .keep_bytes = 250}, having_kept({10, 15, 30}, false)).size(), 1);
+}
+
+TEST(Retention, DropsByAgeOnceTheGridIsTooLargeToBeKept) {
+  RunMetadata metadata = having_kept({10, 20, 30}, true);
+  metadata.saved = Manifest{.order = LogIndex(95), .tick = 95, .chunks = {{.ref = {.size = 300 * MiB}}}};
+  EXPECT_EQ(expired_ticks({.keep_last = 70}, metadata), (std::vector<Tick>{10}));
+  metadata.saved->tick = 1000;
+  EXPECT_EQ(expired_ticks({.keep_last = 70}, metadata), (std::vector<Tick>{10, 20}));
+}
+
+TEST(Retention, LeavesEachStoreTheRoomForOneMoreCheckpoint) {
+  const RunMetadata metadata = having_kept({10, 20, 22, 40}, true);
+  EXPECT_TRUE(expired_ticks({.keep_last = 70}, metadata, {100, 100, 100}).empty());
+  EXPECT_EQ(expired_ticks({.keep_last = 70}, metadata, {100, 99, 100}), (std::vector<Tick>{20}));
+  EXPECT_TRUE(expired_ticks({.keep_last = 70}, metadata, {100, 100, 100, 0}).empty()) << "the fourth has none of them";
+  EXPECT_TRUE(expired_ticks({.keep_last = 70}, having_kept({40}, true), {0, 0, 0}).empty()) << "it would free nothing";
+}
+
+TEST(Retention, GivesUpThoseThatWereAskedForOnlyIfMostStoresLackRoom) {
+  const RunMetadata metadata = having_kept({10, 20, 22, 40}, false);
+  EXPECT_TRUE(expired_ticks({.keep_every = 10}, metadata, {100, 0, 100}).empty());
+  EXPECT_EQ(expired_ticks({.keep_every = 10}, metadata, {0, 0, 100}), (std::vector<Tick>{20}));
+}
+
 TEST(Retention, DropsNoneByDefaultThatAnOperatorHasAskedFor) {
   EXPECT_EQ(kept_ticks({.keep_last = 720}, 250 * MiB, 10'000, {{.order = LogIndex(1), .tick = 1}}).front(), 1);
 }

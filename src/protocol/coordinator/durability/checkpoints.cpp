@@ -165,6 +165,21 @@ void Checkpoints::withdraw_abandoned_order(Entry& entry) const {
   entry.schedule.emplace_back(CheckpointOrder{.id = successor(context_.state().position().index), .tick = last->tick});
 }
 
+void Checkpoints::drop_kept_checkpoints(Instant now, Entry& entry) {
+  if (now < expiry_due_at_ || context_.metadata().kept.empty() || context_.awaits_upgrade()) return;
+  expiry_due_at_ = now + kHeartbeatInterval;
+  std::map<StoreId, u64> free_bytes;
+  for (const auto& [id, heard] : context_.detector.stores()) {
+    const bool may_free_more = heard.heartbeat.assignment < expired_in_;
+    free_bytes[id] = may_free_more ? std::numeric_limits<u64>::max() : heard.heartbeat.free_bytes;
+  }
+  std::optional<Expiry> expiry = plan_expiry(context_.options, context_.metadata(), free_bytes);
+  if (!expiry) return;
+  expired_in_ = successor(context_.state().position().index);
+  context_.effects.info("kept_checkpoints_dropped", fmt::format("{} give way", expiry->dropped.size()));
+  entry.metadata.emplace_back(*std::move(expiry));
+}
+
 std::size_t Checkpoints::count_writers(bool WorkerHeartbeat::*flag) const {
   const std::optional<CheckpointOrder>& last = context_.schedule().checkpoint();
   if (!last) return 0;
@@ -195,6 +210,7 @@ void Checkpoints::follow_yielding(Instant now) {
 
 void Checkpoints::save(Instant now, Entry& entry) {
   follow_yielding(now);
+  drop_kept_checkpoints(now, entry);
   if (context_.saved_is_witnessed()) announced_at_ = saved_at_;
   if (!current_) return withdraw_abandoned_order(entry);
   // Nothing bounds the wait for a tick, and little has been uploaded before it is recorded.

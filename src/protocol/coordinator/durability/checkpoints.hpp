@@ -118,6 +118,7 @@ class Checkpoints {
   bool waits_for_newer_tick(Instant now, Instant reached_at);
   void abandon(std::string_view why);
   void withdraw_abandoned_order(Entry& entry) const;
+  void drop_kept_checkpoints(Instant now, Entry& entry);
   void begin(Instant now, CheckpointOrder order);
   void observe(const TickRecord& record);
   /// A tick that is saved again keeps its summary and its epoch.
@@ -162,6 +163,10 @@ class Checkpoints {
   /// Since when the order that is due has been waiting for a newer tick.
   std::optional<Instant> put_off_since_;
   Instant followed_at_ = due_at_;
+  /// When the kept checkpoints are next reviewed.
+  Instant expiry_due_at_ = due_at_;
+  /// No later entry has an Expiry.
+  LogIndex expired_in_ = context_.state().position().index;
   /// When the first checkpoint after the saved one would have been stored, if none had been late.
   Instant owed_at_ = kNever;
   /// When the saved tick was the newest, as far as this leader has seen.

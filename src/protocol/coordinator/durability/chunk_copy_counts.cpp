@@ -18,8 +18,9 @@ constexpr Duration kLongestFetch = 45s;
 /// all links may be slow.
 constexpr Duration kLongestAwaitedFetch = 5s;
 /// A store is far slower than the others if the last copies take this many times as long as the first two did, beyond
-/// the time for which their writers may yield to the ticks.
+/// kGiveUpOnStoreAfter. That covers the time for which their writers may yield to the ticks.
 constexpr int kFarSlower = 3;
+static_assert(kLongestAwaitedFetch + kLongestYield <= kGiveUpOnStoreAfter);
 /// Searches that together await this many answers put off the rest. With most stores silent, every chunk has one.
 constexpr std::size_t kMostAwaited = 1024;
 
@@ -41,22 +42,6 @@ std::size_t count_zones_wanted(const RunMetadata& metadata, const FailureDetecto
     return store.is_lasting && detector.is_usable(store) && !leavers.contains(store.id);
   });
   return zones_to_span(able);
-}
-
-/// A save waits for a copy on each machine that can take one, up to kCopies. A slow one counts only as far as a
-/// minority of the lasting disks could otherwise hold every copy.
-std::size_t count_copies_wanted(const RunMetadata& metadata, const FailureDetector& detector,
-                                const std::set<StoreId>& leavers, std::size_t lasting_stores) {
-  std::set<std::string_view> able;
-  std::set<std::string_view> quick;
-  for (const StoreLocation& store : metadata.stores) {
-    if (!detector.is_usable(store) || leavers.contains(store.id)) continue;
-    able.insert(failure_domain(store));
-    if (std::ranges::count(metadata.slow_machines, store.machine, &SlowMachine::machine) == 0)
-      quick.insert(failure_domain(store));
-    if (quick.size() == kCopies) break;
-  }
-  return std::min({kCopies, able.size(), std::max({quick.size(), kQuorum, (lasting_stores + 1) / 2})});
 }
 
 /// In the order of their names, and without those that have no bytes.
@@ -209,11 +194,10 @@ void ChunkCopyCounts::take(Instant now, const RunMetadata& metadata, const Failu
   review_searches(metadata, detector, news.bears_on_searches);
   std::erase_if(unsettled_, [&](std::size_t at) { return chunks_[at].second.is_settled; });
   sum_up(metadata);
-  const std::size_t lasting = count_lasting_stores(metadata, expected_witnesses_);
-  const std::size_t wanted = count_copies_wanted(metadata, detector, leavers_, lasting);
-  const bool is_short = lacks_copies(now, wanted, std::max(majority_of(lasting), kQuorum));
+  const std::set<std::size_t> takers = find_takers(metadata, detector);
+  const bool is_short = lacks_copies(now, takers, count_lasting_stores(metadata, expected_witnesses_));
   const bool is_held_up = is_short && metadata.saved && metadata.saved->order != metadata.witnessed.checkpoint;
-  obstacle_ = is_held_up ? describe_obstacle(now, metadata.saved->tick, wanted) : "";
+  obstacle_ = is_held_up ? describe_obstacle(now, metadata.saved->tick, std::min(takers.size(), kCopies)) : "";
   announceable_ = metadata.saved && !is_short ? metadata.saved->order : LogIndex{};
   stranded_.reset();
   if (is_held_up && is_previous_announced(metadata) && can_load_only_previous()) stranded_ = metadata.saved->order;
@@ -240,15 +224,15 @@ Duration ChunkCopyCounts::idle_for(Instant now, const Copy& copy) const {
 }
 
 std::string ChunkCopyCounts::describe_obstacle(Instant now, Tick tick, std::size_t wanted) const {
-  const auto is_stuck = [&](const Copy& copy) {
+  const auto is_idle = [&](const Copy& copy) {
     return copy.state != State::out_of_reach && idle_for(now, copy) > 2 * kLongestAwaitedFetch;
   };
-  const auto may_come = [&](const Copy& copy) { return copy.state != State::out_of_reach && !is_stuck(copy); };
+  const auto may_come = [&](const Copy& copy) { return copy.state != State::out_of_reach && !is_idle(copy); };
   std::set<u32> stores;
   for (const auto& [name, chunk] : unsettled_chunks()) {
     if (chunk.use != Use::saved || chunk.machines(may_come) >= wanted) continue;
     for (const Copy& copy : chunk.copies) {
-      if (is_stuck(copy)) stores.insert(raw(copy.store));
+      if (is_idle(copy)) stores.insert(raw(copy.store));
     }
   }
   if (stores.empty()) return {};
@@ -275,19 +259,41 @@ void ChunkCopyCounts::note_intake(Instant now, const RunMetadata& metadata, cons
   quorum_took_ = {order, order == ordered_.first ? now - ordered_.second : kLongestYield};
 }
 
-bool ChunkCopyCounts::keeps_up(Instant now, const Copy& copy) const {
-  const auto intake = intakes_.find(copy.store);
-  const bool moves = idle_for(now, copy) <= kLongestAwaitedFetch ||
-                     (intake != intakes_.end() && intake->second.rose_at >= now - kLongestAwaitedFetch);
-  return moves && now - copy.excused_at <= kLongestAwaitedFetch + kLongestYield + kFarSlower * quorum_took_.second;
+std::set<std::size_t> ChunkCopyCounts::find_takers(const RunMetadata& metadata, const FailureDetector& detector) const {
+  std::set<std::size_t> machines;
+  for (const StoreLocation& store : metadata.stores) {
+    const Testimony& testimony = testimony_of(store.id);
+    const auto heard = detector.stores().find(store.id);
+    const bool is_full = heard != detector.stores().end() && !heard->second.heartbeat.problem.empty();
+    if (testimony.standing == Standing::staying && !is_full) machines.insert(testimony.machine);
+    if (machines.size() > 2 * kCopies) break;
+  }
+  return machines;
 }
 
-bool ChunkCopyCounts::lacks_copies(Instant now, std::size_t wanted, std::size_t majority) const {
+bool ChunkCopyCounts::is_stuck(Instant now, const Copy& copy) const {
+  const Duration owed_for = now - copy.excused_at;
+  if (copy.state == State::held || owed_for < kGiveUpOnStoreAfter) return false;
+  const auto intake = intakes_.find(copy.store);
+  const bool moves = idle_for(now, copy) < kGiveUpOnStoreAfter ||
+                     (intake != intakes_.end() && intake->second.rose_at > now - kGiveUpOnStoreAfter);
+  return !moves || testimony_of(copy.store).is_named_as_slow ||
+         owed_for > kGiveUpOnStoreAfter + kFarSlower * quorum_took_.second;
+}
+
+bool ChunkCopyCounts::lacks_copies(Instant now, const std::set<std::size_t>& takers, std::size_t lasting_stores) const {
   const auto is_held = [](const Copy& copy) { return copy.state == State::held; };
-  const auto is_due = [&](const Copy& copy) { return !is_held(copy) && keeps_up(now, copy); };
+  const bool may_pass_over_stuck = 2 * kQuorum >= lasting_stores;
   return std::ranges::any_of(unsettled_chunks() | std::views::values, [&](const Chunk& chunk) {
     const std::size_t held = chunk.machines(is_held);
-    return chunk.use == Use::saved && held < wanted && (held < majority || std::ranges::any_of(chunk.copies, is_due));
+    if (chunk.use != Use::saved || held >= kCopies) return false;
+    const auto is_left = [&](std::size_t machine) {
+      auto there = chunk.copies | std::views::filter([&](const Copy& copy) { return copy.machine == machine; });
+      const bool is_passed_over = may_pass_over_stuck && !there.empty() &&
+                                  std::ranges::all_of(there, [&](const Copy& copy) { return is_stuck(now, copy); });
+      return std::ranges::none_of(there, is_held) && !is_passed_over;
+    };
+    return held < std::min(kQuorum, takers.size()) || std::ranges::any_of(takers, is_left);
   });
 }
 
@@ -307,6 +313,7 @@ ChunkCopyCounts::Testimonies ChunkCopyCounts::gather(const RunMetadata& metadata
     Testimony& store = stores[location.id];
     store.machine = machines.try_emplace(failure_domain(location), machines.size() + 1).first->second;
     store.zone = zones.try_emplace(location.zone, zones.size() + 1).first->second;
+    store.is_named_as_slow = std::ranges::count(metadata.slow_machines, location.machine, &SlowMachine::machine) > 0;
     if (detector.has_given_up_on(location.id) || detector.has_dead_disk(location.id)) continue;
     store.standing = leavers_.contains(location.id) ? Standing::leaving : Standing::staying;
   }

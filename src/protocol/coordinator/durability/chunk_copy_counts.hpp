@@ -133,6 +133,7 @@ class ChunkCopyCounts {
     std::optional<Incarnation> process;
     Standing standing = Standing::gone;
     bool has_hung_disk = false;
+    bool is_named_as_slow = false;
     std::size_t machine = 0;
     std::size_t zone = 0;
     LogIndex assignment{};
@@ -158,11 +159,13 @@ class ChunkCopyCounts {
   void recount(Instant now, const ChunkName& name, Chunk& chunk, bool is_awaited);
   void review_searches(const RunMetadata& metadata, const FailureDetector& detector, bool reopens);
   void note_intake(Instant now, const RunMetadata& metadata, const FailureDetector& detector);
-  /// Whether the store still takes in bytes, and is not far slower than those that made the quorum.
-  bool keeps_up(Instant now, const Copy& copy) const;
-  /// Whether some chunk of the saved tick is held on fewer machines. A majority of the lasting ones does without a
-  /// store that does not keep up, so that one bad store never stops the saving.
-  bool lacks_copies(Instant now, std::size_t wanted, std::size_t majority) const;
+  /// The machines, as in Copy::machine, with a store that is neither full, leaving nor gone. Only the first few.
+  std::set<std::size_t> find_takers(const RunMetadata& metadata, const FailureDetector& detector) const;
+  /// Whether it has been owed for kGiveUpOnStoreAfter, by a store that takes in nothing or is far slower than the rest.
+  bool is_stuck(Instant now, const Copy& copy) const;
+  /// Whether some chunk of the saved tick is on under three machines, and another of the `takers` is left. One whose
+  /// copy is stuck is passed over, so that bad stores never stop the saving, unless two are a minority of the lasting.
+  bool lacks_copies(Instant now, const std::set<std::size_t>& takers, std::size_t lasting_stores) const;
   bool can_load_only_previous() const;
   /// For how long the copy has been due while its store has fetched nothing.
   Duration idle_for(Instant now, const Copy& copy) const;

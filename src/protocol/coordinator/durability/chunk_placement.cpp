@@ -95,7 +95,7 @@ void ChunkPlacement::committed(const Entry& entry) {
     return !std::holds_alternative<Records>(change) && !std::holds_alternative<SealLimit>(change) &&
            !std::holds_alternative<Witnessed>(change) && !std::holds_alternative<ManifestPart>(change);
   };
-  if (has_any<Manifest, Previous, ArchiveRef, Rehome, Retirement>(entry)) list_chunks();
+  if (has_any<Manifest, Previous, ArchiveRef, Rehome, Retirement, Expiry>(entry)) list_chunks();
   if (std::ranges::any_of(entry.metadata, bears_on_stores) || find_change<CheckpointOrder>(entry.schedule) != nullptr)
     revise_assignments();
   if (std::exchange(is_changing_witnesses_, false) || has_any<Rehome, Retirement>(entry)) rearranged_in_ = entry.index;

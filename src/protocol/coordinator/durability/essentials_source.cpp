@@ -43,8 +43,8 @@ void EssentialsSource::follow_log() {
     lineage_ = {std::move(witnesses), metadata.tenures};
     newest_.lineage = extend(0, encode(*lineage_));
   }
-  const std::pair version(metadata.archives.size() + metadata.builds.size() + (metadata.origin ? 1 : 0),
-                          metadata.kept.empty() ? LogIndex{} : metadata.kept.back().order);
+  const std::tuple version(metadata.archives.size() + metadata.builds.size() + (metadata.origin ? 1 : 0),
+                           metadata.kept.size(), metadata.kept.empty() ? LogIndex{} : metadata.kept.back().order);
   if (std::exchange(history_version_, version) != version)
     newest_.history = extend(0, encode(History{metadata.archives, metadata.builds, metadata.origin, metadata.kept}));
   follow_manifests();

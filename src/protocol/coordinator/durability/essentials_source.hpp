@@ -37,7 +37,7 @@ class EssentialsSource {
   /// What `newest_` was made from.
   std::size_t inputs_ = 0;
   std::optional<Lineage> lineage_;
-  std::optional<std::pair<std::size_t, LogIndex>> history_version_;
+  std::optional<std::tuple<std::size_t, std::size_t, LogIndex>> history_version_;
   std::map<LogIndex, u64> manifests_;
 
   /// A store may be a few entries behind, so pieces that are out of date last for a while.

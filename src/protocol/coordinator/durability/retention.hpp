@@ -16,4 +16,9 @@ bool is_due_to_be_kept(const CoordinatorOptions& options, const RunMetadata& met
 std::optional<Retention> plan_retention(const CoordinatorOptions& options, const RunMetadata& metadata,
                                         const Manifest& newest);
 
+/// The kept checkpoints that are too old or too many for today's options, or that take the room of the next save.
+/// `free_bytes` has the stores that are heard. Those that an operator has asked for give way only if most lack room.
+std::optional<Expiry> plan_expiry(const CoordinatorOptions& options, const RunMetadata& metadata,
+                                  const std::map<StoreId, u64>& free_bytes);
+
 }  // namespace tickgrid::protocol
