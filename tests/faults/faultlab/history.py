@@ -40,7 +40,8 @@ class History:
     def _unlogged_inputs(self):
         """The attempts to send each input that was sent too late for the log of a record that was never closed."""
         logged = [json.loads(line)["input"] for line in self.input_log()]
-        attempts = [] if self.answered("final_input_log") else [e for e in self.entries if e["kind"] == "input"]
+        sent = [entry for entry in self.entries if entry["kind"] in ("input_sent", "input")]
+        attempts = [] if self.answered("final_input_log") else sent
         by_input = grouped(attempts, lambda entry: entry["key"]).values()
         return [one for one in by_input if one[0]["body"] not in logged and not any(map(is_idle_ignition, one))]
 

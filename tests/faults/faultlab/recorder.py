@@ -255,6 +255,8 @@ class Recorder:
 
     def send_input(self, gateway, key):
         request = "POST", "/v1/inputs", json.dumps(self.inputs[key]), {"Idempotency-Key": f"input-{key}"}
+        # It may take effect though this process is killed before the answer.
+        self.write("input_sent", gateway, time.monotonic(), code=None, key=key, body=self.inputs[key])
         answer = self.ask("input", gateway, request, key=key, body=self.inputs[key])
         return "refused" if key in self.idle_keys else answer
 
