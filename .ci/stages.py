@@ -20,7 +20,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
 
 from checks.costs import FAILED, Cost
-from checks.processes import Processes, end_on_signals
+from checks.processes import Processes, end_on_signals, result_of
 from checks.report import announce_failure, closing_line
 
 # Each build, with the suites that need it.
@@ -99,19 +99,19 @@ class Stages:
         futures: dict[str, Future[Outcome]] = {}
         with ThreadPoolExecutor(at_once) as pool:
             try:
-                outcomes = [pool.submit(self._make, "ci-packages").result()]
+                outcomes = [result_of(pool.submit(self._make, "ci-packages"))]
                 jobs = f"JOBS={min(self._cores, fitting // at_once)}"
                 for target in (target for target in COMPILING if target in chosen):
                     futures[target] = pool.submit(
                         self._make, target, jobs, after=futures.get(WAITS_FOR.get(target, ""))
                     )
-                outcomes += [future.result() for future in futures.values()]
+                outcomes += [result_of(future) for future in futures.values()]
                 broken = [outcome.target for outcome in outcomes if outcome.has_failed]
                 suites = " ".join(suites for build, suites in BUILDS.items() if build not in broken)
                 if "test" in chosen and suites:
                     words = [f"JOBS={min(self._cores, fitting)}", f"SUITES={suites}"]
                     words += [f"--assume-old={part}" for part in PARTS_OF_TEST]
-                    outcomes.append(pool.submit(self._make, "test", *words).result())
+                    outcomes.append(result_of(pool.submit(self._make, "test", *words)))
                 return outcomes
             finally:
                 self._processes.interrupt()

@@ -1,5 +1,6 @@
 """The stages of .ci/run, with a stand-in for make."""
 
+import ctypes
 import os
 import re
 import signal
@@ -102,3 +103,17 @@ def test_a_signal_ends_the_stages_and_starts_no_more(tmp_path):
     run.send_signal(signal.SIGTERM)
     run.communicate()
     assert run.returncode != 0 and "began test" not in events(tmp_path)
+
+
+def test_a_signal_that_comes_to_another_thread_ends_the_stages_too(tmp_path):
+    run = start(tmp_path, "test-build", WAITING="test-build")
+    eventually("the build", (tmp_path / "test-build.arguments").exists)
+    threads = Path(f"/proc/{run.pid}/task")
+    eventually("a waiting main thread", lambda: ") S " in (threads / str(run.pid) / "stat").read_text())
+    other = next(int(thread.name) for thread in threads.iterdir() if int(thread.name) != run.pid)
+    assert ctypes.CDLL(None).tgkill(run.pid, other, signal.SIGTERM) == 0
+    try:
+        run.communicate(timeout=60)
+    finally:
+        (tmp_path / "go-on").touch()
+    assert run.returncode != 0 and "ended test-build" not in events(tmp_path)

@@ -5,10 +5,14 @@ import signal
 import subprocess
 import threading
 import time
+from concurrent.futures import Future, wait
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
 
 from checks.costs import FAILED, Cost
+
+Result = TypeVar("Result")
 
 
 def end_on_signals() -> None:
@@ -17,6 +21,14 @@ def end_on_signals() -> None:
         # Under nohup, a hang-up stays ignored. An ignored SIGINT would be inherited, and some tests send one.
         if ending != signal.SIGHUP or signal.getsignal(ending) != signal.SIG_IGN:
             signal.signal(ending, signal.default_int_handler)
+
+
+def result_of(future: Future[Result]) -> Result:
+    """For the main thread, which alone runs signals' handlers. A plain wait sleeps through any signal that has come to
+    another thread, or just before the wait."""
+    while not wait([future], timeout=0.1).done:
+        pass
+    return future.result()
 
 
 class Processes:
