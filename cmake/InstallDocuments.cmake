@@ -1,5 +1,5 @@
 # Run by `cmake --install`. Installs the README and all that its links lead to, laid out as in the repository, so that
-# the links work. It is given `source` and `destination`.
+# the links work. A scenario among them brings the files that it names. It is given `source` and `destination`.
 cmake_policy(VERSION 3.25)
 file(GLOB wanted RELATIVE ${source} ${source}/README.md ${source}/docs/*.md ${source}/docs/*/*.md)
 set(installed "")
@@ -22,5 +22,11 @@ while(wanted)
       cmake_path(NORMAL_PATH target)
       list(APPEND wanted "${target}")
     endforeach()
+  elseif(path MATCHES "\\.toml$")
+    file(READ "${source}/${path}" text)
+    string(REGEX MATCHALL "\"[-A-Za-z0-9_./]+\\.[a-z]+\"" names "${text}")
+    list(TRANSFORM names REPLACE "\"" "")
+    list(TRANSFORM names PREPEND "${folder}/")
+    list(APPEND wanted ${names})
   endif()
 endwhile()

@@ -102,6 +102,13 @@ def test_the_tarball_has_documents_whose_links_work_and_the_licence_notices_of_w
     assert "npm-ol" in bundled and bundled <= names
 
 
+def test_the_examples_that_the_packages_manual_links_to_have_their_files(scratch):
+    package = unpack(scratch)
+    examples = package / "share/doc/tickgrid/examples"
+    run(package / "bin/tickgrid", "reference", examples / "wildfire.toml", "--ticks=1")
+    assert (examples / "santa-ana-ignitions.geojson").exists()
+
+
 def test_the_debian_package_and_its_units(scratch):
     package, root = pack("DEB", scratch), scratch / "root"
     assert run("dpkg-deb", "--field", package, "Depends").stdout.startswith("libc6")
