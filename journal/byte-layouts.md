@@ -157,6 +157,8 @@ A store syncs the pieces, then the witness, and then removes the pieces that it 
 | `snapshot.json` | written last: `format` (1), `complete`, `has_every_input`, the number of `inputs`, the `tick` or null, the `run`'s id, its `origin`, the `model`, the `scenario`'s fingerprint, and `files`, with the `bytes` and `xxh3` of each. Its `checksum` is the hash of the same text with an empty one |
 | `unfinished-snapshot` | in place of that while it is being written: the tick |
 
+Since storage version 15, each superseded run in an origin may end with the tick from which it had branched.
+
 A branch's `beginning-copy/` has the snapshot's chunks, and `plan`: a line with the hash of the rest, and then a stored `Beginning`.
 
 ## The owner of a folder

@@ -75,6 +75,16 @@ void tell_of_weather(const data::Future& future, double tick_s) {
   }
 }
 
+/// A what-if that is wholly beyond the end would equal its baseline, as if it were of no use.
+void tell_of_late_inputs(const data::Future& future, std::span<const protocol::Input> own_inputs, bool is_compared) {
+  const auto is_late = [&](const protocol::Input& input) { return input.tick >= future.end; };
+  const auto late = std::ranges::count_if(future.inputs, is_late) - std::ranges::count_if(own_inputs, is_late);
+  if (late <= 0) return;
+  if (is_compared && std::ssize(future.inputs) == std::ssize(own_inputs) + late)
+    throw UserError("--inputs: the what-if begins after the forecast ends; ask for more hours");
+  fmt::print(stderr, "warning: the forecast ends before {} of the added inputs\n", late);
+}
+
 /// What it takes to compute the same again with `reference`.
 json::object tables_of(const data::Future& future, protocol::RunId run) {
   const json::object facts{{"run", http::name_of(run)}, {"first_tick", future.first()}, {"tick", future.end - 1}};
@@ -139,6 +149,7 @@ int run(const ForecastArguments& arguments, scenario::Models models) {
   data::plan_branch(future.scenario, &start, arguments.start, false, excerpt,
                     is_from_now ? tick_of_last_live_input(excerpt.inputs) : 0);
   future.inputs = std::move(excerpt.inputs);
+  tell_of_late_inputs(future, own_inputs, !arguments.baseline.empty());
 
   fmt::print(stderr, "forecasting ticks {} to {}\n", future.first(), future.end - 1);
   if (tick_s) tell_of_weather(future, *tick_s);

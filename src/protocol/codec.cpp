@@ -57,6 +57,8 @@ constexpr std::size_t kPlainSize<RunMetadata> = 29;
 template <>
 constexpr std::size_t kPlainSize<Origin> = 2;
 template <>
+constexpr std::size_t kPlainSize<Superseded> = 4;
+template <>
 constexpr std::size_t kPlainSize<Retention> = 1;
 template <>
 constexpr std::size_t kPlainSize<Manifest> = 5;
@@ -76,6 +78,8 @@ template <>
 constexpr u32 kLaterVersion<Commanded> = 12;
 template <>
 constexpr u32 kLaterVersion<Origin> = 14;
+template <>
+constexpr u32 kLaterVersion<Superseded> = 15;
 template <>
 constexpr u32 kLaterVersion<Retention> = 14;
 template <>

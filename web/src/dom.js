@@ -22,8 +22,13 @@ export function toast(text) {
 export const notice = (...children) => byId("notices").appendChild(element("p", { className: "card" }, ...children));
 
 /** A notice that stays until it has been read. */
-export function warn(text, actions = {}) {
-  const buttonOf = ([name, act]) => element("button", { onclick: () => act(shown.remove()) }, name);
+export function warn(text, actions = {}, onRead = () => {}) {
+  const choose = (act) => {
+    shown.remove();
+    onRead();
+    act();
+  };
+  const buttonOf = ([name, act]) => element("button", { onclick: () => choose(act) }, name);
   const shown = notice(`${text} `, ...Object.entries({ ...actions, OK: () => {} }).map(buttonOf));
 }
 

@@ -2,13 +2,14 @@
 import { containsExtent } from "ol/extent.js";
 
 import { recall, remember } from "./address.js";
-import { areaInWords, byId, element, isPressed, notice, press, warn, whole } from "./dom.js";
+import { areaInWords, byId, element, isPressed, notice, press, warn } from "./dom.js";
 import { save } from "./downloads.js";
 import { repeat, requestDesk } from "./gateway.js";
 import { extentOf, landscapeOf } from "./grid.js";
 import { keyOf } from "./layers.js";
 import { inFormsWords, inputInWords } from "./marks.js";
-import { fetchForecastFile, fetchOutlook, PART_NAMES } from "./outlook.js";
+import { fetchForecastFile, fetchOutlook, isPassed, PART_NAMES } from "./outlook.js";
+import { listOutlooks, NONE } from "./outlooks.js";
 import { boundsOfOutlook, schemeFor, showOverlay } from "./overlay.js";
 import { openPanel } from "./panel.js";
 import { dayAndTime } from "./times.js";
@@ -19,7 +20,8 @@ const POLL_MS = 250;
 const IDLE_POLL_MS = 2000;
 const LIST_TIMEOUT_MS = 10_000;
 const MOST_PLACES_BYTES = 4_000_000;
-const NONE = "none";
+/** The address's words for the views of a what-if, by their buttons. */
+const VIEWS = ["real", "what-if", "difference"];
 const PADDING = [70, 50, 40, 50];
 
 /** The command's advice follows a semicolon, and names its options. Its files are not the user's. */
@@ -95,15 +97,18 @@ function showOutlook(map, model, run, fireLayer, whatIf, pin) {
   const buttons = [...byId("outlook-views").children];
   const view = (outlook, part) => {
     const scheme = outlook && schemeFor(model, outlook, part);
-    const title = outlook && `${part === 1 ? PART_NAMES[1] : PART_NAMES[0]} until ${dayAndTime(model, outlook.until_s)}`;
-    run.outlook = outlook && { ...outlook, scheme, title };
+    const hasPassed = outlook && isPassed(model, run, outlook);
+    const until = outlook && `until ${dayAndTime(model, outlook.until_s)}${hasPassed ? ", which the run has passed" : ""}`;
+    const title = outlook && `${part === 1 ? PART_NAMES[1] : PART_NAMES[0]} ${until}`;
+    run.outlook = outlook && { ...outlook, scheme, title, hasPassed, part };
+    remember("fire", outlook?.what_if && part !== null ? VIEWS[part] : null);
     overlay(outlook, scheme);
-    towns(outlook, part);
+    towns(run.outlook, part);
     whatIf.show(outlook && part !== 0 ? outlook.tried : []);
     byId("outlook").hidden = byId("outlook-section").hidden = !outlook;
     run.dispatchEvent(new Event("outlook"));
     if (!outlook) return;
-    byId("outlook-title").textContent = title;
+    Object.assign(byId("outlook-title"), { textContent: title, className: hasPassed ? "passed" : "" });
     byId("outlook-key").replaceChildren(scheme.title, ...keyOf(scheme));
     byId("outlook-views").hidden = !outlook.what_if;
     buttons.forEach((button, n) => {
@@ -114,11 +119,15 @@ function showOutlook(map, model, run, fireLayer, whatIf, pin) {
   const lacksInputs = () => run.log?.entries.length > run.outlook?.parts[0].inputs.length;
   const markOld = () => (byId("outlook-old").hidden = !lacksInputs());
   run.addEventListener("outlook", markOld);
-  setInterval(markOld, POLL_MS);
-  return (outlook) => {
+  setInterval(() => {
+    if (run.outlook && run.outlook.hasPassed !== isPassed(model, run, run.outlook)) view(run.outlook, run.outlook.part);
+    markOld();
+  }, POLL_MS);
+  return (outlook, isLinked) => {
     if (outlook) describe(model, outlook);
     if (outlook && !run.outlook) byId("legend").open = false;
-    view(outlook, outlook?.what_if ? null : 0);
+    const linked = isLinked ? VIEWS.slice(0, 2).indexOf(recall("fire")) : -1;
+    view(outlook, !outlook?.what_if ? 0 : linked < 0 ? null : linked);
   };
 }
 
@@ -130,27 +139,13 @@ function bringIntoView(map, outlook) {
   map.getView().fit(extentOf(bounds), { padding: PADDING, duration: 400 });
 }
 
-/** The one that is shown is listed even if the gateway no longer has it. */
-function listForecasts(all, shown) {
-  const nameOf = ({ hours, members, what_if }, n) =>
-    `${n === 0 ? "Newest" : "Earlier"}: ${whole(hours)} h${members ? `, ${members} members` : ""}${what_if ? ", what-if" : ""}`;
-  const done = all.filter(({ state }) => state === "done");
-  if (shown && !done.some(({ id }) => id === shown.id)) done.push(shown);
-  const [select, ids] = [byId("outlooks"), String(done.map(({ id }) => id))];
-  if (select.dataset.ids !== ids)
-    select.replaceChildren(...done.map((one, n) => new Option(nameOf(one, n), one.id)), new Option("None", NONE));
-  select.dataset.ids = ids;
-  select.value = shown?.id ?? NONE;
-  byId("outlooks-section").hidden = done.length === 0;
-}
-
 /** `pin` takes a cell to show. Returns the function that adds an input to the what-if. */
 export function offerForecasts(map, model, run, fireLayer, pin) {
   const [whatIf, places, form] = [keepWhatIf(map, model, run), offerPlaces(model), byId("order")];
-  const show = showOutlook(map, model, run, fireLayer, whatIf, pin);
+  const [show, list] = [showOutlook(map, model, run, fireLayer, whatIf, pin), listOutlooks(model, run)];
   /** The forecast to show, or null for the newest; the one that this page has asked for; and the one that is running. */
   let [wanted, awaited, running] = [recall("forecast"), null, null];
-  let [polledAt, isLinked] = [-Infinity, wanted !== null];
+  let [polledAt, isLinked, cancelledHere] = [-Infinity, wanted !== null, null];
   const want = (id) => {
     remember("forecast", (wanted = id) === NONE ? null : id);
     polledAt = -Infinity;
@@ -164,7 +159,8 @@ export function offerForecasts(map, model, run, fireLayer, pin) {
     const own = all.find(({ id }) => id === awaited);
     if (!awaited || own?.state === "running") return;
     if (own?.state === "done") want(own.id);
-    else if (own?.state !== "cancelled") fail(own ? inPageWords(own.reason) : "The gateway has lost the forecast. Ask again.");
+    else if (own?.state === "cancelled") fail(own.id === cancelledHere ? "" : "Somebody else has cancelled this forecast.");
+    else fail(own ? inPageWords(own.reason) : "The gateway has lost the forecast. Ask again.");
     if (own?.state !== "done" && !isPressed(byId("forecast"))) openPanel("forecast");
     awaited = null;
   };
@@ -188,14 +184,14 @@ export function offerForecasts(map, model, run, fireLayer, pin) {
       const outlook = await fetchOutlook(model, listed);
       if (sought !== wanted) return;
       want(listed.id);
-      show(outlook);
+      show(outlook, isLinked);
       if (!isLinked) bringIntoView(map, outlook);
     } else if (!listed && sought && sought !== NONE && sought !== run.outlook?.id) {
       warn("This gateway does not have that forecast. It keeps the last six, until it is restarted.");
       want(NONE);
     }
     isLinked = false;
-    listForecasts(all, run.outlook);
+    await list(all);
   };
   let doubt = null;
   const showDoubt = () => (doubt ??= awaited && notice("Forecast: its gateway does not answer."));
@@ -204,6 +200,7 @@ export function offerForecasts(map, model, run, fireLayer, pin) {
   form.onsubmit = async (event) => {
     event.preventDefault();
     if (running || awaited) return;
+    if (!whatIf.isWithin(form.hours.valueAsNumber)) return fail("A what-if begins after the forecast ends. Ask for more hours.");
     fail("");
     const order = { hours: form.hours.valueAsNumber, members: Number(form.members.value), inputs: whatIf.lines(), places: places() };
     try {
@@ -215,7 +212,8 @@ export function offerForecasts(map, model, run, fireLayer, pin) {
   };
   byId("cancel").onclick = () => {
     byId("compute").focus();
-    requestDesk(`v1/forecasts/${awaited ?? running?.id}/cancel`, { method: "POST" }).catch(showRefusal);
+    cancelledHere = awaited ?? running?.id;
+    requestDesk(`v1/forecasts/${cancelledHere}/cancel`, { method: "POST" }).catch(showRefusal);
   };
   byId("outlooks").onchange = () => want(byId("outlooks").value);
   byId("outlook-download").onclick = ({ target }) => {

@@ -104,6 +104,7 @@ export function showFrames(map, model, layers, run, onFrame) {
     frame = next;
     run.pictured = { tick: frame.tick, at: began };
     repaint();
+    byId("no-picture").hidden = true;
     await sleep(2 * (performance.now() - began));
   });
   return layer;

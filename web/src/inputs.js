@@ -2,10 +2,11 @@
 import { Draw } from "ol/interaction.js";
 
 import { ask } from "./confirm.js";
-import { byId, isPressed, press, toast, warn, whole } from "./dom.js";
+import { byId, isPressed, press, toast, whole } from "./dom.js";
 import { cellAt, isInWorld } from "./grid.js";
 import { inFormsWords, markLayer, showMarks, sizedStyle } from "./marks.js";
 import { addInput } from "./outbox.js";
+import { showRefusal } from "./refusals.js";
 import { dayAndTime } from "./times.js";
 import { showWindTool, windInWords } from "./wind.js";
 
@@ -49,7 +50,7 @@ async function send(model, input, onSent, reopen) {
     toast(`${name}: takes effect ${when}${input.kind === "ignite" ? ", if anything there can burn" : ""}`);
     onSent({ tick, input });
   } catch (error) {
-    warn(`${name}: refused. ${inFormsWords(error.message)}`, error.status === 400 && reopen ? { "Change it": reopen } : {});
+    showRefusal(`${name}: refused. ${inFormsWords(error.message)}`, error.status === 400 && reopen ? { "Change it": reopen } : {});
   }
 }
 

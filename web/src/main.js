@@ -18,6 +18,7 @@ import { layersOf } from "./layers.js";
 import { showOwners } from "./owners.js";
 import { offerPanel, showPanel } from "./panel.js";
 import { showProbe } from "./probe.js";
+import { showUnreadRefusals } from "./refusals.js";
 import { showUnreachable } from "./state.js";
 import { showTimeline } from "./timeline.js";
 import { offerUndo } from "./undo.js";
@@ -53,6 +54,7 @@ async function chooseFirstView(map, find, firstFrame) {
 }
 
 offerPanel(false);
+showUnreadRefusals();
 // The status comes first, so that the model cannot be that of an earlier run.
 const status = await retry(discoverGateways, showUnreachable);
 const model = await retry(() => getJson("v1/model"), showUnreachable);
@@ -113,7 +115,7 @@ const fireLayer = showFrames(map, model, layers, run, async (frame) => {
 if (isFire(model)) firstFrame.then(() => watchEdge(model, run));
 if (hasWeather(model)) watchWeather(model, run);
 const updateOwners = showOwners(map, model, run);
-offerUndo(model, run);
+offerUndo(map, model, run);
 const tryOut = isFire(model) && offerForecasts(map, model, run, fireLayer, (cell) => probe.goTo(cell));
 const probe = showProbe(map, model, run, offerInputs(map, model, run, tryOut));
 offerDownloads(map, model, run, layers);

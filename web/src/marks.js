@@ -1,9 +1,10 @@
 // Keeps `run.log` current, and draws the ignitions and firebreaks that are in it.
 import { Feature } from "ol";
+import { boundingExtent, containsExtent } from "ol/extent.js";
 import { Circle as Disc, LineString, Point } from "ol/geom.js";
 import { Vector as VectorLayer } from "ol/layer.js";
 import { Vector as VectorSource } from "ol/source.js";
-import { Circle, Fill, Stroke, Style } from "ol/style.js";
+import { Circle, Fill, Stroke, Style, Text } from "ol/style.js";
 
 import { warn, whole } from "./dom.js";
 import { getInputLog, repeat } from "./gateway.js";
@@ -14,6 +15,7 @@ import { windInWords } from "./wind.js";
 
 const REFRESH_MS = 3000;
 const LOOK_MS = 1000;
+const QUESTION_PIXELS = 200;
 const NO_FUEL = "The ground there does not burn, or has burnt already.";
 
 const markStyle = (colour) => [
@@ -40,10 +42,26 @@ function markOf(input) {
   return kind === "ignite" && x !== undefined ? [new Feature({ geometry: new Point(coordinateOf([x, y])), input })] : [];
 }
 
-/** Returns a function that draws a list of inputs with their sizes, in place of the last list. */
-export function markLayer(map, model, colour) {
+function labelStyle(text, color) {
+  const [fill, stroke] = [new Fill({ color }), new Stroke({ color: "#0d1117e0", width: 3.5 })];
+  return new Style({ text: new Text({ text, fill, stroke, font: "600 12px Inter, sans-serif", offsetY: -14 }), zIndex: 1 });
+}
+
+/** Moves the map if the input's mark is not wholly in the part of it that a question leaves free. */
+export function bringMarkIntoView(map, input) {
+  const extent = markOf(input)[0]?.getGeometry().getExtent();
+  if (!extent) return;
+  const [view, [width, height]] = [map.getView(), map.getSize()];
+  const below = Math.min(QUESTION_PIXELS, height / 2);
+  const free = boundingExtent([[0, 0], [width, height - below]].map((pixel) => map.getCoordinateFromPixel(pixel)));
+  if (!containsExtent(free, extent)) view.fit(extent, { padding: [60, 40, below, 40], minResolution: view.getResolution() });
+}
+
+/** Returns a function that draws a list of inputs with their sizes, and perhaps a label, in place of the last list. */
+export function markLayer(map, model, colour, label) {
   const source = new VectorSource();
-  const layer = new VectorLayer({ source, style: sizedStyle(model, colour, (feature) => feature.get("input")) });
+  const [sized, labels] = [sizedStyle(model, colour, (feature) => feature.get("input")), label ? [labelStyle(label, colour)] : []];
+  const layer = new VectorLayer({ source, style: (feature, resolution) => [...sized(feature, resolution), ...labels] });
   map.addLayer(layer);
   return (inputs) => {
     source.clear();

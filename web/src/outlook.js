@@ -3,6 +3,7 @@ import { hectaresOf } from "./fire.js";
 import { parseLines, requestDesk } from "./gateway.js";
 import { cellOnEarth } from "./grid.js";
 import { parseRaster } from "./raster.js";
+import { secondsAfter } from "./times.js";
 
 export const fetchForecastFile = async (id, name) =>
   (await requestDesk(`v1/forecasts/${id}/file?${new URLSearchParams({ name })}`)).blob();
@@ -49,13 +50,19 @@ function entriesBeyond(log, other) {
   return log.filter((entry) => counts.set(keyOf(entry), (counts.get(keyOf(entry)) ?? 0) - 1).get(keyOf(entry)) < 0);
 }
 
+const spanIn = (model, { first_tick, tick }) => ({ from_s: first_tick * model.tick_s, until_s: (tick + 1) * model.tick_s });
+
+export const fetchSpan = async (model, id) => spanIn(model, JSON.parse(await (await fetchForecastFile(id, "forecast/forecast.json")).text()));
+
+/** Whether the run has gone beyond the forecast's end, so that the live fire may be where the forecast has none. */
+export const isPassed = (model, run, { until_s }) => secondsAfter(model, run.tick) > until_s;
+
 /** `listed` is as v1/forecasts has it. */
 export async function fetchOutlook(model, listed) {
   const names = listed.what_if ? ["forecast", "what-if"] : ["forecast"];
   const parts = await Promise.all(names.map((name) => fetchPart(model, listed, name)));
   const [{ facts, inputs }, whatIf] = parts;
-  const [from_s, until_s] = [facts.first_tick, facts.tick + 1].map((ticks) => ticks * model.tick_s);
-  return { ...listed, parts, from_s, until_s, tried: whatIf ? entriesBeyond(whatIf.inputs, inputs) : [] };
+  return { ...listed, parts, ...spanIn(model, facts), tried: whatIf ? entriesBeyond(whatIf.inputs, inputs) : [] };
 }
 
 export const PART_NAMES = ["Forecast", "What-if"];

@@ -1,7 +1,7 @@
 // Which shard owns what in the frame's epoch, which shards lack a replica, and the ranges that are being moved.
 import { byId, isPressed } from "./dom.js";
 import { patchAt } from "./frames.js";
-import { getJson } from "./gateway.js";
+import { getJson, repeat } from "./gateway.js";
 import { MAP_SIDE, canvasLayer, canvasOf, worldOf } from "./grid.js";
 
 const TILE_SIDE = 64;
@@ -9,6 +9,8 @@ const MOVE_SHOWN_TICKS = 10;
 const LEAST_LABELLED_PIXELS = 28;
 const WARNING_COLOUR = "#f2c14e";
 const NOBODY = -1;
+/** The longest that a frame waits for its owners. */
+const PATIENCE_MS = 1000;
 const OPACITY = { land: 26, hatching: 120, border: 170 };
 const HATCHING = { every: 7, width: 1 };
 
@@ -107,28 +109,37 @@ function draw(context, viewport, frame, { owners, isMoved, labels }, { unprotect
   }
 }
 
-/** Returns the function to call with each frame. */
+async function fetchTable(epoch, options) {
+  const rows = (await getJson(`v1/table?epoch=${epoch}`, options)).ranges;
+  const starts = [...rows.map(({ from }) => tileKey(from)), Infinity];
+  return { epoch, ranges: rows.map(({ worker }, index) => ({ shard: worker, from: starts[index], end: starts[index + 1] })) };
+}
+
+/** Returns the function to call with each frame. It never fails: a frame whose table cannot be had has no owners until it can. */
 export function showOwners(map, model, run) {
-  let frame, ranges;
+  let frame, table;
+  const hasOwners = (one) => one.epoch === table?.epoch;
   const isShown = (move) =>
     move.state !== "voided" && move.first_tick <= frame.tick && frame.tick < move.last_tick + MOVE_SHOWN_TICKS;
   const layer = canvasLayer((context, viewport) => {
-    if (!frame) return;
+    if (!frame || !hasOwners(frame)) return;
     const moved = run.moves.filter(isShown).flatMap((move) => move.ranges);
     const keyed = moved.map(({ from, end }) => ({ from: tileKey(from), end: tileKey(end) }));
-    draw(context, viewport, frame, rasterize(ranges, keyed, viewport, worldOf(model)), run);
+    draw(context, viewport, frame, rasterize(table.ranges, keyed, viewport, worldOf(model)), run);
   });
   map.addLayer(layer);
   const toggle = () => layer.setVisible(byId("owners").checked && isPressed(byId("cluster")));
   byId("owners").onchange = toggle;
   byId("cluster").addEventListener("toggle", toggle);
   toggle();
+  repeat(PATIENCE_MS, async () => {
+    if (!frame || hasOwners(frame) || !layer.getVisible()) return;
+    const late = await fetchTable(frame.epoch);
+    if (late.epoch === frame.epoch) table = late;
+    layer.changed();
+  });
   return async (next) => {
-    if (next.epoch !== frame?.epoch) {
-      const rows = (await getJson(`v1/table?epoch=${next.epoch}`)).ranges;
-      const starts = [...rows.map(({ from }) => tileKey(from)), Infinity];
-      ranges = rows.map(({ worker }, index) => ({ shard: worker, from: starts[index], end: starts[index + 1] }));
-    }
+    if (!hasOwners(next)) table = await fetchTable(next.epoch, { timeoutMs: PATIENCE_MS }).catch(() => null);
     frame = next;
   };
 }

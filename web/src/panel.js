@@ -30,7 +30,7 @@ function showRun(status) {
     cells: status.tick === null ? "–" : brief(status.cells),
     workers: status.workers.length,
     epoch: whole(status.epoch),
-    ...(status.lead_ms > 0 && { reserve: status.reserve_ms === null ? "–" : `${whole(Math.round(status.reserve_ms))} ms` }),
+    ...(status.lead_ms > 0 && { reserve: status.reserve_ms === null || status.state !== "running" ? "–" : `${whole(Math.round(status.reserve_ms))} ms` }),
     ...(status.replicas > 1 && { unprotected: status.unprotected_shards }),
   };
   showFigures(byId("figures"), Object.fromEntries(Object.entries(figures).map((figure) => [figure[0], figure])));
@@ -38,6 +38,7 @@ function showRun(status) {
   byId("figure-reserve")?.classList.toggle("warning", status.state === "running" && status.reserve_ms < 0);
 }
 
+const UNDER_THE_MAP = "(max-width: 860px) and (orientation: portrait)";
 const PANELS = { cluster: "aside", forecast: "#forecasts" };
 
 function showPanelOf(name) {
@@ -203,6 +204,8 @@ function watchForGoingBack() {
 /** Also keeps `run` up to date. Returns the function to call with each tick that is published. */
 export function showPanel(model, run) {
   let isPaused = false;
+  // A panel under the map leaves no room to see both a tool's form and the fire.
+  run.addEventListener("tool", () => matchMedia(UNDER_THE_MAP).matches && openPanel(null));
   const statuses = [];
   byId("model").textContent = model.model;
   byId("pause").onclick = () => (isPaused ? operate("resume", () => "Resumed") : operate("pause", describePause));

@@ -9,7 +9,7 @@ import { retry } from "./gateway.js";
 import { cellAt, coordinateOf, isInWorld, lonLatOf } from "./grid.js";
 import { PART_NAMES, percent } from "./outlook.js";
 import { dayAndTime, secondsAfter } from "./times.js";
-import { fateInWords } from "./towns.js";
+import { fateInWords, sparedInWords } from "./towns.js";
 
 const CLEAR_PIXELS = 20;
 const CRAMPED = "(max-width: 860px)";
@@ -62,13 +62,18 @@ function describeOutlook(model, outlook, cell) {
   const listOf = (inWordsOf) =>
     element("dl", {}, ...outlook.parts.flatMap((part, n) => [element("dt", {}, PART_NAMES[n]), element("dd", {}, inWordsOf(part))]));
   const town = real.towns.findIndex((one) => String(one.cell) === String(cell));
-  const ofTown = ({ towns }) => fateInWords(model, outlook, towns[town])[0];
-  if (town >= 0) return [element("b", {}, real.towns[town].name), listOf(ofTown)];
+  const hadBurnt = (real.earliest.at(cell) || Infinity) < outlook.from_s;
+  // A place counts as reached once the fire is in any part of it, or of its margin.
+  const ofTown = ({ towns }) => {
+    const [words] = fateInWords(model, outlook, towns[town]);
+    return words === "reached" && !hadBurnt ? "reached, but not at this spot" : words;
+  };
+  if (town >= 0) return [element("b", {}, real.towns[town].name, element("small", {}, " and its surroundings")), listOf(ofTown)];
   const ofCell = ({ earliest, odds }) => {
     const when = earliest.at(cell) && dayAndTime(model, earliest.at(cell));
-    return !when ? "not reached" : odds ? `${percent(odds.at(cell))}, first at ${when}` : when;
+    return !when ? sparedInWords(model, { ...outlook, members: 0 }) : odds ? `${percent(odds.at(cell))}, first at ${when}` : when;
   };
-  return (real.earliest.at(cell) || Infinity) < outlook.from_s ? [] : [listOf(ofCell)];
+  return hadBurnt ? [] : [listOf(ofCell)];
 }
 
 /** Moves the map if the card covers the pin: to beside the card if there is room, and otherwise to above it. */

@@ -42,9 +42,18 @@ export function secondsInField(model, text) {
 
 export const beginningOf = (model, tick) => (model.tick_s ? dayAndTime(model, tick * model.tick_s) : `tick ${whole(tick)}`);
 
-export function originInWords(model, { origin: { tick }, supersedes }) {
-  if (supersedes?.length) return `amended from ${beginningOf(model, supersedes.at(-1).first_changed_tick)}`;
-  return `a branch from ${model.tick_s ? dayAndTime(model, secondsAfter(model, tick)) : `tick ${whole(tick)}`}`;
+/** Of some of the status's `supersedes`. An amendment of what was still to come is dated by how far its run had got. */
+export function amendmentsInWords(model, superseded) {
+  const [first] = superseded.toSorted((a, b) => a.first_changed_tick - b.first_changed_tick);
+  const times = superseded.length > 1 ? ` (${superseded.length} amendments)` : "";
+  const hadCome = first.first_changed_tick <= (first.last_tick ?? -1);
+  return `amended ${hadCome ? "from" : "after"} ${beginningOf(model, first.first_changed_tick)}${times}`;
+}
+
+export function originInWords(model, { origin, supersedes = [] }) {
+  const tick = supersedes.length ? supersedes.at(-1).branched_from_tick : origin.tick;
+  const branch = tick !== null && `a branch from ${model.tick_s ? dayAndTime(model, secondsAfter(model, tick)) : `tick ${whole(tick)}`}`;
+  return [branch, supersedes.length && amendmentsInWords(model, supersedes)].filter(Boolean).join(", ");
 }
 
 /** As an export has it. */

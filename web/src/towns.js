@@ -30,11 +30,18 @@ const STYLE = {
 
 const folded = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
 
+/** Once the run has passed a forecast, the fire may have come after all. */
+export function sparedInWords(model, { hasPassed, members, until_s }) {
+  if (hasPassed) return `${members ? "0%" : "not"} by ${timeOfDay(model, until_s)}`;
+  return members ? "0%" : "not reached";
+}
+
 /** A main line, and perhaps a second. */
-export function fateInWords(model, { members, from_s, until_s }, { odds, earliest, p10, p50, p90 }) {
+export function fateInWords(model, outlook, { odds, earliest, p10, p50, p90 }) {
+  const { members, from_s, until_s } = outlook;
   const isLong = until_s - from_s > 86_400;
   const time = (seconds) => (isLong ? dayAndTime : timeOfDay)(model, 60 * Math.floor(seconds / 60));
-  if (odds === 0) return [members ? "0%" : "not reached"];
+  if (odds === 0) return [sparedInWords(model, outlook)];
   if (odds === 1 && (p90 ?? earliest) < from_s) return ["reached", dayAndTime(model, Math.floor(earliest))];
   if (!members) return [time(earliest)];
   const times = [p10, p50, p90].map((seconds) => (seconds ? time(seconds) : "–"));
@@ -83,6 +90,7 @@ export function showTowns(map, model, onChosen) {
     const notes = [
       matches.length === 0 && "No place has such a name.",
       matches.length > MOST_ROWS && `Search for the other ${whole(matches.length - MOST_ROWS)}.`,
+      outlook?.hasPassed && "The run has passed this forecast’s end, so the fire may have come since.",
       outlook?.members > 0 && "The times are those by which 10%, 50% and 90% of all members have come.",
     ];
     byId("towns-note").textContent = notes.filter(Boolean).join(" ");

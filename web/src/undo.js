@@ -3,13 +3,16 @@ import { remember } from "./address.js";
 import { ask } from "./confirm.js";
 import { byId, element, notice, warn, whole } from "./dom.js";
 import { getInputLog, post, retry, sleep } from "./gateway.js";
-import { inputInWords } from "./marks.js";
+import { bringMarkIntoView, inputInWords } from "./marks.js";
 import { untilDelivered } from "./outbox.js";
-import { beginningOf } from "./times.js";
+import { showRefusal } from "./refusals.js";
+import { amendmentsInWords, beginningOf } from "./times.js";
 
 const MOST_LISTED = 50;
 const RETRY_MS = 1000;
-const NEWS = `amended ${location.pathname}`;
+const NEWS = `amendments ${location.pathname}`;
+
+const undoings = [];
 
 /** The same request is safe to repeat, and the new run answers it too. It names the run whose log it has read. */
 async function takeBack(entry, name, runId) {
@@ -21,24 +24,26 @@ async function takeBack(entry, name, runId) {
     } catch (error) {
       if (error.status < 500 && (error.status === 400 || error.status === 412 || !hasDoubt)) {
         waiting.remove();
-        return warn(`Not taken back: ${error.message}`);
+        const why = error.status === 412 ? "Somebody else has amended the run first. Use Undo again." : error.message;
+        return showRefusal(`Not taken back: ${name}. ${why}`);
       }
       await sleep(RETRY_MS);
     }
   }
 }
 
-export function offerUndo(model, run) {
+export function offerUndo(map, model, run) {
   const dialog = byId("inputs");
   const itemOf = (entry) => {
     const [name, when] = [inputInWords(entry.input), beginningOf(model, entry.tick)];
     const onclick = async () => {
       dialog.close();
+      bringMarkIntoView(map, entry.input);
       run.dispatchEvent(new CustomEvent("pointed", { detail: entry.input }));
       const consequence = `The run is computed again from ${when} without it, for everybody. It stands still meanwhile.`;
       const isAgreed = await ask(`Take back: ${name}?`, consequence, "Take it back");
       run.dispatchEvent(new CustomEvent("pointed"));
-      if (isAgreed) takeBack(entry, name, run.id);
+      if (isAgreed) undoings.push(takeBack(entry, name, run.id));
     };
     return element("button", { onclick }, element("b", {}, name), element("small", {}, entry.tick > run.tick ? `queued for ${when}` : when));
   };
@@ -57,18 +62,18 @@ export function offerUndo(model, run) {
     byId("input-list").firstChild?.focus();
   };
 
-  const changedFrom = sessionStorage.getItem(NEWS);
+  const news = JSON.parse(sessionStorage.getItem(NEWS));
   sessionStorage.removeItem(NEWS);
-  if (!changedFrom) return;
+  if (!news) return;
   // The forecast that was on the map has gone with the old run.
   remember("forecast", null);
-  warn(`The run has been amended from ${beginningOf(model, Number(changedFrom))} on. This page now shows the new one.`);
+  warn(`The run has been ${amendmentsInWords(model, news)}. This page now follows the new one.`);
 }
 
-/** All that the page holds may be wrong now, so it is loaded again, with the same view. Inputs on their way go first. */
+/** All that the page holds may be wrong now, so it is loaded again, with the same view. What is on its way goes first. */
 export async function followAmendment(run, { supersedes }) {
   const since = supersedes.slice(supersedes.findIndex((earlier) => earlier.run === run.id));
-  sessionStorage.setItem(NEWS, Math.min(...since.map(({ first_changed_tick }) => first_changed_tick)));
-  await untilDelivered();
+  sessionStorage.setItem(NEWS, JSON.stringify(since));
+  await Promise.all([untilDelivered(), ...undoings]);
   location.reload();
 }

@@ -6,11 +6,15 @@ import { inputInWords, markLayer } from "./marks.js";
 const COLOUR = "#fde047";
 const MOST_HOURS = 72;
 
-/** `lines` gives them as the lines of --inputs. `show` takes those of the forecast on the map, which are drawn too. */
+/**
+ * `lines` gives them as the lines of --inputs, and `isWithin` says whether all begin within so many hours.
+ * `show` takes the inputs with which the fire on the map was computed. No others are drawn, unless the user points at them.
+ */
 export function keepWhatIf(map, model, run) {
   const key = `what-if ${landscapeOf(model)}`;
-  let [tried, shown] = [JSON.parse(sessionStorage.getItem(key)) ?? [], []];
-  const mark = markLayer(map, model, COLOUR);
+  let tried = JSON.parse(sessionStorage.getItem(key)) ?? [];
+  const mark = markLayer(map, model, COLOUR, "only tried");
+  const pointAt = (detail) => run.dispatchEvent(new CustomEvent("pointed", { detail }));
   const keep = () => sessionStorage.setItem(key, JSON.stringify(tried));
   const itemOf = (one) => {
     const words = inputInWords(one.input);
@@ -18,25 +22,26 @@ export function keepWhatIf(map, model, run) {
     hours.oninput = () => keep((one.hours = hours.valueAsNumber || 0));
     const onclick = () => {
       tried = tried.filter((other) => other !== one);
+      pointAt(null);
       draw();
       byId("compute").focus();
     };
     const remove = element("button", { type: "button", className: "close", ariaLabel: `Remove: ${words}`, onclick }, "×");
-    return element("li", {}, element("span", {}, words), element("label", {}, "in ", hours, " h"), remove);
+    const pointing = { onpointerenter: () => pointAt(one.input), onpointerleave: () => pointAt(null) };
+    return element("li", pointing, element("span", {}, words), element("label", {}, "in ", hours, " h"), remove);
   };
-  const markAll = () => mark([...new Map([...tried, ...shown].map(({ input }) => [JSON.stringify(input), input])).values()]);
   const draw = () => {
     keep();
     byId("tried").replaceChildren(...tried.map(itemOf));
     byId("tried-hint").hidden = tried.length > 0;
     byId("compute").textContent = tried.length ? "Compare" : "Forecast";
-    markAll();
   };
   draw();
   const lineOf = ({ input, hours }) => ({ input, ...(hours > 0 && { tick: run.tick + 1 + Math.ceil((hours * 3600) / model.tick_s) }) });
   return {
     add: (input) => draw(tried.push({ input, hours: 0 })),
     lines: () => tried.map(lineOf),
-    show: (entries) => markAll((shown = entries)),
+    isWithin: (length) => tried.every(({ hours }) => hours < length),
+    show: (entries) => mark(entries.map(({ input }) => input)),
   };
 }

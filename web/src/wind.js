@@ -9,6 +9,7 @@ const REFRESH_MS = 1000;
 const FRESH_MS = 10_000;
 /** The figures of another time stay for no longer than this while the wanted ones are awaited. */
 export const PATIENCE_MS = 1500;
+const WEATHER_KINDS = ["wind", "lift_wind", "forecast"];
 const POINTS = "N NNE NE ENE E ESE SE SSE S SSW SW WSW W WNW NW NNW".split(" ");
 
 export const compassPoint = (degrees) => POINTS[Math.round(degrees / 22.5) % POINTS.length];
@@ -27,14 +28,19 @@ export async function fetchWeather(model, tick) {
   return weather && { ...weather, tick, source: sourceOf(weather, tick * model.tick_s), readAt: performance.now() };
 }
 
-function currentWeather({ weather, chosen, tick }) {
+/** Whether an input has changed the weather between its report and the latest tick. */
+const isOutdated = ({ weather, chosen, tick, log }) =>
+  chosen === null && log?.entries.some((one) => one.tick > weather?.tick && one.tick <= tick && WEATHER_KINDS.includes(one.input.kind));
+
+function currentWeather(run) {
+  const { weather, chosen, tick } = run;
   if (weather?.tick === (chosen ?? tick)) return weather;
-  return chosen === null && weather?.isLatest && performance.now() - weather.readAt < FRESH_MS ? weather : null;
+  return chosen === null && weather?.isLatest && performance.now() - weather.readAt < FRESH_MS && !isOutdated(run) ? weather : null;
 }
 
 /** Of the time that the page shows, or of the one that it has just left, as in a replay. Null if it is not known. */
 export const weatherShown = (run) =>
-  currentWeather(run) ?? (performance.now() - run.weather?.readAt < PATIENCE_MS ? run.weather : null);
+  currentWeather(run) ?? (performance.now() - run.weather?.readAt < PATIENCE_MS && !isOutdated(run) ? run.weather : null);
 
 function warningOf(model, weather) {
   if (!weather || weather.ran_out_s === null) return null;
@@ -53,7 +59,7 @@ export function watchWeather(model, run) {
   };
   repeat(REST_MS, async () => {
     const [isLatest, held] = [run.chosen === null, currentWeather(run)];
-    if (document.hidden || (held && (!isLatest || performance.now() - held.readAt < REFRESH_MS))) return;
+    if (document.hidden || !run.hasTick || (held && (!isLatest || performance.now() - held.readAt < REFRESH_MS))) return;
     const weather = await fetchWeather(model, run.chosen ?? run.tick);
     run.weather = weather && { ...weather, isLatest };
     warn(warningOf(model, weather));

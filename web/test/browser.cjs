@@ -2,7 +2,7 @@
 const assert = require("node:assert/strict");
 const { chromium } = require("playwright-core");
 
-const TIMEOUT_MS = 180_000;
+const TIMEOUT_MS = Number(process.env.PATIENCE_MS ?? 180_000);
 
 /** A toast is shown for only a few seconds, which a test on a busy machine may miss. */
 function recordToasts() {
@@ -55,3 +55,18 @@ exports.withPage = async (use, options) => {
     await browser.close();
   }
 };
+
+/** Resolves to the element, once it has that text. */
+exports.shows = async (page, selector, hasText) => {
+  const found = page.locator(selector, { hasText });
+  await found.waitFor();
+  return found;
+};
+
+/** To be run in the page: whether the map has an opaque pixel of that red, green and blue. */
+exports.hasColour = ([red, green, blue]) =>
+  [...document.querySelectorAll("#map canvas")].some((canvas) =>
+    new Uint32Array(canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data.buffer).includes(
+      (0xff000000 | (blue << 16) | (green << 8) | red) >>> 0,
+    ),
+  );

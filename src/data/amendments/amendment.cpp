@@ -137,6 +137,7 @@ std::vector<protocol::Superseded> with_this_run(const protocol::Excerpt& run, Ti
   const Tick last_known = std::max(run.highest_tick, all.empty() ? kNoTick : all.back().last_tick);
   // A run that has crashed has published later ticks too, and its successor may bind a live input to any of those.
   protocol::Superseded own{run.run, std::min(first_changed, last_known + 1), last_known, amendment};
+  if (run.origin) own.branched_from = all.empty() ? run.origin->tick : all.back().branched_from;
   // An amended snapshot is being amended again.
   if (!all.empty() && all.back().run == run.run) {
     own.first_changed_tick = std::min(first_changed, all.back().first_changed_tick);

@@ -19,6 +19,7 @@ constexpr Duration kLookEvery = 100ms;
 constexpr std::chrono::minutes kMostTime{15};
 constexpr u64 kMostResultBytes = 256 * MiB;
 constexpr std::size_t kMostWarnings = 16;
+constexpr std::string_view kBaselineBegins = "forecasting the baseline";
 
 /// The rest is left to the run's own roles.
 u32 threads_allowed() { return std::max<u32>(1, os::usable_cores() / 2); }
@@ -51,19 +52,35 @@ std::vector<std::string> lines_in(const os::UniqueFd& output, const Path& folder
   return lines;
 }
 
+/// Those that were printed before the first forecast began concern both fires, as do those that each one printed.
+std::vector<std::string> warnings_in(const std::vector<std::string>& lines, bool has_baseline) {
+  const auto what_if = std::ranges::find_if(lines, [](const auto& line) { return line.starts_with("forecasting "); });
+  const auto baseline = std::ranges::find(lines, kBaselineBegins);
+  std::vector<std::string> warnings;
+  for (auto line = lines.begin(); line != lines.end() && warnings.size() < kMostWarnings; ++line) {
+    if (line->ends_with('%') || line->starts_with("forecasting ") || line->starts_with("wrote ")) continue;
+    if (std::find(lines.begin(), line, *line) != line) continue;
+    std::string& text = warnings.emplace_back(*line);
+    if (!has_baseline || line < what_if || (line < baseline && std::find(baseline, lines.end(), text) != lines.end()))
+      continue;
+    constexpr std::string_view kLabel = "warning: ";
+    text.insert(text.starts_with(kLabel) ? kLabel.size() : 0,
+                line < baseline ? "with the what-if, " : "without the what-if, ");
+  }
+  return warnings;
+}
+
 /// A what-if comes first, and then its baseline. Each counts its own progress, as in "running 20 members: 40%".
 ForecastReport report_of(const std::vector<std::string>& lines, bool has_baseline) {
   ForecastReport report;
+  report.warnings = warnings_in(lines, has_baseline);
   u32 before = 0;
   for (const std::string& line : lines) {
-    if (line == "forecasting the baseline") {
+    if (line == kBaselineBegins) {
       report.percent = before = 50;
     } else if (line.ends_with('%')) {
       if (!line.starts_with("forecasting") && !line.starts_with("running")) continue;
       report.percent = before + u32(std::strtoul(&line[line.rfind(' ') + 1], nullptr, 10)) / (has_baseline ? 2 : 1);
-    } else if (!line.starts_with("forecasting ") && !line.starts_with("wrote ") &&
-               report.warnings.size() < kMostWarnings && std::ranges::count(report.warnings, line) == 0) {
-      report.warnings.push_back(line);
     }
   }
   return report;

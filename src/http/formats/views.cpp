@@ -182,9 +182,11 @@ json::value origin_of(const std::optional<protocol::Origin>& origin) {
 }
 
 json::value superseded_json(const protocol::Superseded& superseded) {
+  const std::optional<Tick> branched = superseded.branched_from;
   return json::object{{"run", name_of(superseded.run)},
                       {"first_changed_tick", superseded.first_changed_tick},
-                      {"last_tick", json_tick(superseded.last_tick)}};
+                      {"last_tick", json_tick(superseded.last_tick)},
+                      {"branched_from_tick", branched ? json::value(*branched) : json::value()}};
 }
 
 std::string_view name_of(protocol::RunPhase phase) {

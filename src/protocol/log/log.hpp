@@ -231,6 +231,8 @@ struct Superseded {
   Tick last_tick = kNoTick;
   /// The hash of the request, by which a repetition is known.
   u64 amendment = 0;
+  /// The tick from which it, or the run that it came of by amendments, had branched.
+  std::optional<Tick> branched_from = {};
 };
 
 /// The tick of another run from which this one has branched.
