@@ -540,6 +540,28 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A sound machine that had lagged stayed out for as long as its host was busy](bug-laggard-fails-its-probes-on-a-busy-host.md)
 - [A few preemptions took all of a worker's tiles](bug-preemption-empties-a-worker.md)
 
+## Found at 3dd28d8b: the map and the packages
+
+- [The map showed what was not so, around undoing and what-ifs](bug-map-showed-what-was-not-so.md)
+- [The package's example lacked its weather](bug-packaged-example-lacked-its-weather.md)
+
+## Found at 3dd28d8b, and open
+
+- [Recovery refuses a grid that the same workers have just held](bug-recovery-refuses-a-grid-that-fitted.md)
+- [Loading is outside the memory budget](bug-loading-is-outside-the-budget.md)
+- [A large tile takes its worker over the limit](bug-large-tile-breaks-the-limit.md)
+- [One copyset takes a writer's whole part](bug-one-copyset-takes-a-whole-part.md)
+- [A long run leaves no final snapshot](bug-final-snapshot-grows-with-age.md)
+- [A join asks etcd once for each earlier guest](bug-join-scans-every-guest.md)
+- [`up` keeps the ports of drained workers](bug-up-keeps-drained-ports.md)
+- [An etcd 3.4 with a configuration file never answers](bug-etcd-without-its-gateway.md)
+- [Kept messages that fill their room order no save](bug-filling-logs-order-no-save.md)
+- [A rebuild gives up while it waits for a tick to be due](bug-rebuild-gives-up-before-a-tick-is-due.md)
+- [A crew mixes two checkpoints of one tick](bug-crew-mixes-two-checkpoints.md)
+- [Ctrl-C during a rebuild does not try to save](bug-ctrl-c-during-a-rebuild.md)
+- [A first signal during the last snapshot costs `final`](bug-signal-during-the-last-snapshot.md)
+- [A repartition before the upgrade bars the way back](bug-repartition-bars-the-way-back.md)
+
 ## Later: the tests themselves
 
 - [Expected failures accepted any failure](bug-expected-failures-accept-anything.md)

@@ -1,0 +1,66 @@
+"""Runs that wait for an operator, or cannot go back, though they need not."""
+
+import subprocess
+
+from cluster import TINY, eventually
+from machines import BASE_PORT, machine_name
+from showing import disc, known, some_machines, within
+from test_upgrades import Build
+
+
+@known("assert within", "K108: both stores that stayed must witness the coming of a third")
+def test_a_drained_machine_that_returns_stands_in_for_a_lost_one(three_machines):
+    machines = three_machines
+    machines.start(0, 1, 2)
+    machines.await_status("a whole run", lambda now: now["saved_tick"] and not now["missing_etcd_members"])
+    machines.nodes[2].terminate()
+    machines.await_exit(2)
+    last = machines.await_tick(0)["tick"]
+    machines.kill(1)
+    machines.forget_disks(1)
+    machines.start(2)
+    assert within(25, lambda: (machines.gateway.status()["saved_tick"] or 0) > last + 500)
+
+
+@known("assert .had begun. not in", "K110: a mark with no name may be any run's")
+def test_a_branch_begins_beside_a_false_mark_with_no_name(start, tmp_path):
+    start(disc(tmp_path, (0, 20)), 1, tick_ms=0, ticks=10, snapshots=tmp_path / "first").finish()
+    with some_machines(tmp_path / "scenario.toml", 3, tmp_path / "cluster", from_=tmp_path / "first/final") as branch:
+        branch.start(0, 1, 2, workers=0)
+        branch.await_tick(9, "saved_tick")
+        branch.order("stop")
+        branch.await_exit()
+        (branch.data(0) / "begun").write_text("")
+        branch.start(0, 1, 2)
+        status = branch.await_status("a verdict", lambda now: "had begun" in now["reason"] or (now["tick"] or 0) > 15)
+        assert "had begun" not in status["reason"]
+
+
+@known("assert within", "K111: a 404 is taken for an outage")
+def test_an_etcd_without_its_json_gateway_is_named(tmp_path):
+    client, peer = (f"{machine_name(20)}:{BASE_PORT + offset}" for offset in (0, 1))
+    settings = [f"{kind}-client-urls: http://{client}" for kind in ("listen", "advertise")]
+    settings += [f"listen-peer-urls: http://{peer}", f"data-dir: {tmp_path}/etcd", "enable-grpc-gateway: false"]
+    (tmp_path / "etcd.yml").write_text("\n".join(settings))
+    options = dict(external_etcd=client, coordinators=machine_name(0), insecure=True)
+    with subprocess.Popen(["etcd", f"--config-file={tmp_path}/etcd.yml"], stderr=subprocess.DEVNULL) as etcd:
+        try:
+            with some_machines(TINY, 3, tmp_path, **options) as machines:
+                machines.start(0)
+                eventually("its roles", lambda: "is machine" in machines.said(0))
+                assert within(8, lambda: "grpc-gateway" in machines.said(0) + machines.gateway.status()["reason"])
+        finally:
+            etcd.kill()
+
+
+@known("assert status != 200", "K126: the log takes entries that the run's own build may be unable to read")
+def test_a_run_that_awaits_its_upgrade_takes_no_repartition(three_machines, tmp_path):
+    machines, newer = three_machines, Build(tmp_path / "newer", changes_model=True)
+    machines.start(0, 1, 2)
+    machines.await_tick(5, "saved_tick")
+    machines.order("stop")
+    machines.await_exit()
+    machines.start(0, 1, 2, program=newer.path)
+    machines.await_status("the wait", lambda now: now["pending_upgrade"])
+    status = machines.gateway.request("POST", "/v1/repartition").status
+    assert status != 200
