@@ -19,7 +19,8 @@ def test_one_workers_checkpoint_is_spread_over_the_stores(tmp_path):
     with some_machines(tmp_path / "scenario.toml", 6, tmp_path, no_workers=others, ticks=1) as machines:
         machines.start(*range(6), stay=True)
         machines.await_tick(0, "saved_tick")
-        holders = [number for number in range(6) if any(machines.data(number).rglob("checkpoint-*"))]
+        holders = [number for number in range(6) if any((machines.data(number) / "store").glob("checkpoint-*"))]
+        assert holders
         assert len(holders) > 3
 
 

@@ -1,7 +1,6 @@
 """Losses of a worker that cost a rollback, though the run rebuilds."""
 
-from cluster import eventually
-from showing import disc, kill_worker, known
+from showing import disc, kill_worker, known, within
 
 ROLLS_BACK = "where True = rolls_back"
 
@@ -47,7 +46,5 @@ def test_workers_that_have_just_joined_rebuild_a_shard(start, tmp_path):
     cluster.await_tick(5)
     save(cluster)
     cluster.scale(2)
-    eventually(
-        "a move", lambda: any(one["state"] == "done" for one in cluster.gateway.get("/v1/moves").json()["moves"])
-    )
+    within(20, lambda: any(one["state"] == "done" for one in cluster.gateway.get("/v1/moves").json()["moves"]))
     assert not rolls_back(cluster, 0)
