@@ -127,7 +127,4 @@ const CASES = {
   },
 };
 
-withPage(async (page) => {
-  await CASES[name](page);
-  await page.unrouteAll({ behavior: "ignoreErrors" });
-});
+withPage((page) => CASES[name](page).finally(() => page.unrouteAll({ behavior: "ignoreErrors" })));
