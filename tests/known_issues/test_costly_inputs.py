@@ -73,6 +73,6 @@ def test_an_input_that_is_far_too_large_is_refused_at_once(start, tmp_path):
     cluster.await_tick(3)
     ring = [[round(250_000 + 240_000 * f(n * math.tau / 3000)) for f in (math.cos, math.sin)] for n in range(3000)]
     began = time.monotonic()
-    reply = submit(cluster, dict(kind="ignite", perimeter=[ring]), "vast")
+    assert submit(cluster, dict(kind="ignite", perimeter=[ring]), "vast").status == 400
     waited_s = time.monotonic() - began
     assert waited_s < 0.5
