@@ -540,10 +540,14 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A sound machine that had lagged stayed out for as long as its host was busy](bug-laggard-fails-its-probes-on-a-busy-host.md)
 - [A few preemptions took all of a worker's tiles](bug-preemption-empties-a-worker.md)
 
-## Found at 3dd28d8b: the map and the packages
+## Found at 3dd28d8b, and fixed
 
 - [The map showed what was not so, around undoing and what-ifs](bug-map-showed-what-was-not-so.md)
 - [The package's example lacked its weather](bug-packaged-example-lacked-its-weather.md)
+- [`.ci/run` slept through SIGTERM](bug-ci-slept-through-a-signal.md)
+- [Kept checkpoints stopped the saving for good](bug-kept-checkpoints-fill-the-disks.md)
+- [The fault tests called right ticks wrong](bug-recorder-forgot-an-input-in-flight.md)
+- [A tick was saved on two disks while a third could take it](bug-saved-on-two-beside-an-idle-store.md)
 
 ## Found at 3dd28d8b, and open
 
@@ -561,6 +565,7 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [Ctrl-C during a rebuild does not try to save](bug-ctrl-c-during-a-rebuild.md)
 - [A first signal during the last snapshot costs `final`](bug-signal-during-the-last-snapshot.md)
 - [A repartition before the upgrade bars the way back](bug-repartition-bars-the-way-back.md)
+- [A lost archive ends every later snapshot](bug-lost-archive-ends-every-snapshot.md)
 
 ## Later: the tests themselves
 
