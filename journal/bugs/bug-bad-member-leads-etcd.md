@@ -40,4 +40,4 @@ Behind 0.5 Mbit/s the calls took 440 to 1,800 ms, against 35 to 55 ms for its ow
 
 **Still open.** Nobody moves the lead of an etcd that you run yourself.
 
-The halts of 4 to 7 s have no expected failure. They come of etcd's timers and of `EtcdLead`'s, which both run on the real clock.
+The halts of 4 to 7 s come of etcd's timers and of `EtcdLead`'s, which both run on the real clock. So `test_unsteady_leaders.py` shows one only now and then.

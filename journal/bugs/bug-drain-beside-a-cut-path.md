@@ -4,4 +4,4 @@
 
 **Cause.** Both ends are evicted. By reading, the leaving worker counts as one that can take their tiles.
 
-**Open.** No fix has been tried, and no test shows it.
+**Open.** No fix has been tried. `tests/known_issues/test_stories.py` shows it.

@@ -4,4 +4,4 @@
 
 **Cause.** `find_site_tiles` walks tile by tile, and one batch is tried at a time.
 
-**Open.** No fix has been tried, and no test shows it.
+**Open.** No fix has been tried. `tests/known_issues/test_costly_inputs.py` shows it.

@@ -43,8 +43,8 @@ function markOf(input) {
 }
 
 function labelStyle(text, color) {
-  const [fill, stroke] = [new Fill({ color }), new Stroke({ color: "#0d1117e0", width: 3.5 })];
-  return new Style({ text: new Text({ text, fill, stroke, font: "600 12px Inter, sans-serif", offsetY: -14 }), zIndex: 1 });
+  const look = { fill: new Fill({ color }), backgroundFill: new Fill({ color: "#0d1117" }), padding: [2, 4, 1, 4] };
+  return new Style({ text: new Text({ text, font: "600 12px Inter, sans-serif", offsetY: -16, ...look }), zIndex: 1 });
 }
 
 /** Moves the map if the input's mark is not wholly in the part of it that a question leaves free. */

@@ -11,7 +11,7 @@ export function listOutlooks(model, run) {
   let spans = new Map();
   const nameOf = ({ id, hours, members, what_if }, n) => {
     const [span, rank] = [spans.get(id), RANKS[n] ?? `${n + 1}th newest`];
-    const parts = [`${whole(hours)} h until ${dayAndTime(model, span.until_s)}`, members && `${members} members`, what_if && "what-if"];
+    const parts = [`${whole(hours)} h`, members && `${members} members`, what_if && "what-if", `until ${dayAndTime(model, span.until_s)}`];
     return `${isPassed(model, run, span) ? `Passed (${rank.toLowerCase()})` : rank}: ${parts.filter(Boolean).join(", ")}`;
   };
   return async (all) => {
