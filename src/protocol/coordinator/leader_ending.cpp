@@ -76,7 +76,7 @@ bool Leader::has_stopped(Instant now) const {
   const RunMetadata& metadata = context_.metadata();
   const bool is_done = metadata.witnessed.saved_tick >= publisher_.tick() || is_stopped_at_start() ||
                        (can_save_no_more() && context_.saved_is_witnessed());
-  if (metadata.intent != Intent::stop || !is_done || !context_.saved_is_held()) return false;
+  if (metadata.intent != Intent::stop || !is_done || !context_.is_safe_to_end()) return false;
   if (is_halted_by_alarm()) return true;
   const RunPhase phase = diagnose(now).phase;
   return rests(phase) && (phase == RunPhase::halted || phase == RunPhase::finished);
@@ -88,7 +88,7 @@ bool Leader::may_cluster_leave() const {
   const bool cannot_step = has_no_worker || context_.awaits_upgrade() || context_.ends_too_soon();
   const bool is_done = witnessed.saved_tick >= tick_to_rest_on() || cannot_step || can_save_no_more();
   return is_done && witnessed.inputs >= context_.schedule().inputs().size() && context_.saved_is_witnessed() &&
-         context_.saved_is_held();
+         context_.is_safe_to_end();
 }
 
 Ending::Leavers Leader::leavers() const {
@@ -106,7 +106,7 @@ Ending::Kind Leader::kind_of_ending(Instant now) const {
   if (has_stopped(now) && !owes_answer_to_stop()) return stopped;
   const RunMetadata& metadata = context_.metadata();
   if (metadata.witnessed.saved_tick >= context_.last_tick() && !context_.awaits_upgrade() && !context_.ends_too_soon())
-    return context_.saved_is_held() ? finished : undecided;
+    return context_.is_safe_to_end() ? finished : undecided;
   return metadata.intent == Intent::stop || is_cluster_leaving() ? undecided : goes_on;
 }
 

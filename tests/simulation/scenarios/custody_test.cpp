@@ -1,6 +1,7 @@
 // What becomes of the copies when stores fail or leave. The run is paused, so no new checkpoint can hide a loss.
 #include <gmock/gmock.h>
 
+#include "protocol/coordinator/durability/failure_domains.hpp"
 #include "protocol/store/files.hpp"
 #include "simulation.hpp"
 
@@ -452,6 +453,18 @@ TEST_F(Custody, StoresThatCeaseToBeLastingAreSoonNotNeeded) {
   restart_everything();
   pass(5s);
   expect_to_go_on();
+}
+
+TEST_F(Custody, ARunEndsOnlyOnceItNeedsNoStoreThatHasCeasedToBeLasting) {
+  start(9);
+  restart_with_spot_stores(6);
+  for (u32 id = 0; id < 3; ++id) store(StoreId{id}).drive->added_delay = 400ms;
+  ASSERT_TRUE(within(20s, [&] { return count_witnesses(metadata()) < 9; }));
+  command(Intent::stop);
+  ASSERT_TRUE(within(60s, [&] { return status().ending.kind == Ending::Kind::stopped; })) << status().reason.text;
+  EXPECT_EQ(count_witnesses(metadata()), 3);
+  for (u32 id = 3; id < 9; ++id) destroy(StoreId{id});
+  EXPECT_GE(fewest_copies(), 1);
 }
 
 TEST_F(Custody, StoresThatBecomeLastingLetTheOthersLeave) {

@@ -76,6 +76,14 @@ bool may_be_held(const ChunkCopyCounts::Copy& copy) {
 
 bool is_proven(const ChunkCopyCounts::Copy& copy) { return may_be_held(copy) && copy.state == State::held; }
 
+bool is_only_on_passing_machines(const ChunkCopyCounts::Chunk& chunk) {
+  const auto lasts = [](const ChunkCopyCounts::Copy& copy) {
+    return copy.is_lasting && copy.state != State::absent && copy.state != State::untold;
+  };
+  return chunk.use != Use::previous && std::ranges::any_of(chunk.copies, is_proven) &&
+         std::ranges::none_of(chunk.copies, lasts);
+}
+
 /// Whom a search for the chunk must hear. A store that was never known to have it is not waited for without end.
 std::set<StoreId> find_awaited(const ChunkCopyCounts::Chunk& chunk, const RunMetadata& metadata,
                                const FailureDetector& detector) {
@@ -194,6 +202,8 @@ void ChunkCopyCounts::take(Instant now, const RunMetadata& metadata, const Failu
   review_searches(metadata, detector, news.bears_on_searches);
   std::erase_if(unsettled_, [&](std::size_t at) { return chunks_[at].second.is_settled; });
   sum_up(metadata);
+  needs_passing_machines_ = find_change_of_lasting(metadata, detector) != nullptr ||
+                            std::ranges::any_of(unsettled_chunks() | std::views::values, is_only_on_passing_machines);
   const std::set<std::size_t> takers = find_takers(metadata, detector);
   const bool is_short = lacks_copies(now, takers, count_lasting_stores(metadata, expected_witnesses_));
   const bool is_held_up = is_short && metadata.saved && metadata.saved->order != metadata.witnessed.checkpoint;
@@ -313,6 +323,7 @@ ChunkCopyCounts::Testimonies ChunkCopyCounts::gather(const RunMetadata& metadata
     Testimony& store = stores[location.id];
     store.machine = machines.try_emplace(failure_domain(location), machines.size() + 1).first->second;
     store.zone = zones.try_emplace(location.zone, zones.size() + 1).first->second;
+    store.is_lasting = location.is_lasting;
     store.is_named_as_slow = std::ranges::count(metadata.slow_machines, location.machine, &SlowMachine::machine) > 0;
     if (detector.has_given_up_on(location.id) || detector.has_dead_disk(location.id)) continue;
     store.standing = leavers_.contains(location.id) ? Standing::leaving : Standing::staying;
@@ -361,6 +372,7 @@ void ChunkCopyCounts::recount(Instant now, const ChunkName& name, Chunk& chunk, 
     copy.standing = store.standing;
     copy.machine = store.machine;
     copy.zone = store.zone;
+    copy.is_lasting = store.is_lasting;
   }
   const bool has_source = std::ranges::count(chunk.copies, State::held, &Copy::state) > 0;
   for (Copy& copy : chunk.copies) {

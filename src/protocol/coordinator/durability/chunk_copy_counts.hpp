@@ -36,6 +36,7 @@ class ChunkCopyCounts {
     /// Equal for the stores of one failure_domain(), so all the machines that are not lasting count as one.
     std::size_t machine = 0;
     std::size_t zone = 0;
+    bool is_lasting = false;
     /// When it was last held, or had nowhere to come from, or its store was seen to catch up.
     Instant excused_at = kNever;
     /// Its store has long failed to fetch it.
@@ -115,6 +116,8 @@ class ChunkCopyCounts {
   u64 missing_copies() const { return missing_copies_; }
   /// Whether every chunk of this checkpoint is known to be on two machines that are up.
   bool vouches_for(LogIndex order) const { return !unproven_.contains(order); }
+  /// Whether the log has yet to follow a change of the lasting machines, or some chunk is held only by others.
+  bool needs_passing_machines() const { return needs_passing_machines_; }
   /// Whether this checkpoint is the saved one, and has the copies for which a save waits.
   bool may_announce(LogIndex order) const { return order == announceable_; }
   /// In words for the operator, if a chunk of the saved tick is known not to be. Otherwise empty.
@@ -134,6 +137,7 @@ class ChunkCopyCounts {
     Standing standing = Standing::gone;
     bool has_hung_disk = false;
     bool is_named_as_slow = false;
+    bool is_lasting = false;
     std::size_t machine = 0;
     std::size_t zone = 0;
     LogIndex assignment{};
@@ -203,6 +207,7 @@ class ChunkCopyCounts {
   std::string danger_;
   std::string obstacle_;
   bool has_lost_saved_tick_ = false;
+  bool needs_passing_machines_ = false;
 };
 
 }  // namespace tickgrid::protocol

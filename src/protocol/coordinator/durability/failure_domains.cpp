@@ -15,6 +15,18 @@ bool do_enough_stores_stay(const RunMetadata& metadata, const FailureDetector& d
   return machines.size() >= kCopies || (machines.size() >= kQuorum && are_quorum(staying, metadata));
 }
 
+const StoreLocation* find_change_of_lasting(const RunMetadata& metadata, const FailureDetector& detector) {
+  const std::size_t able = std::ranges::count_if(
+      metadata.stores, [&](const StoreLocation& store) { return store.is_lasting && detector.is_usable(store); });
+  const bool can_spare_one = able > kCopies && able - 1 >= witness_quorum(count_witnesses(metadata) - 1);
+  for (const StoreLocation& store : metadata.stores) {
+    if (!detector.is_usable(store)) continue;
+    const StoreLocation& said = detector.stores().at(store.id).heartbeat.location;
+    if (said.is_lasting != store.is_lasting && (said.is_lasting || can_spare_one)) return &said;
+  }
+  return nullptr;
+}
+
 std::size_t zones_to_span(const std::vector<StoreLocation>& stores) {
   constexpr std::size_t kMostOverload = 4;
   std::map<std::string_view, std::size_t> sizes;

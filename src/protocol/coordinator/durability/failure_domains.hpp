@@ -31,6 +31,9 @@ inline bool are_quorum(std::size_t witnesses, const RunMetadata& metadata) {
 /// Whether the run could go on without the lasting stores that have asked to leave.
 bool do_enough_stores_stay(const RunMetadata& metadata, const FailureDetector& detector);
 
+/// What some store says of itself, if the log should follow it in whether it is lasting. Otherwise null.
+const StoreLocation* find_change_of_lasting(const RunMetadata& metadata, const FailureDetector& detector);
+
 /// In how many zones the copies of each chunk should be, on these stores.
 /// A chunk counts once two stores have it, so even two in one zone are avoided. But the last few stores of a third zone
 /// could not take a copy of everything.
