@@ -234,6 +234,8 @@ TEST(ThirdCopies, GoToAnIdleStoreIfTheirOwnStalls) {
     SCOPED_TRACE(victim);
     ThreeStores run(2, 4, 1);
     run.plan().severity = Severity::gentle;
+    for (Post* store : run.cluster().posts_of(Role::store)) store->drive->added_delay = 100ms;
+    run.await_order();
     run.stall(victim, false, 1h);
     for (int save = 0; save < 4; ++save) EXPECT_EQ(run.copies_of_next_save(15s), kCopies);
   }
