@@ -1,11 +1,12 @@
 """The forecasts that a gateway computes, the map's view of them, and its Undo."""
 
 import json
+import subprocess
 from pathlib import Path
 
 import jsonschema
 import pytest
-from cluster import eventually, tickgrid
+from cluster import TICKGRID, eventually, tickgrid
 from odds import feature, grass_fire, places_in, rasters_in, write_features, write_towns
 from test_map import visit
 
@@ -88,6 +89,46 @@ def test_a_gateway_refuses_what_is_beyond_its_bounds_and_goes_on(up, tmp_path):
     done = computed(gateway, dict(hours=0.1))
     assert gateway.get("/v1/forecasts").json()["forecasts"] == [done] and done["state"] == "done"
     assert gateway.request("GET", f"/v1/forecasts/{done['id']}/file?name=inputs").status == 404
+
+
+def script(path, text):
+    path.write_text(f"#!/bin/sh\n{text}\n")
+    path.chmod(0o755)
+    return path
+
+
+def test_an_uploaded_crs_is_never_a_file(up, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for name in ["marker.prj", "ESRI:1"]:
+        Path(name).write_text("+proj=tmerc +lon_0=0.01 +lat_0=-0.01 +datum=WGS84")
+    gateway, town = at_rest(up, tmp_path).gateway, feature("Town", "Point", (45.5, 140.5))
+
+    def order(**named):
+        return dict(hours=0.1, places=dict(type="FeatureCollection", crs=dict(properties=named), features=[town]))
+
+    for named in [dict(name="marker.prj"), dict(name="+init=marker.prj:1"), dict(code="4326+marker.prj")]:
+        reply = post(gateway, order(**named))
+        assert reply.status == 400 and "plain name" in reply.json()["detail"], named
+    assert "ESRI:1" in computed(gateway, order(name="ESRI:1"))["reason"]
+    for named in [dict(name="urn:ogc:def:crs:OGC:1.3:CRS84"), dict(name="urn:ogc:def:crs:EPSG::4326"), dict(code=4326)]:
+        assert computed(gateway, order(**named))["state"] == "done", named
+
+
+def test_the_bound_on_memory_counts_the_commands_children(up, tmp_path):
+    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0:
+        pytest.skip("needs a mount namespace")
+    (groups := tmp_path / "groups/memory").mkdir(parents=True)
+    for limit in [groups.parent / "memory.max", groups / "memory.limit_in_bytes"]:
+        limit.write_text(f"{1 << 30}\n")
+    mounted = f"""unshare --mount sh -c 'mount --bind {groups.parent} /sys/fs/cgroup && exec "$0" "$@"'"""
+    on_a_small_machine = script(tmp_path / "tickgrid", f'exec {mounted} {TICKGRID} "$@"')
+    greedy = script(
+        tmp_path / "python", "exec /usr/bin/python3 -c 'import signal; full = b\"x\" * (300 << 20); signal.pause()'"
+    )
+    options = dict(program=on_a_small_machine, environment={"TICKGRID_PYTHON": str(greedy)}, worker_memory="256MiB")
+    cluster = up(grass_fire(tmp_path, 10), 1, tick_ms=0, stay=True, **options)
+    cluster.await_state("finished")
+    assert "a quarter of the machine's memory" in computed(cluster.gateway, dict(hours=0.1))["reason"]
 
 
 def test_a_cluster_with_tokens_forecasts_too(machines, tmp_path):

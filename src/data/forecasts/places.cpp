@@ -52,8 +52,10 @@ std::string read_places(const Path& file, std::string_view model) {
   json::object place = described.at("place").as_object();
   place.erase("lon_lat");
   const os::UniqueFd output(::memfd_create("places", MFD_CLOEXEC));
-  fmt::print(stderr, "{}",
-             os::Python(kProgram, {file.string(), json::serialize(place)}, ".", output.get()).finish("--places: "));
+  // A name in an upload must find nothing in the gateway's working folder.
+  const Path folder = file.is_absolute() ? file.parent_path() : ".";
+  os::Python python(kProgram, {file.string(), json::serialize(place)}, folder, output.get());
+  fmt::print(stderr, "{}", python.finish("--places: "));
   return std::string(os::map_file(output).text());
 }
 

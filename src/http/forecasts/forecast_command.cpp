@@ -24,6 +24,15 @@ constexpr std::size_t kMostWarnings = 16;
 u32 threads_allowed() { return std::max<u32>(1, os::usable_cores() / 2); }
 u64 memory_allowed_bytes() { return os::usable_memory_bytes() / 4; }
 
+/// The writer of the rasters goes by GDAL's variable.
+std::vector<std::string> environment_of_command() {
+  std::vector<std::string> variables{fmt::format("GDAL_NUM_THREADS={}", threads_allowed())};
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (!std::string_view(*entry).starts_with("GDAL_NUM_THREADS=")) variables.emplace_back(*entry);
+  }
+  return variables;
+}
+
 os::Invocation invocation_for(const ForecastOrder& order, std::span<const std::string> location, const Path& folder) {
   std::vector<std::string> words{"forecast", fmt::format("--hours={}", order.hours),
                                  fmt::format("--threads={}", threads_allowed())};
@@ -41,7 +50,10 @@ os::Invocation invocation_for(const ForecastOrder& order, std::span<const std::s
   add_file("inputs", "inputs", order.inputs);
   add_path(order.inputs.empty() ? "out" : "baseline", "forecast");
   if (!order.inputs.empty()) add_path("out", "what-if");
-  return {.program = program_invocation_name, .arguments = std::move(words), .is_this_program = true};
+  return {.program = program_invocation_name,
+          .arguments = std::move(words),
+          .environment = environment_of_command(),
+          .is_this_program = true};
 }
 
 std::vector<std::string> lines_in(const os::UniqueFd& output, const Path& folder) {
@@ -69,11 +81,19 @@ ForecastReport report_of(const std::vector<std::string>& lines, bool has_baselin
   return report;
 }
 
+/// With all its descendants, such as the Python that reads the places and the one that writes the rasters.
 u64 resident_bytes_of(pid_t process) {
   u64 mapped_pages = 0;
   u64 resident_pages = 0;
   std::ifstream(fmt::format("/proc/{}/statm", process)) >> mapped_pages >> resident_pages;
-  return resident_pages * ::getpagesize();
+  u64 bytes = resident_pages * ::getpagesize();
+  std::error_code has_ended;
+  std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), has_ended);
+  for (; thread != std::filesystem::directory_iterator(); thread.increment(has_ended)) {
+    std::ifstream children(thread->path() / "children");
+    for (pid_t child = 0; children >> child;) bytes += resident_bytes_of(child);
+  }
+  return bytes;
 }
 
 [[noreturn]] void give_up(const std::string& why) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/json/parse.hpp>
+#include <regex>
 
 #include "http/formats/json.hpp"
 #include "http/transport/exchange.hpp"
@@ -14,19 +15,34 @@ namespace {
 constexpr double kMostHours = 72;
 constexpr i64 kMostMembers = 200;
 
-/// GDAL would take such a name for a file to read, or an address to fetch.
-bool names_crs_by_path(const json::value& part) {
-  if (const json::array* list = part.if_array()) return std::ranges::any_of(*list, names_crs_by_path);
+/// GDAL may take any other text for a file to read, an address to fetch, or a definition that names those.
+bool is_known_by_code(const json::value& crs) {
+  constexpr std::size_t kLongest = 64;
+  static const std::regex kName(R"((EPSG|ESRI):\d+|(OGC:)?CRS:?84|WGS84|urn:ogc:def:crs:\w+:([\d.]*:)?\w+)",
+                                std::regex::icase);
+  static const std::regex kCode(R"(\d+)");
+  const auto is_absent_or_like = [&](std::string_view pointer, const std::regex& pattern) {
+    json::error_code absent;
+    const json::value* const found = crs.find_pointer(pointer, absent);
+    if (found == nullptr) return true;
+    const std::string text = found->is_string() ? std::string(found->get_string()) : json_text(*found);
+    return text.size() <= kLongest && std::regex_match(text, pattern);
+  };
+  return is_absent_or_like("/properties/name", kName) && is_absent_or_like("/properties/code", kCode);
+}
+
+bool has_another_crs(const json::value& part) {
+  if (const json::array* list = part.if_array()) return std::ranges::any_of(*list, has_another_crs);
   const auto is_guilty = [](const json::key_value_pair& member) {
-    if (member.key() == "crs") return json_text(member.value()).find('/') != std::string::npos;
-    return member.key() != "properties" && names_crs_by_path(member.value());
+    if (member.key() == "crs") return !is_known_by_code(member.value());
+    return member.key() != "properties" && has_another_crs(member.value());
   };
   return part.is_object() && std::ranges::any_of(part.get_object(), is_guilty);
 }
 
 std::string places_in(const json::value& value) {
   if (!value.is_object()) throw Problem(400, "`places` must be GeoJSON, such as a FeatureCollection");
-  if (names_crs_by_path(value)) throw Problem(400, "the places' crs must have a plain name, such as EPSG:4326");
+  if (has_another_crs(value)) throw Problem(400, "the places' crs must have a plain name, such as EPSG:4326");
   return json_text(value);
 }
 
