@@ -11,6 +11,7 @@
 #include "cluster/folders/amended_folder.hpp"
 #include "cluster/folders/begun_mark.hpp"
 #include "cluster/local_cluster.hpp"
+#include "data/amendments/final_link.hpp"
 #include "data/amendments/folder_amendment.hpp"
 #include "data/folder_source.hpp"
 #include "data/snapshots/snapshot_source.hpp"
@@ -67,24 +68,33 @@ void say_how_to_go_on(const protocol::Superseded& old) {
              http::name_of(old.run), old.first_changed_tick);
 }
 
+std::unique_ptr<data::RunSource> source_for_branch(const AmendArguments& arguments, scenario::Models models) {
+  if (!arguments.from.empty()) {
+    auto snapshot = std::make_unique<data::SnapshotSource>(arguments.from, models);
+    data::require_every_input(*snapshot);
+    return snapshot;
+  }
+  for (const Path& folder : arguments.stores) {
+    if (!os::FolderLock::is_held(folder)) continue;
+    throw UserError(fmt::format("{}: is in use, so its run may take more inputs; stop that first", folder.string()));
+  }
+  auto stores = data::FolderSource::of_stores(data::StoreRemains::read(arguments.stores), {}, models);
+  data::require_whole_catalogue(*stores);
+  return stores;
+}
+
 int write_amended_snapshot(const AmendArguments& arguments, const std::string& body, scenario::Models models) {
   data::require_room_for_snapshot(arguments.out);
-  std::unique_ptr<data::RunSource> run;
-  if (arguments.from.empty()) {
-    for (const Path& folder : arguments.stores) {
-      if (!os::FolderLock::is_held(folder)) continue;
-      throw UserError(fmt::format("{}: is in use, so its run may take more inputs; stop that first", folder.string()));
-    }
-    run = data::FolderSource::of_stores(data::StoreRemains::read(arguments.stores), {}, models);
-  } else {
-    run = std::make_unique<data::SnapshotSource>(arguments.from, models);
-  }
-  data::require_every_input(*run);
+  const std::unique_ptr<data::RunSource> run = source_for_branch(arguments, models);
   data::AmendedRun amended(*run, read_for(run->excerpt(0), arguments, body), data::AmendedRun::Vetting::needed);
   data::write_snapshot(amended, std::nullopt, arguments.out);
-  fmt::print("run {} is amended from tick {} on; a run that starts --from {} supersedes it\n",
-             http::name_of(amended.superseded().run), amended.superseded().first_changed_tick, arguments.out.string());
-  return 0;
+  const std::string old = http::name_of(amended.superseded().run);
+  for (const Path& folder : arguments.stores) data::remove_final_link(folder, old);
+  if (!arguments.from.empty()) data::remove_final_link_to(arguments.from, old);
+  fmt::print("run {} is amended from tick {} on; a run that starts --from {} supersedes it\n", old,
+             amended.superseded().first_changed_tick, arguments.out.string());
+  for (const std::string& gap : amended.gaps().other) fmt::print(stderr, "not recovered: {}\n", gap);
+  return amended.gaps().empty() ? 0 : 1;
 }
 
 int amend_at_rest(const AmendArguments& arguments, const std::string& body, scenario::Models models) {

@@ -3,9 +3,11 @@
 #include <boost/json.hpp>
 
 #include "cli/commands.hpp"
+#include "cluster/folders/amended_folder.hpp"
 #include "cluster/folders/begun_mark.hpp"
 #include "cluster/settings/moved_cluster.hpp"
 #include "cluster/settings/worker_layout.hpp"
+#include "data/amendments/final_link.hpp"
 #include "data/start.hpp"
 #include "os/resources.hpp"
 
@@ -137,6 +139,11 @@ int run(const InitArguments& init, scenario::Models models) {
   scenario::holds_scenario(init.dir, scenario);
   if (!cluster.snapshots.folder.empty()) os::create_writable_folder(cluster.snapshots.folder);
   cluster::write_beginning(init.dir, start.offered);
+  // `amend` may have worked on copies, out of the reach of these folders.
+  const std::vector<protocol::Superseded> superseded = cluster::superseded_in(init.dir);
+  data::remove_final_links(cluster.snapshots.folder, superseded);
+  if (!init.moved_from.empty())
+    data::remove_final_links(cluster::ClusterFile::load(init.moved_from).snapshots.folder, superseded);
   scenario::copy_scenario(scenario, init.dir);
   if (!cluster.insecure) {
     cluster::Names servers = cluster.etcd;

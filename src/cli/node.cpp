@@ -8,6 +8,7 @@
 #include "cluster/folders/ending_file.hpp"
 #include "cluster/machine_roles.hpp"
 #include "cluster/node_machine.hpp"
+#include "data/amendments/final_link.hpp"
 #include "data/snapshots/snapshot_series.hpp"
 #include "os/build.hpp"
 #include "os/process.hpp"
@@ -59,6 +60,7 @@ class Node {
 
   /// Returns the exit status, or nothing if the machine must join again.
   std::optional<int> run() {
+    data::note_snapshots_folder(roles_.data().path, cluster_.snapshots.folder);
     while (!roles_.start()) {
       if (signals_.wait(500ms)) return 0;
     }

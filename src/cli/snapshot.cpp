@@ -25,22 +25,12 @@ std::unique_ptr<data::RunSource> source_of(const SnapshotArguments& snapshot, sc
   throw std::runtime_error(fmt::format("{}; `snapshot --stores` needs no etcd", error.what()));
 }
 
-/// A branch looks like any new run until its leader has stored its beginning. Its snapshot would start from tick 0.
-void require_any_data(data::RunSource& source) {
-  if (source.is_live() || !source.gaps().empty()) return;
-  if (const protocol::Excerpt run = source.excerpt(0); run.highest_tick != kNoTick || !run.inputs.empty()) return;
-  throw UserError(
-      "the run has stored no tick and no input yet; resume it, or start again from its scenario, with any --from and "
-      "--inputs that it was given");
-}
-
 }  // namespace
 
 int run(const SnapshotArguments& snapshot, scenario::Models models) {
   prepare_for_background_work();
   data::require_room_for_snapshot(snapshot.out);
   const std::unique_ptr<data::RunSource> source = source_of(snapshot, models);
-  require_any_data(*source);
   const protocol::Excerpt written = data::write_snapshot(*source, snapshot.tick, snapshot.out);
   const data::RunSource::Gaps gaps = source->gaps();
   print_error("acknowledged inputs may be missing", gaps.in_inputs);

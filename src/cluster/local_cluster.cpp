@@ -41,7 +41,7 @@ WorkerLayout first_workers(const UpArguments& up) {
 Path create_run_folder(const UpArguments& up) {
   first_workers(up);
   etcd::find_etcd();
-  return os::create_writable_folder(up.dir);
+  return os::create_private_folder(up.dir);
 }
 
 /// A supervisor that has used up its descriptors cannot even start again what dies.

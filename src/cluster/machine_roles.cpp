@@ -122,7 +122,7 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
       etcd_program_(place_of(name_, cluster.etcd) ? etcd::find_etcd() : Path()),
       trusts_etcd_disk_(node.trust_etcd_disk),
       may_refound_etcd_(node.refound_etcd),
-      data_{os::create_writable_folder(node.data)},
+      data_{os::create_private_folder(node.data)},
       lock_(data_.path),
       supervisor_(data_.path, lock_, notify_) {
   const std::optional<supervisor::FolderOwner> owner = supervisor::read_owner(data_.path);

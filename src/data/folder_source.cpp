@@ -63,6 +63,16 @@ void read_catalogue(const StoreRemains& remains, Tick saved_tick, FolderSource::
     catalogue.run.highest_tick = std::max(catalogue.run.highest_tick, one.tick);
 }
 
+/// A branch looks like any new run until its leader has stored its beginning, and would be taken to start at tick 0.
+void require_beginning(const FolderSource::Catalogue& catalogue) {
+  const protocol::Excerpt& run = catalogue.run;
+  if (run.origin || !run.inputs.empty() || run.highest_tick != kNoTick || !catalogue.gaps.empty()) return;
+  throw UserError(
+      "the run has stored no tick and no input yet; resume it, or go back to its scenario, with any --from and "
+      "--inputs "
+      "that it was given");
+}
+
 }  // namespace
 
 std::unique_ptr<FolderSource> FolderSource::of_run(const Path& dir, scenario::Models models) {
@@ -101,6 +111,7 @@ FolderSource::FolderSource(Scenario scenario, Catalogue catalogue, std::multimap
       scenario_(std::move(scenario)),
       catalogue_(std::move(catalogue)),
       files_(std::move(files)) {
+  require_beginning(catalogue_);
   std::ranges::stable_sort(catalogue_.checkpoints, std::greater(), &protocol::Manifest::tick);
 }
 

@@ -6,7 +6,8 @@
 
 namespace tickgrid::data {
 
-/// Reads a run from its stores' folders, and changes nothing in them.
+/// Reads a run from its stores' folders, and changes nothing in them. Making one throws a UserError if they may be
+/// those of a branch that has yet to store what it starts from.
 class FolderSource final : public RunSource {
  public:
   /// What the log says, or what the stores keep of it.

@@ -48,7 +48,7 @@ void replace_run(const RunFolder& run) {
   const Path amendment = amendment_in(run.path);
   run.refuse_shared_data();
   read_beginning(beginning_in(amendment));
-  const Path kept = os::create_writable_folder(snapshots_in(run.path));
+  const Path kept = os::create_private_folder(snapshots_in(run.path));
   for (const fs::directory_entry& snapshot : fs::directory_iterator(snapshots_in(amendment))) {
     fs::remove_all(kept / snapshot.path().filename());
     move_durably(snapshot, kept / snapshot.path().filename());
@@ -69,6 +69,7 @@ void replace_run(const RunFolder& run) {
 }  // namespace
 
 AmendmentDraft::AmendmentDraft(Path run_folder) : run_folder_(std::move(run_folder)) {
+  os::create_private_folder(run_folder_);
   fs::remove_all(draft_in(run_folder_));
   os::create_private_folder(beginning());
   os::create_writable_folder(snapshots_in(draft_in(run_folder_)));

@@ -204,4 +204,10 @@ void require_every_input(const RunSource& source) {
     throw UserError("nothing is amended, since acknowledged inputs may be missing: " + doubts.front());
 }
 
+void require_whole_catalogue(const FolderSource& stores) {
+  require_every_input(stores);
+  if (const std::vector<std::string> gaps = stores.gaps().other; !gaps.empty())
+    throw UserError("nothing is amended, since the run's builds and checkpoints are not known: " + gaps.front());
+}
+
 }  // namespace tickgrid::data

@@ -1,7 +1,7 @@
 // A change to a run's past inputs, and the run that follows from it.
 #pragma once
 
-#include "data/run_source.hpp"
+#include "data/folder_source.hpp"
 #include "http/amendment_box.hpp"
 
 namespace tickgrid::data {
@@ -34,6 +34,7 @@ class AmendedRun final : public RunSource {
   protocol::Excerpt excerpt(Tick /*tick*/) override { return excerpt_; }
   Bytes chunk(const protocol::ChunkRef& ref) override { return run_.chunk(ref); }
   std::string records(Tick first, Tick last) override { return run_.records(first, last); }
+  Gaps gaps() const override { return run_.gaps(); }
 
  private:
   RunSource& run_;
@@ -42,5 +43,7 @@ class AmendedRun final : public RunSource {
 
 /// Throws a UserError if the source may lack an input that was acknowledged.
 void require_every_input(const RunSource& source);
+/// The same, and also if they lack the newest catalogue. Call it before anything is read from them.
+void require_whole_catalogue(const FolderSource& stores);
 
 }  // namespace tickgrid::data

@@ -1,11 +1,16 @@
 #include "data/amendments/final_link.hpp"
 
 #include "data/snapshots/snapshot_links.hpp"
+#include "http/formats/views.hpp"
 
 namespace tickgrid::data {
 namespace {
 
 Path note_in(const Path& run_folder) { return run_folder / "snapshots-folder"; }
+
+void remove_all_ends(const Path& snapshots, const std::string& run) {
+  SnapshotLinks(snapshots, run).remove_ends({}, SIZE_MAX);
+}
 
 }  // namespace
 
@@ -13,9 +18,24 @@ void note_snapshots_folder(const Path& run_folder, const Path& snapshots) {
   if (!snapshots.empty()) os::update_file(note_in(run_folder), std::filesystem::absolute(snapshots).string());
 }
 
-void remove_final_link(const Path& run_folder, const std::string& run) {
-  if (const std::optional<std::string> snapshots = os::read_file(note_in(run_folder)))
-    SnapshotLinks(*snapshots, run).remove_ends({}, SIZE_MAX);
+void remove_final_link(const Path& folder, const std::string& run) {
+  const Path whole = std::filesystem::canonical(folder);
+  for (const Path& holder : {whole, whole.parent_path(), whole.parent_path().parent_path()}) {
+    if (const std::optional<std::string> snapshots = os::read_file(note_in(holder)))
+      return remove_all_ends(*snapshots, run);
+  }
+}
+
+void remove_final_link_to(const Path& snapshot, const std::string& run) {
+  const Path whole = std::filesystem::canonical(snapshot);
+  const Path link = SnapshotLinks(whole.parent_path(), run).find(SnapshotLinks::kFinal);
+  if (std::error_code absent; std::filesystem::equivalent(link, whole, absent))
+    remove_all_ends(whole.parent_path(), run);
+}
+
+void remove_final_links(const Path& snapshots, std::span<const protocol::Superseded> superseded) {
+  if (snapshots.empty()) return;
+  for (const protocol::Superseded& old : superseded) remove_all_ends(snapshots, http::name_of(old.run));
 }
 
 }  // namespace tickgrid::data

@@ -62,7 +62,7 @@ LastWords LastWords::of(RunSource& run) {
 protocol::Superseded amend_folder(const Path& dir, const Amendment& amendment, LastWords log, scenario::Models models) {
   const std::unique_ptr<FolderSource> run =
       FolderSource::of_stores(StoreRemains::read({&dir, 1}), scenario::scenario_copy_in(dir), models);
-  require_every_input(*run);
+  require_whole_catalogue(*run);
   run->add_from_log(log.excerpt, std::move(log.records));
   const cluster::AmendmentDraft draft(dir);
   write_snapshot(*run, std::nullopt, draft.snapshot_of(http::name_of(log.excerpt.run)));
