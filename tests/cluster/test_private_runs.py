@@ -4,15 +4,16 @@ import os
 import subprocess
 
 import pytest
+import test_own_folders
 from hotspot import steady_fire
 from snapshots import ENDLESS, new_fire, succeed, write_inputs
-from test_own_folders import OTHER, needs_root, public  # noqa: F401
+from test_own_folders import OTHER
 
-pytestmark = needs_root
+pytestmark, public = test_own_folders.needs_root, test_own_folders.public
 
 
 @pytest.fixture
-def tmp_path(public):  # noqa: F811
+def tmp_path(public):
     before = os.umask(0o022)
     yield public
     os.umask(before)

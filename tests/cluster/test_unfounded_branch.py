@@ -1,5 +1,7 @@
 """A branch that has yet to store what it starts from looks like a new run, and no command may take it for one."""
 
+import itertools
+
 import pytest
 from cluster import eventually, tickgrid
 from fires import CALM, write_scenario
@@ -33,16 +35,14 @@ def test_the_stores_of_a_cluster_are_refused(machines, scenario, snapshot, tmp_p
         chunk.unlink()
     cluster.start(0, 1, 2)
     cluster.await_status("the leader to try", lambda now: "cannot read the snapshot" in now["reason"])
-    # Each has then witnessed an entry that lists all three.
-    is_listed = lambda number: len(list(cluster.data(number).glob("store/*.piece"))) >= 2  # noqa: E731
-    eventually("three witnesses", lambda: all(map(is_listed, range(3))))
+    stores = ["--stores", *map(cluster.data, range(3))]
+    # Until they have witnessed one another, they are refused for that.
+    outs = (tmp_path / f"rescued-{number}" for number in itertools.count())
+    eventually("the stores to be whole", lambda: REFUSAL in tickgrid("snapshot", *stores, "--out", next(outs)).stderr)
     cluster.crash()
 
-    stores = ["--stores", *map(cluster.data, range(3))]
     late = write_inputs(tmp_path / "late.jsonl", [SPOT | {"tick": 5}])
-    assert tickgrid("amend", *stores, "--add", late, "--out", tmp_path / "amended").returncode == 2
-    assert not (tmp_path / "amended").exists()
-    assert tickgrid("snapshot", *stores, "--out", tmp_path / "rescued").returncode != 0
+    assert_refused("amend", *stores, "--add", late, "--out", tmp_path / "amended")
 
 
 def test_the_folder_of_an_up_is_refused(up, scenario, snapshot, tmp_path):
