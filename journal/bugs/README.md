@@ -548,6 +548,12 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [Kept checkpoints stopped the saving for good](bug-kept-checkpoints-fill-the-disks.md)
 - [The fault tests called right ticks wrong](bug-recorder-forgot-an-input-in-flight.md)
 - [A tick was saved on two disks while a third could take it](bug-saved-on-two-beside-an-idle-store.md)
+- [`final` led to a run that had been amended, or had gone on](bug-final-led-to-the-unamended-run.md)
+- [A finished run lost its saved tick after a change of `lasting`](bug-finished-run-ignores-its-new-lasting.md)
+- [A forecast's Python escaped the bound on memory](bug-forecasts-children-escape-its-bound.md)
+- [Every local user could read a superseded run](bug-superseded-run-was-open-to-all.md)
+- [A branch that had stored nothing passed for a new run](bug-unfounded-branch-passed-for-a-new-run.md)
+- [An uploaded `crs` made a gateway read a file](bug-uploaded-crs-names-a-file.md)
 
 ## Found at 3dd28d8b, and open
 
