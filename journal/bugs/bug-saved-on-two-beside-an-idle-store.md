@@ -16,11 +16,12 @@ A store that has not been asked is always left, so the announcement waits for th
 | option | |
 | --- | --- |
 | Wait for as long as bytes arrive | not built again. It [stopped the saving for 40 minutes](bug-saved-on-two-disks.md) behind links of 8 and 15 kB/s |
-| Remember that a store is stuck, so that only the first save waits | not built. A store that has just recovered would be passed over |
-| **Count 20 s for each save** | both scenarios with very slow links keep their limits |
+| Count 20 s for each save | A model that attacked the fix put one store of three behind 1 Mbit/s. SIGTERM then needed three announcements in a row, outlasted the grace, and left no `final` |
+| Pass a stuck store over until it has caught up | not built. Behind full links it never would |
+| **Pass it over for 20 s after it was last stuck** | both scenarios with very slow links keep their limits |
 
 **Cost.** With three stores, saves are announced up to 20 s later when one dies or stalls, where they were 2.5 to 5 s later. `save`, `stop` and the end of a run wait as long. Ticks and inputs do not.
-Beside a store that is heard but takes no chunks, every save takes that long. With four stores, a copy that is that late on both others is now done without even if neither is named as slow.
+Beside a store that is heard but takes no chunks, about every second save takes that long. With four stores, a copy that is that late on both others is now done without even if neither is named as slow.
 
 **Tests.** `ThirdCopies.AreAwaitedWhileADiskStallsOrAStoreIsSilentForUnderTwentySeconds`, `.GoToAnIdleStoreIfTheirOwnStalls` and `.AreDoneWithoutOnceTheStallHasLastedLonger`.
 Transcript 475 demanded the old behaviour, a confirmation on two disks within 6 s. It now forbids one for 19 s, and demands it within 21.

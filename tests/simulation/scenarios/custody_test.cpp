@@ -467,6 +467,19 @@ TEST_F(Custody, ARunEndsOnlyOnceItNeedsNoStoreThatHasCeasedToBeLasting) {
   EXPECT_GE(fewest_copies(), 1);
 }
 
+/// The log then keeps one of the others as a witness.
+TEST_F(Custody, ARunWithAFullLastingStoreEndsOnlyOnceTheOtherTwoHaveEveryChunk) {
+  start(9);
+  store(StoreId{2}).drive->health = Drive::Health::full;
+  restart_with_spot_stores(6);
+  for (u32 id = 0; id < 2; ++id) store(StoreId{id}).drive->added_delay = 400ms;
+  ASSERT_TRUE(within(20s, [&] { return count_witnesses(metadata()) < 9; }));
+  command(Intent::stop);
+  ASSERT_TRUE(within(60s, [&] { return status().ending.kind == Ending::Kind::stopped; })) << status().reason.text;
+  for (u32 id = 3; id < 9; ++id) destroy(StoreId{id});
+  EXPECT_GE(fewest_copies(), 1);
+}
+
 TEST_F(Custody, StoresThatBecomeLastingLetTheOthersLeave) {
   spot_stores = 3;
   start(6);

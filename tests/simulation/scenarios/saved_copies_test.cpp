@@ -206,6 +206,14 @@ TEST(ThirdCopies, OnAStoreThatIsFarSlowerThanTheOthersDoNotStopTheSaving) {
   for (int save = 0; save < 3; ++save) EXPECT_GE(run.copies_of_next_save(50s), kQuorum);
 }
 
+/// A cluster that leaves may have to announce three in a row, within its grace.
+TEST(ThirdCopies, OnSuchAStoreAreAwaitedOnceForSavesInARow) {
+  ThreeStores run(2, 100);
+  run.cap(2, 30e3);
+  ASSERT_GE(run.copies_of_next_save(50s), kQuorum);
+  for (int save = 0; save < 2; ++save) EXPECT_GE(run.copies_of_next_save(10s), kQuorum);
+}
+
 TEST(ThirdCopies, AreAwaitedWhileADiskStallsOrAStoreIsSilentForUnderTwentySeconds) {
   for (const bool is_silent : {false, true}) {
     SCOPED_TRACE(is_silent);

@@ -61,6 +61,7 @@ TEST(Retention, KeepsFewOfALargerGridByDefaultAndNoneOfALargeOne) {
 /// Checkpoints of these ticks, the last of which is the saved one. Each has 100 bytes on each of stores 0 to 2.
 RunMetadata having_kept(const std::vector<Tick>& ticks, bool briefly) {
   RunMetadata metadata;
+  for (const u32 id : {0, 1, 2, 3, 4, 5}) metadata.stores.push_back({.id = StoreId{id}, .is_lasting = id < 3});
   for (const Tick tick : ticks) {
     const ChunkRef chunk{.size = 100, .stores = {StoreId{0}, StoreId{1}, StoreId{2}}};
     metadata.saved =
@@ -102,10 +103,13 @@ TEST(Retention, LeavesEachStoreTheRoomForOneMoreCheckpoint) {
   EXPECT_TRUE(expired_ticks({.keep_last = 70}, having_kept({40}, true), {0, 0, 0}).empty()) << "it would free nothing";
 }
 
-TEST(Retention, GivesUpThoseThatWereAskedForOnlyIfMostStoresLackRoom) {
+TEST(Retention, GivesUpThoseThatWereAskedForOnlyIfTheRunWouldHalt) {
   const RunMetadata metadata = having_kept({10, 20, 22, 40}, false);
   EXPECT_TRUE(expired_ticks({.keep_every = 10}, metadata, {100, 0, 100}).empty());
   EXPECT_EQ(expired_ticks({.keep_every = 10}, metadata, {0, 0, 100}), (std::vector<Tick>{20}));
+  EXPECT_EQ(expired_ticks({.keep_every = 10}, metadata, {0, 0, 0, 100, 100, 100}), (std::vector<Tick>{20}));
+  EXPECT_EQ(expired_ticks({.keep_every = 10}, metadata, {0, 100}), (std::vector<Tick>{20}));
+  EXPECT_TRUE(expired_ticks({.keep_every = 10}, metadata, {0}).empty()) << "room would not bring a quorum back";
 }
 
 TEST(Retention, DropsNoneByDefaultThatAnOperatorHasAskedFor) {

@@ -169,9 +169,11 @@ void Checkpoints::drop_kept_checkpoints(Instant now, Entry& entry) {
   if (now < expiry_due_at_ || context_.metadata().kept.empty() || context_.awaits_upgrade()) return;
   expiry_due_at_ = now + kHeartbeatInterval;
   std::map<StoreId, u64> free_bytes;
+  for (const StoreLocation& store : context_.metadata().stores) {
+    if (!context_.detector.has_given_up_on(store.id)) free_bytes[store.id] = std::numeric_limits<u64>::max();
+  }
   for (const auto& [id, heard] : context_.detector.stores()) {
-    const bool may_free_more = heard.heartbeat.assignment < expired_in_;
-    free_bytes[id] = may_free_more ? std::numeric_limits<u64>::max() : heard.heartbeat.free_bytes;
+    if (heard.heartbeat.assignment >= expired_in_) free_bytes[id] = heard.heartbeat.free_bytes;
   }
   std::optional<Expiry> expiry = plan_expiry(context_.options, context_.metadata(), free_bytes);
   if (!expiry) return;

@@ -204,6 +204,7 @@ void ChunkCopyCounts::take(Instant now, const RunMetadata& metadata, const Failu
   sum_up(metadata);
   needs_passing_machines_ = find_change_of_lasting(metadata, detector) != nullptr ||
                             std::ranges::any_of(unsettled_chunks() | std::views::values, is_only_on_passing_machines);
+  note_stuck_stores(now);
   const std::set<std::size_t> takers = find_takers(metadata, detector);
   const bool is_short = lacks_copies(now, takers, count_lasting_stores(metadata, expected_witnesses_));
   const bool is_held_up = is_short && metadata.saved && metadata.saved->order != metadata.witnessed.checkpoint;
@@ -291,6 +292,20 @@ bool ChunkCopyCounts::is_stuck(Instant now, const Copy& copy) const {
          owed_for > kGiveUpOnStoreAfter + kFarSlower * quorum_took_.second;
 }
 
+void ChunkCopyCounts::note_stuck_stores(Instant now) {
+  for (const Chunk& chunk : unsettled_chunks() | std::views::values) {
+    for (const Copy& copy : chunk.copies) {
+      if (chunk.use == Use::saved && is_stuck(now, copy)) stuck_at_[copy.store] = now;
+    }
+  }
+}
+
+bool ChunkCopyCounts::is_done_without(Instant now, const Copy& copy) const {
+  const auto stuck = stuck_at_.find(copy.store);
+  const bool was_stuck = stuck != stuck_at_.end() && now < stuck->second + kGiveUpOnStoreAfter;
+  return is_stuck(now, copy) || (was_stuck && copy.state >= State::unreadable);
+}
+
 bool ChunkCopyCounts::lacks_copies(Instant now, const std::set<std::size_t>& takers, std::size_t lasting_stores) const {
   const auto is_held = [](const Copy& copy) { return copy.state == State::held; };
   const bool may_pass_over_stuck = 2 * kQuorum >= lasting_stores;
@@ -299,8 +314,9 @@ bool ChunkCopyCounts::lacks_copies(Instant now, const std::set<std::size_t>& tak
     if (chunk.use != Use::saved || held >= kCopies) return false;
     const auto is_left = [&](std::size_t machine) {
       auto there = chunk.copies | std::views::filter([&](const Copy& copy) { return copy.machine == machine; });
-      const bool is_passed_over = may_pass_over_stuck && !there.empty() &&
-                                  std::ranges::all_of(there, [&](const Copy& copy) { return is_stuck(now, copy); });
+      const bool is_passed_over =
+          may_pass_over_stuck && !there.empty() &&
+          std::ranges::all_of(there, [&](const Copy& copy) { return is_done_without(now, copy); });
       return std::ranges::none_of(there, is_held) && !is_passed_over;
     };
     return held < std::min(kQuorum, takers.size()) || std::ranges::any_of(takers, is_left);
@@ -323,7 +339,9 @@ ChunkCopyCounts::Testimonies ChunkCopyCounts::gather(const RunMetadata& metadata
     Testimony& store = stores[location.id];
     store.machine = machines.try_emplace(failure_domain(location), machines.size() + 1).first->second;
     store.zone = zones.try_emplace(location.zone, zones.size() + 1).first->second;
-    store.is_lasting = location.is_lasting;
+    const auto heard = detector.stores().find(location.id);
+    store.is_lasting =
+        location.is_lasting && (heard == detector.stores().end() || heard->second.heartbeat.location.is_lasting);
     store.is_named_as_slow = std::ranges::count(metadata.slow_machines, location.machine, &SlowMachine::machine) > 0;
     if (detector.has_given_up_on(location.id) || detector.has_dead_disk(location.id)) continue;
     store.standing = leavers_.contains(location.id) ? Standing::leaving : Standing::staying;

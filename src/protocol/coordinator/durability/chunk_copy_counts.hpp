@@ -36,6 +36,7 @@ class ChunkCopyCounts {
     /// Equal for the stores of one failure_domain(), so all the machines that are not lasting count as one.
     std::size_t machine = 0;
     std::size_t zone = 0;
+    /// By the log, and by the store's own word.
     bool is_lasting = false;
     /// When it was last held, or had nowhere to come from, or its store was seen to catch up.
     Instant excused_at = kNever;
@@ -167,6 +168,9 @@ class ChunkCopyCounts {
   std::set<std::size_t> find_takers(const RunMetadata& metadata, const FailureDetector& detector) const;
   /// Whether it has been owed for kGiveUpOnStoreAfter, by a store that takes in nothing or is far slower than the rest.
   bool is_stuck(Instant now, const Copy& copy) const;
+  void note_stuck_stores(Instant now);
+  /// Whether its store lacks it, and has just been stuck. Saves in a row then wait only once.
+  bool is_done_without(Instant now, const Copy& copy) const;
   /// Whether some chunk of the saved tick is on under three machines, and another of the `takers` is left. One whose
   /// copy is stuck is passed over, so that bad stores never stop the saving, unless two are a minority of the lasting.
   bool lacks_copies(Instant now, const std::set<std::size_t>& takers, std::size_t lasting_stores) const;
@@ -185,6 +189,8 @@ class ChunkCopyCounts {
   Testimonies testimonies_;
   /// When each store last came to hold a chunk that it had said it lacked.
   boost::unordered_flat_map<StoreId, Instant> fetched_at_;
+  /// When each store was last stuck with a copy of the saved tick.
+  boost::unordered_flat_map<StoreId, Instant> stuck_at_;
   struct Intake {
     u64 bytes = 0;
     Instant rose_at = Instant::min();

@@ -1,5 +1,7 @@
 #include "protocol/coordinator/durability/retention.hpp"
 
+#include "protocol/coordinator/durability/failure_domains.hpp"
+
 namespace tickgrid::protocol {
 namespace {
 
@@ -79,7 +81,13 @@ std::map<StoreId, u64> find_lacks(const Manifest& saved, const std::map<StoreId,
 
 std::vector<LogIndex> make_room(const RunMetadata& metadata, const std::map<StoreId, u64>& free_bytes) {
   std::map<StoreId, u64> lacks = find_lacks(*metadata.saved, free_bytes);
-  const bool do_most_lack = 2 * lacks.size() > free_bytes.size();
+  const auto are_enough = [&](const std::map<StoreId, u64>& but_for) {
+    const auto counts = [&](const StoreLocation& one) {
+      return one.is_lasting && free_bytes.contains(one.id) && !but_for.contains(one.id);
+    };
+    return are_quorum(std::ranges::count_if(metadata.stores, counts), metadata);
+  };
+  const bool halts_the_run = are_enough({}) && !are_enough(lacks);
   const auto helps = [&](const Manifest& one) {
     const auto is_also = [&](const std::optional<Manifest>& other) { return other && other->order == one.order; };
     return !lacks.empty() && !is_also(metadata.saved) && !is_also(metadata.previous) &&
@@ -88,7 +96,7 @@ std::vector<LogIndex> make_room(const RunMetadata& metadata, const std::map<Stor
   Kept kept;
   for (const Manifest& manifest : metadata.kept) kept.push_back(&manifest);
   std::vector<LogIndex> dropped;
-  for (const bool takes_any : {false, do_most_lack}) {
+  for (const bool takes_any : {false, halts_the_run}) {
     const auto may_go = [&](const Manifest& one) { return (takes_any || one.is_kept_briefly) && helps(one); };
     while (const Manifest* taken = take_least_missed(kept, metadata.saved->tick, may_go)) {
       dropped.push_back(taken->order);

@@ -17,7 +17,8 @@ std::optional<Retention> plan_retention(const CoordinatorOptions& options, const
                                         const Manifest& newest);
 
 /// The kept checkpoints that are too old or too many for today's options, or that take the room of the next save.
-/// `free_bytes` has the stores that are heard. Those that an operator has asked for give way only if most lack room.
+/// `free_bytes` has the stores that are not gone. Those that an operator has asked for give way only if the lack of
+/// room costs the run its quorum of the stores.
 std::optional<Expiry> plan_expiry(const CoordinatorOptions& options, const RunMetadata& metadata,
                                   const std::map<StoreId, u64>& free_bytes);
 
