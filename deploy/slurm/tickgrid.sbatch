@@ -66,7 +66,7 @@ init_from_final_snapshot() {
   done
   # It has the run's `ticks`, which may have been raised since the snapshot.
   [ ! -d "$earlier/scenario-copy" ] || options=("$earlier/scenario-copy" "${options[@]}")
-  [ ! -e "$earlier/cluster.toml" ] || options+=(--moved-from "$earlier")
+  [ ! -e "$earlier/cluster.toml" ] || options+=(--moved-from "$earlier" --zone none)
   init --from "$dir/snapshots/final" --keep-pause "${options[@]}"
 }
 

@@ -129,6 +129,8 @@ void add_run_options(CLI::App& command, cluster::RunOptions& run) {
       ->check(CLI::IsMember(cluster::recovery_modes()))
       ->default_str(cluster::name_of(run.recovery));
   add_time("--tick-ms", "MS", run.tick_ms, cluster::RunOptions::kMostMs, "A tick's period; 0 is as fast as possible");
+  // It overrules what --moved-from has brought.
+  command.get_option("--tick-ms")->each([&run](const std::string&) { run.follow_clock = false; });
   command.add_flag("--follow-clock", run.follow_clock, "Run at full speed up to now, and then keep to the clock")
       ->excludes("--tick-ms");
   add_time("--lead", "SECONDS", run.lead_s, cluster::RunOptions::kMostLeadSeconds,

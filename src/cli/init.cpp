@@ -38,12 +38,17 @@ cluster::Names lasting_across_zones(const cluster::ClusterFile& cluster) {
 /// taken from the zones in turn.
 cluster::ClusterFile complete(const InitArguments& init) {
   cluster::ClusterFile cluster = init.cluster;
-  for (const std::string& zone : init.zones) cluster.zones.push_back(parse_zone(zone));
+  const bool drops_zones = init.zones == std::vector<std::string>{"none"};
+  if (!drops_zones) std::ranges::transform(init.zones, std::back_inserter(cluster.zones), parse_zone);
   for (cluster::Names* names : {&cluster.machines, &cluster.etcd, &cluster.coordinators, &cluster.gateways,
                                 &cluster.no_workers, &cluster.no_store, &cluster.lasting}) {
     *names = cluster::expand_names(*names);
   }
-  if (!init.moved_from.empty()) cluster::inherit_roles(cluster, cluster::ClusterFile::load(init.moved_from));
+  if (!init.moved_from.empty()) {
+    const cluster::ClusterFile earlier = cluster::ClusterFile::load(init.moved_from);
+    if (!drops_zones) cluster::inherit_zones(cluster, earlier);
+    cluster::inherit_roles(cluster, earlier);
+  }
   const cluster::Names order = lasting_across_zones(cluster);
   if (!cluster.lasting.empty() && order.size() < protocol::kCopies)
     throw UserError("--lasting: name at least 3 machines that have a store, and are among --machines");
@@ -142,8 +147,11 @@ int run(const InitArguments& init, scenario::Models models) {
   // `amend` may have worked on copies, out of the reach of these folders.
   const std::vector<protocol::Superseded> superseded = cluster::superseded_in(init.dir);
   data::remove_final_links(cluster.snapshots.folder, superseded);
-  if (!init.moved_from.empty())
-    data::remove_final_links(cluster::ClusterFile::load(init.moved_from).snapshots.folder, superseded);
+  if (!init.moved_from.empty()) {
+    const cluster::ClusterFile earlier = cluster::ClusterFile::load(init.moved_from);
+    data::remove_final_links(earlier.snapshots.folder, superseded);
+    cluster::inherit_etcd_credentials(cluster, earlier);
+  }
   scenario::copy_scenario(scenario, init.dir);
   if (!cluster.insecure) {
     cluster::Names servers = cluster.etcd;

@@ -180,7 +180,8 @@ void add_init(CommandLine& line) {
         given.cluster = cluster::settings_of(cluster::ClusterFile::parse(given.dir / cluster::kClusterFileName, text));
       });
   add_names("--machines", cluster.machines, "Host names or addresses, such as head,node[1-99]")->required();
-  add_names("--zone", init.zones, "Machines that may fail together, such as rack1=node[1-40]; give it for each zone")
+  add_names("--zone", init.zones,
+            "Machines that may fail together, such as rack1=node[1-40]; give it for each zone, or say none")
       ->type_name("ZONE=NAMES");
   add_names("--etcd", cluster.etcd, "3 or 5 of them; by default the first three, taken from the zones in turn");
   add_names("--coordinators", cluster.coordinators, "By default the second and the third");

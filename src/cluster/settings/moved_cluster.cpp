@@ -1,5 +1,7 @@
 #include "cluster/settings/moved_cluster.hpp"
 
+#include <fmt/format.h>
+
 namespace tickgrid::cluster {
 namespace {
 
@@ -57,6 +59,31 @@ void inherit_roles(ClusterFile& fresh, ClusterFile earlier) {
     }
   }
   if (newcomers.size() < gone.size()) fit_to_fewer_machines(fresh, given, earlier);
+}
+
+void inherit_zones(ClusterFile& fresh, const ClusterFile& earlier) {
+  if (earlier.zones.empty()) return;
+  for (const std::string& machine : fresh.machines) {
+    if (!fresh.zone_of(machine).empty()) continue;
+    const std::string name = earlier.zone_of(machine);
+    if (name.empty()) {
+      throw UserError(fmt::format(
+          "--moved-from: that cluster has zones, and {0} is in none; say --zone ZONE={0}, or --zone none to do without",
+          machine));
+    }
+    const auto zone = std::ranges::find(fresh.zones, name, &Zone::name);
+    (zone != fresh.zones.end() ? *zone : fresh.zones.emplace_back(Zone{name})).machines.push_back(machine);
+  }
+}
+
+void inherit_etcd_credentials(const ClusterFile& fresh, const ClusterFile& earlier) {
+  const auto to = tls_from(fresh.external_etcd.empty() ? Path() : fresh.etcd_credentials());
+  const auto from = tls_from(earlier.etcd_credentials());
+  if (!to || !from || fresh.external_etcd_credentials != earlier.external_etcd_credentials) return;
+  if (fresh.external_etcd_credentials.is_absolute() || os::read_file(to->key) || !os::read_file(from->key)) return;
+  os::create_private_folder(fresh.etcd_credentials());
+  for (const auto file : {&net::Credentials::authority, &net::Credentials::certificate, &net::Credentials::key})
+    os::replace_file((*to).*file, os::read_required_file((*from).*file), os::Durability::secret);
 }
 
 }  // namespace tickgrid::cluster
