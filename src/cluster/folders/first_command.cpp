@@ -20,7 +20,10 @@ std::optional<std::string> note_of(const UpArguments& up) {
   if (std::error_code absent; !std::filesystem::equivalent(from.parent_path(), up.snapshots.folder, absent))
     return std::nullopt;
   const std::string inputs = up.start.inputs.empty() ? "" : os::read_required_file(up.start.inputs);
-  return fmt::format("{} {:016x}\n", from.filename().string(), hash_text(inputs));
+  u64 hash = hash_text(inputs);
+  for (const Path& file : up.start.weather)
+    hash = hash_pair(hash, hash_bytes(os::map_file(os::open_to_read(file)).span()));
+  return fmt::format("{} {:016x}\n", from.filename().string(), hash);
 }
 
 }  // namespace
