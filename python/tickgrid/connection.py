@@ -258,7 +258,9 @@ class Connection:
     def _attempt(self, outcomes, url, path, body, headers, most_s):
         try:
             if body and len(body) > LARGE_BODY_BYTES:
-                self._open(url, BRIEF_STATUS, most_s=most_s).close()
+                # An amendment that is repeated is answered by the run that has come of it.
+                any_run = {"Tickgrid-Run": ""} if path == "/v1/amend" else None
+                self._open(url, BRIEF_STATUS, None, any_run, most_s).close()
                 # A file is sent in blocks, so the timeout holds for each, and not for all together.
                 body, headers = io.BytesIO(body), (headers or {}) | {"Content-Length": len(body)}
             with self._open(url, path, body, headers, most_s) as answer:

@@ -60,6 +60,7 @@ class Run:
         self._known_model = None
         self._run_of_lines = None
         self._lines: list = []
+        self._items: list = []
 
     def _get(self, path):
         return json.loads(self._connection.request(path)[1])
@@ -134,8 +135,8 @@ class Run:
                 raise Refused(409, "another run has taken this one's address; make a new Run to follow that")
             if tick is None and status["leader"] is not None and status["tick"] is not None:
                 tick = max(self.min_tick, status["tick"])
-            if tick is not None and status.get("origin"):
-                tick = max(tick, status["origin"]["tick"] + 1)
+            if tick is not None:
+                tick = max(tick, status.get("first_tick", 0))
             if tick is not None and tick > last_tick_in(status):
                 return
             if not why_no_tick(status, tick):
@@ -267,12 +268,21 @@ class Run:
         """Every input that the run has acknowledged, each as {"tick": T, "input": {...}}."""
         headers, lines = self._connection.request("/v1/inputs")
         self._run_of_lines, self._lines = headers["Tickgrid-Run"], lines.splitlines()
-        return [json.loads(line) for line in self._lines]
+        self._items = [json.loads(line) for line in self._lines]
+        return list(self._items)
 
     def _line_shown_as(self, item: Any) -> Any:
-        """The line that inputs() last gave in that place. Only a number can tell one of two equal lines."""
-        is_shown = isinstance(item, (int, np.integer)) and not isinstance(item, bool) and 0 <= item < len(self._lines)
-        return json.loads(self._lines[item]) if is_shown and self._lines.count(self._lines[item]) == 1 else item
+        """The line that inputs() last gave in that place, or as that very item. It tells which of equal lines it is."""
+        if isinstance(item, dict):
+            place = next((n for n, shown in enumerate(self._items) if shown is item), None)
+            if place is None or self._run_of_lines != self._connection.run or json.loads(self._lines[place]) != item:
+                return item
+        elif isinstance(item, (int, np.integer)) and not isinstance(item, bool) and 0 <= item < len(self._lines):
+            place = int(item)
+        else:
+            return item
+        line = json.loads(self._lines[place])
+        return line | {"twin": self._items[:place].count(line)}
 
     def amend(self, drop: "int | str | dict | Iterable" = (), add: "dict | Iterable" = ()) -> dict:
         """Takes inputs back, or adds some in the past. Returns the status of the new run, once that has caught up.

@@ -9,7 +9,6 @@
 #include "cli/operate.hpp"
 #include "cli/run_sources.hpp"
 #include "cluster/folders/amended_folder.hpp"
-#include "cluster/folders/begun_mark.hpp"
 #include "cluster/local_cluster.hpp"
 #include "data/amendments/final_link.hpp"
 #include "data/amendments/folder_amendment.hpp"
@@ -18,6 +17,7 @@
 #include "data/snapshots/snapshot_writer.hpp"
 #include "http/formats/input_log_text.hpp"
 #include "http/formats/views.hpp"
+#include "os/process.hpp"
 
 namespace tickgrid::cli {
 namespace {
@@ -86,7 +86,9 @@ std::unique_ptr<data::RunSource> source_for_branch(const AmendArguments& argumen
 int write_amended_snapshot(const AmendArguments& arguments, const std::string& body, scenario::Models models) {
   data::require_room_for_snapshot(arguments.out);
   const std::unique_ptr<data::RunSource> run = source_for_branch(arguments, models);
-  data::AmendedRun amended(*run, read_for(run->excerpt(0), arguments, body), data::AmendedRun::Vetting::needed);
+  const data::Amendment amendment = read_for(run->excerpt(0), arguments, body);
+  data::vet(*run, amendment, std::nullopt);
+  data::AmendedRun amended(*run, amendment);
   data::write_snapshot(amended, std::nullopt, arguments.out);
   const std::string old = http::name_of(amended.superseded().run);
   for (const Path& folder : arguments.stores) data::remove_final_link(folder, old);
@@ -99,14 +101,12 @@ int write_amended_snapshot(const AmendArguments& arguments, const std::string& b
 
 int amend_at_rest(const AmendArguments& arguments, const std::string& body, scenario::Models models) {
   const Path& dir = arguments.where.dir;
-  if (std::filesystem::exists(cluster::beginning_in(dir)) && !std::filesystem::exists(cluster::begun_mark_in(dir)))
-    throw UserError(fmt::format("{}: its run has yet to begin; start it with the same `up` first", dir.string()));
   const std::unique_ptr<data::RunSource> run = data::FolderSource::of_run(dir, models);
   const os::FolderLock lock(dir);
-  data::LastWords log = data::LastWords::of(*run);
-  const data::Amendment amendment = read_for(log.excerpt, arguments, body);
-  data::AmendedRun(*run, amendment, data::AmendedRun::Vetting::needed).superseded();
-  const protocol::Superseded old = data::amend_folder(dir, amendment, std::move(log), models);
+  const protocol::Excerpt log = run->excerpt(0);
+  const data::Amendment amendment = read_for(log, arguments, body);
+  data::vet_in_folder(dir, *run, amendment);
+  const protocol::Superseded old = data::amend_folder(dir, amendment, log, models);
   cluster::finish_amendment({std::filesystem::canonical(dir)});
   say_how_to_go_on(old);
   return 0;
@@ -179,6 +179,7 @@ int amend_live(const AmendArguments& arguments, const std::string& body) {
 
 int run(const AmendArguments& arguments, scenario::Models models) {
   if (arguments.drop.empty() && arguments.add.empty()) throw UserError("say what to amend, with --drop or --add");
+  os::raise_descriptor_limit();
   const std::string body = body_for(arguments);
   const bool is_for_branch = !arguments.stores.empty() || !arguments.from.empty();
   if (is_for_branch == arguments.out.empty()) throw UserError("--out: goes with --stores or --from, and they need it");

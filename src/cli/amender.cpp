@@ -9,8 +9,7 @@
 namespace tickgrid::cli {
 namespace {
 
-/// A run that has halted may be just the one that needs amending, and its stores have all that matters.
-constexpr Duration kTimeForLastWords = 10s;
+constexpr Duration kStatusTimeout = 3s;
 /// A client that has missed its answer gets it from the new run.
 constexpr Duration kTimeToTakeVerdict = 1s;
 constexpr Duration kTimeToSendVerdict = 20ms;
@@ -24,20 +23,34 @@ bool Amender::poll(const cluster::RunStatus& status) {
   if (!vetting_.valid() || vetting_.wait_for(0s) != std::future_status::ready) return false;
   try {
     vetted_ = vetting_.get();
-    if (status.intent != "stop") return true;
+    if (take_last_orders(status)) return true;
     answer({503, kRunIsEnding});
   } catch (const UserError& refusal) {
     answer({400, refusal.what()});
   } catch (const std::exception& failure) {
     answer({503, failure.what()});
   }
+  box_.bar_orders(false);
   return false;
+}
+
+bool Amender::take_last_orders(const cluster::RunStatus& known) {
+  box_.bar_orders(true);
+  cluster::GatewayClient gateway(gateways());
+  // This is answered only once the gateway has caught up with its leader, and so with all that has been confirmed.
+  gateway.get("/v1/inputs", kStatusTimeout);
+  const cluster::RunStatus status = gateway.status(kStatusTimeout).value_or(known);
+  leaving_workers_.clear();
+  for (const cluster::WorkerStatus& worker : status.workers) {
+    if (worker.leaving) leaving_workers_.push_back(worker.id);
+  }
+  return status.intent != "stop";
 }
 
 void Amender::begin_vetting(const cluster::RunStatus& status) {
   request_ = box_.next();
   if (!request_) return;
-  if (status.run != request_->run || status.generation == 0) return answer({503, "the run has yet to begin"});
+  if (status.run != request_->run) return answer({503, "the run has yet to begin"});
   std::packaged_task<Vetted(std::stop_token)> task([this](const std::stop_token& stop) { return vet(stop); });
   vetting_ = task.get_future();
   vetter_ = std::jthread(std::move(task));
@@ -47,7 +60,7 @@ Amender::Vetted Amender::vet(const std::stop_token& stop) const {
   data::GatewaySource run(gateways(), scenario_, [stop] { return stop.stop_requested(); });
   Vetted vetted{.run = run.excerpt(0)};
   vetted.amendment = data::Amendment::read(request_.value(), vetted.run);
-  data::AmendedRun(run, vetted.amendment, data::AmendedRun::Vetting::needed).superseded();
+  data::vet_in_folder(folder_.path, run, vetted.amendment);
   return vetted;
 }
 
@@ -57,24 +70,15 @@ std::vector<net::HttpServer> Amender::gateways() const {
   return servers;
 }
 
-data::LastWords Amender::last_words() const try {
-  const Instant deadline = std::chrono::steady_clock::now() + kTimeForLastWords;
-  data::GatewaySource run(gateways(), scenario_, [deadline] { return std::chrono::steady_clock::now() > deadline; });
-  return data::LastWords::of(run);
-} catch (const std::runtime_error&) {
-  return {vetted_.run};
-}
-
 void Amender::carry_out(cluster::LocalCluster& cluster, const std::function<void()>& stop) {
   const u64 hash = vetted_.amendment.hash;
   os::reach_failpoint("amend_vetted");
   stop();
-  data::LastWords log = last_words();
   os::reach_failpoint("amend_stopped");
   cluster.end_all_but_gateways();
   os::reach_failpoint("amend_ended");
   try {
-    const protocol::Superseded old = data::amend_folder(folder_.path, vetted_.amendment, std::move(log), models_);
+    const protocol::Superseded old = data::amend_folder(folder_.path, vetted_.amendment, vetted_.run, models_);
     notify_(fmt::format("the run is amended from tick {} on; a new one supersedes run {}, and catches up with tick {}",
                         old.first_changed_tick, request_.value().run, old.last_tick));
     answer(http::AmendmentVerdict::of(old));

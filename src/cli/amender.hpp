@@ -17,8 +17,11 @@ class Amender {
       : folder_(folder), scenario_(scenario), models_(models), notify_(std::move(notify)) {}
 
   /// Vets the requests one at a time, in the background, while the run goes on. Returns whether one has passed.
+  /// From then on, no order is confirmed that the new run would lack.
   bool poll(const cluster::RunStatus& status);
   bool is_busy() const { return request_.has_value(); }
+  /// Those that had been asked to leave when one passed.
+  const std::vector<u32>& leaving_workers() const { return leaving_workers_; }
 
   /// For one that has passed. It ends the cluster, and leaves the folder with the amended run, or if that fails with
   /// the old one. `stop` brings the run to rest, as far as it can.
@@ -32,7 +35,8 @@ class Amender {
 
   void begin_vetting(const cluster::RunStatus& status);
   Vetted vet(const std::stop_token& stop) const;
-  data::LastWords last_words() const;
+  /// Returns false if the run has been told to stop.
+  bool take_last_orders(const cluster::RunStatus& known);
   std::vector<net::HttpServer> gateways() const;
   void answer(const http::AmendmentVerdict& verdict);
 
@@ -44,6 +48,7 @@ class Amender {
   std::optional<http::AmendmentRequest> request_;
   std::future<Vetted> vetting_;
   Vetted vetted_;
+  std::vector<u32> leaving_workers_;
   std::jthread vetter_;
 };
 

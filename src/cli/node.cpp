@@ -60,7 +60,7 @@ class Node {
 
   /// Returns the exit status, or nothing if the machine must join again.
   std::optional<int> run() {
-    data::note_snapshots_folder(roles_.data().path, cluster_.snapshots.folder);
+    data::note_snapshots_folder(roles_.data().path, cluster_.snapshots.folder, run_name());
     while (!roles_.start()) {
       if (signals_.wait(500ms)) return 0;
     }

@@ -102,7 +102,7 @@ int run(const StatusArguments& status) {
   } while (true);
 }
 
-int run(const OrderArguments& order) {
+static int give(const OrderArguments& order) {
   static const std::map<std::string, std::string_view> outcomes{
       {"pause", "pausing at tick"}, {"save", "saved tick"}, {"stop", "saving and stopping at tick"}};
   const std::vector<net::HttpServer> gateways = gateways_of(order.where);
@@ -124,6 +124,10 @@ int run(const OrderArguments& order) {
     fmt::print("{}\n", order.order == "resume" ? "resumed" : "the log is trusted");
   }
   return 0;
+}
+
+int run(const OrderArguments& order) try { return give(order); } catch (const cluster::RunSuperseded&) {
+  return give(order);
 }
 
 int run(const ForgetArguments& forget) {

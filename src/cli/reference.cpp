@@ -34,7 +34,7 @@ int run(const ReferenceArguments& reference, scenario::Models models) {
     return 0;
   }
   const data::Start start = data::Start::read(reference.start, {}, reference.ticks, models);
-  const auto& [founding, checkpoint, is_paused] = start.offered.value().beginning;
+  const auto& [founding, checkpoint, is_paused, past] = start.offered.value().beginning;
   data::Replay grid(start.scenario, founding.planned_inputs, reference.threads);
   if (checkpoint) grid.load(*start.snapshot, *checkpoint);
   print_ticks(grid, start.scenario, grid.tick() + 1, reference.ticks);

@@ -66,7 +66,7 @@ class Up {
                                 source.empty() ? "the run" : source.string(), up_.dir.string(), gateways_[0].url));
     // The status is read once before any worker starts, to tell the ticks of this launch from those published earlier.
     // A tick that was about to be saved will not be published again, so that must be settled too.
-    while (up_.json && cluster_.resumes() && !(refresh() && status_.leader && !status_.save_pending)) {
+    while (up_.json && has_past() && !(refresh() && status_.leader && !status_.save_pending)) {
       if (const auto signal = signals_.wait(20ms)) return 128 + *signal;
     }
     if (up_.json) printer_.emplace(gateways_, status_);
@@ -84,8 +84,10 @@ class Up {
   }
 
  private:
+  bool has_past() const { return cluster_.resumes() || !cluster::superseded_in(up_.dir).empty(); }
+
   cluster::UpArguments amend() {
-    cluster::UpArguments again = cluster_.as_scaled();
+    cluster::UpArguments again = cluster_.as_scaled(amender_.leaving_workers());
     amender_.carry_out(cluster_, [this] {
       // The stop only completes the old run's snapshot, so a run that is in trouble is not waited for.
       const bool is_halted = status_.state == "halted" && !status_.is(protocol::HaltReason::Kind::requested);
@@ -257,7 +259,9 @@ class Up {
 int launch(cluster::UpArguments up, data::Start& start, scenario::Models models) {
   const os::StopSignals signals;
   const cluster::LocalHome home(up);
-  data::note_snapshots_folder(home.folder.path, up.snapshots.folder);
+  if (!up.start.force_upgrade) cluster::refuse_amendment_of_other_build(home.folder.path);
+  data::note_snapshots_folder(home.folder.path, up.snapshots.folder,
+                              cluster::run_in_begun_mark(cluster::begun_mark_in(up.dir)));
   while (true) {
     auto outcome = Up(up, home, start, signals, models).run();
     if (const int* exit_status = std::get_if<int>(&outcome)) return *exit_status;

@@ -10,6 +10,7 @@
 #include "cluster/folders/begun_mark.hpp"
 #include "cluster/folders/first_command.hpp"
 #include "cluster/folders/store_folder.hpp"
+#include "cluster/folders/workers_note.hpp"
 #include "etcd/member/executable.hpp"
 #include "http/amendment_box.hpp"
 #include "os/resources.hpp"
@@ -149,6 +150,9 @@ std::vector<Path> RunFolder::data_folders() const {
 LocalHome::LocalHome(const UpArguments& up)
     : folder{create_run_folder(up)}, lock(folder.path), http(reserve_http(up, ports)) {
   finish_amendment(folder);
+  // One that comes during an amendment is left for the new run.
+  std::filesystem::remove(folder.scale_request());
+  std::filesystem::remove(folder.taken_scale_request());
 }
 
 LocalCluster::LocalCluster(const UpArguments& up, const LocalHome& home, const Scenario& scenario,
@@ -172,8 +176,6 @@ LocalCluster::LocalCluster(const UpArguments& up, const LocalHome& home, const S
   for (u32 id = 0; id < RunFolder::kStores; ++id) os::create_private_folder(folder_.store(id));
   for (const Path& part : folder_.data_folders()) record_home(folder_.path, part);
   scenario::copy_scenario(scenario, folder_.path);
-  std::filesystem::remove(folder_.scale_request());
-  std::filesystem::remove(folder_.taken_scale_request());
   http::AmendmentBox(folder_.amendment_box()).clear();
   std::vector<std::string> urls;
   std::ranges::transform(http_, std::back_inserter(urls), url_of);
@@ -278,6 +280,7 @@ void LocalCluster::scale(u32 workers) {
   const std::vector<u32> running = supervisor_.workers();
   for (std::size_t i = workers; i < running.size(); ++i) supervisor_.drain(running[i]);
   const WorkerLayout layout = local_workers({workers, workers_.threads, up_.worker_memory_bytes});
+  note_workers(folder_.path, {std::max(workers / up_.run.replicas, 1U), layout.threads, layout.memory_bytes});
   for (auto i = u32(running.size()); i < workers; ++i) {
     RoleArguments worker = role(next_worker_++);
     // A shard's replicas never share a machine, so each worker has to count as a machine of its own.
@@ -286,10 +289,12 @@ void LocalCluster::scale(u32 workers) {
   }
 }
 
-UpArguments LocalCluster::as_scaled() const {
+UpArguments LocalCluster::as_scaled(std::span<const u32> leaving) const {
   UpArguments up = up_;
-  if (const auto running = u32(supervisor_.workers().size()); running > 0 && running != workers_.count) {
-    up.workers = running;
+  const auto stays = [&](u32 worker) { return std::ranges::count(leaving, worker) == 0; };
+  if (const auto staying = u32(std::ranges::count_if(supervisor_.workers(), stays));
+      staying > 0 && staying != workers_.count) {
+    up.workers = staying;
     up.threads = workers_.threads;
   }
   return up;

@@ -92,8 +92,8 @@ class LocalCluster {
   void start_workers() { scale(workers_.count); }
   void scale(u32 workers);
   void serve_scale_request();
-  /// The arguments for another launch with as many workers as there are now.
-  UpArguments as_scaled() const;
+  /// The arguments for another launch with as many workers as there are now, but for those that are `leaving`.
+  UpArguments as_scaled(std::span<const u32> leaving) const;
   /// Returns once nothing can be acknowledged or stored any more.
   void end_all_but_gateways();
   /// For when the operator has been told of an alarm. A gateway forgets them only once the log has that, which `up`

@@ -56,7 +56,12 @@ void read_catalogue(const StoreRemains& remains, Tick saved_tick, FolderSource::
     catalogue.archives = std::move(history.archives);
     catalogue.run.builds = std::move(history.builds);
     catalogue.run.origin = history.origin;
-    std::ranges::move(history.kept, std::back_inserter(catalogue.checkpoints));
+    std::ranges::copy(history.kept, std::back_inserter(catalogue.checkpoints));
+    catalogue.kept = std::move(history.kept);
+  }
+  if (const auto text = text_of(keeper.essentials.records)) {
+    catalogue.entries.push_back({.index = keeper.position.index,
+                                 .metadata = {protocol::Records{protocol::unpack<protocol::TickRecord>(*text)}}});
   }
   add_older_checkpoints(remains, catalogue.checkpoints);
   for (const protocol::Manifest& one : catalogue.checkpoints)
@@ -66,7 +71,9 @@ void read_catalogue(const StoreRemains& remains, Tick saved_tick, FolderSource::
 /// A branch looks like any new run until its leader has stored its beginning, and would be taken to start at tick 0.
 void require_beginning(const FolderSource::Catalogue& catalogue) {
   const protocol::Excerpt& run = catalogue.run;
-  if (run.origin || !run.inputs.empty() || run.highest_tick != kNoTick || !catalogue.gaps.empty()) return;
+  if (run.origin || !run.inputs.empty() || std::max(run.highest_tick, run.last_possible_tick) != kNoTick ||
+      !catalogue.gaps.empty())
+    return;
   throw UserError(
       "the run has stored no tick and no input yet; resume it, or go back to its scenario, with any --from and "
       "--inputs "
@@ -82,6 +89,7 @@ std::unique_ptr<FolderSource> FolderSource::of_run(const Path& dir, scenario::Mo
   Catalogue catalogue{
       .run = excerpt_of(*inspection.log, {}), .archives = metadata.archives, .entries = std::move(inspection.entries)};
   catalogue.run.run = inspection.run;
+  catalogue.kept = metadata.kept;
   for (const protocol::Manifest* checkpoint : metadata.checkpoints()) catalogue.checkpoints.push_back(*checkpoint);
   std::multimap<protocol::ChunkKey, Path> files;
   for (const auto& [machine, folder] : storage.folders()) files.merge(chunk_files_in(folder));
@@ -91,9 +99,14 @@ std::unique_ptr<FolderSource> FolderSource::of_run(const Path& dir, scenario::Mo
 std::unique_ptr<FolderSource> FolderSource::of_stores(StoreRemains remains, const Path& scenario,
                                                       scenario::Models models) {
   protocol::Salvage salvage = salvage_inputs(remains.testimonies, remains.pieces);
-  Catalogue catalogue{.run = {.run = salvage.source.provenance.run, .inputs = std::move(salvage.inputs)},
+  const protocol::Essentials& witnessed = salvage.source.essentials;
+  Catalogue catalogue{.run = {.run = salvage.source.provenance.run,
+                              .inputs = std::move(salvage.inputs),
+                              .refused_inputs = std::move(salvage.refusals),
+                              .is_paused = witnessed.is_paused != 0,
+                              .last_possible_tick = witnessed.last_possible_tick},
                       .gaps = {std::move(salvage.doubts)}};
-  read_catalogue(remains, salvage.source.essentials.saved_tick, catalogue);
+  read_catalogue(remains, witnessed.saved_tick, catalogue);
   Scenario found = scenario.empty() ? remains.find_scenario(models)
                                     : scenario::load_scenario(scenario, models, Acceptance::accepted);
   // A TOML file does not say which release began the run.
@@ -115,21 +128,12 @@ FolderSource::FolderSource(Scenario scenario, Catalogue catalogue, std::multimap
   std::ranges::stable_sort(catalogue_.checkpoints, std::greater(), &protocol::Manifest::tick);
 }
 
-void FolderSource::add_from_log(const protocol::Excerpt& run, std::string records) {
+void FolderSource::add_from_log(const protocol::Excerpt& run) {
   protocol::Excerpt& known = catalogue_.run;
   if (run.run != known.run) throw std::runtime_error("the stores' folders are of another run than the log");
   if (run.inputs.size() > known.inputs.size()) known.inputs = run.inputs;
+  if (run.refused_inputs.size() > known.refused_inputs.size()) known.refused_inputs = run.refused_inputs;
   known.highest_tick = std::max(known.highest_tick, run.highest_tick);
-  known.refused_inputs = run.refused_inputs;
-  known.is_paused = run.is_paused;
-  if (!records.empty()) records_ = std::move(records);
-}
-
-void FolderSource::add_checkpoint(protocol::Manifest checkpoint, const Path& folder) {
-  files_.merge(chunk_files_in(folder));
-  std::vector<protocol::Manifest>& all = catalogue_.checkpoints;
-  const auto later = std::ranges::upper_bound(all, checkpoint.tick, std::greater(), &protocol::Manifest::tick);
-  all.insert(later, std::move(checkpoint));
 }
 
 std::string FolderSource::open(std::string_view what, std::span<const protocol::ChunkRef> chunks) {
@@ -178,7 +182,6 @@ Bytes FolderSource::chunk(const protocol::ChunkRef& ref) {
 }
 
 std::string FolderSource::records(Tick first, Tick last) {
-  if (records_) return std::string(select_records(*records_, first, last));
   std::string lines;
   // A tick that was replayed is given its original record.
   const auto add = [&](const protocol::Entry& entry) {

@@ -18,6 +18,8 @@ class FolderSource final : public RunSource {
     /// Those that follow the archives.
     std::vector<protocol::Entry> entries;
     Gaps gaps;
+    /// They are among `checkpoints` too.
+    std::vector<protocol::Manifest> kept;
   };
 
   /// The folder of an `up`, with its etcd.
@@ -29,16 +31,15 @@ class FolderSource final : public RunSource {
   FolderSource(Scenario scenario, Catalogue catalogue, std::multimap<protocol::ChunkKey, Path> files,
                std::unique_ptr<os::ScratchFolder> scratch = nullptr);
 
-  /// For stores that have ended since: adds what only the log had, as a gateway or etcd has given it.
-  void add_from_log(const protocol::Excerpt& run, std::string records);
-  /// Adds a checkpoint of this run's past, whose chunks are in the folder.
-  void add_checkpoint(protocol::Manifest checkpoint, const Path& folder);
+  /// For stores that have ended since a gateway or etcd gave this, in case their folders have all gone back.
+  void add_from_log(const protocol::Excerpt& run);
 
   const Scenario& scenario() const override { return scenario_; }
   /// Passes over checkpoints that are not whole.
   protocol::Excerpt excerpt(Tick tick) override;
   Bytes chunk(const protocol::ChunkRef& ref) override;
   std::string records(Tick first, Tick last) override;
+  std::vector<protocol::Manifest> kept_checkpoints() override { return catalogue_.kept; }
   Gaps gaps() const override { return catalogue_.gaps; }
 
  private:
@@ -48,7 +49,6 @@ class FolderSource final : public RunSource {
   std::unique_ptr<os::ScratchFolder> scratch_;
   Scenario scenario_;
   Catalogue catalogue_;
-  std::optional<std::string> records_;
   std::multimap<protocol::ChunkKey, Path> files_;
   /// Sound copies. They stay open, because a live run soon deletes a checkpoint.
   std::map<protocol::ChunkKey, os::UniqueFd> opened_;

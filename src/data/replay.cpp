@@ -33,9 +33,11 @@ const grid::TickSummary& Replay::step() {
   return summary_;
 }
 
-void Replay::step_through(Tick last) {
-  for (Progress progress(fmt::format("replaying to tick {}", last), last - tick_); tick_ < last; progress.add(1))
+void Replay::step_through(Tick last, const RunSource* source) {
+  for (Progress progress(fmt::format("replaying to tick {}", last), last - tick_); tick_ < last; progress.add(1)) {
+    if (source != nullptr && source->is_interrupted()) throw std::runtime_error("interrupted");
     step();
+  }
 }
 
 std::vector<std::string> builds_of_tick(std::span<const protocol::Build> builds, Tick tick) {

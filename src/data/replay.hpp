@@ -13,8 +13,8 @@ class Replay {
   /// Only before the first step.
   void load(RunSource& source, const protocol::Manifest& checkpoint);
   const grid::TickSummary& step();
-  /// Shows its progress.
-  void step_through(Tick last);
+  /// Shows its progress. It throws once the source is interrupted.
+  void step_through(Tick last, const RunSource* source = nullptr);
 
   /// The one that was loaded or stepped last.
   Tick tick() const { return tick_; }

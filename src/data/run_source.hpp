@@ -32,8 +32,12 @@ class RunSource {
   virtual Bytes chunk(const protocol::ChunkRef& ref) = 0;
   /// The records that it has of these ticks, a line of JSON for each.
   virtual std::string records(Tick first, Tick last) = 0;
+  /// Those that the run keeps for going back to, oldest first. excerpt() tells whether one can be read.
+  virtual std::vector<protocol::Manifest> kept_checkpoints() { return {}; }
   virtual Gaps gaps() const { return {}; }
   virtual bool is_live() const { return false; }
+  /// Whether its reader is to give up.
+  virtual bool is_interrupted() const { return false; }
 };
 
 /// Those of these ticks, from records in the order of their ticks.

@@ -53,54 +53,24 @@ std::vector<protocol::Input> as_logged(const std::vector<protocol::Input>& given
 
 void require_room_in_log(const std::vector<protocol::Input>& inputs, const Path& file) {
   u64 bytes = 0;
-  for (const protocol::Input& input : protocol::plan_inputs(inputs)) bytes += logged_bytes(input);
+  for (const protocol::Input& input : inputs) bytes += logged_bytes(input);
   if (bytes > protocol::kMostInputLogBytes)
     throw UserError(fmt::format("{}: a run's inputs may take {} MiB in all; put some in the scenario", file.string(),
                                 protocol::kMostInputLogBytes / MiB));
 }
 
-/// Adds those of the file. It may repeat the snapshot's own, as a log does to which lines have been added.
-void add_further_inputs(const Scenario& scenario, const cluster::StartArguments& arguments, Acceptance acceptance,
-                        Tick past, Tick now, std::vector<protocol::Input>& inputs) {
-  const Path& file = arguments.inputs;
-  const std::string text = arguments.inputs_text ? *arguments.inputs_text : os::read_required_file(file);
-  const std::unique_ptr<Kernel> model = scenario.kernel->clone();
-  const std::size_t inherited = inputs.size();
-  std::multiset<std::pair<Tick, std::string>> known;
-  for (const protocol::Input& input : inputs) known.emplace(input.tick, input.json);
-  // The model takes both kinds in the order of their ticks, as the run will.
-  std::size_t added = 0;
-  const auto inherit_through = [&](Tick tick) {
-    try {
-      for (; added < inherited && inputs[added].tick <= tick; ++added)
-        grid::add_input(*model, inputs[added].json, inputs[added].tick);
-    } catch (const UserError& error) {
-      throw UserError(fmt::format("{}: with these, the run's own input of tick {} is refused: {}", file.string(),
-                                  inputs[added].tick, error.what()));
-    }
-  };
-  const auto is_repeat = [&](const protocol::Input& input) {
-    inherit_through(input.tick);
-    const std::vector<std::string> parts = parts_in_log(scenario, input.json);
-    const auto is_known = [&](const std::string& part) { return known.contains({input.tick, part}); };
-    if (parts.empty() || !std::ranges::all_of(parts, is_known)) return false;
-    for (const std::string& part : parts) known.extract({input.tick, part});
+/// In the order in which scenario::add_inputs() takes them.
+std::vector<InputOrder::Line> lines_of(const Scenario& scenario, const Path& file, const std::string& text,
+                                       std::optional<Tick> usual_tick) {
+  std::vector<InputOrder::Line> lines;
+  const auto note = [&](const protocol::Input& input) {
+    lines.push_back({input.tick, parts_in_log(scenario, input.json)});
+    if (lines.back().parts.empty())
+      throw UserError(fmt::format("the `input` has more than {} bytes; split it", protocol::kMaxInputBytes));
     return true;
   };
-  for (protocol::Input& input : as_logged(scenario::add_inputs(*model, scenario, file, text, acceptance, is_repeat,
-                                                               past != kNoTick ? std::optional(now) : std::nullopt),
-                                          scenario, file)) {
-    if (known.extract({input.tick, input.json})) continue;
-    if (input.tick <= past) {
-      throw UserError(
-          fmt::format("{}: an input's `tick` is {}, but the snapshot is of tick {}; bind it to a later tick, or leave "
-                      "`tick` out to bind it to the next, or start from an earlier --tick",
-                      file.string(), input.tick, past));
-    }
-    inputs.push_back(std::move(input));
-  }
-  inherit_through(std::numeric_limits<Tick>::max());
-  if (inputs.size() > inherited) require_room_in_log(inputs, file);
+  scenario::add_inputs(*scenario.kernel->clone(), scenario, file, text, Acceptance::accepted, note, usual_tick);
+  return lines;
 }
 
 /// Binds it to the tick `now`, in place of the forecasts of later ticks. The inputs ascend by tick.
@@ -125,37 +95,18 @@ void add_weather(const Scenario& scenario, std::span<const Path> files, Tick now
   require_room_in_log(inputs, files.front());
 }
 
-/// Only the run's cells show some inputs to be a mistake, so it is computed here as far as the last that may be one.
-/// The excerpt's inputs are sorted, and `ticks` are those of the new ones.
-void weigh_planned_inputs(const Scenario& scenario, RunSource* source, const protocol::Excerpt& excerpt,
-                          const Path& file, const std::set<Tick>& ticks) {
-  const std::unique_ptr<Kernel> model = scenario.kernel->clone();
-  if (extras_of(*model).weighing == nullptr) return;
-  for (const protocol::Input& input : excerpt.inputs) grid::add_input(*model, input.json, input.tick);
-  std::optional<Replay> replay;
-  for (const Tick tick : ticks) {
-    const auto survey = [&] {
-      fmt::print(stderr, "{}: the input of tick {} could undo much of the run, so it is tried first\n", file.string(),
-                 tick);
-      if (!replay) {
-        replay.emplace(scenario, excerpt.inputs, os::usable_cores());
-        if (excerpt.checkpoint) replay->load(*source, *excerpt.checkpoint);
-      }
-      replay->step_through(tick - 1);
-      return grid::survey_of(replay->shard().tiles(), replay->summary().cells, *model, tick - 1);
-    };
-    if (const auto doubt = tick < scenario.ticks ? grid::weigh_inputs(*model, tick, survey) : std::nullopt)
-      throw UserError(fmt::format("{}: the input of tick {}: {}", file.string(), tick, *doubt));
-  }
-}
-
 /// Whether the snapshot's run was forced to go on with this build, after that tick at the latest.
 bool was_forced(std::span<const protocol::Build> builds, Tick tick) {
   return !builds.empty() && builds.back().first_tick <= tick + 1 && builds.back().id == os::build_id() &&
          builds.back().basis == protocol::Build::Basis::forced;
 }
 
-/// The builds that computed the snapshot's tick, and then this one.
+/// Whether it is an AmendedRun's.
+bool supersedes_its_run(const protocol::Excerpt& excerpt) {
+  return excerpt.origin && excerpt.origin->run == excerpt.run;
+}
+
+/// The builds that computed the snapshot's tick, and then the one that goes on from it.
 std::vector<protocol::Build> builds_of_branch(std::vector<protocol::Build> builds, Tick tick, bool is_forced) {
   using enum protocol::Build::Basis;
   const bool is_known = std::ranges::count(builds_of_tick(builds, tick), os::build_id()) > 0;
@@ -168,6 +119,18 @@ std::vector<protocol::Build> builds_of_branch(std::vector<protocol::Build> build
   return builds;
 }
 
+/// An amended run vouches for ticks that it has yet to compute again, so only the build that published them may.
+void require_amending_build(const cluster::StartArguments& arguments, protocol::Excerpt& amended) {
+  if (amended.builds.empty() || amended.builds.back().id == os::build_id()) return;
+  if (!arguments.force_upgrade) {
+    throw UserError(
+        fmt::format("{}: was amended with build {}; start it with that one and upgrade it then, or say --force-upgrade",
+                    arguments.from.string(), amended.builds.back().id));
+  }
+  Tick& first_changed = amended.origin.value().superseded.back().first_changed_tick;
+  first_changed = std::min(first_changed, amended.origin.value().tick + 1);
+}
+
 }  // namespace
 
 void tell_of_later_inputs(std::string_view source, const std::vector<protocol::Input>& inputs, Tick past) {
@@ -177,33 +140,121 @@ void tell_of_later_inputs(std::string_view source, const std::vector<protocol::I
              source, first->tick);
 }
 
+void add_further_inputs(const Scenario& scenario, const cluster::StartArguments& arguments, Acceptance acceptance,
+                        Tick past, Tick now, InputOrder& order) {
+  const Path& file = arguments.inputs;
+  const std::string text = arguments.inputs_text ? *arguments.inputs_text : os::read_required_file(file);
+  const std::optional<Tick> usual_tick = now > 0 ? std::optional(now) : std::nullopt;
+  order.add(lines_of(scenario, file, text, usual_tick));
+  const std::vector<protocol::Input> inputs = order.inputs();
+  const std::vector<std::optional<std::size_t>> lines = order.lines();
+  std::map<std::size_t, std::size_t> place_of_line;
+  for (std::size_t n = 0; n < inputs.size(); ++n) {
+    if (lines[n]) place_of_line[*lines[n]] = n;
+    if (!lines[n] || inputs[n].tick > past) continue;
+    throw UserError(
+        fmt::format("{}: an input's `tick` is {}, but the snapshot is of tick {}; bind it to a later tick, or leave "
+                    "`tick` out to bind it to the next, or start from an earlier --tick",
+                    file.string(), inputs[n].tick, past));
+  }
+  if (!place_of_line.empty()) require_room_in_log(inputs, file);
+
+  // The model takes both kinds in the order in which the run will.
+  const std::unique_ptr<Kernel> model = scenario.kernel->clone();
+  std::size_t next = 0;
+  const auto inherit_before = [&](std::size_t end) {
+    try {
+      for (; next < end; ++next) {
+        if (!lines[next]) grid::add_input(*model, inputs[next].json, inputs[next].tick);
+      }
+    } catch (const UserError& error) {
+      throw UserError(fmt::format("{}: with these, the run's own input of tick {} is refused: {}", file.string(),
+                                  inputs[next].tick, error.what()));
+    }
+  };
+  const auto is_repeat = [&, line = std::size_t{0}](const protocol::Input&) mutable {
+    const auto place = place_of_line.find(line++);
+    if (place != place_of_line.end()) inherit_before(place->second);
+    return place == place_of_line.end();
+  };
+  scenario::add_inputs(*model, scenario, file, text, acceptance, is_repeat, usual_tick);
+  inherit_before(inputs.size());
+}
+
+void weigh_added_inputs(const Scenario& scenario, RunSource* source,
+                        const std::optional<protocol::Manifest>& checkpoint, const Path& file,
+                        const InputOrder& order) {
+  const std::unique_ptr<Kernel> model = scenario.kernel->clone();
+  if (extras_of(*model).weighing == nullptr) return;
+  const std::vector<protocol::Input> inputs = order.inputs();
+  std::set<Tick> ticks;
+  for (auto input = inputs.begin(); const std::optional<std::size_t>& line : order.lines()) {
+    grid::add_input(*model, input->json, input->tick);
+    if (line) ticks.insert(input->tick);
+    ++input;
+  }
+  std::optional<Replay> replay;
+  for (const Tick tick : ticks) {
+    const auto survey = [&] {
+      fmt::print(stderr, "{}: the input of tick {} could undo much of the run, so it is tried first\n", file.string(),
+                 tick);
+      if (!replay) {
+        replay.emplace(scenario, inputs, os::usable_cores());
+        if (checkpoint) replay->load(*source, *checkpoint);
+      }
+      replay->step_through(tick - 1, source);
+      return grid::survey_of(replay->shard().tiles(), replay->summary().cells, *model, tick - 1);
+    };
+    if (const auto doubt = tick < scenario.ticks ? grid::weigh_inputs(*model, tick, survey) : std::nullopt)
+      throw UserError(fmt::format("{}: the input of tick {}: {}", file.string(), tick, *doubt));
+  }
+}
+
 void plan_branch(const Scenario& scenario, RunSource* source, const cluster::StartArguments& arguments, bool resumes,
                  protocol::Excerpt& excerpt, Tick not_before) {
   const Tick past = excerpt.checkpoint ? excerpt.checkpoint->tick : kNoTick;
-  const Tick now = std::max(past + 1, not_before);
+  // An amended snapshot's checkpoint may be of long ago.
+  const bool is_amended = supersedes_its_run(excerpt);
+  const Tick present = is_amended ? excerpt.origin->superseded.back().last_tick : past;
+  const Tick now = std::max({past + 1, present + 1, not_before});
+  const std::vector<protocol::Input> before = is_amended ? excerpt.inputs : std::vector<protocol::Input>{};
   const Acceptance acceptance = source != nullptr && !resumes ? Acceptance::offered : scenario.acceptance;
   if (!arguments.weather.empty()) add_weather(scenario, arguments.weather, now, excerpt.inputs);
-  const std::size_t inherited = excerpt.inputs.size();
-  if (!arguments.inputs.empty()) add_further_inputs(scenario, arguments, acceptance, past, now, excerpt.inputs);
-  std::set<Tick> new_ticks;
-  for (const protocol::Input& input : std::span(excerpt.inputs).subspan(inherited)) new_ticks.insert(input.tick);
-  excerpt.inputs = protocol::plan_inputs(std::move(excerpt.inputs));
+  InputOrder order(std::move(excerpt.inputs));
+  if (!arguments.inputs.empty()) add_further_inputs(scenario, arguments, acceptance, past, now, order);
+  excerpt.inputs = protocol::plan_inputs(order.inputs());
+  if (const std::optional<Tick> changed = is_amended ? first_difference(before, excerpt.inputs) : std::nullopt) {
+    Tick& first_changed = excerpt.origin->superseded.back().first_changed_tick;
+    first_changed = std::min(first_changed, *changed);
+  }
   const bool is_forced = arguments.force_upgrade || was_forced(excerpt.builds, past);
   if (!resumes && !is_forced) require_same_model(scenario, excerpt, "--force-upgrade");
-  if (acceptance == Acceptance::offered) weigh_planned_inputs(scenario, source, excerpt, arguments.inputs, new_ticks);
+  if (acceptance == Acceptance::offered)
+    weigh_added_inputs(scenario, source, excerpt.checkpoint, arguments.inputs, order);
+}
+
+Tick last_live_input_tick(const protocol::Excerpt& excerpt) {
+  Tick last = excerpt.origin ? excerpt.origin->last_input_tick : kNoTick;
+  for (const protocol::Input& input : excerpt.inputs) {
+    if (!input.key.empty() && !protocol::is_planned(input)) last = std::max(last, input.tick);
+  }
+  return excerpt.checkpoint && last <= excerpt.checkpoint->tick ? kNoTick : last;
 }
 
 protocol::Beginning beginning_of_branch(protocol::Excerpt excerpt, const cluster::StartArguments& arguments) {
   const Tick past = excerpt.checkpoint ? excerpt.checkpoint->tick : kNoTick;
-  protocol::Origin origin{excerpt.run, past};
-  if (excerpt.origin && excerpt.origin->run == excerpt.run) origin.superseded = excerpt.origin->superseded;
+  const bool supersedes = supersedes_its_run(excerpt);
   const bool is_forced = arguments.force_upgrade || was_forced(excerpt.builds, past);
-  return {.founding = {.origin = std::move(origin),
+  std::vector<protocol::Build> builds = builds_of_branch(std::move(excerpt.builds), past, is_forced);
+  // Otherwise any build that founded it would pass for its first.
+  if (supersedes && builds.empty()) builds = {{os::build_id()}};
+  return {.founding = {.origin = supersedes ? excerpt.origin : protocol::Origin{excerpt.run, past},
                        .planned_inputs = std::move(excerpt.inputs),
-                       .builds = builds_of_branch(std::move(excerpt.builds), past, is_forced),
+                       .builds = std::move(builds),
                        .refused_inputs = std::move(excerpt.refused_inputs)},
           .checkpoint = std::move(excerpt.checkpoint),
-          .is_paused = arguments.keep_pause && excerpt.is_paused};
+          .is_paused = (arguments.keep_pause || supersedes) && excerpt.is_paused,
+          .past = std::move(excerpt.past)};
 }
 
 Start Start::read(const cluster::StartArguments& arguments, const Path& run_folder, std::optional<Tick> ticks,
@@ -237,10 +288,13 @@ Start Start::read(const cluster::StartArguments& arguments, const Path& run_fold
     throw UserError(fmt::format("{}: is of tick {}, so the run must have at least {} ticks; raise `ticks` or --ticks",
                                 arguments.from.string(), past, past + 1));
   if (!resumes) tell_of_later_inputs(arguments.from.string(), excerpt.inputs, past);
+  if (!resumes && !run_folder.empty() && supersedes_its_run(excerpt)) require_amending_build(arguments, excerpt);
+  const Tick last_input_tick = last_live_input_tick(excerpt);
   plan_branch(start.scenario, start.snapshot.get(), arguments, resumes, excerpt);
 
   if (start.snapshot) {
     start.offered = {beginning_of_branch(std::move(excerpt), arguments), start.snapshot->chunks_folder()};
+    start.offered->beginning.founding.origin.value().last_input_tick = last_input_tick;
   } else {
     start.offered = {{{.planned_inputs = std::move(excerpt.inputs)}}};
   }

@@ -2,6 +2,7 @@
 
 #include "cluster/folders/beginning_folder.hpp"
 #include "cluster/settings/arguments.hpp"
+#include "data/input_order.hpp"
 #include "data/snapshots/snapshot_source.hpp"
 
 namespace tickgrid::data {
@@ -19,11 +20,24 @@ struct Start {
   std::optional<cluster::OfferedBeginning> offered;
 };
 
+/// Adds those of `--inputs`, which may repeat the run's own, as a log does to which lines have been added. All must be
+/// after the tick `past`, and what names no tick is bound to `now`. Throws a UserError.
+void add_further_inputs(const Scenario& scenario, const cluster::StartArguments& arguments, Acceptance acceptance,
+                        Tick past, Tick now, InputOrder& order);
+
+/// Only the run's cells show some inputs to be a mistake, so it is computed here as far as the last that may be one.
+/// Throws a UserError.
+void weigh_added_inputs(const Scenario& scenario, RunSource* source,
+                        const std::optional<protocol::Manifest>& checkpoint, const Path& file, const InputOrder& order);
+
 /// Adds the arguments' inputs to the excerpt's, and checks that this build may go on from its checkpoint. `source` has
 /// the chunks of that, and is null if there is none. What names no tick is bound to the next, or to `not_before`.
 /// Throws a UserError.
 void plan_branch(const Scenario& scenario, RunSource* source, const cluster::StartArguments& arguments, bool resumes,
                  protocol::Excerpt& excerpt, Tick not_before = 0);
+
+/// As in Origin, for a run that goes on from the excerpt's checkpoint. Call it before the inputs are planned.
+Tick last_live_input_tick(const protocol::Excerpt& excerpt);
 
 /// For an excerpt that has been planned. If its origin names its own run, it is an AmendedRun's, and supersedes that.
 protocol::Beginning beginning_of_branch(protocol::Excerpt excerpt, const cluster::StartArguments& arguments);

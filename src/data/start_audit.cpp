@@ -53,10 +53,8 @@ void audit_etcd_folder(const Path& folder, AuditReport& report) {
 void audit_beginning(const Path& run_folder, std::span<const Path> begun_marks, AuditReport& report) try {
   const Path folder = cluster::beginning_in(run_folder);
   if (!fs::exists(folder) || !cluster::refusal_to_begin(begun_marks).empty()) return;
-  const protocol::Manifest checkpoint = cluster::read_beginning(folder).checkpoint.value_or(protocol::Manifest{});
-  for (const protocol::CheckpointChunk& chunk : checkpoint.chunks) {
-    if (chunk.ref.size > 0) cluster::read_chunk(folder, chunk.ref);
-  }
+  for (const protocol::ChunkRef& chunk : cluster::chunks_of(cluster::read_beginning(folder)))
+    cluster::read_chunk(folder, chunk);
 } catch (const UserError& error) {
   report.fail(error.what());
 }

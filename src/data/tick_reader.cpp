@@ -59,8 +59,9 @@ void TickReader::replay() {
                     "{}, which needs none, and start a cluster --from that",
                     bytes / MiB, excerpt_.checkpoint->tick));
   }
-  if (const auto& origin = excerpt_.origin;
-      origin && tick_ <= origin->tick && !leads_to_branch(source_, excerpt_.inputs, origin->tick + 1)) {
+  const std::string record = source_.records(tick_, tick_);
+  if (const auto& origin = excerpt_.origin; origin && tick_ <= origin->tick && record.empty() &&
+                                            !leads_to_branch(source_, excerpt_.inputs, origin->tick + 1)) {
     throw UserError(
         fmt::format("tick {} is from before this run branched, and a replay by this build does not lead to the branch; "
                     "use the run and the build that computed it",
@@ -68,7 +69,6 @@ void TickReader::replay() {
   }
   replay_.emplace(source_.scenario(), excerpt_.inputs, os::usable_cores());
   if (excerpt_.checkpoint) replay_->load(source_, *excerpt_.checkpoint);
-  const std::string record = source_.records(tick_, tick_);
   const auto is_this_builds = [&](Tick tick) {
     return std::ranges::count(builds_of_tick(excerpt_.builds, tick), os::build_id()) > 0;
   };

@@ -13,6 +13,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kRequest = ".request";
 constexpr std::string_view kVerdict = ".verdict";
+constexpr std::string_view kBar = "no-orders";
 
 /// Each file has a line, and then a text.
 std::pair<std::string, std::string> parts_of(const std::string& file) {
@@ -53,6 +54,18 @@ std::optional<AmendmentVerdict> AmendmentBox::take_verdict(u64 hash) const {
 }
 
 void AmendmentBox::withdraw(u64 hash) const { remove_if_there(file_of(hash, kRequest)); }
+
+bool AmendmentBox::bars_orders() const {
+  std::error_code absent;
+  return fs::exists(folder_ / kBar, absent);
+}
+
+void AmendmentBox::bar_orders(bool bars) const {
+  if (bars)
+    os::replace_file(folder_ / kBar, "", os::Durability::transient);
+  else
+    remove_if_there(folder_ / kBar);
+}
 
 void AmendmentBox::clear() const {
   fs::remove_all(folder_);

@@ -37,8 +37,12 @@ class AmendmentBox {
   /// It may be carried out all the same.
   void withdraw(u64 hash) const;
 
+  /// Whether the run is being replaced, so that an order to it would be lost. Any thread may ask.
+  bool bars_orders() const;
+
   // For `up`.
   void clear() const;
+  void bar_orders(bool bars) const;
   /// It stays in the box until it is answered.
   std::optional<AmendmentRequest> next() const;
   void answer(u64 hash, const AmendmentVerdict& verdict) const;

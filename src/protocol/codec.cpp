@@ -57,6 +57,8 @@ constexpr std::size_t kPlainSize<RunMetadata> = 29;
 template <>
 constexpr std::size_t kPlainSize<Origin> = 2;
 template <>
+constexpr std::size_t kPlainSize<Superseded> = 4;
+template <>
 constexpr std::size_t kPlainSize<Retention> = 1;
 template <>
 constexpr std::size_t kPlainSize<Manifest> = 5;
@@ -77,9 +79,21 @@ constexpr u32 kLaterVersion<Commanded> = 12;
 template <>
 constexpr u32 kLaterVersion<Origin> = 14;
 template <>
+constexpr u32 kLaterVersion<Superseded> = 15;
+template <>
 constexpr u32 kLaterVersion<Retention> = 14;
 template <>
 constexpr u32 kLaterVersion<Manifest> = 14;
+
+/// For a struct that has later members, and has gained still more in version 15: how many it had before.
+template <class T>
+constexpr std::size_t kSizeBefore15 = SIZE_MAX;
+template <>
+constexpr std::size_t kSizeBefore15<Beginning> = 3;
+template <>
+constexpr std::size_t kSizeBefore15<Excerpt> = 8;
+template <>
+constexpr std::size_t kSizeBefore15<Origin> = 3;
 
 class Writer {
  public:
@@ -127,10 +141,10 @@ class Writer {
   }
 
   template <class T>
-  static std::string later_members(const T& value) {
+  static std::string later_members(const T& value, std::size_t first = kPlainSize<T>) {
     Writer writer;
     boost::pfr::for_each_field(value, [&](const auto& member, std::size_t index) {
-      if (index >= kPlainSize<T>) writer.write(member);
+      if (index >= first) writer.write(member);
     });
     return writer.take();
   }
@@ -143,6 +157,13 @@ class Writer {
         members = kPlainSize<T>;
       } else {
         need_later_version<T>();
+      }
+    }
+    if constexpr (constexpr std::size_t kBefore = kSizeBefore15<T>; kBefore != SIZE_MAX) {
+      if (later_members(value, kBefore) == later_members(T{}, kBefore)) {
+        members = std::min(members, kBefore);
+      } else {
+        version_needed_ = std::max(version_needed_, 15U);
       }
     }
     put(mp_encode_array, members);
@@ -384,6 +405,8 @@ TICKGRID_STORED(LogPosition);
 TICKGRID_STORED(Manifest);
 TICKGRID_STORED(Lineage);
 TICKGRID_STORED(History);
+TICKGRID_STORED(RefusedInput);
+TICKGRID_STORED(TickRecord);
 TICKGRID_STORED(Beginning);
 TICKGRID_STORED(Excerpt);
 

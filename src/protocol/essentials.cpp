@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/hash.hpp"
+#include "protocol/codec.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -18,6 +19,16 @@ struct InputHeader {
   u32 json_bytes = 0;
 };
 static_assert(sizeof(InputHeader) == 16 && std::has_unique_object_representations_v<InputHeader>);
+
+std::string_view take(std::string_view& text, std::size_t bytes) {
+  ensure(bytes <= text.size(), "a text of the stores' essentials ends within an item");
+  return std::exchange(text, text.substr(bytes)).substr(0, bytes);
+}
+
+template <class Value>
+Value take_value(std::string_view& text) {
+  return read_value<Value>(reinterpret_cast<const std::byte*>(take(text, sizeof(Value)).data()));
+}
 
 }  // namespace
 
@@ -59,9 +70,7 @@ std::vector<u64> chain_of(const Pieces& pieces, u64 last) {
 
 std::vector<u64> chains_of(const Pieces& pieces, const Essentials& essentials) {
   std::vector<u64> all;
-  const auto& [inputs, lineage, history, saved, previous, saved_tick] = essentials;
-  for (const u64 last : {inputs, lineage, history, saved, previous})
-    std::ranges::copy(chain_of(pieces, last), std::back_inserter(all));
+  for (const u64 last : essentials.chains()) std::ranges::copy(chain_of(pieces, last), std::back_inserter(all));
   return all;
 }
 
@@ -85,16 +94,32 @@ std::string pack_inputs(std::span<const Input> inputs) {
 }
 
 std::vector<Input> unpack_inputs(std::string_view text) {
-  const auto take = [&](std::size_t bytes) {
-    ensure(bytes <= text.size(), "the stores' input log ends within an input");
-    return std::exchange(text, text.substr(bytes)).substr(0, bytes);
-  };
   std::vector<Input> inputs;
   while (!text.empty()) {
-    const auto header = read_value<InputHeader>(reinterpret_cast<const std::byte*>(take(sizeof(InputHeader)).data()));
-    inputs.push_back({header.tick, std::string(take(header.key_bytes)), std::string(take(header.json_bytes))});
+    const auto header = take_value<InputHeader>(text);
+    inputs.push_back(
+        {header.tick, std::string(take(text, header.key_bytes)), std::string(take(text, header.json_bytes))});
   }
   return inputs;
 }
+
+template <class Stored>
+std::string pack(const Stored& item) {
+  const std::string encoded = encode(item);
+  const auto bytes = u32(encoded.size());
+  return std::string(reinterpret_cast<const char*>(&bytes), sizeof bytes) + encoded;
+}
+
+template <class Stored>
+std::vector<Stored> unpack(std::string_view text) {
+  std::vector<Stored> items;
+  while (!text.empty()) items.push_back(decode<Stored>(take(text, take_value<u32>(text))));
+  return items;
+}
+
+template std::string pack(const RefusedInput&);
+template std::string pack(const TickRecord&);
+template std::vector<RefusedInput> unpack(std::string_view);
+template std::vector<TickRecord> unpack(std::string_view);
 
 }  // namespace tickgrid::protocol

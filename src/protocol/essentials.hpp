@@ -49,4 +49,10 @@ std::string pack_inputs(std::span<const Input> inputs);
 /// Throws a Violation if the text ends within an input.
 std::vector<Input> unpack_inputs(std::string_view text);
 
+/// Likewise for refusals and for records, one at a time.
+template <class Stored>
+std::string pack(const Stored& item);
+template <class Stored>
+std::vector<Stored> unpack(std::string_view text);
+
 }  // namespace tickgrid::protocol

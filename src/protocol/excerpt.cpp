@@ -10,6 +10,10 @@ std::optional<Manifest> nearest_checkpoint(std::span<const Manifest* const> chec
   return nearest != nullptr ? std::optional(*nearest) : std::nullopt;
 }
 
+bool is_paused(const RunMetadata& metadata) {
+  return metadata.commanded.keeps_pause || (metadata.intent == Intent::pause && metadata.commanded.holder == 0);
+}
+
 Excerpt excerpt_of(const RunState& log, std::optional<Manifest> checkpoint) {
   const RunMetadata& metadata = log.metadata();
   std::vector<Input> inputs = log.inputs_to_come();
@@ -20,8 +24,8 @@ Excerpt excerpt_of(const RunState& log, std::optional<Manifest> checkpoint) {
           .checkpoint = std::move(checkpoint),
           .highest_tick = metadata.highest_recorded,
           .refused_inputs = metadata.refused_inputs,
-          .is_paused =
-              metadata.commanded.keeps_pause || (metadata.intent == Intent::pause && metadata.commanded.holder == 0)};
+          .is_paused = is_paused(metadata),
+          .last_possible_tick = log.last_possible_tick()};
 }
 
 }  // namespace tickgrid::protocol

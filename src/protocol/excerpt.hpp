@@ -8,6 +8,7 @@ namespace tickgrid::protocol {
 inline constexpr Tick kAnyTick = std::numeric_limits<std::int32_t>::max();
 
 /// What it takes to go on from one of a run's checkpoints somewhere else, besides its scenario and the chunks.
+/// It has all that the run's clients may have been told, whether it comes from the log, the stores or a snapshot.
 struct Excerpt {
   RunId run{};
   std::optional<Origin> origin;
@@ -20,7 +21,14 @@ struct Excerpt {
   std::vector<RefusedInput> refused_inputs;
   /// Whether the operator's pause would hold if the run were started again.
   bool is_paused = false;
+  /// No client has seen a later tick. It says nothing unless it is beyond `highest_tick`, as after a crash.
+  Tick last_possible_tick = kNoTick;
+  /// Only in that of an amended run which has yet to begin.
+  Past past = {};
 };
+
+/// As in Excerpt.
+bool is_paused(const RunMetadata& metadata);
 
 /// The latest checkpoint at or before the tick, and the first of equals.
 std::optional<Manifest> nearest_checkpoint(std::span<const Manifest* const> checkpoints, Tick tick);

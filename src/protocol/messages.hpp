@@ -616,7 +616,17 @@ struct Essentials {
   u64 previous = 0;
   /// Not a chain. Every store keeps it, so that a catalogue is known to be old even if all of its keepers' disks are.
   Tick saved_tick = kNoTick;
+  u64 refusals = 0;
+  /// In the catalogue: those of the saved ticks that no archive has yet.
+  u64 records = 0;
+  /// These are no chains either. See Excerpt.
+  Tick last_possible_tick = kNoTick;
+  u64 is_paused = 0;
 
+  /// What a build before storage version 15 keeps.
+  Essentials plain() const { return {inputs, lineage, history, saved, previous, saved_tick}; }
+  /// The last piece of each, the inputs' first.
+  std::array<u64, 7> chains() const { return {inputs, lineage, refusals, history, saved, previous, records}; }
   friend bool operator==(const Essentials&, const Essentials&) = default;
 };
 

@@ -54,6 +54,7 @@ struct Beginning {
   /// The origin's tick, as the snapshot has it.
   std::optional<Manifest> checkpoint;
   bool is_paused = false;
+  Past past = {};
 };
 
 using Sandbox = std::function<void(const std::function<void()>& work, std::span<std::byte> result)>;
@@ -112,7 +113,7 @@ struct CoordinatorOptions {
   std::shared_ptr<const Beginning> beginning;
   /// Why the beginning could not be read. It is then empty, and this coordinator founds no run.
   std::string beginning_error;
-  /// Reads a chunk of the beginning's checkpoint, in a job. It throws what the operator should be told.
+  /// Reads a chunk of the beginning, in a job. It throws what the operator should be told.
   std::function<Bytes(const ChunkRef&)> read_first_chunk;
   /// Tries a live input where a crash does no harm, and throws if it fails. Without one, the job itself tries it.
   Sandbox sandbox;

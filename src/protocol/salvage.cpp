@@ -11,14 +11,15 @@
 namespace tickgrid::protocol {
 namespace {
 
-/// Empty if its inputs and its lineage can be read.
+/// Empty if its inputs, its lineage and its refusals can be read.
 std::string find_gap(const Testimony& testimony, const Pieces& pieces) {
   const Essentials& named = testimony.essentials;
   if (named.lineage == 0) {
     return fmt::format("{} was last written by a build that kept inputs in etcd alone; resume the run with this build",
                        testimony.folder);
   }
-  for (const u64 hash : chains_of(pieces, {.inputs = named.inputs, .lineage = named.lineage})) {
+  for (const u64 hash :
+       chains_of(pieces, {.inputs = named.inputs, .lineage = named.lineage, .refusals = named.refusals})) {
     if (!pieces.contains(hash)) return describe_missing_piece(testimony, hash);
   }
   return {};
@@ -77,6 +78,7 @@ Salvage salvage_inputs(std::vector<Testimony> testimonies, const Pieces& pieces)
   const auto lineage = decode<Lineage>(text_of_chain(pieces, source->essentials.lineage).value());
   require_one_log(*source, lineage, {source, testimonies.end()});
   Salvage salvage{*source, unpack_inputs(text_of_chain(pieces, source->essentials.inputs).value())};
+  salvage.refusals = unpack<RefusedInput>(text_of_chain(pieces, source->essentials.refusals).value());
   // The stores have the planned inputs first.
   std::ranges::stable_sort(salvage.inputs, {}, &Input::tick);
   if (source->position != furthest.position) salvage.doubts.push_back(find_gap(furthest, pieces));

@@ -20,6 +20,7 @@ struct Salvage {
   std::vector<Input> inputs;
   /// Why an acknowledged input may be missing, and what would help, in words for an operator. Empty if none can be.
   std::vector<std::string> doubts;
+  std::vector<RefusedInput> refusals;
 };
 
 std::string describe_missing_piece(const Testimony& testimony, u64 hash);

@@ -28,6 +28,17 @@ async function takeBack(entry, name, runId) {
   }
 }
 
+/** Equal lines of one tick differ only in their order. */
+function withTwinsNumbered(log) {
+  const seen = new Map();
+  return log.map((entry) => {
+    const text = JSON.stringify(entry);
+    const twin = seen.get(text) ?? 0;
+    seen.set(text, twin + 1);
+    return { ...entry, twin };
+  });
+}
+
 export function offerUndo(model, run) {
   const dialog = byId("inputs");
   const itemOf = (entry) => {
@@ -50,7 +61,7 @@ export function offerUndo(model, run) {
     const log = await retry(() => dialog.open && getInputLog(), ({ message }) => say(`Still reading the run’s inputs: ${message}`));
     if (!log) return;
     // A large input's earlier parts do nothing by themselves.
-    const entries = log.filter(({ input }) => input.kind !== "part").reverse();
+    const entries = withTwinsNumbered(log).filter(({ input }) => input.kind !== "part").reverse();
     byId("input-list").replaceChildren(...entries.slice(0, MOST_LISTED).map(itemOf));
     const more = entries.length > MOST_LISTED ? `For the ${whole(entries.length - MOST_LISTED)} before these, run tickgrid amend.` : "";
     say(entries.length ? more : "The run has taken no input.");

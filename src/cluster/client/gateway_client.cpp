@@ -70,6 +70,13 @@ std::optional<RunStatus> GatewayClient::status(Duration timeout) { return status
 
 std::optional<RunStatus> GatewayClient::brief_status(Duration timeout) { return status_in(get(kBriefStatus, timeout)); }
 
+bool GatewayClient::is_superseded() {
+  HttpClient& gateway = gateways_[current_].requests;
+  gateway.name_run("");
+  const std::optional<RunStatus> status = status_in(gateway.get(kBriefStatus, kLookForLeaderTimeout));
+  return status && std::ranges::count(status->superseded, run_) > 0;
+}
+
 HttpAnswer GatewayClient::ask(const Request& request, bool is_status) {
   std::vector<HttpAnswer> answers = ask_in_turn(request, is_status);
   std::size_t best = 0;

@@ -31,6 +31,9 @@ class GatewayClient {
   /// From now on, the first run that answers is the only one that will. Another at its address answers 412.
   void keep_to_one_run() { keeps_to_one_run_ = true; }
 
+  /// Whether the gateway that answered last serves a run that has come of this one by amendments.
+  bool is_superseded();
+
   /// The URL of the gateway from which the last answer, or failure, came.
   const std::string& url() const { return gateways_[current_].requests.url(); }
   /// The first run that has answered, if any.

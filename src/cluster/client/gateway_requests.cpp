@@ -55,7 +55,9 @@ std::string outcome_of(const GatewayClient& gateway, net::HttpAnswer answer) {
 }
 
 std::string send_order(GatewayClient& gateway, const std::string& target) {
-  return outcome_of(gateway, retry_while_unavailable(gateway, [&] { return gateway.post(target, kOrderTimeout); }));
+  net::HttpAnswer answer = retry_while_unavailable(gateway, [&] { return gateway.post(target, kOrderTimeout); });
+  if (answer.status == 412 && gateway.is_superseded()) throw RunSuperseded();
+  return outcome_of(gateway, std::move(answer));
 }
 
 }  // namespace tickgrid::cluster

@@ -5,7 +5,9 @@
 #include "cluster/folders/begun_mark.hpp"
 #include "cluster/folders/first_command.hpp"
 #include "cluster/local_cluster.hpp"
+#include "os/build.hpp"
 #include "os/failpoint.hpp"
+#include "protocol/store/files.hpp"
 
 namespace tickgrid::cluster {
 namespace {
@@ -15,6 +17,8 @@ namespace fs = std::filesystem;
 Path draft_in(const Path& run_folder) { return run_folder / "amendment.draft"; }
 Path amendment_in(const Path& run_folder) { return run_folder / "amendment"; }
 Path snapshots_in(const Path& folder) { return folder / "superseded"; }
+/// That folder may be on another disk, from which nothing can be renamed. So a draft has only a link to this.
+Path new_snapshots_in(const Path& run_folder) { return snapshots_in(run_folder) / "draft"; }
 
 bool is_unfinished(const Path& run_folder) {
   std::error_code absent;
@@ -23,8 +27,10 @@ bool is_unfinished(const Path& run_folder) {
 
 /// A beginning that is damaged is for `verify` to report.
 bool awaits_first_launch(const Path& run_folder) try {
-  return !fs::exists(begun_mark_in(run_folder)) && !os::FolderLock::is_held(run_folder) &&
-         !superseded_in(run_folder).empty();
+  bool is_witnessed = false;
+  for (u32 id = 0; id < RunFolder::kStores; ++id)
+    is_witnessed |= fs::exists(RunFolder{run_folder}.store(id) / protocol::kWitnessFile);
+  return !is_witnessed && !fs::exists(begun_mark_in(run_folder)) && !superseded_in(run_folder).empty();
 } catch (const UserError&) {
   return false;
 }
@@ -68,24 +74,32 @@ void replace_run(const RunFolder& run) {
 
 }  // namespace
 
+void prepare_for_amendment(const RunFolder& run) {
+  os::create_private_folder(run.path);
+  os::create_private_folder(snapshots_in(run.path));
+  run.refuse_shared_data();
+}
+
 AmendmentDraft::AmendmentDraft(Path run_folder) : run_folder_(std::move(run_folder)) {
-  os::create_private_folder(run_folder_);
   fs::remove_all(draft_in(run_folder_));
+  fs::remove_all(new_snapshots_in(run_folder_));
   os::create_private_folder(beginning());
-  os::create_writable_folder(snapshots_in(draft_in(run_folder_)));
+  os::create_private_folder(new_snapshots_in(run_folder_));
+  fs::create_directory_symlink(new_snapshots_in(".."), snapshots_in(draft_in(run_folder_)));
   inherit_first_beginning(run_folder_, beginning());
   inherit_first_command(run_folder_, beginning());
 }
 
 AmendmentDraft::~AmendmentDraft() {
   std::error_code ignored;
+  if (fs::exists(draft_in(run_folder_), ignored)) fs::remove_all(new_snapshots_in(run_folder_), ignored);
   fs::remove_all(draft_in(run_folder_), ignored);
 }
 
 Path AmendmentDraft::beginning() const { return beginning_in(draft_in(run_folder_)); }
 
 Path AmendmentDraft::snapshot_of(std::string_view superseded_run) const {
-  return snapshots_in(draft_in(run_folder_)) / superseded_run;
+  return new_snapshots_in(run_folder_) / superseded_run;
 }
 
 void AmendmentDraft::commit() const {
@@ -107,12 +121,22 @@ void finish_amendment(const RunFolder& run) {
   }
   fs::remove_all(amendment_in(run.path));
   fs::remove_all(draft_in(run.path));
+  std::error_code out_of_reach;
+  fs::remove_all(new_snapshots_in(run.path), out_of_reach);
 }
 
 void refuse_unfinished_amendment(const Path& run_folder) {
-  if (!is_unfinished(run_folder) && !awaits_first_launch(run_folder)) return;
+  if (!is_unfinished(run_folder) && (os::FolderLock::is_held(run_folder) || !awaits_first_launch(run_folder))) return;
   throw UserError(fmt::format("{}: has been amended, and the new run has yet to begin; start it with the same `up`",
                               run_folder.string()));
+}
+
+void refuse_amendment_of_other_build(const Path& run_folder) {
+  if (!awaits_first_launch(run_folder)) return;
+  if (read_beginning(beginning_in(run_folder)).founding.builds.back().id == os::build_id()) return;
+  throw UserError(fmt::format(
+      "{}: was amended with another build; start it with that one and stop it first, or say --force-upgrade",
+      run_folder.string()));
 }
 
 std::vector<protocol::Superseded> superseded_in(const Path& run_folder) {

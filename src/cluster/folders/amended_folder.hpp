@@ -9,6 +9,9 @@ namespace tickgrid::cluster {
 
 struct RunFolder;
 
+/// Throws a UserError for what would keep the folder from taking an amendment. The run may be going on.
+void prepare_for_amendment(const RunFolder& run);
+
 /// Its owner holds the folder's lock, and has ended the run's coordinators and stores.
 class AmendmentDraft {
  public:
@@ -33,6 +36,9 @@ void finish_amendment(const RunFolder& run);
 
 /// Throws a UserError if the folder is between two runs, so that its data folders are of neither.
 void refuse_unfinished_amendment(const Path& run_folder);
+
+/// Throws a UserError if the amended run has yet to begin, since no ticks of its own could be compared then.
+void refuse_amendment_of_other_build(const Path& run_folder);
 
 /// The runs that the folder's run has superseded, even if it has yet to begin.
 std::vector<protocol::Superseded> superseded_in(const Path& run_folder);

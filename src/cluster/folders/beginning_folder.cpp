@@ -22,6 +22,7 @@ std::string with_checksum(std::string_view encoded) { return fmt::format("{:016x
 std::string identity_of(const protocol::Beginning& beginning) {
   protocol::Beginning bare{{beginning.founding.origin, beginning.founding.planned_inputs}, beginning.checkpoint};
   for (protocol::Input& input : bare.founding.planned_inputs) input = {.tick = input.tick, .json = input.json};
+  if (bare.founding.origin) bare.founding.origin->last_input_tick = kNoTick;
   return protocol::encode(bare);
 }
 
@@ -41,14 +42,18 @@ Path first_plan_in(const Path& run_folder) {
 
 Path beginning_in(const Path& run_folder) { return run_folder / "beginning-copy"; }
 
+std::vector<protocol::ChunkRef> chunks_of(const protocol::Beginning& beginning) {
+  protocol::Past all = beginning.past;
+  if (beginning.checkpoint) all.kept.push_back(*beginning.checkpoint);
+  return all.chunks();
+}
+
 void write_beginning(const Path& run_folder, const std::optional<OfferedBeginning>& offered) {
   fs::remove_all(beginning_in(run_folder));
   if (!offered) return;
   const Path folder = os::create_private_folder(beginning_in(run_folder));
-  const protocol::Manifest checkpoint = offered->beginning.checkpoint.value_or(protocol::Manifest{});
-  for (const protocol::CheckpointChunk& chunk : checkpoint.chunks) {
-    if (chunk.ref.size == 0) continue;
-    const std::string name = chunk_file_name(key_of(chunk.ref));
+  for (const protocol::ChunkRef& chunk : chunks_of(offered->beginning)) {
+    const std::string name = chunk_file_name(key_of(chunk));
     std::error_code error;
     fs::create_hard_link(offered->chunks / name, folder / name, error);
     if (error) os::replace_file(folder / name, os::read_required_file(offered->chunks / name), os::Durability::durable);
@@ -91,8 +96,10 @@ void require_same_beginning(const Path& run_folder, const OfferedBeginning& offe
 
 protocol::Beginning read_beginning(const Path& folder) {
   protocol::Beginning beginning = read_plan(folder / kPlanFile);
-  // Whichever build computed the checkpoint, this one must not pass for it.
-  if (beginning.checkpoint && beginning.founding.builds.empty()) beginning.founding.builds = {{kUnknownBuild}};
+  // Whichever build computed the checkpoint, or the run that is superseded, this one must not pass for it.
+  const bool supersedes = beginning.founding.origin && !beginning.founding.origin->superseded.empty();
+  if ((beginning.checkpoint || supersedes) && beginning.founding.builds.empty())
+    beginning.founding.builds = {{kUnknownBuild}};
   return beginning;
 }
 

@@ -15,6 +15,8 @@ struct OfferedBeginning {
 };
 
 Path beginning_in(const Path& run_folder);
+/// Those that have a file in its folder.
+std::vector<protocol::ChunkRef> chunks_of(const protocol::Beginning& beginning);
 
 /// For a folder that holds no run yet. The chunks are linked if they can be, and otherwise copied.
 void write_beginning(const Path& run_folder, const std::optional<OfferedBeginning>& offered);

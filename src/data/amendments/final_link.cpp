@@ -14,8 +14,14 @@ void remove_all_ends(const Path& snapshots, const std::string& run) {
 
 }  // namespace
 
-void note_snapshots_folder(const Path& run_folder, const Path& snapshots) {
-  if (!snapshots.empty()) os::update_file(note_in(run_folder), std::filesystem::absolute(snapshots).string());
+void note_snapshots_folder(const Path& run_folder, const Path& snapshots, const std::string& run) {
+  const std::optional<std::string> earlier = os::read_file(note_in(run_folder));
+  const std::string wanted = snapshots.empty() ? "" : std::filesystem::absolute(snapshots).string();
+  // That folder may hang, so it is left alone if the name is the same.
+  if (earlier == wanted) return;
+  if (std::error_code absent; earlier && !std::filesystem::equivalent(*earlier, wanted, absent))
+    remove_all_ends(*earlier, run);
+  if (!wanted.empty()) os::replace_file(note_in(run_folder), wanted, os::Durability::durable);
 }
 
 void remove_final_link(const Path& folder, const std::string& run) {

@@ -7,8 +7,8 @@
 namespace tickgrid::data {
 
 /// In the folder of an `up` or the data folder of a `node`, so that the run's --snapshots can be found while it is
-/// down. Does nothing if that is empty.
-void note_snapshots_folder(const Path& run_folder, const Path& snapshots);
+/// down. If it had another such folder before, nothing would withdraw its `final` there, so this does.
+void note_snapshots_folder(const Path& run_folder, const Path& snapshots, const std::string& run);
 
 // These remove the links that say that a run has ended. They throw unless they are sure.
 

@@ -110,7 +110,10 @@ void SnapshotSeries::tend(const cluster::RunStatus& run, const std::stop_token& 
   const SnapshotLinks links(options_.folder, run.run);
   cluster::GatewayClient gateway(gateways_);
   const Duration every = cluster::from_seconds(options_.every_s);
-  Instant due = every > 0s ? std::chrono::steady_clock::now() + every : Instant::max();
+  // The wait counts from the run's last snapshot. An amended run owes one at once, since all others are out of date.
+  const bool has_past =
+      !run.superseded.empty() || changed_at(links.own(SnapshotLinks::kLatest)) != fs::file_time_type::min();
+  Instant due = every > 0s ? std::chrono::steady_clock::now() + (has_past ? 0s : every) : Instant::max();
   std::string problem;
   while (supervisor::sleep_for(std::min(due - std::chrono::steady_clock::now(), kTendEvery), stop)) {
     // The folder may be mounted at any time. The status is read after the links, since the run may just have ended.

@@ -40,10 +40,23 @@ Path SnapshotSource::chunks_folder() const { return folder_ / kChunksFolder; }
 
 protocol::Excerpt SnapshotSource::excerpt(Tick tick) {
   auto found = protocol::decode<protocol::Excerpt>(os::read_required_file(folder_ / kExcerptFile));
-  found.highest_tick = found.checkpoint ? found.checkpoint->tick : kNoTick;
-  if (found.highest_tick > tick) found.checkpoint.reset();
+  const Tick own_tick = found.checkpoint ? found.checkpoint->tick : kNoTick;
+  const Tick published = std::exchange(found.highest_tick, own_tick);
+  // To a snapshot that has gone back in time, the run's later inputs are mere plans.
+  const bool is_amended = found.origin && found.origin->run == found.run;
+  if (published > own_tick && found.last_possible_tick == kNoTick && !is_amended) {
+    found.inputs = protocol::plan_inputs(std::move(found.inputs));
+    if (found.origin) found.origin->last_input_tick = kNoTick;
+  }
+  if (found.highest_tick <= tick) return found;
+  found.checkpoint.reset();
+  for (protocol::Manifest& kept : std::exchange(found.past, {}).kept) {
+    if (kept.tick <= tick) found.checkpoint = std::move(kept);
+  }
   return found;
 }
+
+std::vector<protocol::Manifest> SnapshotSource::kept_checkpoints() { return excerpt(protocol::kAnyTick).past.kept; }
 
 Bytes SnapshotSource::chunk(const protocol::ChunkRef& ref) { return cluster::read_chunk(chunks_folder(), ref); }
 

@@ -22,6 +22,7 @@ class SnapshotSource final : public RunSource {
   protocol::Excerpt excerpt(Tick tick) override;
   Bytes chunk(const protocol::ChunkRef& ref) override;
   std::string records(Tick first, Tick last) override;
+  std::vector<protocol::Manifest> kept_checkpoints() override;
   Gaps gaps() const override;
 
  private:

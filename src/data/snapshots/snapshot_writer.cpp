@@ -8,6 +8,7 @@
 #include "http/formats/input_log_text.hpp"
 #include "http/formats/json.hpp"
 #include "http/formats/views.hpp"
+#include "os/build.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/store/files.hpp"
 
@@ -90,6 +91,16 @@ boost::json::object facts_of(const TickReader& reader, const RunSource& source) 
           {"model", source.scenario().model},  {"scenario", fmt::format("{:016x}", source.scenario().fingerprint)}};
 }
 
+/// Whoever goes back to a tick makes that the present.
+protocol::Excerpt as_stored(protocol::Excerpt excerpt, Tick tick, bool is_asked_for) {
+  const bool goes_back = is_asked_for && tick < excerpt.highest_tick;
+  // The build of a run that awaits its upgrade could not read that member.
+  const bool is_own = excerpt.builds.empty() || excerpt.builds.back().id == os::build_id();
+  const Tick last = std::max(excerpt.last_possible_tick, excerpt.highest_tick);
+  excerpt.last_possible_tick = is_own && !goes_back && last > tick ? last : kNoTick;
+  return excerpt;
+}
+
 protocol::Excerpt attempt(RunSource& source, std::optional<Tick> tick, Draft& draft) {
   TickReader reader(source, tick);
   draft.begin(reader.tick());
@@ -97,7 +108,10 @@ protocol::Excerpt attempt(RunSource& source, std::optional<Tick> tick, Draft& dr
       kCopyingThreads,
       [&](const protocol::CheckpointChunk& chunk, const Bytes& bytes) { draft.add_chunk(chunk.ref, bytes); },
       [&](const protocol::ChunkRef& chunk) { return draft.keep_chunk(chunk); });
-  draft.add(kExcerptFile, protocol::encode(reader.excerpt()));
+  for (const protocol::ChunkRef& chunk : reader.excerpt().past.chunks()) {
+    if (!draft.keep_chunk(chunk)) draft.add_chunk(chunk, source.chunk(chunk));
+  }
+  draft.add(kExcerptFile, protocol::encode(as_stored(reader.excerpt(), reader.tick(), tick.has_value())));
   draft.add(kInputsFile, http::InputLogText().of(reader.excerpt().inputs).text());
   draft.add(kRecordsFile, source.records(0, reader.tick()));
   for (const auto& [name, contents] : scenario::files_of_copy(source.scenario()))

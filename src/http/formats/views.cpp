@@ -270,6 +270,7 @@ std::string status_json(const gateway::Overview& run, bool with_workers, std::sp
        {"reserve_ms", run.timing && run.timing->reserve ? json::value(json_ms(*run.timing->reserve)) : json::value()},
        {"busy_ms", json_ms(effort.max_busy)},
        {"balance", std::round(balance * 1000) / 1000},
+       {"first_tick", run.first_tick},
        {"origin", origin_of(run.origin)},
        {"supersedes", run.origin ? array_of(run.origin->superseded, superseded_json) : json::array()},
        {"can_amend", can_amend},

@@ -32,8 +32,17 @@ Task<bool> answers_trial_window(Services& services) try {
   co_return false;
 }
 
+/// Of the orders that come while a run is being replaced, its successor inherits only whether it is paused.
+void refuse_during_amendment(const Services& services, const Request& request, bool is_refused = false) {
+  const bool sets_pause = request.path == "/v1/pause" || request.path == "/v1/resume";
+  if (sets_pause && !request.parameters.contains("holder") && !is_refused) return;
+  if (services.amendments && services.amendments->bars_orders())
+    throw Problem(503, "the run is being amended; give the order again, to the run that supersedes it");
+}
+
 Task<Response> command(Services& services, const Request& request, gateway::Request action) {
   const auto reply = co_await services.gateway.ask(action, request.is_abandoned);
+  refuse_during_amendment(services, request, reply->refusal() != nullptr);
   co_return respond_with_json(json_text(json::object{{"tick", json_tick(reply->get<gateway::Done>().tick)}}));
 }
 
@@ -43,6 +52,7 @@ Task<Response> order(Services& services, const Request& request, protocol::Comma
                      std::optional<u64> number = std::nullopt) {
   if (request.is_abandoned && request.is_abandoned())
     throw Problem(503, "the order is dropped, since its client has closed the connection, or its sending half");
+  refuse_during_amendment(services, request);
   const bool is_word = protocol::vouches_for_log(action);
   if (const auto seen = request.find_integer(is_word ? "roll_call" : "after", 0, std::numeric_limits<i64>::max()))
     return command(services, request, gateway::FencedCommand{std::move(action), u64(*seen), Instant::max(), number});

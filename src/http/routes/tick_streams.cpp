@@ -27,6 +27,10 @@ std::string effort_members(const gateway::Effort& effort) {
                      effort.checkpointing, reserve);
 }
 
+Problem lacks_records_before(Tick tick) {
+  return {410, fmt::format("this amended run has no records before tick {}; `tickgrid reference` computes them", tick)};
+}
+
 }  // namespace
 
 TickStreams::Event TickStreams::render(const gateway::Publication& publication) const {
@@ -109,7 +113,15 @@ Task<void> TickStreams::stream(Connection& connection, Subscription subscription
     if (!cursor) cursor = cursor_for(subscription);
     for (; cursor && cursor->replays && cursor->withdrawals < withdrawals_.size(); cursor->next_event.reset())
       cursor->next_tick = std::min(cursor->next_tick, withdrawals_[cursor->withdrawals++]);
-    if (head_ && cursor) cursor->next_tick = std::max(cursor->next_tick, head_->first_tick);
+    if (head_ && cursor) {
+      // Nobody has had the ticks before those of a branch, so only they may be passed over.
+      const Tick first = subscription.from ? head_->first_published_tick : head_->first_tick;
+      cursor->next_tick = std::max(cursor->next_tick, first);
+      if (cursor->next_tick < head_->first_recorded_tick) {
+        if (has_begun) co_return;
+        throw lacks_records_before(head_->first_recorded_tick);
+      }
+    }
     std::string text;
     if (head_ && cursor && cursor->next_tick < first_held_tick_) {
       text = co_await old_events(*cursor);

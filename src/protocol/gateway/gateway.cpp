@@ -370,7 +370,8 @@ void Gateway::ask_news(Instant now, RequestId request) {
 void Gateway::ask_excerpt(Instant now, RequestId request, Tick tick) {
   if (const auto log = inputs(); std::holds_alternative<Refusal>(log))
     return answers_.push_back({{request}, std::get<Refusal>(log)});
-  if (state_.schedule().layouts().empty() && state_.metadata().witnessed.saved_tick == kNoTick)
+  const bool is_founded_whole = state_.metadata().is_founded && !state_.metadata().saved;
+  if (state_.schedule().layouts().empty() && state_.metadata().witnessed.saved_tick == kNoTick && !is_founded_whole)
     return answers_.push_back(unavailable(request, "the run has not begun"));
   Excerpt excerpt = excerpt_of(state_, checkpoints_.pin(now, state_.metadata(), tick));
   excerpt.run = run_;
@@ -380,7 +381,7 @@ void Gateway::ask_excerpt(Instant now, RequestId request, Tick tick) {
 }
 
 void Gateway::ask_records(Instant now, RequestId request, Tick from) {
-  from = std::max(from, state_.metadata().first_tick());
+  from = std::max(from, state_.metadata().first_recorded_tick());
   if (from < ticks_.first_held()) return archives_.ask(now, request, from, answers_);
   Records found;
   for (Tick tick = from; tick <= ticks_.highest() && tick - from < kRecordsInAnswer; ++tick) {
@@ -414,9 +415,13 @@ Epoch Gateway::current_epoch() const {
 
 std::optional<StreamHead> Gateway::stream_head() const {
   if (!leader_ || is_contradicted()) return std::nullopt;
-  return StreamHead{ticks_.highest(), std::max(ticks_.highest(), announced_),
+  return StreamHead{ticks_.highest(),
+                    std::max(ticks_.highest(), announced_),
                     status_.phase == RunPhase::finished && ticks_.current() >= status_.tick,
-                    state_.metadata().first_tick(), run_};
+                    state_.metadata().first_tick(),
+                    run_,
+                    state_.metadata().first_recorded_tick(),
+                    state_.metadata().first_published_tick()};
 }
 
 Overview Gateway::overview() const {
@@ -452,6 +457,7 @@ Overview Gateway::overview() const {
                     .rebound_queries = queries_.rebound(),
                     .origin = state_.metadata().origin,
                     .store_count = state_.metadata().stores.size()};
+  overview.first_tick = state_.metadata().first_published_tick();
   for (const Manifest& kept : state_.metadata().kept) overview.kept.emplace_back(kept.tick, kept.bytes());
   if (status_.replicas > 1 && !schedule.layouts().empty())
     overview.unprotected_shards = count_unpaired(*schedule.layouts().front().shards);

@@ -25,9 +25,11 @@ struct StreamHead {
   Tick announced = kNoTick;
   /// No tick will follow `published`.
   bool finished = false;
-  /// A branch has no records of earlier ticks.
+  /// These ticks are as RunMetadata gives them.
   Tick first_tick = 0;
   RunId run{};
+  Tick first_recorded_tick = 0;
+  Tick first_published_tick = 0;
 
   friend bool operator==(const StreamHead&, const StreamHead&) = default;
 };

@@ -43,6 +43,7 @@ struct Overview {
   u64 waiting_queries = 0;
   Rebindings rebound_queries;
   std::optional<Origin> origin;
+  Tick first_tick = 0;  ///< see RunMetadata::first_published_tick()
   std::size_t store_count = 0;
   /// The tick and the bytes of each checkpoint that is kept for going back to.
   std::vector<std::pair<Tick, u64>> kept;

@@ -14,7 +14,6 @@ namespace {
 /// Bounds the fingerprints that are kept for a run that never saves. An error in the replay of an older tick shows in
 /// the later ticks.
 constexpr std::size_t kMostOriginals = 32'768;
-constexpr std::size_t kMostReasons = 512;
 /// No header of a request can hold a line break.
 constexpr std::string_view kPlannedKey = "\nplanned ";
 
@@ -79,6 +78,26 @@ std::vector<const Manifest*> RunMetadata::checkpoints() const {
   return all;
 }
 
+Tick RunMetadata::first_recorded_tick() const {
+  return first_tick() - (is_amended() ? origin->superseded.back().inherited_records : 0);
+}
+
+Tick RunMetadata::first_published_tick() const {
+  if (!is_amended()) return first_tick();
+  return std::min(first_recorded_tick(), origin->superseded.back().branched_from.value_or(kNoTick) + 1);
+}
+
+std::vector<ChunkRef> Past::chunks() const {
+  std::vector<ChunkRef> all;
+  for (const Manifest& manifest : kept) {
+    for (const CheckpointChunk& chunk : manifest.chunks) {
+      if (chunk.ref.size > 0) all.push_back(chunk.ref);
+    }
+  }
+  for (const ArchiveRef& archive : archives) all.push_back(archive.chunk);
+  return all;
+}
+
 Witnessed Witnessed::within(const Witnessed& other) const {
   return {std::min(saved_tick, other.saved_tick), std::min(inputs, other.inputs),
           std::min(seal_limit, other.seal_limit), std::min(checkpoint, other.checkpoint)};
@@ -119,6 +138,10 @@ std::vector<Input> RunState::inputs_to_come() const {
                        is_planned);
   std::ranges::copy(metadata_.planned_inputs, std::back_inserter(inputs));
   return inputs;
+}
+
+Tick RunState::last_possible_tick() const {
+  return std::max(highest_runnable(), std::min(metadata_.seal_limit, metadata_.overflowed_tick.tick) - 1);
 }
 
 Author RunState::author_of(LogIndex index) const {
@@ -256,7 +279,7 @@ void RunState::retain(const Retention& retention) {
 void RunState::remember(const RefusedInput& refused) {
   std::vector<RefusedInput>& all = metadata_.refused_inputs;
   all.push_back(refused);
-  if (all.size() > kMostReasons) all.rbegin()[kMostReasons].reason = std::string();
+  if (all.size() > RefusedInput::kMostReasons) all.rbegin()[RefusedInput::kMostReasons].reason = std::string();
 }
 
 void RunState::rehome(const Rehome& rehome) {

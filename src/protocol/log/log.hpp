@@ -165,6 +165,8 @@ struct RefusedInput {
   bool is_invalid = false;
   /// The books keep this only for the latest few.
   std::string reason;
+
+  static constexpr std::size_t kMostReasons = 512;
 };
 
 /// How many generations in a row have lost a worker on their way to this tick, which none has published.
@@ -222,6 +224,14 @@ struct ManifestPart {
   std::vector<CheckpointChunk> chunks;
 };
 
+/// Where an input stood until an amendment dropped it. It returns there if it is added again.
+struct Vacancy {
+  Tick tick = 0;
+  /// Among the inputs and the vacancies of its tick.
+  u64 place = 0;
+  u64 hash = 0;  ///< of what its JSON means
+};
+
 /// A run whose place has been taken by one with amended inputs.
 struct Superseded {
   RunId run{};
@@ -231,6 +241,12 @@ struct Superseded {
   Tick last_tick = kNoTick;
   /// The hash of the request, by which a repetition is known.
   u64 amendment = 0;
+  /// The tick from which it, or the run that it came of by amendments, had branched.
+  std::optional<Tick> branched_from = {};
+  /// Its successor has its records of so many ticks, up to that of the origin.
+  Tick inherited_records = 0;
+  /// Only the last run's are kept, and they include those of the earlier ones. They ascend by tick and place.
+  std::vector<Vacancy> vacancies = {};
 };
 
 /// The tick of another run from which this one has branched.
@@ -239,6 +255,9 @@ struct Origin {
   Tick tick = kNoTick;
   /// Oldest first. Unless it is empty, it ends with `run`.
   std::vector<Superseded> superseded = {};
+  /// That of the last input which it had bound live, if that is after `tick`. This run binds none earlier, or the two
+  /// would swap.
+  Tick last_input_tick = kNoTick;
 };
 
 /// What a run is given before its first generation. With an origin, the Manifest of that tick follows in the same
@@ -252,6 +271,16 @@ struct Founding {
   std::vector<Build> builds;
   /// The origin's. Their keys keep their answers.
   std::vector<RefusedInput> refused_inputs;
+};
+
+/// What an amended run takes over from before its origin's tick. Both lists are oldest first.
+struct Past {
+  std::vector<Manifest> kept;
+  /// They hold only records, of epoch 0 and generation 0.
+  std::vector<ArchiveRef> archives;
+
+  /// Those that have bytes.
+  std::vector<ChunkRef> chunks() const;
 };
 
 /// Keeps the saved checkpoint for going back to, and gives up older ones to make room for it.
@@ -351,6 +380,10 @@ struct RunMetadata {
   /// The first tick that this run publishes.
   Tick first_tick() const { return origin ? origin->tick + 1 : 0; }
   bool is_amended() const { return origin && !origin->superseded.empty(); }
+  /// The first of which it has a record, whether its own or inherited.
+  Tick first_recorded_tick() const;
+  /// The first that it, or any run that it supersedes, has published.
+  Tick first_published_tick() const;
 };
 
 /// Of the records in this entry and before it, a forced build has withdrawn those after the returned tick.
@@ -415,6 +448,8 @@ class RunState {
   Tick last_reachable_tick() const { return std::min(schedule_.horizon(), metadata_.overflowed_tick.tick) - 1; }
   /// The highest tick that any generation has been able to publish. A client may have seen it, even without a record.
   Tick highest_runnable() const { return std::max(metadata_.replay_through, last_reachable_tick()); }
+  /// The same, even if etcd has lost later entries. It changes far less often.
+  Tick last_possible_tick() const;
   /// What will have been witnessed once position() is.
   Witnessed facts() const { return {saved_tick(), schedule_.inputs().size(), metadata_.seal_limit, saved_order()}; }
   std::span<const Input> witnessed_inputs() const {

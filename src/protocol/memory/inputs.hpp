@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "protocol/log/schedule.hpp"
+#include "protocol/log/log.hpp"
 #include "protocol/memory/margins.hpp"
 #include "tickgrid/kernel.hpp"
 
@@ -13,7 +13,8 @@ namespace tickgrid::protocol {
 /// However much memory the workers have, etcd, the coordinators and the gateways hold the whole input log too.
 inline constexpr u64 kMostInputLogBytes = 16 * MiB;
 
-inline u64 logged_bytes(const Input& input) { return input.key.size() + input.json.size(); }
+/// An input weighs the same in a run that inherits it, whatever key it has there.
+inline u64 logged_bytes(const Input& input) { return clients_key(input).size() + input.json.size(); }
 
 /// The memory that an input takes in one worker: the input itself, and what the model stores of it.
 inline u64 input_memory_bytes(const Input& input) {

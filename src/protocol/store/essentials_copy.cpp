@@ -49,7 +49,7 @@ void EssentialsCopy::handle(const PieceReply& piece) {
 
 void EssentialsCopy::advance(Instant now) {
   const bool is_done = holds_target_ && !is_news(target_.witness);
-  if (is_done || heard_.witness.essentials == target_.witness.essentials) aim_at_heard();
+  if (is_done || heard_.witness.essentials.chains() == target_.witness.essentials.chains()) aim_at_heard();
   has_changed_ |= files_.take_change();
   if (witnessed_ && files_.is_loaded() && std::exchange(has_changed_, false)) take_stock(now);
   files_.advance(now);

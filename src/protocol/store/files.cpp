@@ -18,6 +18,8 @@ constexpr Magic kWitnessMagic{'T', 'G', '-', 'W', 'I', 'T', 'N', 'S'};
 constexpr std::size_t kPositionOffset = sizeof(Magic) + sizeof(u64);
 constexpr std::size_t kProvenanceOffset = kPositionOffset + sizeof(LogPosition);
 constexpr std::size_t kEssentialsOffset = kProvenanceOffset + sizeof(Provenance);
+constexpr std::size_t kPlainEssentialsBytes = offsetof(Essentials, refusals);
+constexpr u64 kVersionOfWholeEssentials = 15;
 
 struct ChunkHeader {
   Magic magic = kChunkMagic;
@@ -86,19 +88,22 @@ std::string chunk_file_damage(const ChunkKey& key, std::span<const std::byte> fi
 }
 
 Bytes witness_file(LogPosition position, Provenance provenance, const Essentials& essentials) {
+  const bool is_plain = essentials == essentials.plain();
   Buffer file;
   file.append_value(kWitnessMagic);
-  file.append_value(u64{kPlainStorageVersion});
+  file.append_value(is_plain ? u64{kPlainStorageVersion} : kVersionOfWholeEssentials);
   file.append_value(position);
   file.append_value(provenance);
-  if (essentials != Essentials{}) file.append_value(essentials);
+  if (essentials != Essentials{})
+    file.append(std::as_bytes(std::span(&essentials, 1)).first(is_plain ? kPlainEssentialsBytes : sizeof essentials));
   file.append_value(hash_bytes(file.span()));
   return file.share();
 }
 
 std::optional<LogPosition> parse_witness_file(std::span<const std::byte> file) {
   constexpr std::size_t kLeastBytes = kEssentialsOffset + sizeof(u64);
-  if (file.size() != kLeastBytes && file.size() != kLeastBytes + sizeof(Essentials)) return std::nullopt;
+  constexpr std::array kSizes{kLeastBytes, kLeastBytes + kPlainEssentialsBytes, kLeastBytes + sizeof(Essentials)};
+  if (std::ranges::count(kSizes, file.size()) == 0) return std::nullopt;
   if (read_value<Magic>(file.data()) != kWitnessMagic) return std::nullopt;
   if (!can_read_storage(version_of_witness_file(file).value_or(0))) return std::nullopt;
   return read_value<LogPosition>(file.data() + kPositionOffset);
@@ -110,8 +115,12 @@ std::optional<Provenance> provenance_in_witness_file(std::span<const std::byte> 
 }
 
 Essentials essentials_in_witness_file(std::span<const std::byte> file) {
-  if (file.size() < kEssentialsOffset + sizeof(Essentials)) return {};
-  return read_value<Essentials>(file.data() + kEssentialsOffset);
+  Essentials essentials;
+  if (file.size() < kEssentialsOffset + kPlainEssentialsBytes) return essentials;
+  const bool is_plain = file.size() < kEssentialsOffset + sizeof essentials;
+  std::ranges::copy(file.subspan(kEssentialsOffset, is_plain ? kPlainEssentialsBytes : sizeof essentials),
+                    std::as_writable_bytes(std::span(&essentials, 1)).begin());
+  return essentials;
 }
 
 std::optional<u64> version_of_witness_file(std::span<const std::byte> file) {

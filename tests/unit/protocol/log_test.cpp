@@ -166,6 +166,8 @@ TEST(Codec, AValueIsWrittenInTheLowestVersionThatHoldsIt) {
   EXPECT_EQ(paused.front(), 11);
   EXPECT_TRUE(decode<Beginning>(paused).is_paused);
   EXPECT_FALSE(decode<Beginning>(encode(Beginning{})).is_paused);
+  EXPECT_EQ(paused, "\x0b\x93\x92\x90\x90\x90\xc3");
+  EXPECT_EQ(encode(Beginning{.past = {.kept = {Manifest{}}}}).front(), 15);
   EXPECT_EQ(encode(Input{}).front(), 10);
   const std::string condensed = encode(Input{.body_hash = 5});
   EXPECT_EQ(condensed.front(), 12);

@@ -39,12 +39,9 @@ CommandReply repeat(Tick tick, bool is_same_input) {
   return {.outcome = Outcome::conflict, .detail = "this Idempotency-Key was used for another input"};
 }
 
-/// A run that takes another's place binds no input before one which that had acknowledged.
+/// A run that goes on from another's present binds no input before one which that had acknowledged.
 Tick last_inherited_tick(const RunMetadata& metadata) {
-  if (!metadata.is_amended()) return 0;
-  const auto newest_first = metadata.planned_inputs | std::views::reverse;
-  const auto last = std::ranges::find_if(newest_first, [](const Input& one) { return !clients_key(one).empty(); });
-  return last != newest_first.end() ? last->tick : 0;
+  return metadata.origin ? metadata.origin->last_input_tick : kNoTick;
 }
 
 /// Whether refusals are piling up in etcd, because the stores take no archive of the log.

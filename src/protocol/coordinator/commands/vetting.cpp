@@ -190,6 +190,10 @@ class Vetting {
     tried_.assign(ignitions.begin(), ignitions.end());
   }
 
+  /// One that an earlier run has taken, and for which the room allows already.
+  void inherit(const Input& input) { grid::add_input(*model_, input.json, input.tick); }
+  void expect(std::span<const Input> later) { later_ = later; }
+
   std::unique_ptr<Kernel> take_model() { return std::move(model_); }
   const std::vector<Reservation>& reservations() const { return reservations_; }
 
@@ -402,6 +406,46 @@ VettedBatch vet(const Kernel& model, std::span<const Input> inputs, const InputB
     batch.model = std::move(newest);
     return batch;
   }
+}
+
+InputBudget input_budget_of(MemoryBudget worker, u32 workers, std::span<const Input> inputs,
+                            std::span<const RangeLoad> grid) {
+  const InputWeight weight = PlannedInputScale().weigh(inputs);
+  worker.set_aside_for_inputs(weight.memory_bytes);
+  u64 grid_bytes = 0;
+  for (const RangeLoad& piece : grid) grid_bytes += piece.bytes;
+  const u64 each_bytes = worker.capacity_bytes();
+  const std::vector capacities(workers, partition::WorkerCapacity{.capacity_bytes = each_bytes});
+  const u64 beside_tiles = most_input_memory(weight.memory_bytes, minus(each_bytes, grid_bytes / workers));
+  return {.log_bytes = minus(kMostInputLogBytes, weight.log_bytes),
+          .input_memory_bytes = weight.memory_bytes,
+          .most_input_memory_bytes = std::min(worker.most_input_bytes(), beside_tiles),
+          .capacity_bytes = workers * each_bytes,
+          .free_bytes = partition::MemoryFit(double(grid_bytes), capacities).free_bytes(),
+          .workers = workers,
+          .growth_bytes = minus(kMostGrowthFactor * workers * each_bytes, grid_bytes),
+          .held = std::make_shared<const partition::LoadMap>(grid)};
+}
+
+void vet_planned(const Kernel& bare, std::span<const Input> inputs, const std::vector<bool>& is_new,
+                 const InputBudget& room) {
+  // A later launch may have more ticks.
+  constexpr Tick kLastTick = std::numeric_limits<std::int32_t>::max();
+  const Sandbox none;
+  const Enclosures no_enclosures;
+  Vetting vetting(bare, {}, room, kLastTick, none, no_enclosures);
+  std::optional<Tick> first_new;
+  for (std::size_t n = 0; n < inputs.size(); ++n) {
+    if (!is_new[n]) {
+      vetting.inherit(inputs[n]);
+      continue;
+    }
+    if (!first_new) first_new = inputs[n].tick;
+    vetting.expect(inputs.subspan(n + 1));
+    if (const auto refusal = take_all(vetting, inputs.subspan(n, 1), no_enclosures).front())
+      throw UserError(fmt::format("the input of tick {}: {}", inputs[n].tick, refusal->detail));
+  }
+  if (first_new) look_ahead(*vetting.take_model(), *first_new, kLastTick, room);
 }
 
 }  // namespace tickgrid::protocol

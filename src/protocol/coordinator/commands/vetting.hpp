@@ -58,4 +58,13 @@ struct VettedBatch {
 VettedBatch vet(const Kernel& model, std::span<const Input> inputs, const InputBudget& room, Tick last_tick,
                 const Sandbox& sandbox = {}, const Enclosures& enclosures = {}, std::span<const Input> later = {});
 
+/// For a run that has yet to begin, with these inputs, on so many workers that are all alike and hold this grid.
+InputBudget input_budget_of(MemoryBudget worker, u32 workers, std::span<const Input> inputs,
+                            std::span<const RangeLoad> grid);
+
+/// Tries those of a run's planned inputs that are new, each as vet() would if it came in time. Throws a UserError that
+/// says why one is refused. The model may crash, so call it in a sandbox.
+void vet_planned(const Kernel& bare, std::span<const Input> inputs, const std::vector<bool>& is_new,
+                 const InputBudget& room);
+
 }  // namespace tickgrid::protocol

@@ -122,7 +122,7 @@ void ChunkPlacement::revise_assignments() {
               .dead_before = order ? order->id : version,
               .inspection = nothing_.inspection,
               .run = context_.log.run()};
-  if (context_.awaits_founding()) nothing_.live.push_back(kFoundingOrder);
+  if (context_.awaits_founding()) nothing_.live = founding_orders(*context_.options.beginning);
   for (const GivenUp& lost : metadata.given_up) {
     if (lost.tick > metadata.witnessed.saved_tick) nothing_.live.push_back(lost.order);
   }

@@ -2,6 +2,7 @@
 
 #include "base/hash.hpp"
 #include "protocol/codec.hpp"
+#include "protocol/excerpt.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -48,6 +49,45 @@ void EssentialsSource::follow_log() {
   if (std::exchange(history_version_, version) != version)
     newest_.history = extend(0, encode(History{metadata.archives, metadata.builds, metadata.origin, metadata.kept}));
   follow_manifests();
+  // The run's own build could not read a witness that has the rest.
+  if (context_.awaits_upgrade()) return;
+  follow_refusals();
+  follow_records();
+  newest_.last_possible_tick = context_.state().last_possible_tick();
+  newest_.is_paused = is_paused(metadata) ? 1 : 0;
+}
+
+/// Once the log begins to forget their reasons, all are left out, so that the chain only grows again.
+void EssentialsSource::follow_refusals() {
+  const std::span<const RefusedInput> all = context_.metadata().refused_inputs;
+  const bool has_reasons = all.size() <= RefusedInput::kMostReasons;
+  if (!has_reasons && refusals_ <= RefusedInput::kMostReasons) newest_.refusals = refusals_ = 0;
+  std::string text;
+  for (const RefusedInput& one : all.subspan(std::exchange(refusals_, all.size())))
+    text += pack(RefusedInput{.hash = one.hash, .is_invalid = one.is_invalid, .reason = has_reasons ? one.reason : ""});
+  if (!text.empty()) newest_.refusals = extend(newest_.refusals, text);
+}
+
+void EssentialsSource::follow_records() {
+  const RunMetadata& metadata = context_.metadata();
+  const Tick first = metadata.archives.empty() ? metadata.first_tick()
+                                               : last_standing_tick(metadata.builds, metadata.archives.back()) + 1;
+  const Tick last = context_.state().saved_tick();
+  if (first != first_record_ || end_of_records_ > std::max(first, last + 1)) {
+    newest_.records = 0;
+    first_record_ = end_of_records_ = first;
+  }
+  if (end_of_records_ > last) return;
+  std::string text;
+  for (const StoredLog::Link& link : context_.log.links()) {
+    for (const TickRecord& record : standing_records(metadata.builds, link.entry)) {
+      if (record.tick < end_of_records_ || record.tick > last) continue;
+      text += pack(record);
+      end_of_records_ = record.tick + 1;
+    }
+  }
+  end_of_records_ = last + 1;
+  newest_.records = extend(newest_.records, text);
 }
 
 /// All the planned inputs come first, whether or not they are scheduled yet, so the chain only ever grows.
@@ -84,7 +124,9 @@ bool EssentialsSource::keeps_catalogue(const StoreHeartbeat& heartbeat) const {
 
 Essentials EssentialsSource::for_store(const StoreHeartbeat& heartbeat) const {
   if (keeps_catalogue(heartbeat)) return newest_;
-  return {.inputs = newest_.inputs, .lineage = newest_.lineage, .saved_tick = newest_.saved_tick};
+  Essentials few = newest_;
+  few.history = few.saved = few.previous = few.records = 0;
+  return few;
 }
 
 bool EssentialsSource::is_wanting(const StoreHeartbeat& heartbeat) const {

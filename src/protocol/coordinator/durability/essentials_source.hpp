@@ -29,6 +29,8 @@ class EssentialsSource {
   u64 extend(u64 last, std::string_view text);
   void follow_inputs();
   void follow_manifests();
+  void follow_refusals();
+  void follow_records();
   void recruit_keepers();
   void answer_requests();
 
@@ -39,6 +41,9 @@ class EssentialsSource {
   std::optional<Lineage> lineage_;
   std::optional<std::pair<std::size_t, LogIndex>> history_version_;
   std::map<LogIndex, u64> manifests_;
+  std::size_t refusals_ = 0;
+  Tick first_record_ = 0;
+  Tick end_of_records_ = 0;
 
   /// A store may be a few entries behind, so pieces that are out of date last for a while.
   Pieces pieces_;

@@ -11,11 +11,33 @@ namespace {
 constexpr u64 kEnoughBatchBytes = 64 * MiB;
 constexpr Duration kReadAgainAfter = 1s;
 
+/// Oldest first.
+std::vector<const Manifest*> checkpoints_of(const Beginning& beginning) {
+  std::vector<const Manifest*> all;
+  for (const Manifest& kept : beginning.past.kept) all.push_back(&kept);
+  if (beginning.checkpoint) all.push_back(&*beginning.checkpoint);
+  return all;
+}
+
 }  // namespace
 
-std::span<const CheckpointChunk> Founder::remaining() const {
-  const std::optional<Manifest>& checkpoint = context_.options.beginning->checkpoint;
-  return checkpoint ? std::span(checkpoint->chunks).subspan(stored_.size()) : std::span<const CheckpointChunk>{};
+std::vector<LogIndex> founding_orders(const Beginning& beginning) {
+  std::vector<LogIndex> orders{LogIndex{1}};
+  while (orders.size() <= beginning.past.kept.size()) orders.push_back(successor(orders.back()));
+  return orders;
+}
+
+Founder::Founder(const LeaderContext& context) : context_(context), reading_(context.effects) {
+  if (!context.awaits_founding()) return;
+  const Beginning& beginning = *context.options.beginning;
+  const std::vector<LogIndex> orders = founding_orders(beginning);
+  for (auto order = orders.begin(); const Manifest* checkpoint : checkpoints_of(beginning)) {
+    for (u32 part = 0; const CheckpointChunk& chunk : checkpoint->chunks)
+      copies_.push_back({chunk.ref, {.entry = *order, .part = part++}});
+    ++order;
+  }
+  for (u32 part = 0; const ArchiveRef& archive : beginning.past.archives)
+    copies_.push_back({archive.chunk, {.kind = ChunkName::Kind::archive, .entry = orders.front(), .part = part++}});
 }
 
 void Founder::handle(Instant now, const ChunkAck& ack) {
@@ -53,8 +75,8 @@ Instant Founder::advance(Instant now) {
 
 void Founder::read_batch() {
   std::vector<ChunkRef> refs;
-  for (u64 bytes = 0; const CheckpointChunk& chunk : remaining()) {
-    bytes += refs.emplace_back(chunk.ref).size;
+  for (u64 bytes = 0; const Copy& copy : remaining()) {
+    bytes += refs.emplace_back(copy.source).size;
     if (bytes >= kEnoughBatchBytes) break;
   }
   reading_.start(serial_job("read_snapshot", [refs = std::move(refs), read = context_.options.read_first_chunk] {
@@ -81,22 +103,26 @@ void Founder::handle(Instant now, JobOutput& output) {
   progressed_at_ = now;
   for (Bytes& bytes : batch->chunks) {
     const auto number = u32(stored_.size() + uploading_.size());
-    CheckpointChunk chunk = remaining()[uploading_.size()];
-    chunk.ref.name = {.entry = kFoundingOrder, .part = number};
-    chunk.ref.stores.clear();
+    const Copy& copy = copies_[number];
+    ChunkRef chunk{copy.name, copy.source.size, copy.source.hash};
     if (!bytes.empty()) {
       const Copyset& copyset = copysets[number % copysets.size()];
-      for (const StoreLocation& store : copyset) chunk.ref.stores.push_back(store.id);
-      uploader_.add(chunk.ref, std::move(bytes), copyset);
+      for (const StoreLocation& store : copyset) chunk.stores.push_back(store.id);
+      uploader_.add(chunk, std::move(bytes), copyset);
     }
     uploading_.push_back(std::move(chunk));
   }
 }
 
 void Founder::propose(Entry& entry) {
-  if (!context_.awaits_founding() || !remaining().empty() || !can_form_copyset(context_)) return;
-  if (!context_.options.beginning_error.empty()) return;
-  const auto& [founding, checkpoint, is_paused] = *context_.options.beginning;
+  if (!context_.awaits_founding() || !context_.options.beginning_error.empty()) return;
+  if (successor(context_.state().position().index) < founding_orders(*context_.options.beginning).back()) {
+    // It changes nothing, and only uses up an entry's index.
+    entry.metadata.emplace_back(Replay{});
+    return;
+  }
+  if (!remaining().empty() || !can_form_copyset(context_)) return;
+  const auto& [founding, checkpoint, is_paused, past] = *context_.options.beginning;
   entry.metadata.emplace_back(founding);
   // A generation's first tick is sealed as it starts.
   const Tick first_tick = checkpoint ? checkpoint->tick + 1 : 0;
@@ -104,12 +130,30 @@ void Founder::propose(Entry& entry) {
                        [&](const Input& input) { return input.tick <= first_tick; });
   context_.effects.info("founding", fmt::format("the run starts with tick {}, and has {} inputs", first_tick,
                                                 founding.planned_inputs.size()));
-  if (!checkpoint) return;
-  Manifest manifest{kFoundingOrder, checkpoint->tick, checkpoint->summary, stored_};
-  for (CheckpointChunk& chunk : manifest.chunks) assign_missing_copies(context_, chunk.ref);
-  entry.metadata.emplace_back(manifest);
-  if (const auto retention = plan_retention(context_.options, context_.metadata(), manifest))
-    entry.metadata.emplace_back(*retention);
+  if (checkpoint) propose_chunks(entry);
+}
+
+void Founder::propose_chunks(Entry& entry) const {
+  const Beginning& beginning = *context_.options.beginning;
+  auto next_chunk = [this, next = stored_.begin()]() mutable {
+    ChunkRef chunk = *next++;
+    assign_missing_copies(context_, chunk);
+    return chunk;
+  };
+  const std::vector<LogIndex> orders = founding_orders(beginning);
+  for (auto order = orders.begin(); const Manifest* given : checkpoints_of(beginning)) {
+    Manifest manifest{*order++, given->tick, given->summary, given->chunks};
+    for (CheckpointChunk& chunk : manifest.chunks) chunk.ref = next_chunk();
+    entry.metadata.emplace_back(manifest);
+    const std::optional<Retention> retention = order != orders.end()
+                                                   ? Retention{.is_brief = given->is_kept_briefly}
+                                                   : plan_retention(context_.options, context_.metadata(), manifest);
+    if (retention) entry.metadata.emplace_back(*retention);
+  }
+  // No rollback may go back beyond the origin.
+  if (orders.size() > 1) entry.metadata.emplace_back(Previous::released);
+  for (const ArchiveRef& archive : beginning.past.archives)
+    entry.metadata.emplace_back(ArchiveRef{next_chunk(), archive.last_tick});
 }
 
 bool Founder::is_getting_on() const {

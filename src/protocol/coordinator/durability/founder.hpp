@@ -6,14 +6,15 @@
 
 namespace tickgrid::protocol {
 
-/// Names the checkpoint from which a run has branched. No checkpoint can be ordered in the first entry.
-inline constexpr LogIndex kFoundingOrder{1};
+/// The orders that name a beginning's checkpoints, oldest first. They are the log's first entries, in which no other
+/// checkpoint can be ordered.
+std::vector<LogIndex> founding_orders(const Beginning& beginning);
 
 /// Puts a run's Beginning into the log. It first copies the snapshot's chunks to the stores, so that the snapshot's
 /// tick becomes an ordinary saved tick, and the first generation starts as after any rollback.
 class Founder {
  public:
-  explicit Founder(const LeaderContext& context) : context_(context), reading_(context.effects) {}
+  explicit Founder(const LeaderContext& context);
 
   void handle(Instant now, const ChunkAck& ack);
   void handle(Instant now, const LinkBroken& broken) { uploader_.handle(now, broken); }
@@ -35,16 +36,24 @@ class Founder {
     std::string error;
   };
 
-  std::span<const CheckpointChunk> remaining() const;
+  struct Copy {
+    ChunkRef source;
+    ChunkName name;
+  };
+
+  std::span<const Copy> remaining() const { return std::span(copies_).subspan(stored_.size()); }
   void read_batch();
+  void propose_chunks(Entry& entry) const;
 
   const LeaderContext& context_;
   JobHandle reading_;
   Uploader uploader_{1};
-  std::vector<CheckpointChunk> stored_;
+  /// The chunks of each checkpoint in turn, and then the archives.
+  std::vector<Copy> copies_;
+  std::vector<ChunkRef> stored_;
   /// Uploader::counted(), from before the uploader was last cancelled.
   std::vector<SyncedCopy> counted_;
-  std::vector<CheckpointChunk> uploading_;
+  std::vector<ChunkRef> uploading_;
   Instant progressed_at_;
   Instant read_at_ = Instant::min();
   u32 failures_ = 0;

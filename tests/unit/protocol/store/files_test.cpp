@@ -41,5 +41,15 @@ TEST(StoreFiles, AnyFlippedBitOrCutInTheWitnessIsFound) {
   }
 }
 
+TEST(StoreFiles, AWitnessIsInTheOlderFormatUnlessItsEssentialsNeedMore) {
+  const Essentials whole{1, 2, 3, 4, 5, 6, 7, 8, 9, 1};
+  for (const auto& [essentials, version] : {std::pair(whole, 15), std::pair(whole.plain(), 10)}) {
+    const Bytes file = witness_file({LogIndex{9}, 1234}, {}, essentials);
+    EXPECT_TRUE(parse_witness_file(file.span()));
+    EXPECT_EQ(version_of_witness_file(file.span()), version);
+    EXPECT_EQ(essentials_in_witness_file(file.span()), essentials);
+  }
+}
+
 }  // namespace
 }  // namespace tickgrid::store_test
