@@ -51,7 +51,7 @@ Each is marked, so that the default never drops one that an operator has asked f
 A kept chunk is a line in the log's base, and a repair when a store is lost. So a chunk counts as at least 1 MiB, and a checkpoint of over 256 MiB is not kept.
 On Tubbs the nine checkpoints of 5.4 hours took 19 MB for each copy.
 
-A branch has no checkpoint before its origin, so a second amendment that went further back would have replayed from tick 0. The earlier ones are now carried along as files.
+A branch has no checkpoint before its origin, so a second amendment that went further back would have replayed from tick 0. The earlier ones were then carried along as files, and [are now part of the founding](inheritance.md).
 
 ## Clusters
 

@@ -132,10 +132,12 @@ tickgrid deletes old keys but never compacts, because that would affect everybod
 
 A chunk's file starts with 48 bytes: `TG-CHUNK`, the storage version (4), the kind (4), the entry (8), the worker (4), the
 part (4), and the size (8) and hash (8) of the rest. The witness is `TG-WITNS`, the storage version (8), the position's
-index (8) and hash (8), the run's id (8), the entry's author (8), the essentials (48), and the hash of all that (8).
+index (8) and hash (8), the run's id (8), the entry's author (8), the essentials (48 or 80), and the hash of all that (8).
 A witness without essentials is read too. It can contradict a log, but counts as a witness of one only once a leader has sent them.
 
 The essentials are five texts, and then the saved tick (8), or -1. Each text is a chain of pieces, and is named by the hash of its last piece (8), or by 0 if there is none.
+Since version 15 there follow two more texts, the last tick that a client may have seen (8), and 1 if the run is paused (8).
+They are left out while a run awaits its upgrade, and the witness then has version 10.
 A store syncs the pieces, then the witness, and then removes the pieces that it no longer names.
 
 | text | holds | is on |
@@ -144,6 +146,8 @@ A store syncs the pieces, then the witness, and then removes the pieces that it 
 | lineage | a stored `Lineage`: the witnesses' ids, and the author of every entry | every witness |
 | history | a stored `History`: the archives, the builds, the origin and the kept checkpoints | at least seven witnesses, if there are so many |
 | saved, previous | the stored `Manifest` of each checkpoint. Its chunks may have moved since, and are found by name | the same ones |
+| refusals | for each, a size (4) and a stored `RefusedInput`. They have no reasons once there are over 512 | every witness |
+| records | likewise a stored `TickRecord` for each saved tick after the last archive | those that have the history |
 
 ## A snapshot
 
@@ -151,13 +155,16 @@ A store syncs the pieces, then the witness, and then removes the pieces that it 
 | --- | --- |
 | `inputs.jsonl` | the input log, as `GET /v1/inputs` gives it. It may end with inputs that were logged but never acknowledged |
 | `records.jsonl` | the tick records through the snapshot's tick, one on each line |
-| `manifest` | a stored `Excerpt`: the run's id, origin and builds, its inputs, and the checkpoint's `Manifest` |
+| `manifest` | a stored `Excerpt`: the run's id, origin and builds, its inputs, and the checkpoint's `Manifest`. Since version 15, the last tick that a client may have seen, and in an amended one a `Past`, whose chunks are in `chunks/` too |
 | `chunks/` | the files of the checkpoint, as a store has them |
 | `scenario-copy/` | the scenario and its files. If there is a file `ticks`, it overrules the scenario's text, and is no part of the fingerprint. Nor is `edition`, which says [whose defaults its inputs have](fading-winds.md), and is 0 if it is absent |
 | `snapshot.json` | written last: `format` (1), `complete`, `has_every_input`, the number of `inputs`, the `tick` or null, the `run`'s id, its `origin`, the `model`, the `scenario`'s fingerprint, and `files`, with the `bytes` and `xxh3` of each. Its `checksum` is the hash of the same text with an empty one |
 | `unfinished-snapshot` | in place of that while it is being written: the tick |
 
 A branch's `beginning-copy/` has the snapshot's chunks, and `plan`: a line with the hash of the rest, and then a stored `Beginning`.
+Since version 15 that may have a `Past`: kept checkpoints, which the founding names by the entries from 1 on, and archives of records alone, which it names by entry 1.
+`Origin` has gained the tick of the last live input, and `Superseded` the number of inherited records and the places of dropped inputs.
+The file `workers` in the folder of an `up` has their number, threads and bytes of memory, as text.
 
 ## The owner of a folder
 
