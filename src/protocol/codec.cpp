@@ -84,6 +84,8 @@ template <>
 constexpr u32 kLaterVersion<Retention> = 14;
 template <>
 constexpr u32 kLaterVersion<Manifest> = 14;
+template <>
+constexpr u32 kLaterVersion<MetadataChange> = 15;
 
 /// For a struct that has later members, and has gained still more in version 15: how many it had before.
 template <class T>
