@@ -135,8 +135,8 @@ class Run:
                 raise Refused(409, "another run has taken this one's address; make a new Run to follow that")
             if tick is None and status["leader"] is not None and status["tick"] is not None:
                 tick = max(self.min_tick, status["tick"])
-            if tick is not None:
-                tick = max(tick, status.get("first_tick", 0))
+            if tick is not None and status.get("origin"):
+                tick = max(tick, status.get("first_tick", status["origin"]["tick"] + 1))
             if tick is not None and tick > last_tick_in(status):
                 return
             if not why_no_tick(status, tick):
