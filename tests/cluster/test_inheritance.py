@@ -261,3 +261,13 @@ def test_the_old_runs_may_be_kept_on_another_disk(up, scenario, options):
         (Path(other_disk) / "not-mounted").mkdir()
         amend(cluster, drop=[0])
         assert [json.loads(index.read_text())["run"] for index in Path(other_disk).glob("*/*/snapshot.json")] == [old]
+
+
+def test_an_amendment_at_rest_outlives_one_damaged_file(up, scenario, options, tmp_path):
+    cluster = up(scenario, 1, **options)
+    cluster.finish_after(20)
+    succeed("amend", "--dir", cluster.run_dir, "--add", write_inputs(tmp_path / "late", [LATE]))
+    (cluster.run_dir / "beginning-copy/plan").write_text("damaged")
+    cluster = up(scenario, 1, **options)
+    assert cluster.await_status("a verdict", lambda now: now["tick"] or "damaged" in now["reason"])["supersedes"]
+    assert inputs_of(cluster) == [PLANNED[0], LATE, PLANNED[1]]

@@ -13,6 +13,8 @@ namespace fs = std::filesystem;
 
 /// A line with a checksum, and then the encoded Beginning.
 constexpr std::string_view kPlanFile = "plan";
+/// Until an amended run is founded, no store has its inputs, and nobody can give them again.
+constexpr std::string_view kSparePlanFile = "plan-copy";
 /// After an amendment, the plan with which the folder's first run began.
 constexpr std::string_view kFirstPlanFile = "first-plan";
 
@@ -31,6 +33,13 @@ protocol::Beginning read_plan(const Path& path) {
   const std::string_view encoded = std::string_view(file).substr(file.find('\n') + 1);
   if (with_checksum(encoded) != file) throw UserError(fmt::format("{}: is damaged; copy it again", path.string()));
   return protocol::decode<protocol::Beginning>(encoded);
+}
+
+protocol::Beginning read_either_plan(const Path& folder) try {
+  return read_plan(folder / kPlanFile);
+} catch (const UserError&) {
+  if (std::error_code absent; !fs::exists(folder / kSparePlanFile, absent)) throw;
+  return read_plan(folder / kSparePlanFile);
 }
 
 Path first_plan_in(const Path& run_folder) {
@@ -65,6 +74,11 @@ void write_plan(const Path& folder, const protocol::Beginning& beginning) {
   os::replace_file(folder / kPlanFile, with_checksum(protocol::encode(beginning)), os::Durability::durable);
 }
 
+void write_plan_twice(const Path& folder, const protocol::Beginning& beginning) {
+  os::replace_file(folder / kSparePlanFile, with_checksum(protocol::encode(beginning)), os::Durability::durable);
+  write_plan(folder, beginning);
+}
+
 void write_chunk(const Path& folder, const protocol::ChunkRef& chunk, const Bytes& bytes) {
   Buffer file = begin_chunk_file(key_of(chunk), bytes.size());
   file.append(bytes.span());
@@ -95,7 +109,7 @@ void require_same_beginning(const Path& run_folder, const OfferedBeginning& offe
 }
 
 protocol::Beginning read_beginning(const Path& folder) {
-  protocol::Beginning beginning = read_plan(folder / kPlanFile);
+  protocol::Beginning beginning = read_either_plan(folder);
   // Whichever build computed the checkpoint, or the run that is superseded, this one must not pass for it.
   const bool supersedes = beginning.founding.origin && !beginning.founding.origin->superseded.empty();
   if ((beginning.checkpoint || supersedes) && beginning.founding.builds.empty())

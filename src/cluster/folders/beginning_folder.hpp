@@ -28,6 +28,8 @@ void inherit_first_beginning(const Path& run_folder, const Path& folder);
 
 /// The plan comes last, when the chunks are there.
 void write_plan(const Path& folder, const protocol::Beginning& beginning);
+/// For one that is nowhere else.
+void write_plan_twice(const Path& folder, const protocol::Beginning& beginning);
 void write_chunk(const Path& folder, const protocol::ChunkRef& chunk, const Bytes& bytes);
 
 /// These throw a UserError that names the file if it is missing or damaged.

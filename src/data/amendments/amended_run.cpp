@@ -123,7 +123,8 @@ void vet(RunSource& run, const Amendment& amendment, std::optional<cluster::Work
   const InputOrder order = amended_inputs(scenario, old, amendment, Acceptance::accepted);
   const Fork fork = find_fork(run, old, order);
   if (amendment.added.empty()) return;
-  // The new run grows at least as large as the old one is, unless what made that so is dropped.
+  // The new run grows at least as large as the old one is, unless what made that so is dropped. Only a
+  // reader that asks for kAnyTick itself finds the source wanting if the saved tick is not whole.
   const auto grid = amendment.dropped.empty() ? run.excerpt(protocol::kAnyTick - 1).checkpoint : fork.checkpoint;
   in_sandbox(amendment, [&] {
     try_added_inputs(scenario, order, workers.value_or(kAmpleWorkers), grid.value_or(protocol::Manifest{}));

@@ -2,6 +2,7 @@
 
 #include "data/snapshots/snapshot_links.hpp"
 #include "http/formats/views.hpp"
+#include "protocol/store/files.hpp"
 
 namespace tickgrid::data {
 namespace {
@@ -26,7 +27,9 @@ void note_snapshots_folder(const Path& run_folder, const Path& snapshots, const 
 
 void remove_final_link(const Path& folder, const std::string& run) {
   const Path whole = std::filesystem::canonical(folder);
-  for (const Path& holder : {whole, whole.parent_path(), whole.parent_path().parent_path()}) {
+  const bool is_store = std::filesystem::exists(whole / protocol::kWitnessFile);
+  for (const Path& holder :
+       is_store ? std::vector{whole.parent_path(), whole.parent_path().parent_path()} : std::vector{whole}) {
     if (const std::optional<std::string> snapshots = os::read_file(note_in(holder)))
       return remove_all_ends(*snapshots, run);
   }

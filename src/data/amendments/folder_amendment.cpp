@@ -27,7 +27,7 @@ protocol::Superseded amend_folder(const Path& dir, const Amendment& amendment, c
   const protocol::Beginning beginning = beginning_of_branch(amended.excerpt(protocol::kAnyTick), {});
   for (const protocol::ChunkRef& chunk : cluster::chunks_of(beginning))
     cluster::write_chunk(draft.beginning(), chunk, amended.chunk(chunk));
-  cluster::write_plan(draft.beginning(), beginning);
+  cluster::write_plan_twice(draft.beginning(), beginning);
   remove_final_link(dir, http::name_of(log.run));
   draft.commit();
   return amended.superseded();
