@@ -87,6 +87,16 @@ constexpr u32 kLaterVersion<Manifest> = 14;
 template <>
 constexpr u32 kLaterVersion<MetadataChange> = 15;
 
+/// For a struct that has later members, and has gained still more in version 15: how many it had before.
+template <class T>
+constexpr std::size_t kSizeBefore15 = SIZE_MAX;
+template <>
+constexpr std::size_t kSizeBefore15<Beginning> = 3;
+template <>
+constexpr std::size_t kSizeBefore15<Excerpt> = 8;
+template <>
+constexpr std::size_t kSizeBefore15<Origin> = 3;
+
 class Writer {
  public:
   u32 version_needed() const { return version_needed_; }
@@ -133,10 +143,10 @@ class Writer {
   }
 
   template <class T>
-  static std::string later_members(const T& value) {
+  static std::string later_members(const T& value, std::size_t first = kPlainSize<T>) {
     Writer writer;
     boost::pfr::for_each_field(value, [&](const auto& member, std::size_t index) {
-      if (index >= kPlainSize<T>) writer.write(member);
+      if (index >= first) writer.write(member);
     });
     return writer.take();
   }
@@ -149,6 +159,13 @@ class Writer {
         members = kPlainSize<T>;
       } else {
         need_later_version<T>();
+      }
+    }
+    if constexpr (constexpr std::size_t kBefore = kSizeBefore15<T>; kBefore != SIZE_MAX) {
+      if (later_members(value, kBefore) == later_members(T{}, kBefore)) {
+        members = std::min(members, kBefore);
+      } else {
+        version_needed_ = std::max(version_needed_, 15U);
       }
     }
     put(mp_encode_array, members);
@@ -390,6 +407,8 @@ TICKGRID_STORED(LogPosition);
 TICKGRID_STORED(Manifest);
 TICKGRID_STORED(Lineage);
 TICKGRID_STORED(History);
+TICKGRID_STORED(RefusedInput);
+TICKGRID_STORED(TickRecord);
 TICKGRID_STORED(Beginning);
 TICKGRID_STORED(Excerpt);
 
