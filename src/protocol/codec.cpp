@@ -41,6 +41,8 @@ constexpr std::size_t kPlainSize<Commanded> = 5;
 template <>
 constexpr std::size_t kPlainSize<Retirement> = 2;
 template <>
+constexpr std::size_t kPlainSize<WitnessChange> = 0;
+template <>
 constexpr std::size_t kPlainSize<Founding> = 2;
 template <>
 constexpr std::size_t kPlainSize<CheckpointChunk> = 3;
@@ -74,6 +76,8 @@ template <>
 constexpr u32 kLaterVersion<CheckpointOrder> = 13;
 template <>
 constexpr u32 kLaterVersion<Commanded> = 12;
+template <>
+constexpr u32 kLaterVersion<WitnessChange> = 15;
 template <>
 constexpr u32 kLaterVersion<Origin> = 14;
 template <>

@@ -10,9 +10,9 @@
 namespace tickgrid::protocol {
 
 /// Raised with every change to a message. Processes of different versions refuse each other.
-inline constexpr u32 kWireVersion = 20;
+inline constexpr u32 kWireVersion = 21;
 /// Raised with every change to what is kept in etcd or in a chunk.
-inline constexpr u32 kStorageVersion = 14;
+inline constexpr u32 kStorageVersion = 15;
 /// Whatever needs nothing newer is written in this version. So a run that waits for its upgrade is not converted, and
 /// its old build still opens it.
 inline constexpr u32 kPlainStorageVersion = 10;

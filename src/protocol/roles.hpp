@@ -100,7 +100,7 @@ struct CoordinatorOptions {
   std::string refusal_to_begin;
   /// No new run begins until this process has listened for so long for other machines that refuse.
   Duration wait_for_refusals{};
-  /// Nor until it has heard most of this many lasting stores, of which one would have witnessed any earlier run.
+  /// Nor until it has heard this many lasting stores, any of which may be the last to hold an earlier run.
   std::size_t expected_witnesses = 0;
   /// The further lasting stores that the cluster file names, which may join at any time.
   std::size_t later_witnesses = 0;

@@ -15,7 +15,8 @@ constexpr std::size_t witness_quorum(std::size_t witnesses) {
   return majority_of(witnesses) + (witnesses >= 16 ? witnesses / 10 : 0);
 }
 
-/// What a reader counts on. It is less, since entries that the reader lacks may have retired some of the witnesses.
+/// What a reader counts on, and so what must witness a change of the witnesses. It is less, so that a large cluster
+/// that has just lost its quorum can retire the lost stores.
 constexpr std::size_t assured_quorum(std::size_t witnesses) {
   return majority_of(witnesses) + (witnesses >= 20 ? witnesses / 16 : 0);
 }

@@ -120,11 +120,14 @@ class Cluster(LocalCluster):
     def await_state(self, state):
         return self.await_status(f"the run to be {state}", lambda status: status["state"] == state)
 
-    def vouch_for_log(self):
+    def vouch_for_log(self, because=""):
         """Waits until the run asks for the operator's word, and gives it. A store that starts meanwhile voids it."""
 
+        def asks(status):
+            return "`tickgrid trust-log`" in status["reason"] and because in status["reason"]
+
         def is_taken():
-            status = self.await_status("it to ask", lambda now: "`tickgrid trust-log`" in now["reason"])
+            status = self.await_status("it to ask", asks)
             return self.gateway.request("POST", f"/v1/trust-log?roll_call={status['roll_call']}").status == 200
 
         eventually("the word to be taken", is_taken)

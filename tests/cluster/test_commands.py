@@ -31,6 +31,7 @@ def test_a_stop_before_any_worker_has_come_ends_the_launch_and_no_later_one(mach
     heads = ",".join(map(machine_name, range(3)))
     cluster = machines(steady_fire(ENDLESS, radius=30).write(tmp_path), 4, no_workers=heads, tick_ms=20)
     cluster.start(0, 1, 2)
+    cluster.vouch_for_log("a new run waits")
     cluster.await_status("the wait for workers", lambda status: "workers are here" in status["reason"])
     cluster.order("stop")
     assert cluster.gateway.status()["reason"] == "stopped by the operator"

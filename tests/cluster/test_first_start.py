@@ -20,10 +20,10 @@ def assert_no_tick_because(cluster: Machines, reason: str) -> None:
     assert status["tick"] is None
 
 
-def test_new_machines_begin_no_run_while_most_lasting_ones_are_late(
+def test_new_machines_begin_no_run_while_a_lasting_one_is_late(
     machines: Callable[..., Machines], endless: Path
 ) -> None:
-    cluster = machines(endless, 6, tick_ms=20, checkpoint_every=0.2)
+    cluster = machines(endless, 4, tick_ms=20, checkpoint_every=0.2)
     cluster.start(0, 1, 2, 3)
     cluster.await_tick(0, "saved_tick")
     eventually("a witness", (cluster.data(3) / "store/witness").exists)
@@ -33,9 +33,47 @@ def test_new_machines_begin_no_run_while_most_lasting_ones_are_late(
         shutil.rmtree(cluster.data(number))
     (cluster.cluster / "begun").unlink(missing_ok=True)
     cluster.start(0, 1, 2)
-    assert_no_tick_because(cluster, "waits for 4 of the 6 lasting machines")
+    assert_no_tick_because(cluster, "waits for 4 of the 4 lasting machines")
     cluster.start(3)
     assert_no_tick_because(cluster, "etcd has lost")
+
+
+def test_a_run_begins_without_a_lasting_machine_at_the_operators_word(
+    machines: Callable[..., Machines], endless: Path
+) -> None:
+    cluster = machines(endless, 4, tick_ms=20, checkpoint_every=0.2)
+    cluster.start(0, 1, 2)
+    assert_no_tick_because(cluster, "3 are up. If none does, run `tickgrid trust-log`")
+    cluster.vouch_for_log()
+    cluster.await_tick(0, "saved_tick")
+
+
+def test_five_machines_resume_by_themselves_though_one_has_lost_its_disk(
+    machines: Callable[..., Machines], endless: Path
+) -> None:
+    cluster = machines(endless, 5, tick_ms=20, checkpoint_every=0.2, threads=1)
+    cluster.start(*range(5))
+    saved = cluster.await_tick(0, "saved_tick")["saved_tick"]
+    cluster.crash()
+    cluster.forget_disks()
+    shutil.rmtree(cluster.data(1))
+    cluster.start(*range(5))
+    cluster.await_tick(saved + 20, "saved_tick")
+
+
+def test_a_damaged_begun_mark_is_written_anew(machines: Callable[..., Machines], endless: Path) -> None:
+    cluster = machines(endless, 3, tick_ms=20, threads=1)
+    cluster.start(0, 1, 2)
+    mark = cluster.data(2) / "begun"
+    eventually("the mark", mark.exists)
+    cluster.await_tick(0)
+    sound = mark.read_text()
+    cluster.kill(2)
+    shutil.rmtree(cluster.data(2) / "store")
+    mark.write_text(("1" if sound[0] == "0" else "0") + sound[1:])
+    cluster.start(2)
+    eventually("an outcome", lambda: mark.read_text() == sound or cluster.nodes[2].poll() is not None)
+    cluster.check()
 
 
 def test_no_run_begins_while_a_member_has_missed_the_founding_of_etcd(
@@ -59,6 +97,7 @@ def test_no_run_begins_while_a_member_has_missed_the_founding_of_etcd(
     cluster.forget_disks()
     shutil.rmtree(cluster.data(1))
     cluster.start(0, 1, 2)
+    cluster.vouch_for_log("a store is empty")
     cluster.await_tick(saved + 20, "saved_tick")
 
 

@@ -78,6 +78,7 @@ def test_a_store_that_names_nobody_keeps_only_itself_out(crashed):
     crashed.await_status("the store to be named", lambda status: "store 2" in (status.get("reason") or ""))
     assert contents(folder) == before
     folder.rename(folder.with_name("aside"))
+    crashed.vouch_for_log("a store is empty")
     crashed.await_tick(crashed.saved + 50, "saved_tick")
 
 

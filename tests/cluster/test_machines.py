@@ -143,6 +143,7 @@ def test_a_machine_with_an_empty_disk_never_founds_a_second_etcd(machines, endle
     assert not (cluster.data(0) / "etcd" / "member").exists()
     cluster.start(2)
     eventually("it to rejoin", lambda: "votes again" in cluster.said(0))
+    cluster.vouch_for_log("a store is empty")
     assert cluster.await_tick(saved + 20, "saved_tick")["generation"] > 1
     assert_right_so_far(cluster, endless)
 
@@ -162,6 +163,7 @@ def test_an_empty_disk_founds_nothing_beside_members_that_crashed_before_their_f
     log = cluster.data(0) / "logs" / "etcd-0.log"
     eventually("its etcd to start", log.exists)
     assert "ID mismatch" not in log.read_text()
+    cluster.vouch_for_log("a store is empty")
     cluster.await_tick(saved + 20, "saved_tick")
 
 

@@ -199,6 +199,7 @@ def test_machines_that_poll_no_gateway_withdraw_a_final_snapshot_and_stay_for_th
     scenario, shared = steady_fire(ENDLESS, radius=40).write(tmp_path), tmp_path / "shared"
     cluster = machines(scenario, 5, tick_ms=20, threads=1, snapshots=shared, as_large=True, gateways=machine_name(0))
     cluster.start(0, 1, 2, 3)
+    cluster.vouch_for_log("4 are up")
     cluster.await_tick(0)
     eventually("the first machines to see it run", lambda: all((cluster.data(n) / "begun").exists() for n in range(4)))
     eventually("those that poll to see ticks", lambda: all("running" in cluster.said(n) for n in range(3)))

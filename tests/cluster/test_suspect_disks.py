@@ -71,3 +71,8 @@ def restore(cluster: Machines, numbers: list[int], copy: Callable[[str, str], ob
 def test_a_backup_does_not_confirm_the_log_of_a_machine_that_was_away(cluster: Machines, restored: list[int]) -> None:
     restore(cluster, restored)
     assert_waits_for_a_word(cluster, "copies or empty")
+
+
+def test_an_empty_disk_does_not_confirm_the_log_of_a_volume_that_looks_like_the_original(cluster: Machines) -> None:
+    restore(cluster, [0], shutil.copy)
+    assert_waits_for_a_word(cluster, "a store is empty")

@@ -1,6 +1,6 @@
-"""Three stores of seven carry on without the rest, but not if a listed one starts again meanwhile.
+"""Three stores of seven wait for a fourth that can confirm the log, or for the operator's `forget`.
 
-journal/bugs/bug-frozen-leader.md says why a leader may not overlook that.
+journal/changing-the-witnesses.md and journal/bugs/bug-frozen-leader.md say why.
 """
 
 import subprocess

@@ -3,6 +3,7 @@
 #include "checkers/promise.hpp"
 #include "protocol/store/files.hpp"
 #include "protocol/tick_clock.hpp"
+#include "protocol/witness_quorum.hpp"
 
 namespace tickgrid::sim {
 namespace {
@@ -113,7 +114,11 @@ bool Simulation::is_halted_for_lost_stores() {
   const std::vector<StoreLocation> known = witnesses_in(checker_.state().metadata());
   const auto is_lost = [&](const StoreLocation& store) { return cluster_.is_retired(store.id); };
   const std::size_t left = known.size() - std::ranges::count_if(known, is_lost);
-  const bool enough_left = 2 * left > known.size() || (2 * left == known.size() && left >= kCopies);
+  const RunMetadata& metadata = checker_.state().metadata();
+  const auto is_left = [&](const StoreLocation* store) { return !is_lost(*store); };
+  const bool enough_left = left >= assured_quorum(known.size()) &&
+                           std::cmp_greater_equal(std::ranges::count_if(metadata.former_witnesses(), is_left),
+                                                  metadata.witness_change.quorum);
   // Nobody can know that a lost store did not have the last copy of a saved chunk.
   const bool has_cause = !enough_left || (checker_.checkpoint_destroyed &&
                                           std::ranges::any_of(checker_.state().metadata().stores, is_lost));
@@ -124,7 +129,8 @@ bool Simulation::is_halted_for_lost_stores() {
   return kind == too_few_stores || kind == waiting_for_stores || kind == chunk_lost;
 }
 
-/// The stores cannot confirm the log if most are empty, or if one is gone and too many of the rest have lost power.
+/// The stores cannot confirm the log if half are empty once another has lost power, or if one is gone and too many of
+/// the rest have.
 bool Simulation::needs_operators_word() {
   const std::vector<StoreLocation> known = witnesses_in(checker_.state().metadata());
   std::size_t left = 0;
@@ -139,7 +145,10 @@ bool Simulation::needs_operators_word() {
     witnesses += witness != files.end() && parse_witness_file(witness->second.span()) ? 1 : 0;
   }
   const bool may_have_forgotten = 2 * (left - std::min(rebooted, (known.size() - 1) / 2)) < known.size();
-  const bool has_cause = 2 * witnesses < known.size() || (may_have_forgotten && left < known.size());
+  const std::size_t empty = left - witnesses;
+  const bool may_hide_one =
+      empty > 0 && rebooted > empty && witnesses - 1 + assured_quorum(known.size()) <= known.size();
+  const bool has_cause = 2 * witnesses < known.size() || may_hide_one || (may_have_forgotten && left < known.size());
   const gateway::Gateway* gateway = cluster_.posts_of(Role::gateway).front()->gateway;
   return has_cause && gateway != nullptr &&
          gateway->overview().status.reason.text.find("trust-log") != std::string::npos;

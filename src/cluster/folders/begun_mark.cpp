@@ -15,6 +15,10 @@ bool is_there(const Path& mark) {
   return std::filesystem::exists(mark, unreadable);
 }
 
+constexpr std::size_t kRunDigits = 16;
+
+std::string with_checksum(std::string_view run) { return fmt::format("{} {:016x}\n", run, hash_text(run)); }
+
 }  // namespace
 
 Path begun_mark_beside_snapshots(const Path& snapshots, std::string_view cluster) {
@@ -22,14 +26,20 @@ Path begun_mark_beside_snapshots(const Path& snapshots, std::string_view cluster
 }
 
 void write_begun_mark(const Path& mark, const std::string& run, const supervisor::Notify& notify) try {
-  if (is_there(mark)) return;
-  os::replace_file(mark, run, os::Durability::durable);
+  if (is_there(mark) && (run.empty() || !run_in_begun_mark(mark).empty())) return;
+  os::replace_file(mark, with_checksum(run), os::Durability::durable);
 } catch (const UserError& error) {
   // In a shared folder, another machine may have been writing it too.
   if (!is_there(mark)) notify(fmt::format("cannot note that the run has begun: {}", error.what()));
 }
 
-std::string run_in_begun_mark(const Path& mark) { return os::read_file(mark).value_or(""); }
+std::string run_in_begun_mark(const Path& mark) {
+  const std::string text = os::read_file(mark).value_or("");
+  const std::string run = text.substr(0, kRunDigits);
+  // Storage versions before 15 wrote no checksum.
+  const bool is_bare = text.size() == kRunDigits && text.find_first_not_of("0123456789abcdef") == std::string::npos;
+  return is_bare || text == with_checksum(run) ? run : "";
+}
 
 protocol::RunId run_in_begun_marks(std::span<const Path> marks) {
   std::set<u64> runs;

@@ -18,7 +18,7 @@ Path begun_mark_beside_snapshots(const Path& snapshots, std::string_view cluster
 /// nothing.
 void write_begun_mark(const Path& mark, const std::string& run, const supervisor::Notify& notify);
 
-/// Empty if the mark is not there, or names no run.
+/// Empty if the mark is not there, is damaged, or names no run. write_begun_mark() replaces such a one.
 std::string run_in_begun_mark(const Path& mark);
 
 /// The run that the marks name. It is 0 if they name none, or several.

@@ -27,6 +27,8 @@ struct LeaderContext {
   ChunkCopyCounts copy_counts{options.planned_witnesses()};
   /// A worker wants to leave, and the next tick, in which it could hand over some tiles, is far off.
   bool drains_at_rest = false;
+  /// The operator has vouched for the log since the last roll call.
+  bool has_operators_word = false;
   mutable PlannedInputScale planned_inputs{};
 
   const RunState& state() const { return log.state(); }

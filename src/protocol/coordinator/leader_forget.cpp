@@ -53,7 +53,8 @@ std::optional<CommandReply> Leader::forget(Request& request, const Command::Forg
   if (context_.log.appending() || context_.log.writes_confirmed() < request.after_write) return std::nullopt;
   std::set<StoreId> stores;
   const RunMetadata& metadata = context_.metadata();
-  for (const auto* list : {&metadata.stores, &metadata.retired_stores, &metadata.absent_stores}) {
+  for (const auto* list :
+       {&metadata.stores, &metadata.retired_stores, &metadata.absent_stores, &metadata.witness_change.left}) {
     for (const StoreLocation& store : *list) {
       if (std::ranges::count(asked.machines, store.machine) > 0) stores.insert(store.id);
     }

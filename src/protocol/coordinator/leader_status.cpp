@@ -64,8 +64,10 @@ std::vector<Status::AilingStore> ailing_stores(const LeaderContext& context) {
 std::string describe_lost_witnesses(const LeaderContext& context) {
   constexpr std::size_t kMostNamed = 8;
   std::vector<std::string_view> machines;
-  for (const StoreLocation& store : context.metadata().stores) {
-    if (store.is_lasting && context.detector.has_given_up_on(store.id)) machines.push_back(store.machine);
+  for (const auto* list : {&context.metadata().stores, &context.metadata().witness_change.left}) {
+    for (const StoreLocation& store : *list) {
+      if (store.is_lasting && context.detector.has_given_up_on(store.id)) machines.push_back(store.machine);
+    }
   }
   if (machines.empty()) return {};
   if (machines.size() > kMostNamed) {

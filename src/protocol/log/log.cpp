@@ -79,6 +79,16 @@ std::vector<const Manifest*> RunMetadata::checkpoints() const {
   return all;
 }
 
+std::vector<const StoreLocation*> RunMetadata::former_witnesses() const {
+  std::vector<const StoreLocation*> former;
+  if (!witness_change.is_pending()) return former;
+  for (const StoreLocation& store : stores) {
+    if (store.is_lasting && !std::ranges::binary_search(witness_change.joined, store.id)) former.push_back(&store);
+  }
+  for (const StoreLocation& store : witness_change.left) former.push_back(&store);
+  return former;
+}
+
 Witnessed Witnessed::within(const Witnessed& other) const {
   return {std::min(saved_tick, other.saved_tick), std::min(inputs, other.inputs),
           std::min(seal_limit, other.seal_limit), std::min(checkpoint, other.checkpoint)};
@@ -151,6 +161,7 @@ void RunState::apply(const MetadataChange& change) {
                  },
                  [&](const Rehome& move) { rehome(move); },
                  [&](const Retirement& gone) { retire(gone); },
+                 [&](const WitnessChange& witnesses) { metadata_.witness_change = witnesses; },
                  [&](Intent intent) {
                    metadata_.intent = intent;
                    metadata_.promised_rest = kNoTick;
@@ -268,6 +279,10 @@ void RunState::rehome(const Rehome& rehome) {
 }
 
 void RunState::retire(Retirement gone) {
+  if (gone.is_gone_for_good && std::ranges::count(metadata_.former_witnesses(), gone.store, &StoreLocation::id) > 0) {
+    --metadata_.witness_change.quorum;
+    std::erase_if(metadata_.witness_change.left, [&](const StoreLocation& store) { return store.id == gone.store; });
+  }
   std::erase_if(metadata_.absent_stores, [&](const StoreLocation& store) { return store.id == gone.store; });
   if (const auto listed = std::ranges::find(metadata_.stores, gone.store, &StoreLocation::id);
       listed != metadata_.stores.end()) {

@@ -51,6 +51,18 @@ struct Retirement {
   bool may_return = false;
 };
 
+/// How an entry has changed the list of witnesses. A reader of an older log asks the former ones, so nothing counts as
+/// witnessed until enough of those have witnessed that entry. It is then logged again, with a quorum of 0.
+struct WitnessChange {
+  LogIndex entry{};
+  /// How many of the former witnesses it takes. Each that is gone for good can mislead no reader, and lowers this.
+  u64 quorum = 0;
+  std::vector<StoreId> joined;  ///< ascending
+  std::vector<StoreLocation> left;
+
+  bool is_pending() const { return quorum > 0; }
+};
+
 /// What happens to the older of the two checkpoints that are kept.
 enum class Previous : u8 {
   released,  ///< the saved one has all its copies
@@ -264,7 +276,7 @@ struct Retention {
 using MetadataChange =
     std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent, Commanded, Alarm,
                  SealLimit, Replay, Witnessed, Build, Reservation, RefusedInput, FailedAttempts, SlowMachines,
-                 Repartition, OverflowedTick, ManifestPart, Founding, Retention>;
+                 Repartition, OverflowedTick, ManifestPart, Founding, Retention, WitnessChange>;
 
 struct Entry {
   LogIndex index{};
@@ -345,9 +357,12 @@ struct RunMetadata {
   Tick first_in_doubt = Alarm::kNoDoubt;
   /// The lasting stores that are retired, but have neither left nor been forgotten.
   std::vector<StoreLocation> absent_stores;
+  WitnessChange witness_change;
 
   /// All that the stores must hold, each once, newest first.
   std::vector<const Manifest*> checkpoints() const;
+  /// The witnesses before a pending `witness_change`, but for those that are gone for good.
+  std::vector<const StoreLocation*> former_witnesses() const;
   /// The first tick that this run publishes.
   Tick first_tick() const { return origin ? origin->tick + 1 : 0; }
   bool is_amended() const { return origin && !origin->superseded.empty(); }

@@ -125,6 +125,12 @@ void Checker::see_send(const Process& from, const Send& send) {
   if (const auto* heartbeat = std::get_if<StoreHeartbeat>(&send.message)) {
     if (heartbeat->is_current) current_stores_.insert(heartbeat->location.id);
     if (heartbeat->witnessed == LogPosition{}) doubt_disk(heartbeat->location.id);
+    copies_.see_heartbeat(*heartbeat);
+  }
+  if (const auto* upward = std::get_if<ToAggregator>(&send.message); upward && from.name().starts_with("store")) {
+    const std::optional<Message> message = unwrap(upward->message);
+    if (message && std::holds_alternative<StoreHeartbeat>(*message))
+      copies_.see_heartbeat(std::get<StoreHeartbeat>(*message));
   }
 }
 
@@ -196,6 +202,7 @@ void Checker::see_entry(const Entry& entry, const Endpoint& writer) {
                           [](const auto&) {}},
                change);
   }
+  copies_.see_entry(entry);
   reach_.see_log(world_.timeline.now(), state().metadata());
   for (const ScheduleChange& change : entry.schedule) {
     if (const auto* input = std::get_if<Input>(&change))

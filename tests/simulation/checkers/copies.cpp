@@ -35,6 +35,30 @@ CopiesChecker::CopiesChecker(Cluster& cluster, const RunState& log) : cluster_(c
   }
 }
 
+void CopiesChecker::see_entry(const Entry& entry) {
+  for (const MetadataChange& change : entry.metadata) {
+    if (const auto* archive = std::get_if<ArchiveRef>(&change)) homes_[archive->chunk.name] = archive->chunk.stores;
+    if (std::holds_alternative<Manifest>(change) && log_.metadata().saved) {
+      for (const CheckpointChunk& chunk : log_.metadata().saved->chunks) homes_[chunk.ref.name] = chunk.ref.stores;
+    }
+    const auto* rehome = std::get_if<Rehome>(&change);
+    if (rehome == nullptr) continue;
+    for (const auto& [name, stores] : rehome->chunks) {
+      const std::vector<StoreId> before = std::exchange(homes_[name], stores);
+      for (const StoreId store : stores) {
+        if (std::ranges::count(before, store) == 0) unclaimed_[store][name] = entry.index;
+      }
+    }
+  }
+}
+
+void CopiesChecker::see_heartbeat(const StoreHeartbeat& heartbeat) {
+  std::erase_if(unclaimed_[heartbeat.location.id], [&](const auto& given) {
+    return heartbeat.assignment >= given.second &&
+           std::ranges::count(heartbeat.shortfalls, given.first, &Shortfall::name) == 0;
+  });
+}
+
 void CopiesChecker::check_manifest(const Manifest& manifest) const {
   std::vector<Range> ranges;
   for (const CheckpointChunk& chunk : manifest.chunks) {
@@ -65,7 +89,9 @@ bool CopiesChecker::is_surplus(StoreId holder, const std::string& file) const {
   for_each_chunk(log_.metadata(), [&](const ChunkRef& chunk) {
     if (chunk_file_name(key_of(chunk)) == file) stores.insert(chunk.stores.begin(), chunk.stores.end());
   });
-  if (stores.contains(holder)) return false;
+  const bool is_unclaimed =
+      unclaimed_.contains(holder) && unclaimed_.at(holder).contains(parse_chunk_file_name(file)->name);
+  if (stores.contains(holder) && !is_unclaimed) return false;
   std::erase_if(stores, [&](StoreId store) { return !synced_.at(file).contains(store); });
   const std::size_t lasting = std::ranges::count_if(stores, [&](StoreId store) { return cluster_.is_lasting(store); });
   return stores.size() >= kCopies && lasting >= kQuorum;

@@ -11,6 +11,9 @@ class CopiesChecker {
  public:
   CopiesChecker(Cluster& cluster, const RunState& log);
 
+  void see_entry(const Entry& entry);
+  void see_heartbeat(const StoreHeartbeat& heartbeat);
+
   void check_manifest(const Manifest& manifest) const;
   void check_counts(const ChunkRef& chunk) const;
   /// Checks that a quorum of this many stores has witnessed the entry, so that etcd cannot lose it unnoticed.
@@ -39,6 +42,11 @@ class CopiesChecker {
   /// For each file, the stores that have synced it and not removed it. Faults do not show here.
   std::map<std::string, std::set<StoreId>> synced_;
   std::map<StoreId, LogIndex> witnessed_;
+  /// The stores that the log has last listed for each chunk.
+  std::map<ChunkName, std::vector<StoreId>> homes_;
+  /// The entries that have given chunks to stores, until the store says that it holds the chunk. Word that its old file
+  /// is surplus may be on its way to it, so nothing counts on that file before.
+  std::map<StoreId, std::map<ChunkName, LogIndex>> unclaimed_;
   KeptInputsChecker kept_inputs_;
   std::set<std::string> written_off_;
 };

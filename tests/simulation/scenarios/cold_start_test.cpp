@@ -4,6 +4,7 @@
 
 #include "protocol/timing/heartbeats.hpp"
 #include "protocol/timing/recovery.hpp"
+#include "protocol/witness_quorum.hpp"
 #include "scenarios/watched_run.hpp"
 #include "test_model.hpp"
 
@@ -109,18 +110,28 @@ TEST(WideQuorum, NoTickWaitsForAThirdOfTheStores) {
   EXPECT_LT(run.run_ticks(300), 200);
 }
 
-TEST(WideQuorum, ABareMajorityCarriesOnEvenIfTheRestHadAllTheCopies) {
+TEST(WideQuorum, AsManyAsAReaderCountsOnCarryOnEvenIfTheRestHadAllTheCopies) {
   ManyWitnesses run(4);
   ASSERT_TRUE(run.saves_within(10s));
   std::set<u32> lost;
   for (const CheckpointChunk& chunk : run.log().saved->chunks) {
     for (const StoreId store : chunk.ref.stores) lost.insert(raw(store));
   }
-  for (u32 store = 0; lost.size() < (kMachines - 1) / 2; ++store) lost.insert(store);
+  for (u32 store = 0; lost.size() < kMachines - assured_quorum(kMachines); ++store) lost.insert(store);
   run.lose_stores([&](u32 store) { return lost.contains(store); });
   run.world().timeline.run_until(run.now() + kGiveUpOnStoreAfter, [] { return false; });
   EXPECT_TRUE(run.saves_within(5s));
   EXPECT_EQ(run.checker().state().schedule().generation(), Generation{1});
+}
+
+TEST(WideQuorum, FewerWaitForTheRest) {
+  ManyWitnesses run(4);
+  ASSERT_TRUE(run.saves_within(10s));
+  run.lose_stores([](u32 store) { return store + 1 >= assured_quorum(kMachines); });
+  run.world().timeline.run_until(run.now() + kGiveUpOnStoreAfter + 5s, [] { return false; });
+  EXPECT_EQ(run.log().stores.size(), kMachines);
+  EXPECT_THAT(run.cluster().posts_of(Role::gateway).front()->gateway->overview().status.reason.text,
+              testing::HasSubstr("`tickgrid forget`"));
 }
 
 }  // namespace

@@ -45,6 +45,10 @@ class Custody : public testing::Test {
       timeline.run_until(timeline.now() + 10ms, [] { return false; });
     return holds();
   }
+  bool at_first_moment_within(Duration limit, const std::function<bool()>& holds) {
+    Timeline& timeline = simulation_->world().timeline;
+    return timeline.run_until(timeline.now() + limit, holds);
+  }
   void pass(Duration time) {
     within(time, [] { return false; });
   }
@@ -506,6 +510,30 @@ TEST_F(Custody, MostWitnessesAreForgottenOnlyWithTheOperatorsWordForTheLog) {
     ASSERT_TRUE(within(5s, [&] { return answered; }));
     EXPECT_EQ(metadata().stores.size(), trusts_log ? 2U : 5U);
   }
+  expect_to_go_on();
+}
+
+TEST_F(Custody, ARetirementThatTheFormerWitnessesCannotWitnessWaitsForTheOperator) {
+  start(4);
+  destroy(StoreId{3});
+  ASSERT_TRUE(at_first_moment_within(30s, [&] { return !is_listed(StoreId{3}); }));
+  ASSERT_TRUE(metadata().witness_change.is_pending());
+  destroy(StoreId{2});
+  pass(30s);
+  EXPECT_THAT(status().reason.text, testing::HasSubstr("bring back node2, node3, or `tickgrid forget`"));
+  command(Command::Forget{{"node3"}});
+  ASSERT_TRUE(within(5s, [&] { return answered; }));
+  expect_to_go_on();
+}
+
+TEST_F(Custody, HalfOfTheWitnessesGoOnOnceTheRestAreForgotten) {
+  start(6);
+  excuse_lost_checkpoint();
+  for (u32 id = 3; id < 6; ++id) destroy(StoreId{id});
+  pass(30s);
+  EXPECT_EQ(metadata().stores.size(), 6U);
+  command(Command::Forget{{"node3", "node4", "node5"}});
+  ASSERT_TRUE(within(5s, [&] { return answered; }));
   expect_to_go_on();
 }
 

@@ -216,7 +216,9 @@ void ChunkCopyCounts::take(Instant now, const RunMetadata& metadata, const Failu
   obstacle_ = is_held_up ? describe_obstacle(now, metadata.saved->tick, wanted) : "";
   announceable_ = metadata.saved && !is_short ? metadata.saved->order : LogIndex{};
   stranded_.reset();
-  if (is_held_up && is_previous_announced(metadata) && can_load_only_previous()) stranded_ = metadata.saved->order;
+  // A store that a new coordinator has not heard yet is not out of reach.
+  if (is_held_up && detector.has_listened_long_enough() && is_previous_announced(metadata) && can_load_only_previous())
+    stranded_ = metadata.saved->order;
 }
 
 bool ChunkCopyCounts::can_load_only_previous() const {

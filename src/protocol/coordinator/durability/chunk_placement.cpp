@@ -93,12 +93,13 @@ void ChunkPlacement::inspect() {
 void ChunkPlacement::committed(const Entry& entry) {
   const auto bears_on_stores = [](const MetadataChange& change) {
     return !std::holds_alternative<Records>(change) && !std::holds_alternative<SealLimit>(change) &&
-           !std::holds_alternative<Witnessed>(change) && !std::holds_alternative<ManifestPart>(change);
+           !std::holds_alternative<Witnessed>(change) && !std::holds_alternative<ManifestPart>(change) &&
+           !std::holds_alternative<WitnessChange>(change);
   };
   if (has_any<Manifest, Previous, ArchiveRef, Rehome, Retirement>(entry)) list_chunks();
   if (std::ranges::any_of(entry.metadata, bears_on_stores) || find_change<CheckpointOrder>(entry.schedule) != nullptr)
     revise_assignments();
-  if (std::exchange(is_changing_witnesses_, false) || has_any<Rehome, Retirement>(entry)) rearranged_in_ = entry.index;
+  if (has_any<Rehome, Retirement>(entry)) rearranged_in_ = entry.index;
 }
 
 void ChunkPlacement::list_chunks() {
@@ -186,7 +187,6 @@ void ChunkPlacement::enlist(Entry& entry) const {
   }
 }
 
-/// They change one at a time, so that each majority of witnesses overlaps the one before.
 bool ChunkPlacement::change_a_witness(Entry& entry) {
   const FailureDetector& detector = context_.detector;
   const RunMetadata& metadata = context_.metadata();
@@ -198,9 +198,9 @@ bool ChunkPlacement::change_a_witness(Entry& entry) {
            detector.stores().at(store.id).heartbeat.location.is_lasting != store.is_lasting &&
            (!store.is_lasting || can_spare_one);
   });
-  is_changing_witnesses_ = changed != metadata.stores.end() && loss_guard_.is_witnessed(rearranged_in_);
-  if (is_changing_witnesses_) entry.metadata.emplace_back(detector.stores().at(changed->id).heartbeat.location);
-  return is_changing_witnesses_;
+  if (changed == metadata.stores.end() || !loss_guard_.may_change_witnesses()) return false;
+  entry.metadata.emplace_back(detector.stores().at(changed->id).heartbeat.location);
+  return true;
 }
 
 bool ChunkPlacement::is_needed(StoreId store) const {
@@ -313,10 +313,10 @@ void ChunkPlacement::retire(Entry& entry, std::span<const StoreLocation> hosts,
   std::optional<std::set<StoreId>> needed;
   std::vector<StoreLocation> lasting;
   std::ranges::copy_if(hosts, std::back_inserter(lasting), &StoreLocation::is_lasting);
+  const bool may_change_witnesses = loss_guard_.may_change_witnesses();
   // No checkpoint can free the lost stores of their chunks until the rest are a quorum again.
-  const bool is_urgent =
-      lasting.size() >= majority_of(count_witnesses(context_.metadata())) && !loss_guard_.has_witnesses();
-  // Witnesses that leave go one at a time, so that each quorum of witnesses overlaps the one before.
+  const bool is_urgent = may_change_witnesses && lasting.size() >= majority_of(count_witnesses(context_.metadata())) &&
+                         !loss_guard_.has_witnesses();
   bool is_next_turn = loss_guard_.is_witnessed(rearranged_in_);
   for (const StoreLocation& store : context_.metadata().stores) {
     const bool is_silent = detector.has_given_up_on(store.id);
@@ -325,7 +325,7 @@ void ChunkPlacement::retire(Entry& entry, std::span<const StoreLocation> hosts,
     const bool cannot_write = heard != detector.stores().end() && !heard->second.heartbeat.problem.empty();
     const bool is_lost = is_silent || detector.has_dead_disk(store.id) || (is_urgent && cannot_write);
     const bool may_leave = copy_counts_.may_leave(store.id) && is_next_turn;
-    if (!is_lost && !may_leave) continue;
+    if ((!is_lost && !may_leave) || (store.is_lasting && !may_change_witnesses)) continue;
     if (store.is_lasting && lasting.size() < (may_leave ? copies_to_leave_behind(lasting) : kCopies)) continue;
     if (!needed) needed = needed_stores();
     const bool is_in_use = needed->contains(store.id) || (!is_silent && receiving.contains(store.id));
@@ -341,6 +341,7 @@ void ChunkPlacement::retire(Entry& entry, std::span<const StoreLocation> hosts,
 
 /// A store that leaves goes only once it is retired, or a later leader might wait for it as a witness.
 void ChunkPlacement::dismiss(const std::set<StoreId>& receiving) const {
+  if (context_.metadata().witness_change.is_pending()) return;
   for (const auto& [id, heard] : context_.detector.stores()) {
     if (!copy_counts_.may_leave(id) || receiving.contains(id) || !loss_guard_.is_witnessed(rearranged_in_)) continue;
     if (std::ranges::count(context_.metadata().stores, id, &StoreLocation::id) == 0 && !is_needed(id) &&

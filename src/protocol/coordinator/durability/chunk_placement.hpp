@@ -56,9 +56,8 @@ class ChunkPlacement {
   boost::unordered_flat_map<StoreId, std::vector<const ChunkRef*>> chunks_of_;
   /// The round of the census that has been acted on.
   u64 round_ = 0;
-  /// No later entry has rehomed a chunk, retired a store, or changed whether one is a witness.
+  /// No later entry has rehomed a chunk or retired a store.
   LogIndex rearranged_in_;
-  bool is_changing_witnesses_ = false;
 };
 
 }  // namespace tickgrid::protocol

@@ -37,9 +37,43 @@ bool has_witnessed(const LeaderContext& context, StoreId store, LogIndex index) 
          !heard.at(store).heartbeat.lacks_essentials;
 }
 
-/// Whether the log shows that the stores have witnessed it. Until then it is as it should be that they are empty.
-bool was_ever_witnessed(const RunMetadata& metadata) {
-  return metadata.witnessed != Witnessed{} || metadata.highest_recorded != kNoTick;
+/// Whether this holds for as many of the former witnesses as a pending change of their list needs.
+bool holds_for_former_quorum(const RunMetadata& metadata, auto&& holds) {
+  const auto counts = [&](const StoreLocation* store) { return holds(*store); };
+  return std::cmp_greater_equal(std::ranges::count_if(metadata.former_witnesses(), counts),
+                                metadata.witness_change.quorum);
+}
+
+/// How many of the listed witnesses must witness a change of their list.
+std::size_t quorum_for_change(const RunMetadata& metadata) {
+  return std::min(count_witnesses(metadata), assured_quorum(count_witnesses(metadata)));
+}
+
+/// What the entry does to the list of witnesses. It is not pending if it does nothing.
+WitnessChange find_witness_change(const RunState& log, const Entry& entry) {
+  WitnessChange change{.entry = successor(log.position().index)};
+  const std::vector<StoreLocation>& listed = log.metadata().stores;
+  const auto note = [&](StoreId store, bool is_witness) {
+    const auto before = std::ranges::find(listed, store, &StoreLocation::id);
+    const bool was_witness = before != listed.end() && before->is_lasting;
+    if (is_witness && !was_witness) change.joined.push_back(store);
+    if (was_witness && !is_witness) change.left.push_back(*before);
+  };
+  for (const MetadataChange& one : entry.metadata) {
+    if (const auto* store = std::get_if<StoreLocation>(&one)) note(store->id, store->is_lasting);
+    if (const auto* gone = std::get_if<Retirement>(&one)) note(gone->store, false);
+  }
+  std::ranges::sort(change.joined);
+  if (!change.joined.empty() || !change.left.empty()) change.quorum = quorum_for_change(log.metadata());
+  return change;
+}
+
+/// As under `up`. No snapshot of a volume then takes one of them back without the others.
+bool share_a_host(std::span<const StoreLocation> stores) {
+  const auto host = [](const StoreLocation& store) {
+    return std::string_view(store.address).substr(0, store.address.rfind(':'));
+  };
+  return std::ranges::adjacent_find(stores, std::not_equal_to(), host) == stores.end();
 }
 
 }  // namespace
@@ -55,6 +89,7 @@ void LogLossGuard::count_roll() {
 
 void LogLossGuard::call_roll(Instant now) {
   trust_.reopen();
+  context_.has_operators_word = false;
   answered_.clear();
   called_at_ = now;
   roll_call_.number = hash_pair(raw(context_.options.incarnation), now.time_since_epoch().count()) | 1;
@@ -99,10 +134,12 @@ std::size_t LogLossGuard::count_answers(LogIndex witnessed) const {
 
 bool LogLossGuard::take_operators_word(const std::set<StoreId>& lost) {
   count_roll();
-  if (!trust_.is_confirming() || !hears_enough(lost)) return trust_.is_trusted();
-  context_.effects.warn("log_trusted", "the stores cannot confirm the log, and the operator has vouched for it");
-  confirm();
-  return true;
+  if (trust_.is_confirming() && hears_enough(lost)) {
+    context_.effects.warn("log_trusted", "the stores cannot confirm the log, and the operator has vouched for it");
+    confirm();
+  }
+  context_.has_operators_word = trust_.is_trusted();
+  return trust_.is_trusted();
 }
 
 void LogLossGuard::confirm() {
@@ -136,16 +173,24 @@ bool LogLossGuard::hears_enough(const std::set<StoreId>& lost) const {
   return 2 * count_answers(LogIndex{1}) > all || (enough && heard + gone == all);
 }
 
-/// If all are copies, the run has been moved as a whole. Folders that are moved while etcd runs on say nothing of its
-/// disks.
-std::size_t LogLossGuard::count_replaced_disks() const {
-  if (has_watched_etcd_) return 0;
+/// If all are copies, the run has been moved as a whole.
+std::size_t LogLossGuard::count_copies() const {
   const std::size_t copies = count_stores(context_, [&](const StoreLocation& store) {
     const StoreHeartbeat* answer = answer_of(store.id);
     return answer != nullptr && answer->is_copy && answer->witnessed.index != LogIndex{};
   });
-  const std::size_t with_data = count_answers(LogIndex{1});
-  return copies == 0 || copies == with_data ? 0 : copies + count_answers() - with_data;
+  return copies == count_answers(LogIndex{1}) ? 0 : copies;
+}
+
+/// Nothing on a volume shows that it was restored, so an empty disk does not use up the allowance for an old one.
+/// Folders that are replaced while etcd runs on say nothing of its disks.
+std::size_t LogLossGuard::count_suspect_disks(std::size_t may_be_old) const {
+  if (is_refounded()) return may_be_old;
+  if (has_watched_etcd_) return 0;
+  const std::size_t empty = count_answers() - count_answers(LogIndex{1});
+  const std::size_t restored = may_be_old > empty && !share_a_host(context_.metadata().stores) ? 1 : 0;
+  const std::size_t old = std::max(count_copies(), restored);
+  return old == 0 ? 0 : empty + old;
 }
 
 bool LogLossGuard::allows_for_old_disks() const {
@@ -159,13 +204,12 @@ bool LogLossGuard::allows_for_old_disks() const {
   const auto& links = context_.log.links();
   const bool is_older = links.empty() || links.back().entry.stored_hash;
   return outweighs_old_disks(all, is_older ? majority_of(all) : assured_quorum(all), heard, may_be_old,
-                             is_refounded() ? may_be_old : count_replaced_disks());
+                             count_suspect_disks(may_be_old));
 }
 
 /// An empty store agrees with any log, even another run's. The rest must share a store with every majority.
 bool LogLossGuard::has_evidence() const {
-  return !was_ever_witnessed(context_.metadata()) ||
-         2 * count_answers(LogIndex{1}) >= count_witnesses(context_.metadata());
+  return 2 * count_answers(LogIndex{1}) >= count_witnesses(context_.metadata());
 }
 
 bool LogLossGuard::finds_stores_empty() const {
@@ -177,8 +221,11 @@ bool LogLossGuard::finds_stores_empty() const {
 std::string_view LogLossGuard::grounds_for_suspicion() const {
   if (!trust_.is_confirming() || !hears_enough() || allows_for_old_disks()) return {};
   if (is_refounded()) return "etcd was founded again from one disk";
-  const bool are_many = 2 * count_replaced_disks() >= count_witnesses(context_.metadata());
-  return are_many ? "too many of the stores' folders are copies or empty" : "";
+  const std::size_t all = count_witnesses(context_.metadata());
+  const std::size_t empty = count_answers() - count_answers(LogIndex{1});
+  if (const std::size_t copies = has_watched_etcd_ ? 0 : count_copies(); copies > 0 && 2 * (copies + empty) >= all)
+    return "too many of the stores' folders are copies or empty";
+  return count_answers() == all ? "a store is empty, and another may have been restored from a snapshot" : "";
 }
 
 std::vector<u32> LogLossGuard::stores_awaited() const {
@@ -192,12 +239,13 @@ std::vector<u32> LogLossGuard::stores_awaited() const {
 
 bool LogLossGuard::has_witnesses() const {
   const auto usable = [&](const StoreLocation& store) { return context_.detector.is_usable(store); };
-  return trust_.is_trusted() && are_quorum(count_stores(context_, usable), context_.metadata());
+  return trust_.is_trusted() && are_quorum(count_stores(context_, usable), context_.metadata()) &&
+         (is_change_witnessed() || holds_for_former_quorum(context_.metadata(), usable));
 }
 
 bool LogLossGuard::is_witnessed(LogIndex index) const {
   const auto is_witness = [&](const StoreLocation& store) { return has_witnessed(context_, store.id, index); };
-  return are_quorum(count_stores(context_, is_witness), context_.metadata());
+  return are_quorum(count_stores(context_, is_witness), context_.metadata()) && is_change_witnessed();
 }
 
 std::vector<u32> LogLossGuard::stores_behind() const {
@@ -205,6 +253,10 @@ std::vector<u32> LogLossGuard::stores_behind() const {
   if (claims_.empty()) return ids;
   for (const StoreLocation& store : context_.metadata().stores) {
     if (store.is_lasting && !has_witnessed(context_, store.id, claims_.front().entry)) ids.push_back(raw(store.id));
+  }
+  const WitnessChange& change = context_.metadata().witness_change;
+  for (const StoreLocation& store : change.left) {
+    if (!has_witnessed(context_, store.id, change.entry)) ids.push_back(raw(store.id));
   }
   return ids;
 }
@@ -247,7 +299,8 @@ void LogLossGuard::hear(Instant now, const StoreHeartbeat& heartbeat) {
     context_.downlink.send(heartbeat.location.address, RollCall{roll_call_.number, is_awaited});
   // Many answers are counted once in each of the leader's reviews, and not again for each one.
   if (!is_large_cluster(context_.detector, context_.options)) count_roll();
-  if (trust_.is_trusted() && needs_call(now, heartbeat)) call_witness(heartbeat, false);
+  if (trust_.is_trusted() && needs_call(now, heartbeat))
+    call_witness(heartbeat, heartbeat.witnessed.index < std::min(LogIndex{1}, context_.state().position().index));
 }
 
 bool LogLossGuard::needs_call(Instant now, const StoreHeartbeat& heartbeat) const {
@@ -279,7 +332,9 @@ void LogLossGuard::committed(const Entry& entry) {
   essentials_.follow_log();
   note_claims();
   const bool is_news = !claims_.empty() && claims_.back().entry == entry.index;
-  const bool is_urgent = is_news || has_any<Commanded, RefusedInput>(entry);
+  // Stores wait for these before they are listed.
+  const bool opens_list = entry.index == LogIndex{1} || entry.index == context_.metadata().witness_change.entry;
+  const bool is_urgent = is_news || opens_list || has_any<Commanded, RefusedInput>(entry);
   if (is_urgent || has_any<Rehome, Retirement, StoreLocation>(entry)) relied_on_ = entry.index;
   if (is_urgent && trust_.is_trusted()) call_witnesses();
 }
@@ -327,31 +382,40 @@ Witnessed LogLossGuard::witnessed() const {
   return facts;
 }
 
-/// If etcd went back to before they were listed, no leader would know to ask them. So new stores must not make up for a
-/// quorum of the listed ones that cannot witness their coming. And each must be a witness before it is listed, or
-/// after a crash it would pass for one that has lost its disk.
+bool LogLossGuard::is_change_witnessed() const {
+  const LogIndex entry = context_.metadata().witness_change.entry;
+  return holds_for_former_quorum(context_.metadata(),
+                                 [&](const StoreLocation& store) { return has_witnessed(context_, store.id, entry); });
+}
+
+/// Before the first generation a reader waits for every lasting machine, whichever its log lists.
+bool LogLossGuard::may_change_witnesses() const {
+  if (!context_.begun()) return true;
+  const auto usable = [&](const StoreLocation& store) { return context_.detector.is_usable(store); };
+  // The run's own build could not read a WitnessChange.
+  return !context_.awaits_upgrade() && is_change_witnessed() &&
+         count_stores(context_, usable) >= quorum_for_change(context_.metadata());
+}
+
+/// Each must be a witness before it is listed, or after a crash it would pass for one that has lost its disk.
 void LogLossGuard::hold_back_new_stores(Entry& entry) const {
+  if (!has_any<StoreLocation>(entry)) return;
   const std::vector<StoreLocation>& listed = context_.metadata().stores;
-  const auto& detector = context_.detector.stores();
-  const std::size_t able = count_stores(context_, [&](const StoreLocation& store) {
-    return detector.contains(store.id) && detector.at(store.id).heartbeat.problem.empty();
-  });
-  const std::size_t all = count_witnesses(context_.metadata());
-  const bool is_open = (all < kCopies && !context_.begun()) || able >= witness_quorum(all);
+  const bool is_open = may_change_witnesses();
   std::erase_if(entry.metadata, [&](const MetadataChange& change) {
-    // Nor do they count among the three that may carry on without the rest.
-    if (std::holds_alternative<Retirement>(change)) return !is_open && able < kCopies;
     const auto* store = std::get_if<StoreLocation>(&change);
     if (store == nullptr || std::ranges::count(listed, store->id, &StoreLocation::id) > 0) return false;
-    if (detector.contains(store->id) && is_new(detector.at(store->id).heartbeat)) return true;
-    return !is_open || (was_ever_witnessed(context_.metadata()) && !has_witnessed(context_, store->id, LogIndex{1}));
+    return !is_open || !has_witnessed(context_, store->id, LogIndex{1}) ||
+           is_new(context_.detector.stores().at(store->id).heartbeat);
   });
 }
 
 void LogLossGuard::propose(Entry& entry) const {
-  hold_back_new_stores(entry);
-  // Adding a store changes what a majority is, so nothing is declared witnessed in the same entry.
-  if (find_change<StoreLocation>(entry.metadata) != nullptr) return;
+  const WitnessChange& logged = context_.metadata().witness_change;
+  if (WitnessChange change = find_witness_change(context_.state(), entry); change.is_pending() && context_.begun())
+    entry.metadata.emplace_back(std::move(change));
+  else if (logged.is_pending() && is_change_witnessed())
+    entry.metadata.emplace_back(WitnessChange{.entry = logged.entry});
   if (const Witnessed facts = witnessed(); facts != context_.metadata().witnessed) entry.metadata.emplace_back(facts);
 }
 

@@ -37,12 +37,12 @@ class LogLossGuard {
   bool awaits_answers(Instant now) const;
   /// Whether most of the stores that it hears do not answer, so that what it sends does not seem to arrive.
   bool is_unheard() const;
-  /// Trusts the log although the stores that are up may be old or empty. Returns false if they are too few,
-  /// among those that the operator has not declared `lost`.
+  /// Trusts the log although the stores that are up may be old or empty, and lets a new run begin without the rest.
+  /// Returns false if they are too few, among those that the operator has not declared `lost`.
   bool take_operators_word(const std::set<StoreId>& lost = {});
   /// Whether the log is trusted, and enough stores are up to witness more of it.
   bool has_witnesses() const;
-  /// Whether a quorum of the stores has synced a position at or after this entry.
+  /// Whether a quorum of the stores has synced a position at or after this entry, and no WitnessChange holds it up.
   bool is_witnessed(LogIndex index) const;
   /// The ids of the stores that have not synced the oldest entry that still needs witnesses, if there is one.
   std::vector<u32> stores_behind() const;
@@ -57,7 +57,9 @@ class LogLossGuard {
   /// Call when etcd has confirmed a write.
   void confirmed();
   void committed(const Entry& entry);
-  /// Takes out of the entry the changes of stores that must wait for a quorum of the listed ones.
+  /// Whether the next entry may add or retire witnesses. The present ones must be able to witness that.
+  bool may_change_witnesses() const;
+  /// Takes out of the entry the stores that may not be listed yet.
   void hold_back_new_stores(Entry& entry) const;
   /// Adds to the entry what has been witnessed since the last one. The entry must already hold any changes to the list
   /// of stores.
@@ -92,9 +94,11 @@ class LogLossGuard {
   bool is_refounded() const { return context_.etcd.era() != trusted_era_; }
   /// Not while the run awaits its upgrade, since the old build could no longer read the head.
   void record_era();
-  /// Of the stores that have answered, those whose folders are copies or empty. has_evidence() judges if none is a
-  /// copy.
-  std::size_t count_replaced_disks() const;
+  /// Of the stores that have answered, those whose folders are known to be copies.
+  std::size_t count_copies() const;
+  /// How many of those that have answered must be taken for bad, even if they are not a minority.
+  std::size_t count_suspect_disks(std::size_t may_be_old) const;
+  bool is_change_witnessed() const;
   bool allows_for_old_disks() const;
   bool has_evidence() const;
   void confirm();

@@ -2,9 +2,31 @@
 
 #include <fmt/format.h>
 
-#include "protocol/witness_quorum.hpp"
+#include "protocol/coordinator/durability/failure_domains.hpp"
 
 namespace tickgrid::protocol {
+namespace {
+
+/// The stores that are up, and need only witness the log to be listed.
+std::set<StoreId> stores_about_to_be_listed(const LeaderContext& context) {
+  std::set<StoreId> stores;
+  for (const auto& [id, heard] : context.detector.stores()) {
+    if (context.detector.is_prompt(id) && !heard.heartbeat.leaving) stores.insert(id);
+  }
+  for (const StoreLocation& store : context.metadata().stores) stores.erase(store.id);
+  return stores;
+}
+
+/// Of the lasting machines that the run is to start with.
+std::size_t count_present_stores(const LeaderContext& context, const std::set<StoreId>& unlisted) {
+  const std::set<std::string_view> machines(context.options.machines.begin(), context.options.machines.end());
+  return std::ranges::count_if(context.detector.stores(), [&](const auto& heard) {
+    const StoreLocation& store = heard.second.heartbeat.location;
+    return store.is_lasting && (machines.empty() || machines.contains(store.machine)) && !unlisted.contains(store.id);
+  });
+}
+
+}  // namespace
 
 HaltReason find_refusal_to_begin(const LeaderContext& context) {
   for (const auto& [address, question] : context.detector.refusals_to_begin()) {
@@ -16,14 +38,19 @@ HaltReason find_refusal_to_begin(const LeaderContext& context) {
 }
 
 HaltReason wait_before_first_start(const LeaderContext& context) {
+  const std::set<StoreId> unlisted = stores_about_to_be_listed(context);
   const std::size_t expected = context.options.expected_witnesses;
-  const std::size_t heard = std::ranges::count_if(
-      context.detector.stores(), [](const auto& store) { return store.second.heartbeat.location.is_lasting; });
-  if (expected > 0 && heard < majority_of(expected)) {
-    return {HaltReason::Kind::too_few_stores, fmt::format("a new run waits for {} of the {} lasting machines with a "
-                                                          "store, since the rest may hold an earlier one; {} are up",
-                                                          majority_of(expected), expected, heard)};
+  const std::size_t needed = context.has_operators_word ? std::min(expected, majority_of(expected)) : expected;
+  if (const std::size_t present = count_present_stores(context, unlisted); present < needed) {
+    const bool may_vouch = present >= majority_of(expected);
+    return {HaltReason::Kind::too_few_stores,
+            fmt::format("a new run waits for {} of the {} lasting machines with a store, since the rest may hold an "
+                        "earlier one; {} are up{}",
+                        needed, expected, present, may_vouch ? ". If none does, run `tickgrid trust-log`" : "")};
   }
+  if (count_witnesses(context.metadata()) < kQuorum ||
+      (!unlisted.empty() && !context.detector.has_listened_long_enough()))
+    return {HaltReason::Kind::in_progress, "a new run waits for its stores to witness the log"};
   const std::vector<Address> unheard = context.etcd.unheard_members();
   if (!context.options.expects_whole_etcd || unheard.empty()) return {};
   return {HaltReason::Kind::in_progress,
