@@ -257,16 +257,20 @@ TEST_F(Custody, StoresThatCannotLeaveYetHelpToReplaceTheLost) {
   start(6);
   for (const u32 lost : {0U, 1U, 5U}) destroy(StoreId{lost});
   for (const u32 leaver : {3U, 4U}) store(StoreId{leaver}).process.deliver(Terminate{.for_good = true});
-  EXPECT_TRUE(within(60s, [&] { return metadata().stores.size() == kCopies; }));
+  pass(30s);
+  command(Command::Forget{{"node0", "node1", "node5"}});
+  EXPECT_TRUE(within(30s, [&] { return metadata().stores.size() == kCopies; }));
   expect_to_go_on();
 }
 
-TEST_F(Custody, ANewStoreDoesNotKeepTheLostFromBeingRetired) {
+TEST_F(Custody, ANewStoreDoesNotKeepTheLostFromBeingForgotten) {
   start(7, 1, 6);
   for (const u32 lost : {0U, 1U, 5U}) destroy(StoreId{lost});
   pass(5s);
   bring_in(StoreId{6});
-  EXPECT_TRUE(within(60s, [&] { return metadata().stores.size() == 4; }));
+  pass(30s);
+  command(Command::Forget{{"node0", "node1", "node5"}});
+  EXPECT_TRUE(within(30s, [&] { return metadata().stores.size() == 4; }));
   expect_to_go_on();
 }
 
