@@ -136,6 +136,10 @@ index (8) and hash (8), the run's id (8), the entry's author (8), the essentials
 A witness without essentials is read too. It can contradict a log, but counts as a witness of one only once a leader has sent them.
 
 The essentials are five texts, and then the saved tick (8), or -1. Each text is a chain of pieces, and is named by the hash of its last piece (8), or by 0 if there is none.
+Since storage version 15, an entry that adds or retires witnesses of a run that has begun has a `WitnessChange`, and an image ends with the last of them.
+It has that entry's index, how many former witnesses must witness it, the ids that joined and the locations that left. A later one with a quorum of 0 ends it.
+A file `begun` has the run's id, a space, the hash of that id and a line break, both in 16 hexadecimal digits. The bare id of earlier versions is read too.
+
 A store syncs the pieces, then the witness, and then removes the pieces that it no longer names.
 
 | text | holds | is on |

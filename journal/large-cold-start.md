@@ -24,4 +24,4 @@ Stores' folders of that format hold no inputs, so `snapshot --stores` does not m
 `simulate --many-stores --log-loss` turns a minority of 20 to 23 disks back with etcd. `ColdStart` and `WideQuorum` in `custody_tests` run on 40 machines, or on 1,000 with `TICKGRID_THOROUGH=1`.
 Forty real `node`s on one machine were all killed, and 38 started again. They had saved 79 further ticks 18 s later. The build before was still waiting after 70 s.
 
-**Limit.** If etcd goes back to before many lost stores were retired, a minority of the earlier list can be a quorum of the later one. That was so before.
+**Later.** The margin did not cover every retirement. [The former witnesses now witness each](changing-the-witnesses.md), so the lost are retired only while 563 of 1,000 are left.

@@ -15,7 +15,7 @@ To count an empty store as away would have been simpler, but breaks guarantee 19
 
 **Cost.** Whoever moves most of a stopped run's folders, but not all, must give the word once.
 
-**What is left.** A disk's snapshot keeps the dates too. Let C fail at time t, A be put back to t, and B be emptied. Every block then equals those of a power cut at t that cost B its disk, from which
+**What was left**, until [an empty disk ceased to confirm a log](bug-empty-disk-confirms-a-restored-volume.md). A disk's snapshot keeps the dates too. Let C fail at time t, A be put back to t, and B be emptied. Every block then equals those of a power cut at t that cost B its disk, from which
 guarantee 19 resumes. The same holds if both A and B are put back, and for a log from before a retirement whose retired stores all return. That C was away is written only on the disks that are gone.
 So no rule tells them apart. `tests/known_issues/test_old_witnesses.py` shows it with a copy that has new dates. That one could be told by a recorded inode number, but those change by themselves on some file systems.
 

@@ -11,7 +11,8 @@ The workers still hold that tick, and save it again on the other three. But the 
 **Cause.** Three of six are no quorum until the lost ones are retired. `ChunkPlacement::retire` keeps a store that a chunk still needs,
 and the older checkpoint stays listed until the new one is witnessed. The rule that breaks this circle asks for a majority of the stores, and half is none.
 
-**What to do.** The status names the three machines, and says to bring them back or to `tickgrid forget` them. We did not try that on this seed.
+**What to do.** The status names the three machines, and says to bring them back or to `tickgrid forget` them. [Half of the stores now always wait](../changing-the-witnesses.md),
+and `Custody.HalfOfTheWitnessesGoOnOnceTheRestAreForgotten` follows that advice.
 
 ## Most lasting machines leave while the other workers are silent
 

@@ -8,7 +8,7 @@ Found by a model that tried suspicions from the code on the real programs.
 **Fix.** It also waits for a majority of the lasting stores in the cluster file's `all`. One of those has witnessed any earlier run, unless most disks are lost, and one is enough to halt the new run.
 To wait for all would let one dead machine in a thousand hold up a first start.
 
-**Test.** `test_new_machines_begin_no_run_while_most_lasting_ones_are_late`.
+**Test.** `test_new_machines_begin_no_run_while_a_lasting_one_is_late`.
 
 **Cost.** A first start needs most of the lasting machines, where three did. To begin with fewer, name those in `lasting`.
 
@@ -16,5 +16,4 @@ To wait for all would let one dead machine in a thousand hold up a first start.
 That folder now gets a mark too, named after the cluster. A name in each snapshot would not do, since by default there is none until the run ends.
 Only a coordinator with no mark of its own looks there, as the folder may hang. The test is `test_new_machines_begin_no_run_beside_the_snapshots_of_their_cluster`.
 
-**What is left.** Without such a folder, those machines hold the very bytes of a first start.
-To wait for every machine would not close that, since all may be new. Only a word for each first start would. A store that comes later is left out and named, and keeps its data.
+**A majority was not enough.** A run now [waits for every lasting machine](bug-new-run-beside-one-late-store.md).

@@ -1,0 +1,47 @@
+"""A leader sends a worker a large input that is on its way to it twice already."""
+
+from showing import assert_story_holds, known
+
+LARGE_INPUT = '{"spot": {"rounds": 1, "keys": [[0, 2000, 2000, 10, 0]]}' + " " * 40_000 + "}"
+
+AFTER_A_RESTART = f"""
+start scenarios/one-fire.toml workers=2
+run until Tick tick=10
+hold -> worker0 ScheduleUpdate
+input {LARGE_INPUT}
+run until coordinator0 -> worker0 ScheduleUpdate Input
+restart worker1
+run until coordinator0 -> worker0 ScheduleUpdate image
+
+run for 2s
+expect no coordinator0 -> worker0 ScheduleUpdate Input
+"""
+
+TO_A_JOINERS_SUCCESSOR = f"""
+start scenarios/one-fire.toml workers=1 balance=on
+input {LARGE_INPUT}
+run until Done
+hold coordinator0 -> etcd Cutover
+add-worker
+run until coordinator0 -> etcd Cutover
+hold -> worker1 ScheduleUpdate
+restart worker1
+run until coordinator0 -> worker1 ScheduleUpdate image
+run for 20ms
+
+release coordinator0 -> etcd Cutover
+run until coordinator0 -> worker1 ScheduleUpdate image
+
+run for 2s
+expect no coordinator0 -> worker1 ScheduleUpdate image
+"""
+
+
+@known("expect no coordinator0 -> worker0", "K68: what goes down the tree is not noted as under way", strict=True)
+def test_an_input_that_an_image_has_repeated_is_not_sent_again(tmp_path):
+    assert_story_holds(tmp_path, AFTER_A_RESTART)
+
+
+@known("expect no coordinator0 -> worker1", "K68: it is noted for the process that has died", strict=True)
+def test_a_process_at_a_dead_joiners_address_is_sent_no_third_image(tmp_path):
+    assert_story_holds(tmp_path, TO_A_JOINERS_SUCCESSOR)
