@@ -184,7 +184,7 @@ place, and in a copy of the run that reaches it by a link.
 
 The run's id is drawn by the first leader. It tells apart two runs of one name, as when a `cluster/` folder is used again.
 The supervisor of each member of etcd copies it from the head to `member/run`: 16 hex digits, a space, and their complement.
-Before etcd is founded, each supervisor draws a number and keeps it as `lot`, in decimal. Their sum is in etcd's token, and so decides its cluster's id.
+Before etcd is founded, each supervisor draws a number and keeps it as `lot`, in decimal. Their sum, which it keeps as `founding`, is in etcd's token, and so decides its cluster's id.
 
 ## Imported data
 

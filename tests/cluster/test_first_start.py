@@ -76,13 +76,37 @@ def test_a_damaged_begun_mark_is_written_anew(machines: Callable[..., Machines],
     cluster.check()
 
 
-def test_no_run_begins_while_a_member_has_missed_the_founding_of_etcd(
-    machines: Callable[..., Machines], endless: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    held, program = tmp_path / "held", tmp_path / "held-etcd"
+def hold_etcd(folder: Path) -> tuple[Path, Path]:
+    """A file, and a program that becomes etcd once that is gone."""
+    held, program = folder / "held", folder / "held-etcd"
     held.touch()
     program.write_text(f'#!/bin/sh\nwhile [ "$1" != --version ] && [ -e {held} ]; do sleep 0.1; done\nexec etcd "$@"\n')
     program.chmod(0o755)
+    return held, program
+
+
+def test_a_founder_founds_again_with_the_others_if_a_disk_is_emptied_before_the_first_election(
+    machines: Callable[..., Machines], endless: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    _, program = hold_etcd(tmp_path)
+    cluster = machines(endless, 3, tick_ms=20)
+    cluster.start(0)
+    with monkeypatch.context() as patch:
+        patch.setenv("TICKGRID_ETCD", str(program))
+        cluster.start(1, 2)
+    wal = cluster.data(0) / "etcd/member/wal"
+    eventually("its first entries", lambda: any(machine_name(2).encode() in log.read_bytes() for log in wal.glob("*.wal")))
+    cluster.crash()
+    shutil.rmtree(cluster.data(2))
+    cluster.start(0, 1, 2)
+    cluster.await_tick(0)
+    assert "rejoins as a learner" not in cluster.said(0)
+
+
+def test_no_run_begins_while_a_member_has_missed_the_founding_of_etcd(
+    machines: Callable[..., Machines], endless: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    held, program = hold_etcd(tmp_path)
     cluster = machines(endless, 3, tick_ms=20, checkpoint_every=0.2)
     cluster.start(0, 1)
     with monkeypatch.context() as patch:

@@ -173,6 +173,12 @@ u64 EtcdDisk::lot() const {
   return kept != 0 ? kept : os::random_word();
 }
 
+u64 EtcdDisk::founding() const {
+  return std::strtoull(os::read_file(folder_ / "founding").value_or("").c_str(), nullptr, 10);
+}
+
+void EtcdDisk::note_founding(u64 lots) const { os::update_file(folder_ / "founding", std::to_string(lots)); }
+
 void EtcdDisk::keep_lot(u64 lot) const {
   const std::string text = std::to_string(lot);
   if (os::read_file(folder_ / "lot") != text) os::replace_file(folder_ / "lot", text, os::Durability::durable);

@@ -52,6 +52,9 @@ class EtcdDisk {
   /// kept.
   u64 lot() const;
   void keep_lot(u64 lot) const;
+  /// The sum of all the lots with which it last began to found a cluster, or 0.
+  u64 founding() const;
+  void note_founding(u64 lots) const;
 
   /// True from just before the member is removed from the cluster until it has been promoted to a voter again.
   bool is_joining() const;

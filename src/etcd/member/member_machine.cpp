@@ -179,7 +179,11 @@ Action MemberMachine::decide_without_quorum(Instant now, const Disk& disk, Membe
   if (!tail.empty()) return TakeOver{{tail.begin(), tail.end()}};
 
   const auto is_blank = [](const auto& member) { return member && member->blank; };
-  if (disk.log_end == RaftPosition{} && std::ranges::all_of(all, is_blank)) return Bootstrap{};
+  if (std::ranges::all_of(all, is_blank)) {
+    // A disk that has been emptied since this member began to found draws a new lot, and so founds another cluster.
+    const bool is_outdated = disk.founding != 0 && disk.founding != sum_of_lots(all);
+    if (disk.log_end == RaftPosition{} || is_outdated) return Bootstrap{};
+  }
   if (!disk.has_data)
     return Wait{
         "has no data, and waits until the other members have a quorum, or are all there to found a new cluster"};

@@ -27,6 +27,7 @@ class MemberMachine {
     bool is_sound = false;
     bool is_joining = false;
     RaftPosition log_end;
+    u64 founding = 0;  ///< as in EtcdDisk
   };
 
   /// Raft's leader, which has just taken a write.

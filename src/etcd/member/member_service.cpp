@@ -245,7 +245,8 @@ class EtcdService final : public supervisor::Service {
         .has_data = has_data,
         .is_sound = has_data && reading.damage.empty() && !has_false_database_ && reading.position != RaftPosition{},
         .is_joining = disk_.is_joining(),
-        .log_end = reading.position};
+        .log_end = reading.position,
+        .founding = disk_.founding()};
   }
 
   void forget_the_data() {
@@ -560,8 +561,8 @@ class EtcdService final : public supervisor::Service {
     if (disk_.has_data()) disk_.set_data_aside();
     check_log();
     discard_old_copies(own_status());
-    u64 lots = 0;
-    for (const auto& member : all) lots += member.value().lot;
+    const u64 lots = sum_of_lots(all);
+    disk_.note_founding(lots);
     supervisor::sleep_for(options_.own_index * kBootstrapStagger, stop);
     os::Invocation founder = with_configured_peers("new");
     founder.arguments.push_back(fmt::format("--initial-cluster-token={}-{:016x}", options_.cluster, lots));

@@ -147,6 +147,12 @@ bool is_majority_heard(MemberStatuses all) {
   return std::size_t(std::ranges::count_if(all, &std::optional<MemberStatus>::has_value)) > all.size() / 2;
 }
 
+u64 sum_of_lots(MemberStatuses all) {
+  u64 lots = 0;
+  for (const std::optional<MemberStatus>& member : all) lots += member.value().lot;
+  return lots;
+}
+
 bool is_left_out(MemberStatuses all, std::size_t index) {
   std::size_t better = 0;
   RaftPosition longest;

@@ -71,6 +71,8 @@ bool is_vouched_for(MemberStatuses all, std::size_t index, std::size_t voters);
 /// sure of meeting it.
 bool are_enough_to_compare(MemberStatuses all);
 bool is_majority_heard(MemberStatuses all);
+/// It tells one founding from another. Every member must have been heard.
+u64 sum_of_lots(MemberStatuses all);
 
 /// Whether this member has failed more turns than each of a majority, which lacks nothing that it knows to be
 /// committed. It then does not start, and they do not allow for its vote. Its last entries may have been acknowledged
