@@ -136,6 +136,8 @@ def test_one_good_copy_is_enough(tmp_path):
             chunks.flip_a_bit(stores[0].disk / "store/witness", chance)
             chunks.cut_off(stores[1].disk / "store/witness", chance)
             trial.restart_everything()
+            # Half of the stores have lost their witness, and so confirm nothing.
+            trial.vouch_for_log("a store is empty")
             wait_for_copies(stores, contents)
             trial.command("resume")
 

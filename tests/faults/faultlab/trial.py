@@ -171,6 +171,13 @@ class Trial:
 
         return wait_until(f"{name} is answered", answered, lambda: f"The status is {self.status()}")["tick"]
 
+    def vouch_for_log(self, because):
+        def is_taken():
+            roll_call = self.wait_for("it asks for a word", lambda status: because in status["reason"])["roll_call"]
+            return self.gateways[0].request("POST", f"/v1/trust-log?roll_call={roll_call}", "")[0] == 200
+
+        wait_until("the word is taken", is_taken, lambda: f"The status is {self.status()}")
+
     def provoke_move(self):
         """Asks for a repartition, unless the configuration forces them anyway. It may be refused during a fault."""
         if not configuration.current.forces_moves:
