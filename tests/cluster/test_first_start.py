@@ -95,7 +95,9 @@ def test_a_founder_founds_again_with_the_others_if_a_disk_is_emptied_before_the_
         patch.setenv("TICKGRID_ETCD", str(program))
         cluster.start(1, 2)
     wal = cluster.data(0) / "etcd/member/wal"
-    eventually("its first entries", lambda: any(machine_name(2).encode() in log.read_bytes() for log in wal.glob("*.wal")))
+    eventually(
+        "its first entries", lambda: any(machine_name(2).encode() in log.read_bytes() for log in wal.glob("*.wal"))
+    )
     cluster.crash()
     shutil.rmtree(cluster.data(2))
     cluster.start(0, 1, 2)
