@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "protocol/coordinator/durability/failure_domains.hpp"
+#include "protocol/witness_quorum.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -48,8 +48,8 @@ HaltReason wait_before_first_start(const LeaderContext& context) {
                         "earlier one; {} are up{}",
                         needed, expected, present, may_vouch ? ". If none does, run `tickgrid trust-log`" : "")};
   }
-  if (count_witnesses(context.metadata()) < kQuorum ||
-      (!unlisted.empty() && !context.detector.has_listened_long_enough()))
+  const std::size_t witnesses = std::ranges::count_if(context.metadata().stores, &StoreLocation::is_lasting);
+  if (witnesses < kQuorum || (!unlisted.empty() && !context.detector.has_listened_long_enough()))
     return {HaltReason::Kind::in_progress, "a new run waits for its stores to witness the log"};
   const std::vector<Address> unheard = context.etcd.unheard_members();
   if (!context.options.expects_whole_etcd || unheard.empty()) return {};
