@@ -13,6 +13,8 @@ namespace fs = std::filesystem;
 
 /// A line with a checksum, and then the encoded Beginning.
 constexpr std::string_view kPlanFile = "plan";
+/// Until an amended run is founded, no store has its inputs, and nobody can give them again.
+constexpr std::string_view kSparePlanFile = "plan-copy";
 /// After an amendment, the plan with which the folder's first run began.
 constexpr std::string_view kFirstPlanFile = "first-plan";
 
@@ -22,6 +24,7 @@ std::string with_checksum(std::string_view encoded) { return fmt::format("{:016x
 std::string identity_of(const protocol::Beginning& beginning) {
   protocol::Beginning bare{{beginning.founding.origin, beginning.founding.planned_inputs}, beginning.checkpoint};
   for (protocol::Input& input : bare.founding.planned_inputs) input = {.tick = input.tick, .json = input.json};
+  if (bare.founding.origin) bare.founding.origin->last_input_tick = kNoTick;
   return protocol::encode(bare);
 }
 
@@ -30,6 +33,13 @@ protocol::Beginning read_plan(const Path& path) {
   const std::string_view encoded = std::string_view(file).substr(file.find('\n') + 1);
   if (with_checksum(encoded) != file) throw UserError(fmt::format("{}: is damaged; copy it again", path.string()));
   return protocol::decode<protocol::Beginning>(encoded);
+}
+
+protocol::Beginning read_either_plan(const Path& folder) try {
+  return read_plan(folder / kPlanFile);
+} catch (const UserError&) {
+  if (std::error_code absent; !fs::exists(folder / kSparePlanFile, absent)) throw;
+  return read_plan(folder / kSparePlanFile);
 }
 
 Path first_plan_in(const Path& run_folder) {
@@ -41,14 +51,18 @@ Path first_plan_in(const Path& run_folder) {
 
 Path beginning_in(const Path& run_folder) { return run_folder / "beginning-copy"; }
 
+std::vector<protocol::ChunkRef> chunks_of(const protocol::Beginning& beginning) {
+  protocol::Past all = beginning.past;
+  if (beginning.checkpoint) all.kept.push_back(*beginning.checkpoint);
+  return all.chunks();
+}
+
 void write_beginning(const Path& run_folder, const std::optional<OfferedBeginning>& offered) {
   fs::remove_all(beginning_in(run_folder));
   if (!offered) return;
   const Path folder = os::create_private_folder(beginning_in(run_folder));
-  const protocol::Manifest checkpoint = offered->beginning.checkpoint.value_or(protocol::Manifest{});
-  for (const protocol::CheckpointChunk& chunk : checkpoint.chunks) {
-    if (chunk.ref.size == 0) continue;
-    const std::string name = chunk_file_name(key_of(chunk.ref));
+  for (const protocol::ChunkRef& chunk : chunks_of(offered->beginning)) {
+    const std::string name = chunk_file_name(key_of(chunk));
     std::error_code error;
     fs::create_hard_link(offered->chunks / name, folder / name, error);
     if (error) os::replace_file(folder / name, os::read_required_file(offered->chunks / name), os::Durability::durable);
@@ -58,6 +72,11 @@ void write_beginning(const Path& run_folder, const std::optional<OfferedBeginnin
 
 void write_plan(const Path& folder, const protocol::Beginning& beginning) {
   os::replace_file(folder / kPlanFile, with_checksum(protocol::encode(beginning)), os::Durability::durable);
+}
+
+void write_plan_twice(const Path& folder, const protocol::Beginning& beginning) {
+  os::replace_file(folder / kSparePlanFile, with_checksum(protocol::encode(beginning)), os::Durability::durable);
+  write_plan(folder, beginning);
 }
 
 void write_chunk(const Path& folder, const protocol::ChunkRef& chunk, const Bytes& bytes) {
@@ -90,9 +109,11 @@ void require_same_beginning(const Path& run_folder, const OfferedBeginning& offe
 }
 
 protocol::Beginning read_beginning(const Path& folder) {
-  protocol::Beginning beginning = read_plan(folder / kPlanFile);
-  // Whichever build computed the checkpoint, this one must not pass for it.
-  if (beginning.checkpoint && beginning.founding.builds.empty()) beginning.founding.builds = {{kUnknownBuild}};
+  protocol::Beginning beginning = read_either_plan(folder);
+  // Whichever build computed the checkpoint, or the run that is superseded, this one must not pass for it.
+  const bool supersedes = beginning.founding.origin && !beginning.founding.origin->superseded.empty();
+  if ((beginning.checkpoint || supersedes) && beginning.founding.builds.empty())
+    beginning.founding.builds = {{kUnknownBuild}};
   return beginning;
 }
 
