@@ -17,7 +17,7 @@ The test is `GatewayFollows.SuchATickIsComparedWithTheArchiveOnceTheLogHasForgot
 It can thus outlast a forced upgrade, or a log that was vouched for without its last input, after which a sound tick may differ. So each mark has a hash of its tick's inputs and builds, and counts only while those are the same.
 The tests are `test_remembered_ticks.py` and `GatewayFollows.SuchATickIsNotComparedWithOneOfOtherInputsOrOfAnotherBuild`.
 
-**What is left.** A reboot loses the evidence. A file would keep it only if it were synced before each tick is published.
+**A reboot** lost the evidence too, until [the marks were synced ahead of their ticks](bugs/bug-reboot-hides-a-wrong-tick.md).
 
 **A restart of `up`** lost it too. Runs of `up` are many, and each that is killed would leave its memory behind in `/dev/shm`. So there it is a file in the run's folder, mapped and never synced.
 A disk that hangs could hold up that gateway, but all of that run's etcd is on the same disk.

@@ -196,3 +196,9 @@ What a model imports (`include/tickgrid/pages.hpp`) becomes two files, which a s
 
 The cache in `~/.cache/tickgrid` has two more files for each import. `.notes` holds what it printed. The first line of `.sources` is a hash of the index, of the notes, and of each
 source's path, inode, size, modification time and status change time. The paths follow, each ended by a zero byte.
+
+## Withdrawn ticks
+
+In storage version 15, an entry may have a `Withdrawal`: `[first_tick]`. It adds a `Build` with the basis 3, whose `forced_at` is that entry.
+
+A gateway's `published.synced` holds marks of 32 bytes: the tick, its fingerprint, the run and a hash of its inputs and builds. The hash of them all (8) follows.

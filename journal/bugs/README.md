@@ -439,6 +439,7 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A pause or a stop of a starting branch named no tick](bug-starting-branch-names-no-tick.md)
 - [After an alarm, a stop ended no node](bug-stop-after-an-alarm.md)
 - [A stop never ended a run whose model crashes](bug-stop-hung-on-a-crashing-model.md)
+- [SIGTERM ended a run with a crashing model before a published tick](bug-sigterm-gives-up-a-published-tick.md)
 - [One `stop --keep-pause` was obeyed twice](bug-stop-that-keeps-a-pause-obeyed-twice.md)
 - [A branch that was stopped before its first tick waited for a snapshot in vain](bug-stopped-branch-has-no-snapshot.md)
 - [Under systemd, a stopped run resumed if its last snapshot failed](bug-systemd-resumes-a-stopped-run.md)
@@ -487,6 +488,8 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [The manual's own etcd delayed ticks, and a refused login had no reason](bug-own-etcd-settings.md)
 - [One refusal restarted an upload several times (K75)](bug-refused-upload-restarts.md)
 - [A run resumed from a saved tick that its alarm doubted](bug-resumed-from-a-doubted-tick.md)
+- [Every tool handed on a saved tick that an alarm doubted](bug-doubted-tick-is-handed-on.md)
+- [A reboot hid a gateway's wrong tick](bug-reboot-hides-a-wrong-tick.md)
 - [`forget` could not forget a retired store](bug-retired-store-not-forgotten.md)
 - [Rot in a machine's number kept unlisted machines out](bug-rot-in-a-machines-number.md)
 - [Every checkpoint went to the same three stores](bug-same-three-stores.md)

@@ -94,5 +94,5 @@ Nothing new is stored. A process that starts from an image of the log takes a dr
 - **A run that comes to rest** within the ticks that were sealed at the drop. A neighbour may hold the sound replica's frames of the last tick, and that shows only when the next is stepped.
   To step it first would break the pause. This needs those frames to arrive though the same replica's report reached nobody.
 
-In both, the error must strike the survivor within about a second of the drop. The alarm then doubts the saved tick, and no restart resumes from it.
+In both, the error must strike the survivor within about a second of the drop. The alarm then doubts the saved tick, and [withdraws it](bug-doubted-tick-is-handed-on.md).
 Where memory is to spare, a replay beside the run would close both, and is still not built.

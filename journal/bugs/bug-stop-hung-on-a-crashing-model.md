@@ -24,4 +24,4 @@ The one way to get it back is to run the model. To avoid that, every tick would 
 
 An input that is bound to the failing tick, or a later one, acts only when the model computes that tick. It cannot be bound again to an earlier one, since those are published.
 
-A `node` that is leaving restarts no worker, so SIGTERM has no such attempt to spare, and gives the tick up at once.
+A `node` that is leaving restarts no worker, so SIGTERM [saves first, and tries the tick afterwards](bug-sigterm-gives-up-a-published-tick.md).

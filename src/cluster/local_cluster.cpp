@@ -199,11 +199,15 @@ LocalCluster::LocalCluster(const UpArguments& up, const LocalHome& home, const S
     launcher_.start(StoreArguments{role(id, RunFolder::machine_of_store(id)), folder_.store(id)});
   }
   for (u32 id = 0; id < http_.size(); ++id)
-    launcher_.start(GatewayArguments{.role = role(id),
-                                     .http = http_[id],
-                                     .snapshots = up_.snapshots.folder,
-                                     .amendments = folder_.amendment_box()},
-                    urls, gateway_memories_.emplace_back(folder_.published(id)).descriptor());
+    launcher_.start(
+        GatewayArguments{.role = role(id),
+                         .http = http_[id],
+                         .snapshots = up_.snapshots.folder,
+                         .amendments = folder_.amendment_box()},
+        urls,
+        gateway_memories_
+            .emplace_back(folder_.published(id), up_.run.replicas > 1 ? folder_.synced_published(id) : Path())
+            .descriptor());
 }
 
 RoleArguments LocalCluster::role(u32 id, std::string machine) {
@@ -303,9 +307,8 @@ void LocalCluster::end_all_but_gateways() {
   }
 }
 
-void LocalCluster::forget_published_ticks() const {
-  std::error_code ignored;
-  for (u32 id = 0; id < http_.size(); ++id) std::filesystem::remove(folder_.published(id), ignored);
+void LocalCluster::forget_published_ticks() {
+  for (GatewayMemory& memory : gateway_memories_) memory.forget();
 }
 
 void LocalCluster::serve_scale_request() {

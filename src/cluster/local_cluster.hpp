@@ -33,6 +33,7 @@ struct RunFolder {
   Path gateway_url() const { return path / "gateway.url"; }
   /// That gateway's GatewayMemory.
   Path published(u32 id) const { return path / ("published-" + std::to_string(id)); }
+  Path synced_published(u32 id) const { return published(id) += ".synced"; }
   /// `scale` writes a number of workers here. `up` renames the file, and removes it once it has acted.
   Path scale_request() const { return path / "scale-request"; }
   Path taken_scale_request() const { return path / "scale-request.taken"; }
@@ -97,8 +98,8 @@ class LocalCluster {
   /// Returns once nothing can be acknowledged or stored any more.
   void end_all_but_gateways();
   /// For when the operator has been told of an alarm. A gateway forgets them only once the log has that, which `up`
-  /// does not wait for, so the next start would ring it again.
-  void forget_published_ticks() const;
+  /// may not see, so the next start would ring it again.
+  void forget_published_ticks();
 
  private:
   RoleArguments role(u32 id, std::string machine = "local");

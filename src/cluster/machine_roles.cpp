@@ -197,7 +197,9 @@ bool MachineRoles::start() {
     launcher_.start(
         GatewayArguments{
             .role = role(*id, Port::gateway), .http = listen(Port::http), .snapshots = cluster_.snapshots.folder},
-        cluster_.gateway_urls(), gateway_memory_.emplace(cluster_.name, name_).descriptor());
+        cluster_.gateway_urls(),
+        gateway_memory_.emplace(cluster_.name, name_, cluster_.run.replicas > 1 ? data_.synced_published() : Path())
+            .descriptor());
   }
   if (has_store())
     launcher_.start(

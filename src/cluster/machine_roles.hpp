@@ -29,6 +29,8 @@ struct DataFolder {
   Path ending() const { return path / "ending"; }
   /// The id of the stop for which the node last exited.
   Path obeyed_stop() const { return path / "obeyed-stop"; }
+  /// The copy of its GatewayMemory.
+  Path synced_published() const { return path / "published.synced"; }
 
   /// The machine that the folder belongs to. Throws a UserError if it does not say.
   std::string machine() const;

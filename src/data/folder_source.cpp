@@ -36,7 +36,7 @@ void read_catalogue(const StoreRemains& remains, Tick saved_tick, FolderSource::
   std::vector<std::string>& gaps = catalogue.gaps.other;
   if (keeper.essentials.history == 0) {
     gaps.emplace_back("none of these stores keeps the manifests; add the folders of the others");
-  } else if (keeper.essentials.saved_tick < saved_tick) {
+  } else if (keeper.essentials.saved_tick != saved_tick) {
     gaps.push_back(
         fmt::format("the folders that keep the manifests, such as {}, are older than saved tick {}; add a newer one",
                     keeper.folder, saved_tick));
@@ -59,6 +59,7 @@ void read_catalogue(const StoreRemains& remains, Tick saved_tick, FolderSource::
     std::ranges::move(history.kept, std::back_inserter(catalogue.checkpoints));
   }
   add_older_checkpoints(remains, catalogue.checkpoints);
+  std::erase_if(catalogue.checkpoints, [&](const auto& one) { return is_withdrawn(catalogue.run.builds, one); });
   for (const protocol::Manifest& one : catalogue.checkpoints)
     catalogue.run.highest_tick = std::max(catalogue.run.highest_tick, one.tick);
 }
@@ -83,6 +84,8 @@ std::unique_ptr<FolderSource> FolderSource::of_run(const Path& dir, scenario::Mo
       .run = excerpt_of(*inspection.log, {}), .archives = metadata.archives, .entries = std::move(inspection.entries)};
   catalogue.run.run = inspection.run;
   for (const protocol::Manifest* checkpoint : metadata.checkpoints()) catalogue.checkpoints.push_back(*checkpoint);
+  // A log from before storage version 15 has not withdrawn them.
+  std::erase_if(catalogue.checkpoints, [&](const auto& one) { return one.tick >= metadata.first_in_doubt; });
   std::multimap<protocol::ChunkKey, Path> files;
   for (const auto& [machine, folder] : storage.folders()) files.merge(chunk_files_in(folder));
   return std::make_unique<FolderSource>(storage.scenario(), std::move(catalogue), std::move(files));

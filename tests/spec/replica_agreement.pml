@@ -515,11 +515,14 @@ end:
 #define may_escape (partner_dropped || (corrupt_one_left && evidence_lost))
 #endif
 
-/* Whether a start of all processes would clear the alarm, and go on from the saved tick. */
+/* An alarm withdraws the records and the checkpoints after this tick. A start of all processes goes on from one of the
+ * checkpoints that are left, and must repeat the records that are. An error never heals, so the last stands for all. */
 #ifdef BUG_RESUME_FROM_A_DOUBTED_TICK
-#define would_resume (!running)
+#define last_standing larger(doubted_from - 1, saved_tick)
+#elif defined(BUG_DOUBTED_RECORDS_STAND)
+#define last_standing (saved_tick < doubted_from -> etcd.highest_recorded : doubted_from - 1)
 #else
-#define would_resume (!running && saved_tick < doubted_from)
+#define last_standing (doubted_from - 1)
 #endif
 
 init {
@@ -536,7 +539,7 @@ init {
     wrong_ticks_are_doubted = (first_wrong == NONE ||
                                (!running && doubted_from <= first_wrong && last_wrong <= doubted_through));
     assert(wrong_ticks_are_doubted || may_escape);
-    resumes_rightly = !would_resume || !is_wrong(records[saved_tick]);
+    resumes_rightly = running || !is_wrong(records[last_standing]);
     assert(resumes_rightly);
     reaches_the_end = etcd.recorded == TICKS && gateway.has_answered_last_tick;
     assert(reaches_the_end || !running)

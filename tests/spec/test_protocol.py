@@ -88,6 +88,7 @@ MISTAKES = {
         "BUG_DOUBT_FROM_THE_DIFFERENCE ROLLBACKS=0": "wrong_ticks_are_doubted",
         "BUG_RECORDS_ARE_BEYOND_DOUBT PAIRS=1 ROLLBACKS=0": "resumes_rightly",
         "BUG_RESUME_FROM_A_DOUBTED_TICK PAIRS=1 ROLLBACKS=0": "resumes_rightly",
+        "BUG_DOUBTED_RECORDS_STAND PAIRS=1 ROLLBACKS=0": "resumes_rightly",
         "BUG_DOUBT_ENDS_AT_THE_DIFFERENCE ROLLBACKS=0": "wrong_ticks_are_doubted",
         "BUG_GATEWAY_TRUSTS_THE_RECORD ROLLBACKS=0": "wrong_ticks_are_doubted",
         f"BUG_INPUT_FOLLOWS_THE_RECORDS {ONE_REPLICA} INPUTS=1": "input_tick",

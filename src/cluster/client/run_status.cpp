@@ -49,6 +49,10 @@ void read_storage(const json::value& root, RunStatus& status) {
   status.awaited_machines = member<std::vector<std::string>>(root, "awaited_machines");
   for (const json::value& kept : member<json::array>(root, "kept_checkpoints"))
     status.kept_ticks.push_back(member<Tick>(kept, "tick"));
+  for (const json::value& build : member<json::array>(root, "builds")) {
+    const bool is_withdrawal = build.at("basis") == "recomputed";
+    status.withdrawals.push_back(is_withdrawal ? optional_member<Tick>(build, "first_tick") : std::nullopt);
+  }
   for (const json::value& one : member<json::array>(root, "supersedes"))
     status.superseded.push_back(member<std::string>(one, "run"));
   if (const auto origin = optional_member<json::value>(root, "origin")) {

@@ -86,6 +86,8 @@ struct RunStatus {
   /// The runs whose place it has taken, oldest first.
   std::vector<std::string> superseded;
   std::vector<Tick> kept_ticks;
+  /// For each of the run's builds: the first tick that an alarm withdrew, if that is why it is listed.
+  std::vector<std::optional<Tick>> withdrawals;
 
   /// Nothing if the text is not a status.
   static std::optional<RunStatus> parse(std::string_view text);

@@ -57,7 +57,10 @@ void replace_run(const RunFolder& run) {
     empty_folder(run.path / part);
     os::reach_failpoint("amend_emptied");
   }
-  for (u32 id = 0; id < kMostLocalGateways; ++id) fs::remove(run.published(id));
+  for (u32 id = 0; id < kMostLocalGateways; ++id) {
+    fs::remove(run.published(id));
+    fs::remove(run.synced_published(id));
+  }
   fs::remove(begun_mark_in(run.path));
   fs::remove_all(beginning_in(run.path));
   os::sync_folder(run.path);

@@ -6,6 +6,8 @@
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 #include <future>
+#include <ranges>
+#include <set>
 
 #include "base/hash.hpp"
 #include "data/snapshots/snapshot_index.hpp"
@@ -15,6 +17,7 @@
 #include "data/store_remains.hpp"
 #include "http/formats/views.hpp"
 #include "os/build.hpp"
+#include "protocol/codec.hpp"
 
 namespace tickgrid::data {
 namespace {
@@ -68,6 +71,17 @@ bool is_sound(const Path& snapshot) try {
   return false;
 }
 
+/// Whether the run has withdrawn its tick since it was written.
+bool is_withdrawn(const Path& snapshot, const cluster::RunStatus& status) try {
+  const auto excerpt = protocol::decode<protocol::Excerpt>(os::read_file(snapshot / kExcerptFile).value_or(""));
+  const auto takes_it = [&](std::optional<Tick> first) {
+    return first && excerpt.checkpoint && *first <= excerpt.checkpoint->tick;
+  };
+  return std::ranges::any_of(status.withdrawals | std::views::drop(excerpt.builds.size()), takes_it);
+} catch (const Violation&) {
+  return false;  // Nothing starts from a damaged one.
+}
+
 /// The snapshots of other runs are left alone.
 void remove_older(const Path& folder, std::string_view run, std::string_view newest) {
   std::vector<Path> older;
@@ -106,6 +120,33 @@ void SnapshotSeries::note_that_run_goes_on(const cluster::RunStatus& status) {
   if (is_writer_) writer_ = std::jthread([this, status](const std::stop_token& stop) { tend(status, stop); });
 }
 
+void SnapshotSeries::end_at_alarm(const cluster::RunStatus& status) {
+  writer_ = {};
+  remove_withdrawn(status);
+}
+
+bool SnapshotSeries::remove_withdrawn(const cluster::RunStatus& status) const try {
+  if (options_.folder.empty() || std::ranges::none_of(status.withdrawals, &std::optional<Tick>::has_value))
+    return false;
+  std::set<Path> withdrawn;
+  for (const fs::directory_entry& entry : fs::directory_iterator(options_.folder)) {
+    if (entry.path().filename().string().starts_with(snapshot_prefix(status.run)) && is_withdrawn(entry, status))
+      withdrawn.insert(entry.path().filename());
+  }
+  std::vector<Path> links;
+  for (const fs::directory_entry& entry : fs::directory_iterator(options_.folder)) {
+    if (entry.is_symlink() && withdrawn.contains(fs::read_symlink(entry))) links.push_back(entry);
+  }
+  remove_links(links);
+  for (const Path& name : withdrawn) {
+    fs::remove_all(options_.folder / name);
+    notify_(fmt::format("removed the snapshot {}, whose tick an alarm doubts", (options_.folder / name).string()));
+  }
+  return !withdrawn.empty();
+} catch (const fs::filesystem_error&) {
+  return false;  // The folder is not mounted, or another writer has been quicker.
+}
+
 void SnapshotSeries::tend(const cluster::RunStatus& run, const std::stop_token& stop) {
   const SnapshotLinks links(options_.folder, run.run);
   cluster::GatewayClient gateway(gateways_);
@@ -114,8 +155,10 @@ void SnapshotSeries::tend(const cluster::RunStatus& run, const std::stop_token& 
   std::string problem;
   while (supervisor::sleep_for(std::min(due - std::chrono::steady_clock::now(), kTendEvery), stop)) {
     // The folder may be mounted at any time. The status is read after the links, since the run may just have ended.
-    if (const std::vector<Path> ends = links.false_ends(run); !ends.empty()) {
-      if (const auto status = gateway.brief_status(kTendEvery); status && status->goes_on()) remove_links(ends);
+    const std::vector<Path> ends = links.false_ends(run);
+    if (const auto status = !ends.empty() || run.replicas > 1 ? gateway.brief_status(kTendEvery) : std::nullopt) {
+      if (status->goes_on()) remove_links(ends);
+      if (remove_withdrawn(*status) && every > 0s) due = std::chrono::steady_clock::now();
     }
     const bool is_due = std::chrono::steady_clock::now() >= due;
     if (is_due) {

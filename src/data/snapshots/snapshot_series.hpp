@@ -23,6 +23,9 @@ class SnapshotSeries {
   /// Call whenever the run is seen not to have ended. The status is blank on a machine that polls no gateway.
   void note_that_run_goes_on(const cluster::RunStatus& status);
 
+  /// Call before leaving a run that an alarm has halted. No snapshot of a tick that it has withdrawn is left behind.
+  void end_at_alarm(const cluster::RunStatus& status);
+
   /// What this machine has heard of the run's end.
   struct End {
     Tick saved_tick = kNoTick;
@@ -39,6 +42,8 @@ class SnapshotSeries {
  private:
   /// A writer's work while the run goes on.
   void tend(const cluster::RunStatus& run, const std::stop_token& stop);
+  /// Removes the run's snapshots of withdrawn ticks, with their links. Returns whether there were any.
+  bool remove_withdrawn(const cluster::RunStatus& status) const;
   /// For the status. An empty problem takes back an earlier one.
   void tell_gateways(std::string_view problem, const std::stop_token& stop) const;
   bool write_final(const End& end, const std::stop_token& stop);

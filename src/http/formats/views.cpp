@@ -101,7 +101,7 @@ json::object kept_checkpoint_of(const std::pair<Tick, u64>& kept) {
 }
 
 json::object build_of(const protocol::Build& build) {
-  constexpr std::array kBases{"first", "verified", "forced"};
+  constexpr std::array kBases{"first", "verified", "forced", "recomputed"};
   return {{"id", build.id}, {"first_tick", build.first_tick}, {"basis", kBases.at(raw(build.basis))}};
 }
 

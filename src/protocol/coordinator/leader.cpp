@@ -140,7 +140,12 @@ void Leader::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   if (!heartbeat.leaving && is_leaving(heartbeat)) send_leave(false);
   const bool free = !context_.log.is_enlisting(heartbeat.member.id) && !context_.is_needed(heartbeat.member) &&
                     !checkpoints_.awaits(heartbeat.member.id);
-  if (heartbeat.leaving && free && !heartbeat.uploading) send_leave(true);
+  // The successors of the workers that have crashed may be all that is left to replay the published ticks with.
+  const auto is_needed_to_end = [&] {
+    if (!recovery_.cause() || !rollback_limit_.suspects_model()) return false;
+    return is_cluster_leaving() ? !may_cluster_leave() : rollback_limit_.may_lead_departure(now, heartbeat.member);
+  };
+  if (heartbeat.leaving && free && !heartbeat.uploading && !is_needed_to_end()) send_leave(true);
 }
 
 void Leader::publish(Instant now) {
@@ -184,6 +189,13 @@ void Leader::raise(Alarm alarm) {
   if (alarmed()) return;
   context_.effects.error("alarm", alarm.reason);
   alarm_.reason = std::move(alarm.reason);
+}
+
+void Leader::withdraw_doubted_ticks(Entry& entry) const {
+  const RunMetadata& metadata = context_.metadata();
+  const bool doubts_log = std::max(alarm_.first_in_doubt, metadata.first_tick()) <= metadata.highest_recorded ||
+                          alarm_.first_in_doubt <= context_.state().saved_tick();
+  if (doubts_log && !context_.awaits_upgrade()) entry.metadata.emplace_back(Withdrawal{alarm_.first_in_doubt});
 }
 
 bool Leader::handle(Instant now, const TransactionResult& result) {
@@ -315,7 +327,8 @@ bool Leader::may_compute(const Phase& phase) {
 }
 
 void Leader::draft(Instant now, Entry& entry) {
-  publisher_.record(entry, rebuilds_.last_tick_to_record());
+  publisher_.record(entry, std::min(rebuilds_.last_tick_to_record(), alarm_.first_in_doubt - 1));
+  withdraw_doubted_ticks(entry);
   note_departure();
   save_if_all_workers_leave();
   try {
@@ -331,12 +344,11 @@ void Leader::draft(Instant now, Entry& entry) {
   founder_.propose(entry);
   const Tick reserve_through = publisher_.whole() > publisher_.tick() ? publisher_.whole() : kNoTick;
   if (!rebuilds_.is_under_way()) rollback_limit_.count(now, recovery_.cause_since(), reserve_through, entry);
-  // A machine that is leaving does not restart a worker that crashes.
-  rollback_limit_.note_ending(is_ending(), context_.detector.all_workers_are_leaving() ? 0 : 1);
+  rollback_limit_.note_ending(is_ending(), context_.detector.all_workers_are_leaving());
   const Phase current = phase(now);
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
   const bool may_restart = std::holds_alternative<Restarting>(current) && !context_.awaits_founding() &&
-                           !coming_alarm_ && !has_any<Manifest, ManifestPart>(entry);
+                           !coming_alarm_ && !has_any<Manifest, ManifestPart, Withdrawal>(entry);
   if (may_restart && recovery_.propose(now, entry)) {
     close_generation();
   } else {
@@ -423,7 +435,7 @@ bool Leader::stores_have_quorum() const { return can_form_copyset(context_); }
 
 bool Leader::is_stopped_at_start() const {
   const bool owes_ticks = context_.metadata().witnessed.saved_tick < context_.last_owed_tick();
-  const bool can_replay = !context_.awaits_upgrade() && !context_.ends_too_soon() && !doubts_saved_tick();
+  const bool can_replay = !context_.awaits_upgrade() && !context_.ends_too_soon();
   return intents_.stops_this_launch() && recovery_.may_be_cold() && !(owes_ticks && can_replay);
 }
 
@@ -461,6 +473,8 @@ void Leader::committed(Instant now, const Entry& entry) {
                  fmt::format("build {} takes over from tick {}, {}", build->id, build->first_tick,
                              build->basis == Build::Basis::forced ? "unchecked" : "having reproduced the run"));
   }
+  if (const auto* withdrawal = find_change<Withdrawal>(entry.metadata))
+    effects.warn("ticks_withdrawn", fmt::format("from tick {} on", withdrawal->first_tick));
   if (const auto* manifest = find_change<Manifest>(entry.metadata))
     effects.info("saved", fmt::format("tick {}", manifest->tick));
   if (const auto* cutover = find_change<Cutover>(entry.schedule)) {

@@ -107,9 +107,10 @@ class Leader {
 
   bool alarmed() const { return !alarm_.reason.empty(); }
   Alarm logged_alarm() const { return {context_.metadata().alarm, context_.metadata().first_in_doubt}; }
-  bool doubts_saved_tick() const { return alarm_.first_in_doubt <= context_.state().saved_tick(); }
-  /// A start of the whole cluster clears an alarm, unless the run would then go on from a tick that may be wrong.
-  bool is_halted_by_alarm() const { return alarmed() && (!recovery_.may_be_cold() || doubts_saved_tick()); }
+  /// Adds a Withdrawal if the log has a record or a checkpoint that the alarm doubts.
+  void withdraw_doubted_ticks(Entry& entry) const;
+  /// A start of the whole cluster clears an alarm.
+  bool is_halted_by_alarm() const { return alarmed() && !recovery_.may_be_cold(); }
   Tick tick_to_rest_on() const { return std::max(context_.last_owed_tick(), context_.metadata().promised_rest); }
   /// Whether the next tick is far off, though nothing holds it up.
   bool rests_long(Instant now) const;

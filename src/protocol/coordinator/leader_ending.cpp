@@ -68,8 +68,8 @@ bool Leader::can_replay_no_more() const {
 
 bool Leader::can_save_no_more() const {
   if (is_halted_by_alarm() || can_replay_no_more()) return true;
-  return rollback_limit_.barrier() == context_.schedule().horizon() &&
-         context_.metadata().witnessed.saved_tick >= context_.rest_tick();
+  const std::optional<Tick> barrier = rollback_limit_.barrier();
+  return barrier && context_.metadata().witnessed.saved_tick + 1 >= *barrier;
 }
 
 bool Leader::has_stopped(Instant now) const {

@@ -31,6 +31,18 @@ std::string describe_suspect_log(std::string_view grounds, const RunState& log) 
       grounds, saved, log.schedule().inputs().size());
 }
 
+/// Empty unless the alarm in the log has led to a Withdrawal.
+std::string describe_withdrawal(const RunState& log) {
+  const std::vector<Build>& builds = log.metadata().builds;
+  if (builds.empty() || builds.back().basis != Build::Basis::recomputed ||
+      log.metadata().highest_recorded >= builds.back().first_tick || log.metadata().first_in_doubt == Alarm::kNoDoubt)
+    return {};
+  return fmt::format(
+      ". The ticks from {} on are withdrawn, and no restart resumes from them: it computes from tick {} again. "
+      "Discard any snapshot that you have taken of them",
+      builds.back().first_tick, log.saved_tick() + 1);
+}
+
 /// Those in quarantine, and then any other whose member of etcd is slow.
 std::vector<SlowMachine> slow_machines(const Quarantine& quarantine, const EtcdQuorum& etcd) {
   std::vector<SlowMachine> slow = quarantine.list();
@@ -256,12 +268,7 @@ Leader::Diagnosis Leader::diagnose_phase(Instant now, const Phase& current) cons
           },
           [&](Alarmed) {
             HaltReason reason = reason_for_alarm(alarm_.reason);
-            if (doubts_saved_tick()) {
-              reason.text += fmt::format(
-                  ". Saved tick {} may be wrong too, so no restart resumes this run; go on from a snapshot that "
-                  "passes `tickgrid verify`, or from one before tick {}",
-                  context_.state().saved_tick(), alarm_.first_in_doubt);
-            }
+            reason.text += describe_withdrawal(context_.state());
             return Diagnosis{RunPhase::halted, std::move(reason)};
           },
           [&](AtRollbackLimit) {

@@ -13,7 +13,9 @@ constexpr Duration kChunkTimeout = 30s;
 
 std::vector<const Manifest*> CheckpointReader::readable(const RunMetadata& metadata) const {
   std::vector<const Manifest*> all = metadata.checkpoints();
-  for (const Pin& pin : pins_) all.push_back(&pin.manifest);
+  for (const Pin& pin : pins_) {
+    if (!is_withdrawn(metadata.builds, pin.manifest)) all.push_back(&pin.manifest);
+  }
   return all;
 }
 

@@ -156,6 +156,7 @@ void Gateway::note_doubt(Instant now, LogUpdate& update) {
 }
 
 void Gateway::adopt(RunImage image) {
+  announced_ = std::max(announced_, ticks_.highest());
   ticks_.withdraw_after(last_standing_tick(image.metadata.builds, state_.position().index));
   epochs_ = EpochLog(image.schedule);
   state_ = RunState(std::move(image));
@@ -168,6 +169,7 @@ void Gateway::adopt(RunImage image) {
 void Gateway::apply(const Entry& entry) {
   const LogIndex before = state_.position().index;
   const Tick recorded_before = state_.schedule().recorded();
+  const Tick highest_before = state_.metadata().highest_recorded;
   state_.apply(entry);
   // With two replicas, a save waits for this gateway's word.
   const std::optional<CheckpointOrder>& order = state_.schedule().checkpoint();
@@ -176,6 +178,9 @@ void Gateway::apply(const Entry& entry) {
       (recorded_before < std::max(order->tick, state_.schedule().last_disputable()) || order->id == entry.index))
     beat_soon();
   paired_.follow(state_.schedule());
+  // The status never goes back, though the records do.
+  if (state_.metadata().highest_recorded < highest_before && !state_.metadata().alarm.empty())
+    announced_ = std::max(announced_, ticks_.highest());
   ticks_.withdraw_after(last_standing_tick(state_.metadata().builds, before));
   for (const ScheduleChange& change : entry.schedule) epochs_.follow(change);
   // After its own alarm a gateway follows the log for the sake of orders, but publishes no tick from it.
@@ -213,6 +218,7 @@ void Gateway::publish_due_ticks(Instant now) try {
   if (const TickRecord* current = ticks_.find(ticks_.current()))
     assembler_.skip_through(current->tick, current->summary);
   while (std::optional<Published> published = assembler_.take_next(now, clock())) publish(now, *std::move(published));
+  if (status_.replicas > 1) unrecorded_.foresee(run_, assembler_, state_);
   if (const Instant due = assembler_.next_due(clock()); due > now) next_due_ = due;
 } catch (const Violation& violation) {
   raise_alarm(now, alarm_for(violation));
@@ -291,11 +297,14 @@ Instant Gateway::advance(Instant now) {
     effects_.warn("out_of_touch", problem());
   }
   std::optional<Tick> diverged = unrecorded_.compare(run_, state_);
-  if (const std::optional<Tick> own = ticks_.diverged()) diverged = std::min(*own, diverged.value_or(*own));
+  for (const std::optional<Tick> other : {ticks_.diverged(), unrecorded_.first_contradicted_by(ticks_)}) {
+    if (other) diverged = std::min(*other, diverged.value_or(*other));
+  }
   if (diverged) note_divergence(now, *diverged);
   if (leader_) watch_stall(now);
   if (now >= next_heartbeat_) heartbeat(now);
   if (problem()) queries_.refuse_all(problem().text, answers_);
+  if (ticks_.is_withdrawn() && !state_.metadata().alarm.empty()) queries_.refuse_all(state_.metadata().alarm, answers_);
   news_.give_up(now, problem().text, answers_);
   // Until the log is up to date, the status is a placeholder. Queries would mistake its `last_tick` of 0 for the end of
   // the run.

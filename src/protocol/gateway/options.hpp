@@ -14,6 +14,8 @@ struct PublishedMark {
   RunId run{};
   /// A hash of the inputs and builds that the tick was computed with.
   u64 premises = 0;
+
+  friend bool operator==(const PublishedMark&, const PublishedMark&) = default;
 };
 
 struct GatewayOptions {

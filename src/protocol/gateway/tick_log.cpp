@@ -38,16 +38,13 @@ void TickLog::offer(const TickRecord& record, std::optional<Effort> effort) {
 }
 
 void TickLog::publish_next() {
-  while (!diverged_) {
+  while (!diverged_ && !is_withdrawn()) {
     auto next = early_.extract({current_.first, current_.second + 1});
     if (!next) return;
     Publication& publication = next.mapped();
     current_ = next.key();
     publication.repeat = current() <= highest();
-    if (!publication.repeat) {
-      ensure(current() == highest() + 1, "a generation starts beyond the published ticks");
-      held_.push_back(publication.record);
-    }
+    if (!publication.repeat) held_.push_back(publication.record);
     published_.push_back(std::move(publication));
   }
 }

@@ -15,7 +15,7 @@ class TickLog {
   void reach(Generation generation, Tick tick);
   /// Skips the ticks through `tick`, whose records are in archives.
   void skip_through(Tick tick);
-  /// Forgets the ticks after this one, which another build is to compute anew.
+  /// Forgets the ticks after this one, which a later generation is to compute anew.
   void withdraw_after(Tick tick);
 
   /// Publishes the record if it is next, holds it if it is early, and ignores it otherwise.
@@ -29,6 +29,8 @@ class TickLog {
   Tick current() const { return current_.second; }
   /// The highest tick that was published in any generation.
   Tick highest() const { return first_held_ + std::ssize(held_) - 1; }
+  /// Whether the current tick has been forgotten. Its generation then publishes no more.
+  bool is_withdrawn() const { return current() > highest(); }
   Tick first_held() const { return first_held_; }
   /// The tick's original record, if it is still held.
   const TickRecord* find(Tick tick) const;

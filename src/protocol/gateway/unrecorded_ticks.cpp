@@ -19,10 +19,34 @@ u64 premises_of(Tick tick, const RunState& log) {
 
 }  // namespace
 
+bool UnrecordedTicks::mark(RunId run, Tick tick, const grid::TickSummary& summary, const RunState& log) {
+  if (memory_.empty() || tick <= compared_ || memory_[tick % memory_.size()].run == run) return false;
+  memory_[tick % memory_.size()] = {tick, fingerprint(summary), run, premises_of(tick, log)};
+  return true;
+}
+
+void UnrecordedTicks::forget_foreseen_through(Tick tick) {
+  const auto end = foreseen_.upper_bound(tick);
+  for (auto at = foreseen_.begin(); at != end; at = foreseen_.erase(at)) {
+    if (PublishedMark& old = memory_[*at % memory_.size()]; old.tick == *at) old = {};
+  }
+}
+
 void UnrecordedTicks::note(RunId run, const TickRecord& record, const RunState& log) {
-  if (memory_.empty() || record.tick <= compared_) return;
-  PublishedMark& mark = memory_[record.tick % memory_.size()];
-  if (mark.run != run) mark = {record.tick, fingerprint(record.summary), run, premises_of(record.tick, log)};
+  // The mark is changed in place, or its copy on the disk might go meanwhile.
+  if (foreseen_.erase(record.tick) > 0) {
+    PublishedMark& foreseen = memory_[record.tick % memory_.size()];
+    if (foreseen.tick == record.tick && foreseen.run == run) foreseen.fingerprint = fingerprint(record.summary);
+  }
+  mark(run, record.tick, record.summary, log);
+}
+
+void UnrecordedTicks::foresee(RunId run, const TickAssembler& reports, const RunState& log) {
+  const Tick agreed = reports.agreed();
+  forget_foreseen_through(agreed);
+  for (Tick tick = std::max(agreed, reports.tick()) + 1; tick <= reports.whole(); ++tick) {
+    if (!foreseen_.contains(tick) && mark(run, tick, reports.summary_of(tick), log)) foreseen_.insert(tick);
+  }
 }
 
 std::optional<Tick> UnrecordedTicks::compare(RunId run, const RunState& log) {
@@ -62,6 +86,14 @@ std::optional<Tick> UnrecordedTicks::compare(std::span<const TickRecord> archive
     mark = {};
   }
   return std::nullopt;
+}
+
+std::optional<Tick> UnrecordedTicks::first_contradicted_by(const TickLog& ticks) const {
+  const auto found = std::ranges::find_if(archived_, [&](Tick tick) {
+    const TickRecord* held = ticks.find(tick);
+    return held != nullptr && fingerprint(held->summary) != memory_[tick % memory_.size()].fingerprint;
+  });
+  return found != archived_.end() ? std::optional(*found) : std::nullopt;
 }
 
 }  // namespace tickgrid::protocol::gateway

@@ -56,6 +56,10 @@ Tick last_standing_tick(std::span<const Build> builds, const ArchiveRef& archive
   return std::min(archive.last_tick, last_standing_tick(builds, archive.chunk.name.entry));
 }
 
+bool is_withdrawn(std::span<const Build> builds, const Manifest& checkpoint) {
+  return checkpoint.tick > last_standing_tick(builds, checkpoint.order);
+}
+
 std::vector<TickRecord> standing_records(std::span<const Build> builds, const Entry& entry) {
   const Tick last = last_standing_tick(builds, entry.index);
   std::vector<TickRecord> standing;
@@ -167,6 +171,7 @@ void RunState::apply(const MetadataChange& change) {
                  [&](const SlowMachines& slow) { metadata_.slow_machines = slow.machines; },
                  [&](Repartition asked) { metadata_.owes_repartition = asked.is_owed; },
                  [&](const Build& build) { take_over(build); },
+                 [&](Withdrawal withdrawal) { withdraw(withdrawal.first_tick); },
                  [&](Reservation reservation) { metadata_.reservations.push_back(reservation); },
                  [&](const RefusedInput& refused) { remember(refused); },
                  [&](const FailedAttempts& failures) { metadata_.failures = failures; },
@@ -195,6 +200,27 @@ void RunState::take_over(const Build& build) {
   for (; metadata_.highest_recorded >= build.first_tick; --metadata_.highest_recorded) {
     if (!metadata_.originals.empty()) metadata_.originals.pop_back();
   }
+}
+
+void RunState::withdraw(Tick first_tick) {
+  ensure(!metadata_.builds.empty(), "ticks are withdrawn that no build has computed");
+  std::optional<Manifest> newest_left;
+  for (const Manifest* checkpoint : metadata_.checkpoints()) {
+    if (checkpoint->tick < first_tick && (!newest_left || checkpoint->tick > newest_left->tick))
+      newest_left = *checkpoint;
+  }
+  if (saved_tick() >= first_tick) {
+    metadata_.saved = std::move(newest_left);
+    if (metadata_.saved) metadata_.saved->is_kept_briefly = false;
+    metadata_.previous.reset();
+  }
+  std::erase_if(metadata_.kept, [&](const Manifest& kept) { return kept.tick >= first_tick; });
+  // No replay can repeat the ticks that another model has computed.
+  for (const Build& build : metadata_.builds) {
+    if (build.basis == Build::Basis::forced && build.first_tick > saved_tick() + 1) first_tick = saved_tick() + 1;
+  }
+  take_over({metadata_.builds.back().id, std::max(first_tick, metadata_.first_tick()), Build::Basis::recomputed,
+             successor(position_.index)});
 }
 
 void RunState::stage(const ManifestPart& part) {

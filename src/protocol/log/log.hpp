@@ -89,7 +89,7 @@ struct Commanded {
 };
 
 /// A check has failed, and going on would break one of the guarantees in docs/guarantees.md. The run stays halted until
-/// all its processes are started again, and for good if its saved tick is in doubt.
+/// all its processes are started again.
 struct Alarm {
   static constexpr Tick kNoDoubt = std::numeric_limits<Tick>::max();
 
@@ -98,6 +98,12 @@ struct Alarm {
   Tick first_in_doubt = kNoDoubt;
 
   friend bool operator==(const Alarm&, const Alarm&) = default;
+};
+
+/// Takes back the records and the checkpoints of this tick and all later ones, which an alarm doubts. The newest
+/// checkpoint that is left becomes the saved one.
+struct Withdrawal {
+  Tick first_tick = 0;
 };
 
 /// The horizon may go this far once the entry is witnessed. A new leader cannot know whether etcd has lost the last few
@@ -135,16 +141,17 @@ struct Witnessed {
 struct Build {
   /// Why this build was allowed to take over.
   enum class Basis : u8 {
-    first,     ///< it began the run
-    verified,  ///< it has computed all the published ticks again, and they were the same
-    forced,    ///< the operator said so
+    first,       ///< it began the run
+    verified,    ///< it has computed all the published ticks again, and they were the same
+    forced,      ///< the operator said so
+    recomputed,  ///< it is the same build, after a Withdrawal
   };
 
   std::string id;
   Tick first_tick = 0;
   Basis basis = Basis::first;
   /// The entry with which a forced build took over. It withdraws the records of the ticks that were not saved, since
-  /// the build may compute those differently.
+  /// the build may compute those differently. Or that of the Withdrawal.
   LogIndex forced_at{};
 };
 
@@ -271,7 +278,7 @@ struct Expiry {
 using MetadataChange =
     std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent, Commanded, Alarm,
                  SealLimit, Replay, Witnessed, Build, Reservation, RefusedInput, FailedAttempts, SlowMachines,
-                 Repartition, OverflowedTick, ManifestPart, Founding, Retention, Expiry>;
+                 Repartition, OverflowedTick, ManifestPart, Founding, Retention, Expiry, Withdrawal>;
 
 struct Entry {
   LogIndex index{};
@@ -364,6 +371,8 @@ struct RunMetadata {
 Tick last_standing_tick(std::span<const Build> builds, LogIndex entry);
 /// The last tick whose record is to be taken from the archive.
 Tick last_standing_tick(std::span<const Build> builds, const ArchiveRef& archive);
+/// Whether an alarm or a forced build has taken back the checkpoint's tick since it was ordered.
+bool is_withdrawn(std::span<const Build> builds, const Manifest& checkpoint);
 /// The entry's records, but for those that were withdrawn.
 std::vector<TickRecord> standing_records(std::span<const Build> builds, const Entry& entry);
 
@@ -438,6 +447,7 @@ class RunState {
   void apply(const MetadataChange& change);
   void record(const TickRecord& record);
   void take_over(const Build& build);
+  void withdraw(Tick first_tick);
   void stage(const ManifestPart& part);
   void save(const Manifest& manifest);
   void restore_previous();

@@ -116,14 +116,17 @@ TEST(Stall, AfterAnAlarmAPauseNamesATickThatOnlyTheGatewayHasPublished) {
   EXPECT_EQ(named, gateway.overview().tick);
 }
 
-bool restart_clears_alarm(Tick first_in_doubt, Generation raised_in = Generation{1}) {
+/// The tick with which a start of all processes goes on, or kNoTick if it does not. A tick after 3 is saved.
+Tick first_tick_after_alarm(Tick first_in_doubt, Generation raised_in = Generation{1}) {
   WatchedRun run(wide_plan(4, 1, 2));
   run.run_ticks(5);
   // The referee would object to the alarm.
   World& world = run.world();
   Address gateway_address;
-  bool has_resumed = false;
-  world.on_log_event = [&](Process&, const LogEvent& note) { has_resumed |= note.event == "generation_begun"; };
+  Tick first_tick = kNoTick;
+  world.on_log_event = [&](Process&, const LogEvent& note) {
+    if (note.event == "generation_begun") first_tick = std::stoll(note.text.substr(note.text.find("tick ") + 5));
+  };
   world.on_send = [](Process&, const Send&) {};
   world.etcd.on_commit = [](const Endpoint&, const Transaction&) {};
   world.network.should_drop = [&](const Endpoint& from, const Send& send) {
@@ -131,7 +134,7 @@ bool restart_clears_alarm(Tick first_in_doubt, Generation raised_in = Generation
     return send.to.starts_with("gateway");
   };
   const auto wait = [&](Duration time) {
-    return world.timeline.run_until(run.now() + time, [&] { return has_resumed; });
+    return world.timeline.run_until(run.now() + time, [&] { return first_tick != kNoTick; });
   };
   const auto command = [&](u64 number, const Command::Action& action) {
     for (Post* post : run.cluster().posts_of(Role::coordinator))
@@ -143,16 +146,17 @@ bool restart_clears_alarm(Tick first_in_doubt, Generation raised_in = Generation
   command(1, Command::Save{});
   command(2, Alarm{"the replicas differ", first_in_doubt});
   for (Post& post : run.cluster().posts()) post.process.kill();
-  return wait(30s);
+  wait(30s);
+  return first_tick;
 }
 
 TEST(Stall, NoRestartResumesFromASavedTickThatAnAlarmDoubts) {
-  EXPECT_TRUE(restart_clears_alarm(1000));
-  EXPECT_FALSE(restart_clears_alarm(3));
+  EXPECT_GT(first_tick_after_alarm(1000), 3);
+  EXPECT_EQ(first_tick_after_alarm(3), 0);
 }
 
 TEST(Stall, AnAlarmOfAnEarlierGenerationDoubtsNoTickThatWasComputedSince) {
-  EXPECT_TRUE(restart_clears_alarm(3, Generation{0}));
+  EXPECT_GT(first_tick_after_alarm(3, Generation{0}), 3);
 }
 
 }  // namespace

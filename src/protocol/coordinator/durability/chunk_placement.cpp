@@ -95,7 +95,7 @@ void ChunkPlacement::committed(const Entry& entry) {
     return !std::holds_alternative<Records>(change) && !std::holds_alternative<SealLimit>(change) &&
            !std::holds_alternative<Witnessed>(change) && !std::holds_alternative<ManifestPart>(change);
   };
-  if (has_any<Manifest, Previous, ArchiveRef, Rehome, Retirement, Expiry>(entry)) list_chunks();
+  if (has_any<Manifest, Previous, ArchiveRef, Rehome, Retirement, Expiry, Withdrawal>(entry)) list_chunks();
   if (std::ranges::any_of(entry.metadata, bears_on_stores) || find_change<CheckpointOrder>(entry.schedule) != nullptr)
     revise_assignments();
   if (std::exchange(is_changing_witnesses_, false) || has_any<Rehome, Retirement>(entry)) rearranged_in_ = entry.index;
@@ -154,7 +154,7 @@ void ChunkPlacement::propose(Entry& entry, const std::set<StoreId>& receiving) {
   enlist(entry);
   loss_guard_.hold_back_new_stores(entry);
   // The decisions below use the chunks that the log lists now, so they wait if this entry changes that list.
-  if (has_any<Manifest, ArchiveRef>(entry)) return;
+  if (has_any<Manifest, ArchiveRef, Withdrawal>(entry)) return;
   if (std::exchange(round_, copy_counts_.round()) == copy_counts_.round()) return;
   if (context_.metadata().previous && context_.saved_is_witnessed() && saved_has_all_copies())
     entry.metadata.emplace_back(Previous::released);

@@ -279,7 +279,7 @@ void LogLossGuard::committed(const Entry& entry) {
   essentials_.follow_log();
   note_claims();
   const bool is_news = !claims_.empty() && claims_.back().entry == entry.index;
-  const bool is_urgent = is_news || has_any<Commanded, RefusedInput>(entry);
+  const bool is_urgent = is_news || has_any<Commanded, RefusedInput, Withdrawal>(entry);
   if (is_urgent || has_any<Rehome, Retirement, StoreLocation>(entry)) relied_on_ = entry.index;
   if (is_urgent && trust_.is_trusted()) call_witnesses();
 }

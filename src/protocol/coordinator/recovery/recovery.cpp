@@ -87,8 +87,9 @@ void Recovery::hear(Instant now, const WorkerHeartbeat& heartbeat) {
 void Recovery::send_load_order(const Member& member) const {
   const Schedule& schedule = context_.schedule();
   const std::optional<Manifest>& saved = context_.metadata().saved;
-  // Nobody steps the generation's first tick before it has loaded, so the first layout and the manifest still stand.
+  // Nobody steps the generation's first tick before it has loaded, so the first layout still stands.
   if (!saved || schedule.recorded() >= schedule.generation_first_tick()) return;
+  if (saved->tick + 1 != schedule.generation_first_tick()) return;  // An alarm has withdrawn that checkpoint.
   const Ranges ranges = schedule.layouts().front().table.ranges_of(schedule.replicas_with(member.id)->shard);
   context_.downlink.send(member.address, load_order_for(context_, ranges));
 }

@@ -10,6 +10,10 @@ namespace {
 
 constexpr Backoff kHalts{.first = kFirstRollbackBackoff, .most_doublings = 7};
 constexpr u32 kMostLastReplays = 3;
+/// One failure is more likely a lost machine than the model, and to save each tick would then only waste the grace.
+constexpr u32 kFailuresOfACrashingModel = 2;
+/// When a scheduler stops every machine, the leader has heard of all their signals this long after the first.
+constexpr Duration kSignalsAreHeardIn = 2500ms;
 
 }  // namespace
 
@@ -38,21 +42,31 @@ void RollbackLimit::count(Instant now, Instant stands_since, Tick reserve_throug
   });
   if (lost == roster.end()) return;
   const Tick failing = std::max({tick, reserve_through + 1, failures_.count > 0 ? failures_.tick : tick});
+  const bool was_given_up = barrier().has_value();
   failures_ = {failing, schedule.generation(), lost->id, failures_.count + 1};
   failed_at_ = std::min(now, stands_since);
-  // That attempt may have failed in a later tick, so it is not the last.
-  if (schedule.horizon() > failing + 1) gives_up_at_.reset();
+  // That attempt may have failed in a later tick, or in the replay before its save, so it is not the last.
+  if (schedule.horizon() > failing + 1 || (saves_each_tick_ && schedule.horizon() <= failing && !was_given_up))
+    gives_up_at_.reset();
   if (halts(now)) context_.effects.error("rollback_limit_reached", describe());
 }
 
 void RollbackLimit::reset() {
   failures_.count = 0;
-  gives_up_at_.reset();
+  gives_up_at_ = saves_each_tick_ ? std::optional(1U) : std::nullopt;
 }
 
-void RollbackLimit::note_ending(bool is_ending, u32 further_attempts) {
+bool RollbackLimit::suspects_model() const { return saves_each_tick_ || failures_.count >= kFailuresOfACrashingModel; }
+
+bool RollbackLimit::may_lead_departure(Instant now, const Member& leaver) {
+  return now < idle_leavers_.try_emplace(leaver.id, now).first->second + kSignalsAreHeardIn;
+}
+
+void RollbackLimit::note_ending(bool is_ending, bool do_workers_leave) {
+  saves_each_tick_ = is_ending && do_workers_leave && suspects_model();
   if (!is_ending) return gives_up_at_.reset();
-  if (!gives_up_at_) gives_up_at_ = std::max(failures_.count + further_attempts, kMostAttempts);
+  const u32 last = std::max(failures_.count + 1, saves_each_tick_ ? 0 : kMostAttempts);
+  gives_up_at_ = std::min(gives_up_at_.value_or(last), last);
 }
 
 std::optional<Tick> RollbackLimit::barrier() const {
@@ -60,6 +74,7 @@ std::optional<Tick> RollbackLimit::barrier() const {
 }
 
 std::optional<Tick> RollbackLimit::furthest_horizon() const {
+  if (saves_each_tick_ && !barrier()) return std::max(failures_.tick, context_.state().saved_tick() + 2);
   return failures_.count + 1 == gives_up_at_ ? std::optional(failures_.tick + 1) : barrier();
 }
 

@@ -18,6 +18,9 @@ namespace tickgrid::protocol {
 /// A run that is to end does not wait. It tries the tick with no later one sealed, since a crash in the next tick can
 /// take this one's report with it. Then it gives the tick up, and replays the published ones to save them. If that
 /// fails too, it ends on the tick that is saved.
+///
+/// Nobody restarts a worker that is leaving, so each crash may be the last. Once a tick has failed twice, such a run
+/// saves the recorded ticks first. It then tries each further tick by itself, and saves it before it tries the next.
 class RollbackLimit {
  public:
   static constexpr u32 kMostAttempts = 5;
@@ -25,7 +28,10 @@ class RollbackLimit {
   RollbackLimit(const LeaderContext& context, Instant now)
       : context_(context), failures_(context.metadata().failures), failed_at_(now) {}
 
-  void restart() { whole_ticks_.clear(); }
+  void restart() {
+    whole_ticks_.clear();
+    idle_leavers_.clear();
+  }
   void hear(const WorkerHeartbeat& heartbeat);
 
   /// Counts this generation as a failed attempt, if it is one. The entry must already have its records. The time for
@@ -34,12 +40,15 @@ class RollbackLimit {
   void count(Instant now, Instant stands_since, Tick reserve_through, const Entry& entry);
   /// Starts the count again from 0.
   void reset();
-  /// Says whether the run is to end, and if so, how many attempts the tick that fails gets beyond the limit.
-  void note_ending(bool is_ending, u32 further_attempts);
+  void note_ending(bool is_ending, bool do_workers_leave);
   /// Adds any change to the entry.
   void propose(Entry& entry) const;
   bool is_logged() const { return failures_ == context_.metadata().failures; }
 
+  /// Whether a tick has failed so often that the model may be what crashes.
+  bool suspects_model() const;
+  /// Whether this worker has only just begun to leave, so that the rest of the cluster may be about to follow.
+  bool may_lead_departure(Instant now, const Member& leaver);
   /// Whether no new generation may start.
   bool halts(Instant now) const;
   std::string describe() const;
@@ -59,6 +68,10 @@ class RollbackLimit {
   Instant failed_at_;
   /// While the run is ending: the count at which it gives up the tick.
   std::optional<u32> gives_up_at_;
+  /// Whether each tick is saved before the next is tried.
+  bool saves_each_tick_ = false;
+  /// Since when each has been asked about, in this generation.
+  std::map<WorkerId, Instant> idle_leavers_;
   /// The last tick that each worker has said that it holds whole, in this generation.
   std::unordered_map<WorkerId, Tick> whole_ticks_;
 };

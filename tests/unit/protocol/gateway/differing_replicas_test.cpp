@@ -43,6 +43,26 @@ TEST_F(DifferingReplicas, WithoutTheSecondReportTheLogsRecordRaisesTheAlarm) {
   EXPECT_THAT(gateway.overview().alarm, HasSubstr("tick 0 published twice"));
 }
 
+TEST_F(DifferingReplicas, ATickInReserveIsNotedUntilTheyAgreeOnIt) {
+  std::array<PublishedMark, 4> memory{};
+  status.replicas = 2;
+  status.period = 1s;
+  Gateway process(Schema{}, {kIncarnation, {"leader"}, "", memory});
+  LogUpdate news{kIncarnation, term, {}, log.image(), {}, log.position(), status};
+  news.run = RunId{9};
+  news.pace = Pace{.id = LogIndex{1}, .elapsed = -5s, .period = 1s};
+  process.handle(now, Received{"leader", std::move(news)});
+  const auto report = [&](WorkerId worker) {
+    const ReplicaReport replica{{.coverage = coverage_of({&grid::kAllKeys, 1})}, {.worker = worker, .shard = kWest}};
+    process.handle(now, Received{"worker", Report{Generation{2}, 0, worker, {replica}}});
+  };
+  report(kWestWorker);
+  EXPECT_THAT(process.take_published(), IsEmpty());
+  EXPECT_EQ(memory[0], (PublishedMark{0, fingerprint({}), RunId{9}}));
+  report(kEastWorker);
+  EXPECT_EQ(memory[0], PublishedMark{});
+}
+
 /// The gateway has published a wrong tick 2, and has slept through a rollback.
 class ThawedGateway : public Stage {
  protected:

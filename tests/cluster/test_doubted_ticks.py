@@ -1,0 +1,93 @@
+"""An alarm withdraws the ticks that it doubts, though they were recorded or saved. Nothing goes on from them."""
+
+import signal
+from contextlib import suppress
+
+from cluster import TIMEOUT_S, assert_complete, eventually, tickgrid
+from harness import golden
+from harness.local import frozen, send_signal
+from snapshots import index_of
+from test_remembered_ticks import MARK
+from test_replicas import await_protection, pid_of
+from test_threads import FAULTY, faulty_scenario
+
+OPTIONS = {"replicas": 2, "checkpoint_every": 0, "program": FAULTY}
+
+
+def save(cluster):
+    return cluster.gateway.post("/v1/save").json()["tick"]
+
+
+def tick_of(snapshot):
+    """A series may be replacing it."""
+    with suppress(FileNotFoundError):
+        return index_of(snapshot)["tick"] or 0
+    return 0
+
+
+def spoil_the_survivor(cluster, scenario, folder):
+    """Worker 0 must be frozen. Returns the first wrong tick, once 15 more are published."""
+    cluster.await_status("the drop", lambda status: status["unprotected_shards"])
+    flip = folder / str(pid_of(cluster, 1))
+    flip.touch()
+    eventually("the bit to flip", lambda: not flip.exists())
+    last = cluster.await_tick(cluster.await_tick(0)["tick"] + 15)["tick"]
+    expected = golden.reference(scenario, "--ticks", last + 1, program=FAULTY)
+    return next(one["tick"] for one in cluster.stream(last) if one["digest"] != expected[one["tick"]]["digest"])
+
+
+def assert_resumes_rightly(up, scenario, beyond):
+    last = beyond + 200
+    resumed = up(scenario, 2, tick_ms=0, ticks=last + 1, stay=True, **OPTIONS)
+    status = resumed.await_state("finished")
+    assert_complete(resumed.stream(last), golden.reference(scenario, "--ticks", last + 1, program=FAULTY))
+    return status
+
+
+def test_a_wrong_tick_that_was_saved_is_handed_to_nobody_after_the_alarm(up, tmp_path):
+    scenario, shared = faulty_scenario(tmp_path, ticks=100_000), tmp_path / "shared"
+    cluster = up(
+        scenario,
+        2,
+        environment={"FLIP_FOLDER": str(tmp_path)},
+        keep_every=10,
+        snapshots=shared,
+        snapshot_every=1,
+        **OPTIONS,
+    )
+    run = int(await_protection(cluster, 1)["run"], 16)
+    cluster.await_tick(10, "saved_tick")
+    with frozen([pid_of(cluster, 0)]):
+        wrong = spoil_the_survivor(cluster, scenario, tmp_path)
+        saved = save(cluster)
+        eventually("a snapshot of a wrong tick", lambda: tick_of(shared / "latest") >= saved)
+        # As if the gateway had published the sound replica's result, and had been away since.
+        gateway = cluster.processes("gateway")[0]["pid"]
+        with frozen([gateway]), open(f"/proc/{gateway}/fd/4", "r+b", buffering=0) as memory:
+            memory.seek(wrong % 4096 * MARK.size)
+            memory.write(MARK.pack(wrong, 1, run, 0))
+            send_signal([gateway], signal.SIGKILL)
+        assert cluster.up.wait(TIMEOUT_S) == 1 and f"tick {wrong} published twice" in cluster.complaints()
+
+    assert all(tick_of(snapshot) < wrong for snapshot in shared.iterdir() if snapshot.is_dir())
+    assert not any(link.is_symlink() and not link.exists() for link in shared.iterdir())
+    for source in "--dir", "--stores":
+        out = tmp_path / source.strip("-")
+        result = tickgrid("snapshot", source, cluster.run_dir, "--out", out, executable=FAULTY)
+        assert result.returncode == 0, result.stderr
+        assert 10 <= index_of(out)["tick"] < wrong
+    withdrawal = assert_resumes_rightly(up, scenario, saved)["builds"][-1]
+    assert (withdrawal["basis"], withdrawal["first_tick"]) == ("recomputed", wrong)
+
+
+def test_a_wrong_record_that_a_replay_shows_up_does_not_strand_the_run(up, tmp_path):
+    scenario = faulty_scenario(tmp_path, ticks=100_000)
+    cluster = up(scenario, 2, environment={"FLIP_FOLDER": str(tmp_path)}, **OPTIONS)
+    await_protection(cluster, 1)
+    saved = save(cluster)
+    with frozen([pid_of(cluster, 0)]):
+        wrong = spoil_the_survivor(cluster, scenario, tmp_path)
+        send_signal([pid_of(cluster, 1)], signal.SIGKILL)
+        assert cluster.up.wait(TIMEOUT_S) == 1 and f"tick {wrong} " in cluster.complaints()
+    assert saved < wrong
+    assert_resumes_rightly(up, scenario, wrong)
