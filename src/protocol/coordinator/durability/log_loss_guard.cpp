@@ -334,7 +334,7 @@ void LogLossGuard::committed(const Entry& entry) {
   const bool is_news = !claims_.empty() && claims_.back().entry == entry.index;
   // Stores wait for these before they are listed.
   const bool opens_list = entry.index == LogIndex{1} || entry.index == context_.metadata().witness_change.entry;
-  const bool is_urgent = is_news || opens_list || has_any<Commanded, RefusedInput>(entry);
+  const bool is_urgent = is_news || opens_list || has_any<Commanded, RefusedInput, Withdrawal>(entry);
   if (is_urgent || has_any<Rehome, Retirement, StoreLocation>(entry)) relied_on_ = entry.index;
   if (is_urgent && trust_.is_trusted()) call_witnesses();
 }
