@@ -56,7 +56,8 @@ struct LeaderContext {
   /// Whether the tick that clients are told is saved still has its copies.
   bool saved_is_held() const { return copy_counts.vouches_for(metadata().witnessed.checkpoint); }
   /// Whether, once every process has ended, the lasting machines alone could bring the run back.
-  bool is_safe_to_end() const { return saved_is_held() && !copy_counts.needs_passing_machines(); }
+  /// Until its upgrade, a run's log follows no change of them.
+  bool is_safe_to_end() const { return saved_is_held() && (!copy_counts.needs_passing_machines() || awaits_upgrade()); }
   /// Whether the saved tick is known to have lost them, so that the workers' own state is not to be thrown away.
   bool saved_is_in_danger() const { return !copy_counts.danger().empty(); }
   /// A client may have seen the ticks through here, so no input is bound to them and the run does not rest before.

@@ -188,18 +188,9 @@ void ChunkPlacement::enlist(Entry& entry) const {
 }
 
 bool ChunkPlacement::change_a_witness(Entry& entry) {
-  const FailureDetector& detector = context_.detector;
-  const RunMetadata& metadata = context_.metadata();
-  const std::size_t able = std::ranges::count_if(
-      metadata.stores, [&](const StoreLocation& store) { return store.is_lasting && detector.is_usable(store); });
-  const bool can_spare_one = able > kCopies && able - 1 >= witness_quorum(count_witnesses(metadata) - 1);
-  const auto changed = std::ranges::find_if(metadata.stores, [&](const StoreLocation& store) {
-    return detector.is_usable(store) &&
-           detector.stores().at(store.id).heartbeat.location.is_lasting != store.is_lasting &&
-           (!store.is_lasting || can_spare_one);
-  });
-  if (changed == metadata.stores.end() || !loss_guard_.may_change_witnesses()) return false;
-  entry.metadata.emplace_back(detector.stores().at(changed->id).heartbeat.location);
+  const StoreLocation* changed = find_change_of_lasting(context_.metadata(), context_.detector);
+  if (changed == nullptr || !loss_guard_.may_change_witnesses()) return false;
+  entry.metadata.emplace_back(*changed);
   return true;
 }
 
