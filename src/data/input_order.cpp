@@ -55,7 +55,10 @@ struct InputOrder::Part {
 };
 
 InputOrder::InputOrder(std::vector<protocol::Input> inputs, std::span<const protocol::Vacancy> vacancies) {
-  for (protocol::Input& input : inputs) ticks_[input.tick].push_back({std::move(input)});
+  for (protocol::Input& input : inputs) {
+    std::vector<Slot>& slots = ticks_[input.tick];
+    slots.push_back({std::move(input)});
+  }
   for (const protocol::Vacancy& vacancy : vacancies) {
     std::vector<Slot>& slots = ticks_[vacancy.tick];
     slots.insert(slots.begin() + std::ptrdiff_t(std::min<u64>(vacancy.place, slots.size())), {.hash = vacancy.hash});
