@@ -74,7 +74,7 @@ def assert_goes_on(cluster, scenario, archive, told):
     status = cluster.await_status("the upgrade", lambda now: len(now["builds"]) == 2 and now["tick"] is not None)
     assert status["builds"][1]["basis"] == basis and status["builds"][1]["first_tick"] > told["saved_tick"]
     assert status["saved_tick"] >= told["saved_tick"] and status["given_up_tick"] is None
-    assert status["supersedes"] == told.get("supersedes", [])
+    assert status["supersedes"] == [{"branched_from_tick": None} | one for one in told.get("supersedes", [])]
     if "paused" in archive.name:
         assert (status["intent"], status["tick"]) == ("pause", told["saved_tick"])
         cluster.gateway.post("/v1/resume")
