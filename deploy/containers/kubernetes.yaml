@@ -67,8 +67,8 @@ spec:
       containers:
         - name: node
           image: tickgrid
-          # Without --stay, a finished run's pods would exit and be started again.
-          args: [node, /shared/cluster, --name=$(POD).tickgrid, --data=/data/node, --grace=60, --stay]
+          # A pod that exits is started again, and that would resume a run that was stopped.
+          args: [node, /shared/cluster, --name=$(POD).tickgrid, --data=/data/node, --grace=60, --never-exit]
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: TICKGRID_TRUSTED_VOLUMES, value: "/shared:/data"}

@@ -125,5 +125,10 @@ nodes=$!
 # A signal interrupts `wait`.
 status=0
 while kill -0 $nodes 2>/dev/null; do wait $nodes && status=0 || status=$?; done
-if $out_of_time; then scontrol requeue "$SLURM_JOB_ID"; fi
+# With a GraceTime only the nodes get SIGTERM, and Slurm before 24.05 takes a job that then ends for completed.
+was_preempted() {
+  [[ $(squeue --noheader --jobs="$SLURM_JOB_ID" --Format=State,PreemptTime) =~ ^RUNNING\ +[0-9] ]] &&
+    ! grep --quiet --no-messages --word-regexp 'stopped\|finished' "$TICKGRID_DISK/$cluster"/*/ending
+}
+if $out_of_time || was_preempted; then scontrol requeue "$SLURM_JOB_ID"; fi
 exit $status

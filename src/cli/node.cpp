@@ -37,7 +37,8 @@ NodeMachine::Options options_for(const cluster::NodeArguments& node, const clust
   const Path stop_file = roles.data().obeyed_stop();
   std::error_code absent;
   const auto written = std::filesystem::last_write_time(stop_file, absent);
-  return {.stays = node.stay,
+  return {.stays = node.stay || node.never_exit,
+          .outlasts_stops = node.never_exit,
           .grace = cluster::from_seconds(node.grace_s),
           .has_store = roles.has_store(),
           .is_lasting = roles.is_lasting(),

@@ -223,6 +223,8 @@ void add_node(CommandLine& line) {
       ->transform(number(0, cluster::RunOptions::kMostSeconds))
       ->capture_default_str();
   command.add_flag("--stay", node.stay, "Keep running after the last tick");
+  command.add_flag("--never-exit", node.never_exit,
+                   "Also after a stop, until `resume`; for Kubernetes, which restarts it");
   command.add_flag("--trust-etcd-disk", node.trust_etcd_disk, "Start etcd without waiting to compare all its disks");
   add_refound_etcd(command, node.refound_etcd);
 }

@@ -64,7 +64,8 @@ Ending NodeMachine::ending_by(bool is_answered) const {
 }
 
 bool NodeMachine::ends_this_launch(const Ending& ending) const {
-  if (ending.kind == Ending::Kind::stopped) return options_.obeyed_stop == 0 || ending.stop != options_.obeyed_stop;
+  if (ending.kind == Ending::Kind::stopped)
+    return options_.outlasts_stops || options_.obeyed_stop == 0 || ending.stop != options_.obeyed_stop;
   return ending.kind == Ending::Kind::finished && !options_.stays;
 }
 
@@ -99,6 +100,8 @@ Task NodeMachine::watch(bool is_answered) {
   const Ending ending = ending_by(is_answered);
   const bool is_stopped = ending.kind == Ending::Kind::stopped;
   step_.marks_run_as_begun = status_.generation > 0 || ending.has_begun;
+  if (is_stopped && options_.outlasts_stops)
+    return leaves_snapshot(ending) ? Task(Snapshot{ending.saved_tick}) : Wait{kPollEvery};
   if (ends_this_launch(ending))
     return linger(ending, Duration::max(), is_stopped ? std::optional(ending.stop) : std::nullopt);
 

@@ -20,6 +20,8 @@ class NodeMachine {
   struct Options {
     /// It stays up when the run has finished.
     bool stays = false;
+    /// It also stays up when the run is stopped, and lifts no stop, since it is restarted without anybody's word.
+    bool outlasts_stops = false;
     /// The longest that it may take to drain.
     Duration grace{};
     bool has_store = true;

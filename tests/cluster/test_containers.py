@@ -7,6 +7,7 @@ import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
 import yaml
 from cluster import TIMEOUT_S, TINY, assert_published, eventually
 from harness import golden
@@ -17,6 +18,7 @@ from machines import BASE_PORT, Machines, machine_name
 from test_own_folders import assert_refused, init, make, needs_root, public
 
 __all__ = ["public"]
+LINGER_S = 5
 
 
 def test_a_run_fits_into_a_limit_on_address_space(tmp_path, reference):
@@ -127,3 +129,23 @@ def test_the_manifests_pods_run_and_resume_on_their_volumes(public, reference):
         pods.start_all()
         last = pods.await_tick(5)["tick"] + 10
         assert_published(pods.stream(last), reference(scenario, "--ticks", last + 1))
+
+
+@needs_root
+def test_the_manifests_pods_outlast_a_stop(public):
+    """The kubelet would start them again, and that lifts a stop."""
+    shutil.move(
+        steady_fire(ticks=1_000_000, radius=20).write(make(public / "shared", 0o755)), public / "shared/fire.toml"
+    )
+    with ExitStack() as stack:
+        pods = Pods(public, stack)
+        assert pods.run("Job", 0, f"--base-port={BASE_PORT}", "--threads=1").wait(TIMEOUT_S) == 0, pods.said(0)
+        pods.start_all()
+        pods.await_tick(5)
+        stopped = pods.gateway.post("/v1/stop").json()["tick"]
+        with pytest.raises(subprocess.TimeoutExpired):
+            pods.nodes[0].wait(3 * LINGER_S)
+        assert [node.poll() for node in pods.nodes.values()] == [None] * 3
+        assert pods.gateway.status()["tick"] == stopped
+        pods.gateway.post("/v1/resume")
+        pods.await_tick(stopped + 1)

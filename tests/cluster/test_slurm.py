@@ -36,7 +36,10 @@ SlurmdLogFile={folder}/%n.log
 SlurmdParameters=config_overrides
 KillWait=120
 NodeName=n[1-4] NodeHostname={host} NodeAddr=127.0.1.[1-4] Port=[7001-7004] CPUs=1
-PartitionName=all Nodes=ALL Default=YES
+PreemptType=preempt/partition_prio
+PreemptMode=REQUEUE
+PartitionName=all Nodes=ALL Default=YES PriorityTier=1 GraceTime=120
+PartitionName=urgent Nodes=ALL PriorityTier=2 Hidden=YES
 """
 # Slurm resolves nothing while 127.0.0.1 is the only address.
 DAEMONS = """
@@ -62,13 +65,28 @@ def slurm(tmp_path):
 
         try:
             eventually("the namespaces", (tmp_path / "ready").exists)
-            eventually("four idle nodes", lambda: inside("sinfo", "--noheader", "--format=%D %t") == "4 idle")
+            eventually(
+                "four idle nodes",
+                lambda: inside("sinfo", "--noheader", "--partition=all", "--format=%D %t") == "4 idle",
+            )
             yield inside
         finally:
             daemons.kill()
     for log in tmp_path.glob("slurm-*.out"):
         print(log.read_text())
     shutil.rmtree(tmp_path / "disk", ignore_errors=True)
+
+
+def test_a_job_that_is_preempted_with_a_grace_time_is_requeued(slurm, tmp_path):
+    scenario = steady_fire(ticks=1_000_000).write(tmp_path)
+    options = ["--workers-per-machine=1", "--threads=1"]
+    job = slurm("sbatch", "--parsable", ROOT / "deploy/slurm/tickgrid.sbatch", scenario, "cluster", *options)
+    eventually(
+        "a tick", lambda: json.loads(slurm(TICKGRID, "status", "--cluster=cluster", "--json") or "{}").get("tick")
+    )
+    urgent = slurm("sbatch", "--parsable", "--partition=urgent", "--nodes=4", "--exclusive", "--wrap=true")
+    eventually("the urgent job", lambda: "JobState=COMPLETED" in slurm("scontrol", "show", "job", urgent))
+    assert "JobState=PENDING" in slurm("scontrol", "show", "job", job)
 
 
 def test_a_job_saves_and_resumes_when_out_of_time_and_when_preempted(slurm, tmp_path):

@@ -66,6 +66,9 @@ struct NodeArguments {
   double grace_s = 60;
   /// As UpArguments::stay, and for the same reasons (journal/supervision.md). Off, a batch job ends with its run.
   bool stay = false;
+  /// Gains that a stop stays obeyed where whatever exits is started again, as under Kubernetes. Off, since a stop is
+  /// otherwise how the machines are given back (journal/bugs/bug-kubernetes-undid-a-stop.md).
+  bool never_exit = false;
   /// Ends the wait for all of etcd's machines after a power cut, however long that would be. Off, since an old disk
   /// looks just like a sound one. Turn it on for one start if a machine stays away and no disk was restored
   /// (journal/etcd-membership.md).
