@@ -31,6 +31,4 @@ The difference has not been looked into.
 
 ## Limits
 
-A generation's first tick is stepped at once. So each start of `up` may publish one tick early, after which the run waits for the clock.
-That tick is right, and an input that would have been bound to it takes the next. To hold it back looks like one line in `horizon_within`, but the first tick is what starts the pace.
-Until then the run counts as starting, and every wait is judged without a rest. That would last for up to a period, or for days if the `start` is in the future. We did not try it.
+Each start could at first publish one tick early. [The pace now follows from the log](pace-from-the-log.md), which mended that.

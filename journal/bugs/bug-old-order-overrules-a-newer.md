@@ -16,5 +16,5 @@ One that asks for the present intent passes, since a retry is outrun by its own 
 
 **Repartitions, drains and upgrades** got `after` later. Any order of which their sender did not know outruns them, unless they ask for what holds already.
 A repartition moves the fence too, or its retry would be obeyed again. It does so in a member of its own, `repartition_entry`, since it must not outrun a pause.
-A drain does not move it, or drains that are sent at once would refuse each other. `up` sends its own upgrade without a fence, since a client's pause would make it fail.
+A drain at first did not move it, so one that was held up could follow a later one. Now it does, and `tickgrid drain` asks again if drains that are given at once outrun each other. `up` sends its own upgrade without a fence, since a client's pause would make it fail.
 The test is `test_a_late_repartition_or_drain_is_refused_and_a_retry_is_not_obeyed_twice`. It showed at once that the gateway dropped the key of an order that had `after`.

@@ -32,6 +32,7 @@
 #include "os/resources.hpp"
 #include "os/steal_meter.hpp"
 #include "os/threads.hpp"
+#include "os/wall_time.hpp"
 #include "protocol/memory/margins.hpp"
 #include "protocol/store/files.hpp"
 #include "protocol/store/store.hpp"
@@ -156,6 +157,7 @@ int run(const WorkerArguments& worker, scenario::Models models) {
                                   .time_not_running = os::time_not_running,
                                   .resident_bytes = os::resident_bytes,
                                   .steal_ratio = [meter = os::StealMeter()]() mutable { return meter.ratio(); },
+                                  .wall_time = os::WallTime(),
                                   .expect_memory = [&](u64 bytes) { spare.expect(bytes); },
                                   .router = host.router(),
                                   .ending_question = question_left_to_role(hosting)};

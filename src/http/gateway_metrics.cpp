@@ -13,9 +13,13 @@ void add_run(os::MetricsPage& page, const gateway::Overview& run) {
   }
   page.gauge("tickgrid_run_tick", "The highest published tick, or -1.", double(run.tick));
   page.gauge("tickgrid_run_saved_tick", "The saved tick, or -1.", double(run.saved_tick));
-  page.gauge("tickgrid_run_epoch", "The latest tick's epoch.", double(raw(run.epoch)));
-  page.gauge("tickgrid_run_generation", "Rises with each rollback.", double(raw(run.generation)));
-  page.gauge("tickgrid_run_term", "Rises with each new leader.", double(raw(run.term)));
+  // A 0 for "not known yet" would pass for a leap once it is.
+  if (run.generation != protocol::Generation{}) {
+    page.gauge("tickgrid_run_epoch", "The latest tick's epoch.", double(raw(run.epoch)));
+    page.gauge("tickgrid_run_generation", "Rises with each rollback.", double(raw(run.generation)));
+  }
+  if (run.term != protocol::Term{})
+    page.gauge("tickgrid_run_term", "Rises with each new leader.", double(raw(run.term)));
   page.gauge("tickgrid_run_period_seconds", "A tick's budget; 0 if unpaced.", os::in_seconds(run.status.period));
   page.gauge("tickgrid_run_lead_seconds", "How long before it is due a tick may be computed.",
              os::in_seconds(run.status.lead));

@@ -168,14 +168,25 @@ struct ReplicaReport {
   WorkerTick timing;
 };
 
+/// The log's last order, and whether the run goes on. Every resume raises it, and so does a start that lifts a stop.
+struct OrderMark {
+  LogIndex entry{};
+  bool runs = true;
+
+  friend auto operator<=>(OrderMark, OrderMark) = default;
+};
+
 /// When a paced run's ticks are due, in a form that needs no common clock: when this was sent, tick 0 had been due for
 /// `elapsed`.
 struct Pace {
-  LogIndex id{};  ///< a pace with a higher id replaces this one
+  LogIndex id{};  ///< a pace of a later term replaces this one, and so does one with a higher id
   Duration elapsed{};
   Duration period{};
   /// This pace began with this tick. Earlier ticks are replays, and are all due together with it.
   Tick first_tick = 0;
+  Term term{};  ///< in which it began
+  /// It is void once the log has a later order, unless a leader that has seen that order renews it.
+  OrderMark order;
 };
 
 /// One tick's reports from a branch of the tree. It goes to the parent or, from the top level, to the leader and the
@@ -351,6 +362,8 @@ struct WorkerHeartbeat {
   WorkerFigures figures;
   /// What its machine's host has lately taken, for each second that the machine ran.
   double steal_ratio = 0;
+  /// The date and time on its machine, since 1970.
+  std::optional<Duration> wall_time;
 
   bool is_receiving(Lane lane) const { return std::ranges::count(receiving_lanes, lane) > 0; }
 };
@@ -776,6 +789,9 @@ struct GatewayHeartbeat {
   Tick compared = kNoTick;
   /// It has found a difference, and the leader has yet to take its alarm.
   bool owes_alarm = false;
+  /// For how long it has known of a tick after the saved one. A new leader has not seen that tick being published.
+  Tick saved_tick = kNoTick;
+  Duration saved_age{};
 };
 
 enum class RunPhase : u8 { starting, running, recovering, halted, finished };
@@ -887,6 +903,9 @@ struct Status {
   std::vector<Address> etcd_members;
   /// While the run is starting: the machines of the cluster file from which no worker or store is heard.
   std::vector<std::string> awaited_machines;
+  u64 cells = 0;  ///< in `tick`
+  /// If the run follows the wall clock, the last tick that is due by it.
+  Tick clock_tick = kNoTick;
 
   friend bool operator==(const Status&, const Status&) = default;
 };

@@ -33,6 +33,8 @@ struct WorkerOptions {
   std::function<u64()> resident_bytes;
   /// See WorkerHeartbeat::steal_ratio.
   std::function<double()> steal_ratio = [] { return 0.0; };
+  /// If set, it gives this machine's date and time at that instant, since 1970.
+  std::function<Duration(Instant)> wall_time;
   /// If set, it is told how much memory will soon be needed, so that the pages can be touched ahead of time.
   std::function<void(u64 bytes)> expect_memory;
   /// The one beneath it, if there is one.
@@ -121,8 +123,10 @@ struct CoordinatorOptions {
   u64 keep_bytes = 16 * 1024 * MiB;
   /// Without `keep_every`, some of the ordinary checkpoints of so many last ticks are kept, if they are small.
   Tick keep_last = 0;
-  /// If set, the ticks are due by the wall clock, and this tells for how long tick 0 has been due.
-  std::function<Duration()> since_first_due;
+  /// If set, the ticks are due by the wall clock, and tick 0 at this `wall_time`.
+  std::optional<Duration> first_due;
+  /// As in WorkerOptions.
+  std::function<Duration(Instant)> wall_time;
   /// Those of the cluster file that run a worker or a store.
   std::vector<std::string> machines;
   /// The one beneath it, if there is one.

@@ -101,4 +101,7 @@ def test_a_late_repartition_or_drain_is_refused_and_a_retry_is_not_obeyed_twice(
     latest = last_order()
     assert [answer("repartition", latest, "key") for _ in range(2)] == [200, 200]
     assert answer("pause", before) == 200, "a repartition outruns no pause"
-    assert answer("workers/0/drain", last_order()) == 200
+    before = last_order()
+    assert answer("workers/0/drain", before) == 200
+    assert answer("workers/1/drain", before) == 409, "it was held up, and may leave too few workers"
+    assert answer("workers/1/drain", last_order()) == 200

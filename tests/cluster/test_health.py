@@ -14,6 +14,7 @@ from hotspot import steady_fire
 from machines import BASE_PORT, machine_name
 from snapshots import ENDLESS
 from test_etcd_votes import await_seated
+from snapshots import succeed
 
 
 def test_a_gateway_is_ready_only_while_it_can_answer(up, tmp_path):
@@ -121,3 +122,15 @@ def test_a_halted_run_that_has_yet_to_come_to_rest_is_ready(up, tmp_path):
         eventually("readiness", lambda: cluster.gateway.request("GET", "/readyz").status == 200)
         status = cluster.gateway.status()
         assert status["state"] == "halted" and status["reason_kind"] != "requested" and not status["at_rest"]
+
+
+def test_a_branch_that_rests_on_its_origins_tick_names_an_epoch_that_has_a_table(up, tmp_path):
+    scenario = steady_fire(ENDLESS, radius=20).write(tmp_path)
+    first = up(scenario, 1, tick_ms=20)
+    first.await_tick(1)
+    first.await_tick(first.gateway.post("/v1/pause").json()["tick"], "saved_tick")
+    succeed("snapshot", "--dir", first.run_dir, "--out", tmp_path / "snapshot")
+    branch = up(scenario, 1, name="branch", from_=tmp_path / "snapshot", keep_pause=True)
+    status = branch.await_status("its tick", lambda now: now["tick"] is not None)
+    epoch = branch.gateway.get("/v1/cells", x=0, y=0, width=1, height=1).json()["epoch"]
+    assert epoch == status["epoch"] == branch.gateway.get("/v1/table", epoch=epoch).json()["epoch"]

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "os/resources.hpp"
+#include "os/wall_time.hpp"
 #include "scenario/run_clock.hpp"
 
 namespace tickgrid::cluster {
@@ -22,11 +23,10 @@ void follow_wall_clock(const Scenario& scenario, protocol::CoordinatorOptions& o
     throw UserError("--follow-clock: a tick may last an hour at most; make `tick_s` shorter");
   options.period = from_seconds(clock->tick_s);
   // A count of nanoseconds holds three centuries.
-  constexpr std::chrono::duration<double> kFurthest = std::chrono::years(100);
-  options.since_first_due = [start = clock->start.time, kFurthest] {
-    const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
-    return from_seconds(std::clamp(now - start.time_since_epoch(), -kFurthest, kFurthest).count());
-  };
+  constexpr std::chrono::duration<double> kFurthest = std::chrono::years(150);
+  const std::chrono::duration<double> start = clock->start.time.time_since_epoch();
+  options.first_due = from_seconds(std::clamp(start, -kFurthest / 2, kFurthest).count());
+  options.wall_time = os::WallTime();
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "protocol/coordinator/failure_detector.hpp"
 #include "protocol/coordinator/health/quarantine.hpp"
 #include "protocol/coordinator/ticks/downlink.hpp"
+#include "protocol/coordinator/ticks/wall_clock.hpp"
 #include "protocol/log/etcd_quorum.hpp"
 #include "protocol/log/stored_log.hpp"
 #include "protocol/memory/inputs.hpp"
@@ -28,6 +29,7 @@ struct LeaderContext {
   /// A worker wants to leave, and the next tick, in which it could hand over some tiles, is far off.
   bool drains_at_rest = false;
   mutable PlannedInputScale planned_inputs{};
+  WallClock wall_clock{};
 
   const RunState& state() const { return log.state(); }
   const Schedule& schedule() const { return state().schedule(); }
@@ -65,10 +67,7 @@ struct LeaderContext {
   Tick last_owed_tick() const { return std::max(must_reach(), state().last_reachable_tick()); }
 
   /// If the run follows the wall clock, the last tick that is due by it.
-  Tick tick_of_wall_clock() const {
-    const Duration since = options.since_first_due ? options.since_first_due() : -1ns;
-    return since < Duration{} ? kNoTick : since / options.period;
-  }
+  Tick tick_of_wall_clock() const { return wall_clock.tick(); }
 
   /// Whether clients may have ticks of which the log has no record, as after a crash. Nothing can be compared with
   /// them.

@@ -39,10 +39,9 @@ Leader::Leader(LeaderContext context, Instant now)
   for (const auto& [id, heard] : detector.stores()) trust_.cross_check(heard.heartbeat);
   trust_.weigh_strangers();
   for (const auto& [address, heard] : detector.gateways()) broadcaster_.hear(address, heard.heartbeat);
-  for (const auto& [id, heard] : detector.workers()) {
-    trust_.cross_check(heard.heartbeat.position);
-    if (heard.heartbeat.pace) publisher_.adopt(now, *heard.heartbeat.pace, heard.heartbeat_at);
-  }
+  for (const auto& [id, heard] : detector.workers()) trust_.cross_check(heard.heartbeat.position);
+  context_.wall_clock.read(now, context_.options, detector);
+  publisher_.inherit_pace(now);
   if (!trust_.is_in_doubt()) broadcaster_.introduce(now);
 }
 
@@ -88,6 +87,7 @@ void Leader::handle(Instant now, Received received) {
                    trust_.cross_check(heartbeat.position);
                    if (broadcaster_.is_new(received.from, heartbeat)) published_before_ = context_.last_owed_tick();
                    broadcaster_.hear(received.from, heartbeat);
+                   publisher_.hear(now, heartbeat);
                  },
                  [&](Command& command) { accept(now, received.from, command); },
                  [&](AskEnding&) { context_.downlink.send(received.from, ending(now)); },
@@ -118,12 +118,7 @@ void Leader::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   trust_.cross_check(heartbeat.position);
   if (trust_.is_in_doubt()) return;
   const Instant sent_at = context_.detector.workers().at(heartbeat.member.id).heartbeat_at;
-  if (heartbeat.pace) publisher_.adopt(now, *heartbeat.pace, sent_at);
-  // The leader that published the generation's first tick may have died before it told anybody the pace.
-  const bool awaits_pace = heartbeat.generation == context_.schedule().generation() && !publisher_.clock().running() &&
-                           heartbeat.whole_tick >= context_.schedule().generation_first_tick() &&
-                           publisher_.tick() >= context_.schedule().generation_first_tick();
-  if (awaits_pace && context_.options.period > Duration{}) publisher_.set_pace(now);
+  publisher_.hear(now, heartbeat, sent_at);
   if (!heartbeat.alarm.empty() && heartbeat.generation == context_.schedule().generation() && !coming_alarm_) {
     coming_alarm_ = {publisher_.whole(), {fmt::format("worker {}: {}", raw(heartbeat.member.id), heartbeat.alarm)}};
     publish(now);
@@ -223,6 +218,8 @@ Instant Leader::advance(Instant now) {
     next_review_ = now + kLeaderReviewEvery;
     if (rests_long(now)) context_.quarantine.note_rest(now - reviewed_at_);
     reviewed_at_ = now;
+    context_.wall_clock.read(now, context_.options, context_.detector);
+    publisher_.review_pace(now);
     trust_.weigh_strangers();
     loss_guard_.count_roll();
     context_.copy_counts.take(now, context_.metadata(), context_.detector);
@@ -453,9 +450,7 @@ void Leader::committed(Instant now, const Entry& entry) {
     checkpoints_.restart(now);
     path_waits_.restart();
   }
-  // On resuming, the pace starts again, so that the run does not try to make up the time of the pause.
-  const auto* intent = find_change<Intent>(entry.metadata);
-  if (intent != nullptr && *intent == Intent::run && publisher_.clock().running()) publisher_.resume(now);
+  publisher_.committed(now, entry);
   if (const auto* build = find_change<Build>(entry.metadata); build != nullptr && build->basis != Build::Basis::first) {
     effects.warn("upgraded",
                  fmt::format("build {} takes over from tick {}, {}", build->id, build->first_tick,

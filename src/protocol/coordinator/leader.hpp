@@ -201,7 +201,7 @@ class Leader {
   Archiver archiver_;
   Founder founder_{context_};
   LogBroadcaster broadcaster_;
-  HealthMonitor health_monitor_{context_.detector, context_.options.period};
+  HealthMonitor health_monitor_{context_.detector, context_.options.period, context_.options.lead};
   /// The health monitor's latest result.
   ClusterHealth health_;
 

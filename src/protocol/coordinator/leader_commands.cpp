@@ -145,7 +145,11 @@ std::optional<CommandReply> Leader::serve(Instant now, u64 number, Request& requ
   return std::visit(
       Overloaded{
           [&](const Command::AddInput& input) { return inputs_.submit(input, request.log_end, is_ending()); },
-          [&](const Command::Drain& asked) { return drain(asked.worker); },
+          [&](const Command::Drain& asked) {
+            Reply reply = drain(asked.worker);
+            if (!reply || reply->outcome == Outcome::done) intents_.note_repartition(number);
+            return reply;
+          },
           [&](const Alarm&) { return alarmed() && alarm_ == logged_alarm() ? Reply(CommandReply{}) : std::nullopt; },
           [&](const Command::Upgrade& asked) { return upgrade(asked); },
           [&](const Command::TrustLog&) { return trust_log(request); },

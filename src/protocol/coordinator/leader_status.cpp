@@ -92,6 +92,16 @@ std::string describe_replay(const LeaderContext& context) {
   return is_loading(context) ? fmt::format("loading tick {} from the stores, before {}", first - 1, replay) : replay;
 }
 
+HaltReason compare_with_wall_clock(const LeaderContext& context, Tick tick) {
+  constexpr Duration kNotable = 5s;
+  if (!context.options.first_due) return {};
+  const Tick behind = context.tick_of_wall_clock() - tick;
+  if ((std::abs(behind) - 1) * context.options.period < kNotable) return {};
+  return {Kind::in_progress, behind > 0
+                                 ? "catching up with the clock"
+                                 : "the run is ahead of the clock, and waits for it; check the machines' clocks"};
+}
+
 /// A gateway that named an amended run before it had its founding would pass it for a stranger to the old one's
 /// clients.
 LogCredit credit_for_gateways(const LeaderContext& context, LogCredit credit) {
@@ -110,6 +120,7 @@ Status Leader::status(Instant now) const {
   if (!reason) reason = reason_if_any(Kind::foreign_store, describe_strangers());
   if (!reason && run_phase == RunPhase::running)
     reason = reason_if_any(Kind::slow_machine, describe_slow_members(context_.etcd.slow_members()));
+  if (!reason && run_phase == RunPhase::running) reason = compare_with_wall_clock(context_, publisher_.tick());
   Status status{.phase = run_phase,
                 .reason = std::move(reason),
                 .tick = publisher_.tick(),
@@ -123,7 +134,7 @@ Status Leader::status(Instant now) const {
                 .damaged_etcd_members = context_.etcd.damaged_members(),
                 .missing_etcd_members = context_.etcd.missing_members(),
                 .slow_machines = slow_machines(context_.quarantine, context_.etcd),
-                .cores_needed = health_.too_small ? health_.threads_needed : 0,
+                .cores_needed = health_.too_small ? health_.threads_needed : health_.threads_advised,
                 .missing_copies = context_.copy_counts.missing_copies(),
                 .saved_tick_is_held = context_.saved_is_held(),
                 .everyone_is_leaving = context_.detector.everyone_is_leaving(),
@@ -134,7 +145,9 @@ Status Leader::status(Instant now) const {
                 .withholds_ticks = alarmed() || trust_.is_in_doubt() || context_.awaits_upgrade(),
                 .awaits_founding = context_.awaits_founding(),
                 .ailing_stores = ailing_stores(context_),
-                .etcd_members = context_.options.etcd_members};
+                .etcd_members = context_.options.etcd_members,
+                .cells = publisher_.reports().summary().cells,
+                .clock_tick = context_.tick_of_wall_clock()};
   checkpoints_.describe(now, status);
   status.lacks_owners = status.at_rest && context_.begun() && !explain_missing_state(now, context_, publisher_).empty();
   if (run_phase == RunPhase::starting) status.awaited_machines = unheard_machines(context_.options, context_.detector);
@@ -344,10 +357,14 @@ Leader::Diagnosis Leader::diagnose(Instant now, InGeneration generation) const {
   const auto stall_or = [&](const HaltReason& usual) {
     return is_stuck || (stall && !stall->is_blocked && !usual) ? stall->reason : usual;
   };
-  const HaltReason beginning{Kind::in_progress, saved == kNoTick
-                                                    ? "stepping the first tick"
-                                                    : fmt::format("loading tick {} from the stores", saved)};
-  if (generation.is_cold_start) return {starting, stall_or(beginning)};
+  const bool awaits_start = context_.options.first_due && context_.tick_of_wall_clock() == kNoTick;
+  const char* first_tick =
+      awaits_start ? "waiting for the clock to reach the scenario's start" : "stepping the first tick";
+  const HaltReason beginning{Kind::in_progress,
+                             saved == kNoTick ? first_tick : fmt::format("loading tick {} from the stores", saved)};
+  // A pace that has started before the first tick leaves the time to load.
+  const bool is_loaded = saved != kNoTick && publisher_.clock().running() && !is_loading(context_);
+  if (generation.is_cold_start && !is_loaded) return {starting, stall_or(beginning)};
   if (publisher_.tick() < context_.metadata().replay_through) {
     return {recovering, stall_or({Kind::in_progress, describe_replay(context_)})};
   }
@@ -362,8 +379,8 @@ Leader::Diagnosis Leader::diagnose(Instant now, InGeneration generation) const {
   HaltReason health = describe_health();
   if (checkpoints_.is_far_behind(now))
     health = joined(health, {Kind::waiting_for_stores, "saving is far behind the ticks"});
-  const bool is_loaded = now < publisher_.rests_until() && !is_loading(context_);
-  return {running, stall_or(publisher_.tick() < schedule.generation_first_tick() && !is_loaded ? beginning : health)};
+  const bool rests = now < publisher_.rests_until() && !is_loading(context_);
+  return {running, stall_or(publisher_.tick() < schedule.generation_first_tick() && !rests ? beginning : health)};
 }
 
 }  // namespace tickgrid::protocol

@@ -110,7 +110,8 @@ void Commands::send_again(Instant when) {
 
 std::optional<Result> Commands::result_of(u64 number, const Pending& pending, Instant now, const RunState& log) {
   // Its client takes the fence of its next order from this gateway's status.
-  const bool moves_fence = pending.is_fenced_by_client && std::holds_alternative<Command::Repartition>(pending.action);
+  const bool moves_fence = pending.is_fenced_by_client && rearranges(pending.action) &&
+                           !std::holds_alternative<Command::Upgrade>(pending.action);
   const bool is_fence_stale = moves_fence && std::ranges::count(log.metadata().commanded.requests, number) == 0;
   if (pending.done && shows(log, pending.action, *pending.done) && !is_fence_stale) return *pending.done;
   if (now < pending.deadline) return std::nullopt;

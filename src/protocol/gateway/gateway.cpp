@@ -89,8 +89,7 @@ void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
   commands_.note_roll_call(status_.roll_call);
   if (update.status.credit != LogCredit::confirmed) return note_doubt(now, update);
 
-  // An entry that resumes the run must not be followed with the pace from before the pause.
-  if (update.pace) clock_.follow(now, *update.pace);
+  if (update.pace && update.position.index >= state_.position().index) clock_.obey(now, *update.pace);
   const Tick before = ticks_.current();
   const Generation generation = state_.schedule().generation();
   if (update.image && update.image->position.index > state_.position().index) adopt(*std::move(update.image));
@@ -109,7 +108,8 @@ void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
     status_ = std::move(update.status);
     if (alarm_.empty()) {
       news_.settle(update.answered, answers_);
-      announced_ = std::max(announced_, status_.tick);
+      if (status_.tick >= latest_.tick) latest_ = {status_.tick, status_.cells};
+      times_.note_age(now, state_.metadata().witnessed.saved_tick, status_.saved_age_s * 1s);
     }
     leader_caught_up_ |= status_.caught_up;
     if (!first_new_tick_) first_new_tick_ = std::min(state_.schedule().horizon() - 1, status_.last_tick);
@@ -125,7 +125,7 @@ void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
 }
 
 void Gateway::watch_stall(Instant now) {
-  const Tick tick = std::max(status_.tick, ticks_.current());
+  const Tick tick = current_tick();
   if (!standstill_ || standstill_->tick != tick) standstill_ = {tick, now};
   // A run may be ahead of the wall clock that it follows.
   const bool is_due = !clock_.running() || now >= clock_.due(tick + 1);
@@ -205,9 +205,14 @@ void Gateway::receive(Instant now, Published& published) {
   publish_due_ticks(now);
 }
 
+bool Gateway::has_void_pace() const {
+  if (status_.period == Duration{} || !clock_.running()) return false;
+  return clock_.period() != status_.period || clock_.order() < last_order_in(state_.metadata());
+}
+
 void Gateway::publish_due_ticks(Instant now) try {
   next_due_ = kNever;
-  if (!leader_ || !alarm_.empty() || status_.withholds_ticks || is_contradicted()) return;
+  if (!leader_ || !alarm_.empty() || status_.withholds_ticks || is_contradicted() || has_void_pace()) return;
   // Some ticks may have been published from the leader's records, and their reports may never arrive here.
   assembler_.skip_through(state_.schedule().recorded(), state_.metadata().last_summary);
   if (const TickRecord* current = ticks_.find(ticks_.current()))
@@ -268,9 +273,10 @@ Instant Gateway::read_archives(Instant now) {
 void Gateway::heartbeat(Instant now) {
   const bool owes_alarm = alarm_.empty() ? assembler_.sees_difference() : commands_.is_raising();
   for (const Address& coordinator : options_.coordinators) {
-    effects_.send(coordinator, Lane::control,
-                  GatewayHeartbeat{options_.incarnation, state_.position(), term_, news_.question(), lacks_figures(),
-                                   checkpoints_.pinned(), state_.schedule().recorded(), owes_alarm});
+    effects_.send(
+        coordinator, Lane::control,
+        GatewayHeartbeat{options_.incarnation, state_.position(), term_, news_.question(), lacks_figures(),
+                         checkpoints_.pinned(), state_.schedule().recorded(), owes_alarm, saved_tick(), saved_age_});
   }
   last_heartbeat_ = now;
   next_heartbeat_ = now + kHeartbeatInterval;
@@ -278,13 +284,25 @@ void Gateway::heartbeat(Instant now) {
 
 bool Gateway::lacks_figures() const {
   const auto seen = timings_.latest();
-  return !seen || seen->generation != state_.schedule().generation() || (status_.at_rest && seen->tick < status_.tick);
+  if (!seen || seen->generation != state_.schedule().generation()) return true;
+  return (status_.at_rest && seen->tick < status_.tick) ||
+         (present_layout().follows_rebuild && seen->tick < present_layout().first_tick);
+}
+
+void Gateway::note_latest(Instant now) {
+  if (const TickRecord* highest = ticks_.find(ticks_.highest()); highest != nullptr && highest->tick >= latest_.tick)
+    latest_ = {highest->tick, highest->summary.cells};
+  times_.note(latest_.tick, now);
+  times_.forget_through(saved_tick());
+  saved_age_ = times_.age_after(now, saved_tick());
+  last_due_ = clock().running() && !has_void_pace() ? clock_.last_due_by(now) : kNoTick;
 }
 
 void Gateway::beat_soon() { next_heartbeat_ = std::min(next_heartbeat_, last_heartbeat_ + kLeastBetweenHeartbeats); }
 
 Instant Gateway::advance(Instant now) {
   if (now >= next_due_) publish_due_ticks(now);
+  note_latest(now);
   if (!last_update_at_) last_update_at_ = now;
   if (obstacle_ && now - obstacle_->second > kGatewayOutOfTouchAfter) obstacle_.reset();
   if (now - *last_update_at_ > kGatewayOutOfTouchAfter && !std::exchange(out_of_touch_, true)) {
@@ -409,20 +427,35 @@ bool Gateway::can_answer_queries() const {
 Epoch Gateway::current_epoch() const {
   const Schedule& schedule = state_.schedule();
   if (schedule.layouts().empty()) return {};
-  return schedule.layout_at(std::max(ticks_.current(), schedule.layouts().front().first_tick)).epoch;
+  return schedule.layout_at(std::max(current_tick(), schedule.layouts().front().first_tick)).epoch;
+}
+
+const Layout& Gateway::present_layout() const {
+  const Layout* present = &state_.schedule().layouts().front();
+  for (const Layout& layout : state_.schedule().layouts()) {
+    if (layout.follows_rebuild && layout.first_tick <= current_tick() + 1) present = &layout;
+  }
+  return *present;
+}
+
+Tick Gateway::present_tick() const {
+  if (!leader_) return kNoTick;
+  const Tick elsewhere = std::min(last_due_, state_.last_reachable_tick());
+  return std::max({latest_.tick, ticks_.highest(), state_.metadata().replay_through, *first_new_tick_, elsewhere,
+                   std::min(status_.clock_tick, status_.last_tick)});
 }
 
 std::optional<StreamHead> Gateway::stream_head() const {
   if (!leader_ || is_contradicted()) return std::nullopt;
-  return StreamHead{ticks_.highest(), std::max(ticks_.highest(), announced_),
+  return StreamHead{ticks_.highest(), std::max(ticks_.highest(), latest_.tick),
                     status_.phase == RunPhase::finished && ticks_.current() >= status_.tick,
                     state_.metadata().first_tick(), run_};
 }
 
 Overview Gateway::overview() const {
   const Schedule& schedule = state_.schedule();
-  const TickRecord* highest = ticks_.find(ticks_.highest());
-  const Tick known = std::max(ticks_.highest(), announced_);
+  const bool is_latest_known = leader_caught_up_ && latest_.tick >= first_new_tick_ && latest_.tick >= ticks_.highest();
+  const auto timing = timings_.of(schedule.generation(), current_tick());
   Overview overview{.status = status_,
                     .run = run_,
                     .intent = state_.metadata().intent,
@@ -433,17 +466,19 @@ Overview Gateway::overview() const {
                     .term = term_,
                     .generation = schedule.generation(),
                     .epoch = current_epoch(),
-                    .tick = leader_caught_up_ && known >= first_new_tick_ ? known : kNoTick,
-                    .saved_tick = state_.metadata().witnessed.saved_tick,
+                    .tick = is_latest_known ? latest_.tick : kNoTick,
+                    .present_tick = present_tick(),
+                    .saved_tick = saved_tick(),
                     .save_pending = state_.saved_tick() > state_.metadata().witnessed.saved_tick,
                     .horizon = schedule.horizon(),
                     .highest_recorded = state_.metadata().highest_recorded,
                     .highest_runnable = std::max(
-                        {state_.highest_runnable(), state_.metadata().highest_recorded, announced_, sent_by_leader_}),
+                        {state_.highest_runnable(), state_.metadata().highest_recorded, latest_.tick, sent_by_leader_}),
                     .builds = leader_ ? state_.metadata().builds : std::vector<Build>{},
-                    .cells = (highest ? highest->summary : state_.metadata().last_summary).cells,
-                    .roster = schedule.layouts().empty() ? nullptr : schedule.layouts().front().roster,
-                    .timing = timings_.latest(),
+                    .cells = latest_.cells,
+                    .reserve = timing ? timing->reserve : std::nullopt,
+                    .roster = schedule.layouts().empty() ? nullptr : present_layout().roster,
+                    .timing = timing ? timing : timings_.latest(),
                     .figures = lacks_figures() ? figures_ : nullptr,
                     .previous_timing = timings_.previous(),
                     .moves = moves_.count(),
@@ -455,7 +490,8 @@ Overview Gateway::overview() const {
   for (const Manifest& kept : state_.metadata().kept) overview.kept.emplace_back(kept.tick, kept.bytes());
   if (status_.replicas > 1 && !schedule.layouts().empty())
     overview.unprotected_shards = count_unpaired(*schedule.layouts().front().shards);
-  overview.status.tick = std::max(status_.tick, ticks_.current());
+  overview.status.tick = current_tick();
+  overview.status.saved_age_s = u32(saved_age_ / 1s);
   if (overview.intent == Intent::pause && lacks_figures() && !has_every_figure(overview))
     overview.status.at_rest = false;
   if (!alarm_.empty() || (out_of_touch_ && (leader_ || obstacle_))) overview.status.phase = RunPhase::halted;

@@ -13,6 +13,7 @@
 #include "protocol/gateway/queries.hpp"
 #include "protocol/gateway/timings.hpp"
 #include "protocol/gateway/unrecorded_ticks.hpp"
+#include "protocol/publication_times.hpp"
 #include "protocol/tick_assembler.hpp"
 #include "protocol/tick_clock.hpp"
 
@@ -83,6 +84,8 @@ class Gateway : public StateMachine {
   void publish(Instant now, Published published);
   /// The pace of an earlier launch does not count if it has another period.
   TickClock clock() const { return clock_.period() == status_.period ? clock_ : TickClock{}; }
+  /// Whether it may be from before a pause, or of another launch. Until the next, only the leader publishes.
+  bool has_void_pace() const;
   void adopt(RunImage image);
   void apply(const Entry& entry);
   void raise_alarm(Instant now, Alarm alarm);
@@ -99,7 +102,15 @@ class Gateway : public StateMachine {
   void ask_excerpt(Instant now, RequestId request, Tick tick);
   void ask_records(Instant now, RequestId request, Tick from);
 
+  void note_latest(Instant now);
+  /// As in Status::tick.
+  Tick current_tick() const { return std::max(status_.tick, ticks_.current()); }
+  Tick saved_tick() const { return state_.metadata().witnessed.saved_tick; }
+  Tick present_tick() const;
   Epoch current_epoch() const;
+  /// That of the recorded tick, unless a rebuild has since given a lost worker's tiles to others. The run must have
+  /// begun.
+  const Layout& present_layout() const;
   void watch_stall(Instant now);
   HaltReason describe_stall() const;
 
@@ -131,7 +142,16 @@ class Gateway : public StateMachine {
   RunId run_{};
   RunState state_;
   Status status_;
-  Tick announced_ = kNoTick;  ///< the highest tick in any status
+  /// The highest tick of any record or status, with the figures that came with it.
+  struct Latest {
+    Tick tick = kNoTick;
+    u64 cells = 0;
+  };
+  Latest latest_;
+  PublicationTimes times_;
+  /// These two are of the last advance().
+  Duration saved_age_{};
+  Tick last_due_ = kNoTick;
   /// The record of a tick can come just before the seal that lets it run.
   Tick sent_by_leader_ = kNoTick;
   /// Whether the leader has reported Status::caught_up. Until it has, an earlier process of this gateway may have

@@ -19,6 +19,9 @@ struct Overview {
   Epoch epoch{};
   /// The highest tick of any generation, so it never goes back. None while that is not known.
   Tick tick = kNoTick;
+  /// No client can have seen a later tick, at this gateway or another, and no later one is due by the wall clock that
+  /// the run follows. It is beyond `tick` while the run replays or catches up.
+  Tick present_tick = kNoTick;
   Tick saved_tick = kNoTick;
   /// The log has a later one, which the stores have yet to witness.
   bool save_pending = false;
@@ -27,7 +30,9 @@ struct Overview {
   Tick highest_runnable = kNoTick;
   /// The builds that have computed the run. Empty until a leader has been heard.
   std::vector<Build> builds;
-  u64 cells = 0;
+  u64 cells = 0;  ///< in `tick`
+  /// Of the status's tick, if this gateway has timed that.
+  std::optional<Duration> reserve;
   /// Each may be null.
   std::shared_ptr<const Roster> roster;
   std::shared_ptr<const TickTiming> timing;

@@ -82,6 +82,8 @@ bool still_step(const AskedReplicas& asked, ShardId owner, const Schedule& sched
 Epoch epoch_at(Tick tick, const RunView& run) {
   const Schedule& schedule = run.state.schedule();
   if (tick >= schedule.generation_first_tick()) return schedule.layout_at(tick).epoch;
+  // The tick from which the run has branched was stepped under none of its tables.
+  if (tick < run.state.metadata().first_tick()) return schedule.layout_at(tick + 1).epoch;
   const TickRecord* record = run.ticks.find(tick);
   return record ? record->epoch : run.state.metadata().saved.value().epoch;
 }

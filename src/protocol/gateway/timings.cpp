@@ -95,6 +95,11 @@ std::optional<std::string> Timings::add(Instant now, Published published, Durati
   return fmt::format("tick {} came after {:.0f} ms: {}", record.tick, in_ms(gap), slow_.back().why);
 }
 
+std::shared_ptr<const TickTiming> Timings::of(Generation generation, Tick tick) const {
+  const auto found = std::ranges::lower_bound(recent_, tick, {}, &TickTiming::tick);
+  return found != recent_.end() && (*found)->tick == tick && (*found)->generation == generation ? *found : nullptr;
+}
+
 TickTimings Timings::around(Tick tick) const {
   const auto at = std::ranges::find(recent_, tick, &TickTiming::tick);
   if (at != recent_.end()) {

@@ -41,7 +41,9 @@ class Timings {
 
   /// Nothing before the first tick.
   std::shared_ptr<const TickTiming> latest() const { return recent_.empty() ? nullptr : recent_.back(); }
-  /// The tick before that. A replica that is a little late is in only one of the two.
+  /// Null unless it is among the recent ones.
+  std::shared_ptr<const TickTiming> of(Generation generation, Tick tick) const;
+  /// The tick before the latest. A replica that is a little late is in only one of the two.
   std::shared_ptr<const TickTiming> previous() const { return recent_.size() < 2 ? nullptr : recent_.rbegin()[1]; }
   /// Some ticks on either side of `tick`, or none if it is forgotten.
   TickTimings around(Tick tick) const;

@@ -236,7 +236,10 @@ Duration EtcdQuorum::usual_answer_time() const {
   return times[members_needed(times.size()) - 1];
 }
 
-bool EtcdQuorum::MemberState::is_missing() const { return awaited_since && asked_at - *awaited_since >= kMissingAfter; }
+/// Only one that has answered before gets the benefit of the doubt.
+bool EtcdQuorum::MemberState::is_missing() const {
+  return awaited_since && (!has_answered || asked_at - *awaited_since >= kMissingAfter);
+}
 
 std::vector<Address> EtcdQuorum::damaged_members() const {
   std::vector<Address> damaged;

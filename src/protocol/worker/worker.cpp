@@ -357,6 +357,7 @@ class Worker final : public StateMachine {
                               .alarm = alarm_,
                               .sequence = ++heartbeats_,
                               .steal_ratio = context_.options.steal_ratio()};
+    if (context_.options.wall_time) heartbeat.wall_time = context_.options.wall_time(now);
     for (const auto& [lane, until] : receiving_until_) {
       if (now < until) heartbeat.receiving_lanes.push_back(lane);
     }

@@ -128,10 +128,9 @@ void Checker::see_send(const Process& from, const Send& send) {
   }
 }
 
-/// A run that is restarted unpaced owes nothing to its old pace.
 void Checker::see_new_tick(const TickRecord& record) {
-  if (record.tick > highest_published() && log() && plan_.run.period > Duration{})
-    pace_.see_new_tick(world_.timeline.now(), record);
+  if (record.tick <= highest_published() || !log()) return;
+  plan_.run.period > Duration{} ? pace_.see_new_tick(world_.timeline.now(), record) : pace_.see_unpaced_tick();
 }
 
 void Checker::see_pace(const std::optional<Pace>& pace) {
@@ -144,7 +143,7 @@ void Checker::see_status(Instant now, const LogUpdate& update) {
   const Status& status = update.status;
   if (status.reason.kind == HaltReason::Kind::log_lost) see_alarm("the status", status.reason);
   for (const SlowMachine& slow : status.slow_machines) see_quarantine(slow);
-  see_new_tick({.tick = status.tick, .replay = status.tick <= status.must_reach});
+  see_new_tick({.tick = status.tick});
   see_pace(update.pace);
   auto& [tick, since] = standing_.try_emplace(update.term, status.tick, now).first->second;
   if (std::exchange(tick, status.tick) != status.tick) since = now;
@@ -173,6 +172,7 @@ void Checker::see_given_up(const Address& leader) const {
 
 void Checker::see_entry(const Entry& entry, const Endpoint& writer) {
   std::erase(missed_, state().position());
+  pace_.see_log(world_.timeline.now(), state());
   if (world_.timeline.traces(Timeline::Detail::log_events)) world_.timeline.trace("etcd", "{}", describe(entry));
   for (const MetadataChange& change : entry.metadata) {
     std::visit(Overloaded{[&](const Records& published) {

@@ -5,7 +5,9 @@
 namespace tickgrid::sim {
 
 void PaceChecker::see_pace(Duration now, const protocol::Pace& pace, Tick published, Tick runnable) {
-  Duration& origin = origins_.try_emplace({pace.id, pace.first_tick}, Duration::max()).first->second;
+  if (std::exchange(period_, pace.period) != pace.period)
+    floors_ = {{pace.first_tick + 1, now - pace.elapsed + (pace.first_tick + 1) * pace.period, now}};
+  Duration& origin = origins_.try_emplace({pace.term, pace.id, pace.first_tick}, Duration::max()).first->second;
   origin = std::min(origin, now - pace.elapsed);
   for (Tick tick = published + 1; tick <= runnable; ++tick) {
     Due& due = due_[tick];
@@ -14,12 +16,23 @@ void PaceChecker::see_pace(Duration now, const protocol::Pace& pace, Tick publis
   }
 }
 
+void PaceChecker::see_log(Duration now, const protocol::RunState& log) {
+  const bool ran = std::exchange(runs_, log.metadata().intent == protocol::Intent::run);
+  const Tick owed = std::max(std::exchange(runnable_, log.highest_runnable()), log.metadata().replay_through);
+  if (runs_ && !ran) floors_.push_back({owed + 1, now, now});
+}
+
 void PaceChecker::see_new_tick(Duration now, const protocol::TickRecord& record) {
-  const auto due = due_.find(record.tick);
-  // A replay is not paced.
-  if (due != due_.end() && !record.replay) {
-    demand(now + due->second.margin >= due->second.at, "not-early", "tick {} shows {:.0f} ms before it is due",
-           record.tick, in_ms(due->second.at - now));
+  const auto demand_due = [&](Duration at, Duration margin, std::string_view by) {
+    demand(now + margin >= at, "not-early", "tick {} shows {:.0f} ms before it is due by {}", record.tick,
+           in_ms(at - now), by);
+  };
+  if (const auto due = due_.find(record.tick); due != due_.end())
+    demand_due(due->second.at, due->second.margin, "any leader's pace");
+  for (const Floor& floor : floors_) {
+    if (record.tick < floor.first_tick) continue;
+    demand_due(floor.at + (record.tick - floor.first_tick) * period_, 10ms + (now - floor.set_at) / 1000,
+               "the first pace, or the last resume");
   }
   due_.erase(due_.begin(), due_.upper_bound(record.tick));
 }

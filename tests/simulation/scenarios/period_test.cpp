@@ -23,7 +23,8 @@ Plan plan_with(Duration period, u32 replicas = 1) {
 /// A run that has just published its second tick, or that of its third second.
 class PacedRun : public WatchedRun {
  public:
-  explicit PacedRun(Plan plan) : WatchedRun(std::move(plan)) {
+  explicit PacedRun(Plan plan, const std::function<void(WatchedRun&)>& prepare = {}) : WatchedRun(std::move(plan)) {
+    if (prepare) prepare(*this);
     watch_sends([this](const Process& sender, const Send& send) {
       const auto* update = std::get_if<LogUpdate>(&send.message);
       if (update == nullptr) return;
@@ -77,6 +78,14 @@ class PacedRun : public WatchedRun {
     plan().severity = Severity::rough;
     post.retired = true;
     post.process.kill(false);
+  }
+
+  /// Kills all the processes of these roles, which their supervisors start again.
+  void restart(std::initializer_list<Role> roles) {
+    plan().severity = Severity::rough;
+    for (const Role role : roles) {
+      for (Post* post : cluster().posts_of(role)) post->process.kill(false);
+    }
   }
 
   Status status;
@@ -191,6 +200,101 @@ TEST_P(AnyPeriod, ALongPauseIsNotMadeUp) {
   EXPECT_TRUE(run.reaches(paused + 1, 500ms));
   EXPECT_FALSE(run.reaches(run.tick() + 2, period()));
   run.ask(Intent::stop);
+}
+
+/// The checker of the pace judges these.
+TEST_P(AnyPeriod, APauseIsNotMadeUpByTheLeaderThatFindsTheResumeInTheLog) {
+  PacedRun run(plan_with(period()));
+  const Tick paused = run.ask(Intent::pause);
+  run.pass(20 * period() + 3s);
+  run.client().ask(Intent::run, [](const gateway::Result&) {});
+  ASSERT_TRUE(run.comes(kPromptly, [&] { return run.checker().state().metadata().intent == Intent::run; }));
+  run.lose_leader();
+  EXPECT_TRUE(run.reaches(paused + 3, 3 * period() + kPromptly));
+}
+
+TEST_P(AnyPeriod, APauseIsNotMadeUpByALeaderThatHearsOfThePaceOnlyAfterTheResume) {
+  PacedRun run(plan_with(period()));
+  const Tick paused = run.ask(Intent::pause);
+  run.pass(20 * period() + 3s);
+  run.world().network.should_drop = [&](const Endpoint&, const Send& send) {
+    return std::holds_alternative<WorkerHeartbeat>(send.message) &&
+           run.checker().state().metadata().intent != Intent::run;
+  };
+  run.restart({Role::coordinator});
+  run.ask(Intent::run);
+  EXPECT_TRUE(run.reaches(paused + 3, 3 * period() + kPromptly));
+}
+
+TEST_P(AnyPeriod, ARollbackBringsNoTickForward) {
+  Plan plan = plan_with(period());
+  plan.run.lead = 5s;
+  PacedRun run(plan);
+  run.pass(std::max<Duration>(period() - 4s, 0s));
+  run.restart({Role::worker});
+  EXPECT_TRUE(run.reaches(run.tick() + 3 + 6s / period(), 3 * period() + 15s));
+}
+
+TEST_P(AnyPeriod, ARestartOfEveryProcessBringsNoTickForward) {
+  PacedRun run(plan_with(period()));
+  run.restart({Role::worker, Role::coordinator, Role::gateway});
+  EXPECT_TRUE(run.reaches(run.tick() + 3 + 4s / period(), 3 * period() + 15s));
+}
+
+TEST_P(AnyPeriod, ARestartedRunAnswersWithoutWaitingForATick) {
+  PacedRun run(plan_with(period()));
+  run.restart({Role::worker, Role::coordinator, Role::gateway});
+  run.pass(10s);
+  EXPECT_EQ(run.status.phase, RunPhase::running);
+  EXPECT_EQ(run.status.reason.text, "");
+  const Tick tick = run.tick();
+  run.client().query({run.plan().land, 16}, 0);
+  EXPECT_TRUE(run.comes(1s, [&] { return run.client().highest_answered() >= tick; }));
+}
+
+TEST(FollowingTheClock, PublishesEachTickWhenItIsDueThroughRollbacksAndRestarts) {
+  constexpr Duration kPeriod = 2s;
+  constexpr Duration kFirstDue = 5s;
+  WatchedRun* watched = nullptr;
+  Plan plan = plan_with(kPeriod);
+  plan.run.first_due = kFirstDue;
+  plan.run.wall_time = [&](Instant) { return watched != nullptr ? watched->now() : 0s; };
+  PacedRun run(plan, [&](WatchedRun& begun) { watched = &begun; });
+  run.watch_sends([&](const Process&, const Send& send) {
+    if (const auto* tick = std::get_if<Published>(&send.message)) {
+      EXPECT_GT(run.now() + 15ms, kFirstDue + tick->record.tick * kPeriod) << "tick " << tick->record.tick;
+    }
+  });
+  EXPECT_GE(run.ticks.front().at, kFirstDue - 15ms);
+  run.pass(kPeriod - 600ms);
+  run.restart({Role::worker});
+  ASSERT_TRUE(run.reaches(run.tick() + 3, 10s));
+  run.restart({Role::worker, Role::coordinator, Role::gateway});
+  ASSERT_TRUE(run.reaches(run.tick() + 4, 12s));
+  EXPECT_LT(run.now(), kFirstDue + run.tick() * kPeriod + 50ms);
+}
+
+TEST(SavedAge, CountsFromTheFirstUnsavedTickWhoeverLeads) {
+  Plan plan = plan_with(100ms);
+  plan.run.checkpoint_every = {};
+  plan.run.lead = 5s;
+  PacedRun run(plan);
+  const Tick saved = run.ask(Intent::pause);
+  run.pass(10s);
+  ASSERT_EQ(run.saved_tick(), saved);
+  run.ask(Intent::run);
+  ASSERT_TRUE(run.reaches(saved + 1, 1s));
+  const Duration since = run.now();
+  run.pass(1s);
+  run.plan().severity = Severity::rough;
+  for (Post* worker : run.cluster().posts_of(Role::worker)) run.lose(*worker);
+  for (const Role role : {Role::coordinator, Role::gateway}) {
+    run.pass(10s);
+    run.restart({role});
+    run.pass(5s);
+    const Status shown = run.cluster().posts_of(Role::gateway).front()->gateway->overview().status;
+    EXPECT_NEAR(shown.saved_age_s, in_ms(run.now() - since) / 1000 - 1, 1.1);
+  }
 }
 
 TEST_P(AnyPeriod, DrainsWithinAThirdOfAMinuteAndReplaysNothing) {

@@ -20,5 +20,12 @@ TEST(GatewayMetrics, AGatewayThatHearsNoLeaderSaysNothingOfTheRunsCondition) {
   for (const char* gauge : {"tickgrid_run_state", "tickgrid_run_tick"}) EXPECT_THAT(cut_off, HasSubstr(gauge));
 }
 
+TEST(GatewayMetrics, LeaveOutTheGenerationUntilItIsKnown) {
+  gateway::Overview run;
+  EXPECT_THAT(GatewayMetrics().page(run, 0), Not(HasSubstr("tickgrid_run_generation")));
+  run.generation = protocol::Generation{3};
+  EXPECT_THAT(GatewayMetrics().page(run, 0), HasSubstr("tickgrid_run_generation 3"));
+}
+
 }  // namespace
 }  // namespace tickgrid::http

@@ -178,6 +178,14 @@ TEST_F(EtcdDamageTest, AMemberThatStaysSilentIsNamedUntilItAnswers) {
   EXPECT_THAT(quorum.missing_members(), IsEmpty());
 }
 
+TEST_F(EtcdDamageTest, AMemberThatHasNeverAnsweredIsNotCalledUp) {
+  EtcdQuorum fresh({"a", "b", "c"}, effects);
+  silent = 2;
+  fresh.submit(now, {.expected_head = kNoSuchHead, .read_all = true});
+  for (const Transaction& request : std::exchange(effects.transactions, {})) fresh.handle(evaluate(request));
+  EXPECT_THAT(fresh.missing_members(), ElementsAre("c"));
+}
+
 TEST_F(EtcdDamageTest, TheLogIsPiecedTogetherFromMembersThatAreAllDamaged) {
   members[0][kBase].back() ^= 1;
   members[1][kBase].clear();

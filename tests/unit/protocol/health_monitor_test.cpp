@@ -30,6 +30,29 @@ std::set<std::string> found_slow(const std::vector<double>& stolen_shares) {
   return found;
 }
 
+/// After ten seconds in which four threads have worked so long on each tick, which was whole so long before it was due.
+u32 threads_advised(Duration busy, Duration reserve) {
+  Roster roster;
+  Published published{.lateness = std::max(-reserve, 0ns), .reserve = reserve};
+  for (u32 id = 0; id < 4; ++id) {
+    roster.push_back({.id = WorkerId{id}, .machine = std::to_string(id), .threads = 1});
+    published.workers.push_back({.worker = WorkerId{id}, .busy = busy});
+  }
+  const FailureDetector detector;
+  HealthMonitor monitor(detector, 100ms, 700ms);
+  ClusterHealth health;
+  for (Instant now; now < Instant() + 10s; now += 100ms)
+    health = monitor.observe(now, published, roster).value_or(health);
+  return health.threads_advised;
+}
+
+TEST(HealthMonitor, AdvisesMoreCoresToABusyRunThatStaysBehindOrHasNoReserve) {
+  EXPECT_EQ(threads_advised(95ms, -35s), 8);
+  EXPECT_EQ(threads_advised(65ms, -70ms), 6);
+  EXPECT_EQ(threads_advised(65ms, 600ms), 0);
+  EXPECT_EQ(threads_advised(20ms, -35s), 0) << "it waits for something else";
+}
+
 TEST(HealthMonitor, NamesAStarvedMachineThoughAllLoseSomeProcessorTime) {
   EXPECT_THAT(found_slow({0, 0, 0, 0, 0.3}), ElementsAre("4"));
   EXPECT_THAT(found_slow({0.4, 0.4, 0.4, 0.4, 0.75}), ElementsAre("4"));

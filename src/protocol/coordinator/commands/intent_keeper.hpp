@@ -19,7 +19,7 @@ class IntentKeeper {
   bool obey(u64 request, Intent intent, bool may_be_cold);
   void obey(u64 request, Command::Hold hold);
   void suspend(u64 request, bool may_be_cold);
-  /// A repartition is to be obeyed once too. Returns false if it is a repeat.
+  /// A repartition is to be obeyed once too, and a drain outruns others as it does. Returns false for a repeat.
   bool note_repartition(u64 request);
   /// Returns false if that stop does not stand.
   bool note_departure(u64 stop);

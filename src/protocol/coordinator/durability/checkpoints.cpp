@@ -70,7 +70,7 @@ void Checkpoints::abandon(std::string_view why) {
 }
 
 void Checkpoints::restart(Instant now) {
-  saved_at_ = announced_at_ = now;
+  began_at_ = now;
   abandon("its generation is over");
   trial_.clear();
   blame_.clear();
@@ -211,7 +211,6 @@ void Checkpoints::follow_yielding(Instant now) {
 void Checkpoints::save(Instant now, Entry& entry) {
   follow_yielding(now);
   drop_kept_checkpoints(now, entry);
-  if (context_.saved_is_witnessed()) announced_at_ = saved_at_;
   if (!current_) return withdraw_abandoned_order(entry);
   // Nothing bounds the wait for a tick, and little has been uploaded before it is recorded.
   if (publisher_.recorded() < current_->order.tick && holds_back_a_store()) {
@@ -234,7 +233,6 @@ void Checkpoints::save(Instant now, Entry& entry) {
     owed_at_ = every > Duration{} ? due_at_ + spread_of(every) : kNever;
     flapping_ = {};
     current_.reset();
-    saved_at_ = ordered_at_;
     failures_ = 0;
     stores_have_failed_ = false;
     blame_.clear();
@@ -430,27 +428,15 @@ std::string Checkpoints::problem(Instant now) const {
   return slow || stores_have_failed_ ? "the last checkpoint is not reaching the stores" : "";
 }
 
-Duration Checkpoints::age_of(Instant now, Tick saved, Instant at) const {
-  // A new leader has not seen the older ticks being published.
-  const Duration period = context_.options.period;
-  // The ticks by which a run has caught up were all due at once.
-  const bool catches_up = context_.options.since_first_due || context_.metadata().is_amended();
-  const TickClock& clock = publisher_.clock();
-  const Duration paced =
-      catches_up ? clock.due(publisher_.tick()) - clock.due(saved) : period * (publisher_.tick() - saved);
-  return std::max(now - at, paced - rest_in(period));
-}
-
 bool Checkpoints::is_far_behind(Instant now) const {
   const Duration every = context_.options.checkpoint_every;
-  return every > Duration{} &&
-         age_of(now, context_.state().saved_tick(), saved_at_) > 2 * every + kReportSlowSavingAfter;
+  const Duration age = std::min(publisher_.age_after(now, context_.state().saved_tick()), now - began_at_);
+  return every > Duration{} && age > 2 * every + kReportSlowSavingAfter;
 }
 
 void Checkpoints::describe(Instant now, Status& status) const {
   using enum Status::Saving;
-  if (const Tick saved = context_.metadata().witnessed.saved_tick; saved < publisher_.tick())
-    status.saved_age_s = u32(age_of(now, saved, announced_at_) / 1s);
+  status.saved_age_s = u32(publisher_.age_after(now, context_.metadata().witnessed.saved_tick) / 1s);
   const bool lacks_stores = current_ ? !stores_keep_up() : !can_form_copyset(context_);
   if (lacks_stores || !problem(now).empty())
     status.saving = stores;
@@ -596,7 +582,6 @@ void Checkpoints::choose_writers(const Layout& layout, CheckpointOrder& order) c
 void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_to_rest, Entry& entry) {
   hurry_if_waited_for(entry);
   const Tick saved = context_.state().saved_tick();
-  if (tick <= saved) saved_at_ = now;
   const Duration every = context_.options.checkpoint_every;
   const bool awaited = comes_to_rest || requested_ > saved || context_.saved_is_in_danger();
   const bool is_in_arrears = now - kLongArrears > owed_at_;

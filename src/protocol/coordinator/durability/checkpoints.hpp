@@ -90,8 +90,6 @@ class Checkpoints {
 
   /// Like `owed_at_`, but counting the checkpoint that is due next even before it is ordered.
   Instant next_owed_at() const;
-  /// For how long there has been a newer tick than `saved`, which was the newest `at` that time.
-  Duration age_of(Instant now, Tick saved, Instant at) const;
   /// Whether the worker rests on this tick, so that it could save it again.
   bool holds(WorkerId worker, Tick tick) const;
   /// Whether the checkpoint under way goes to a store that could otherwise leave.
@@ -169,10 +167,8 @@ class Checkpoints {
   LogIndex expired_in_ = context_.state().position().index;
   /// When the first checkpoint after the saved one would have been stored, if none had been late.
   Instant owed_at_ = kNever;
-  /// When the saved tick was the newest, as far as this leader has seen.
-  Instant saved_at_ = due_at_;
-  /// The same for the tick that clients are told is saved.
-  Instant announced_at_ = due_at_;
+  /// When this leader, or this generation, could begin to save.
+  Instant began_at_ = due_at_;
   Tick requested_ = kNoTick;
   u32 failures_ = 0;
   /// Whether any of those was for another reason than the loss of a writer.

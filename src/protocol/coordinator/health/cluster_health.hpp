@@ -51,6 +51,8 @@ struct ClusterHealth {
   u32 threads_needed = 0;
   /// Whether the run keeps falling behind although its work is spread well enough.
   bool too_small = false;
+  /// For the operator: how many threads the workers should have, if they have too few to catch up or to keep a reserve.
+  u32 threads_advised = 0;
   /// Whether the workers, taken together, spent much of their steps waiting for a processor.
   bool is_starved = false;
 };

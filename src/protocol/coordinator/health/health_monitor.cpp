@@ -54,6 +54,8 @@ constexpr double kBudgetPerStep = 1.25;
 
 /// The mean worker can step for this share of the period. The rest is for the busiest worker and for the exchange.
 constexpr double kSustainableLoad = 0.7;
+/// This share leaves the time to compute ahead and to save, as docs/operating/sizing.md advises.
+constexpr double kAdvisedLoad = 0.5;
 
 /// No share can be three times a usual one of more than a third. So a grave loss is also a symptom if the machine waits
 /// three times as long as the usual one for each moment that it runs.
@@ -294,6 +296,11 @@ void HealthMonitor::examine_size(ClusterHealth& health, Duration lateness) {
   else if (overloaded_windows_ > 0)
     --overloaded_windows_;
   health.too_small = overloaded_windows_ >= kWindowsToConfirm && health.threads_needed > health.threads;
+  const u32 advised = u32(std::ceil(busy_threads / kAdvisedLoad));
+  const bool is_pressed = advised > health.threads && (lateness > period_ || (lead_ > 0s && !window_->kept_a_reserve));
+  pressed_windows_ = std::clamp<int>(pressed_windows_ + (is_pressed ? 1 : -1), 0, 4 * kWindowsToConfirm);
+  if (std::cmp_greater(pressed_windows_, 2 * kWindowsToConfirm) && advised > health.threads)
+    health.threads_advised = advised;
   health.is_starved = window_->stolen > kLeastStolenShare * (window_->stolen + window_->work);
 }
 

@@ -16,7 +16,8 @@ namespace tickgrid::protocol {
 class HealthMonitor {
  public:
   /// `period` is 0 in an unpaced run.
-  HealthMonitor(const FailureDetector& detector, Duration period) : detector_(detector), period_(period) {}
+  HealthMonitor(const FailureDetector& detector, Duration period, Duration lead = {})
+      : detector_(detector), period_(period), lead_(lead) {}
 
   /// Returns a result when the tick ends a window. `roster` is the tick's.
   std::optional<ClusterHealth> observe(Instant now, const Published& published, const Roster& roster);
@@ -100,6 +101,7 @@ class HealthMonitor {
 
   const FailureDetector& detector_;
   Duration period_;
+  Duration lead_;
   std::optional<Window> window_;
   std::map<std::string, BadWindows> bad_windows_;
   /// How many windows ago each last had a slow link or processor.
@@ -111,6 +113,7 @@ class HealthMonitor {
   std::string leaver_;
   Instant leaves_by_ = Instant::min();
   u32 overloaded_windows_ = 0;
+  int pressed_windows_ = 0;
 };
 
 }  // namespace tickgrid::protocol

@@ -193,8 +193,8 @@ void LogBroadcaster::answer(Instant now, const WorkerHeartbeat& heartbeat, Insta
   // What a new worker lacks is of no use to it before the next restart.
   const bool useful = context_.begun() && context_.can_hold_inputs(heartbeat) &&
                       !context_.detector.is_dead(context_.schedule().newest().roster->front());
-  const TickClock& clock = publisher_.clock();
-  const bool off_pace = clock.running() && (!heartbeat.pace || heartbeat.pace->id < clock.id());
+  const std::optional<Pace> pace = publisher_.clock().pace(now);
+  const bool off_pace = pace && (!heartbeat.pace || rank_of(*heartbeat.pace) < rank_of(*pace));
   if (behind && (useful || context_.is_needed(heartbeat.member))) {
     tell(now, heartbeat.member, heartbeat.position.index, !needs_image(heartbeat.position.index), Route::any);
   } else if (heartbeat.term != log.term() || off_pace) {

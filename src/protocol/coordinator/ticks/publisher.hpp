@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/context.hpp"
+#include "protocol/publication_times.hpp"
 #include "protocol/tick_assembler.hpp"
 #include "protocol/tick_clock.hpp"
 
@@ -11,9 +12,13 @@ namespace tickgrid::protocol {
 ///
 /// All that a client can see follows tick(): the horizon, the records, the saves and the status. Whoever looks for what
 /// holds the workers up follows whole(), or the reserve would be spent before anybody looked.
+///
+/// Except by the wall clock, no tick's due time ever moves forward. A replay keeps the pace, in which the ticks that
+/// were published are due already, and the rest wait their turn.
 class Publisher {
  public:
-  Publisher(const LeaderContext& context, Instant now) : context_(context), assembler_(context.state()) {
+  Publisher(const LeaderContext& context, Instant now) : context_(context), assembler_(context.state()), began_(now) {
+    times_.note(context.metadata().highest_recorded, now);
     restart(now);
   }
 
@@ -43,7 +48,7 @@ class Publisher {
   Tick recorded() const { return tick() - std::ssize(unrecorded_); }
   /// How many more ticks this generation must publish before it has passed all that an earlier one may have published.
   Tick ticks_to_replay() const { return std::max<Tick>(context_.metadata().replay_through - tick(), 0); }
-  /// Those, or the ticks by which it is behind the wall clock that it follows. They are computed at full speed.
+  /// Those, or the ticks by which it is behind the wall clock that it follows. They are sealed as if unpaced.
   Tick ticks_to_catch_up() const { return std::max(ticks_to_replay(), context_.tick_of_wall_clock() - tick() - 1); }
   const TickAssembler& reports() const { return assembler_; }
   Instant published_at() const { return published_at_; }
@@ -58,32 +63,45 @@ class Publisher {
   /// The recent time from one tick to the next, without the rests.
   Duration interval() const { return interval_ + step_; }
 
+  /// For how long there has been a tick after this one, which must not be before the saved one.
+  Duration age_after(Instant now, Tick saved) const { return times_.age_after(now, saved); }
+  void hear(Instant now, const GatewayHeartbeat& gateway) {
+    times_.note_age(now, gateway.saved_tick, gateway.saved_age);
+  }
+
   /// When ticks are due. A new leader learns this from the workers, and so does one whose machine has stood still.
   const TickClock& clock() const { return clock_; }
-  void adopt(Instant now, const Pace& pace, Instant sent_at);
-  /// Starts a new pace. Any ticks to be replayed are due at once, and the first new tick in one period.
-  void set_pace(Instant now);
-  /// Starts a new pace after a pause. The time of the pause is not made up, but it counts towards the rest.
-  void resume(Instant now) { clock_ = resumed_clock(now); }
+  void hear(Instant now, const WorkerHeartbeat& worker, Instant sent_at);
+  /// Adopts the latest that any worker has told of.
+  void inherit_pace(Instant now);
+  /// Starts a pace if nobody has one, and keeps it to the wall clock.
+  void review_pace(Instant now);
+  /// The time of a pause is not made up, but it counts towards the rest.
+  void committed(Instant now, const Entry& entry);
   /// The horizon that lets each tick run which is due within `span`. An unpaced run has no such bound.
   Tick horizon_within(Instant now, Duration span) const;
 
  private:
   void record_through(Entry& entry, Tick last);
   Instant end_of_rest(Instant began, Tick next, Duration lead) const;
-  /// No query is answered during a replay, so the pace is brought forward if any replayed tick would wait for it.
-  void make_replay_due(Instant now);
+  /// The last tick that this run, or the one that it supersedes, is known to have published.
+  Tick last_published() const;
+  /// If the log has an order that the pace does not know of, it goes on as after a pause.
+  void adopt(Instant now, const Pace& pace, Instant sent_at);
   TickClock new_clock(Tick tick, Instant due) const;
-  TickClock new_clock(Instant last_due) const { return new_clock(tick() + ticks_to_replay(), last_due); }
-  /// Nothing unless the run follows it. A replay that goes beyond it does not wait for it.
-  std::optional<TickClock> wall_clock(Instant now) const;
-  /// The wall clock may be set, and this machine may sleep.
-  void keep_to_wall_clock(Instant now);
+  /// Nothing unless the run follows it.
+  std::optional<TickClock> wall_clock() const;
+  /// For a leader that has heard of no pace. It has no tick due sooner than one that was lost can have had it.
+  TickClock cautious_clock() const;
+  void start_pace_unless_due(Instant now);
   Duration longest_rest() const;
+  /// The pace as it would go on now, without making up any time.
   TickClock resumed_clock(Instant now) const;
 
   const LeaderContext& context_;
   TickAssembler assembler_;
+  const Instant began_;
+  PublicationTimes times_;
   bool closed_ = false;
   std::deque<TickRecord> unrecorded_;
 

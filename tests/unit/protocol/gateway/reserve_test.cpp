@@ -43,6 +43,19 @@ TEST_F(GatewaysReserve, FollowsALaterPace) {
   EXPECT_EQ(published(), 1);
 }
 
+TEST_F(GatewaysReserve, IsNotPublishedByThePaceFromBeforeAPause) {
+  commit({Commanded{.entry = successor(log.position().index)}}, {});
+  wait(1s);
+  EXPECT_EQ(published(), 0);
+}
+
+TEST_F(GatewaysReserve, FollowsItsLeaderBackToAnEarlierPace) {
+  for (const Pace& pace : {Pace{LogIndex{67}, 50ms, 100ms}, Pace{LogIndex{44}, 0ms, 100ms}})
+    hear(LogUpdate{.gateway = kIncarnation, .term = term, .position = log.position(), .status = status, .pace = pace});
+  wait(99ms);
+  EXPECT_EQ(published(), 0);
+}
+
 TEST_F(GatewaysReserve, StaysUnpublishedOnceTheLeaderWithholdsTicks) {
   status.withholds_ticks = true;
   update();

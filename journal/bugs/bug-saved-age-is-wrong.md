@@ -1,0 +1,13 @@
+# `saved_age_s` was wrong in a sixth of all readings
+
+**How it showed.** A takeover or a rollback began it again. It was too high by the lead, and many times too high in a run that caught up, which then blamed the stores. Found by the outside audit, and by a model that tested the limits.
+
+**Cause.** The leader counted from the save's order, or from a number of ticks.
+
+**Fix.** Leader and gateways note when they first knew of each tick, and tell each other the age. The earliest counts.
+
+**Test.** `SavedAge` in `period_test.cpp`.
+
+**Cost.** Two more members in a gateway's heartbeat.
+
+**What is left.** If every gateway and the leader restart together, nobody remembers, and the age counts from then. The log has no dates.

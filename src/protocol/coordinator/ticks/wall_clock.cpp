@@ -1,0 +1,32 @@
+#include "protocol/coordinator/ticks/wall_clock.hpp"
+
+#include <ranges>
+
+namespace tickgrid::protocol {
+namespace {
+
+/// The others' readings are late by their transit. So this machine's own counts if it is as close to theirs as this.
+constexpr Duration kMostDisagreement = 500ms;
+
+}  // namespace
+
+void WallClock::read(Instant now, const CoordinatorOptions& options, const FailureDetector& detector) {
+  if (!options.first_due) return;
+  const Duration own = options.wall_time(now);
+  std::map<std::string_view, Duration> by_machine{{options.machine, own}};
+  for (const auto& [id, heard] : detector.workers()) {
+    if (!heard.heartbeat.wall_time) continue;
+    const Duration time = *heard.heartbeat.wall_time + (now - heard.heartbeat_at);
+    Duration& known = by_machine.try_emplace(heard.heartbeat.member.machine, time).first->second;
+    known = std::min(known, time);
+  }
+  std::vector<Duration> times;
+  std::ranges::copy(by_machine | std::views::values, std::back_inserter(times));
+  const auto median = times.begin() + (std::ssize(times) - 1) / 2;
+  std::ranges::nth_element(times, median);
+  const Duration since = (std::chrono::abs(own - *median) <= kMostDisagreement ? own : *median) - *options.first_due;
+  first_due_ = now - since;
+  tick_ = since < Duration{} ? kNoTick : since / options.period;
+}
+
+}  // namespace tickgrid::protocol

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "protocol/coordinator/failure_detector.hpp"
+#include "protocol/roles.hpp"
+
+namespace tickgrid::protocol {
+
+/// The date and time that a run follows. A tick that has come early cannot be taken back, so it is not this machine's
+/// word, but the latest time that most machines have reached.
+class WallClock {
+ public:
+  void read(Instant now, const CoordinatorOptions& options, const FailureDetector& detector);
+
+  /// When tick 0 is due. Nothing unless the run follows the clock.
+  std::optional<Instant> first_due() const { return first_due_; }
+  /// The last tick that was due at the last reading, or kNoTick.
+  Tick tick() const { return tick_; }
+
+ private:
+  std::optional<Instant> first_due_;
+  Tick tick_ = kNoTick;
+};
+
+}  // namespace tickgrid::protocol
