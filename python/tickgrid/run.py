@@ -96,7 +96,7 @@ class Run:
     def location(self) -> dict:
         """The options by which the program reaches this run. It raises Refused if another has taken the address."""
         self._get(BRIEF_STATUS)
-        return {"url": list(self._connection.urls)} | self._credentials
+        return {"url": list(self._connection.urls), "run": self._connection.run} | self._credentials
 
     def status(self):
         """From a gateway that hears a leader, if there is one."""

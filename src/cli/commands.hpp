@@ -71,6 +71,8 @@ struct RunLocation {
   std::vector<std::string> urls;
   Path token_file;
   Path authority;
+  /// With `urls`: no other run is asked.
+  std::string run;
 };
 
 struct ForecastArguments {

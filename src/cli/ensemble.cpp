@@ -157,6 +157,12 @@ int run(const EnsembleArguments& arguments, scenario::Models models) {
   const auto beginning = start.offered.value_or(cluster::OfferedBeginning{}).beginning;
   const data::Future future{start.scenario, beginning.founding.planned_inputs, beginning.checkpoint,
                             start.snapshot.get(), cluster::ticks_to_run(start.scenario, arguments.ticks)};
+  if (start.snapshot && start.snapshot->present() >= future.first()) {
+    throw UserError(
+        fmt::format("{}: an amendment's snapshot is from before its change; use `tickgrid forecast --from`, which "
+                    "first catches up with tick {}",
+                    arguments.start.from.string(), start.snapshot->present()));
+  }
   if (future.first() == future.end)
     throw UserError(
         fmt::format("the snapshot is of tick {}, which is the last; raise `ticks` or --ticks", future.end - 1));

@@ -1,4 +1,5 @@
-// tickgrid forecast: a run's next hours, computed in this process from its newest tick.
+// tickgrid forecast: a run's next hours, computed in this process from its present.
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
@@ -17,6 +18,7 @@
 #include "http/formats/record_json.hpp"
 #include "http/formats/views.hpp"
 #include "os/resources.hpp"
+#include "scenario/run_clock.hpp"
 
 namespace tickgrid::cli {
 namespace {
@@ -48,13 +50,15 @@ Tick end_of(const ForecastArguments& arguments, std::optional<double> tick_s, Ti
   return first + Tick(ticks);
 }
 
-/// A run binds an input a few ticks ahead, so one that was sent just now would overrule a what-if that applied sooner.
-Tick tick_of_last_live_input(std::span<const protocol::Input> inputs) {
-  Tick last = 0;
-  for (const protocol::Input& input : inputs) {
-    if (!protocol::is_planned(input)) last = std::max(last, input.tick);
-  }
-  return last;
+/// Empty unless the model has a date at which it starts.
+std::string dates_of(const data::Future& future) {
+  const std::optional<scenario::RunClock> clock = scenario::RunClock::of(future.scenario);
+  if (!clock) return {};
+  const auto date_of = [&](Tick tick) {
+    const std::time_t time = clock->start.time.time_since_epoch().count() + std::llround(double(tick) * clock->tick_s);
+    return fmt::format("{:%Y-%m-%dT%H:%M}{}", fmt::gmtime(time), clock->start.has_zone ? "Z" : "");
+  };
+  return fmt::format(", from {} to {}", date_of(future.first()), date_of(future.end));
 }
 
 /// Said before the wait, so that the user can stop and give better weather.
@@ -146,12 +150,11 @@ int run(const ForecastArguments& arguments, scenario::Models models) {
   if (!is_from_now)
     data::tell_of_later_inputs(snapshot.empty() ? "the run" : snapshot.string(), excerpt.inputs, future.first() - 1);
   std::vector<protocol::Input> own_inputs = excerpt.inputs;
-  data::plan_branch(future.scenario, &start, arguments.start, false, excerpt,
-                    is_from_now ? tick_of_last_live_input(excerpt.inputs) : 0);
+  data::plan_branch(future.scenario, &start, arguments.start, false, excerpt, is_from_now);
   future.inputs = std::move(excerpt.inputs);
   tell_of_late_inputs(future, own_inputs, !arguments.baseline.empty());
 
-  fmt::print(stderr, "forecasting ticks {} to {}\n", future.first(), future.end - 1);
+  fmt::print(stderr, "forecasting ticks {} to {}{}\n", future.first(), future.end - 1, dates_of(future));
   if (tick_s) tell_of_weather(future, *tick_s);
   const auto write_to = [&](const Path& out) {
     FutureArguments wanted = arguments.future;

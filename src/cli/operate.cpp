@@ -76,9 +76,12 @@ std::vector<net::HttpServer> gateways_of(const RunLocation& where) {
       gateways.push_back({.url = url, .token = token, .authority = where.authority, .is_public = true});
   };
   add(where.urls);
-  if (gateways.size() > 1) return gateways;
+  for (net::HttpServer& gateway : gateways) gateway.run = where.run;
+  if (gateways.size() > 1 && !where.run.empty()) return gateways;
   cluster::GatewayClient first(gateways);
-  if (const auto status = first.brief_status(kStatusTimeout)) add(status->other_gateways);
+  if (!where.run.empty()) first.keep_to_one_run();
+  const std::optional<cluster::RunStatus> status = first.brief_status(kStatusTimeout);
+  if (status && gateways.size() == 1) add(status->other_gateways);
   for (net::HttpServer& gateway : gateways) gateway.run = first.run();
   return gateways;
 }
@@ -154,7 +157,16 @@ int run(const DrainArguments& drain) {
   }
   if (workers.empty()) throw UserError("nothing to drain; name a worker or a --machine that `tickgrid status` lists");
   for (const u32 worker : workers) {
-    send_order(gateway, with_fence(fmt::format("/v1/workers/{}/drain", worker), gateway, gateways));
+    const std::string target = fmt::format("/v1/workers/{}/drain", worker);
+    // Drains that are given at the same moment outrun each other. This one is still wanted.
+    for (std::string fenced = with_fence(target, gateway, gateways);;) {
+      net::HttpAnswer answer = retry_while_unavailable(gateway, [&] { return gateway.post(fenced, kWordPatience); });
+      const std::string tried =
+          std::exchange(fenced, answer.status == 409 ? with_fence(target, gateway, gateways) : fenced);
+      if (fenced != tried) continue;
+      outcome_of(gateway, std::move(answer));
+      break;
+    }
     fmt::print("draining worker {}\n", worker);
   }
   return 0;

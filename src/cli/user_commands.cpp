@@ -240,6 +240,9 @@ CLI::App& add_location(CLI::App& command, RunLocation& where) {
       ->allow_extra_args(false);
   add_path(command, "--token-file", "FILE", where.token_file, "A file with the token to send");
   add_path(command, "--authority", "FILE", where.authority, "With --url: the cluster's authority.pem");
+  command.add_option("--run", where.run, "With --url: the run's name, as in its status; no other is asked")
+      ->type_name("NAME")
+      ->needs(run.get_option("--url"));
   return run;
 }
 

@@ -82,6 +82,7 @@ std::unique_ptr<FolderSource> FolderSource::of_run(const Path& dir, scenario::Mo
   Catalogue catalogue{
       .run = excerpt_of(*inspection.log, {}), .archives = metadata.archives, .entries = std::move(inspection.entries)};
   catalogue.run.run = inspection.run;
+  catalogue.runnable_tick = inspection.log->highest_runnable();
   for (const protocol::Manifest* checkpoint : metadata.checkpoints()) catalogue.checkpoints.push_back(*checkpoint);
   std::multimap<protocol::ChunkKey, Path> files;
   for (const auto& [machine, folder] : storage.folders()) files.merge(chunk_files_in(folder));

@@ -18,6 +18,8 @@ class FolderSource final : public RunSource {
     /// Those that follow the archives.
     std::vector<protocol::Entry> entries;
     Gaps gaps;
+    /// The last tick that may have been published, if the log says so.
+    Tick runnable_tick = kNoTick;
   };
 
   /// The folder of an `up`, with its etcd.
@@ -40,6 +42,7 @@ class FolderSource final : public RunSource {
   Bytes chunk(const protocol::ChunkRef& ref) override;
   std::string records(Tick first, Tick last) override;
   Gaps gaps() const override { return catalogue_.gaps; }
+  Tick present() override { return std::max(catalogue_.run.highest_tick, catalogue_.runnable_tick); }
 
  private:
   /// Returns what to tell the operator if some have no sound copy.

@@ -60,6 +60,17 @@ protocol::Excerpt GatewaySource::excerpt(Tick tick) {
   return found;
 }
 
+/// A gateway gives an excerpt only once it is up to date, so the status must be that gateway's.
+Tick GatewaySource::present() {
+  for (;;) {
+    const Tick highest = excerpt(0).highest_tick;
+    const std::string url = client_.url();
+    const std::optional<cluster::RunStatus> status =
+        cluster::RunStatus::parse(get(client_, "/v1/status?workers=false"));
+    if (client_.url() == url) return std::max(highest, status.value().present_tick);
+  }
+}
+
 std::list<cluster::GatewayClient> GatewaySource::borrow_client() {
   std::list<cluster::GatewayClient> one;
   const std::scoped_lock lock(mutex_);
@@ -100,6 +111,7 @@ std::string GatewaySource::records(Tick first, Tick last) {
 
 Scenario download_scenario(const std::vector<net::HttpServer>& gateways, scenario::Models models) {
   cluster::GatewayClient client(gateways);
+  client.keep_to_one_run();
   const os::ScratchFolder scratch;
   const boost::json::value list = boost::json::parse(get(client, "/v1/snapshot/scenario"));
   for (std::size_t number = 0; const boost::json::value& file : list.at("files").as_array()) {

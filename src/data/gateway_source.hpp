@@ -22,6 +22,7 @@ class GatewaySource final : public RunSource {
   Bytes chunk(const protocol::ChunkRef& ref) override;
   std::string records(Tick first, Tick last) override;
   bool is_live() const override { return true; }
+  Tick present() override;
 
  private:
   std::list<cluster::GatewayClient> borrow_client();

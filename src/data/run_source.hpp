@@ -34,6 +34,9 @@ class RunSource {
   virtual std::string records(Tick first, Tick last) = 0;
   virtual Gaps gaps() const { return {}; }
   virtual bool is_live() const { return false; }
+  /// The tick that is "now" to the run's users. It may lie beyond all that the source has: the run may be replaying or
+  /// catching up, or have shown ticks of which a crash has left no record. Later excerpts have all inputs through it.
+  virtual Tick present() { return excerpt(protocol::kAnyTick).highest_tick; }
 };
 
 /// Those of these ticks, from records in the order of their ticks.

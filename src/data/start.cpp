@@ -61,7 +61,7 @@ void require_room_in_log(const std::vector<protocol::Input>& inputs, const Path&
 
 /// Adds those of the file. It may repeat the snapshot's own, as a log does to which lines have been added.
 void add_further_inputs(const Scenario& scenario, const cluster::StartArguments& arguments, Acceptance acceptance,
-                        Tick past, Tick now, std::vector<protocol::Input>& inputs) {
+                        Tick past, const scenario::UsualTick& usual_tick, std::vector<protocol::Input>& inputs) {
   const Path& file = arguments.inputs;
   const std::string text = arguments.inputs_text ? *arguments.inputs_text : os::read_required_file(file);
   const std::unique_ptr<Kernel> model = scenario.kernel->clone();
@@ -79,18 +79,23 @@ void add_further_inputs(const Scenario& scenario, const cluster::StartArguments&
                                   inputs[added].tick, error.what()));
     }
   };
-  const auto is_repeat = [&](const protocol::Input& input) {
+  // The parts that the snapshot has of larger inputs, whose other parts it lacks.
+  std::multiset<std::pair<Tick, std::string>> begun;
+  const auto is_repeat = [&](const protocol::Input& input, bool names_tick) {
     inherit_through(input.tick);
+    if (!names_tick) return false;
     const std::vector<std::string> parts = parts_in_log(scenario, input.json);
     const auto is_known = [&](const std::string& part) { return known.contains({input.tick, part}); };
-    if (parts.empty() || !std::ranges::all_of(parts, is_known)) return false;
-    for (const std::string& part : parts) known.extract({input.tick, part});
-    return true;
+    const bool is_whole = !parts.empty() && std::ranges::all_of(parts, is_known);
+    for (const std::string& part : parts) {
+      if (known.extract({input.tick, part}) && !is_whole) begun.emplace(input.tick, part);
+    }
+    return is_whole;
   };
   for (protocol::Input& input : as_logged(scenario::add_inputs(*model, scenario, file, text, acceptance, is_repeat,
-                                                               past != kNoTick ? std::optional(now) : std::nullopt),
+                                                               past != kNoTick ? usual_tick : nullptr),
                                           scenario, file)) {
-    if (known.extract({input.tick, input.json})) continue;
+    if (begun.extract({input.tick, input.json})) continue;
     if (input.tick <= past) {
       throw UserError(
           fmt::format("{}: an input's `tick` is {}, but the snapshot is of tick {}; bind it to a later tick, or leave "
@@ -149,6 +154,28 @@ void weigh_planned_inputs(const Scenario& scenario, RunSource* source, const pro
   }
 }
 
+/// What the model cannot read is refused later, with its line.
+bool changes_weather(const Scenario& scenario, const Settings& input) try {
+  const Forecasting* const forecasting = extras_of(*scenario.kernel).forecasting;
+  return forecasting != nullptr && forecasting->changes_weather(input);
+} catch (const UserError&) {
+  return false;
+}
+
+/// A run binds an input some ticks ahead, so weather that was sent just now would overrule any that applied sooner.
+Tick tick_of_last_live_weather(const Scenario& scenario, std::span<const protocol::Input> inputs, Tick past) {
+  // An amended run and a branch have those among their planned inputs, where much later ones were not just sent.
+  constexpr Tick kMostTicksAhead = 64;
+  Tick last = past;
+  for (const protocol::Input& input : inputs) {
+    const bool is_inherited = !protocol::clients_key(input).empty() && input.tick <= last + kMostTicksAhead;
+    if (input.tick > last && (!protocol::is_planned(input) || is_inherited) &&
+        changes_weather(scenario, Document::from_json("input", input.json).root(Acceptance::accepted)))
+      last = input.tick;
+  }
+  return last;
+}
+
 /// Whether the snapshot's run was forced to go on with this build, after that tick at the latest.
 bool was_forced(std::span<const protocol::Build> builds, Tick tick) {
   return !builds.empty() && builds.back().first_tick <= tick + 1 && builds.back().id == os::build_id() &&
@@ -178,13 +205,26 @@ void tell_of_later_inputs(std::string_view source, const std::vector<protocol::I
 }
 
 void plan_branch(const Scenario& scenario, RunSource* source, const cluster::StartArguments& arguments, bool resumes,
-                 protocol::Excerpt& excerpt, Tick not_before) {
+                 protocol::Excerpt& excerpt, bool is_present) {
   const Tick past = excerpt.checkpoint ? excerpt.checkpoint->tick : kNoTick;
-  const Tick now = std::max(past + 1, not_before);
+  const Tick pending = is_present ? tick_of_last_live_weather(scenario, excerpt.inputs, past) : past;
+  bool is_put_off = !arguments.weather.empty();
+  const Tick for_weather = std::max(past + 1, pending);
+  const auto usual_tick = [&](const Settings& input) {
+    const bool is_weather = for_weather > past + 1 && changes_weather(scenario, input);
+    is_put_off |= is_weather;
+    return is_weather ? for_weather : past + 1;
+  };
   const Acceptance acceptance = source != nullptr && !resumes ? Acceptance::offered : scenario.acceptance;
-  if (!arguments.weather.empty()) add_weather(scenario, arguments.weather, now, excerpt.inputs);
+  if (!arguments.weather.empty()) add_weather(scenario, arguments.weather, for_weather, excerpt.inputs);
   const std::size_t inherited = excerpt.inputs.size();
-  if (!arguments.inputs.empty()) add_further_inputs(scenario, arguments, acceptance, past, now, excerpt.inputs);
+  if (!arguments.inputs.empty()) add_further_inputs(scenario, arguments, acceptance, past, usual_tick, excerpt.inputs);
+  if (is_put_off && for_weather > past + 1) {
+    fmt::print(stderr,
+               "warning: the what-if changes the weather only from tick {} on, since weather that the run has "
+               "been sent would overrule it then\n",
+               for_weather);
+  }
   std::set<Tick> new_ticks;
   for (const protocol::Input& input : std::span(excerpt.inputs).subspan(inherited)) new_ticks.insert(input.tick);
   excerpt.inputs = protocol::plan_inputs(std::move(excerpt.inputs));

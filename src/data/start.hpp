@@ -20,10 +20,10 @@ struct Start {
 };
 
 /// Adds the arguments' inputs to the excerpt's, and checks that this build may go on from its checkpoint. `source` has
-/// the chunks of that, and is null if there is none. What names no tick is bound to the next, or to `not_before`.
-/// Throws a UserError.
+/// the chunks of that, and is null if there is none. What names no tick is bound to the next. But if the
+/// checkpoint `is_present`, a change of the weather follows those that the run has just been sent. Throws a UserError.
 void plan_branch(const Scenario& scenario, RunSource* source, const cluster::StartArguments& arguments, bool resumes,
-                 protocol::Excerpt& excerpt, Tick not_before = 0);
+                 protocol::Excerpt& excerpt, bool is_present = false);
 
 /// For an excerpt that has been planned. If its origin names its own run, it is an AmendedRun's, and supersedes that.
 protocol::Beginning beginning_of_branch(protocol::Excerpt excerpt, const cluster::StartArguments& arguments);

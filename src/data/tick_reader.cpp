@@ -50,7 +50,14 @@ TickReader::TickReader(RunSource& source, std::optional<Tick> tick)
   replay();
 }
 
-void TickReader::replay() {
+void TickReader::go_on_to(Tick tick) {
+  if (tick <= tick_) return;
+  if (!replay_) load();
+  Progress progress(fmt::format("catching up with tick {}", tick), tick - tick_);
+  for (; tick_ < tick; progress.add(1)) replay_->step_through(++tick_);
+}
+
+void TickReader::load() {
   // Tiles take at least their stored size, and their messages and the next tick's need room as well.
   const u64 bytes = excerpt_.checkpoint ? excerpt_.checkpoint->decompressed_bytes() : 0;
   if (bytes > os::process_memory_bytes() / 2) {
@@ -59,6 +66,11 @@ void TickReader::replay() {
                     "{}, which needs none, and start a cluster --from that",
                     bytes / MiB, excerpt_.checkpoint->tick));
   }
+  replay_.emplace(source_.scenario(), excerpt_.inputs, os::usable_cores());
+  if (excerpt_.checkpoint) replay_->load(source_, *excerpt_.checkpoint);
+}
+
+void TickReader::replay() {
   if (const auto& origin = excerpt_.origin;
       origin && tick_ <= origin->tick && !leads_to_branch(source_, excerpt_.inputs, origin->tick + 1)) {
     throw UserError(
@@ -66,8 +78,7 @@ void TickReader::replay() {
                     "use the run and the build that computed it",
                     tick_));
   }
-  replay_.emplace(source_.scenario(), excerpt_.inputs, os::usable_cores());
-  if (excerpt_.checkpoint) replay_->load(source_, *excerpt_.checkpoint);
+  load();
   const std::string record = source_.records(tick_, tick_);
   const auto is_this_builds = [&](Tick tick) {
     return std::ranges::count(builds_of_tick(excerpt_.builds, tick), os::build_id()) > 0;

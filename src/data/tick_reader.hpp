@@ -14,6 +14,9 @@ class TickReader {
   /// Without a tick, it is the saved one. Throws a UserError if the run has not published the tick.
   TickReader(RunSource& source, std::optional<Tick> tick);
 
+  /// If that tick is later, it takes the place of tick(), though the run may not have published it.
+  void go_on_to(Tick tick);
+
   /// kNoTick if the saved one was asked for, and there is none.
   Tick tick() const { return tick_; }
   bool is_replayed() const { return replay_.has_value(); }
@@ -25,6 +28,7 @@ class TickReader {
       u32 threads, const Take& take, const Has& has = [](const protocol::ChunkRef&) { return false; });
 
  private:
+  void load();
   void replay();
   void pack(const JobRunner& runner, const Take& take);
 

@@ -6,7 +6,8 @@
 
 namespace tickgrid::http {
 
-void WeatherWatch::follow(std::span<const protocol::Input> log) {
+void WeatherWatch::follow(std::span<const protocol::Input> log, std::size_t count,
+                          const std::function<std::vector<protocol::Input>()>& to_come) {
   if (extras_of(*without_inputs_).forecasting == nullptr) return;
   const std::lock_guard lock(mutex_);
   // The log only grows, unless etcd has lost entries and the gateway has since received a different log.
@@ -16,7 +17,9 @@ void WeatherWatch::follow(std::span<const protocol::Input> log) {
     begins_anew_ = true;
     unread_.reset();
   }
-  if (count_ == log.size() && !begins_anew_) return;
+  // A planned input that enters the log changes nothing.
+  if (std::exchange(count_with_planned_, count) == count && (!begins_anew_ || unread_)) return;
+  planned_ = to_come();
   if (!unread_) unread_.emplace();
   std::ranges::copy(log.subspan(count_), std::back_inserter(*unread_));
   count_ = log.size();
@@ -27,15 +30,19 @@ void WeatherWatch::read_news() {
   std::unique_lock lock(mutex_);
   if (!unread_) return;
   const std::vector<protocol::Input> news = *std::exchange(unread_, std::nullopt);
-  std::shared_ptr<const Kernel> model = std::exchange(begins_anew_, false) ? without_inputs_ : model_;
+  std::shared_ptr<const Kernel> model = std::exchange(begins_anew_, false) ? without_inputs_ : logged_model_;
+  const std::vector<protocol::Input> planned = std::exchange(planned_, {});
   lock.unlock();
+  std::shared_ptr<const Kernel> whole;
   try {
     if (model) model = grid::with_weather_inputs(*model, news);
+    whole = model && !planned.empty() ? grid::with_weather_inputs(*model, planned) : model;
   } catch (const std::exception&) {
     model.reset();  // The run halts at an input that this build cannot read, and the status must still say so.
   }
   lock.lock();
-  model_ = std::move(model);
+  logged_model_ = std::move(model);
+  model_ = std::move(whole);
 }
 
 std::optional<WeatherReport> WeatherWatch::in(Tick tick, Patience patience) {

@@ -22,20 +22,21 @@ struct Line {
   Tick tick = 0;
   /// The input's own text.
   std::string input;
+  bool names_tick = true;
 };
 
-Tick tick_of(const Scenario& scenario, const Settings& line, std::optional<Tick> usual_tick) {
+Tick tick_of(const Scenario& scenario, const Settings& line, const UsualTick& usual_tick) {
   if (const auto time = line.find("time")) {
     if (line.find("tick")) time->refuse("give either this or `tick`");
     return tick_at(scenario, *time);
   }
-  return usual_tick && !line.find("tick") ? *usual_tick
+  return usual_tick && !line.find("tick") ? usual_tick(line["input"])
                                           : line["tick"].integer(0, std::numeric_limits<std::int32_t>::max());
 }
 
 /// In the order in which a run takes them.
 std::vector<Line> read_lines(const Scenario& scenario, const std::string& source, const std::string& log,
-                             std::optional<Tick> usual_tick) {
+                             const UsualTick& usual_tick) {
   if (log.find('\0') < 4)
     throw UserError(fmt::format("{}: is not UTF-8 text, but perhaps UTF-16; save it as UTF-8", source));
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
@@ -53,7 +54,7 @@ std::vector<Line> read_lines(const Scenario& scenario, const std::string& source
     root["input"].ignore();
     if (const auto key = root.find("key")) key->ignore();
     document.refuse_unread_keys();
-    lines.push_back({place, tick, std::string(text_of_member(line, "input"))});
+    lines.push_back({place, tick, std::string(text_of_member(line, "input")), root.find("tick") || root.find("time")});
   }
   std::ranges::stable_sort(lines, {}, &Line::tick);
   return lines;
@@ -85,15 +86,14 @@ std::unique_ptr<Kernel> model_with_inputs(const Scenario& scenario, const std::s
 }
 
 std::vector<protocol::Input> add_inputs(Kernel& model, const Scenario& scenario, const std::string& source,
-                                        const std::string& log, Acceptance acceptance,
-                                        const std::function<bool(const protocol::Input&)>& is_repeat,
-                                        std::optional<Tick> usual_tick) {
+                                        const std::string& log, Acceptance acceptance, const IsRepeat& is_repeat,
+                                        const UsualTick& usual_tick) {
   std::vector<protocol::Input> inputs;
-  for (const auto& [place, tick, text] : read_lines(scenario, source, log, usual_tick)) {
+  for (const auto& [place, tick, text, names_tick] : read_lines(scenario, source, log, usual_tick)) {
     protocol::Input input{.tick = tick, .json = http::minify(text)};
     // The input is read from its own text, by the function that the workers use.
     try {
-      if (is_repeat && is_repeat(input)) continue;
+      if (is_repeat && is_repeat(input, names_tick)) continue;
       grid::add_input(model, text, tick, acceptance);
       if (const auto doubt = acceptance == Acceptance::offered ? grid::weigh_inputs(model, tick) : std::nullopt)
         throw UserError(*doubt);

@@ -1,5 +1,6 @@
 """--follow-clock, with ticks of one second."""
 
+import json
 import time
 from datetime import datetime, timezone
 
@@ -7,7 +8,7 @@ import pytest
 from cluster import assert_complete, tickgrid
 from fires import CALM, write_scenario
 from harness import golden
-from snapshots import write_inputs
+from snapshots import succeed, write_inputs
 
 BEHIND_S = 900
 FIRE = dict(landscape=dict(generate="valleys", side_m=3000), weather=CALM, ignitions=[dict(x=50, y=50, radius_m=60)])
@@ -45,6 +46,24 @@ def test_it_runs_at_full_speed_up_to_now_and_then_keeps_to_the_clock(up, tmp_pat
     assert [record["tick"] for record in records] == list(range(last + 1))
     log = write_inputs(tmp_path / "log", [{"tick": tick, "input": ignition}])
     assert_complete(records, golden.reference(scenario, "--ticks", last + 1, "--inputs", log))
+
+
+def test_a_forecast_counts_from_now_though_the_run_is_behind(up, tmp_path):
+    start_s = int(time.time()) - BEHIND_S
+    cluster = up(fire_from(tmp_path, start_s), 1, follow_clock=True)
+    cluster.await_tick(0)
+    paused_on = cluster.gateway.post("/v1/pause").json()["tick"]
+    cluster.await_status("the clock to go on", lambda _: time.time() - start_s > paused_on + 4)
+    now = int(time.time()) - start_s
+    succeed("forecast", "--dir", cluster.run_dir, "--hours=0.01", "--out", tmp_path / "out")
+    facts = json.loads((tmp_path / "out/forecast.json").read_text())
+    assert now <= facts["first_tick"] <= time.time() - start_s + 1 and facts["tick"] == facts["first_tick"] + 35
+    assert golden.reference(fire_from(tmp_path, start_s), "--ticks", facts["tick"] + 1)[-1].items() <= facts.items()
+
+
+def test_it_waits_for_a_start_that_is_yet_to_come(up, tmp_path):
+    cluster = up(fire_from(tmp_path, int(time.time()) + 3600), 1, follow_clock=True)
+    assert cluster.await_status("the wait", lambda now: "waiting for the clock" in now["reason"])["tick"] is None
 
 
 @pytest.mark.parametrize("start, mend", [({}, "give it a `start`"), ({"start": "2024-08-01T09:00"}, "time_zone")])

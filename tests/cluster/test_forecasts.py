@@ -8,7 +8,7 @@ import tickgrid as client
 from cluster import TIMEOUT_S, TINY, assert_undisturbed, tickgrid, with_ticks
 from fires import CALM
 from harness import golden
-from harness.local import TICKGRID
+from harness.local import TICKGRID, frozen
 from odds import START, grass_fire, rasters_in, refusal, rows_of, snapshot_of, write_towns
 from osgeo import gdal
 from snapshots import succeed, write_inputs
@@ -94,6 +94,71 @@ def test_a_what_if_comes_after_what_the_run_has_just_been_sent(up, tmp_path):
     log = assert_true_forecast(tmp_path / "out", scenario)[1]
     assert [(line["tick"], line["input"]) for line in log] == [(sent, wind), (sent, lift), (50, BREAK)]
     assert f"has inputs for later ticks, from tick {sent} on" in tickgrid(*forecast, "--tick=0").stderr
+
+
+def test_only_a_what_if_of_the_weather_waits_for_weather_that_was_just_sent(up, tmp_path):
+    cluster = up(scenario := grass_fire(tmp_path), 1, tick_ms=600_000)
+    cluster.await_tick(0)
+    wind, lift = dict(kind="wind", speed_m_s=0, from_deg=0, hold=True), dict(kind="lift_wind")
+    sent = cluster.gateway.add_input(wind, "wind")
+    what_if = write_inputs(tmp_path / "what-if", [dict(input=lift), dict(input=BREAK)])
+    done = tickgrid("forecast", "--dir", cluster.run_dir, "--hours=0.2", "--out", tmp_path / "out", "--inputs", what_if)
+    assert f"changes the weather only from tick {sent} on" in done.stderr
+    log = assert_true_forecast(tmp_path / "out", scenario)[1]
+    assert [(line["tick"], line["input"]) for line in log] == [(1, BREAK), (sent, wind), (sent, lift)]
+
+
+def test_a_what_if_follows_the_pending_weather_of_an_amended_run_and_is_no_repeat_of_it(up, tmp_path):
+    cluster = up(scenario := grass_fire(tmp_path), 1, tick_ms=600_000)
+    cluster.await_tick(0)
+    run = client.Run(cluster.gateway.url, patience_s=TIMEOUT_S)
+    wind, lift = dict(kind="wind", speed_m_s=9, from_deg=0, hold=True), dict(kind="lift_wind")
+    sent = [cluster.gateway.add_input(one, str(number)) for number, one in enumerate([BREAK, wind, lift])][-1]
+    run.amend(drop=[0])
+    what_if = write_inputs(tmp_path / "what-if", [dict(input=wind)])
+    succeed("forecast", "--dir", cluster.run_dir, "--hours=0.2", "--out", tmp_path / "out", "--inputs", what_if)
+    log = assert_true_forecast(tmp_path / "out", scenario)[1]
+    assert [(line["tick"], line["input"]) for line in log] == [(sent, wind), (sent, lift), (sent, wind)]
+
+
+def test_the_weather_of_a_later_tick_has_the_planned_inputs(up, tmp_path):
+    wind = dict(kind="wind", speed_m_s=12, from_deg=45, hold=True)
+    planned = write_inputs(tmp_path / "planned", [dict(tick=50, input=wind)])
+    cluster = up(grass_fire(tmp_path), 1, tick_ms=600_000, inputs=planned)
+    cluster.await_tick(0)
+    shares = [cluster.gateway.get("/v1/weather", tick=tick).json()["weather"]["live_share"] for tick in (40, 55)]
+    assert shares == [0, 1]
+
+
+def test_an_amendments_snapshot_is_forecast_from_the_tick_that_the_run_had(up, tmp_path):
+    snapshot, amended = snapshot_of(up, scenario := grass_fire(tmp_path), 20), tmp_path / "amended"
+    added = write_inputs(tmp_path / "added", [dict(tick=2, input=BREAK)])
+    succeed("amend", "--from", snapshot, "--add", added, "--out", amended)
+    succeed("forecast", "--from", amended, "--hours=0.5", "--out", tmp_path / "out")
+    assert assert_true_forecast(tmp_path / "out", scenario)[0]["first_tick"] == 20
+    assert "forecast --from" in refusal("ensemble", "--from", amended, "--members=2", "--out", tmp_path / "members")
+
+
+def test_a_run_that_was_killed_is_forecast_from_no_earlier_than_it_was_seen(up, tmp_path):
+    cluster = up(scenario := grass_fire(tmp_path, 100_000, tick_s=10), 1, tick_ms=100, lead=5)
+    cluster.await_status("a reserve", lambda now: (now["reserve_ms"] or 0) > 2000)
+    with frozen([process["pid"] for process in cluster.processes("coordinator")]):
+        seen = cluster.await_tick(cluster.gateway.status()["tick"] + 5)["tick"]
+        cluster.crash()
+    succeed("forecast", "--dir", cluster.run_dir, "--hours=0.1", "--out", tmp_path / "out")
+    assert assert_true_forecast(tmp_path / "out", scenario)[0]["first_tick"] > seen
+
+
+def test_a_run_in_python_keeps_its_commands_to_itself(up, tmp_path, monkeypatch):
+    cluster = up(grass_fire(tmp_path), 1, tick_ms=600_000)
+    name = cluster.await_tick(0)["run"]
+    monkeypatch.setenv("TICKGRID", str(TICKGRID))
+    location = client.Run(cluster.gateway.url).location()
+    assert location["run"] == name
+    for urls in [cluster.gateway.url], [cluster.gateway.url] * 2:
+        for command in ["forecast", "--hours=0.1", "--out", tmp_path / "out"], ["pause"]:
+            done = tickgrid(*command, f"--url={','.join(urls)}", "--run=0123456789abcdef")
+            assert done.returncode == 1 and "412" in done.stderr
 
 
 def test_it_warns_of_weather_that_runs_out_and_of_a_wind_that_is_held(up, tmp_path):

@@ -80,6 +80,7 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
                    .tick = member(root, "current_tick", kNoTick),
                    .saved_tick = member(root, "saved_tick", kNoTick),
                    .saved_age_s = member<u32>(root, "saved_age_s"),
+                   .present_tick = member<Tick>(root, "present_tick", kNoTick),
                    .save_waits_for = member<std::string>(root, "save_waits_for"),
                    .save_pending = member<bool>(root, "save_pending"),
                    .last_tick = member(root, "last_tick", kNoTick),

@@ -39,6 +39,7 @@ struct RunStatus {
   Tick tick = kNoTick;
   Tick saved_tick = kNoTick;
   u32 saved_age_s = 0;
+  Tick present_tick = kNoTick;
   std::string save_waits_for;
   bool save_pending = false;
   Tick last_tick = kNoTick;  ///< unknown until there is a leader

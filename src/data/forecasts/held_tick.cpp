@@ -3,38 +3,19 @@
 #include <fmt/format.h>
 
 #include <mutex>
-#include <thread>
 
 #include "data/tick_reader.hpp"
 #include "os/resources.hpp"
 
 namespace tickgrid::data {
-namespace {
-
-/// Until an amended run has caught up with the one that it supersedes, its newest tick is in the past.
-void await_present(RunSource& run) {
-  constexpr Duration kPatience = 120s;
-  Tick reached = kNoTick;
-  for (Instant since = std::chrono::steady_clock::now();; std::this_thread::sleep_for(100ms)) {
-    const protocol::Excerpt now = run.excerpt(0);
-    if (!now.origin || now.origin->superseded.empty()) return;
-    const Tick present = now.origin->superseded.back().last_tick;
-    if (now.highest_tick >= present) return;
-    if (std::exchange(reached, now.highest_tick) != now.highest_tick) since = std::chrono::steady_clock::now();
-    if (std::chrono::steady_clock::now() - since > kPatience)
-      throw std::runtime_error(fmt::format("the amended run has not caught up with tick {}; see its status", present));
-  }
-}
-
-}  // namespace
 
 HeldTick::HeldTick(RunSource& run, std::optional<Tick> tick) : scenario_(run.scenario()) {
-  if (!tick && run.is_live()) await_present(run);
   retry_if_checkpoint_goes([&] { read(run, tick); });
 }
 
 void HeldTick::read(RunSource& run, std::optional<Tick> tick) {
   constexpr u32 kReadingThreads = 4;
+  const Tick present = tick ? *tick : std::min(run.present(), scenario_.ticks - 1);
   const protocol::Excerpt newest = run.excerpt(protocol::kAnyTick);
   // The chunks are held beside the tiles that are loaded from them, and those grow.
   if (const u64 bytes = newest.checkpoint ? newest.checkpoint->bytes() : 0; bytes > os::process_memory_bytes() / 3) {
@@ -44,11 +25,12 @@ void HeldTick::read(RunSource& run, std::optional<Tick> tick) {
                     bytes / MiB));
   }
   const Tick highest = std::max(newest.highest_tick, newest.checkpoint ? newest.checkpoint->tick : kNoTick);
-  if (!tick && highest == kNoTick) {
+  if (!tick && std::max(highest, present) == kNoTick) {
     excerpt_ = newest;
     return;
   }
-  TickReader reader(run, tick.value_or(highest));
+  TickReader reader(run, tick.value_or(highest) != kNoTick ? std::optional(tick.value_or(highest)) : std::nullopt);
+  reader.go_on_to(present);
   std::mutex mutex;
   chunks_.clear();
   reader.read(kReadingThreads, [&](const protocol::CheckpointChunk& chunk, const Bytes& bytes) {

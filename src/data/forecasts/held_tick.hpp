@@ -9,7 +9,7 @@ namespace tickgrid::data {
 /// One tick of a run, with all of its inputs, in this process's memory. The run is not needed after that.
 class HeldTick final : public RunSource {
  public:
-  /// Without a tick, it is the newest that the run is known to have published.
+  /// Without a tick, it is the run's present, to which the ticks are computed here if need be.
   HeldTick(RunSource& run, std::optional<Tick> tick);
 
   const Scenario& scenario() const override { return scenario_; }

@@ -45,6 +45,13 @@ protocol::Excerpt SnapshotSource::excerpt(Tick tick) {
   return found;
 }
 
+/// An amendment's has its checkpoint before the change, and stands for the run that it supersedes.
+Tick SnapshotSource::present() {
+  const protocol::Excerpt run = excerpt(protocol::kAnyTick);
+  const bool is_amendment = run.origin && run.origin->run == run.run && !run.origin->superseded.empty();
+  return std::max(run.highest_tick, is_amendment ? run.origin->superseded.back().last_tick : kNoTick);
+}
+
 Bytes SnapshotSource::chunk(const protocol::ChunkRef& ref) { return cluster::read_chunk(chunks_folder(), ref); }
 
 std::string SnapshotSource::records(Tick first, Tick last) {

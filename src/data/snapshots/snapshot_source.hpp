@@ -23,6 +23,7 @@ class SnapshotSource final : public RunSource {
   Bytes chunk(const protocol::ChunkRef& ref) override;
   std::string records(Tick first, Tick last) override;
   Gaps gaps() const override;
+  Tick present() override;
 
  private:
   /// With its links resolved, since `latest` may move on meanwhile.

@@ -64,7 +64,8 @@ Task<Response> set_intent(Services& services, const Request& request, protocol::
 std::optional<gateway::Refusal> follow_weather(Services& services, const Gateway& gateway) {
   const auto inputs = gateway.inputs();
   if (const auto* refusal = std::get_if<gateway::Refusal>(&inputs)) return *refusal;
-  services.weather.follow(std::get<std::span<const protocol::Input>>(inputs));
+  services.weather.follow(std::get<std::span<const protocol::Input>>(inputs), gateway.count_inputs(),
+                          [&] { return gateway.inputs_to_come(); });
   return std::nullopt;
 }
 
