@@ -16,7 +16,6 @@ def failing(options, check, reason):
     [
         failing("920019619 --indirect --rebuilds", "inputs", "empty stores agree with a log that was never witnessed"),
         failing("920011778 --log-loss --many-stores", "state", "the lost entries had retired a store"),
-        failing("920004368 --rebuilds", "not-early", "a tick shows early after three rollbacks"),
         failing("920011075", "saved", "a new leader gives up a checkpoint that was not yet announced"),
         failing("920012228 --routed", "progress", "a third copy comes late"),
         failing("920020654 --large-inputs", "no-pile-up", "a schedule is sent a third time"),
