@@ -25,7 +25,7 @@ after a rollback or a restart. The simulator saw none of it, since `not-early` a
 ## What it costs
 
 No query is answered until a replay has passed all that may have been shown. After a rollback that is up to a lead after the fault, which by default has passed
-before the fault is noticed. After a crash of every process it is 3.8 s after the leader begins, where it was about one. A run that is started again waits a
+before the fault is noticed. After a crash of every process it is up to 3.8 s after the first tick is replayed. A run that is started again waits a
 whole period for its next tick, and answers from the saved one meanwhile. An order that coincides with a takeover may delay the ticks by that takeover.
 
 ## What was wrong at first

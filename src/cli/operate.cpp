@@ -88,8 +88,8 @@ std::vector<net::HttpServer> gateways_of(const RunLocation& where) {
 
 int run(const StatusArguments& status) {
   cluster::GatewayClient gateway(gateways_of(status.where));
+  if (!status.watch || !status.where.run.empty()) gateway.keep_to_one_run();
   if (!status.watch) {
-    gateway.keep_to_one_run();
     fmt::print("{}", status_page(gateway, status.json));
     return 0;
   }
@@ -105,7 +105,7 @@ int run(const StatusArguments& status) {
   } while (true);
 }
 
-int run(const OrderArguments& order) {
+static int give(const OrderArguments& order) {
   static const std::map<std::string, std::string_view> outcomes{
       {"pause", "pausing at tick"}, {"save", "saved tick"}, {"stop", "saving and stopping at tick"}};
   const std::vector<net::HttpServer> gateways = gateways_of(order.where);
@@ -127,6 +127,10 @@ int run(const OrderArguments& order) {
     fmt::print("{}\n", order.order == "resume" ? "resumed" : "the log is trusted");
   }
   return 0;
+}
+
+int run(const OrderArguments& order) try { return give(order); } catch (const cluster::RunSuperseded&) {
+  return give(order);
 }
 
 int run(const ForgetArguments& forget) {

@@ -54,7 +54,7 @@ void TickReader::go_on_to(Tick tick) {
   if (tick <= tick_) return;
   if (!replay_) load();
   Progress progress(fmt::format("catching up with tick {}", tick), tick - tick_);
-  for (; tick_ < tick; progress.add(1)) replay_->step_through(++tick_);
+  for (; tick_ < tick; progress.add(1)) replay_->step_through(++tick_, &source_);
 }
 
 void TickReader::load() {
@@ -71,15 +71,15 @@ void TickReader::load() {
 }
 
 void TickReader::replay() {
-  if (const auto& origin = excerpt_.origin;
-      origin && tick_ <= origin->tick && !leads_to_branch(source_, excerpt_.inputs, origin->tick + 1)) {
+  const std::string record = source_.records(tick_, tick_);
+  if (const auto& origin = excerpt_.origin; origin && tick_ <= origin->tick && record.empty() &&
+                                            !leads_to_branch(source_, excerpt_.inputs, origin->tick + 1)) {
     throw UserError(
         fmt::format("tick {} is from before this run branched, and a replay by this build does not lead to the branch; "
                     "use the run and the build that computed it",
                     tick_));
   }
   load();
-  const std::string record = source_.records(tick_, tick_);
   const auto is_this_builds = [&](Tick tick) {
     return std::ranges::count(builds_of_tick(excerpt_.builds, tick), os::build_id()) > 0;
   };

@@ -101,7 +101,7 @@ json::object kept_checkpoint_of(const std::pair<Tick, u64>& kept) {
 }
 
 json::object build_of(const protocol::Build& build) {
-  constexpr std::array kBases{"first", "verified", "forced"};
+  constexpr std::array kBases{"first", "verified", "forced", "recomputed"};
   return {{"id", build.id}, {"first_tick", build.first_tick}, {"basis", kBases.at(raw(build.basis))}};
 }
 
@@ -273,6 +273,7 @@ std::string status_json(const gateway::Overview& run, bool with_workers, std::sp
        {"reserve_ms", run.reserve ? json::value(json_ms(*run.reserve)) : json::value()},
        {"busy_ms", json_ms(effort.max_busy)},
        {"balance", std::round(balance * 1000) / 1000},
+       {"first_tick", run.first_tick},
        {"origin", origin_of(run.origin)},
        {"supersedes", run.origin ? array_of(run.origin->superseded, superseded_json) : json::array()},
        {"can_amend", can_amend},

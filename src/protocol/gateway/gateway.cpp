@@ -156,6 +156,7 @@ void Gateway::note_doubt(Instant now, LogUpdate& update) {
 }
 
 void Gateway::adopt(RunImage image) {
+  note_highest_record();
   ticks_.withdraw_after(last_standing_tick(image.metadata.builds, state_.position().index));
   epochs_ = EpochLog(image.schedule);
   state_ = RunState(std::move(image));
@@ -168,6 +169,7 @@ void Gateway::adopt(RunImage image) {
 void Gateway::apply(const Entry& entry) {
   const LogIndex before = state_.position().index;
   const Tick recorded_before = state_.schedule().recorded();
+  const Tick highest_before = state_.metadata().highest_recorded;
   state_.apply(entry);
   // With two replicas, a save waits for this gateway's word.
   const std::optional<CheckpointOrder>& order = state_.schedule().checkpoint();
@@ -176,6 +178,8 @@ void Gateway::apply(const Entry& entry) {
       (recorded_before < std::max(order->tick, state_.schedule().last_disputable()) || order->id == entry.index))
     beat_soon();
   paired_.follow(state_.schedule());
+  // The status never goes back, though the records do.
+  if (state_.metadata().highest_recorded < highest_before && !state_.metadata().alarm.empty()) note_highest_record();
   ticks_.withdraw_after(last_standing_tick(state_.metadata().builds, before));
   for (const ScheduleChange& change : entry.schedule) epochs_.follow(change);
   // After its own alarm a gateway follows the log for the sake of orders, but publishes no tick from it.
@@ -218,6 +222,7 @@ void Gateway::publish_due_ticks(Instant now) try {
   if (const TickRecord* current = ticks_.find(ticks_.current()))
     assembler_.skip_through(current->tick, current->summary);
   while (std::optional<Published> published = assembler_.take_next(now, clock())) publish(now, *std::move(published));
+  if (status_.replicas > 1) unrecorded_.foresee(run_, assembler_, state_);
   if (const Instant due = assembler_.next_due(clock()); due > now) next_due_ = due;
 } catch (const Violation& violation) {
   raise_alarm(now, alarm_for(violation));
@@ -289,9 +294,13 @@ bool Gateway::lacks_figures() const {
          (present_layout().follows_rebuild && seen->tick < present_layout().first_tick);
 }
 
-void Gateway::note_latest(Instant now) {
+void Gateway::note_highest_record() {
   if (const TickRecord* highest = ticks_.find(ticks_.highest()); highest != nullptr && highest->tick >= latest_.tick)
     latest_ = {highest->tick, highest->summary.cells};
+}
+
+void Gateway::note_latest(Instant now) {
+  note_highest_record();
   times_.note(latest_.tick, now);
   times_.forget_through(saved_tick());
   saved_age_ = times_.age_after(now, saved_tick());
@@ -309,11 +318,14 @@ Instant Gateway::advance(Instant now) {
     effects_.warn("out_of_touch", problem());
   }
   std::optional<Tick> diverged = unrecorded_.compare(run_, state_);
-  if (const std::optional<Tick> own = ticks_.diverged()) diverged = std::min(*own, diverged.value_or(*own));
+  for (const std::optional<Tick> other : {ticks_.diverged(), unrecorded_.first_contradicted_by(ticks_)}) {
+    if (other) diverged = std::min(*other, diverged.value_or(*other));
+  }
   if (diverged) note_divergence(now, *diverged);
   if (leader_) watch_stall(now);
   if (now >= next_heartbeat_) heartbeat(now);
   if (problem()) queries_.refuse_all(problem().text, answers_);
+  if (ticks_.is_withdrawn() && !state_.metadata().alarm.empty()) queries_.refuse_all(state_.metadata().alarm, answers_);
   news_.give_up(now, problem().text, answers_);
   // Until the log is up to date, the status is a placeholder. Queries would mistake its `last_tick` of 0 for the end of
   // the run.
@@ -388,7 +400,8 @@ void Gateway::ask_news(Instant now, RequestId request) {
 void Gateway::ask_excerpt(Instant now, RequestId request, Tick tick) {
   if (const auto log = inputs(); std::holds_alternative<Refusal>(log))
     return answers_.push_back({{request}, std::get<Refusal>(log)});
-  if (state_.schedule().layouts().empty() && state_.metadata().witnessed.saved_tick == kNoTick)
+  const bool is_founded_whole = state_.metadata().is_founded && !state_.metadata().saved;
+  if (state_.schedule().layouts().empty() && state_.metadata().witnessed.saved_tick == kNoTick && !is_founded_whole)
     return answers_.push_back(unavailable(request, "the run has not begun"));
   Excerpt excerpt = excerpt_of(state_, checkpoints_.pin(now, state_.metadata(), tick));
   excerpt.run = run_;
@@ -398,7 +411,7 @@ void Gateway::ask_excerpt(Instant now, RequestId request, Tick tick) {
 }
 
 void Gateway::ask_records(Instant now, RequestId request, Tick from) {
-  from = std::max(from, state_.metadata().first_tick());
+  from = std::max(from, state_.metadata().first_recorded_tick());
   if (from < ticks_.first_held()) return archives_.ask(now, request, from, answers_);
   Records found;
   for (Tick tick = from; tick <= ticks_.highest() && tick - from < kRecordsInAnswer; ++tick) {
@@ -447,9 +460,13 @@ Tick Gateway::present_tick() const {
 
 std::optional<StreamHead> Gateway::stream_head() const {
   if (!leader_ || is_contradicted()) return std::nullopt;
-  return StreamHead{ticks_.highest(), std::max(ticks_.highest(), latest_.tick),
+  return StreamHead{ticks_.highest(),
+                    std::max(ticks_.highest(), latest_.tick),
                     status_.phase == RunPhase::finished && ticks_.current() >= status_.tick,
-                    state_.metadata().first_tick(), run_};
+                    state_.metadata().first_tick(),
+                    run_,
+                    state_.metadata().first_recorded_tick(),
+                    state_.metadata().first_published_tick()};
 }
 
 Overview Gateway::overview() const {
@@ -487,6 +504,7 @@ Overview Gateway::overview() const {
                     .rebound_queries = queries_.rebound(),
                     .origin = state_.metadata().origin,
                     .store_count = state_.metadata().stores.size()};
+  overview.first_tick = state_.metadata().first_published_tick();
   for (const Manifest& kept : state_.metadata().kept) overview.kept.emplace_back(kept.tick, kept.bytes());
   if (status_.replicas > 1 && !schedule.layouts().empty())
     overview.unprotected_shards = count_unpaired(*schedule.layouts().front().shards);

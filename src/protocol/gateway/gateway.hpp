@@ -26,9 +26,11 @@ struct StreamHead {
   Tick announced = kNoTick;
   /// No tick will follow `published`.
   bool finished = false;
-  /// A branch has no records of earlier ticks.
+  /// These ticks are as RunMetadata gives them.
   Tick first_tick = 0;
   RunId run{};
+  Tick first_recorded_tick = 0;
+  Tick first_published_tick = 0;
 
   friend bool operator==(const StreamHead&, const StreamHead&) = default;
 };
@@ -102,6 +104,7 @@ class Gateway : public StateMachine {
   void ask_excerpt(Instant now, RequestId request, Tick tick);
   void ask_records(Instant now, RequestId request, Tick from);
 
+  void note_highest_record();
   void note_latest(Instant now);
   /// As in Status::tick.
   Tick current_tick() const { return std::max(status_.tick, ticks_.current()); }

@@ -51,6 +51,18 @@ struct Retirement {
   bool may_return = false;
 };
 
+/// How an entry has changed the list of witnesses. A reader of an older log asks the former ones, so nothing counts as
+/// witnessed until enough of those have witnessed that entry. It is then logged again, with a quorum of 0.
+struct WitnessChange {
+  LogIndex entry{};
+  /// How many of the former witnesses it takes. Each that is gone for good can mislead no reader, and lowers this.
+  u64 quorum = 0;
+  std::vector<StoreId> joined;  ///< ascending
+  std::vector<StoreLocation> left;
+
+  bool is_pending() const { return quorum > 0; }
+};
+
 /// What happens to the older of the two checkpoints that are kept.
 enum class Previous : u8 {
   released,  ///< the saved one has all its copies
@@ -89,7 +101,7 @@ struct Commanded {
 };
 
 /// A check has failed, and going on would break one of the guarantees in docs/guarantees.md. The run stays halted until
-/// all its processes are started again, and for good if its saved tick is in doubt.
+/// all its processes are started again.
 struct Alarm {
   static constexpr Tick kNoDoubt = std::numeric_limits<Tick>::max();
 
@@ -98,6 +110,12 @@ struct Alarm {
   Tick first_in_doubt = kNoDoubt;
 
   friend bool operator==(const Alarm&, const Alarm&) = default;
+};
+
+/// Takes back the records and the checkpoints of this tick and all later ones, which an alarm doubts. The newest
+/// checkpoint that is left becomes the saved one.
+struct Withdrawal {
+  Tick first_tick = 0;
 };
 
 /// The horizon may go this far once the entry is witnessed. A new leader cannot know whether etcd has lost the last few
@@ -135,16 +153,17 @@ struct Witnessed {
 struct Build {
   /// Why this build was allowed to take over.
   enum class Basis : u8 {
-    first,     ///< it began the run
-    verified,  ///< it has computed all the published ticks again, and they were the same
-    forced,    ///< the operator said so
+    first,       ///< it began the run
+    verified,    ///< it has computed all the published ticks again, and they were the same
+    forced,      ///< the operator said so
+    recomputed,  ///< it is the same build, after a Withdrawal
   };
 
   std::string id;
   Tick first_tick = 0;
   Basis basis = Basis::first;
   /// The entry with which a forced build took over. It withdraws the records of the ticks that were not saved, since
-  /// the build may compute those differently.
+  /// the build may compute those differently. Or that of the Withdrawal.
   LogIndex forced_at{};
 };
 
@@ -165,6 +184,8 @@ struct RefusedInput {
   bool is_invalid = false;
   /// The books keep this only for the latest few.
   std::string reason;
+
+  static constexpr std::size_t kMostReasons = 512;
 };
 
 /// How many generations in a row have lost a worker on their way to this tick, which none has published.
@@ -222,6 +243,14 @@ struct ManifestPart {
   std::vector<CheckpointChunk> chunks;
 };
 
+/// Where an input stood until an amendment dropped it. It returns there if it is added again.
+struct Vacancy {
+  Tick tick = 0;
+  /// Among the inputs and the vacancies of its tick.
+  u64 place = 0;
+  u64 hash = 0;  ///< of what its JSON means
+};
+
 /// A run whose place has been taken by one with amended inputs.
 struct Superseded {
   RunId run{};
@@ -233,6 +262,10 @@ struct Superseded {
   u64 amendment = 0;
   /// The tick from which it, or the run that it came of by amendments, had branched.
   std::optional<Tick> branched_from = {};
+  /// Its successor has its records of so many ticks, up to that of the origin.
+  Tick inherited_records = 0;
+  /// Only the last run's are kept, and they include those of the earlier ones. They ascend by tick and place.
+  std::vector<Vacancy> vacancies = {};
 };
 
 /// The tick of another run from which this one has branched.
@@ -241,6 +274,9 @@ struct Origin {
   Tick tick = kNoTick;
   /// Oldest first. Unless it is empty, it ends with `run`.
   std::vector<Superseded> superseded = {};
+  /// That of the last input which it had bound live, if that is after `tick`. This run binds none earlier, or the two
+  /// would swap.
+  Tick last_input_tick = kNoTick;
 };
 
 /// What a run is given before its first generation. With an origin, the Manifest of that tick follows in the same
@@ -254,6 +290,16 @@ struct Founding {
   std::vector<Build> builds;
   /// The origin's. Their keys keep their answers.
   std::vector<RefusedInput> refused_inputs;
+};
+
+/// What an amended run takes over from before its origin's tick. Both lists are oldest first.
+struct Past {
+  std::vector<Manifest> kept;
+  /// They hold only records, of epoch 0 and generation 0.
+  std::vector<ArchiveRef> archives;
+
+  /// Those that have bytes.
+  std::vector<ChunkRef> chunks() const;
 };
 
 /// Keeps the saved checkpoint for going back to, and gives up older ones to make room for it.
@@ -271,7 +317,7 @@ struct Expiry {
 using MetadataChange =
     std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent, Commanded, Alarm,
                  SealLimit, Replay, Witnessed, Build, Reservation, RefusedInput, FailedAttempts, SlowMachines,
-                 Repartition, OverflowedTick, ManifestPart, Founding, Retention, Expiry>;
+                 Repartition, OverflowedTick, ManifestPart, Founding, Retention, Expiry, WitnessChange, Withdrawal>;
 
 struct Entry {
   LogIndex index{};
@@ -352,18 +398,27 @@ struct RunMetadata {
   Tick first_in_doubt = Alarm::kNoDoubt;
   /// The lasting stores that are retired, but have neither left nor been forgotten.
   std::vector<StoreLocation> absent_stores;
+  WitnessChange witness_change;
 
   /// All that the stores must hold, each once, newest first.
   std::vector<const Manifest*> checkpoints() const;
+  /// The witnesses before a pending `witness_change`, but for those that are gone for good.
+  std::vector<const StoreLocation*> former_witnesses() const;
   /// The first tick that this run publishes.
   Tick first_tick() const { return origin ? origin->tick + 1 : 0; }
   bool is_amended() const { return origin && !origin->superseded.empty(); }
+  /// The first of which it has a record, whether its own or inherited.
+  Tick first_recorded_tick() const;
+  /// The first that it, or any run that it supersedes, has published.
+  Tick first_published_tick() const;
 };
 
 /// Of the records in this entry and before it, a forced build has withdrawn those after the returned tick.
 Tick last_standing_tick(std::span<const Build> builds, LogIndex entry);
 /// The last tick whose record is to be taken from the archive.
 Tick last_standing_tick(std::span<const Build> builds, const ArchiveRef& archive);
+/// Whether an alarm or a forced build has taken back the checkpoint's tick since it was ordered.
+bool is_withdrawn(std::span<const Build> builds, const Manifest& checkpoint);
 /// The entry's records, but for those that were withdrawn.
 std::vector<TickRecord> standing_records(std::span<const Build> builds, const Entry& entry);
 
@@ -422,6 +477,8 @@ class RunState {
   Tick last_reachable_tick() const { return std::min(schedule_.horizon(), metadata_.overflowed_tick.tick) - 1; }
   /// The highest tick that any generation has been able to publish. A client may have seen it, even without a record.
   Tick highest_runnable() const { return std::max(metadata_.replay_through, last_reachable_tick()); }
+  /// The same, even if etcd has lost later entries. It changes far less often.
+  Tick last_possible_tick() const;
   /// What will have been witnessed once position() is.
   Witnessed facts() const { return {saved_tick(), schedule_.inputs().size(), metadata_.seal_limit, saved_order()}; }
   std::span<const Input> witnessed_inputs() const {
@@ -438,6 +495,7 @@ class RunState {
   void apply(const MetadataChange& change);
   void record(const TickRecord& record);
   void take_over(const Build& build);
+  void withdraw(Tick first_tick);
   void stage(const ManifestPart& part);
   void save(const Manifest& manifest);
   void restore_previous();

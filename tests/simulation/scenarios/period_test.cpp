@@ -252,6 +252,16 @@ TEST_P(AnyPeriod, ARestartedRunAnswersWithoutWaitingForATick) {
   EXPECT_TRUE(run.comes(1s, [&] { return run.client().highest_answered() >= tick; }));
 }
 
+TEST(ALongerPeriod, DoesNotSlowTheReplayOfWhatAShorterOneHasLeftInDoubt) {
+  PacedRun run(plan_with(10ms));
+  const Tick seen = run.tick();
+  run.restart({Role::worker, Role::coordinator, Role::gateway});
+  run.plan().run.period = 10s;
+  run.pass(8s);
+  run.client().query({run.plan().land, 16}, 0);
+  EXPECT_TRUE(run.comes(2s, [&] { return run.client().highest_answered() >= seen; }));
+}
+
 TEST(FollowingTheClock, PublishesEachTickWhenItIsDueThroughRollbacksAndRestarts) {
   constexpr Duration kPeriod = 2s;
   constexpr Duration kFirstDue = 5s;

@@ -46,7 +46,7 @@ std::optional<Published> Publisher::take_next(Instant now) {
   for (const WorkerTick& worker : published->all_reports())
     step_ = std::min(std::max(step_, worker.busy), rest_in(context_.options.period));
   if (!clock_.running() && context_.options.period > Duration{}) {
-    const bool is_new = tick() > context_.metadata().highest_recorded && tick() == last_published();
+    const bool is_new = tick() > std::max(last_logged(), context_.must_reach());
     clock_ = is_new ? wall_clock().value_or(new_clock(tick(), now)) : resumed_clock(now);
   }
   times_.note(tick(), now);
@@ -145,9 +145,9 @@ void Publisher::committed(Instant now, const Entry& entry) {
   clock_.renew(last_order_in(context_.metadata()));
 }
 
-Tick Publisher::last_published() const {
+Tick Publisher::last_logged() const {
   const RunMetadata& log = context_.metadata();
-  return std::max({tick(), log.highest_recorded, log.is_amended() ? log.origin->superseded.back().last_tick : kNoTick});
+  return std::max(log.highest_recorded, log.is_amended() ? log.origin->superseded.back().last_tick : kNoTick);
 }
 
 TickClock Publisher::new_clock(Tick tick, Instant due) const {
@@ -170,7 +170,7 @@ std::optional<TickClock> Publisher::wall_clock() const {
 TickClock Publisher::cautious_clock() const {
   if (const std::optional<TickClock> wall = wall_clock()) return *wall;
   const CoordinatorOptions& options = context_.options;
-  const Tick published = last_published();
+  const Tick published = last_logged();
   // What was published was due when this leader began, and so was a run's very first tick. What could be sealed was due
   // soon after that.
   const Tick due = context_.metadata().is_amended() ? published : std::max(published, context_.metadata().first_tick());
@@ -182,8 +182,13 @@ TickClock Publisher::resumed_clock(Instant now) const {
   if (const std::optional<TickClock> wall = wall_clock()) return *wall;
   const TickClock before = clock_.running() ? clock_ : cautious_clock();
   const Tick published = last_published();
-  const Instant due = before.due(published + 1) - before.period();
-  return new_clock(published, std::clamp(due, now - rest_in(before.period()), now));
+  const Duration period = before.period();
+  // A launch with a shorter period may have left more ticks in doubt than queries can wait for at this one.
+  const Duration in_doubt = (context_.must_reach() - published) * period;
+  const Instant earliest = now - std::max(rest_in(period), in_doubt - furthest_seal(context_.options));
+  const Instant due = std::clamp(before.due(published + 1) - period, earliest, now);
+  const Tick overdue = (now - due) / period;
+  return new_clock(published + overdue, due + overdue * period);
 }
 
 Tick Publisher::horizon_within(Instant now, Duration span) const {

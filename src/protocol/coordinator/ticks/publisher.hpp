@@ -85,7 +85,8 @@ class Publisher {
   void record_through(Entry& entry, Tick last);
   Instant end_of_rest(Instant began, Tick next, Duration lead) const;
   /// The last tick that this run, or the one that it supersedes, is known to have published.
-  Tick last_published() const;
+  Tick last_published() const { return std::max(tick(), last_logged()); }
+  Tick last_logged() const;
   /// If the log has an order that the pace does not know of, it goes on as after a pause.
   void adopt(Instant now, const Pace& pace, Instant sent_at);
   TickClock new_clock(Tick tick, Instant due) const;
