@@ -91,6 +91,7 @@ std::unique_ptr<FolderSource> FolderSource::of_run(const Path& dir, scenario::Mo
       .run = excerpt_of(*inspection.log, {}), .archives = metadata.archives, .entries = std::move(inspection.entries)};
   catalogue.run.run = inspection.run;
   catalogue.kept = metadata.kept;
+  catalogue.runnable_tick = inspection.log->highest_runnable();
   for (const protocol::Manifest* checkpoint : metadata.checkpoints()) catalogue.checkpoints.push_back(*checkpoint);
   // A log from before storage version 15 has not withdrawn them.
   std::erase_if(catalogue.checkpoints, [&](const auto& one) { return one.tick >= metadata.first_in_doubt; });

@@ -20,6 +20,8 @@ class FolderSource final : public RunSource {
     Gaps gaps;
     /// They are among `checkpoints` too.
     std::vector<protocol::Manifest> kept;
+    /// The last tick that may have been published, if the log says so.
+    Tick runnable_tick = kNoTick;
   };
 
   /// The folder of an `up`, with its etcd.
@@ -41,6 +43,7 @@ class FolderSource final : public RunSource {
   std::string records(Tick first, Tick last) override;
   std::vector<protocol::Manifest> kept_checkpoints() override { return catalogue_.kept; }
   Gaps gaps() const override { return catalogue_.gaps; }
+  Tick present() override { return std::max(catalogue_.run.highest_tick, catalogue_.runnable_tick); }
 
  private:
   /// Returns what to tell the operator if some have no sound copy.

@@ -23,6 +23,7 @@ class GatewaySource final : public RunSource {
   std::string records(Tick first, Tick last) override;
   bool is_live() const override { return true; }
   bool is_interrupted() const override { return is_interrupted_(); }
+  Tick present() override;
 
  private:
   std::list<cluster::GatewayClient> borrow_client();

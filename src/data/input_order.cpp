@@ -48,6 +48,7 @@ std::optional<Tick> first_difference(std::span<const protocol::Input> one, std::
 struct InputOrder::Part {
   const std::string& json;
   std::size_t line = 0;
+  bool names_tick = true;
   /// Whether the run has it already.
   bool is_repeat = false;
   /// The one in which it stands or stood, unless the file has it in another order.
@@ -79,7 +80,7 @@ void InputOrder::add(std::span<const Line> lines) {
     const Tick tick = lines[number].tick;
     std::vector<Part> parts;
     for (; number < lines.size() && lines[number].tick == tick; ++number) {
-      for (const std::string& part : lines[number].parts) parts.push_back({part, number});
+      for (const std::string& part : lines[number].parts) parts.push_back({part, number, lines[number].names_tick});
     }
     std::vector<Slot>& slots = ticks_[tick];
     find_own_slots(slots, parts);
@@ -97,6 +98,7 @@ void InputOrder::find_own_slots(const std::vector<Slot>& slots, std::span<Part> 
       vacant.emplace(slots[n].hash, n);
   }
   for (std::size_t first_free = 0; Part & part : parts) {
+    if (!part.names_tick) continue;
     std::optional<std::size_t> slot = take_first(taken, std::string_view(part.json));
     part.is_repeat = slot.has_value();
     if (!slot && !vacant.empty()) slot = take_first(vacant, hash_of_meaning(part.json));

@@ -17,6 +17,8 @@ class InputOrder {
   struct Line {
     Tick tick = 0;
     std::vector<std::string> parts;
+    /// Otherwise it is no repeat, even if the run has the same in that tick.
+    bool names_tick = true;
   };
 
   explicit InputOrder(std::vector<protocol::Input> inputs, std::span<const protocol::Vacancy> vacancies = {});

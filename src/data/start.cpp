@@ -61,10 +61,10 @@ void require_room_in_log(const std::vector<protocol::Input>& inputs, const Path&
 
 /// In the order in which scenario::add_inputs() takes them.
 std::vector<InputOrder::Line> lines_of(const Scenario& scenario, const Path& file, const std::string& text,
-                                       std::optional<Tick> usual_tick) {
+                                       const scenario::UsualTick& usual_tick) {
   std::vector<InputOrder::Line> lines;
-  const auto note = [&](const protocol::Input& input) {
-    lines.push_back({input.tick, parts_in_log(scenario, input.json)});
+  const auto note = [&](const protocol::Input& input, bool names_tick) {
+    lines.push_back({input.tick, parts_in_log(scenario, input.json), names_tick});
     if (lines.back().parts.empty())
       throw UserError(fmt::format("the `input` has more than {} bytes; split it", protocol::kMaxInputBytes));
     return true;
@@ -93,6 +93,27 @@ void add_weather(const Scenario& scenario, std::span<const Path> files, Tick now
   const std::vector<protocol::Input> parts = as_logged({weather}, scenario, files.front());
   inputs.insert(later, parts.begin(), parts.end());
   require_room_in_log(inputs, files.front());
+}
+
+/// What the model cannot read is refused later, with its line.
+bool changes_weather(const Scenario& scenario, const Settings& input) try {
+  const Forecasting* const forecasting = extras_of(*scenario.kernel).forecasting;
+  return forecasting != nullptr && forecasting->changes_weather(input);
+} catch (const UserError&) {
+  return false;
+}
+
+/// A run binds an input some ticks ahead, so weather that was sent just now would overrule any that applied sooner.
+/// An amended run and a branch have it among their planned inputs.
+Tick tick_of_pending_weather(const Scenario& scenario, const protocol::Excerpt& excerpt, Tick now) {
+  const Tick last_live = last_live_input_tick(excerpt);
+  Tick last = now;
+  for (const protocol::Input& input : excerpt.inputs) {
+    if (last < input.tick && input.tick <= last_live && !protocol::clients_key(input).empty() &&
+        changes_weather(scenario, Document::from_json("input", input.json).root(Acceptance::accepted)))
+      last = input.tick;
+  }
+  return last;
 }
 
 /// Whether the snapshot's run was forced to go on with this build, after that tick at the latest.
@@ -141,10 +162,9 @@ void tell_of_later_inputs(std::string_view source, const std::vector<protocol::I
 }
 
 void add_further_inputs(const Scenario& scenario, const cluster::StartArguments& arguments, Acceptance acceptance,
-                        Tick past, Tick now, InputOrder& order) {
+                        Tick past, const scenario::UsualTick& usual_tick, InputOrder& order) {
   const Path& file = arguments.inputs;
   const std::string text = arguments.inputs_text ? *arguments.inputs_text : os::read_required_file(file);
-  const std::optional<Tick> usual_tick = now > 0 ? std::optional(now) : std::nullopt;
   order.add(lines_of(scenario, file, text, usual_tick));
   const std::vector<protocol::Input> inputs = order.inputs();
   const std::vector<std::optional<std::size_t>> lines = order.lines();
@@ -172,7 +192,7 @@ void add_further_inputs(const Scenario& scenario, const cluster::StartArguments&
                                   inputs[next].tick, error.what()));
     }
   };
-  const auto is_repeat = [&, line = std::size_t{0}](const protocol::Input&) mutable {
+  const auto is_repeat = [&, line = std::size_t{0}](const protocol::Input&, bool /*names_tick*/) mutable {
     const auto place = place_of_line.find(line++);
     if (place != place_of_line.end()) inherit_before(place->second);
     return place == place_of_line.end();
@@ -211,17 +231,31 @@ void weigh_added_inputs(const Scenario& scenario, RunSource* source,
 }
 
 void plan_branch(const Scenario& scenario, RunSource* source, const cluster::StartArguments& arguments, bool resumes,
-                 protocol::Excerpt& excerpt, Tick not_before) {
+                 protocol::Excerpt& excerpt, bool is_present) {
   const Tick past = excerpt.checkpoint ? excerpt.checkpoint->tick : kNoTick;
   // An amended snapshot's checkpoint may be of long ago.
   const bool is_amended = supersedes_its_run(excerpt);
   const Tick present = is_amended ? excerpt.origin->superseded.back().last_tick : past;
-  const Tick now = std::max({past + 1, present + 1, not_before});
+  const Tick now = std::max(past, present) + 1;
+  const Tick for_weather = is_present ? tick_of_pending_weather(scenario, excerpt, now) : now;
+  bool is_put_off = for_weather > now && !arguments.weather.empty();
+  const scenario::UsualTick usual_tick = [&](const Settings& input) {
+    const bool waits = for_weather > now && changes_weather(scenario, input);
+    is_put_off |= waits;
+    return waits ? for_weather : now;
+  };
   const std::vector<protocol::Input> before = is_amended ? excerpt.inputs : std::vector<protocol::Input>{};
   const Acceptance acceptance = source != nullptr && !resumes ? Acceptance::offered : scenario.acceptance;
-  if (!arguments.weather.empty()) add_weather(scenario, arguments.weather, now, excerpt.inputs);
+  if (!arguments.weather.empty()) add_weather(scenario, arguments.weather, for_weather, excerpt.inputs);
   InputOrder order(std::move(excerpt.inputs));
-  if (!arguments.inputs.empty()) add_further_inputs(scenario, arguments, acceptance, past, now, order);
+  if (!arguments.inputs.empty())
+    add_further_inputs(scenario, arguments, acceptance, past, now > 0 ? usual_tick : nullptr, order);
+  if (is_put_off) {
+    fmt::print(stderr,
+               "warning: the what-if changes the weather only from tick {} on, since weather that the run has "
+               "been sent would overrule it then\n",
+               for_weather);
+  }
   excerpt.inputs = protocol::plan_inputs(order.inputs());
   if (const std::optional<Tick> changed = is_amended ? first_difference(before, excerpt.inputs) : std::nullopt) {
     Tick& first_changed = excerpt.origin->superseded.back().first_changed_tick;

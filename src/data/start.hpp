@@ -4,6 +4,7 @@
 #include "cluster/settings/arguments.hpp"
 #include "data/input_order.hpp"
 #include "data/snapshots/snapshot_source.hpp"
+#include "scenario/input_log.hpp"
 
 namespace tickgrid::data {
 
@@ -21,9 +22,9 @@ struct Start {
 };
 
 /// Adds those of `--inputs`, which may repeat the run's own, as a log does to which lines have been added. All must be
-/// after the tick `past`, and what names no tick is bound to `now`. Throws a UserError.
+/// after the tick `past`, and what names no tick is bound to `usual_tick`, if that is set. Throws a UserError.
 void add_further_inputs(const Scenario& scenario, const cluster::StartArguments& arguments, Acceptance acceptance,
-                        Tick past, Tick now, InputOrder& order);
+                        Tick past, const scenario::UsualTick& usual_tick, InputOrder& order);
 
 /// Only the run's cells show some inputs to be a mistake, so it is computed here as far as the last that may be one.
 /// Throws a UserError.
@@ -31,10 +32,10 @@ void weigh_added_inputs(const Scenario& scenario, RunSource* source,
                         const std::optional<protocol::Manifest>& checkpoint, const Path& file, const InputOrder& order);
 
 /// Adds the arguments' inputs to the excerpt's, and checks that this build may go on from its checkpoint. `source` has
-/// the chunks of that, and is null if there is none. What names no tick is bound to the next, or to `not_before`.
-/// Throws a UserError.
+/// the chunks of that, and is null if there is none. What names no tick is bound to the next. But if the
+/// checkpoint `is_present`, a change of the weather follows those that the run has just been sent. Throws a UserError.
 void plan_branch(const Scenario& scenario, RunSource* source, const cluster::StartArguments& arguments, bool resumes,
-                 protocol::Excerpt& excerpt, Tick not_before = 0);
+                 protocol::Excerpt& excerpt, bool is_present = false);
 
 /// As in Origin, for a run that goes on from the excerpt's checkpoint. Call it before the inputs are planned.
 Tick last_live_input_tick(const protocol::Excerpt& excerpt);

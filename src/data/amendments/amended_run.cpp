@@ -28,7 +28,7 @@ InputOrder amended_inputs(const Scenario& scenario, const protocol::Excerpt& run
       throw std::runtime_error(fmt::format("the run no longer has the input of tick {}", input.tick));
   }
   const cluster::StartArguments arguments{.inputs = amendment.name_of_added, .inputs_text = amendment.added};
-  add_further_inputs(scenario, arguments, acceptance, kNoTick, 0, order);
+  add_further_inputs(scenario, arguments, acceptance, kNoTick, {}, order);
   return order;
 }
 

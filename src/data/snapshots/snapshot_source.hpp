@@ -24,6 +24,7 @@ class SnapshotSource final : public RunSource {
   std::string records(Tick first, Tick last) override;
   std::vector<protocol::Manifest> kept_checkpoints() override;
   Gaps gaps() const override;
+  Tick present() override;
 
  private:
   /// With its links resolved, since `latest` may move on meanwhile.
