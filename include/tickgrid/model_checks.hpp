@@ -9,6 +9,7 @@
 
 #include "tickgrid/computed_field.hpp"
 #include "tickgrid/kernel.hpp"
+#include "tickgrid/misspellings.hpp"
 #include "tickgrid/tile.hpp"
 
 namespace tickgrid::detail {
@@ -121,6 +122,14 @@ constexpr void check_declarations() {
   TICKGRID_HAS_OR_OMITS(M, HasAddInput, add_input);
   TICKGRID_HAS_OR_OMITS(M, HasPages, pages);
   TICKGRID_HAS_OR_OMITS(M, HasDescribe, describe);
+  static_assert(HasHabitable<M> || !kMisspellsHabitable<M>,
+                "a public function looks like a misspelt `habitable`; correct its name, or make it private");
+  static_assert(HasAddInput<M> || !kMisspellsAddInput<M>,
+                "a public function looks like a misspelt `add_input`; correct its name, or make it private");
+  static_assert(HasPages<M> || !kMisspellsPages<M>,
+                "a public function looks like a misspelt `pages`; correct its name, or make it private");
+  static_assert(HasDescribe<M> || !kMisspellsDescribe<M>,
+                "a public function looks like a misspelt `describe`; correct its name, or make it private");
   static_assert(HasFar<M> || !TICKGRID_DECLARES(M, reach), "a model with `reach` needs a public type `Far`");
 
   if constexpr (HasFar<M>) {

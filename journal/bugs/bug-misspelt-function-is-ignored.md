@@ -14,4 +14,5 @@ the four assertions that use `misspellings.hpp`, each of the four slips fails it
 
 **The cost.** The example takes about 0.1 s longer to compile. A helper with such a name and signature must be renamed or made private.
 
-**Since then** `misspellings.hpp` and its four test cases have been deleted. With `omits` it protected only an author who both misspells a function and lists it as omitted.
+**Since then** `misspellings.hpp` was deleted, as it protected only an author who both misspells a function and lists it as omitted, and was then put back for that author.
+A name that is further off, beside its entry in `omits`, is a helper like any other: nothing in such a model tells that it was meant to be called.
