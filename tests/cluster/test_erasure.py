@@ -108,3 +108,11 @@ def test_a_look_at_unburnt_land_just_after_an_observation_changes_nothing(tmp_pa
 
     north, far_away = [[0, 0], [300, 0], [300, 148], [0, 148]], [[0, 250], [50, 250], [50, 300]]
     assert burnt_cells(north, far_away) == burnt_cells(north)
+
+
+def test_an_observation_that_comes_during_a_replay_is_weighed_against_the_present(up, tmp_path):
+    cluster = up(windy_fire(tmp_path, 10_000), 1, tick_ms=50, checkpoint_every=0)
+    cluster.await_tick(60)
+    os.kill(cluster.processes("worker")[0]["pid"], signal.SIGKILL)
+    with pytest.raises(client.Refused, match="% of what has burnt lies beyond it"):
+        client.Run(cluster.gateway.url, patience_s=TIMEOUT_S).observe(HEEL)

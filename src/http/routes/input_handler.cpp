@@ -68,6 +68,16 @@ Task<Survey> read_survey(const Kernel& model, grid::Window window, const gateway
   co_return grid::survey_from(cells.parts, window, model, cells.tick);
 }
 
+Task<Survey> survey_through(Services& services, const Request& request, grid::Window window) {
+  const gateway::Request ask = gateway::AskCells{window, 0, request.source};
+  const auto reply = co_await services.gateway.ask(ask, request.is_abandoned);
+  if (const gateway::Refusal* refusal = reply->refusal())
+    throw Problem(503, "the input must be compared with the run's cells, which cannot be read now: " + refusal->detail);
+  co_return co_await asio::co_spawn(services.renderers,
+                                    read_survey(*services.scenario.kernel, window, reply->get<gateway::Cells>()),
+                                    asio::use_awaitable);
+}
+
 /// Empty if the leader will not weigh the input, or the run has no cells yet.
 Task<Survey> survey_for(Services& services, const Request& request, const std::string& key, const std::string& input) {
   if (!grid::may_undo(*services.scenario.kernel, input)) co_return Survey{};
@@ -80,14 +90,11 @@ Task<Survey> survey_for(Services& services, const Request& request, const std::s
   };
   const std::optional<u64> cells = co_await services.gateway.inspect(look);
   if (!cells) co_return Survey{};
-  const grid::Window window = grid::window_of_survey(*cells);
-  const gateway::Request ask = gateway::AskCells{window, 0, request.source};
-  const auto reply = co_await services.gateway.ask(ask, request.is_abandoned);
-  if (const gateway::Refusal* refusal = reply->refusal())
-    throw Problem(503, "the input must be compared with the run's cells, which cannot be read now: " + refusal->detail);
-  co_return co_await asio::co_spawn(services.renderers,
-                                    read_survey(*services.scenario.kernel, window, reply->get<gateway::Cells>()),
-                                    asio::use_awaitable);
+  const grid::Window whole = grid::window_of_survey(*cells);
+  Survey survey = co_await survey_through(services, request, whole);
+  const std::optional<grid::Window> closer = grid::closer_window(survey, whole, *cells);
+  if (closer) survey = co_await survey_through(services, request, *closer);
+  co_return survey;
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "grid/model/large_input.hpp"
 #include "grid/model/scenario.hpp"
 #include "grid/step/reference.hpp"
+#include "grid/windows/survey.hpp"
 
 namespace tickgrid::models {
 namespace {
@@ -162,6 +163,20 @@ TEST(Observation, IsWeighedAgainstWhatEarlierOnesHaveLeftOfASurvey) {
   const std::string heel = box(70, 120, 90, 136);
   EXPECT_FALSE(doubts(observed(heel, R"(,"erase":true)"), observed(heel)));
   EXPECT_TRUE(doubts(glimpsed("[]", box(0, 0, 40, 400)), glimpsed("[]", box(40, 0, 80, 400))));
+}
+
+TEST(Observation, IsWeighedByManyCellsHoweverMuchSmokeThereIs) {
+  const auto model = model_with({});
+  Reference grid(*model);
+  for (Tick tick = 0; tick < kSeen; ++tick) grid.step();
+  const auto through = [&](const Window& window) {
+    return survey_from(std::array{grid.capture(window)}, window, *model, kSeen - 1);
+  };
+  constexpr u64 kWithSmoke = 20'000'000;
+  const Window whole = window_of_survey(kWithSmoke);
+  const Survey first = through(whole);
+  ASSERT_LT(first.cells.size(), 50U);
+  EXPECT_EQ(through(closer_window(first, whole, kWithSmoke).value()).cells.size(), burn({}, kSeen).size());
 }
 
 TEST(Observation, ThatWasLoggedKeepsItsMeaning) {

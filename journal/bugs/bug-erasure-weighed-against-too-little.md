@@ -1,0 +1,14 @@
+# An observation was weighed against too little of the fire
+
+Found by a model that tried the vector reader. In the guard against erasing most of a fire, one with far more smoke than ash got as few as 26 samples.
+
+**Cause.** The survey's step went by all the active cells.
+
+**Fix.** If it finds under 1,024 burnt cells, it looks again with a finer step, around those that it found.
+
+**Cost.** Such an observation may take a second query. Small fires that lie far apart get no finer step.
+
+**Test.** `Observation.IsWeighedByManyCellsHoweverMuchSmokeThereIs`.
+
+The same trial noted that a replay's smaller fire might be surveyed. That could not be shown, since no query is answered from before the highest published tick.
+`test_an_observation_that_comes_during_a_replay_is_weighed_against_the_present` passes with or without this fix, and keeps it so.
