@@ -14,7 +14,7 @@ from typing import Any, Union
 
 from .connection import Refused
 from .results import Results, open_results
-from .run import Run
+from .run import Run, plain
 
 PathLike = Union[str, "os.PathLike[str]"]
 MISUSED = 2
@@ -28,7 +28,11 @@ def words_for(key: str, value: Any, scratch: Path) -> Iterator[str]:
         return scratch / key
 
     def json_of(document: Any) -> str:
-        return json.dumps(getattr(document, "__geo_interface__", document), default=lambda number: number.tolist())
+        # A GeoDataFrame leaves its coordinate system out of its GeoJSON.
+        crs = getattr(document, "crs", None)
+        named = {"crs": {"type": "name", "properties": {"name": str(crs)}}} if crs else {}
+        shapes = getattr(document, "__geo_interface__", None)
+        return json.dumps(shapes | named if shapes else document, default=plain)
 
     option, is_path = "--" + key.replace("_", "-"), isinstance(value, (str, os.PathLike))
     if value is None or value is False:

@@ -45,6 +45,17 @@ def array_in(npy):
     return np.frombuffer(bytearray(npy), row_type, rows, file.tell())
 
 
+def plain(value: Any) -> Any:
+    """What JSON has in place of a time, or of numpy's numbers, in any input."""
+    if isinstance(value, np.datetime64):
+        return str(value.astype("datetime64[s]"))
+    if hasattr(value, "isoformat"):
+        return value.isoformat()
+    if not hasattr(value, "tolist"):
+        raise TypeError(f"an input cannot hold a {type(value).__name__}")
+    return value.tolist()
+
+
 class Run:
     """A run, reached through a list of gateways, or through one gateway and the others that it names.
 
@@ -254,7 +265,7 @@ class Run:
         """
         key = str(uuid.uuid4() if key is None or key == "" else key)
         headers = {"Content-Type": "application/json", "Idempotency-Key": key}
-        body = json.dumps(document, default=lambda value: value.tolist()).encode()
+        body = json.dumps(document, default=plain).encode()
         try:
             return self._saw(json.loads(self._connection.request("/v1/inputs", body, headers)[1])["tick"])
         except BaseException as error:
@@ -280,10 +291,6 @@ class Run:
         `drop` has items of inputs(), or their places in the list that it last gave. `add` has such items too, with
         a `tick` or a `time`. After Unavailable the amendment may stand, so look at inputs() before you repeat it.
         """
-
-        def plain(value: Any) -> Any:
-            return value.isoformat() if hasattr(value, "isoformat") else value.tolist()
-
         drop, add = ([one] if isinstance(one, (dict, str, int, np.integer)) else list(one) for one in (drop, add))
         self._get("/v1/model")
         is_numbered = not all(isinstance(one, (dict, str)) for one in drop)
