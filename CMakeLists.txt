@@ -48,11 +48,8 @@ tickgrid_layer(cluster tickgrid_scenario)
 tickgrid_layer(data tickgrid_cluster)
 tickgrid_layer(cli tickgrid_data)
 tickgrid_embed_text(tickgrid_data ${PROJECT_SOURCE_DIR}/src data/rasters/write_rasters.py)
-tickgrid_embed_text(tickgrid_data ${PROJECT_SOURCE_DIR}/src data/forecasts/read_places.py)
-# Any model's places are read as the wildfire's are.
-foreach(part messages kml vectors ignitions places)
-  tickgrid_embed_text(tickgrid_data ${PROJECT_SOURCE_DIR}/models wildfire/importer/import_${part}.py)
-endforeach()
+include(cmake/Readers.cmake)
+target_link_libraries(tickgrid_data PRIVATE tickgrid_readers)
 target_compile_definitions(tickgrid_cli PRIVATE TICKGRID_VERSION="${PROJECT_VERSION}")
 
 include(cmake/Web.cmake)

@@ -84,6 +84,9 @@ struct WeatherReport {
   std::optional<double> ends_s;
   /// When the weather first ran out, if that was before the tick's end.
   std::optional<double> ran_out_s;
+  /// When it last did so, and when newer weather then began, if that too was before the tick's end.
+  std::optional<double> lapsed_s = {};
+  std::optional<double> resumed_s = {};
 };
 
 /// New weather, as a user has it. Its paths are relative to one folder.

@@ -62,7 +62,7 @@ struct Imported;
 class Pages;
 
 /// Of the runs that this release begins. It rises when a default of a bundled model's inputs changes.
-inline constexpr int kEdition = 1;
+inline constexpr int kEdition = 2;
 
 /// What a model is constructed from.
 struct Setup {

@@ -16,6 +16,8 @@ are, byte for byte, those of a sound landscape with hills like Camp's.
 So the slopes now count only if the landscape is LANDFIRE's by their name or its trees' classes, as those scenarios are.
 For a while `slope_unit` made them count too. That was wrong: it says that they are degrees, and nothing of the elevations that they came from.
 What still passes is such slopes rounded to whole degrees, beside LANDFIRE's trees. Nothing tells those from the files of Tubbs and Camp (`tests/known_issues/test_slopes_from_feet.py`).
+A name counts only if it is LANDFIRE's whole pattern, and no fuel lies above 4,450, as none does in metres under LANDFIRE
+(`test_a_name_vouches_for_metres_only_if_it_and_the_land_can_be_landfires`).
 With `elevation_unit = "ft"`, slopes that fit the elevations as metres are refused.
 Gaps in the slopes over a plain's one hill were tried too, and are refused.
 

@@ -8,3 +8,6 @@ Found by models that tried the product as an analyst, and that tested users' fil
 | A running total is reset, and passes its old value before the next line | A total that only grew has the same bytes. `rain_reset_hour` decides it |
 | km/h under `wind_m_s`, below 44 | A sound file has the same bytes. A row or column of units that says km/h is refused |
 | Metres whose numbers are also cells | It needs a landscape at its grid's origin. Refusing them there would leave cells that cannot be named |
+
+A total that falls on one day does tell. If it grows across that time of another day, and never stands still across it, the file is refused until it has `rain_reset_hour`
+(`test_a_reset_on_one_day_shows_that_rain_may_hide_anothers`). What stays is a file whose every reset is hidden.

@@ -1,6 +1,7 @@
 #include "wildfire/place_area.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "wildfire/events/positions.hpp"
 #include "wildfire/options.hpp"
@@ -14,6 +15,7 @@ constexpr double kWidest_m = 20'000;
 /// A line of this half width has a cell in each row or column that it crosses.
 constexpr double kThinnest = 0.5;
 constexpr double kFarthest = 1e9;
+constexpr std::size_t kMostPlaces = 10'000;
 
 std::vector<Vector> read_chain(const Settings& points, std::size_t fewest, double cells_per_unit) {
   std::vector<Vector> chain;
@@ -92,6 +94,21 @@ Mask PlaceArea::cover(Point origin) const {
   return cells;
 }
 
+void PlaceArea::for_each_tile(const std::function<void(Point, const Mask&)>& take, Square square) const {
+  if (!bounds_.overlaps(Bounds::of(square)) ||
+      std::ranges::none_of(parts_, [&](const Shape& part) { return part.may_touch(square); }))
+    return;
+  if (const std::int64_t half = square.side / 2; half >= kTileSide) {
+    for (int n = 0; n < 4; ++n) for_each_tile(take, {square.x + n % 2 * half, square.y + n / 2 * half, half});
+    return;
+  }
+  const Point origin{std::uint32_t(square.x), std::uint32_t(square.y)};
+  Mask cells = cover(origin);
+  const std::uint64_t columns = UINT64_MAX >> std::max<std::int64_t>(square.x + kTileSide - 1 - bounds_.east, 0);
+  for (int r = 0; r < kTileSide; ++r) cells[r] &= square.y + r <= bounds_.south ? columns : 0;
+  if (cells != Mask{}) take(origin, cells);
+}
+
 void PlaceArea::look_for_middle(Square square) {
   const Vector middle = Vector{double(bounds_.west + bounds_.east), double(bounds_.north + bounds_.south)} * 0.5;
   const auto may_be_nearer = [&](Bounds cells) {
@@ -116,6 +133,28 @@ void PlaceArea::look_for_middle(Square square) {
         cell_ = Point{std::uint32_t(square.x + c), std::uint32_t(square.y + r)};
     });
   }
+}
+
+std::vector<std::pair<NamedPlace, PlaceArea>> read_place_areas(const Settings& list, const Settings& given,
+                                                               PlaceArea::Units units, const Georeference& grid,
+                                                               const std::function<void(const std::string&)>& warn) {
+  std::vector<std::pair<NamedPlace, PlaceArea>> places;
+  std::set<std::string> names;
+  for (const Settings& table : list.list()) {
+    if (names.size() == kMostPlaces) given.refuse("may have " + std::to_string(kMostPlaces) + " places; keep fewer");
+    PlaceArea area(table, units, grid);
+    const std::optional<Point> cell = area.cell();
+    const std::string quoted = '"' + table["name"].text() + '"';
+    if (!cell) {
+      if (!units.is_imported) table.refuse("has no cell on the landscape; move it, or raise its radius_m");
+      if (warn) warn("the place " + quoted + " has no cell on the landscape, and is left out");
+      continue;
+    }
+    NamedPlace place{table["name"].text(), *cell, area.bounds()};
+    if (!names.insert(place.name).second) given.refuse("has two places named " + quoted + "; give each its own name");
+    places.emplace_back(std::move(place), std::move(area));
+  }
+  return places;
 }
 
 }  // namespace tickgrid::models::fire

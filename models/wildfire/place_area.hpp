@@ -2,7 +2,7 @@
 #pragma once
 
 #include "tickgrid/description.hpp"
-#include "tickgrid/settings.hpp"
+#include "tickgrid/extras.hpp"
 #include "wildfire/geometry/shape.hpp"
 
 namespace tickgrid::models::fire {
@@ -24,6 +24,9 @@ class PlaceArea {
   std::optional<Point> cell() const { return cell_; }
   /// Its cells in one tile.
   Mask cover(Point origin) const;
+  /// Those in which it has any.
+  void for_each_tile(const std::function<void(Point origin, const Mask& cells)>& take,
+                     Square square = {0, 0, kMapSide}) const;
 
  private:
   void add_part(const Settings& part, std::optional<double> radius, Units units, const Georeference& grid);
@@ -34,5 +37,10 @@ class PlaceArea {
   Bounds bounds_;
   std::optional<Point> cell_;
 };
+
+/// Those of a list that have a cell on the landscape. `given` is the setting that has them, or names their file.
+std::vector<std::pair<NamedPlace, PlaceArea>> read_place_areas(const Settings& list, const Settings& given,
+                                                               PlaceArea::Units units, const Georeference& grid,
+                                                               const std::function<void(const std::string&)>& warn);
 
 }  // namespace tickgrid::models::fire

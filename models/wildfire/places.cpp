@@ -1,12 +1,10 @@
 #include "wildfire/places.hpp"
 
-#include <set>
 #include <utility>
 
 namespace tickgrid::models::fire {
 namespace {
 
-constexpr std::size_t kMostPlaces = 10'000;
 constexpr std::size_t kMostChangesInTile = 4'000'000;
 static_assert(kMostChangesInTile * sizeof(DiaryEntry) <= kMaxMemoBytes / 2);
 
@@ -30,25 +28,14 @@ Places::Places(const Setup& setup, const std::optional<Settings>& imported, doub
   lists_ = lists;
   const std::optional<Settings> given = setup.settings.find("places");
   if (!given) return;
-  std::set<std::string> names;
-  for (const Settings& table : imported.value_or(*given).list()) {
-    if (names.size() == kMostPlaces) given->refuse("may have " + std::to_string(kMostPlaces) + " places; keep fewer");
-    PlaceArea area(table, {cells_per_plot, imported.has_value()}, grid);
-    const std::optional<Point> cell = area.cell();
-    const std::string quoted = '"' + table["name"].text() + '"';
-    if (!cell) {
-      if (!imported) table.refuse("has no cell on the landscape; move it, or raise its radius_m");
-      if (setup.warn) setup.warn("the place " + quoted + " has no cell on the landscape, and is left out");
-      continue;
-    }
-    const NamedPlace place{table["name"].text(), *cell, area.bounds()};
-    if (!names.insert(place.name).second) given->refuse("has two places named " + quoted + "; give each its own name");
+  for (auto& [place, area] :
+       read_place_areas(imported.value_or(*given), *given, {cells_per_plot, imported.has_value()}, grid, setup.warn)) {
     std::vector<std::uint16_t>& in_tile = lists->by_tile[tile_of(place.cell)];
     in_tile.push_back(std::uint16_t(lists->all.size()));
     lists->all.push_back(place);
     lists->areas.push_back(std::move(area));
     if (in_tile.size() * setup.ticks > kMostChangesInTile) {
-      given->refuse("those in the tile of " + quoted + " may have " + std::to_string(kMostChangesInTile) +
+      given->refuse("those in the tile of \"" + place.name + "\" may have " + std::to_string(kMostChangesInTile) +
                     " ticks of history in all; keep fewer there, or lower ticks");
     }
   }

@@ -112,8 +112,10 @@ class Wildfire : public Waking,
       change_weather(tick, [&](Milliseconds from_ms) { weather_.lift_wind(from_ms); });
     } else if (kind == "forecast") {
       GriddedNews::is_in(input) ? take_gridded_news(input, tick) : take_news(input, tick);
+      speed_limit_.renew_live_wind(weather_, options_.start_of(tick));
     } else if (kind == "controls") {
       take_controls(input, tick);
+      speed_limit_.renew_live_wind(weather_, options_.start_of(tick));
     } else {
       input["kind"].refuse(
           R"(must be "ignite", "firebreak", "wind", "lift_wind", "forecast", "controls" or "observed")");
@@ -240,8 +242,8 @@ class Wildfire : public Waking,
       : ticks_(setup.ticks),
         options_(setup, site.landscape.place().cell_m),
         grid_(divided_into_cells(site.landscape.place(), options_.cell_m)),
-        weather_(setup, options_.fuels, site.landscape.true_north_deg(), site.weather_bands),
-        events_(grid_, options_.tick_ms, weather_.calendar()),
+        weather_(Weather(setup, options_.fuels, site.landscape.true_north_deg(), site.weather_bands).placed_at(grid_)),
+        events_(grid_, options_.tick_ms, weather_.calendar(), setup.edition),
         behaviour_(site.landscape, options_),
         speed_limit_(setup, options_, site.landscape, weather_),
         smoke_(options_, grid_, setup.settings["tick_s"]),
@@ -279,12 +281,13 @@ class Wildfire : public Waking,
   }
 
   void take_news(const Settings& input, Tick tick) {
-    auto news = weather_.read_news(input);
+    Readings readings = weather_.read_news(input, options_.start_of(tick));
+    auto& news = readings.lines;
     require_timely(input["text"], news.begin()->first, news.rbegin()->second.runs_out_ms, tick);
     while (news.size() > 1 && std::next(news.begin())->first <= options_.start_of(tick)) news.erase(news.begin());
     speed_limit_.admit_news(weather_.variation().worst_of(news),
                             weather_.strongest_live_wind_m_s(options_.start_of(tick)), input["text"]);
-    change_weather(tick, [&](Milliseconds from_ms) { weather_.revise(news, from_ms); });
+    change_weather(tick, [&](Milliseconds from_ms) { weather_.revise(readings, from_ms); });
   }
 
   void take_gridded_news(const Settings& input, Tick tick) {
@@ -301,7 +304,7 @@ class Wildfire : public Waking,
 
   void take_controls(const Settings& input, Tick tick) {
     change_weather(tick, [&](Milliseconds from_ms) {
-      if (!weather_.set_controls(input, options_.fuels, from_ms))
+      if (!weather_.set_controls(input, options_.fuels, from_ms, weather_.calendar().after_start()))
         input.refuse("give spread_factors, burn_period or both");
     });
     if (const auto factors = input.find("spread_factors"))

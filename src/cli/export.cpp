@@ -85,7 +85,8 @@ data::RasterWriter writer_for(const ExportArguments& arguments, std::string mode
 }
 
 Tick export_scenario(const ExportArguments& arguments, scenario::Models models) {
-  const Scenario scenario = scenario::load_scenario(arguments.scenario, models);
+  const Scenario scenario = scenario::given_ticks(scenario::load_scenario(arguments.scenario, models),
+                                                  arguments.scenario, arguments.ticks, models);
   const std::string model = model_of(scenario);
   const grid::Window whole = whole_grid(model, arguments.step);
   const Tick last = cluster::ticks_to_run(scenario, arguments.ticks) - 1;

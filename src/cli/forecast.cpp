@@ -57,15 +57,30 @@ Tick tick_of_last_live_input(std::span<const protocol::Input> inputs) {
   return last;
 }
 
+/// The latest first. One that was over before the forecast begins can no longer be mended by --weather.
+void tell_of_lapses(const Kernel& model, const data::Future& future, double tick_s) {
+  const double first_s = double(future.first()) * tick_s;
+  for (Tick end = future.end; end > 0;) {
+    const WeatherReport report = grid::weather_in(model, end - 1).value_or(WeatherReport{});
+    if (!report.lapsed_s) return;
+    if (report.resumed_s && *report.resumed_s <= first_s) {
+      fmt::print(stderr, "warning: the run had no weather for {:.1f} hours, until {:.1f} hours before the forecast\n",
+                 (*report.resumed_s - *report.lapsed_s) / kHour_s, (first_s - *report.resumed_s) / kHour_s);
+      return;
+    }
+    fmt::print(
+        stderr, "warning: the weather runs out {:.1f} hours before the forecast ends{}; give more with --weather\n",
+        (double(future.end) * tick_s - *report.lapsed_s) / kHour_s,
+        report.resumed_s ? fmt::format(", for {:.1f} hours", (*report.resumed_s - *report.lapsed_s) / kHour_s) : "");
+    end = std::min(end - 1, Tick(*report.lapsed_s / tick_s));
+  }
+}
+
 /// Said before the wait, so that the user can stop and give better weather.
 void tell_of_weather(const data::Future& future, double tick_s) {
   const auto kernel = grid::with_weather_inputs(*future.scenario.kernel, future.inputs);
   const std::optional<WeatherReport> last = grid::weather_in(*kernel, future.end - 1);
-  if (last && last->ran_out_s) {
-    fmt::print(stderr,
-               "warning: the weather runs out {:.1f} hours before the forecast ends; give more with --weather\n",
-               (double(future.end) * tick_s - *last->ran_out_s) / kHour_s);
-  }
+  if (last) tell_of_lapses(*kernel, future, tick_s);
   if (last && last->live_share > 0) {
     fmt::print(
         stderr,

@@ -26,7 +26,8 @@ void print_ticks(auto& grid, const Scenario& scenario, Tick first, std::optional
 int run(const ReferenceArguments& reference, scenario::Models models) {
   os::tune_allocator();
   if (reference.start.from.empty() && !reference.start.scenario.empty()) {
-    const Scenario scenario = scenario::load_scenario(reference.start.scenario, models);
+    const Scenario scenario = scenario::given_ticks(scenario::load_scenario(reference.start.scenario, models),
+                                                    reference.start.scenario, reference.ticks, models);
     const std::unique_ptr<Kernel> model = scenario::model_with_inputs(scenario, reference.start.inputs);
     grid::require_weather(scenario, *model, cluster::ticks_to_run(scenario, reference.ticks));
     grid::Reference grid(*model, runtime::blocking_pool(reference.threads), scenario.acceptance);

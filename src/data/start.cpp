@@ -103,25 +103,37 @@ void add_further_inputs(const Scenario& scenario, const cluster::StartArguments&
   if (inputs.size() > inherited) require_room_in_log(inputs, file);
 }
 
-/// Binds it to the tick `now`, in place of the forecasts of later ticks. The inputs ascend by tick.
+/// Binds it to the tick `now`, and again after each later forecast, which then holds only where this weather does not.
+/// The inputs ascend by tick.
 void add_weather(const Scenario& scenario, std::span<const Path> files, Tick now,
                  std::vector<protocol::Input>& inputs) {
-  const protocol::Input weather{.tick = now, .json = scenario::weather_input(scenario, files, now)};
-  const auto is_replaced = [&](const protocol::Input& input) {
-    return input.tick > weather.tick &&
-           extras_of(*scenario.kernel).forecasting->is_forecast(Document::from_json("input", input.json).root());
-  };
-  if (std::erase_if(inputs, is_replaced) > 0)
-    fmt::print(stderr, "{}: replaces the forecasts that the run has for later ticks\n", files.front().string());
-  const auto later = std::ranges::upper_bound(inputs, weather.tick, {}, &protocol::Input::tick);
-  try {
-    grid::add_input(*grid::with_weather_inputs(*scenario.kernel, std::span(inputs.begin(), later)), weather.json,
-                    weather.tick, Acceptance::offered);
-  } catch (const UserError& error) {
-    throw UserError(fmt::format("{}: {}", files.front().string(), error.what()));
+  const std::string json = scenario::weather_input(scenario, files, now);
+  std::set<Tick> ticks{now};
+  for (const protocol::Input& input : inputs) {
+    if (input.tick > now &&
+        extras_of(*scenario.kernel).forecasting->is_forecast(Document::from_json("input", input.json).root()))
+      ticks.insert(input.tick);
   }
-  const std::vector<protocol::Input> parts = as_logged({weather}, scenario, files.front());
-  inputs.insert(later, parts.begin(), parts.end());
+  if (ticks.size() > 1)
+    fmt::print(stderr, "{}: from its beginning on, replaces the forecasts that the run has for later ticks\n",
+               files.front().string());
+  std::unique_ptr<Kernel> model = scenario.kernel->clone();
+  std::ptrdiff_t added = 0;
+  for (const Tick tick : ticks) {
+    const auto later = std::ranges::upper_bound(inputs, tick, {}, &protocol::Input::tick);
+    model = grid::with_weather_inputs(*model, std::span(inputs.begin() + added, later));
+    added = later - inputs.begin();
+    try {
+      grid::add_input(*model->clone(), json, tick, Acceptance::offered);
+    } catch (const UserError& error) {
+      if (tick == now) throw UserError(fmt::format("{}: {}", files.front().string(), error.what()));
+      fmt::print(stderr, "{}: gives way to the run's forecast of tick {}: {}\n", files.front().string(), tick,
+                 error.what());
+      continue;
+    }
+    const std::vector<protocol::Input> parts = as_logged({{.tick = tick, .json = json}}, scenario, files.front());
+    inputs.insert(later, parts.begin(), parts.end());
+  }
   require_room_in_log(inputs, files.front());
 }
 
@@ -219,9 +231,7 @@ Start Start::read(const cluster::StartArguments& arguments, const Path& run_fold
   start.scenario = start.snapshot && (!resumes || arguments.scenario.empty())
                        ? scenario_of_branch(arguments, start.snapshot->scenario(), models)
                        : scenario::load_scenario_for(run_folder, arguments.scenario, models);
-  // A copy cannot be edited, so the option raises its ticks.
-  if (std::error_code absent; ticks > start.scenario.ticks && std::filesystem::is_directory(arguments.scenario, absent))
-    start.scenario = scenario::changed(start.scenario, "--ticks", start.scenario.text, ticks.value(), models);
+  start.scenario = scenario::given_ticks(std::move(start.scenario), arguments.scenario, ticks, models);
   const Tick end = cluster::ticks_to_run(start.scenario, ticks);
   if (!start.snapshot && arguments.inputs.empty()) return start;
 

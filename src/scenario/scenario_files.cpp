@@ -183,6 +183,12 @@ Scenario changed(const Scenario& scenario, const std::string& source, std::strin
   return result;
 }
 
+Scenario given_ticks(Scenario scenario, const Path& path, std::optional<Tick> ticks, Models models) {
+  if (std::error_code absent; !ticks || *ticks <= scenario.ticks || !std::filesystem::is_directory(path, absent))
+    return scenario;
+  return changed(scenario, "--ticks", scenario.text, *ticks, models);
+}
+
 Scenario load_scenario_for(const Path& folder, const Path& path, Models models) {
   const Path copy = scenario_copy_in(folder);
   Scenario given = load_scenario(path, models, acceptance_in(folder), Notes::show, copy);

@@ -50,4 +50,7 @@ std::string find_import_damage(const Scenario& scenario);
 
 void copy_scenario(const Scenario& scenario, const Path& folder);
 
+/// A copy cannot be edited, so --ticks raises its ticks. `path` is what the scenario was read from.
+Scenario given_ticks(Scenario scenario, const Path& path, std::optional<Tick> ticks, Models models);
+
 }  // namespace tickgrid::scenario

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <utf8cpp/utf8.h>
 
 #include <boost/json.hpp>
 
-#include "base/utf8.hpp"
 #include "grid/pages/page_cache.hpp"
 #include "os/python.hpp"
 #include "tickgrid/extras.hpp"
@@ -23,6 +23,19 @@ std::string read_text(const Path& file) {
     throw UserError(
         fmt::format("{}: is too large to be a text of weather; keep only the lines that are needed", file.string()));
   return os::read_required_file(file);
+}
+
+/// JSON holds only characters, but a model reads a scenario's file by its bytes, such as Windows' sign for degrees.
+/// So a byte that is no part of a character becomes the character of its number.
+std::string with_stray_bytes_kept(std::string_view text) {
+  std::string kept;
+  for (;;) {
+    const auto length = std::size_t(utf8::find_invalid(text.begin(), text.end()) - text.begin());
+    kept += text.substr(0, length);
+    if (length == text.size()) return kept;
+    utf8::append(u8(text[length]), std::back_inserter(kept));
+    text.remove_prefix(length + 1);
+  }
 }
 
 Document settings_of(std::span<const Path> files) {
@@ -44,7 +57,7 @@ std::string weather_input(const Scenario& scenario, std::span<const Path> files,
   const Document document = settings_of(files);
   const Path folder = holds_settings(files[0]) ? files[0].parent_path() : Path();
   const auto quote_file = [&](const Settings& path) {
-    return boost::json::serialize(boost::json::string(as_valid_utf8(read_text(folder / path.text()))));
+    return boost::json::serialize(boost::json::string(with_stray_bytes_kept(read_text(folder / path.text()))));
   };
   // The output is not cached, since new weather comes often and is read once.
   const auto run = [&](const Import& import) {

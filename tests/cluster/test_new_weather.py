@@ -141,9 +141,12 @@ def test_a_forecast_takes_weather_in_place_of_that_which_is_to_come(tmp_path):
     for name, weather in [("table", table), ("era5", tmp_path / era5(land, "era5.nc", 4))]:
         client.forecast(tmp_path / "run", ticks=100, weather=weather, out=(out := tmp_path / name), program=TICKGRID)
         inputs = out / "forecast_inputs.jsonl"
-        assert {json.loads(line)["tick"] for line in inputs.read_text().splitlines()} == {20}
+        assert {json.loads(line)["tick"] for line in inputs.read_text().splitlines()} == {20, 30}
         digests.add(digest := json.loads((out / "forecast.json").read_text())["digest"])
         assert records(scenario, "--inputs", inputs)[-1]["digest"] == digest
+        alone = log_of(tmp_path, (20, json.loads(inputs.read_text().splitlines()[0])["input"]))
+        burnt = [records(scenario, "--inputs", log)[-1]["totals"]["burnt_cells"] for log in (inputs, alone)]
+        assert burnt[0] == pytest.approx(burnt[1], rel=0.01)
     assert len(digests | {records(scenario)[-1]["digest"]}) == 3
 
 

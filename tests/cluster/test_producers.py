@@ -254,6 +254,22 @@ def test_the_hour_of_a_reset_shows_one_that_more_rain_hides(tmp_path, hour, tota
     assert after("rain_so_far_mm", totals + 9 * [1.5], rain_reset_hour=hour) == right
 
 
+def test_a_reset_on_one_day_shows_that_rain_may_hide_anothers(tmp_path):
+    def totals(next_day):
+        return station(tmp_path, "rain_so_far_mm", [0, 2, 0] + 22 * [0] + [1] + 9 * [next_day])
+
+    assert "line 28: rain_so_far_mm may have been reset unseen" in refusal_of_table(tmp_path, totals(1.5), **LITTER)
+    assert fire(tmp_path, totals(1), **LITTER)
+
+
+@pytest.mark.parametrize("name, more_m", [("my_slpd.tif", 0), ("LC20_SlpD_220.tif", 4500)])
+def test_a_name_vouches_for_metres_only_if_it_and_the_land_can_be_landfires(tmp_path, name, more_m):
+    land = Landscape(tmp_path)
+    layers = dict(fuel=land.write("fuel.tif", land.values["fuel"]), slope=land.write(name, land.values["slope"]))
+    layers["elevation"] = land.write("elevation.tif", land.values["elevation"] + more_m)
+    assert 'set elevation_unit = "m" or "ft"' in refusal(land.scenario(layers))
+
+
 @pytest.mark.parametrize("key", ["canopy_cover", "canopy_height", "slope"])
 def test_each_layer_must_cover_the_fuel(tmp_path, key):
     land = Landscape(tmp_path)

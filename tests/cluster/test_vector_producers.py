@@ -368,3 +368,21 @@ def test_a_place_with_no_geometry_may_be_left_out():
 def test_a_table_may_have_a_title(title):
     table = saved(f"{title}longitude;latitude;time_s\n0,005;-0,01;600\n  \n", "strikes.csv")
     assert fire(ignitions=table) == lit(SPOT, time=LIT)
+
+
+@pytest.mark.parametrize(
+    "labels", [dict(tunnel="yes"), dict(tunnel="T"), dict(other_tags='"layer"=>"-1","tunnel"=>"culvert"')], ids=str
+)
+def test_a_road_in_a_tunnel_stops_no_fire(labels):
+    roads = collection(feature(LINE, highway="primary", **labels), feature(FAR_LINE, highway="primary", tunnel="F"))
+    assert fire(barriers=saved(roads)) == fire() != stopped(highway="primary", tunnel="no")
+    assert fire(barriers=saved(roads), barriers_ignore_properties=list(labels)) == stopped()
+
+
+def test_a_number_that_may_be_a_size_is_not_passed_over_beside_a_time():
+    assert advised("ignitions_ignore_properties", ignitions=saved(feature(SPOT, time=LIT, r=200))) == lit(
+        SPOT, time=LIT
+    )
+    assert '"r" is not understood' in refusal(ignitions=saved(feature(SPOT, r=200)), ignitions_time_s=0)
+    assert '"w" is not understood' in refusal(barriers=saved(feature(LINE, time=LIT, w=200)))
+    assert lit(SPOT, time=LIT, radius_m=90, r=200) == lit(SPOT, time=LIT, radius_m=90)

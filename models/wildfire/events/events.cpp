@@ -43,11 +43,8 @@ std::optional<double> width_m_of(const Settings& firebreak) {
 
 }  // namespace
 
-Events::Events(Georeference grid, Milliseconds tick_ms, Calendar calendar)
-    : grid_(std::move(grid)), tick_ms_(tick_ms), calendar_(calendar) {
-  // A made-up landscape, whose corner is at 0 N 0 E, may stand for any place.
-  if (!grid_.lon_lat.empty() && grid_.lon_lat[0][0] != 0) calendar_.place_at(grid_.lon_lat[0][0]);
-}
+Events::Events(Georeference grid, Milliseconds tick_ms, const Calendar& calendar, int edition)
+    : grid_(std::move(grid)), tick_ms_(tick_ms), calendar_(calendar), edition_(edition) {}
 
 void Events::require_cells(const Settings& shape, const std::vector<Settings>& chains, double radius) const {
   std::vector<Vector> points;
@@ -159,12 +156,14 @@ std::vector<Shape> Events::shapes_of(const Feature& feature, double radius_m) co
 
 std::vector<Feature> Events::read_file(const std::string& key, Use use, const Settings& imported, double cells_per_plot,
                                        const Setup& setup) const {
-  return read_features({imported, use, Choices(setup.settings, key), setup.settings[key], cells_per_plot, setup.warn},
-                       grid_, calendar_);
+  return read_features(
+      {imported, use, Choices(setup.settings, key), setup.settings[key], cells_per_plot, setup.warn, edition_}, grid_,
+      calendar_);
 }
 
 std::vector<Feature> Events::read_geojson(const Settings& input, const Settings& geojson, Use use) const {
-  return read_features({geojson, use, Choices(input)}, grid_, calendar_);
+  return read_features({.geojson = geojson, .use = use, .choices = Choices(input), .edition = edition_}, grid_,
+                       calendar_.after_start());
 }
 
 void Events::check_places(const Settings& imported, const Setup& setup) const {

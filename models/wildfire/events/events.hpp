@@ -42,7 +42,7 @@ struct ObservedFacts {
 
 class Events {
  public:
-  Events(Georeference grid, Milliseconds tick_ms, Calendar calendar);
+  Events(Georeference grid, Milliseconds tick_ms, const Calendar& calendar, int edition);
 
   /// Refuses a new ignition whose positions are not cells of the landscape.
   void require_cells(const Settings& ignition) const;
@@ -144,6 +144,7 @@ class Events {
   Georeference grid_;
   Milliseconds tick_ms_;
   Calendar calendar_;
+  int edition_;
   InputIndex<Ignition> ignitions_;
   InputIndex<Observed> observations_;
   InputIndex<Glimpse> glimpses_;

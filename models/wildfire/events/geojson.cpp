@@ -98,6 +98,7 @@ class Reader {
   }
 
   void doubt_if_whole(const std::string& cause_and_mend) const {
+    if (!choices_.can_be_given) return doubt(cause_and_mend);
     if (!choices_.accept_incomplete)
       doubt(cause_and_mend + ", or " + choices_.advice("accept_incomplete", "true") + " to use what is there");
   }
@@ -139,7 +140,11 @@ class Reader {
     if (std::ranges::none_of(std::span(features_).subspan(first), untimed)) return;
     const Labels labels = labels_of(collection, true);
     const std::optional<double> time_s = labels.time_s(false);
-    if (!time_s) return note_unknown(labels, [](const Label& label) { return has_time(label.value); });
+    if (!time_s) {
+      std::vector<Label> dated = labels.unknown();
+      std::erase_if(dated, [](const Label& label) { return !has_time(label.value); });
+      return note_unknown(dated);
+    }
     // It may be only that of the file, which an observation's must be near too.
     if (input_.use != Use::observation) {
       doubt(R"("time" stands beside the features; write it among the properties of each, or )" +
@@ -171,6 +176,13 @@ class Reader {
       doubt("it is " + in_quotes(other->value) + ", and no fire; remove it, or " +
             choices_.advice_to_ignore({other->written}));
     }
+    if (const Label* buried = input_.use == Use::barrier ? labels.underground() : nullptr) {
+      // A run of an earlier edition has taken such lines for barriers.
+      if (input_.edition >= 2) return leave_out({buried->written, buried->name, "underground"});
+      doubt("its " + in_quotes(buried->written) +
+            " says that it is underground, where it stops no fire; remove it, or " +
+            choices_.advice_to_ignore({buried->written}));
+    }
     if (feature.figures.empty()) return doubt_if_whole("it has no geometry; give it one, or remove it");
     for (Figure& figure : feature.figures) check(figure, labels);
     if (!input_.path && input_.use == Use::ignition && remove_points_outside(feature.figures)) {
@@ -181,8 +193,9 @@ class Reader {
     if (input_.use == Use::ignition || input_.use == Use::barrier || has_point) feature.size_m = labels.size_m();
     if (!choices_.ignore_times && input_.use != Use::area) {
       feature.time_s = labels.time_s(has_point);
-      if (!feature.time_s) note_unknown(labels, [](const Label& /*label*/) { return true; });
+      if (!feature.time_s) note_unknown(labels.unknown());
     }
+    if (!feature.size_m && (has_point || input_.use == Use::barrier)) note_unknown(labels.unknown_numbers());
     features_.push_back(std::move(feature));
   }
 
@@ -291,10 +304,10 @@ class Reader {
   }
 
   /// They are refused together, so that one setting answers for the whole input.
-  void note_unknown(const Labels& labels, auto&& counts) {
+  void note_unknown(const std::vector<Label>& labels) {
     constexpr std::size_t kMostListed = 100;
-    for (const Label& label : labels.unknown()) {
-      if (!counts(label) || unknown_.size() == kMostListed) continue;
+    for (const Label& label : labels) {
+      if (unknown_.size() == kMostListed) continue;
       if (unknown_.empty()) first_unknown_number_ = number_;
       if (std::ranges::count(unknown_, label.written, &Label::written) == 0) unknown_.push_back(label);
     }

@@ -45,6 +45,8 @@ struct VectorInput {
   double cells_per_plot = 1;
   /// Is told of the features that are left out.
   std::function<void(const std::string&)> note = {};
+  /// See Setup::edition.
+  int edition = kEdition;
 };
 
 /// Those that are of use. Of an observation that a run has accepted, that is every one.

@@ -197,6 +197,21 @@ const Label* Labels::other_category() const {
   return nullptr;
 }
 
+const Label* Labels::underground() const {
+  const auto says_so = [](const Label& label) {
+    const std::string value = plain(label.value);
+    if (label.name == "tunnel") return !is_among(value, kDenials);
+    if (label.name == "location") return value == "underground";
+    // GDAL keeps OpenStreetMap's rarer tags in one text.
+    if (label.name == "other_tags")
+      return label.value.find(R"("tunnel"=>)") != std::string::npos &&
+             label.value.find(R"("tunnel"=>"no")") == std::string::npos;
+    return label.name == "fcode" && begins_with_any(value, kBuriedWaters);
+  };
+  const auto found = std::ranges::find_if(labels_, says_so);
+  return found == labels_.end() ? nullptr : &*found;
+}
+
 double Labels::number_of(const Label& label, double most) const {
   const std::optional<double> number = number_in(label.value);
   if (number && *number >= 0 && *number <= most) return *number;
@@ -247,6 +262,7 @@ bool Labels::has_passed(const std::string& text, bool is_utc) const {
 
 std::optional<std::string> Labels::doubt_about(Moment moment) const {
   const std::optional<Moment>& start = calendar_.start();
+  if (!start && calendar_.has_begun()) return R"(is a date, but the run has no date; give "time_s" in its place)";
   if (!start) return "is a date, but the run has no date; set wildfire.start, such as to " + in_quotes(moment.text());
   if (auto doubt = calendar_.doubt_about_zone(moment)) return doubt;
   if (calendar_.may_be_period(moment)) return std::string("may be a period; ") + Calendar::kPeriodOrZone;
@@ -336,6 +352,16 @@ std::vector<Label> Labels::unknown() const {
                              is_named_as_time || (producer_ == nullptr && is_number && !is_harmless);
     if (may_be_time && !(use_ == Use::barrier && has_passed(label.value, false))) found.push_back(label);
   }
+  return found;
+}
+
+std::vector<Label> Labels::unknown_numbers() const {
+  std::vector<Label> found = producer_ == nullptr ? unknown() : std::vector<Label>();
+  std::erase_if(found, [&](const Label& label) {
+    const bool is_number = label.value.find_first_of("0123456789") == label.value.find_first_not_of("+-.");
+    return !is_number || has_time(label.value) || has_word(label, kTimeWords) || has_word(label, kClockWords) ||
+           label.written == choices_.time_property;
+  });
   return found;
 }
 

@@ -17,6 +17,8 @@ enum class Use : std::uint8_t { ignition, barrier, observation, area };
 /// The settings that answer a refusal. They stand beside a live input's GeoJSON, or beside a file's name with its key
 /// before them, as in barriers_time_property.
 struct Choices {
+  /// For a file that is named by an option, beside which no setting can stand.
+  Choices() : can_be_given(false) {}
   Choices(const Settings& table, std::string file_key = "");
 
   /// Tells the user how to give that setting. The value is written alike in JSON and TOML.
@@ -24,6 +26,7 @@ struct Choices {
   std::string advice_to_ignore(std::vector<std::string> labels) const;
   std::string advice_to_ignore_times() const;
 
+  bool can_be_given = true;
   std::string file_key;
   std::optional<std::string> time_property;
   std::set<std::string> ignore_properties;
@@ -53,12 +56,16 @@ class Labels {
   bool is_detection() const;
   /// The label that shows it to be something else than its use needs, such as a line that is only planned.
   const Label* other_category() const;
+  /// The label that shows a road or a stream to run below the ground.
+  const Label* underground() const;
   /// In seconds since the start.
   std::optional<double> time_s(bool is_point) const;
   /// Its radius, or a barrier's width.
   std::optional<double> size_m() const;
   /// Of a feature that has no time: those that are not understood, and may be one.
   std::vector<Label> unknown() const;
+  /// Of a feature that has no size: those that are not understood, and may be one.
+  std::vector<Label> unknown_numbers() const;
 
  private:
   const Label* find(std::string_view name) const;

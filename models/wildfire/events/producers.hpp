@@ -96,6 +96,11 @@ inline const Names kOtherCategories{
     "aerial_foam",    "aerial_retardant", "aerial_water",  "air_tanker",        "helitanker",
     "foam_drop",      "water_drop",       "cloud_cover",   "ir_cloud",          "possible_ir"};
 
+/// The values of `tunnel` on a road in the open. Geofabrik writes T and F.
+inline const Names kDenials{"no", "n", "f", "false", "0", "none", "null", "nan"};
+/// How the NHD's codes of underground conduits and pipelines begin.
+inline const Names kBuriedWaters{"4200", "42803", "42804", "42807", "42808", "42811", "42812"};
+
 inline const Names kZoneLabels{"tz", "timezone", "time_zone", "utc_offset"};
 
 /// A number is no time and no size if its label has one of these words, and none of kTimeWords.
@@ -115,6 +120,7 @@ inline const Names kHarmlessWords{
     // of the drawing
     "stroke", "fill", "marker", "color", "opacity", "tessellate", "extrude", "visibility"};
 inline const Names kTimeWords{"date", "time", "when", "start", "delay"};
+inline const Names kClockWords{"timestamp", "datetime", "year", "month", "day", "hour", "minute", "second"};
 /// The date of a record's last change says nothing of when its road was built.
 inline const Names kEditWords{"lastupdate", "update", "updated", "edit", "edited", "editdate", "modified"};
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from import_layers import Layer
 from osgeo import gdal
 
-LABELS = ["units", "calendar", "standard_name", "long_name", "axis", "positive"]
+LABELS = ["units", "calendar", "standard_name", "long_name", "axis", "positive", "bounds"]
 
 
 @dataclass
@@ -21,14 +21,14 @@ class Coordinate:
 
 
 @functools.cache
-def variable_of(path: str, name: str, bands: int) -> tuple[dict[str, str], list[str], list[float]]:
-    """Its labels, dimensions and values. GDAL shows a raster only the coordinates that are its dimensions."""
+def variable_of(path: str, name: str, *sizes: int) -> tuple[dict[str, str], list[str], list[float]]:
+    """Its labels, dimensions and values, if it has one of those sizes. GDAL shows a raster only the coordinates that are its dimensions."""
     dataset = gdal.OpenEx(path, gdal.OF_MULTIDIM_RASTER)
     root = dataset.GetRootGroup()
     variable = root.OpenMDArray(name) if name in root.GetMDArrayNames(["SHOW_ALL=YES"]) else None
     if not variable or variable.GetDataType().GetClass() != gdal.GEDTC_NUMERIC:
         return {}, [], []
-    if variable.GetTotalElementsCount() not in (1, bands):
+    if variable.GetTotalElementsCount() not in sizes:
         return {}, [], []
     labels = {one.GetName(): str(one.Read()) for one in variable.GetAttributes()} | {"units": variable.GetUnit()}
     values = array.array("d", variable.Read(buffer_datatype=gdal.ExtendedDataType.Create(gdal.GDT_Float64)))
@@ -47,8 +47,18 @@ def coordinates_of(layer: Layer) -> list[Coordinate]:
                 layer.refuse(f'has "{written:.40}" as the {name} of band {layer.band}; write a number there')
     is_netcdf = source.GetDriver().ShortName == "netCDF"
     for name in layer.metadata.get("coordinates", "").split() if is_netcdf else []:
-        labels, dimensions, values = variable_of(source.GetFileList()[0], name, source.RasterCount)
+        labels, dimensions, values = variable_of(source.GetFileList()[0], name, 1, source.RasterCount)
         if values and name not in axes and set(dimensions) <= set(axes):
             labels = {key: labels.get(key, "").strip() for key in LABELS}
             found.append(Coordinate(name, labels, values[(layer.band - 1) % len(values)]))
     return found
+
+
+def bounds_of(layer: Layer, one: Coordinate) -> list[float]:
+    """The two ends of the band's cell along that coordinate, if the file has them."""
+    source = layer.source
+    if not one.labels["bounds"] or source.GetDriver().ShortName != "netCDF":
+        return []
+    values = variable_of(source.GetFileList()[0], one.labels["bounds"], 2, 2 * source.RasterCount)[2]
+    at = 2 * (layer.band - 1) % max(len(values), 1)
+    return values[at : at + 2]

@@ -217,19 +217,9 @@ def convert(
         raise Refusal(f"{where} is not GeoJSON of points, lines or polygons, as ogr2ogr -f GeoJSON makes ({cause})")
 
 
-def touches(chains: list[Points], columns: int, rows: int) -> bool:
+def touches(chains: list[Points], columns: float, rows: float) -> bool:
     xs, ys = zip(*(point for chain in chains for point in chain))
     return all(map(math.isfinite, xs + ys)) and max(xs) >= 0 and min(xs) < columns and max(ys) >= 0 and min(ys) < rows
-
-
-def polygons_in(path: str, place: Placer, columns: int, rows: int) -> Table:
-    """Just what geojson.cpp must judge of a file of places."""
-
-    def converted(feature: Table, number: int, shapes: list[tuple[Table, list[Points]]]) -> list[Table]:
-        polygons = [geometry_of(*one) for one in shapes if "perimeter" in one[0] and touches(one[1], columns, rows)]
-        return [feature_of({}, number, polygons)] if polygons else []
-
-    return convert(path, place, converted)
 
 
 class EarlierFire:

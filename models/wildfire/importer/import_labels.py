@@ -87,3 +87,24 @@ HEIGHT_IN_CODE = (
     r"(?:si|ws|wspd|wind_?speed|[uv]|wind(?=_?\d+m))_?(\d{1,3}|1000|\d+(?=m))(?:m|maboveground)?|(\d+)(?:si|[uv])"
 )
 PRESSURE_IN_WORDS = r"(?<![\w.])\d+ ?(hpa|mb|mbar|millibars?)\b"
+
+# A date, a time of day, or a lead such as f06 or +6 h.
+MONTHS = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
+TIME_IN_WORDS = "|".join(
+    [
+        r"(?<!\d)(19|20)\d\d[-/._ ]?(0[1-9]|1[0-2])[-/._ ]?(0[1-9]|[12]\d|3[01])",
+        r"(?<!\d)((19|20)\d\d[-/.]\d\d?[-/.]\d|\d\d?[-/._]\d\d?[-/._](19|20)\d\d|\d\d?/\d\d?/\d\d)",
+        rf"\d[-_ ]?{MONTHS}|(?<![a-z]){MONTHS}[-_. ]*\d",
+        r"\d:\d\d|\d[_ ]?([ap]m|z|utc|[pmce][sd]t)(?![a-z])",
+        r"\+ ?\d+ ?h|(?<![a-z])(f|fh|fhr|lead|step)[_ =]?0*[1-9]|[1-9]\d*[-_ ]?h(our|r)?s?[_ ](forecast|fcst|lead)",
+    ]
+)
+WHOLE_TIME = (
+    r"(?<!\d)(\d{4})-?(\d\d)-?(\d\d)[t _](\d\d)(?::?(\d\d))?(?::?(\d\d)(?:\.0+)?)?"
+    r"[ _]?(?:(?:utc|gmt)?([+-])(\d\d):?(\d\d)|z|utc|gmt)(?![a-z\d+-])"
+)
+# The tags that say when a raster holds. TIFFTAG_DATETIME is when it was saved.
+TAGS_OF_TIMES = (
+    r"(nc_global#)?(valid.*(time|date|at|from)(_?utc)?|(date_?)?time(stamp)?(_?utc)?|forecast_?(time|date|hour|period)"
+    r"|lead(_?time)?|(system[:_])?time_start|start_?time|time_coverage_start)|date|valid"
+)

@@ -10,7 +10,7 @@ import os
 import struct
 import sys
 
-from import_messages import SUBJECT, choice, note, refuse
+from import_messages import SUBJECT, choice, refuse
 
 try:
     import import_barriers
@@ -131,7 +131,7 @@ def read_landscape(options):
     elevation, measured = np.zeros(ground.shape), np.full((2, *ground.shape), math.nan, "f4")
     if "elevation" in layers:
         elevation, measured = read_elevation(layers["elevation"], grid, burnable(ground["fuel"]), options)
-    lay_terrain(ground, layers, values, measured, grid, options)
+    lay_terrain(ground, layers, values, elevation, measured, grid, options)
     lay_canopy(ground, layers, values, options)
     note_missing_crowns(ground)
     read_again(layers, grid, options)
@@ -173,24 +173,16 @@ def read_barriers(path, grid):
 
 def read_places(path, grid):
     try:
-        places = import_places.read(path, lambda *placed: plots_of(*placed, grid, "places"))
+        return import_places.read(
+            path, lambda *placed: plots_of(*placed, grid, "places"), grid.columns, grid.rows, extent_of(grid)
+        )
     except Refusal as refusal:
         refuse("places", str(refusal))
-    within = [place for place in places if import_places.may_lie_within(place, grid.columns, grid.rows)]
-    if not within:
-        refuse("places", f"{path} has no place on the landscape, which spans about {extent_of(grid)}")
-    if len(within) < len(places):
-        note(f"{len(places) - len(within)} of the places in {path} are outside the landscape, and are left out")
-    return within
 
 
 def read_vectors(options, grid):
     facts = read_ignitions(options, grid) if "ignitions" in options else {"ignitions": []}
-    if "places" in options:
-        facts["places"] = read_places(options["places"], grid)
-        facts["places_file"] = import_ignitions.polygons_in(
-            options["places"], lambda *placed: plots_of(*placed, grid, "places"), grid.columns, grid.rows
-        )
+    facts |= read_places(options["places"], grid) if "places" in options else {}
     return facts | ({"barriers": read_barriers(options["barriers"], grid)} if "barriers" in options else {})
 
 
@@ -250,6 +242,10 @@ def output_of(options):
     versions = versions_of(sources)
     if SUBJECT == "weather":
         yield json.dumps(read_news(options), separators=(",", ":")).encode()
+    elif SUBJECT == "places":
+        sizes = (float(options[f"grid.{key}"]) for key in ("west_m", "north_m", "plot_m", "columns", "rows"))
+        grid = Grid(parse_crs(options["grid.crs"], "places"), *sizes)
+        yield json.dumps(read_places(options["places"], grid)).encode()
     else:
         yield from records(options, sources)
     if versions_of(sources) != versions:

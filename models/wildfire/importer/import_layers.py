@@ -9,6 +9,7 @@ import re
 import zlib
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, replace
+from datetime import datetime
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -139,6 +140,7 @@ class Layer:
         self.view.GetRasterBand(1).SetColorInterpretation(gdal.GCI_GrayIndex)
         self.alpha = gdal.Translate("", dataset, format="VRT", bandList=[dataset.RasterCount]) if has_alpha else None
         self.readings: list[tuple[Grid | None, str, int]] = []  # Each with its checksum.
+        self.written_times: set[datetime] = set()  # Those that a weather's labels have in words.
         self.vertical_unit = ""
         if (crs := dataset.GetSpatialRef()) and crs.IsCompound():
             # Left in place, it would have some versions of GDAL convert the values of any layer as heights.

@@ -7,8 +7,9 @@ from typing import NoReturn
 
 
 Options = dict[str, str]
-# What is being imported: a whole scenario, or only new weather.
-SUBJECT = "weather" if any(argument.startswith("news.") for argument in sys.argv[1:]) else "landscape"
+TABLES = {argument.partition(".")[0] for argument in sys.argv[1:]}
+# What is being imported: a whole scenario, or only new weather or places.
+SUBJECT = "weather" if "news" in TABLES else "places" if "grid" in TABLES else "landscape"
 
 
 def refuse(key: str, mend: str) -> NoReturn:

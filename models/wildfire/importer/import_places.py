@@ -1,8 +1,21 @@
 """Reads a vector file as named places: points, lines or polygons, each with a property `name`."""
 
-from collections.abc import Callable
+import json
 
-from import_ignitions import Points, Refusal, Table, crs_of, is_empty, load, number_of, plain_keys, shapes_of
+from import_ignitions import (
+    Placer,
+    Points,
+    Refusal,
+    Table,
+    convert,
+    feature_of,
+    geometry_of,
+    is_empty,
+    number_of,
+    plain_keys,
+    touches,
+)
+from import_messages import note
 
 WIDEST_M = 20_000
 
@@ -22,31 +35,42 @@ def area_of(shapes: list[Table], properties: Table) -> Table:
     return area
 
 
-def may_lie_within(place: Table, columns: int, rows: int) -> bool:
-    """The model looks more closely at lines and polygons."""
-    chains = [chain for part in place.get("parts", []) for chain in part.get("perimeter") or [part["line"]]]
-    xs, ys = zip(*[point for chain in chains for point in chain] or [(place["x"], place["y"])])
-    return bool(max(xs) >= 0 and min(xs) < columns and max(ys) >= 0 and min(ys) < rows)
-
-
-def read(path: str, place: Callable[[Points, str | None], Points]) -> list[Table]:
-    """`place` makes plots of points in a CRS that the file names."""
-    document, where = load(path), path
-    places: list[Table] = []
+def name_of(properties: Table) -> str:
+    if is_empty(name := properties.get("name")) or isinstance(name, dict | list):
+        raise Refusal('it has no property "name"; add one, or rename the one that has its name')
     try:
-        for number, feature in enumerate(document.get("features", [document]), 1):
-            where, crs = f"{path}, feature {number}", crs_of(document, feature)
-            shapes = shapes_of(feature.get("geometry", feature), lambda points: place(points, crs))
-            if not shapes:  # geojson.cpp refuses it, or leaves it out.
-                continue
-            area = area_of(shapes, properties := plain_keys(feature.get("properties") or {}))
-            if is_empty(name := properties.get("name")):
-                raise Refusal('it has no property "name"; add one, or rename the one that has its name')
-            places.append(area | {"name": str(name).encode().decode()})
-    except Refusal as refusal:
-        raise Refusal(f"{where}: {refusal}")
+        return str(name).strip().encode().decode()
     except UnicodeError:
-        raise Refusal(f"{where}: its name is not Unicode text; save the file as UTF-8")
-    except (ValueError, LookupError, TypeError, AttributeError, RuntimeError) as error:
-        raise Refusal(f"{where} is not a point, a line or a polygon ({error})")
-    return places
+        raise Refusal("its name is not Unicode text; save the file as UTF-8")
+
+
+def in_plots(shape: Table, chains: list[Points]) -> Table:
+    if "perimeter" in shape:
+        return {"perimeter": chains}
+    return {"line": chains[0]} if "line" in shape else dict(zip("xy", chains[0][0]))
+
+
+def read(path: str, place: Placer, columns: float, rows: float, extent: str) -> Table:
+    """The import's facts: `places` for place_area.cpp, and `places_file` with what geojson.cpp must judge."""
+    places: dict[str, Table] = {}
+    outside = []
+
+    def converted(feature: Table, number: int, shapes: list[tuple[Table, list[Points]]]) -> list[Table]:
+        properties = plain_keys(feature.get("properties") or {})
+        area = area_of([in_plots(*shape) for shape in shapes], properties)
+        if not touches([chain for _, chains in shapes for chain in chains], columns, rows):
+            outside.append(json.dumps(str(properties.get("name") or f"feature {number}")[:60]))
+        elif (name := name_of(properties)) in places:
+            raise Refusal(f"another place is named {json.dumps(name):.60} too; give each its own name")
+        else:
+            places[name] = area | {"name": name}
+        polygons = [geometry_of(*one) for one in shapes if "perimeter" in one[0] and touches(one[1], columns, rows)]
+        return [feature_of({}, number, polygons)] if polygons else []
+
+    to_judge = convert(path, place, converted)
+    if not places:
+        raise Refusal(f"{path} has no place on the landscape, which spans about {extent}")
+    if outside:
+        listed = ", ".join(outside[:5]) + ", ..." * (len(outside) > 5)
+        note(f"{len(outside)} of the places in {path} are left out, as they are outside the landscape: {listed}")
+    return {"places": list(places.values()), "places_file": to_judge}

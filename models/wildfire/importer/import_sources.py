@@ -26,6 +26,11 @@ OVERVIEW_FILES = (".ovr", ".rrd", ".rde")
 NO_FILE = "/dev/null/unknown"
 
 
+def open_file(name: str) -> gdal.Dataset:
+    """GDAL would believe an index beside a GRIB, which may be that of the whole file from which this was cut."""
+    return gdal.OpenEx(name, gdal.OF_RASTER | gdal.OF_VERBOSE_ERROR, open_options=["@USE_IDX=NO"])
+
+
 def source_name(dataset: gdal.Dataset, file: ElementTree.Element) -> str:
     """A relative one is beside the .vrt itself, and not beside a link to it. A driver's name may come before it."""
     own, name = dataset.GetDescription(), file.text or ""
@@ -63,7 +68,7 @@ def overviews_read_by(dataset: gdal.Dataset, shrinking: float = 1, within: tuple
         return
     for name, level, own_shrinking in vrt_sources(dataset):
         with suppress(RuntimeError):  # A part that is missing is refused when it is read.
-            source, in_all = gdal.Open(name), shrinking * own_shrinking
+            source, in_all = open_file(name), shrinking * own_shrinking
             if level not in ("NONE", "-1") and (level or has_overview_for(source, in_all)):
                 yield name
             yield from overviews_read_by(source, in_all, (*within, path))
@@ -71,7 +76,7 @@ def overviews_read_by(dataset: gdal.Dataset, shrinking: float = 1, within: tuple
 
 def open_raster(key: str, path: str) -> gdal.Dataset:
     try:
-        dataset = gdal.Open(path)
+        dataset = open_file(path)
     except RuntimeError as error:
         refuse(setting_of(key), f"cannot read {path} as a raster; paths are relative to the scenario ({error})")
     if dataset.RasterCount == 0:
@@ -89,10 +94,10 @@ def open_raster(key: str, path: str) -> gdal.Dataset:
 def rasters_in(path: str) -> list[str]:
     """A netCDF has one for each of its variables. Whatever cannot be opened is left to open_raster()."""
     with suppress(RuntimeError):
-        if (dataset := gdal.Open(path)).RasterCount == 0:
+        if (dataset := open_file(path)).RasterCount == 0:
             names = [name for name, _ in dataset.GetSubDatasets()]
             for name in names[:1]:
-                require_whole(gdal.Open(name))
+                require_whole(open_file(name))
             return names or [path]
     return [path]
 
@@ -176,7 +181,7 @@ def files_of_rasters(names: Iterable[str]) -> tuple[set[str], set[str]]:
         seen.add(name)
         # It may be a sidecar, or a part of a mosaic that is missing.
         with suppress(RuntimeError):
-            dataset = gdal.Open(name)
+            dataset = open_file(name)
             # GDAL opens any file as ENVI if a header of its name lies beside it.
             if name not in sidecars:
                 require_whole(dataset)

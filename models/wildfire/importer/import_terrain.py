@@ -13,6 +13,9 @@ from osgeo import gdal
 MOST_PLOTS_IN_A_PIXEL = 100
 ROWS_IN_CACHE = 8
 ELEVATION_HEADER = "ELEVATION_UNIT_NAME"
+# Such as LC20_SlpP_220 and US_220SLPD.
+LANDFIRES_SLOPES = re.compile(r"(?<![a-z])(l[acfhv](20)?\d\d|us|ak|hi)_\d*slp[dp]")
+HIGHEST_FUEL_OF_LANDFIRE_M = 4450  # Mount Whitney has 4,421, and what is higher in Alaska is under ice.
 
 
 def arctan2_deg(y: Array, x: Array | float) -> Array:
@@ -197,9 +200,12 @@ def were_made_as_from_metres(given_deg: Array, measured_deg: Array) -> bool:
     return import_values.steepness_ratio(given_deg, as_metres_deg) > 0.85
 
 
-def is_of_landfire(layers: dict[str, Layer], values: Array, fuel: Array) -> bool:
-    """By the name of its slopes, or the classes of its trees. Slopes with fractions are a user's own."""
-    if "slope" in layers and re.search("slp[dp]", layers["slope"].name):
+def is_of_landfire(layers: dict[str, Layer], values: Array, elevation: Array, fuel: Array) -> bool:
+    """By the name of its slopes, or the classes of its trees. Slopes with fractions are a user's own, and so are
+    elevations that no land under LANDFIRE has in metres."""
+    if np.nanmax(elevation[fuel], initial=0) > HIGHEST_FUEL_OF_LANDFIRE_M:
+        return False
+    if "slope" in layers and LANDFIRES_SLOPES.search(layers["slope"].name):
         return True
     if "slope" in layers and np.nan_to_num(values["slope"][fuel] % 1).any():
         return False
@@ -230,7 +236,13 @@ def check_elevation_unit(
 
 
 def lay_terrain(
-    ground: Array, layers: dict[str, Layer], values: Array, measured: tuple[Array, Array], grid: Grid, options: Options
+    ground: Array,
+    layers: dict[str, Layer],
+    values: Array,
+    elevation: Array,
+    measured: tuple[Array, Array],
+    grid: Grid,
+    options: Options,
 ) -> None:
     """The elevations stand in wherever the slope or the aspect is missing."""
     slope, aspect = measured
@@ -247,7 +259,9 @@ def lay_terrain(
     elif "elevation_unit" not in options:
         import_values.check_relief(slope[fuel], layers["elevation"].refuse)
     if "elevation" in layers:
-        check_elevation_unit(layers, given_slope, measured[0][fuel], is_of_landfire(layers, values, fuel), options)
+        check_elevation_unit(
+            layers, given_slope, measured[0][fuel], is_of_landfire(layers, values, elevation, fuel), options
+        )
     import_values.check_steepness(slope[fuel], (layers.get("slope") or layers["elevation"]).refuse, note)
     if "aspect" in layers:
         # Level ground faces no way, which some tools write as nodata, and LANDFIRE as -1.

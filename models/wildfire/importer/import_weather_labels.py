@@ -11,11 +11,14 @@ import re
 from typing import NoReturn
 
 import import_labels as known
+import import_messages
 from import_bands import words_of
 from import_coordinates import coordinates_of
+from import_grib import check_grid
 from import_labels import DIRECTION, MOISTURE, SPEED, U, V, Quantity
 from import_layers import METRES, Layer, unit_named
 from import_messages import Options, note
+from import_weather_times import check_times
 
 HIGHEST_MIDFLAME_M = 3
 FROM_10_M_TO_20_FT = 1 / 1.15  # As in options.cpp.
@@ -138,7 +141,9 @@ def check_quantity(wanted: Quantity, layer: Layer, options: Options) -> None:
 
 def check_labels(wanted: Quantity, bands: list[Layer], options: Options) -> None:
     """But for the unit of a speed."""
+    check_times(bands, options)
     for layer in bands:
+        check_grid(layer)
         check_quantity(wanted, layer, options)
         if wanted.units and (unit := stated_unit(layer)) and not re.fullmatch(wanted.units, plain_unit(unit)):
             ours = "percent" if wanted == MOISTURE else "degrees"
@@ -180,13 +185,28 @@ def wind_height_named(metres: float) -> str | None:
 def factor_for_height(bands: list[Layer], options: Options) -> float:
     """What makes these speeds those at the run's wind_height, which is that of its live winds too."""
     signs = {sign: wind_height_named(metres) for layer in bands for sign, metres in heights_m_of(layer).items()}
-    heights, wanted = set(signs.values()), options.get("wind_height")
-    if heights <= {wanted or "20ft"}:
+    heights, told, of_run = set(signs.values()), options.get("wind_height"), options.get("news.wind_height")
+    wanted = of_run or told or "20ft"
+    height = min(heights, key=str) if len(heights) == 1 else None
+    given = told or height or wanted
+    if heights <= {given} and given == wanted:
         return 1
-    if heights == {"10m"} and not wanted:
-        note(f"{bands[0].path} has the winds at 10 m, which are reduced to those at 20 ft")
-        return FROM_10_M_TO_20_FT
-    height = heights.pop() if len(heights) == 1 else None
-    mend = f'set wildfire.wind_height = "{height}" if that is meant' if height else "give those at 10 m or at 20 ft"
+    if heights <= {given} and {given, wanted} == {"10m", "20ft"}:
+        if bands and not told:
+            way = (
+                "10 m, which are reduced to those at 20 ft"
+                if given == "10m"
+                else "20 ft, which are raised to those at 10 m"
+            )
+            note(f"{bands[0].path} has the winds at {way}")
+        return FROM_10_M_TO_20_FT if given == "10m" else 1 / FROM_10_M_TO_20_FT
+    if of_run and heights <= {given}:
+        import_messages.refuse(
+            "weather",
+            f"the height of its winds is {given}, but the run's is {wanted}, and the two differ with the fuel; give "
+            "winds at the run's height",
+        )
+    setting = "wind_height" if of_run else "wildfire.wind_height"
+    mend = f'set {setting} = "{height}" if that is meant' if height else "give those at 10 m or at 20 ft"
     said = " and ".join(f'"{sign}"' for sign in list(signs)[:3])
     bands[0].refuse(f"says that its winds are those at {said}; {mend}")

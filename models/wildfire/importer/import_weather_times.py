@@ -1,12 +1,18 @@
 """When each band of a raster of weather begins to hold. A time that is stated is read, or else refused."""
 
 import itertools
+import json
 import math
 import re
+from contextlib import suppress
+from dataclasses import replace
 from datetime import datetime, timedelta
 
-from import_coordinates import Coordinate, coordinates_of
+from import_coordinates import Coordinate, bounds_of, coordinates_of
+from import_grib import period_s_of
+from import_labels import GRIB_TEMPLATES, TAGS_OF_TIMES, TIME_IN_WORDS, WHOLE_TIME
 from import_layers import Layer
+from import_messages import Options
 
 EPOCH = datetime(1970, 1, 1)
 # Units of time as UDUNITS spells them, in lower case. Its months and years are no calendar's, so they are left out.
@@ -28,6 +34,8 @@ ORIGIN = re.compile(
 REAL_CALENDARS = ["", "standard", "gregorian", "proleptic_gregorian"]
 CALENDARS_OF_365_DAYS = ["noleap", "365_day"]
 OF_ISSUE = re.compile(r"ref(erence)?[ _]?time|(?<![a-z])(init|issue|run[ _]?time)")
+# cfgrib's and THREDDS's.
+LABELS_OF_MEANS = ["GRIB_stepType", "Grib_Statistical_Interval_Type", "Grib2_Statistical_Process_Type"]
 
 
 def step_s(unit: str) -> float | None:
@@ -73,13 +81,94 @@ def is_of_issue(one: Coordinate) -> bool:
     return bool(OF_ISSUE.search((one.labels["standard_name"] or f"{one.name} {one.labels['long_name']}").lower()))
 
 
+def texts_with_times(layer: Layer) -> list[str]:
+    """Its name, and the tags of the band or of its file that are named as a time is."""
+    tags = layer.source.GetMetadata() | layer.metadata
+    texts = [layer.source.GetRasterBand(layer.band).GetDescription(), tags.get("long_name", "")]
+    found = [text for text in texts if re.search(TIME_IN_WORDS, text.lower())]
+    is_tag = re.compile(TAGS_OF_TIMES).fullmatch
+    return found + [f"{key}={text}" for key, text in tags.items() if is_tag(key.lower()) and re.search("[1-9]", text)]
+
+
+def time_in(text: str) -> datetime | None:
+    """In UTC, if it has one whole time with its zone, and no sign of another."""
+    if not (parts := re.search(WHOLE_TIME, text := text.lower())) or OF_ISSUE.search(text):
+        return None
+    *numbers, sign, zone_h, zone_min = parts.groups("0")
+    ahead = timedelta(hours=int(zone_h), minutes=int(zone_min)) * (-1 if sign == "-" else 1)
+    with suppress(ValueError, OverflowError):
+        time = datetime.strptime(" ".join(numbers), "%Y %m %d %H %M %S") - ahead
+        return None if re.search(TIME_IN_WORDS, text.replace(parts[0], " ")) else time
+    return None
+
+
+def is_mean_over_time(layer: Layer) -> bool:
+    methods = re.findall(r"((?:\w+: *)+)(\w+)", layer.metadata.get("cell_methods", "").lower())
+    others = [layer.metadata.get(label, "").lower() for label in LABELS_OF_MEANS]
+    is_mean = any(method == "mean" and re.search("time|da(y|te)|step", names) for names, method in methods)
+    return is_mean or bool({"avg", "average"} & {*others})
+
+
+def check_times(bands: list[Layer], options: Options) -> None:
+    """Reads the times that labels have in words, and refuses any other sign of one that time_of() cannot read."""
+    ignored = options.get("ignore_labels", "").splitlines()
+
+    def refuse(layer: Layer, label: str, cause: str, mend: str) -> None:
+        if label not in ignored and "news.first_band_s" not in options:
+            listed = json.dumps([*ignored, label], ensure_ascii=False)
+            layer.refuse(f'has "{label:.80}" in band {layer.band}, {cause}, set ignore_labels = {listed} {mend}')
+
+    written = [texts_with_times(layer) for layer in bands]
+    is_vouched_for = any(text in ignored for texts in written for text in texts)
+    for layer, texts in zip(bands, written):
+        dates = [one for one in coordinates_of(layer) if is_a_date(one)]
+        if is_mean_over_time(layer) and dates and not any(bounds_of(layer, one) for one in dates):
+            label = next(layer.metadata[key] for key in ["cell_methods", *LABELS_OF_MEANS] if layer.metadata.get(key))
+            cause = "but does not say over which period; give its times bounds. Or, if each is its period's beginning"
+            refuse(layer, label, cause, "in the weather's table")
+        if dates or "GRIB_VALID_TIME" in layer.metadata or is_vouched_for:
+            continue
+        layer.written_times = {time for text in texts if (time := time_in(text))}
+        for text in (text for text in texts if not time_in(text) and not layer.written_times):
+            cause = "which seems to be its time; write that as in 2024-08-01T14:00Z. Or, to time the bands yourself"
+            refuse(layer, text, cause, "in the weather's table")
+    with suppress(ValueError, OverflowError):  # dates_of() refuses those.
+        check_leads(bands)
+
+
+def check_leads(bands: list[Layer]) -> None:
+    """Beside a lead, a plain `time` may be that of issue. It is not if all the bands then have one such time."""
+    issues = set()
+    for layer in bands:
+        dates = [one for one in coordinates_of(layer) if is_a_date(one)]
+        is_named = any(is_of_issue(one) or "valid" in f"{one.name} {one.labels['long_name']}".lower() for one in dates)
+        if dates and not is_named and "GRIB_VALID_TIME" not in layer.metadata:
+            issues |= {(lead_s, date_of(dates[0], layer) - timedelta(seconds=lead_s)) for lead_s in leads_s(layer)}
+    leads = {lead_s for lead_s, _ in issues}
+    if leads - {0} and (len(leads) == 1 or len({issue for _, issue in issues}) > 1):
+        bands[0].refuse(
+            f"has a lead of {max(leads)} s, so its times may be those of issue; give them the standard_name "
+            "forecast_reference_time if they are, and the name valid_time if they say when it holds"
+        )
+
+
+def beginning_of(time: Coordinate, layer: Layer) -> datetime:
+    """A value that stands for a period holds from its beginning."""
+    is_point = re.search(r"time: *point", layer.metadata.get("cell_methods", "").lower())
+    ends = [] if is_point else bounds_of(layer, time)
+    return date_of(replace(time, value=min(ends)) if ends else time, layer)
+
+
 def time_of(layer: Layer) -> datetime | None:
     """All that the band says of it must agree."""
     coordinates = coordinates_of(layer)
     dates = [one for one in coordinates if is_a_date(one)]
-    times = {date_of(one, layer) for one in dates if not is_of_issue(one)}
+    times = {beginning_of(one, layer) for one in dates if not is_of_issue(one)} | layer.written_times
     if valid := layer.metadata.get("GRIB_VALID_TIME"):
-        times.add(EPOCH + timedelta(seconds=int(valid.split()[0])))
+        # A mean is dated by its period's end.
+        if (period_s := period_s_of(layer, GRIB_TEMPLATES.get(layer.metadata.get("GRIB_PDS_PDTN", "0")))) is None:
+            layer.refuse(f"has a mean in band {layer.band}, over a period that is not understood; name other rasters")
+        times.add(EPOCH + timedelta(seconds=int(valid.split()[0]) - period_s))
     if dates and not times:
         times = {date_of(one, layer) + timedelta(seconds=lead_s) for one in dates for lead_s in leads_s(layer)}
         if not times:

@@ -1,13 +1,14 @@
 """Finds the wind among the bands of a producer's own files, such as HRRR's, NDFD's and ERA5's."""
 
-import re
+import math
 from collections.abc import Callable
 
 import numpy as np
+from import_grib import components_follow_grid
 from import_labels import DIRECTION, GRIB_TEMPLATES, SPEED, SPEED_UNITS, U, V, Quantity
-from import_layers import Array, Grid, Layer, parse_crs
+from import_layers import Array, Grid, Layer, lon_lat_crs, parse_crs
 from import_messages import Options, refuse
-from import_sources import bytes_at, open_raster, rasters_in
+from import_sources import open_raster, rasters_in
 from import_terrain import arctan2_deg
 from import_weather_labels import (
     check_labels,
@@ -21,6 +22,7 @@ from import_weather_labels import (
     wind_height_named,
 )
 from import_weather_times import dates_of, in_order_of_time
+from osgeo import osr
 
 KEY = "weather.wind"
 
@@ -58,13 +60,14 @@ def find_wind(paths: list[str], options: Options) -> dict[Quantity, list[Layer]]
                 layer = Layer(KEY, name, dataset, band, False)
                 heights = set(map(wind_height_named, heights_m_of(layer).values())) or {""}
                 found.setdefault((quantity, heights.pop() if len(heights) == 1 else None), []).append(layer)
-    for height in (options.get("wind_height", "20ft"), "10m", ""):
+    for height in (options.get("wind_height", options.get("news.wind_height", "20ft")), "20ft", "10m", ""):
         for pair in ((U, V), (SPEED, DIRECTION)):
             first, second = found.get((pair[0], height)), found.get((pair[1], height)) or found.get((pair[1], ""))
             if first and second:
-                wind = dict(zip(pair, (in_order_of_time(without_means(bands)) for bands in (first, second))))
+                wind = dict(zip(pair, map(without_means, (first, second))))
                 for quantity, bands in wind.items():
                     check_labels(quantity, bands, options)
+                    bands[:] = in_order_of_time(bands)
                 require_all(wind, rasters)
                 return wind
     refuse(
@@ -81,23 +84,9 @@ def m_s_in_unit_of(layer: Layer) -> float:
     return SPEED_UNITS[key][1]
 
 
-def grib2_follows_its_grid(path: str) -> bool | None:
-    """By the flags in section 3 of its first message, which GDAL does not show.
-
-    None if it is no GRIB2, or a copy by GDAL, which clears the flag and leaves section 2 empty.
-    """
-    if not (start := re.search(b"GRIB...\x02", bytes_at(path, 0, 256), re.DOTALL)):
-        return None
-    at, flags_by_template = start.start() + 16, {1: 54, 20: 46, 30: 46}  # Rotated, polar and Lambert's grids.
-    unless_flagged: bool | None = False
-    for _ in range(3):
-        if len(section := bytes_at(path, at, 55)) == 55 and section[4] == 3:
-            flags = flags_by_template.get(int.from_bytes(section[12:14], "big"))
-            return bool(flags and section[flags] & 0x08) or unless_flagged
-        if section.startswith(b"\0\0\0\x05\x02"):
-            unless_flagged = None
-        at += int.from_bytes(section[:4], "big")
-    return False
+def has_rotated_pole(crs: osr.SpatialReference) -> bool:
+    """GDAL calls such a system geographic, though its north is its own."""
+    return bool(crs.IsGeographic()) and "DERIVINGCONVERSION" in crs.ExportToWkt(["FORMAT=WKT2"])
 
 
 def follows_its_grid(layer: Layer, is_component: bool, options: Options) -> bool:
@@ -106,7 +95,13 @@ def follows_its_grid(layer: Layer, is_component: bool, options: Options) -> bool
         if options["wind_north"] not in ("true", "grid"):
             refuse("weather.wind_north", 'must be "true" or "grid"')
         return options["wind_north"] == "grid"
-    if (flag := grib2_follows_its_grid(layer.path)) is not None:
+    if (flag := components_follow_grid(layer)) and not is_component:
+        layer.refuse(
+            "has directions on a grid whose components follow its rows and columns. GRIB's directions are from true "
+            'north all the same, but not every producer keeps to that; set wind_north = "true" or "grid" in the '
+            "weather's table"
+        )
+    if flag is not None:
         return flag
     code = layer.metadata.get("standard_name", "")
     # cfgrib calls the components eastward and northward on any grid.
@@ -114,7 +109,8 @@ def follows_its_grid(layer: Layer, is_component: bool, options: Options) -> bool
     is_doubtful = "GRIB_PDS_PDTN" in layer.metadata or (
         was_on_a_map and layer.metadata.get("GRIB_uvRelativeToGrid") != "0"
     )
-    is_geographic = parse_crs(layer.view.GetProjection(), KEY).IsGeographic()
+    crs = parse_crs(layer.view.GetProjection(), KEY)
+    is_geographic = crs.IsGeographic() and not has_rotated_pole(crs)
     if not is_component or (not is_doubtful and (is_geographic or code in ("eastward_wind", "northward_wind"))):
         return False
     if code not in ("x_wind", "y_wind"):
@@ -126,30 +122,39 @@ def follows_its_grid(layer: Layer, is_component: bool, options: Options) -> bool
     return True
 
 
+def north_deg_at(crs: osr.SpatialReference, x: float, y: float) -> float:
+    if crs.IsProjected():
+        return Grid(crs, x, y, 1, 0, 0).true_north_deg()
+    lon, lat, _ = osr.CoordinateTransformation(crs, lon_lat_crs()).TransformPoint(x, y)
+    (x, y, _), (north_x, north_y, _) = osr.CoordinateTransformation(lon_lat_crs(), crs).TransformPoints(
+        [(lon, lat), (lon, lat + 0.001)]
+    )
+    return round(math.degrees(math.atan2(math.remainder(north_x - x, 360) * math.cos(math.radians(y)), north_y - y)), 3)
+
+
 def true_north_deg(layer: Layer, zones: Grid) -> Array:
     """In each zone, clockwise from the top of the layer's own grid. It changes evenly across a landscape."""
     crs = parse_crs(layer.view.GetProjection(), KEY)
-    if not crs.IsProjected():
+    if not crs.IsProjected() and not has_rotated_pole(crs):
         layer.refuse("has winds that follow a grid which is no map's; give their directions from true north")
     own = Grid(crs, 0, 0, 1, 0, 0)
     corners = [
         (zones.west + x * zones.columns * zones.plot_m, zones.north - y * zones.rows * zones.plot_m)
         for x, y in [(0, 0), (1, 0), (0, 1)]
     ]
-    first, east, south = (Grid(crs, x, -y, 1, 0, 0).true_north_deg() for x, y in own.plots(corners, zones.crs))
+    first, east, south = (north_deg_at(crs, x, -y) for x, y in own.plots(corners, zones.crs))
     down, across = np.arange(zones.rows)[:, None] + 0.5, np.arange(zones.columns) + 0.5
     return np.asarray(first + (east - first) * across / zones.columns + (south - first) * down / zones.rows)
 
 
 def from_true_north(from_deg: Array, bands: list[Layer], is_component: bool, zones: Grid, options: Options) -> Array:
-    """Each file has its own north."""
-    turns = {
-        path: true_north_deg(layer, zones) if follows_its_grid(layer, is_component, options) else None
-        for path, layer in {layer.path: layer for layer in bands}.items()
-    }
+    """Each band has its own north."""
+    turns: dict[str, Array] = {}
     for band, layer in zip(from_deg, bands):
-        if (turn := turns[layer.path]) is not None:
-            band[:] = (band - turn) % 360
+        if follows_its_grid(layer, is_component, options):
+            if layer.path not in turns:
+                turns[layer.path] = true_north_deg(layer, zones)
+            band[:] = (band - turns[layer.path]) % 360
     return from_deg
 
 
@@ -163,5 +168,10 @@ def speeds_and_directions(
     )
     if DIRECTION in wind:
         return first, from_true_north(second, wind[DIRECTION], False, zones, options)
+    for u, v in zip(wind[U], wind[V]):
+        if follows_its_grid(u, True, options) != follows_its_grid(v, True, options):
+            v.refuse(
+                f"has another north in band {v.band} than the wind's other half; set wind_north, or name other files"
+            )
     from_deg = arctan2_deg(-first, -second) % 360
     return np.sqrt(first * first + second * second), from_true_north(from_deg, wind[U], True, zones, options)

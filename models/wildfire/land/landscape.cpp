@@ -5,94 +5,19 @@
 #include <set>
 
 #include "wildfire/geometry/vector.hpp"
+#include "wildfire/importer/importer.hpp"
 #include "wildfire/options.hpp"
+#include "wildfire/weather/forecast.hpp"
 
 namespace tickgrid::models::fire {
 namespace {
-
-/// An import is one text, so it begins by making its modules, each after those that it needs. Its last part says if
-/// GDAL is missing.
-constexpr const char* kImporter =
-    "import contextlib, sys, types\n"
-    "def add_module(name, text):\n"
-    "    with contextlib.suppress(ImportError):\n"
-    "        exec(text, vars(module := types.ModuleType(name)))\n"
-    "        sys.modules[name] = module\n"
-    "add_module('import_messages', r'''"
-#include "wildfire/importer/import_messages.py.inc"
-    "''')\n"
-    "add_module('import_bands', r'''"
-#include "wildfire/importer/import_bands.py.inc"
-    "''')\n"
-    "add_module('import_fuels', r'''"
-#include "wildfire/importer/import_fuels.py.inc"
-    "''')\n"
-    "add_module('import_kml', r'''"
-#include "wildfire/importer/import_kml.py.inc"
-    "''')\n"
-    "add_module('import_vectors', r'''"
-#include "wildfire/importer/import_vectors.py.inc"
-    "''')\n"
-    "add_module('import_ignitions', r'''"
-#include "wildfire/importer/import_ignitions.py.inc"
-    "''')\n"
-    "add_module('import_barriers', r'''"
-#include "wildfire/importer/import_barriers.py.inc"
-    "''')\n"
-    "add_module('import_places', r'''"
-#include "wildfire/importer/import_places.py.inc"
-    "''')\n"
-    "add_module('import_margins', r'''"
-#include "wildfire/importer/import_margins.py.inc"
-    "''')\n"
-    "add_module('import_values', r'''"
-#include "wildfire/importer/import_values.py.inc"
-    "''')\n"
-    "add_module('import_netcdf', r'''"
-#include "wildfire/importer/import_netcdf.py.inc"
-    "''')\n"
-    "add_module('import_sources', r'''"
-#include "wildfire/importer/import_sources.py.inc"
-    "''')\n"
-    "add_module('import_layers', r'''"
-#include "wildfire/importer/import_layers.py.inc"
-    "''')\n"
-    "add_module('import_terrain', r'''"
-#include "wildfire/importer/import_terrain.py.inc"
-    "''')\n"
-    "add_module('import_canopy', r'''"
-#include "wildfire/importer/import_canopy.py.inc"
-    "''')\n"
-    "add_module('import_coordinates', r'''"
-#include "wildfire/importer/import_coordinates.py.inc"
-    "''')\n"
-    "add_module('import_weather_times', r'''"
-#include "wildfire/importer/import_weather_times.py.inc"
-    "''')\n"
-    "add_module('import_labels', r'''"
-#include "wildfire/importer/import_labels.py.inc"
-    "''')\n"
-    "add_module('import_weather_labels', r'''"
-#include "wildfire/importer/import_weather_labels.py.inc"
-    "''')\n"
-    "add_module('import_winds', r'''"
-#include "wildfire/importer/import_winds.py.inc"
-    "''')\n"
-    "add_module('import_weather', r'''"
-#include "wildfire/importer/import_weather.py.inc"
-    "''')\n"
-    "add_module('import_news', r'''"
-#include "wildfire/importer/import_news.py.inc"
-    "''')\n"
-#include "wildfire/importer/import_landscape.py.inc"
-    ;
 
 constexpr std::size_t kMostGeneratedPages = 128;
 constexpr std::int64_t kMostOverviewPixels = 1024;
 
 Import plan_import(const Settings& wildfire) {
   const Settings landscape = wildfire["landscape"];
-  Import import{.program = kImporter};
+  Import import{.program = importer()};
   const auto add_file = [&](const std::string& key, const Settings& path) {
     import.arguments.push_back(key + "=" + path.text());
   };
@@ -228,8 +153,6 @@ Georeference made_up_place(std::int64_t plots) {
 
 }  // namespace
 
-std::string_view importer() { return kImporter; }
-
 std::vector<std::string> arguments_for_weather(const Settings& weather) {
   std::vector<std::string> arguments;
   if (!weather.is_table()) return arguments;
@@ -238,9 +161,10 @@ std::vector<std::string> arguments_for_weather(const Settings& weather) {
        {"wind_m_s", "wind_km_h", "wind_mph", "wind_knots", "wind_from_deg", "m1_pct", "m10_pct", "m100_pct"}) {
     const auto value = weather.find(key);
     if (!value) continue;
-    has_rasters |= value->is_text();
-    arguments.push_back(value->is_text() ? "weather." + key + "=" + value->text()
-                                         : "weather_everywhere." + key + "=" + std::to_string(value->number(0, 400)));
+    const bool is_raster = value->is_text() && !number_named(key, value->text());
+    has_rasters |= is_raster;
+    arguments.push_back(is_raster ? "weather." + key + "=" + value->text()
+                                  : "weather_everywhere." + key + "=" + std::to_string(steady_number(weather, key)));
   }
   if (const auto wind = weather.find("wind")) {
     has_rasters = true;

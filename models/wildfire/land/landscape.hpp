@@ -127,9 +127,7 @@ struct Site {
   std::optional<Settings> places_file = {};  ///< what that file says of itself
 };
 
-/// The program that reads rasters and vector files.
-std::string_view importer();
-/// Its arguments for the wind and the dead fuels' moistures, if any of them is a raster.
+/// The importer's arguments for the wind and the dead fuels' moistures, if any of them is a raster.
 std::vector<std::string> arguments_for_weather(const Settings& weather);
 
 /// Runs the import only if the scenario names rasters or vector files.

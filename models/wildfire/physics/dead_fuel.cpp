@@ -38,20 +38,25 @@ double first_pct(std::span<const Air> readings, Size size) {
 
 }  // namespace
 
-std::vector<std::array<double, 3>> dead_moistures_pct(std::span<const Air> readings) {
-  std::vector<std::array<double, 3>> moistures(readings.size());
+double to_tenths(double moisture_pct) { return std::max(1.0, std::round(moisture_pct * 10) / 10); }
+
+std::vector<DeadFuel> dead_moistures_pct(std::span<const Air> readings, const std::optional<EarlierFuel>& earlier) {
+  std::vector<DeadFuel> moistures(readings.size());
+  // The first reading tells of no longer a time than the next does.
+  const double step_s = readings.size() > 1 ? readings[1].time_s - readings[0].time_s : 3600;
+  const double first_s = earlier ? std::min(readings[0].time_s - earlier->time_s, step_s) : 0;
   for (std::size_t kind = 0; kind < kSizes.size(); ++kind) {
     const Size size = kSizes[kind];
-    double pct = first_pct(readings, size);
+    double pct = earlier ? earlier->moisture_pct[kind] : first_pct(readings, size);
     const auto near = [&](double goal_pct, double hours) {
       pct = goal_pct + (pct - goal_pct) * maths::exp(-hours / size.lag_h);
     };
     for (std::size_t n = 0; n < readings.size(); ++n) {
-      const double hours = n > 0 ? (readings[n].time_s - readings[n - 1].time_s) / 3600 : 0;
+      const double hours = (n > 0 ? readings[n].time_s - readings[n - 1].time_s : first_s) / 3600;
       const double wet_hours = std::min(hours, readings[n].rain_mm / kUsualRain_mm_h);
       near(size.over_equilibrium * equilibrium_pct(readings[n]), hours - wet_hours);
       near(size.in_rain_pct, wet_hours);
-      moistures[n][kind] = std::max(1.0, std::round(pct * 10) / 10);
+      moistures[n][kind] = pct;
     }
   }
   return moistures;

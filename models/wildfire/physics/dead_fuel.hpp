@@ -4,6 +4,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -16,7 +17,19 @@ struct Air {
   double rain_mm = 0;  ///< since the reading before
 };
 
-/// Of 1-, 10- and 100-hour fuel at each reading, to a tenth of a percent. The readings are in order, and not none.
-std::vector<std::array<double, 3>> dead_moistures_pct(std::span<const Air> readings);
+/// Of 1-, 10- and 100-hour fuel.
+using DeadFuel = std::array<double, 3>;
+
+/// As the fuel was at some time.
+struct EarlierFuel {
+  double time_s = 0;
+  DeadFuel moisture_pct = {};
+};
+
+/// At each reading. They are in order, and not none. `earlier` is no later than the first.
+std::vector<DeadFuel> dead_moistures_pct(std::span<const Air> readings, const std::optional<EarlierFuel>& earlier = {});
+
+/// What the fire is given of one of those.
+double to_tenths(double moisture_pct);
 
 }  // namespace tickgrid::models::fire

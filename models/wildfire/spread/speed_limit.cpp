@@ -1,6 +1,7 @@
 #include "wildfire/spread/speed_limit.hpp"
 
 #include <algorithm>
+#include <set>
 #include <sstream>
 
 #include "wildfire/physics/behaviour.hpp"
@@ -49,6 +50,7 @@ SpeedLimit::SpeedLimit(const Setup& setup, const Options& options, const Landsca
       factors_(weather.factors(weather.at(0))),
       has_one_tile_(double(std::max(landscape.place().width, landscape.place().height)) * landscape.place().cell_m <=
                     kTileSide * options.cell_m),
+      ticks_(setup.ticks),
       strongest_live_wind_m_s_(weather.strongest_wind_m_s()) {
   std::erase_if(grounds_, [](Ground ground) { return !is_burnable(ground.fuel); });
   if (has_one_tile_) {
@@ -63,9 +65,7 @@ SpeedLimit::SpeedLimit(const Setup& setup, const Options& options, const Landsca
   if (longest_tick_ms(worst.speed_m_s) < options.tick_ms) refuse_tick(setup.settings["tick_s"], worst);
   check_time_for_embers(setup.settings["tick_s"], weather);
 
-  // A live wind blows on if the run is given more ticks.
-  for (const auto& [moisture_pct, wind_m_s] : strongest_winds(weather, latest_end_ms(weather, setup.ticks)))
-    lower_live_wind_for(moisture_pct);
+  renew_live_wind(weather, 0);
 
   double most_m_s = fastest(kVeryDry_pct, weather.strongest_wind_m_s()).speed_m_s;
   for (const auto& [moisture_pct, wind_m_s] : strongest_winds(weather, kNeverMs))
@@ -86,9 +86,20 @@ void SpeedLimit::check_time_for_embers(const Settings& tick_s, const Weather& we
   }
 }
 
-void SpeedLimit::lower_live_wind_for(const ByClass& moisture_pct) {
+void SpeedLimit::renew_live_wind(const Weather& weather, Milliseconds now_ms) {
   double& live_m_s = strongest_live_wind_m_s_;
-  while (live_m_s > 0 && !can_follow(moisture_pct, live_m_s)) live_m_s = (std::ceil(live_m_s * 10 - 0.5) - 1) / 10;
+  live_m_s = may_have_wind_ ? weather.strongest_wind_m_s() : 0;
+  // A live wind blows on if the run is given more ticks.
+  const Milliseconds end_ms = std::max(latest_end_ms(weather, ticks_), now_ms + 1);
+  const std::vector<Period>& forecast = weather.forecast();
+  std::set<std::pair<ByClass, std::uint32_t>> tried;
+  for (auto period = std::prev(std::ranges::upper_bound(forecast, now_ms, {}, &Period::start_ms));
+       period != forecast.end() && period->start_ms < end_ms; ++period) {
+    const ByClass moisture_pct = weather.extremes(*period).moisture_pct;
+    if (!tried.emplace(moisture_pct, period->controls).second) continue;
+    while (live_m_s > 0 && !can_follow(moisture_pct, live_m_s, &weather.factors(*period)))
+      live_m_s = (std::ceil(live_m_s * 10 - 0.5) - 1) / 10;
+  }
 }
 
 bool SpeedLimit::can_follow(const ByClass& moisture_pct, double wind_m_s, const SpreadFactors* factors) const {
@@ -102,7 +113,7 @@ void SpeedLimit::admit_factors(const Weather& weather, Milliseconds from_ms, con
   admit_news(weather.worst_from(from_ms), weather.strongest_live_wind_m_s(from_ms), input);
 }
 
-void SpeedLimit::admit_news(const std::map<Milliseconds, Reading>& news, double live_m_s, const Settings& text) {
+void SpeedLimit::admit_news(const std::map<Milliseconds, Reading>& news, double live_m_s, const Settings& text) const {
   for (const auto& [start_ms, reading] : news) {
     const double wind_m_s = std::max(reading.wind.speed_m_s, live_m_s);
     if (can_follow(reading.moisture_pct, wind_m_s) && (wind_m_s == 0 || may_have_wind_)) continue;
@@ -113,7 +124,6 @@ void SpeedLimit::admit_news(const std::map<Milliseconds, Reading>& news, double 
          << "start a run with a shorter tick_s";
     text.refuse_if_new(mend.str());
   }
-  for (const auto& [start_ms, reading] : news) lower_live_wind_for(reading.moisture_pct);
 }
 
 void SpeedLimit::check_variation(const Weather& weather, Milliseconds end_ms) const {

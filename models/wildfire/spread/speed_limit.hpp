@@ -23,11 +23,13 @@ class SpeedLimit {
   /// Refuses a live wind that is too strong for the tick.
   void check_live_wind(const Settings& speed_m_s, const Weather& weather) const;
   /// Likewise for a new forecast, under which a live wind of up to `live_m_s` blows on.
-  void admit_news(const std::map<Milliseconds, Reading>& news, double live_m_s, const Settings& text);
+  void admit_news(const std::map<Milliseconds, Reading>& news, double live_m_s, const Settings& text) const;
   /// Likewise for the spread factors that hold from then on.
   void admit_factors(const Weather& weather, Milliseconds from_ms, const Settings& input);
   /// Likewise for all that holds from when the variation begins, whichever inputs it came from.
   void check_variation(const Weather& weather, Milliseconds end_ms) const;
+  /// Finds the strongest live wind that the forecast and the controls allow from then on, once either has changed.
+  void renew_live_wind(const Weather& weather, Milliseconds now_ms);
 
   /// How long the top speed takes for a step to any of a cell's eight neighbours.
   Milliseconds step_ms(const Weather& weather, const Period& period);
@@ -50,7 +52,6 @@ class SpeedLimit {
   Milliseconds step_ms(double fire_m_s) const;
   Milliseconds longest_tick_ms(double fire_m_s) const;
   void check_time_for_embers(const Settings& tick_s, const Weather& weather);
-  void lower_live_wind_for(const ByClass& moisture_pct);
   bool can_follow(const ByClass& moisture_pct, double wind_m_s, const SpreadFactors* factors = nullptr) const;
   Milliseconds latest_end_ms(const Weather& weather, Tick ticks) const;
   void refuse_tick(const Settings& tick_s, Fastest fire) const;
@@ -59,6 +60,7 @@ class SpeedLimit {
   std::vector<Ground> grounds_;
   SpreadFactors factors_;  ///< the latest
   bool has_one_tile_;      ///< which no fire can outrun
+  Tick ticks_;
   bool may_have_wind_ = true;
   double strongest_live_wind_m_s_;
   std::uint32_t most_steps_in_tick_ = Halo::kWidth;

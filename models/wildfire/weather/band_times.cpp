@@ -28,6 +28,8 @@ double seconds_until_first(const Settings& table, const Settings& first_time, Ca
   const Moment first = calendar.read(first_time);
   const Moment start = calendar.start_by_default(first);
   if (const auto mend = calendar.doubt_about_zone(first)) table.refuse("the time of its first band " + *mend);
+  if (const auto mend = calendar.has_begun() ? calendar.doubt_about_clock_since_start(first) : std::nullopt)
+    table.refuse_if_new("the time of its first band " + *mend);
   return double((first.time - start.time).count());
 }
 
@@ -43,11 +45,11 @@ double end_of_lone_bands_s(const Settings& table, const Settings& first_band, do
     if (const auto mend = calendar.doubt_about_zone(moment))
       table.refuse_if_new("the time of its " + key + " " + *mend);
     if (time_s > from_s + lasts_s) {
-      table.refuse_if_new(
-          "its " + key + " is of " + moment.text() +
-          (from_s > 0 ? ", long after its first band; "
-                      : ", but the run starts at " + calendar.start()->text() + "; correct wildfire.start, or ") +
-          "name another raster");
+      table.refuse_if_new("its " + key + " is of " + moment.text() +
+                          (from_s > 0 ? ", long after its first band; "
+                                      : ", but the run starts at " + calendar.start()->text() +
+                                            (calendar.has_begun() ? "; " : "; correct wildfire.start, or ")) +
+                          "name another raster");
     }
     end_s = std::min(end_s, time_s + lasts_s);
   }
@@ -87,6 +89,16 @@ std::vector<double> times_of_new_bands_s(const Settings& input, const std::vecto
   }
   for (double& time_s : times_s) time_s += first_s;
   return times_s;
+}
+
+double first_needed_s(const Settings& input, const Calendar& calendar) {
+  const auto from = input.find("from");
+  if (!from) return number_or(input, "from_s", 0, 0, 1e9);
+  if (!calendar.start()) from->refuse("the run has no date; give from_s, the seconds since its start");
+  const Moment moment = calendar.read(*from);
+  if (const auto doubt = calendar.doubt_about_zone(moment)) from->refuse(*doubt);
+  if (const auto doubt = calendar.doubt_about_clock_since_start(moment)) from->refuse_if_new(*doubt);
+  return std::max(0.0, double((moment.time - calendar.start()->time).count()));
 }
 
 std::vector<Milliseconds> ends_of_bands_ms(const Settings& table, const std::vector<Settings>& bands,

@@ -91,17 +91,41 @@ std::vector<ClockChange> clock_changes_near(int year, double longitude_deg) {
 
 std::string Moment::text() const { return date::format(has_zone ? "%FT%TZ" : "%FT%T", time); }
 
+void Calendar::read_zone_in(const Settings& table) {
+  const auto zone = table.find("time_zone");
+  if (!zone) return;
+  usual_offset_ = read_zone(capitals(zone->text()));
+  is_utc_ = capitals(zone->text()) == "UTC" || capitals(zone->text()) == "Z";
+  if (!usual_offset_ || std::chrono::abs(*usual_offset_) > hours(14))
+    zone->refuse(R"(must be "UTC", or an offset from it such as "-07:00")");
+}
+
 Calendar::Calendar(const Settings& wildfire) {
-  if (const auto zone = wildfire.find("time_zone")) {
-    usual_offset_ = read_zone(capitals(zone->text()));
-    is_utc_ = capitals(zone->text()) == "UTC" || capitals(zone->text()) == "Z";
-    if (!usual_offset_ || std::chrono::abs(*usual_offset_) > hours(14))
-      zone->refuse(R"(must be "UTC", or an offset from it such as "-07:00")");
-  }
+  read_zone_in(wildfire);
   if (const auto start = wildfire.find("start")) {
     const Moment moment = start_.emplace(read(*start));
     if (const auto doubt = doubt_about_zone(moment)) start->refuse_if_new(*doubt);
   }
+}
+
+Calendar Calendar::after_start() const {
+  Calendar later = *this;
+  later.has_begun_ = true;
+  return later;
+}
+
+Calendar Calendar::for_news(const Settings& table, double now_s) const {
+  Calendar own = after_start();
+  own.now_ = seconds(std::int64_t(now_s));
+  own.has_own_zone_ = table.find("time_zone").has_value();
+  own.read_zone_in(table);
+  return own;
+}
+
+/// The two readings of a date are at least 27 days apart.
+bool Calendar::is_current(Moment moment) const {
+  return start_ &&
+         std::chrono::abs(moment.time - start_->time - now_.value_or(seconds(0))) <= std::chrono::days(now_ ? 11 : 7);
 }
 
 std::optional<Moment> Calendar::read(const std::string& text, DateOrder order) const {
@@ -132,9 +156,8 @@ Moment Calendar::read(const Settings& value) const {
   const auto day_first = read(value.text(), DateOrder::day_first);
   const auto month_first = read(value.text(), DateOrder::month_first);
   if (day_first && month_first && day_first != month_first) {
-    // The two are at least 27 days apart.
     for (const Moment moment : {*day_first, *month_first}) {
-      if (start_ && std::chrono::abs(moment.time - start_->time) <= std::chrono::days(7)) return moment;
+      if (is_current(moment)) return moment;
     }
     value.refuse(kTwoOrders);
   }
@@ -165,9 +188,22 @@ std::optional<std::string> Calendar::doubt_about_daylight_saving(Moment earlier,
                                                                 : clock_changes_near(int(year), *longitude_deg_)) {
     if (earlier.time >= later.time || earlier.time + later.offset >= to || later.on_clock() <= from) continue;
     return "may be an hour off, as daylight saving begins or ends on " + date::format("%F", to) +
-           "; write the offset in each time, as in 2024-08-01T14:00-07:00";
+           (has_begun_ && start_ && !start_->has_zone
+                ? "; give seconds or hours since the run's start in place of dates, as its clock has no zone"
+                : "; write the offset in each time, as in 2024-08-01T14:00-07:00");
   }
   return std::nullopt;
+}
+
+std::optional<std::string> Calendar::doubt_about_clock_since_start(Moment moment) const {
+  if (!start_ || has_own_zone_) return std::nullopt;
+  const auto doubt = doubt_about_daylight_saving(*start_, moment);
+  return doubt && start_->has_zone ? *doubt + ", or " + advice_about_zone() + " the offset of its times" : doubt;
+}
+
+std::string Calendar::advice_about_zone() const {
+  return now_ ? "set time_zone, beside the file in a .toml or beside the input's text, to"
+              : "set wildfire.time_zone to";
 }
 
 bool Calendar::may_be_period(Moment moment) const {
@@ -178,9 +214,14 @@ std::optional<std::string> Calendar::doubt_about_zone(Moment moment) const {
   if (!is_a_real_zone(moment.offset))
     return "has a zone that no place has; correct it, or if it is a period, such as 14:00-14:20, write when it begins";
   if (!start_ || moment.has_zone == start_->has_zone) return std::nullopt;
-  return std::string(moment.has_zone ? "has a time zone, but the run's start has none"
-                                     : "has no time zone, but the run's start has one") +
-         R"(; set wildfire.time_zone to the zone of the times that have none, such as "-07:00" or "UTC")";
+  const std::string cause = moment.has_zone ? "has a time zone, but the run's start has none; "
+                                            : "has no time zone, but the run's start has one; ";
+  if (has_begun_ && moment.has_zone) {
+    return cause + "write it on the start's clock with no zone, or count from the start with " +
+           (now_ ? "hours_since_start, first_band_s or from_s" : "time_s");
+  }
+  if (has_begun_ && !now_) return cause + "write the zone after it, as in 14:00-07:00";
+  return cause + advice_about_zone() + R"( the zone of the times that have none, such as "-07:00" or "UTC")";
 }
 
 }  // namespace tickgrid::models::fire

@@ -29,7 +29,9 @@ SpreadFactors read_factors(const Settings& table, const Fuels& fuels) {
 std::int64_t ms_until(const Settings& time, const Calendar& calendar) {
   const std::optional<Moment> moment = calendar.read("2000-01-01 " + time.text(), DateOrder::day_first);
   if (!moment || calendar.may_be_period(*moment)) time.refuse(R"(must be one time of day, such as "08:00")");
-  if (!calendar.start()) time.refuse("the run has no time of day; set wildfire.start");
+  if (!calendar.start())
+    time.refuse(calendar.has_begun() ? "the run has no time of day, as its scenario has no start; remove this"
+                                     : "the run has no time of day; set wildfire.start");
   if (const auto doubt = calendar.doubt_about_zone(*moment)) time.refuse(*doubt);
   return std::chrono::milliseconds(moment->time - calendar.start()->time).count();
 }

@@ -1,11 +1,13 @@
 #include "wildfire/weather/forecast.hpp"
 
 #include <algorithm>
+#include <boost/algorithm/string.hpp>
 #include <cmath>
 #include <numbers>
 #include <set>
 #include <sstream>
 
+#include "wildfire/weather/band_times.hpp"
 #include "wildfire/weather/forecast_times.hpp"
 #include "wildfire/weather/station.hpp"
 #include "wildfire/weather/table_signs.hpp"
@@ -78,13 +80,10 @@ Reading read_reading(const Source& source, std::string_view speed_key, double ex
 /// A direction may be a point of the compass, and a calm needs none.
 double number_in(const Csv& csv, std::size_t row, std::string_view key, std::string_view speed_key) {
   const std::string word = plain_name(csv.text(row, key));
-  if (key == speed_key && word == "calm") return 0;
-  if (key == kDirectionKey) {
-    if (const auto* point = std::ranges::find(kCompass, word); point != kCompass.end())
-      return 22.5 * double(point - kCompass.begin());
-    if (word.find_first_of("0123456789") == std::string::npos && number_in(csv, row, speed_key, speed_key) == 0)
-      return 0;
-  }
+  if (const auto named = number_named(key, word)) return *named;
+  if (key == kDirectionKey && word.find_first_of("0123456789") == std::string::npos &&
+      number_in(csv, row, speed_key, speed_key) == 0)
+    return 0;
   return csv.number(row, key, unit_of(key));
 }
 
@@ -128,12 +127,6 @@ void check_points_of_compass(const Csv& csv, const Doubt& doubt) {
   }
 }
 
-bool may_be_radians(const std::vector<double>& directions) {
-  return std::ranges::max(directions) <= 2 * std::numbers::pi + 0.02 &&
-         std::ranges::any_of(directions, [](double one) { return 2 * one != std::floor(2 * one); });
-}
-constexpr const char* kRadians = "seems to be in radians; write degrees, and round them if they are so already";
-
 /// As Canada's stations give them. A wind may stay north-east, but it is then seldom given to the degree.
 bool may_be_tens(const Csv& csv, const std::vector<double>& directions) {
   std::set<double> odd;
@@ -152,15 +145,23 @@ struct File {
   double expected_m_s = 0;
   ReadingRules rules;
   bool is_news = false;
+  FuelHistory earlier = {};
 };
 
-/// Those that have no column: for each row, by key.
-using OtherMoistures = std::map<std::string_view, std::vector<double>>;
+/// Those that have no column.
+struct OtherMoistures {
+  /// For each row, by key.
+  std::map<std::string_view, std::vector<double>> pct;
+  /// The same before rounding, for those that were worked out from the air.
+  std::map<std::string_view, std::vector<double>> exact_pct;
+};
 
 OtherMoistures other_moistures(const File& file, const Csv& csv, const Times& times, const Doubt& doubt) {
   std::optional<double> reset_s;
   if (const auto hour = file.beside ? file.beside->find("rain_reset_hour") : std::nullopt) {
-    if (!times.midnight_s) throw UserError("has no dates, so rain_reset_hour tells nothing; set wildfire.start");
+    if (!times.midnight_s)
+      throw UserError(sentence("has no dates, so rain_reset_hour tells nothing; ",
+                               file.is_news ? "give the rain since the line before" : "set wildfire.start"));
     reset_s = *times.midnight_s + 3600 * hour->number(0, 24);
   }
   OtherMoistures others;
@@ -171,10 +172,13 @@ OtherMoistures other_moistures(const File& file, const Csv& csv, const Times& ti
       throw UserError(sentence("has a column ", key, ", which is given beside it too; remove one"));
     if (csv.has(key)) continue;
     if (given) {
-      others[key].assign(csv.rows(), given->number(0, 400));
+      others.pct[key].assign(csv.rows(), given->number(0, 400));
     } else if (const auto air = kind <= kDead100h ? read_air(csv, times.rows_s, reset_s, doubt) : std::vector<Air>();
                !air.empty()) {
-      for (const auto& dead_pct : dead_moistures_pct(air)) others[key].push_back(dead_pct[kind]);
+      for (const DeadFuel& dead_pct : dead_moistures_pct(air, file.earlier.latest_by(times.rows_s.front()))) {
+        others.pct[key].push_back(to_tenths(dead_pct[kind]));
+        others.exact_pct[key].push_back(dead_pct[kind]);
+      }
     } else {
       const char* const example = file.is_news ? R"("mherb_pct": 60)" : "weather = { file = ..., mherb_pct = 60, ... }";
       throw UserError(sentence("there is no column ", key, "; add it",
@@ -185,7 +189,7 @@ OtherMoistures other_moistures(const File& file, const Csv& csv, const Times& ti
   return others;
 }
 
-std::map<Milliseconds, Reading> read_file(const File& file, Calendar& calendar, const Doubt& doubt) {
+Readings read_file(const File& file, Calendar& calendar, const Doubt& doubt) {
   const std::string& text = file.text;
   if (text.empty()) throw UserError("is empty; save it again");
   // Such a line would pass for a comment.
@@ -196,7 +200,7 @@ std::map<Milliseconds, Reading> read_file(const File& file, Calendar& calendar, 
   Csv csv(text, keys_with(kSpeedKeys));
   std::string usual_height;
   if (!csv.has(kMoistureKeys[kDead1h]) || !csv.has(kDirectionKey))
-    std::tie(csv, usual_height) = read_station(text, !file.rules.wind_height.empty());
+    std::tie(csv, usual_height) = read_station(text, file.rules);
   const bool has_tens = !csv.has(kDirectionKey) && csv.has(kTensKey);
   if (has_tens) csv.rename(std::string(kTensKey), kDirectionKey);
   const std::string_view speed_key = find_speed_key(csv);
@@ -210,12 +214,12 @@ std::map<Milliseconds, Reading> read_file(const File& file, Calendar& calendar, 
   const double to_height = factor_for_height(csv, usual_height, file.rules, doubt);
   const Times times = read_times(csv, calendar, doubt, file.is_news);
   const OtherMoistures others = other_moistures(file, csv, times, doubt);
-  std::map<Milliseconds, Reading> readings;
+  Readings readings;
   std::vector<double> directions;
   for (std::size_t row = 0; row < csv.rows(); ++row) {
     const auto number = [&](std::string_view key) {
       if (has_tens && key == kDirectionKey) return 10 * number_in(csv, row, key, speed_key);
-      return others.contains(key) ? others.at(key)[row] : number_in(csv, row, key, speed_key);
+      return others.pct.contains(key) ? others.pct.at(key)[row] : number_in(csv, row, key, speed_key);
     };
     const Source line{number, [&](std::string_view key, const std::string& mend) { csv.refuse(row, key, mend); },
                       [&](std::string_view key, const std::string& mend) { doubt(csv.place(row, key) + " " + mend); }};
@@ -223,7 +227,13 @@ std::map<Milliseconds, Reading> read_file(const File& file, Calendar& calendar, 
     reading.wind.speed_m_s *= to_height;
     reading.runs_out_ms = clamped_ms(std::min(times.end_s, times.rows_s[row] + times.longest_s));
     directions.push_back(reading.wind.from_deg);
-    if (const Milliseconds start_ms = clamped_ms(times.rows_s[row]); start_ms < kNeverMs) readings[start_ms] = reading;
+    if (const Milliseconds start_ms = clamped_ms(times.rows_s[row]); start_ms < kNeverMs)
+      readings.lines[start_ms] = reading;
+    EarlierFuel& fuel = readings.fuel.emplace_back(EarlierFuel{times.rows_s[row]});
+    for (const FuelClass dead : {kDead1h, kDead10h, kDead100h}) {
+      const auto exact = others.exact_pct.find(kMoistureKeys[dead]);
+      fuel.moisture_pct[dead] = exact != others.exact_pct.end() ? exact->second[row] : reading.moisture_pct[dead];
+    }
   }
   if (may_be_radians(directions)) doubt(sentence(kDirectionKey, " ", kRadians));
   if (!has_tens && may_be_tens(csv, directions)) {
@@ -233,37 +243,115 @@ std::map<Milliseconds, Reading> read_file(const File& file, Calendar& calendar, 
   return readings;
 }
 
-/// A refusal is of `setting`, and begins with `name`.
-std::map<Milliseconds, Reading> read_or_refuse(const File& file, Calendar& calendar, const Settings& setting,
-                                               const std::string& name) {
-  // A doubt comes before an error, of which it may be the cause.
-  std::optional<std::string> doubt;
-  std::optional<std::string> fault;
-  std::map<Milliseconds, Reading> readings;
-  try {
-    readings = read_file(file, calendar, [&](const std::string& mend) { doubt = doubt.value_or(mend); });
-  } catch (const UserError& error) {
-    fault = error.what();
+/// A doubt comes before a fault, of which it may be the cause.
+struct Attempt {
+  Readings readings = {};
+  std::optional<std::string> doubt = {};
+  std::optional<std::string> fault = {};
+
+  /// A refusal is of `setting`, and begins with `name`.
+  Readings or_refuse(const Settings& setting, const std::string& name) && {
+    if (doubt) setting.refuse_if_new(name + *doubt);
+    if (fault) setting.refuse(name + *fault);
+    return std::move(readings);
   }
-  if (doubt) setting.refuse_if_new(name + *doubt);
-  if (fault) setting.refuse(name + *fault);
-  return readings;
+};
+
+Attempt try_to_read(const File& file, Calendar& calendar) {
+  Attempt attempt;
+  try {
+    attempt.readings =
+        read_file(file, calendar, [&](const std::string& mend) { attempt.doubt = attempt.doubt.value_or(mend); });
+  } catch (const UserError& error) {
+    attempt.fault = error.what();
+  }
+  return attempt;
+}
+
+Attempt try_news(const File& file, Calendar calendar) {
+  const bool has_dates = calendar.start().has_value();
+  Attempt attempt = try_to_read(file, calendar);
+  if (!attempt.fault && !has_dates && calendar.start())
+    attempt.fault = "has dates, but the run has none; give hours_since_start";
+  return attempt;
+}
+
+/// Before edition 2, a table had the height and the order of dates of the scenario's, and began with fuel of its own.
+/// So have those in the log of such a run. A new one must say `edition`, unless that makes no difference.
+Readings as_before_edition_2(const Settings& input, const RunSoFar& run, const Attempt& today) {
+  const Settings text = input["text"];
+  if (const auto cause = today.doubt ? today.doubt : today.fault) text.refuse_if_new(*cause);
+  Attempt former = try_news({text.text(), input, kHurricane_m_s, run.rules, true}, run.calendar);
+  if (former.fault || former.readings.lines != today.readings.lines) {
+    text.refuse_if_new(
+        R"(an earlier release began this run, and read the moistures, wind height or dates of such a table otherwise; )"
+        R"(add "edition": 2 beside the text, as `tickgrid weather` does)");
+  }
+  former.doubt.reset();
+  return std::move(former).or_refuse(text, "");
+}
+
+/// The line that is under way then begins then.
+void drop_lines_before(double from_s, Readings& readings) {
+  auto& lines = readings.lines;
+  const Milliseconds from_ms = clamped_ms(from_s);
+  if (const auto later = lines.upper_bound(from_ms); later != lines.begin()) {
+    const Reading under_way = std::prev(later)->second;
+    lines.erase(lines.begin(), later);
+    lines[from_ms] = under_way;
+  }
+  drop_before(from_s, readings.fuel);
 }
 
 Source source_of(const Settings& table) {
-  return {[table](std::string_view key) { return table[key].number(0, 400); },
+  return {[table](std::string_view key) { return steady_number(table, key); },
           [table](std::string_view key, const std::string& mend) { table[key].refuse(mend); },
           [table](std::string_view key, const std::string& mend) { table[key].refuse_if_new(mend); }};
 }
 
-Reading read_table(const Settings& table, double expected_m_s) {
-  const Source source = source_of(table);
+Reading read_table(const Settings& table, const Source& source, double expected_m_s) {
   const Reading reading = read_reading(source, speed_key_of(table), expected_m_s);
   if (may_be_radians({reading.wind.from_deg})) source.doubt(kDirectionKey, kRadians);
   return reading;
 }
 
 }  // namespace
+
+std::optional<double> number_named(std::string_view key, const std::string& word) {
+  const std::string small = boost::to_lower_copy(word, std::locale::classic());
+  if (small == "calm" && std::ranges::count(kSpeedKeys, key) > 0) return 0;
+  const auto* const point = std::ranges::find(kCompass, small);
+  if (key != kDirectionKey || point == kCompass.end()) return std::nullopt;
+  return 22.5 * double(point - kCompass.begin());
+}
+
+double steady_number(const Settings& table, std::string_view key) {
+  const Settings value = table[key];
+  const auto named = value.is_text() ? number_named(key, value.text()) : std::nullopt;
+  return named ? *named : value.number(0, 400);
+}
+
+bool may_be_radians(const std::vector<double>& directions) {
+  return std::ranges::max(directions) <= 2 * std::numbers::pi + 0.02 &&
+         std::ranges::any_of(directions, [](double one) { return 2 * one != std::floor(2 * one); });
+}
+
+double factor_between(const std::string& given_height, const std::string& runs_height) {
+  constexpr double kFrom20FtTo10M = 1.15;  // As in options.cpp.
+  if (given_height == runs_height) return 1;
+  if (given_height != "midflame" && runs_height != "midflame")
+    return runs_height == "10m" ? kFrom20FtTo10M : 1 / kFrom20FtTo10M;
+  throw UserError(sentence("the height of its winds is ", given_height, ", but the run's is ", runs_height,
+                           ", and the two differ with the fuel; give winds at the run's height"));
+}
+
+std::string own_wind_height(const Settings& table) {
+  const auto height = table.find("wind_height");
+  if (!height) return "";
+  if (std::ranges::count(std::array{"20ft"sv, "10m"sv, "midflame"sv}, height->text()) == 0)
+    height->refuse(R"(must be "20ft", "10m" or "midflame")");
+  return height->text();
+}
 
 double m_s_in_one(std::string_view speed_key) {
   if (speed_key == "wind_knots") return 1852.0 / 3600;
@@ -285,7 +373,7 @@ std::string exceeds_strongest(double wind_m_s, double strongest_m_s) {
                   "; check its unit, or start a run with a higher strongest_wind_m_s");
 }
 
-ReadingRules::ReadingRules(const Setup& setup) {
+ReadingRules::ReadingRules(const Setup& setup) : edition(setup.edition) {
   if (const auto height = setup.settings.find("wind_height")) wind_height = height->text();
   if (const auto holds = setup.settings.find("hold_last_weather")) holds_last = holds->flag();
   reduces_winds = wind_height.empty() && setup.edition > 0;
@@ -311,27 +399,51 @@ ByClass with_live_moistures(const Settings& dead_pct, const Settings& table) {
   return read_moistures(source);
 }
 
-std::map<Milliseconds, Reading> read_forecast(const Setup& setup, Calendar& calendar, const ReadingRules& rules,
-                                              double expected_m_s) {
+Readings read_forecast(const Setup& setup, Calendar& calendar, const ReadingRules& rules, double expected_m_s) {
   const Settings weather = setup.settings["weather"];
   const std::optional<Settings> path = weather.is_text() ? weather : weather.find("file");
-  if (!path) return {{0, read_table(weather, expected_m_s)}};
+  if (!path) {
+    const Reading steady = read_table(weather, source_of(weather), expected_m_s);
+    const ByClass& pct = steady.moisture_pct;
+    return {{{0, steady}}, {{0, {pct[kDead1h], pct[kDead10h], pct[kDead100h]}}}};
+  }
   const File file{setup.read_file(*path), weather.is_text() ? std::nullopt : std::optional(weather), expected_m_s,
                   rules};
-  return read_or_refuse(file, calendar, *path, path->text() + ", ");
+  return try_to_read(file, calendar).or_refuse(*path, path->text() + ", ");
 }
 
-std::map<Milliseconds, Reading> read_news(const Settings& input, const Calendar& calendar, const ReadingRules& rules,
-                                          double strongest_m_s) {
+Readings read_news(const Settings& input, const RunSoFar& run) {
   const Settings text = input["text"];
-  Calendar dated = calendar;
-  auto readings = read_or_refuse({text.text(), input, kHurricane_m_s, rules, true}, dated, text, "");
-  if (dated.start() != calendar.start()) text.refuse("has dates, but the run has none; give hours_since_start");
-  if (readings.empty()) text.refuse("begins over 49 days after the run's start; correct its times");
-  for (const auto& [start_ms, reading] : readings) {
-    if (reading.wind.speed_m_s > strongest_m_s) text.refuse(exceeds_strongest(reading.wind.speed_m_s, strongest_m_s));
+  const Calendar calendar = run.calendar.for_news(input, run.now_s);
+  ReadingRules rules = run.rules;
+  rules.news_height = rules.runs_height();
+  rules.wind_height = own_wind_height(input);
+  Attempt attempt = try_news({text.text(), input, kHurricane_m_s, rules, true, run.fuel}, calendar);
+  const auto edition = input.find("edition");
+  Readings readings = (edition ? edition->integer(2, kEdition) : rules.edition) >= 2
+                          ? std::move(attempt).or_refuse(text, "")
+                          : as_before_edition_2(input, run, attempt);
+  if (const double from_s = first_needed_s(input, calendar); from_s > 0) drop_lines_before(from_s, readings);
+  if (readings.lines.empty() || readings.lines.begin()->first == kNeverMs)
+    text.refuse("begins over 49 days after the run's start; correct its times");
+  if (const auto& [start_ms, last] = *readings.lines.rbegin(); last.runs_out_ms <= start_ms && start_ms > 0)
+    input.refuse_if_new("has run out by its `from`; correct that");
+  for (const auto& [start_ms, reading] : readings.lines) {
+    if (reading.wind.speed_m_s > run.strongest_m_s)
+      text.refuse(exceeds_strongest(reading.wind.speed_m_s, run.strongest_m_s));
   }
   return readings;
+}
+
+Wind read_steady_news(const Settings& table) {
+  constexpr ByClass kHarmless_pct{1, 1, 1, 100, 100};
+  Source source = source_of(table);
+  source.number = [&](std::string_view key) {
+    const auto* const moisture = std::ranges::find(kMoistureKeys, key);
+    const bool is_left_out = moisture != kMoistureKeys.end() && !table.find(key);
+    return is_left_out ? kHarmless_pct[moisture - kMoistureKeys.begin()] : steady_number(table, key);
+  };
+  return read_table(table, source, kHurricane_m_s).wind;
 }
 
 }  // namespace tickgrid::models::fire

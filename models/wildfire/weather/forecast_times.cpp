@@ -163,7 +163,7 @@ std::vector<Moment> read_moments(const std::vector<std::string>& times, const Ca
 }
 
 /// The whole file has one order of day and month: the only one that fits every line, or else the only one that puts a
-/// line within a day of the start and leaves no gap of weeks.
+/// line within a day of the start, or for new weather near the present, and leaves no gap of weeks.
 std::vector<Moment> read_moments(const Csv& csv, std::string_view clock, const Calendar& calendar) {
   using std::chrono::days;
   const std::vector<std::string> times = written_times(csv, clock);
@@ -176,7 +176,10 @@ std::vector<Moment> read_moments(const Csv& csv, std::string_view clock, const C
 
   const auto fits = [&](const std::vector<Moment>& moments) {
     const auto& start = calendar.start();
-    const auto is_near = [&](Moment one) { return !start || std::chrono::abs(one.time - start->time) <= days(1); };
+    const auto is_near = [&](Moment one) {
+      if (start && calendar.has_begun()) return calendar.is_current(one);
+      return !start || std::chrono::abs(one.time - start->time) <= days(1);
+    };
     const auto leaps = [](Moment one, Moment next) { return std::chrono::abs(next.time - one.time) > days(20); };
     return std::ranges::any_of(moments, is_near) && std::ranges::adjacent_find(moments, leaps) == moments.end();
   };
@@ -218,14 +221,15 @@ void check_zones(const std::string& time, const std::vector<ZoneBeside>& zones, 
     const auto meant = calendar.read(time + " " + short_form(zone.text), order);
     is_any_read |= meant.has_value();
     if (meant && meant != calendar.read(time, order))
-      doubt("the zone " + zone.text +
-            " stands apart from its time; write it in each time, or set wildfire.time_zone to it");
+      doubt("the zone " + zone.text + " stands apart from its time; write it in each time, or " +
+            calendar.advice_about_zone() + " it");
   }
   if (const auto zone = std::ranges::find(zones, true, &ZoneBeside::is_surely_a_zone);
       !is_any_read && zone != zones.end()) {
     doubt("the zone " + zone->text.substr(0, kLongestTitle) +
           " stands apart from its time, and its offset is not known; write the offset in each time, as in "
-          "2024-08-01T14:00-07:00, or remove the zone from the file and set wildfire.time_zone to its offset");
+          "2024-08-01T14:00-07:00, or remove the zone from the file and " +
+          calendar.advice_about_zone() + " its offset");
   }
 }
 
@@ -316,6 +320,8 @@ Times read_dates(const Csv& csv, std::string_view clock, Calendar& calendar, con
     doubt("the last line is dated " + moments.back().text() +
           ", as a spreadsheet dates a bare time; write the real date there, or only the time of day");
   }
+  if (const auto mend = calendar.has_begun() ? calendar.doubt_about_clock_since_start(moments.front()) : std::nullopt)
+    doubt(csv.place(0, clock) + " " + *mend);
   // Lines that are an hour apart or less would show a change of the clocks, by skipping an hour or repeating one.
   for (std::size_t row = 1; row < moments.size(); ++row) {
     Moment unchanged = moments[row];

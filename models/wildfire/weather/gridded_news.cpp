@@ -71,16 +71,24 @@ Vector mean_wind_m_s(const Settings& band, const Plane& cm_s, const Plane& beari
   return sum * (0.01 / double(zones));
 }
 
-double first_needed_s(const Settings& input, const Calendar& calendar) {
-  const auto from = input.find("from");
-  if (!from) return number_or(input, "from_s", 0, 0, 1e9);
-  if (!calendar.start()) from->refuse("the run has no date; give from_s, the seconds since its start");
-  if (const auto doubt = calendar.doubt_about_zone(calendar.read(*from))) from->refuse(*doubt);
-  return double((calendar.read(*from).time - calendar.start()->time).count());
+/// A band that gives its mean wind has come from rasters, whose reader has judged them.
+void check_directions(const std::vector<Settings>& bands) {
+  std::vector<double> directions;
+  const auto add = [&](const Settings& one) { directions.push_back(one.number(0, 360)); };
+  for (const Settings& band : bands) {
+    if (band.find("east_m_s")) return;
+    const Settings given = band["wind_from_deg"];
+    if (!given.is_list()) add(given);
+    for (const Settings& row : given.is_list() ? given.list() : std::vector<Settings>())
+      std::ranges::for_each(row.list(), add);
+  }
+  if (may_be_radians(directions)) bands.front()["wind_from_deg"].refuse_if_new(kRadians);
 }
 
 /// The text of a WeatherGrid.
-std::string pack(const Settings& input, const Landscape& landscape, const Calendar& calendar) {
+std::string pack(const Settings& input, const Landscape& landscape, const Calendar& of_run) {
+  // A large input is packed before it has a tick, so the order of day and month goes by the start.
+  const Calendar calendar = of_run.for_news(input, 0);
   const std::vector<Settings> bands = input["bands"].list();
   if (bands.empty() || bands.size() > WeatherGrid::kMostBands)
     input["bands"].refuse("must have from 1 to " + std::to_string(WeatherGrid::kMostBands) + " bands");
@@ -101,6 +109,7 @@ std::string pack(const Settings& input, const Landscape& landscape, const Calend
     if (text.size() > kMostLetters)
       input["bands"].refuse("would take over 4 MiB of the run's log; raise square_m, or send fewer bands");
   }
+  check_directions(bands);
   return text;
 }
 

@@ -42,8 +42,9 @@ const std::vector<Quantity>& usual_quantities() {
 const std::vector<TableProducer>& producers() {
   static const std::vector<TableProducer> all{
       // RAWS, from FEMS or as NFDRS's FW21.
-      {"WindAzimuth(degrees)", {{{"rain"}, since_last()}}},
-      // RAWS, from Synoptic.
+      {"WindAzimuth(degrees)", {{{"rain"}, since_last()}}, "20ft"},
+      // RAWS and other stations, from Synoptic.
+      {"wind_speed_set_1", {}, kEitherHeight},
       {"precip_accum_set_1", {{{"precipaccumset1"}, so_far()}}},
       // Environment Canada.
       {"Climate ID", {bare("datetimelst", "time"), {{"precipamount"}, last_hour()}}, "10m"},

@@ -18,11 +18,14 @@ struct Quantity {
   std::vector<Unit> units;
 };
 
+/// Of a producer that has stations at 20 ft and others at 10 m.
+inline constexpr std::string_view kEitherHeight = "20 ft or 10 m";
+
 /// Its headings count only for a quantity that has no column under a usual one.
 struct TableProducer {
   std::string_view mark;  ///< a heading by which its files are known; empty for anybody's
   std::vector<Quantity> quantities;
-  std::string_view wind_height = {};  ///< empty if it varies, or is 20 ft
+  std::string_view wind_height = {};  ///< "20ft", "10m" or kEitherHeight, or empty if nothing is known
   /// How two headings begin, of which the first is left out if both are there.
   std::string_view part = {};
   std::string_view whole = {};

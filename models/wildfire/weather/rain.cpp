@@ -86,11 +86,28 @@ bool is_reset_by_clock(const Column& total, std::size_t row) {
   return next_s < total.times_s[row];
 }
 
+/// A total that has fallen may do so daily. So the first line where it grew across that time of day may hide a reset,
+/// unless it stood still across it on another day.
+std::optional<std::size_t> find_hidden_reset(const Column& total, std::size_t fall) {
+  constexpr double kDay_s = 24 * kHour_s;
+  std::optional<std::size_t> hidden;
+  for (std::size_t row = 1; row < total.mm.size(); ++row) {
+    const double days = std::floor((total.times_s[row] - total.times_s[fall]) / kDay_s + 0.5);
+    const bool overlaps = total.times_s[row - 1] < total.times_s[fall] + days * kDay_s &&
+                          total.times_s[row] > total.times_s[fall - 1] + days * kDay_s;
+    if (days == 0 || !overlaps || total.mm[row - 1] == 0 || total.mm[row] < total.mm[row - 1]) continue;
+    if (total.mm[row] == total.mm[row - 1]) return std::nullopt;
+    if (!hidden && may_be_all_new(total, row)) hidden = row;
+  }
+  return hidden;
+}
+
 /// A total begins anew where it falls. But a weighing gauge sinks a little as its water evaporates.
 std::vector<double> so_far(Column total) {
   constexpr double kLeftByEvaporation = 0.95;
   std::vector<double> fallen_mm(total.mm.size());
   const Column written = total;
+  std::optional<std::size_t> hidden;
   for (std::size_t row = 1; row < total.mm.size(); ++row) {
     const bool is_due = is_reset_by_clock(written, row);
     const bool is_reset = is_due || written.mm[row] < kLeftByEvaporation * written.mm[row - 1];
@@ -107,6 +124,7 @@ std::vector<double> so_far(Column total) {
                   "rain_since_last_" +
                   total.unit);
     }
+    if (is_reset && !total.reset_s && !hidden) hidden = find_hidden_reset(written, row);
     const double before_mm = is_reset ? 0 : total.mm[row - 1];
     total.mm[row] = std::max(total.mm[row], before_mm);
     fallen_mm[row] = total.mm[row] - before_mm;
@@ -116,6 +134,12 @@ std::vector<double> so_far(Column total) {
                          "falls twice in six hours, so it is no total since a reset; give the rain since the line "
                          "before, as rain_since_last_" +
                              total.unit);
+  }
+  if (hidden) {
+    total.doubt(total.station.place(*hidden, total.heading) +
+                " may have been reset unseen, as the total falls at that time of another day; set rain_reset_hour "
+                "beside the file, or give the rain since the line before, as rain_since_last_" +
+                total.unit);
   }
   return fallen_mm;
 }

@@ -11,7 +11,8 @@ namespace tickgrid::models::fire {
 namespace {
 
 /// A stream's values are parted by spaces, and a line above them says which units they have. Lines keep their numbers.
-std::string stream_as_table(const std::string& text, bool has_wind_height) {
+/// Returns the height of its winds too.
+std::pair<std::string, std::string> stream_as_table(const std::string& text, const ReadingRules& rules) {
   std::string units;
   std::string table;
   for (const std::string& line : lines_of(text)) {
@@ -21,8 +22,9 @@ std::string stream_as_table(const std::string& text, bool has_wind_height) {
     if (plain.starts_with("rawsunits")) units = plain.substr(plain.find("units") + 5);
     if (plain.starts_with("yearmthdaytime")) {
       if (units != "english" && units != "metric") throw UserError("needs RAWS_UNITS: English, or Metric, at its top");
-      if (units == "metric" && !has_wind_height)
-        throw UserError(R"(is metric, so its winds may be those at 10 m; set wildfire.wind_height to "10m" or "20ft")");
+      if (units == "metric" && rules.wind_height.empty())
+        throw UserError("is metric, so its winds may be those at 10 m; " + rules.advice_about_height() +
+                        R"( "10m" or "20ft")");
       for (std::string& word : words) {
         const std::string name = plain_name(word);
         if (name == "temp") word += units == "metric" ? "_c" : "_f";
@@ -34,7 +36,7 @@ std::string stream_as_table(const std::string& text, bool has_wind_height) {
     }
     table += (plain.starts_with("raws") ? "" : boost::join(words, ";")) + '\n';
   }
-  return table;
+  return {table, units == "metric" ? "" : "20ft"};
 }
 
 /// From the heading itself, a column of units such as WindNinja's Speed_Units, or a first row of units.
@@ -109,7 +111,7 @@ void leave_out_part(Csv& csv, const TableProducer& producer) {
 
 }  // namespace
 
-std::pair<Csv, std::string> read_station(const std::string& text, bool has_wind_height) {
+std::pair<Csv, std::string> read_station(const std::string& text, const ReadingRules& rules) {
   std::vector<std::string> spellings;
   for (const Quantity& quantity : all_quantities()) {
     for (const std::string_view name : quantity.names) {
@@ -120,7 +122,8 @@ std::pair<Csv, std::string> read_station(const std::string& text, bool has_wind_
     }
   }
   const bool is_stream = plain_name(text.substr(0, 1000)).find("rawsunits") != std::string::npos;
-  Csv csv(is_stream ? stream_as_table(text, has_wind_height) : text, Names(spellings.begin(), spellings.end()));
+  auto [table, wind_height] = is_stream ? stream_as_table(text, rules) : std::pair(text, std::string());
+  Csv csv(table, Names(spellings.begin(), spellings.end()));
   // WindNinja lists the choices in the heading, as in Speed_Units(mph,kph,mps,kts).
   for (const std::string& heading : std::vector(csv.headings())) {
     if (boost::icontains(heading, "units(")) csv.rename(heading, heading.substr(0, heading.find('(')));
@@ -129,7 +132,6 @@ std::pair<Csv, std::string> read_station(const std::string& text, bool has_wind_
   std::vector<TableProducer> found = producers();
   std::erase_if(found,
                 [&](const TableProducer& producer) { return !producer.mark.empty() && !csv.has(producer.mark); });
-  std::string wind_height;
   for (const TableProducer& producer : found) leave_out_part(csv, producer);
   for (const Quantity& quantity : usual_quantities()) rename_column(csv, quantity);
   for (const TableProducer& producer : found) {
@@ -138,7 +140,7 @@ std::pair<Csv, std::string> read_station(const std::string& text, bool has_wind_
     }
     if (wind_height.empty()) wind_height = producer.wind_height;
   }
-  return {std::move(csv), wind_height};
+  return {std::move(csv), std::move(wind_height)};
 }
 
 std::vector<Air> read_air(const Csv& station, std::span<const double> times_s, std::optional<double> reset_s,

@@ -6,6 +6,8 @@
 #include <regex>
 #include <set>
 
+#include "wildfire/weather/headings.hpp"
+
 namespace tickgrid::models::fire {
 namespace {
 
@@ -189,15 +191,22 @@ double factor_for_height(const Csv& csv, const std::string& usual_height, const 
                          csv.place(row, heading) + " is " + csv.quoted(row, heading));
     }
   }
-  if (stated.empty() && !usual_height.empty()) stated[usual_height] = "its producer's winds are at " + usual_height;
-  if (rules.reduces_winds && stated.size() == 1 && stated.contains("10m")) return 1 / 1.15;  // As in options.cpp.
+  if (stated.empty() && usual_height == "10m") stated[usual_height] = "its producer's winds are at 10m";
+  const std::string setting = rules.advice_about_height() + " ";
+  const bool is_told = stated.size() == 1 && !stated.contains("") && rules.wind_height.empty();
+  if (is_told && rules.news_height) return factor_between(stated.begin()->first, *rules.news_height);
+  if (is_told && rules.reduces_winds && stated.contains("10m")) return factor_between("10m", "20ft");
   for (const auto& [height, sign] : stated) {
     if (rules.wind_height.empty() ? height == "20ft" : height.empty() || height == rules.wind_height) continue;
-    doubt(sign + "; set wildfire.wind_height to " +
+    doubt(sign + "; " + setting +
           (height.empty() ? R"(the nearest of "10m", "20ft" and "midflame")" : '"' + height + '"') +
           ", or convert the winds and remove the column");
   }
-  return 1;
+  if (!rules.news_height) return 1;
+  if (!rules.wind_height.empty()) return factor_between(rules.wind_height, *rules.news_height);
+  if (usual_height == kEitherHeight && rules.news_height != "20ft")
+    doubt("its winds may be at " + usual_height + "; " + setting + R"("20ft" or "10m")");
+  return usual_height == "20ft" ? factor_between(usual_height, *rules.news_height) : 1;
 } catch (const UserError& error) {
   doubt(error.what());
   return 1;

@@ -20,6 +20,16 @@ void note_when_moistures_run_out(std::vector<Period>& forecast) {
   for (Period& period : forecast) period.moisture_runs_out_ms = are_steady ? kNeverMs : period.runs_out_ms;
 }
 
+/// Of periods that have not been varied.
+std::vector<EarlierFuel> fuel_of(const std::vector<Period>& periods) {
+  std::vector<EarlierFuel> fuel;
+  for (const Period& period : periods) {
+    const ByClass& pct = period.moisture_pct;
+    fuel.push_back({period.start_ms / 1000.0, {pct[kDead1h], pct[kDead10h], pct[kDead100h]}});
+  }
+  return fuel;
+}
+
 bool have_same_sources(const Period& one, const Period& other) {
   return one.wind_band == other.wind_band && one.moisture_band == other.moisture_band &&
          one.moisture_pct == other.moisture_pct && one.is_varied == other.is_varied;
@@ -37,15 +47,18 @@ Weather::Weather(const Setup& setup, const Fuels& fuels, double true_north_deg, 
   Forecast forecast;
   if (bands) {
     forecast = read_bands(setup.settings, *bands);
+    fuel_.replace_by(fuel_of(forecast));
   } else {
-    for (const auto& [start_ms, row] : read_forecast(setup, calendar_, rules_, strongest_wind_m_s_)) {
+    const Readings readings = read_forecast(setup, calendar_, rules_, strongest_wind_m_s_);
+    fuel_.replace_by(readings.fuel);
+    for (const auto& [start_ms, row] : readings.lines) {
       strongest_wind_m_s_ = std::max(strongest_wind_m_s_, row.wind.speed_m_s);
       forecast.push_back(period_of(row, start_ms));
     }
   }
   note_when_moistures_run_out(forecast);
   adopt(std::move(forecast));
-  set_controls(setup.settings, fuels, 0);
+  set_controls(setup.settings, fuels, 0, calendar_);
   if (runs_out_ms() == 0) {
     setup.settings["weather"].refuse_if_new(
         "has run out before the run starts" + (calendar_.start() ? ", at " + calendar_.start()->text() : "") +
@@ -53,6 +66,12 @@ Weather::Weather(const Setup& setup, const Fuels& fuels, double true_north_deg, 
   }
   if (setup.warn && runs_out_ms() < setup.ticks * tick_ms_of(setup))
     setup.warn(says_it_runs_out() + ", unless a live forecast follows it");
+}
+
+Weather Weather::placed_at(const Georeference& grid) && {
+  // A made-up landscape, whose corner is at 0 N 0 E, may stand for any place.
+  if (!grid.lon_lat.empty() && grid.lon_lat[0][0] != 0) calendar_.place_at(grid.lon_lat[0][0]);
+  return std::move(*this);
 }
 
 Period Weather::period_of(const Reading& row, Milliseconds start_ms) const {
@@ -107,9 +126,9 @@ void Weather::vary(Forecast& forecast) const {
   }
 }
 
-bool Weather::set_controls(const Settings& table, const Fuels& fuels, Milliseconds from_ms) {
+bool Weather::set_controls(const Settings& table, const Fuels& fuels, Milliseconds from_ms, const Calendar& calendar) {
   const auto later = std::ranges::upper_bound(*controls_, from_ms, {}, &Timeline::value_type::first);
-  const std::optional<Controls> changed = std::prev(later)->second.changed_by(table, fuels, calendar_);
+  const std::optional<Controls> changed = std::prev(later)->second.changed_by(table, fuels, calendar);
   if (!changed) return false;
   auto controls = std::make_shared<Timeline>(*controls_);
   controls->emplace(controls->begin() + (later - controls_->begin()), from_ms, *changed);
@@ -182,9 +201,10 @@ Period Weather::LiveWind::over(const Period& row, Milliseconds time_ms) const {
   return period;
 }
 
-void Weather::revise(const std::map<Milliseconds, Reading>& news, Milliseconds issued_ms) {
+void Weather::revise(const Readings& news, Milliseconds issued_ms) {
+  fuel_.replace_by(news.fuel);
   Forecast periods;
-  for (const auto& [start_ms, row] : news) {
+  for (const auto& [start_ms, row] : news.lines) {
     if (start_ms <= issued_ms) periods.clear();
     periods.push_back(period_of(row, std::max(start_ms, issued_ms)));
   }
@@ -240,6 +260,11 @@ Period Weather::beneath(const Period& winds, const Period& before, const Gridded
 
 void Weather::revise(const GriddedNews& news, Milliseconds issued_ms, const Settings& input) {
   const Forecast given = periods_of(news, input);
+  if (news.grid->has_moisture()) {
+    std::vector<EarlierFuel> fuel = fuel_of(given);
+    drop_before(issued_ms / 1000.0, fuel);
+    fuel_.replace_by(fuel);
+  }
   Forecast periods;
   for (auto winds = given.begin(); winds != given.end(); ++winds) {
     const Milliseconds from_ms = std::max(winds->start_ms, issued_ms);

@@ -86,21 +86,24 @@ class Weather {
   /// the weather's rasters, if it has any.
   Weather(const Setup& setup, const Fuels& fuels, double true_north_deg, const std::optional<Settings>& bands = {});
 
+  /// See Calendar::place_at().
+  Weather placed_at(const Georeference& grid) &&;
+
   /// From then on this wind blows in place of the forecast's, into which it fades unless it is to hold.
   void turn_wind(const Settings& input, Milliseconds from_ms);
   /// From then on the forecast's blows again.
   void lift_wind(Milliseconds from_ms) { live_winds_.replace({.first = from_ms, .last = from_ms}, {from_ms}); }
   /// The readings of a live forecast that is a table.
-  std::map<Milliseconds, Reading> read_news(const Settings& input) const {
-    return fire::read_news(input, calendar_, rules_, strongest_wind_m_s_);
+  Readings read_news(const Settings& input, Milliseconds issued_ms) const {
+    return fire::read_news(input, {issued_ms / 1000.0, calendar_, rules_, fuel_, strongest_wind_m_s_});
   }
   /// These readings replace the forecast, from the first of them but no sooner than `issued_ms`, until news that is
   /// issued later does so. Any live wind blows on.
-  void revise(const std::map<Milliseconds, Reading>& news, Milliseconds issued_ms);
+  void revise(const Readings& news, Milliseconds issued_ms);
   /// Likewise. The moistures that it lacks stay those of the forecast that it replaces.
   void revise(const GriddedNews& news, Milliseconds issued_ms, const Settings& input);
   /// From then on, whatever forecasts follow. Returns whether the table or the input has any.
-  bool set_controls(const Settings& table, const Fuels& fuels, Milliseconds from_ms);
+  bool set_controls(const Settings& table, const Fuels& fuels, Milliseconds from_ms, const Calendar& calendar);
   const SpreadFactors& factors(const Period& period) const { return *(*controls_)[period.controls].second.factors; }
   /// The extremes of the forecast's periods that start then or later.
   std::map<Milliseconds, Reading> worst_from(Milliseconds from_ms) const;
@@ -175,6 +178,7 @@ class Weather {
   ReadingRules rules_;
   bool winds_hold_;  ///< unless they say otherwise
   Variation variation_;
+  FuelHistory fuel_;
   std::shared_ptr<const Forecast> forecast_;
   std::shared_ptr<const std::vector<Band>> bands_ = std::make_shared<const std::vector<Band>>();
   std::shared_ptr<const Timeline> controls_ = std::make_shared<const Timeline>(1);

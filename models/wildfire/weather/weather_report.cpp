@@ -35,9 +35,16 @@ WeatherReport Weather::report(Milliseconds start_ms, Milliseconds end_ms) const 
   const auto if_before = [](Milliseconds time_ms, Milliseconds limit_ms) {
     return time_ms < limit_ms ? std::optional(time_ms / 1000.0) : std::nullopt;
   };
-  return {wind.speed_m_s, wind.from_deg, to_hundredths(period.live_share),
-          rules_.holds_last ? std::nullopt : if_before(forecast_->back().runs_out_ms, kNeverMs),
-          if_before(runs_out_ms(), end_ms)};
+  WeatherReport report{wind.speed_m_s, wind.from_deg, to_hundredths(period.live_share),
+                       rules_.holds_last ? std::nullopt : if_before(forecast_->back().runs_out_ms, kNeverMs),
+                       if_before(runs_out_ms(), end_ms)};
+  for (auto one = forecast_->begin(); report.ran_out_s && one != forecast_->end() && one->start_ms < end_ms; ++one) {
+    const Milliseconds next_ms = std::next(one) != forecast_->end() ? std::next(one)->start_ms : kNeverMs;
+    if (one->runs_out_ms >= std::min(next_ms, end_ms)) continue;
+    report.lapsed_s = one->runs_out_ms / 1000.0;
+    report.resumed_s = if_before(next_ms, end_ms);
+  }
+  return report;
 }
 
 std::string Weather::says_it_runs_out() const {

@@ -113,7 +113,11 @@ void describe_measure(const Measure& measure, json::array& fields, json::array& 
   const auto add = [&](const std::string& name, std::string_view unit, const std::string& title, bool is_outlined) {
     const json::value stop = json::object{{"value", is_outlined ? measure.least : 0}};
     fields.push_back({{"name", name}, {"type", "float32"}, {"unit", unit}});
-    layers.push_back({{"field", name}, {"title", title}, {"outlined", is_outlined}, {"stops", json::array(1, stop)}});
+    layers.push_back({{"field", name},
+                      {"title", title},
+                      {"outlined", is_outlined},
+                      {"at_tick_start", measure.at_tick_start},
+                      {"stops", json::array(1, stop)}});
   };
   if (measure.kind == arrival) add("burn_probability", "", "Share of the members that burn the cell", false);
   if (measure.kind == reach) add("probability", "", "Share of the members that reach the cell", false);

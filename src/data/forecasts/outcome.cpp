@@ -89,11 +89,20 @@ std::vector<Measure> measures_of(const Scenario& scenario, std::vector<std::stri
   const auto layer = std::ranges::find_if(description.layers, &Layer::outlined);
   if (description.place && layer != description.layers.end()) {
     const FieldLayout field = field_named(layer->field);
-    measures.push_back({field.unit == "s" && description.tick_s ? arrival : reach, field, layer->stops.front().value});
+    measures.push_back({field.unit == "s" && description.tick_s ? arrival : reach, field, layer->stops.front().value,
+                        layer->at_tick_start});
   }
   if (description.place && fields.empty() && !has_kind(measures, arrival))
     std::ranges::transform(all, std::back_inserter(fields), &FieldLayout::name);
-  for (const std::string& name : std::set(fields.begin(), fields.end())) measures.push_back({value, field_named(name)});
+  for (const std::string& name : std::set(fields.begin(), fields.end())) {
+    if (has_kind(measures, arrival) && name == measures.front().field.name) {
+      throw UserError(fmt::format(
+          "--fields: leave out {}, whose percentiles are written anyway, as arrival_p50_s.tif and others", name));
+    }
+    const auto own = std::ranges::find(description.layers, name, &Layer::field);
+    measures.push_back(
+        {.field = field_named(name), .at_tick_start = own != description.layers.end() && own->at_tick_start});
+  }
   return measures;
 }
 

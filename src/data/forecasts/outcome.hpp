@@ -18,6 +18,8 @@ struct Measure {
   FieldLayout field;
   /// Lower values are not kept, and nor are 0 and NaN.
   double least = -HUGE_VAL;
+  /// See Layer::at_tick_start.
+  bool at_tick_start = false;
 
   /// The cells of a tile that are kept. It sets those of `values`.
   Mask read(const grid::TileRecord& tile, const Schema& schema, Plane<float>& values) const;

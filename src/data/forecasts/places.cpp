@@ -6,39 +6,62 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/json.hpp>
 
+#include "base/document.hpp"
 #include "base/hash.hpp"
+#include "base/utf8.hpp"
 #include "os/python.hpp"
 #include "tickgrid/extras.hpp"
+#include "wildfire/events/geojson.hpp"
+#include "wildfire/importer/importer.hpp"
+#include "wildfire/place_area.hpp"
 
 namespace tickgrid::data {
 namespace {
 
 namespace json = boost::json;
 
-/// A program is one text, so it begins by making its modules. Its last part says if GDAL is missing.
-constexpr std::string_view kProgram =
-    "import contextlib, sys, types\n"
-    "def add_module(name, text):\n"
-    "    with contextlib.suppress(ImportError):\n"
-    "        exec(text, vars(module := types.ModuleType(name)))\n"
-    "        sys.modules[name] = module\n"
-    "add_module('import_messages', r'''"
-#include "wildfire/importer/import_messages.py.inc"
-    "''')\n"
-    "add_module('import_kml', r'''"
-#include "wildfire/importer/import_kml.py.inc"
-    "''')\n"
-    "add_module('import_vectors', r'''"
-#include "wildfire/importer/import_vectors.py.inc"
-    "''')\n"
-    "add_module('import_ignitions', r'''"
-#include "wildfire/importer/import_ignitions.py.inc"
-    "''')\n"
-    "add_module('import_places', r'''"
-#include "wildfire/importer/import_places.py.inc"
-    "''')\n"
-#include "data/forecasts/read_places.py.inc"
-    ;
+namespace fire = models::fire;
+
+/// In all places together. Each takes a few kilobytes on its way to the results.
+constexpr u64 kMostTiles = 500'000;
+
+Georeference grid_of(const json::value& place) {
+  const auto number = [&](std::string_view key) { return place.at(key).to_number<double>(); };
+  return {std::string(place.at("crs").as_string()),
+          number("west_m"),
+          number("north_m"),
+          number("cell_m"),
+          i64(number("width")),
+          i64(number("height"))};
+}
+
+/// The facts that a scenario's import has of such a file.
+Document import_places(const Path& file, const Georeference& grid, double plot_m) {
+  std::vector<std::string> arguments{"places=" + file.string(), "grid.crs=" + grid.crs};
+  for (const auto& [key, value] : {std::pair("west_m", grid.west_m),
+                                   {"north_m", grid.north_m},
+                                   {"plot_m", plot_m},
+                                   {"columns", double(grid.width) * grid.cell_m / plot_m},
+                                   {"rows", double(grid.height) * grid.cell_m / plot_m}})
+    arguments.push_back(fmt::format("grid.{}={}", key, value));
+  const os::UniqueFd output(::memfd_create("places", MFD_CLOEXEC));
+  // A name in an upload must find nothing in the gateway's working folder.
+  const Path folder = file.is_absolute() ? file.parent_path() : ".";
+  fmt::print(stderr, "{}", os::Python(fire::importer(), std::move(arguments), folder, output.get()).finish("--"));
+  return Document::from_json("--places", os::map_file(output).text());
+}
+
+json::array tiles_of(const fire::PlaceArea& area, u64& all_tiles) {
+  json::array tiles;
+  area.for_each_tile([&](Point origin, const Mask& cells) {
+    if (++all_tiles > kMostTiles)
+      throw UserError(
+          fmt::format("--places: together they cover over {} tiles; give fewer, or smaller ones", kMostTiles));
+    const auto bytes = std::bit_cast<std::array<char, sizeof(Mask)>>(cells);
+    tiles.push_back(json::array{origin.x, origin.y, boost::algorithm::hex(std::string(bytes.data(), bytes.size()))});
+  });
+  return tiles;
+}
 
 }  // namespace
 
@@ -49,14 +72,22 @@ std::string read_places(const Path& file, std::string_view model) {
     throw UserError(
         "--places: this model does not say what it has reached; describe() needs a `place` and an outlined layer");
   if (!os::open_to_read(file)) os::refuse_path(file, "read it", errno);
-  json::object place = described.at("place").as_object();
-  place.erase("lon_lat");
-  const os::UniqueFd output(::memfd_create("places", MFD_CLOEXEC));
-  // A name in an upload must find nothing in the gateway's working folder.
-  const Path folder = file.is_absolute() ? file.parent_path() : ".";
-  os::Python python(kProgram, {file.string(), json::serialize(place)}, folder, output.get());
-  fmt::print(stderr, "{}", python.finish("--places: "));
-  return std::string(os::map_file(output).text());
+  const Georeference grid = grid_of(described.at("place"));
+  const auto plot_m = described.at("place").at("plot_m").to_number<double>();
+  const Settings facts = import_places(file, grid, plot_m).root();
+  const Settings path =
+      Document::from_json("--places", json::serialize(json::string(as_valid_utf8(file.string())))).root();
+  fire::read_features({facts["places_file"], fire::Use::area, {}, path}, grid, {});
+
+  const auto warn = [](const std::string& text) { fmt::print(stderr, "--places: {}\n", text); };
+  json::array places;
+  u64 tiles = 0;
+  for (const auto& [named, area] :
+       fire::read_place_areas(facts["places"], path, {plot_m / grid.cell_m, true}, grid, warn))
+    places.push_back(
+        json::object{{"name", named.name}, {"x", named.cell.x}, {"y", named.cell.y}, {"tiles", tiles_of(area, tiles)}});
+  if (places.empty()) path.refuse(as_valid_utf8(file.string()) + " has no place on the landscape");
+  return json::serialize(places);
 }
 
 void require_room_for_places(const Path& folder) {

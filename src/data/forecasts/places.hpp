@@ -10,8 +10,9 @@
 
 namespace tickgrid::data {
 
-/// Reads a vector file for that model, which is as GET /v1/model gives it. Returns a JSON list, in which each place has
-/// a `name`, a cell `x` and `y`, and `tiles`: for each, its west, its north and a Mask in hex. Throws a UserError.
+/// Reads a vector file with the reader of a wildfire's scenario. The model is as GET /v1/model gives it. Returns a JSON
+/// list, in which each place has a `name`, a cell `x` and `y`, and `tiles`: for each, its west, its north and a Mask in
+/// hex. Throws a UserError.
 std::string read_places(const Path& file, std::string_view model);
 
 /// Throws a UserError if the folder has a places.csv that is no result, and so may be the user's own list.

@@ -538,9 +538,15 @@ def take_turn(scratch: str, discarded: str) -> None:
         time.sleep(0.05)
 
 
+def has_earlier_forecast() -> bool:
+    with suppress(OSError, ValueError, TypeError), open(FORECAST_FILES[0], "rb") as facts:
+        return {"run", "first_tick", "tick"} <= set(json.loads(facts.read(1 << 16)))
+    return False
+
+
 def outdated_files(model: dict) -> list[str]:
-    """What an earlier result may have, and this one not. A places.csv may also be the user's own list."""
-    names = [*FORECAST_FILES, *model.get("outdated", [])]
+    """What an earlier result may have, and this one not. A file of such a name may also be the user's own."""
+    names = [*FORECAST_FILES * has_earlier_forecast(), *model.get("outdated", [])]
     with suppress(OSError), open(PLACES_FILE, "rb") as table:
         names += [PLACES_FILE] * table.read(64).removeprefix(BYTE_ORDER_MARK.encode()).startswith(PLACES_BEGIN)
     return names
@@ -556,6 +562,10 @@ def place_files(model: dict, scratch: str) -> None:
         names = os.listdir(os.path.join(own, "new"))
         for name in filter(os.path.isdir, names):
             refuse(f"cannot write the files: {name} is a folder")
+        if FORECAST_FILES[0] in names and os.path.exists(FORECAST_FILES[0]) and not has_earlier_forecast():
+            refuse(
+                f"the folder's {FORECAST_FILES[0]} is no forecast's result, and would be replaced; give another --out"
+            )
         for name in {*names, *filter(os.path.isfile, outdated_files(model))}:
             remove_sidecars(name)
             with suppress(FileNotFoundError):

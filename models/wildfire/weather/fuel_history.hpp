@@ -1,0 +1,39 @@
+// The dead fuels' moistures as the weather gave them, before any rounding or variation, and before the run's start too.
+// A station's new table goes on from them.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+
+#include "wildfire/physics/dead_fuel.hpp"
+
+namespace tickgrid::models::fire {
+
+/// The line that is under way then begins then.
+inline void drop_before(double time_s, std::vector<EarlierFuel>& lines) {
+  if (const auto later = std::ranges::upper_bound(lines, time_s, {}, &EarlierFuel::time_s); later != lines.begin())
+    lines.erase(lines.begin(), std::prev(later))->time_s = time_s;
+}
+
+class FuelHistory {
+ public:
+  /// The latest by that time. Nothing unless the history began before it, as a table then knows as much itself.
+  std::optional<EarlierFuel> latest_by(double time_s) const {
+    if (lines_->empty() || lines_->front().time_s >= time_s) return std::nullopt;
+    return *std::prev(std::ranges::upper_bound(*lines_, time_s, {}, &EarlierFuel::time_s));
+  }
+
+  /// These are in order, and take the place of all from the first of them on.
+  void replace_by(std::span<const EarlierFuel> later) {
+    if (later.empty()) return;
+    std::vector lines(lines_->begin(),
+                      std::ranges::lower_bound(*lines_, later.front().time_s, {}, &EarlierFuel::time_s));
+    lines.insert(lines.end(), later.begin(), later.end());
+    lines_ = std::make_shared<const std::vector<EarlierFuel>>(std::move(lines));
+  }
+
+ private:
+  std::shared_ptr<const std::vector<EarlierFuel>> lines_ = std::make_shared<const std::vector<EarlierFuel>>();
+};
+
+}  // namespace tickgrid::models::fire

@@ -1,0 +1,231 @@
+"""New weather describes itself, and goes on from the run. See journal/one-reader-on-every-route.md."""
+
+import json
+import shutil
+
+import pytest
+from cluster import ROOT, tickgrid
+from fires import CALM, write_scenario
+from osgeo import gdal
+from snapshots import succeed
+from test_every_route import LIVE, outcome
+from test_new_weather import log_of, settings_file, snapshot_of
+from test_producers import TABLES
+
+pytestmark = pytest.mark.usefixtures("own_cache")
+
+NOON, MOISTURES = "2024-08-01T12:00Z", "m1_pct,m10_pct,m100_pct,mherb_pct,mwoody_pct"
+SOAKED = CALM | dict(m1_pct=30, m10_pct=30)
+
+
+def scenario(folder, ticks=24, weather=SOAKED, **more):
+    """The fire waits in its usual weather."""
+    land = dict(landscape=dict(generate="uniform", fuel=102, side_m=6000), ignitions=[dict(x=40, y=100)])
+    quiet = dict(smoke=dict(g_per_kg=0), embers=dict(per_hectare=0))
+    return write_scenario(folder, ticks, weather=weather, **land | quiet | dict(start=NOON, tick_s=300) | more)
+
+
+def table(*lines):
+    return f"time,wind_mph,wind_from_deg,{MOISTURES}\n" + "".join(f"{line},6,7,8,30,90\n" for line in lines)
+
+
+def given(path, tick, text, **keys):
+    return outcome("reference", path, "--inputs", log_of(path.parent, (tick, dict(kind="forecast", text=text) | keys)))
+
+
+def station(first_hour, last_hour=3):
+    """It rained until the start."""
+    lines = (f"{n},{'13,95' if n < 0 else '24,35'},8,270,{1.2 * (-7 < n < 0)}\n" for n in range(first_hour, last_hour))
+    return "hours_since_start,temp_c,rh_pct,wind_mph,wind_from_deg,rain_since_last_mm\n" + "".join(lines)
+
+
+@pytest.mark.parametrize("more", [{}, dict(variation=dict(moisture_factor=0.8))], ids=["plain", "a member"])
+def test_a_stations_new_table_goes_on_from_the_runs_fuel(tmp_path, more):
+    def having(text):
+        (tmp_path / "pine.csv").write_text(text)
+        return scenario(tmp_path, 36, dict(file="pine.csv") | LIVE, hold_last_weather=True, **more)
+
+    dry, right = (outcome("reference", having(station(first))) for first in (0, -72))
+    assert dry != right
+    for first in (-3, 0, 1):
+        assert given(having(station(-72, max(first, 1))), 0, station(first), **LIVE) == right, first
+    assert given(having(station(0)), 0, station(-72), **LIVE) == right
+    tables = [(12 * n, dict(kind="forecast", text=station(n, n + 1)) | LIVE) for n in (1, 2)]
+    assert outcome("reference", having(station(-72, 1)), "--inputs", log_of(tmp_path, *tables)) == right
+
+
+def stream(units, speed):
+    head = f"RAWS_UNITS: {units}\nRAWS: 2\nYear Mth Day Time Temp RH HrlyPcp WindSpd WindDir CloudCov\n"
+    return head + "".join(f"2024 8 1 {hour}00 30 20 0.00 {speed} 270 0\n" for hour in (12, 13))
+
+
+def test_a_new_tables_winds_are_brought_from_its_own_height_to_the_runs(tmp_path):
+    def burnt(height, text, **keys):
+        news = dict(kind="forecast", text=text, time_zone="UTC") | LIVE | keys
+        path = scenario(tmp_path, **dict(wind_height=height) if height else {})
+        done = tickgrid("reference", path, "--inputs", log_of(tmp_path, (0, news)))
+        return done.stderr if done.returncode else json.loads(done.stdout.splitlines()[-1])["totals"]["burnt_cells"]
+
+    def of(producer):
+        headings, line, _ = TABLES[producer]
+        return "\n".join([headings, *(line.format(hour, total=600) for hour in (12, 13))]).replace(",2,", ",0,")
+
+    for text in [stream("English", 12), of("FEMS"), of("Open-Meteo")]:
+        assert burnt("10m", text) == burnt("20ft", text) == burnt(None, text) > 100
+        assert "the run's is midflame" in burnt("midflame", text)
+    for height, text in [("10m", stream("Metric", 20)), ("10m", of("Synoptic"))]:
+        assert "set wind_height, beside" in burnt(height, text)
+        at_20_ft, at_10_m = (burnt(height, text, wind_height=own) for own in ("20ft", "10m"))
+        assert at_20_ft == burnt(None, text, wind_height="20ft") > at_10_m == burnt(None, text, wind_height="10m")
+
+
+def test_a_toml_gives_its_files_zone_and_height(tmp_path):
+    snapshot = snapshot_of(scenario(tmp_path), 1)
+    (tmp_path / "pine.wxs").write_text(stream("English", 12))
+
+    def branch(**keys):
+        return outcome("reference", "--from", snapshot, "--weather", settings_file(tmp_path, **keys))
+
+    assert "set time_zone, beside" in branch(file="pine.wxs", **LIVE)
+    (tmp_path / "pine.csv").write_text(table("2024-08-01 05:00,9,270", "2024-08-01 06:00,9,180"))
+    right = given(tmp_path / "fire.toml", 1, table("2024-08-01T12:00Z,9,270", "2024-08-01T13:00Z,9,180"))
+    assert branch(file="pine.csv", time_zone="-07:00") == right
+    steady = CALM | dict(wind_from_deg=270)
+    assert branch(**steady | dict(wind_m_s=4.6), wind_height="10m") == branch(**steady | dict(wind_m_s=4))
+
+
+def test_a_change_of_the_clocks_since_the_start_is_not_missed(tmp_path):
+    path = scenario(tmp_path, 600, start="2024-11-02T12:00", time_zone="-07:00")
+
+    def noon(zone):
+        return table(f"2024-11-04T11:00{zone},2,270", f"2024-11-04T12:00{zone},9,270")
+
+    assert "daylight saving begins or ends on 2024-11-03" in given(path, 576, noon(""))
+    assert "daylight saving" in given(path, 576, noon("-08:00"), **{"from": "2024-11-04T12:00"})
+    assert given(path, 576, noon(""), time_zone="-08:00") == given(path, 576, noon("-08:00"))
+    bands = dict(kind="forecast", bands=[dict(time="2024-11-04T12:00", wind_m_s=3, wind_from_deg=270)])
+    assert "daylight saving" in outcome("reference", path, "--inputs", log_of(tmp_path, (576, bands)))
+
+
+def test_the_present_tells_the_day_from_the_month(tmp_path):
+    path = scenario(tmp_path, 876, start="2024-08-01T12:00")
+    right, *others = (given(path, 864, table(f"{day} 12:00,9,270")) for day in ("2024-08-04", "8/4/2024", "4/8/2024"))
+    assert others == [right, right] and " " not in right
+
+
+def test_bands_in_radians_are_refused(tmp_path):
+    news = dict(kind="forecast", bands=[dict(wind_m_s=3, wind_from_deg=3.1416)])
+    assert "radians" in outcome("reference", scenario(tmp_path), "--inputs", log_of(tmp_path, (1, news)))
+
+
+POINT = dict(type="Point", coordinates=[0.01, -0.01])
+
+
+@pytest.mark.parametrize("start", [{}, dict(start="2024-08-01T12:00"), dict(start=NOON)], ids=str)
+def test_no_refusal_of_a_live_input_advises_a_setting_of_the_scenario(tmp_path, start):
+    land = dict(landscape=dict(generate="uniform", fuel=102, side_m=3000), weather=CALM, tick_s=60)
+    path, refusals = write_scenario(tmp_path, 3, **land, **start), 0
+    for zone in ("", "Z"):
+        time = f"2024-08-01T12:00{zone}"
+        for news in [
+            dict(kind="forecast", text=table(f"{time},9,270")),
+            dict(kind="forecast", text="# Pacific Time\n" + table(f"{time},9,270")),
+            dict(kind="forecast", bands=[dict(time=time, wind_m_s=3, wind_from_deg=270)]),
+            dict(kind="ignite", geojson=dict(type="Feature", geometry=POINT, properties=dict(time=time))),
+            dict(kind="controls", burn_period=[f"08:00{zone}", f"20:00{zone}"]),
+        ]:
+            done = tickgrid("reference", path, "--inputs", log_of(tmp_path, (0, news)))
+            assert "wildfire." not in done.stderr
+            refusals += done.returncode == 2
+    assert refusals >= 5
+
+
+def forecast(folder, source, *words):
+    done = tickgrid("forecast", "--from", source, "--out", folder / "out", *words)
+    assert done.returncode == 0, done.stderr
+    return json.loads((folder / "out/forecast.json").read_text()).get("digest"), done.stderr
+
+
+def snapshot_with(folder, path, ticks, *inputs):
+    options = ["--workers=1", "--tick-ms=0", "--ticks", ticks, "--listen=127.0.0.1:0"]
+    succeed("up", path, "--dir", folder / "run", *options, "--inputs", log_of(folder, *inputs))
+    succeed("snapshot", "--dir", folder / "run", "--out", folder / "snapshot")
+    return folder / "snapshot"
+
+
+def test_weather_on_trial_keeps_the_updates_that_it_does_not_cover(tmp_path):
+    update = dict(kind="forecast", text=table("2024-08-01T12:00Z,9,200", "2024-08-01T15:00Z,9,200"))
+    snapshot = snapshot_with(tmp_path, scenario(tmp_path), 8, (4, update))
+    (tmp_path / "later.csv").write_text(table("2024-08-01T13:15Z,9,90"))
+    for news in [tmp_path / "later.csv", settings_file(tmp_path, wind_mph=9, wind_from_deg=90, from_s=4500)]:
+        early, late = (forecast(tmp_path, snapshot, "--ticks=24", "--weather", news, "--tick", n)[0] for n in (1, 7))
+        assert early == late != forecast(tmp_path, snapshot, "--ticks=24")[0]
+
+
+def test_a_forecast_tells_a_lapse_that_is_over_from_one_that_is_to_come(tmp_path):
+    (tmp_path / "morning.csv").write_text(table("2024-08-01T12:00Z,2,270", "2024-08-01T12:15Z,2,270"))
+    update = dict(kind="forecast", text=table("2024-08-01T13:00Z,2,270", "2024-08-01T14:00Z,2,270"))
+    snapshot = snapshot_with(tmp_path, scenario(tmp_path, weather="morning.csv"), 14, (12, update))
+    said = forecast(tmp_path, snapshot, "--ticks=24")[1]
+    assert "had no weather for 0.2 hours" in said and "runs out" not in said
+    assert "runs out 1.0 hours before the forecast ends;" in forecast(tmp_path, snapshot, "--ticks=60")[1]
+    assert "forecast ends, for 0.2 hours;" in forecast(tmp_path, snapshot, "--tick=3", "--ticks=24")[1]
+
+
+def test_a_copy_is_given_more_ticks_by_every_command(tmp_path):
+    snapshot = snapshot_of(scenario(tmp_path, 4, CALM), 2)
+    digest, copy = forecast(tmp_path, snapshot, "--ticks=9")[0], tmp_path / "run/scenario-copy"
+    assert outcome("reference", copy, "--ticks=9") == digest
+    assert "tick 8" in succeed("export", "--scenario", copy, "--ticks=9", "--out", tmp_path / "again")
+
+
+def test_an_ensembles_fields_keep_their_meaning(tmp_path):
+    path = scenario(tmp_path, 4, CALM | dict(wind_m_s=3), smoke=dict(g_per_kg=13), tick_s=60)
+    ensemble = ["ensemble", path, "--members=2", "--out", tmp_path / "odds", "--fields"]
+    assert "written anyway" in outcome(*ensemble, "arrival_s")
+    succeed(*ensemble, "pm25")
+    succeed("export", "--scenario", path, "--out", tmp_path / "one")
+    many, one = (gdal.Open(str(tmp_path / name)) for name in ("odds/pm25_p50.tif", "one/pm25.tif"))
+    assert many.GetMetadataItem("time_s") == one.GetMetadataItem("time_s")
+
+
+def test_a_run_of_the_first_edition_reads_its_logged_tables_as_it_did(tmp_path):
+    """The release before edition 2 computed these digests, from a station's table that forgot the rain."""
+    shutil.unpack_archive(ROOT / "tests/frozen/station-of-edition-1.tar.xz", tmp_path)
+    copy, log = tmp_path / "snapshot/scenario-copy", tmp_path / "snapshot/inputs.jsonl"
+    then = json.loads((tmp_path / "snapshot/records.jsonl").read_text().splitlines()[-1])
+    assert outcome("reference", copy, "--inputs", log, "--ticks", then["tick"] + 1) == then["digest"]
+
+    branch = ["reference", "--from", tmp_path / "snapshot", "--force-upgrade"]
+    news = dict(kind="forecast", text=station(2, 4).replace("24,35", "30,15")) | LIVE
+    assert 'add "edition": 2' in outcome(*branch, "--inputs", log_of(tmp_path, (then["tick"] + 1, news)))
+    marked = outcome(*branch, "--inputs", log_of(tmp_path, (then["tick"] + 1, news | dict(edition=2))))
+    (tmp_path / "later.csv").write_text(news["text"])
+    assert outcome(*branch, "--weather", settings_file(tmp_path, file="later.csv", **LIVE)) == marked
+    assert " " not in marked
+
+
+def test_a_users_own_forecast_json_is_neither_removed_nor_replaced(tmp_path):
+    snapshot, out = snapshot_of(scenario(tmp_path), 1), tmp_path / "out"
+    forecast(tmp_path, snapshot, "--ticks=2")
+    succeed("export", "--from", snapshot, "--out", out)
+    assert not list(out.glob("forecast*"))
+    (out / "forecast.json").write_text(own := json.dumps(dict(kind="forecast", text=station(0))))
+    succeed("export", "--from", snapshot, "--out", out)
+    assert "would be replaced" in outcome("forecast", "--from", snapshot, "--ticks=2", "--out", out)
+    assert (out / "forecast.json").read_text() == own
+
+
+def test_what_is_lifted_or_replaced_no_longer_limits_a_live_wind(tmp_path):
+    moist = CALM | dict(m1_pct=9, mherb_pct=90)
+    path, gale = scenario(tmp_path, 4, moist, tick_s=600), dict(kind="wind", speed_m_s=16, from_deg=270)
+
+    def news(weather):
+        return dict(kind="forecast", text=f"hours_since_start,{','.join(weather)}\n0,{str([*weather.values()])[1:-1]}")
+
+    for harsh, mild in [
+        (dict(kind="controls", spread_factors=dict(others=10)), dict(kind="controls", spread_factors={})),
+        (news(CALM | dict(m1_pct=1)), news(moist)),
+    ]:
+        assert "or less" in outcome("reference", path, "--inputs", log_of(tmp_path, (0, harsh), (2, gale)))
+        assert " " not in outcome("reference", path, "--inputs", log_of(tmp_path, (0, harsh), (1, mild), (2, gale)))
