@@ -1,6 +1,7 @@
 """Each message of a raster says where and when it is. That is read, or the file is refused, on both routes."""
 
 import math
+import subprocess
 
 import netCDF4
 import numpy as np
@@ -85,6 +86,12 @@ class Files:
             (self.folder / "wind.grib2.idx").write_text(index)
         return dict(wind="wind.grib2") | keys
 
+    def after_yesterdays(self):
+        """A GIS has looked at an earlier file of that name."""
+        self.grib(self.wind(OTHER_WIND, hour=2), self.wind(OTHER_WIND, hour=3))
+        subprocess.run(["gdalinfo", "-stats", self.folder / "wind.grib2"], capture_output=True, check=True)
+        return self.grib(self.wind(OTHER_WIND, hour=11), self.wind())
+
     def netcdf(self, hours=(11, 12, 13), labels={}, clock={}, bounds=None, lead=None, system=SPHERE):
         x, y, _ = self.at(system)
         with netCDF4.Dataset(self.folder / "wind.nc", "w") as file:
@@ -146,6 +153,7 @@ READ = {
     "bulletins": lambda f: f.grib(b"****0000000000****\nYEUZ98 KWBN\r\r\n".join([f.message(GUST, 9), f.flagged(HRRR)])),
     "true directions": lambda f: f.grib(f.message(WIND, 6, True), f.message(WDIR, 270, True), wind_north="true"),
     "a stale index": lambda f: f.grib(f.wind(), index="1:0:d=2024080100:REFC:entire atmosphere:anl:\n"),
+    "stale statistics": Files.after_yesterdays,
     "times in names": lambda f: f.geotiff(*hourly("wind speed 2024-08-01 {}:00 UTC")),
     "times in tags": lambda f: f.geotiff(tags=dict(valid_time="2024-08-01T{}:00:00Z")),
 }

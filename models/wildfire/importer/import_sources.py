@@ -27,8 +27,14 @@ NO_FILE = "/dev/null/unknown"
 
 
 def open_file(name: str) -> gdal.Dataset:
-    """GDAL would believe an index beside a GRIB, which may be that of the whole file from which this was cut."""
-    return gdal.OpenEx(name, gdal.OF_RASTER | gdal.OF_VERBOSE_ERROR, open_options=["@USE_IDX=NO"])
+    """GDAL would believe an .idx or an .aux.xml beside a GRIB. Either may be of another file that had the same name."""
+    if not gdal.IdentifyDriverEx(name, gdal.OF_RASTER, ["GRIB"]):
+        return gdal.Open(name)
+    gdal.SetThreadLocalConfigOption("GDAL_PAM_ENABLED", "NO")
+    try:
+        return gdal.OpenEx(name, gdal.OF_RASTER | gdal.OF_VERBOSE_ERROR, open_options=["USE_IDX=NO"])
+    finally:
+        gdal.SetThreadLocalConfigOption("GDAL_PAM_ENABLED", None)
 
 
 def source_name(dataset: gdal.Dataset, file: ElementTree.Element) -> str:
