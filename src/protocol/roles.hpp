@@ -54,6 +54,7 @@ struct Beginning {
   /// The origin's tick, as the snapshot has it.
   std::optional<Manifest> checkpoint;
   bool is_paused = false;
+  Past past = {};
 };
 
 using Sandbox = std::function<void(const std::function<void()>& work, std::span<std::byte> result)>;
@@ -100,7 +101,7 @@ struct CoordinatorOptions {
   std::string refusal_to_begin;
   /// No new run begins until this process has listened for so long for other machines that refuse.
   Duration wait_for_refusals{};
-  /// Nor until it has heard most of this many lasting stores, of which one would have witnessed any earlier run.
+  /// Nor until it has heard this many lasting stores, any of which may be the last to hold an earlier run.
   std::size_t expected_witnesses = 0;
   /// The further lasting stores that the cluster file names, which may join at any time.
   std::size_t later_witnesses = 0;
@@ -112,7 +113,7 @@ struct CoordinatorOptions {
   std::shared_ptr<const Beginning> beginning;
   /// Why the beginning could not be read. It is then empty, and this coordinator founds no run.
   std::string beginning_error;
-  /// Reads a chunk of the beginning's checkpoint, in a job. It throws what the operator should be told.
+  /// Reads a chunk of the beginning, in a job. It throws what the operator should be told.
   std::function<Bytes(const ChunkRef&)> read_first_chunk;
   /// Tries a live input where a crash does no harm, and throws if it fails. Without one, the job itself tries it.
   Sandbox sandbox;

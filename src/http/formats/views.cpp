@@ -182,9 +182,11 @@ json::value origin_of(const std::optional<protocol::Origin>& origin) {
 }
 
 json::value superseded_json(const protocol::Superseded& superseded) {
+  const std::optional<Tick> branched = superseded.branched_from;
   return json::object{{"run", name_of(superseded.run)},
                       {"first_changed_tick", superseded.first_changed_tick},
-                      {"last_tick", json_tick(superseded.last_tick)}};
+                      {"last_tick", json_tick(superseded.last_tick)},
+                      {"branched_from_tick", branched ? json::value(*branched) : json::value()}};
 }
 
 std::string_view name_of(protocol::RunPhase phase) {
@@ -270,6 +272,7 @@ std::string status_json(const gateway::Overview& run, bool with_workers, std::sp
        {"reserve_ms", run.timing && run.timing->reserve ? json::value(json_ms(*run.timing->reserve)) : json::value()},
        {"busy_ms", json_ms(effort.max_busy)},
        {"balance", std::round(balance * 1000) / 1000},
+       {"first_tick", run.first_tick},
        {"origin", origin_of(run.origin)},
        {"supersedes", run.origin ? array_of(run.origin->superseded, superseded_json) : json::array()},
        {"can_amend", can_amend},

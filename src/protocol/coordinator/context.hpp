@@ -27,6 +27,8 @@ struct LeaderContext {
   ChunkCopyCounts copy_counts{options.planned_witnesses()};
   /// A worker wants to leave, and the next tick, in which it could hand over some tiles, is far off.
   bool drains_at_rest = false;
+  /// The operator has vouched for the log since the last roll call.
+  bool has_operators_word = false;
   mutable PlannedInputScale planned_inputs{};
 
   const RunState& state() const { return log.state(); }
@@ -53,6 +55,8 @@ struct LeaderContext {
   bool saved_is_witnessed() const { return metadata().witnessed.checkpoint == state().saved_order(); }
   /// Whether the tick that clients are told is saved still has its copies.
   bool saved_is_held() const { return copy_counts.vouches_for(metadata().witnessed.checkpoint); }
+  /// Whether, once every process has ended, the lasting machines alone could bring the run back.
+  bool is_safe_to_end() const { return saved_is_held() && !copy_counts.needs_passing_machines(); }
   /// Whether the saved tick is known to have lost them, so that the workers' own state is not to be thrown away.
   bool saved_is_in_danger() const { return !copy_counts.danger().empty(); }
   /// A client may have seen the ticks through here, so no input is bound to them and the run does not rest before.

@@ -14,7 +14,6 @@ namespace {
 /// Bounds the fingerprints that are kept for a run that never saves. An error in the replay of an older tick shows in
 /// the later ticks.
 constexpr std::size_t kMostOriginals = 32'768;
-constexpr std::size_t kMostReasons = 512;
 /// No header of a request can hold a line break.
 constexpr std::string_view kPlannedKey = "\nplanned ";
 
@@ -79,6 +78,36 @@ std::vector<const Manifest*> RunMetadata::checkpoints() const {
   return all;
 }
 
+std::vector<const StoreLocation*> RunMetadata::former_witnesses() const {
+  std::vector<const StoreLocation*> former;
+  if (!witness_change.is_pending()) return former;
+  for (const StoreLocation& store : stores) {
+    if (store.is_lasting && !std::ranges::binary_search(witness_change.joined, store.id)) former.push_back(&store);
+  }
+  for (const StoreLocation& store : witness_change.left) former.push_back(&store);
+  return former;
+}
+
+Tick RunMetadata::first_recorded_tick() const {
+  return first_tick() - (is_amended() ? origin->superseded.back().inherited_records : 0);
+}
+
+Tick RunMetadata::first_published_tick() const {
+  if (!is_amended()) return first_tick();
+  return std::min(first_recorded_tick(), origin->superseded.back().branched_from.value_or(kNoTick) + 1);
+}
+
+std::vector<ChunkRef> Past::chunks() const {
+  std::vector<ChunkRef> all;
+  for (const Manifest& manifest : kept) {
+    for (const CheckpointChunk& chunk : manifest.chunks) {
+      if (chunk.ref.size > 0) all.push_back(chunk.ref);
+    }
+  }
+  for (const ArchiveRef& archive : archives) all.push_back(archive.chunk);
+  return all;
+}
+
 Witnessed Witnessed::within(const Witnessed& other) const {
   return {std::min(saved_tick, other.saved_tick), std::min(inputs, other.inputs),
           std::min(seal_limit, other.seal_limit), std::min(checkpoint, other.checkpoint)};
@@ -121,6 +150,10 @@ std::vector<Input> RunState::inputs_to_come() const {
   return inputs;
 }
 
+Tick RunState::last_possible_tick() const {
+  return std::max(highest_runnable(), std::min(metadata_.seal_limit, metadata_.overflowed_tick.tick) - 1);
+}
+
 Author RunState::author_of(LogIndex index) const {
   const auto later = std::ranges::upper_bound(metadata_.tenures, index, {}, &Tenure::first);
   return later == metadata_.tenures.begin() ? Author{} : std::prev(later)->author;
@@ -151,6 +184,7 @@ void RunState::apply(const MetadataChange& change) {
                  },
                  [&](const Rehome& move) { rehome(move); },
                  [&](const Retirement& gone) { retire(gone); },
+                 [&](const WitnessChange& witnesses) { metadata_.witness_change = witnesses; },
                  [&](Intent intent) {
                    metadata_.intent = intent;
                    metadata_.promised_rest = kNoTick;
@@ -172,6 +206,7 @@ void RunState::apply(const MetadataChange& change) {
                  [&](const FailedAttempts& failures) { metadata_.failures = failures; },
                  [&](const Founding& founding) { found(founding); },
                  [&](const Retention& retention) { retain(retention); },
+                 [&](const Expiry& expiry) { drop_kept(expiry.dropped); },
              },
              change);
 }
@@ -248,15 +283,18 @@ void RunState::found(const Founding& founding) {
 
 void RunState::retain(const Retention& retention) {
   ensure(metadata_.saved.has_value(), "a checkpoint is kept before it is saved");
-  std::erase_if(metadata_.kept,
-                [&](const Manifest& kept) { return std::ranges::count(retention.dropped, kept.order) > 0; });
+  drop_kept(retention.dropped);
   metadata_.kept.emplace_back(*metadata_.saved).is_kept_briefly = retention.is_brief;
+}
+
+void RunState::drop_kept(std::span<const LogIndex> orders) {
+  std::erase_if(metadata_.kept, [&](const Manifest& kept) { return std::ranges::count(orders, kept.order) > 0; });
 }
 
 void RunState::remember(const RefusedInput& refused) {
   std::vector<RefusedInput>& all = metadata_.refused_inputs;
   all.push_back(refused);
-  if (all.size() > kMostReasons) all.rbegin()[kMostReasons].reason = std::string();
+  if (all.size() > RefusedInput::kMostReasons) all.rbegin()[RefusedInput::kMostReasons].reason = std::string();
 }
 
 void RunState::rehome(const Rehome& rehome) {
@@ -268,6 +306,10 @@ void RunState::rehome(const Rehome& rehome) {
 }
 
 void RunState::retire(Retirement gone) {
+  if (gone.is_gone_for_good && std::ranges::count(metadata_.former_witnesses(), gone.store, &StoreLocation::id) > 0) {
+    --metadata_.witness_change.quorum;
+    std::erase_if(metadata_.witness_change.left, [&](const StoreLocation& store) { return store.id == gone.store; });
+  }
   std::erase_if(metadata_.absent_stores, [&](const StoreLocation& store) { return store.id == gone.store; });
   if (const auto listed = std::ranges::find(metadata_.stores, gone.store, &StoreLocation::id);
       listed != metadata_.stores.end()) {

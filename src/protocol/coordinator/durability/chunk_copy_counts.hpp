@@ -36,6 +36,8 @@ class ChunkCopyCounts {
     /// Equal for the stores of one failure_domain(), so all the machines that are not lasting count as one.
     std::size_t machine = 0;
     std::size_t zone = 0;
+    /// By the log, and by the store's own word.
+    bool is_lasting = false;
     /// When it was last held, or had nowhere to come from, or its store was seen to catch up.
     Instant excused_at = kNever;
     /// Its store has long failed to fetch it.
@@ -115,6 +117,8 @@ class ChunkCopyCounts {
   u64 missing_copies() const { return missing_copies_; }
   /// Whether every chunk of this checkpoint is known to be on two machines that are up.
   bool vouches_for(LogIndex order) const { return !unproven_.contains(order); }
+  /// Whether the log has yet to follow a change of the lasting machines, or some chunk is held only by others.
+  bool needs_passing_machines() const { return needs_passing_machines_; }
   /// Whether this checkpoint is the saved one, and has the copies for which a save waits.
   bool may_announce(LogIndex order) const { return order == announceable_; }
   /// In words for the operator, if a chunk of the saved tick is known not to be. Otherwise empty.
@@ -133,6 +137,8 @@ class ChunkCopyCounts {
     std::optional<Incarnation> process;
     Standing standing = Standing::gone;
     bool has_hung_disk = false;
+    bool is_named_as_slow = false;
+    bool is_lasting = false;
     std::size_t machine = 0;
     std::size_t zone = 0;
     LogIndex assignment{};
@@ -158,11 +164,16 @@ class ChunkCopyCounts {
   void recount(Instant now, const ChunkName& name, Chunk& chunk, bool is_awaited);
   void review_searches(const RunMetadata& metadata, const FailureDetector& detector, bool reopens);
   void note_intake(Instant now, const RunMetadata& metadata, const FailureDetector& detector);
-  /// Whether the store still takes in bytes, and is not far slower than those that made the quorum.
-  bool keeps_up(Instant now, const Copy& copy) const;
-  /// Whether some chunk of the saved tick is held on fewer machines. A majority of the lasting ones does without a
-  /// store that does not keep up, so that one bad store never stops the saving.
-  bool lacks_copies(Instant now, std::size_t wanted, std::size_t majority) const;
+  /// The machines, as in Copy::machine, with a store that is neither full, leaving nor gone. Only the first few.
+  std::set<std::size_t> find_takers(const RunMetadata& metadata, const FailureDetector& detector) const;
+  /// Whether it has been owed for kGiveUpOnStoreAfter, by a store that takes in nothing or is far slower than the rest.
+  bool is_stuck(Instant now, const Copy& copy) const;
+  void note_stuck_stores(Instant now);
+  /// Whether its store lacks it, and has just been stuck. Saves in a row then wait only once.
+  bool is_done_without(Instant now, const Copy& copy) const;
+  /// Whether some chunk of the saved tick is on under three machines, and another of the `takers` is left. One whose
+  /// copy is stuck is passed over, so that bad stores never stop the saving, unless two are a minority of the lasting.
+  bool lacks_copies(Instant now, const std::set<std::size_t>& takers, std::size_t lasting_stores) const;
   bool can_load_only_previous() const;
   /// For how long the copy has been due while its store has fetched nothing.
   Duration idle_for(Instant now, const Copy& copy) const;
@@ -178,6 +189,8 @@ class ChunkCopyCounts {
   Testimonies testimonies_;
   /// When each store last came to hold a chunk that it had said it lacked.
   boost::unordered_flat_map<StoreId, Instant> fetched_at_;
+  /// When each store was last stuck with a copy of the saved tick.
+  boost::unordered_flat_map<StoreId, Instant> stuck_at_;
   struct Intake {
     u64 bytes = 0;
     Instant rose_at = Instant::min();
@@ -200,6 +213,7 @@ class ChunkCopyCounts {
   std::string danger_;
   std::string obstacle_;
   bool has_lost_saved_tick_ = false;
+  bool needs_passing_machines_ = false;
 };
 
 }  // namespace tickgrid::protocol
