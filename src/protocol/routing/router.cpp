@@ -217,6 +217,15 @@ void Router::go_round(Instant now, const Peer& peer, Sending& sending, const Add
   sending.keeps_way_until = now + (was_direct ? kKeepWayFor : kKeepOtherHubFor);
   if (was_direct) sending.avoids_peer_until = sending.keeps_way_until;
   sending.flow.rewind();
+  if (!was_direct || first_hop == peer.address) return;
+  // Other flows over that path would each wait out a patience of their own, and a tick may need two of them in turn.
+  const u32 seat = seating_.find(peer.address)->seat;
+  for (auto& [address, other_peer] : peers_) {
+    for (auto& [lane, other] : other_peer.sending) {
+      const Machine* hop = other.flow.bytes_on_their_way() > 0 ? seating_.find(other.first_hop) : nullptr;
+      if (hop != nullptr && hop->seat == seat && other.probes == 0) review_by(other.probe_at = now);
+    }
+  }
 }
 
 void Router::give_up(Peer& peer, Lane lane) {

@@ -227,6 +227,20 @@ TEST_F(Routers, GoRoundAStalledSecondHopAndDeliverOnce) {
   EXPECT_THAT(broken, IsEmpty());
 }
 
+TEST_F(Routers, TakeEveryFlowOffAPathOnceOneHasGoneRoundIt) {
+  start_all(16);
+  is_held = [](Link link) { return link == Link(0, 4) || link == Link(4, 0); };
+  send(0, 4, 1);
+  pass(kStalledAfter);
+  send(0, 5, 2);
+  pass(1ms);
+  ASSERT_THAT((arrived[{0, 5}]), IsEmpty()) << "it is meant to go through the same machine";
+  routers.at(0)->handle(now(), LinkStalled{"4", Lane::control});
+  pass(kStalledAfter);
+  EXPECT_THAT((arrived[{0, 4}]), ElementsAre(1));
+  EXPECT_THAT((arrived[{0, 5}]), ElementsAre(2));
+}
+
 TEST_F(Routers, TakeThreeHopsAtOnceIfBothShortWaysHaveEmptySeats) {
   list(16);
   for (const u32 seat : {0, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}) start(seat);
