@@ -98,7 +98,7 @@ In a warm run most cores stand idle for two minutes, while `lint-odr` links. Rem
 | two hopeless links, in a run that rebuilds | [a spare's link was not tested](bugs/bug-one-slow-link-hides-another.md) |
 | the day's news, and a halted run's readiness | [the tests](fourth-reading-of-the-tests.md) |
 | a strict expected failure passed | not known. It is now an ordinary test |
-| `OneCoreMachines.HideStallsOfSinglePaths`, with gaps of 200.05 and 207 ms | **not traced, and not mended.** It passed again after unrelated changes, as did six other seeds. So its margin is thin, and a change to any message may bring it back |
+| `OneCoreMachines.HideStallsOfSinglePaths`, with gaps of 200.05 and 207 ms | [traced later](#three-that-were-left) |
 
 ## A host that steals
 
@@ -111,7 +111,7 @@ A longer timeout was the other choice, and would have hidden real stalls. The ga
 
 The same minutes failed `test_replicas_that_differ_halt_the_run_and_leave_no_trace[sound]`. It freezes the sound replica, resumes the run, and wakes the replica after two ticks.
 The resumption took so long that the replica had been silent for 2.5 s, and was dropped before it stepped. Guarantee 32 says that such a tick is never compared, so the program did as promised.
-The test is unchanged, and will fail again on a host where an order and two ticks take 2.5 s.
+The test has [since been replaced](#three-that-were-left).
 
 ## Two more chance failures
 
@@ -119,3 +119,11 @@ The test is unchanged, and will fail again on a host where an order and two tick
 | --- | --- | --- |
 | `test_a_late_tick_is_traced_to_the_worker_that_stopped` | A rebuild no longer needs a spare, so it often hid the stop. Three runs of twelve failed. | The test asks for rollbacks. The first stop then showed in 24 runs of 24. |
 | `test_no_replay_from_the_stores_crosses_a_forced_upgrade` | It failed once. The stores had exited before they deleted tick 109. The snapshot rightly replayed from there, and crossed no upgrade. | The test must remove that checkpoint itself. With that it passed 20 runs of 20. The mend is in the history, and has not been through CI. |
+
+## Three that were left
+
+| test | cause | mend |
+| --- | --- | --- |
+| `OneCoreMachines.HideStallsOfSinglePaths` | [One stalled path cost a tick two waits.](bugs/bug-stalled-path-cost-two-waits.md) It began to pass because workers now compute ahead. | The router takes every flow off a path once one has gone round it. The test is unchanged. |
+| `test_replicas_that_differ_halt_the_run_and_leave_no_trace` | The test. It froze the late replica's machine before the order, so the order's time counted towards the 2.5 s of silence. With an order that takes 3 s it failed twice of twice, as it had in CI. | It freezes only the threads that step, and does not wait for the order's answer. With 3 s before the order and 3 s after, it passed in three configurations. The replica is still dropped if it is not woken within 2.5 s of the first tick. |
+| `test_a_cut_path_is_soon_noticed`, in the crew | One expected failure covered four ages of the cut, so any one hid the others. | Each age is a case. That of 40 ticks is an ordinary test, after the first warm-up of 70 ticks and the later one of 100. |

@@ -7,6 +7,7 @@ import os
 import re
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -16,6 +17,7 @@ from faultlab.machine import crash_together, read_proc
 from faultlab.program import HOTSPOT, where_to_look
 from faultlab.trial import has_its_own_replicas, is_outside_the_protocol
 from test_fault_replicas import pairs, replicated
+from test_fault_threads import all_but_the_first_thread_frozen
 
 pytestmark = has_its_own_replicas
 
@@ -122,6 +124,9 @@ def without_doubtful_answers(history, halts, flipped_s, stopped_s):
 def test_replicas_that_differ_halt_the_run_and_leave_no_trace(tmp_path, late):
     """The bits flip while the run rests on a saved tick, so the first tick that differs is known.
 
+    The late replica cannot step, but goes on sending heartbeats. So the time after which it would be dropped begins with
+    the first published tick, however long the order and its answer take.
+
     The checks of content are put off until the end, when the ticks in doubt are known.
     """
     options = ["--balance=off"]  # a tile that is on its way to another worker would be found damaged by its hash
@@ -135,9 +140,12 @@ def test_replicas_that_differ_halt_the_run_and_leave_no_trace(tmp_path, late):
         shard = trial.shard_on(damaged)[0]["shard"]
         flipped_s = time.monotonic()
         assert flip_a_bit_in_each_tile(damaged.pid("worker"))
-        with {"sound": sound.paused(), "damaged": damaged.paused(), "neither": contextlib.nullcontext()}[late]:
-            trial.command("resume")
+        with ThreadPoolExecutor() as pool, contextlib.ExitStack() as held:
+            if machine := {"sound": sound, "damaged": damaged}.get(late):
+                held.enter_context(all_but_the_first_thread_frozen(machine.pid("worker")))
+            resumed = pool.submit(trial.command, "resume")
             trial.wait_for("ticks are published", lambda status: status["tick"] > saved + 1 or status["alarm"])
+        resumed.result()
         trial.halts("differ")
         halts = {}
         for number, gateway in enumerate(trial.gateways):

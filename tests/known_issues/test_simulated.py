@@ -51,7 +51,9 @@ def test_large_shards_keep_the_limits_of_time(program, scenario):
     "program, scenario",
     [
         ("scenario_tests", "BothPathsBetweenTwoPairsAreCutWithoutALateTick"),
-        ("rebuild_tests", "ACutPathWithinTheCrewIsSoonFound"),
+        ("rebuild_tests", "APathWithinTheCrewThatWasCut1TickAgoIsSoonFound"),
+        ("rebuild_tests", "APathWithinTheCrewThatWasCut20TicksAgoIsSoonFound"),
+        ("rebuild_tests", "APathWithinTheCrewThatWasCut70TicksAgoIsSoonFound"),
     ],
 )
 def test_a_cut_path_is_soon_noticed(program, scenario):

@@ -493,19 +493,27 @@ TEST(Rebuild, ACutPathWithinTheCrewCostsOneAttempt) {
   }
 }
 
-/// At some ages of the cut the gap is short by luck, so several are tried.
-TEST(KnownIssue, ACutPathWithinTheCrewIsSoonFound) {
-  for (const std::size_t ticks_since_cut : {1, 20, 40, 70}) {
-    SCOPED_TRACE(ticks_since_cut);
-    RebuildingRun run(rebuilding(steady_plan(9, 12)), 100);
-    run.plan().severity = Severity::gentle;
-    run.world().network.cut(5, 8);
-    run.world().network.cut(8, 5);
-    run.run_ticks(ticks_since_cut);
-    run.stepping(3).process.kill();
-    const double gap_ms = run.run_ticks(20);
-    EXPECT_LT(gap_ms, 1000);
-    run.expect_right_ticks_without_rollback();
+/// The gap depends on when the cut link was last tried, and hardly on the seed.
+void expect_cut_within_crew_to_be_soon_found(std::size_t ticks_since_cut, std::size_t ticks_before_cut = 100) {
+  RebuildingRun run(rebuilding(steady_plan(9, 12)), ticks_before_cut);
+  run.plan().severity = Severity::gentle;
+  run.world().network.cut(5, 8);
+  run.world().network.cut(8, 5);
+  run.run_ticks(ticks_since_cut);
+  run.stepping(3).process.kill();
+  const double gap_ms = run.run_ticks(20);
+  EXPECT_LT(gap_ms, 1000);
+  run.expect_right_ticks_without_rollback();
+}
+
+TEST(KnownIssue, APathWithinTheCrewThatWasCut1TickAgoIsSoonFound) { expect_cut_within_crew_to_be_soon_found(1); }
+TEST(KnownIssue, APathWithinTheCrewThatWasCut20TicksAgoIsSoonFound) { expect_cut_within_crew_to_be_soon_found(20); }
+TEST(KnownIssue, APathWithinTheCrewThatWasCut70TicksAgoIsSoonFound) { expect_cut_within_crew_to_be_soon_found(70); }
+
+TEST(Rebuild, APathWithinTheCrewThatWasCut40TicksAgoIsSoonFound) {
+  for (const std::size_t ticks_before_cut : {70, 100}) {
+    SCOPED_TRACE(ticks_before_cut);
+    expect_cut_within_crew_to_be_soon_found(40, ticks_before_cut);
   }
 }
 
