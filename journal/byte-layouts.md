@@ -140,7 +140,7 @@ A store syncs the pieces, then the witness, and then removes the pieces that it 
 
 | text | holds | is on |
 | --- | --- | --- |
-| inputs | for each, its tick (8), the sizes of its key (4) and its JSON (4), and those two. The planned inputs come first | every witness |
+| inputs | for each, its tick (8), the sizes of its key (4) and its JSON (4), and those two. If the top bit of the key's size is set, the hash of its body (8) follows; that is written only once a build of storage version 15 has the run. The planned inputs come first | every witness |
 | lineage | a stored `Lineage`: the witnesses' ids, and the author of every entry | every witness |
 | history | a stored `History`: the archives, the builds, the origin and the kept checkpoints | at least seven witnesses, if there are so many |
 | saved, previous | the stored `Manifest` of each checkpoint. Its chunks may have moved since, and are found by name | the same ones |

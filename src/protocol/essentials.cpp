@@ -18,6 +18,8 @@ struct InputHeader {
   u32 json_bytes = 0;
 };
 static_assert(sizeof(InputHeader) == 16 && std::has_unique_object_representations_v<InputHeader>);
+/// In `key_bytes`: the input's `body_hash` follows its JSON.
+constexpr u32 kHasBodyHash = u32{1} << 31;
 
 }  // namespace
 
@@ -78,8 +80,10 @@ std::optional<std::string> text_of_chain(const Pieces& pieces, u64 last) {
 std::string pack_inputs(std::span<const Input> inputs) {
   std::string text;
   for (const Input& input : inputs) {
-    const InputHeader header{input.tick, u32(input.key.size()), u32(input.json.size())};
+    const InputHeader header{input.tick, u32(input.key.size()) | (input.body_hash ? kHasBodyHash : 0),
+                             u32(input.json.size())};
     text.append(reinterpret_cast<const char*>(&header), sizeof header).append(input.key).append(input.json);
+    if (input.body_hash) text.append(reinterpret_cast<const char*>(&*input.body_hash), sizeof(u64));
   }
   return text;
 }
@@ -92,7 +96,10 @@ std::vector<Input> unpack_inputs(std::string_view text) {
   std::vector<Input> inputs;
   while (!text.empty()) {
     const auto header = read_value<InputHeader>(reinterpret_cast<const std::byte*>(take(sizeof(InputHeader)).data()));
-    inputs.push_back({header.tick, std::string(take(header.key_bytes)), std::string(take(header.json_bytes))});
+    inputs.push_back(
+        {header.tick, std::string(take(header.key_bytes & ~kHasBodyHash)), std::string(take(header.json_bytes))});
+    if ((header.key_bytes & kHasBodyHash) != 0)
+      inputs.back().body_hash = read_value<u64>(reinterpret_cast<const std::byte*>(take(sizeof(u64)).data()));
   }
   return inputs;
 }

@@ -44,7 +44,7 @@ std::vector<u64> chains_of(const Pieces& pieces, const Essentials& essentials);
 /// Nothing if a piece is missing.
 std::optional<std::string> text_of_chain(const Pieces& pieces, u64 last);
 
-/// The text of more inputs goes on from that of fewer, and does not depend on the storage version.
+/// The text of more inputs goes on from that of fewer. Builds before storage version 15 cannot read a `body_hash`.
 std::string pack_inputs(std::span<const Input> inputs);
 /// Throws a Violation if the text ends within an input.
 std::vector<Input> unpack_inputs(std::string_view text);

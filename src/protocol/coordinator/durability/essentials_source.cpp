@@ -53,6 +53,9 @@ void EssentialsSource::follow_log() {
 /// All the planned inputs come first, whether or not they are scheduled yet, so the chain only ever grows.
 void EssentialsSource::follow_inputs() {
   const std::span<const Input> scheduled = context_.schedule().inputs();
+  // The run's own build could not read the hashes, so the chain is made anew once that has been replaced.
+  if (std::exchange(omits_hashes_, context_.awaits_upgrade()) != context_.awaits_upgrade())
+    newest_.inputs = inputs_ = 0;
   std::vector<Input> added;
   if (newest_.inputs == 0) {
     std::ranges::copy_if(scheduled, std::back_inserter(added), is_planned);
@@ -60,6 +63,7 @@ void EssentialsSource::follow_inputs() {
   }
   std::ranges::remove_copy_if(scheduled.subspan(std::exchange(inputs_, scheduled.size())), std::back_inserter(added),
                               is_planned);
+  if (omits_hashes_) std::ranges::for_each(added, [](Input& input) { input.body_hash.reset(); });
   if (!added.empty()) newest_.inputs = extend(newest_.inputs, pack_inputs(added));
 }
 

@@ -36,6 +36,7 @@ class EssentialsSource {
   Essentials newest_;
   /// What `newest_` was made from.
   std::size_t inputs_ = 0;
+  bool omits_hashes_ = false;
   std::optional<Lineage> lineage_;
   std::optional<std::tuple<std::size_t, std::size_t, LogIndex>> history_version_;
   std::map<LogIndex, u64> manifests_;
