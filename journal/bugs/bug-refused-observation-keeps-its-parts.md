@@ -14,6 +14,10 @@ since an entry of 4 MiB would hold up the seals.
 **Two more ways**, which a later tester found. An observation under a key that another input had used was refused only at its last part, since the others have keys of their own.
 The gateway now sends only that one. And a gateway rehearsed each key once, so a corrected observation under the key of a refused one went unrehearsed. It now remembers the key with its body.
 
-**What is left.** The room is not reserved. Parts stay if another input or the fire takes it between two of them, or if the client leaves and never repeats its request.
+**Parts that were given up.** The gateway sent the parts one by one, so they stayed if it died or its client left, or if another large input took the room between two of them.
+Now [the leader logs them by itself](../inputs-in-parts.md), ahead of all other large inputs.
 
-**Tests.** The two whose names end in `leaves_none_of_its_parts_in_the_log`.
+**What is left.** Parts stay if the leader dies among them and nobody sends the input again, as after a power cut, or if the fire takes the room in those moments.
+So do parts that a client sends by hand. An amendment can drop them.
+
+**Tests.** The two whose names end in `leaves_none_of_its_parts_in_the_log`, `InputInParts.IsFinishedThoughItsGatewayDies` and `InputInParts.LeavesNothingIfAnotherTakesItsRoom`.

@@ -8,6 +8,6 @@
 
 **Fix.** A gateway sends the rehearsal once for each key. The leader keeps the verdict, and the retry gets that.
 
-**Cost.** If the first attempt is lost, the retry is not rehearsed, and a refusal then leaves parts in the log.
+**Cost.** If the first attempt is lost, the retry is not rehearsed, and a refusal then leaves parts in the log. [That became a bug](bug-retry-skipped-the-rehearsal.md), and the leader now asks for the parts when it needs them.
 
-**Test.** `RehearsedKeys.OnlyARetryGoesWithoutARehearsal`.
+**Test.** `InputInParts.CrossesASlowLinkOnceThoughItIsRetried`.

@@ -14,7 +14,10 @@ and the leader answers as for any retry. Another body is condensed and compared 
 
 **Cost.** A large input with a key waits for one more round trip to the leader.
 
-**What is left.** Some inputs have no hash: those that d4218dbd or an earlier build logged, and those that were rescued from the stores alone. Their retries are condensed
-without the newer rules, which mends a stricter reader, but not one that traces otherwise. The body is gone, so nothing can tell such a retry from another input.
+**Inputs without a hash.** The stores' copy of the inputs left the hash out, so a rescue from the stores alone brought the bug back. They now keep it, at 8 bytes for each such input.
 
-**Test.** `test_the_retry_of_a_large_input_keeps_its_answer`, with a build that is patched to refuse the body.
+Inputs that d4218dbd logged, or that were rescued from the stores of 3dd28d8b, still have none. Their retries are condensed without the newer rules, and are acknowledged if the result is the same.
+Otherwise the body is gone, and nothing can tell a retry from another input. The answer used to be that the input was invalid, or that the key belonged to another.
+It is now a 409 that names the tick of the key's input, and says that a retry has been applied. Answering 200 would be the silent loss above.
+
+**Test.** `test_the_retry_of_a_large_input_keeps_its_answer`, with a build that is patched to refuse the body: on the same run, a branch and a rescue, with the hash and without.

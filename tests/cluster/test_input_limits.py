@@ -234,3 +234,17 @@ def test_an_observation_under_a_used_key_leaves_none_of_its_parts_in_the_log(up,
     assert b'"part"' not in cluster.gateway.get("/v1/inputs").body[:1000]
     cluster.gateway.add_input(star(400, 150), "new")
     assert b'"part"' in cluster.gateway.get("/v1/inputs").body[:1000]
+
+
+def test_a_corrected_observation_is_weighed_anew_under_its_key(up, tmp_path):
+    landscape = dict(generate="uniform", fuel=102, side_m=80_000)
+    ignitions = [dict(x=900, y=900, radius_m=1500)]
+    path = write_scenario(
+        tmp_path, ENDLESS, cell_m=10, tick_s=1, landscape=landscape, weather=CALM, ignitions=ignitions
+    )
+    cluster = up(path, 1)
+    cluster.await_tick(3)
+    reply = submit(cluster, star(400, 150), "flight")
+    assert reply.status == 400 and "erase" in reply.json()["detail"]
+    assert submit(cluster, star(400, 150) | {"erase": True}, "flight").status == 200
+    assert b'"part"' in cluster.gateway.get("/v1/inputs").body[:1000]

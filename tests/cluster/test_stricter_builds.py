@@ -110,19 +110,28 @@ def test_the_retry_of_a_large_input_keeps_its_answer(up, tmp_path, same_model):
     cluster = up(scenario, 1, tick_ms=50, snapshots=tmp_path / "shared")
     cluster.await_tick(1)
     tick = cluster.gateway.add_input(observation(100), "old")
+    # An earlier release, and a rescue from its stores, left the condensed input without its body's hash.
+    condensed = json.loads(cluster.gateway.get("/v1/inputs").body)["input"]
+    unhashed_tick = cluster.gateway.add_input(condensed, "unhashed")
+    assert cluster.gateway.add_input(observation(100), "unhashed") == unhashed_tick
     stop(cluster)
+    succeed("snapshot", "--stores", *cluster.run_dir.glob("stores/*"), "--out", tmp_path / "rescued")
 
     # This build reads the condensed input in the log, and refuses the body that it was made of.
     patch(same_model, b"perimeter", b"perimetez")
     later = dict(tick_ms=50, force_upgrade=True, program=same_model.path)
-    for name, start in ("branch", dict(from_=tmp_path / "shared/final")), ("cluster", {}):
+    starts = dict(branch=dict(from_=tmp_path / "shared/final"), rescue=dict(from_=tmp_path / "rescued"), cluster={})
+    for name, start in starts.items():
         cluster = up(scenario, 1, name, **later, **start)
         cluster.await_status("the upgrade", lambda now: len(now["builds"]) == 2 and now["state"] == "running")
         assert cluster.gateway.add_input(observation(100), "old") == tick
         for x, key in (105, "old"), (100, "new"):
             body = json.dumps(observation(x))
             assert cluster.gateway.request("POST", "/v1/inputs", body, {"Idempotency-Key": key}).status == 400
-        assert len(cluster.gateway.get("/v1/inputs").body.splitlines()) == 1
+        body = json.dumps(observation(100))
+        reply = cluster.gateway.request("POST", "/v1/inputs", body, {"Idempotency-Key": "unhashed"})
+        assert reply.status == 409 and f"is logged for tick {unhashed_tick}," in reply.json()["detail"]
+        assert len(cluster.gateway.get("/v1/inputs").body.splitlines()) == 2
         stop(cluster)
 
 

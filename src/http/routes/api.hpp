@@ -6,7 +6,6 @@
 #include "http/formats/input_log_text.hpp"
 #include "http/gateway_metrics.hpp"
 #include "http/routes/end_remover.hpp"
-#include "http/routes/rehearsed_keys.hpp"
 #include "http/routes/tick_streams.hpp"
 #include "http/transport/access.hpp"
 #include "http/transport/response_budget.hpp"
@@ -37,7 +36,6 @@ struct Services {
   std::string snapshot_problem;  ///< likewise
   std::once_flag backdrop_rendered;
   Response backdrop;
-  RehearsedKeys rehearsed;
   WeatherWatch weather{scenario.kernel};
 };
 

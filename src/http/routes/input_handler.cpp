@@ -24,6 +24,8 @@ constexpr std::ptrdiff_t kMaxLargeValues = 2'000'000;
 struct Parts {
   std::vector<std::string> inputs;
   std::optional<u64> body_hash;  ///< as in protocol::Input
+  /// The one input is that which has the key already, and nothing shows whether it came of this body.
+  bool is_incomparable = false;
 };
 
 /// `logged` is the input that has the request's key. Another build may have condensed it, and under laxer rules.
@@ -39,16 +41,20 @@ Task<Parts> condense(const Services& services, const Request& request, std::opti
     inputs[0] = std::move(logged->json);
     co_return Parts{std::move(inputs), hash};
   }
+  const bool lacks_hash = logged && !logged->body_hash;
   try {
     inputs = grid::condense_input(*services.scenario.kernel, inputs[0], kMaxInputBytes,
                                   logged ? Acceptance::accepted : Acceptance::offered);
   } catch (const std::exception& error) {
-    throw Problem(400, error.what());
+    if (!lacks_hash) throw Problem(400, error.what());
+    inputs.clear();
+  }
+  if (lacks_hash && (inputs.empty() || inputs.back() != logged->json)) {
+    inputs.assign(1, std::move(logged->json));
+    co_return Parts{.inputs = std::move(inputs), .is_incomparable = true};
   }
   if (inputs.empty() || std::ranges::any_of(inputs, [](const std::string& one) { return one.size() > kMaxInputBytes; }))
     throw Problem(413, fmt::format("an input of this kind may hold {} bytes", kMaxInputBytes));
-  // The leader will refuse the last, whose key is taken, so the others would stay in the log for nothing.
-  if (logged && logged->json != inputs.back()) inputs.erase(inputs.begin(), inputs.end() - 1);
   co_return Parts{std::move(inputs), hash};
 }
 
@@ -98,19 +104,12 @@ Task<Response> post_input(Services& services, const Request& request) {
   Parts parts = co_await parts_of(services, request, key);
   std::vector<std::string>& inputs = parts.inputs;
   const Survey survey = co_await survey_for(services, request, key, inputs.back());
-  // Each is durable before the next is sent. Their keys follow from the client's, so a repetition adds only the rest.
-  Tick tick = kNoTick;
-  for (std::size_t n = 0; n < inputs.size(); ++n) {
-    protocol::Command::AddInput input{key, std::move(inputs[n])};
-    if (!key.empty() && n + 1 < inputs.size()) input.key = fmt::format("part-{:016x}-{}", hash_text(key), n);
-    if (!key.empty() && n + 1 == inputs.size()) input.body_hash = parts.body_hash;
-    if (n == 0 || n + 1 == inputs.size()) input.survey = survey;
-    if (n == 0 && inputs.size() > 1 && services.rehearsed.insert(key, parts.body_hash.value_or(0)))
-      input.sequel.assign(inputs.begin() + 1, inputs.end());
-    const gateway::Request add = std::move(input);
-    const auto reply = co_await services.gateway.ask(add, request.is_abandoned);
-    tick = reply->get<gateway::Done>().tick;
-  }
+  protocol::Command::AddInput input{key, std::move(inputs.back()), {}, parts.body_hash, survey};
+  inputs.pop_back();
+  input.sequel = std::move(inputs);
+  const gateway::Request add = std::move(input);
+  const auto reply = co_await services.gateway.ask(add, request.is_abandoned);
+  const Tick tick = reply->get<gateway::Done>().tick;
   const std::string obstacle = co_await services.end_remover.remove_false_ends(protocol::kCommandTimeout);
   if (!obstacle.empty()) {
     throw Problem(
@@ -118,6 +117,11 @@ Task<Response> post_input(Services& services, const Request& request) {
                          obstacle,
                          key.empty() ? "as it has no Idempotency-Key, each retry adds it once more"
                                      : "a retry with the same Idempotency-Key is safe"));
+  }
+  if (parts.is_incomparable) {
+    throw Problem(409, fmt::format("this Idempotency-Key's input is logged for tick {}, without a hash to compare this "
+                                   "body with; if this is a retry it has been applied, and if not, use another key",
+                                   tick));
   }
   co_return respond_with_json(json_text(json::object{{"tick", json_tick(tick)}}));
 }

@@ -31,6 +31,11 @@ class Coordinator final : public StateMachine {
                    [&](LinkBroken& broken) {
                      if (leader != nullptr) leader->handle(now, broken);
                    },
+                   [&](LinkReceiving& link) {
+                     // Its heartbeats are queued behind a large input. Only the standbys would hear it, and take over.
+                     const auto gateway = detector_.gateways().find(link.peer);
+                     if (gateway != detector_.gateways().end()) detector_.hear(link.peer, gateway->second.heartbeat);
+                   },
                    [&](TransactionResult& answer) {
                      if (const auto result = etcd_.handle(std::move(answer))) settle(now, *result);
                    },

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "protocol/coordinator/leader.hpp"
+#include "protocol/input_in_parts.hpp"
 #include "protocol/timing/clients.hpp"
 
 namespace tickgrid::protocol {
@@ -56,6 +57,9 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
   };
   if (vouches_for_log(command.action) && command.roll_call != loss_guard_.roll_call_id())
     return refuse("the leader or a store has changed since the word was given; see /v1/status, and check the disks");
+  if (const auto* input = std::get_if<Command::AddInput>(&command.action); input && inputs_.needs_parts(*input))
+    return context_.effects.send(gateway, Lane::control,
+                                 CommandReply{command.request, context_.log.term(), Outcome::not_found});
   // The final snapshot may be written already, and would lack the order.
   const auto* wanted = std::get_if<Intent>(&command.action);
   if (wanted != nullptr && *wanted != Intent::stop && leavers() == Ending::Leavers::everybody) return;
@@ -71,6 +75,8 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
   awaited_write_ = context_.log.writes_begun() + 1;
   requests_.emplace(key, Request{command.action, now, published, context_.state().position().index, awaited_write_,
                                  command.published});
+  // A retry may be next on the link, and must find it queued.
+  if (const auto* input = input_in_parts(command.action)) inputs_.submit(*input, LogIndex{}, is_ending());
   if (!trust_.is_in_doubt() && relies_on_saved_tick(command.action) && context_.state().saved_tick() >= published)
     placement_.inspect();
   std::visit(Overloaded{
@@ -116,7 +122,7 @@ void Leader::serve_requests(Instant now) {
 /// The gateway does not repeat a large command, so it cannot ask for an answer that was lost.
 void Leader::answer_again(const Address& gateway) {
   for (auto at = requests_.lower_bound({gateway, 0}); at != requests_.end() && at->first.first == gateway; ++at) {
-    if (is_large(at->second.action)) at->second.is_told = false;
+    if (is_large(at->second.action) || input_in_parts(at->second.action) != nullptr) at->second.is_told = false;
   }
 }
 

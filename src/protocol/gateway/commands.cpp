@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/input_in_parts.hpp"
 #include "protocol/timing/clients.hpp"
 
 namespace tickgrid::protocol::gateway {
@@ -45,6 +46,14 @@ bool shows(const RunState& log, const Command::Action& action, Done done) {
     return is_among(log.witnessed_inputs()) || is_among(log.metadata().planned_inputs);
   }
   return !std::holds_alternative<Command::Save>(action) || log.metadata().witnessed.saved_tick >= done.tick;
+}
+
+std::size_t count_logged_parts(const RunState& log, const Command::Action& action) {
+  const Command::AddInput* input = input_in_parts(action);
+  if (input == nullptr) return 0;
+  const u64 whole = hash_of_input(input->key, input->json);
+  return std::ranges::count_if(log.witnessed_inputs(),
+                               [&](const Input& one) { return whole_of_part(one.key) == whole; });
 }
 
 }  // namespace
@@ -94,6 +103,10 @@ void Commands::handle(const CommandReply& reply, Term term, Answers& answers) {
     pending.done = Done{reply.tick};
   } else if (reply.outcome == CommandReply::Outcome::unavailable) {
     pending.obstacle = reply.detail;
+  } else if (reply.outcome == CommandReply::Outcome::not_found && input_in_parts(pending.action) != nullptr) {
+    if (reply.term < term) return;
+    pending.owes_parts = true;
+    pending.next_send = Instant{};
   } else if (reply.term >= term) {
     if (pending.request)
       answers.push_back(
@@ -123,6 +136,9 @@ Command Commands::message_for(u64 number, Pending& pending, const RunState& log,
   const LogIndex log_end = log.position().index;
   if (vouches_for_log(pending.action))
     return {number, pending.action, log_end, published, pending.fence.value_or(roll_call_)};
+  // A slow link would never carry the parts in time if every attempt had them.
+  if (const auto* input = input_in_parts(pending.action); input != nullptr && !std::exchange(pending.owes_parts, false))
+    return {number, with_parts_withheld(*input), log_end};
   if (overrules(pending.action) && !pending.fence && log_end != LogIndex{}) pending.fence = raw(log_end);
   return {number, pending.action, pending.fence ? LogIndex(*pending.fence) : log_end, published, 0, pending.raised_in};
 }
@@ -134,6 +150,14 @@ Instant Commands::advance(Instant now, const Address& leader, const RunState& lo
     auto& [number, pending] = *at;
     if (now >= pending.deadline && is_obeyed_stop(log.metadata(), number) && !std::exchange(pending.is_stopping, true))
       pending.deadline += kSaveCommandTimeout - kCommandTimeout;
+    if (now >= pending.deadline) {
+      // An input waits for as long as its parts keep coming. Asking again keeps the leader from forgetting it.
+      const std::size_t parts = count_logged_parts(log, pending.action);
+      if (parts > std::exchange(pending.logged_parts, parts)) {
+        pending.deadline = now + kCommandTimeout;
+        pending.next_send = now;
+      }
+    }
     if (auto result = result_of(number, pending, now, log)) {
       if (pending.request) answers.push_back({{*pending.request}, *std::move(result)});
       at = pending_.erase(at);
@@ -142,7 +166,8 @@ Instant Commands::advance(Instant now, const Address& leader, const RunState& lo
     if (now >= pending.next_send) {
       if (!leader.empty() && !pending.done)
         effects.send(leader, Lane::control, message_for(number, pending, log, published));
-      pending.next_send = is_large(pending.action) ? kNever : now + kResendCommandEvery;
+      pending.next_send =
+          is_large(pending.action) || input_in_parts(pending.action) != nullptr ? kNever : now + kResendCommandEvery;
       if (is_sent_once(pending.action)) pending.next_send = kNever;
     }
     next = std::min({next, pending.next_send, pending.deadline});

@@ -48,6 +48,9 @@ class Commands {
     std::string obstacle = "no leader has answered";
     bool is_stopping = false;
     Generation raised_in{};
+    /// For an input that has parts: whether the leader has asked for them, and how many the log had at the last look.
+    bool owes_parts = false;
+    std::size_t logged_parts = 0;
   };
 
   Command message_for(u64 number, Pending& pending, const RunState& log, Tick published) const;

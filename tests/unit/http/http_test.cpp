@@ -7,19 +7,11 @@
 #include "http/formats/input_log_text.hpp"
 #include "http/formats/json.hpp"
 #include "http/formats/map_tile.hpp"
-#include "http/routes/rehearsed_keys.hpp"
 #include "http/transport/access.hpp"
 #include "http/transport/response_budget.hpp"
 
 namespace tickgrid::http {
 namespace {
-
-TEST(RehearsedKeys, OnlyARetryGoesWithoutARehearsal) {
-  RehearsedKeys keys;
-  for (const char* key : {"", "", "morning", "noon"}) EXPECT_TRUE(keys.insert(key, 1));
-  for (const char* key : {"morning", "noon"}) EXPECT_FALSE(keys.insert(key, 1));
-  EXPECT_TRUE(keys.insert("noon", 2));
-}
 
 TEST(Minify, KeepsStringsAndNumbersAsTheyWereSpelt) {
   EXPECT_EQ(minify("{ \"a \\\" b\\\\\" :\n[0.10, 1e2 ] }"), R"({"a \" b\\":[0.10,1e2]})");

@@ -2,9 +2,13 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "bundled.hpp"
 #include "cluster.hpp"
 #include "protocol/codec.hpp"
+#include "protocol/input_in_parts.hpp"
+#include "protocol/timing/clients.hpp"
 #include "protocol/timing/leader.hpp"
 
 namespace tickgrid::sim {
@@ -379,6 +383,113 @@ TEST_F(LargeLog, AnArchiveIsNotBegunAgainWhileItMakesProgress) {
   EXPECT_TRUE(happens_within(120s, "archived"));
   EXPECT_EQ(archives.size(), 1);
   EXPECT_GT(now() - began, 12s) << "the upload is meant to take longer than the leader's patience";
+}
+
+class InputInParts : public LargeLog {
+ protected:
+  void SetUp() override {
+    world.network.should_drop = [this](const Endpoint&, const Send& send) {
+      const auto* command = std::get_if<Command>(&send.message);
+      const auto* input = command != nullptr ? input_in_parts(command->action) : nullptr;
+      return input != nullptr && !withholds_parts(*input) && ++whole_copies <= lost_copies;
+    };
+    ASSERT_TRUE(goes_on_within(20s));
+  }
+
+  /// Neither it nor its parts ignite anything.
+  static Command::AddInput input_of(std::size_t parts, std::string key = "key") {
+    const std::string json = R"({"spot":{"rounds":1,"keys":[[10000000,1000000,1000000,0,0]]}})";
+    return {std::move(key), json, std::vector(parts, json + std::string(60'000, ' ')), 1};
+  }
+
+  void send(const Command::AddInput& input) {
+    gateway().process.post(
+        [this, input](Instant at) { gateway().gateway->ask(at, gateway::RequestId{++requests}, input); });
+  }
+
+  /// Nothing if it is accepted.
+  std::optional<gateway::Refusal::Kind> next_answer() {
+    ensure(within(200s,
+                  [&] {
+                    std::ranges::move(gateway().gateway->take_answers(), std::back_inserter(answers));
+                    return !answers.empty();
+                  }),
+           "no answer comes");
+    const gateway::Result result = std::move(answers.front().result);
+    answers.pop_front();
+    const auto* refusal = std::get_if<gateway::Refusal>(&result);
+    return refusal != nullptr ? std::optional(refusal->kind) : std::nullopt;
+  }
+
+  std::size_t logged() { return gateway().gateway->count_inputs(); }
+
+  u64 requests = 0;
+  std::deque<gateway::Answer> answers;
+  int whole_copies = 0;
+  int lost_copies = 0;
+};
+
+TEST_F(InputInParts, IsFinishedThoughItsGatewayDies) {
+  send(input_of(40));
+  ASSERT_TRUE(happens_within(20s, "input_bound"));
+  ASSERT_LT(log_events["input_bound"], 40);
+  gateway().process.kill();
+  EXPECT_TRUE(within(60s, [&] { return log_events["input_bound"] == 41; }));
+}
+
+TEST_F(InputInParts, IsFinishedByTheNextLeaderWithEachPartOnce) {
+  send(input_of(40, ""));
+  ASSERT_TRUE(within(20s, [&] { return log_events["input_bound"] >= 20; }));
+  ASSERT_LT(log_events["input_bound"], 40);
+  leader->kill();
+  EXPECT_EQ(next_answer(), std::nullopt);
+  EXPECT_EQ(logged(), 41);
+  EXPECT_LT(log_events["input_bound"], 60) << "some parts were meant to outlive the leader";
+}
+
+TEST_F(InputInParts, LeavesNothingIfItIsRefusedAfterALostAttempt) {
+  Command::AddInput bad = input_of(10);
+  bad.json = R"({"spot":1})";
+  lost_copies = 1;
+  for (const auto kind : {gateway::Refusal::Kind::unavailable, gateway::Refusal::Kind::invalid}) {
+    send(bad);
+    EXPECT_EQ(next_answer(), kind);
+  }
+  EXPECT_EQ(logged(), 0);
+
+  send(bad);
+  EXPECT_EQ(next_answer(), gateway::Refusal::Kind::invalid);
+  EXPECT_EQ(whole_copies, 2);
+  send(input_of(10));
+  EXPECT_EQ(next_answer(), std::nullopt) << "another body is another input, though its key and its parts are the same";
+}
+
+TEST_F(InputInParts, LeavesNothingIfAnotherTakesItsRoom) {
+  for (const char* key : {"one", "other"}) send(input_of(150, key));
+  EXPECT_TRUE(within(200s, [&] { return log_events["input_refused"] == 1 && logged() >= 151; }));
+  ASSERT_TRUE(goes_on_within(20s));
+  EXPECT_EQ(logged(), 151);
+}
+
+TEST_F(InputInParts, CrossesASlowLinkOnceThoughItIsRetried) {
+  world.network.impair(gateway().process.node(), {.bytes_per_s = 100'000});
+  int attempts = 0;
+  do {
+    send(input_of(20));
+  } while (next_answer() && ++attempts < 20);
+  EXPECT_GT(attempts, 0);
+  EXPECT_EQ(logged(), 21);
+  EXPECT_EQ(log_events["leading"], 1);
+  EXPECT_EQ(whole_copies, 1);
+}
+
+TEST_F(InputInParts, IsWaitedForWhileItsPartsKeepComing) {
+  const Duration began = now();
+  world.network.impair(kLastNode, {.bytes_per_s = 100'000});
+  send(input_of(60, ""));
+  EXPECT_EQ(next_answer(), std::nullopt);
+  EXPECT_GT(now() - began, 2 * kRememberCommandFor);
+  EXPECT_EQ(whole_copies, 1);
 }
 
 }  // namespace

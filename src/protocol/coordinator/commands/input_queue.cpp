@@ -6,6 +6,7 @@
 
 #include "base/hash.hpp"
 #include "base/utf8.hpp"
+#include "protocol/input_in_parts.hpp"
 #include "protocol/memory/inputs.hpp"
 #include "protocol/tick_clock.hpp"
 
@@ -32,7 +33,10 @@ constexpr std::size_t kMostRefusals = 32'768;
 constexpr Tick kPlannedLeadTicks = 3;
 constexpr auto kRunIsEnding = "the run takes no new input while it is stopped, or its machines are leaving";
 
-bool is_large(const Command::AddInput& input) { return input.json.size() > kSmallInputBytes; }
+/// All that comes of a condensed body counts, so that nothing passes its own parts.
+bool is_large(const Command::AddInput& input) {
+  return input.json.size() > kSmallInputBytes || input.body_hash || whole_of_part(input.key);
+}
 
 CommandReply repeat(Tick tick, bool is_same_input) {
   if (is_same_input) return {.tick = tick};
@@ -72,19 +76,40 @@ std::optional<CommandReply> InputQueue::submit(const Command::AddInput& input, L
     const Input& first = context_.schedule().inputs()[logged->second];
     return repeat(first.tick, first.json == input.json);
   }
-  if (!is_waiting(input.key)) {
+  if (find_waiting(input.key) == nullptr) {
     if (const RefusedInput* refused = find_refusal(input)) return tell(*refused, log_end);
     if (is_run_ending) return CommandReply{.outcome = Outcome::unavailable, .detail = kRunIsEnding};
+    if (withholds_parts(input)) return CommandReply{.outcome = Outcome::unavailable, .detail = "its parts are lost"};
     // Any input may be refused, so none is taken while there is nowhere to put that.
     if (refusing_.size() >= kFewRefusals || refusals_fill(context_.log)) return std::nullopt;
     if (waiting_.size() >= kMostWaiting)
       return CommandReply{.outcome = Outcome::unavailable, .detail = "too many inputs are waiting"};
-    waiting_.push_back(input);
+    waiting_.push_back(rest_of(input));
   }
   // A finished run may have no workers whose room could be weighed. It takes no input, but still tells a bad one from a
   // late one.
   if (context_.state().saved_tick() >= context_.last_tick()) start_job(context_.last_tick() + 1, {});
   return std::nullopt;
+}
+
+bool InputQueue::needs_parts(const Command::AddInput& input) {
+  if (!withholds_parts(input)) return false;
+  if (context_.awaits_founding()) return true;
+  if (find_inherited(input.key) != nullptr || logged_.contains(input.key)) return false;
+  const std::string* waiting = find_waiting(input.key);
+  return (waiting == nullptr || *waiting != input.json) && find_refusal(input) == nullptr;
+}
+
+Command::AddInput InputQueue::rest_of(Command::AddInput input) {
+  if (input.sequel.empty()) return input;
+  const u64 whole = hash_of_input(input.key, input.json);
+  const auto is_logged = [&](const std::string& key) {
+    return logged_.contains(key) || find_inherited(key) != nullptr;
+  };
+  std::size_t left = 0;
+  while (left < input.sequel.size() && !is_logged(key_of_part(whole, left + 1))) ++left;
+  input.sequel.erase(input.sequel.begin(), input.sequel.end() - std::ptrdiff_t(left));
+  return input;
 }
 
 const InputQueue::Inherited* InputQueue::find_inherited(const std::string& key) {
@@ -101,15 +126,22 @@ const InputQueue::Inherited* InputQueue::find_inherited(const std::string& key) 
   return found != inherited_->end() ? &found->second : nullptr;
 }
 
-bool InputQueue::is_waiting(const std::string& key) const {
-  return std::ranges::count(waiting_, key, &Command::AddInput::key) > 0 ||
-         (batch_ && std::ranges::count(batch_->inputs, key, &Input::key) > 0);
+const std::string* InputQueue::find_waiting(const std::string& key) const {
+  if (const auto found = std::ranges::find(waiting_, key, &Command::AddInput::key); found != waiting_.end())
+    return &found->json;
+  if (!batch_) return nullptr;
+  const auto found = std::ranges::find(batch_->inputs, key, &Input::key);
+  return found != batch_->inputs.end() ? &found->json : nullptr;
 }
 
 const RefusedInput* InputQueue::find_refusal(const Command::AddInput& input) const {
   const u64 hash = hash_of_input(input.key, input.json);
+  // Before storage version 15, an input was refused in the name of its first part.
+  const u64 older_hash =
+      input.sequel.empty() ? hash : hash_of_input(fmt::format("part-{:016x}-0", hash_text(input.key)), input.sequel[0]);
   for (const auto* refusals : {&context_.metadata().refused_inputs, &refusing_}) {
-    const auto found = std::ranges::find(*refusals, hash, &RefusedInput::hash);
+    const auto found = std::ranges::find_if(
+        *refusals, [&](const RefusedInput& refused) { return refused.hash == hash || refused.hash == older_hash; });
     if (found != refusals->end()) return &*found;
   }
   return nullptr;
@@ -195,6 +227,8 @@ void InputQueue::start_job(Tick earliest, const InputBudget& room, bool takes_la
     // A batch is vetted in one piece, so no planned input may come in the middle of it.
     if (own_tick > tick && bytes > 0 && std::ranges::binary_search(planned, own_tick, {}, &Input::tick)) break;
     tick = own_tick;
+    // A rehearsal takes no room, so nothing may be vetted between it and its parts.
+    if (!next.sequel.empty()) bytes = kEnoughBatchBytes;
     batch_->enclosures[next.key] = {std::move(next.sequel), std::move(next.survey)};
     batch_->inputs.push_back({tick, std::move(next.key), std::move(next.json), next.body_hash});
     bytes += logged_bytes(batch_->inputs.back());
@@ -221,10 +255,9 @@ void InputQueue::handle(JobOutput& output) {
   for (std::size_t n = 0; n < batch_->inputs.size(); ++n) {
     Input& input = batch_->inputs[n];
     if (const std::optional<CommandReply>& refusal = vetted->refusals.at(n)) {
-      context_.effects.info("input_refused", refusal->detail);
-      refusing_.push_back({.hash = hash_of_input(input.key, input.json),
-                           .is_invalid = refusal->outcome == Outcome::invalid,
-                           .reason = shortened(refusal->detail, kMostReasonBytes)});
+      refuse(input, *refusal);
+    } else if (Enclosure& enclosure = batch_->enclosures.at(input.key); !enclosure.parts.empty()) {
+      queue_with_parts(std::move(input), std::move(enclosure));
     } else {
       accepted.push_back(std::move(input));
     }
@@ -234,6 +267,29 @@ void InputQueue::handle(JobOutput& output) {
   if (!batch_->inputs.empty()) return;
   batch_.reset();
   margin_ = 0;
+}
+
+/// A part's refusal is that of the whole.
+void InputQueue::refuse(const Input& input, const CommandReply& refusal) {
+  const std::optional<u64> whole = whole_of_part(input.key);
+  const u64 hash = whole ? *whole : hash_of_input(input.key, input.json);
+  if (std::ranges::count(refusing_, hash, &RefusedInput::hash) > 0) return;
+  context_.effects.info("input_refused", refusal.detail);
+  refusing_.push_back({.hash = hash,
+                       .is_invalid = refusal.outcome == Outcome::invalid,
+                       .reason = shortened(refusal.detail, kMostReasonBytes)});
+  if (!whole) return;
+  std::erase_if(waiting_, [&](const Command::AddInput& one) {
+    return whole_of_part(one.key) == whole || (one.body_hash && hash_of_input(one.key, one.json) == whole);
+  });
+}
+
+void InputQueue::queue_with_parts(Input input, Enclosure enclosure) {
+  const u64 whole = hash_of_input(input.key, input.json);
+  waiting_.push_front({std::move(input.key), std::move(input.json), {}, input.body_hash, std::move(enclosure.survey)});
+  std::size_t left = 0;
+  for (std::string& part : enclosure.parts | std::views::reverse)
+    waiting_.push_front({key_of_part(whole, ++left), std::move(part)});
 }
 
 void InputQueue::schedule_planned(Tick through, Entry& entry) {
@@ -289,8 +345,8 @@ void InputQueue::propose_batch(Entry& entry) {
 void InputQueue::put_back(Batch batch) {
   context_.effects.debug("vetting_outdated", fmt::format("for tick {}", batch.tick));
   for (Input& input : batch.inputs | std::views::reverse) {
-    auto& [sequel, survey] = batch.enclosures[input.key];
-    waiting_.push_front({input.key, std::move(input.json), std::move(sequel), input.body_hash, std::move(survey)});
+    auto& [parts, survey] = batch.enclosures[input.key];
+    waiting_.push_front({input.key, std::move(input.json), std::move(parts), input.body_hash, std::move(survey)});
   }
 }
 

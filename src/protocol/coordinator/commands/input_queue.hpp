@@ -18,6 +18,9 @@ namespace tickgrid::protocol {
 ///
 /// Large inputs have two budgets. A paced run's tick takes only so many bytes of them, and the rest go to later ticks.
 /// And they wait, while small ones pass, for as long as a worker lacks megabytes of those before.
+///
+/// An input that has parts is first rehearsed with them all. They and it then go to the front of the queue, so that no
+/// other large input takes their room, and they are logged whether or not anybody still waits for the answer.
 class InputQueue {
  public:
   InputQueue(const LeaderContext& context, const LogLossGuard& loss_guard, LeaderModel& model);
@@ -25,6 +28,8 @@ class InputQueue {
   /// The answer, or nothing if it takes longer: ask again later. `log_end` is where the log ended at the first asking.
   /// A run that is ending takes no new input, which its last snapshot might lack.
   std::optional<CommandReply> submit(const Command::AddInput& input, LogIndex log_end, bool is_run_ending);
+  /// Whether its parts are withheld, and it cannot be answered without them.
+  bool needs_parts(const Command::AddInput& input);
 
   /// Adds the inputs that have been refused to the entry. Call it for every entry.
   void propose_refusals(Entry& entry);
@@ -66,7 +71,10 @@ class InputQueue {
   };
 
   const Inherited* find_inherited(const std::string& key);
-  bool is_waiting(const std::string& key) const;
+  /// The JSON of the input that waits with this key, or null.
+  const std::string* find_waiting(const std::string& key) const;
+  /// Without the parts that an earlier leader has logged.
+  Command::AddInput rest_of(Command::AddInput input);
   /// Whether or not the log has it yet.
   const RefusedInput* find_refusal(const Command::AddInput& input) const;
   std::optional<CommandReply> tell(const RefusedInput& refused, LogIndex log_end) const;
@@ -76,6 +84,8 @@ class InputQueue {
   Tick tick_with_room(Tick tick) const;
   bool are_workers_backlogged();
   void start_job(Tick earliest, const InputBudget& room, bool takes_large = true);
+  void refuse(const Input& input, const CommandReply& refusal);
+  void queue_with_parts(Input input, Enclosure enclosure);
   /// Notes the inputs that have come into the log by another way than propose().
   void follow_log();
   void schedule_planned(Tick through, Entry& entry);

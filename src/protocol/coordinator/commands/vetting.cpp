@@ -160,13 +160,13 @@ class Vetting {
     return std::nullopt;
   }
 
-  /// Returns why the input or one of its sequel would be refused, and takes none of them.
-  std::optional<CommandReply> rehearse(const Input& first, std::span<const std::string> sequel) const {
+  /// Returns why the input or one of its parts would be refused, and takes none of them.
+  std::optional<CommandReply> rehearse(const Input& input, std::span<const std::string> parts) const {
     Vetting rehearsal(*model_, later_, room_, last_tick_, sandbox_, enclosures_);
-    std::optional<CommandReply> refusal = rehearsal.take(first);
-    for (auto json = sequel.begin(); json != sequel.end() && !refusal; ++json)
-      refusal = rehearsal.take({first.tick, first.key, *json});
-    return refusal;
+    for (const std::string& part : parts) {
+      if (auto refusal = rehearsal.take({input.tick, input.key, part})) return refusal;
+    }
+    return rehearsal.take(input);
   }
 
   /// A sandbox costs far more than a small input's trial. So this tries in one all that are about to be taken, in that
@@ -307,9 +307,8 @@ std::vector<std::optional<CommandReply>> take_all(Vetting& vetting, std::span<co
   for (const Input& input : inputs) {
     try {
       const auto enclosed = enclosures.find(input.key);
-      const bool has_sequel = enclosed != enclosures.end() && !enclosed->second.sequel.empty();
-      const auto refusal = has_sequel ? vetting.rehearse(input, enclosed->second.sequel) : std::nullopt;
-      refusals.push_back(refusal ? refusal : vetting.take(input));
+      const bool has_parts = enclosed != enclosures.end() && !enclosed->second.parts.empty();
+      refusals.push_back(has_parts ? vetting.rehearse(input, enclosed->second.parts) : vetting.take(input));
     } catch (const std::system_error& error) {
       refusals.emplace_back(CommandReply{.outcome = Outcome::conflict,
                                          .detail = fmt::format("the leader cannot try it: {}", error.what())});
@@ -382,11 +381,11 @@ VettedBatch vet(const Kernel& model, std::span<const Input> inputs, const InputB
     else
       with_later(so_far, later);
   };
-  const bool has_sequel = std::ranges::any_of(enclosures, [](const auto& one) { return !one.second.sequel.empty(); });
+  const bool has_parts = std::ranges::any_of(enclosures, [](const auto& one) { return !one.second.parts.empty(); });
   // Looking ahead is costly, so it is tried for each input only once it has failed for them all together.
   for (bool seeks_culprit = false;; seeks_culprit = true) {
     Vetting vetting(model, later, room, last_tick, sandbox, enclosures, seeks_culprit ? foresee : Foresight{});
-    if (sandbox && !seeks_culprit && inputs.size() > 1 && !has_sequel) vetting.try_together(inputs);
+    if (sandbox && !seeks_culprit && inputs.size() > 1 && !has_parts) vetting.try_together(inputs);
     VettedBatch batch{.refusals = take_all(vetting, inputs, enclosures)};
     if (std::ranges::all_of(batch.refusals, &std::optional<CommandReply>::has_value)) return batch;
 

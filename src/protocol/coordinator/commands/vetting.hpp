@@ -35,7 +35,8 @@ std::optional<InputBudget> find_input_budget(const LeaderContext& context, std::
 
 /// What comes with a Command::AddInput only to vet it.
 struct Enclosure {
-  std::vector<std::string> sequel;
+  /// With any, the input is only rehearsed: it is accepted if it would be after these, and nothing is taken.
+  std::vector<std::string> parts;
   Survey survey;
 };
 /// By the inputs' keys.
