@@ -126,4 +126,4 @@ The test has [since been replaced](#three-that-were-left).
 | --- | --- | --- |
 | `OneCoreMachines.HideStallsOfSinglePaths` | [One stalled path cost a tick two waits.](bugs/bug-stalled-path-cost-two-waits.md) It began to pass because workers now compute ahead. | The router takes every flow off a path once one has gone round it. The test is unchanged. |
 | `test_replicas_that_differ_halt_the_run_and_leave_no_trace` | The test. It froze the late replica's machine before the order, so the order's time counted towards the 2.5 s of silence. With an order that takes 3 s it failed twice of twice, as it had in CI. | It freezes only the threads that step, and does not wait for the order's answer. With 3 s before the order and 3 s after, it passed in three configurations. The replica is still dropped if it is not woken within 2.5 s of the first tick. |
-| `test_a_cut_path_is_soon_noticed`, in the crew | One expected failure covered four ages of the cut, so any one hid the others. | Each age is a case. That of 20 ticks passed with one seed of three, so its mark is not strict. That of 40 ticks is an ordinary test, after the first warm-up of 70 ticks and the later one of 100. |
+| `test_a_cut_path_is_soon_noticed`, in the crew | One expected failure covered four ages of the cut, so any one hid the others. | Each age is a case. None always passes: that of 40 ticks, tried after the first warm-up of 70 ticks and the later one of 100, took 2 s with one seed of eleven. That of 20 passed with one of three. So those two marks are not strict. An ordinary test demands right ticks at every age, with no rollback and at most the 3 s more that the known issue admits. |

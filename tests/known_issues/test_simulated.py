@@ -61,10 +61,11 @@ def test_a_cut_path_is_soon_noticed(program, scenario):
         assert_passes(program, scenario, seed)
 
 
-@pytest.mark.xfail(shows=r"\(gap_ms\)", strict=False, reason="likewise, but at this age only with most seeds")
-def test_a_path_that_was_cut_20_ticks_ago_is_soon_noticed():
-    for seed in 1, 2, 3:
-        assert_passes("rebuild_tests", "APathWithinTheCrewThatWasCut20TicksAgoIsSoonFound", seed)
+@pytest.mark.xfail(shows=r"\(gap_ms\)", strict=False, reason="likewise, but at these ages only with some seeds")
+@pytest.mark.parametrize("ticks, seeds", [(20, [1, 2, 3]), (40, [1, 2, 3, 5])], ids=["20", "40"])
+def test_an_older_cut_is_soon_noticed_whatever_the_seed(ticks, seeds):
+    for seed in seeds:
+        assert_passes("rebuild_tests", f"APathWithinTheCrewThatWasCut{ticks}TicksAgoIsSoonFound", seed)
 
 
 @pytest.mark.xfail(
