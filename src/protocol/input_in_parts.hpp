@@ -12,12 +12,12 @@ namespace tickgrid::protocol {
 /// Null unless it is an input that has parts.
 inline const Command::AddInput* input_in_parts(const Command::Action& action) {
   const auto* input = std::get_if<Command::AddInput>(&action);
-  return input != nullptr && !input->sequel.empty() ? input : nullptr;
+  return input != nullptr && !input->parts.empty() ? input : nullptr;
 }
 
 /// A leader that cannot answer this without them replies `not_found`.
 inline Command::AddInput with_parts_withheld(const Command::AddInput& input) { return {input.key, input.json, {""}}; }
-inline bool withholds_parts(const Command::AddInput& input) { return !input.sequel.empty() && input.sequel[0].empty(); }
+inline bool withholds_parts(const Command::AddInput& input) { return !input.parts.empty() && input.parts[0].empty(); }
 
 /// No client's key can hold a line break.
 inline constexpr std::string_view kPartKey = "\npart ";

@@ -961,10 +961,10 @@ struct Command {
   struct AddInput {
     std::string key;  ///< never empty: the gateway makes one up, so that it can retry
     std::string json;
-    /// The inputs that will follow, if this is the first part of a larger one. It is refused if any of those would be.
-    std::vector<std::string> sequel;
+    /// Inputs without effect that are logged before it, if it and they all would be accepted. See input_in_parts.hpp.
+    std::vector<std::string> parts;
     std::optional<u64> body_hash;  ///< as in Input
-    Survey survey;                 ///< against which it and its sequel are weighed
+    Survey survey;                 ///< against which it is weighed
   };
   struct Repartition {};
   struct Drain {

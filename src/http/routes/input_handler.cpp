@@ -106,7 +106,7 @@ Task<Response> post_input(Services& services, const Request& request) {
   const Survey survey = co_await survey_for(services, request, key, inputs.back());
   protocol::Command::AddInput input{key, std::move(inputs.back()), {}, parts.body_hash, survey};
   inputs.pop_back();
-  input.sequel = std::move(inputs);
+  input.parts = std::move(inputs);
   const gateway::Request add = std::move(input);
   const auto reply = co_await services.gateway.ask(add, request.is_abandoned);
   const Tick tick = reply->get<gateway::Done>().tick;

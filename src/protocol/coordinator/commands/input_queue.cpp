@@ -98,14 +98,14 @@ bool InputQueue::needs_parts(const Command::AddInput& input) {
 }
 
 Command::AddInput InputQueue::rest_of(Command::AddInput input) {
-  if (input.sequel.empty()) return input;
+  if (input.parts.empty()) return input;
   const u64 whole = hash_of_input(input.key, input.json);
   const auto is_logged = [&](const std::string& key) {
     return logged_.contains(key) || find_inherited(key) != nullptr;
   };
   std::size_t left = 0;
-  while (left < input.sequel.size() && !is_logged(key_of_part(whole, left + 1))) ++left;
-  input.sequel.erase(input.sequel.begin(), input.sequel.end() - std::ptrdiff_t(left));
+  while (left < input.parts.size() && !is_logged(key_of_part(whole, left + 1))) ++left;
+  input.parts.erase(input.parts.begin(), input.parts.end() - std::ptrdiff_t(left));
   return input;
 }
 
@@ -135,7 +135,7 @@ const RefusedInput* InputQueue::find_refusal(const Command::AddInput& input) con
   const u64 hash = hash_of_input(input.key, input.json);
   // Before storage version 15, an input was refused in the name of its first part.
   const u64 older_hash =
-      input.sequel.empty() ? hash : hash_of_input(fmt::format("part-{:016x}-0", hash_text(input.key)), input.sequel[0]);
+      input.parts.empty() ? hash : hash_of_input(fmt::format("part-{:016x}-0", hash_text(input.key)), input.parts[0]);
   for (const auto* refusals : {&context_.metadata().refused_inputs, &refusing_}) {
     const auto found = std::ranges::find_if(
         *refusals, [&](const RefusedInput& refused) { return refused.hash == hash || refused.hash == older_hash; });
@@ -225,8 +225,8 @@ void InputQueue::start_job(Tick earliest, const InputBudget& room, bool takes_la
     if (own_tick > tick && bytes > 0 && std::ranges::binary_search(planned, own_tick, {}, &Input::tick)) break;
     tick = own_tick;
     // A rehearsal takes no room, so nothing may be vetted between it and its parts.
-    if (!next.sequel.empty()) bytes = kEnoughBatchBytes;
-    batch_->enclosures[next.key] = {std::move(next.sequel), std::move(next.survey)};
+    if (!next.parts.empty()) bytes = kEnoughBatchBytes;
+    batch_->enclosures[next.key] = {std::move(next.parts), std::move(next.survey)};
     batch_->inputs.push_back({tick, std::move(next.key), std::move(next.json), next.body_hash});
     bytes += logged_bytes(batch_->inputs.back());
   }
