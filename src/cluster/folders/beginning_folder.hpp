@@ -15,6 +15,8 @@ struct OfferedBeginning {
 };
 
 Path beginning_in(const Path& run_folder);
+/// Those that have a file in its folder.
+std::vector<protocol::ChunkRef> chunks_of(const protocol::Beginning& beginning);
 
 /// For a folder that holds no run yet. The chunks are linked if they can be, and otherwise copied.
 void write_beginning(const Path& run_folder, const std::optional<OfferedBeginning>& offered);
@@ -26,6 +28,8 @@ void inherit_first_beginning(const Path& run_folder, const Path& folder);
 
 /// The plan comes last, when the chunks are there.
 void write_plan(const Path& folder, const protocol::Beginning& beginning);
+/// For one that is nowhere else.
+void write_plan_twice(const Path& folder, const protocol::Beginning& beginning);
 void write_chunk(const Path& folder, const protocol::ChunkRef& chunk, const Bytes& bytes);
 
 /// These throw a UserError that names the file if it is missing or damaged.
