@@ -140,6 +140,10 @@ Since version 15 there follow two more texts, the last tick that a client may ha
 They are left out while a run awaits its upgrade, and the witness then has version 10.
 A store syncs the pieces, then the witness, and then removes the pieces that it no longer names.
 
+Since storage version 15, an entry that adds or retires witnesses of a run that has begun has a `WitnessChange`, and an image ends with the last of them.
+It has that entry's index, how many former witnesses must witness it, the ids that joined and the locations that left. A later one with a quorum of 0 ends it.
+A file `begun` has the run's id, a space, the hash of that id and a line break, both in 16 hexadecimal digits. The bare id of earlier versions is read too.
+
 | text | holds | is on |
 | --- | --- | --- |
 | inputs | for each, its tick (8), the sizes of its key (4) and its JSON (4), and those two. The planned inputs come first | every witness |
@@ -187,7 +191,7 @@ place, and in a copy of the run that reaches it by a link.
 
 The run's id is drawn by the first leader. It tells apart two runs of one name, as when a `cluster/` folder is used again.
 The supervisor of each member of etcd copies it from the head to `member/run`: 16 hex digits, a space, and their complement.
-Before etcd is founded, each supervisor draws a number and keeps it as `lot`, in decimal. Their sum is in etcd's token, and so decides its cluster's id.
+Before etcd is founded, each supervisor draws a number and keeps it as `lot`, in decimal. Their sum, which it keeps as `founding`, is in etcd's token, and so decides its cluster's id.
 
 ## Imported data
 

@@ -46,6 +46,10 @@ class Custody : public testing::Test {
       timeline.run_until(timeline.now() + 10ms, [] { return false; });
     return holds();
   }
+  bool at_first_moment_within(Duration limit, const std::function<bool()>& holds) {
+    Timeline& timeline = simulation_->world().timeline;
+    return timeline.run_until(timeline.now() + limit, holds);
+  }
   void pass(Duration time) {
     within(time, [] { return false; });
   }
@@ -254,16 +258,20 @@ TEST_F(Custody, StoresThatCannotLeaveYetHelpToReplaceTheLost) {
   start(6);
   for (const u32 lost : {0U, 1U, 5U}) destroy(StoreId{lost});
   for (const u32 leaver : {3U, 4U}) store(StoreId{leaver}).process.deliver(Terminate{.for_good = true});
-  EXPECT_TRUE(within(60s, [&] { return metadata().stores.size() == kCopies; }));
+  pass(30s);
+  command(Command::Forget{{"node0", "node1", "node5"}});
+  EXPECT_TRUE(within(30s, [&] { return metadata().stores.size() == kCopies; }));
   expect_to_go_on();
 }
 
-TEST_F(Custody, ANewStoreDoesNotKeepTheLostFromBeingRetired) {
+TEST_F(Custody, ANewStoreDoesNotKeepTheLostFromBeingForgotten) {
   start(7, 1, 6);
   for (const u32 lost : {0U, 1U, 5U}) destroy(StoreId{lost});
   pass(5s);
   bring_in(StoreId{6});
-  EXPECT_TRUE(within(60s, [&] { return metadata().stores.size() == 4; }));
+  pass(30s);
+  command(Command::Forget{{"node0", "node1", "node5"}});
+  EXPECT_TRUE(within(30s, [&] { return metadata().stores.size() == 4; }));
   expect_to_go_on();
 }
 
@@ -519,6 +527,30 @@ TEST_F(Custody, MostWitnessesAreForgottenOnlyWithTheOperatorsWordForTheLog) {
     ASSERT_TRUE(within(5s, [&] { return answered; }));
     EXPECT_EQ(metadata().stores.size(), trusts_log ? 2U : 5U);
   }
+  expect_to_go_on();
+}
+
+TEST_F(Custody, ARetirementThatTheFormerWitnessesCannotWitnessWaitsForTheOperator) {
+  start(4);
+  destroy(StoreId{3});
+  ASSERT_TRUE(at_first_moment_within(30s, [&] { return !is_listed(StoreId{3}); }));
+  ASSERT_TRUE(metadata().witness_change.is_pending());
+  destroy(StoreId{2});
+  pass(30s);
+  EXPECT_THAT(status().reason.text, testing::HasSubstr("bring back node2, node3, or `tickgrid forget`"));
+  command(Command::Forget{{"node3"}});
+  ASSERT_TRUE(within(5s, [&] { return answered; }));
+  expect_to_go_on();
+}
+
+TEST_F(Custody, HalfOfTheWitnessesGoOnOnceTheRestAreForgotten) {
+  start(6);
+  excuse_lost_checkpoint();
+  for (u32 id = 3; id < 6; ++id) destroy(StoreId{id});
+  pass(30s);
+  EXPECT_EQ(metadata().stores.size(), 6U);
+  command(Command::Forget{{"node3", "node4", "node5"}});
+  ASSERT_TRUE(within(5s, [&] { return answered; }));
   expect_to_go_on();
 }
 
