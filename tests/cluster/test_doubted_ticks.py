@@ -36,11 +36,23 @@ def spoil_the_survivor(cluster, scenario, folder):
     return next(one["tick"] for one in cluster.stream(last) if one["digest"] != expected[one["tick"]]["digest"])
 
 
-def assert_resumes_rightly(up, scenario, beyond):
+def raise_late_alarm(cluster, run, wrong):
+    """As if the gateway had published the sound replica's result, and had been away since."""
+    gateway = cluster.processes("gateway")[0]["pid"]
+    with frozen([gateway]), open(f"/proc/{gateway}/fd/4", "r+b", buffering=0) as memory:
+        memory.seek(wrong % 4096 * MARK.size)
+        memory.write(MARK.pack(wrong, 1, run, 0))
+        send_signal([gateway], signal.SIGKILL)
+    assert cluster.up.wait(TIMEOUT_S) == 1 and f"tick {wrong} published twice" in cluster.complaints()
+
+
+def assert_resumes_rightly(up, scenario, beyond, first=0, **options):
     last = beyond + 200
-    resumed = up(scenario, 2, tick_ms=0, ticks=last + 1, stay=True, **OPTIONS)
+    resumed = up(scenario, 2, tick_ms=0, ticks=last + 1, stay=True, **options, **OPTIONS)
     status = resumed.await_state("finished")
-    assert_complete(resumed.stream(last), golden.reference(scenario, "--ticks", last + 1, program=FAULTY))
+    assert_complete(
+        resumed.stream(last, first), golden.reference(scenario, "--ticks", last + 1, program=FAULTY)[first:]
+    )
     return status
 
 
@@ -61,13 +73,7 @@ def test_a_wrong_tick_that_was_saved_is_handed_to_nobody_after_the_alarm(up, tmp
         wrong = spoil_the_survivor(cluster, scenario, tmp_path)
         saved = save(cluster)
         eventually("a snapshot of a wrong tick", lambda: tick_of(shared / "latest") >= saved)
-        # As if the gateway had published the sound replica's result, and had been away since.
-        gateway = cluster.processes("gateway")[0]["pid"]
-        with frozen([gateway]), open(f"/proc/{gateway}/fd/4", "r+b", buffering=0) as memory:
-            memory.seek(wrong % 4096 * MARK.size)
-            memory.write(MARK.pack(wrong, 1, run, 0))
-            send_signal([gateway], signal.SIGKILL)
-        assert cluster.up.wait(TIMEOUT_S) == 1 and f"tick {wrong} published twice" in cluster.complaints()
+        raise_late_alarm(cluster, run, wrong)
 
     assert all(tick_of(snapshot) < wrong for snapshot in shared.iterdir() if snapshot.is_dir())
     assert not any(link.is_symlink() and not link.exists() for link in shared.iterdir())
@@ -91,3 +97,18 @@ def test_a_wrong_record_that_a_replay_shows_up_does_not_strand_the_run(up, tmp_p
         assert cluster.up.wait(TIMEOUT_S) == 1 and f"tick {wrong} " in cluster.complaints()
     assert saved < wrong
     assert_resumes_rightly(up, scenario, wrong)
+
+
+def test_a_branch_that_has_no_sound_checkpoint_left_computes_its_past_again(up, tmp_path):
+    scenario = faulty_scenario(tmp_path, ticks=100_000)
+    parent = up(scenario, 1, "parent", tick_ms=0, ticks=30, snapshots=tmp_path / "shared", program=FAULTY)
+    parent.finish()
+    origin = {"from_": tmp_path / "shared/final"}
+    cluster = up(scenario, 2, environment={"FLIP_FOLDER": str(tmp_path)}, ticks=100_000, **origin, **OPTIONS)
+    run = int(await_protection(cluster, 1)["run"], 16)
+    with frozen([pid_of(cluster, 0)]):
+        wrong = spoil_the_survivor(cluster, scenario, tmp_path)
+        cluster.await_tick(save(cluster) + 1)
+        saved = save(cluster)
+        raise_late_alarm(cluster, run, wrong)
+    assert_resumes_rightly(up, scenario, saved, first=30, **origin)
