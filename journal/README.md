@@ -182,6 +182,11 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Landscapes are fetched in pages](landscape-pages.md)
 - [Checkpoints drop their runs of zeros](sparse-checkpoints.md), and [ticks pass over blank planes](blank-planes.md)
 
+### The fixes to 3dd28d8b
+
+- [Changing the witnesses](changing-the-witnesses.md)
+- [What an amended run inherits](inheritance.md)
+
 ## Old names
 
 Entries keep the words that the code used when they were written.

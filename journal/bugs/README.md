@@ -557,6 +557,29 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [Every local user could read a superseded run](bug-superseded-run-was-open-to-all.md)
 - [A branch that had stored nothing passed for a new run](bug-unfounded-branch-passed-for-a-new-run.md)
 - [An uploaded `crs` made a gateway read a file](bug-uploaded-crs-names-a-file.md)
+- [An added input skipped the trial of a live one](bug-added-input-skipped-its-trial.md)
+- [An amended run changed ticks that it vouched for](bug-amended-run-changed-ticks-that-it-vouched-for.md)
+- [An amended run forgot refusals and the pause](bug-amended-run-forgot-refusals.md)
+- [After a crash, an amended run answered from earlier ticks](bug-amended-run-went-back-after-a-crash.md)
+- [An amendment could not move its snapshot to another disk](bug-amendment-across-disks.md)
+- [An amendment cut off an upgraded run's past](bug-amendment-cut-off-the-past.md)
+- [An amendment forgot a stop, a scale or a drain](bug-amendment-forgot-orders.md)
+- [An amendment changed the order of a tick's inputs](bug-amendment-reordered-a-tick.md)
+- [Amendments put off every automatic snapshot](bug-amendments-put-off-snapshots.md)
+- [A branch mistook which inputs were pending](bug-branch-mistook-which-inputs-were-pending.md)
+- [A damaged `begun` made a `node` exit](bug-damaged-begun-mark.md)
+- [An empty disk and a restored volume confirmed an old log](bug-empty-disk-confirms-a-restored-volume.md)
+- [Empty stores confirmed a log that had gone back to its first entries](bug-first-entries-needed-no-witness.md)
+- [A member of etcd stayed out for a minute after a first start that was cut short](bug-founder-kept-an-outdated-token.md)
+- [Inherited inputs weighed more](bug-inherited-inputs-weighed-more.md)
+- [A large input is sent a third time, and a last copy comes late](bug-large-input-sent-three-times.md)
+- [A moved cluster lost its zones and its etcd's credentials](bug-moved-cluster-lost-its-zones.md)
+- [A coordinator that had just started gave up a sound checkpoint](bug-new-coordinator-gave-up-a-checkpoint.md)
+- [A run began again at tick 0 while its last old machine was booting](bug-new-run-beside-one-late-store.md)
+- [A reader of an amended run skipped ticks](bug-reader-of-an-amended-run-skipped-ticks.md)
+- [A resumed what-if ignored other weather](bug-resumed-what-if-ignored-weather.md)
+- [A retirement lowered the quorum before anybody had witnessed it](bug-retirement-lowered-the-quorum.md)
+- [A store seemed to remove an archive that was still needed](bug-surplus-copy-wanted-again.md)
 
 ## Found at 3dd28d8b, and open
 
