@@ -58,7 +58,7 @@ The program was that of 095ea516. Of 26,580 seeds from 920000000 on, in the same
 | --- | --- | --- |
 | `920019619 --indirect --rebuilds` | **An acknowledged input was lost, with no alarm.** Two of three stores got empty disks, and the third an old one whose witness was then damaged. All of etcd went back to entry 3, before the first generation. | K64. Empty stores count against a log only once it shows that it was witnessed (`was_ever_witnessed`), since a new run's are empty too. The guarantees' exception does not name this case. The third store's damaged witness was a sign, and a leader could wait on it. That is not tried. |
 | `920011778 --log-loss --many-stores` | **Replayed ticks lacked two inputs for half a second, and then the run halted.** etcd and 9 of 20 stores went back, 9 had missed the entries, and the 2 that remembered were cut off. | The guarantees except it: the lost entries had retired a store. But the margin that should cover one retirement is missing at this size. `witness_quorum(19)` is 11, and `assured_quorum(20)` is 12. Beginning that margin at 21 stores should close this case. That is not tried. |
-| `920004368 --rebuilds` | Tick 103 showed 77 ms early, while the run caught up after three rollbacks and three takeovers. | K65. Not traced. |
+| `920004368 --rebuilds` | Tick 103 showed 77 ms early, while the run caught up after three rollbacks and three takeovers. | K65, [since fixed](bugs/bug-ticks-early-after-a-rollback.md). |
 | `920011075` | A new leader gave up a checkpoint that was logged but not announced, though its chunks were within reach. | K66. It costs a longer replay. Not traced. |
 | `920012228 --routed` | Store 0 still lacked a chunk of the last checkpoint at the end. It had just found its source silent. | K68. Not traced. |
 | `920020654` and `920021194`, with `--large-inputs` | A schedule with large inputs was sent while two copies were on their way. | K68. Not traced. |
