@@ -9,9 +9,10 @@ import pytest
 import tickgrid as client
 import xarray
 from cluster import TIMEOUT_S, assert_published, tickgrid
-from fires import CALM, Landscape, toml, write_scenario
+from fires import CALM, Landscape, exported, toml, write_scenario
 from harness import golden
 from harness.local import TICKGRID, victim
+from osgeo import gdal
 from test_producers import MOISTURES, Producer
 from test_wildfire import ENDLESS, logged_inputs
 
@@ -144,9 +145,14 @@ def test_a_forecast_takes_weather_in_place_of_that_which_is_to_come(tmp_path):
         assert {json.loads(line)["tick"] for line in inputs.read_text().splitlines()} == {20, 30}
         digests.add(digest := json.loads((out / "forecast.json").read_text())["digest"])
         assert records(scenario, "--inputs", inputs)[-1]["digest"] == digest
-        alone = log_of(tmp_path, (20, json.loads(inputs.read_text().splitlines()[0])["input"]))
-        burnt = [records(scenario, "--inputs", log)[-1]["totals"]["burnt_cells"] for log in (inputs, alone)]
-        assert burnt[0] == pytest.approx(burnt[1], rel=0.01)
+        lines = [json.loads(line) for line in inputs.read_text().splitlines()]
+        news = lines[0]["input"]
+        assert (lines[-1]["tick"], lines[-1]["input"]) == (30, news)
+        assert records(scenario, "--inputs", log_of(tmp_path, (20, news), (30, news)))[-1]["digest"] == digest
+        alone = exported(tmp_path, "--scenario", scenario, "--inputs", log_of(tmp_path, (20, news)))["arrival_s"]
+        # Any new period of weather, even an equal one, moves the front a little. So only the digest above is exact.
+        got, right = (one.ReadAsArray() > 0 for one in (gdal.Open(str(out / "arrival_s.tif")), alone))
+        assert (got & right).sum() > 0.97 * (got | right).sum()
     assert len(digests | {records(scenario)[-1]["digest"]}) == 3
 
 
