@@ -50,7 +50,7 @@ Task<Parts> condense(const Services& services, const Request& request, std::opti
     inputs.clear();
   }
   if (lacks_hash && (inputs.empty() || inputs.back() != logged->json)) {
-    inputs.assign(1, std::move(logged->json));
+    inputs.assign(1, logged->json);
     co_return Parts{.inputs = std::move(inputs), .is_incomparable = true};
   }
   if (inputs.empty() || std::ranges::any_of(inputs, [](const std::string& one) { return one.size() > kMaxInputBytes; }))
