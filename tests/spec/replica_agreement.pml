@@ -517,12 +517,13 @@ end:
 
 /* An alarm withdraws the records and the checkpoints after this tick. A start of all processes goes on from one of the
  * checkpoints that are left, and must repeat the records that are. An error never heals, so the last stands for all. */
+#define last_undoubted (doubted_from > etcd.highest_recorded -> etcd.highest_recorded : doubted_from - 1)
 #ifdef BUG_RESUME_FROM_A_DOUBTED_TICK
-#define last_standing larger(doubted_from - 1, saved_tick)
+#define last_standing larger(last_undoubted, saved_tick)
 #elif defined(BUG_DOUBTED_RECORDS_STAND)
-#define last_standing (saved_tick < doubted_from -> etcd.highest_recorded : doubted_from - 1)
+#define last_standing (saved_tick < doubted_from -> etcd.highest_recorded : last_undoubted)
 #else
-#define last_standing (doubted_from - 1)
+#define last_standing last_undoubted
 #endif
 
 init {
