@@ -18,4 +18,4 @@ We did not have a leaving `node` restart its workers. The leader would take each
 
 **What is left.** An attempt that was sealed before the signal, or before the second failure, still takes its workers with it. If the rest cannot hold the grid, the run ends on its saved tick, and the next start replays the rest.
 
-**Test.** Transcript 433.
+**Tests.** Transcript 433, and `test_crash_while_leaving.py` for what is left.
