@@ -30,3 +30,6 @@ That is left out if the leader has watched etcd all along, or if all stores are 
 A machine that is replaced while the others run needs none.
 
 **What is left.** Two restored volumes are believed if they and the empty disks are half of the stores or more. Nothing tells them from a power cut.
+
+**Still open on one host.** If etcd and one store of `up` are put back with new dates, a second is emptied and the third had been away, the input is lost as before. That is a choice, and not proved.
+Deleting `share_a_host` would close it, and `up` would then ask for a word after losing one store's folder. `test_an_empty_store_of_up_does_not_confirm_a_log_that_was_put_back` shows it.

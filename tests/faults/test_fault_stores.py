@@ -125,7 +125,8 @@ def test_running_stores_mend_damaged_files(tmp_path):
             trial.command("resume")
 
 
-def test_one_good_copy_is_enough(tmp_path):
+@pytest.mark.parametrize("damaged_witnesses", [1, 2])
+def test_one_good_copy_is_enough(tmp_path, damaged_witnesses):
     with under_load(tmp_path) as trial:
         stores, chance = trial.having("store"), random.Random(2)
         with trial.fault("all is killed, and all copies but one are damaged", may_roll_back=True):
@@ -134,10 +135,12 @@ def test_one_good_copy_is_enough(tmp_path):
             for paths in chunks.copies_of(stores, contents).values():
                 chunks.spoil(chance.sample(paths, len(paths) - 1), chance)
             chunks.flip_a_bit(stores[0].disk / "store/witness", chance)
-            chunks.cut_off(stores[1].disk / "store/witness", chance)
+            if damaged_witnesses == 2:
+                chunks.cut_off(stores[1].disk / "store/witness", chance)
             trial.restart_everything()
-            # Half of the stores have lost their witness, and so confirm nothing.
-            trial.vouch_for_log("a store is empty")
+            if damaged_witnesses == 2:
+                # Half of the stores have lost their witness, and so confirm nothing.
+                trial.vouch_for_log("a store is empty")
             wait_for_copies(stores, contents)
             trial.command("resume")
 
