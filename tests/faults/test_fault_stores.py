@@ -8,6 +8,7 @@ import subprocess
 import threading
 import time
 
+import pytest
 from faultlab import checker, chunks
 from faultlab.machine import crash_together, wait_until
 from faultlab.trial import WITH_ONE_REPLICA, in_each_mode, under_load
