@@ -186,6 +186,9 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 
 - [Changing the witnesses](changing-the-witnesses.md)
 - [What an amended run inherits](inheritance.md)
+- [The leader logs a large input's parts](inputs-in-parts.md)
+- [One reader for each kind of file, on every route](one-reader-on-every-route.md)
+- [The pace follows from the log, and never moves forward](pace-from-the-log.md)
 
 ## Old names
 

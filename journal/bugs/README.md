@@ -572,7 +572,6 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [Empty stores confirmed a log that had gone back to its first entries](bug-first-entries-needed-no-witness.md)
 - [A member of etcd stayed out for a minute after a first start that was cut short](bug-founder-kept-an-outdated-token.md)
 - [Inherited inputs weighed more](bug-inherited-inputs-weighed-more.md)
-- [A large input is sent a third time, and a last copy comes late](bug-large-input-sent-three-times.md)
 - [A moved cluster lost its zones and its etcd's credentials](bug-moved-cluster-lost-its-zones.md)
 - [A coordinator that had just started gave up a sound checkpoint](bug-new-coordinator-gave-up-a-checkpoint.md)
 - [A run began again at tick 0 while its last old machine was booting](bug-new-run-beside-one-late-store.md)
@@ -580,6 +579,42 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A resumed what-if ignored other weather](bug-resumed-what-if-ignored-weather.md)
 - [A retirement lowered the quorum before anybody had witnessed it](bug-retirement-lowered-the-quorum.md)
 - [A store seemed to remove an archive that was still needed](bug-surplus-copy-wanted-again.md)
+- [A refusal advised a setting that a begun run cannot change](bug-advice-that-a-begun-run-cannot-follow.md)
+- [A corrected large input got the old one's refusal](bug-corrected-input-kept-its-refusal.md)
+- [An observation was weighed against too little of the fire](bug-erasure-weighed-against-too-little.md)
+- [`export` removed a user's own `forecast.json`](bug-export-removes-a-users-forecast-json.md)
+- [An ensemble's `--fields` forgot what a field is](bug-fields-forget-what-they-are.md)
+- [A forecast counted its hours from a past tick](bug-forecast-from-the-past.md)
+- [Documented forms were read on one route only](bug-forms-read-on-one-route-only.md)
+- [The index of another GRIB was trusted](bug-index-beside-a-grib-is-trusted.md)
+- [Joined GRIBs were all laid on the first one's grid](bug-joined-gribs-share-the-first-grid.md)
+- [Kubernetes undid a stop](bug-kubernetes-undid-a-stop.md)
+- [A large input on a slow link deposed one leader after another](bug-large-input-deposes-leaders.md)
+- [Lifted spread factors limited the live wind for good](bug-lifted-factors-limit-the-wind.md)
+- [A mean wind blew one period late](bug-mean-wind-blows-a-period-late.md)
+- [A station's new table forgot the rain](bug-new-table-forgets-the-rain.md)
+- [New weather's dates were judged by the start, or not at all](bug-new-weather-is-dated-by-the-start.md)
+- [New weather took the first file's wind height](bug-new-weather-takes-the-old-height.md)
+- [A cluster that was too small did not say how many cores it needed](bug-no-cores-needed.md)
+- [Winds were turned by the wrong north](bug-norths-of-gribs-and-rotated-poles.md)
+- [An old lapse was told as the weather's end](bug-old-lapse-told-as-the-end.md)
+- [One wrong clock ran the fire an hour on](bug-one-wrong-clock.md)
+- [`--places` took what a scenario refuses](bug-places-had-a-second-reader.md)
+- [A job that Slurm preempted with a grace time was never requeued](bug-preempted-job-is-not-requeued.md)
+- [Python's `send_weather` and `forecast` reached another run](bug-python-reaches-another-run.md)
+- [A resumed run published all the ticks of its pause at once](bug-resume-races-through-the-pause.md)
+- [The retry of a refused large input left its parts in the log](bug-retry-skipped-the-rehearsal.md)
+- [`saved_age_s` was wrong in a sixth of all readings](bug-saved-age-is-wrong.md)
+- [One stalled path cost a tick two waits](bug-stalled-path-cost-two-waits.md)
+- [A raster's lead, or a date in its labels, was ignored](bug-stated-times-of-rasters-were-ignored.md)
+- [The status had another tick's figures](bug-status-mixes-ticks.md)
+- [Steady new weather in radians blew from the north](bug-steady-news-in-radians.md)
+- [Ticks came seconds early after a rollback or a restart](bug-ticks-early-after-a-rollback.md)
+- [`--weather` dropped updates that it did not cover](bug-trial-weather-drops-updates.md)
+- [A tunnel was a barrier, and a timed feature's radius was passed over](bug-tunnels-and-unread-radii.md)
+- [What was not known yet passed for a figure](bug-unknown-passes-for-known.md)
+- [`/v1/weather` left out the planned inputs](bug-weather-route-without-planned-inputs.md)
+- [A what-if acted late, was overruled, or was dropped](bug-what-if-bound-wrongly.md)
 
 ## Found at 3dd28d8b, and open
 
@@ -598,6 +633,9 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A first signal during the last snapshot costs `final`](bug-signal-during-the-last-snapshot.md)
 - [A repartition before the upgrade bars the way back](bug-repartition-bars-the-way-back.md)
 - [A lost archive ends every later snapshot](bug-lost-archive-ends-every-snapshot.md)
+- [A large input is sent a third time, and a last copy comes late](bug-large-input-sent-three-times.md)
+- [A gateway that is cut from one worker is not ready, though it answers some windows](bug-readiness-beside-a-cut-path.md)
+- [Lesser finds at 3dd28d8b](bug-lesser-finds-at-3dd28d8b.md)
 
 ## Later: the tests themselves
 
