@@ -103,7 +103,12 @@ def test_amendments_follow_each_other_live_and_at_rest(up, scenario, options, tm
     cluster.scale(3)
     first = cluster.await_tick(paused_on)
     answer = ask_to_amend(cluster, first["run"], {"drop": [PLANNED[1]]})
-    assert answer.json() == {"run": first["run"], "first_changed_tick": 25, "last_tick": paused_on}
+    assert answer.json() == {
+        "run": first["run"],
+        "first_changed_tick": 25,
+        "last_tick": paused_on,
+        "branched_from_tick": None,
+    }
     second = cluster.await_status("a new run at rest", lambda now: now["supersedes"] and now["at_rest"] and now["tick"])
     assert (second["tick"], second["intent"]) == (paused_on, "pause") and cluster.await_workers(3)
     assert ask_to_amend(cluster, first["run"], {"drop": [PLANNED[1]]}).json() == answer.json()
