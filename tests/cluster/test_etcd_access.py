@@ -101,6 +101,9 @@ def test_another_user_reaches_neither_its_peers_nor_its_files(etcd):
 
     connect, read = "socket.socket(socket.AF_UNIX).connect(sys.argv[1])", "open(sys.argv[1])"
     folder = etcd.cluster.run_dir / "etcd"
+    assert not succeeds(read, etcd.cluster.run_dir / "processes.json", NOBODY)
+    # etcd's own folder protects it even if the run's is opened.
+    etcd.cluster.run_dir.chmod(0o755)
     assert succeeds(read, etcd.cluster.run_dir / "processes.json", NOBODY)
     attempts = [
         (connect, folder / f"peer-{member}{use}:0") for member in range(3) for use in ("", "-clients", "-metrics")
