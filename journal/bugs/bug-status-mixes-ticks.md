@@ -11,3 +11,5 @@ that follows a rebuild, with figures from heartbeats. The origin's tick has the 
 **Test.** `overview_test.cpp`, and `test_a_branch_that_rests_on_its_origins_tick_names_an_epoch_that_has_a_table`.
 
 **Cost.** `epoch` can be null in the status.
+
+**What was wrong at first.** The latest tick was noted only in `advance()`, and HTTP's threads may look before that. The status then had no tick just after one had come. CI found it; the test is `NamesATickAsSoonAsItIsPublished`.

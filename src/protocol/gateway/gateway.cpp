@@ -69,6 +69,8 @@ void Gateway::handle(Instant now, Event event) {
   } else if (std::holds_alternative<Terminate>(event)) {
     effects_.exit = true;
   }
+  // The overview may be read before the next advance().
+  note_latest(now);
 }
 
 void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {

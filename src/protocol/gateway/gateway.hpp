@@ -152,7 +152,7 @@ class Gateway : public StateMachine {
   };
   Latest latest_;
   PublicationTimes times_;
-  /// These two are of the last advance().
+  /// These two are of the last event or advance().
   Duration saved_age_{};
   Tick last_due_ = kNoTick;
   /// The record of a tick can come just before the seal that lets it run.

@@ -28,6 +28,16 @@ TEST_F(GatewayOverview, HasTheFiguresOfTheTickThatItNamesThoughARecordIsMissing)
   EXPECT_EQ(run.reserve, std::nullopt);
 }
 
+TEST_F(GatewayOverview, NamesATickAsSoonAsItIsPublished) {
+  update();
+  Published published{.term = term, .record = record(0)};
+  published.record.summary.cells = 100;
+  gateway.handle(now, Received{"leader", published});
+  const Overview run = gateway.overview();
+  EXPECT_EQ(run.tick, 0);
+  EXPECT_EQ(run.cells, 100);
+}
+
 TEST_F(GatewayOverview, ListsTheCrewOnceARebuildHasEndedAtRest) {
   publish({0, 1, 2, 3, 4});
   commit({Records{{record(0), record(1), record(2), record(3), record(4)}}}, {Seal{5, 4}});
