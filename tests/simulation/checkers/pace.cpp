@@ -18,7 +18,12 @@ void PaceChecker::see_pace(Duration now, const protocol::Pace& pace, Tick publis
 
 void PaceChecker::see_log(Duration now, const protocol::RunState& log) {
   const bool ran = std::exchange(runs_, log.metadata().intent == protocol::Intent::run);
-  const Tick owed = std::max(std::exchange(runnable_, log.highest_runnable()), log.metadata().replay_through);
+  // A new leader owes the ticks below the seal limit that it finds, so a pause comes to rest only after those.
+  const protocol::Author author = log.author_of(log.position().index);
+  if (std::exchange(author_, author) != author) inherited_ = seal_limit_ - 1;
+  seal_limit_ = log.metadata().seal_limit;
+  const Tick owed =
+      std::max({std::exchange(runnable_, log.highest_runnable()), log.metadata().replay_through, inherited_});
   if (runs_ && !ran) floors_.push_back({owed + 1, now, now});
 }
 

@@ -35,7 +35,11 @@ class PaceChecker {
     Duration set_at{};
   };
 
-  /// These two are of the last entry.
+  /// The last tick below the seal limit at the last takeover.
+  Tick inherited_ = kNoTick;
+  /// These four are of the last entry.
+  protocol::Author author_{};
+  Tick seal_limit_ = kNoTick;
   bool runs_ = true;
   Tick runnable_ = kNoTick;
   Duration period_{};
