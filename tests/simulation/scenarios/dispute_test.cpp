@@ -123,6 +123,30 @@ TEST_F(DifferingResult, OfAPairDoubtsNoTickThatBothHaveComputedAlike) {
   expect_an_alarm_that_doubts_no_saved_tick();
 }
 
+TEST_F(DifferingResult, OfAReplicaThatWasSilentButNotDroppedDoubtsTheTicksPublishedMeanwhile) {
+  const Tick tick = log().schedule().horizon() + 1;
+  bool has_reported = false;
+  run.world().admits = [&](Process&, Event& event) {
+    auto* received = std::get_if<Received>(&event);
+    auto* report = received != nullptr ? std::get_if<Report>(&received->message) : nullptr;
+    if (report == nullptr || report->tick != tick) return true;
+    for (ReplicaReport& replica : report->replicas) {
+      if (replica.timing.worker != sound) continue;
+      replica.result.inherited_digest = 7;
+      has_reported = true;
+    }
+    return true;
+  };
+  run.checker().slow_nodes.insert(run.cluster().worker(sound).process.node());
+  run.cluster().worker(sound).process.pause(2s);
+  ASSERT_TRUE(comes([&] { return run.checker().highest_published() > tick; }));
+  ASSERT_FALSE(has_reported);
+  ASSERT_TRUE(comes([&] { return has_reported; }));
+  ASSERT_NE(log().schedule().replicas_with(sound), nullptr);
+  expect_an_alarm_that_doubts_no_saved_tick();
+  EXPECT_LE(log().metadata().first_in_doubt, tick);
+}
+
 TEST_F(DifferingResult, IsNotAwaitedForEverFromAGatewayThatHearsNoLeader) {
   const Tick tick = drop_the_sound_replica();
   run.world().network.should_drop = [](const Endpoint&, const Send& send) { return send.to.starts_with("gateway"); };
