@@ -13,3 +13,6 @@
 **Test.** Transcript 524.
 
 **Cost.** A first start waits for one more sync of the stores' disks.
+
+**A second slip.** A branch could now be founded while only two stores were listed. Its tick then waited for a third copy, but no chunk was given a new home before the first generation, so without workers it was never announced.
+`test_unstarted_branch.py` showed that. Chunks now get homes from the start, which transcript 519 checks.

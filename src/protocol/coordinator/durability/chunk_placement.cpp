@@ -248,8 +248,9 @@ Rehome ChunkPlacement::list_finders() const {
 }
 
 Rehome ChunkPlacement::find_homes(std::span<const StoreLocation> hosts) const {
-  if (!context_.begun()) return {};
-  const HomeFinder finder(context_.schedule().newest(), hosts);
+  // A branch saves its snapshot's tick before it has a layout.
+  const Layout unpaired{.shards = std::make_shared<const ReplicaSets>()};
+  const HomeFinder finder(context_.begun() ? context_.schedule().newest() : unpaired, hosts);
   const std::size_t left_behind = copies_to_leave_behind(hosts);
   const std::size_t zones = copy_counts_.zones_wanted();
   const std::set<StoreId> lasting = lasting_stores(context_.metadata());
