@@ -96,6 +96,7 @@ def test_a_machine_that_was_not_wiped_is_left_out_of_the_next_run(machines, endl
     before = {path: held for path, held in contents(store).items() if not path.name.startswith(".partial")}
 
     cluster.start(0, 1, 2)
+    cluster.vouch_for_log("3 are up")
     cluster.await_tick(0, "saved_tick")
     cluster.start(3)
     status = cluster.await_status("it to be named", lambda status: "store 3 on" in status["reason"])
