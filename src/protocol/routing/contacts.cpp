@@ -101,9 +101,12 @@ void Contacts::handle(Instant now, Greeting greeting) {
   if (!greeting.wants_answer) return;
 
   const bool lists_differ = greeting.guests_hash != seating_.guests().hash();
+  // A peer that doubts the link needs this answer. Only if the link is down at this end too is its own needed.
+  const auto known = contacts_.find(greeting.sender.address);
+  const bool is_up = greeting.hears_you || (known != contacts_.end() && now < known->second.up_until);
   Greeting answer{.lane = greeting.lane,
                   .is_answer = true,
-                  .wants_answer = !greeting.is_answer && (!greeting.hears_you || lists_differ),
+                  .wants_answer = !greeting.is_answer && (!is_up || lists_differ),
                   .hears_you = true};
   if (lists_differ && (now >= next_list_at_ || seating_.self().kind == Kind::central)) {
     answer.guests = seating_.guests().processes();
