@@ -131,7 +131,7 @@ def test_prometheus_scrapes_every_role_and_has_all_that_dashboard_and_alerts_ask
     cluster.await_tick(0, "saved_tick")
     shutil.copy(DEPLOY / "prometheus/alerts.yml", scratch)
     config = (DEPLOY / "prometheus/prometheus.yml").read_text()
-    (scratch / "prometheus.yml").write_text(config.replace("/etc/tickgrid", str(cluster.cluster)).replace("5s", "1s"))
+    (scratch / "prometheus.yml").write_text(config.replace("5s", "1s").replace("/etc/tickgrid", str(cluster.cluster)))
     run("promtool", "check", "config", scratch / "prometheus.yml")
 
     address = private_address()
