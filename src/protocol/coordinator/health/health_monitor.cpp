@@ -56,6 +56,8 @@ constexpr double kBudgetPerStep = 1.25;
 constexpr double kSustainableLoad = 0.7;
 /// This share leaves the time to compute ahead and to save, as docs/operating/sizing.md advises.
 constexpr double kAdvisedLoad = 0.5;
+/// A late run that gains this share of a period with each tick has enough cores.
+constexpr double kLeastCatchingUp = 0.05;
 
 /// No share can be three times a usual one of more than a third. So a grave loss is also a symptom if the machine waits
 /// three times as long as the usual one for each moment that it runs.
@@ -297,7 +299,9 @@ void HealthMonitor::examine_size(ClusterHealth& health, Duration lateness) {
     --overloaded_windows_;
   health.too_small = overloaded_windows_ >= kWindowsToConfirm && health.threads_needed > health.threads;
   const u32 advised = u32(std::ceil(busy_threads / kAdvisedLoad));
-  const bool is_pressed = advised > health.threads && (lateness > period_ || (lead_ > 0s && !window_->kept_a_reserve));
+  const bool catches_up = window_->first_lateness - lateness > kLeastCatchingUp * window_->ticks * period_;
+  const bool lacks_slack = lateness > period_ || (lead_ > 0s && !window_->kept_a_reserve);
+  const bool is_pressed = advised > health.threads && lacks_slack && !catches_up;
   pressed_windows_ = std::clamp<int>(pressed_windows_ + (is_pressed ? 1 : -1), 0, 4 * kWindowsToConfirm);
   if (std::cmp_greater(pressed_windows_, 2 * kWindowsToConfirm) && advised > health.threads)
     health.threads_advised = advised;
