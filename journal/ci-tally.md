@@ -1,0 +1,28 @@
+# Every run of CI, and why each failure came
+
+All were on one machine of 32 cores. Nothing was retried without a change.
+
+| commit | outcome | the host |
+| --- | --- | --- |
+| 3dd28d8b | two failures: [the recorder](bugs/bug-recorder-forgot-an-input-in-flight.md), and [a signal](bugs/bug-ci-slept-through-a-signal.md) | idle |
+| a594bdfb | stopped after 10 minutes, in which it had compiled a quarter of one sanitizer's build | eight other builds and test runs took most of the cores |
+| a567b742 | failed, as below | single tests and small builds ran beside it. No steal, and no stall during any failed test |
+
+## a567b742
+
+It was the first run of seven sets of fixes together.
+
+| failure | cause | whose |
+| --- | --- | --- |
+| `asan-build`, `lint-odr` | the disk was full of other runs' kept folders. So the tests under AddressSanitizer did not run | the host's |
+| `test-planted`, `planted_bugs_still_apply` | two planted bugs named code that had changed | the tests' |
+| `lint-clang` | a needless `std::move` | new code |
+| seven fault trials, and a test under ThreadSanitizer | the status gave no tick if it was asked between an event and the gateway's next step: 12 of 19,461 readings | **the product's**, new |
+| two of `test_unstarted_branch.py`, two of `test_amend.py` | a branch's first tick waited for a third copy, which nothing placed before the first generation | **the product's**, from two fixes together |
+| `AClusterThatIsTooSmallSaysHowManyCoresItNeeds` | [a run that was catching up asked for more cores](bugs/bug-no-cores-needed.md) | **the product's**, new |
+| `AFrozenMachineReceivesLittleFromRouters` | another draw showed a third greeting on a link that was up | **the product's**, old |
+| `simulation_with_a_period_of_1000_ms` | the new rule of `not-early` ignored the ticks that a pause owes after a takeover | the checker's |
+| `test_a_machine_that_was_not_wiped_is_left_out_of_the_next_run` | it began a run without a lasting machine, which now takes the operator's word | the test's |
+| `test_another_user_reaches_neither_its_peers_nor_its_files` | its control read a file that is now private | the test's |
+| `test_amendments_follow_each_other_live_and_at_rest` | the status has a new member | the test's |
+| `test_prometheus_scrapes_every_role…` | it replaced `5s` in its temporary folder's random name | the test's, by chance |
