@@ -24,13 +24,17 @@ def test_the_tick_is_saved_before_the_next_comes(up, tmp_path):
 
 
 def test_sigterm_saves_the_tick_and_the_run_goes_on_from_it(up, tmp_path):
-    for tick in 0, 1:
+    """A restart brings no tick forward, so it takes a shorter period to go on."""
+    for _ in range(2):
         cluster = start_slowly(up, tmp_path, tick_ms=HOUR_MS, checkpoint_every=0)
-        assert cluster.await_tick(tick)["tick"] == tick
-        assert cluster.gateway.post("/v1/inputs", {"spot": spot((0, 500, 500, 9, 0))}).json()["tick"] == tick + 2
+        assert cluster.await_state("running")["tick"] == 0
+        assert cluster.gateway.post("/v1/inputs", {"spot": spot((0, 500, 500, 9, 0))}).json()["tick"] == 2
         cluster.up.send_signal(signal.SIGTERM)
         assert cluster.up.wait(TIMEOUT_S) == 128 + signal.SIGTERM
-        assert f"resumes after tick {tick}" in cluster.complaints()
+        assert "resumes after tick 0" in cluster.complaints()
+    records = start_slowly(up, tmp_path, tick_ms=20).stream(2)
+    assert [record["generation"] > 1 for record in records] == [False, True, True]
+    assert not any(record["replay"] for record in records)
 
 
 def test_a_worker_drains_before_the_next_tick(up, tmp_path):

@@ -226,8 +226,12 @@ void Checkpoints::save(Instant now, Entry& entry) {
   const bool awaits_word = may_be_disputed(now);
   if (current_->summary && current_->parts.size() == current_->order.writers.size() &&
       !is_any_void(context_, counted())) {
-    // One that has lost its copies before it was announced may never be.
-    const bool may_replace = context_.saved_is_witnessed() || context_.saved_is_in_danger();
+    // One that has lost its copies before it was announced may never be. And a new pairing, during whose save no tick
+    // runs, waits for no third copy.
+    const bool holds_ticks = current_->order.spread == Duration{} && current_->order.tick == context_.rest_tick() &&
+                             current_->order.tick < context_.last_tick() && context_.metadata().intent == Intent::run &&
+                             context_.options.replicas > 1;
+    const bool may_replace = context_.saved_is_witnessed() || context_.saved_is_in_danger() || holds_ticks;
     if (!may_replace || awaits_word) return;
     if (!write_manifest(entry)) return;
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
