@@ -25,3 +25,6 @@ Beside a store that is heard but takes no chunks, about every second save takes 
 
 **Tests.** `ThirdCopies.AreAwaitedWhileADiskStallsOrAStoreIsSilentForUnderTwentySeconds`, `.GoToAnIdleStoreIfTheirOwnStalls` and `.AreDoneWithoutOnceTheStallHasLastedLonger`.
 Transcript 475 demanded the old behaviour, a confirmation on two disks within 6 s. It now forbids one for 19 s, and demands it within 21.
+
+**It broke two things, which CI showed.** A branch that was founded on two stores waited for a third copy, which nothing placed before the first generation.
+And with three machines and two replicas, the save before a new pairing waited for the one before it to be announced, so losing a machine stopped the ticks for 20 s. That save now replaces the other.

@@ -16,3 +16,9 @@ The test stops at its first late tick, so these are not the worst gaps of whole 
 **Wrong guess: "the fire grew into the slice."** The second row mended the failing seed and broke another, which is only chance. It was dropped.
 
 **Still open.** Moves for other reasons cut such patches in the same way, and single shipments of 1 MB remain. The cure is for a slice to be bounded by its keys, or for workers to report finer patches along a planned move.
+
+## On thin links
+
+After the fixes of the stores had redrawn the scenario, it failed again with a gap of 207 ms. A tidying slice of 18 keys was planned at 43 KB, and shipped 602.
+What a patch hides does not shrink with the budget, so tidying now takes a quarter of a budget of under 128 KiB. That draw then passes.
+Five other seeds passed both before and after, so the gain is shown on that draw alone, and the bug stays open. Tidying takes twice as many ticks on such links.

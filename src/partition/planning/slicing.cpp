@@ -8,6 +8,13 @@ constexpr double kLeastSliceBytes = 4 * KiB;
 /// A slice of a patch that is partly empty may hold several times the tiles that are expected. Tidying can wait, so
 /// each of its slices leaves room for that.
 constexpr double kTidyingShare = 0.5;
+/// What such a slice hides does not shrink with the budget. So on a link with less than this, it leaves more room.
+constexpr double kThinLinkBytes = 128 * KiB;
+
+double share_of(const Move& move, double budget_bytes) {
+  if (move.reason != MoveReason::merge) return 1;
+  return budget_bytes < kThinLinkBytes ? kTidyingShare / 2 : kTidyingShare;
+}
 
 /// One direction of one worker's link, in one tick.
 struct Link {
@@ -72,7 +79,7 @@ std::vector<Move> take_slices(std::vector<Transfer>& transfers, std::span<const 
     const Rounding rounding = from_slow_link && out_bytes > 0 ? Rounding::up
                               : out.idle() && in.idle()       ? Rounding::up_if_empty
                                                               : Rounding::down;
-    const double share = transfer.move.reason == MoveReason::merge ? kTidyingShare : 1;
+    const double share = share_of(transfer.move, std::min(out.budget_bytes, in.budget_bytes));
     const Range slice = slice_of(transfer, {most_ns, most_bytes * share}, rounding, forecast);
     if (slice.empty()) continue;
     const double bytes = forecast.shipped_bytes(slice);
