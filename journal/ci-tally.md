@@ -7,6 +7,7 @@ All were on one machine of 32 cores. Nothing was retried without a change.
 | 3dd28d8b | two failures: [the recorder](bugs/bug-recorder-forgot-an-input-in-flight.md), and [a signal](bugs/bug-ci-slept-through-a-signal.md) | idle |
 | a594bdfb | stopped after 10 minutes, in which it had compiled a quarter of one sanitizer's build | eight other builds and test runs took most of the cores |
 | a567b742 | failed, as below | single tests and small builds ran beside it. No steal, and no stall during any failed test |
+| 2c7b753d | stopped before its tests, since the run before had shown three more failures | no stage had failed |
 
 ## a567b742
 
@@ -17,8 +18,8 @@ It was the first run of seven sets of fixes together.
 | `asan-build`, `lint-odr` | the disk was full of other runs' kept folders. So the tests under AddressSanitizer did not run | the host's |
 | `test-planted`, `planted_bugs_still_apply` | two planted bugs named code that had changed | the tests' |
 | `lint-clang` | a needless `std::move` | new code |
-| seven fault trials, and a test under ThreadSanitizer | the status gave no tick if it was asked between an event and the gateway's next step: 12 of 19,461 readings | **the product's**, new |
-| two of `test_unstarted_branch.py`, two of `test_amend.py` | a branch's first tick waited for a third copy, which nothing placed before the first generation | **the product's**, from two fixes together |
+| five fault trials, and a test under ThreadSanitizer | the status gave no tick if it was asked between an event and the gateway's next step: 12 of 19,461 readings | **the product's**, new |
+| two of `test_unstarted_branch.py`, two of `test_amend.py`, one each of `test_branches.py` and `test_amendment_series.py` | a branch's first tick waited for a third copy, which nothing placed before the first generation | **the product's**, from two fixes together |
 | `AClusterThatIsTooSmallSaysHowManyCoresItNeeds` | [a run that was catching up asked for more cores](bugs/bug-no-cores-needed.md) | **the product's**, new |
 | `AFrozenMachineReceivesLittleFromRouters` | another draw showed a third greeting on a link that was up | **the product's**, old |
 | `simulation_with_a_period_of_1000_ms` | the new rule of `not-early` ignored the ticks that a pause owes after a takeover | the checker's |
@@ -26,3 +27,8 @@ It was the first run of seven sets of fixes together.
 | `test_another_user_reaches_neither_its_peers_nor_its_files` | its control read a file that is now private | the test's |
 | `test_amendments_follow_each_other_live_and_at_rest` | the status has a new member | the test's |
 | `test_prometheus_scrapes_every_role…` | it replaced `5s` in its temporary folder's random name | the test's, by chance |
+| `OfTheOnlyShardArePairedAgainByARestartThatReplaysNothing` | [the ticks waited 20 s for a third copy](bugs/bug-saved-on-two-beside-an-idle-store.md) | **the product's**, new |
+| `AFireThatGrowsFastBehindThinLinksMakesNoTickLate`, with rebuilds | another draw of [K45](bugs/bug-slices-of-sparse-patches.md#on-thin-links) | **the product's**, old |
+| `test_sigterm_saves_the_tick_and_the_run_goes_on_from_it` | it relied on a restart publishing its next tick an hour early | the test's |
+
+Its tests took 2,114 s and 55,220 core-seconds. Those that failed last were short ones, which the queue runs last, so a run shows little of a large change until its end.

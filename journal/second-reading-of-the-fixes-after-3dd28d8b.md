@@ -47,3 +47,5 @@ It then read the changes that answer its objections.
 | Guarantee 14, and the quorum of the stores | Weaker, and ordered | The cost is in [changing the witnesses](changing-the-witnesses.md). |
 | Two copies of a saved tick | Narrower than before | It still counts a far slower store as stuck, which the issue does not name. |
 | Guarantees 17, 24, 36 and 37 | Weaker in words only | They take in limits that the manual had elsewhere, and the open bugs stay marked. |
+
+The tests that changed after the first run of CI have [a reading of their own](second-reading-of-the-mends.md). Its two objections are not met yet.
