@@ -439,6 +439,7 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A pause or a stop of a starting branch named no tick](bug-starting-branch-names-no-tick.md)
 - [After an alarm, a stop ended no node](bug-stop-after-an-alarm.md)
 - [A stop never ended a run whose model crashes](bug-stop-hung-on-a-crashing-model.md)
+- [SIGTERM ended a run with a crashing model before a published tick](bug-sigterm-gives-up-a-published-tick.md)
 - [One `stop --keep-pause` was obeyed twice](bug-stop-that-keeps-a-pause-obeyed-twice.md)
 - [A branch that was stopped before its first tick waited for a snapshot in vain](bug-stopped-branch-has-no-snapshot.md)
 - [Under systemd, a stopped run resumed if its last snapshot failed](bug-systemd-resumes-a-stopped-run.md)
@@ -487,6 +488,8 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [The manual's own etcd delayed ticks, and a refused login had no reason](bug-own-etcd-settings.md)
 - [One refusal restarted an upload several times (K75)](bug-refused-upload-restarts.md)
 - [A run resumed from a saved tick that its alarm doubted](bug-resumed-from-a-doubted-tick.md)
+- [Every tool handed on a saved tick that an alarm doubted](bug-doubted-tick-is-handed-on.md)
+- [A reboot hid a gateway's wrong tick](bug-reboot-hides-a-wrong-tick.md)
 - [`forget` could not forget a retired store](bug-retired-store-not-forgotten.md)
 - [Rot in a machine's number kept unlisted machines out](bug-rot-in-a-machines-number.md)
 - [Every checkpoint went to the same three stores](bug-same-three-stores.md)
@@ -539,6 +542,100 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [Three small ways in which a slow link misled the leader](bug-three-judges-misled.md)
 - [A sound machine that had lagged stayed out for as long as its host was busy](bug-laggard-fails-its-probes-on-a-busy-host.md)
 - [A few preemptions took all of a worker's tiles](bug-preemption-empties-a-worker.md)
+
+## Found at 3dd28d8b, and fixed
+
+- [The map showed what was not so, around undoing and what-ifs](bug-map-showed-what-was-not-so.md)
+- [The package's example lacked its weather](bug-packaged-example-lacked-its-weather.md)
+- [`.ci/run` slept through SIGTERM](bug-ci-slept-through-a-signal.md)
+- [Kept checkpoints stopped the saving for good](bug-kept-checkpoints-fill-the-disks.md)
+- [The fault tests called right ticks wrong](bug-recorder-forgot-an-input-in-flight.md)
+- [A tick was saved on two disks while a third could take it](bug-saved-on-two-beside-an-idle-store.md)
+- [`final` led to a run that had been amended, or had gone on](bug-final-led-to-the-unamended-run.md)
+- [A finished run lost its saved tick after a change of `lasting`](bug-finished-run-ignores-its-new-lasting.md)
+- [A forecast's Python escaped the bound on memory](bug-forecasts-children-escape-its-bound.md)
+- [Every local user could read a superseded run](bug-superseded-run-was-open-to-all.md)
+- [A branch that had stored nothing passed for a new run](bug-unfounded-branch-passed-for-a-new-run.md)
+- [An uploaded `crs` made a gateway read a file](bug-uploaded-crs-names-a-file.md)
+- [An added input skipped the trial of a live one](bug-added-input-skipped-its-trial.md)
+- [An amended run changed ticks that it vouched for](bug-amended-run-changed-ticks-that-it-vouched-for.md)
+- [An amended run forgot refusals and the pause](bug-amended-run-forgot-refusals.md)
+- [After a crash, an amended run answered from earlier ticks](bug-amended-run-went-back-after-a-crash.md)
+- [An amendment could not move its snapshot to another disk](bug-amendment-across-disks.md)
+- [An amendment cut off an upgraded run's past](bug-amendment-cut-off-the-past.md)
+- [An amendment forgot a stop, a scale or a drain](bug-amendment-forgot-orders.md)
+- [An amendment changed the order of a tick's inputs](bug-amendment-reordered-a-tick.md)
+- [Amendments put off every automatic snapshot](bug-amendments-put-off-snapshots.md)
+- [A branch mistook which inputs were pending](bug-branch-mistook-which-inputs-were-pending.md)
+- [A damaged `begun` made a `node` exit](bug-damaged-begun-mark.md)
+- [An empty disk and a restored volume confirmed an old log](bug-empty-disk-confirms-a-restored-volume.md)
+- [Empty stores confirmed a log that had gone back to its first entries](bug-first-entries-needed-no-witness.md)
+- [A member of etcd stayed out for a minute after a first start that was cut short](bug-founder-kept-an-outdated-token.md)
+- [Inherited inputs weighed more](bug-inherited-inputs-weighed-more.md)
+- [A moved cluster lost its zones and its etcd's credentials](bug-moved-cluster-lost-its-zones.md)
+- [A coordinator that had just started gave up a sound checkpoint](bug-new-coordinator-gave-up-a-checkpoint.md)
+- [A run began again at tick 0 while its last old machine was booting](bug-new-run-beside-one-late-store.md)
+- [A reader of an amended run skipped ticks](bug-reader-of-an-amended-run-skipped-ticks.md)
+- [A resumed what-if ignored other weather](bug-resumed-what-if-ignored-weather.md)
+- [A retirement lowered the quorum before anybody had witnessed it](bug-retirement-lowered-the-quorum.md)
+- [A store seemed to remove an archive that was still needed](bug-surplus-copy-wanted-again.md)
+- [A refusal advised a setting that a begun run cannot change](bug-advice-that-a-begun-run-cannot-follow.md)
+- [A corrected large input got the old one's refusal](bug-corrected-input-kept-its-refusal.md)
+- [An observation was weighed against too little of the fire](bug-erasure-weighed-against-too-little.md)
+- [`export` removed a user's own `forecast.json`](bug-export-removes-a-users-forecast-json.md)
+- [An ensemble's `--fields` forgot what a field is](bug-fields-forget-what-they-are.md)
+- [A forecast counted its hours from a past tick](bug-forecast-from-the-past.md)
+- [Documented forms were read on one route only](bug-forms-read-on-one-route-only.md)
+- [The index of another GRIB was trusted](bug-index-beside-a-grib-is-trusted.md)
+- [Joined GRIBs were all laid on the first one's grid](bug-joined-gribs-share-the-first-grid.md)
+- [Kubernetes undid a stop](bug-kubernetes-undid-a-stop.md)
+- [A large input on a slow link deposed one leader after another](bug-large-input-deposes-leaders.md)
+- [Lifted spread factors limited the live wind for good](bug-lifted-factors-limit-the-wind.md)
+- [A mean wind blew one period late](bug-mean-wind-blows-a-period-late.md)
+- [A station's new table forgot the rain](bug-new-table-forgets-the-rain.md)
+- [New weather's dates were judged by the start, or not at all](bug-new-weather-is-dated-by-the-start.md)
+- [New weather took the first file's wind height](bug-new-weather-takes-the-old-height.md)
+- [A cluster that was too small did not say how many cores it needed](bug-no-cores-needed.md)
+- [Winds were turned by the wrong north](bug-norths-of-gribs-and-rotated-poles.md)
+- [An old lapse was told as the weather's end](bug-old-lapse-told-as-the-end.md)
+- [One wrong clock ran the fire an hour on](bug-one-wrong-clock.md)
+- [`--places` took what a scenario refuses](bug-places-had-a-second-reader.md)
+- [A job that Slurm preempted with a grace time was never requeued](bug-preempted-job-is-not-requeued.md)
+- [Python's `send_weather` and `forecast` reached another run](bug-python-reaches-another-run.md)
+- [A resumed run published all the ticks of its pause at once](bug-resume-races-through-the-pause.md)
+- [The retry of a refused large input left its parts in the log](bug-retry-skipped-the-rehearsal.md)
+- [`saved_age_s` was wrong in a sixth of all readings](bug-saved-age-is-wrong.md)
+- [One stalled path cost a tick two waits](bug-stalled-path-cost-two-waits.md)
+- [A raster's lead, or a date in its labels, was ignored](bug-stated-times-of-rasters-were-ignored.md)
+- [The status had another tick's figures](bug-status-mixes-ticks.md)
+- [Steady new weather in radians blew from the north](bug-steady-news-in-radians.md)
+- [Ticks came seconds early after a rollback or a restart](bug-ticks-early-after-a-rollback.md)
+- [`--weather` dropped updates that it did not cover](bug-trial-weather-drops-updates.md)
+- [A tunnel was a barrier, and a timed feature's radius was passed over](bug-tunnels-and-unread-radii.md)
+- [What was not known yet passed for a figure](bug-unknown-passes-for-known.md)
+- [`/v1/weather` left out the planned inputs](bug-weather-route-without-planned-inputs.md)
+- [A what-if acted late, was overruled, or was dropped](bug-what-if-bound-wrongly.md)
+
+## Found at 3dd28d8b, and open
+
+- [Recovery refuses a grid that the same workers have just held](bug-recovery-refuses-a-grid-that-fitted.md)
+- [Loading is outside the memory budget](bug-loading-is-outside-the-budget.md)
+- [A large tile takes its worker over the limit](bug-large-tile-breaks-the-limit.md)
+- [One copyset takes a writer's whole part](bug-one-copyset-takes-a-whole-part.md)
+- [A long run leaves no final snapshot](bug-final-snapshot-grows-with-age.md)
+- [A join asks etcd once for each earlier guest](bug-join-scans-every-guest.md)
+- [`up` keeps the ports of drained workers](bug-up-keeps-drained-ports.md)
+- [An etcd 3.4 with a configuration file never answers](bug-etcd-without-its-gateway.md)
+- [Kept messages that fill their room order no save](bug-filling-logs-order-no-save.md)
+- [A rebuild gives up while it waits for a tick to be due](bug-rebuild-gives-up-before-a-tick-is-due.md)
+- [A crew mixes two checkpoints of one tick](bug-crew-mixes-two-checkpoints.md)
+- [Ctrl-C during a rebuild does not try to save](bug-ctrl-c-during-a-rebuild.md)
+- [A first signal during the last snapshot costs `final`](bug-signal-during-the-last-snapshot.md)
+- [A repartition before the upgrade bars the way back](bug-repartition-bars-the-way-back.md)
+- [A lost archive ends every later snapshot](bug-lost-archive-ends-every-snapshot.md)
+- [A large input is sent a third time, and a last copy comes late](bug-large-input-sent-three-times.md)
+- [A gateway that is cut from one worker is not ready, though it answers some windows](bug-readiness-beside-a-cut-path.md)
+- [Lesser finds at 3dd28d8b](bug-lesser-finds-at-3dd28d8b.md)
 
 ## Later: the tests themselves
 

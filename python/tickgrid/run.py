@@ -45,6 +45,17 @@ def array_in(npy):
     return np.frombuffer(bytearray(npy), row_type, rows, file.tell())
 
 
+def plain(value: Any) -> Any:
+    """What JSON has in place of a time, or of numpy's numbers, in any input."""
+    if isinstance(value, np.datetime64):
+        return str(value.astype("datetime64[s]"))
+    if hasattr(value, "isoformat"):
+        return value.isoformat()
+    if not hasattr(value, "tolist"):
+        raise TypeError(f"an input cannot hold a {type(value).__name__}")
+    return value.tolist()
+
+
 class Run:
     """A run, reached through a list of gateways, or through one gateway and the others that it names.
 
@@ -60,6 +71,7 @@ class Run:
         self._known_model = None
         self._run_of_lines = None
         self._lines: list = []
+        self._items: list = []
 
     def _get(self, path):
         return json.loads(self._connection.request(path)[1])
@@ -96,7 +108,7 @@ class Run:
     def location(self) -> dict:
         """The options by which the program reaches this run. It raises Refused if another has taken the address."""
         self._get(BRIEF_STATUS)
-        return {"url": list(self._connection.urls)} | self._credentials
+        return {"url": list(self._connection.urls), "run": self._connection.run} | self._credentials
 
     def status(self):
         """From a gateway that hears a leader, if there is one."""
@@ -135,7 +147,7 @@ class Run:
             if tick is None and status["leader"] is not None and status["tick"] is not None:
                 tick = max(self.min_tick, status["tick"])
             if tick is not None and status.get("origin"):
-                tick = max(tick, status["origin"]["tick"] + 1)
+                tick = max(tick, status.get("first_tick", status["origin"]["tick"] + 1))
             if tick is not None and tick > last_tick_in(status):
                 return
             if not why_no_tick(status, tick):
@@ -254,7 +266,7 @@ class Run:
         """
         key = str(uuid.uuid4() if key is None or key == "" else key)
         headers = {"Content-Type": "application/json", "Idempotency-Key": key}
-        body = json.dumps(document, default=lambda value: value.tolist()).encode()
+        body = json.dumps(document, default=plain).encode()
         try:
             return self._saw(json.loads(self._connection.request("/v1/inputs", body, headers)[1])["tick"])
         except BaseException as error:
@@ -267,12 +279,21 @@ class Run:
         """Every input that the run has acknowledged, each as {"tick": T, "input": {...}}."""
         headers, lines = self._connection.request("/v1/inputs")
         self._run_of_lines, self._lines = headers["Tickgrid-Run"], lines.splitlines()
-        return [json.loads(line) for line in self._lines]
+        self._items = [json.loads(line) for line in self._lines]
+        return list(self._items)
 
     def _line_shown_as(self, item: Any) -> Any:
-        """The line that inputs() last gave in that place. Only a number can tell one of two equal lines."""
-        is_shown = isinstance(item, (int, np.integer)) and not isinstance(item, bool) and 0 <= item < len(self._lines)
-        return json.loads(self._lines[item]) if is_shown and self._lines.count(self._lines[item]) == 1 else item
+        """The line that inputs() last gave in that place, or as that very item. It tells which of equal lines it is."""
+        if isinstance(item, dict):
+            place = next((n for n, shown in enumerate(self._items) if shown is item), None)
+            if place is None or self._run_of_lines != self._connection.run or json.loads(self._lines[place]) != item:
+                return item
+        elif isinstance(item, (int, np.integer)) and not isinstance(item, bool) and 0 <= item < len(self._lines):
+            place = int(item)
+        else:
+            return item
+        line = json.loads(self._lines[place])
+        return line | {"twin": self._items[:place].count(line)}
 
     def amend(self, drop: "int | str | dict | Iterable" = (), add: "dict | Iterable" = ()) -> dict:
         """Takes inputs back, or adds some in the past. Returns the status of the new run, once that has caught up.
@@ -280,10 +301,6 @@ class Run:
         `drop` has items of inputs(), or their places in the list that it last gave. `add` has such items too, with
         a `tick` or a `time`. After Unavailable the amendment may stand, so look at inputs() before you repeat it.
         """
-
-        def plain(value: Any) -> Any:
-            return value.isoformat() if hasattr(value, "isoformat") else value.tolist()
-
         drop, add = ([one] if isinstance(one, (dict, str, int, np.integer)) else list(one) for one in (drop, add))
         self._get("/v1/model")
         is_numbered = not all(isinstance(one, (dict, str)) for one in drop)

@@ -9,14 +9,15 @@
 #include "cli/operate.hpp"
 #include "cli/run_sources.hpp"
 #include "cluster/folders/amended_folder.hpp"
-#include "cluster/folders/begun_mark.hpp"
 #include "cluster/local_cluster.hpp"
+#include "data/amendments/final_link.hpp"
 #include "data/amendments/folder_amendment.hpp"
 #include "data/folder_source.hpp"
 #include "data/snapshots/snapshot_source.hpp"
 #include "data/snapshots/snapshot_writer.hpp"
 #include "http/formats/input_log_text.hpp"
 #include "http/formats/views.hpp"
+#include "os/process.hpp"
 
 namespace tickgrid::cli {
 namespace {
@@ -67,36 +68,45 @@ void say_how_to_go_on(const protocol::Superseded& old) {
              http::name_of(old.run), old.first_changed_tick);
 }
 
+std::unique_ptr<data::RunSource> source_for_branch(const AmendArguments& arguments, scenario::Models models) {
+  if (!arguments.from.empty()) {
+    auto snapshot = std::make_unique<data::SnapshotSource>(arguments.from, models);
+    data::require_every_input(*snapshot);
+    return snapshot;
+  }
+  for (const Path& folder : arguments.stores) {
+    if (!os::FolderLock::is_held(folder)) continue;
+    throw UserError(fmt::format("{}: is in use, so its run may take more inputs; stop that first", folder.string()));
+  }
+  auto stores = data::FolderSource::of_stores(data::StoreRemains::read(arguments.stores), {}, models);
+  data::require_whole_catalogue(*stores);
+  return stores;
+}
+
 int write_amended_snapshot(const AmendArguments& arguments, const std::string& body, scenario::Models models) {
   data::require_room_for_snapshot(arguments.out);
-  std::unique_ptr<data::RunSource> run;
-  if (arguments.from.empty()) {
-    for (const Path& folder : arguments.stores) {
-      if (!os::FolderLock::is_held(folder)) continue;
-      throw UserError(fmt::format("{}: is in use, so its run may take more inputs; stop that first", folder.string()));
-    }
-    run = data::FolderSource::of_stores(data::StoreRemains::read(arguments.stores), {}, models);
-  } else {
-    run = std::make_unique<data::SnapshotSource>(arguments.from, models);
-  }
-  data::require_every_input(*run);
-  data::AmendedRun amended(*run, read_for(run->excerpt(0), arguments, body), data::AmendedRun::Vetting::needed);
+  const std::unique_ptr<data::RunSource> run = source_for_branch(arguments, models);
+  const data::Amendment amendment = read_for(run->excerpt(0), arguments, body);
+  data::vet(*run, amendment, std::nullopt);
+  data::AmendedRun amended(*run, amendment);
   data::write_snapshot(amended, std::nullopt, arguments.out);
-  fmt::print("run {} is amended from tick {} on; a run that starts --from {} supersedes it\n",
-             http::name_of(amended.superseded().run), amended.superseded().first_changed_tick, arguments.out.string());
-  return 0;
+  const std::string old = http::name_of(amended.superseded().run);
+  for (const Path& folder : arguments.stores) data::remove_final_link(folder, old);
+  if (!arguments.from.empty()) data::remove_final_link_to(arguments.from, old);
+  fmt::print("run {} is amended from tick {} on; a run that starts --from {} supersedes it\n", old,
+             amended.superseded().first_changed_tick, arguments.out.string());
+  for (const std::string& gap : amended.gaps().other) fmt::print(stderr, "not recovered: {}\n", gap);
+  return amended.gaps().empty() ? 0 : 1;
 }
 
 int amend_at_rest(const AmendArguments& arguments, const std::string& body, scenario::Models models) {
   const Path& dir = arguments.where.dir;
-  if (std::filesystem::exists(cluster::beginning_in(dir)) && !std::filesystem::exists(cluster::begun_mark_in(dir)))
-    throw UserError(fmt::format("{}: its run has yet to begin; start it with the same `up` first", dir.string()));
   const std::unique_ptr<data::RunSource> run = data::FolderSource::of_run(dir, models);
   const os::FolderLock lock(dir);
-  data::LastWords log = data::LastWords::of(*run);
-  const data::Amendment amendment = read_for(log.excerpt, arguments, body);
-  data::AmendedRun(*run, amendment, data::AmendedRun::Vetting::needed).superseded();
-  const protocol::Superseded old = data::amend_folder(dir, amendment, std::move(log), models);
+  const protocol::Excerpt log = run->excerpt(0);
+  const data::Amendment amendment = read_for(log, arguments, body);
+  data::vet_in_folder(dir, *run, amendment);
+  const protocol::Superseded old = data::amend_folder(dir, amendment, log, models);
   cluster::finish_amendment({std::filesystem::canonical(dir)});
   say_how_to_go_on(old);
   return 0;
@@ -169,6 +179,7 @@ int amend_live(const AmendArguments& arguments, const std::string& body) {
 
 int run(const AmendArguments& arguments, scenario::Models models) {
   if (arguments.drop.empty() && arguments.add.empty()) throw UserError("say what to amend, with --drop or --add");
+  os::raise_descriptor_limit();
   const std::string body = body_for(arguments);
   const bool is_for_branch = !arguments.stores.empty() || !arguments.from.empty();
   if (is_for_branch == arguments.out.empty()) throw UserError("--out: goes with --stores or --from, and they need it");

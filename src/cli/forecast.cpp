@@ -1,4 +1,5 @@
-// tickgrid forecast: a run's next hours, computed in this process from its newest tick.
+// tickgrid forecast: a run's next hours, computed in this process from its present.
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
@@ -17,6 +18,7 @@
 #include "http/formats/record_json.hpp"
 #include "http/formats/views.hpp"
 #include "os/resources.hpp"
+#include "scenario/run_clock.hpp"
 
 namespace tickgrid::cli {
 namespace {
@@ -48,24 +50,41 @@ Tick end_of(const ForecastArguments& arguments, std::optional<double> tick_s, Ti
   return first + Tick(ticks);
 }
 
-/// A run binds an input a few ticks ahead, so one that was sent just now would overrule a what-if that applied sooner.
-Tick tick_of_last_live_input(std::span<const protocol::Input> inputs) {
-  Tick last = 0;
-  for (const protocol::Input& input : inputs) {
-    if (!protocol::is_planned(input)) last = std::max(last, input.tick);
+/// Empty unless the model has a date at which it starts.
+std::string dates_of(const data::Future& future) {
+  const std::optional<scenario::RunClock> clock = scenario::RunClock::of(future.scenario);
+  if (!clock) return {};
+  const auto date_of = [&](Tick tick) {
+    const std::time_t time = clock->start.time.time_since_epoch().count() + std::llround(double(tick) * clock->tick_s);
+    return fmt::format("{:%Y-%m-%dT%H:%M}{}", fmt::gmtime(time), clock->start.has_zone ? "Z" : "");
+  };
+  return fmt::format(", from {} to {}", date_of(future.first()), date_of(future.end));
+}
+
+/// The latest first. One that was over before the forecast begins can no longer be mended by --weather.
+void tell_of_lapses(const Kernel& model, const data::Future& future, double tick_s) {
+  const double first_s = double(future.first()) * tick_s;
+  for (Tick end = future.end; end > 0;) {
+    const WeatherReport report = grid::weather_in(model, end - 1).value_or(WeatherReport{});
+    if (!report.lapsed_s) return;
+    if (report.resumed_s && *report.resumed_s <= first_s) {
+      fmt::print(stderr, "warning: the run had no weather for {:.1f} hours, until {:.1f} hours before the forecast\n",
+                 (*report.resumed_s - *report.lapsed_s) / kHour_s, (first_s - *report.resumed_s) / kHour_s);
+      return;
+    }
+    fmt::print(
+        stderr, "warning: the weather runs out {:.1f} hours before the forecast ends{}; give more with --weather\n",
+        (double(future.end) * tick_s - *report.lapsed_s) / kHour_s,
+        report.resumed_s ? fmt::format(", for {:.1f} hours", (*report.resumed_s - *report.lapsed_s) / kHour_s) : "");
+    end = std::min(end - 1, Tick(*report.lapsed_s / tick_s));
   }
-  return last;
 }
 
 /// Said before the wait, so that the user can stop and give better weather.
 void tell_of_weather(const data::Future& future, double tick_s) {
   const auto kernel = grid::with_weather_inputs(*future.scenario.kernel, future.inputs);
   const std::optional<WeatherReport> last = grid::weather_in(*kernel, future.end - 1);
-  if (last && last->ran_out_s) {
-    fmt::print(stderr,
-               "warning: the weather runs out {:.1f} hours before the forecast ends; give more with --weather\n",
-               (double(future.end) * tick_s - *last->ran_out_s) / kHour_s);
-  }
+  if (last) tell_of_lapses(*kernel, future, tick_s);
   if (last && last->live_share > 0) {
     fmt::print(
         stderr,
@@ -73,6 +92,16 @@ void tell_of_weather(const data::Future& future, double tick_s) {
         "--inputs\n",
         R"({"input": {"kind": "lift_wind"}})");
   }
+}
+
+/// A what-if that is wholly beyond the end would equal its baseline, as if it were of no use.
+void tell_of_late_inputs(const data::Future& future, std::span<const protocol::Input> own_inputs, bool is_compared) {
+  const auto is_late = [&](const protocol::Input& input) { return input.tick >= future.end; };
+  const auto late = std::ranges::count_if(future.inputs, is_late) - std::ranges::count_if(own_inputs, is_late);
+  if (late <= 0) return;
+  if (is_compared && std::ssize(future.inputs) == std::ssize(own_inputs) + late)
+    throw UserError("--inputs: the what-if begins after the forecast ends; ask for more hours");
+  fmt::print(stderr, "warning: the forecast ends before {} of the added inputs\n", late);
 }
 
 /// What it takes to compute the same again with `reference`.
@@ -136,11 +165,11 @@ int run(const ForecastArguments& arguments, scenario::Models models) {
   if (!is_from_now)
     data::tell_of_later_inputs(snapshot.empty() ? "the run" : snapshot.string(), excerpt.inputs, future.first() - 1);
   std::vector<protocol::Input> own_inputs = excerpt.inputs;
-  data::plan_branch(future.scenario, &start, arguments.start, false, excerpt,
-                    is_from_now ? tick_of_last_live_input(excerpt.inputs) : 0);
+  data::plan_branch(future.scenario, &start, arguments.start, false, excerpt, is_from_now);
   future.inputs = std::move(excerpt.inputs);
+  tell_of_late_inputs(future, own_inputs, !arguments.baseline.empty());
 
-  fmt::print(stderr, "forecasting ticks {} to {}\n", future.first(), future.end - 1);
+  fmt::print(stderr, "forecasting ticks {} to {}{}\n", future.first(), future.end - 1, dates_of(future));
   if (tick_s) tell_of_weather(future, *tick_s);
   const auto write_to = [&](const Path& out) {
     FutureArguments wanted = arguments.future;

@@ -8,6 +8,7 @@
 #include "cluster/folders/ending_file.hpp"
 #include "cluster/machine_roles.hpp"
 #include "cluster/node_machine.hpp"
+#include "data/amendments/final_link.hpp"
 #include "data/snapshots/snapshot_series.hpp"
 #include "os/build.hpp"
 #include "os/process.hpp"
@@ -36,7 +37,8 @@ NodeMachine::Options options_for(const cluster::NodeArguments& node, const clust
   const Path stop_file = roles.data().obeyed_stop();
   std::error_code absent;
   const auto written = std::filesystem::last_write_time(stop_file, absent);
-  return {.stays = node.stay,
+  return {.stays = node.stay || node.never_exit,
+          .outlasts_stops = node.never_exit,
           .grace = cluster::from_seconds(node.grace_s),
           .has_store = roles.has_store(),
           .is_lasting = roles.is_lasting(),
@@ -59,6 +61,7 @@ class Node {
 
   /// Returns the exit status, or nothing if the machine must join again.
   std::optional<int> run() {
+    data::note_snapshots_folder(roles_.data().path, cluster_.snapshots.folder, run_name());
     while (!roles_.start()) {
       if (signals_.wait(500ms)) return 0;
     }

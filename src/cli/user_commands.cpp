@@ -180,7 +180,8 @@ void add_init(CommandLine& line) {
         given.cluster = cluster::settings_of(cluster::ClusterFile::parse(given.dir / cluster::kClusterFileName, text));
       });
   add_names("--machines", cluster.machines, "Host names or addresses, such as head,node[1-99]")->required();
-  add_names("--zone", init.zones, "Machines that may fail together, such as rack1=node[1-40]; give it for each zone")
+  add_names("--zone", init.zones,
+            "Machines that may fail together, such as rack1=node[1-40]; give it for each zone, or say none")
       ->type_name("ZONE=NAMES");
   add_names("--etcd", cluster.etcd, "3 or 5 of them; by default the first three, taken from the zones in turn");
   add_names("--coordinators", cluster.coordinators, "By default the second and the third");
@@ -223,6 +224,8 @@ void add_node(CommandLine& line) {
       ->transform(number(0, cluster::RunOptions::kMostSeconds))
       ->capture_default_str();
   command.add_flag("--stay", node.stay, "Keep running after the last tick");
+  command.add_flag("--never-exit", node.never_exit,
+                   "Also after a stop, until `resume`; for Kubernetes, which restarts it");
   command.add_flag("--trust-etcd-disk", node.trust_etcd_disk, "Start etcd without waiting to compare all its disks");
   add_refound_etcd(command, node.refound_etcd);
 }
@@ -238,6 +241,9 @@ CLI::App& add_location(CLI::App& command, RunLocation& where) {
       ->allow_extra_args(false);
   add_path(command, "--token-file", "FILE", where.token_file, "A file with the token to send");
   add_path(command, "--authority", "FILE", where.authority, "With --url: the cluster's authority.pem");
+  command.add_option("--run", where.run, "With --url: the run's name, as in its status; no other is asked")
+      ->type_name("NAME")
+      ->needs(run.get_option("--url"));
   return run;
 }
 

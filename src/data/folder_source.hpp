@@ -6,7 +6,8 @@
 
 namespace tickgrid::data {
 
-/// Reads a run from its stores' folders, and changes nothing in them.
+/// Reads a run from its stores' folders, and changes nothing in them. Making one throws a UserError if they may be
+/// those of a branch that has yet to store what it starts from.
 class FolderSource final : public RunSource {
  public:
   /// What the log says, or what the stores keep of it.
@@ -17,6 +18,10 @@ class FolderSource final : public RunSource {
     /// Those that follow the archives.
     std::vector<protocol::Entry> entries;
     Gaps gaps;
+    /// They are among `checkpoints` too.
+    std::vector<protocol::Manifest> kept;
+    /// The last tick that may have been published, if the log says so.
+    Tick runnable_tick = kNoTick;
   };
 
   /// The folder of an `up`, with its etcd.
@@ -28,17 +33,17 @@ class FolderSource final : public RunSource {
   FolderSource(Scenario scenario, Catalogue catalogue, std::multimap<protocol::ChunkKey, Path> files,
                std::unique_ptr<os::ScratchFolder> scratch = nullptr);
 
-  /// For stores that have ended since: adds what only the log had, as a gateway or etcd has given it.
-  void add_from_log(const protocol::Excerpt& run, std::string records);
-  /// Adds a checkpoint of this run's past, whose chunks are in the folder.
-  void add_checkpoint(protocol::Manifest checkpoint, const Path& folder);
+  /// For stores that have ended since a gateway or etcd gave this, in case their folders have all gone back.
+  void add_from_log(const protocol::Excerpt& run);
 
   const Scenario& scenario() const override { return scenario_; }
   /// Passes over checkpoints that are not whole.
   protocol::Excerpt excerpt(Tick tick) override;
   Bytes chunk(const protocol::ChunkRef& ref) override;
   std::string records(Tick first, Tick last) override;
+  std::vector<protocol::Manifest> kept_checkpoints() override { return catalogue_.kept; }
   Gaps gaps() const override { return catalogue_.gaps; }
+  Tick present() override { return std::max(catalogue_.run.highest_tick, catalogue_.runnable_tick); }
 
  private:
   /// Returns what to tell the operator if some have no sound copy.
@@ -47,7 +52,6 @@ class FolderSource final : public RunSource {
   std::unique_ptr<os::ScratchFolder> scratch_;
   Scenario scenario_;
   Catalogue catalogue_;
-  std::optional<std::string> records_;
   std::multimap<protocol::ChunkKey, Path> files_;
   /// Sound copies. They stay open, because a live run soon deletes a checkpoint.
   std::map<protocol::ChunkKey, os::UniqueFd> opened_;

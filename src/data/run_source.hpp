@@ -32,8 +32,15 @@ class RunSource {
   virtual Bytes chunk(const protocol::ChunkRef& ref) = 0;
   /// The records that it has of these ticks, a line of JSON for each.
   virtual std::string records(Tick first, Tick last) = 0;
+  /// Those that the run keeps for going back to, oldest first. excerpt() tells whether one can be read.
+  virtual std::vector<protocol::Manifest> kept_checkpoints() { return {}; }
   virtual Gaps gaps() const { return {}; }
   virtual bool is_live() const { return false; }
+  /// Whether its reader is to give up.
+  virtual bool is_interrupted() const { return false; }
+  /// The tick that is "now" to the run's users. It may lie beyond all that the source has: the run may be replaying or
+  /// catching up, or have shown ticks of which a crash has left no record. Later excerpts have all inputs through it.
+  virtual Tick present() { return excerpt(protocol::kAnyTick).highest_tick; }
 };
 
 /// Those of these ticks, from records in the order of their ticks.

@@ -168,14 +168,25 @@ struct ReplicaReport {
   WorkerTick timing;
 };
 
+/// The log's last order, and whether the run goes on. Every resume raises it, and so does a start that lifts a stop.
+struct OrderMark {
+  LogIndex entry{};
+  bool runs = true;
+
+  friend auto operator<=>(OrderMark, OrderMark) = default;
+};
+
 /// When a paced run's ticks are due, in a form that needs no common clock: when this was sent, tick 0 had been due for
 /// `elapsed`.
 struct Pace {
-  LogIndex id{};  ///< a pace with a higher id replaces this one
+  LogIndex id{};  ///< a pace of a later term replaces this one, and so does one with a higher id
   Duration elapsed{};
   Duration period{};
   /// This pace began with this tick. Earlier ticks are replays, and are all due together with it.
   Tick first_tick = 0;
+  Term term{};  ///< in which it began
+  /// It is void once the log has a later order, unless a leader that has seen that order renews it.
+  OrderMark order;
 };
 
 /// One tick's reports from a branch of the tree. It goes to the parent or, from the top level, to the leader and the
@@ -351,6 +362,8 @@ struct WorkerHeartbeat {
   WorkerFigures figures;
   /// What its machine's host has lately taken, for each second that the machine ran.
   double steal_ratio = 0;
+  /// The date and time on its machine, since 1970.
+  std::optional<Duration> wall_time;
 
   bool is_receiving(Lane lane) const { return std::ranges::count(receiving_lanes, lane) > 0; }
 };
@@ -597,6 +610,8 @@ struct StoreHeartbeat {
   std::vector<ChunkName> unassigned;
   /// How many bytes of chunks this process has taken in, from writers and from other stores.
   u64 taken_bytes = 0;
+  /// As in its last DiskResult.
+  u64 free_bytes = std::numeric_limits<u64>::max();
 };
 
 /// Asks a store for a heartbeat at once. Any other may have been on its way since before the leader was cut off.
@@ -616,7 +631,17 @@ struct Essentials {
   u64 previous = 0;
   /// Not a chain. Every store keeps it, so that a catalogue is known to be old even if all of its keepers' disks are.
   Tick saved_tick = kNoTick;
+  u64 refusals = 0;
+  /// In the catalogue: those of the saved ticks that no archive has yet.
+  u64 records = 0;
+  /// These are no chains either. See Excerpt.
+  Tick last_possible_tick = kNoTick;
+  u64 is_paused = 0;
 
+  /// What a build before storage version 15 keeps.
+  Essentials plain() const { return {inputs, lineage, history, saved, previous, saved_tick}; }
+  /// The last piece of each, the inputs' first.
+  std::array<u64, 7> chains() const { return {inputs, lineage, refusals, history, saved, previous, records}; }
   friend bool operator==(const Essentials&, const Essentials&) = default;
 };
 
@@ -774,6 +799,9 @@ struct GatewayHeartbeat {
   Tick compared = kNoTick;
   /// It has found a difference, and the leader has yet to take its alarm.
   bool owes_alarm = false;
+  /// For how long it has known of a tick after the saved one. A new leader has not seen that tick being published.
+  Tick saved_tick = kNoTick;
+  Duration saved_age{};
 };
 
 enum class RunPhase : u8 { starting, running, recovering, halted, finished };
@@ -885,6 +913,9 @@ struct Status {
   std::vector<Address> etcd_members;
   /// While the run is starting: the machines of the cluster file from which no worker or store is heard.
   std::vector<std::string> awaited_machines;
+  u64 cells = 0;  ///< in `tick`
+  /// If the run follows the wall clock, the last tick that is due by it.
+  Tick clock_tick = kNoTick;
 
   friend bool operator==(const Status&, const Status&) = default;
 };
@@ -949,10 +980,10 @@ struct Command {
   struct AddInput {
     std::string key;  ///< never empty: the gateway makes one up, so that it can retry
     std::string json;
-    /// The inputs that will follow, if this is the first part of a larger one. It is refused if any of those would be.
-    std::vector<std::string> sequel;
+    /// Inputs without effect that are logged before it, if it and they all would be accepted. See input_in_parts.hpp.
+    std::vector<std::string> parts;
     std::optional<u64> body_hash;  ///< as in Input
-    Survey survey;                 ///< against which it and its sequel are weighed
+    Survey survey;                 ///< against which it is weighed
   };
   struct Repartition {};
   struct Drain {

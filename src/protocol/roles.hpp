@@ -33,6 +33,8 @@ struct WorkerOptions {
   std::function<u64()> resident_bytes;
   /// See WorkerHeartbeat::steal_ratio.
   std::function<double()> steal_ratio = [] { return 0.0; };
+  /// If set, it gives this machine's date and time at that instant, since 1970.
+  std::function<Duration(Instant)> wall_time;
   /// If set, it is told how much memory will soon be needed, so that the pages can be touched ahead of time.
   std::function<void(u64 bytes)> expect_memory;
   /// The one beneath it, if there is one.
@@ -54,6 +56,7 @@ struct Beginning {
   /// The origin's tick, as the snapshot has it.
   std::optional<Manifest> checkpoint;
   bool is_paused = false;
+  Past past = {};
 };
 
 using Sandbox = std::function<void(const std::function<void()>& work, std::span<std::byte> result)>;
@@ -100,7 +103,7 @@ struct CoordinatorOptions {
   std::string refusal_to_begin;
   /// No new run begins until this process has listened for so long for other machines that refuse.
   Duration wait_for_refusals{};
-  /// Nor until it has heard most of this many lasting stores, of which one would have witnessed any earlier run.
+  /// Nor until it has heard this many lasting stores, any of which may be the last to hold an earlier run.
   std::size_t expected_witnesses = 0;
   /// The further lasting stores that the cluster file names, which may join at any time.
   std::size_t later_witnesses = 0;
@@ -112,7 +115,7 @@ struct CoordinatorOptions {
   std::shared_ptr<const Beginning> beginning;
   /// Why the beginning could not be read. It is then empty, and this coordinator founds no run.
   std::string beginning_error;
-  /// Reads a chunk of the beginning's checkpoint, in a job. It throws what the operator should be told.
+  /// Reads a chunk of the beginning, in a job. It throws what the operator should be told.
   std::function<Bytes(const ChunkRef&)> read_first_chunk;
   /// Tries a live input where a crash does no harm, and throws if it fails. Without one, the job itself tries it.
   Sandbox sandbox;
@@ -121,8 +124,10 @@ struct CoordinatorOptions {
   u64 keep_bytes = 16 * 1024 * MiB;
   /// Without `keep_every`, some of the ordinary checkpoints of so many last ticks are kept, if they are small.
   Tick keep_last = 0;
-  /// If set, the ticks are due by the wall clock, and this tells for how long tick 0 has been due.
-  std::function<Duration()> since_first_due;
+  /// If set, the ticks are due by the wall clock, and tick 0 at this `wall_time`.
+  std::optional<Duration> first_due;
+  /// As in WorkerOptions.
+  std::function<Duration(Instant)> wall_time;
   /// Those of the cluster file that run a worker or a store.
   std::vector<std::string> machines;
   /// The one beneath it, if there is one.

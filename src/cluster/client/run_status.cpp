@@ -49,6 +49,10 @@ void read_storage(const json::value& root, RunStatus& status) {
   status.awaited_machines = member<std::vector<std::string>>(root, "awaited_machines");
   for (const json::value& kept : member<json::array>(root, "kept_checkpoints"))
     status.kept_ticks.push_back(member<Tick>(kept, "tick"));
+  for (const json::value& build : member<json::array>(root, "builds")) {
+    const bool is_withdrawal = build.at("basis") == "recomputed";
+    status.withdrawals.push_back(is_withdrawal ? optional_member<Tick>(build, "first_tick") : std::nullopt);
+  }
   for (const json::value& one : member<json::array>(root, "supersedes"))
     status.superseded.push_back(member<std::string>(one, "run"));
   if (const auto origin = optional_member<json::value>(root, "origin")) {
@@ -80,6 +84,7 @@ std::optional<RunStatus> RunStatus::parse(std::string_view text) try {
                    .tick = member(root, "current_tick", kNoTick),
                    .saved_tick = member(root, "saved_tick", kNoTick),
                    .saved_age_s = member<u32>(root, "saved_age_s"),
+                   .present_tick = member<Tick>(root, "present_tick", kNoTick),
                    .save_waits_for = member<std::string>(root, "save_waits_for"),
                    .save_pending = member<bool>(root, "save_pending"),
                    .last_tick = member(root, "last_tick", kNoTick),

@@ -39,6 +39,7 @@ struct RunStatus {
   Tick tick = kNoTick;
   Tick saved_tick = kNoTick;
   u32 saved_age_s = 0;
+  Tick present_tick = kNoTick;
   std::string save_waits_for;
   bool save_pending = false;
   Tick last_tick = kNoTick;  ///< unknown until there is a leader
@@ -86,6 +87,8 @@ struct RunStatus {
   /// The runs whose place it has taken, oldest first.
   std::vector<std::string> superseded;
   std::vector<Tick> kept_ticks;
+  /// For each of the run's builds: the first tick that an alarm withdrew, if that is why it is listed.
+  std::vector<std::optional<Tick>> withdrawals;
 
   /// Nothing if the text is not a status.
   static std::optional<RunStatus> parse(std::string_view text);

@@ -101,7 +101,7 @@ json::object kept_checkpoint_of(const std::pair<Tick, u64>& kept) {
 }
 
 json::object build_of(const protocol::Build& build) {
-  constexpr std::array kBases{"first", "verified", "forced"};
+  constexpr std::array kBases{"first", "verified", "forced", "recomputed"};
   return {{"id", build.id}, {"first_tick", build.first_tick}, {"basis", kBases.at(raw(build.basis))}};
 }
 
@@ -182,9 +182,11 @@ json::value origin_of(const std::optional<protocol::Origin>& origin) {
 }
 
 json::value superseded_json(const protocol::Superseded& superseded) {
+  const std::optional<Tick> branched = superseded.branched_from;
   return json::object{{"run", name_of(superseded.run)},
                       {"first_changed_tick", superseded.first_changed_tick},
-                      {"last_tick", json_tick(superseded.last_tick)}};
+                      {"last_tick", json_tick(superseded.last_tick)},
+                      {"branched_from_tick", branched ? json::value(*branched) : json::value()}};
 }
 
 std::string_view name_of(protocol::RunPhase phase) {
@@ -227,11 +229,12 @@ std::string status_json(const gateway::Overview& run, bool with_workers, std::sp
        {"reason_kind", protocol::name_of(run.status.reason.kind)},
        {"run", run.run != protocol::RunId{} ? json::value(name_of(run.run)) : json::value()},
        {"tick", json_tick(run.tick)},
+       {"present_tick", json_tick(run.present_tick)},
        {"saved_tick", json_tick(run.saved_tick)},
        {"saved_age_s", run.status.saved_age_s},
        {"save_waits_for", protocol::Status::kSavingNames.at(raw(run.status.saving))},
        {"save_pending", run.save_pending},
-       {"epoch", raw(run.epoch)},
+       {"epoch", run.epoch != protocol::Epoch{} ? json::value(raw(run.epoch)) : json::value()},
        {"leader", run.leader ? json::value(raw(*run.leader)) : json::value()},
        {"generation", raw(run.generation)},
        {"runnable_tick", json_tick(run.highest_runnable)},
@@ -267,9 +270,10 @@ std::string status_json(const gateway::Overview& run, bool with_workers, std::sp
        {"lead_ms", json_ms(run.status.lead)},
        {"gap_ms", json_ms(run.timing ? run.timing->gap : Duration{})},
        {"lateness_ms", json_ms(run.timing ? run.timing->lateness : Duration{})},
-       {"reserve_ms", run.timing && run.timing->reserve ? json::value(json_ms(*run.timing->reserve)) : json::value()},
+       {"reserve_ms", run.reserve ? json::value(json_ms(*run.reserve)) : json::value()},
        {"busy_ms", json_ms(effort.max_busy)},
        {"balance", std::round(balance * 1000) / 1000},
+       {"first_tick", run.first_tick},
        {"origin", origin_of(run.origin)},
        {"supersedes", run.origin ? array_of(run.origin->superseded, superseded_json) : json::array()},
        {"can_amend", can_amend},

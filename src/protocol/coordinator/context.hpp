@@ -4,6 +4,7 @@
 #include "protocol/coordinator/failure_detector.hpp"
 #include "protocol/coordinator/health/quarantine.hpp"
 #include "protocol/coordinator/ticks/downlink.hpp"
+#include "protocol/coordinator/ticks/wall_clock.hpp"
 #include "protocol/log/etcd_quorum.hpp"
 #include "protocol/log/stored_log.hpp"
 #include "protocol/memory/inputs.hpp"
@@ -27,7 +28,10 @@ struct LeaderContext {
   ChunkCopyCounts copy_counts{options.planned_witnesses()};
   /// A worker wants to leave, and the next tick, in which it could hand over some tiles, is far off.
   bool drains_at_rest = false;
+  /// The operator has vouched for the log since the last roll call.
+  bool has_operators_word = false;
   mutable PlannedInputScale planned_inputs{};
+  WallClock wall_clock{};
 
   const RunState& state() const { return log.state(); }
   const Schedule& schedule() const { return state().schedule(); }
@@ -53,6 +57,9 @@ struct LeaderContext {
   bool saved_is_witnessed() const { return metadata().witnessed.checkpoint == state().saved_order(); }
   /// Whether the tick that clients are told is saved still has its copies.
   bool saved_is_held() const { return copy_counts.vouches_for(metadata().witnessed.checkpoint); }
+  /// Whether, once every process has ended, the lasting machines alone could bring the run back.
+  /// Until its upgrade, a run's log follows no change of them.
+  bool is_safe_to_end() const { return saved_is_held() && (!copy_counts.needs_passing_machines() || awaits_upgrade()); }
   /// Whether the saved tick is known to have lost them, so that the workers' own state is not to be thrown away.
   bool saved_is_in_danger() const { return !copy_counts.danger().empty(); }
   /// A client may have seen the ticks through here, so no input is bound to them and the run does not rest before.
@@ -63,10 +70,7 @@ struct LeaderContext {
   Tick last_owed_tick() const { return std::max(must_reach(), state().last_reachable_tick()); }
 
   /// If the run follows the wall clock, the last tick that is due by it.
-  Tick tick_of_wall_clock() const {
-    const Duration since = options.since_first_due ? options.since_first_due() : -1ns;
-    return since < Duration{} ? kNoTick : since / options.period;
-  }
+  Tick tick_of_wall_clock() const { return wall_clock.tick(); }
 
   /// Whether clients may have ticks of which the log has no record, as after a crash. Nothing can be compared with
   /// them.

@@ -69,6 +69,8 @@ void Gateway::handle(Instant now, Event event) {
   } else if (std::holds_alternative<Terminate>(event)) {
     effects_.exit = true;
   }
+  // The overview may be read before the next advance().
+  note_latest(now);
 }
 
 void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
@@ -89,8 +91,7 @@ void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
   commands_.note_roll_call(status_.roll_call);
   if (update.status.credit != LogCredit::confirmed) return note_doubt(now, update);
 
-  // An entry that resumes the run must not be followed with the pace from before the pause.
-  if (update.pace) clock_.follow(now, *update.pace);
+  if (update.pace && update.position.index >= state_.position().index) clock_.obey(now, *update.pace);
   const Tick before = ticks_.current();
   const Generation generation = state_.schedule().generation();
   if (update.image && update.image->position.index > state_.position().index) adopt(*std::move(update.image));
@@ -109,7 +110,8 @@ void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
     status_ = std::move(update.status);
     if (alarm_.empty()) {
       news_.settle(update.answered, answers_);
-      announced_ = std::max(announced_, status_.tick);
+      if (status_.tick >= latest_.tick) latest_ = {status_.tick, status_.cells};
+      times_.note_age(now, state_.metadata().witnessed.saved_tick, status_.saved_age_s * 1s);
     }
     leader_caught_up_ |= status_.caught_up;
     if (!first_new_tick_) first_new_tick_ = std::min(state_.schedule().horizon() - 1, status_.last_tick);
@@ -125,7 +127,7 @@ void Gateway::receive(Instant now, const Address& from, LogUpdate& update) {
 }
 
 void Gateway::watch_stall(Instant now) {
-  const Tick tick = std::max(status_.tick, ticks_.current());
+  const Tick tick = current_tick();
   if (!standstill_ || standstill_->tick != tick) standstill_ = {tick, now};
   // A run may be ahead of the wall clock that it follows.
   const bool is_due = !clock_.running() || now >= clock_.due(tick + 1);
@@ -156,6 +158,7 @@ void Gateway::note_doubt(Instant now, LogUpdate& update) {
 }
 
 void Gateway::adopt(RunImage image) {
+  note_highest_record();
   ticks_.withdraw_after(last_standing_tick(image.metadata.builds, state_.position().index));
   epochs_ = EpochLog(image.schedule);
   state_ = RunState(std::move(image));
@@ -168,6 +171,7 @@ void Gateway::adopt(RunImage image) {
 void Gateway::apply(const Entry& entry) {
   const LogIndex before = state_.position().index;
   const Tick recorded_before = state_.schedule().recorded();
+  const Tick highest_before = state_.metadata().highest_recorded;
   state_.apply(entry);
   // With two replicas, a save waits for this gateway's word.
   const std::optional<CheckpointOrder>& order = state_.schedule().checkpoint();
@@ -176,6 +180,8 @@ void Gateway::apply(const Entry& entry) {
       (recorded_before < std::max(order->tick, state_.schedule().last_disputable()) || order->id == entry.index))
     beat_soon();
   paired_.follow(state_.schedule());
+  // The status never goes back, though the records do.
+  if (state_.metadata().highest_recorded < highest_before && !state_.metadata().alarm.empty()) note_highest_record();
   ticks_.withdraw_after(last_standing_tick(state_.metadata().builds, before));
   for (const ScheduleChange& change : entry.schedule) epochs_.follow(change);
   // After its own alarm a gateway follows the log for the sake of orders, but publishes no tick from it.
@@ -205,14 +211,20 @@ void Gateway::receive(Instant now, Published& published) {
   publish_due_ticks(now);
 }
 
+bool Gateway::has_void_pace() const {
+  if (status_.period == Duration{} || !clock_.running()) return false;
+  return clock_.period() != status_.period || clock_.order() < last_order_in(state_.metadata());
+}
+
 void Gateway::publish_due_ticks(Instant now) try {
   next_due_ = kNever;
-  if (!leader_ || !alarm_.empty() || status_.withholds_ticks || is_contradicted()) return;
+  if (!leader_ || !alarm_.empty() || status_.withholds_ticks || is_contradicted() || has_void_pace()) return;
   // Some ticks may have been published from the leader's records, and their reports may never arrive here.
   assembler_.skip_through(state_.schedule().recorded(), state_.metadata().last_summary);
   if (const TickRecord* current = ticks_.find(ticks_.current()))
     assembler_.skip_through(current->tick, current->summary);
   while (std::optional<Published> published = assembler_.take_next(now, clock())) publish(now, *std::move(published));
+  if (status_.replicas > 1) unrecorded_.foresee(run_, assembler_, state_);
   if (const Instant due = assembler_.next_due(clock()); due > now) next_due_ = due;
 } catch (const Violation& violation) {
   raise_alarm(now, alarm_for(violation));
@@ -268,9 +280,10 @@ Instant Gateway::read_archives(Instant now) {
 void Gateway::heartbeat(Instant now) {
   const bool owes_alarm = alarm_.empty() ? assembler_.sees_difference() : commands_.is_raising();
   for (const Address& coordinator : options_.coordinators) {
-    effects_.send(coordinator, Lane::control,
-                  GatewayHeartbeat{options_.incarnation, state_.position(), term_, news_.question(), lacks_figures(),
-                                   checkpoints_.pinned(), state_.schedule().recorded(), owes_alarm});
+    effects_.send(
+        coordinator, Lane::control,
+        GatewayHeartbeat{options_.incarnation, state_.position(), term_, news_.question(), lacks_figures(),
+                         checkpoints_.pinned(), state_.schedule().recorded(), owes_alarm, saved_tick(), saved_age_});
   }
   last_heartbeat_ = now;
   next_heartbeat_ = now + kHeartbeatInterval;
@@ -278,24 +291,43 @@ void Gateway::heartbeat(Instant now) {
 
 bool Gateway::lacks_figures() const {
   const auto seen = timings_.latest();
-  return !seen || seen->generation != state_.schedule().generation() || (status_.at_rest && seen->tick < status_.tick);
+  if (!seen || seen->generation != state_.schedule().generation()) return true;
+  return (status_.at_rest && seen->tick < status_.tick) ||
+         (present_layout().follows_rebuild && seen->tick < present_layout().first_tick);
+}
+
+void Gateway::note_highest_record() {
+  if (const TickRecord* highest = ticks_.find(ticks_.highest()); highest != nullptr && highest->tick >= latest_.tick)
+    latest_ = {highest->tick, highest->summary.cells};
+}
+
+void Gateway::note_latest(Instant now) {
+  note_highest_record();
+  times_.note(latest_.tick, now);
+  times_.forget_through(saved_tick());
+  saved_age_ = times_.age_after(now, saved_tick());
+  last_due_ = clock().running() && !has_void_pace() ? clock_.last_due_by(now) : kNoTick;
 }
 
 void Gateway::beat_soon() { next_heartbeat_ = std::min(next_heartbeat_, last_heartbeat_ + kLeastBetweenHeartbeats); }
 
 Instant Gateway::advance(Instant now) {
   if (now >= next_due_) publish_due_ticks(now);
+  note_latest(now);
   if (!last_update_at_) last_update_at_ = now;
   if (obstacle_ && now - obstacle_->second > kGatewayOutOfTouchAfter) obstacle_.reset();
   if (now - *last_update_at_ > kGatewayOutOfTouchAfter && !std::exchange(out_of_touch_, true)) {
     effects_.warn("out_of_touch", problem());
   }
   std::optional<Tick> diverged = unrecorded_.compare(run_, state_);
-  if (const std::optional<Tick> own = ticks_.diverged()) diverged = std::min(*own, diverged.value_or(*own));
+  for (const std::optional<Tick> other : {ticks_.diverged(), unrecorded_.first_contradicted_by(ticks_)}) {
+    if (other) diverged = std::min(*other, diverged.value_or(*other));
+  }
   if (diverged) note_divergence(now, *diverged);
   if (leader_) watch_stall(now);
   if (now >= next_heartbeat_) heartbeat(now);
   if (problem()) queries_.refuse_all(problem().text, answers_);
+  if (ticks_.is_withdrawn() && !state_.metadata().alarm.empty()) queries_.refuse_all(state_.metadata().alarm, answers_);
   news_.give_up(now, problem().text, answers_);
   // Until the log is up to date, the status is a placeholder. Queries would mistake its `last_tick` of 0 for the end of
   // the run.
@@ -370,7 +402,8 @@ void Gateway::ask_news(Instant now, RequestId request) {
 void Gateway::ask_excerpt(Instant now, RequestId request, Tick tick) {
   if (const auto log = inputs(); std::holds_alternative<Refusal>(log))
     return answers_.push_back({{request}, std::get<Refusal>(log)});
-  if (state_.schedule().layouts().empty() && state_.metadata().witnessed.saved_tick == kNoTick)
+  const bool is_founded_whole = state_.metadata().is_founded && !state_.metadata().saved;
+  if (state_.schedule().layouts().empty() && state_.metadata().witnessed.saved_tick == kNoTick && !is_founded_whole)
     return answers_.push_back(unavailable(request, "the run has not begun"));
   Excerpt excerpt = excerpt_of(state_, checkpoints_.pin(now, state_.metadata(), tick));
   excerpt.run = run_;
@@ -380,7 +413,7 @@ void Gateway::ask_excerpt(Instant now, RequestId request, Tick tick) {
 }
 
 void Gateway::ask_records(Instant now, RequestId request, Tick from) {
-  from = std::max(from, state_.metadata().first_tick());
+  from = std::max(from, state_.metadata().first_recorded_tick());
   if (from < ticks_.first_held()) return archives_.ask(now, request, from, answers_);
   Records found;
   for (Tick tick = from; tick <= ticks_.highest() && tick - from < kRecordsInAnswer; ++tick) {
@@ -409,20 +442,39 @@ bool Gateway::can_answer_queries() const {
 Epoch Gateway::current_epoch() const {
   const Schedule& schedule = state_.schedule();
   if (schedule.layouts().empty()) return {};
-  return schedule.layout_at(std::max(ticks_.current(), schedule.layouts().front().first_tick)).epoch;
+  return schedule.layout_at(std::max(current_tick(), schedule.layouts().front().first_tick)).epoch;
+}
+
+const Layout& Gateway::present_layout() const {
+  const Layout* present = &state_.schedule().layouts().front();
+  for (const Layout& layout : state_.schedule().layouts()) {
+    if (layout.follows_rebuild && layout.first_tick <= current_tick() + 1) present = &layout;
+  }
+  return *present;
+}
+
+Tick Gateway::present_tick() const {
+  if (!leader_) return kNoTick;
+  const Tick elsewhere = std::min(last_due_, state_.last_reachable_tick());
+  return std::max({latest_.tick, ticks_.highest(), state_.metadata().replay_through, *first_new_tick_, elsewhere,
+                   std::min(status_.clock_tick, status_.last_tick)});
 }
 
 std::optional<StreamHead> Gateway::stream_head() const {
   if (!leader_ || is_contradicted()) return std::nullopt;
-  return StreamHead{ticks_.highest(), std::max(ticks_.highest(), announced_),
+  return StreamHead{ticks_.highest(),
+                    std::max(ticks_.highest(), latest_.tick),
                     status_.phase == RunPhase::finished && ticks_.current() >= status_.tick,
-                    state_.metadata().first_tick(), run_};
+                    state_.metadata().first_tick(),
+                    run_,
+                    state_.metadata().first_recorded_tick(),
+                    state_.metadata().first_published_tick()};
 }
 
 Overview Gateway::overview() const {
   const Schedule& schedule = state_.schedule();
-  const TickRecord* highest = ticks_.find(ticks_.highest());
-  const Tick known = std::max(ticks_.highest(), announced_);
+  const bool is_latest_known = leader_caught_up_ && latest_.tick >= first_new_tick_ && latest_.tick >= ticks_.highest();
+  const auto timing = timings_.of(schedule.generation(), current_tick());
   Overview overview{.status = status_,
                     .run = run_,
                     .intent = state_.metadata().intent,
@@ -433,17 +485,19 @@ Overview Gateway::overview() const {
                     .term = term_,
                     .generation = schedule.generation(),
                     .epoch = current_epoch(),
-                    .tick = leader_caught_up_ && known >= first_new_tick_ ? known : kNoTick,
-                    .saved_tick = state_.metadata().witnessed.saved_tick,
+                    .tick = is_latest_known ? latest_.tick : kNoTick,
+                    .present_tick = present_tick(),
+                    .saved_tick = saved_tick(),
                     .save_pending = state_.saved_tick() > state_.metadata().witnessed.saved_tick,
                     .horizon = schedule.horizon(),
                     .highest_recorded = state_.metadata().highest_recorded,
                     .highest_runnable = std::max(
-                        {state_.highest_runnable(), state_.metadata().highest_recorded, announced_, sent_by_leader_}),
+                        {state_.highest_runnable(), state_.metadata().highest_recorded, latest_.tick, sent_by_leader_}),
                     .builds = leader_ ? state_.metadata().builds : std::vector<Build>{},
-                    .cells = (highest ? highest->summary : state_.metadata().last_summary).cells,
-                    .roster = schedule.layouts().empty() ? nullptr : schedule.layouts().front().roster,
-                    .timing = timings_.latest(),
+                    .cells = latest_.cells,
+                    .reserve = timing ? timing->reserve : std::nullopt,
+                    .roster = schedule.layouts().empty() ? nullptr : present_layout().roster,
+                    .timing = timing ? timing : timings_.latest(),
                     .figures = lacks_figures() ? figures_ : nullptr,
                     .previous_timing = timings_.previous(),
                     .moves = moves_.count(),
@@ -452,10 +506,12 @@ Overview Gateway::overview() const {
                     .rebound_queries = queries_.rebound(),
                     .origin = state_.metadata().origin,
                     .store_count = state_.metadata().stores.size()};
+  overview.first_tick = state_.metadata().first_published_tick();
   for (const Manifest& kept : state_.metadata().kept) overview.kept.emplace_back(kept.tick, kept.bytes());
   if (status_.replicas > 1 && !schedule.layouts().empty())
     overview.unprotected_shards = count_unpaired(*schedule.layouts().front().shards);
-  overview.status.tick = std::max(status_.tick, ticks_.current());
+  overview.status.tick = current_tick();
+  overview.status.saved_age_s = u32(saved_age_ / 1s);
   if (overview.intent == Intent::pause && lacks_figures() && !has_every_figure(overview))
     overview.status.at_rest = false;
   if (!alarm_.empty() || (out_of_touch_ && (leader_ || obstacle_))) overview.status.phase = RunPhase::halted;

@@ -14,7 +14,6 @@ namespace {
 /// Bounds the fingerprints that are kept for a run that never saves. An error in the replay of an older tick shows in
 /// the later ticks.
 constexpr std::size_t kMostOriginals = 32'768;
-constexpr std::size_t kMostReasons = 512;
 /// No header of a request can hold a line break.
 constexpr std::string_view kPlannedKey = "\nplanned ";
 
@@ -56,6 +55,10 @@ Tick last_standing_tick(std::span<const Build> builds, const ArchiveRef& archive
   return std::min(archive.last_tick, last_standing_tick(builds, archive.chunk.name.entry));
 }
 
+bool is_withdrawn(std::span<const Build> builds, const Manifest& checkpoint) {
+  return checkpoint.tick > last_standing_tick(builds, checkpoint.order);
+}
+
 std::vector<TickRecord> standing_records(std::span<const Build> builds, const Entry& entry) {
   const Tick last = last_standing_tick(builds, entry.index);
   std::vector<TickRecord> standing;
@@ -76,6 +79,36 @@ std::vector<const Manifest*> RunMetadata::checkpoints() const {
   if (saved) add(*saved);
   if (previous) add(*previous);
   std::for_each(kept.rbegin(), kept.rend(), add);
+  return all;
+}
+
+std::vector<const StoreLocation*> RunMetadata::former_witnesses() const {
+  std::vector<const StoreLocation*> former;
+  if (!witness_change.is_pending()) return former;
+  for (const StoreLocation& store : stores) {
+    if (store.is_lasting && !std::ranges::binary_search(witness_change.joined, store.id)) former.push_back(&store);
+  }
+  for (const StoreLocation& store : witness_change.left) former.push_back(&store);
+  return former;
+}
+
+Tick RunMetadata::first_recorded_tick() const {
+  return first_tick() - (is_amended() ? origin->superseded.back().inherited_records : 0);
+}
+
+Tick RunMetadata::first_published_tick() const {
+  if (!is_amended()) return first_tick();
+  return std::min(first_recorded_tick(), origin->superseded.back().branched_from.value_or(kNoTick) + 1);
+}
+
+std::vector<ChunkRef> Past::chunks() const {
+  std::vector<ChunkRef> all;
+  for (const Manifest& manifest : kept) {
+    for (const CheckpointChunk& chunk : manifest.chunks) {
+      if (chunk.ref.size > 0) all.push_back(chunk.ref);
+    }
+  }
+  for (const ArchiveRef& archive : archives) all.push_back(archive.chunk);
   return all;
 }
 
@@ -121,6 +154,10 @@ std::vector<Input> RunState::inputs_to_come() const {
   return inputs;
 }
 
+Tick RunState::last_possible_tick() const {
+  return std::max(highest_runnable(), std::min(metadata_.seal_limit, metadata_.overflowed_tick.tick) - 1);
+}
+
 Author RunState::author_of(LogIndex index) const {
   const auto later = std::ranges::upper_bound(metadata_.tenures, index, {}, &Tenure::first);
   return later == metadata_.tenures.begin() ? Author{} : std::prev(later)->author;
@@ -151,6 +188,7 @@ void RunState::apply(const MetadataChange& change) {
                  },
                  [&](const Rehome& move) { rehome(move); },
                  [&](const Retirement& gone) { retire(gone); },
+                 [&](const WitnessChange& witnesses) { metadata_.witness_change = witnesses; },
                  [&](Intent intent) {
                    metadata_.intent = intent;
                    metadata_.promised_rest = kNoTick;
@@ -167,11 +205,13 @@ void RunState::apply(const MetadataChange& change) {
                  [&](const SlowMachines& slow) { metadata_.slow_machines = slow.machines; },
                  [&](Repartition asked) { metadata_.owes_repartition = asked.is_owed; },
                  [&](const Build& build) { take_over(build); },
+                 [&](Withdrawal withdrawal) { withdraw(withdrawal.first_tick); },
                  [&](Reservation reservation) { metadata_.reservations.push_back(reservation); },
                  [&](const RefusedInput& refused) { remember(refused); },
                  [&](const FailedAttempts& failures) { metadata_.failures = failures; },
                  [&](const Founding& founding) { found(founding); },
                  [&](const Retention& retention) { retain(retention); },
+                 [&](const Expiry& expiry) { drop_kept(expiry.dropped); },
              },
              change);
 }
@@ -194,6 +234,27 @@ void RunState::take_over(const Build& build) {
   for (; metadata_.highest_recorded >= build.first_tick; --metadata_.highest_recorded) {
     if (!metadata_.originals.empty()) metadata_.originals.pop_back();
   }
+}
+
+void RunState::withdraw(Tick first_tick) {
+  ensure(!metadata_.builds.empty(), "ticks are withdrawn that no build has computed");
+  std::optional<Manifest> newest_left;
+  for (const Manifest* checkpoint : metadata_.checkpoints()) {
+    if (checkpoint->tick < first_tick && (!newest_left || checkpoint->tick > newest_left->tick))
+      newest_left = *checkpoint;
+  }
+  if (saved_tick() >= first_tick) {
+    metadata_.saved = std::move(newest_left);
+    if (metadata_.saved) metadata_.saved->is_kept_briefly = false;
+    metadata_.previous.reset();
+  }
+  std::erase_if(metadata_.kept, [&](const Manifest& kept) { return kept.tick >= first_tick; });
+  // No replay can repeat the ticks that another model has computed.
+  for (const Build& build : metadata_.builds) {
+    if (build.basis == Build::Basis::forced && build.first_tick > saved_tick() + 1) first_tick = saved_tick() + 1;
+  }
+  take_over({metadata_.builds.back().id, std::max(first_tick, metadata_.first_tick()), Build::Basis::recomputed,
+             successor(position_.index)});
 }
 
 void RunState::stage(const ManifestPart& part) {
@@ -248,15 +309,18 @@ void RunState::found(const Founding& founding) {
 
 void RunState::retain(const Retention& retention) {
   ensure(metadata_.saved.has_value(), "a checkpoint is kept before it is saved");
-  std::erase_if(metadata_.kept,
-                [&](const Manifest& kept) { return std::ranges::count(retention.dropped, kept.order) > 0; });
+  drop_kept(retention.dropped);
   metadata_.kept.emplace_back(*metadata_.saved).is_kept_briefly = retention.is_brief;
+}
+
+void RunState::drop_kept(std::span<const LogIndex> orders) {
+  std::erase_if(metadata_.kept, [&](const Manifest& kept) { return std::ranges::count(orders, kept.order) > 0; });
 }
 
 void RunState::remember(const RefusedInput& refused) {
   std::vector<RefusedInput>& all = metadata_.refused_inputs;
   all.push_back(refused);
-  if (all.size() > kMostReasons) all.rbegin()[kMostReasons].reason = std::string();
+  if (all.size() > RefusedInput::kMostReasons) all.rbegin()[RefusedInput::kMostReasons].reason = std::string();
 }
 
 void RunState::rehome(const Rehome& rehome) {
@@ -268,6 +332,10 @@ void RunState::rehome(const Rehome& rehome) {
 }
 
 void RunState::retire(Retirement gone) {
+  if (gone.is_gone_for_good && std::ranges::count(metadata_.former_witnesses(), gone.store, &StoreLocation::id) > 0) {
+    --metadata_.witness_change.quorum;
+    std::erase_if(metadata_.witness_change.left, [&](const StoreLocation& store) { return store.id == gone.store; });
+  }
   std::erase_if(metadata_.absent_stores, [&](const StoreLocation& store) { return store.id == gone.store; });
   if (const auto listed = std::ranges::find(metadata_.stores, gone.store, &StoreLocation::id);
       listed != metadata_.stores.end()) {

@@ -160,13 +160,13 @@ class Vetting {
     return std::nullopt;
   }
 
-  /// Returns why the input or one of its sequel would be refused, and takes none of them.
-  std::optional<CommandReply> rehearse(const Input& first, std::span<const std::string> sequel) const {
+  /// Returns why the input or one of its parts would be refused, and takes none of them.
+  std::optional<CommandReply> rehearse(const Input& input, std::span<const std::string> parts) const {
     Vetting rehearsal(*model_, later_, room_, last_tick_, sandbox_, enclosures_);
-    std::optional<CommandReply> refusal = rehearsal.take(first);
-    for (auto json = sequel.begin(); json != sequel.end() && !refusal; ++json)
-      refusal = rehearsal.take({first.tick, first.key, *json});
-    return refusal;
+    for (const std::string& part : parts) {
+      if (auto refusal = rehearsal.take({input.tick, input.key, part})) return refusal;
+    }
+    return rehearsal.take(input);
   }
 
   /// A sandbox costs far more than a small input's trial. So this tries in one all that are about to be taken, in that
@@ -189,6 +189,10 @@ class Vetting {
     }
     tried_.assign(ignitions.begin(), ignitions.end());
   }
+
+  /// One that an earlier run has taken, and for which the room allows already.
+  void inherit(const Input& input) { grid::add_input(*model_, input.json, input.tick); }
+  void expect(std::span<const Input> later) { later_ = later; }
 
   std::unique_ptr<Kernel> take_model() { return std::move(model_); }
   const std::vector<Reservation>& reservations() const { return reservations_; }
@@ -307,9 +311,8 @@ std::vector<std::optional<CommandReply>> take_all(Vetting& vetting, std::span<co
   for (const Input& input : inputs) {
     try {
       const auto enclosed = enclosures.find(input.key);
-      const bool has_sequel = enclosed != enclosures.end() && !enclosed->second.sequel.empty();
-      const auto refusal = has_sequel ? vetting.rehearse(input, enclosed->second.sequel) : std::nullopt;
-      refusals.push_back(refusal ? refusal : vetting.take(input));
+      const bool has_parts = enclosed != enclosures.end() && !enclosed->second.parts.empty();
+      refusals.push_back(has_parts ? vetting.rehearse(input, enclosed->second.parts) : vetting.take(input));
     } catch (const std::system_error& error) {
       refusals.emplace_back(CommandReply{.outcome = Outcome::conflict,
                                          .detail = fmt::format("the leader cannot try it: {}", error.what())});
@@ -382,11 +385,11 @@ VettedBatch vet(const Kernel& model, std::span<const Input> inputs, const InputB
     else
       with_later(so_far, later);
   };
-  const bool has_sequel = std::ranges::any_of(enclosures, [](const auto& one) { return !one.second.sequel.empty(); });
+  const bool has_parts = std::ranges::any_of(enclosures, [](const auto& one) { return !one.second.parts.empty(); });
   // Looking ahead is costly, so it is tried for each input only once it has failed for them all together.
   for (bool seeks_culprit = false;; seeks_culprit = true) {
     Vetting vetting(model, later, room, last_tick, sandbox, enclosures, seeks_culprit ? foresee : Foresight{});
-    if (sandbox && !seeks_culprit && inputs.size() > 1 && !has_sequel) vetting.try_together(inputs);
+    if (sandbox && !seeks_culprit && inputs.size() > 1 && !has_parts) vetting.try_together(inputs);
     VettedBatch batch{.refusals = take_all(vetting, inputs, enclosures)};
     if (std::ranges::all_of(batch.refusals, &std::optional<CommandReply>::has_value)) return batch;
 
@@ -402,6 +405,46 @@ VettedBatch vet(const Kernel& model, std::span<const Input> inputs, const InputB
     batch.model = std::move(newest);
     return batch;
   }
+}
+
+InputBudget input_budget_of(MemoryBudget worker, u32 workers, std::span<const Input> inputs,
+                            std::span<const RangeLoad> grid) {
+  const InputWeight weight = PlannedInputScale().weigh(inputs);
+  worker.set_aside_for_inputs(weight.memory_bytes);
+  u64 grid_bytes = 0;
+  for (const RangeLoad& piece : grid) grid_bytes += piece.bytes;
+  const u64 each_bytes = worker.capacity_bytes();
+  const std::vector capacities(workers, partition::WorkerCapacity{.capacity_bytes = each_bytes});
+  const u64 beside_tiles = most_input_memory(weight.memory_bytes, minus(each_bytes, grid_bytes / workers));
+  return {.log_bytes = minus(kMostInputLogBytes, weight.log_bytes),
+          .input_memory_bytes = weight.memory_bytes,
+          .most_input_memory_bytes = std::min(worker.most_input_bytes(), beside_tiles),
+          .capacity_bytes = workers * each_bytes,
+          .free_bytes = partition::MemoryFit(double(grid_bytes), capacities).free_bytes(),
+          .workers = workers,
+          .growth_bytes = minus(kMostGrowthFactor * workers * each_bytes, grid_bytes),
+          .held = std::make_shared<const partition::LoadMap>(grid)};
+}
+
+void vet_planned(const Kernel& bare, std::span<const Input> inputs, const std::vector<bool>& is_new,
+                 const InputBudget& room) {
+  // A later launch may have more ticks.
+  constexpr Tick kLastTick = std::numeric_limits<std::int32_t>::max();
+  const Sandbox none;
+  const Enclosures no_enclosures;
+  Vetting vetting(bare, {}, room, kLastTick, none, no_enclosures);
+  std::optional<Tick> first_new;
+  for (std::size_t n = 0; n < inputs.size(); ++n) {
+    if (!is_new[n]) {
+      vetting.inherit(inputs[n]);
+      continue;
+    }
+    if (!first_new) first_new = inputs[n].tick;
+    vetting.expect(inputs.subspan(n + 1));
+    if (const auto refusal = take_all(vetting, inputs.subspan(n, 1), no_enclosures).front())
+      throw UserError(fmt::format("the input of tick {}: {}", inputs[n].tick, refusal->detail));
+  }
+  if (first_new) look_ahead(*vetting.take_model(), *first_new, kLastTick, room);
 }
 
 }  // namespace tickgrid::protocol

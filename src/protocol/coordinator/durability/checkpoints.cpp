@@ -70,7 +70,7 @@ void Checkpoints::abandon(std::string_view why) {
 }
 
 void Checkpoints::restart(Instant now) {
-  saved_at_ = announced_at_ = now;
+  began_at_ = now;
   abandon("its generation is over");
   trial_.clear();
   blame_.clear();
@@ -165,6 +165,23 @@ void Checkpoints::withdraw_abandoned_order(Entry& entry) const {
   entry.schedule.emplace_back(CheckpointOrder{.id = successor(context_.state().position().index), .tick = last->tick});
 }
 
+void Checkpoints::drop_kept_checkpoints(Instant now, Entry& entry) {
+  if (now < expiry_due_at_ || context_.metadata().kept.empty() || context_.awaits_upgrade()) return;
+  expiry_due_at_ = now + kHeartbeatInterval;
+  std::map<StoreId, u64> free_bytes;
+  for (const StoreLocation& store : context_.metadata().stores) {
+    if (!context_.detector.has_given_up_on(store.id)) free_bytes[store.id] = std::numeric_limits<u64>::max();
+  }
+  for (const auto& [id, heard] : context_.detector.stores()) {
+    if (heard.heartbeat.assignment >= expired_in_) free_bytes[id] = heard.heartbeat.free_bytes;
+  }
+  std::optional<Expiry> expiry = plan_expiry(context_.options, context_.metadata(), free_bytes);
+  if (!expiry) return;
+  expired_in_ = successor(context_.state().position().index);
+  context_.effects.info("kept_checkpoints_dropped", fmt::format("{} give way", expiry->dropped.size()));
+  entry.metadata.emplace_back(*std::move(expiry));
+}
+
 std::size_t Checkpoints::count_writers(bool WorkerHeartbeat::*flag) const {
   const std::optional<CheckpointOrder>& last = context_.schedule().checkpoint();
   if (!last) return 0;
@@ -195,7 +212,7 @@ void Checkpoints::follow_yielding(Instant now) {
 
 void Checkpoints::save(Instant now, Entry& entry) {
   follow_yielding(now);
-  if (context_.saved_is_witnessed()) announced_at_ = saved_at_;
+  drop_kept_checkpoints(now, entry);
   if (!current_) return withdraw_abandoned_order(entry);
   // Nothing bounds the wait for a tick, and little has been uploaded before it is recorded.
   if (publisher_.recorded() < current_->order.tick && holds_back_a_store()) {
@@ -209,8 +226,12 @@ void Checkpoints::save(Instant now, Entry& entry) {
   const bool awaits_word = may_be_disputed(now);
   if (current_->summary && current_->parts.size() == current_->order.writers.size() &&
       !is_any_void(context_, counted())) {
-    // One that has lost its copies before it was announced may never be.
-    const bool may_replace = context_.saved_is_witnessed() || context_.saved_is_in_danger();
+    // One that has lost its copies before it was announced may never be. And a new pairing, during whose save no tick
+    // runs, waits for no third copy.
+    const bool holds_ticks = current_->order.spread == Duration{} && current_->order.tick == context_.rest_tick() &&
+                             current_->order.tick < context_.last_tick() && context_.metadata().intent == Intent::run &&
+                             context_.options.replicas > 1;
+    const bool may_replace = context_.saved_is_witnessed() || context_.saved_is_in_danger() || holds_ticks;
     if (!may_replace || awaits_word) return;
     if (!write_manifest(entry)) return;
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
@@ -218,7 +239,6 @@ void Checkpoints::save(Instant now, Entry& entry) {
     owed_at_ = every > Duration{} ? due_at_ + spread_of(every) : kNever;
     flapping_ = {};
     current_.reset();
-    saved_at_ = ordered_at_;
     failures_ = 0;
     stores_have_failed_ = false;
     blame_.clear();
@@ -414,27 +434,15 @@ std::string Checkpoints::problem(Instant now) const {
   return slow || stores_have_failed_ ? "the last checkpoint is not reaching the stores" : "";
 }
 
-Duration Checkpoints::age_of(Instant now, Tick saved, Instant at) const {
-  // A new leader has not seen the older ticks being published.
-  const Duration period = context_.options.period;
-  // The ticks by which a run has caught up were all due at once.
-  const bool catches_up = context_.options.since_first_due || context_.metadata().is_amended();
-  const TickClock& clock = publisher_.clock();
-  const Duration paced =
-      catches_up ? clock.due(publisher_.tick()) - clock.due(saved) : period * (publisher_.tick() - saved);
-  return std::max(now - at, paced - rest_in(period));
-}
-
 bool Checkpoints::is_far_behind(Instant now) const {
   const Duration every = context_.options.checkpoint_every;
-  return every > Duration{} &&
-         age_of(now, context_.state().saved_tick(), saved_at_) > 2 * every + kReportSlowSavingAfter;
+  const Duration age = std::min(publisher_.age_after(now, context_.state().saved_tick()), now - began_at_);
+  return every > Duration{} && age > 2 * every + kReportSlowSavingAfter;
 }
 
 void Checkpoints::describe(Instant now, Status& status) const {
   using enum Status::Saving;
-  if (const Tick saved = context_.metadata().witnessed.saved_tick; saved < publisher_.tick())
-    status.saved_age_s = u32(age_of(now, saved, announced_at_) / 1s);
+  status.saved_age_s = u32(publisher_.age_after(now, context_.metadata().witnessed.saved_tick) / 1s);
   const bool lacks_stores = current_ ? !stores_keep_up() : !can_form_copyset(context_);
   if (lacks_stores || !problem(now).empty())
     status.saving = stores;
@@ -580,7 +588,6 @@ void Checkpoints::choose_writers(const Layout& layout, CheckpointOrder& order) c
 void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_to_rest, Entry& entry) {
   hurry_if_waited_for(entry);
   const Tick saved = context_.state().saved_tick();
-  if (tick <= saved) saved_at_ = now;
   const Duration every = context_.options.checkpoint_every;
   const bool awaited = comes_to_rest || requested_ > saved || context_.saved_is_in_danger();
   const bool is_in_arrears = now - kLongArrears > owed_at_;

@@ -90,8 +90,6 @@ class Checkpoints {
 
   /// Like `owed_at_`, but counting the checkpoint that is due next even before it is ordered.
   Instant next_owed_at() const;
-  /// For how long there has been a newer tick than `saved`, which was the newest `at` that time.
-  Duration age_of(Instant now, Tick saved, Instant at) const;
   /// Whether the worker rests on this tick, so that it could save it again.
   bool holds(WorkerId worker, Tick tick) const;
   /// Whether the checkpoint under way goes to a store that could otherwise leave.
@@ -118,6 +116,7 @@ class Checkpoints {
   bool waits_for_newer_tick(Instant now, Instant reached_at);
   void abandon(std::string_view why);
   void withdraw_abandoned_order(Entry& entry) const;
+  void drop_kept_checkpoints(Instant now, Entry& entry);
   void begin(Instant now, CheckpointOrder order);
   void observe(const TickRecord& record);
   /// A tick that is saved again keeps its summary and its epoch.
@@ -162,12 +161,14 @@ class Checkpoints {
   /// Since when the order that is due has been waiting for a newer tick.
   std::optional<Instant> put_off_since_;
   Instant followed_at_ = due_at_;
+  /// When the kept checkpoints are next reviewed.
+  Instant expiry_due_at_ = due_at_;
+  /// No later entry has an Expiry.
+  LogIndex expired_in_ = context_.state().position().index;
   /// When the first checkpoint after the saved one would have been stored, if none had been late.
   Instant owed_at_ = kNever;
-  /// When the saved tick was the newest, as far as this leader has seen.
-  Instant saved_at_ = due_at_;
-  /// The same for the tick that clients are told is saved.
-  Instant announced_at_ = due_at_;
+  /// When this leader, or this generation, could begin to save.
+  Instant began_at_ = due_at_;
   Tick requested_ = kNoTick;
   u32 failures_ = 0;
   /// Whether any of those was for another reason than the loss of a writer.
