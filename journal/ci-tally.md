@@ -8,6 +8,7 @@ All were on one machine of 32 cores. Nothing was retried without a change.
 | a594bdfb | stopped after 10 minutes, in which it had compiled a quarter of one sanitizer's build | eight other builds and test runs took most of the cores |
 | a567b742 | failed, as below | single tests and small builds ran beside it. No steal, and no stall during any failed test |
 | 2c7b753d | stopped before its tests, since the run before had shown three more failures | no stage had failed |
+| 6ebc1a2c | passed: 7,210 tests in 2,334 s, with a warm cache | four clusters ran beside it for 12 s |
 
 ## a567b742
 
