@@ -143,6 +143,7 @@ READ = {
     "means dated by their ends": lambda f: f.netcdf((12, 13, 14), MEAN, bounds=(-1, 0)),
     "means dated by their middles": lambda f: f.netcdf((11.5, 12.5, 13.5), MEAN, bounds=(-0.5, 0.5)),
     "moments with bounds": lambda f: f.netcdf(labels=dict(cell_methods="time: point"), bounds=(-1, 0)),
+    "bounds with no method": lambda f: f.netcdf(bounds=(-1, 0)),
     "leads from one issue": lambda f: f.netcdf(lead=[1, 2, 3]),
     "a lead from each issue": lambda f: f.netcdf((9, 10, 11), clock=dict(long_name="initial time"), lead=2),
     "a rotated pole": lambda f: f.netcdf(system=ROTATED),

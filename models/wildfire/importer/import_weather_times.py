@@ -153,9 +153,8 @@ def check_leads(bands: list[Layer]) -> None:
 
 
 def beginning_of(time: Coordinate, layer: Layer) -> datetime:
-    """A value that stands for a period holds from its beginning."""
-    is_point = re.search(r"time: *point", layer.metadata.get("cell_methods", "").lower())
-    ends = [] if is_point else bounds_of(layer, time)
+    """A mean holds from its period's beginning. Any other value is of its moment, even if that has bounds."""
+    ends = bounds_of(layer, time) if is_mean_over_time(layer) else []
     return date_of(replace(time, value=min(ends)) if ends else time, layer)
 
 
