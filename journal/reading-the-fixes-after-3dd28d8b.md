@@ -81,3 +81,18 @@ Suspicions from reading. **None has been run yet.**
 3. (594) With `--never-exit`, a restart of all pods lifts a stop, in `IntentKeeper::begin_launch`. Fix: give the option to the coordinators too.
 4. (590, 591) A run whose `start` is yet to come says that it is stalled, since `Publisher::longest_rest` does not know how far off the start is. A save waits for tick 0, and perhaps a stop does.
 5. (595) Drains at the same moment may refuse each other, or a repartition.
+
+## What the scripts then showed
+
+They ran on 2c7b753d's program.
+
+| scripts | result |
+| --- | --- |
+| 603 | **Loses an acknowledged input**, 4 runs of 4. Its control passes, and 3dd28d8b has it too |
+| 602 | **The run begins again**, 2 runs of 2. Its control passes, and 3dd28d8b has it too |
+| 580 to 585, 587, 588 and amending's 592 | Each showed in its one run. No control was run, so a script's own mistake is not ruled out |
+| 610 | Shown by a test |
+| amending's 591; 601 in six forms; 604 | Held |
+| 586 | Did not set its case up |
+| Santa Ana on `node`s, through a lost machine, a retired store, a power cut and an amendment | Held in one run of about 380 ticks and 135 million cells, with 176 inputs and 24 saves. 214 of 724 windows were compared. It had too few cores for the pace. A second, longer run gave no verdict in time |
+| the pace's scripts, the other weather scripts, and amending's 589, 590 and 593 | Not run |
