@@ -25,3 +25,6 @@ Beside a store that is heard but takes no chunks, about every second save takes 
 
 **Tests.** `ThirdCopies.AreAwaitedWhileADiskStallsOrAStoreIsSilentForUnderTwentySeconds`, `.GoToAnIdleStoreIfTheirOwnStalls` and `.AreDoneWithoutOnceTheStallHasLastedLonger`.
 Transcript 475 demanded the old behaviour, a confirmation on two disks within 6 s. It now forbids one for 19 s, and demands it within 21.
+
+**A slip.** A manifest waited for the one before to be announced. So a run that rested to pair its workers anew stood for those 20 s, as `Replicas.OfTheOnlyShardArePairedAgainByARestartThatReplaysNothing` showed.
+While a store is silent, the checkpoint on which the run rests now replaces one that is not announced.

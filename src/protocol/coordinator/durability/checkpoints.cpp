@@ -226,8 +226,13 @@ void Checkpoints::save(Instant now, Entry& entry) {
   const bool awaits_word = may_be_disputed(now);
   if (current_->summary && current_->parts.size() == current_->order.writers.size() &&
       !is_any_void(context_, counted())) {
-    // One that has lost its copies before it was announced may never be.
-    const bool may_replace = context_.saved_is_witnessed() || context_.saved_is_in_danger();
+    // One that has lost its copies before it was announced may never be. And a run that rests until this one is logged
+    // does not sit out the other's wait for a silent store.
+    const auto is_silent = [&](const StoreLocation& store) { return !context_.detector.stores().contains(store.id); };
+    const bool may_replace =
+        context_.saved_is_witnessed() || context_.saved_is_in_danger() ||
+        (current_->order.tick == context_.rest_tick() && current_->order.tick > context_.state().saved_tick() &&
+         std::ranges::any_of(context_.metadata().stores, is_silent));
     if (!may_replace || awaits_word) return;
     if (!write_manifest(entry)) return;
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
