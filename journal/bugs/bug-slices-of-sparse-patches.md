@@ -16,3 +16,6 @@ The test stops at its first late tick, so these are not the worst gaps of whole 
 **Wrong guess: "the fire grew into the slice."** The second row mended the failing seed and broke another, which is only chance. It was dropped.
 
 **Still open.** Moves for other reasons cut such patches in the same way, and single shipments of 1 MB remain. The cure is for a slice to be bounded by its keys, or for workers to report finer patches along a planned move.
+
+**Later.** A later first generation redrew the test, and it had a gap of 207 ms. A slice of 18 keys was planned at 43 KB and shipped 602 KB, which a profile was allowed to hide: `kMostHiddenBytes` was 1 MiB, or 210 ms of such a link.
+It is now 512 KiB, and that draw passes. Profiles of uneven ranges have more pieces, which was not measured. Smaller lumps, and growth after the sample, remain.

@@ -26,7 +26,7 @@ std::vector<RangeLoad> summarise(std::span<const RangeLoad> pieces, std::span<co
 
 /// A move is planned as if each piece were spread evenly over its keys. No part of a piece of a profile holds more than
 /// this beyond its even share.
-inline constexpr u64 kMostHiddenBytes = MiB;
+inline constexpr u64 kMostHiddenBytes = 512 * KiB;
 
 /// A summary from which moves can be planned: kProfilePieces, and as many more as it takes to hide no lump of tiles.
 std::vector<RangeLoad> profile_of(std::span<const RangeLoad> pieces, std::span<const Range> ranges);
