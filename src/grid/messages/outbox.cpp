@@ -2,20 +2,16 @@
 
 #include <fmt/format.h>
 
-#include <boost/container/flat_map.hpp>
-
 namespace tickgrid::grid {
 namespace {
 
-/// Messages leave in mid-tick once there are this many bytes of them, so that the network works while the processor
-/// does.
-constexpr u64 kSendEarlyBytes = 640 * KiB;
-/// But messages that are spread thinly over many blocks wait longer, or they would be mostly headers.
-constexpr u64 kLeastMeanBatchBytes = 128;
-/// Messages also leave early beyond this many buckets, which would otherwise take more memory than the messages.
-constexpr std::size_t kMostBuckets = 16'384;
-/// However many messages one tile sends, a buffer stays far below what a link can carry.
-constexpr std::size_t kMostFarMessagesAtOnce = 1 << 18;
+/// A queue starts small, since a lane may get only one message, and grows by this factor until it can fill a packet.
+constexpr std::size_t kLeastQueueBytes = 128;
+constexpr std::size_t kQueueGrowth = 4;
+constexpr std::size_t kPacketBytes = 2 * KiB;
+constexpr std::size_t kPacketsPooledAtOnce = 16;
+/// Beyond this the messages are spread so thinly that their lanes take more memory than they do, and all are sent.
+constexpr u64 kMostHeldBytes = 1280 * KiB;
 constexpr std::size_t kInnerSides = 4 * (kBlockTiles - kBlockSide / kTileSide);
 
 /// One side or corner of a tile: where its neighbour lies, and which of its own cells face it.
@@ -35,17 +31,23 @@ constexpr std::array<Edge, kDirections> kEdges{{
     {-1, 1, kLast* kTileSide, 1, 1},
 }};
 
-/// Lookup tables for a cell's `place`, which is the bitwise or of the entries for its x and its y within the block.
-constexpr auto kPlaces = [] {
-  std::array<std::array<u32, kBlockSide>, 2> places{};
-  for (u32 at = 0; at < kBlockSide; ++at) {
-    places[0][at] = u32(key_of({at, 0})) << kCellBits | at % kTileSide;
-    places[1][at] = u32(key_of({0, at})) << kCellBits | at % kTileSide * kTileSide;
+/// Lookup tables for a cell's place in its region, which is the bitwise or of the entries for its tile's x and y, with
+/// the cell's own bits.
+constexpr auto kTilePlaces = [] {
+  std::array<std::array<u32, kRegionSide / kTileSide>, 2> places{};
+  for (u32 n = 0; n < places[0].size(); ++n) {
+    places[0][n] = u32(key_of({n * kTileSide, 0})) << kCellBits;
+    places[1][n] = u32(key_of({0, n * kTileSide})) << kCellBits;
   }
   return places;
 }();
 
-u32 place_of(Point cell) { return kPlaces[0][cell.x % kBlockSide] | kPlaces[1][cell.y % kBlockSide]; }
+u32 place_in_region(Point cell) {
+  return kTilePlaces[0][cell.x % kRegionSide / kTileSide] | kTilePlaces[1][cell.y % kRegionSide / kTileSide] |
+         cell.y % kTileSide * kTileSide | cell.x % kTileSide;
+}
+
+u32 in_block(u32 place) { return place % (1 << kPlaceBits); }
 
 /// A step off the west or north edge wraps around to a large number.
 bool on_map(Point cell) { return (cell.x | cell.y) < kMapSide; }
@@ -86,7 +88,24 @@ std::array<u64, kDirections> active_edges(const Mask& active) {
 
 }  // namespace
 
-Outbox::Outbox(const BatchFormat& format, Router& router) : format_(format), router_(router) {}
+Outbox::Outbox(const BatchFormat& format, Router& router, MessagePool& pool)
+    : format_(format), router_(router), pool_(pool), outer_strip_(format.item_bytes(Contents::halo_sides)) {}
+
+inline Outbox::Lane& Outbox::lane_at(const FirstLanes& first_lanes, u32 place) {
+  Lane* lane = &lanes_[first_lanes[place >> kPlaceBits]];
+  while (place >= lane->end) [[unlikely]]
+    ++lane;
+  return *lane;
+}
+
+inline Outbox::Lane* Outbox::ready_lane(Point target, u32 place, Contents kind, std::size_t item_bytes) {
+  const Shortcut& shortcut = shortcut_for(target);
+  if (shortcut.corner != corner_of(target)) [[unlikely]]
+    return nullptr;
+  Lane& lane = lane_at(*shortcut.first_lanes, place);
+  const Buffer& queue = lane.queue_of(kind);
+  return item_bytes <= queue.capacity() - queue.size() ? &lane : nullptr;
+}
 
 void Outbox::post_halo_strips(const TileRecord& tile, const std::byte* cells) {
   if (format_.halo_bytes() == 0) return;
@@ -105,15 +124,14 @@ void Outbox::post_halo_strip(const TileRecord& tile, const std::byte* cells, Dir
 
   const Contents contents = strips_from(towards);
   const std::size_t size = format_.item_bytes(contents);
-  const HaloStripHeader header{place_of(target) | (raw(towards) ^ 1U), active};
+  const HaloStripHeader header{in_block(place_in_region(target)) | (raw(towards) ^ 1U), active};
   const bool inner = contents == Contents::halo_sides && block_of(key_of(target)) == block_of(tile.key);
   if (inner && inner_sides_.empty()) {
     inner_block_ = block_of(tile.key);
     inner_sides_.reserve(sizeof(BatchHeader) + kInnerSides * size);
     inner_sides_.extend(sizeof(BatchHeader));
   }
-  const std::span strip(
-      inner ? inner_sides_.extend(size) : enqueue_strip(contents, buckets_at(target), u32(header.place)), size);
+  const std::span strip(inner ? inner_sides_.extend(size) : outer_strip_.data(), size);
   std::memcpy(strip.data(), &header, sizeof header);
   std::byte* values = strip.data() + sizeof header;
   for (const FieldLayout& field : format_.schema().fields) {
@@ -123,14 +141,17 @@ void Outbox::post_halo_strip(const TileRecord& tile, const std::byte* cells, Dir
   }
   std::fill(values, strip.data() + strip.size(), std::byte{0});
   sent_ += format_.ledger_of_strip(block_of(key_of(target)), strip);
+  if (!inner) enqueue_strip(target, contents, strip);
 }
 
-std::byte* Outbox::enqueue_strip(Contents kind, const BlockBuckets& buckets, u32 place) {
-  Queue& queue = queue_of(kind);
-  const u32 bucket = buckets.first + splits_[buckets.split][place >> kCellBits];
-  ++queue.counts[bucket];
-  queue.bucket_of_each.append_value(bucket);
-  return queue.items.extend(format_.item_bytes(kind));
+/// The target is any cell of the strip's block.
+void Outbox::enqueue_strip(Point target, Contents kind, std::span<const std::byte> strip) {
+  const u32 place = place_in_region(target) >> kPlaceBits << kPlaceBits | read_value<u32>(strip.data());
+  Lane* lane = ready_lane(target, place, kind, strip.size());
+  if (lane == nullptr) lane = &prepare_lane(target, place, kind);
+  std::byte* to = lane->queue_of(kind).extend(strip.size());
+  std::memcpy(to, strip.data(), strip.size());
+  std::memcpy(to, &place, sizeof place);
 }
 
 void Outbox::end_block() {
@@ -142,142 +163,106 @@ void Outbox::end_block() {
     std::memcpy(inner_sides_.data(), &header, sizeof header);
     return router_.send({route.destination, inner_sides_.share()});
   }
-  const BlockBuckets& buckets = buckets_at(origin_of(inner_block_));
-  format_.for_each_item(sides, [&](u32 n, std::span<const std::byte> strip) {
-    std::memcpy(enqueue_strip(Contents::halo_sides, buckets, n << kCellBits), strip.data(), strip.size());
-  });
+  const Point origin = origin_of(inner_block_);
+  format_.for_each_item(sides, [&](u32, auto strip) { enqueue_strip(origin, Contents::halo_sides, strip); });
   inner_sides_.clear();
 }
 
 void Outbox::post_cell_messages(const TileStep& step) {
-  const std::size_t most_words = kMostFarMessagesAtOnce * (2 + format_.schema().message_words);
-  for (std::size_t done = 0; done < step.sent_words; done += most_words) {
-    if (done > 0) flush();
-    const std::span<const u32> words(step.sent_messages.data() + done, std::min(most_words, step.sent_words - done));
-    with_cell_message_type(format_.schema(), [&]<class Item>(Item) { post_cell_messages_as<Item>(step, words); });
-  }
+  if (step.sent_words > 0)
+    with_cell_message_type(format_.schema(), [&]<class Item>(Item) { post_cell_messages_as<Item>(step); });
 }
 
 template <class Item>
-void Outbox::post_cell_messages_as(const TileStep& step, std::span<const u32> sent_words) {
+void Outbox::post_cell_messages_as(const TileStep& step) {
   constexpr std::size_t kWords = 1 + sizeof(Item) / sizeof(u32);
   const u32 reach = format_.schema().reach;
   const Point corner{step.origin.x - reach, step.origin.y - reach};
   const u64 span = 2 * u64{reach} + kTileSide;
-  const std::size_t most = sent_words.size() / kWords;
-  Queue& queue = queue_of(Contents::cell_messages);
-  Item* const messages = reinterpret_cast<Item*>(queue.items.extend(most * sizeof(Item)));
-  u32* const bucket_of_each = reinterpret_cast<u32*>(queue.bucket_of_each.extend(most * sizeof(u32)));
-
-  // These move when a block is first met. They are copied, since the compiler must assume that any store moves them.
-  u32* counts = queue.counts.data();
-  const auto* splits = splits_.data();
   Ledger sent;
-  for (const u32 *words = sent_words.data(), *end = words + sent_words.size(); words < end; words += kWords) {
+  for (const u32 *words = step.sent_messages.data(), *end = words + step.sent_words; words < end; words += kWords) {
     const Point target{words[0], words[1]};
     if (std::max(target.x - corner.x, target.y - corner.y) >= span) [[unlikely]]
       refuse_beyond_reach(step, target, reach);
-    const Shortcut& shortcut = shortcut_for(target);
-    if (shortcut.corner != corner_of(target)) [[unlikely]] {
+    const u32 place = place_in_region(target);
+    Lane* lane = ready_lane(target, place, Contents::cell_messages, sizeof(Item));
+    if (lane == nullptr) [[unlikely]] {
       if (!on_map(target)) continue;
-      buckets_at(target);
-      counts = queue.counts.data();
-      splits = splits_.data();
+      lane = &prepare_lane(target, place, Contents::cell_messages);
     }
+    std::byte* to = lane->queue_of(Contents::cell_messages).extend(sizeof(Item));
     // It is hashed first, and stored in parts: reading back two stores as one word would stall the processor.
-    Item message{place_of(target)};
+    Item message{in_block(place)};
     std::memcpy(message.payload.data(), words + 2, sizeof message.payload);
-    const u32 bucket = shortcut.buckets.first + splits[shortcut.buckets.split][message.place >> kCellBits];
-    sent.hash += message.hash(shortcut.buckets.block);
-    messages[sent.count].place = message.place;
-    std::memcpy(messages[sent.count].payload.data(), words + 2, sizeof message.payload);
-    bucket_of_each[sent.count++] = bucket;
-    ++counts[bucket];
+    sent += {1, message.hash(lane->region + (place >> kPlaceBits) * kBlockTiles)};
+    std::memcpy(to, &place, sizeof place);
+    std::memcpy(to + sizeof place, words + 2, sizeof message.payload);
+    __builtin_prefetch(to + 64, 1);
   }
-  queue.items.truncate(queue.items.size() - (most - sent.count) * sizeof(Item));
-  queue.bucket_of_each.truncate(queue.bucket_of_each.size() - (most - sent.count) * sizeof(u32));
   sent_ += sent;
 }
 
-Outbox::BlockBuckets Outbox::find_buckets(TileKey block) {
-  const auto [found, is_new] = blocks_.try_emplace(block, BlockBuckets{block, u32(buckets_.size())});
-  BlockBuckets& buckets = found->second;
-  if (!is_new) return buckets;
-  for (TileKey from = block; from < block + kBlockTiles;) {
-    const Route route = router_.route(from);
-    if (from > block) {
-      if (buckets.split == 0) {
-        buckets.split = u32(splits_.size());
-        splits_.emplace_back();
-      }
-      std::ranges::fill(std::span(splits_.back()).subspan(from - block), u8(buckets_.size() - buckets.first));
-    }
-    buckets_.push_back({block, route.destination});
-    from = route.end;
+/// Makes a lane ready. It first sends whatever is due, which may end all lanes.
+Outbox::Lane& Outbox::prepare_lane(Point target, u32 place, Contents kind) {
+  if (held_bytes_ > kMostHeldBytes) {
+    for (Bundle& bundle : bundle_up(take_all())) send(std::move(bundle));
+  } else if (full_.size() >= kPacketsPooledAtOnce) {
+    for (Bundle& bundle : pool_.add(std::exchange(full_, {}))) send(std::move(bundle));
   }
-  for (Queue& queue : queues_) queue.counts.resize(buckets_.size());
-  return buckets;
+  Shortcut& shortcut = shortcut_for(target);
+  if (shortcut.corner != corner_of(target))
+    shortcut = {corner_of(target), &find_region(key_of(target) / kRegionTiles * kRegionTiles)};
+  Lane& lane = lane_at(*shortcut.first_lanes, place);
+  make_room(lane, kind);
+  return lane;
 }
 
-bool Outbox::is_full() const {
-  u64 bytes = 0;
-  for (const Queue& queue : queues_) bytes += queue.items.size();
-  return bytes >= std::max(kSendEarlyBytes, kLeastMeanBatchBytes * buckets_.size()) || buckets_.size() > kMostBuckets;
-}
-
-void Outbox::flush() {
-  const auto for_each_batch = [&](Contents kind, auto&& visit) {
-    const std::vector<u32>& counts = queue_of(kind).counts;
-    for (std::size_t n = 0; n < counts.size(); ++n) {
-      if (counts[n] > 0) visit(n, u64{counts[n]} * format_.item_bytes(kind));
-    }
+const Outbox::FirstLanes& Outbox::find_region(TileKey region) {
+  static_assert(kMostHeldBytes / sizeof(Lane) + kRegionTiles <= UINT16_MAX);
+  std::unique_ptr<FirstLanes>& first_lanes = regions_[region];
+  if (first_lanes) return *first_lanes;
+  first_lanes = std::make_unique<FirstLanes>();
+  held_bytes_ += sizeof(FirstLanes);
+  const auto first_block_from = [&](TileKey tile) {
+    return first_lanes->data() + (tile + kBlockTiles - 1) / kBlockTiles;
   };
-  boost::container::flat_map<u32, u64> sizes;
-  for (const Contents kind : kKinds)
-    for_each_batch(kind,
-                   [&](std::size_t n, u64 bytes) { sizes[buckets_[n].destination] += sizeof(BatchHeader) + bytes; });
-  boost::container::flat_map<u32, Buffer> buffers;
-  for (const auto& [destination, size] : sizes) buffers[destination].reserve(size);
-
-  std::vector<std::byte*> cursors(buckets_.size());
-  for (const Contents kind : kKinds) {
-    for_each_batch(kind, [&](std::size_t n, u64 bytes) {
-      ensure(bytes <= UINT32_MAX, "one block's messages exceed 4 GiB");
-      Buffer& buffer = buffers.at(buckets_[n].destination);
-      buffer.append_value(BatchHeader{buckets_[n].block, kind, u32(bytes)});
-      cursors[n] = buffer.extend(bytes);
-    });
-    scatter(kind, cursors);
+  for (TileKey from = 0; from < kRegionTiles;) {
+    const Route route = router_.route(region + from);
+    const TileKey end = std::min(route.end - region, kRegionTiles);
+    std::fill(first_block_from(from), first_block_from(end), std::uint16_t(lanes_.size()));
+    lanes_.push_back({u32(end << kCellBits), route.destination, region});
+    held_bytes_ += sizeof(Lane);
+    from = end;
   }
-  for (auto& [destination, buffer] : buffers) router_.send({destination, buffer.share()});
+  return *first_lanes;
+}
 
-  buckets_.clear();
-  blocks_.clear();
-  splits_.resize(1);
+void Outbox::make_room(Lane& lane, Contents kind) {
+  Buffer& queue = lane.queue_of(kind);
+  const std::size_t needed = queue.size() + format_.item_bytes(kind);
+  const std::size_t capacity = queue.capacity();
+  if (needed <= capacity) return;
+  if (capacity >= kPacketBytes) {
+    full_.push_back({{lane.destination, kind, lane.region}, std::exchange(queue, Buffer(capacity))});
+    return;
+  }
+  queue.reserve(std::max(needed, std::clamp(kQueueGrowth * capacity, kLeastQueueBytes, kPacketBytes)));
+  held_bytes_ += queue.capacity() - capacity;
+}
+
+std::vector<Packet> Outbox::take_all() {
+  std::vector<Packet> packets = std::exchange(full_, {});
+  for (Lane& lane : lanes_) {
+    for (const Contents kind : kKinds) {
+      if (Buffer& queue = lane.queue_of(kind); !queue.empty())
+        packets.push_back({{lane.destination, kind, lane.region}, std::move(queue)});
+    }
+  }
+  lanes_.clear();
+  regions_.clear();
   shortcuts_.fill({});
-}
-
-/// Empties a queue. Each item goes to the cursor of its bucket.
-void Outbox::scatter(Contents kind, std::span<std::byte*> cursors) {
-  Queue& queue = queue_of(kind);
-  const auto copy_items = [&](auto item_bytes) {
-    const std::byte* item = queue.items.data();
-    const auto* buckets = reinterpret_cast<const u32*>(queue.bucket_of_each.data());
-    for (const u32 bucket : std::span(buckets, queue.bucket_of_each.size() / sizeof(u32))) {
-      std::byte* to = std::exchange(cursors[bucket], cursors[bucket] + item_bytes);
-      std::memcpy(to, std::exchange(item, item + item_bytes), item_bytes);
-      __builtin_prefetch(to + 64, 1);
-    }
-  };
-  if (kind == Contents::cell_messages) {
-    with_cell_message_type(format_.schema(),
-                           [&]<class Item>(Item) { copy_items(std::integral_constant<std::size_t, sizeof(Item)>{}); });
-  } else {
-    copy_items(format_.item_bytes(kind));
-  }
-  queue.items.clear();
-  queue.bucket_of_each.clear();
-  queue.counts.clear();
+  held_bytes_ = 0;
+  return packets;
 }
 
 }  // namespace tickgrid::grid

@@ -37,9 +37,9 @@ std::shared_ptr<ShardStepper> ShardStepper::create(std::shared_ptr<Shard> shard,
 }
 
 ShardStepper::ShardStepper(std::shared_ptr<Shard> shard, Stopwatch stopwatch)
-    : shard_(std::move(shard)), stopwatch_(std::move(stopwatch)) {
+    : shard_(std::move(shard)), stopwatch_(std::move(stopwatch)), pool_(shard_->threads()) {
   for (u32 thread = 0; thread < shard_->threads(); ++thread)
-    steppers_.emplace_back(shard_->format(), shard_->tiles_, thread, stopwatch_, timer_);
+    steppers_.emplace_back(shard_->format(), shard_->tiles_, pool_, thread, stopwatch_, timer_);
 }
 
 Job ShardStepper::begin(TickPlan plan, std::shared_ptr<const PageSet> pages) {
@@ -79,6 +79,7 @@ Job ShardStepper::make_job(std::vector<Stage> planning) {
   job.stages.insert(job.stages.end(),
                     {stage_for(shipping_),
                      stage_for(staying_),
+                     sending_stage(),
                      {finish_and_plan, [this](const JobThread& thread, std::size_t task) { clean_up(thread, task); }},
                      serial_stage(end)});
   return job;
@@ -94,6 +95,22 @@ Stage ShardStepper::stage_for(const TaskList& tasks) {
           .flush = [this](const JobThread& thread) { steppers_[thread.index].flush(thread); },
           .resume = [this](const JobThread& thread) { steppers_[thread.index].resume(); },
           .backwards = backwards_};
+}
+
+Stage ShardStepper::sending_stage() {
+  return {.prepare =
+              [this](const JobThread&) {
+                std::vector<Packet> packets = pool_.take_all();
+                for (TileStepper& stepper : steppers_)
+                  std::ranges::move(stepper.take_unsent(), std::back_inserter(packets));
+                unsent_ = bundle_up(std::move(packets));
+                return unsent_.size();
+              },
+          .run =
+              [this](const JobThread& thread, std::size_t task) {
+                steppers_[thread.index].send_bundle(*tick_, std::move(unsent_[task]), thread);
+              },
+          .flush = [this](const JobThread& thread) { steppers_[thread.index].flush(thread); }};
 }
 
 /// Merges three lists that are in key order: the tiles that activate, the blocks with messages, and those with tiles.

@@ -10,8 +10,9 @@ namespace tickgrid::grid {
 /// totals are sums, and messages are sorted by their content, so it does not matter which thread steps which tile.
 ///
 /// A job indexes the inbox, lists the blocks in which something happens, steps those that have tiles to ship, steps the
-/// rest, adds up the threads' results, and frees memory. It emits StepProgress as it goes, and then a TickOutcome or
-/// PagesNeeded. It fails with a Violation if the shard holds anything that it does not own.
+/// rest, sends the messages that are left, adds up the threads' results, and frees memory. It emits StepProgress as it
+/// goes, and then a TickOutcome or PagesNeeded. It fails with a Violation if the shard holds anything that it does not
+/// own.
 class ShardStepper : public std::enable_shared_from_this<ShardStepper> {
  public:
   /// The stopwatch is called from all threads. No result depends on it, only the tiles' measured costs.
@@ -44,6 +45,7 @@ class ShardStepper : public std::enable_shared_from_this<ShardStepper> {
   /// The `planning` stages run first, and must call schedule().
   Job make_job(std::vector<Stage> planning);
   Stage stage_for(const TaskList& tasks);
+  Stage sending_stage();
   void list_work(Kernel& model);
   void schedule(std::span<const BlockWork> blocks);
   void finish(const JobThread& thread);
@@ -55,6 +57,7 @@ class ShardStepper : public std::enable_shared_from_this<ShardStepper> {
   std::shared_ptr<Shard> shard_;
   Stopwatch stopwatch_;
   TileTimer timer_;
+  MessagePool pool_;
   std::deque<TileStepper> steppers_;  ///< by thread
 
   // The tick in progress.
@@ -64,6 +67,7 @@ class ShardStepper : public std::enable_shared_from_this<ShardStepper> {
   TaskList shipping_;
   TaskList staying_;
   std::vector<BlockWork> lacking_pages_;
+  std::vector<Bundle> unsent_;
   std::optional<MessageIndex> messages_;
   TileTimer::Sums times_;
   Instant began_;

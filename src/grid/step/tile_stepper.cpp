@@ -17,7 +17,7 @@ constexpr double kMostComingCost = 1000;
 
 }  // namespace
 
-TileStepper::TileStepper(const BatchFormat& format, Tiles& tiles, u32 thread, Stopwatch stopwatch,
+TileStepper::TileStepper(const BatchFormat& format, Tiles& tiles, MessagePool& pool, u32 thread, Stopwatch stopwatch,
                          const TileTimer& timer)
     : format_(format),
       tiles_(tiles),
@@ -25,7 +25,7 @@ TileStepper::TileStepper(const BatchFormat& format, Tiles& tiles, u32 thread, St
       stopwatch_(std::move(stopwatch)),
       timer_(timer),
       messages_(format),
-      outbox_(format, *this) {
+      outbox_(format, *this, pool) {
   step_.pages = &pages_;
   step_.make_room_to_send = [this] { post_if_many(); };
   step_.unshare_cells = [this] { unshare_planes(); };
@@ -57,11 +57,16 @@ void TileStepper::step(TickContext& tick, const BlockWork& work, TileSet slots, 
   for_each_column(slots & open_.to_step, [&](int n) {
     step_tile(n);
     messages_.trim();
-    if (outbox_.is_full()) outbox_.flush();
   });
   for_each_column(slots & open_.leaving & ~open_.to_step, [&](int n) {
     if (work.tiles != nullptr && work.tiles->tiles[n] != nullptr) ship(*check_out(n));
   });
+  emit_progress(thread);
+}
+
+void TileStepper::send_bundle(TickContext& tick, Bundle bundle, const JobThread& thread) {
+  if (tick_ == nullptr) enter(tick);
+  outbox_.send(std::move(bundle));
   emit_progress(thread);
 }
 
@@ -151,7 +156,6 @@ void TileStepper::post_if_many() {
   if (step_.sent_words * sizeof(u32) < kSentScratchBytes) return;
   outbox_.post_cell_messages(step_);
   step_.sent_words = 0;
-  if (outbox_.is_full()) outbox_.flush();
 }
 
 std::byte* TileStepper::all_planes_of(TileRecord& tile) {
@@ -283,7 +287,6 @@ void TileStepper::emit_progress(const JobThread& thread) {
 void TileStepper::flush(const JobThread& thread) {
   send_shipment();
   outbox_.end_block();
-  outbox_.flush();
   emit_progress(thread);
   results_.summary.sent += outbox_.take_ledger();
   local_.sort();

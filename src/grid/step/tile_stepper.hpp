@@ -43,7 +43,8 @@ class alignas(64) TileStepper final : private Router {
     Duration preempted{};
   };
 
-  TileStepper(const BatchFormat& format, Tiles& tiles, u32 thread, Stopwatch stopwatch, const TileTimer& timer);
+  TileStepper(const BatchFormat& format, Tiles& tiles, MessagePool& pool, u32 thread, Stopwatch stopwatch,
+              const TileTimer& timer);
 
   /// This thread's clone of the model.
   Kernel& model_for(const TickPlan& plan);
@@ -52,8 +53,11 @@ class alignas(64) TileStepper final : private Router {
   void step(TickContext& tick, const BlockWork& work, TileSet slots, const JobThread& thread);
   /// Says that the thread has done other work since the last step(), for which no tile is to be charged.
   void resume() { lap_ = stopwatch_(); }
-  /// Sends all the messages and tiles that are still buffered. It must be called after the last step().
+  /// Sends the tiles that are still buffered. It must be called after the last step() or send_bundle() of a stage.
   void flush(const JobThread& thread);
+  /// The messages that are still in its outbox. Any thread may take them after a flush().
+  std::vector<Packet> take_unsent() { return outbox_.take_all(); }
+  void send_bundle(TickContext& tick, Bundle bundle, const JobThread& thread);
   Results take_results() { return std::exchange(results_, {}); }
 
  private:
@@ -101,7 +105,7 @@ class alignas(64) TileStepper final : private Router {
   std::vector<PlaneRoom> spare_planes_;
   Instant next_yardstick_;
 
-  /// These are in use from the first step() to the flush().
+  /// These are in use from the first task of a stage to the flush().
   TickContext* tick_ = nullptr;
   OpenBlock open_;
   TileRecord* in_model_ = nullptr;

@@ -109,9 +109,11 @@ TEST_F(CrowdedBlock, WhatOneTileSendsLeavesInBuffersOfBoundedSize) {
   TileStep tile;
   tile.sent_words = kMessages * (2 + kernel->schema().message_words);
   tile.sent_messages.resize(tile.sent_words);
-  Outbox outbox(shard->format(), router);
+  MessagePool pool(1);
+  Outbox outbox(shard->format(), router, pool);
   outbox.post_cell_messages(tile);
-  outbox.flush();
+  for (Bundle& bundle : bundle_up(pool.take_all())) outbox.send(std::move(bundle));
+  for (Bundle& bundle : bundle_up(outbox.take_all())) outbox.send(std::move(bundle));
   EXPECT_EQ(outbox.take_ledger().count, kMessages);
   EXPECT_EQ(std::reduce(router.sizes.begin(), router.sizes.end()),
             kMessages * sizeof(CellMessage<4>) + router.sizes.size() * sizeof(BatchHeader));
@@ -157,7 +159,8 @@ TEST(CrowdedTile, MessagesThatLeaveDuringItsStepAreEachSentOnce) {
     Route route(TileKey /*key*/) const override { return {0, kAllKeys.end}; }
     void send(SendBuffer /*buffer*/) override {}
   } router;
-  Outbox outbox(shard->format(), router);
+  MessagePool pool(1);
+  Outbox outbox(shard->format(), router, pool);
   TileStep all_at_once;
   kernel->clone()->step(all_at_once);
   outbox.post_cell_messages(all_at_once);

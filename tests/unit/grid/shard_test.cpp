@@ -254,8 +254,14 @@ TEST_F(OneShard, AFullOutboxIsSentBeforeTheNextTileIsStepped) {
   model = tickgrid::model<Scatter>().create({.settings = Settings(nullptr)});
   shard = Shard::create(model->schema(), 1);
   const SteppedTick stepped = step_and_wait(*ShardStepper::create(shard), {.tick = 0, .model = model, .self = 1});
-  ASSERT_EQ(stepped.sent.size(), 3);
-  for (const SendBuffer& buffer : stepped.sent) EXPECT_EQ(shard->format().messages_in(buffer.batches.span()), 20'000);
+  u64 messages = 0;
+  for (const SendBuffer& buffer : stepped.sent) {
+    const u64 count = shard->format().messages_in(buffer.batches.span());
+    EXPECT_LE(count, 20'000);
+    messages += count;
+  }
+  EXPECT_EQ(messages, 60'000);
+  EXPECT_LE(stepped.sent.size(), 12);
 }
 
 TEST_F(OneShard, SaysWhichTilesATickWouldMakeIfTheyDoNotFit) {
@@ -274,16 +280,21 @@ TEST_F(OneShard, MessagesForVeryManyBlocksDoNotWaitInTheirBuckets) {
   Schema schema = model->schema();
   schema.reach = kMapSide / 2;
   const BatchFormat format(schema);
-  Outbox outbox(format, *this);
+  MessagePool pool(1);
+  Outbox outbox(format, *this, pool);
   TileStep step;
   for (u32 block = 0; block < 20'000; ++block)
     step.sent_messages.insert(step.sent_messages.end(), {block * kBlockSide, 0, 1, 2, 3});
   step.sent_words = step.sent_messages.size();
   outbox.post_cell_messages(step);
-  EXPECT_TRUE(outbox.is_full());
-  outbox.flush();
-  ASSERT_EQ(buffers.size(), 1);
-  EXPECT_EQ(format.messages_in(buffers[0].span()), 20'000);
+  const auto messages_sent = [&] {
+    u64 count = 0;
+    for (const Bytes& buffer : buffers) count += format.messages_in(buffer.span());
+    return count;
+  };
+  EXPECT_GE(messages_sent(), 16'384);
+  for (Bundle& bundle : bundle_up(outbox.take_all())) outbox.send(std::move(bundle));
+  EXPECT_EQ(messages_sent(), 20'000);
   EXPECT_EQ(outbox.take_ledger().count, 20'000);
 }
 

@@ -1,0 +1,124 @@
+#include "grid/messages/message_pool.hpp"
+
+#include <utility>
+
+namespace tickgrid::grid {
+namespace {
+
+/// This much makes large batches even if it is spread over a whole region, and one thread sorts it in 0.1 ms.
+constexpr u64 kBundleBytes = 256 * KiB;
+constexpr u64 kPooledBytesPerThread = 256 * KiB;
+constexpr u64 kLeastPooledBytes = 1 * MiB;
+
+static_assert(kBlockTiles << kCellBits == 1 << kPlaceBits);
+
+/// Calls visit(item, size) for each item. The size of a cell message is a constant.
+void for_each_item(const BatchFormat& format, std::span<const Packet> pile, auto&& visit) {
+  const auto walk = [&](auto size) {
+    for (const Packet& packet : pile) {
+      // Another thread wrote it, and it is too short for the processor to see the pattern in time.
+      if (&packet != &pile.back()) prefetch((&packet + 1)->items.span().data(), 512);
+      const std::span items = packet.items.span();
+      for (const std::byte *item = items.data(), *end = item + items.size(); item < end; item += size)
+        visit(item, size);
+    }
+  };
+  const Contents kind = pile.front().label.kind;
+  if (kind != Contents::cell_messages) return walk(format.item_bytes(kind));
+  with_cell_message_type(format.schema(),
+                         [&]<class Item>(Item) { walk(std::integral_constant<std::size_t, sizeof(Item)>{}); });
+}
+
+/// Calls visit(pile) for each run of packets that have the same label.
+void for_each_pile(std::span<Packet> packets, auto&& visit) {
+  while (!packets.empty()) {
+    const std::span pile(packets.begin(), std::ranges::upper_bound(packets, packets.front().label, {}, &Packet::label));
+    packets = packets.subspan(pile.size());
+    visit(pile);
+  }
+}
+
+}  // namespace
+
+std::vector<Bundle> bundle_up(std::vector<Packet> packets) {
+  std::ranges::stable_sort(packets, {}, &Packet::label);
+  std::vector<Bundle> bundles;
+  u64 bytes = 0;
+  for_each_pile(packets, [&](std::span<Packet> pile) {
+    if (bundles.empty() || bundles.back().front().label.destination != pile.front().label.destination ||
+        bytes >= kBundleBytes) {
+      bundles.emplace_back();
+      bytes = 0;
+    }
+    for (Packet& packet : pile) bytes += bundles.back().emplace_back(std::move(packet)).items.size();
+  });
+  return bundles;
+}
+
+SendBuffer sort_into_batches(const BatchFormat& format, Bundle bundle) {
+  std::vector<BatchHeader> headers;
+  u64 bytes = 0;
+  for_each_pile(bundle, [&](std::span<const Packet> pile) {
+    std::array<u32, kRegionBlocks> sizes = {};
+    for_each_item(format, pile,
+                  [&](const std::byte* item, auto size) { sizes[read_value<u32>(item) >> kPlaceBits] += size; });
+    const Packet::Label& label = pile.front().label;
+    for (u32 n = 0; n < kRegionBlocks; ++n) {
+      if (sizes[n] == 0) continue;
+      headers.push_back({label.region + n * kBlockTiles, label.kind, sizes[n]});
+      bytes += sizeof(BatchHeader) + sizes[n];
+    }
+  });
+
+  Buffer batches(bytes);
+  auto header = headers.begin();
+  for_each_pile(bundle, [&](std::span<const Packet> pile) {
+    const Packet::Label& label = pile.front().label;
+    std::array<std::byte*, kRegionBlocks> cursors;
+    for (; header != headers.end() && header->contents == label.kind && header->block < label.region + kRegionTiles;
+         ++header) {
+      batches.append_value(*header);
+      cursors[(header->block - label.region) / kBlockTiles] = batches.extend(header->item_bytes);
+    }
+    for_each_item(format, pile, [&](const std::byte* item, auto size) {
+      const u32 marked = read_value<u32>(item);
+      const u32 place = marked % (1 << kPlaceBits);
+      std::byte*& cursor = cursors[marked >> kPlaceBits];
+      std::byte* to = std::exchange(cursor, cursor + size);
+      std::memcpy(to, &place, sizeof place);
+      std::memcpy(to + sizeof place, item + sizeof place, size - sizeof place);
+      __builtin_prefetch(to + 64, 1);
+    });
+  });
+  return {bundle.front().label.destination, batches.share()};
+}
+
+MessagePool::MessagePool(u32 threads) : most_bytes_(std::max(kLeastPooledBytes, threads * kPooledBytesPerThread)) {}
+
+std::vector<Bundle> MessagePool::add(std::vector<Packet> packets) {
+  std::vector<Bundle> due;
+  const std::lock_guard lock(mutex_);
+  for (Packet& packet : packets) {
+    const auto pile = piles_.try_emplace(packet.label).first;
+    for (u64* bytes : {&bytes_, &pile->second.bytes}) *bytes += packet.items.size();
+    pile->second.packets.push_back(std::move(packet));
+    if (pile->second.bytes >= kBundleBytes) due.push_back(take(pile));
+  }
+  while (bytes_ > most_bytes_)
+    due.push_back(take(std::ranges::max_element(piles_, {}, [](const auto& pile) { return pile.second.bytes; })));
+  return due;
+}
+
+Bundle MessagePool::take(Piles::iterator pile) {
+  bytes_ -= pile->second.bytes;
+  return std::move(piles_.extract(pile).mapped().packets);
+}
+
+std::vector<Packet> MessagePool::take_all() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Packet> all;
+  while (!piles_.empty()) std::ranges::move(take(piles_.begin()), std::back_inserter(all));
+  return all;
+}
+
+}  // namespace tickgrid::grid
