@@ -16,7 +16,10 @@ from .places import KINDS, Places
 
 CLIENTS = 200
 PERIOD_S = CLIENTS / 1000
+# So a client sends each query on time for as long as its answers come within a second.
+MOST_CONNECTIONS = 5
 SLOW_CLIENTS = range(1, 5)
+SLOW_READERS = "slow readers"
 DEAF_CLIENT = 0
 SLOW_BYTES_PER_S = 256 * 1024
 PROCESSES = 4
@@ -28,79 +31,101 @@ LENGTH_HEADER = re.compile(rb"^content-length: *(\d+)", re.IGNORECASE | re.MULTI
 
 
 class Client:
-    """One connection, with a query due every PERIOD_S. A late answer delays the next, whose time counts from then."""
+    """A query is due every PERIOD_S, and its time counts from then. It opens another connection if all are busy."""
 
     def __init__(self, number, room):
         self._number = number
         self._room = room
         self._random = random.Random(number)
-        self._endpoint = self._reader = self._writer = None
+        self._reads_badly = number == DEAF_CLIENT or number in SLOW_CLIENTS
+        # The connection that was used last is used first, so the others are opened only when answers are late.
+        self._idle = asyncio.LifoQueue()
+        for _ in range(1 if self._reads_badly else MOST_CONNECTIONS):
+            self._idle.put_nowait(Connection())
         self._tick, self._answered_by = -1, None
 
     async def run(self):
         due = time.monotonic() + PERIOD_S * self._number / CLIENTS
-        while True:
-            await asyncio.sleep(due - time.monotonic())
-            kind = self._random.choices(list(KINDS), list(KINDS.values()))[0]
-            try:
-                async with asyncio.timeout(TIMEOUT_S):
-                    await self._ask_any(kind, due)
-            except (OSError, EOFError) as error:
-                if self._number != DEAF_CLIENT:
-                    self._room.errors[type(error).__name__] += 1
-                self._hang_up()
-            due += PERIOD_S
+        async with asyncio.TaskGroup() as queries:
+            while True:
+                await asyncio.sleep(due - time.monotonic())
+                kind = self._random.choices(list(KINDS), list(KINDS.values()))[0]
+                queries.create_task(self._query(await self._idle.get(), kind, due))
+                due += PERIOD_S
 
-    def _hang_up(self):
-        if self._writer:
-            self._writer.transport.abort()
-        self._endpoint = self._writer = None
+    async def _query(self, connection, kind, due):
+        try:
+            async with asyncio.timeout(TIMEOUT_S):
+                await self._ask_any(connection, kind, due)
+        except (OSError, EOFError) as error:
+            if self._number != DEAF_CLIENT:
+                self._room.errors[type(error).__name__] += 1
+            connection.hang_up()
+        self._idle.put_nowait(connection)
 
-    async def _ask_any(self, kind, due):
+    async def _ask_any(self, connection, kind, due):
         """A query fails only if it has failed at every gateway. The time that turning to another takes counts."""
         target = self._room.target(kind, self._random)
         endpoints = self._room.endpoints_for(self._number)
         for endpoint in endpoints[:-1]:
             try:
                 async with endpoint.until_silent():
-                    return await self._ask(endpoint, target, kind, due)
+                    return await self._ask(connection, endpoint, target, kind, due)
             except (OSError, EOFError):
-                self._hang_up()
-        await self._ask(endpoints[-1], target, kind, due)
+                connection.hang_up()
+        await self._ask(connection, endpoints[-1], target, kind, due)
 
-    async def _ask(self, endpoint, target, kind, due):
-        if endpoint is not self._endpoint:
-            self._hang_up()
-            self._reader, self._writer = await endpoint.connect()
-            self._endpoint = endpoint
+    async def _ask(self, connection, endpoint, target, kind, due):
+        reader, writer = await connection.to(endpoint)
         # A gateway must keep its own answers in order, so `min_tick` is sent only to carry that from another.
+        seen = self._tick
         if endpoint is not self._answered_by:
-            target += f"&min_tick={max(self._tick, 0)}"
-        self._writer.write(endpoint.request(target))
+            target += f"&min_tick={max(seen, 0)}"
+        writer.write(endpoint.request(target))
         if self._number == DEAF_CLIENT:
-            return await self._writer.drain()
-        head = await self._reader.readuntil(b"\r\n\r\n")
-        body = await self._read(int(LENGTH_HEADER.search(head)[1]))
+            return await writer.drain()
+        head = await reader.readuntil(b"\r\n\r\n")
+        body = await self._read(reader, int(LENGTH_HEADER.search(head)[1]))
         status = head.split()[1].decode()
         if status != "200":
             self._room.errors[status] += 1
             return
         tick = json.loads(body)["tick"] if kind == "point" else int(TICK_HEADER.search(head)[1])
-        self._room.went_back += tick < self._tick
-        self._tick, self._answered_by = tick, endpoint
+        self._room.went_back += tick < seen
+        if tick >= self._tick:
+            self._tick, self._answered_by = tick, endpoint
         self._room.tick = max(self._room.tick, tick)
         self._room.answered += 1
-        if self._number not in SLOW_CLIENTS and tick > LAST_STARTUP_TICK:
-            self._room.latencies_ms[kind].append(round((time.monotonic() - due) * 1000, 2))
+        if tick > LAST_STARTUP_TICK:
+            latencies_ms = self._room.latencies_ms[SLOW_READERS if self._reads_badly else kind]
+            latencies_ms.append(round((time.monotonic() - due) * 1000, 2))
 
-    async def _read(self, length):
-        if self._number not in SLOW_CLIENTS:
-            return await self._reader.readexactly(length)
+    async def _read(self, reader, length):
+        if not self._reads_badly:
+            return await reader.readexactly(length)
         body = bytearray()
         while len(body) < length:
-            body += await self._reader.readexactly(min(length - len(body), SLOW_BYTES_PER_S // 16))
+            body += await reader.readexactly(min(length - len(body), SLOW_BYTES_PER_S // 16))
             await asyncio.sleep(1 / 16)
         return body
+
+
+class Connection:
+    """It is opened when it is first used."""
+
+    def __init__(self):
+        self._endpoint = self._streams = None
+
+    async def to(self, endpoint):
+        if endpoint is not self._endpoint:
+            self.hang_up()
+            self._streams, self._endpoint = await endpoint.connect(), endpoint
+        return self._streams
+
+    def hang_up(self):
+        if self._streams:
+            self._streams[1].transport.abort()
+        self._endpoint = self._streams = None
 
 
 class Endpoint:
@@ -159,7 +184,7 @@ class ClientGroup:
         self._places = Places(scenario)
         self.tick = self.answered = self.went_back = 0
         self.errors = Counter()
-        self.latencies_ms = {kind: [] for kind in KINDS}
+        self.latencies_ms = {kind: [] for kind in (*KINDS, SLOW_READERS)}
 
     def endpoints_for(self, client):
         """Each client has a gateway of its own, and then tries the next ones. Those that are silent come last."""
@@ -196,6 +221,7 @@ def merge(query_stats):
     return {
         "latency_ms": spread([each for some in by_kind.values() for each in some]),
         "by_kind": {kind: spread(some) for kind, some in by_kind.items() if some},
+        "slow_readers_ms": spread([each for room in latencies for each in room.get(SLOW_READERS, ())]),
         "answered_per_s": sum(rates),
         "errors": dict(sum(map(Counter, errors), Counter())),
         "went_back": sum(went_back),

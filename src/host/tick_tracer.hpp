@@ -17,6 +17,8 @@ class TickTracer {
   /// it on when a cluster misses its pace. See journal/router.md.
   static bool is_wanted();
 
+  TickTracer();
+
   void note_arrival(Instant now, const protocol::Event& event);
   /// Call before the effects are carried out. It makes a step's job time itself.
   void note_effects(Instant now, protocol::Effects& effects);
@@ -31,15 +33,16 @@ class TickTracer {
     /// By how much it took longer than the quickest from that sender.
     Duration delay{};
   };
+  /// Sums over the threads that step.
   struct Clocks {
-    Instant wall;
+    Instant read_from;
+    Instant read_until;
     Duration running{};
-    /// The time for which other threads had the core.
+    /// The time for which other threads had their cores.
     Duration preempted{};
-
-    static Clocks of_this_thread();
+    i64 threads = 1;
   };
-  /// The differences in processor time mean something only if the worker has one thread.
+  class SteppingThreads;
   struct Step {
     std::mutex mutex;
     Clocks began;
@@ -63,6 +66,7 @@ class TickTracer {
   void begin_row(Instant now, Job& job);
   void log_row(Duration loop_time);
 
+  std::shared_ptr<SteppingThreads> stepping_threads_;
   Row row_;
   bool is_writing_markers_ = false;
   std::map<Tick, Marker> last_markers_;

@@ -16,6 +16,7 @@ from cluster import TIMEOUT_S, ROOT, TINY, eventually, processes_in
 from harness.golden import golden_file
 from harness.local import TICKGRID, frozen, listed_processes
 from harness.network import Network
+from harness.series.critical_path import rows_of
 from harness.series.neighbours import neighbours
 from harness.series.plan import Plan, read_results
 from machines import machine_name
@@ -120,6 +121,18 @@ def test_runs_follow_each_other_and_are_reported(series):
     for machine in first["machines"]:
         assert min(machine[key] for key in ("packets_out_per_tick", "connections", "workers_peak_mib")) > 0
         assert "neighbours" in machine and "neighbour_machines" in machine
+
+
+def test_a_traced_step_of_several_threads_runs_for_no_longer_than_it_lasts(series):
+    init = ["--workers-per-machine", "1", "--threads", "3", *FIXED_TABLE]
+    made = series({"machines": 3, "init": init, "ticks": 200, "env": {"TICKGRID_TRACE_TICKS": 1}, **FIRE})
+    made.start()
+    assert made.statuses()[0] == 0
+    (results,) = read_results([made.folder / "out"]).values()
+    rows = rows_of(list(results.values())).values()
+    # A row whose clocks went backwards is left out, as is the first of each thread.
+    assert len(rows) > 3 * 120
+    assert all(0 <= row.running <= row.ended - row.began + 1 for row in rows)
 
 
 def test_the_table_gives_the_neighbours_that_the_workers_count(series):

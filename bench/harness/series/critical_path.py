@@ -75,7 +75,7 @@ def rows_of(hosts: list[Document]) -> Rows:
     rows = {}
     for worker, text in (each for host in hosts for each in host.get("traced_ticks", {}).items()):
         for row in (Row(*map(int, words.split())) for words in text.split(";")[:-1]):
-            # A step that had not read its clocks by then has no times.
+            # A step that had not read its clocks by then, or that had a new thread, has no times.
             if row.running >= 0:
                 rows[int(worker), row.tick] = row
     return rows

@@ -197,7 +197,9 @@ def queries_table(runs):
     form = "{{queries[by_kind][{0}][p50]:.0f}} / {{queries[by_kind][{0}][p99]:.0f}}"
     columns = {"answered/s": "{queries[answered_per_s]:.0f}", "errors": "{queries[errors]}"}
     columns.update({"went back": "{queries[went_back]}", "busiest client's cores": "{client_cores:.2f}"})
-    return figures_table(runs, {**columns, **{kind: form.format(kind) for kind in kinds}})
+    columns.update({kind: form.format(kind) for kind in kinds})
+    columns["slow readers"] = "{queries[slow_readers_ms][p50]:.0f} / {queries[slow_readers_ms][p99]:.0f}"
+    return figures_table(runs, columns)
 
 
 def query_phases_table(runs):
