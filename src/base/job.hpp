@@ -49,6 +49,8 @@ struct Job {
   std::vector<Stage> stages;
   /// It goes before the other jobs, even between two tasks of a stage. So it must use no thread's own data.
   bool is_urgent = false;
+  /// All threads are woken as soon as it is submitted, and the first that gets a core begins.
+  bool wants_all_threads = false;
 };
 
 /// A job that calls one function, and emits what the function returns.

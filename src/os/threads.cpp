@@ -1,6 +1,8 @@
 #include "os/threads.hpp"
 
+#include <linux/futex.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -23,6 +25,14 @@ Duration time_not_running() {
   ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &running);
   return std::chrono::steady_clock::now().time_since_epoch() - std::chrono::seconds(running.tv_sec) -
          std::chrono::nanoseconds(running.tv_nsec);
+}
+
+void wait_for_change(const std::atomic<u32>& word, u32 seen) {
+  ::syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, seen, nullptr);
+}
+
+void wake_waiters(const std::atomic<u32>& word, u32 threads) {
+  ::syscall(SYS_futex, &word, FUTEX_WAKE_PRIVATE, threads);
 }
 
 void lower_thread_priority(int niceness) {

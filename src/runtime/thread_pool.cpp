@@ -3,6 +3,7 @@
 #include <immintrin.h>
 
 #include <algorithm>
+#include <condition_variable>
 #include <utility>
 
 #include "os/threads.hpp"
@@ -63,8 +64,8 @@ ThreadPool::~ThreadPool() {
     const Lock lock = lock_soon();
     stopping_ = true;
     for (Running& running : jobs_) running.stopped = true;
-    announce(size_);
   }
+  announce(size_);
   for (std::thread& thread : threads_) thread.join();
 }
 
@@ -79,10 +80,12 @@ ThreadPool::Lock ThreadPool::lock_soon() {
 
 void ThreadPool::submit(JobId id, Job job) {
   ensure(!job.stages.empty(), "a job has no stages");
-  const Lock lock = lock_soon();
+  const u32 threads = job.wants_all_threads ? size_ : 1;
+  Lock lock = lock_soon();
   const auto place = job.is_urgent ? jobs_.begin() : jobs_.end();
   urgent_jobs_ += jobs_.emplace(place, id, std::move(job), size_)->is_urgent ? 1 : 0;
-  announce(1);
+  lock.unlock();
+  announce(threads);
 }
 
 void ThreadPool::cancel(JobId id) {
@@ -96,13 +99,12 @@ void ThreadPool::cancel(JobId id) {
 
 void ThreadPool::announce(std::size_t tasks) {
   ++changes_;
-  if (tasks >= sleepers_) return changed_.notify_all();
-  for (std::size_t woken = 0; woken < tasks; ++woken) changed_.notify_one();
+  if (tasks > 0 && sleepers_ > 0) os::wake_waiters(changes_, u32(std::min<std::size_t>(tasks, size_)));
 }
 
 void ThreadPool::serve(u32 thread) {
   for (Lock lock = lock_soon(); !stopping_;) {
-    const u64 seen_changes = changes_;
+    const u32 seen_changes = changes_;
     if (Running* running = find_work()) {
       work_on(*running, thread, lock);
     } else {
@@ -126,7 +128,7 @@ bool ThreadPool::help_urgent_jobs(u32 thread) {
   return helped;
 }
 
-void ThreadPool::await_work(Lock& lock, u64 seen_changes) {
+void ThreadPool::await_work(Lock& lock, u32 seen_changes) {
   const auto now = std::chrono::steady_clock::now;
   const Instant next_stage_by = jobs_.empty() ? Instant::min() : now() + kPollBetweenStages;
   lock.unlock();
@@ -134,10 +136,10 @@ void ThreadPool::await_work(Lock& lock, u64 seen_changes) {
     for (int i = 0; i < 32 && changes_ == seen_changes; ++i) pause_briefly();
     if (changes_ == seen_changes) std::this_thread::yield();
   }
-  lock = lock_soon();
   ++sleepers_;
-  changed_.wait(lock, [&] { return changes_ != seen_changes; });
+  while (changes_ == seen_changes) os::wait_for_change(changes_, seen_changes);
   --sleepers_;
+  lock = lock_soon();
 }
 
 void ThreadPool::work_on(Running& running, u32 index, Lock& lock) {
@@ -161,8 +163,9 @@ std::size_t ThreadPool::prepare(Running& running, const JobThread& thread) {
   const std::size_t tasks = running.stopped ? 0 : stage.prepare(thread);
   if (tasks == 0) return 0;
   running.runs.reset(tasks, stage.backwards);
-  const Lock lock = lock_soon();
+  Lock lock = lock_soon();
   running.prepared = true;
+  lock.unlock();
   announce(tasks - 1);
   return tasks;
 }
@@ -170,15 +173,12 @@ std::size_t ThreadPool::prepare(Running& running, const JobThread& thread) {
 void ThreadPool::run_tasks(Running& running, const JobThread& thread) {
   const Stage& stage = running.job.stages[running.stage];
   bool ran = false;
-  u64 seen_changes = 0;
+  u32 seen_changes = 0;
   while (!running.stopped) {
     const std::optional<TaskRuns::Taken> taken = running.runs.take(thread.index);
     if (!taken) break;
     // A thread that looked for work in the middle of the theft saw none, and may have gone to sleep.
-    if (taken->stole_more) {
-      const Lock lock = lock_soon();
-      announce(1);
-    }
+    if (taken->stole_more) announce(1);
     stage.run(thread, taken->task);
     ran = true;
     if (callbacks_.after_task) callbacks_.after_task();

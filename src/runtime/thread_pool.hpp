@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <exception>
 #include <list>
 #include <mutex>
@@ -55,24 +54,24 @@ class ThreadPool {
   Running* find_work(bool only_urgent = false);
   /// Returns whether there was anything to do.
   bool help_urgent_jobs(u32 thread);
-  void await_work(Lock& lock, u64 seen_changes);
+  void await_work(Lock& lock, u32 seen_changes);
   void work_on(Running& running, u32 thread, Lock& lock);
   std::size_t prepare(Running& running, const JobThread& thread);
   void run_tasks(Running& running, const JobThread& thread);
   void leave(Running& running, Lock& lock);
-  /// Tells up to so many idle threads that there is work.
+  /// Tells up to so many idle threads that there is work. The caller must not hold the lock, since a thread that it
+  /// wakes may take its core.
   void announce(std::size_t tasks);
 
   Callbacks callbacks_;
   const u32 size_;
   std::atomic<Instant> busy_poll_until_ = Instant::min();
   /// Rises whenever there is new work. Idle threads watch it.
-  std::atomic<u64> changes_ = 0;
+  std::atomic<u32> changes_ = 0;
   std::atomic<u32> sleepers_ = 0;
   std::atomic<u32> urgent_jobs_ = 0;
 
   std::mutex mutex_;
-  std::condition_variable changed_;
   std::list<Running> jobs_;  ///< the urgent ones, and then the others in the order of submission
   bool stopping_ = false;
   std::vector<std::thread> threads_;

@@ -1,8 +1,12 @@
 #include "runtime/thread_pool.hpp"
 
 #include <gmock/gmock.h>
+#include <unistd.h>
 
+#include <csignal>
+#include <fstream>
 #include <future>
+#include <latch>
 #include <map>
 
 namespace tickgrid::runtime {
@@ -66,6 +70,45 @@ TEST(ThreadPool, OtherThreadsStealAllThatIsQueuedBehindASlowTask) {
                           while (first && begun < kTasks) std::this_thread::yield();
                         })}});
   EXPECT_EQ(begun, kTasks);
+}
+
+void await_sleep(pid_t thread) {
+  for (std::string word; word != "S"; std::this_thread::yield())
+    std::ifstream("/proc/self/task/" + std::to_string(thread) + "/stat") >> word >> word >> word;
+}
+
+TEST(ThreadPool, NoJobWaitsForAnIdleThreadThatHasLostItsCore) {
+#ifdef TICKGRID_SANITIZED
+  GTEST_SKIP() << "a sanitizer holds signals back";
+#endif
+  static std::atomic<bool> is_held = false;
+  const auto before = std::signal(SIGUSR2, [](int) {
+    for (is_held = true; is_held;) ::usleep(1000);
+  });
+  const JobRunner pool = blocking_pool(2);
+  std::array<pid_t, 2> threads{};
+  std::latch both(2);
+  pool.run({"test", {parallel_stage(2, [&](const JobThread& thread, std::size_t) {
+              sigset_t none;
+              ::sigemptyset(&none);
+              ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
+              threads.at(thread.index) = ::gettid();
+              both.arrive_and_wait();
+            })}});
+  for (const pid_t thread : threads) await_sleep(thread);
+  ::tgkill(::getpid(), threads[0], SIGUSR2);
+  while (!is_held) std::this_thread::yield();
+
+  std::future<void> jobs = std::async(std::launch::async, [&] {
+    for (int n = 0; n < 10; ++n) {
+      await_sleep(threads[1]);
+      pool.run({"test", {parallel_stage(8, [](const JobThread&, std::size_t) {})}});
+    }
+  });
+  EXPECT_EQ(jobs.wait_for(std::chrono::seconds(60)), std::future_status::ready);
+  is_held = false;
+  jobs.get();
+  std::signal(SIGUSR2, before);
 }
 
 TEST(ThreadPool, AnExceptionEndsItsJobAndLeavesThePoolUsable) {
