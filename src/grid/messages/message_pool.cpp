@@ -30,7 +30,7 @@ void for_each_item(const BatchFormat& format, std::span<const Packet> pile, auto
 }
 
 /// Calls visit(pile) for each run of packets that have the same label.
-void for_each_pile(std::span<Packet> packets, auto&& visit) {
+void for_each_pile(std::span<const Packet> packets, auto&& visit) {
   while (!packets.empty()) {
     const std::span pile(packets.begin(), std::ranges::upper_bound(packets, packets.front().label, {}, &Packet::label));
     packets = packets.subspan(pile.size());
@@ -40,22 +40,7 @@ void for_each_pile(std::span<Packet> packets, auto&& visit) {
 
 }  // namespace
 
-std::vector<Bundle> bundle_up(std::vector<Packet> packets) {
-  std::ranges::stable_sort(packets, {}, &Packet::label);
-  std::vector<Bundle> bundles;
-  u64 bytes = 0;
-  for_each_pile(packets, [&](std::span<Packet> pile) {
-    if (bundles.empty() || bundles.back().front().label.destination != pile.front().label.destination ||
-        bytes >= kBundleBytes) {
-      bundles.emplace_back();
-      bytes = 0;
-    }
-    for (Packet& packet : pile) bytes += bundles.back().emplace_back(std::move(packet)).items.size();
-  });
-  return bundles;
-}
-
-SendBuffer sort_into_batches(const BatchFormat& format, Bundle bundle) {
+SendBuffer sort_into_batches(const BatchFormat& format, const Bundle& bundle) {
   std::vector<BatchHeader> headers;
   u64 bytes = 0;
   for_each_pile(bundle, [&](std::span<const Packet> pile) {
@@ -95,15 +80,21 @@ SendBuffer sort_into_batches(const BatchFormat& format, Bundle bundle) {
 
 MessagePool::MessagePool(u32 threads) : most_bytes_(std::max(kLeastPooledBytes, threads * kPooledBytesPerThread)) {}
 
-std::vector<Bundle> MessagePool::add(std::vector<Packet> packets) {
+MessagePool::Piles::iterator MessagePool::pile_up(Packet packet) {
+  const auto pile = piles_.try_emplace(packet.label).first;
+  for (u64* bytes : {&bytes_, &pile->second.bytes}) *bytes += packet.items.size();
+  pile->second.packets.push_back(std::move(packet));
+  return pile;
+}
+
+std::vector<Bundle> MessagePool::try_add(std::vector<Packet>& packets) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) return {};
   std::vector<Bundle> due;
-  const std::lock_guard lock(mutex_);
   for (Packet& packet : packets) {
-    const auto pile = piles_.try_emplace(packet.label).first;
-    for (u64* bytes : {&bytes_, &pile->second.bytes}) *bytes += packet.items.size();
-    pile->second.packets.push_back(std::move(packet));
-    if (pile->second.bytes >= kBundleBytes) due.push_back(take(pile));
+    if (const auto pile = pile_up(std::move(packet)); pile->second.bytes >= kBundleBytes) due.push_back(take(pile));
   }
+  packets.clear();
   while (bytes_ > most_bytes_)
     due.push_back(take(std::ranges::max_element(piles_, {}, [](const auto& pile) { return pile.second.bytes; })));
   return due;
@@ -114,11 +105,22 @@ Bundle MessagePool::take(Piles::iterator pile) {
   return std::move(piles_.extract(pile).mapped().packets);
 }
 
-std::vector<Packet> MessagePool::take_all() {
-  const std::lock_guard lock(mutex_);
-  std::vector<Packet> all;
-  while (!piles_.empty()) std::ranges::move(take(piles_.begin()), std::back_inserter(all));
-  return all;
+std::vector<Bundle> MessagePool::drain(std::vector<Packet> packets) {
+  for (Packet& packet : packets) pile_up(std::move(packet));
+  std::vector<Bundle> bundles;
+  u64 bytes = 0;
+  for (auto& [label, pile] : std::exchange(piles_, {})) {
+    if (!bundles.empty() && bundles.back().front().label.destination == label.destination &&
+        bytes + pile.bytes <= kBundleBytes) {
+      std::ranges::move(pile.packets, std::back_inserter(bundles.back()));
+      bytes += pile.bytes;
+    } else {
+      bundles.push_back(std::move(pile.packets));
+      bytes = pile.bytes;
+    }
+  }
+  bytes_ = 0;
+  return bundles;
 }
 
 }  // namespace tickgrid::grid

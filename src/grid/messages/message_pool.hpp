@@ -35,10 +35,8 @@ struct Packet {
 /// The packets that make one SendBuffer. They have the same destination, and are in the order of their labels.
 using Bundle = std::vector<Packet>;
 
-/// Cuts packets into bundles that are worth a buffer each. Those with the same label stay together.
-std::vector<Bundle> bundle_up(std::vector<Packet> packets);
 /// A counting sort, which makes one batch for each block and kind.
-SendBuffer sort_into_batches(const BatchFormat& format, Bundle bundle);
+SendBuffer sort_into_batches(const BatchFormat& format, const Bundle& bundle);
 
 /// Piles up packets by their labels. Any number of threads may add to it at once.
 class MessagePool {
@@ -47,8 +45,10 @@ class MessagePool {
 
   /// Returns the piles that the caller must now send: those that are large, and the largest of the others for as long
   /// as the pool holds too much. So the network works while the processors do, and little is left at the end of a step.
-  std::vector<Bundle> add(std::vector<Packet> packets);
-  std::vector<Packet> take_all();
+  /// If another thread is adding, this leaves the packets where they are, since that thread may be descheduled.
+  std::vector<Bundle> try_add(std::vector<Packet>& packets);
+  /// All that it holds, and these packets too, in bundles that are worth a buffer each. No thread may be adding.
+  std::vector<Bundle> drain(std::vector<Packet> packets);
 
  private:
   struct Pile {
@@ -57,6 +57,7 @@ class MessagePool {
   };
   using Piles = std::map<Packet::Label, Pile>;
 
+  Piles::iterator pile_up(Packet packet);
   Bundle take(Piles::iterator pile);
 
   const u64 most_bytes_;

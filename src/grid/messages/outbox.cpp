@@ -12,7 +12,8 @@ constexpr std::size_t kPacketBytes = 2 * KiB;
 constexpr std::size_t kPacketsPooledAtOnce = 16;
 /// Beyond this the messages are spread so thinly that their lanes take more memory than they do, and all are sent.
 constexpr u64 kMostHeldBytes = 1280 * KiB;
-constexpr std::size_t kInnerSides = 4 * (kBlockTiles - kBlockSide / kTileSide);
+constexpr std::size_t kMostSpareQueues = 256;
+constexpr std::size_t kInnerSidesBytes = 96 * KiB;
 
 /// One side or corner of a tile: where its neighbour lies, and which of its own cells face it.
 struct Edge {
@@ -125,13 +126,9 @@ void Outbox::post_halo_strip(const TileRecord& tile, const std::byte* cells, Dir
   const Contents contents = strips_from(towards);
   const std::size_t size = format_.item_bytes(contents);
   const HaloStripHeader header{in_block(place_in_region(target)) | (raw(towards) ^ 1U), active};
-  const bool inner = contents == Contents::halo_sides && block_of(key_of(target)) == block_of(tile.key);
-  if (inner && inner_sides_.empty()) {
-    inner_block_ = block_of(tile.key);
-    inner_sides_.reserve(sizeof(BatchHeader) + kInnerSides * size);
-    inner_sides_.extend(sizeof(BatchHeader));
-  }
-  const std::span strip(inner ? inner_sides_.extend(size) : outer_strip_.data(), size);
+  const TileKey block = block_of(key_of(target));
+  const bool inner = contents == Contents::halo_sides && block == block_of(tile.key) && open_inner_batch(block);
+  const std::span strip(inner ? add_inner_side() : outer_strip_.data(), size);
   std::memcpy(strip.data(), &header, sizeof header);
   std::byte* values = strip.data() + sizeof header;
   for (const FieldLayout& field : format_.schema().fields) {
@@ -140,13 +137,12 @@ void Outbox::post_halo_strip(const TileRecord& tile, const std::byte* cells, Dir
     values += edge.cells * field.value_bytes;
   }
   std::fill(values, strip.data() + strip.size(), std::byte{0});
-  sent_ += format_.ledger_of_strip(block_of(key_of(target)), strip);
+  sent_ += format_.ledger_of_strip(block, strip);
   if (!inner) enqueue_strip(target, contents, strip);
 }
 
-/// The target is any cell of the strip's block.
 void Outbox::enqueue_strip(Point target, Contents kind, std::span<const std::byte> strip) {
-  const u32 place = place_in_region(target) >> kPlaceBits << kPlaceBits | read_value<u32>(strip.data());
+  const u32 place = place_in_region(target) | read_value<u32>(strip.data());
   Lane* lane = ready_lane(target, place, kind, strip.size());
   if (lane == nullptr) lane = &prepare_lane(target, place, kind);
   std::byte* to = lane->queue_of(kind).extend(strip.size());
@@ -154,18 +150,43 @@ void Outbox::enqueue_strip(Point target, Contents kind, std::span<const std::byt
   std::memcpy(to, &place, sizeof place);
 }
 
-void Outbox::end_block() {
-  if (inner_sides_.empty()) return;
-  const Batch sides{inner_block_, Contents::halo_sides, inner_sides_.span().subspan(sizeof(BatchHeader))};
-  const Route route = router_.route(inner_block_);
-  if (route.end >= inner_block_ + kBlockTiles && sides.items.size() >= inner_sides_.capacity() * 3 / 4) {
-    const BatchHeader header{inner_block_, Contents::halo_sides, u32(sides.items.size())};
-    std::memcpy(inner_sides_.data(), &header, sizeof header);
-    return router_.send({route.destination, inner_sides_.share()});
+/// Returns whether the block's inner sides may go into a batch of their own.
+bool Outbox::open_inner_batch(TileKey block) {
+  if (block == inner_block_) return inner_block_is_whole_;
+  const Route route = router_.route(block);
+  inner_block_is_whole_ = route.end >= block + kBlockTiles;
+  if (inner_block_is_whole_ && route.destination != inner_destination_) {
+    send_inner_sides();
+    inner_destination_ = route.destination;
   }
-  const Point origin = origin_of(inner_block_);
-  format_.for_each_item(sides, [&](u32, auto strip) { enqueue_strip(origin, Contents::halo_sides, strip); });
+  inner_block_ = block;
+  inner_batch_ = nullptr;
+  return inner_block_is_whole_;
+}
+
+std::byte* Outbox::add_inner_side() {
+  const std::size_t size = format_.item_bytes(Contents::halo_sides);
+  const TileKey block = inner_block_;
+  if (inner_sides_.size() + sizeof(BatchHeader) + size > inner_sides_.capacity()) {
+    send_inner_sides();
+    inner_block_ = block;
+    inner_sides_.reserve(std::max(kInnerSidesBytes, sizeof(BatchHeader) + size));
+  }
+  if (inner_batch_ == nullptr)
+    inner_batch_ = new (inner_sides_.extend(sizeof(BatchHeader))) BatchHeader{block, Contents::halo_sides, 0};
+  inner_batch_->item_bytes += size;
+  return inner_sides_.extend(size);
+}
+
+void Outbox::send_inner_sides() {
+  inner_block_ = kEndKey;
+  inner_batch_ = nullptr;
+  if (inner_sides_.empty()) return;
+  // Only a buffer's size counts against the worker's memory.
+  const bool is_full = inner_sides_.size() >= inner_sides_.capacity() * 7 / 8;
+  Bytes batches = is_full ? inner_sides_.share() : Bytes::copy_of(inner_sides_.span());
   inner_sides_.clear();
+  router_.send({inner_destination_, std::move(batches)});
 }
 
 void Outbox::post_cell_messages(const TileStep& step) {
@@ -204,10 +225,10 @@ void Outbox::post_cell_messages_as(const TileStep& step) {
 
 /// Makes a lane ready. It first sends whatever is due, which may end all lanes.
 Outbox::Lane& Outbox::prepare_lane(Point target, u32 place, Contents kind) {
-  if (held_bytes_ > kMostHeldBytes) {
-    for (Bundle& bundle : bundle_up(take_all())) send(std::move(bundle));
+  if (held_bytes_ + full_.size() * kPacketBytes > kMostHeldBytes) {
+    for (Bundle& bundle : MessagePool(1).drain(take_all())) send(std::move(bundle));
   } else if (full_.size() >= kPacketsPooledAtOnce) {
-    for (Bundle& bundle : pool_.add(std::exchange(full_, {}))) send(std::move(bundle));
+    for (Bundle& bundle : pool_.try_add(full_)) send(std::move(bundle));
   }
   Shortcut& shortcut = shortcut_for(target);
   if (shortcut.corner != corner_of(target))
@@ -243,11 +264,22 @@ void Outbox::make_room(Lane& lane, Contents kind) {
   const std::size_t capacity = queue.capacity();
   if (needed <= capacity) return;
   if (capacity >= kPacketBytes) {
-    full_.push_back({{lane.destination, kind, lane.region}, std::exchange(queue, Buffer(capacity))});
-    return;
+    full_.push_back({{lane.destination, kind, lane.region}, std::move(queue)});
+    if (capacity > kPacketBytes || spare_queues_.empty()) return queue.reserve(capacity);
+    queue = std::move(spare_queues_.back());
+    return spare_queues_.pop_back();
   }
   queue.reserve(std::max(needed, std::clamp(kQueueGrowth * capacity, kLeastQueueBytes, kPacketBytes)));
   held_bytes_ += queue.capacity() - capacity;
+}
+
+void Outbox::send(Bundle bundle) {
+  SendBuffer buffer = sort_into_batches(format_, bundle);
+  for (Packet& packet : bundle) {
+    if (packet.items.capacity() == kPacketBytes && spare_queues_.size() < kMostSpareQueues)
+      spare_queues_.emplace_back(std::move(packet.items)).clear();
+  }
+  router_.send(std::move(buffer));
 }
 
 std::vector<Packet> Outbox::take_all() {

@@ -19,13 +19,13 @@ class Outbox {
   void post_halo_strips(const TileRecord& tile, const std::byte* cells);
   /// Sends a step's far messages. Throws a Violation if one flies beyond the model's reach.
   void post_cell_messages(const TileStep& step);
-  /// Must be called before the outbox is given a tile of another block, and before take_all().
-  void end_block();
+  /// Sends the strips that stay within their blocks, which do not go through the pool.
+  void send_inner_sides();
 
-  /// Empties the outbox of all that has gone neither to the router nor to the pool.
+  /// Empties the outbox of all else that has gone neither to the router nor to the pool.
   std::vector<Packet> take_all();
   /// Hands the router one buffer.
-  void send(Bundle bundle) { router_.send(sort_into_batches(format_, std::move(bundle))); }
+  void send(Bundle bundle);
   /// Returns the ledger of all that has been posted since the last call.
   Ledger take_ledger() { return std::exchange(sent_, {}); }
 
@@ -62,6 +62,8 @@ class Outbox {
   Lane& lane_at(const FirstLanes& first_lanes, u32 place);
   const FirstLanes& find_region(TileKey region);
   void make_room(Lane& lane, Contents kind);
+  bool open_inner_batch(TileKey block);
+  std::byte* add_inner_side();
   void enqueue_strip(Point target, Contents kind, std::span<const std::byte> strip);
   void post_halo_strip(const TileRecord& tile, const std::byte* cells, Direction towards, u64 active);
   template <class Item>
@@ -78,11 +80,16 @@ class Outbox {
   u64 held_bytes_ = 0;
   /// These wait so that the pool's lock is seldom taken.
   std::vector<Packet> full_;
+  /// Emptied queues, which are still in this core's cache.
+  std::vector<Buffer> spare_queues_;
 
-  /// Most sides face another tile of the same block. Those of the current block are collected here behind a batch
-  /// header, so that they can be sent without being copied.
+  /// Most sides face another tile of the same block. Unless the block is split between owners, they are written
+  /// straight into a batch, in the buffer in which they travel.
   Buffer inner_sides_;
-  TileKey inner_block_ = 0;
+  u32 inner_destination_ = 0;
+  TileKey inner_block_ = kEndKey;
+  bool inner_block_is_whole_ = false;
+  BatchHeader* inner_batch_ = nullptr;  ///< null until that block has one in this buffer
   Buffer outer_strip_;
   Ledger sent_;
 };

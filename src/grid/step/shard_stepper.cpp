@@ -48,6 +48,7 @@ Job ShardStepper::begin(TickPlan plan, std::shared_ptr<const PageSet> pages) {
   backwards_ = plan.tick % 2 != 0;
   tick.plan = std::move(plan);
   tick.pages = std::move(pages);
+  tick.packer = &packer_;
   tick.messages = &messages_.emplace(std::exchange(shard_->inbox_, {shard_->format_}), shard_->threads());
   std::vector<Stage> stages = MessageIndex::stages(messages_);
   stages.push_back(serial_stage([this](const JobThread& thread) {
@@ -75,6 +76,7 @@ Job ShardStepper::make_job(std::vector<Stage> planning) {
     tick_.reset();
   };
   Job job{"step", {serial_stage(start)}};
+  job.wants_all_threads = true;
   std::ranges::move(planning, std::back_inserter(job.stages));
   job.stages.insert(job.stages.end(),
                     {stage_for(shipping_),
@@ -100,10 +102,10 @@ Stage ShardStepper::stage_for(const TaskList& tasks) {
 Stage ShardStepper::sending_stage() {
   return {.prepare =
               [this](const JobThread&) {
-                std::vector<Packet> packets = pool_.take_all();
+                std::vector<Packet> packets;
                 for (TileStepper& stepper : steppers_)
                   std::ranges::move(stepper.take_unsent(), std::back_inserter(packets));
-                unsent_ = bundle_up(std::move(packets));
+                unsent_ = pool_.drain(std::move(packets));
                 return unsent_.size();
               },
           .run =

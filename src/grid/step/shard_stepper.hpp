@@ -23,6 +23,8 @@ class ShardStepper : public std::enable_shared_from_this<ShardStepper> {
   Job begin(TickPlan plan, std::shared_ptr<const PageSet> pages = nullptr);
   /// Goes on with a tick that has emitted PagesNeeded.
   Job resume(std::shared_ptr<const PageSet> pages);
+  /// The huge pages that the messages which it has sent still take.
+  u64 sent_page_bytes() const { return packer_.bytes(); }
 
  private:
   /// Blocks, cut into tasks. A task is one tile and the empty slots after it, so that even a few costly tiles are
@@ -58,6 +60,7 @@ class ShardStepper : public std::enable_shared_from_this<ShardStepper> {
   Stopwatch stopwatch_;
   TileTimer timer_;
   MessagePool pool_;
+  PagePacker packer_;
   std::deque<TileStepper> steppers_;  ///< by thread
 
   // The tick in progress.

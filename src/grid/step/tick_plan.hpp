@@ -25,6 +25,8 @@ struct TickPlan {
   u32 self = 0;
   /// The destinations on other machines, in order. Their messages are emitted in the tight form.
   std::vector<u32> remote;
+  /// Whether the messages for other shards will all be kept for many ticks. See PagePacker.
+  bool keeps_sent = false;
 
   /// The total time for which the calling thread has been descheduled. Only differences between readings mean anything.
   std::function<Duration()> time_not_running = [] { return Duration{}; };

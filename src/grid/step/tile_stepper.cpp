@@ -49,10 +49,7 @@ void TileStepper::enter(TickContext& tick) {
 
 void TileStepper::step(TickContext& tick, const BlockWork& work, TileSet slots, const JobThread& thread) {
   if (tick_ == nullptr) enter(tick);
-  if (open_.work != &work) {
-    outbox_.end_block();
-    open(work);
-  }
+  if (open_.work != &work) open(work);
   if (open_.lacks_pages) return results_.lacking_pages.push_back({work.block, work.tiles, work.activating, slots});
   for_each_column(slots & open_.to_step, [&](int n) {
     step_tile(n);
@@ -281,12 +278,17 @@ void TileStepper::send(SendBuffer buffer) {
 }
 
 void TileStepper::emit_progress(const JobThread& thread) {
-  if (!remote_.empty()) thread.emit(StepProgress{std::exchange(remote_, {}), tick_->sent_bytes});
+  if (remote_.empty()) return;
+  for (SendBuffer& buffer : remote_) {
+    if (tick_->plan.keeps_sent && buffer.tile_bytes == 0)
+      buffer.batches = tick_->packer->pack(std::move(buffer.batches));
+  }
+  thread.emit(StepProgress{std::exchange(remote_, {}), tick_->sent_bytes});
 }
 
 void TileStepper::flush(const JobThread& thread) {
   send_shipment();
-  outbox_.end_block();
+  outbox_.send_inner_sides();
   emit_progress(thread);
   results_.summary.sent += outbox_.take_ledger();
   local_.sort();

@@ -2,6 +2,7 @@
 
 #include "grid/messages/block_messages.hpp"
 #include "grid/messages/outbox.hpp"
+#include "grid/messages/page_packer.hpp"
 #include "grid/step/snapshot.hpp"
 #include "grid/step/tick_plan.hpp"
 #include "grid/step/tile_timer.hpp"
@@ -23,6 +24,7 @@ struct TickContext {
   TickPlan plan;
   std::shared_ptr<const PageSet> pages;  ///< null if they are read from the model's own file
   const MessageIndex* messages = nullptr;
+  PagePacker* packer = nullptr;
 
   alignas(64) std::atomic<u64> sent_bytes = 0;
   std::atomic<bool> overflowed = false;

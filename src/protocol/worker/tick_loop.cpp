@@ -18,6 +18,9 @@ constexpr Duration kBusyPollFor = 30ms;
 /// Of the latest tick, in the mean share of the stepping that was preempted.
 constexpr double kWeightOfLatestTick = 1.0 / 32;
 
+/// A smaller log is not worth the two huge pages that its ends would leave partly empty.
+constexpr u64 kLargeSentLogBytes = 16 * MiB;
+
 using Wait = WorkerTick::Wait;
 
 /// The coordinators, in the order in which this worker asks them for pages. The leader of a large cluster has no time
@@ -362,6 +365,7 @@ grid::TickPlan TickLoop::plan_tick() const {
               },
           .self = raw(context_.shard()),
           .remote = sender_.remote_receivers(),
+          .keeps_sent = sent_log_.bytes() >= kLargeSentLogBytes,
           .time_not_running = context_.options.time_not_running,
           .most_tile_bytes = [budget = budget_, received = inherited_message_bytes_](
                                  u64 sent_bytes) { return budget.most_tile_bytes(sent_bytes, received); },

@@ -112,8 +112,7 @@ TEST_F(CrowdedBlock, WhatOneTileSendsLeavesInBuffersOfBoundedSize) {
   MessagePool pool(1);
   Outbox outbox(shard->format(), router, pool);
   outbox.post_cell_messages(tile);
-  for (Bundle& bundle : bundle_up(pool.take_all())) outbox.send(std::move(bundle));
-  for (Bundle& bundle : bundle_up(outbox.take_all())) outbox.send(std::move(bundle));
+  for (Bundle& bundle : pool.drain(outbox.take_all())) outbox.send(std::move(bundle));
   EXPECT_EQ(outbox.take_ledger().count, kMessages);
   EXPECT_EQ(std::reduce(router.sizes.begin(), router.sizes.end()),
             kMessages * sizeof(CellMessage<4>) + router.sizes.size() * sizeof(BatchHeader));

@@ -55,13 +55,13 @@ struct PooledOutboxes : testing::Test, Router {
   }
 
   void finish_and_compare() {
-    std::vector<Packet> packets = pool.take_all();
+    std::vector<Packet> packets;
     Ledger sent;
     for (Outbox& outbox : outboxes) {
       std::ranges::move(outbox.take_all(), std::back_inserter(packets));
       sent += outbox.take_ledger();
     }
-    for (Bundle& bundle : bundle_up(std::move(packets))) outboxes[0].send(std::move(bundle));
+    for (Bundle& bundle : pool.drain(std::move(packets))) outboxes[0].send(std::move(bundle));
     std::ranges::sort(thrown);
     std::ranges::sort(received);
     EXPECT_TRUE(thrown == received);

@@ -293,7 +293,7 @@ TEST_F(OneShard, MessagesForVeryManyBlocksDoNotWaitInTheirBuckets) {
     return count;
   };
   EXPECT_GE(messages_sent(), 16'384);
-  for (Bundle& bundle : bundle_up(outbox.take_all())) outbox.send(std::move(bundle));
+  for (Bundle& bundle : pool.drain(outbox.take_all())) outbox.send(std::move(bundle));
   EXPECT_EQ(messages_sent(), 20'000);
   EXPECT_EQ(outbox.take_ledger().count, 20'000);
 }
