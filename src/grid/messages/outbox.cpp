@@ -264,7 +264,7 @@ void Outbox::make_room(Lane& lane, Contents kind) {
   const std::size_t capacity = queue.capacity();
   if (needed <= capacity) return;
   if (capacity >= kPacketBytes) {
-    full_.push_back({{lane.destination, kind, lane.region}, std::move(queue)});
+    full_.push_back({{lane.destination, kind, lane.region}, std::exchange(queue, {})});
     if (capacity > kPacketBytes || spare_queues_.empty()) return queue.reserve(capacity);
     queue = std::move(spare_queues_.back());
     return spare_queues_.pop_back();
