@@ -9,6 +9,7 @@ namespace {
 constexpr u64 kBundleBytes = 256 * KiB;
 constexpr u64 kPooledBytesPerThread = 256 * KiB;
 constexpr u64 kLeastPooledBytes = 1 * MiB;
+constexpr u64 kRoomShrinks = 4;
 
 static_assert(kBlockTiles << kCellBits == 1 << kPlaceBits);
 
@@ -80,6 +81,13 @@ SendBuffer sort_into_batches(const BatchFormat& format, const Bundle& bundle) {
 
 MessagePool::MessagePool(u32 threads) : most_bytes_(std::max(kLeastPooledBytes, threads * kPooledBytesPerThread)) {}
 
+/// The neighbours wait for all that is left at the end of a step. So the pool holds no more than is still to come, if
+/// this step is like the last. One that turns out to be much larger gets its room back.
+u64 MessagePool::room_bytes() const {
+  const auto [less, more] = std::minmax(added_bytes_, added_before_bytes_);
+  return std::clamp(more - less, most_bytes_ / kRoomShrinks, most_bytes_);
+}
+
 MessagePool::Piles::iterator MessagePool::pile_up(Packet packet) {
   const auto pile = piles_.try_emplace(packet.label).first;
   for (u64* bytes : {&bytes_, &pile->second.bytes}) *bytes += packet.items.size();
@@ -92,10 +100,11 @@ std::vector<Bundle> MessagePool::try_add(std::vector<Packet>& packets) {
   if (!lock) return {};
   std::vector<Bundle> due;
   for (Packet& packet : packets) {
+    added_bytes_ += packet.items.size();
     if (const auto pile = pile_up(std::move(packet)); pile->second.bytes >= kBundleBytes) due.push_back(take(pile));
   }
   packets.clear();
-  while (bytes_ > most_bytes_)
+  while (bytes_ > room_bytes())
     due.push_back(take(std::ranges::max_element(piles_, {}, [](const auto& pile) { return pile.second.bytes; })));
   return due;
 }
@@ -120,6 +129,7 @@ std::vector<Bundle> MessagePool::drain(std::vector<Packet> packets) {
     }
   }
   bytes_ = 0;
+  added_before_bytes_ = std::exchange(added_bytes_, 0);
   return bundles;
 }
 

@@ -57,6 +57,7 @@ class MessagePool {
   };
   using Piles = std::map<Packet::Label, Pile>;
 
+  u64 room_bytes() const;
   Piles::iterator pile_up(Packet packet);
   Bundle take(Piles::iterator pile);
 
@@ -64,6 +65,9 @@ class MessagePool {
   std::mutex mutex_;
   Piles piles_;
   u64 bytes_ = 0;
+  /// What try_add() has taken since the last drain(), and in the step before that.
+  u64 added_bytes_ = 0;
+  u64 added_before_bytes_ = 0;
 };
 
 }  // namespace tickgrid::grid

@@ -65,7 +65,7 @@ struct PooledOutboxes : testing::Test, Router {
     std::ranges::sort(thrown);
     std::ranges::sort(received);
     EXPECT_TRUE(thrown == received);
-    EXPECT_EQ(sent, received_ledger);
+    EXPECT_EQ(sent, std::exchange(received_ledger, {}));
   }
 
   const BatchFormat format{Schema{.message_words = 1, .reach = kReach}};
@@ -79,10 +79,13 @@ struct PooledOutboxes : testing::Test, Router {
 };
 
 TEST_F(PooledOutboxes, FarMessagesTravelInLargeBatchesAndMostLeaveDuringTheStep) {
-  throw_from({1'000'000, 1'000'000}, 1200);
-  EXPECT_GT(received.size(), thrown.size() / 2);
-  finish_and_compare();
-  EXPECT_GT(thrown.size() / batches, 80);
+  for (const double least_early : {0.6, 0.8}) {
+    throw_from({1'000'000, 1'000'000}, 1200);
+    EXPECT_GT(double(received.size()), least_early * double(thrown.size()));
+    finish_and_compare();
+    EXPECT_GT(thrown.size() / std::exchange(batches, 0), 60);
+    thrown = received = {};
+  }
 }
 
 TEST_F(PooledOutboxes, EachMessageFindsItsOwnerAmongRangesSmallerThanABlock) {
