@@ -30,6 +30,7 @@ struct SubframeHeader {
   ShardId from{};
   ShardId to{};
   u64 bytes = 0;
+  u64 weight = 0;
 };
 
 /// Part of what one shard sends another in one tick: messages, and tiles that change owner.
@@ -51,6 +52,8 @@ struct Frame {
   std::vector<SubframeHeader> subframes;
   /// The process at a lost worker's address may have another shard before all senders have heard of that.
   ShardId to{};
+  /// Of its own batches, without its subframes. See grid::WeighedBatches.
+  u64 weight = 0;
 };
 
 /// A worker sends its markers when it has stepped. If it is a forwarder, those for its group follow in a second hop.
@@ -553,6 +556,7 @@ struct ReplayPart {
     u32 group = 0;
     u64 offset = 0;
     u64 bytes = 0;
+    u64 weight = 0;  ///< see grid::WeighedBatches
   };
 
   RebuildId id;

@@ -120,7 +120,7 @@ template <class Item>
 void for_each_cell_message(std::span<const Batch> batches, auto&& visit) {
   for (const Batch& batch : batches) {
     if (batch.contents != Contents::cell_messages) continue;
-    for (const Item& message : cell_messages_in<Item>(batch)) visit(message);
+    for_each_cell_message_in<Item>(batch, visit);
   }
 }
 
@@ -179,10 +179,7 @@ void BlockMessages::split_by_tile(std::span<const BatchGroup> groups) {
 template <class Item>
 void BlockMessages::split_cell_messages() {
   first_message_ = {};
-  for_each_cell_message<Item>(batches_, [&](const Item& message) {
-    __builtin_prefetch(reinterpret_cast<const char*>(&message) + kPrefetchBytes);
-    ++first_message_[tile_of(message)];
-  });
+  for_each_cell_message<Item>(batches_, [&](const Item& message) { ++first_message_[tile_of(message)]; });
   for (u32 n = 0; n < kBlockTiles; ++n) addressed_ |= TileSet{first_message_[n] > 0} << n;
   sizes_to_starts(first_message_);
   copied_from_ = copied_end_ = 0;

@@ -15,14 +15,18 @@ std::span<const BatchGroup> within(std::span<const BatchGroup> groups, Range ran
 
 }  // namespace
 
-void SortedBatches::add(const BatchFormat& format, Bytes batches) {
-  for (const Batch& batch : format.parse(batches.span())) {
+void SortedBatches::add(const BatchFormat& format, WeighedBatches messages) {
+  const std::size_t first = batches_.size();
+  format.parse(messages.bytes.span(), batches_);
+  u64 weight = 0;
+  for (const Batch& batch : std::span(batches_).subspan(first)) {
     ensure(batch.contents != Contents::tile, "a tile came among messages");
-    batches_.push_back(batch);
-    weight_ += weight_of_batch(batch.items.size());
+    weight += weight_of_batch(batch.plain_bytes);
   }
-  bytes_ += batches.size();
-  buffers_.push_back(std::move(batches));
+  ensure(weight == messages.weight, "messages do not weigh what their sender has said");
+  weight_ += weight;
+  bytes_ += messages.bytes.size();
+  buffers_.push_back(std::move(messages.bytes));
 }
 
 void SortedBatches::sort() {
@@ -31,21 +35,21 @@ void SortedBatches::sort() {
     if (groups_.empty() || groups_.back().block != batch.block) groups_.push_back({batch.block, {&batch, 0}});
     BatchGroup& group = groups_.back();
     group.batches = {group.batches.data(), group.batches.size() + 1};
-    group.bytes += sizeof(BatchHeader) + batch.items.size();
+    group.bytes += sizeof(BatchHeader) + batch.plain_bytes;
   }
 }
 
 u64 Inbox::bytes() const {
   u64 sum = 0;
   for (const auto& part : sorted) sum += part->bytes();
-  for (const Bytes& batches : unparsed) sum += batches.size();
+  for (const WeighedBatches& messages : unparsed) sum += messages.bytes.size();
   return sum;
 }
 
 u64 Inbox::weight() const {
   u64 sum = 0;
   for (const auto& part : sorted) sum += part->weight();
-  for (const Bytes& batches : unparsed) sum += weight_of(batches.span());
+  for (const WeighedBatches& messages : unparsed) sum += messages.weight;
   return sum;
 }
 

@@ -12,14 +12,14 @@ namespace tickgrid::grid {
 struct BatchGroup {
   TileKey block = 0;
   std::span<const Batch> batches;
-  u64 bytes = 0;  ///< with their headers
+  u64 bytes = 0;  ///< in their plain form, with their headers
 };
 
 /// Buffers of messages that one thread has parsed and sorted by block.
 class SortedBatches {
  public:
-  /// Throws a Violation unless the bytes are whole batches of messages.
-  void add(const BatchFormat& format, Bytes batches);
+  /// Throws a Violation unless the bytes are whole batches of messages, of that very weight.
+  void add(const BatchFormat& format, WeighedBatches messages);
   /// Must be called once, after the last add().
   void sort();
 
@@ -42,10 +42,10 @@ struct Inbox {
   /// From the shard's own threads.
   std::vector<std::shared_ptr<const SortedBatches>> sorted;
   /// From other shards, or from a checkpoint.
-  std::vector<Bytes> unparsed;
+  std::vector<WeighedBatches> unparsed;
 
   u64 bytes() const;
-  /// See weight_of(). This reads the headers of what is unparsed.
+  /// See weight_of_batch().
   u64 weight() const;
 };
 
@@ -65,7 +65,6 @@ class MessageIndex {
   std::span<const BatchGroup> groups(Range range) const;
   /// The blocks that have messages, in order.
   std::vector<TileKey> blocks() const;
-  u64 weight() const { return inbox_.weight(); }
   /// The memory that keeps track of the messages. It is large if they are scattered thinly over many blocks.
   u64 index_bytes() const;
   /// Gives up its messages, so that the caller can free them in parallel.

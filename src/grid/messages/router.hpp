@@ -1,7 +1,6 @@
 #pragma once
 
-#include "base/bytes.hpp"
-#include "grid/tiles/keys.hpp"
+#include "grid/messages/batch.hpp"
 
 namespace tickgrid::grid {
 
@@ -16,6 +15,9 @@ struct SendBuffer {
   u32 destination = 0;
   Bytes batches;
   u64 tile_bytes = 0;  ///< the memory that the tiles in it take when they are held
+  MessageSizes sizes;  ///< of its messages, once the step has emitted it
+
+  WeighedBatches weighed() const { return {batches, sizes.weight}; }
 };
 
 /// Takes what is sent in a tick to the shard that owns its keys in the next tick, which may be the sender.

@@ -29,7 +29,7 @@ TrialLoad most_in_a_tick(const Model& model, Tick first, Tick last, const Ranges
   for (Tick tick = first; tick <= last; ++tick) {
     const SteppedTick stepped = step_and_wait(*stepper, {.tick = tick, .model = model, .owned = tiles, .route = route});
     u64 weight = stepped.outcome.local_bytes;
-    for (const SendBuffer& buffer : stepped.sent) weight += weight_of(buffer.batches.span());
+    for (const SendBuffer& buffer : stepped.sent) weight += buffer.sizes.weight;
     most.sent_bytes = std::max(most.sent_bytes, weight);
     most.memo_bytes = std::max(whole_bytes + most.memo_bytes, stepped.outcome.tile_bytes) - whole_bytes;
   }

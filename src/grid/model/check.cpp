@@ -327,7 +327,7 @@ class Check::Run {
     for (const SendBuffer& buffer : sent) {
       Shard& shard = *workers_[buffer.destination].shard;
       if (buffer.tile_bytes > 0) run_inline(shard.adopt_tiles({buffer.batches}));
-      if (buffer.tile_bytes == 0) shard.accept_messages(buffer.batches);
+      if (buffer.tile_bytes == 0) shard.accept_messages(buffer.weighed());
     }
     tiles_.clear();
     for (const Worker& worker : workers_) {

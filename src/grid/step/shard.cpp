@@ -48,7 +48,7 @@ Job Shard::load(std::vector<Bytes> chunks, Ranges ranges) {
   };
   const auto commit = [shard = shared_from_this(), pending](const JobThread&) {
     shard->tiles_.commit();
-    for (Bytes& messages : *pending) shard->accept_messages(std::move(messages));
+    for (const Bytes& messages : *pending) shard->accept_messages(shard->format_->weigh(messages));
   };
   return {"load", {parallel_stage(pending->size(), load_chunk), serial_stage(commit)}};
 }

@@ -33,7 +33,7 @@ class Shard : public std::enable_shared_from_this<Shard> {
   static std::shared_ptr<Shard> create(const Schema& schema, u32 threads);
 
   /// Takes in messages for the next tick, in constant time.
-  void accept_messages(Bytes batches) { inbox_.unparsed.push_back(std::move(batches)); }
+  void accept_messages(WeighedBatches messages) { inbox_.unparsed.push_back(std::move(messages)); }
   /// A job that takes in tiles from other shards.
   Job adopt_tiles(std::vector<Bytes> buffers);
   /// A job that takes in what a checkpoint's chunks hold for these ranges.

@@ -12,7 +12,7 @@
 namespace tickgrid::grid {
 
 /// Its functions are called from several threads at once. In its limits, tiles and the messages that stay in the shard
-/// count with their indexes: see Tiles::weight() and weight_of().
+/// count with their indexes: see Tiles::weight() and weight_of_batch().
 struct TickPlan {
   Tick tick = 0;
   /// The model with every input through this tick. Each thread steps a clone.

@@ -1,7 +1,6 @@
 #include "grid/step/tile_stepper.hpp"
 
 #include "grid/messages/sparse.hpp"
-#include "grid/messages/tight.hpp"
 
 namespace tickgrid::grid {
 namespace {
@@ -261,17 +260,18 @@ void TileStepper::send_shipment() {
 }
 
 void TileStepper::send(SendBuffer buffer) {
-  // Messages that leave are indexed by their receiver, which weighs them itself.
+  buffer.sizes = format_.measure(buffer.batches.span());
+  // Messages that leave are indexed by their receiver, which counts their weight.
   const bool stays = buffer.destination == tick_->plan.self;
-  const u64 sent_bytes = tick_->sent_bytes += stays ? weight_of(buffer.batches.span()) : buffer.batches.size();
+  const u64 sent_bytes = tick_->sent_bytes += stays ? buffer.sizes.weight : buffer.batches.size();
   if (sent_bytes > tick_->plan.most_sent_bytes(tiles_.weight())) {
     tick_->overflowed = true;
   } else if (stays) {
-    local_.add(format_, std::move(buffer.batches));
+    local_.add(format_, buffer.weighed());
   } else {
-    results_.cross_worker += format_.messages_in(buffer.batches.span());
+    results_.cross_worker += buffer.sizes.messages;
     if (std::ranges::binary_search(tick_->plan.remote, buffer.destination))
-      buffer.batches = tighten(format_, std::move(buffer.batches));
+      buffer.batches = format_.tighten(std::move(buffer.batches), buffer.sizes);
     remote_.push_back(std::move(buffer));
   }
 }

@@ -8,7 +8,7 @@ class BlockWeights {
  public:
   void add(std::span<const grid::Batch> batches) {
     for (const grid::Batch& batch : batches)
-      weights_.emplace_back(batch.block, grid::weight_of_batch(batch.items.size()));
+      weights_.emplace_back(batch.block, grid::weight_of_batch(batch.plain_bytes));
   }
   void add(std::span<const grid::BatchGroup> groups) {
     for (const grid::BatchGroup& group : groups) add(group.batches);
@@ -54,9 +54,7 @@ std::vector<RangeLoad> load_of(const grid::ShardView& shard, const MemoryBudget&
           {{key, key + 1}, block.cost_ns[key % grid::kBlockTiles], scale.weigh(key, shard.held_bytes(key, block))});
     });
   }
-  // The weight of a checkpoint's messages is known to its index, and is not read again for each chunk.
-  const u64 weight = index != nullptr ? index->weight() : shard.inbox.weight();
-  if (!ranges.empty() && weight > budget.negligible_message_bytes()) {
+  if (!ranges.empty() && shard.inbox.weight() > budget.negligible_message_bytes()) {
     const Range all{ranges.front().from, ranges.back().end};
     const auto messages = index != nullptr ? messages_in(*index, all) : messages_by_block(shard.inbox);
     pieces = partition::overlay(pieces, surplus_of(messages, shard, budget, ranges));
@@ -73,7 +71,7 @@ std::vector<RangeLoad> messages_by_block(std::span<const grid::Batch> batches) {
 std::vector<RangeLoad> messages_by_block(const grid::Inbox& inbox) {
   BlockWeights weights;
   for (const auto& part : inbox.sorted) weights.add(part->groups());
-  for (const Bytes& batches : inbox.unparsed) weights.add(inbox.format->parse(batches.span()));
+  for (const grid::WeighedBatches& messages : inbox.unparsed) weights.add(inbox.format->parse(messages.bytes.span()));
   return std::move(weights).pieces();
 }
 

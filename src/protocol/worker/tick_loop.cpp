@@ -472,9 +472,8 @@ Instant TickLoop::advance(Instant now, AwaitingNeighbours& awaiting) {
   std::ranges::move(receiver_.take_batches(neighbours_), std::back_inserter(awaiting.received));
   if (!shard_job_.running()) {
     std::vector<Bytes> tiles;
-    for (Bytes& batches : std::exchange(awaiting.received, {})) {
-      grid::starts_with_tile(batches.span()) ? tiles.push_back(std::move(batches))
-                                             : shard_->accept_messages(std::move(batches));
+    for (grid::WeighedBatches& batches : std::exchange(awaiting.received, {})) {
+      batches.are_tiles() ? tiles.push_back(std::move(batches.bytes)) : shard_->accept_messages(std::move(batches));
     }
     if (!tiles.empty()) shard_job_.start(shard_->adopt_tiles(std::move(tiles)));
   }

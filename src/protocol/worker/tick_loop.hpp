@@ -53,7 +53,7 @@ class TickLoop {
   const Neighbours& neighbours() const { return neighbours_; }
   bool lacks_frames_of(ShardId shard) const { return neighbours_.hears(shard) && !receiver_.has(shard); }
   /// Takes a crew's batches in place of a lost worker's frames of the awaited tick.
-  void take_in_place_of(const Member& lost, std::vector<Bytes> batches);
+  void take_in_place_of(const Member& lost, std::vector<grid::WeighedBatches> batches);
   /// Sends what the order's lost workers were to pass on by other ways.
   void go_round(const RebuildOrder& order);
   /// Whether it holds this tick whole and has not begun the next, or has retired.
@@ -90,7 +90,7 @@ class TickLoop {
   /// The step has stopped at blocks whose imported pages are not here yet.
   struct AwaitingPages {};
   struct AwaitingNeighbours {
-    std::vector<Bytes> received;  ///< and not yet given to the shard
+    std::vector<grid::WeighedBatches> received;  ///< and not yet given to the shard
   };
   struct Overflowed {
     std::vector<RangeLoad> load;

@@ -9,7 +9,7 @@ std::optional<Tick> TickLoop::awaited_tick() const {
   return std::holds_alternative<AwaitingNeighbours>(phase_) ? std::optional(tick_) : std::nullopt;
 }
 
-void TickLoop::take_in_place_of(const Member& lost, std::vector<Bytes> batches) {
+void TickLoop::take_in_place_of(const Member& lost, std::vector<grid::WeighedBatches> batches) {
   const bool has_subframes =
       neighbours_.is_in_group(lost.shard) || std::ranges::binary_search(neighbours_.forwarding.feeders, lost.shard);
   if (has_subframes) passed_over_[lost.incarnation] = tick_;

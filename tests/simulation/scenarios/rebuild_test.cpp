@@ -160,7 +160,7 @@ TEST(Rebuild, MovesNoTileBetweenMachines) {
   u64 loaded_bytes = 0;
   run.watch_sends([&](const Process& sender, const Send& send) {
     if (const auto* part = std::get_if<ReplayPart>(&send.message); part && !part->pieces.empty())
-      exchanged_bytes += grid::starts_with_tile(part->batches.span()) ? part->batches.size() : 0;
+      exchanged_bytes += !part->pieces.empty() && part->pieces.front().weight == 0 ? part->batches.size() : 0;
     if (const auto* part = std::get_if<ChunkPart>(&send.message); part && sender.name().starts_with("store"))
       loaded_bytes += part->bytes.size();
   });

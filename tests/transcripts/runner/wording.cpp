@@ -5,8 +5,6 @@
 #include <boost/core/demangle.hpp>
 #include <set>
 
-#include "grid/messages/sparse.hpp"
-#include "grid/messages/tight.hpp"
 #include "protocol/log/log_copy.hpp"
 #include "protocol/store/files.hpp"
 
@@ -97,7 +95,8 @@ class Writer {
   void add(const Frame& frame) {
     say("tiles", frame.ships_tiles);
     say("marker", frame.last);
-    detail(field("messages", format_->messages_in(grid::make_dense(grid::loosen(*format_, frame.batches)).span())));
+    const bool has_tiles = frame.weight == 0 && frame.subframes.empty();
+    detail(field("messages", has_tiles ? 0 : format_->measure(frame.batches.span()).messages));
   }
   void add(const Relay& relay) {
     say(field("for", relay.to));

@@ -87,8 +87,8 @@ class Cluster {
     }
     std::ranges::shuffle(sent, random_);
     std::array<std::vector<Bytes>, kShards> tiles;
-    for (const auto& [to, batches, tile_bytes] : sent)
-      tile_bytes > 0 ? tiles[to].push_back(batches) : shards_[to]->accept_messages(batches);
+    for (const auto& [to, batches, tile_bytes, sizes] : sent)
+      tile_bytes > 0 ? tiles[to].push_back(batches) : shards_[to]->accept_messages({batches, sizes.weight});
     for (u32 i = 0; i < kShards; ++i) runner_.run(shards_[i]->adopt_tiles(tiles[i]));
     ++tick_;
     return summary;
@@ -255,7 +255,8 @@ TEST_F(OneShard, AFullOutboxIsSentBeforeTheNextTileIsStepped) {
   shard = Shard::create(model->schema(), 1);
   const SteppedTick stepped = step_and_wait(*ShardStepper::create(shard), {.tick = 0, .model = model, .self = 1});
   ASSERT_EQ(stepped.sent.size(), 3);
-  for (const SendBuffer& buffer : stepped.sent) EXPECT_EQ(shard->format().messages_in(buffer.batches.span()), 20'000);
+  for (const SendBuffer& buffer : stepped.sent)
+    EXPECT_EQ(shard->format().measure(buffer.batches.span()).messages, 20'000);
 }
 
 TEST_F(OneShard, SaysWhichTilesATickWouldMakeIfTheyDoNotFit) {
@@ -283,7 +284,7 @@ TEST_F(OneShard, MessagesForVeryManyBlocksDoNotWaitInTheirBuckets) {
   EXPECT_TRUE(outbox.is_full());
   outbox.flush();
   ASSERT_EQ(buffers.size(), 1);
-  EXPECT_EQ(format.messages_in(buffers[0].span()), 20'000);
+  EXPECT_EQ(format.measure(buffers[0].span()).messages, 20'000);
   EXPECT_EQ(outbox.take_ledger().count, 20'000);
 }
 

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "bundled.hpp"
-#include "grid/messages/tight.hpp"
 #include "grid/step/shard_stepper.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/coordinator/durability/checkpoints.hpp"
@@ -52,8 +51,13 @@ struct Exchange : testing::Test {
     return batch.share();
   }
 
+  static grid::WeighedBatches messages_of(std::size_t bytes) {
+    return {batch_of(grid::Contents::cell_messages, bytes), grid::weight_of_batch(bytes)};
+  }
+
   void post_to(u32 worker, std::size_t bytes) {
-    sender.send({.destination = worker, .batches = batch_of(grid::Contents::cell_messages, bytes)});
+    const Bytes messages = messages_of(bytes).bytes;
+    sender.send({.destination = worker, .batches = messages, .sizes = format.measure(messages.span())});
   }
 
   /// Reports the links to these workers as stalled, and returns what is then sent.
@@ -105,7 +109,8 @@ TEST_F(Exchange, TilesThatComeByARelayTakeNoRoomFromMessages) {
     receiver.add({.epoch = Epoch{1},
                   .sender = WorkerId{worker},
                   .batches = batch_of(contents, bytes),
-                  .shard = ShardId{worker}});
+                  .shard = ShardId{worker},
+                  .weight = contents == grid::Contents::tile ? 0 : grid::weight_of_batch(bytes)});
   };
   receiver.limit_messages(10 * KiB);
   hear(1, grid::Contents::tile, format.item_bytes(grid::Contents::tile));
@@ -119,8 +124,41 @@ TEST_F(Exchange, ScatteredMessagesTakeRoomForTheirIndexes) {
   Buffer batches;
   for (int n = 0; n < 200; ++n) batches.append(batch_of(grid::Contents::cell_messages, 8).span());
   receiver.limit_messages(2 * batches.size());
-  receiver.add({.epoch = Epoch{1}, .sender = WorkerId{1}, .batches = batches.share()});
+  const auto [bytes, weight] = format.weigh(batches.share());
+  receiver.add({.epoch = Epoch{1}, .sender = WorkerId{1}, .batches = bytes, .weight = weight});
   EXPECT_TRUE(receiver.over_limit());
+}
+
+TEST_F(Exchange, FramesAreCountedAndPassedOnWithoutBeingRead) {
+  const Bytes unreadable = Bytes::copy_of(std::string(64 * KiB, 'x'));
+  const grid::SendBuffer buffer{.destination = 1, .batches = unreadable, .sizes = {.weight = 80 * KiB}};
+  LinkMeter meter(context);
+  meter.count_sent(buffer, context.schedule.newest());
+  sender.send(buffer);
+  sender.finish();
+  for (const Send& send : effects.sends) {
+    if (send.to != "1") continue;
+    Frame frame = std::get<Frame>(send.message);
+    frame.sender = WorkerId{1};
+    frame.shard = ShardId{1};
+    meter.count_received(now, "1", frame);
+    receiver.add(frame);
+  }
+  const auto shard = grid::Shard::create(context.kernel->schema(), 1);
+  shard->accept_messages(receiver.take_batches(neighbours).at(0));
+  EXPECT_EQ(shard->inbox().weight(), 80 * KiB);
+  EXPECT_EQ(shard->inbox().unparsed.at(0).bytes.data(), unreadable.data());
+  EXPECT_THROW(grid::MessageIndex::of(shard->inbox()), Violation);
+}
+
+TEST_F(Exchange, AFalseWeightIsRefusedOnArrivalOrWhenTheMessagesAreIndexed) {
+  const auto [bytes, weight] = messages_of(1 * KiB);
+  EXPECT_THROW(receiver.add({.batches = bytes, .shard = ShardId{1}, .weight = 1}), Violation);
+  EXPECT_THROW(receiver.add({.batches = bytes, .shard = ShardId{2}, .weight = UINT64_MAX}), Violation);
+  const auto shard = grid::Shard::create(context.kernel->schema(), 1);
+  EXPECT_THROW(run_inline(shard->adopt_tiles({bytes})), Violation) << "no weight means tiles";
+  shard->accept_messages({bytes, weight + 1});
+  EXPECT_THROW(grid::MessageIndex::of(shard->inbox()), Violation);
 }
 
 TEST_F(Exchange, AWorkerHoldsOnlyAsMuchForOthersAsItHasRoomFor) {
@@ -139,7 +177,7 @@ TEST_F(Exchange, AWorkerHoldsOnlyAsMuchForOthersAsItHasRoomFor) {
 
 TEST_F(Exchange, TheSubframesOfARelayedMarkerTakeRoomToo) {
   const auto worker = make_worker({.kernel = context.kernel}, {.self = context.options.self, .memory_bytes = 48 * MiB});
-  const Frame marker = marker_with({}, std::array{Subframe{.batches = {Bytes::copy_of(std::string(1 * MiB, 'x'))}}});
+  const Frame marker = marker_with({}, std::array{Subframe{.batches = {messages_of(1 * MiB)}}});
   for (int n = 0; n < 50; ++n) worker->handle(now, Received{"1", Relay{"2", marker}});
   const std::size_t queued = passed_on(*worker).size();
   EXPECT_GE(queued, 2);
@@ -165,7 +203,7 @@ TEST_F(Exchange, AWriterThatHoldsAChunkBackAsksItsStoresBeforeItCallsThemSilent)
   const Copyset stores{{StoreId{0}, "a", "a"}, {StoreId{1}, "b", "b"}, {StoreId{2}, "c", "c"}};
   context.schedule.apply(CheckpointOrder{LogIndex{1}, 4, {stores}, 1h, {context.id()}});
   const auto shard = grid::Shard::create(context.kernel->schema(), 1);
-  shard->accept_messages(batch_of(grid::Contents::cell_messages, 1 * MiB));
+  shard->accept_messages(messages_of(1 * MiB));
   const MemoryBudget budget(1024 * MiB, 1);
   CheckpointWriter writer(context, budget, effects);
   writer.begin_if_ordered(now, *shard, 4, {grid::kAllKeys});
@@ -182,7 +220,7 @@ TEST_F(Exchange, APartThatGetsNoTimeLagsAndIsSentBeforeItsMachineWouldBeEvicted)
   context.paced = true;
   context.schedule.apply(CheckpointOrder{LogIndex{1}, 4, {stores}, kSpread, {context.id()}});
   const auto shard = grid::Shard::create(context.kernel->schema(), 1);
-  shard->accept_messages(batch_of(grid::Contents::cell_messages, 1 * MiB));
+  shard->accept_messages(messages_of(1 * MiB));
   const MemoryBudget budget(1024 * MiB, 1);
   CheckpointWriter writer(context, budget, effects);
   writer.begin_if_ordered(now, *shard, 4, {grid::kAllKeys});
@@ -200,7 +238,7 @@ TEST_F(Exchange, AStoreThatPrunesAnEarlierCheckpointIsNotTakenToBeFailing) {
   const Copyset stores{{StoreId{0}, "a", "a"}, {StoreId{1}, "b", "b"}, {StoreId{2}, "c", "c"}};
   context.schedule.apply(CheckpointOrder{LogIndex{2}, 4, {stores}, 0s, {context.id()}});
   const auto shard = grid::Shard::create(context.kernel->schema(), 1);
-  shard->accept_messages(batch_of(grid::Contents::cell_messages, 1 * MiB));
+  shard->accept_messages(messages_of(1 * MiB));
   const MemoryBudget budget(1024 * MiB, 1);
   CheckpointWriter writer(context, budget, effects);
   writer.begin_if_ordered(now, *shard, 4, {grid::kAllKeys});
@@ -220,7 +258,8 @@ TEST_F(Exchange, AShardsTickIsTakenWholeFromOneReplica) {
                   .sequence = sequence,
                   .last = last,
                   .batches = batch_of(grid::Contents::cell_messages, bytes),
-                  .shard = ShardId{1}});
+                  .shard = ShardId{1},
+                  .weight = grid::weight_of_batch(bytes)});
   };
   receiver.limit_messages(10 * KiB);
   hear(1, 0, false, 6 * KiB);
@@ -228,9 +267,9 @@ TEST_F(Exchange, AShardsTickIsTakenWholeFromOneReplica) {
   EXPECT_TRUE(receiver.take_batches(neighbours).empty());
   hear(9, 0, false, 4 * KiB);
   hear(1, 1, true, 2 * KiB);
-  const std::vector<Bytes> batches = receiver.take_batches(neighbours);
+  const std::vector<grid::WeighedBatches> batches = receiver.take_batches(neighbours);
   ASSERT_EQ(batches.size(), 2);
-  EXPECT_EQ(batches[0].size(), batches[1].size());
+  EXPECT_EQ(batches[0].bytes.size(), batches[1].bytes.size());
   EXPECT_FALSE(receiver.over_limit());
 }
 
@@ -264,9 +303,7 @@ struct ForwardedExchange : Exchange {
     receiver.add(std::move(marker));
   }
 
-  static Subframe subframe(u32 from, u32 to) {
-    return {ShardId{from}, ShardId{to}, {batch_of(grid::Contents::cell_messages, 1 * KiB)}};
-  }
+  static Subframe subframe(u32 from, u32 to) { return {ShardId{from}, ShardId{to}, {messages_of(1 * KiB)}}; }
 };
 
 TEST_F(ForwardedExchange, TheSameMessagesTakeTheSameWayHoweverTheyAreBatched) {
@@ -302,9 +339,10 @@ TEST_F(ForwardedExchange, AMemberOfTheGroupGetsOneFrameOfWhichTheReceiverKeepsOn
 
   receiver.add(marker);
   std::vector<std::size_t> sizes;
-  for (const Bytes& batches :
+  for (const auto& [batches, weight] :
        receiver.take_batches(neighbours = {.next_epoch = Epoch{1}, .senders = {ShardId{0}, ShardId{4}, ShardId{5}}})) {
     sizes.push_back(batches.size());
+    EXPECT_EQ(weight, format.measure(batches.span()).weight);
     EXPECT_TRUE(batches.data() < marker.batches.data() ||
                 batches.data() >= marker.batches.data() + marker.batches.size());
   }
@@ -410,7 +448,11 @@ TEST_F(Exchange, MessagesForAnotherMachineTravelTightAndArriveAsTheyWere) {
   sender.send(step(sender.remote_receivers()));
   sender.finish();
   EXPECT_LT(sender.sent_bytes(), messages.size() * 4 / 5);
-  EXPECT_TRUE(grid::loosen(format, std::get<Frame>(effects.sends.at(0).message).batches).text() == messages.text());
+  const Frame& frame = std::get<Frame>(effects.sends.at(0).message);
+  Buffer plain;
+  for (const grid::Batch& batch : format.parse(frame.batches.span())) format.append(batch, ~grid::TileSet{0}, plain);
+  EXPECT_TRUE(plain.share().text() == messages.text());
+  EXPECT_EQ(frame.weight, format.measure(messages.span()).weight);
 
   context.options.self.machine = "1";
   EXPECT_EQ(std::ranges::count(sender.remote_receivers(), 1), 0) << "they stay on the machine";

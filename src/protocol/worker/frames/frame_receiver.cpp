@@ -1,6 +1,5 @@
 #include "protocol/worker/frames/frame_receiver.hpp"
 
-#include "grid/messages/tight.hpp"
 #include "protocol/worker/measured_load.hpp"
 
 namespace tickgrid::protocol {
@@ -24,7 +23,7 @@ bool FrameReceiver::add(Frame frame, std::vector<Subframe> subframes, bool is_a_
   const ShardId shard = frame.shard;
   FromReplica& from = received.incomplete[shard].replicas[frame.sender];
   if (from.frames.contains(frame.sequence)) return false;
-  frame.batches = is_a_part ? grid::loose_copy(format_, frame.batches.span()) : grid::loosen(format_, frame.batches);
+  if (is_a_part && !frame.batches.empty()) frame.batches = Bytes::copy_of(frame.batches.span());
   if (frame.last) from.subframes = std::move(subframes);
   frame.batches = admit(frame);
   from.frames.emplace(frame.sequence, std::move(frame));
@@ -33,16 +32,18 @@ bool FrameReceiver::add(Frame frame, std::vector<Subframe> subframes, bool is_a_
   received.incomplete.erase(shard);
   received.complete.insert(shard);
   for (Subframe& subframe : whole.subframes) unpack(whole.frames.rbegin()->second, std::move(subframe));
-  for (auto& [sequence, part] : whole.frames) received.arrivals.push_back({shard, part.epoch, std::move(part.batches)});
+  for (auto& [sequence, part] : whole.frames)
+    received.arrivals.push_back({shard, part.epoch, {std::move(part.batches), part.weight}});
   return true;
 }
 
-void FrameReceiver::add_whole(const Member& lost, Epoch epoch, std::vector<Bytes> batches) {
+void FrameReceiver::add_whole(const Member& lost, Epoch epoch, std::vector<grid::WeighedBatches> batches) {
   ticks_[awaited_tick_].incomplete[lost.shard].replicas.clear();
   Frame frame{.epoch = epoch, .tick = awaited_tick_, .sender = lost.id, .shard = lost.shard};
   for (batches.emplace_back(); frame.sequence < batches.size(); ++frame.sequence) {
     frame.last = frame.sequence + 1 == batches.size();
-    frame.batches = std::move(batches[frame.sequence]);
+    frame.batches = std::move(batches[frame.sequence].bytes);
+    frame.weight = batches[frame.sequence].weight;
     add(frame, {}, false);
   }
 }
@@ -50,12 +51,14 @@ void FrameReceiver::add_whole(const Member& lost, Epoch epoch, std::vector<Bytes
 void FrameReceiver::unpack(const Frame& marker, Subframe subframe) {
   const u64 bytes = subframe.bytes();
   if (subframe.from != marker.shard) {
+    const grid::WeighedBatches messages = bytes > 0 ? subframe.batches.front() : grid::WeighedBatches{};
     add({.epoch = marker.epoch,
          .tick = marker.tick,
          .sender = marker.sender,
          .last = true,
-         .batches = bytes > 0 ? subframe.batches.front() : Bytes{},
-         .shard = subframe.from},
+         .batches = messages.bytes,
+         .shard = subframe.from,
+         .weight = messages.weight},
         {}, true);
   } else if (bytes == 0 || count_backlog(marker.tick, bytes)) {
     // The group waits for these, so they are kept, and leave less room for this shard's own messages.
@@ -95,11 +98,13 @@ bool FrameReceiver::count_backlog(Tick tick, u64 bytes) {
 Bytes FrameReceiver::admit(const Frame& frame) {
   const Bytes& batches = frame.batches;
   if (batches.empty() || !count_backlog(frame.tick, batches.size())) return {};
-  // Tiles are recognised by their header, since a relayed frame does not say that it ships them.
-  if (grid::starts_with_tile(batches.span())) return batches;
+  // Tiles are recognised by their lack of weight, since a relayed frame does not say that it ships them.
+  if (frame.weight == 0) return batches;
+  ensure(batches.size() <= frame.weight && frame.weight <= batches.size() * grid::kLeastBatchWeight,
+         "a frame has an impossible weight");
   Received& received = ticks_[frame.tick];
   FromShard& shard = received.incomplete[frame.shard];
-  const u64 from_replica = shard.replicas[frame.sender].message_bytes += grid::weight_of(batches.span());
+  const u64 from_replica = shard.replicas[frame.sender].message_bytes += frame.weight;
   const u64 before = std::exchange(shard.message_bytes, std::max(shard.message_bytes, from_replica));
   if (count_messages(received, shard.message_bytes - before)) return batches;
   received.dropped = partition::summarise(
@@ -129,12 +134,12 @@ std::optional<std::vector<Subframe>> FrameReceiver::take_subframes(const Neighbo
   return std::exchange(received.to_forward, {});
 }
 
-std::vector<Bytes> FrameReceiver::take_batches(const Neighbours& neighbours) {
-  std::vector<Bytes> batches;
+std::vector<grid::WeighedBatches> FrameReceiver::take_batches(const Neighbours& neighbours) {
+  std::vector<grid::WeighedBatches> batches;
   for (Arrival& frame : std::exchange(ticks_[awaited_tick_].arrivals, {})) {
     ensure(neighbours.hears(frame.shard), "a frame came from beyond the model's reach");
     ensure(frame.epoch == neighbours.next_epoch, "a frame was addressed by the wrong table");
-    if (!frame.batches.empty()) batches.push_back(std::move(frame.batches));
+    if (!frame.batches.bytes.empty()) batches.push_back(std::move(frame.batches));
   }
   return batches;
 }

@@ -27,7 +27,7 @@ class FrameReceiver {
   /// Returns false for a repeat.
   bool add(Frame frame);
   /// Takes all that a lost worker would have sent in the awaited tick, in place of any part that it has sent.
-  void add_whole(const Member& lost, Epoch epoch, std::vector<Bytes> batches);
+  void add_whole(const Member& lost, Epoch epoch, std::vector<grid::WeighedBatches> batches);
   /// Whether the shard's frames of the awaited tick are all here.
   bool has(ShardId shard) const { return missing_of({shard}).empty(); }
   /// The worker's messages to itself count against the limit too, though they are never dropped.
@@ -44,7 +44,7 @@ class FrameReceiver {
   std::vector<RangeLoad> dropped() { return ticks_[awaited_tick_].dropped; }
   /// The awaited tick's batches from the shards whose frames have become complete since the last call. Throws a
   /// Violation if any were wrongly addressed.
-  std::vector<Bytes> take_batches(const Neighbours& neighbours);
+  std::vector<grid::WeighedBatches> take_batches(const Neighbours& neighbours);
   /// Once none is missing and all are taken, awaits the next tick.
   void close_tick() { ticks_.erase(awaited_tick_++); }
   WorkerId last_sender() const { return last_sender_; }
@@ -66,7 +66,7 @@ class FrameReceiver {
   struct Arrival {
     ShardId shard{};
     Epoch epoch{};
-    Bytes batches;
+    grid::WeighedBatches batches;
   };
   struct Received {
     boost::container::flat_map<ShardId, FromShard> incomplete;

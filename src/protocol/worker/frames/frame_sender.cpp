@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "grid/messages/tight.hpp"
-
 namespace tickgrid::protocol {
 namespace {
 
@@ -48,12 +46,12 @@ bool FrameSender::add_to_subframe(const grid::SendBuffer& buffer) {
   const auto open = open_subframes_.find(ShardId{buffer.destination});
   if (open == open_subframes_.end()) return false;
   auto& [to, subframe] = *open;
-  if (buffer.tile_bytes == 0 && (subframe.item_bytes += grid::item_bytes_in(format_, buffer.batches.span())) <=
-                                    neighbours_.forwarding.most_subframe_bytes) {
-    subframe.batches.push_back(buffer.batches);
+  if (buffer.tile_bytes == 0 &&
+      (subframe.item_bytes += buffer.sizes.item_bytes) <= neighbours_.forwarding.most_subframe_bytes) {
+    subframe.batches.push_back(buffer.weighed());
     return true;
   }
-  for (Bytes& batches : subframe.batches) send_messages(kept_for(to), std::move(batches));
+  for (grid::WeighedBatches& messages : subframe.batches) send_messages(kept_for(to), std::move(messages));
   open_subframes_.erase(open);
   return false;
 }
@@ -73,7 +71,7 @@ void FrameSender::send(grid::SendBuffer buffer) {
   ensure(std::ranges::binary_search(neighbours_.receivers, to), "a message is for a shard beyond the model's reach");
   if (add_to_subframe(buffer)) return;
   Kept& kept = kept_for(to);
-  if (buffer.tile_bytes == 0) return send_messages(kept, std::move(buffer.batches));
+  if (buffer.tile_bytes == 0) return send_messages(kept, buffer.weighed());
   for (const Recipient& recipient : kept.recipients) {
     if (!recipient.is_served) continue;
     Shipment& shipment =
@@ -86,15 +84,16 @@ void FrameSender::send(grid::SendBuffer buffer) {
   send(kept, {.ships_tiles = true, .batches = std::move(buffer.batches)});
 }
 
-void FrameSender::send_messages(Kept& kept, Bytes batches) {
-  kept.held_bytes += batches.size();
-  kept.held.push_back(std::move(batches));
+void FrameSender::send_messages(Kept& kept, grid::WeighedBatches messages) {
+  kept.held_bytes += messages.bytes.size();
+  kept.held.push_back(std::move(messages));
   if (kept.held_bytes >= kWorthSendingBytes) send_held(kept);
 }
 
 void FrameSender::send_held(Kept& kept) {
   kept.held_bytes = 0;
-  for (Bytes& batches : std::exchange(kept.held, {})) send(kept, {.batches = std::move(batches)});
+  for (auto& [bytes, weight] : std::exchange(kept.held, {}))
+    send(kept, {.batches = std::move(bytes), .weight = weight});
 }
 
 void FrameSender::finish(const Stamper& stamp) {
@@ -243,7 +242,9 @@ void FrameSender::go_round(ShardId forwarder, Tick first_tick) {
       Frame& frame = kept->second.frames.emplace_back(marker);
       frame.to = subframe.to;
       frame.sequence = 0;
-      frame.batches = marker_with({subframe.batches.data(), subframe.batches.size()}, {}).batches;
+      const Frame alone = marker_with({subframe.batches.data(), subframe.batches.size()}, {});
+      frame.batches = alone.batches;
+      frame.weight = alone.weight;
       kept->second.bytes = frame.batches.size();
       const Member& receiver = *context_.schedule.layout_at(marker.tick + 1).replicas_of(subframe.to).members.front();
       release(kept->second, kept->second.recipients.emplace_back(Recipient{receiver.id, receiver.address, true}));

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "grid/messages/batch.hpp"
 #include "grid/messages/router.hpp"
 #include "protocol/worker/frames/subframes.hpp"
 #include "protocol/worker/neighbours.hpp"
@@ -83,7 +82,7 @@ class FrameSender {
     std::vector<Frame> frames;
     u64 bytes = 0;
     /// Messages that are too few to be worth a packet yet.
-    boost::container::small_vector<Bytes, 2> held;
+    boost::container::small_vector<grid::WeighedBatches, 2> held;
     u64 held_bytes = 0;
     boost::container::static_vector<Recipient, kMostReplicas> recipients;
     bool is_bypassed = false;
@@ -109,7 +108,7 @@ class FrameSender {
   Kept& kept_for(ShardId to);
   /// Returns whether the buffer has gone into a subframe.
   bool add_to_subframe(const grid::SendBuffer& buffer);
-  void send_messages(Kept& kept, Bytes batches);
+  void send_messages(Kept& kept, grid::WeighedBatches messages);
   void send_held(Kept& kept);
   void send_marker(ShardId to, std::span<const Subframe> subframes, const Stamper& stamp);
   void send(Kept& kept, Frame frame);
@@ -121,7 +120,6 @@ class FrameSender {
   const WorkerContext& context_;
   const Neighbours& neighbours_;
   Effects& effects_;
-  const grid::BatchFormat format_{context_.kernel->schema()};
 
   Tick tick_ = kNoTick;
   Tick finished_tick_ = kNoTick;

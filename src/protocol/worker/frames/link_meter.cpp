@@ -1,6 +1,5 @@
 #include "protocol/worker/frames/link_meter.hpp"
 
-#include "grid/messages/tight.hpp"
 #include "protocol/timing/links.hpp"
 
 namespace tickgrid::protocol {
@@ -31,7 +30,7 @@ MarkerStamp LinkMeter::stamp(Instant now, WorkerId to) {
 void LinkMeter::count_sent(const grid::SendBuffer& buffer, const Layout& next) {
   const Member* receiver = remote(next.replicas_of(ShardId{buffer.destination}).on_side(context_.replica.side).id);
   if (receiver == nullptr) return;
-  const u64 bytes = grid::loose_size(format_, buffer.batches.span());
+  const u64 bytes = buffer.batches.size();
   total_.sent_bytes += bytes;
   machines_[hash_text(receiver->machine)].traffic.sent_bytes += bytes;
 }
@@ -40,7 +39,7 @@ void LinkMeter::count_received(Instant now, const Address& from, const Frame& fr
   const Member* sender = remote(frame.sender);
   if (sender == nullptr || sender->address != from) return;
   Machine& machine = machines_[hash_text(sender->machine)];
-  const u64 bytes = grid::loose_size(format_, frame.batches.span());
+  const u64 bytes = frame.batches.size();
   total_.received_bytes += bytes;
   machine.traffic.received_bytes += bytes;
   if (!frame.stamp) return;

@@ -3,14 +3,12 @@
 #include <boost/container/flat_map.hpp>
 #include <deque>
 
-#include "grid/messages/batch.hpp"
 #include "grid/messages/router.hpp"
 #include "protocol/worker/context.hpp"
 
 namespace tickgrid::protocol {
 
-/// Measures a worker's traffic with other machines, and how long end-of-tick markers are in transit. Messages
-/// count at their loose size, whichever way they travel.
+/// Measures a worker's traffic with other machines, and how long end-of-tick markers are in transit.
 ///
 /// Clocks are not synchronised, so a marker's apparent transit time includes the offset between two clocks. Each marker
 /// echoes the apparent transit time of the last one that went the other way. As in NTP, the offsets cancel in the sum,
@@ -46,7 +44,6 @@ class LinkMeter {
   const Member* remote(WorkerId worker) const;
 
   const WorkerContext& context_;
-  const grid::BatchFormat format_{context_.kernel->schema()};
   Traffic total_;
   /// By the hashes of the machines' names.
   boost::container::flat_map<u64, Machine> machines_;

@@ -3,6 +3,7 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "grid/messages/batch.hpp"
 #include "protocol/messages.hpp"
 
 namespace tickgrid::protocol {
@@ -11,14 +12,14 @@ namespace tickgrid::protocol {
 struct Subframe {
   ShardId from{};
   ShardId to{};
-  /// They follow each other, and need not be aligned.
-  boost::container::small_vector<Bytes, 2> batches;
+  /// They follow each other.
+  boost::container::small_vector<grid::WeighedBatches, 2> batches;
 
   u64 bytes() const;
 };
 
 /// It has one copy of these messages and of the subframes, so it keeps none of the markers that brought them alive.
-Frame marker_with(std::span<const Bytes> batches, std::span<const Subframe> subframes);
+Frame marker_with(std::span<const grid::WeighedBatches> batches, std::span<const Subframe> subframes);
 /// Leaves the frame only its own batches. Throws a Violation if it is cut short.
 std::vector<Subframe> split_off_subframes(Frame& frame);
 

@@ -1,7 +1,6 @@
 #include "protocol/worker/rebuilding/log_feed.hpp"
 
 #include "grid/messages/sparse.hpp"
-#include "grid/messages/tight.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -40,7 +39,7 @@ std::vector<ReplayPart> cut_by_window(const RebuildOrder& order, const grid::Bat
   std::vector<ReplayPart> parts(order.crew.size(), blank);
   std::vector<Buffer> bodies(order.crew.size());
   for (const LogFeed::Sent& sent : all_sent) {
-    const Bytes dense = grid::make_dense(grid::loosen(format, sent.batches));
+    const Bytes dense = grid::make_dense(sent.batches);
     const std::vector<grid::Batch> batches = format.parse(dense.span());
     const std::vector<std::vector<Share>> shares = share_out(order, sent, batches);
     for (std::size_t member = 0; member < parts.size(); ++member) {
@@ -51,6 +50,8 @@ std::vector<ReplayPart> cut_by_window(const RebuildOrder& order, const grid::Bat
         for (; share != shares[member].end() && share->group == piece.group; ++share)
           format.append(*share->batch, share->tiles, body);
         piece.bytes = body.size() - piece.offset;
+        if (batches.front().contents != grid::Contents::tile)
+          piece.weight = format.measure(body.span().subspan(piece.offset)).weight;
         if (piece.bytes > 0) parts[member].pieces.push_back(piece);
       }
     }

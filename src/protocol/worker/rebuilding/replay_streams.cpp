@@ -40,9 +40,10 @@ void ReplayStreams::transmit(const PeerLink& link, ReplayPart part) {
   effects_.send(link.first, link.second, std::move(part));
 }
 
-void ReplayStreams::send(const Address& to, Stream stream, u32 sender, Tick tick, u32 group, Bytes batches) {
-  const ReplayPart::Piece piece{tick, group, 0, batches.size()};
-  send(to, {.stream = stream, .sender = sender, .pieces = {piece}, .batches = std::move(batches)});
+void ReplayStreams::send(const Address& to, Stream stream, u32 sender, Tick tick, u32 group,
+                         grid::WeighedBatches batches) {
+  const ReplayPart::Piece piece{tick, group, 0, batches.bytes.size(), batches.weight};
+  send(to, {.stream = stream, .sender = sender, .pieces = {piece}, .batches = std::move(batches.bytes)});
 }
 
 void ReplayStreams::add(const ReplayPart& part) {
@@ -53,7 +54,7 @@ void ReplayStreams::add(const ReplayPart& part) {
   incoming = {incoming.parts + 1, std::max(incoming.through, part.through)};
   for (const ReplayPart::Piece& piece : part.pieces) {
     held_[{part.stream == Stream::output, piece.tick, piece.group}].push_back(
-        part.batches.slice(piece.offset, piece.bytes));
+        {part.batches.slice(piece.offset, piece.bytes), piece.weight});
     held_bytes_ += piece.bytes;
   }
 }
@@ -63,10 +64,10 @@ bool ReplayStreams::has(Stream stream, u32 sender, Tick tick) const {
   return incoming != incoming_.end() && incoming->second.through >= tick;
 }
 
-std::vector<Bytes> ReplayStreams::take(const Key& key) {
+std::vector<grid::WeighedBatches> ReplayStreams::take(const Key& key) {
   auto held = held_.extract(key);
   if (!held) return {};
-  for (const Bytes& batches : held.mapped()) held_bytes_ -= batches.size();
+  for (const grid::WeighedBatches& batches : held.mapped()) held_bytes_ -= batches.bytes.size();
   return std::move(held.mapped());
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "grid/messages/batch.hpp"
 #include "protocol/worker/context.hpp"
 
 namespace tickgrid::protocol {
@@ -21,7 +22,7 @@ class ReplayStreams {
   /// Numbers the part and sends it, or takes it in at once if it is for this worker.
   void send(const Address& to, ReplayPart part);
   /// The same, for a part that has only these batches.
-  void send(const Address& to, Stream stream, u32 sender, Tick tick, u32 group, Bytes batches);
+  void send(const Address& to, Stream stream, u32 sender, Tick tick, u32 group, grid::WeighedBatches batches);
   bool has_used(const LinkBroken& link) const { return links_.contains({link.peer, link.lane}); }
   /// All parts on the links that it has not used yet are kept, until they exceed this.
   void keep_first_parts(u64 most_bytes) { keepable_bytes_ = most_bytes; }
@@ -36,9 +37,9 @@ class ReplayStreams {
   /// Whether the stream has brought all that it has for the tick.
   bool has(Stream stream, u32 sender, Tick tick) const;
   /// What the logs and the exchange have brought a group for the tick, since the last call.
-  std::vector<Bytes> take_input(Tick tick, u32 group) { return take({false, tick, group}); }
+  std::vector<grid::WeighedBatches> take_input(Tick tick, u32 group) { return take({false, tick, group}); }
   /// Likewise, what the crew has sent this worker's own shard in a group's place.
-  std::vector<Bytes> take_output(Tick tick, u32 group) { return take({true, tick, group}); }
+  std::vector<grid::WeighedBatches> take_output(Tick tick, u32 group) { return take({true, tick, group}); }
   u64 held_bytes() const { return held_bytes_; }
   void discard_held();
 
@@ -51,7 +52,7 @@ class ReplayStreams {
   /// Whether it is an output, its tick and its group.
   using Key = std::tuple<bool, Tick, u32>;
 
-  std::vector<Bytes> take(const Key& key);
+  std::vector<grid::WeighedBatches> take(const Key& key);
   void transmit(const PeerLink& link, ReplayPart part);
 
   RebuildId id_;
@@ -63,7 +64,7 @@ class ReplayStreams {
   u64 keepable_bytes_ = 0;
   std::shared_ptr<std::atomic<u64>> unsent_bytes_ = std::make_shared<std::atomic<u64>>(0);
   std::map<std::pair<Stream, u32>, Incoming> incoming_;
-  std::map<Key, std::vector<Bytes>> held_;
+  std::map<Key, std::vector<grid::WeighedBatches>> held_;
   u64 held_bytes_ = 0;
 };
 

@@ -95,7 +95,7 @@ void Replayer::handle(const PageReply& reply) {
 
 void Replayer::handle(JobOutput& output) {
   if (auto* progress = job_.output<grid::StepProgress>(output)) {
-    for (grid::SendBuffer& buffer : progress->buffers) send(std::move(buffer));
+    for (const grid::SendBuffer& buffer : progress->buffers) send(buffer);
   } else if (const auto* needed = job_.output<grid::PagesNeeded>(output)) {
     page_fetcher_.require(*needed);
     phase_ = Phase::awaiting_pages;
@@ -205,18 +205,17 @@ const Address& Replayer::address_of(ShardId survivor) const {
   return context_.schedule.layout_at(tick_ + 1).replicas_of(survivor).members.front()->address;
 }
 
-void Replayer::send(grid::SendBuffer buffer) {
+void Replayer::send(const grid::SendBuffer& buffer) {
   if (buffer.destination == nowhere()) return;
   if (buffer.destination > nowhere()) {
     return streams_.send(address_of(ShardId{buffer.destination - nowhere() - 1}), Stream::output, place_, tick_, group_,
-                         std::move(buffer.batches));
+                         buffer.weighed());
   }
   const u32 group = buffer.destination % order_->groups();
   // These would not have left the lost worker.
-  if (Part& part = parts_[group_]; is_live() && group == group_)
-    part.result.cross_worker -= part.shard->format().messages_in(buffer.batches.span());
+  if (Part& part = parts_[group_]; is_live() && group == group_) part.result.cross_worker -= buffer.sizes.messages;
   streams_.send(order_->crew[buffer.destination / order_->groups()].address, Stream::exchange, place_, tick_, group,
-                std::move(buffer.batches));
+                buffer.weighed());
 }
 
 void Replayer::finish_part(const grid::TickOutcome& outcome) {
@@ -260,9 +259,8 @@ void Replayer::gather() {
   for (u32 group = 0; group < parts_.size(); ++group) {
     grid::Shard& shard = *parts_[group].shard;
     std::vector<Bytes> tiles;
-    for (Bytes& batches : streams_.take_input(tick_, group)) {
-      grid::starts_with_tile(batches.span()) ? tiles.push_back(std::move(batches))
-                                             : shard.accept_messages(std::move(batches));
+    for (grid::WeighedBatches& batches : streams_.take_input(tick_, group)) {
+      batches.are_tiles() ? tiles.push_back(std::move(batches.bytes)) : shard.accept_messages(std::move(batches));
     }
     if (!tiles.empty()) append(job, shard.adopt_tiles(std::move(tiles)));
   }

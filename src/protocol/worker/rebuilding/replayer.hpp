@@ -67,7 +67,7 @@ class Replayer {
   /// Routes go to each group of each member, then nowhere, and then to each survivor's shard.
   u32 nowhere() const { return u32(order_->crew.size()) * order_->groups(); }
   std::function<grid::Route(TileKey)> route() const;
-  void send(grid::SendBuffer buffer);
+  void send(const grid::SendBuffer& buffer);
   const Address& address_of(ShardId survivor) const;
 
   /// Does what the phase allows, once no job is running.
