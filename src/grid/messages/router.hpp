@@ -16,6 +16,7 @@ struct SendBuffer {
   Bytes batches;
   u64 tile_bytes = 0;  ///< the memory that the tiles in it take when they are held
   MessageSizes sizes;  ///< of its messages, once the step has emitted it
+  u64 held_bytes = 0;  ///< the memory that it takes in a SendArena, if it is in one
 
   WeighedBatches weighed() const { return {batches, sizes.weight}; }
 };

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "base/job.hpp"
-#include "grid/messages/router.hpp"
+#include "grid/messages/send_arena.hpp"
 #include "grid/pages/page_cache.hpp"
 #include "grid/step/tick_summary.hpp"
 #include "tickgrid/kernel.hpp"
@@ -25,6 +25,8 @@ struct TickPlan {
   u32 self = 0;
   /// The destinations on other machines, in order. Their messages are emitted in the tight form.
   std::vector<u32> remote;
+  /// If set, the buffers for other shards are emitted in its memory.
+  std::shared_ptr<SendArena> arena;
 
   /// The total time for which the calling thread has been descheduled. Only differences between readings mean anything.
   std::function<Duration()> time_not_running = [] { return Duration{}; };

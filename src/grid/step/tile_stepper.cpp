@@ -277,6 +277,9 @@ void TileStepper::send(SendBuffer buffer) {
 }
 
 void TileStepper::emit_progress(const JobThread& thread) {
+  if (const std::shared_ptr<SendArena>& arena = tick_->plan.arena) {
+    for (SendBuffer& buffer : remote_) arena->keep(buffer);
+  }
   if (!remote_.empty()) thread.emit(StepProgress{std::exchange(remote_, {}), tick_->sent_bytes});
 }
 

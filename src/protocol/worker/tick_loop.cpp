@@ -362,6 +362,7 @@ grid::TickPlan TickLoop::plan_tick() const {
               },
           .self = raw(context_.shard()),
           .remote = sender_.remote_receivers(),
+          .arena = sent_log_.arena(),
           .time_not_running = context_.options.time_not_running,
           .most_tile_bytes = [budget = budget_, received = inherited_message_bytes_](
                                  u64 sent_bytes) { return budget.most_tile_bytes(sent_bytes, received); },

@@ -122,7 +122,7 @@ void TickLoop::warm_memory(bool may_get_ahead) const {
     for_versions = tiles.slab_bytes() - tiles.bytes();
     if (double(for_versions) < (most_versions - 0.5) * double(tiles.bytes())) for_versions += tiles.bytes();
   }
-  context_.options.expect_memory(for_tiles + std::min(for_versions, version_room_bytes()));
+  context_.options.expect_memory(for_tiles + sent_log_.warm_bytes() + std::min(for_versions, version_room_bytes()));
 }
 
 }  // namespace tickgrid::protocol

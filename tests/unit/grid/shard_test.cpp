@@ -87,8 +87,10 @@ class Cluster {
     }
     std::ranges::shuffle(sent, random_);
     std::array<std::vector<Bytes>, kShards> tiles;
-    for (const auto& [to, batches, tile_bytes, sizes] : sent)
-      tile_bytes > 0 ? tiles[to].push_back(batches) : shards_[to]->accept_messages({batches, sizes.weight});
+    for (const SendBuffer& buffer : sent) {
+      const u32 to = buffer.destination;
+      buffer.tile_bytes > 0 ? tiles[to].push_back(buffer.batches) : shards_[to]->accept_messages(buffer.weighed());
+    }
     for (u32 i = 0; i < kShards; ++i) runner_.run(shards_[i]->adopt_tiles(tiles[i]));
     ++tick_;
     return summary;

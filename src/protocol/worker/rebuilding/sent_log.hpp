@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "grid/messages/router.hpp"
+#include "grid/messages/send_arena.hpp"
 #include "grid/step/tick_summary.hpp"
 #include "protocol/ids.hpp"
 
@@ -32,6 +32,12 @@ class SentLog {
   void add(const grid::SendBuffer& buffer);
   void finish(const grid::TickSummary& summary);
 
+  /// Where the buffers of the tick that has begun last should lie. Null unless they are likely to be many, and there is
+  /// much room for them.
+  const std::shared_ptr<grid::SendArena>& arena() const { return arena_; }
+  /// How much memory should have been touched for the arena: what it holds, and what the next few ticks will add.
+  u64 warm_bytes() const;
+
   void forget_through(Tick tick);
   /// Forgets the oldest ticks until the rest fit.
   void fit_into(u64 bytes);
@@ -50,6 +56,10 @@ class SentLog {
   Tick lacks_through_ = kNoTick;
   std::deque<LoggedTick> ticks_;
   u64 bytes_ = 0;
+  u64 room_bytes_ = 0;
+  /// What the tick that has begun last has sent.
+  u64 latest_bytes_ = 0;
+  std::shared_ptr<grid::SendArena> arena_;
 };
 
 }  // namespace tickgrid::protocol
