@@ -50,7 +50,7 @@ sends anything else. If the first four fields differ, both ends hang up and log 
 | 4 | the size of the body: up to 256 MiB |
 | 8 | the XXH3 of two words: the head's XXH3 and the body's. A `ChunkPart`'s body counts as empty, since its chunk has a hash |
 | 8 | the XXH3 of the 16 bytes above |
-| | the head: a `Message`, which includes a marker's [subframes](../src/grid/messages/tight.cpp) |
+| | the head: a `Message`, which includes a marker's [subframes](../src/protocol/worker/frames/subframes.hpp) |
 | | the body: a `Frame`'s batches, a `ChunkPart`'s bytes or a `QueryPart`'s [packed rows](../src/grid/windows/packed_rows.hpp) |
 
 In a cluster of over 100 machines, a message for another machine is cut into pieces of at most 128 KiB, each of which travels as a `Parcel`
@@ -73,6 +73,10 @@ Frames between workers and checkpoint chunks are runs of batches. Each is for on
 - A **halo strip** is the cells along one side or corner of a tile: an 8-byte place, `tile << 12 | direction`, an
   8-byte mask of the cells that are active, and then their halo fields: 64 values of each for a side, or one of each, padded to
   8 bytes, for a corner.
+
+Between machines, a batch of up to 524,287 cell messages is **tight**. Its header is one 8-byte word, `(key / 64 << 19 | messages) << 1 | 1`.
+Then come the low 16 bits of each place; their two high bits, four to a byte; zeros up to a multiple of 4 bytes; and all the words.
+One or two messages follow that header in their plain form. A frame's head says what its batches weigh, which is 0 for tiles.
 
 A tile's key is the Morton code of its column and row among tiles, x in the even bits, and `tile` above is the key's low six
 bits. A strip's direction is that of its sender, as seen from its target: 0 west, 1 east, 2 north, 3 south, 4 north-west,
