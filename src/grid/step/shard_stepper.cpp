@@ -48,7 +48,6 @@ Job ShardStepper::begin(TickPlan plan, std::shared_ptr<const PageSet> pages) {
   backwards_ = plan.tick % 2 != 0;
   tick.plan = std::move(plan);
   tick.pages = std::move(pages);
-  tick.packer = &packer_;
   tick.messages = &messages_.emplace(std::exchange(shard_->inbox_, {shard_->format_}), shard_->threads());
   std::vector<Stage> stages = MessageIndex::stages(messages_);
   stages.push_back(serial_stage([this](const JobThread& thread) {

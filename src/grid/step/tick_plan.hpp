@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "base/job.hpp"
-#include "grid/messages/router.hpp"
+#include "grid/messages/send_arena.hpp"
 #include "grid/pages/page_cache.hpp"
 #include "grid/step/tick_summary.hpp"
 #include "tickgrid/kernel.hpp"
@@ -12,7 +12,7 @@
 namespace tickgrid::grid {
 
 /// Its functions are called from several threads at once. In its limits, tiles and the messages that stay in the shard
-/// count with their indexes: see Tiles::weight() and weight_of().
+/// count with their indexes: see Tiles::weight() and weight_of_batch().
 struct TickPlan {
   Tick tick = 0;
   /// The model with every input through this tick. Each thread steps a clone.
@@ -25,8 +25,8 @@ struct TickPlan {
   u32 self = 0;
   /// The destinations on other machines, in order. Their messages are emitted in the tight form.
   std::vector<u32> remote;
-  /// Whether the messages for other shards will all be kept for many ticks. See PagePacker.
-  bool keeps_sent = false;
+  /// If set, the buffers for other shards are emitted in its memory.
+  std::shared_ptr<SendArena> arena;
 
   /// The total time for which the calling thread has been descheduled. Only differences between readings mean anything.
   std::function<Duration()> time_not_running = [] { return Duration{}; };

@@ -28,11 +28,11 @@ struct PooledOutboxes : testing::Test, Router {
     for (const Batch& batch : format.parse(buffer.batches.span())) {
       ++batches;
       received_ledger += format.ledger_of(batch);
-      for (const Message& message : cell_messages_in<Message>(batch)) {
+      for_each_cell_message_in<Message>(batch, [&](const Message& message) {
         const TileKey tile = batch.block + (message.place >> kCellBits);
         ASSERT_EQ(route(tile).destination, buffer.destination);
         received.emplace_back(tile, message.place % (1 << kCellBits), message.payload[0]);
-      }
+      });
     }
   }
 

@@ -87,8 +87,10 @@ class Cluster {
     }
     std::ranges::shuffle(sent, random_);
     std::array<std::vector<Bytes>, kShards> tiles;
-    for (const auto& [to, batches, tile_bytes] : sent)
-      tile_bytes > 0 ? tiles[to].push_back(batches) : shards_[to]->accept_messages(batches);
+    for (const SendBuffer& buffer : sent) {
+      const u32 to = buffer.destination;
+      buffer.tile_bytes > 0 ? tiles[to].push_back(buffer.batches) : shards_[to]->accept_messages(buffer.weighed());
+    }
     for (u32 i = 0; i < kShards; ++i) runner_.run(shards_[i]->adopt_tiles(tiles[i]));
     ++tick_;
     return summary;
@@ -256,7 +258,7 @@ TEST_F(OneShard, AFullOutboxIsSentBeforeTheNextTileIsStepped) {
   const SteppedTick stepped = step_and_wait(*ShardStepper::create(shard), {.tick = 0, .model = model, .self = 1});
   u64 messages = 0;
   for (const SendBuffer& buffer : stepped.sent) {
-    const u64 count = shard->format().messages_in(buffer.batches.span());
+    const u64 count = shard->format().measure(buffer.batches.span()).messages;
     EXPECT_LE(count, 20'000);
     messages += count;
   }
@@ -289,7 +291,7 @@ TEST_F(OneShard, MessagesForVeryManyBlocksDoNotWaitInTheirBuckets) {
   outbox.post_cell_messages(step);
   const auto messages_sent = [&] {
     u64 count = 0;
-    for (const Bytes& buffer : buffers) count += format.messages_in(buffer.span());
+    for (const Bytes& buffer : buffers) count += format.measure(buffer.span()).messages;
     return count;
   };
   EXPECT_GE(messages_sent(), 16'384);
