@@ -140,6 +140,7 @@ int run(const WorkerArguments& worker, scenario::Models models) {
   const u64 memory_bytes = worker.memory_bytes != 0 ? worker.memory_bytes : default_worker_memory(worker.sharers);
   require_room_for_threads(memory_bytes, worker.threads);
   hosting.threads = worker.threads;
+  hosting.link_threads = host::link_threads_for(worker.threads);
   // One core is left to the other roles.
   hosting.cores = (os::usable_cores() - 1) / worker.sharers;
   if (worker.numa_node) os::bind_to_numa_node(*worker.numa_node);

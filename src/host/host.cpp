@@ -41,6 +41,7 @@ net::LinkOptions HostOptions::for_links() const {
           .scenario_fingerprint = scenario_fingerprint,
           .credentials = credentials,
           .threads = threads,
+          .link_threads = link_threads,
           .most_handshakes = most_handshakes,
           .remembers_owners = remembers_owners,
           .ports_are_kept = ports_are_kept,
@@ -233,8 +234,11 @@ class Host::Loop {
   /// Sends what is still queued. No events are delivered to the state machine meanwhile.
   void linger() {
     const Instant deadline = net::clock_now() + kLinger;
-    while (net::clock_now() < deadline &&
-           (context_.poll_one() > 0 || (links_.links().sending() && context_.run_one_until(deadline) > 0))) {
+    while (net::clock_now() < deadline) {
+      if (context_.poll_one() > 0) continue;
+      if (!links_.links().sending()) return;
+      // A link thread does not say when it has finished.
+      context_.run_one_for(kTurn);
     }
   }
 

@@ -2,6 +2,7 @@
 // carried out. The state machine runs on the thread that calls run(), and its jobs on a pool of other threads.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -46,6 +47,8 @@ struct HostOptions {
   bool remembers_owners = false;
   /// How many threads run the state machine's jobs.
   u32 threads = 0;
+  /// How many threads carry the tick and bulk lanes. With none, the state machine's thread does.
+  u32 link_threads = 0;
   /// How many cores this process can count on. Its threads busy-poll only if each of them has a core.
   u32 cores = 0;
   /// If set, it is called on every thread between pieces of work, to give back freed memory.
@@ -72,6 +75,9 @@ struct HostOptions {
 
   net::LinkOptions for_links() const;
 };
+
+/// For a worker that steps on so many threads. One with few cores has none to spare while it waits for frames.
+constexpr u32 link_threads_for(u32 threads) { return threads < 4 ? 0 : std::min(threads / 2, 8U); }
 
 using protocol::kAskForEndingEvery;
 /// What to send in this second.

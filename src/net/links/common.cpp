@@ -28,8 +28,8 @@ void tune_either_end(Tcp::socket& socket, std::chrono::seconds probe_every) {
 }  // namespace
 
 std::unique_ptr<Channel> LinkCommon::make_channel(Tcp::socket& socket, Channel::End end) const {
-  if (!tls) return make_plain_channel(socket.native_handle());
-  return make_tls_channel(socket.native_handle(), tls, end);
+  if (!shared.tls) return make_plain_channel(socket.native_handle());
+  return make_tls_channel(socket.native_handle(), shared.tls, end);
 }
 
 void LinkCommon::note_refusal(std::string_view direction, std::string_view peer, const Refusal& refusal) {

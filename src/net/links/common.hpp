@@ -1,7 +1,8 @@
-// What all the links of a process share.
+// What the links of a process, and of one of its threads, share.
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <vector>
 
 #include "net/links/channel.hpp"
@@ -23,17 +24,27 @@ struct LaneCounts {
   u64 breaks = 0;
 };
 
+/// For all the threads.
+struct LinkShared {
+  const Hello self;
+  const TlsContext tls;  ///< none: plain TCP
+  const u32 threads = 1;
+  const std::vector<Address> aliases;
+  /// How many links of the tick lane had a queue when they were last polled.
+  std::atomic<u32> queueing_links = 0;
+};
+
+/// For one thread.
 struct LinkCommon {
   asio::io_context& context;
   /// Links only append to these events, and never call the state machine.
   std::vector<protocol::Event>& events;
-  Hello self;
-  TlsContext tls;  ///< none: plain TCP
-  u32 threads = 1;
-  std::vector<Address> aliases;
+  LinkShared& shared;
 
   std::array<LaneCounts, kLanes> lanes{};
   u64 refusals = 0;
+  /// For what follows the message being read. Short, because the start of the next body is copied out of it.
+  std::array<std::byte, 16 * KiB> overflow{};
 
   std::unique_ptr<Channel> make_channel(Tcp::socket& socket, Channel::End end) const;
   void note_refusal(std::string_view direction, std::string_view peer, const Refusal& refusal);

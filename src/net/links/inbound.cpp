@@ -2,8 +2,8 @@
 
 #include <boost/asio/post.hpp>
 
+#include "net/links/receiver.hpp"
 #include "net/resolver.hpp"
-#include "protocol/timing/heartbeats.hpp"
 
 namespace tickgrid::net {
 namespace {
@@ -40,27 +40,34 @@ struct Inbound::Connection {
   std::shared_ptr<const u64> ownership;
   bool is_dismissed = false;
   std::vector<std::byte> after_hello;
-  MessageReader messages;
-  /// When LinkReceiving is next due for the message that is arriving.
-  std::optional<Instant> report_at;
+  /// It takes over the socket and the channel.
+  std::shared_ptr<Receiver> receiver;
 };
 
-Inbound::Inbound(LinkCommon& common, Listener& listener, std::size_t most_handshakes, bool remembers_owners,
+Inbound::Inbound(LinkThreads& threads, Listener& listener, std::size_t most_handshakes, bool remembers_owners,
                  std::function<void(const Address&)> on_dispute)
-    : common_(common),
+    : threads_(threads),
+      common_(threads.loop().common()),
       remembers_owners_(remembers_owners),
       on_dispute_(std::move(on_dispute)),
       admission_(kMostStrangers),
-      handshakes_(most_handshakes) {
+      handshakes_(most_handshakes),
+      sweep_timer_(common_.context) {
+  sweep();
   listener.accept([this](Tcp::socket socket) {
     accept(std::move(socket));
     return std::max(admission_.accept_at(), pace_.ready_at()) - clock_now();
   });
 }
 
-void Inbound::close_late_strangers(Instant now) {
+void Inbound::sweep() {
+  const Instant now = clock_now();
   while (!strangers_.empty() && now - strangers_.front()->accepted_at > kGreetingTimeout) strangers_.pop_front();
   std::erase_if(owners_, [this](const auto& owner) { return !is_held(owner.second); });
+  sweep_timer_.expires_after(1s);
+  sweep_timer_.async_wait([this](ErrorCode cancelled) {
+    if (!cancelled) sweep();
+  });
 }
 
 void Inbound::give_address(const Address& address, std::optional<u64> process) {
@@ -73,9 +80,7 @@ void Inbound::give_address(const Address& address, std::optional<u64> process) {
     if (claim->process != owner) dismiss(*claim);
   }
   for (const auto& claim : claims) {
-    if (claim->is_dismissed || claim->ownership) continue;
-    begin_to_hear(*claim);
-    serve(*claim);
+    if (!claim->is_dismissed && !claim->ownership) begin_to_hear(*claim);
   }
 }
 
@@ -84,6 +89,8 @@ void Inbound::dismiss(Connection& member) {
   if (!member.ownership)
     common_.note_refusal("from", member.peer,
                          Refusal("its name leads to another machine; if it was replaced, switch it off"));
+  // Nothing of this process may follow what the next one says.
+  if (member.receiver) threads_.of(member.peer, member.lane).run_and_wait([&] { member.receiver->stop(); });
   member.is_dismissed = true;
   member.ownership.reset();
   member.delay.expires_after(kKeepDismissedFor);
@@ -108,34 +115,33 @@ void Inbound::accept(Tcp::socket socket) {
   });
 }
 
-void Inbound::serve(Connection& connection) {
-  if (connection.is_dismissed) return;
-  const auto again = [this, weak = std::weak_ptr(*connection.place)](auto... /*error*/) {
+void Inbound::serve(Connection& stranger) {
+  const auto again = [this, weak = std::weak_ptr(*stranger.place)](auto... /*error*/) {
     if (const auto alive = weak.lock()) serve(*alive);
   };
   const Instant now = clock_now();
-  const Instant ready_at = connection.member ? now : serve_at(connection);
-  if (now < ready_at) {
+  if (const Instant ready_at = serve_at(stranger); now < ready_at) {
     // The delay grows with the connection's age, so that many waiting connections do not keep waking at the same time.
-    connection.delay.expires_at(ready_at + (now - connection.accepted_at));
-    return connection.delay.async_wait(again);
+    stranger.delay.expires_at(ready_at + (now - stranger.accepted_at));
+    return stranger.delay.async_wait(again);
   }
-  const Duration began = connection.member ? Duration{} : thread_time();
+  const Duration began = thread_time();
+  bool more = false;
   try {
-    const bool more = connection.member ? receive(connection) : greet(connection);
-    if (connection.member && !connection.ownership) return on_dispute_(connection.peer);
-    more ? asio::post(common_.context, again) : connection.socket.async_wait(Tcp::socket::wait_read, again);
-    if (!connection.member) charge(connection, began);
+    more = greet(stranger);
   } catch (const LinkError& error) {
-    if (!connection.member) charge(connection, began);
-    close(connection, error);
+    charge(stranger, began);
+    if (const auto* refusal = dynamic_cast<const Refusal*>(&error))
+      common_.note_refusal("from", stranger.peer, *refusal);
+    strangers_.erase(stranger.place);
+    return;
   }
-}
-
-void Inbound::close(Connection& connection, const LinkError& error) {
-  if (const auto* refusal = dynamic_cast<const Refusal*>(&error))
-    common_.note_refusal("from", connection.peer, *refusal);
-  (connection.member ? members_ : strangers_).erase(connection.place);
+  if (stranger.member) {
+    const std::shared_ptr<const u64>& owner = owners_[stranger.peer];
+    return !is_held(owner) || *owner == stranger.process ? begin_to_hear(stranger) : on_dispute_(stranger.peer);
+  }
+  more ? asio::post(common_.context, again) : stranger.socket.async_wait(Tcp::socket::wait_read, again);
+  charge(stranger, began);
 }
 
 void Inbound::charge(Connection& stranger, Duration since) {
@@ -152,7 +158,7 @@ Instant Inbound::serve_at(const Connection& stranger) const {
 
 void Inbound::open_channel(Connection& stranger) {
   stranger.channel = common_.make_channel(stranger.socket, Channel::End::listener);
-  if (!common_.tls) return;
+  if (!common_.shared.tls) return;
   const Source& source = stranger.ticket->source;
   stranger.handshake = handshakes_.add(
       source, [this, &stranger] { strangers_.erase(stranger.place); }, admission_.trusts(source));
@@ -161,18 +167,18 @@ void Inbound::open_channel(Connection& stranger) {
 /// Whether there may be more to read.
 bool Inbound::greet(Connection& stranger) {
   if (!stranger.channel) open_channel(stranger);
-  const Channel::Transfer transfer = stranger.channel->read(overflow_, {});
-  std::span<const std::byte> bytes(overflow_.data(), transfer.bytes);
+  const Channel::Transfer transfer = stranger.channel->read(common_.overflow, {});
+  std::span<const std::byte> bytes(common_.overflow.data(), transfer.bytes);
   if (const std::optional<Hello> theirs = stranger.hello.feed(bytes)) {
     admit(stranger, *theirs);
-    stranger.ownership ? copy_in(stranger, bytes) : stranger.after_hello.assign(bytes.begin(), bytes.end());
+    stranger.after_hello.assign(bytes.begin(), bytes.end());
   }
   return !transfer.blocked;
 }
 
 void Inbound::admit(Connection& stranger, const Hello& theirs) {
   // A peer that is about to be refused gets our hello too, so that it can report the reason.
-  Hello ours = common_.self;
+  Hello ours = common_.shared.self;
   ours.lane = theirs.lane;
   std::string line = hello_line(ours);
   const iovec piece{line.data(), line.size()};
@@ -187,8 +193,6 @@ void Inbound::admit(Connection& stranger, const Hello& theirs) {
   stranger.handshake.reset();
   pace_.refund(stranger.ticket->charged);
   admission_.authenticate(*std::exchange(stranger.ticket, std::nullopt));
-  const std::shared_ptr<const u64>& owner = owners_[stranger.peer];
-  if (!is_held(owner) || *owner == stranger.process) begin_to_hear(stranger);
 }
 
 void Inbound::begin_to_hear(Connection& member) {
@@ -196,55 +200,21 @@ void Inbound::begin_to_hear(Connection& member) {
   if (!owner || *owner != member.process) owner = std::make_shared<const u64>(member.process);
   member.ownership = owner;
   const asio::ip::address origin = far_end(member.socket).address();
-  if (const auto named = split_address(member.peer); named && !origin.is_unspecified())
-    asio::use_service<Resolver>(common_.context).note_caller(named->host, origin);
-}
-
-/// Whether there may be more to read.
-bool Inbound::receive(Connection& member) {
-  copy_in(member, std::exchange(member.after_hello, {}));
-  for (std::size_t total = 0; total < kTurnBytes;) {
-    std::span<std::byte> space = member.messages.space();
-    const bool rest_fits = space.size() <= kTurnBytes;
-    if (!rest_fits) space = space.first(kTurnBytes);
-    const Channel::Transfer transfer =
-        member.channel->read(space, std::span(overflow_).first(rest_fits ? overflow_.size() : 0));
-    const std::size_t direct = std::min(transfer.bytes, space.size());
-    take(member, direct);
-    copy_in(member, std::span(overflow_).first(transfer.bytes - direct));
-    if (transfer.bytes > 0) report_progress(member);
-    if (transfer.blocked) return false;
-    total += transfer.bytes;
+  if (const auto named = split_address(member.peer); named && !origin.is_unspecified()) {
+    threads_.run_on_each([host = named->host, origin](LinkThread& each) {
+      asio::use_service<Resolver>(each.common().context).note_caller(host, origin);
+    });
   }
-  return true;
-}
 
-void Inbound::report_progress(Connection& member) {
-  if (!member.messages.is_amid_contents()) return;
-  const Instant now = clock_now();
-  if (member.report_at && now < *member.report_at) return;
-  if (std::exchange(member.report_at, now + protocol::kHeartbeatInterval))
-    common_.events.emplace_back(protocol::LinkReceiving{member.peer, member.lane});
-}
-
-void Inbound::copy_in(Connection& member, std::span<const std::byte> bytes) {
-  while (!bytes.empty()) {
-    const std::span<std::byte> space = member.messages.space();
-    const std::size_t count = std::min(space.size(), bytes.size());
-    std::memcpy(space.data(), bytes.data(), count);
-    bytes = bytes.subspan(count);
-    take(member, count);
-  }
-}
-
-void Inbound::take(Connection& member, std::size_t count) {
-  LaneCounts& counts = common_.lanes.at(raw(member.lane));
-  counts.received_bytes += count;
-  if (std::optional<protocol::Message> message = member.messages.filled(count)) {
-    ++counts.received_messages;
-    member.report_at.reset();
-    common_.events.emplace_back(protocol::Received{member.peer, std::move(*message)});
-  }
+  LinkThread& thread = threads_.of(member.peer, member.lane);
+  member.receiver = std::make_shared<Receiver>(thread.common(), std::move(member.socket), std::move(member.channel),
+                                               member.peer, member.lane);
+  const auto close = [this, weak = std::weak_ptr(*member.place)] {
+    if (const auto alive = weak.lock()) members_.erase(alive->place);
+  };
+  thread.run([&thread, close, receiver = member.receiver, bytes = std::move(member.after_hello)]() mutable {
+    receiver->start(std::move(bytes), [&thread, close] { thread.tell_loop(close); });
+  });
 }
 
 }  // namespace tickgrid::net

@@ -3,26 +3,24 @@
 #include <list>
 #include <memory>
 
-#include "net/links/common.hpp"
+#include "net/links/link_thread.hpp"
 #include "net/security/admission.hpp"
 
 namespace tickgrid::net {
 
 /// The connections that others have made to this process. Each is a stranger until its hello has been accepted, and
 /// strangers are bounded in age and, by an Admission, in number and in their share of the thread. Only so many
-/// may be in the middle of a TLS handshake, which takes far more memory than a silent connection does.
+/// may be in the middle of a TLS handshake, which takes far more memory than a silent connection does. All that happens
+/// on the loop. A member is then read by a Receiver, on the thread that has its link.
 class Inbound {
  public:
   /// Only one process at a time is heard under an address. If another claims it, that one waits, and `on_dispute` must
   /// later lead to give_address().
-  Inbound(LinkCommon& common, Listener& listener, std::size_t most_handshakes, bool remembers_owners,
+  Inbound(LinkThreads& threads, Listener& listener, std::size_t most_handshakes, bool remembers_owners,
           std::function<void(const Address&)> on_dispute);
 
   /// To that Hello::process, or else to the last that has claimed it. The links of the others end.
   void give_address(const Address& address, std::optional<u64> process);
-
-  /// To be called every second or so.
-  void close_late_strangers(Instant now);
 
   std::size_t members() const { return members_.size(); }
 
@@ -30,8 +28,9 @@ class Inbound {
   struct Connection;
   using Connections = std::list<std::shared_ptr<Connection>>;
 
+  void sweep();
   void accept(Tcp::socket socket);
-  void serve(Connection& connection);
+  void serve(Connection& stranger);
   void open_channel(Connection& stranger);
   bool greet(Connection& stranger);
   void admit(Connection& stranger, const Hello& theirs);
@@ -40,15 +39,11 @@ class Inbound {
   }
   void begin_to_hear(Connection& member);
   void dismiss(Connection& member);
-  bool receive(Connection& member);
-  void report_progress(Connection& member);
-  void copy_in(Connection& member, std::span<const std::byte> bytes);
-  void take(Connection& member, std::size_t count);
-  void close(Connection& connection, const LinkError& error);
   /// `since` is a thread_time().
   void charge(Connection& stranger, Duration since);
   Instant serve_at(const Connection& stranger) const;
 
+  LinkThreads& threads_;
   LinkCommon& common_;
   const bool remembers_owners_;
   std::function<void(const Address&)> on_dispute_;
@@ -60,8 +55,7 @@ class Inbound {
   Connections members_;
   /// The process that is heard under each address. Its links share this.
   std::map<Address, std::shared_ptr<const u64>> owners_;
-  /// For what follows the message being read. Short, because the start of the next body is copied out of it.
-  std::array<std::byte, 16 * KiB> overflow_;
+  asio::steady_timer sweep_timer_;
 };
 
 }  // namespace tickgrid::net

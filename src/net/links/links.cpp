@@ -1,18 +1,13 @@
 #include "net/links/links.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/hash.hpp"
 #include "os/build.hpp"
 #include "os/resources.hpp"
-#include "protocol/timing/links.hpp"
 
 namespace tickgrid::net {
 namespace {
-
-/// Long enough for the probes to have found a peer that fell silent just after the last message.
-constexpr Duration kStopProbingAfter = 6s;
 
 Hello hello_of(const LinkOptions& options, HostAndPort bound) {
   if (!options.advertised_host.empty()) bound.host = options.advertised_host;
@@ -23,113 +18,84 @@ Hello hello_of(const LinkOptions& options, HostAndPort bound) {
           .process = os::random_word()};
 }
 
+struct Figures {
+  std::array<LaneCounts, kLanes> lanes;
+  std::array<u64, kLanes> held_bytes{};
+  u64 refusals = 0;
+  std::size_t dialled = 0;
+};
+
+Figures figures_of(LinkThread& thread) {
+  Figures figures;
+  thread.run_and_wait([&] {
+    figures.lanes = thread.common().lanes;
+    for (std::size_t lane = 0; lane < kLanes; ++lane) figures.held_bytes[lane] = thread.dialled().held_bytes(lane);
+    figures.refusals = thread.common().refusals;
+    figures.dialled = thread.dialled().connected();
+  });
+  return figures;
+}
+
 }  // namespace
 
 Links::Links(asio::io_context& context, std::vector<protocol::Event>& events, const LinkOptions& options)
     : listener_(context, options.listen, options.ports_are_kept),
-      common_{context,
-              events,
-              hello_of(options, listener_.bound()),
-              options.credentials ? load_credentials(*options.credentials) : nullptr,
-              std::max(options.threads, 1U),
+      shared_{hello_of(options, listener_.bound()),
+              options.credentials ? load_credentials(*options.credentials) : nullptr, std::max(options.threads, 1U),
               options.aliases},
-      inbound_(common_, listener_, options.most_handshakes, options.remembers_owners,
-               [this](const Address& peer) { find_owner(peer); }),
-      poll_timer_(context),
-      sweep_timer_(context) {
-  sweep();
-}
+      threads_(context, events, shared_, options.link_threads),
+      inbound_(threads_, listener_, options.most_handshakes, options.remembers_owners,
+               [this](const Address& peer) { find_owner(peer); }) {}
 
 void Links::send(std::vector<protocol::Send> sends) {
-  const Instant now = clock_now();
-  std::array<std::vector<Outbound*>, kLanes> touched;
-  for (auto& [to, lane, message, best_effort] : sends) {
-    if (to == address()) {
-      common_.events.emplace_back(protocol::Received{to, std::move(message)});
-      continue;
+  std::vector<std::vector<protocol::Send>> batches(threads_.all().size());
+  for (protocol::Send& send : sends) {
+    if (send.to == address()) {
+      threads_.loop().common().events.emplace_back(protocol::Received{send.to, std::move(send.message)});
+    } else {
+      batches[threads_.place_of(send.to, send.lane)].push_back(std::move(send));
     }
-    std::shared_ptr<Outbound>& link = outbound_.at(raw(lane))[to];
-    if (!link) link = std::make_shared<Outbound>(common_, to, lane);
-    if (best_effort && !link->is_clear(now)) continue;
-    link->push(std::move(message), now);
-    poll_by(link->poll_at(now));
-    polled_.insert(link);
-    touched.at(raw(lane)).push_back(link.get());
   }
-  for (Outbound* link : touched | std::views::join) link->flush();
+  for (std::size_t place = 0; place < batches.size(); ++place) {
+    if (batches[place].empty()) continue;
+    LinkThread& thread = *threads_.all()[place];
+    thread.run([&thread, batch = std::move(batches[place])]() mutable { thread.dialled().send(std::move(batch)); });
+  }
 }
 
 void Links::find_owner(const Address& peer) {
   std::shared_ptr<Outbound>& call = calls_[peer];
   if (call) return;
-  call = std::make_shared<Outbound>(common_, peer, protocol::Lane::control);
+  call = std::make_shared<Outbound>(threads_.loop().common(), peer, protocol::Lane::control);
   call->ask_who_answers([this, peer](std::optional<u64> owner) {
     calls_.erase(peer);
-    for (auto& links : outbound_) {
-      if (const auto link = links.find(peer); owner && link != links.end()) link->second->break_unless_to(*owner);
-    }
+    if (owner) threads_.run_on_each([peer, owner](LinkThread& each) { each.dialled().break_unless_to(peer, *owner); });
     inbound_.give_address(peer, owner);
   });
 }
 
-void Links::poll_by(Instant time) {
-  if (time >= poll_at_) return;
-  poll_timer_.expires_at(poll_at_ = time);
-  poll_timer_.async_wait([this](ErrorCode cancelled) {
-    if (!cancelled) poll();
-  });
-}
-
-void Links::poll() {
-  const Instant now = clock_now();
-  u32 queueing = 0;
-  std::vector<protocol::LinkStalled> stalled;
-  for (const auto& link : polled_) {
-    const Outbound::Condition condition = link->poll(now);
-    if (condition.queueing && link->lane() == protocol::Lane::tick) ++queueing;
-    if (condition.stalled && link->lane() != protocol::Lane::bulk)
-      stalled.push_back({link->peer(), link->lane(), link->undelivered_bytes(), condition.queueing});
-  }
-  // One slow path is no sign of congestion.
-  if (queueing <= 1) common_.events.insert(common_.events.end(), stalled.begin(), stalled.end());
-  const auto is_done = [](const auto& link) { return !link->awaits_acknowledgement(); };
-  polled_.erase(std::remove_if(polled_.begin(), polled_.end(), is_done), polled_.end());
-  Instant next = poll_at_ = kNever;
-  for (const auto& link : polled_) next = std::min(next, link->poll_at(now));
-  poll_by(next);
-}
-
 bool Links::sending() const {
-  return std::ranges::any_of(outbound_ | std::views::join, [](const auto& entry) { return entry.second->sending(); });
+  bool is_sending = false;
+  for (const auto& thread : threads_.all()) thread->run_and_wait([&] { is_sending |= thread->dialled().sending(); });
+  return is_sending;
 }
 
 void Links::close(const Address& peer) {
-  for (auto& links : outbound_) {
-    if (const auto link = links.find(peer); link != links.end() && !link->second->sending()) links.erase(link);
-  }
-}
-
-void Links::sweep() {
-  const Instant now = clock_now();
-  inbound_.close_late_strangers(now);
-  for (auto& links : outbound_) {
-    std::erase_if(links, [now](const auto& entry) {
-      return !entry.second->sending() && now - entry.second->last_used() > protocol::kLinkIdleTimeout;
-    });
-    for (const auto& [peer, link] : links) {
-      if (!link->sending() && now - link->last_used() > kStopProbingAfter) link->stop_probing();
-    }
-  }
-  sweep_timer_.expires_after(1s);
-  sweep_timer_.async_wait([this](ErrorCode cancelled) {
-    if (!cancelled) sweep();
-  });
+  threads_.run_on_each([peer](LinkThread& each) { each.dialled().close(peer); });
 }
 
 void Links::add_metrics(os::MetricsPage& page) const {
+  std::vector<Figures> figures;
+  for (const auto& thread : threads_.all()) figures.push_back(figures_of(*thread));
+  const auto sum = [&](const auto& figure) {
+    double total = 0;
+    for (const Figures& each : figures) total += static_cast<double>(std::invoke(figure, each));
+    return total;
+  };
   const auto count = [&](std::string_view name, std::string_view help, u64 LaneCounts::*field) {
     for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      page.counter(name, help, static_cast<double>(common_.lanes[lane].*field), os::label("lane", kLaneNames[lane]));
+      page.counter(name, help, sum([&](const Figures& each) { return each.lanes[lane].*field; }),
+                   os::label("lane", kLaneNames[lane]));
     }
   };
   count("tickgrid_link_sent_messages_total", "Messages given to links.", &LaneCounts::sent_messages);
@@ -138,19 +104,12 @@ void Links::add_metrics(os::MetricsPage& page) const {
   count("tickgrid_link_received_bytes_total", "Bytes read from links, after TLS.", &LaneCounts::received_bytes);
   count("tickgrid_link_breaks_total", "Links that broke or could not be made.", &LaneCounts::breaks);
   page.counter("tickgrid_link_refusals_total", "Connections with a stranger, or with another build or scenario.",
-               static_cast<double>(common_.refusals));
-
-  double dialled = 0;
+               sum(&Figures::refusals));
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
-    u64 held_bytes = 0;
-    for (const auto& [peer, link] : outbound_[lane]) {
-      held_bytes += link->held_bytes();
-      dialled += link->connected() ? 1 : 0;
-    }
-    page.gauge("tickgrid_link_waiting_bytes", "Bytes waiting to be written.", static_cast<double>(held_bytes),
-               os::label("lane", kLaneNames[lane]));
+    page.gauge("tickgrid_link_waiting_bytes", "Bytes waiting to be written.",
+               sum([&](const Figures& each) { return each.held_bytes[lane]; }), os::label("lane", kLaneNames[lane]));
   }
-  page.gauge("tickgrid_links", "Open links.", dialled, os::label("direction", "out"));
+  page.gauge("tickgrid_links", "Open links.", sum(&Figures::dialled), os::label("direction", "out"));
   page.gauge("tickgrid_links", "Open links.", static_cast<double>(inbound_.members()), os::label("direction", "in"));
 }
 

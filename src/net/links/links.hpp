@@ -1,12 +1,10 @@
 // All of a process's links. They turn Sends into bytes, and bytes into Received and the events of links.
 #pragma once
 
-#include <boost/container/flat_set.hpp>
 #include <map>
-#include <unordered_map>
 
 #include "net/links/inbound.hpp"
-#include "net/links/outbound.hpp"
+#include "net/links/link_thread.hpp"
 #include "net/security/tls.hpp"
 #include "os/metrics.hpp"
 
@@ -20,20 +18,22 @@ struct LinkOptions {
   u64 scenario_fingerprint = 0;
   std::optional<Credentials> credentials;
   u32 threads = 0;
+  u32 link_threads = 0;
   std::size_t most_handshakes = 0;
   bool remembers_owners = false;
   bool ports_are_kept = false;
   std::vector<Address> aliases;
 };
 
+/// For the loop: the thread that runs `context`, and to whose `events` it appends.
 class Links {
  public:
   Links(asio::io_context& context, std::vector<protocol::Event>& events, const LinkOptions& options);
 
-  const Address& address() const { return common_.self.address; }
+  const Address& address() const { return shared_.self.address; }
 
-  /// Writes at once what it can: a system call for each link, the urgent lanes first.
   void send(std::vector<protocol::Send> sends);
+  /// Whether the kernel has yet to take anything. This and add_metrics() wait for a word from each link thread.
   bool sending() const;
   /// Closes the links to that peer as if they had long been idle, unless they have something to write.
   void close(const Address& peer);
@@ -43,20 +43,12 @@ class Links {
  private:
   /// An address that two processes claim belongs to the one that a new call reaches.
   void find_owner(const Address& peer);
-  void poll_by(Instant time);
-  void poll();
-  void sweep();
 
   Listener listener_;
-  LinkCommon common_;
+  LinkShared shared_;
+  LinkThreads threads_;
   Inbound inbound_;
-  std::array<std::unordered_map<Address, std::shared_ptr<Outbound>>, kLanes> outbound_;
   std::map<Address, std::shared_ptr<Outbound>> calls_;
-  /// The links that await an acknowledgement. They are polled for as long as there are any.
-  boost::container::flat_set<std::shared_ptr<Outbound>> polled_;
-  asio::steady_timer poll_timer_;
-  Instant poll_at_ = kNever;
-  asio::steady_timer sweep_timer_;
 };
 
 }  // namespace tickgrid::net

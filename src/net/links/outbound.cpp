@@ -136,7 +136,7 @@ void Outbound::dial() {
             if (endpoints.empty()) throw LinkError("its name does not resolve");
             introduction_.reset();
             is_guess_ = is_guess;
-            if (is_guess || (has_name(peer_) && std::ranges::count(common_.aliases, peer_) == 0))
+            if (is_guess || (has_name(peer_) && std::ranges::count(common_.shared.aliases, peer_) == 0))
               introduction_.emplace();
             connect(endpoints[attempt_ % endpoints.size()]);
           }));
@@ -159,10 +159,10 @@ void Outbound::connect(const Tcp::endpoint& endpoint) {
 
 /// Messages follow the hello without waiting for the answer, unless it has to show who is there.
 void Outbound::greet() {
-  Hello hello = common_.self;
+  Hello hello = common_.shared.self;
   hello.lane = lane_;
   writable().push_hello(hello);
-  tune_connected(socket_, lane_, common_.threads);
+  tune_connected(socket_, lane_, common_.shared.threads);
   channel_ = common_.make_channel(socket_, Channel::End::dialler);
   answer_.emplace();
   time_out_after(kGreetingTimeout);
@@ -193,7 +193,7 @@ bool Outbound::read_answer() {
   const Channel::Transfer transfer = channel_->read(space, {});
   std::span<const std::byte> bytes(space.data(), transfer.bytes);
   if (const auto theirs = answer_ ? answer_->feed(bytes) : std::nullopt) {
-    require_alike(common_.self, *theirs);
+    require_alike(common_.shared.self, *theirs);
     if (introduction_ && theirs->address != peer_) {
       if (!is_guess_) throw Refusal(fmt::format("its name leads to {}", theirs->address));
       haste_ = Haste::none;

@@ -11,28 +11,46 @@
 namespace tickgrid::runtime {
 namespace {
 
-/// Each test runs in the clear and with TLS.
-class LinksTest : public testing::TestWithParam<bool> {
+enum class Setting : u8 { plain, tls, threads };
+constexpr std::array kSettingNames{"plain", "tls", "threads"};
+
+/// Each test runs in the clear, with TLS, and with TLS on link threads.
+class LinksTest : public testing::TestWithParam<Setting> {
  protected:
   host::HostOptions options(Address listen = "127.0.0.1:0") const {
-    return {.listen = std::move(listen), .credentials = GetParam() ? std::optional(credentials_) : std::nullopt};
+    return {.listen = std::move(listen),
+            .credentials = GetParam() != Setting::plain ? std::optional(credentials_) : std::nullopt,
+            .link_threads = GetParam() == Setting::threads ? 2U : 0U};
   }
 
   TemporaryFolder folder_;
   net::Credentials credentials_ = folder_.add_credentials();
+  /// The control lane never leaves the loop.
+  const protocol::Lane lane_ = GetParam() == Setting::threads ? protocol::Lane::tick : protocol::Lane::control;
 };
 
-INSTANTIATE_TEST_SUITE_P(, LinksTest, testing::Bool(), [](const auto& test) { return test.param ? "tls" : "plain"; });
+INSTANTIATE_TEST_SUITE_P(, LinksTest, testing::Values(Setting::plain, Setting::tls, Setting::threads),
+                         [](const auto& test) { return kSettingNames.at(raw(test.param)); });
 
-void expect_link_works(TestHost& from, TestHost& to) {
-  from.send(to.address(), protocol::Lane::control, protocol::Receipt{.tick = 7});
+/// For tests that play one end themselves, in the clear. Each runs on the loop alone, and with link threads.
+class RawLinksTest : public testing::TestWithParam<u32> {
+ protected:
+  const host::HostOptions options_{.link_threads = GetParam()};
+  const protocol::Lane lane_ = GetParam() > 0 ? protocol::Lane::tick : protocol::Lane::control;
+};
+
+INSTANTIATE_TEST_SUITE_P(, RawLinksTest, testing::Values(0U, 2U),
+                         [](const auto& test) { return test.param > 0 ? "threads" : "loop"; });
+
+void expect_link_works(TestHost& from, TestHost& to, protocol::Lane lane = protocol::Lane::control) {
+  from.send(to.address(), lane, protocol::Receipt{.tick = 7});
   const auto received = to.next<protocol::Received>();
   EXPECT_EQ(received.from, from.address());
   EXPECT_EQ(std::get<protocol::Receipt>(received.message).tick, 7);
 }
 
-void expect_refusal_on_both_sides(TestHost& from, TestHost& to) {
-  from.send(to.address(), protocol::Lane::control, protocol::Receipt{});
+void expect_refusal_on_both_sides(TestHost& from, TestHost& to, protocol::Lane lane = protocol::Lane::control) {
+  from.send(to.address(), lane, protocol::Receipt{});
   EXPECT_EQ(from.next<protocol::LinkBroken>().peer, to.address());
   EXPECT_EQ(from.metric("tickgrid_link_refusals_total"), 1);
   EXPECT_EQ(to.metric("tickgrid_link_refusals_total"), 1);
@@ -62,14 +80,14 @@ TEST_P(LinksTest, MessagesOfEverySizeArriveWholeAndInOrder) {
 
 TEST_P(LinksTest, AProcessCanSendToItself) {
   TestHost alone(options());
-  expect_link_works(alone, alone);
+  expect_link_works(alone, alone, lane_);
 }
 
 TEST_P(LinksTest, AHostMayBeNamed) {
   TestHost sender(options());
   TestHost receiver(options("localhost:0"));
   EXPECT_TRUE(receiver.address().starts_with("localhost:"));
-  expect_link_works(sender, receiver);
+  expect_link_works(sender, receiver, lane_);
 }
 
 TEST_P(LinksTest, AMemberThatHasCalledIsReachedThoughItsNameDoesNotResolve) {
@@ -77,8 +95,8 @@ TEST_P(LinksTest, AMemberThatHasCalledIsReachedThoughItsNameDoesNotResolve) {
   nameless.advertised_host = "no..such..name";  // It is refused without a word to any name server.
   TestHost caller(nameless);
   TestHost standby(options());
-  expect_link_works(caller, standby);
-  expect_link_works(standby, caller);
+  expect_link_works(caller, standby, lane_);
+  expect_link_works(standby, caller, lane_);
 }
 
 TEST_P(LinksTest, AnotherMemberAtTheAddressThatACallCameFromGetsNothing) {
@@ -88,10 +106,10 @@ TEST_P(LinksTest, AnotherMemberAtTheAddressThatACallCameFromGetsNothing) {
   nameless.advertised_host = "no..such..name";
   TestHost caller(nameless);
   TestHost standby(options());
-  expect_link_works(caller, standby);
-  standby.send(caller.address(), protocol::Lane::control, protocol::Receipt{});
+  expect_link_works(caller, standby, lane_);
+  standby.send(caller.address(), lane_, protocol::Receipt{});
   EXPECT_EQ(standby.next<protocol::LinkBroken>().peer, caller.address());
-  expect_link_works(standby, bystander);
+  expect_link_works(standby, bystander, lane_);
 }
 
 TEST_P(LinksTest, AnotherMemberThatANameLeadsToGetsNothingUnlessTheNameMayBeAnAlias) {
@@ -100,13 +118,13 @@ TEST_P(LinksTest, AnotherMemberThatANameLeadsToGetsNothingUnlessTheNameMayBeAnAl
   TestHost other(of_other);
   const Address stale = fmt::format("localhost:{}", net::split_address(other.address())->port);
   TestHost sender(options());
-  sender.send(stale, protocol::Lane::control, protocol::Receipt{.tick = 1});
+  sender.send(stale, lane_, protocol::Receipt{.tick = 1});
   EXPECT_EQ(sender.next<protocol::LinkBroken>().peer, stale);
 
   host::HostOptions by_hand = options();
   by_hand.aliases = {stale};
   TestHost trusting(by_hand);
-  trusting.send(stale, protocol::Lane::control, protocol::Receipt{.tick = 2});
+  trusting.send(stale, lane_, protocol::Receipt{.tick = 2});
   EXPECT_EQ(other.next_message<protocol::Receipt>().tick, 2);
 }
 
@@ -116,12 +134,12 @@ TEST_P(LinksTest, AnAddressBelongsToTheProcessThatItLeadsTo) {
   host::HostOptions replaced = options(fmt::format("127.0.0.2:{}", net::split_address(owner.address())->port));
   replaced.advertised_host = "127.0.0.1";
   TestHost namesake(replaced);
-  expect_link_works(namesake, receiver);
-  expect_link_works(owner, receiver);
+  expect_link_works(namesake, receiver, lane_);
+  expect_link_works(owner, receiver, lane_);
   EXPECT_EQ(namesake.next<protocol::LinkBroken>().peer, receiver.address());
-  namesake.send(receiver.address(), protocol::Lane::control, protocol::Receipt{.tick = 1});
+  namesake.send(receiver.address(), lane_, protocol::Receipt{.tick = 1});
   EXPECT_EQ(namesake.next<protocol::LinkBroken>().peer, receiver.address());
-  expect_link_works(owner, receiver);
+  expect_link_works(owner, receiver, lane_);
 }
 
 TEST(Links, ACoordinatorKeepsAnAddressForAProcessWithNoLinkToIt) {
@@ -140,14 +158,17 @@ TEST(Links, ACoordinatorKeepsAnAddressForAProcessWithNoLinkToIt) {
   expect_link_works(owner, coordinator);
 }
 
-TEST(Links, AnAddressThatLeadsNowhereGoesToItsLastClaimant) {
-  TestHost receiver;
+TEST_P(RawLinksTest, AnAddressThatLeadsNowhereGoesToItsLastClaimant) {
+  TestHost receiver(options_);
   const Address address = free_address();
   std::deque<Stranger> members;
   for (const u32 process : {1U, 2U}) {
     members.emplace_back(receiver.address())
-        .say(net::hello_line(
-                 {.build = os::build_id(), .cluster = hash_text(""), .address = address, .process = process}) +
+        .say(net::hello_line({.build = os::build_id(),
+                              .cluster = hash_text(""),
+                              .lane = lane_,
+                              .address = address,
+                              .process = process}) +
              net::put_in_envelope(protocol::Receipt{.tick = process}).head);
     EXPECT_EQ(receiver.next_message<protocol::Receipt>().tick, process);
   }
@@ -157,11 +178,11 @@ TEST_P(LinksTest, AnIdleLinkBreaksWithItsPeerAndIsMadeAgain) {
   TestHost sender(options());
   std::optional<TestHost> receiver(std::in_place, options(free_address()));
   const Address address = receiver->address();
-  expect_link_works(sender, *receiver);
+  expect_link_works(sender, *receiver, lane_);
   receiver.reset();
   EXPECT_EQ(sender.next<protocol::LinkBroken>().peer, address);
   receiver.emplace(options(address));
-  expect_link_works(sender, *receiver);
+  expect_link_works(sender, *receiver, lane_);
 }
 
 TEST_P(LinksTest, APeerThatStopsReadingForASecondLosesNothing) {
@@ -176,9 +197,9 @@ TEST_P(LinksTest, APeerThatStopsReadingForASecondLosesNothing) {
 TEST_P(LinksTest, TheLastMessagesLeaveBeforeTheProcessExits) {
   TestHost receiver(options());
   TestHost sender(options());
-  expect_link_works(sender, receiver);
+  expect_link_works(sender, receiver, lane_);
   sender.act([&](protocol::Effects& effects) {
-    effects.send(receiver.address(), protocol::Lane::control, protocol::Receipt{.tick = 9});
+    effects.send(receiver.address(), lane_, protocol::Receipt{.tick = 9});
     effects.exit = true;
   });
   EXPECT_EQ(receiver.next_message<protocol::Receipt>().tick, 9);
@@ -191,7 +212,7 @@ TEST_P(LinksTest, AnotherScenarioOrClusterIsRefused) {
     other.cluster = scenario ? "" : "another";
     TestHost sender(other);
     TestHost receiver(options());
-    expect_refusal_on_both_sides(sender, receiver);
+    expect_refusal_on_both_sides(sender, receiver, lane_);
   }
 }
 
@@ -206,7 +227,7 @@ TEST_P(LinksTest, StrangersHarmNothing) {
     stranger.say(garbage.text());
     EXPECT_EQ(stranger.listen().find("tickgrid"), std::string::npos);
   }
-  expect_link_works(sender, receiver);
+  expect_link_works(sender, receiver, lane_);
 }
 
 TEST(Links, AFloodFromOneAddressDoesNotPushOutAMemberThatIsSlowToGreet) {
@@ -220,8 +241,8 @@ TEST(Links, AFloodFromOneAddressDoesNotPushOutAMemberThatIsSlowToGreet) {
   EXPECT_EQ(receiver.next_message<protocol::Receipt>().tick, 7);
 }
 
-TEST(Links, AMessageThatIsSlowToArriveIsReported) {
-  TestHost receiver;
+TEST_P(RawLinksTest, AMessageThatIsSlowToArriveIsReported) {
+  TestHost receiver(options_);
   const Stranger member(receiver.address());
   member.say(net::hello_line(
       {.build = os::build_id(), .cluster = hash_text(""), .lane = protocol::Lane::tick, .address = "somewhere:1"}));
@@ -260,14 +281,15 @@ TEST(Links, ARightHelloInTheClearGetsNothingFromAHostWithTls) {
   EXPECT_FALSE(secure.has_events());
 }
 
-TEST(Links, AMalformedMessageEndsOnlyItsLink) {
-  TestHost receiver;
+TEST_P(RawLinksTest, AMalformedMessageEndsOnlyItsLink) {
+  TestHost receiver(options_);
   const Stranger member(receiver.address());
-  member.say(net::hello_line({.build = os::build_id(), .cluster = hash_text(""), .address = "somewhere:1"}));
+  member.say(
+      net::hello_line({.build = os::build_id(), .cluster = hash_text(""), .lane = lane_, .address = "somewhere:1"}));
   member.say(net::put_in_envelope(protocol::EncodedMessage{"\xc1"}).head);
   EXPECT_TRUE(member.listen().starts_with("tickgrid"));
-  TestHost sender;
-  expect_link_works(sender, receiver);
+  TestHost sender(options_);
+  expect_link_works(sender, receiver, lane_);
 }
 
 TEST(Links, NoChangedBitOfAMessageIsPassedOnOrWaitedFor) {
@@ -331,8 +353,8 @@ TEST(Links, AnImpossibleSizeIsRefusedUnderARightChecksum) {
   }
 }
 
-TEST(Links, APeerOutOfReachIsDialledAtMostTenTimesASecond) {
-  TestHost sender;
+TEST_P(RawLinksTest, APeerOutOfReachIsDialledAtMostTenTimesASecond) {
+  TestHost sender(options_);
   for (const Address& nowhere : {free_address(), Address("no port")}) {
     const Instant began = net::clock_now();
     for (int i = 0; i < 4; ++i) {
@@ -354,11 +376,11 @@ bool deafen(int socket) {
   return error == 0;
 }
 
-TEST(Links, ASilentPathIsReportedAsStalledAndGetsNoBestEffortMessages) {
+TEST_P(RawLinksTest, ASilentPathIsReportedAsStalledAndGetsNoBestEffortMessages) {
   asio::io_context context;
   net::Tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
   const Address peer = net::join_address({"127.0.0.1", acceptor.local_endpoint().port()});
-  TestHost sender;
+  TestHost sender(options_);
   const auto offer = [&] {
     sender.act([&](protocol::Effects& effects) {
       effects.sends = {{peer, protocol::Lane::tick, protocol::Ping{}, true}};
@@ -378,11 +400,11 @@ TEST(Links, ASilentPathIsReportedAsStalledAndGetsNoBestEffortMessages) {
   EXPECT_EQ(sender.metric("tickgrid_link_sent_messages_total{lane=\"tick\"}"), 2);
 }
 
-TEST(Links, SilenceBreaksALinkWhetherItIsIdleOrBusyOrBeingMade) {
+TEST_P(RawLinksTest, SilenceBreaksALinkWhetherItIsIdleOrBusyOrBeingMade) {
   asio::io_context context;
   net::Tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
   const Address peer = net::join_address({"127.0.0.1", acceptor.local_endpoint().port()});
-  TestHost sender;
+  TestHost sender(options_);
   std::vector<net::Tcp::socket> sockets;
   for (const protocol::Lane lane : {protocol::Lane::control, protocol::Lane::tick}) {
     sender.send(peer, lane, protocol::Receipt{});
@@ -439,10 +461,10 @@ TEST(Links, AnotherVersionOrBuildIsToldWhatOursIs) {
   EXPECT_EQ(receiver.metric("tickgrid_link_refusals_total"), 2);
 }
 
-TEST(Links, AMoveOfAnySizeMayWaitForItsLink) {
+TEST_P(RawLinksTest, AMoveOfAnySizeMayWaitForItsLink) {
   asio::io_context context;
   const net::Listener never_reads(context, "127.0.0.1:0");
-  TestHost sender;
+  TestHost sender(options_);
   const Bytes shared = patterned(MiB);
   sender.act([&](protocol::Effects& effects) {
     for (int i = 0; i < 4200; ++i)

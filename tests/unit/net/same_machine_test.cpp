@@ -70,7 +70,8 @@ class SameMachine : public testing::Test {
   Credentials credentials_ = folder_.add_credentials();
   asio::io_context context_;
   std::vector<protocol::Event> events_;
-  LinkCommon member_{.context = context_, .events = events_, .tls = load_credentials(credentials_)};
+  LinkShared shared_{.tls = load_credentials(credentials_)};
+  LinkCommon member_{context_, events_, shared_};
   Connection direct_{context_};
   std::unique_ptr<Channel> listener_ = member_.make_channel(direct_.listener, Channel::End::listener);
 };
@@ -95,7 +96,8 @@ TEST_F(SameMachine, ADiallerStillNeedsAMembersCertificate) {
   const TemporaryFolder elsewhere;
   Credentials foreign = elsewhere.add_credentials();
   foreign.authority = credentials_.authority;
-  const LinkCommon stranger{.context = context_, .events = events_, .tls = load_credentials(foreign)};
+  LinkShared of_stranger{.tls = load_credentials(foreign)};
+  const LinkCommon stranger{context_, events_, of_stranger};
   const auto dialler = stranger.make_channel(direct_.dialler, Channel::End::dialler);
   EXPECT_THROW(send_secret(*dialler, *listener_, direct_.listener), Refusal);
   EXPECT_TRUE(dialler->established());
