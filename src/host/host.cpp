@@ -209,7 +209,7 @@ class Host::Loop {
     for (protocol::JobRequest& request : effects.jobs) pool_.value().submit(request.id, std::move(request.job));
     for (const JobId job : effects.cancelled_jobs) pool_.value().cancel(job);
     if (!effects.sends.empty()) links_.send(std::move(effects.sends));
-    if (tracer_) tracer_->note_written();
+    if (const auto note_written = tracer_ ? tracer_->note_sent() : nullptr) links_.links().after_sends(note_written);
     for (const protocol::Transaction& transaction : effects.transactions) etcd_.value().submit(transaction);
     for (protocol::DiskRequest& request : effects.disk_requests) disk_.value().submit(std::move(request));
     if (effects.ending && on_ending_) on_ending_(*effects.ending);

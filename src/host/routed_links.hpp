@@ -17,6 +17,7 @@ class RoutedLinks {
   /// Does what the router has due, and writes what it has to send. Call it once in each turn, before sleeping.
   void flush();
 
+  net::Links& links() { return links_; }
   const net::Links& links() const { return links_; }
   const protocol::routing::Router* router() const { return router_ ? &*router_ : nullptr; }
 

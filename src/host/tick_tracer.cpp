@@ -58,8 +58,12 @@ void TickTracer::note_effects(Instant now, protocol::Effects& effects) {
   }
 }
 
-void TickTracer::note_written() {
-  if (std::exchange(is_writing_markers_, false)) row_.written_at = wall_time();
+std::function<void()> TickTracer::note_sent() {
+  if (!std::exchange(is_writing_markers_, false) || !row_.step) return nullptr;
+  return [step = row_.step] {
+    const std::lock_guard lock(step->mutex);
+    step->written_at = wall_time();
+  };
 }
 
 void TickTracer::begin_row(Instant now, Job& job) {
@@ -80,13 +84,13 @@ void TickTracer::begin_row(Instant now, Job& job) {
 
 void TickTracer::log_row(Duration loop_time) {
   const std::lock_guard lock(row_.step->mutex);
-  const auto& [mutex, began, ended] = *row_.step;
+  const auto& [mutex, began, ended, written_at] = *row_.step;
   const auto since = [&](Instant at) { return at == Instant{} ? 0 : (at - row_.submitted_at) / kUnit; };
   auto out = std::back_inserter(rows_);
   fmt::format_to(out, "{} {} {} {} {} {} {} {} {}", row_.tick, row_.submitted_at.time_since_epoch() / kUnit,
                  since(began.wall), since(ended.wall), (ended.running - began.running) / kUnit,
                  (ended.preempted - began.preempted) / kUnit, since(row_.first_sent_at), since(row_.last_sent_at),
-                 since(row_.written_at));
+                 since(written_at));
   for (const Marker& marker : {row_.before_last_sent, last_markers_[row_.tick]}) {
     fmt::format_to(out, " {} {} {} {}", raw(marker.sender), marker.sent_at.time_since_epoch() / kUnit,
                    since(marker.arrived_at), marker.delay / kUnit);

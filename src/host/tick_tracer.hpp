@@ -2,6 +2,7 @@
 // columns.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -20,7 +21,8 @@ class TickTracer {
   void note_arrival(Instant now, const protocol::Event& event);
   /// Call before the effects are carried out. It makes a step's job time itself.
   void note_effects(Instant now, protocol::Effects& effects);
-  void note_written();
+  /// Call after the sends. If they had markers, each thread that writes them should call the result once it has.
+  std::function<void()> note_sent();
 
  private:
   struct Marker {
@@ -44,6 +46,7 @@ class TickTracer {
     std::mutex mutex;
     Clocks began;
     Clocks ended;
+    Instant written_at;
   };
   struct Row {
     Tick tick = kNoTick;
@@ -52,7 +55,6 @@ class TickTracer {
     std::shared_ptr<Step> step;
     Instant first_sent_at;
     Instant last_sent_at;
-    Instant written_at;
     /// The last to arrive before its own last markers were sent.
     Marker before_last_sent;
     u64 frames = 0;

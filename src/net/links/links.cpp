@@ -63,6 +63,10 @@ void Links::send(std::vector<protocol::Send> sends) {
   }
 }
 
+void Links::after_sends(const std::function<void()>& task) {
+  threads_.run_on_each([task](LinkThread&) { task(); });
+}
+
 void Links::find_owner(const Address& peer) {
   std::shared_ptr<Outbound>& call = calls_[peer];
   if (call) return;
