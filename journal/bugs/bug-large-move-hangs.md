@@ -7,4 +7,4 @@ Found by the review of b246a04.
 Frames no longer count towards the limit of the tick lane. The queue shares their memory with the sender, which keeps them anyway, so the
 break freed nothing. The loop also polls at least once in each turn now.
 
-`Links.AMoveOfAnySizeMayWaitForItsLink` shows it. The poll has no test of its own. The fix has no known cost.
+`RawLinksTest.AMoveOfAnySizeMayWaitForItsLink` shows it. The poll has no test of its own. The fix has no known cost.

@@ -12,7 +12,10 @@ namespace tickgrid::runtime {
 namespace {
 
 enum class Setting : u8 { plain, tls, threads };
-constexpr std::array kSettingNames{"plain", "tls", "threads"};
+
+std::ostream& operator<<(std::ostream& out, Setting setting) {
+  return out << std::array{"plain", "tls", "threads"}.at(raw(setting));
+}
 
 /// Each test runs in the clear, with TLS, and with TLS on link threads.
 class LinksTest : public testing::TestWithParam<Setting> {
@@ -30,7 +33,7 @@ class LinksTest : public testing::TestWithParam<Setting> {
 };
 
 INSTANTIATE_TEST_SUITE_P(, LinksTest, testing::Values(Setting::plain, Setting::tls, Setting::threads),
-                         [](const auto& test) { return kSettingNames.at(raw(test.param)); });
+                         testing::PrintToStringParamName());
 
 /// For tests that play one end themselves, in the clear. Each runs on the loop alone, and with link threads.
 class RawLinksTest : public testing::TestWithParam<u32> {
