@@ -20,8 +20,8 @@ state machine's thread, the **loop**, runs for a process that has none. A link l
 - **Back-pressure.** A thread stands still while 2 MiB wait for the loop. Its sockets then fill, as they did when the loop itself was busy.
 - **A process that loses its address** is stopped on its thread, and the loop takes what it has said, before the new owner is heard.
 - **Stalls** are not reported while frames queue for several peers. The threads add up that count in one atomic.
-- **Metrics, and the flush before an exit or a failpoint,** ask each thread and wait for its answer. So the counters need no atomics.
-  If a link thread hangs, a scrape stops the loop too, and the worker is dropped as silent.
+- **Metrics** are atomics. At first a scrape asked each thread in turn, but the loop, and so a heartbeat, then waited for threads that had no core.
+  It now waits for them only before an exit or a failpoint, and when an address changes hands.
 - **A message that is sent after a link has broken, and before the role hears of that,** goes on the next connection. That could always happen within a turn, and now has a little longer to.
 
 | option | verdict |

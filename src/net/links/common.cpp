@@ -33,7 +33,7 @@ std::unique_ptr<Channel> LinkCommon::make_channel(Tcp::socket& socket, Channel::
 }
 
 void LinkCommon::note_refusal(std::string_view direction, std::string_view peer, const Refusal& refusal) {
-  ++refusals;
+  ++shared.refusals;
   os::write_log_rate_limited(protocol::LogEvent::Level::warning, "link_refused",
                              fmt::format("the link {} {}: {}", direction, peer, refusal.what()));
 }

@@ -17,11 +17,26 @@ inline constexpr std::size_t kTurnBytes = 512 * KiB;
 inline constexpr Duration kGreetingTimeout = 10s;
 
 struct LaneCounts {
-  u64 sent_messages = 0;
-  u64 sent_bytes = 0;
-  u64 received_messages = 0;
-  u64 received_bytes = 0;
-  u64 breaks = 0;
+  std::atomic<u64> sent_messages = 0;
+  std::atomic<u64> sent_bytes = 0;
+  std::atomic<u64> received_messages = 0;
+  std::atomic<u64> received_bytes = 0;
+  std::atomic<u64> breaks = 0;
+  std::atomic<u64> held_bytes = 0;
+};
+
+/// A part of a sum to which all the threads add.
+class PartOfSum {
+ public:
+  explicit PartOfSum(std::atomic<u64>& sum) : sum_(sum) {}
+  PartOfSum(const PartOfSum&) = delete;
+  ~PartOfSum() { set(0); }
+
+  void set(u64 part) { sum_ += part - std::exchange(part_, part); }
+
+ private:
+  std::atomic<u64>& sum_;
+  u64 part_ = 0;
 };
 
 /// For all the threads.
@@ -31,7 +46,11 @@ struct LinkShared {
   const u32 threads = 1;
   const std::vector<Address> aliases;
   /// How many links of the tick lane had a queue when they were last polled.
-  std::atomic<u32> queueing_links = 0;
+  std::atomic<u64> queueing_links = 0;
+
+  std::array<LaneCounts, kLanes> lanes{};
+  std::atomic<u64> refusals = 0;
+  std::atomic<u64> dialled_links = 0;
 };
 
 /// For one thread.
@@ -41,12 +60,13 @@ struct LinkCommon {
   std::vector<protocol::Event>& events;
   LinkShared& shared;
 
-  std::array<LaneCounts, kLanes> lanes{};
-  u64 refusals = 0;
+  /// What has been read since the events were last handed to the loop, if this is another thread.
+  u64 fresh_bytes = 0;
   /// For what follows the message being read. Short, because the start of the next body is copied out of it.
   std::array<std::byte, 16 * KiB> overflow{};
 
   std::unique_ptr<Channel> make_channel(Tcp::socket& socket, Channel::End end) const;
+  LaneCounts& counts_of(protocol::Lane lane) { return shared.lanes.at(raw(lane)); }
   void note_refusal(std::string_view direction, std::string_view peer, const Refusal& refusal);
 };
 

@@ -51,9 +51,9 @@ void DialledLinks::poll() {
     if (condition.stalled && link->lane() != protocol::Lane::bulk)
       stalled.push_back({link->peer(), link->lane(), link->undelivered_bytes(), condition.queueing});
   }
-  const u32 queueing_in_all = common_.shared.queueing_links += queueing - std::exchange(queueing_, queueing);
+  queueing_.set(queueing);
   // One slow path is no sign of congestion.
-  if (queueing_in_all <= 1) common_.events.insert(common_.events.end(), stalled.begin(), stalled.end());
+  if (common_.shared.queueing_links <= 1) common_.events.insert(common_.events.end(), stalled.begin(), stalled.end());
   const auto is_done = [](const auto& link) { return !link->awaits_acknowledgement(); };
   polled_.erase(std::remove_if(polled_.begin(), polled_.end(), is_done), polled_.end());
   Instant next = poll_at_ = kNever;
@@ -75,16 +75,6 @@ void DialledLinks::break_unless_to(const Address& peer, u64 process) {
   for (auto& links : links_) {
     if (const auto link = links.find(peer); link != links.end()) link->second->break_unless_to(process);
   }
-}
-
-u64 DialledLinks::held_bytes(std::size_t lane) const {
-  u64 bytes = 0;
-  for (const auto& [peer, link] : links_.at(lane)) bytes += link->held_bytes();
-  return bytes;
-}
-
-std::size_t DialledLinks::connected() const {
-  return std::ranges::count_if(links_ | std::views::join, [](const auto& entry) { return entry.second->connected(); });
 }
 
 void DialledLinks::sweep() {

@@ -19,9 +19,6 @@ class DialledLinks {
   void close(const Address& peer);
   void break_unless_to(const Address& peer, u64 process);
 
-  u64 held_bytes(std::size_t lane) const;
-  std::size_t connected() const;
-
  private:
   void poll_by(Instant time);
   void poll();
@@ -31,8 +28,7 @@ class DialledLinks {
   std::array<std::unordered_map<Address, std::shared_ptr<Outbound>>, kLanes> links_;
   /// The links that await an acknowledgement. They are polled for as long as there are any.
   boost::container::flat_set<std::shared_ptr<Outbound>> polled_;
-  /// Its part of LinkShared::queueing_links.
-  u32 queueing_ = 0;
+  PartOfSum queueing_{common_.shared.queueing_links};
   asio::steady_timer poll_timer_;
   Instant poll_at_ = kNever;
   asio::steady_timer sweep_timer_;

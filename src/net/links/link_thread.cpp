@@ -76,13 +76,10 @@ void LinkThread::serve() {
 /// The loop is woken only for the first of the events that wait.
 void LinkThread::hand_over() {
   if (own_events_.empty()) return;
-  u64 received_bytes = 0;
-  for (const LaneCounts& lane : common_.lanes) received_bytes += lane.received_bytes;
   std::unique_lock lock(mutex_);
   may_go_on_.wait(lock, [this] { return waiting_bytes_ < kMostWaitingBytes || is_awaited_; });
   const bool is_first = waiting_.empty();
-  waiting_bytes_ += received_bytes - std::exchange(handed_bytes_, received_bytes);
-  waiting_bytes_ += own_events_.size() * sizeof(protocol::Event);
+  waiting_bytes_ += std::exchange(common_.fresh_bytes, 0) + own_events_.size() * sizeof(protocol::Event);
   std::ranges::move(own_events_, std::back_inserter(waiting_));
   lock.unlock();
   own_events_.clear();

@@ -43,8 +43,6 @@ class LinkThread {
   std::vector<protocol::Event> own_events_;
   LinkCommon common_;
   DialledLinks dialled_{common_};
-  /// How much its links had received at the last hand-over.
-  u64 handed_bytes_ = 0;
 
   std::mutex mutex_;
   std::condition_variable may_go_on_;

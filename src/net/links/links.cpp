@@ -18,24 +18,6 @@ Hello hello_of(const LinkOptions& options, HostAndPort bound) {
           .process = os::random_word()};
 }
 
-struct Figures {
-  std::array<LaneCounts, kLanes> lanes;
-  std::array<u64, kLanes> held_bytes{};
-  u64 refusals = 0;
-  std::size_t dialled = 0;
-};
-
-Figures figures_of(LinkThread& thread) {
-  Figures figures;
-  thread.run_and_wait([&] {
-    figures.lanes = thread.common().lanes;
-    for (std::size_t lane = 0; lane < kLanes; ++lane) figures.held_bytes[lane] = thread.dialled().held_bytes(lane);
-    figures.refusals = thread.common().refusals;
-    figures.dialled = thread.dialled().connected();
-  });
-  return figures;
-}
-
 }  // namespace
 
 Links::Links(asio::io_context& context, std::vector<protocol::Event>& events, const LinkOptions& options)
@@ -89,17 +71,9 @@ void Links::close(const Address& peer) {
 }
 
 void Links::add_metrics(os::MetricsPage& page) const {
-  std::vector<Figures> figures;
-  for (const auto& thread : threads_.all()) figures.push_back(figures_of(*thread));
-  const auto sum = [&](const auto& figure) {
-    double total = 0;
-    for (const Figures& each : figures) total += static_cast<double>(std::invoke(figure, each));
-    return total;
-  };
-  const auto count = [&](std::string_view name, std::string_view help, u64 LaneCounts::*field) {
+  const auto count = [&](std::string_view name, std::string_view help, std::atomic<u64> LaneCounts::*field) {
     for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      page.counter(name, help, sum([&](const Figures& each) { return each.lanes[lane].*field; }),
-                   os::label("lane", kLaneNames[lane]));
+      page.counter(name, help, static_cast<double>(shared_.lanes[lane].*field), os::label("lane", kLaneNames[lane]));
     }
   };
   count("tickgrid_link_sent_messages_total", "Messages given to links.", &LaneCounts::sent_messages);
@@ -108,12 +82,13 @@ void Links::add_metrics(os::MetricsPage& page) const {
   count("tickgrid_link_received_bytes_total", "Bytes read from links, after TLS.", &LaneCounts::received_bytes);
   count("tickgrid_link_breaks_total", "Links that broke or could not be made.", &LaneCounts::breaks);
   page.counter("tickgrid_link_refusals_total", "Connections with a stranger, or with another build or scenario.",
-               sum(&Figures::refusals));
+               static_cast<double>(shared_.refusals));
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
     page.gauge("tickgrid_link_waiting_bytes", "Bytes waiting to be written.",
-               sum([&](const Figures& each) { return each.held_bytes[lane]; }), os::label("lane", kLaneNames[lane]));
+               static_cast<double>(shared_.lanes[lane].held_bytes), os::label("lane", kLaneNames[lane]));
   }
-  page.gauge("tickgrid_links", "Open links.", sum(&Figures::dialled), os::label("direction", "out"));
+  page.gauge("tickgrid_links", "Open links.", static_cast<double>(shared_.dialled_links),
+             os::label("direction", "out"));
   page.gauge("tickgrid_links", "Open links.", static_cast<double>(inbound_.members()), os::label("direction", "in"));
 }
 

@@ -35,7 +35,7 @@ class Links {
   void send(std::vector<protocol::Send> sends);
   /// Each link thread calls it, once it has given the kernel what it could of the sends so far.
   void after_sends(const std::function<void()>& task);
-  /// Whether the kernel has yet to take anything. This and add_metrics() wait for a word from each link thread.
+  /// Whether the kernel has yet to take anything. It waits for a word from each link thread.
   bool sending() const;
   /// Closes the links to that peer as if they had long been idle, unless they have something to write.
   void close(const Address& peer);

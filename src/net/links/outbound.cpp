@@ -65,7 +65,8 @@ void Outbound::push(protocol::Message message, Instant now) {
   const bool is_routed =
       std::holds_alternative<protocol::Greeting>(message) || std::holds_alternative<protocol::Parcel>(message);
   queue_.push(put_in_envelope(std::move(message)));
-  ++common_.lanes.at(raw(lane_)).sent_messages;
+  update_gauges();
+  ++common_.counts_of(lane_).sent_messages;
   last_used_ = now;
   if (is_routed) return stop_probing();
   if (!is_ping && std::exchange(unprobed_, false) && socket_.is_open())
@@ -164,6 +165,7 @@ void Outbound::greet() {
   writable().push_hello(hello);
   tune_connected(socket_, lane_, common_.shared.threads);
   channel_ = common_.make_channel(socket_, Channel::End::dialler);
+  update_gauges();
   answer_.emplace();
   time_out_after(kGreetingTimeout);
   watch();
@@ -221,8 +223,9 @@ void Outbound::write() {
     throw;
   }
   writable().written(transfer.bytes);
+  update_gauges();
   unacknowledged_bytes_ += transfer.bytes;
-  common_.lanes.at(raw(lane_)).sent_bytes += transfer.bytes;
+  common_.counts_of(lane_).sent_bytes += transfer.bytes;
 
   write_scheduled_ = transfer.blocked || !writable().empty();
   if (transfer.blocked) {
@@ -235,13 +238,18 @@ void Outbound::write() {
   }
 }
 
+void Outbound::update_gauges() {
+  held_bytes_.set(queue_.held_bytes());
+  connected_.set(channel_ && !tell_who_answers_ ? 1 : 0);
+}
+
 void Outbound::fail(const LinkError& error) {
   if (tell_who_answers_) return tell_who_answers_(reached_process_);
   const auto* refusal = dynamic_cast<const Refusal*>(&error);
   if (refusal != nullptr) common_.note_refusal("to", peer_, *refusal);
   os::write_log(protocol::LogEvent::Level::debug, "link_broken",
                 fmt::format("the {} link to {}: {}", kLaneNames.at(raw(lane_)), peer_, error.what()));
-  ++common_.lanes.at(raw(lane_)).breaks;
+  ++common_.counts_of(lane_).breaks;
   common_.events.emplace_back(protocol::LinkBroken{peer_, lane_, refusal != nullptr ? refusal->what() : ""});
 
   ++attempt_;
@@ -249,6 +257,7 @@ void Outbound::fail(const LinkError& error) {
   queue_ = {};
   unacknowledged_bytes_ = 0;
   channel_.reset();
+  update_gauges();
   reached_process_.reset();
   timer_.cancel();
   // With a reset, so that the kernel does not go on sending what has been given up.

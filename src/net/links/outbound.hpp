@@ -43,10 +43,8 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
 
   const Address& peer() const { return peer_; }
   protocol::Lane lane() const { return lane_; }
-  bool connected() const { return channel_ != nullptr; }
   /// Whether it has anything that the kernel has not taken yet.
   bool sending() const { return !queue_.empty() || write_scheduled_; }
-  u64 held_bytes() const { return queue_.held_bytes(); }
   Instant last_used() const { return last_used_; }
 
  private:
@@ -66,12 +64,15 @@ class Outbound : public std::enable_shared_from_this<Outbound> {
   void watch();
   bool read_answer();
   void write();
+  void update_gauges();
   void fail(const LinkError& error);
 
   LinkCommon& common_;
   const Address peer_;
   const protocol::Lane lane_;
   SendQueue queue_;
+  PartOfSum held_bytes_{common_.counts_of(lane_).held_bytes};
+  PartOfSum connected_{common_.shared.dialled_links};
   /// At least as much as the frames in the queue hold. They share that memory with their sender, which keeps them and
   /// would queue them all again after a break, so breaking the link for their sake would free nothing and never end.
   u64 frame_bytes_ = 0;

@@ -80,8 +80,9 @@ void Receiver::copy_in(std::span<const std::byte> bytes) {
 }
 
 void Receiver::take(std::size_t count) {
-  LaneCounts& counts = common_.lanes.at(raw(lane_));
+  LaneCounts& counts = common_.counts_of(lane_);
   counts.received_bytes += count;
+  common_.fresh_bytes += count;
   if (std::optional<protocol::Message> message = messages_.filled(count)) {
     ++counts.received_messages;
     report_at_.reset();

@@ -138,7 +138,7 @@ TEST_F(BareLinkThreads, TheLoopCanWaitForAThreadThatWaitsForIt) {
   LinkThread& thread = *threads_.all().back();
   for (int i = 0; i < 5; ++i) {
     thread.run([&] {
-      thread.common().lanes.at(raw(Lane::tick)).received_bytes += 100 * MiB;
+      thread.common().fresh_bytes += 100 * MiB;
       thread.common().events.emplace_back(protocol::Terminate{});
     });
   }

@@ -473,7 +473,7 @@ TEST_P(RawLinksTest, AMoveOfAnySizeMayWaitForItsLink) {
     for (int i = 0; i < 4200; ++i)
       effects.send(net::join_address(never_reads.bound()), protocol::Lane::tick, protocol::Frame{.batches = shared});
   });
-  while (sender.metric("tickgrid_link_sent_messages_total{lane=\"tick\"}") == 0) std::this_thread::yield();
+  while (sender.metric("tickgrid_link_sent_messages_total{lane=\"tick\"}") < 4200) std::this_thread::yield();
   EXPECT_GT(sender.metric("tickgrid_link_waiting_bytes{lane=\"tick\"}"), 4096.0 * MiB);
 }
 
