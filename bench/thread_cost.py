@@ -112,7 +112,7 @@ def main() -> None:
             computed = golden.reference(fire, *limits, program=options.program)
             totals.write_text("".join(json.dumps(record) + "\n" for record in computed))
         init = ["--use-all-workers", "--tick-ms", 0, "--threads", options.threads, "--worker-memory", "8GiB"]
-        init += ["--checkpoint-every", 0, *options.more]
+        init += options.more if "--checkpoint-every" in options.more else ["--checkpoint-every", 0, *options.more]
         network = stack.enter_context(closing(Network(MTU)))
         cluster = CappedCluster(network, None, False, fire, options.machines, folder, init, options.program)
         stack.callback(cluster.stop)
