@@ -6,6 +6,8 @@ namespace {
 /// Fresh pages or a change of the load can make copies seem costly. Unless that is forgotten, the worker never tries
 /// again.
 constexpr double kForgottenInEachStep = 1.0 / 64;
+/// One quick step leaves time to spare, but does not make the next one's copies any cheaper.
+constexpr int kStepsInMean = 8;
 
 }  // namespace
 
@@ -38,7 +40,9 @@ void Versions::observe(const grid::TickOutcome& outcome, bool was_early) {
     extra_share_ += kForgottenInEachStep * (kUsualExtraShare - extra_share_);
   }
   plain_work_ = was_early ? Duration{} : work;
-  plain_step_ = std::chrono::round<Duration>(outcome.elapsed / (was_early ? 1 + extra_share_ : 1));
+  const double running = work > Duration{} ? std::min(in_ms(work) / in_ms(outcome.stepping), 1.0) : 1;
+  const auto step = std::chrono::round<Duration>(running * outcome.elapsed / (was_early ? 1 + extra_share_ : 1));
+  plain_step_ += (step - plain_step_) / (plain_step_ > Duration{} ? kStepsInMean : 1);
 }
 
 }  // namespace tickgrid::protocol

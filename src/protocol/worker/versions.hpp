@@ -39,7 +39,7 @@ class Versions {
 
   std::deque<Kept> kept_;
   double extra_share_ = kUsualExtraShare;
-  Duration plain_step_{};  ///< how long the last step took, or would have without copies
+  Duration plain_step_{};  ///< the mean of recent steps, without their copies and any stolen time
   Duration plain_work_{};  ///< its processor time, or 0 if it made copies
 };
 

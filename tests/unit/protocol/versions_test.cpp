@@ -26,6 +26,13 @@ TEST(VersionsCost, LeavesOutTheTimeOfAStolenCore) {
   EXPECT_EQ(versions.cost(), 10ms);
 }
 
+TEST(VersionsCost, HardlyFallsAfterOneQuickStep) {
+  Versions versions;
+  versions.observe(step_of(80ms), false);
+  versions.observe(step_of(48ms), false);
+  EXPECT_GT(versions.cost(), 18ms);
+}
+
 TEST(VersionsCost, ForgetsOneSlowStep) {
   Versions versions;
   versions.observe(step_of(40ms), false);
