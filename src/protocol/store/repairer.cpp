@@ -119,7 +119,7 @@ bool Repairer::is_dead(const ChunkKey& key) const {
 void Repairer::fetch(const ChunkRef& ref) {
   ChunkRef elsewhere = ref;
   std::erase(elsewhere.stores, self_);
-  fetcher_.want(elsewhere, assignment_.stores);
+  fetcher_.want(elsewhere, assignment_.stores, uploads_.head_of(key_of(ref)));
 }
 
 }  // namespace tickgrid::protocol::store

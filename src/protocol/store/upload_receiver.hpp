@@ -23,6 +23,10 @@ class UploadReceiver {
   bool has_been_receiving(const ChunkKey& key, Instant since) const {
     return is_receiving(key) && partials_.at(key).began_at < since;
   }
+  /// What has arrived of a chunk that is being received, unchecked.
+  std::span<const std::byte> head_of(const ChunkKey& key) const {
+    return is_receiving(key) ? partials_.at(key).file.span().subspan(kChunkHeaderBytes) : std::span<const std::byte>{};
+  }
   /// Whether the newest part that has arrived since `time` belongs to this checkpoint or archive.
   bool has_received(LogIndex entry, Instant time) const { return last_entry_ == entry && last_part_at_ > time; }
 

@@ -34,14 +34,16 @@ bool is_replaced(const ChunkName& name, LogIndex newest) {
 
 }  // namespace
 
-void Fetcher::want(const ChunkRef& ref, std::span<const StoreLocation> stores) {
+void Fetcher::want(const ChunkRef& ref, std::span<const StoreLocation> stores, std::span<const std::byte> head) {
   for (const StoreLocation& store : stores)
     if (std::ranges::count(ref.stores, store.id) > 0) sources_[store.id].location = store;
 
   const auto known = wanted_.find(ref.name);
   if (known != wanted_.end() && known->second.ref.hash == ref.hash && known->second.ref.stores == ref.stores) return;
   cancel(ref.name);
-  wanted_[ref.name].ref = ref;
+  Wanted& wanted = wanted_[ref.name];
+  wanted.ref = ref;
+  if (!head.empty() && head.size() < ref.size) wanted.bytes.append(head);
 }
 
 void Fetcher::suspect(Instant now, StoreId store) {

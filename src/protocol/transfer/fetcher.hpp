@@ -21,8 +21,9 @@ class Fetcher {
 
   Fetcher(std::string machine, Urgency urgency) : machine_(std::move(machine)), urgency_(urgency) {}
 
-  /// Asking again for a chunk that is on its way updates where its stores are.
-  void want(const ChunkRef& ref, std::span<const StoreLocation> stores);
+  /// Asking again for a chunk that is on its way updates where its stores are. It goes on from the chunk's `head`, if
+  /// the caller has some first bytes.
+  void want(const ChunkRef& ref, std::span<const StoreLocation> stores, std::span<const std::byte> head = {});
   /// For a while, the store is asked only for the chunks that no other store sends.
   void suspect(Instant now, StoreId store);
   /// A store's first answers are lost if its link is one to this process's predecessor. With this, they are asked for

@@ -330,8 +330,8 @@ TEST_F(StoreTest, FetchesTheListedChunksOfAWriterWhoseUploadCrawls) {
     receive("worker", arriving.part(second, second + 1));
     lines = wait(1s);
   }
-  EXPECT_EQ(lines, Lines{"s1: request 0+10"});
-  EXPECT_EQ(receive("s1", arriving.whole()), Lines{"s1: request 0+3"});
+  EXPECT_EQ(lines, Lines{"s1: request 6+4"});
+  EXPECT_EQ(receive("s1", arriving.part(6, 10)), Lines{"s1: request 0+3"});
 }
 
 TEST_F(StoreTest, CountsTheTimeForWhichAnUploadCrawledBeforeItsChunkWasListed) {
@@ -343,7 +343,7 @@ TEST_F(StoreTest, CountsTheTimeForWhichAnUploadCrawledBeforeItsChunkWasListed) {
     wait(1s);
   }
   EXPECT_EQ(receive("leader", ChunkAssignment{.version = LogIndex{9}, .chunks = {arriving.ref}, .stores = kStores}),
-            Lines{"s1: request 0+10"});
+            Lines{"s1: request 6+4"});
 }
 
 TEST_F(StoreTest, BeatsOnlyWithWhatItHasWitnessedOnDisk) {
