@@ -44,8 +44,11 @@ static_assert(kFirstPageTimeout < kLongestPageTimeout && kLongestPageTimeout < k
 
 /// A worker tells the leader that it cannot reach its stores when they have owed it an answer for this long.
 inline constexpr Duration kStoresUnreachableAfter = 5s;
-/// A part of a checkpoint that yields to the ticks takes at most this much longer than its order's spread, unless its
-/// link or its stores are too slow for that.
+/// A part of a checkpoint ends within this time or its order's spread, if that needs no long queue on its link. The
+/// saved tick is then at most twice as old, and about two seconds more.
+inline constexpr Duration kSaveWithin = 7500ms;
+/// On a link that the ticks fill, it takes at most this much longer than the spread, unless the link or its stores are
+/// too slow even for that.
 inline constexpr Duration kLongestYield = 15s;
 /// A saved tick is normally less than two intervals old. The status reports one that is this much older.
 inline constexpr Duration kReportSlowSavingAfter = 20s;
@@ -61,6 +64,7 @@ inline constexpr Duration kFirstQuarantine = 20s;
 inline constexpr Duration kLongestQuarantine = 320s;
 
 static_assert(2 * kUploadAckTimeout < kStoresUnreachableAfter && kStoresUnreachableAfter < kReportSlowSavingAfter);
+static_assert(kSaveWithin < kLongestYield);
 static_assert(kLongestYield < kReportSlowSavingAfter && kReportSlowSavingAfter < kCheckpointTimeout);
 static_assert(kQuarantineTrialStep < kFirstQuarantine && kFirstQuarantine < kLongestQuarantine);
 

@@ -12,6 +12,8 @@ constexpr std::size_t kRecentTrips = 8;
 constexpr Duration kTargetDoublesEvery = 1s;
 /// Well below the silence after which a part is sent again.
 constexpr Duration kMostQueueing = 500ms;
+/// A link that is free between ticks shows its rate within this time.
+constexpr Duration kRateLasts = 500ms;
 
 }  // namespace
 
@@ -29,6 +31,13 @@ u64 BulkWindow::window_for_rate(double bytes_per_s, Duration most_queueing) cons
   return u64(std::min(bytes_per_s / 1000 * in_ms(std::ranges::min(recent_trips_)), *median * in_ms(most_queueing)));
 }
 
+u64 BulkWindow::proven_bytes(Instant now) const {
+  const auto best = std::ranges::lower_bound(best_rates_, now - kRateLasts, {}, &Rate::at);
+  if (best == best_rates_.end()) return 0;
+  // While the window is kept full, a train takes two round trips, and so shows half of the rate.
+  return u64(best->bytes_per_ms * in_ms(std::min(shortest_, shortest_before_) + 2 * kTargetQueueing));
+}
+
 void BulkWindow::set_patience(Duration overdue, Duration afford) {
   const double growth = std::exp2(in_ms(overdue) / in_ms(kTargetDoublesEvery));
   target_queueing_ = Duration(i64(std::min(growth * double(kTargetQueueing.count()), double(kMostQueueing.count()))));
@@ -36,8 +45,8 @@ void BulkWindow::set_patience(Duration overdue, Duration afford) {
 }
 
 void BulkWindow::sent(Instant now, const ChunkName& chunk, u64 end, u64 bytes) {
-  flights_.push_back({chunk, end, bytes, now});
   flying_bytes_ += bytes;
+  flights_.push_back({chunk, end, bytes, now, idle() ? now : flights_.front().sent, flying_bytes_});
   round_peak_bytes_ = std::max(round_peak_bytes_, flying_bytes_);
 }
 
@@ -48,6 +57,7 @@ void BulkWindow::arrived(Instant now, const ChunkName& chunk, u64 end) {
     if (flight.chunk != chunk || flight.end > end) return false;
     flying_bytes_ -= flight.bytes;
     last_sent = flight.sent;
+    note_rate(now, flight);
     return true;
   });
   if (!last_sent) return;
@@ -69,6 +79,7 @@ void BulkWindow::collapse() {
   flights_.clear();
   flying_bytes_ = 0;
   window_bytes_ = kLeastBytes;
+  best_rates_.clear();
 }
 
 void BulkWindow::note_round_trip(Instant now, Duration round_trip) {
@@ -80,6 +91,14 @@ void BulkWindow::note_round_trip(Instant now, Duration round_trip) {
   round_best_ = std::min(round_best_, round_trip);
   recent_trips_.push_back(round_trip);
   if (recent_trips_.size() > kRecentTrips) recent_trips_.pop_front();
+}
+
+/// The whole train was both sent and acknowledged in that time, so late answers cannot make a link seem faster.
+void BulkWindow::note_rate(Instant now, const Flight& flight) {
+  const Rate rate{now, double(flight.train_bytes) / in_ms(now - flight.train_sent + 1us)};
+  while (!best_rates_.empty() && best_rates_.back().bytes_per_ms <= rate.bytes_per_ms) best_rates_.pop_back();
+  best_rates_.push_back(rate);
+  while (best_rates_.front().at < now - kRateLasts) best_rates_.pop_front();
 }
 
 void BulkWindow::end_round(Instant now) {

@@ -25,6 +25,10 @@ class BulkWindow {
   /// `most_queueing`. Parts that follow each other arrive as far apart as the link takes over one, however long others
   /// keep its queue.
   u64 window_for_rate(double bytes_per_s, Duration most_queueing) const;
+  /// The window whose own bytes make only a short queue, by the best rate that the link has shown lately. Round trips
+  /// also lengthen while others use the link, and while either end waits for a processor. This ignores that, unless the
+  /// link is never free.
+  u64 proven_bytes(Instant now) const;
   bool idle() const { return flights_.empty(); }
   /// Others can keep a queue long for ever, and the window shut. So the later its bytes are, the longer a queue the
   /// window puts up with, until they have as large a share of the link as any connection. Even on time, it puts up with
@@ -46,9 +50,18 @@ class BulkWindow {
     u64 end = 0;
     u64 bytes = 0;
     Instant sent;
+    /// With the parts that were in flight before it: when the first was sent, and their size.
+    Instant train_sent;
+    u64 train_bytes = 0;
+  };
+
+  struct Rate {
+    Instant at;
+    double bytes_per_ms = 0;
   };
 
   void note_round_trip(Instant now, Duration round_trip);
+  void note_rate(Instant now, const Flight& flight);
   void end_round(Instant now);
 
   std::deque<Flight> flights_;
@@ -66,6 +79,8 @@ class BulkWindow {
   /// For each of the last arrivals, its bytes over the time since the one before.
   std::deque<double> recent_bytes_per_ms_;
   std::optional<Instant> arrived_at_;
+  /// The recent rates that no later one has beaten, so the best is the first.
+  std::deque<Rate> best_rates_;
 
   /// The shortest trips of this period and the one before: a route may change for the worse.
   Instant period_began_ = Instant::min();

@@ -188,13 +188,6 @@ Instant Uploader::advance(Instant now, bool yield, Effects& effects) {
   return next;
 }
 
-std::size_t Uploader::unsent_chunks() const {
-  std::size_t most = 0;
-  for (const auto& [id, route] : routes_)
-    most = std::max<std::size_t>(most, std::ranges::count_if(route.copies, &Copy::is_due));
-  return most;
-}
-
 bool Uploader::all_durable() const {
   return std::ranges::all_of(uploads_, [](const Upload& upload) { return upload.synced >= upload.quorum; });
 }
@@ -267,11 +260,12 @@ bool Uploader::makes_way_for_quorum(Instant now, Route& route) {
 }
 
 void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& effects) {
+  const u64 least_bytes = std::max(least_window_bytes_, uses_proven_windows_ ? route.window.proven_bytes(now) : 0);
   for (Copy& copy : route.copies) {
     const Upload& upload = *copy.upload;
     const u64 size = upload.bytes.size();
     while (copy.is_due()) {
-      const u64 room = route.window.next_part_bytes(cap_bytes, route.silent ? 0 : least_window_bytes_);
+      const u64 room = route.window.next_part_bytes(cap_bytes, route.silent ? 0 : least_bytes);
       if (room == 0) return;
       if (copy.is_last && copy.sent == 0 && take_over_for_quorum(route))
         return send_parts(now, route, cap_bytes, effects);
@@ -286,6 +280,7 @@ void Uploader::send_parts(Instant now, Route& route, u64 cap_bytes, Effects& eff
       copy.finished = copy.is_refused || copy.sent == size;
       if (route.window.idle()) route.timeout_at = now + kUploadAckTimeout;
       route.window.sent(now, upload.name, copy.sent, length);
+      if (trickles_ && route.is_remote && length > 0) return;
     }
   }
 }

@@ -35,6 +35,10 @@ class Uploader {
   /// Ticks that follow each other without a pause can keep a link's queue long for ever, and the windows shut. They
   /// stay open to this size all the same.
   void keep_windows_open(u64 bytes) { least_window_bytes_ = bytes; }
+  /// They also stay open to BulkWindow::proven_bytes().
+  void use_proven_windows(bool use) { uses_proven_windows_ = use; }
+  /// Each call of advance() then sends only one part to each other machine.
+  void trickle(bool on) { trickles_ = on; }
   /// These are for BulkWindow::set_patience().
   void set_overdue(Duration overdue) { overdue_ = overdue; }
   void afford_queue(Duration length) { afforded_queue_ = length; }
@@ -55,8 +59,6 @@ class Uploader {
   const std::vector<StoreId>& quorum_of(const ChunkName& name) const { return quorums_.at(name); }
   /// How many of their bytes have reached kQuorum stores. Those that must be sent again count only once.
   u64 arrived_bytes() const { return arrived_bytes_; }
-  /// How many chunks are due and not wholly sent to the store that is furthest behind.
-  std::size_t unsent_chunks() const;
   /// Whether it still holds any chunk.
   bool busy() const { return !uploads_.empty(); }
 
@@ -133,6 +135,8 @@ class Uploader {
   u64 budget_bytes_;
   std::string machine_;
   u64 least_window_bytes_ = 0;
+  bool uses_proven_windows_ = false;
+  bool trickles_ = false;
   Duration overdue_{};
   Duration afforded_queue_{};
   Instant kept_until_ = Instant::min();

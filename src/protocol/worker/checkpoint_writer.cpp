@@ -10,8 +10,8 @@ namespace {
 
 /// Less than this crowds nobody, and leaves sooner in proportion.
 constexpr u64 kLeastSpreadBytes = 32 * MiB;
-/// A part has a backlog if more than this many chunks that are due wait for one store.
-constexpr std::size_t kMostUnsentChunks = 2;
+/// An unpaced run has no schedule to keep, so a part presses once it is this far behind its pace.
+constexpr Duration kUnpacedPatience = 1s;
 constexpr u64 kUnpacedWindowBytes = 512 * KiB;
 /// A machine that is still evicted after this long has nowhere to hand its tiles to.
 constexpr Duration kLongestHandOver = 40s;
@@ -67,10 +67,11 @@ void CheckpointWriter::abandon() {
   packed_count_ = 0;
   queued_.clear();
   next_release_.reset();
+  pace_.reset();
   floor_.reset();
   part_bytes_ = released_bytes_ = 0;
   spread_until_ = kNever;
-  stored_ = stuck_ = yields_ = lags_ = was_late_ = false;
+  stored_ = stuck_ = yields_ = lags_ = was_late_ = presses_ = false;
   pressure_ = {};
   unanswered_since_.reset();
   failing_stores_.clear();
@@ -112,7 +113,7 @@ Duration CheckpointWriter::spare_reserve() const {
 Instant CheckpointWriter::release_chunks(Instant now) {
   // On a link that is too slow for the spread, the last copies would only take it from the first ones and the ticks.
   // Those of a shared part only stand by, and must not overtake the others.
-  const bool hurry = is_awaited() || spread_ == Duration{} || (had_room_ && !shared_ && spare_reserve() > 0s);
+  const bool hurry = hurries();
   if (hurry) uploader_.hurry();
   if (snapshot_ || queued_.empty()) return kNever;
   const auto time_for = [&](const Queued& chunk) {
@@ -130,6 +131,8 @@ Instant CheckpointWriter::release_chunks(Instant now) {
     const auto spread_bytes = double(std::max(bytes, kLeastSpreadBytes));
     release_ns_per_byte_ = double(spread_.count()) / 2 / spread_bytes;
     last_copies_after_ = Duration(i64(double(bytes) * release_ns_per_byte_));
+    // A shared part sends no last copies, and so needs only the first half of its spread.
+    pace_.emplace(spread_until_ - spread_, shared_ ? spread_ / 2 : spread_, double(bytes) / spread_bytes);
     floor_.emplace(std::max(now, spread_until_), double(bytes) / spread_bytes);
     // Workers take turns, rather than all sending their first chunk at once.
     next_release_ = now + time_for(queued_.front()) * i64(hash_pair(raw(context_.id()), 0) % 16) / 16;
@@ -180,7 +183,8 @@ Instant CheckpointWriter::advance(Instant now, bool have_time) {
     spread_until_ = std::min(spread_until_, now + spread_);
   }
   const Instant next_release = release_chunks(now);
-  const bool may_send = set_pace(now) || have_time;
+  set_windows(now);
+  const bool may_send = have_time || now >= insists_at();
   if (may_send && !unanswered_since_ && !uploader_.all_durable()) unanswered_since_ = now;
   stuck_ = unanswered_since_ && now - *unanswered_since_ > kStoresUnreachableAfter;
   if (!stored_ && part_.order != LogIndex{} && !snapshot_ && queued_.empty() && uploader_.all_durable()) {
@@ -190,18 +194,39 @@ Instant CheckpointWriter::advance(Instant now, bool have_time) {
     effects_.debug("part_stored", fmt::format("{} chunks", part_.chunks.size()));
     resend();
   }
-  const Instant next = std::min(next_release, uploader_.advance(now, !may_send, effects_));
-  if (!floor_ || !uploading()) return next;
-  const u64 sent_bytes = uploader_.take_sent_bytes();
-  if (floor_->least_window_bytes(now) > 0 || pressure_ > 0s) pressing_bytes_ += sent_bytes;
-  const double released = double(released_bytes_ + 1) / double(part_bytes_ + 1);
-  floor_->count(now, sent_bytes, u64(double(uploader_.remote_bytes()) / released));
-  return may_send || now >= floor_->resumes_at() ? next : std::min(next, floor_->resumes_at());
+  return std::min(next_release, send(now, have_time));
 }
 
-bool CheckpointWriter::set_pace(Instant now) {
+Instant CheckpointWriter::insists_at() const {
+  if (!floor_) return kNever;
+  if (presses_ || is_awaited()) return Instant::min();
+  return makes_way_ ? kNever : std::min(pace_->due_at(), floor_->resumes_at());
+}
+
+Instant CheckpointWriter::send(Instant now, bool have_time) {
+  if (!floor_ || !uploading()) return uploader_.advance(now, true, effects_);
+  const bool trickles = !presses_ && !hurries();
+  uploader_.trickle(trickles);
+  for (;;) {
+    const Instant sends_at =
+        std::max(have_time ? Instant::min() : insists_at(), trickles ? pace_->rests_until() : Instant::min());
+    const bool is_behind = now >= pace_->due_at() && !makes_way_;
+    uploader_.use_proven_windows(is_behind);
+    const Instant next = uploader_.advance(now, now < sends_at, effects_);
+
+    const u64 sent_bytes = uploader_.take_sent_bytes();
+    if (is_behind || floor_->least_window_bytes(now) > 0 || pressure_ > 0s) pressing_bytes_ += sent_bytes;
+    const double released = double(released_bytes_ + 1) / double(part_bytes_ + 1);
+    const auto all_bytes = u64(double(uploader_.remote_bytes()) / released);
+    pace_->count(now, sent_bytes, all_bytes, have_time);
+    floor_->count(now, sent_bytes, all_bytes);
+    if (sent_bytes == 0) return now < sends_at && uploading() ? std::min(next, sends_at) : next;
+  }
+}
+
+void CheckpointWriter::set_windows(Instant now) {
   const Instant before = std::exchange(advanced_at_, now);
-  if (!floor_) return false;
+  if (!floor_) return;
   const bool is_late = now > spread_until_;
   lags_ = is_late && uploading() && now > floor_->lags_at();
   yields_ = is_late && uploading() && !lags_;
@@ -212,22 +237,21 @@ bool CheckpointWriter::set_pace(Instant now) {
   uploader_.keep_last_copies_until(has_slow_way ? Instant::min() : floor_->lags_at());
 
   // A machine that is being emptied for its slow link needs that for the moves. The order will be given again.
-  const bool makes_way = is_slow(context_.options.self) && now - kLongestHandOver < spread_until_;
-  const bool is_hurried = spread_ == Duration{} || is_awaited() || (is_late && !context_.paced);
-  const bool presses = is_hurried && !stored_ && !makes_way;
+  makes_way_ = is_slow(context_.options.self) && now - kLongestHandOver < spread_until_;
+  const bool is_starved = !context_.paced && (lags_ || now - kUnpacedPatience > pace_->due_at());
+  presses_ = (spread_ == Duration{} || is_awaited() || is_starved) && !stored_ && !makes_way_;
   // A part that has most of the link already would gain little by making the ticks late.
   const bool rises = is_crowded_ || !context_.paced || is_awaited();
-  pressure_ = presses ? std::max(pressure_ + (rises ? now - before : before - now), 0ns) : 0s;
+  pressure_ = presses_ ? std::max(pressure_ + (rises ? now - before : before - now), 0ns) : 0s;
   uploader_.set_overdue(pressure_);
   uploader_.afford_queue(std::min(spare_reserve() / kTicksToSpendReserve, kLongestAffordedQueue));
 
-  u64 window_bytes = makes_way ? 0 : floor_->least_window_bytes(now);
+  u64 window_bytes = makes_way_ ? 0 : floor_->least_window_bytes(now);
   // The ticks of an unpaced run keep the link's queue long for ever, and the windows would shut. They are kept open in
   // proportion to the threads, as the bytes to be saved and those of the ticks are.
-  if (!context_.paced && (is_late || uploader_.unsent_chunks() > kMostUnsentChunks))
+  if (is_starved || (!context_.paced && hurries()))
     window_bytes = std::max(window_bytes, kUnpacedWindowBytes * context_.threads());
   uploader_.keep_windows_open(window_bytes);
-  return presses || is_awaited() || (now >= floor_->resumes_at() && !makes_way);
 }
 
 void CheckpointWriter::resend() {

@@ -9,15 +9,16 @@
 #include "protocol/worker/context.hpp"
 #include "protocol/worker/shared_part.hpp"
 #include "protocol/worker/upload_floor.hpp"
+#include "protocol/worker/upload_pace.hpp"
 
 namespace tickgrid::protocol {
 
 /// A worker's part of a checkpoint. A snapshot freezes it at a tick boundary, jobs pack its chunks while the ticks go
 /// on, and the chunks are then uploaded evenly over the time that the order allows: the copies that make a quorum in
-/// its first half, and the last copies in the second. If the ticks leave too little of the link for that, it takes
-/// longer, down to the pace of its floor. With reserve to spare, it goes as fast as the link allows. See
-/// journal/saving-ahead.md. It presses on the ticks only if the order allows no time. It outlives a tick
-/// loop, since a worker that has handed over its ranges may still have chunks to deliver.
+/// its first half, and the last copies in the second. If the ticks leave too little time for that, it keeps to its
+/// pace, and if they fill the link, to its floor. With reserve to spare, it goes as fast as the link allows. It presses
+/// on the ticks only if the order allows no time. It outlives a tick loop, since a worker that has handed over its
+/// ranges may still have chunks to deliver.
 class CheckpointWriter {
  public:
   CheckpointWriter(const WorkerContext& context, const MemoryBudget& budget, Effects& effects)
@@ -35,7 +36,7 @@ class CheckpointWriter {
   void handle(const JobDone& done);
   void handle(Instant now, const ChunkAck& ack);
   void handle(Instant now, const LinkBroken& broken) { uploader_.handle(now, broken); }
-  /// Unless the ticks `have_time`, it sends only to keep to its floor, or because it presses.
+  /// Unless the ticks `have_time`, it sends only to keep to its pace and its floor, or because it presses.
   Instant advance(Instant now, bool have_time);
   /// Tells the leader again, if the part is stored.
   void resend();
@@ -64,8 +65,15 @@ class CheckpointWriter {
   };
 
   void pack_more();
-  /// Sets the windows, and returns whether the part is sent even if the ticks have no time for it.
-  bool set_pace(Instant now);
+  void set_windows(Instant now);
+  /// From when on the part is sent even if the ticks have no time for it.
+  Instant insists_at() const;
+  /// Sends what is due, and returns when more will be.
+  Instant send(Instant now, bool have_time);
+  /// Whether it is sent as fast as the windows allow.
+  bool hurries() const {
+    return is_awaited() || spread_ == Duration{} || (had_room_ && !shared_ && spare_reserve() > 0s);
+  }
   /// The part of the reserve that is beyond the three quarters which are kept for stalls.
   Duration spare_reserve() const;
   /// Hands the uploader the chunks whose time has come, and returns that of the next.
@@ -92,6 +100,8 @@ class CheckpointWriter {
   bool yields_ = false;
   bool lags_ = false;
   bool is_crowded_ = false;
+  bool presses_ = false;
+  bool makes_way_ = false;
   Duration reserve_{};
   /// Whether this part has outlasted its spread, and whether the one before did not.
   bool was_late_ = false;
@@ -103,6 +113,7 @@ class CheckpointWriter {
   u64 released_bytes_ = 0;
   /// These are set once all chunks are packed.
   u64 part_bytes_ = 0;
+  std::optional<UploadPace> pace_;
   std::optional<UploadFloor> floor_;
   std::optional<Instant> next_release_;
   double release_ns_per_byte_ = 0;

@@ -1,6 +1,8 @@
 // Whole simulated clusters whose checkpoints need more of the links than the time between ticks gives.
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "protocol/timing/storage.hpp"
 #include "scenarios/watched_run.hpp"
 
@@ -69,21 +71,61 @@ TEST(LargeParts, OverlapTicksThatHaveSlackAndMakeNoneLate) {
   EXPECT_EQ(run.log().saved_tick(), run.first.tick);
 }
 
-TEST(LargeParts, TakeNothingFromLateTicksUntilTheirSpreadIsOverAndThenOnlyTheirFloor) {
+TEST(LargeParts, TakeOnlyTheirEvenPaceFromLateTicks) {
   LargePartsRun run(4);
   ASSERT_GT(run.ticks.back().lag, run.plan().run.period);
   Timeline& timeline = run.world().timeline;
-  const Duration floor_begins = run.now() + run.first.spread;
-  EXPECT_FALSE(timeline.run_until(floor_begins - 200ms, [&] { return run.sent_bytes > 0; }));
+  const Duration began = run.now();
   // The quorum needs half of the bytes that leave a machine, and the link could carry those in 3 s.
   const auto is_saved = [&] { return run.log().saved_tick() == run.first.tick; };
-  EXPECT_FALSE(timeline.run_until(floor_begins + kLongestYield / 3, is_saved));
+  EXPECT_FALSE(timeline.run_until(began + kSaveWithin * 45 / 100, is_saved));
+  EXPECT_FALSE(timeline.run_until(began + kSaveWithin * 2 / 3, [&] { return run.status().saved_age_s < 2; }));
   EXPECT_EQ(run.status().saving, Status::Saving::ticks);
   EXPECT_NEAR(run.status().saved_age_s, in_ms(run.now()) / 1000, 2);
-  ASSERT_TRUE(timeline.run_until(floor_begins + kLongestYield, is_saved));
+  ASSERT_TRUE(timeline.run_until(began + kSaveWithin, is_saved));
   const auto is_ordered_again = [&] { return run.log().schedule().checkpoint().value().id != run.first.id; };
-  EXPECT_TRUE(timeline.run_until(floor_begins + kLongestYield + 5s, is_ordered_again));
+  EXPECT_FALSE(timeline.run_until(began + kSaveWithin * 9 / 10, is_ordered_again));
+  EXPECT_TRUE(timeline.run_until(began + kSaveWithin + 5s, is_ordered_again));
   EXPECT_EQ(run.repaired_bytes, 0);
+}
+
+/// Round trips that vary by this much look like a queue, and the run has no reserve with which to afford one.
+TEST(LargeParts, KeepTheSavedTickYoungInARunThatIsBehindThoughRoundTripsVary) {
+  Plan plan = steady_plan(3, 1000, 50);
+  plan.least_threads = plan.most_threads = 8;
+  plan.slowest_step *= 8 * 4;
+  plan.network.jitter = 10ms;
+  plan.run.balance = false;
+  WatchedRun run(plan);
+  run.run_ticks(10);
+  while (run.now() < 40s) {
+    run.run_ticks(1);
+    ASSERT_GT(run.ticks.back().lag, plan.run.period);
+    ASSERT_LT(in_ms(run.now() - run.ticks.at(std::max<Tick>(run.ticks.back().saved_tick, 0)).at), 18'000);
+  }
+}
+
+/// The tick's frames would wait behind a burst.
+TEST(LargeParts, TrickleOutOfAnUnpacedRun) {
+  Plan plan = steady_plan(3, 1000, 50);
+  plan.least_threads = plan.most_threads = 8;
+  plan.slowest_step *= 8 * 4;
+  plan.run.period = {};
+  plan.run.balance = false;
+  WatchedRun run(plan);
+  run.run_ticks(1);
+  const Address remote_store = run.cluster().posts_of(Role::store).at(1)->process.endpoint().address;
+  std::map<i64, u64> bytes_in_period;
+  run.watch_sends([&](const Process& process, const Send& send) {
+    const auto* part = std::get_if<ChunkPart>(&send.message);
+    if (part != nullptr && process.node() == 0 && send.to == remote_store)
+      bytes_in_period[run.now() / 10ms] += part->bytes.size();
+  });
+  ASSERT_TRUE(
+      run.world().timeline.run_until(11s, [&] { return !run.ticks.empty() && run.ticks.back().saved_tick > 0; }));
+  const u64 most = std::ranges::max(bytes_in_period | std::views::values);
+  EXPECT_GT(most, 0);
+  EXPECT_LT(most, 1 * MiB);
 }
 
 TEST(LargeParts, AreGivenTimeForTheirLastCopiesBeforeTheNextOrder) {

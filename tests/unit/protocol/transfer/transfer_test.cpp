@@ -39,7 +39,7 @@ TEST_F(UploaderTest, YieldsThenCountsOnAQuorumAndLetsALaggardGo) {
 TEST_F(UploaderTest, KeepsTheLastCopyUntilItsTimeThoughTheQuorumIsLongSynced) {
   uploader.add(chunk.ref, chunk.bytes, kStores, now + 10s);
   EXPECT_EQ(after(0ms), (Lines{"s1: part 0+10", "s2: part 0+10"}));
-  EXPECT_EQ(uploader.unsent_chunks(), 0);
+  EXPECT_EQ(after(0ms), Lines{});
   for (const u32 store : {1, 2}) uploader.handle(now, chunk.ack(store, synced));
   EXPECT_TRUE(uploader.all_durable());
   EXPECT_EQ(after(9s), Lines{});
