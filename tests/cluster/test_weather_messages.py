@@ -122,6 +122,14 @@ class Files:
                 variable(name, ("time", "y", "x"), np.reshape(values, (3, 1, 1)) * np.ones((3, 3)), **own)
         return dict(wind="wind.nc")
 
+    def means(self, axes=("time", "two"), first_hour=11, **labels):
+        weather = self.netcdf((12, 13, 14), MEAN, clock=dict(bounds="ends"))
+        with netCDF4.Dataset(self.folder / "wind.nc", "a") as file:
+            ends = first_hour + np.add.outer(range(3), range(2))
+            file.createVariable("ends", "f8", axes).setncatts(labels)
+            file["ends"][...] = ends if axes[0] == "time" else ends.T[::-1]
+        return weather
+
     def geotiff(self, *names, tags={}, **keys):
         speeds = np.reshape([1, 6 / 1.15, 1], (3, 1, 1)) * np.ones((9, 10))
         self.land.write("speed.tif", speeds, plot_m=480, descriptions=names)
@@ -142,6 +150,8 @@ READ = {
     ),
     "means dated by their ends": lambda f: f.netcdf((12, 13, 14), MEAN, bounds=(-1, 0)),
     "means dated by their middles": lambda f: f.netcdf((11.5, 12.5, 13.5), MEAN, bounds=(-0.5, 0.5)),
+    "bounds in units of their own": lambda f: f.means(first_hour=0, units="hours since 2024-08-01 11:00"),
+    "bounds with their axes swapped": lambda f: f.means(("two", "time")),
     "moments with bounds": lambda f: f.netcdf(labels=dict(cell_methods="time: point"), bounds=(-1, 0)),
     "bounds with no method": lambda f: f.netcdf(bounds=(-1, 0)),
     "leads from one issue": lambda f: f.netcdf(lead=[1, 2, 3]),
@@ -157,6 +167,7 @@ READ = {
     "stale statistics": Files.after_yesterdays,
     "times in names": lambda f: f.geotiff(*hourly("wind speed 2024-08-01 {}:00 UTC")),
     "times in tags": lambda f: f.geotiff(tags=dict(valid_time="2024-08-01T{}:00:00Z")),
+    "valid times beside leads": lambda f: f.geotiff(tags=dict(valid_time="2024-08-01T{}:00Z", forecast_hour="6")),
 }
 REFUSED = {
     "does not say over which period": lambda f: f.netcdf(labels=MEAN),
@@ -168,6 +179,8 @@ REFUSED = {
     '"wind speed 2024-08-01 11:00" in band 1': lambda f: f.geotiff(*hourly("wind speed 2024-08-01 {}:00"), band_s=3600),
     '"wind speed 1 Aug 11" in band 1': lambda f: f.geotiff(*hourly("wind speed 1 Aug {}"), band_s=3600),
     '"forecast_hour=11" in band 1': lambda f: f.geotiff(tags=dict(forecast_hour="{}"), band_s=3600),
+    '"forecast_hour=6" in band 1': lambda f: f.geotiff(tags=dict(forecast_date="2024-08-01T{}:00Z", forecast_hour="6")),
+    '"wind speed +6 h" in band 1': lambda f: f.geotiff(*["wind speed +6 h"] * 3, tags=dict(time="2024-08-01T{}:00Z")),
 }
 
 

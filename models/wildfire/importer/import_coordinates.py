@@ -54,11 +54,16 @@ def coordinates_of(layer: Layer) -> list[Coordinate]:
     return found
 
 
-def bounds_of(layer: Layer, one: Coordinate) -> list[float]:
+def bounds_of(layer: Layer, one: Coordinate) -> list[Coordinate]:
     """The two ends of the band's cell along that coordinate, if the file has them."""
     source = layer.source
     if not one.labels["bounds"] or source.GetDriver().ShortName != "netCDF":
         return []
-    values = variable_of(source.GetFileList()[0], one.labels["bounds"], 2, 2 * source.RasterCount)[2]
-    at = 2 * (layer.band - 1) % max(len(values), 1)
-    return values[at : at + 2]
+    labels, dimensions, values = variable_of(source.GetFileList()[0], one.labels["bounds"], 2, 2 * source.RasterCount)
+    cells = max(len(values) // 2, 1)
+    at = (layer.band - 1) % cells
+    is_transposed = bool(dimensions) and f"NETCDF_DIM_{dimensions[-1]}" in layer.metadata
+    ends = values[at::cells] if is_transposed else values[2 * at : 2 * at + 2]
+    # xarray may count them from a time of their own.
+    own = {key: labels[key].strip() for key in ("units", "calendar") if labels.get(key)}
+    return [Coordinate(one.labels["bounds"], one.labels | own, end) for end in ends]

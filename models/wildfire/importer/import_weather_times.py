@@ -5,7 +5,6 @@ import json
 import math
 import re
 from contextlib import suppress
-from dataclasses import replace
 from datetime import datetime, timedelta
 
 from import_coordinates import Coordinate, bounds_of, coordinates_of
@@ -129,7 +128,9 @@ def check_times(bands: list[Layer], options: Options) -> None:
         if dates or "GRIB_VALID_TIME" in layer.metadata or is_vouched_for:
             continue
         layer.written_times = {time for text in texts if (time := time_in(text))}
-        for text in (text for text in texts if not time_in(text) and not layer.written_times):
+        # Beside a lead, or a time that cannot be read, any other time may be that of issue.
+        is_settled = any(time_in(text) and "valid" in text.lower() for text in texts)
+        for text in (text for text in texts if not time_in(text) and not is_settled):
             cause = "which seems to be its time; write that as in 2024-08-01T14:00Z. Or, to time the bands yourself"
             refuse(layer, text, cause, "in the weather's table")
     with suppress(ValueError, OverflowError):  # dates_of() refuses those.
@@ -155,7 +156,7 @@ def check_leads(bands: list[Layer]) -> None:
 def beginning_of(time: Coordinate, layer: Layer) -> datetime:
     """A mean holds from its period's beginning. Any other value is of its moment, even if that has bounds."""
     ends = bounds_of(layer, time) if is_mean_over_time(layer) else []
-    return date_of(replace(time, value=min(ends)) if ends else time, layer)
+    return min(date_of(one, layer) for one in ends or [time])
 
 
 def time_of(layer: Layer) -> datetime | None:
