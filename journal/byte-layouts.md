@@ -170,7 +170,8 @@ Since storage version 15, each superseded run in an origin may end with the tick
 A branch's `beginning-copy/` has the snapshot's chunks, and `plan`: a line with the hash of the rest, and then a stored `Beginning`.
 Since version 15 that may have a `Past`: kept checkpoints, which the founding names by the entries from 1 on, and archives of records alone, which it names by entry 1.
 `Origin` has gained the tick of the last live input, and `Superseded` the number of inherited records and the places of dropped inputs.
-After an amendment in the folder of an `up`, `plan-copy` is the same as `plan`. The file `workers` in the folder of an `up` has their number, threads and bytes of memory, as text.
+After an amendment in the folder of an `up`, `plan-copy` is the same as `plan`. The file `tickgrid-workers` in the folder of an `up` has their number, threads and bytes of memory, as text.
+The file `snapshots-folder` has the paths of the folders that may hold the run's `final`, with a zero byte between them.
 
 ## The owner of a folder
 

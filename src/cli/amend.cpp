@@ -88,7 +88,7 @@ int write_amended_snapshot(const AmendArguments& arguments, const std::string& b
   const std::unique_ptr<data::RunSource> run = source_for_branch(arguments, models);
   const data::Amendment amendment = read_for(run->excerpt(0), arguments, body);
   data::vet(*run, amendment, std::nullopt);
-  data::AmendedRun amended(*run, amendment);
+  data::AmendedRun amended(*run, amendment, std::filesystem::space(os::create_output_folder(arguments.out)).available);
   data::write_snapshot(amended, std::nullopt, arguments.out);
   const std::string old = http::name_of(amended.superseded().run);
   for (const Path& folder : arguments.stores) data::remove_final_link(folder, old);

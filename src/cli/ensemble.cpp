@@ -159,7 +159,7 @@ int run(const EnsembleArguments& arguments, scenario::Models models) {
                             start.snapshot.get(), cluster::ticks_to_run(start.scenario, arguments.ticks)};
   if (start.snapshot && start.snapshot->present() >= future.first()) {
     throw UserError(
-        fmt::format("{}: an amendment's snapshot is from before its change; use `tickgrid forecast --from`, which "
+        fmt::format("{}: is of an amended run that is still behind; use `tickgrid forecast --from`, which "
                     "first catches up with tick {}",
                     arguments.start.from.string(), start.snapshot->present()));
   }

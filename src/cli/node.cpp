@@ -55,13 +55,14 @@ class Node {
   Node(const cluster::NodeArguments& node, const cluster::ClusterFile& cluster, const Scenario& scenario)
       : node_(node),
         cluster_(cluster),
+        last_tick_(cluster::ticks_to_run(scenario, cluster.run.ticks) - 1),
         gateway_(gateways_for(node, cluster)),
         roles_(node, cluster, scenario, notify_),
         snapshots_(cluster.snapshots, roles_.coordinates(), gateways_for(node, cluster), scenario, notify_) {}
 
   /// Returns the exit status, or nothing if the machine must join again.
   std::optional<int> run() {
-    data::note_snapshots_folder(roles_.data().path, cluster_.snapshots.folder, run_name());
+    data::note_snapshots_folder(roles_.data().path, cluster_.snapshots.folder, run_name(), last_tick_);
     while (!roles_.start()) {
       if (signals_.wait(500ms)) return 0;
     }
@@ -206,6 +207,7 @@ class Node {
 
   const cluster::NodeArguments& node_;
   const cluster::ClusterFile& cluster_;
+  const Tick last_tick_;
   os::StopSignals signals_;
   Display display_{Display::Style::lines, 60s};
   const supervisor::Notify notify_ = [this](const std::string& text) { display_.notify(text); };

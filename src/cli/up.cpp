@@ -264,8 +264,10 @@ int launch(cluster::UpArguments up, data::Start& start, scenario::Models models)
   const os::StopSignals signals;
   const cluster::LocalHome home(up);
   if (!up.start.force_upgrade) cluster::refuse_amendment_of_other_build(home.folder.path);
+  home.accept(start.scenario, start.offered);
   data::note_snapshots_folder(home.folder.path, up.snapshots.folder,
-                              cluster::run_in_begun_mark(cluster::begun_mark_in(up.dir)));
+                              cluster::run_in_begun_mark(cluster::begun_mark_in(up.dir)),
+                              cluster::ticks_to_run(start.scenario, up.run.ticks) - 1);
   while (true) {
     auto outcome = Up(up, home, start, signals, models).run();
     if (const int* exit_status = std::get_if<int>(&outcome)) return *exit_status;

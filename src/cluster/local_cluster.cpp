@@ -38,11 +38,11 @@ WorkerLayout first_workers(const UpArguments& up) {
   return local_workers({u32(os::usable_numa_nodes().size()) * up.run.replicas, up.threads, up.worker_memory_bytes});
 }
 
-/// A run that is refused for its workers or its etcd leaves no folder behind.
+/// A run that is refused for its workers or its etcd leaves no folder behind. One that is there may be anybody's.
 Path create_run_folder(const UpArguments& up) {
   first_workers(up);
   etcd::find_etcd();
-  return os::create_private_folder(up.dir);
+  return os::create_private_folder_if_absent(up.dir);
 }
 
 /// A supervisor that has used up its descriptors cannot even start again what dies.
@@ -155,6 +155,13 @@ LocalHome::LocalHome(const UpArguments& up)
   std::filesystem::remove(folder.taken_scale_request());
 }
 
+void LocalHome::accept(const Scenario& scenario, const std::optional<OfferedBeginning>& beginning) const {
+  const bool resumes = scenario::holds_scenario(folder.path, scenario);
+  folder.identify(scenario);
+  if (resumes && beginning) require_same_beginning(folder.path, *beginning);
+  os::create_private_folder(folder.path);
+}
+
 LocalCluster::LocalCluster(const UpArguments& up, const LocalHome& home, const Scenario& scenario,
                            const std::optional<OfferedBeginning>& beginning, supervisor::Notify notify)
     : up_(up),
@@ -171,7 +178,6 @@ LocalCluster::LocalCluster(const UpArguments& up, const LocalHome& home, const S
     write_beginning(folder_.path, beginning);
     remember_first_command(up);
   }
-  if (resumes_ && beginning) require_same_beginning(folder_.path, *beginning);
   for (u32 id = 0; id < RunFolder::kEtcdMembers; ++id) os::create_writable_folder(folder_.etcd(id));
   for (u32 id = 0; id < RunFolder::kStores; ++id) os::create_private_folder(folder_.store(id));
   for (const Path& part : folder_.data_folders()) record_home(folder_.path, part);

@@ -74,6 +74,9 @@ struct LocalHome {
   /// Finishes an amendment that a crash has interrupted.
   explicit LocalHome(const UpArguments& up);
 
+  /// Refuses a folder that holds another run, and then closes it to other users.
+  void accept(const Scenario& scenario, const std::optional<OfferedBeginning>& beginning) const;
+
   RunFolder folder;
   os::FolderLock lock;
   net::PortReservations ports;
@@ -82,7 +85,8 @@ struct LocalHome {
 
 class LocalCluster {
  public:
-  /// Starts every role but the workers. All checks of the arguments and the folder come before any process is started.
+  /// Starts every role but the workers, in a home that has accepted the run. All checks of the arguments and the folder
+  /// come before any process is started.
   LocalCluster(const UpArguments& up, const LocalHome& home, const Scenario& scenario,
                const std::optional<OfferedBeginning>& beginning, supervisor::Notify notify);
 

@@ -122,7 +122,7 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
       etcd_program_(place_of(name_, cluster.etcd) ? etcd::find_etcd() : Path()),
       trusts_etcd_disk_(node.trust_etcd_disk),
       may_refound_etcd_(node.refound_etcd),
-      data_{os::create_private_folder(node.data)},
+      data_{os::create_private_folder_if_absent(node.data)},
       lock_(data_.path),
       supervisor_(data_.path, lock_, notify_) {
   const std::optional<supervisor::FolderOwner> owner = supervisor::read_owner(data_.path);
@@ -141,6 +141,7 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
     net::load_credentials({secrets.tls().authority, secrets.public_certificate(), secrets.public_key()});
   reserve_ports();
   supervisor::claim_folder(data_.path, {std::string(kMachineRole) + name_, run_}, notify_);
+  os::create_private_folder(data_.path);
   forget_ending(data_.ending());
 }
 

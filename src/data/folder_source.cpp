@@ -4,6 +4,7 @@
 
 #include "data/run_storage.hpp"
 #include "http/formats/record_json.hpp"
+#include "os/build.hpp"
 #include "os/folder.hpp"
 #include "protocol/codec.hpp"
 
@@ -111,6 +112,13 @@ std::unique_ptr<FolderSource> FolderSource::of_stores(StoreRemains remains, cons
                               .last_possible_tick = witnessed.last_possible_tick},
                       .gaps = {std::move(salvage.doubts)}};
   read_catalogue(remains, witnessed.saved_tick, catalogue);
+  const std::vector<protocol::Build>& builds = catalogue.run.builds;
+  if (witnessed == witnessed.plain() && !builds.empty() && builds.back().id != os::build_id()) {
+    catalogue.gaps.other.push_back(
+        fmt::format("build {} kept the refused keys and the pause in etcd alone; if that still has its disks, use "
+                    "--dir or --cluster, or upgrade the run first",
+                    builds.back().id));
+  }
   Scenario found = scenario.empty() ? remains.find_scenario(models)
                                     : scenario::load_scenario(scenario, models, Acceptance::accepted);
   // A TOML file does not say which release began the run.

@@ -172,8 +172,10 @@ Path require_own_folder(const Path& path) {
 
 Path create_writable_folder(const Path& path) { return create_folder(path, 0755, false); }
 
+Path create_private_folder_if_absent(const Path& path) { return create_folder(path, 0700, false); }
+
 Path create_private_folder(const Path& path) {
-  Path folder = create_folder(path, 0700, false);
+  Path folder = create_private_folder_if_absent(path);
   std::error_code not_ours;
   fs::permissions(folder, fs::perms::group_all | fs::perms::others_all, fs::perm_options::remove, not_ours);
   return folder;

@@ -29,6 +29,8 @@ Path require_own_folder(const Path& path);
 Path create_writable_folder(const Path& path);
 /// Nobody else may open this one, or lock it.
 Path create_private_folder(const Path& path);
+/// Likewise, but one that is there keeps its mode.
+Path create_private_folder_if_absent(const Path& path);
 /// Others may add files of their own to this one, as they may to /tmp.
 Path create_output_folder(const Path& path);
 

@@ -124,6 +124,16 @@ def test_a_folder_of_up_opens_and_goes_on(folder, up, tmp_path, archive):
     assert_sound("--dir", run)
 
 
+@frozen("wildfire_amended-up-stopped", formats="14")
+def test_a_rescue_from_stores_that_kept_no_refusals_says_so(tmp_path, archive):
+    thaw(archive, tmp_path)
+    rescue = tickgrid("snapshot", "--stores", tmp_path / "run", "--out", tmp_path / "rescued")
+    assert rescue.returncode == 1 and "kept the refused keys and the pause in etcd alone" in rescue.stderr
+    index = json.loads((tmp_path / "rescued/snapshot.json").read_text())
+    assert index["has_every_input"] and not index["complete"]
+    assert tickgrid("snapshot", "--dir", tmp_path / "run", "--out", tmp_path / "whole").returncode == 0
+
+
 @frozen("hotspot-up-killed", formats="10")
 def test_the_word_for_a_refounded_log_is_stored_only_with_the_upgrade(folder, up, archive):
     """The old build could not read it."""

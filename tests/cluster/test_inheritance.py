@@ -13,7 +13,7 @@ import tickgrid as client
 from cluster import TIMEOUT_S, assert_complete, eventually, tickgrid
 from harness import golden
 from harness.local import TICKGRID
-from hotspot import spot
+from hotspot import spot, steady_fire
 from snapshots import ENDLESS, SEAM, index_of, new_fire, succeed, write_inputs
 from test_amend import LATE, PLANNED, ask_to_amend, await_kept, inputs_of
 from test_input_limits import submit
@@ -242,6 +242,39 @@ def test_an_amended_run_leaves_a_snapshot_at_once(up, scenario, options, tmp_pat
     run = amend(cluster, add=[LATE])["run"]
     eventually("a snapshot", (tmp_path / "shared/latest").exists)
     assert (index_of(tmp_path / "shared/latest")["run"], index_of(tmp_path / "shared/latest")["inputs"]) == (run, 3)
+
+
+def test_latest_stands_for_the_old_runs_present_until_it_has_caught_up(up, scenario, tmp_path):
+    latest = tmp_path / "shared/latest"
+    cluster = up(scenario, 1, tick_ms=20, checkpoint_every=0, snapshots=latest.parent, snapshot_every=86_400)
+    cluster.await_tick(20)
+    present = amend(cluster, add=[LATE])["supersedes"][0]["last_tick"]
+    eventually("a snapshot", latest.exists)
+    assert index_of(latest)["tick"] is None
+    refusal = tickgrid("forecast", "--from", latest, "--ticks", 1, "--out", tmp_path / "out")
+    assert f"has {present + 1} ticks already" in refusal.stderr
+
+    succeed("save", "--dir", cluster.run_dir)
+    eventually("a snapshot of the present", lambda: (index_of(latest)["tick"] or 0) >= present)
+    succeed("snapshot", "--dir", cluster.run_dir, "--tick", 5, "--out", tmp_path / "past")
+    refusal = tickgrid("forecast", "--from", tmp_path / "past", "--ticks", 1, "--out", tmp_path / "out")
+    assert "has 6 ticks already" in refusal.stderr
+
+
+def test_kept_checkpoints_give_way_to_an_amendment(up, tmp_path):
+    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0:
+        pytest.skip("needs a mount namespace")
+    cluster = up(steady_fire(ENDLESS, radius=200).write(tmp_path), 1, tick_ms=50, keep_every=5)
+    kept = kept_ticks(cluster.await_status("checkpoints", lambda now: len(now["kept_checkpoints"]) >= 4))
+    cluster.finish_after(kept[3])
+    words = ["amend", "--stores", cluster.run_dir, "--add", late_file(tmp_path, kept[3] + 1), "--out"]
+    succeed(*words, tmp_path / "ample")
+    sizes = [chunk.stat().st_size for chunk in tmp_path.glob("ample/chunks/*")]
+    (disk := tmp_path / "disk").mkdir()
+    script = f'mount -t tmpfs -o size={sum(sizes)},mode=700 small "$0" && exec "$@"'
+    command = ["unshare", "--mount", "sh", "-c", script, disk, TICKGRID, *words, disk / "tight"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert result.returncode == 0, result.stderr
 
 
 def test_final_goes_when_the_run_goes_on_without_its_snapshots(up, scenario, tmp_path):

@@ -53,8 +53,10 @@ void read_storage(const json::value& root, RunStatus& status) {
     const bool is_withdrawal = build.at("basis") == "recomputed";
     status.withdrawals.push_back(is_withdrawal ? optional_member<Tick>(build, "first_tick") : std::nullopt);
   }
-  for (const json::value& one : member<json::array>(root, "supersedes"))
+  for (const json::value& one : member<json::array>(root, "supersedes")) {
     status.superseded.push_back(member<std::string>(one, "run"));
+    status.superseded_tick = member(one, "last_tick", kNoTick);
+  }
   if (const auto origin = optional_member<json::value>(root, "origin")) {
     status.origin_run = member<std::string>(*origin, "run");
     status.origin_tick = member(*origin, "tick", kNoTick);

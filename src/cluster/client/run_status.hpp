@@ -86,6 +86,8 @@ struct RunStatus {
   Tick origin_tick = kNoTick;
   /// The runs whose place it has taken, oldest first.
   std::vector<std::string> superseded;
+  /// The last of those had come this far.
+  Tick superseded_tick = kNoTick;
   std::vector<Tick> kept_ticks;
   /// For each of the run's builds: the first tick that an alarm withdrew, if that is why it is listed.
   std::vector<std::optional<Tick>> withdrawals;

@@ -55,7 +55,10 @@ void replace_run(const RunFolder& run) {
   run.refuse_shared_data();
   read_beginning(beginning_in(amendment));
   const Path kept = os::create_private_folder(snapshots_in(run.path));
-  for (const fs::directory_entry& snapshot : fs::directory_iterator(snapshots_in(amendment))) {
+  // The operator may have deleted them.
+  const Path drafted = snapshots_in(amendment);
+  for (const fs::directory_entry& snapshot :
+       fs::exists(drafted) ? fs::directory_iterator(drafted) : fs::directory_iterator()) {
     fs::remove_all(kept / snapshot.path().filename());
     move_durably(snapshot, kept / snapshot.path().filename());
   }

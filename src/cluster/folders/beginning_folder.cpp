@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/erase.hpp>
+
 #include "base/hash.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/store/files.hpp"
+#include "tickgrid/settings.hpp"
 
 namespace tickgrid::cluster {
 namespace {
@@ -23,8 +26,15 @@ std::string with_checksum(std::string_view encoded) { return fmt::format("{:016x
 /// What decides the run's ticks, whichever build has read the snapshot.
 std::string identity_of(const protocol::Beginning& beginning) {
   protocol::Beginning bare{{beginning.founding.origin, beginning.founding.planned_inputs}, beginning.checkpoint};
-  for (protocol::Input& input : bare.founding.planned_inputs) input = {.tick = input.tick, .json = input.json};
-  if (bare.founding.origin) bare.founding.origin->last_input_tick = kNoTick;
+  // A later release writes its edition into the weather that it adds to an earlier one's run.
+  const std::string edition = fmt::format(R"("edition":{},)", kEdition);
+  for (protocol::Input& input : bare.founding.planned_inputs)
+    input = {.tick = input.tick, .json = boost::erase_first_copy(input.json, edition)};
+  if (std::optional<protocol::Origin>& origin = bare.founding.origin) {
+    origin->last_input_tick = kNoTick;
+    // Only the first launch knows whether a forced upgrade has lowered it.
+    if (!origin->superseded.empty()) origin->superseded.back().first_changed_tick = 0;
+  }
   return protocol::encode(bare);
 }
 

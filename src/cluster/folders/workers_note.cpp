@@ -7,7 +7,7 @@
 namespace tickgrid::cluster {
 namespace {
 
-Path note_in(const Path& run_folder) { return run_folder / "workers"; }
+Path note_in(const Path& run_folder) { return run_folder / "tickgrid-workers"; }
 
 }  // namespace
 

@@ -132,10 +132,14 @@ void vet(RunSource& run, const Amendment& amendment, std::optional<cluster::Work
   weigh_added_inputs(scenario, &run, fork.checkpoint, amendment.name_of_added, order);
 }
 
-AmendedRun::AmendedRun(RunSource& run, const Amendment& amendment) : run_(run), excerpt_(run.excerpt(0)) {
+AmendedRun::AmendedRun(RunSource& run, const Amendment& amendment, u64 free_bytes)
+    : run_(run), excerpt_(run.excerpt(0)) {
   const InputOrder order = amended_inputs(scenario(), excerpt_, amendment, Acceptance::accepted);
   const Fork fork = find_fork(run, excerpt_, order);
-  inherited_ = InheritedPast::of(run, excerpt_.builds, fork.tick());
+  // The other half is for the new run to save in.
+  const u64 needed_bytes = fork.checkpoint ? fork.checkpoint->bytes() : 0;
+  inherited_ =
+      InheritedPast::of(run, excerpt_.builds, fork.tick(), (free_bytes - std::min(free_bytes, needed_bytes)) / 2);
   protocol::Superseded own = as_superseded(excerpt_, amendment, order, fork.first_changed_tick);
   own.inherited_records = inherited_.records;
 
@@ -166,7 +170,7 @@ void require_every_input(const RunSource& source) {
 void require_whole_catalogue(const FolderSource& stores) {
   require_every_input(stores);
   if (const std::vector<std::string> gaps = stores.gaps().other; !gaps.empty())
-    throw UserError("nothing is amended, since the run's builds and checkpoints are not known: " + gaps.front());
+    throw UserError("nothing is amended, since these stores lack some of the run: " + gaps.front());
 }
 
 }  // namespace tickgrid::data

@@ -16,7 +16,8 @@ void vet(RunSource& run, const Amendment& amendment, std::optional<cluster::Work
 /// it is, and all else that its clients may have been told.
 class AmendedRun final : public RunSource {
  public:
-  AmendedRun(RunSource& run, const Amendment& amendment);
+  /// The earlier checkpoints give way if the disk that it is written to has too few `free_bytes`.
+  AmendedRun(RunSource& run, const Amendment& amendment, u64 free_bytes);
 
   const protocol::Superseded& superseded() const { return excerpt_.origin.value().superseded.back(); }
 

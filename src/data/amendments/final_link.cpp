@@ -1,5 +1,9 @@
 #include "data/amendments/final_link.hpp"
 
+#include <fmt/format.h>
+
+#include <sstream>
+
 #include "data/snapshots/snapshot_links.hpp"
 #include "http/formats/views.hpp"
 #include "protocol/store/files.hpp"
@@ -9,20 +13,36 @@ namespace {
 
 Path note_in(const Path& run_folder) { return run_folder / "snapshots-folder"; }
 
+/// The note has their paths, with a zero byte between them.
+std::vector<std::string> folders_noted_in(const Path& run_folder) {
+  std::vector<std::string> folders;
+  std::istringstream note(os::read_file(note_in(run_folder)).value_or(""));
+  for (std::string folder; std::getline(note, folder, '\0');) folders.push_back(folder);
+  return folders;
+}
+
 void remove_all_ends(const Path& snapshots, const std::string& run) {
   SnapshotLinks(snapshots, run).remove_ends({}, SIZE_MAX);
 }
 
 }  // namespace
 
-void note_snapshots_folder(const Path& run_folder, const Path& snapshots, const std::string& run) {
-  const std::optional<std::string> earlier = os::read_file(note_in(run_folder));
+void note_snapshots_folder(const Path& run_folder, const Path& snapshots, const std::string& run, Tick last_tick) {
+  const std::vector<std::string> earlier = folders_noted_in(run_folder);
   const std::string wanted = snapshots.empty() ? "" : std::filesystem::absolute(snapshots).string();
-  // That folder may hang, so it is left alone if the name is the same.
-  if (earlier == wanted) return;
-  if (std::error_code absent; earlier && !std::filesystem::equivalent(*earlier, wanted, absent))
-    remove_all_ends(*earlier, run);
-  if (!wanted.empty()) os::replace_file(note_in(run_folder), wanted, os::Durability::durable);
+  std::vector<std::string> noted;
+  for (const std::string& folder : earlier) {
+    // That folder may hang, so it is left alone if the name is the same.
+    if (std::error_code absent; folder == wanted || std::filesystem::equivalent(folder, wanted, absent)) continue;
+    const bool has_finished = SnapshotLinks(folder, run).tick_of(SnapshotLinks::kFinal) >= last_tick;
+    if (!has_finished) remove_all_ends(folder, run);
+    // It may only be unmounted just now.
+    if (has_finished || wanted.empty()) noted.push_back(folder);
+  }
+  if (!wanted.empty()) noted.push_back(wanted);
+  if (noted == earlier) return;
+  const std::string note = fmt::to_string(fmt::join(noted, std::string_view("\0", 1)));
+  os::replace_file(note_in(run_folder), note, os::Durability::durable);
 }
 
 void remove_final_link(const Path& folder, const std::string& run) {
@@ -30,8 +50,9 @@ void remove_final_link(const Path& folder, const std::string& run) {
   const bool is_store = std::filesystem::exists(whole / protocol::kWitnessFile);
   for (const Path& holder :
        is_store ? std::vector{whole.parent_path(), whole.parent_path().parent_path()} : std::vector{whole}) {
-    if (const std::optional<std::string> snapshots = os::read_file(note_in(holder)))
-      return remove_all_ends(*snapshots, run);
+    const std::vector<std::string> noted = folders_noted_in(holder);
+    for (const std::string& snapshots : noted) remove_all_ends(snapshots, run);
+    if (!noted.empty()) return;
   }
 }
 

@@ -7,8 +7,9 @@
 namespace tickgrid::data {
 
 /// In the folder of an `up` or the data folder of a `node`, so that the run's --snapshots can be found while it is
-/// down. If it had another such folder before, nothing would withdraw its `final` there, so this does.
-void note_snapshots_folder(const Path& run_folder, const Path& snapshots, const std::string& run);
+/// down. If it had another such folder before, nothing would withdraw its `final` there, so this does, unless
+/// that is of `last_tick`, beyond which this launch cannot go.
+void note_snapshots_folder(const Path& run_folder, const Path& snapshots, const std::string& run, Tick last_tick);
 
 // These remove the links that say that a run has ended. They throw unless they are sure.
 

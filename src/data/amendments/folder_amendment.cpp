@@ -23,7 +23,7 @@ protocol::Superseded amend_folder(const Path& dir, const Amendment& amendment, c
   const cluster::AmendmentDraft draft(dir);
   write_snapshot(*run, std::nullopt, draft.snapshot_of(http::name_of(log.run)));
 
-  AmendedRun amended(*run, amendment);
+  AmendedRun amended(*run, amendment, std::filesystem::space(dir).available);
   const protocol::Beginning beginning = beginning_of_branch(amended.excerpt(protocol::kAnyTick), {});
   for (const protocol::ChunkRef& chunk : cluster::chunks_of(beginning))
     cluster::write_chunk(draft.beginning(), chunk, amended.chunk(chunk));

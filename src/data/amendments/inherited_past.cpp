@@ -52,7 +52,8 @@ std::vector<protocol::TickRecord> unbroken_records_through(Tick last, RunSource&
 
 /// After a forced upgrade, no replay can reach the ticks before the new model's first checkpoint. So that one is
 /// always taken, and then the newest, which are the likeliest to be needed.
-std::vector<protocol::Manifest> checkpoints_before(Tick tick, RunSource& run, std::span<const protocol::Build> builds) {
+std::vector<protocol::Manifest> checkpoints_before(Tick tick, RunSource& run, std::span<const protocol::Build> builds,
+                                                   u64 room_bytes) {
   std::vector<protocol::Manifest> kept = run.kept_checkpoints();
   std::erase_if(kept, [&](const protocol::Manifest& one) { return one.tick >= tick; });
   std::optional<Tick> needed;
@@ -64,7 +65,8 @@ std::vector<protocol::Manifest> checkpoints_before(Tick tick, RunSource& run, st
   u64 bytes = 0;
   for (const protocol::Manifest& one : kept | std::views::reverse) {
     bytes += std::max<u64>(one.bytes(), one.chunks.size() * MiB);
-    const bool fits = bytes <= kMostKeptBytes && taken.size() + 2 < protocol::kMostKeptCheckpoints;
+    const bool fits =
+        bytes <= std::min(kMostKeptBytes, room_bytes) && taken.size() + 2 < protocol::kMostKeptCheckpoints;
     if (!fits && one.tick != needed) continue;
     // One that is damaged only makes a replay longer.
     std::optional<protocol::Manifest> whole = run.excerpt(one.tick).checkpoint;
@@ -76,10 +78,10 @@ std::vector<protocol::Manifest> checkpoints_before(Tick tick, RunSource& run, st
 
 }  // namespace
 
-InheritedPast InheritedPast::of(RunSource& run, std::span<const protocol::Build> builds, Tick tick) {
+InheritedPast InheritedPast::of(RunSource& run, std::span<const protocol::Build> builds, Tick tick, u64 room_bytes) {
   if (tick == kNoTick) return {};
   const std::vector<protocol::TickRecord> records = unbroken_records_through(tick, run);
-  InheritedPast inherited{{checkpoints_before(tick, run, builds)}, std::ssize(records)};
+  InheritedPast inherited{{checkpoints_before(tick, run, builds, room_bytes)}, std::ssize(records)};
   for (std::span rest(records); !rest.empty();) {
     const std::span some = rest.first(std::min(rest.size(), kRecordsInArchive));
     rest = rest.subspan(some.size());

@@ -9,7 +9,7 @@ namespace tickgrid::data {
 
 struct InheritedPast {
   /// The run's kept checkpoints before this tick, within a budget, and its records through it, from their last gap on.
-  static InheritedPast of(RunSource& run, std::span<const protocol::Build> builds, Tick tick);
+  static InheritedPast of(RunSource& run, std::span<const protocol::Build> builds, Tick tick, u64 room_bytes);
 
   protocol::Past past;
   Tick records = 0;

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <charconv>
+
 namespace tickgrid::data {
 namespace {
 
@@ -51,6 +53,13 @@ Path SnapshotLinks::own(std::string_view link) const { return folder_ / fmt::for
 Path SnapshotLinks::find(std::string_view link) const {
   const bool is_shared = target_of(own(link)).empty() && target_of(folder_ / link).starts_with(snapshot_prefix(run_));
   return is_shared ? folder_ / link : own(link);
+}
+
+Tick SnapshotLinks::tick_of(std::string_view link) const {
+  const std::string target = target_of(find(link)), prefix = snapshot_prefix(run_);
+  Tick tick = kNoTick;
+  if (target.starts_with(prefix)) std::from_chars(target.data() + prefix.size(), target.data() + target.size(), tick);
+  return tick;
 }
 
 std::vector<Path> SnapshotLinks::to_set(std::string_view link) const {

@@ -29,6 +29,8 @@ class SnapshotLinks {
   Path own(std::string_view link) const;
   /// The run's own, or else the shared one if that leads to a snapshot of this run.
   Path find(std::string_view link) const;
+  /// That of the snapshot to which the link leads, as its name says. kNoTick if there is none.
+  Tick tick_of(std::string_view link) const;
   std::vector<Path> to_set(std::string_view link) const;
   void set_latest(const std::string& snapshot) const;
   /// Whether no other run has set the link, or has removed it by going on from it.

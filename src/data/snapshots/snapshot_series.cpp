@@ -159,15 +159,21 @@ void SnapshotSeries::tend(const cluster::RunStatus& run, const std::stop_token& 
   while (supervisor::sleep_for(std::min(due - std::chrono::steady_clock::now(), kTendEvery), stop)) {
     // The folder may be mounted at any time. The status is read after the links, since the run may just have ended.
     const std::vector<Path> ends = links.false_ends(run);
-    if (const auto status = !ends.empty() || run.replicas > 1 ? gateway.brief_status(kTendEvery) : std::nullopt) {
+    // An amended run owes another as soon as it is no longer behind the one that it supersedes.
+    const bool is_behind = every > 0s && problem.empty() && links.tick_of(SnapshotLinks::kLatest) < run.superseded_tick;
+    const bool needs_status = !ends.empty() || run.replicas > 1 || is_behind;
+    bool has_caught_up = false;
+    if (const auto status = needs_status ? gateway.brief_status(kTendEvery) : std::nullopt) {
+      has_caught_up = is_behind && status->saved_tick >= run.superseded_tick;
       if (status->goes_on()) remove_links(ends);
       if (remove_withdrawn(*status) && every > 0s) due = std::chrono::steady_clock::now();
     }
-    const bool is_due = std::chrono::steady_clock::now() >= due;
+    const bool is_due = has_caught_up || std::chrono::steady_clock::now() >= due;
     if (is_due) {
       // Another machine may have written one meanwhile.
       const auto now = std::chrono::file_clock::now();
-      const Duration left = std::clamp(changed_at(links.own(SnapshotLinks::kLatest)), now - every, now) + every - now;
+      const auto written = has_caught_up ? now - every : changed_at(links.own(SnapshotLinks::kLatest));
+      const Duration left = std::clamp(written, now - every, now) + every - now;
       try {
         if (left > 0s || write(std::nullopt, stop)) problem.clear();
       } catch (const std::exception& error) {

@@ -8,6 +8,22 @@
 #include "protocol/codec.hpp"
 
 namespace tickgrid::data {
+namespace {
+
+protocol::Excerpt read_excerpt(const Path& snapshot) {
+  return protocol::decode<protocol::Excerpt>(os::read_required_file(snapshot / kExcerptFile));
+}
+
+Tick tick_of(const protocol::Excerpt& stored) { return stored.checkpoint ? stored.checkpoint->tick : kNoTick; }
+
+/// Whether its tick was asked for, and so is its present.
+bool has_gone_back(const protocol::Excerpt& stored) {
+  const bool is_amendment = stored.origin && stored.origin->run == stored.run;
+  return stored.highest_tick > tick_of(stored) && stored.last_possible_tick == kNoTick && !is_amendment;
+}
+
+}  // namespace
+
 boost::json::object check_snapshot_files(const Path& folder) {
   boost::json::object index = read_index(folder);
   const boost::json::object& files = index.at("files").as_object();
@@ -39,15 +55,13 @@ void SnapshotSource::require_complete() const {
 Path SnapshotSource::chunks_folder() const { return folder_ / kChunksFolder; }
 
 protocol::Excerpt SnapshotSource::excerpt(Tick tick) {
-  auto found = protocol::decode<protocol::Excerpt>(os::read_required_file(folder_ / kExcerptFile));
-  const Tick own_tick = found.checkpoint ? found.checkpoint->tick : kNoTick;
-  const Tick published = std::exchange(found.highest_tick, own_tick);
+  protocol::Excerpt found = read_excerpt(folder_);
   // To a snapshot that has gone back in time, the run's later inputs are mere plans.
-  const bool is_amended = found.origin && found.origin->run == found.run;
-  if (published > own_tick && found.last_possible_tick == kNoTick && !is_amended) {
+  if (has_gone_back(found)) {
     found.inputs = protocol::plan_inputs(std::move(found.inputs));
     if (found.origin) found.origin->last_input_tick = kNoTick;
   }
+  found.highest_tick = tick_of(found);
   if (found.highest_tick <= tick) return found;
   found.checkpoint.reset();
   for (protocol::Manifest& kept : std::exchange(found.past, {}).kept) {
@@ -58,11 +72,11 @@ protocol::Excerpt SnapshotSource::excerpt(Tick tick) {
 
 std::vector<protocol::Manifest> SnapshotSource::kept_checkpoints() { return excerpt(protocol::kAnyTick).past.kept; }
 
-/// An amendment's has its checkpoint before the change, and stands for the run that it supersedes.
+/// Until an amended run has caught up, it stands for the run that it supersedes.
 Tick SnapshotSource::present() {
-  const protocol::Excerpt run = excerpt(protocol::kAnyTick);
-  const bool is_amendment = run.origin && run.origin->run == run.run && !run.origin->superseded.empty();
-  return std::max(run.highest_tick, is_amendment ? run.origin->superseded.back().last_tick : kNoTick);
+  const protocol::Excerpt run = read_excerpt(folder_);
+  const bool catches_up = run.origin && !run.origin->superseded.empty() && !has_gone_back(run);
+  return std::max(tick_of(run), catches_up ? run.origin->superseded.back().last_tick : kNoTick);
 }
 
 Bytes SnapshotSource::chunk(const protocol::ChunkRef& ref) { return cluster::read_chunk(chunks_folder(), ref); }
@@ -76,7 +90,7 @@ RunSource::Gaps SnapshotSource::gaps() const {
   if (index_.at("has_every_input") != true)
     return {.in_inputs = {name + ": the snapshot is incomplete, and may lack acknowledged inputs"}};
   if (index_.at("complete") != true)
-    return {.other = {name + ": the snapshot is incomplete, and lacks the saved tick or some records"}};
+    return {.other = {name + ": the snapshot is incomplete, and lacks the saved tick, or some records or refusals"}};
   return {};
 }
 
