@@ -6,8 +6,8 @@
 
 **Cause.** Those stores never had the refusals or the pause, and their witness reads like that of a run with none.
 
-**Fix.** A witness without those members, of a run that another build computes, is a gap. The snapshot is written, the command exits 1, and it names the ways that read etcd. The refusals themselves are not on those disks, so no rescue can have them.
+**Fix.** If the witness lacks those members and another build computes the run, they are read from the etcd in the folder of its `up`. Without that, it is a gap: the snapshot is written, and the command exits 1. The refusals are not on the stores' disks, so no rescue from those alone can have them.
 
-**Cost.** Such a snapshot needs `--accept-incomplete`, even if the run refused nothing.
+**Cost.** A snapshot with that gap needs `--accept-incomplete`, even if the run refused nothing.
 
-**Test.** `test_a_rescue_from_stores_that_kept_no_refusals_says_so`.
+**Test.** `test_a_rescue_from_stores_that_kept_no_refusals_asks_etcd_or_says_so`.

@@ -70,6 +70,20 @@ void read_catalogue(const StoreRemains& remains, Tick saved_tick, FolderSource::
     catalogue.run.highest_tick = std::max(catalogue.run.highest_tick, one.tick);
 }
 
+/// The stores had no refusals and no pause before storage version 15. `dir` may be the folder of an `up`, or anything.
+void add_what_only_etcd_has(const Path& dir, scenario::Models models, FolderSource::Catalogue& catalogue) try {
+  const RunStorage storage(dir, models);
+  const LogInspection inspection = inspect_sound_log(storage.etcd(), storage.folders());
+  if (inspection.run != catalogue.run.run) throw UserError("that etcd is another run's");
+  catalogue.run.refused_inputs = inspection.log.value().metadata().refused_inputs;
+  catalogue.run.is_paused = is_paused(inspection.log.value().metadata());
+} catch (const std::exception&) {
+  catalogue.gaps.other.push_back(
+      fmt::format("build {} kept the refused keys and the pause in etcd alone; if that can still be started, "
+                  "take the snapshot with --cluster",
+                  catalogue.run.builds.back().id));
+}
+
 /// A branch looks like any new run until its leader has stored its beginning, and would be taken to start at tick 0.
 void require_beginning(const FolderSource::Catalogue& catalogue) {
   const protocol::Excerpt& run = catalogue.run;
@@ -113,12 +127,8 @@ std::unique_ptr<FolderSource> FolderSource::of_stores(StoreRemains remains, cons
                       .gaps = {std::move(salvage.doubts)}};
   read_catalogue(remains, witnessed.saved_tick, catalogue);
   const std::vector<protocol::Build>& builds = catalogue.run.builds;
-  if (witnessed == witnessed.plain() && !builds.empty() && builds.back().id != os::build_id()) {
-    catalogue.gaps.other.push_back(
-        fmt::format("build {} kept the refused keys and the pause in etcd alone; if that still has its disks, use "
-                    "--dir or --cluster, or upgrade the run first",
-                    builds.back().id));
-  }
+  if (witnessed == witnessed.plain() && !builds.empty() && builds.back().id != os::build_id())
+    add_what_only_etcd_has(remains.folders.front() / ".." / "..", models, catalogue);
   Scenario found = scenario.empty() ? remains.find_scenario(models)
                                     : scenario::load_scenario(scenario, models, Acceptance::accepted);
   // A TOML file does not say which release began the run.

@@ -125,13 +125,16 @@ def test_a_folder_of_up_opens_and_goes_on(folder, up, tmp_path, archive):
 
 
 @frozen("wildfire_amended-up-stopped", formats="14")
-def test_a_rescue_from_stores_that_kept_no_refusals_says_so(tmp_path, archive):
+def test_a_rescue_from_stores_that_kept_no_refusals_asks_etcd_or_says_so(tmp_path, archive):
     thaw(archive, tmp_path)
+    for source in "--dir", "--stores":
+        assert tickgrid("snapshot", source, tmp_path / "run", "--out", tmp_path / source).returncode == 0
+        assert b"an amendment has taken this input back" in (tmp_path / source / "manifest").read_bytes()
+    shutil.rmtree(tmp_path / "run/etcd")
     rescue = tickgrid("snapshot", "--stores", tmp_path / "run", "--out", tmp_path / "rescued")
     assert rescue.returncode == 1 and "kept the refused keys and the pause in etcd alone" in rescue.stderr
     index = json.loads((tmp_path / "rescued/snapshot.json").read_text())
     assert index["has_every_input"] and not index["complete"]
-    assert tickgrid("snapshot", "--dir", tmp_path / "run", "--out", tmp_path / "whole").returncode == 0
 
 
 @frozen("hotspot-up-killed", formats="10")

@@ -6,6 +6,7 @@ import signal
 
 import test_amend
 from cluster import ROOT, TIMEOUT_S, eventually, is_held, tickgrid
+from machines import machine_name
 from snapshots import succeed
 from test_amend import PLANNED, assert_follows
 from test_inheritance import late_file
@@ -43,7 +44,7 @@ def test_a_refused_launch_closes_no_folder(machines, scenario, tmp_path):
     assert folder.stat().st_mode & 0o777 == 0o755
     (folder / "witness").touch()
     cluster = machines(scenario, 3)
-    assert "holds data" in tickgrid("node", cluster.cluster, "--name", "stranger", "--data", folder).stderr
+    assert "holds data" in tickgrid("node", cluster.cluster, "--name", machine_name(0), "--data", folder).stderr
     assert folder.stat().st_mode & 0o777 == 0o755
 
 
