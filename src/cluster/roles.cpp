@@ -200,7 +200,6 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
   if (!role.begun_marks.empty()) options.wait_for_refusals = host::kAskForEndingEvery * 3 / 2;
   if (!role.cluster_file.empty()) {
     const ClusterFile cluster = ClusterFile::load(role.cluster_file);
-    // Those that are not in `all` may be meant to join later.
     options.expected_witnesses = std::ranges::count_if(cluster.machines, [&](const std::string& machine) {
       return cluster.is_lasting(machine) && !place_of(machine, cluster.no_store);
     });

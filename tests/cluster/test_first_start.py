@@ -38,6 +38,16 @@ def test_new_machines_begin_no_run_while_a_lasting_one_is_late(
     assert_no_tick_because(cluster, "etcd has lost")
 
 
+def test_a_new_run_waits_for_a_lasting_machine_that_is_to_join(
+    machines: Callable[..., Machines], endless: Path
+) -> None:
+    cluster = machines(endless, 3, tick_ms=20, lasting=",".join(map(machine_name, range(4))))
+    cluster.start(0, 1, 2)
+    assert_no_tick_because(cluster, "waits for 4 of the 4 lasting machines")
+    cluster.start(3)
+    cluster.await_tick(0)
+
+
 def test_a_run_begins_without_a_lasting_machine_at_the_operators_word(
     machines: Callable[..., Machines], endless: Path
 ) -> None:

@@ -41,6 +41,7 @@ def test_a_paused_run_outlives_every_machine_that_held_its_tick(machines, tmp_pa
     options["lasting"] = ",".join(map(machine_name, heads + first + later))
     cluster = machines(scenario, 6, tick_ms=50, checkpoint_every=0, threads=1, **options)
     cluster.start(*heads, *first)
+    cluster.vouch_for_log("3 are up")
     cluster.await_tick(5)
     tick = int(cluster.order("pause").split()[-1])
     cluster.await_tick(tick, "saved_tick")

@@ -90,6 +90,8 @@ def history(tmp_path_factory):
     def go_on(name, *numbers):
         cluster = Cluster(scenario, 1, folder / "live", tick_ms=20)
         try:
+            if name == "late":
+                cluster.vouch_for_log("a store is empty")
             cluster.await_status("three stores", lambda status: len(status["stores"]) == 3)
             cluster.gateway.post("/v1/resume")
             for number in numbers:

@@ -1,10 +1,13 @@
 """When something shows that most disks may be bad, the run waits for the operator's word."""
 
 import shutil
+import signal
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from cluster import eventually
+from harness.local import send_signal
 from hotspot import steady_fire
 from machines import Machines
 from test_etcd_rot import EARLY, add_input
@@ -75,4 +78,27 @@ def test_a_backup_does_not_confirm_the_log_of_a_machine_that_was_away(cluster: M
 
 def test_an_empty_disk_does_not_confirm_the_log_of_a_volume_that_looks_like_the_original(cluster: Machines) -> None:
     restore(cluster, [0], shutil.copy)
+    assert_waits_for_a_word(cluster, "a store is empty")
+
+
+def test_an_empty_store_of_up_does_not_confirm_a_log_that_was_put_back(up, tmp_path) -> None:
+    scenario = steady_fire(ticks=1_000_000, radius=20).write(tmp_path)
+    cluster = up(scenario, 1, tick_ms=20)
+    cluster.await_all_stores()
+    cluster.await_tick(0)
+    away = [store["pid"] for store in cluster.processes("store") if store["id"] == 2]
+    others = [pid for pid in cluster.survivors() if pid not in away]
+    send_signal(away + others, signal.SIGSTOP)
+    for part in "stores/0", "etcd":
+        shutil.copytree(cluster.run_dir / part, tmp_path / part, ignore=shutil.ignore_patterns("*.tmp", "*:0"))
+    send_signal(others, signal.SIGCONT)
+    add_input(cluster, EARLY)
+    cluster.crash()
+    eventually("its processes to go", lambda: not cluster.survivors())
+    for part in "stores/0", "stores/1", "etcd":
+        shutil.rmtree(cluster.run_dir / part)
+    for part in "stores/0", "etcd":
+        # With new dates, nothing tells these files from the originals.
+        shutil.copytree(tmp_path / part, cluster.run_dir / part, copy_function=shutil.copy)
+    cluster = up(scenario, 1, tick_ms=20)
     assert_waits_for_a_word(cluster, "a store is empty")

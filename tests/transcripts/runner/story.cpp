@@ -66,6 +66,8 @@ void set_option(sim::Plan& plan, std::string_view option) {
     plan.run.replicas = u32(parse_number(value));
   else if (name == "expected-stores")
     plan.run.expected_witnesses = u32(parse_number(value));
+  else if (name == "later-stores")
+    plan.run.later_witnesses = u32(parse_number(value));
   else if (name == "direct-senders")
     plan.run.most_direct_senders = u32(parse_number(value));
   else if (name == "forwarding-group")

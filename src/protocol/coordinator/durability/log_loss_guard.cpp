@@ -68,14 +68,6 @@ WitnessChange find_witness_change(const RunState& log, const Entry& entry) {
   return change;
 }
 
-/// As under `up`. No snapshot of a volume then takes one of them back without the others.
-bool share_a_host(std::span<const StoreLocation> stores) {
-  const auto host = [](const StoreLocation& store) {
-    return std::string_view(store.address).substr(0, store.address.rfind(':'));
-  };
-  return std::ranges::adjacent_find(stores, std::not_equal_to(), host) == stores.end();
-}
-
 }  // namespace
 
 LogLossGuard::LogLossGuard(LeaderContext& context, Instant now) : context_(context) {
@@ -89,6 +81,8 @@ void LogLossGuard::count_roll() {
 
 void LogLossGuard::call_roll(Instant now) {
   trust_.reopen();
+  // A leader that was frozen hears the stores before it hears etcd.
+  if (now - context_.log.confirmed_at() > kDeadAfter) note_lapse();
   context_.has_operators_word = false;
   answered_.clear();
   called_at_ = now;
@@ -173,8 +167,10 @@ bool LogLossGuard::hears_enough(const std::set<StoreId>& lost) const {
   return 2 * count_answers(LogIndex{1}) > all || (enough && heard + gone == all);
 }
 
-/// If all are copies, the run has been moved as a whole.
+/// If all are copies, the run has been moved as a whole. Folders that are moved while etcd runs on say nothing of its
+/// disks.
 std::size_t LogLossGuard::count_copies() const {
+  if (has_watched_etcd_) return 0;
   const std::size_t copies = count_stores(context_, [&](const StoreLocation& store) {
     const StoreHeartbeat* answer = answer_of(store.id);
     return answer != nullptr && answer->is_copy && answer->witnessed.index != LogIndex{};
@@ -183,12 +179,11 @@ std::size_t LogLossGuard::count_copies() const {
 }
 
 /// Nothing on a volume shows that it was restored, so an empty disk does not use up the allowance for an old one.
-/// Folders that are replaced while etcd runs on say nothing of its disks.
+/// That holds under any leader, since one whose machine was suspended cannot tell that it has missed anything.
 std::size_t LogLossGuard::count_suspect_disks(std::size_t may_be_old) const {
   if (is_refounded()) return may_be_old;
-  if (has_watched_etcd_) return 0;
   const std::size_t empty = count_answers() - count_answers(LogIndex{1});
-  const std::size_t restored = may_be_old > empty && !share_a_host(context_.metadata().stores) ? 1 : 0;
+  const std::size_t restored = may_be_old > empty ? 1 : 0;
   const std::size_t old = std::max(count_copies(), restored);
   return old == 0 ? 0 : empty + old;
 }
@@ -223,7 +218,7 @@ std::string_view LogLossGuard::grounds_for_suspicion() const {
   if (is_refounded()) return "etcd was founded again from one disk";
   const std::size_t all = count_witnesses(context_.metadata());
   const std::size_t empty = count_answers() - count_answers(LogIndex{1});
-  if (const std::size_t copies = has_watched_etcd_ ? 0 : count_copies(); copies > 0 && 2 * (copies + empty) >= all)
+  if (const std::size_t copies = count_copies(); copies > 0 && 2 * (copies + empty) >= all)
     return "too many of the stores' folders are copies or empty";
   return count_answers() == all ? "a store is empty, and another may have been restored from a snapshot" : "";
 }
