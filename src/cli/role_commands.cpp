@@ -90,6 +90,7 @@ void add_coordinator(CommandLine& line) {
       .add_option("--expect-machine", coordinator.machines,
                   "The status of a starting run names this machine until it is heard")
       ->allow_extra_args(false);
+  command.add_flag("--keep-stops", coordinator.keeps_stops, "A restart of every process lifts no stop");
   add_run_options(command, coordinator.run);
 }
 

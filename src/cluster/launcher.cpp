@@ -38,6 +38,7 @@ void Launcher::start(const CoordinatorArguments& coordinator) {
     more.push_back("--etcd-credentials=" + coordinator.etcd_credentials.string());
   if (!coordinator.beginning.empty()) more.push_back("--beginning=" + coordinator.beginning.string());
   for (const std::string& machine : coordinator.machines) more.push_back("--expect-machine=" + machine);
+  if (coordinator.keeps_stops) more.emplace_back("--keep-stops");
   start({"coordinator"}, coordinator.role, std::move(more));
 }
 

@@ -122,6 +122,7 @@ MachineRoles::MachineRoles(const NodeArguments& node, const ClusterFile& cluster
       etcd_program_(place_of(name_, cluster.etcd) ? etcd::find_etcd() : Path()),
       trusts_etcd_disk_(node.trust_etcd_disk),
       may_refound_etcd_(node.refound_etcd),
+      keeps_stops_(node.never_exit),
       data_{os::create_private_folder(node.data)},
       lock_(data_.path),
       supervisor_(data_.path, lock_, notify_) {
@@ -399,7 +400,8 @@ void MachineRoles::start_coordinator(u32 id) {
                                        .workers = std::max(1U, working_machines * workers_each),
                                        .run = cluster_.run,
                                        .beginning = cluster_.has_beginning ? beginning_in(cluster_.folder) : Path(),
-                                       .machines = std::move(machines)});
+                                       .machines = std::move(machines),
+                                       .keeps_stops = keeps_stops_});
 }
 
 }  // namespace tickgrid::cluster

@@ -95,6 +95,7 @@ class MachineRoles {
   Path etcd_program_;
   bool trusts_etcd_disk_;
   bool may_refound_etcd_;
+  bool keeps_stops_;
   DataFolder data_;
   os::FolderLock lock_;
   net::PortReservations ports_;

@@ -221,6 +221,7 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
     options.read_first_chunk = std::bind_front(read_chunk, coordinator.beginning);
   }
   options.machines = coordinator.machines;
+  options.keeps_stops = coordinator.keeps_stops;
   return host.run(*protocol::make_coordinator(scenario, options));
 }
 

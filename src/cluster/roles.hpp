@@ -64,6 +64,7 @@ struct CoordinatorArguments {
   Path beginning;
   /// So that the status can name those that have yet to start.
   std::vector<std::string> machines;
+  bool keeps_stops = false;
 };
 
 struct StoreArguments {

@@ -52,6 +52,13 @@ std::vector<std::string> builds_of_tick(std::span<const protocol::Build> builds,
   return ids;
 }
 
+bool was_forced(std::span<const protocol::Build> builds, Tick tick) {
+  using enum protocol::Build::Basis;
+  while (!builds.empty() && builds.back().basis == recomputed) builds = builds.first(builds.size() - 1);
+  return !builds.empty() && builds.back().first_tick <= tick + 1 && builds.back().id == os::build_id() &&
+         builds.back().basis == forced;
+}
+
 void require_same_model(const Scenario& scenario, const protocol::Excerpt& excerpt, std::string_view option) {
   if (!excerpt.checkpoint) return;
   const Tick tick = excerpt.checkpoint->tick;

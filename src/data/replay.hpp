@@ -33,6 +33,9 @@ class Replay {
 /// The builds that computed the tick, or have since reproduced it. The oldest is first.
 std::vector<std::string> builds_of_tick(std::span<const protocol::Build> builds, Tick tick);
 
+/// Whether the run was forced to go on with this build, after that tick at the latest.
+bool was_forced(std::span<const protocol::Build> builds, Tick tick);
+
 /// If another build computed the excerpt's checkpoint, computes it again from tick 0. Throws a UserError if it differs,
 /// which names `option` as the way to do without the check.
 void require_same_model(const Scenario& scenario, const protocol::Excerpt& excerpt, std::string_view option);

@@ -128,12 +128,6 @@ Tick tick_of_pending_weather(const Scenario& scenario, const protocol::Excerpt& 
   return last;
 }
 
-/// Whether the snapshot's run was forced to go on with this build, after that tick at the latest.
-bool was_forced(std::span<const protocol::Build> builds, Tick tick) {
-  return !builds.empty() && builds.back().first_tick <= tick + 1 && builds.back().id == os::build_id() &&
-         builds.back().basis == protocol::Build::Basis::forced;
-}
-
 /// Whether it is an AmendedRun's.
 bool supersedes_its_run(const protocol::Excerpt& excerpt) {
   return excerpt.origin && excerpt.origin->run == excerpt.run;

@@ -130,6 +130,8 @@ struct CoordinatorOptions {
   std::function<Duration(Instant)> wall_time;
   /// Those of the cluster file that run a worker or a store.
   std::vector<std::string> machines;
+  /// Its machines stay up after a stop, so that a start from cold is no operator's wish to go on.
+  bool keeps_stops = false;
   /// The one beneath it, if there is one.
   const routing::Router* router = nullptr;
 

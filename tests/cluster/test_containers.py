@@ -149,3 +149,24 @@ def test_the_manifests_pods_outlast_a_stop(public):
         assert pods.gateway.status()["tick"] == stopped
         pods.gateway.post("/v1/resume")
         pods.await_tick(stopped + 1)
+
+
+@needs_root
+def test_a_restart_of_all_the_pods_lifts_no_stop(public):
+    shutil.move(
+        steady_fire(ticks=1_000_000, radius=20).write(make(public / "shared", 0o755)), public / "shared/fire.toml"
+    )
+    with ExitStack() as stack:
+        pods = Pods(public, stack)
+        assert pods.run("Job", 0, f"--base-port={BASE_PORT}", "--threads=1").wait(TIMEOUT_S) == 0, pods.said(0)
+        pods.start_all()
+        pods.await_tick(5)
+        stopped = pods.gateway.post("/v1/stop").json()["tick"]
+        before = pods.await_tick(stopped, "saved_tick")
+        pods.crash()
+        pods.start_all()
+        status = pods.await_status("a new generation", lambda now: now["generation"] > before["generation"])
+        assert status["intent"] == "stop"
+        pods.await_status("it to rest", lambda now: now["reason"] == "stopped by the operator")
+        pods.gateway.post("/v1/resume")
+        pods.await_tick(stopped + 1)

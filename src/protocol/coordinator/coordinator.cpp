@@ -58,6 +58,10 @@ class Coordinator final : public StateMachine {
       check_etcd_at_ = kNever;
       etcd_.check_members();
     }
+    if (now >= read_clock_at_) {
+      read_clock_at_ = now + kHeartbeatInterval;
+      wall_clock_.read(now, options_, detector_);
+    }
     const Instant next = std::visit([&](auto& role) { return role.advance(now); }, role_);
     downlink_.flush(now);
     // The failure detector takes a long gap between calls for a freeze.
@@ -168,8 +172,9 @@ class Coordinator final : public StateMachine {
       // Copies of a large log could fill its link for so long that it would be deposed.
       if (log->head().log_bytes <= kMostQuorumReadBytes)
         check_etcd_at_ = now + takeover_timing(options_.replicas, options_.period).lookahead;
-      role_.emplace<Leader>(LeaderContext{options_, scenario_, detector_, etcd_, downlink_, effects_, std::move(*log)},
-                            now);
+      LeaderContext context{options_, scenario_, detector_, etcd_, downlink_, effects_, std::move(*log)};
+      context.wall_clock = wall_clock_;
+      role_.emplace<Leader>(std::move(context), now);
     }
   }
 
@@ -181,6 +186,9 @@ class Coordinator final : public StateMachine {
   Downlink downlink_{options_, detector_, effects_};
   std::variant<Standby, Leader> role_;
   Instant check_etcd_at_ = kNever;
+  /// It is read in either role, so that a new leader knows what the clocks have shown before its term.
+  WallClock wall_clock_;
+  Instant read_clock_at_ = Instant::min();
   std::set<Address> pinged_;
   Instant ping_again_at_ = Instant::min();
 };

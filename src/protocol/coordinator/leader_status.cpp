@@ -106,11 +106,12 @@ std::string describe_replay(const LeaderContext& context) {
   return is_loading(context) ? fmt::format("loading tick {} from the stores, before {}", first - 1, replay) : replay;
 }
 
-HaltReason compare_with_wall_clock(const LeaderContext& context, Tick tick) {
+HaltReason compare_with_wall_clock(const LeaderContext& context, const Publisher& publisher) {
   constexpr Duration kNotable = 5s;
   if (!context.options.first_due) return {};
-  const Tick behind = context.tick_of_wall_clock() - tick;
-  if ((std::abs(behind) - 1) * context.options.period < kNotable) return {};
+  const Tick behind = context.tick_of_wall_clock() - publisher.tick();
+  const bool is_held_back = publisher.rests_until() - publisher.published_at() > context.options.period + 1s;
+  if ((std::abs(behind) - 1) * context.options.period < kNotable && !is_held_back) return {};
   return {Kind::in_progress, behind > 0
                                  ? "catching up with the clock"
                                  : "the run is ahead of the clock, and waits for it; check the machines' clocks"};
@@ -134,7 +135,7 @@ Status Leader::status(Instant now) const {
   if (!reason) reason = reason_if_any(Kind::foreign_store, describe_strangers());
   if (!reason && run_phase == RunPhase::running)
     reason = reason_if_any(Kind::slow_machine, describe_slow_members(context_.etcd.slow_members()));
-  if (!reason && run_phase == RunPhase::running) reason = compare_with_wall_clock(context_, publisher_.tick());
+  if (!reason && run_phase == RunPhase::running) reason = compare_with_wall_clock(context_, publisher_);
   Status status{.phase = run_phase,
                 .reason = std::move(reason),
                 .tick = publisher_.tick(),

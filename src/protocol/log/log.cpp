@@ -333,8 +333,9 @@ void RunState::rehome(const Rehome& rehome) {
 
 void RunState::retire(Retirement gone) {
   if (gone.is_gone_for_good && std::ranges::count(metadata_.former_witnesses(), gone.store, &StoreLocation::id) > 0) {
-    --metadata_.witness_change.quorum;
-    std::erase_if(metadata_.witness_change.left, [&](const StoreLocation& store) { return store.id == gone.store; });
+    WitnessChange& change = metadata_.witness_change;
+    std::erase_if(change.left, [&](const StoreLocation& store) { return store.id == gone.store; });
+    if (--change.quorum == 0) change = {.entry = change.entry};
   }
   std::erase_if(metadata_.absent_stores, [&](const StoreLocation& store) { return store.id == gone.store; });
   if (const auto listed = std::ranges::find(metadata_.stores, gone.store, &StoreLocation::id);

@@ -3,6 +3,12 @@
 #include "checkers/promise.hpp"
 
 namespace tickgrid::sim {
+namespace {
+
+/// Queries wait for the ticks that a takeover has left in doubt, so a resume may fit those into this time.
+constexpr Duration kLongestDoubt = 3800ms;
+
+}  // namespace
 
 void PaceChecker::see_pace(Duration now, const protocol::Pace& pace, Tick published, Tick runnable) {
   if (std::exchange(period_, pace.period) != pace.period)
@@ -22,9 +28,9 @@ void PaceChecker::see_log(Duration now, const protocol::RunState& log) {
   const protocol::Author author = log.author_of(log.position().index);
   if (std::exchange(author_, author) != author) inherited_ = seal_limit_ - 1;
   seal_limit_ = log.metadata().seal_limit;
-  const Tick owed =
-      std::max({std::exchange(runnable_, log.highest_runnable()), log.metadata().replay_through, inherited_});
-  if (runs_ && !ran) floors_.push_back({owed + 1, now, now});
+  const Tick owed = std::max(std::exchange(runnable_, log.highest_runnable()), log.metadata().replay_through);
+  const Tick in_doubt = std::max<Tick>(std::min(inherited_, log.metadata().overflowed_tick.tick - 1) - owed, 0);
+  if (runs_ && !ran) floors_.push_back({owed + in_doubt + 1, now + std::min(in_doubt * period_, kLongestDoubt), now});
 }
 
 void PaceChecker::see_new_tick(Duration now, const protocol::TickRecord& record) {

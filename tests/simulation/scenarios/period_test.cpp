@@ -284,6 +284,41 @@ TEST(FollowingTheClock, PublishesEachTickWhenItIsDueThroughRollbacksAndRestarts)
   EXPECT_LT(run.now(), kFirstDue + run.tick() * kPeriod + 50ms);
 }
 
+TEST(FollowingTheClock, IsNotStalledWhileItsStartIsYetToCome) {
+  WatchedRun* watched = nullptr;
+  Plan plan = plan_with(2s);
+  plan.run.first_due = 60s;
+  plan.run.wall_time = [&](Instant) { return watched != nullptr ? watched->now() : 0s; };
+  WatchedRun run(plan);
+  watched = &run;
+  std::set<std::string> reasons;
+  run.watch_sends([&](const Process&, const Send& send) {
+    const auto* update = std::get_if<LogUpdate>(&send.message);
+    if (update != nullptr && run.now() > 5s) reasons.insert(update->status.reason.text);
+  });
+  run.world().timeline.run_until(59'900ms, [] { return false; });
+  EXPECT_THAT(reasons, testing::ElementsAre("waiting for the clock to reach the scenario's start"));
+}
+
+TEST(FollowingTheClock, ANewLeaderKnowsOfACorrectionThatItSawAsAStandby) {
+  constexpr Duration kPeriod = 2s;
+  WatchedRun* watched = nullptr;
+  Plan plan = plan_with(kPeriod);
+  plan.run.first_due = 10s;
+  // The clock is 10 s fast until 5 s have passed. As with os::WallTime, each process doubts the step for a while.
+  plan.run.wall_time = [&, seen = Duration::max()](Instant) mutable {
+    const Duration now = watched != nullptr ? watched->now() : 0s;
+    if (now > 5s) seen = std::min(seen, now);
+    return now - 5s > seen ? now : now + 10s;
+  };
+  PacedRun run(plan, [&](WatchedRun& begun) { watched = &begun; });
+  run.pass(25s);
+  run.lose_leader();
+  run.pass(4s);
+  EXPECT_LE(10s + run.tick() * kPeriod, run.now() + 15ms);
+  EXPECT_TRUE(run.reaches(run.tick() + 1, kPeriod + 100ms));
+}
+
 TEST(SavedAge, CountsFromTheFirstUnsavedTickWhoeverLeads) {
   Plan plan = plan_with(100ms);
   plan.run.checkpoint_every = {};

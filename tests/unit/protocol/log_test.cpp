@@ -174,6 +174,16 @@ TEST(Codec, AValueIsWrittenInTheLowestVersionThatHoldsIt) {
   EXPECT_EQ(decode<Input>(condensed).body_hash, 5);
 }
 
+/// Or `forget` would go on retiring that store, and never be answered.
+TEST(WitnessChange, NamesNoStoreOnceItIsNoLongerPending) {
+  RunImage image;
+  image.metadata.witness_change = {.quorum = 1, .left = {{.id = StoreId{3}}, {.id = StoreId{4}}}};
+  RunState log(std::move(image));
+  log.apply({LogIndex{1}, {}, log.position().hash, {Retirement{StoreId{3}, true}, Retirement{StoreId{4}, true}}});
+  EXPECT_FALSE(log.metadata().witness_change.is_pending());
+  EXPECT_TRUE(log.metadata().witness_change.left.empty());
+}
+
 TEST(Codec, RefusesAnotherVersionAndEveryTruncation) {
   std::string bytes = encode(Entry{.schedule = {restart(1, 1, 0), cutover(2, 4)}});
   EXPECT_EQ(encode(decode<Entry>(bytes)), bytes);

@@ -96,7 +96,8 @@ bool IntentKeeper::stops_this_launch() const {
 }
 
 void IntentKeeper::begin_launch() {
-  if (intent_ == Intent::stop && !stops_this_launch()) lift();
+  const bool is_kept = context_.options.keeps_stops && !has_any_departed();
+  if (intent_ == Intent::stop && !stops_this_launch() && !is_kept) lift();
   commanded_.launch.clear();
 }
 

@@ -33,7 +33,7 @@ class IntentKeeper {
 
   /// Whether the run was told to stop while this very launch was starting.
   bool stops_this_launch() const;
-  /// A start from cold lifts the stop that ended the launch before.
+  /// A start from cold lifts the stop that ended the launch before. With `keeps_stops`, a stop ends none.
   void begin_launch();
 
   void propose(Entry& entry, bool may_be_cold);

@@ -56,16 +56,17 @@ std::optional<Published> Publisher::take_next(Instant now) {
 
 Instant Publisher::end_of_rest(Instant began, Tick next, Duration lead) const {
   if (!clock_.running()) return began;
-  return std::clamp(clock_.due(next) - lead - kUsualPeriod, began, began + longest_rest());
+  return std::clamp(clock_.due(next) - lead - kUsualPeriod, began, latest_end_of_rest(began));
 }
 
 /// A run that is ahead of its wall clock waits for that, however long.
-Duration Publisher::longest_rest() const {
-  const Tick ahead = context_.options.first_due ? tick() - context_.tick_of_wall_clock() : -1;
-  return rest_in(context_.options.period) + std::max<Tick>(ahead + 1, 0) * context_.options.period;
+Instant Publisher::latest_end_of_rest(Instant began) const {
+  const Duration period = context_.options.period;
+  const std::optional<Instant> first_due = context_.wall_clock.first_due();
+  return (first_due ? std::max(began, *first_due + (tick() + 1) * period) : began) + rest_in(period);
 }
 
-Instant Publisher::waits_since() const { return std::min(rests_until() + step_, published_at_ + longest_rest()); }
+Instant Publisher::waits_since() const { return std::min(rests_until() + step_, latest_end_of_rest(published_at_)); }
 
 bool Publisher::awaits(WorkerId worker) const {
   const Layout& layout = context_.schedule().layout_at(whole() + 1);

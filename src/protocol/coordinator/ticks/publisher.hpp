@@ -95,7 +95,7 @@ class Publisher {
   /// For a leader that has heard of no pace. It has no tick due sooner than one that was lost can have had it.
   TickClock cautious_clock() const;
   void start_pace_unless_due(Instant now);
-  Duration longest_rest() const;
+  Instant latest_end_of_rest(Instant began) const;
   /// The pace as it would go on now, without making up any time.
   TickClock resumed_clock(Instant now) const;
 

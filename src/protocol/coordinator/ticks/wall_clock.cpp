@@ -20,8 +20,13 @@ void WallClock::read(Instant now, const CoordinatorOptions& options, const Failu
     Duration& known = by_machine.try_emplace(heard.heartbeat.member.machine, time).first->second;
     known = std::min(known, time);
   }
+  const auto has_gone = [&](const auto& machine) {
+    return !by_machine.contains(machine.first) && std::ranges::count(options.machines, machine.first) == 0;
+  };
+  if (by_machine.size() > 1) std::erase_if(epochs_, has_gone);
+  for (const auto& [machine, time] : by_machine) epochs_[std::string(machine)] = now - time;
   std::vector<Duration> times;
-  std::ranges::copy(by_machine | std::views::values, std::back_inserter(times));
+  for (const Instant epoch : epochs_ | std::views::values) times.push_back(now - epoch);
   const auto median = times.begin() + (std::ssize(times) - 1) / 2;
   std::ranges::nth_element(times, median);
   const Duration since = (std::chrono::abs(own - *median) <= kMostDisagreement ? own : *median) - *options.first_due;
