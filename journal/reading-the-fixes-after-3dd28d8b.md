@@ -6,6 +6,8 @@ Four models that wrote none of the fixes read them. The machine was taken by CI,
 
 ### From reading (unproven until a result is given below)
 
+All four are fixed: [603](bugs/bug-paused-leader-fills-an-empty-store.md), [602](bugs/bug-new-run-beside-lasting-joiners.md), [`forget`](bugs/bug-forget-at-a-quorum-of-none.md) and [`was_forced`](bugs/bug-withdrawal-hid-a-forced-upgrade.md).
+
 #### 603. A leader that wakes from a pause lets an empty store confirm an old log
 It is 457 with the third machine suspended, and not off. `has_watched_etcd_` is cleared only by `Leader::handle(TransactionResult)`. A leader that was frozen between two transactions gets no result for up to 2 s after it wakes.
 Meanwhile `count_suspect_disks` is 0, so one restored and one empty store confirm its log, and it has the empty one witness that log. The store is then no longer empty, and every later roll call passes.
@@ -74,7 +76,8 @@ None yet.
 
 ## The pace, the clocks, the forecast's present and the status
 
-Suspicions from reading. **None has been run yet.**
+Suspicions from reading. Their scripts were renumbered 620 to 625, and run later: 1 ([623](bugs/bug-wrong-clock-beside-silent-workers.md)), 2 ([622](bugs/bug-standby-missed-a-clocks-correction.md)),
+3 ([624](bugs/bug-restarted-pods-lifted-a-stop.md)) and 4 ([620](bugs/bug-stalled-before-the-start.md)) showed, and are fixed. 5 (625) held.
 
 1. (593) One wrong clock of three is believed once the other machines' workers are silent. `WallClock::read` takes the median of the workers that it hears now. Fix: count the stores' and coordinators' clocks too, and keep the last agreed offset while fewer than most machines are heard.
 2. (592) A standby never reads `os::WallTime`, so after a takeover it doubts for five minutes a correction of long ago. Fix: read it in every coordinator's loop.

@@ -18,6 +18,8 @@ The reader wrote none of them. It judged from the changes and the code, and ran 
 `{inherited_ + 1, now + std::min((inherited_ - owed) * period_, furthest seal), now}`, which is the program's own bound. For seed 20 that asks for about 5.8 s. This is untried.
 Otherwise the journal should say "looser, and by how much", and not "as strict".
 
+**Met since.** The checker has that floor, with 3.8 s for the furthest seal whatever the options, and stops at `overflowed_tick`. Seed 20 passes.
+
 ## Accepted
 
 | what | verdict | why |

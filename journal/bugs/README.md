@@ -489,6 +489,7 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [One refusal restarted an upload several times (K75)](bug-refused-upload-restarts.md)
 - [A run resumed from a saved tick that its alarm doubted](bug-resumed-from-a-doubted-tick.md)
 - [Every tool handed on a saved tick that an alarm doubted](bug-doubted-tick-is-handed-on.md)
+- [A withdrawal hid a forced upgrade from a branch](bug-withdrawal-hid-a-forced-upgrade.md)
 - [A reboot hid a gateway's wrong tick](bug-reboot-hides-a-wrong-tick.md)
 - [`forget` could not forget a retired store](bug-retired-store-not-forgotten.md)
 - [Rot in a machine's number kept unlisted machines out](bug-rot-in-a-machines-number.md)
@@ -569,15 +570,18 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A branch mistook which inputs were pending](bug-branch-mistook-which-inputs-were-pending.md)
 - [A damaged `begun` made a `node` exit](bug-damaged-begun-mark.md)
 - [An empty disk and a restored volume confirmed an old log](bug-empty-disk-confirms-a-restored-volume.md)
+- [A leader that woke from a pause let an empty store confirm an old log](bug-paused-leader-fills-an-empty-store.md)
 - [Empty stores confirmed a log that had gone back to its first entries](bug-first-entries-needed-no-witness.md)
 - [A member of etcd stayed out for a minute after a first start that was cut short](bug-founder-kept-an-outdated-token.md)
 - [Inherited inputs weighed more](bug-inherited-inputs-weighed-more.md)
 - [A moved cluster lost its zones and its etcd's credentials](bug-moved-cluster-lost-its-zones.md)
 - [A coordinator that had just started gave up a sound checkpoint](bug-new-coordinator-gave-up-a-checkpoint.md)
 - [A run began again at tick 0 while its last old machine was booting](bug-new-run-beside-one-late-store.md)
+- [A run began again at tick 0 while the machines that had joined it were booting](bug-new-run-beside-lasting-joiners.md)
 - [A reader of an amended run skipped ticks](bug-reader-of-an-amended-run-skipped-ticks.md)
 - [A resumed what-if ignored other weather](bug-resumed-what-if-ignored-weather.md)
 - [A retirement lowered the quorum before anybody had witnessed it](bug-retirement-lowered-the-quorum.md)
+- [`forget` could go unanswered while the witnesses were changing](bug-forget-at-a-quorum-of-none.md)
 - [A store seemed to remove an archive that was still needed](bug-surplus-copy-wanted-again.md)
 - [A refusal advised a setting that a begun run cannot change](bug-advice-that-a-begun-run-cannot-follow.md)
 - [A corrected large input got the old one's refusal](bug-corrected-input-kept-its-refusal.md)
@@ -589,6 +593,7 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [The index of another GRIB was trusted](bug-index-beside-a-grib-is-trusted.md)
 - [Joined GRIBs were all laid on the first one's grid](bug-joined-gribs-share-the-first-grid.md)
 - [Kubernetes undid a stop](bug-kubernetes-undid-a-stop.md)
+- [A restart of all the pods lifted a stop](bug-restarted-pods-lifted-a-stop.md)
 - [A large input on a slow link deposed one leader after another](bug-large-input-deposes-leaders.md)
 - [Lifted spread factors limited the live wind for good](bug-lifted-factors-limit-the-wind.md)
 - [A mean wind blew one period late](bug-mean-wind-blows-a-period-late.md)
@@ -599,6 +604,9 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [Winds were turned by the wrong north](bug-norths-of-gribs-and-rotated-poles.md)
 - [An old lapse was told as the weather's end](bug-old-lapse-told-as-the-end.md)
 - [One wrong clock ran the fire an hour on](bug-one-wrong-clock.md)
+- [One wrong clock of three ran the fire an hour on while the other workers were silent](bug-wrong-clock-beside-silent-workers.md)
+- [A new leader went back to a clock that had long been corrected](bug-standby-missed-a-clocks-correction.md)
+- [A run that waited for its start said that it was stalled](bug-stalled-before-the-start.md)
 - [`--places` took what a scenario refuses](bug-places-had-a-second-reader.md)
 - [A job that Slurm preempted with a grace time was never requeued](bug-preempted-job-is-not-requeued.md)
 - [Python's `send_weather` and `forecast` reached another run](bug-python-reaches-another-run.md)

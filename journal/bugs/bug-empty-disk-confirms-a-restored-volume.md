@@ -16,7 +16,7 @@ The run went on without the input, and nobody was asked.
 None of them was built. In each case the disks equal, block for block, those of a plain power cut that cost B its disk.
 
 **Fix.** An empty disk confirms nothing: beside all the empty ones, one store that has restarted is taken for old. The rest must still meet every quorum, or the status asks for `trust-log`.
-That is left out if the leader has watched etcd all along, or if all stores are on one host, as under `up`, where a snapshot takes them back together.
+At first that was left out [if the leader had watched etcd all along](bug-paused-leader-fills-an-empty-store.md), or if all stores were on one host.
 
 **Tests.** Transcripts 526 and 527, `witness_change.pml`, `test_an_empty_disk_does_not_confirm_the_log_of_a_volume_that_looks_like_the_original` and `test_five_machines_resume_by_themselves_though_one_has_lost_its_disk`.
 
@@ -31,5 +31,6 @@ A machine that is replaced while the others run needs none.
 
 **What is left.** Two restored volumes are believed if they and the empty disks are half of the stores or more. Nothing tells them from a power cut.
 
-**Still open on one host.** If etcd and one store of `up` are put back with new dates, a second is emptied and the third had been away, the input is lost as before. That is a choice, and not proved.
-Deleting `share_a_host` would close it, and `up` would then ask for a word after losing one store's folder. `test_an_empty_store_of_up_does_not_confirm_a_log_that_was_put_back` shows it.
+**On one host (K71).** A snapshot of a volume takes all of `up`'s stores back together, so they were excused at first. But folders can be put back one by one:
+with etcd and one store restored, a second emptied and the third away meanwhile, the input was lost as before. The excuse is deleted.
+So `up` asks for `trust-log` once it has lost one store's folder or its file `witness`. `test_an_empty_store_of_up_does_not_confirm_a_log_that_was_put_back` shows it.

@@ -1,0 +1,15 @@
+# One wrong clock of three ran the fire an hour on while the other workers were silent
+
+**Found by** a model that read the fixes to the pace. A developer showed it on the real programs (script 623).
+
+**How it showed.** With `--follow-clock`, the leader's machine was an hour ahead, and was rightly ignored. The other two machines' workers stood still for 10 s. The run then published tick 737 when tick 20 was due.
+
+**Cause.** [The median](bug-one-wrong-clock.md) was of the machines whose workers were heard at that moment.
+
+**Fix.** A silent machine keeps its vote, and its clock is taken to run on. One that is not in the cluster file loses it once another machine is heard, or spot machines that are long gone would outvote the rest.
+
+**Tests.** `SilentMachines.*` in `wall_clock_test.cpp`.
+
+**Cost.** While most of the cluster file's machines have no worker, a true correction of the clocks is not followed, nor is a sleep of the leader's machine made up.
+
+**What is left.** A coordinator that starts while no other machine's worker is up has only its own clock.
