@@ -12,4 +12,4 @@
 
 **Cost.** While most of the cluster file's machines have no worker, a true correction of the clocks is not followed, nor is a sleep of the leader's machine made up.
 
-**What is left.** A coordinator that starts while no other machine's worker is up has only its own clock.
+**What is left.** Only workers tell their time, so a leader that has heard none on another machine has only its own clock (`test_lone_clock.py`). The stores could tell theirs too, which changes their heartbeat.
