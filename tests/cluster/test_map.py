@@ -162,6 +162,14 @@ def test_the_page_leaves_a_gateway_that_hears_no_leader(up, tmp_path):
     visit(cluster, "cut_off.cjs", state="halted")
 
 
+@pytest.mark.parametrize("refusing", ["first", "second"])
+def test_an_order_that_one_gateway_cannot_take_is_left_to_the_other(up, tmp_path, refusing):
+    cluster = up(steady_fire(ticks=1_000_000, radius=20).write(tmp_path), 1, gateways=2)
+    cluster.await_tick(0)
+    assert tickgrid("pause", "--dir", cluster.run_dir).returncode == 0
+    visit(cluster, "refused_order.cjs", refusing, state="halted")
+
+
 def test_the_page_and_the_commands_show_an_unprotected_shard(up):
     cluster = up(WILDFIRE, 2, replicas=2)
     status = cluster.await_tick(0)

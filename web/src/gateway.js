@@ -88,20 +88,21 @@ export async function request(path, { timeoutMs = LONGEST_ANSWER_MS, ...options 
       return Object.assign(whole, { gateway });
     });
     if (!others.length) return own;
-    // After a 503 a command may have been carried out, and only one with a key is safe to send twice.
+    // After a 503 a command may have been carried out, so only one with a key or a fence is safe to send twice.
     const isRepeatable = options.isRepeatable || options.method !== "POST" || options.headers?.["Idempotency-Key"];
+    const isFinal = (error) => error.status < 500 || (error.status && !isRepeatable);
     let hasFailed = false;
     const passing = own.catch((error) => {
-      if (error.status < 500 || (error.status && !isRepeatable)) throw error;
+      if (isFinal(error)) throw error;
       hasFailed = true;
     });
     const answer = await Promise.race([passing, untilSilent(gateway, signal)]);
     if (answer) return answer;
     signal.throwIfAborted();
-    // A gateway that seems silent may only be far away, so keep waiting for it while the others are unreachable.
+    // A gateway that seems silent may only be slow, so keep waiting for it while the others cannot serve.
     const askOthers = () =>
       ask(others).catch((error) =>
-        error.status || hasFailed || signal.aborted ? Promise.reject(error) : sleep(RETRY_MS).then(askOthers),
+        isFinal(error) || hasFailed || signal.aborted ? Promise.reject(error) : sleep(RETRY_MS).then(askOthers),
       );
     const next = askOthers().catch((error) => {
       const mayHaveActed = options.method === "POST" && !VERDICTS.includes(error.status);

@@ -169,7 +169,7 @@ async function operate(command, describe, headers = {}) {
     const { state, last_order: last } = await getStatus();
     // A save undoes no other order, and so takes no `after`.
     const target = last === null || command === "save" ? `v1/${command}` : `v1/${command}?after=${last}`;
-    const answer = state === "finished" ? null : await post(target, { headers });
+    const answer = state === "finished" ? null : await post(target, { headers, isRepeatable: last !== null });
     toast(answer ? describe(answer.tick) : "The run has finished");
   } catch (error) {
     toast(error.message);
