@@ -18,7 +18,9 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as 
 @pytest.fixture
 def public():
     """Unlike pytest's folders, everybody can enter it."""
-    with tempfile.TemporaryDirectory(dir="/tmp") as folder:
+    usual = Path(tempfile.gettempdir())
+    is_open = all(folder.stat().st_mode & 0o001 for folder in [usual, *usual.parents])
+    with tempfile.TemporaryDirectory(dir=usual if is_open else "/tmp") as folder:
         os.chmod(folder, 0o755)
         yield Path(folder)
 

@@ -91,6 +91,22 @@ def test_each_outcome_is_recorded_and_only_a_failed_test_keeps_its_files(reposit
     assert repository.run("--failed", "-k", "bad|good", "--repeat=2") == (1, "0 passed, 2 failed, 0 skipped")
 
 
+@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/loop-control"), reason="needs root and loop devices")
+def test_a_test_writes_to_a_disk_in_memory_that_goes_with_the_queue(repository):
+    repository.write_tests(
+        "import pathlib, tempfile\n"
+        "def test_disk(tmp_path):\n"
+        "    disk = tmp_path.stat().st_dev\n"
+        "    assert os.stat(tempfile.gettempdir()).st_dev == disk\n"
+        "    image = pathlib.Path(f'/sys/dev/block/{os.major(disk)}:{os.minor(disk)}/loop/backing_file').read_text()\n"
+        "    folder = os.path.dirname(image)\n"
+        "    assert f' {folder} tmpfs ' in open('/proc/mounts').read()\n"
+        "    pathlib.Path('folder').write_text(folder)"
+    )
+    assert repository.run("plain", "--jobs=1") == (0, "1 passed, 0 failed, 0 skipped")
+    assert not Path((repository.root / "folder").read_text()).exists()
+
+
 @pytest.mark.parametrize("ending", ["os._exit(0)", "os.abort()", "pytest.exit('enough', returncode=0)"])
 def test_a_test_that_never_reports_has_failed(repository, ending):
     repository.write_tests(f"def test_first(): {ending}\ndef test_second(): pass")

@@ -56,7 +56,7 @@ class Job(ABC):
 
     @abstractmethod
     def command(self, scratch: Path) -> list[str]:
-        """`scratch` is an empty folder of the job's own."""
+        """`scratch` is a new folder of the job's own."""
 
     @abstractmethod
     def results(self, scratch: Path, output: str, whole: Cost) -> dict[str, Cost]:

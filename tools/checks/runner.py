@@ -1,19 +1,15 @@
 """Runs the jobs of a schedule, each with a folder of its own."""
 
-import os
 import re
-import shutil
 import signal
 import subprocess
-import tempfile
 import time
-from collections.abc import Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
-from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
 from checks.costs import FAILED, Cost
+from checks.folders import Folders, temporary_folder_in
 from checks.jobs import Job
 from checks.processes import Processes
 from checks.report import REMEMBERED, Report
@@ -26,8 +22,6 @@ from checks.suites import IN_MEMORY
 ADOPTING = ["tini", "-s", "-g", "--"]
 # Linux shares processors equally among sessions, and heeds this only within one. So no job gets a session of its own.
 WHEN_IDLE = ["chrt", "--idle", "0"]
-# A cluster's files take 0.4 GB, and its processes more.
-MEMORY_FOR_EACH_CORE = 3 << 29
 # Threads are started only as they are needed.
 MOST_THREADS = 4096
 
@@ -40,21 +34,6 @@ class Ending:
     details: str = ""
 
 
-@contextmanager
-def _in_memory(folder: Path, cores: int) -> Iterator[None]:
-    """One disk cannot keep up with the syncs of a hundred machines. Without the right or the memory, it has to."""
-    has_room = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >= cores * MEMORY_FOR_EACH_CORE
-    mount = ["mount", "-t", "tmpfs", "-o", "mode=700", "tickgrid-tests", str(folder)]
-    if not has_room or subprocess.run(mount, capture_output=True).returncode != 0:
-        print("The fault tests' folders are on the disk.")
-        yield
-        return
-    try:
-        yield
-    finally:
-        subprocess.run(["umount", "--lazy", folder])
-
-
 class Runner:
     def __init__(self, out: Path, report: Report, cores: int) -> None:
         self._out, self._report, self._cores = out, report, cores
@@ -62,17 +41,10 @@ class Runner:
         self._stalls = Stalls(out / "stalls.log")
 
     def run(self, jobs: list[Job], load: float) -> None:
-        scratch = Path(tempfile.mkdtemp(prefix="tickgrid-tests-"))
-        for lane in {job.lane for job in jobs}:
-            (scratch / lane).mkdir()
-        memory = scratch / IN_MEMORY
-        try:
-            with self._stalls.watching(), _in_memory(memory, self._cores) if memory.exists() else nullcontext():
-                self._drain(jobs, load, scratch)
-        finally:
-            shutil.rmtree(scratch, ignore_errors=True)
+        with self._stalls.watching(), Folders(self._cores) as folders:
+            self._drain(jobs, load, folders)
 
-    def _drain(self, jobs: list[Job], load: float, scratch: Path) -> None:
+    def _drain(self, jobs: list[Job], load: float, folders: Folders) -> None:
         schedule, tests = Schedule(jobs, self._cores, load), sum(len(job.tests) for job in jobs)
         is_mixed = not all(job.only_computes for job in jobs)
         steal = Steal()
@@ -82,7 +54,7 @@ class Runner:
                 while True:
                     for job in schedule.starts(running.values(), steal.share()):
                         prefix = WHEN_IDLE if job.only_computes and is_mixed else []
-                        running[pool.submit(self._run_job, job, prefix, scratch / job.lane)] = job
+                        running[pool.submit(self._run_job, job, prefix, folders)] = job
                     if not running:
                         return
                     for future in wait(running, timeout=10, return_when=FIRST_COMPLETED).done:
@@ -93,12 +65,16 @@ class Runner:
             finally:
                 self._processes.interrupt()
 
-    def _run_job(self, job: Job, prefix: list[str], parent: Path) -> Ending:
+    def _run_job(self, job: Job, prefix: list[str], folders: Folders) -> Ending:
         if job.verdict and job.verdict.has_passed():
             return Ending(dict.fromkeys(job.tests, Cost(0, 0, REMEMBERED)))
-        scratch, began_s = Path(tempfile.mkdtemp(prefix="", dir=parent)), time.time()
-        command = [*ADOPTING, *prefix, *job.command(scratch)]
-        whole = self._processes.run(command, scratch / "output.log", job.directory, job.environment)
+        with folders.new(on_own_disk=not job.only_computes and job.lane != IN_MEMORY) as scratch:
+            return self._run_in(scratch, job, prefix)
+
+    def _run_in(self, scratch: Path, job: Job, prefix: list[str]) -> Ending:
+        command, began_s = [*ADOPTING, *prefix, *job.command(scratch)], time.time()
+        variables = {"TMPDIR": str(temporary_folder_in(scratch))} | job.environment
+        whole = self._processes.run(command, scratch / "output.log", job.directory, variables)
         output = (scratch / "output.log").read_text(errors="replace")
         ending = Ending(job.results(scratch, output, whole))
         if failed := [name for name, cost in ending.results.items() if cost.outcome == FAILED]:
@@ -107,7 +83,6 @@ class Runner:
             ending = Ending(ending.results, output, details)
         elif job.verdict and all(cost.outcome == "passed" for cost in ending.results.values()):
             job.verdict.record_pass()
-        shutil.rmtree(scratch, ignore_errors=True)
         return ending
 
     def _keep(self, scratch: Path, suite: str, test: str) -> Path:

@@ -4,6 +4,7 @@ from checks import ROOT
 from checks.costs import Cost
 from checks.jobs import CtestSuite, PytestSuite, Suite
 
+# The jobs of this lane get a plain tmpfs, and no disk of their own.
 IN_MEMORY = "memory"
 # Of the configurations in tests/faults/README.md, `make test` runs only `restless`.
 OTHER_FAULT_CONFIGURATIONS = ("defaults", "replicas", "indirect")

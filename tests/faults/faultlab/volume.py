@@ -1,4 +1,4 @@
-"""A real file system on the host's disk, which can lose power."""
+"""A real file system, which can lose power."""
 
 import contextlib
 import fcntl
