@@ -18,14 +18,14 @@ endif()
 
 # The link-time optimiser is the only tool that sees all translation units at once, so it can tell that two of them
 # define one name differently. Optimisation is off: it would take longer, and discard types before they are compared.
-# So it is off, since its program is too slow to use, and `make lint` turns it on. It was not measured, and has no
-# journal entry.
+# It is off, since it gives no program that can run, and `make lint` turns it on (journal/ci-queue.md).
 option(TICKGRID_CHECK_ODR "Fail to link a program that violates the one-definition rule (needs g++)" OFF)
 if(TICKGRID_CHECK_ODR)
   set(CMAKE_CXX_FLAGS_RELEASE "-O0 -flto=auto")
   # Unoptimised, a model's flattened step is one huge function, and wildfire's took over a quarter of an hour to compile.
   add_compile_definitions(flatten=noinline)
-  add_link_options(-Werror=odr -Werror=lto-type-mismatch)
+  # A partial link compares the definitions and generates no code, which would take minutes on one core.
+  add_link_options(-r -flinker-output=rel -Werror=odr -Werror=lto-type-mismatch)
 endif()
 
 # lld links in a fifth of the time, but cannot run g++'s link-time optimiser.
