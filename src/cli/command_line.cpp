@@ -152,7 +152,7 @@ void add_run_options(CLI::App& command, cluster::RunOptions& run) {
            "For testing: force a move this often, even in a balanced run; 0 is never");
   add_as_large(command, run.as_large);
   add_time("--checkpoint-every", "SECONDS", run.checkpoint_every_s, cluster::RunOptions::kMostSeconds,
-           "The time between checkpoints; 0 saves only the last tick");
+           "The least time between checkpoints; 0 saves only the last tick");
   CLI::Option* keep =
       command.add_option("--keep-every", run.keep_every, "Keep a checkpoint this often, for going back to")
           ->type_name("TICKS")
