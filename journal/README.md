@@ -132,7 +132,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Simulated hosts that stall as real ones did](simulated-stalls.md)
 - [Transcripts that survive changes to the protocol](transcripts.md)
 - [Checking and measuring from outside](outside-checks.md)
-- [The checks ran side by side](ci-lanes.md), and now [build first, and run from one queue](ci-queue.md); [a shorter edit loop](edit-loop.md)
+- [The checks ran side by side](ci-lanes.md), and now [build first, and run from one queue](ci-queue.md), with [their files in memory](tests-in-memory.md); [a shorter edit loop](edit-loop.md)
 - [Unit tests that failed by chance](steady-unit-tests.md)
 - [Tests on real processes that failed by chance](steady-cluster-tests.md)
 - [Tests that were replaced or narrowed](replaced-tests.md), and who was right; [a fifth reading](fifth-reading-of-the-tests.md) and [a sixth](sixth-reading-of-the-tests.md)

@@ -89,7 +89,9 @@ Both were on 32 cores.
 | a warm cache and recorded costs, at 884b6183 | 196 s | 1,325 s | **25.4 min** | none of 6,249 |
 
 So the estimate of 31 minutes was too high: on a quiet machine the tests took 39,600 core-seconds. A cold cache adds about 20,000, so a cold run should take about 35 minutes, which is not measured.
-In a warm run most cores stand idle for two minutes, while `lint-odr` links. Remembering its verdict would help only if no source had changed.
+In a warm run most cores stood idle for two minutes, while `lint-odr` linked, and later for three. Remembering its verdict would help only if no source had changed.
+Most of that was one core generating the code of one partition, which nobody runs. It is now a partial link, which generates none, and took 48 s on a busy host where the whole link took over 180.
+Both report a struct, an enum, a virtual table and a variable that differ between two small files, and the partial link finds a second `UniqueFd` in the real program. Without `-flinker-output=rel`, g++ 12 crashes.
 
 | failure of the first run | cause |
 | --- | --- |

@@ -9,6 +9,22 @@ All were on one machine of 32 cores. Nothing was retried without a change.
 | a567b742 | failed, as below | single tests and small builds ran beside it. No steal, and no stall during any failed test |
 | 2c7b753d | stopped before its tests, since the run before had shown three more failures | no stage had failed |
 | 6ebc1a2c | passed: 7,210 tests in 2,334 s, with a warm cache | four clusters ran beside it for 12 s |
+| cfdbfe65 | one failure of 7,217 tests, in 2,238 s, on files that had passed: [the map showed an obeyed order as refused](bugs/bug-map-gives-up-on-a-slow-gateway.md). **The product's**, old | a sync took 5.14 s during that test |
+
+## Which kinds can still fail by chance
+
+A failure that a commit has in every run, as any of the simulator's is, is left out.
+
+| kind | can it still happen? |
+| --- | --- |
+| The host's disk stalls, or fills up | No: [the tests' files are in memory](tests-in-memory.md). The builds still need the disk. |
+| A client takes one late probe for a lost gateway | The map now keeps waiting for that gateway. |
+| A test finds a word in its folder's random name | No. The queue's names are made of `j`, `q`, `x` and `z`. Ports and process ids are still random numbers. |
+| The record lacks a request that was in flight | Not an input, which alone changes the ticks. |
+| A signal comes to a thread that cannot act on it | No. The stages' main thread wakes every 0.1 s, and the queue's every 10 s. |
+| An expected failure passes | Only a strict one fails then, and those are simulated or only compute. |
+| A stall of the processors trips a failure detector, or a limit of a fault trial | **Yes.** The queue leaves a quarter of the cores free, and yields to steal. The detectors have no setting, and a run with slower ones would not be the one that users have. No failure above was of this kind. |
+| The product has a race | **Yes**, and such a failure is wanted. |
 
 ## a567b742
 

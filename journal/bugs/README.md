@@ -548,6 +548,7 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [The map showed what was not so, around undoing and what-ifs](bug-map-showed-what-was-not-so.md)
 - [The package's example lacked its weather](bug-packaged-example-lacked-its-weather.md)
 - [`.ci/run` slept through SIGTERM](bug-ci-slept-through-a-signal.md)
+- [The map showed an order as refused while a slow gateway carried it out](bug-map-gives-up-on-a-slow-gateway.md)
 - [Kept checkpoints stopped the saving for good](bug-kept-checkpoints-fill-the-disks.md)
 - [The fault tests called right ticks wrong](bug-recorder-forgot-an-input-in-flight.md)
 - [A tick was saved on two disks while a third could take it](bug-saved-on-two-beside-an-idle-store.md)
