@@ -1,6 +1,7 @@
 # What reading the fixes after 3dd28d8b turned up
 
-Four models that wrote none of the fixes read them. The machine was taken by CI, so **all that follows is unproven** unless it says otherwise, and none of it is in the known issues yet.
+Four models that wrote none of the fixes read them. The machine was taken by CI, so they proved nothing at first. Their scripts [ran later](#what-the-scripts-then-showed).
+What showed is now [fixed](bugs/README.md#found-at-3dd28d8b-and-fixed), or in [the known issues](../docs/known-issues.md).
 
 ## The stores as witnesses, and the withdrawal of doubted ticks
 

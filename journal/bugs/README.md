@@ -558,6 +558,15 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [Every local user could read a superseded run](bug-superseded-run-was-open-to-all.md)
 - [A branch that had stored nothing passed for a new run](bug-unfounded-branch-passed-for-a-new-run.md)
 - [An uploaded `crs` made a gateway read a file](bug-uploaded-crs-names-a-file.md)
+- [A mean whose bounds had units of their own blew a period late](bug-bounds-in-their-own-units.md)
+- [Deleting `superseded/` after a crash stranded the run](bug-deleted-superseded-stranded-the-run.md)
+- [Kept checkpoints made an amendment fail for lack of room](bug-kept-checkpoints-failed-an-amendment.md)
+- [After an amendment, `latest` went back for ten minutes](bug-latest-went-back.md)
+- [A lead beside a dated tag was ignored](bug-lead-beside-a-dated-tag.md)
+- [Looking at a finished run removed its `final`](bug-looking-removed-final.md)
+- [A rescue from an earlier release's stores lacked the refusals in silence](bug-old-stores-lack-refusals.md)
+- [A refused launch closed the folder that it named](bug-refused-launch-closed-a-folder.md)
+- [The same command was taken for another beginning](bug-same-command-was-another-beginning.md)
 - [An added input skipped the trial of a live one](bug-added-input-skipped-its-trial.md)
 - [An amended run changed ticks that it vouched for](bug-amended-run-changed-ticks-that-it-vouched-for.md)
 - [An amended run forgot refusals and the pause](bug-amended-run-forgot-refusals.md)
