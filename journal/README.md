@@ -71,7 +71,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [What a frame costs a one-core machine](frame-cost.md), and [what an unpaced tick waits for](unpaced-cost.md)
 - [Saves take what the ticks leave](saves-that-yield.md), have [fewer bytes](fewer-saved-bytes.md), and [go faster while the run is ahead](saving-ahead.md)
 - [Those saves and computing ahead, on real machines](real-runs-ahead.md), and [on one quiet machine](quiet-figures.md)
-- [Where the time goes on real machines](where-the-time-goes.md)
+- [Where the time goes on real machines](where-the-time-goes.md), and [halving the tick](halving-the-tick.md)
 - [What grew on the leader's thread](leader-costs.md), and [starting a thousand machines without all of them](large-cold-start.md)
 - [Between machines, packets cost more than bytes](fewer-packets.md), so [small frames take two hops](forwarding.md)
 - [One overloaded machine](overload.md)
@@ -80,7 +80,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Towards one judge of slow machines](one-judge.md)
 - [Bulk bytes follow the delay](bulk-bytes.md), and [uploads once overlapped the ticks that had slack](younger-saves.md)
 - [Large buffers reuse their pages](spare-pages.md)
-- [Links](transport.md), and [their encoding](encoding.md)
+- [Links](transport.md), [their encoding](encoding.md) and [their threads](link-threads.md); [payloads stay off the worker's loop](payloads-off-the-loop.md)
 - [A store's writes and etcd's fsync](disk-writes.md)
 - [What a checkpoint costs the processors](checkpoint-cost.md), and [what etcd does](etcd-cost.md)
 - [A link within a machine is authenticated, and not encrypted](links-within-a-machine.md)
