@@ -23,7 +23,7 @@ A failure that a commit has in every run, as any of the simulator's is, is left 
 | The record lacks a request that was in flight | Not an input, which alone changes the ticks. |
 | A signal comes to a thread that cannot act on it | No. The stages' main thread wakes every 0.1 s, and the queue's every 10 s. |
 | An expected failure passes | Only a strict one fails then, and those are simulated or only compute. |
-| A stall of the processors trips a failure detector, or a limit of a fault trial | **Yes.** The queue leaves a quarter of the cores free, and yields to steal. The detectors have no setting, and a run with slower ones would not be the one that users have. No failure above was of this kind. |
+| A stall of the processors trips a failure detector, or a limit of a fault trial | **Yes.** The queue leaves a quarter of the cores free, and yields to steal. The detectors have no setting, and a run with slower ones would not be the one that users have. No failure above was of this kind, but one outside CI was, at a load of 290: a rebuild left a machine of `test_other_clients_share_the_forecasters_load` without tiles. Freezing a worker for 1 s did the same, and did not with rollbacks, which the tests of that file that need a fixed table now use. |
 | The product has a race | **Yes**, and such a failure is wanted. |
 
 ## a567b742

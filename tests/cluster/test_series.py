@@ -24,8 +24,9 @@ from machines import machine_name
 HEADS = 3
 WORKER_MACHINES = 4
 BASE_PORT = 13700
-# On a crowded host the balancer may take a machine for slow, and leave it without tiles.
-FIXED_TABLE = ["--balance", "off"]
+# On a crowded host the balancer may take a machine for slow, and leave it without tiles. So does a rebuild,
+# which a stall of under a second begins.
+FIXED_TABLE = ["--balance", "off", "--recovery", "rollback"]
 FIRE = {"scenario": str(ROOT / "scenarios/valleys-8m.toml")}
 
 
@@ -184,7 +185,7 @@ def causes_of_long_gaps(gateway):
 
 def test_a_late_tick_is_traced_to_the_worker_that_stopped(series):
     # A reserve or a rebuild would hide the stop.
-    init = ["--workers-per-machine", "1", "--lead", "0", "--recovery", "rollback", *FIXED_TABLE]
+    init = ["--workers-per-machine", "1", "--lead", "0", *FIXED_TABLE]
     made = series({"tick_ms": 100, "ticks": 90, "init": init, "env": {"TICKGRID_LOG": "debug"}, **FIRE})
     made.start()
     last = len(made.hosts) - 1
