@@ -24,6 +24,7 @@ A failure that a commit has in every run, as any of the simulator's is, is left 
 | A signal comes to a thread that cannot act on it | No. The stages' main thread wakes every 0.1 s, and the queue's every 10 s. |
 | An expected failure passes | Only a strict one fails then, and those are simulated or only compute. |
 | A stall of the processors trips a failure detector, or a limit of a fault trial | **Yes.** The queue leaves a quarter of the cores free, and yields to steal. The detectors have no setting, and a run with slower ones would not be the one that users have. No failure above was of this kind, but one outside CI was, at a load of 290: a rebuild left a machine of `test_other_clients_share_the_forecasters_load` without tiles. Freezing a worker for 1 s did the same, and did not with rollbacks, which the tests of that file that need a fixed table now use. |
+| The harness gives up on a starved process of its own | That test also failed twice on two shared cores, where a series gave its forecasters 10 s for their figures. A third run measured 6.6 s. They now have 30 s. |
 | The product has a race | **Yes**, and such a failure is wanted. |
 
 ## a567b742

@@ -114,7 +114,8 @@ class ForecastersPart:
         return "a process of the forecasters exited" if self._forecasters.has_failed() else None
 
     def measure(self):
-        return {"query_stats": self._forecasters.query_stats(wait_s=10)}
+        # A process that is short of processor time takes seconds to get round its loop. The client waits for 45 s.
+        return {"query_stats": self._forecasters.query_stats(wait_s=30)}
 
     def close(self):
         self._forecasters.kill()
