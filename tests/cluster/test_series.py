@@ -123,6 +123,13 @@ def test_runs_follow_each_other_and_are_reported(series):
         assert "neighbours" in machine and "neighbour_machines" in machine
 
 
+def test_a_run_can_be_made_again(series):
+    made = series({"machines": 3, "ticks": 120})
+    made.start("--only", 1, 1)
+    assert made.statuses() == [0] * len(made.hosts)
+    assert [run["totals"]["checked"] for run in made.report()[1]] == [120, 120]
+
+
 def test_a_traced_step_of_several_threads_runs_for_no_longer_than_it_lasts(series):
     init = ["--workers-per-machine", "1", "--threads", "3", *FIXED_TABLE]
     made = series({"machines": 3, "init": init, "ticks": 200, "env": {"TICKGRID_TRACE_TICKS": 1}, **FIRE})

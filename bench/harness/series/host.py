@@ -47,6 +47,8 @@ def end_node(node, cluster, name, scratch):
     with suppress(ChildProcessError):
         while True:
             os.wait()
+    # With this mark, a repetition of the run would take its empty data folders for a loss.
+    (cluster / "begun").unlink(missing_ok=True)
     cluster_name = re.search(r'^name = "(.*)"', (cluster / "cluster.toml").read_text(), re.M)[1]
     for memory_of_disk in Path("/dev/shm").glob(f"tickgrid-{cluster_name}-{name}"):
         memory_of_disk.unlink()
