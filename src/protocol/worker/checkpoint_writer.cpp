@@ -132,7 +132,8 @@ Instant CheckpointWriter::release_chunks(Instant now) {
     release_ns_per_byte_ = double(spread_.count()) / 2 / spread_bytes;
     last_copies_after_ = Duration(i64(double(bytes) * release_ns_per_byte_));
     // A shared part sends no last copies, and so needs only the first half of its spread.
-    pace_.emplace(spread_until_ - spread_, shared_ ? spread_ / 2 : spread_, double(bytes) / spread_bytes);
+    pace_.emplace(spread_until_ - spread_, shared_ ? spread_ / 2 : spread_, double(bytes) / spread_bytes,
+                  context_.paced);
     floor_.emplace(std::max(now, spread_until_), double(bytes) / spread_bytes);
     // Workers take turns, rather than all sending their first chunk at once.
     next_release_ = now + time_for(queued_.front()) * i64(hash_pair(raw(context_.id()), 0) % 16) / 16;

@@ -13,9 +13,9 @@ Duration share_of(Duration time, double share) { return std::chrono::duration_ca
 
 }  // namespace
 
-UploadPace::UploadPace(Instant began, Duration spread, double share_of_time)
+UploadPace::UploadPace(Instant began, Duration spread, double share_of_time, bool run_is_paced)
     : whole_(share_of(std::max(spread, kSaveWithin), share_of_time)),
-      whole_if_spread_(share_of(spread, share_of_time)),
+      whole_if_spread_(share_of(spread, share_of_time * (run_is_paced ? 1 : kCatchingUp))),
       due_at_(began + std::max(spread, kSaveWithin) - whole_) {}
 
 void UploadPace::count(Instant now, u64 bytes, u64 all_bytes, bool have_time) {

@@ -9,8 +9,9 @@ namespace tickgrid::protocol {
 /// See journal/even-saves.md.
 class UploadPace {
  public:
-  /// The part was begun at `began`, and needs this share of the time that a large one is given.
-  UploadPace(Instant began, Duration spread, double share_of_time);
+  /// The part was begun at `began`, and needs this share of the time that a large one is given. An unpaced run pays
+  /// for every burst, so its part never goes faster than the spread asks.
+  UploadPace(Instant began, Duration spread, double share_of_time, bool run_is_paced);
 
   /// Since the last call, the part has sent `bytes` of the `all_bytes` that it has for other machines.
   void count(Instant now, u64 bytes, u64 all_bytes, bool have_time);
