@@ -51,6 +51,9 @@ struct InputOrder::Part {
   bool names_tick = true;
   /// Whether the run has it already.
   bool is_repeat = false;
+  /// Whether the run has had it, until it was dropped.
+  bool returns = false;
+  bool is_own = false;
   /// The one in which it stands or stood, unless the file has it in another order.
   std::optional<std::size_t> slot;
 };
@@ -75,7 +78,7 @@ bool InputOrder::drop(const protocol::Input& input) {
   return true;
 }
 
-void InputOrder::add(std::span<const Line> lines) {
+void InputOrder::add(std::span<const Line> lines, const std::function<bool(const std::string&)>& needs_no_trial) {
   for (std::size_t number = 0; number < lines.size();) {
     const Tick tick = lines[number].tick;
     std::vector<Part> parts;
@@ -84,6 +87,8 @@ void InputOrder::add(std::span<const Line> lines) {
     }
     std::vector<Slot>& slots = ticks_[tick];
     find_own_slots(slots, parts);
+    for (Part& part : parts)
+      part.is_own = part.returns && needs_no_trial && lines[part.line].parts.size() == 1 && needs_no_trial(part.json);
     slots = merge(tick, std::move(slots), parts);
   }
 }
@@ -102,6 +107,7 @@ void InputOrder::find_own_slots(const std::vector<Slot>& slots, std::span<Part> 
     std::optional<std::size_t> slot = take_first(taken, std::string_view(part.json));
     part.is_repeat = slot.has_value();
     if (!slot && !vacant.empty()) slot = take_first(vacant, hash_of_meaning(part.json));
+    part.returns = slot && !part.is_repeat;
     if (!slot || *slot < first_free) continue;
     part.slot = slot;
     first_free = *slot + 1;
@@ -133,8 +139,9 @@ std::vector<InputOrder::Slot> InputOrder::merge(Tick tick, std::vector<Slot> slo
       pass(vacated < limit ? vacated + 1 : is_replacing ? next : limit);
       newcomer = &*part;
     }
-    if (!part->is_repeat)
-      merged.push_back({.input = protocol::Input{.tick = tick, .json = part->json}, .line = part->line});
+    if (part->is_repeat) continue;
+    merged.push_back({.input = protocol::Input{.tick = tick, .json = part->json}});
+    if (!part->is_own) merged.back().line = part->line;
   }
   pass(slots.end());
   return merged;

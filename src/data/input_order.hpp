@@ -1,6 +1,7 @@
 // Within a tick, the order of the inputs matters: an observation erases an ignition that comes before it.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "protocol/log/log.hpp"
@@ -29,7 +30,8 @@ class InputOrder {
   /// The lines ascend by tick, and keep their order. Call it once. A part that the run has already stays as it is.
   /// One that was dropped returns to its place. Any other takes the place of one that drop() has taken from its tick,
   /// or else goes just before the next line that has a place, or else last in its tick.
-  void add(std::span<const Line> lines);
+  /// One that returns counts as the run's own again if `needs_no_trial` says so of its text.
+  void add(std::span<const Line> lines, const std::function<bool(const std::string&)>& needs_no_trial = {});
 
   std::vector<protocol::Input> inputs() const;
   /// For each of inputs(), the number of the line that has added it.

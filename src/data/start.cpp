@@ -177,7 +177,11 @@ void add_further_inputs(const Scenario& scenario, const cluster::StartArguments&
                         Tick past, const scenario::UsualTick& usual_tick, InputOrder& order) {
   const Path& file = arguments.inputs;
   const std::string text = arguments.inputs_text ? *arguments.inputs_text : os::read_required_file(file);
-  order.add(lines_of(scenario, file, text, usual_tick));
+  const std::size_t own_inputs = order.lines().size();
+  // A later release may refuse weather that it still replays, and that must not stop a drop from being undone.
+  order.add(lines_of(scenario, file, text, usual_tick), [&](const std::string& json) {
+    return changes_weather(scenario, Document::from_json("input", json).root(Acceptance::accepted));
+  });
   const std::vector<protocol::Input> inputs = order.inputs();
   const std::vector<std::optional<std::size_t>> lines = order.lines();
   std::map<std::size_t, std::size_t> place_of_line;
@@ -189,7 +193,7 @@ void add_further_inputs(const Scenario& scenario, const cluster::StartArguments&
                     "`tick` out to bind it to the next, or start from an earlier --tick",
                     file.string(), inputs[n].tick, past));
   }
-  if (!place_of_line.empty()) require_room_in_log(inputs, file);
+  if (inputs.size() > own_inputs) require_room_in_log(inputs, file);
 
   // The model takes both kinds in the order in which the run will.
   const std::unique_ptr<Kernel> model = scenario.kernel->clone();

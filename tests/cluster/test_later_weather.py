@@ -205,6 +205,21 @@ def test_a_run_of_the_first_edition_reads_its_logged_tables_as_it_did(tmp_path):
     assert " " not in marked
 
 
+def test_the_drop_of_a_table_of_the_first_edition_can_be_undone(up, tmp_path):
+    shutil.unpack_archive(ROOT / "tests/frozen/station-of-edition-1.tar.xz", tmp_path)
+    copy, log = tmp_path / "snapshot/scenario-copy", tmp_path / "snapshot/inputs.jsonl"
+    then = json.loads((tmp_path / "snapshot/records.jsonl").read_text().splitlines()[-1])
+    options = dict(tick_ms=0, ticks=then["tick"] + 1)
+    cluster = up(copy, 1, inputs=log, **options)
+    assert cluster.finish()[-1]["digest"] == then["digest"]
+    succeed("amend", "--dir", cluster.run_dir, "--drop", 0)
+    up(copy, 1, **options).finish()
+    succeed("amend", "--dir", cluster.run_dir, "--add", log)
+    again = up(copy, 1, stay=True, **options)
+    again.await_state("finished")
+    assert again.stream(then["tick"])[-1]["digest"] == then["digest"]
+
+
 def test_a_users_own_forecast_json_is_neither_removed_nor_replaced(tmp_path):
     snapshot, out = snapshot_of(scenario(tmp_path), 1), tmp_path / "out"
     forecast(tmp_path, snapshot, "--ticks=2")
