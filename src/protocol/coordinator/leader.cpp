@@ -343,6 +343,9 @@ void Leader::draft(Instant now, Entry& entry) {
   if (!rebuilds_.is_under_way()) rollback_limit_.count(now, recovery_.cause_since(), reserve_through, entry);
   rollback_limit_.note_ending(is_ending(), context_.detector.all_workers_are_leaving());
   const Phase current = phase(now);
+  // A stop waits for an input's last parts only while nothing is in their way.
+  if (is_ending() && (!may_compute(current) || alarmed() || recovery_.cause() || is_cluster_leaving()))
+    inputs_.give_up_on_parts();
   // A generation starts from the tick that the log has as saved, so a new manifest goes first, by itself.
   const bool may_restart = std::holds_alternative<Restarting>(current) && !context_.awaits_founding() &&
                            !coming_alarm_ && !has_any<Manifest, ManifestPart, Withdrawal>(entry);
@@ -389,7 +392,8 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
     if (!replica_monitor_.propose(now, entry) && !recovery_.propose_drops(entry)) protection_.propose(now, entry);
     propose_spares(context_, entry);
     // An input whose vetting outlasts the last save would be missing from the final snapshot.
-    if (!is_ending() || context_.state().saved_tick() < std::max(limit - 1, context_.rest_tick()))
+    if (!is_ending() || inputs_.owes_parts() ||
+        context_.state().saved_tick() < std::max(limit - 1, context_.rest_tick()))
       inputs_.propose(entry);
     const bool could_go_on = context_.state().saved_tick() == context_.rest_tick() && schedule.horizon() < limit;
     if (could_go_on && sealer_.doubts_forecast(now) && recovery_.next_tick_may_fit().value_or(false))

@@ -76,7 +76,8 @@ bool Leader::has_stopped(Instant now) const {
   const RunMetadata& metadata = context_.metadata();
   const bool is_done = metadata.witnessed.saved_tick >= publisher_.tick() || is_stopped_at_start() ||
                        (can_save_no_more() && context_.saved_is_witnessed());
-  if (metadata.intent != Intent::stop || !is_done || !context_.is_safe_to_end()) return false;
+  if (metadata.intent != Intent::stop || !is_done || inputs_.is_amid_parts() || !context_.is_safe_to_end())
+    return false;
   if (is_halted_by_alarm()) return true;
   const RunPhase phase = diagnose(now).phase;
   return rests(phase) && (phase == RunPhase::halted || phase == RunPhase::finished);

@@ -437,6 +437,38 @@ TEST_F(InputInParts, IsFinishedThoughItsGatewayDies) {
   EXPECT_TRUE(within(60s, [&] { return log_events["input_bound"] == 41; }));
 }
 
+class InputInPartsAtAStop : public InputInParts {
+ protected:
+  /// The stop's save takes far less time than the parts that are left.
+  void stop_among_the_parts() {
+    world.on_send = [this](Process&, const Send& send) {
+      const auto* update = std::get_if<LogUpdate>(&send.message);
+      if (update != nullptr && update->status.ending.kind == Ending::Kind::stopped && !bound_at_the_end)
+        bound_at_the_end = log_events["input_bound"];
+    };
+    send(input_of(120));
+    ASSERT_TRUE(happens_within(20s, "input_bound"));
+    gateway().process.post([this](Instant at) { gateway().gateway->ask(at, gateway::RequestId{99}, Intent::stop); });
+    ASSERT_TRUE(happens_within(20s, "saved"));
+    ASSERT_LT(log_events["input_bound"], 120);
+  }
+
+  std::optional<int> bound_at_the_end;
+};
+
+TEST_F(InputInPartsAtAStop, IsFinishedFirst) {
+  ASSERT_NO_FATAL_FAILURE(stop_among_the_parts());
+  ASSERT_TRUE(within(60s, [&] { return bound_at_the_end.has_value(); }));
+  EXPECT_EQ(bound_at_the_end, 121);
+}
+
+TEST_F(InputInPartsAtAStop, IsNotWaitedForOnceTheWorkersAreLost) {
+  ASSERT_NO_FATAL_FAILURE(stop_among_the_parts());
+  for (Post* worker : cluster.posts_of(Role::worker)) worker->process.kill();
+  ASSERT_TRUE(within(60s, [&] { return bound_at_the_end.has_value(); }));
+  EXPECT_FALSE(happens_within(20s, "input_bound"));
+}
+
 TEST_F(InputInParts, IsFinishedByTheNextLeaderWithEachPartOnce) {
   send(input_of(40, ""));
   ASSERT_TRUE(within(20s, [&] { return log_events["input_bound"] >= 20; }));

@@ -271,6 +271,7 @@ void InputQueue::refuse(const Input& input, const CommandReply& refusal) {
   const std::optional<u64> whole = whole_of_part(input.key);
   const u64 hash = whole ? *whole : hash_of_input(input.key, input.json);
   if (std::ranges::count(refusing_, hash, &RefusedInput::hash) > 0) return;
+  if (begun_ == hash) begun_.reset();
   context_.effects.info("input_refused", refusal.detail);
   refusing_.push_back({.hash = hash,
                        .is_invalid = refusal.outcome == Outcome::invalid,
@@ -327,16 +328,26 @@ void InputQueue::propose_batch(Entry& entry) {
   margin_ = is_slow && (batch.tick < earliest || !waiting_.empty()) ? 2 * sealed : 0;
   if (batch.tick < earliest) return put_back(std::move(batch));
 
+  bool has_parts = false;
   for (Input& input : batch.inputs) {
+    if (const std::optional<u64> whole = whole_of_part(input.key)) begun_ = whole;
+    has_parts |= begun_.has_value();
+    if (begun_ && begun_ == hash_of_input(input.key, input.json)) begun_.reset();
     schedule_planned(input.tick, entry);
     undelivered_[successor(context_.state().position().index)] += logged_bytes(input);
     context_.effects.info("input_bound", fmt::format("to tick {}", input.tick));
     logged_.emplace(input.key, logged_.size());
     entry.schedule.emplace_back(std::move(input));
   }
+  if (has_parts) end_of_parts_ = logged_.size();
   entry.metadata.insert(entry.metadata.end(), batch.vetted->reservations.begin(), batch.vetted->reservations.end());
   prefix_ = {std::move(batch.vetted->model_so_far), batch.place + batch.inputs.size()};
   model_.adopt(std::move(batch.vetted->model), std::move(batch.vetted->activations));
+}
+
+void InputQueue::give_up_on_parts() {
+  begun_.reset();
+  end_of_parts_ = 0;
 }
 
 void InputQueue::put_back(Batch batch) {

@@ -31,6 +31,13 @@ class InputQueue {
   /// Whether its parts are withheld, and it cannot be answered without them.
   bool needs_parts(const Command::AddInput& input);
 
+  /// Whether the log has some of an input's parts, and the rest still wait here.
+  bool owes_parts() const { return begun_ && (batch_ || !waiting_.empty()); }
+  /// Also holds until the last of them is witnessed.
+  bool is_amid_parts() const { return owes_parts() || context_.metadata().witnessed.inputs < end_of_parts_; }
+  /// Makes both false, until another part is proposed.
+  void give_up_on_parts();
+
   /// Adds the inputs that have been refused to the entry. Call it for every entry.
   void propose_refusals(Entry& entry);
   /// Adds the inputs that have been vetted to the entry. Call it before sealing.
@@ -101,6 +108,9 @@ class InputQueue {
   std::map<std::string, std::size_t> logged_;
   std::deque<Command::AddInput> waiting_;
   std::optional<Batch> batch_;
+  /// The hash of the input whose parts are being logged, and how many inputs the log had after the latest of those.
+  std::optional<u64> begun_;
+  std::size_t end_of_parts_ = 0;
   JobHandle job_;
   Prefix prefix_{context_.scenario.kernel};
   /// The bytes of inputs in each entry that some worker may lack.
