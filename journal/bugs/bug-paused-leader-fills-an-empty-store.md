@@ -10,6 +10,7 @@ were heard first. The leader then had the empty store witness its log, so every 
 
 **Fix.** The exception is deleted. The proposed fix was to notice the lapse sooner, but a suspended machine's clock may show no lapse at all, and transcript 604 loses the input that way.
 Folders that are known to be copies keep their exception, or moving several stores of a running cluster would halt it. A roll call now ends it too if etcd has not answered for 2.5 s. That line has no test, since the simulator has no copies.
+On the real programs a paused leader beside two copies asked for the word without it too, in one trial: a copy stays one until etcd has answered.
 
 **Tests.** Transcripts 603 and 604.
 

@@ -16,5 +16,7 @@ A test of this found a further delay, of 67 s. The log had forgotten the tick's 
 **Cost.** Only with two replicas: a thread in the supervisor, and up to ten synced files a second while a replica or the log lags by over 100 ms. No tick waits for them.
 
 **What is left.** A tick that is whole less than 200 ms and one sync before the power fails, as in a run with no reserve. And a machine that never returns, or whose disk takes no writes.
+`test_forgotten_wrong_tick.py` shows the first, and raises the alarm if the gateway's memory is spared. Two fixes are untried: to sync the mark before such a tick is published, and to have a second gateway
+note it first. Only the second covers a machine that never returns, and both delay the ticks of a run with no reserve.
 
 **Tests.** `DifferingReplicas.ATickInReserveIsNotedUntilTheyAgreeOnIt`, and `test_remembered_ticks.py`.
