@@ -142,7 +142,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Seven failing seeds had three causes](seven-seeds.md)
 - [Verdicts on the known issues](known-issues-verdicts.md), with the proofs of what is impossible
 - [A third reading of the changed tests](third-reading-of-the-tests.md), and [a fourth](fourth-reading-of-the-tests.md)
-- [A second reading of the fixes after 3dd28d8b](second-reading-of-the-fixes-after-3dd28d8b.md), and [the tally of CI](ci-tally.md); [what reading them turned up](reading-the-fixes-after-3dd28d8b.md)
+- [A second reading of the fixes after 3dd28d8b](second-reading-of-the-fixes-after-3dd28d8b.md) and [of their mends](second-reading-of-the-mends.md), and [the tally of CI](ci-tally.md); [what reading them turned up](reading-the-fixes-after-3dd28d8b.md)
 - [The audit of slow ticks and branches](audit-of-slow-ticks-and-branches.md)
 - Independent trials of [the endings, the upgrades and long periods](trials-of-endings-and-periods.md), with Santa Ana through faults; of [clients and the map](audit-of-clients-and-the-map.md); of [the weather and the new physics](breaking-the-weather.md); and of [the vector reader](trial-of-the-vector-reader.md)
 - [The audit of the finished source](audit-of-the-finished-source.md)

@@ -266,6 +266,7 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 
 ## Later: the wildfire and its files
 
+- [Four kinds of file gave a wrong fire in silence](bug-guessed-units.md)
 - [A message's advice spoilt the user's netCDF](bug-advice-spoils-a-netcdf.md)
 - [A calm first row was dropped](bug-calm-first-row-dropped.md)
 - [A changed raster was taken for an old run's own](bug-changed-raster-taken-for-the-runs.md)
@@ -568,6 +569,10 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A rescue from an earlier release's stores lacked the refusals in silence](bug-old-stores-lack-refusals.md)
 - [A refused launch closed the folder that it named](bug-refused-launch-closed-a-folder.md)
 - [The same command was taken for another beginning](bug-same-command-was-another-beginning.md)
+- [A wind with time bounds blew one period early](bug-bounds-made-a-moment-a-mean.md)
+- [The drop of an earlier release's table could not be undone](bug-dropped-table-could-not-return.md)
+- [A machine that had been frozen got a needless greeting](bug-needless-third-greeting.md)
+- [A stop left a large input's parts in the log](bug-stop-among-the-parts.md)
 - [An added input skipped the trial of a live one](bug-added-input-skipped-its-trial.md)
 - [An amended run changed ticks that it vouched for](bug-amended-run-changed-ticks-that-it-vouched-for.md)
 - [An amended run forgot refusals and the pause](bug-amended-run-forgot-refusals.md)
