@@ -1,4 +1,4 @@
-// Which spares a simulated cluster calls up, if the hosts of some take much of their processor time.
+// Which spares and stores a simulated cluster uses, if the hosts of some take much of their processor time.
 #include <gmock/gmock.h>
 
 #include "scenarios/watched_run.hpp"
@@ -35,6 +35,26 @@ std::vector<u32> joiners(u32 machines) {
 TEST(StarvedSpares, ArePassedOverInALargeCluster) { EXPECT_THAT(joiners(32), ElementsAre(11, 12)); }
 
 TEST(StarvedSpares, TakeTheirTurnInASmallOne) { EXPECT_THAT(joiners(16), ElementsAre(8, 9)); }
+
+TEST(StarvedMachines, StoreOnlyTheirOwnPartsOfACheckpoint) {
+  Plan plan = steady_plan(32, 4);
+  plan.stores = 32;
+  plan.slowest_step = 100us;
+  WatchedRun run(plan);
+  run.run_ticks(1);
+  const std::set<u32> starved{3, 4, 20};
+  for (const u32 machine : starved) run.cluster().worker(WorkerId{machine}).steal_ratio = 1.5;
+  while (run.ticks.back().saved_tick < 0) run.run_ticks(1);
+  std::set<u32> holders;
+  for (const CheckpointChunk& chunk : run.checker().state().metadata().saved.value().chunks) {
+    EXPECT_TRUE(chunk.ref.size == 0 || chunk.ref.stores.size() == kCopies);
+    for (const StoreId store : chunk.ref.stores) {
+      holders.insert(raw(store));
+      EXPECT_TRUE(!starved.contains(raw(store)) || raw(chunk.ref.name.worker) == raw(store)) << raw(store);
+    }
+  }
+  EXPECT_EQ(holders.size(), 32);
+}
 
 }  // namespace
 }  // namespace tickgrid::sim

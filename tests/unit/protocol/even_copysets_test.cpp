@@ -17,8 +17,12 @@ class EvenCopysets : public testing::Test {
     for (const StoreLocation& store : stores) rules.writing.insert(store.machine);
   }
 
-  /// The most parts that any store receives from other machines.
   int most_received(std::vector<Copyset> copysets) const {
+    return std::ranges::max(parts_received(std::move(copysets)));
+  }
+
+  /// How many parts each store receives from other machines.
+  std::vector<int> parts_received(std::vector<Copyset> copysets) const {
     CheckpointOrder order{.copysets = std::move(copysets)};
     for (const StoreLocation& store : stores) order.writers.push_back(WorkerId{raw(store.id)});
     std::vector<int> received(stores.size());
@@ -32,7 +36,7 @@ class EvenCopysets : public testing::Test {
       EXPECT_TRUE(distinct.size() == kCopies && distinct.contains(own.id));
       EXPECT_GE(raw(*distinct.rbegin()) - raw(*distinct.begin()), stores.size() / 3) << "too close in the list";
     }
-    return std::ranges::max(received);
+    return received;
   }
 
   std::vector<StoreLocation> stores;
@@ -50,6 +54,18 @@ TEST_F(EvenCopysets, GiveEveryStoreTwoOtherMachinesPartsWithAFewMoreCopysets) {
       EXPECT_LE(most_received(even), rotation == 0 ? 2 : 3) << count << " stores, rotation " << rotation;
       EXPECT_LE(even.size(), dealt.size() + (count % 3 == 0 ? 0 : 4));
     }
+  }
+}
+
+TEST_F(EvenCopysets, GiveAStarvedMachineNoOtherMachinesPart) {
+  for (u32 count = 32; count < 90; ++count) {
+    make_machines(count);
+    rules.starved = {"0", "4", "5", "17", "21", "31"};
+    const std::vector<Copyset> dealt = spread_copysets(stores, 0);
+    const std::vector<int> received = parts_received(even_out(dealt, rules));
+    for (const StoreLocation& store : stores)
+      EXPECT_LE(received[raw(store.id)], rules.starved.contains(store.machine) ? 0 : 3)
+          << count << ", " << store.machine;
   }
 }
 

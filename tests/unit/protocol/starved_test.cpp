@@ -1,4 +1,4 @@
-#include "protocol/coordinator/balance/starved.hpp"
+#include "protocol/coordinator/ticks/starved.hpp"
 
 #include <gmock/gmock.h>
 

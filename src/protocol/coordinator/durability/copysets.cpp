@@ -5,6 +5,7 @@
 
 #include "base/hash.hpp"
 #include "protocol/coordinator/durability/even_copysets.hpp"
+#include "protocol/coordinator/ticks/starved.hpp"
 #include "protocol/routing/router.hpp"
 
 namespace tickgrid::protocol {
@@ -118,8 +119,17 @@ std::vector<std::vector<StoreLocation>> linked_sets(const routing::Router* route
   return sets;
 }
 
+std::set<std::string_view> starved_machines(const FailureDetector& detector) {
+  std::vector<const WorkerHeartbeat*> workers;
+  for (const auto& [id, heard] : detector.workers()) workers.push_back(&heard.heartbeat);
+  std::set<std::string_view> machines;
+  for (const WorkerId id : starved_workers(workers, 0))
+    machines.insert(detector.workers().at(id).heartbeat.member.machine);
+  return machines;
+}
+
 EvenCopysetRules even_copyset_rules(const LeaderContext& context, const PairedMachines& pairs) {
-  EvenCopysetRules rules;
+  EvenCopysetRules rules{.starved = starved_machines(context.detector)};
   for (const Member& member : *context.schedule().newest().roster) rules.writing.insert(member.machine);
   rules.are_alike = [router = context.options.router](const StoreLocation& one, const StoreLocation& other) {
     const bool is_routing = router != nullptr && router->is_routing();

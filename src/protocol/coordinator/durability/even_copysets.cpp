@@ -25,6 +25,8 @@ class Evener {
       for (const StoreLocation& store : home | std::views::drop(1)) received_[store.id] += writes(home) ? 1 : 0;
     }
     for (const auto& [id, home] : homes_) {
+      if (is_starved(home.front())) continue;
+      takers_.push_back(home.front());
       if (received_[id] < kEvenParts) short_.push_back(home.front());
     }
   }
@@ -41,7 +43,9 @@ class Evener {
     std::set<StoreId> changed;
     for (auto& [id, home] : homes_) {
       for (StoreLocation& store : home | std::views::drop(1)) {
-        const StoreLocation* other = writes(home) && received_[store.id] > kEvenParts ? stand_in(store, home) : nullptr;
+        if (!writes(home) || received_[store.id] <= (is_starved(store) ? 0 : kEvenParts)) continue;
+        const StoreLocation* other = stand_in(store, home, short_, kEvenParts);
+        if (other == nullptr && is_starved(store)) other = stand_in(store, home, takers_, kEvenParts + 1);
         if (other == nullptr) continue;
         changed.insert({store.id, other->id});
         --received_[store.id];
@@ -57,6 +61,8 @@ class Evener {
  private:
   bool writes(const Copyset& home) const { return rules_.writing.contains(home.front().machine); }
 
+  bool is_starved(const StoreLocation& store) const { return rules_.starved.contains(store.machine); }
+
   /// Like spread_copysets(), it leaves no copyset within a third of the list.
   bool stays_spread(const Copyset& home, StoreId replaced, StoreId by) const {
     std::set<StoreId> ids;
@@ -64,10 +70,11 @@ class Evener {
     return std::distance(homes_.find(*ids.begin()), homes_.find(*ids.rbegin())) >= std::ssize(homes_) / 3;
   }
 
-  const StoreLocation* stand_in(const StoreLocation& store, const Copyset& home) {
-    for (const StoreLocation& other : short_) {
+  const StoreLocation* stand_in(const StoreLocation& store, const Copyset& home,
+                                const std::vector<StoreLocation>& candidates, int most_parts) {
+    for (const StoreLocation& other : candidates) {
       const auto fits = [&](const StoreLocation& one) { return one.id == store.id || rules_.may_share(one, other); };
-      if (rules_.are_alike(other, store) && received_[other.id] < kEvenParts && std::ranges::all_of(home, fits) &&
+      if (received_[other.id] < most_parts && rules_.are_alike(other, store) && std::ranges::all_of(home, fits) &&
           stays_spread(home, store.id, other.id))
         return &other;
     }
@@ -79,7 +86,8 @@ class Evener {
   std::map<StoreId, Copyset> homes_;
   /// How many other machines' parts each store receives.
   std::map<StoreId, int> received_;
-  /// The stores that received too few at first.
+  /// The stores that are not starved, and those of them that received too few at first.
+  std::vector<StoreLocation> takers_;
   std::vector<StoreLocation> short_;
 };
 

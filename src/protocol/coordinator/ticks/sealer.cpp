@@ -4,8 +4,8 @@
 
 #include <ranges>
 
-#include "protocol/coordinator/balance/starved.hpp"
 #include "protocol/coordinator/recovery/pairing.hpp"
+#include "protocol/coordinator/ticks/starved.hpp"
 #include "protocol/memory/margins.hpp"
 #include "protocol/routing/router.hpp"
 #include "protocol/timing/leader.hpp"
