@@ -10,8 +10,10 @@ namespace {
 
 /// Less than this crowds nobody, and leaves sooner in proportion.
 constexpr u64 kLeastSpreadBytes = 32 * MiB;
-/// An unpaced run has no schedule to keep, so a part presses once it is this far behind its pace.
-constexpr Duration kUnpacedPatience = 1s;
+constexpr std::size_t kFewChunks = 16;
+/// An unpaced run has no schedule to keep, so a part presses once it is this far behind its pace. Any sooner, it would
+/// put megabytes before the frames of a machine whose host has only paused it, and which could not take them anyway.
+constexpr Duration kUnpacedPatience = 4s;
 constexpr u64 kUnpacedWindowBytes = 512 * KiB;
 /// A machine that is still evicted after this long has nowhere to hand its tiles to.
 constexpr Duration kLongestHandOver = 40s;
@@ -26,13 +28,11 @@ struct ChunkCount {
   std::size_t chunks = 0;
 };
 
-/// Packs at most one chunk on each thread, so that a tick which is queued behind the job waits only a millisecond or
-/// two.
-Job pack_job(const std::shared_ptr<grid::Snapshot>& snapshot, std::size_t first, u32 threads,
+Job pack_job(const std::shared_ptr<grid::Snapshot>& snapshot, std::size_t first, std::size_t most_chunks,
              const MemoryBudget& budget, grid::Snapshot::Form form) {
   const auto count = [=](const JobThread& thread) {
     thread.emit(ChunkCount{snapshot->chunk_count()});
-    return std::min<std::size_t>(snapshot->chunk_count() - first, threads);
+    return std::min<std::size_t>(snapshot->chunk_count() - first, most_chunks);
   };
   const auto pack = [=](const JobThread& thread, std::size_t task) {
     thread.emit(pack_chunk(*snapshot, u32(first + task), budget, form));
@@ -52,6 +52,7 @@ void CheckpointWriter::begin_if_ordered(Instant now, grid::Shard& shard, Tick ti
   abandon();
   shared_ = SharedPart::find(order, context_.id(), shard, ranges);
   snapshot_ = shard.snapshot(shared_ ? shared_->ranges : ranges, kUsualChunkBytes);
+  snapshot_tick_ = tick;
   part_ = {.order = order.id, .worker = context_.id()};
   copyset_ = order.copyset_of(context_.options.self);
   spread_ = order.spread;
@@ -71,15 +72,19 @@ void CheckpointWriter::abandon() {
   floor_.reset();
   part_bytes_ = released_bytes_ = 0;
   spread_until_ = kNever;
-  stored_ = stuck_ = yields_ = lags_ = was_late_ = presses_ = false;
+  stored_ = stuck_ = yields_ = lags_ = was_late_ = presses_ = packs_at_once_ = false;
   pressure_ = {};
   unanswered_since_.reset();
   failing_stores_.clear();
 }
 
+/// As a rule a job packs one chunk on each thread, so that a step which is queued behind it waits only a millisecond or
+/// two. But each job ends with its slowest thread, and on a shared host many of those add up to a late tick.
 void CheckpointWriter::pack_more() {
   using enum grid::Snapshot::Form;
-  job_.start(pack_job(snapshot_, packed_count_, context_.threads(), budget_, shared_ ? canonical : as_held));
+  const bool at_once = packs_at_once_ && chunk_count_ > kFewChunks;
+  job_.start(pack_job(snapshot_, packed_count_, at_once ? chunk_count_ : context_.threads(), budget_,
+                      shared_ ? canonical : as_held));
 }
 
 void CheckpointWriter::handle(JobOutput& output) {

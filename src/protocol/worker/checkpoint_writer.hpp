@@ -42,6 +42,9 @@ class CheckpointWriter {
   void resend();
   /// Whether it pins the shard's tiles.
   bool is_packing() const { return snapshot_ != nullptr; }
+  bool is_packing(Tick tick) const { return is_packing() && snapshot_tick_ == tick; }
+  /// The next step waits for the packing anyway, so that need not leave room for one.
+  void pack_the_rest_at_once() { packs_at_once_ = true; }
   bool uploading() const { return snapshot_ || !queued_.empty() || uploader_.busy(); }
   /// Whether the workers have come to rest behind this checkpoint, so that the run is waiting for it.
   bool is_awaited() const { return uploading() && context_.schedule.recorded() + 1 == context_.schedule.horizon(); }
@@ -91,6 +94,8 @@ class CheckpointWriter {
   PartStored part_;
   Copyset copyset_;
   std::shared_ptr<grid::Snapshot> snapshot_;  ///< until all its chunks are packed
+  Tick snapshot_tick_ = kNoTick;
+  bool packs_at_once_ = false;
   std::optional<SharedPart> shared_;
   std::size_t chunk_count_ = 0;
   std::size_t packed_count_ = 0;

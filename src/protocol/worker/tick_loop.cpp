@@ -263,7 +263,10 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
     timing_.waited_for = due == kNever ? Wait::seal : Wait::nothing;
     return begins;
   }
-  if (!is_early && waits_for_packing()) return kNever;
+  if (!is_early && waits_for_packing()) {
+    checkpoint_.pack_the_rest_at_once();
+    return kNever;
+  }
   if (!model_.for_tick(tick_ + 1)) {
     timing_.waited_for = Wait::inputs;
     return kNever;

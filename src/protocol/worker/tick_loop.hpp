@@ -127,7 +127,7 @@ class TickLoop {
   Instant capture_beside_step(Instant now);
   u64 version_room_bytes() const;
   Tick first_needed_version(Instant now) const;
-  Duration cold_copy_time(u64 needed_version_bytes) const;
+  Duration cold_copy_time(u64 spoken_for_bytes) const;
   bool can_keep_version(Instant now) const;
   bool waits_for_packing() const;
   void release_versions_before(Tick tick);

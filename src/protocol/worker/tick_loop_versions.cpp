@@ -62,17 +62,13 @@ Tick TickLoop::first_needed_version(Instant now) const {
   return first;
 }
 
-/// What the next step's copies may take beyond their usual cost, for lack of memory that has been touched before.
-Duration TickLoop::cold_copy_time(u64 needed_version_bytes) const {
+/// What the next step's copies may take beyond their usual cost, for lack of memory that has been touched before. So
+/// much of that is `spoken_for`.
+Duration TickLoop::cold_copy_time(u64 spoken_for_bytes) const {
   const grid::Tiles& tiles = shard_->tiles();
   if (!context_.options.expect_memory || tiles.sizes().varies()) return {};
   const double warm = double(tiles.slab_bytes() - tiles.bytes() + spare_page_bytes());
-  // A checkpoint keeps its own share of the warm pages, and while it is packed, a version too.
-  const u64 for_checkpoint = checkpoint_.is_packing()  ? tiles.stored_bytes() + tiles.bytes()
-                             : checkpoint_.uploading() ? 0
-                                                       : tiles.stored_bytes();
-  const double cold =
-      std::clamp(double(needed_version_bytes + for_checkpoint + tiles.bytes()) - warm, 0.0, double(tiles.bytes()));
+  const double cold = std::clamp(double(spoken_for_bytes + tiles.bytes()) - warm, 0.0, double(tiles.bytes()));
   return Duration(i64(kColdNsPerByte * cold / context_.threads()));
 }
 
@@ -84,16 +80,21 @@ bool TickLoop::can_keep_version(Instant now) const {
   const Instant begins = std::max(now, next_tick_allowed());
   const u64 kept_bytes = versions_.bytes(first_needed_version(begins));
   const u64 copies = checkpoint_.is_packing() ? 2 : 1;
-  const Duration cold = cold_copy_time(kept_bytes);
+  // A checkpoint keeps its own share of the warm pages, and while it is packed, a version too.
+  const grid::Tiles& tiles = shard_->tiles();
+  const u64 for_checkpoint = checkpoint_.is_packing()  ? tiles.stored_bytes() + tiles.bytes()
+                             : checkpoint_.uploading() ? 0
+                                                       : tiles.stored_bytes();
+  const Duration cold = cold_copy_time(kept_bytes + for_checkpoint);
   return cold <= kLongestColdCopy && due - begins > versions_.cost() + cold &&
-         kept_bytes + copies * shard_->tiles().weight() <= version_room_bytes();
+         kept_bytes + copies * tiles.weight() <= version_room_bytes();
 }
 
 /// A step beside a snapshot makes a third copy of the tiles. An unpaced run would gain nothing by that, and on cold
-/// pages it takes longer than the packing.
+/// pages it takes longer than the packing. Only the first step copies, and it has the warm pages before the chunks do.
 bool TickLoop::waits_for_packing() const {
-  return checkpoint_.is_packing() &&
-         (!context_.paced || shard_->tiles().weight() > version_room_bytes() || cold_copy_time(0) > kLongestColdCopy);
+  return checkpoint_.is_packing() && (!context_.paced || shard_->tiles().weight() > version_room_bytes() ||
+                                      (checkpoint_.is_packing(tick_) && cold_copy_time(0) > kLongestColdCopy));
 }
 
 void TickLoop::release_versions_before(Tick tick) {
@@ -109,14 +110,15 @@ void TickLoop::fit_versions() {
   if (tiles.bytes_with_versions() > tiles.bytes() + room) shard_->free_versions();
 }
 
-/// A worker that has the time to get further ahead wants pages for one more version.
+/// A worker that has the time to get further ahead wants pages for one more version. One that is behind still wants
+/// them for the step beside a snapshot, since it has no reserve to hide the packing.
 void TickLoop::warm_memory(bool may_get_ahead) const {
   if (!context_.options.expect_memory) return;
   const grid::Tiles& tiles = shard_->tiles();
   // Tiles that vary in size come from the heap, and pages that were warmed for them would only take their room.
   const bool varies = tiles.sizes().varies();
   const u64 for_tiles = budget_.warm_bytes(varies ? 0 : tiles.bytes(), tiles.stored_bytes() + shard_->inbox().bytes());
-  u64 for_versions = 0;
+  u64 for_versions = context_.paced && context_.lead > 0s && !varies ? tiles.bytes() : 0;
   if (may_get_ahead && !varies) {
     const double most_versions = std::ceil(in_ms(context_.lead) / in_ms(context_.clock.period()));
     for_versions = tiles.slab_bytes() - tiles.bytes();
