@@ -1,5 +1,7 @@
 # Saves take what the ticks leave
 
+The pace and the unpaced windows have since changed: see [a save is an even trickle](even-saves.md).
+
 ## The problem
 
 With default options, `storm-2b` on 25 machines of 8 cores fell 43 s behind, its saved tick grew 98 s old, and the kept messages tripled its memory. A save every 5 s cannot fit those links.
