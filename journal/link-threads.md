@@ -42,17 +42,38 @@ state machine's thread, the **loop**, runs for a process that has none. A link l
 
 What is left on the loop here is the walking of payloads. So the work is spread and not saved: the wake-ups add about 3 ms, or 1% of the worker's time.
 
+On one machine, two workers of four threads ran `valleys-8m` in 3.9, 3.8 and 3.8 s without link threads, and in 3.9, 3.5 and 3.7 s with them.
+With a checkpoint always under way, a store took about 2 ms for each MB, on all its threads together. That is on no tick's path, so it has no link threads.
+
 With only its link threads frozen by a debugger, a worker was named in 4.4 s, or dropped if it had a partner, in each configuration of the fault tests.
 
-## Congestion control is not at fault
+## A large worker's frames do without BBR
 
-We suspected that BBR's pacing stretches a tick's burst. These are medians, in ms, until a burst was answered, with one every 90 ms through a tunnel in user space.
+On 50 machines, the last marker to or from a machine whose host stalled took 30 to 75 ms, and each machine retransmitted 300 packets in 30 s.
 
-| | BBR | Reno | CUBIC |
-| --- | --- | --- | --- |
-| MTU 60,000, a round trip of 2 ms, 400 KiB | 3.4 | 3.1 | 3.2 |
-| the same, 1,500 KiB | 5.4 | 7.0 | 6.9 |
-| MTU 1,500, a round trip of 0.6 ms, 100 KiB | 1.5 | 4.2 | 4.8 |
-| the same, 1,500 KiB | 9.1 | 9.7 | 11.8 |
+**Two wrong guesses.** We first timed one link's bursts through a steady tunnel, where BBR was the best: 5.4 ms for 1,500 KiB against Reno's 7.0, since only Reno starts again after a pause.
+Then we blamed spurious timeouts. But nearly all the retransmissions are tail-loss probes, and a least timeout of 200 ms in place of 20 gained nothing with BBR, and 2 to 5 ms with the others.
 
-BBR is the best, probably because the others shrink their window whenever a link has been idle. The choice stays with the operator.
+The cause is that BBR sizes its window by the shortest round trip, 1.5 ms. While a host stalls they take ten times that, and a burst needs several.
+We made a tunnel in user space that runs for 4 ms on average, and then stalls. Sixteen links sent 3.4 MiB in each tick, unevenly and in three parts, and every other tick had a move of 2 MiB.
+A save is 5 MiB in each tick on two more links, with BBR. These are the mean and the 90th percentile of a tick's last marker, in ms, from single runs on a crowded host.
+
+| MTU | the path | BBR | Reno | CUBIC |
+| --- | --- | --- | --- | --- |
+| 60,000 | steady, with a save | 11; 17 | 12; 22 | 12; 22 |
+| | stalls of 4 ms | 18; 36 | 18; 32 | 16; 27 |
+| | the same, with a save | 27; 48 | 22; 37 | 23; 39 |
+| | stalls of 7 ms | 46; 91 | 39; 71 | |
+| | **the same, with a save** | **91; 180** | **56; 99** | 58; 99 |
+| | capped at 1 Gbit/s, with a save | 42; 70 | 38; 61 | |
+| | 1% lost, with a save | 32; 75 | 23; 56 | 25; 61 |
+| | 5% lost, with a save | 59; 111 | 55; 93 | |
+| 9,000 | steady | 17; 28 | 16; 27 | |
+| | stalls of 7 ms | 54; 118 | 39; 74 | |
+| | 1% lost | 17; 36 | 20; 38 | |
+| 1,500, at which the tunnel itself is short of time | steady | 152; 336 | 81; 134 | |
+| | stalls of 7 ms | 2,404; 6,717 | 206; 568 | |
+| | **1% lost** | **101; 223** | **766; 1,254** | |
+
+So a worker with link threads uses Reno on the tick lane wherever the system would use BBR. Any other choice of the operator's stays, and so do small workers, for which [CUBIC gained nothing](stalls.md#wrong-guesses).
+**The price is the last row:** with small packets and steady loss, such a worker's frames are much slower than they were. We judge that hosts stall far more often than a cluster's network loses one packet in a hundred.

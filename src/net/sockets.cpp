@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 
 #include <algorithm>
 #include <boost/asio/ip/v6_only.hpp>
@@ -62,6 +63,13 @@ void resolve(asio::io_context& context, const Address& address, Haste haste,
 
 void set_option(Tcp::socket& socket, int level, int name, int value) {
   ::setsockopt(socket.native_handle(), level, name, &value, sizeof value);
+}
+
+std::string congestion_control_of(int socket) {
+  std::array<char, 32> name{};
+  socklen_t size = name.size() - 1;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+  return name.data();
 }
 
 Listener::Listener(asio::io_context& context, const Address& address, bool port_is_kept)

@@ -40,6 +40,9 @@ Tcp::endpoint far_end(const Tcp::socket& socket);
 /// Best effort, because older kernels lack some options.
 void set_option(Tcp::socket& socket, int level, int name, int value);
 
+/// Such as "cubic". Empty if the kernel does not say.
+std::string congestion_control_of(int socket);
+
 class Listener {
  public:
   /// Throws a UserError if it cannot have the address. A port that a PortBook keeps is shared with that.

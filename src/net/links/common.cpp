@@ -25,6 +25,12 @@ void tune_either_end(Tcp::socket& socket, std::chrono::seconds probe_every) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, static_cast<int>(probe_every.count()));
 }
 
+/// Every Linux has it, and lets any user choose it.
+void use_reno(Tcp::socket& socket) {
+  constexpr std::string_view kName = "reno";
+  ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
+}
+
 }  // namespace
 
 std::unique_ptr<Channel> LinkCommon::make_channel(Tcp::socket& socket, Channel::End end) const {
@@ -49,12 +55,17 @@ void tune_dialled(Tcp::socket& socket, protocol::Lane lane) {
   set_option(socket, IPPROTO_IPV6, IPV6_TCLASS, kBackground);
 }
 
+/// BBR sizes its window by the shortest round trip that it has seen. While either host stalls they are many times as
+/// long, and a burst then needs several of them.
+void tune_for_bursts(Tcp::socket& socket) {
+  if (congestion_control_of(socket.native_handle()).starts_with("bbr")) use_reno(socket);
+}
+
 /// Within a machine there is no queue to keep short, so pacing and a small buffer would only cost processor time.
 void tune_connected(Tcp::socket& socket, protocol::Lane lane, u32 threads) {
   if (lane != protocol::Lane::bulk) return;
   if (!stays_on_machine(socket)) return set_option(socket, SOL_SOCKET, SO_SNDBUF, kBulkSendBufferBytes * int(threads));
-  constexpr std::string_view kCheapest = "reno";
-  ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kCheapest.data(), kCheapest.size());
+  use_reno(socket);
 }
 
 void tune_accepted(Tcp::socket& socket) {

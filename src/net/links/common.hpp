@@ -45,6 +45,8 @@ struct LinkShared {
   const TlsContext tls;  ///< none: plain TCP
   const u32 threads = 1;
   const std::vector<Address> aliases;
+  /// Whether a tick's frames to one peer may be more than BBR lets out in a round trip.
+  const bool sends_large_bursts = false;
   /// How many links of the tick lane had a queue when they were last polled.
   std::atomic<u64> queueing_links = 0;
 
@@ -72,6 +74,8 @@ struct LinkCommon {
 
 /// Sets the options that journal/transport.md explains.
 void tune_dialled(Tcp::socket& socket, protocol::Lane lane);
+/// Before it connects, for a link that carries a large worker's frames. See journal/link-threads.md.
+void tune_for_bursts(Tcp::socket& socket);
 void tune_connected(Tcp::socket& socket, protocol::Lane lane, u32 threads);
 void tune_accepted(Tcp::socket& socket);
 

@@ -24,7 +24,7 @@ Links::Links(asio::io_context& context, std::vector<protocol::Event>& events, co
     : listener_(context, options.listen, options.ports_are_kept),
       shared_{hello_of(options, listener_.bound()),
               options.credentials ? load_credentials(*options.credentials) : nullptr, std::max(options.threads, 1U),
-              options.aliases},
+              options.aliases, options.link_threads > 0},
       threads_(context, events, shared_, options.link_threads),
       inbound_(threads_, listener_, options.most_handshakes, options.remembers_owners,
                [this](const Address& peer) { find_owner(peer); }) {}

@@ -148,6 +148,7 @@ void Outbound::connect(const Tcp::endpoint& endpoint) {
   socket_.open(endpoint.protocol(), not_opened);
   check(not_opened);
   tune_dialled(socket_, lane_);
+  if (lane_ == protocol::Lane::tick && common_.shared.sends_large_bursts) tune_for_bursts(socket_);
   if (unprobed_) set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 0);
   time_out_after(kConnectTimeout);
   socket_.async_connect(endpoint, in_this_attempt([this, endpoint](ErrorCode error) {

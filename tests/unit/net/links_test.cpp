@@ -425,19 +425,36 @@ TEST_P(RawLinksTest, SilenceBreaksALinkWhetherItIsIdleOrBusyOrBeingMade) {
               testing::UnorderedElementsAre(protocol::Lane::control, protocol::Lane::tick, protocol::Lane::bulk));
 }
 
-/// Whether the kernel probes the other end of this connection, which is in this process too.
-bool is_probed_by_its_dialler(const net::Tcp::socket& accepted) {
+/// The other end of this connection, which is in this process too.
+int dialler_of(const net::Tcp::socket& accepted) {
   for (const auto& file : std::filesystem::directory_iterator("/proc/self/fd")) {
     const int descriptor = std::stoi(file.path().filename());
     net::Tcp::endpoint far;
     auto size = socklen_t(far.capacity());
-    if (::getpeername(descriptor, far.data(), &size) != 0 || far != accepted.local_endpoint()) continue;
-    int probes = 0;
-    size = sizeof probes;
-    ::getsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &probes, &size);
-    return probes != 0;
+    if (::getpeername(descriptor, far.data(), &size) == 0 && far == accepted.local_endpoint()) return descriptor;
   }
   throw std::runtime_error("the other end is not in this process");
+}
+
+bool is_probed_by_its_dialler(const net::Tcp::socket& accepted) {
+  int probes = 0;
+  socklen_t size = sizeof probes;
+  ::getsockopt(dialler_of(accepted), SOL_SOCKET, SO_KEEPALIVE, &probes, &size);
+  return probes != 0;
+}
+
+TEST_P(RawLinksTest, OnlyTheFramesOfALargeWorkerAreKeptFromBbr) {
+  asio::io_context context;
+  TestHost sender(options_);
+  for (const protocol::Lane lane : {protocol::Lane::control, protocol::Lane::tick}) {
+    net::Tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+    const std::string usual = net::congestion_control_of(acceptor.native_handle());
+    sender.send(net::join_address({"127.0.0.1", acceptor.local_endpoint().port()}), lane, protocol::Receipt{});
+    net::Tcp::socket socket = acceptor.accept();
+    socket.wait(net::Tcp::socket::wait_read);
+    const bool is_replaced = usual.starts_with("bbr") && lane == protocol::Lane::tick && options_.link_threads > 0;
+    EXPECT_EQ(net::congestion_control_of(dialler_of(socket)), is_replaced ? "reno" : usual);
+  }
 }
 
 TEST(Links, TheKernelDoesNotProbeTheLinksOfRouters) {
