@@ -77,3 +77,27 @@ A save is 5 MiB in each tick on two more links, with BBR. These are the mean and
 
 So a worker with link threads uses Reno on the tick lane wherever the system would use BBR. Any other choice of the operator's stays, and so do small workers, for which [CUBIC gained nothing](stalls.md#wrong-guesses).
 **The price is the last row:** with small packets and steady loss, such a worker's frames are much slower than they were. We judge that hosts stall far more often than a cluster's network loses one packet in a hundred.
+
+**The least timeout stays at 20 ms.** With Reno and a save, a longer one at the sender gains next to nothing, and costs much once packets are lost:
+
+| least timeout, ms | 20 | 50 | 100 | 200 |
+| --- | --- | --- | --- | --- |
+| stalls of 7 ms | 54; 93 | 56; 94 | 53; 91 | 53; 95 |
+| 2% lost | 41; 88 | 42; 104 | 58; 136 | 109; 195 |
+
+## On real machines
+
+These are ticks of `ridges-2b`, held still, on 50 machines of 8 cores, in ms. Each is of two runs. The hosts' stealing varied more than the programs did,
+so the second column is corrected for it by a fit, and neither column settles much alone. All but the first row also have [the other changes](halving-the-tick.md).
+
+| | as measured | corrected |
+| --- | --- | --- |
+| 3dd28d8b | 150 | 163 |
+| no link threads | 134 | 133 |
+| four link threads | 107 | 131 |
+| those, and Reno | 126 | 97 |
+| those, with BBR and a least timeout of 200 ms | 101 | 106 |
+| those, with short time slices for the loop and the links, and the stepping threads at nice 5 | 121 | 122 |
+
+On eight machines, where the loop wrote its markers in 2 ms anyway, link threads alone showed no gain: 97 ms against 84 (81 with Reno), and with saves 126 against 95, in single runs.
+The last row of the table was within the noise, and is not in the source.
