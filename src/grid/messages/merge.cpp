@@ -38,7 +38,7 @@ void sort_strips(const BatchFormat& format, const Batch& batch, std::byte* items
   std::vector<std::span<const std::byte>> strips;
   format.for_each_item({batch.block, batch.contents, copy.span()}, [&](u32, auto strip) { strips.push_back(strip); });
   std::ranges::sort(strips, {}, [](auto strip) { return read_value<HaloStripHeader>(strip.data()).place; });
-  for (const auto strip : strips) items = std::ranges::copy(strip, items).out;
+  for (const auto strip : strips) items = std::copy_n(strip.data(), strip.size(), items);
 }
 
 void clear_times(std::byte* tile) {

@@ -24,7 +24,8 @@ void SendArena::keep(SendBuffer& buffer) {
   Bytes kept(page_, {to, size});
   lock.unlock();
 
-  std::ranges::copy(buffer.batches.span(), to);
+  // GCC 12 makes std::ranges::copy a loop over single bytes.
+  std::copy_n(buffer.batches.data(), size, to);
   buffer.batches = std::move(kept);
 }
 

@@ -87,7 +87,7 @@ class TlsChannel final : public Channel {
         if (part.size() == kRecordBytes) {
           encrypt(part);
         } else {
-          std::ranges::copy(part, record.begin() + std::exchange(filled, filled + part.size()));
+          std::copy_n(part.data(), part.size(), record.data() + std::exchange(filled, filled + part.size()));
         }
         rest = rest.subspan(part.size());
         transfer.bytes += part.size();
