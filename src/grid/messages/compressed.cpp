@@ -26,6 +26,13 @@ char* chars(std::byte* bytes) { return reinterpret_cast<char*>(bytes); }
 
 std::size_t most_bytes_for(std::size_t plain_bytes) { return plain_bytes - plain_bytes / kLeastSavedShare; }
 
+/// Whole huge pages, if the bytes fill half of them and the plain bytes would take as many. Those have been warmed for
+/// the checkpoint, whereas the heap returns its memory to the system between two checkpoints.
+std::size_t room_for(std::size_t bytes, std::size_t plain_bytes) {
+  const std::size_t pages = bytes + -bytes % kHugePageBytes;
+  return pages <= 2 * bytes && pages <= plain_bytes + plain_bytes / 8 ? pages : bytes;
+}
+
 bool may_shrink(std::span<const std::byte> batches) {
   if (batches.size() < 2 * kSamples * kSampleBytes) return true;
   std::array<char, LZ4_COMPRESSBOUND(kSampleBytes)> scratch;
@@ -43,12 +50,18 @@ Bytes compress(const Bytes& batches) {
   const std::size_t most_bytes = most_bytes_for(batches.size());
   if (most_bytes <= sizeof(Header) || batches.size() > LZ4_MAX_INPUT_SIZE || !may_shrink(batches.span()))
     return batches;
-  Buffer out(most_bytes);
+  Buffer out(room_for(most_bytes, batches.size()));
   out.append_value(Header{.plain_bytes = batches.size()});
   const int room = int(most_bytes - sizeof(Header));
   const int size = LZ4_compress_default(chars(batches.data()), chars(out.extend(room)), int(batches.size()), room);
+  if (size <= 0) return batches;
+  out.truncate(sizeof(Header) + size);
   // The result is kept until it has been uploaded, so it gives back the room that it did not need.
-  return size > 0 ? Bytes::copy_of(out.span().first(sizeof(Header) + size)) : batches;
+  const std::size_t needed = room_for(out.size(), batches.size());
+  if (needed == out.capacity()) return out.share();
+  Buffer smaller(needed);
+  smaller.append(out.span());
+  return smaller.share();
 }
 
 bool is_compressed(std::span<const std::byte> bytes) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.hpp"
+#include "base/pages.hpp"
 #include "grid/messages/sparse.hpp"
 
 namespace tickgrid::grid {
@@ -21,6 +22,22 @@ TEST(Compressed, ShrinksBytesThatHaveNoZerosAndRestoresThem) {
     const Bytes compressed = compress(plain);
     EXPECT_LT(compressed.size(), plain.size() / 2);
     EXPECT_EQ(make_dense(compressed).text(), plain.text());
+  }
+}
+
+TEST(Compressed, ALargeChunkLeavesItsPagesForTheNextCheckpoint) {
+  constexpr std::size_t kChunkWords = (4 * MiB - 20 * KiB) / sizeof(u64);
+  for (const auto& [noise_words, pages] : {std::pair{kChunkWords * 3 / 4, 2}, {kChunkWords * 3 / 8, 1}, {1000, 0}}) {
+    Buffer buffer;
+    buffer.append(words(noise_words, UINT64_MAX).span());
+    buffer.append(words(kChunkWords - noise_words, 1).span());
+    const Bytes plain = buffer.share();
+    Bytes compressed = compress(plain);
+    ASSERT_LT(compressed.size(), plain.size());
+    EXPECT_TRUE(make_dense(compressed).text() == plain.text());
+    release_spare_pages();
+    compressed = {};
+    EXPECT_EQ(spare_page_bytes(), pages * kHugePageBytes);
   }
 }
 
