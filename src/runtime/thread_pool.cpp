@@ -98,8 +98,9 @@ void ThreadPool::cancel(JobId id) {
 }
 
 void ThreadPool::announce(std::size_t tasks) {
+  if (tasks == 0) return;
   ++changes_;
-  if (tasks > 0 && sleepers_ > 0) os::wake_waiters(changes_, u32(std::min<std::size_t>(tasks, size_)));
+  if (sleepers_ > 0) os::wake_waiters(changes_, u32(std::min<std::size_t>(tasks, size_)));
 }
 
 void ThreadPool::serve(u32 thread) {

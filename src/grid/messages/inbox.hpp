@@ -67,8 +67,6 @@ class MessageIndex {
   std::vector<TileKey> blocks() const;
   /// The memory that keeps track of the messages. It is large if they are scattered thinly over many blocks.
   u64 index_bytes() const;
-  /// Gives up its messages, so that the caller can free them in parallel.
-  std::vector<std::shared_ptr<const SortedBatches>> release() && { return std::move(inbox_.sorted); }
 
  private:
   struct Slice {

@@ -107,10 +107,8 @@ Stage ShardStepper::sending_stage() {
                 unsent_ = pool_.drain(std::move(packets));
                 return unsent_.size();
               },
-          .run =
-              [this](const JobThread& thread, std::size_t task) {
-                steppers_[thread.index].send_bundle(*tick_, std::move(unsent_[task]), thread);
-              },
+          .run = [this](const JobThread& thread,
+                        std::size_t task) { steppers_[thread.index].send_bundle(*tick_, std::move(unsent_[task])); },
           .flush = [this](const JobThread& thread) { steppers_[thread.index].flush(thread); }};
 }
 
@@ -207,15 +205,14 @@ PagesNeeded ShardStepper::pages_needed(const Kernel& model) {
 }
 
 std::size_t ShardStepper::plan_clean_up() {
-  consumed_messages_ = std::move(*messages_).release();
+  // Waking other threads to share this would take longer than it does.
   messages_.reset();
   relocating_ = shard_->tiles_.begin_compaction();
-  return consumed_messages_.size() + relocating_.size();
+  return relocating_.size();
 }
 
 void ShardStepper::clean_up(const JobThread& thread, std::size_t task) {
-  if (task < consumed_messages_.size()) return consumed_messages_[task].reset();
-  shard_->tiles_.writer(thread.index).relocate(*relocating_[task - consumed_messages_.size()]);
+  shard_->tiles_.writer(thread.index).relocate(*relocating_[task]);
 }
 
 SteppedTick step_and_wait(ShardStepper& stepper, TickPlan plan, const JobRunner& runner) {

@@ -74,7 +74,6 @@ class ShardStepper : public std::enable_shared_from_this<ShardStepper> {
   TickOutcome outcome_;
 
   // What is left to do after the outcome.
-  std::vector<std::shared_ptr<const SortedBatches>> consumed_messages_;
   std::vector<TileRecord*> relocating_;
 };
 

@@ -60,10 +60,9 @@ void TileStepper::step(TickContext& tick, const BlockWork& work, TileSet slots, 
   emit_progress(thread);
 }
 
-void TileStepper::send_bundle(TickContext& tick, Bundle bundle, const JobThread& thread) {
+void TileStepper::send_bundle(TickContext& tick, Bundle bundle) {
   if (tick_ == nullptr) enter(tick);
   outbox_.send(std::move(bundle));
-  emit_progress(thread);
 }
 
 void TileStepper::open(const BlockWork& work) {

@@ -57,7 +57,8 @@ class alignas(64) TileStepper final : private Router {
   void flush(const JobThread& thread);
   /// The messages that are still in its outbox. Any thread may take them after a flush().
   std::vector<Packet> take_unsent() { return outbox_.take_all(); }
-  void send_bundle(TickContext& tick, Bundle bundle, const JobThread& thread);
+  /// The buffer is emitted by the next flush(), so that the state machine is not woken for each.
+  void send_bundle(TickContext& tick, Bundle bundle);
   Results take_results() { return std::exchange(results_, {}); }
 
  private:
