@@ -43,6 +43,14 @@ The pool of threads has no barrier, but it woke threads with a condition variabl
 So one idle thread whose core the host had taken could stop all the others. `NoJobWaitsForAnIdleThreadThatHasLostItsCore` shows that, and hangs with the old pool.
 A futex now wakes them, outside the lock. A step also wakes all threads when it is submitted, where it woke one, whose core might be taken. What these two gain on real machines was not measured apart.
 
+Fewer threads are woken at a step's end: the consumed messages are freed by the thread that finishes it, and each thread emits its last buffers together. That too was not measured apart.
+
+## Compressed chunks faulted their memory in again
+
+A steady worker with 150 MB of tiles took 104,000 to 117,000 page faults in 45 s, over four fifths of them in LZ4 and `memmove`. Compressed chunks lay on the heap, which is trimmed every 12 s,
+while the huge pages that had been warmed for the checkpoint lay idle. A chunk that fills half of its pages now takes those. It never takes more than it would have uncompressed.
+Together with keeping the warmed pages, and beside the old program for 72 s, the heap gave back 90 MiB against 230. The cores were crowded, and the two made 35 and 62 ticks, so that shows only the direction.
+
 ## Where a step's time goes now
 
 Timestamps around the stages of `reference`, on eight threads with 38 million cells, gave 1 ms before the tiles and 2 ms after them, where the processor time over the cores was 30. On the real machines the rest of the gap between

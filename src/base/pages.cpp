@@ -98,8 +98,6 @@ Spares& spares() {
 
 /// The bytes of all pages, whether in use or spare.
 std::atomic<std::size_t> mapped_bytes = 0;
-/// The most that has been expected in this period.
-std::atomic<std::size_t> expected_bytes = 0;
 
 /// Linux maps downwards. Keeping the highest pages leaves no gap to the mapping before, so the two become one, and a
 /// process may have only 65,530.
@@ -143,17 +141,8 @@ void warm_pages() {
   give_back_pages(pages);
 }
 
-void expect_pages(std::size_t total_bytes) {
-  total_bytes += -total_bytes % kHugePageBytes;
-  for (std::size_t most = expected_bytes;
-       most < total_bytes && !expected_bytes.compare_exchange_weak(most, total_bytes);) {
-  }
-}
-
 void release_idle_pages() {
-  const std::size_t mapped = mapped_bytes;
-  const std::size_t idle_bytes =
-      std::min(spares().begin_period(), mapped - std::min(mapped, expected_bytes.exchange(0)));
+  const std::size_t idle_bytes = spares().begin_period();
   const std::size_t share = idle_bytes / kIdleShareReleased / kHugePageBytes * kHugePageBytes;
   release(std::min(idle_bytes, std::max(share, kReleasedAtOnceBytes)));
 }

@@ -13,10 +13,7 @@ std::span<std::byte> take_pages(std::size_t size);
 /// `pages` must be exactly what take_pages() returned.
 void give_back_pages(std::span<std::byte> pages);
 
-/// Says that the pages in use and the spares should add up to this much. It holds until the next release_idle_pages().
-void expect_pages(std::size_t total_bytes);
-/// Returns to the system the spares that have been neither needed nor expected since the last call, or some if they are
-/// many.
+/// Returns to the system the spares that have not been needed since the last call, or some if they are many.
 void release_idle_pages();
 /// Returns all spare pages to the system.
 void release_spare_pages();

@@ -56,7 +56,6 @@ void SpareMemory::shed() {
 
 void SpareMemory::expect(u64 total_bytes) {
   expected_bytes_ = total_bytes;
-  expect_pages(total_bytes);
   if (!lacks_pages(total_bytes)) return;
   // The thread has a low priority, so it may be descheduled while it holds the lock. The next call will tell it then.
   if (const std::unique_lock lock(warming_mutex_, std::try_to_lock); lock) warming_wanted_ = true;

@@ -32,18 +32,6 @@ TEST_F(Pages, AreReusedForAnotherSizeAndReleasedOnlyOnceIdle) {
   EXPECT_EQ(spare_page_bytes(), 0);
 }
 
-TEST_F(Pages, StayWhileTheyAreExpected) {
-  give_back_pages(take_pages(20 * MiB));
-  for (int period = 0; period < 3; ++period) {
-    expect_pages(11 * MiB);
-    expect_pages(4 * MiB);
-    release_idle_pages();
-  }
-  EXPECT_EQ(spare_page_bytes(), 12 * MiB);
-  release_idle_pages();
-  EXPECT_EQ(spare_page_bytes(), 0);
-}
-
 TEST_F(Pages, GoBackLittleByLittleIfManyAreIdle) {
   give_back_pages(take_pages(1024 * MiB));
   release_idle_pages();
