@@ -43,6 +43,18 @@ The pool of threads has no barrier, but it woke threads with a condition variabl
 So one idle thread whose core the host had taken could stop all the others. `NoJobWaitsForAnIdleThreadThatHasLostItsCore` shows that, and hangs with the old pool.
 A futex now wakes them, outside the lock. A step also wakes all threads when it is submitted, where it woke one, whose core might be taken. What these two gain on real machines was not measured apart.
 
+## Threads sleep on cores of their own
+
+On real machines a step's threads waited for a core longer than the links and the tunnel could explain. We guessed that the guest's kernel woke several on one core. On 8 quiet machines with saves, three runs each:
+
+| ms | free | always bound to a core | **bound only while asleep** |
+| --- | --- | --- | --- |
+| the median step | 29.2 | 27.8 | 27.4 |
+| waiting for a core | 8.4 | 5.9 | 6.0 |
+
+The last is kept, since a thread that holds a task can still move. It applies only where the threads are as many as the process's cores, and costs four system calls for each sleep.
+A small job that wakes one thread may now wait for that thread's core; its effect on queries was not measured.
+
 Fewer threads are woken at a step's end: the consumed messages are freed by the thread that finishes it, and each thread emits its last buffers together. That too was not measured apart.
 
 ## Compressed chunks faulted their memory in again

@@ -109,7 +109,7 @@ void ThreadPool::serve(u32 thread) {
     if (Running* running = find_work()) {
       work_on(*running, thread, lock);
     } else {
-      await_work(lock, seen_changes);
+      await_work(thread, lock, seen_changes);
     }
   }
 }
@@ -129,7 +129,7 @@ bool ThreadPool::help_urgent_jobs(u32 thread) {
   return helped;
 }
 
-void ThreadPool::await_work(Lock& lock, u32 seen_changes) {
+void ThreadPool::await_work(u32 thread, Lock& lock, u32 seen_changes) {
   const auto now = std::chrono::steady_clock::now;
   const Instant next_stage_by = jobs_.empty() ? Instant::min() : now() + kPollBetweenStages;
   lock.unlock();
@@ -137,10 +137,17 @@ void ThreadPool::await_work(Lock& lock, u32 seen_changes) {
     for (int i = 0; i < 32 && changes_ == seen_changes; ++i) pause_briefly();
     if (changes_ == seen_changes) std::this_thread::yield();
   }
+  if (changes_ == seen_changes) sleep(thread, seen_changes);
+  lock = lock_soon();
+}
+
+/// A virtual machine's kernel may wake several threads on one core while others idle, so each sleeps on its own. At
+/// work it is free to move, since it could hold a task while something else has that core.
+void ThreadPool::sleep(u32 thread, u32 seen_changes) {
+  const os::OnOwnCore bound(thread, size_);
   ++sleepers_;
   while (changes_ == seen_changes) os::wait_for_change(changes_, seen_changes);
   --sleepers_;
-  lock = lock_soon();
 }
 
 void ThreadPool::work_on(Running& running, u32 index, Lock& lock) {

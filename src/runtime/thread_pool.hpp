@@ -54,7 +54,8 @@ class ThreadPool {
   Running* find_work(bool only_urgent = false);
   /// Returns whether there was anything to do.
   bool help_urgent_jobs(u32 thread);
-  void await_work(Lock& lock, u32 seen_changes);
+  void await_work(u32 thread, Lock& lock, u32 seen_changes);
+  void sleep(u32 thread, u32 seen_changes);
   void work_on(Running& running, u32 thread, Lock& lock);
   std::size_t prepare(Running& running, const JobThread& thread);
   void run_tasks(Running& running, const JobThread& thread);

@@ -9,6 +9,8 @@
 #include <latch>
 #include <map>
 
+#include "os/threads.hpp"
+
 namespace tickgrid::runtime {
 namespace {
 
@@ -109,6 +111,70 @@ TEST(ThreadPool, NoJobWaitsForAnIdleThreadThatHasLostItsCore) {
   is_held = false;
   jobs.get();
   std::signal(SIGUSR2, before);
+}
+
+std::vector<int> cores_of(pid_t thread) {
+  cpu_set_t allowed;
+  ensure(::sched_getaffinity(thread, sizeof allowed, &allowed) == 0, "no such thread");
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
+  }
+  return cores;
+}
+
+void give_cores(pid_t thread, const std::vector<int>& cores) {
+  cpu_set_t allowed{};
+  for (const int core : cores) CPU_SET(core, &allowed);
+  ensure(::sched_setaffinity(thread, sizeof allowed, &allowed) == 0, "no such cores");
+}
+
+TEST(ThreadPool, ThreadsThatFillTheirCoresSleepOnOneEachAndWorkOnAny) {
+  const std::vector<int> all = cores_of(0);
+  if (all.size() < 2) GTEST_SKIP() << "it needs two cores";
+  const std::vector two{all.front(), all.back()};
+  give_cores(0, two);
+  const JobRunner pool = blocking_pool(2);
+  give_cores(0, all);
+
+  std::array<pid_t, 2> threads{};
+  const auto cores_at_work = [&] {
+    std::array<std::vector<int>, 2> cores;
+    std::latch both(2);
+    pool.run({"test", {parallel_stage(2, [&](const JobThread& thread, std::size_t) {
+                threads.at(thread.index) = ::gettid();
+                cores.at(thread.index) = cores_of(0);
+                both.arrive_and_wait();
+              })}});
+    return cores;
+  };
+  const auto await_own_cores = [&] {
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(60);
+    for (const int n : {0, 1}) {
+      while (cores_of(threads[n]) != std::vector{two[n]} && std::chrono::steady_clock::now() < deadline)
+        std::this_thread::yield();
+      EXPECT_THAT(cores_of(threads[n]), testing::ElementsAre(two[n]));
+    }
+  };
+  cores_at_work();
+  await_own_cores();
+  EXPECT_THAT(cores_at_work(), Each(two));
+}
+
+TEST(OnOwnCore, LeavesTheCoresThatSomebodyElseHasGiven) {
+  const std::vector<int> all = cores_of(0);
+  if (all.size() < 2) GTEST_SKIP() << "it needs two cores";
+  {
+    const os::OnOwnCore one_of_too_many(0, all.size() + 1);
+    EXPECT_EQ(cores_of(0), all);
+  }
+  {
+    const os::OnOwnCore bound(0, all.size());
+    EXPECT_THAT(cores_of(0), testing::ElementsAre(all.front()));
+    give_cores(0, {all.back()});
+  }
+  EXPECT_THAT(cores_of(0), testing::ElementsAre(all.back()));
+  give_cores(0, all);
 }
 
 TEST(ThreadPool, AnExceptionEndsItsJobAndLeavesThePoolUsable) {
