@@ -71,6 +71,15 @@ We hoped that covering sooner would make it wait only for the faster replica of 
 
 **Some slow ticks are not ours.** On the 140 machines, most gaps over 150 ms came at the same phase of a two-second cycle of the wall clock, in every run, and several workers then took 100 ms or more at once.
 
+## Machines of many cores
+
+In `ridges-2b` on 50 machines of 8 cores, a worker has 34 to 41 neighbours, so many epochs crossed the threshold. The second hop then took 16 ms of a tick's critical path on average, and exposed each frame to
+one more machine whose host might have taken its cores. It saved little, since the mean neighbour gets 150 KB, which goes directly anyway.
+
+The threshold is now 20 neighbours for each thread of the roster's smallest worker, and at least 40. All workers must agree on it, and a dropped replica leaves the rosters of ticks that are sealed already.
+So it rises only in a run that rebuilds, which has one replica. It does not rise over 100 workers, where the hops also follow the router's links. Twenty leaves machines of one and two cores
+as they were; it was not tuned. A flag in each epoch would serve every run, but would change the stored log.
+
 ## Testing it in a small cluster
 
 Forwarding begins at 40 neighbours and aggregators at 128 processes, so no fault trial on real processes reached either.

@@ -4,6 +4,21 @@
 
 namespace tickgrid::protocol {
 
+/// A packet costs the same on any machine, but one with many cores spreads that cost, and its frames are mostly too
+/// large for subframes. The second hop would only make it wait. See journal/forwarding.md.
+partition::ForwardingOptions forwarding_options(const WorkerContext& context, const Layout& stepped) {
+  partition::ForwardingOptions options = context.options.forwarding;
+  const Roster& roster = *stepped.roster;
+  // A replica may be dropped from a sealed tick's roster, which workers hear of at different times. A run that rebuilds
+  // has no replicas.
+  const bool is_roster_final = context.saved_tick.has_value();
+  if (!is_roster_final || roster.empty() || roster.size() > options.seats.most_fully_linked) return options;
+  const u32 threads = std::ranges::min_element(roster, {}, &Member::threads)->threads;
+  options.most_direct_neighbours =
+      std::max(options.most_direct_neighbours, options.most_direct_neighbours / 2 * threads);
+  return options;
+}
+
 void Neighbours::begin_with(const WorkerContext& context, const Layout& next) {
   *this = {.next_epoch = next.epoch,
            .owned_next = context.member_in(next) != nullptr ? next.table.ranges_of(context.shard()) : Ranges{},
@@ -30,8 +45,8 @@ void Neighbours::find(const WorkerContext& context, Tick tick) {
   receivers = epoch == next_epoch ? senders : partition::owners_within_reach(next.table, owned, reach);
   std::erase(senders, context.shard());
   std::erase(receivers, context.shard());
-  forwarding =
-      partition::find_forwarding(now.table, next.table, reach, context.shard(), receivers, context.options.forwarding);
+  forwarding = partition::find_forwarding(now.table, next.table, reach, context.shard(), receivers,
+                                          forwarding_options(context, now));
 }
 
 std::vector<ShardId> Neighbours::shared_with(ShardId shard, u32 reach) const {

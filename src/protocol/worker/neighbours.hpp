@@ -4,6 +4,9 @@
 
 namespace tickgrid::protocol {
 
+/// The options for the ticks that are stepped by this layout. They are the same in every worker.
+partition::ForwardingOptions forwarding_options(const WorkerContext& context, const Layout& stepped);
+
 /// The shards that a worker deals with in one tick. Its own is never among them.
 struct Neighbours {
   Epoch epoch{};

@@ -306,6 +306,26 @@ struct ForwardedExchange : Exchange {
   static Subframe subframe(u32 from, u32 to) { return {ShardId{from}, ShardId{to}, {messages_of(1 * KiB)}}; }
 };
 
+TEST_F(Exchange, WorkersOfManyThreadsSendDirectlyToMoreNeighbours) {
+  const auto forwards = [&](u32 threads, u32 threads_of_last, bool rebuilds) {
+    Restart restart = context.schedule.image().oldest;
+    for (Member& member : restart.roster) member.threads = threads;
+    restart.roster.back().threads = threads_of_last;
+    WorkerContext other{.options = context.options, .kernel = context.kernel};
+    other.options.forwarding = {.most_direct_neighbours = 4, .group_size = 4};
+    if (rebuilds) other.saved_tick = kNoTick;
+    other.schedule.apply(restart);
+    other.schedule.apply(Seal{.horizon = 5});
+    Neighbours found;
+    found.find(other, 0);
+    return !found.forwarding.group.empty();
+  };
+  EXPECT_TRUE(forwards(2, 2, true));
+  EXPECT_FALSE(forwards(8, 8, true));
+  EXPECT_TRUE(forwards(8, 1, true)) << "the smallest worker decides";
+  EXPECT_TRUE(forwards(8, 8, false)) << "with replicas, workers may not agree on who is the smallest";
+}
+
 TEST_F(ForwardedExchange, TheSameMessagesTakeTheSameWayHoweverTheyAreBatched) {
   post_to(5, 16 * KiB);
   for (int batch = 0; batch < 2048; ++batch) post_to(6, 8);

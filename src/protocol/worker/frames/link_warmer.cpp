@@ -10,6 +10,7 @@
 #include "protocol/timing/heartbeats.hpp"
 #include "protocol/timing/links.hpp"
 #include "protocol/tree.hpp"
+#include "protocol/worker/neighbours.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -107,8 +108,8 @@ std::vector<ShardId> LinkWarmer::receivers_of(ShardId self, const Layout& layout
   std::vector<ShardId> receivers = neighbours;
   for (const Layout* stepped : {before, &layout}) {
     if (stepped == nullptr) continue;
-    const partition::Forwarding forwarding =
-        partition::find_forwarding(stepped->table, layout.table, reach, self, neighbours, context_.options.forwarding);
+    const partition::Forwarding forwarding = partition::find_forwarding(
+        stepped->table, layout.table, reach, self, neighbours, forwarding_options(context_, *stepped));
     std::ranges::copy(forwarding.group, std::back_inserter(receivers));
     std::ranges::copy(forwarding.forwarders(), std::back_inserter(receivers));
   }
