@@ -98,6 +98,7 @@ Spares& spares() {
 
 /// The bytes of all pages, whether in use or spare.
 std::atomic<std::size_t> mapped_bytes = 0;
+std::atomic<std::size_t> kept_bytes = 0;
 
 /// Linux maps downwards. Keeping the highest pages leaves no gap to the mapping before, so the two become one, and a
 /// process may have only 65,530.
@@ -142,10 +143,14 @@ void warm_pages() {
 }
 
 void release_idle_pages() {
-  const std::size_t idle_bytes = spares().begin_period();
+  const std::size_t mapped = mapped_bytes;
+  const std::size_t unwanted_bytes = mapped - std::min(mapped, kept_bytes.exchange(0));
+  const std::size_t idle_bytes = std::min(spares().begin_period(), unwanted_bytes / kHugePageBytes * kHugePageBytes);
   const std::size_t share = idle_bytes / kIdleShareReleased / kHugePageBytes * kHugePageBytes;
   release(std::min(idle_bytes, std::max(share, kReleasedAtOnceBytes)));
 }
+
+void keep_pages(std::size_t total_bytes) { kept_bytes = total_bytes; }
 
 void release_spare_pages() { release(SIZE_MAX); }
 

@@ -15,6 +15,8 @@ void give_back_pages(std::span<std::byte> pages);
 
 /// Returns to the system the spares that have not been needed since the last call, or some if they are many.
 void release_idle_pages();
+/// The next release_idle_pages() leaves at least this much, in use or spare.
+void keep_pages(std::size_t total_bytes);
 /// Returns all spare pages to the system.
 void release_spare_pages();
 /// Whether warm_pages() could be called once more before the pages in use and the spares exceed `total_bytes`.

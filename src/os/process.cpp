@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
@@ -20,6 +21,7 @@ namespace tickgrid::os {
 namespace {
 
 constexpr int kMostFreeHeapBytes = 12 * MiB;
+std::atomic<int> most_free_heap_bytes = kMostFreeHeapBytes;
 
 const auto started = std::chrono::system_clock::now();
 
@@ -55,10 +57,15 @@ void tune_allocator() {
 
 void keep_freed_memory() { ::mallopt(M_TRIM_THRESHOLD, 8 * kMostFreeHeapBytes); }
 
+void allow_free_heap(u64 bytes) {
+  const int most = int(std::clamp<u64>(bytes, kMostFreeHeapBytes, INT32_MAX));
+  if (most_free_heap_bytes.exchange(most) != most) ::mallopt(M_TRIM_THRESHOLD, most);
+}
+
 void release_idle_memory() {
   release_idle_pages();
   // By itself, malloc gives back only the end of its heap.
-  if (::mallinfo2().fordblks > kMostFreeHeapBytes) ::malloc_trim(kMostFreeHeapBytes);
+  if (::mallinfo2().fordblks > std::size_t(most_free_heap_bytes.load())) ::malloc_trim(kMostFreeHeapBytes);
 }
 
 void raise_descriptor_limit() {

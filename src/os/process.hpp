@@ -22,6 +22,10 @@ void tune_allocator();
 /// tune_allocator().
 void keep_freed_memory();
 
+/// Lets the heap keep this much that is free, if that is more than tune_allocator() allows. Each thread's heap may keep
+/// as much at its end, which only a lower figure gives back.
+void allow_free_heap(u64 bytes);
+
 /// Returns to the system the memory that has lain unused since the last call. A Host does it for itself.
 void release_idle_memory();
 

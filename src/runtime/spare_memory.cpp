@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/pages.hpp"
+#include "os/process.hpp"
 #include "os/threads.hpp"
 
 namespace tickgrid::runtime {
@@ -18,6 +19,10 @@ constexpr u64 kMostLooksSkipped = 100;
 constexpr u64 kLeastMarginBytes = 14 * MiB;
 constexpr u64 kMarginBytesPerThread = 4 * MiB;
 constexpr u64 kStepBytes = 3 * MiB;
+/// Each tick frees tens of megabytes that the next one needs again. The heap may keep them while over half of the limit
+/// is unused.
+constexpr u64 kFreeHeapDivisor = 32;
+constexpr u64 kMostFreeHeapBytes = 256 * MiB;
 constexpr int kWarmingNiceness = 15;
 
 }  // namespace
@@ -47,6 +52,7 @@ void SpareMemory::shed() {
   const u64 resident = resident_bytes_();
   const u64 margins_left = (high_bytes_ - std::min(high_bytes_, resident)) / margin_bytes_;
   next_look_ = now + kLookEvery * (1 + std::min(margins_left, kMostLooksSkipped));
+  os::allow_free_heap(resident < high_bytes_ / 2 ? std::min(high_bytes_ / kFreeHeapDivisor, kMostFreeHeapBytes) : 0);
   floor_bytes_ = std::min(floor_bytes_, resident);
   if (resident < std::max(high_bytes_, floor_bytes_ + kStepBytes)) return;
   release_spare_pages();
@@ -56,6 +62,7 @@ void SpareMemory::shed() {
 
 void SpareMemory::expect(u64 total_bytes) {
   expected_bytes_ = total_bytes;
+  keep_pages(total_bytes);
   if (!lacks_pages(total_bytes)) return;
   // The thread has a low priority, so it may be descheduled while it holds the lock. The next call will tell it then.
   if (const std::unique_lock lock(warming_mutex_, std::try_to_lock); lock) warming_wanted_ = true;

@@ -23,7 +23,7 @@ class SpareMemory {
   /// once a millisecond near the limit, and further from it only before the process could have got there.
   void shed();
   /// Prefaults spare pages in the background until they and the pages in use add up to this much, unless the limit is
-  /// near.
+  /// near. So many do not count as idle.
   void expect(u64 total_bytes);
 
  private:

@@ -43,7 +43,7 @@ struct TightLayout {
 template <class Item>
 void write_tight(std::span<const Item> messages, std::byte* to) {
   const TightLayout layout{messages.size()};
-  if (layout.stays_plain()) return void(std::ranges::copy(std::as_bytes(messages), to));
+  if (layout.stays_plain()) return void(std::memcpy(to, messages.data(), messages.size_bytes()));
   std::byte* const high_bits = to + layout.high_bits();
   std::byte* const payloads = to + layout.payloads();
   std::memset(payloads - sizeof(u32), 0, sizeof(u32));

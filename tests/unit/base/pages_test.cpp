@@ -41,6 +41,17 @@ TEST_F(Pages, GoBackLittleByLittleIfManyAreIdle) {
   EXPECT_EQ(spare_page_bytes(), 0);
 }
 
+TEST_F(Pages, StayThoughIdleForAsLongAsTheyAreExpectedToBeNeeded) {
+  give_back_pages(take_pages(20 * MiB));
+  for (int period = 0; period < 3; ++period) {
+    keep_pages(11 * MiB);
+    release_idle_pages();
+  }
+  EXPECT_EQ(spare_page_bytes(), 12 * MiB);
+  release_idle_pages();
+  EXPECT_EQ(spare_page_bytes(), 0);
+}
+
 TEST_F(Pages, AreNeverSharedAndDoNotPileUp) {
   constexpr u8 kAlive = 4;
   std::deque<std::span<std::byte>> alive;

@@ -70,6 +70,7 @@ TEST(SentLog, CountsTheArenasPagesAndGivesThemBackForTheNextTicks) {
     EXPECT_TRUE(logged.buffers.at(0).batches.text() == text_of(logged.tick)) << logged.tick;
   const u64 counted = log.bytes();
   log.forget_through(120);
+  EXPECT_EQ(log.warm_bytes(), counted) << "it will grow as far before the next save";
   EXPECT_EQ(spare_page_bytes(), 19 * kHugePageBytes) << "six fit in a page, and the last page is still open";
   EXPECT_GE(counted + grid::SendArena::kMostUncountedBytes, 20 * kHugePageBytes);
 }

@@ -45,10 +45,11 @@ void SentLog::count(u64 bytes) {
 }
 
 u64 SentLog::warm_bytes() const {
-  return arena_ ? std::min(bytes_ + kTicksWarmedAhead * latest_bytes_, room_bytes_) : 0;
+  return arena_ ? std::min(std::max(bytes_ + kTicksWarmedAhead * latest_bytes_, peak_bytes_), room_bytes_) : 0;
 }
 
 void SentLog::forget_through(Tick tick) {
+  if (tick > lacks_through_) peak_bytes_ = bytes_;
   lacks_through_ = std::max(lacks_through_, tick);
   for (; !ticks_.empty() && ticks_.front().tick <= tick; ticks_.pop_front()) bytes_ -= ticks_.front().bytes;
 }

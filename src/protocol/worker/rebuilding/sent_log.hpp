@@ -35,7 +35,8 @@ class SentLog {
   /// Where the buffers of the tick that has begun last should lie. Null unless they are likely to be many, and there is
   /// much room for them.
   const std::shared_ptr<grid::SendArena>& arena() const { return arena_; }
-  /// How much memory should have been touched for the arena: what it holds, and what the next few ticks will add.
+  /// How much memory should have been touched for the arena: what it holds and the next few ticks will add, or what it
+  /// held before it last forgot any, since it will grow as far again.
   u64 warm_bytes() const;
 
   void forget_through(Tick tick);
@@ -57,6 +58,7 @@ class SentLog {
   std::deque<LoggedTick> ticks_;
   u64 bytes_ = 0;
   u64 room_bytes_ = 0;
+  u64 peak_bytes_ = 0;  ///< before it last forgot any
   /// What the tick that has begun last has sent.
   u64 latest_bytes_ = 0;
   std::shared_ptr<grid::SendArena> arena_;
