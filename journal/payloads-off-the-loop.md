@@ -25,7 +25,7 @@ The sent log also grew on the heap by all that a tick sent. That took 2,000 page
 - A frame, a subframe and a piece of a replay carry their **weight**, which is 0 for tiles. The thread that made the buffer has measured it. A weight that is impossible for the size
   is refused on arrival, and any other false one when the batches are indexed.
 - A tight batch has a header of 8 bytes in place of 16, and is padded to whole words, so it can be read in place.
-- The arena is used only while the sent log is kept, a tick sends 256 KiB, and the log has room for 64 MiB. A page lives as long as any of its buffers. That suits a log, which
+- The arena is used once a tick has sent 256 KiB, while the sent log is kept and has room for 64 MiB. A page lives as long as any of its buffers. That suits a log, which
   drops whole ticks in order. It would not suit the frames that are kept for one lagging replica.
 
 ## What each gains
@@ -39,6 +39,17 @@ Processor time on the rig, for one tick and machine, on a crowded host. The byte
 | and the arena | 10,330 | 26.3 | 250 | 677 |
 
 Of the loop's samples that are left, a tenth are in the protocol and the host. The rest are the sockets, TLS, the envelopes' checksums and their allocations.
+
+## Memory that went back too soon
+
+On 50 real machines, the slowest spent more on zeroing fresh pages than on the model. Three things gave back memory that the next ticks needed.
+
+- The heap kept only 12 MiB free. It now keeps a 32nd of the worker's limit, up to 256 MiB, while over half of that limit is unused.
+- Spare pages that lay idle for 12 s were released even if they were expected for the next checkpoint, and were then warmed again.
+- The sent log's pages lie idle just after a save. It now expects to grow as far as it did before.
+
+On three machines of the rig, with a save every 15 s, a worker's page faults fell from 706 a tick to 78. The price is a resident size that stays at its recent peak while ticks run.
+The log must still touch new memory until its first save, and whenever a save takes longer than the one before.
 
 ## What the loop still touches
 

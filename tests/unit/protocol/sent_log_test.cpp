@@ -75,5 +75,26 @@ TEST(SentLog, CountsTheArenasPagesAndGivesThemBackForTheNextTicks) {
   EXPECT_GE(counted + grid::SendArena::kMostUncountedBytes, 20 * kHugePageBytes);
 }
 
+TEST(SentLog, CountsAllThePagesThatItHoldsThoughItsTrafficOrItsRoomComesAndGoes) {
+  for (const bool room_varies : {false, true}) {
+    release_spare_pages();
+    u64 counted = 0;
+    {
+      SentLog log(0);
+      for (Tick tick = 0; tick < 100; ++tick) {
+        const bool is_odd = tick % 2 != 0;
+        log.fit_into(room_varies && is_odd ? 60 * MiB : 1024 * MiB);
+        log.begin(tick, std::make_shared<const partition::Table>(), {ShardId{1}});
+        grid::SendBuffer buffer{1, Bytes::copy_of(std::string(!room_varies && is_odd ? KiB : 300 * KiB, 'x'))};
+        if (log.arena()) log.arena()->keep(buffer);
+        log.add(buffer);
+      }
+      counted = log.bytes();
+    }
+    EXPECT_GT(spare_page_bytes(), 0) << room_varies;
+    EXPECT_LE(spare_page_bytes(), counted + grid::SendArena::kMostUncountedBytes) << room_varies;
+  }
+}
+
 }  // namespace
 }  // namespace tickgrid::protocol

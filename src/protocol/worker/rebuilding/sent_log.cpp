@@ -13,17 +13,24 @@ constexpr u64 kTicksWarmedAhead = 4;
 }  // namespace
 
 void SentLog::begin(Tick tick, std::shared_ptr<const partition::Table> table, const std::vector<ShardId>& receivers) {
-  if (std::exchange(latest_bytes_, 0) < kLeastArenaTickBytes || room_bytes_ < kLeastArenaRoomBytes ||
-      tick <= lacks_through_) {
-    arena_.reset();
-  } else if (!arena_) {
-    arena_ = std::make_shared<grid::SendArena>();
-  }
+  choose_memory(tick);
   if (tick <= lacks_through_) return;
   const bool is_new_table = ticks_.empty() || ticks_.back().table != table;
   const u64 table_bytes = is_new_table ? std::span(table->rows).size_bytes() : 0;
   ticks_.push_back({tick, std::move(table), receivers});
   count(sizeof(LoggedTick) + table_bytes + std::span(receivers).size_bytes());
+}
+
+/// An arena stays for as long as any logged tick lies in it, since each new one would add pages that nobody counts.
+void SentLog::choose_memory(Tick tick) {
+  const bool is_worthwhile = std::exchange(latest_bytes_, 0) >= kLeastArenaTickBytes || arena_;
+  uses_arena_ = is_worthwhile && room_bytes_ >= kLeastArenaRoomBytes && tick > lacks_through_;
+  if (uses_arena_) {
+    if (!arena_) arena_ = std::make_shared<grid::SendArena>();
+    last_tick_in_arena_ = tick;
+  } else if (last_tick_in_arena_ <= lacks_through_) {
+    arena_.reset();
+  }
 }
 
 void SentLog::add(const grid::SendBuffer& buffer) {
@@ -45,7 +52,7 @@ void SentLog::count(u64 bytes) {
 }
 
 u64 SentLog::warm_bytes() const {
-  return arena_ ? std::min(std::max(bytes_ + kTicksWarmedAhead * latest_bytes_, peak_bytes_), room_bytes_) : 0;
+  return uses_arena_ ? std::min(std::max(bytes_ + kTicksWarmedAhead * latest_bytes_, peak_bytes_), room_bytes_) : 0;
 }
 
 void SentLog::forget_through(Tick tick) {

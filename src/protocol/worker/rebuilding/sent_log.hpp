@@ -32,9 +32,9 @@ class SentLog {
   void add(const grid::SendBuffer& buffer);
   void finish(const grid::TickSummary& summary);
 
-  /// Where the buffers of the tick that has begun last should lie. Null unless they are likely to be many, and there is
-  /// much room for them.
-  const std::shared_ptr<grid::SendArena>& arena() const { return arena_; }
+  /// Where the buffers of the tick that has begun last should lie. Null until a tick has sent much, and whenever there
+  /// is little room.
+  std::shared_ptr<grid::SendArena> arena() const { return uses_arena_ ? arena_ : nullptr; }
   /// How much memory should have been touched for the arena: what it holds and the next few ticks will add, or what it
   /// held before it last forgot any, since it will grow as far again.
   u64 warm_bytes() const;
@@ -51,6 +51,7 @@ class SentLog {
   u64 bytes() const { return bytes_; }
 
  private:
+  void choose_memory(Tick tick);
   void count(u64 bytes);
 
   Tick first_tick_;
@@ -62,6 +63,8 @@ class SentLog {
   /// What the tick that has begun last has sent.
   u64 latest_bytes_ = 0;
   std::shared_ptr<grid::SendArena> arena_;
+  bool uses_arena_ = false;
+  Tick last_tick_in_arena_ = kNoTick;
 };
 
 }  // namespace tickgrid::protocol
