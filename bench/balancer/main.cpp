@@ -37,6 +37,13 @@ std::vector<Case> cases() {
   cloud.theft = 1;
   cloud.seated = 1;
   cloud.enough_ms = 10;
+  Conditions shared = large;
+  shared.workers = 50;
+  shared.threads = 8;
+  shared.sample_every = 2;
+  shared.sample_age = 8;
+  shared.uncontended_speed = 1.2;
+  shared.shared_hosts = 1;
   Fire slow_storm = scenario("storm-600m");
   slow_storm.cost_factor = 1.4;
   Fire huge = steady(2'400'000);
@@ -80,6 +87,10 @@ std::vector<Case> cases() {
       {"large-storm", storm, large},
       {"large-storm-crowded", storm_start, crowded},
       {"large-cloud", slow_storm, cloud},
+      {"large-shared-ridges", scenario("ridges-2b"), shared},
+      {"large-shared-storm", storm, shared},
+      {"large-shared-peak", scenario("peak-2b"), shared},
+      {"large-shared-valleys", scenario("valleys-2b"), shared},
       {"large-2b", scenario("valleys-2b"), {.workers = 400, .sample_every = 4}},
       {"large-2000", huge, {.workers = 2000, .sample_every = 4}},
   };
@@ -118,7 +129,8 @@ void apply(const std::string& setting, Case& trial) {
       {"contention", &conditions.contention},
       {"sample_every", &conditions.sample_every},
       {"sample_age", &conditions.sample_age},
-      {"sample_age", &conditions.sample_age},
+      {"shared_hosts", &conditions.shared_hosts},
+      {"budget_ns", &conditions.budget_ns},
       {"theft", &conditions.theft},
       {"enough_ms", &conditions.enough_ms},
       {"seated", &conditions.seated},
@@ -144,6 +156,7 @@ std::vector<Figure> figures_of(const Outcome& outcome, const Conditions& conditi
   double mean_ms = 0;
   double noisy_busiest_ms = 0;
   double noisy_mean_ms = 0;
+  double tick_ms = 0;
   double epochs = 0;
   Outcome loaded;
   for (const TickOutcome& tick : outcome.ticks | std::views::drop(kStartUpTicks)) {
@@ -151,18 +164,22 @@ std::vector<Figure> figures_of(const Outcome& outcome, const Conditions& conditi
     mean_ms += tick.mean_ms;
     noisy_busiest_ms += tick.noisy_busiest_ms;
     noisy_mean_ms += tick.noisy_mean_ms;
+    tick_ms += tick.tick_ms;
     epochs += tick.moves > 0;
     if (tick.median_ms >= 20) loaded.ticks.push_back(tick);
   }
   const auto most = [&](auto member) { return outcome.quantile(1, member); };
   const double peak_bytes = most(&TickOutcome::state_bytes);
   const auto ranges_each = [](const TickOutcome& tick) { return static_cast<double>(tick.ranges) / tick.workers; };
-  return {{"noisy", noisy_busiest_ms / noisy_mean_ms},
+  return {{"tick_ms", tick_ms / static_cast<double>(outcome.ticks.size() - kStartUpTicks)},
+          {"p90_ms", outcome.quantile(0.9, &TickOutcome::tick_ms)},
+          {"noisy", noisy_busiest_ms / noisy_mean_ms},
           {"usual", busiest_ms / mean_ms},
           {"mean_ms", noisy_mean_ms / static_cast<double>(outcome.ticks.size() - kStartUpTicks)},
           {"p95", loaded.quantile(0.95, balance_of, 0)},
           {"max_ms", most(&TickOutcome::busiest_ms)},
           {"moved", outcome.unforced_bytes() / peak_bytes},
+          {"merged", outcome.moved_bytes(MoveReason::merge) / peak_bytes},
           {"forced", outcome.moved_bytes(MoveReason::requested) / peak_bytes},
           {"ticks", static_cast<double>(outcome.ticks.size())},
           {"epochs", epochs},

@@ -34,7 +34,27 @@ constexpr double kCrowdingDeviation = 0.1;
 /// Packing, encrypting and sending, or the reverse, as measured on such machines.
 constexpr double kShippingNsPerByte = 12;
 
+constexpr double kSpellTicks = 50;
+/// The share of the variance in what hosts take that stays with a machine for a whole run.
+constexpr double kLastingShare = 0.35;
+constexpr double kMedianTaken = 0.13;
+constexpr double kMostTaken = 2.5;
+constexpr double kTakenDeviation = 1.2;
+constexpr double kTakenDeviationInSpell = 0.45;
+constexpr double kSharedHostsStallNs = 3e6;
+/// Threads wait for each other between the stages of a step: for this share of their work, and of what is taken.
+constexpr double kWaitingShare = 0.3;
+constexpr double kWireNsPerByte = 1.5;
+/// Of a tile's bytes. The rest are blank.
+constexpr double kShippedShare = 0.7;
+
 }  // namespace
+
+void SharedHost::next_tick() {
+  if (dice_.uniform() * kSpellTicks < 1) passing_ = dice_.wobble();
+  const double load = std::sqrt(kLastingShare) * lasting_ + std::sqrt(1 - kLastingShare) * passing_;
+  taken_ = std::min(kMedianTaken * std::exp(kTakenDeviation * load), kMostTaken) * dice_.factor(kTakenDeviationInSpell);
+}
 
 double Processor::stolen_during(double ns, Dice& dice) const {
   const auto stolen = [&](Stalls stalls, double load) {
@@ -54,7 +74,9 @@ void Processor::change_hosts_load(Dice& dice) {
 }
 
 void Processor::ship(double bytes) {
-  if (theft_ > 0) messages_ns_ += kShippingNsPerByte * bytes;
+  if (host_) bytes *= kShippedShare;
+  if (theft_ > 0 || host_) messages_ns_ += kShippingNsPerByte * bytes;
+  carry(bytes);
 }
 
 double Processor::spend(double work_ns, Dice& dice) {
@@ -68,6 +90,7 @@ double Processor::spend(double work_ns, Dice& dice) {
   const double stolen_ns = 1 - chance < usual_ns / kNsBetweenPreemptions ? kPreemptionNs : 0;
   double ns = usual_ns / speed_now_ * (0.83 + 0.34 * dice.uniform()) + stolen_ns;
   if (theft_ > 0) ns = ns * std::exp(crowding_) + stolen_during(ns, dice);
+  if (host_) ns += kSharedHostsStallNs * std::floor(ns * host_->taken() / kSharedHostsStallNs + dice.uniform());
   busy_ = {busy_.ns + ns, busy_.usual_ns + usual_ns};
   return ns;
 }
@@ -87,6 +110,11 @@ void Processor::step(double work_ns, TileTimes& times, Dice& dice) {
 
 Processor::Busy Processor::end_tick(Dice& dice) {
   spend(kIdleNs + std::exchange(messages_ns_, 0), dice);
+  if (host_) {
+    busy_.ns *= 1 + kWaitingShare;
+    busy_.wire_ns = kWireNsPerByte * std::exchange(carried_bytes_, 0) * (1 + host_->taken());
+    host_->next_tick();
+  }
   timer_.end_tick(std::exchange(times_, {}), busy_.ns);
   if (theft_ > 0) change_hosts_load(dice);
   return std::exchange(busy_, {});

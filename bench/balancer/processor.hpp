@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cmath>
+#include <optional>
 #include <random>
 
 #include "grid/step/tile_timer.hpp"
@@ -31,6 +32,24 @@ struct TileTimes {
   u32 last_step_ns = 0;
 };
 
+/// The host of a virtual machine with several cores, which takes some of their time for seconds on end. It is fitted to
+/// 50 machines of 8 cores (journal/shared-hosts.md).
+class SharedHost {
+ public:
+  /// It has dice of its own, so that every balancer meets the same spells.
+  explicit SharedHost(u64 seed) : dice_(seed), lasting_(dice_.wobble()), passing_(dice_.wobble()) {}
+
+  void next_tick();
+  /// What it takes in this tick, for each unit of time that the machine runs.
+  double taken() const { return taken_; }
+
+ private:
+  Dice dice_;
+  double lasting_;
+  double passing_;
+  double taken_ = 0;
+};
+
 class Processor {
  public:
   /// While the core's other hardware thread is idle, it is `uncontended_speed` times as fast as usual. `theft` is as in
@@ -41,14 +60,18 @@ class Processor {
         digest_bias_(1 + 0.1 * dice.wobble()),
         theft_(theft) {}
 
+  void share_host(u64 seed) { host_.emplace(seed); }
   void step(double work_ns, TileTimes& times, Dice& dice);
   void handle_messages(double work_ns) { messages_ns_ += work_ns; }
   /// For each end of a move.
   void ship(double bytes);
+  /// For each end of a message between two workers.
+  void carry(double bytes) { carried_bytes_ += bytes; }
 
   struct Busy {
     double ns = 0;
     double usual_ns = 0;  ///< what it would have been under steady SMT contention, and with no noise
+    double wire_ns = 0;   ///< for how long its bytes keep others waiting besides, whatever its threads
   };
   Busy end_tick(Dice& dice);
 
@@ -68,6 +91,8 @@ class Processor {
   double speed_now_ = 1;
   double digest_speed_now_ = 1;
   double messages_ns_ = 0;
+  double carried_bytes_ = 0;
+  std::optional<SharedHost> host_;
   Busy busy_;
   grid::TileTimer timer_;
   grid::TileTimer::PerThread core_;

@@ -17,6 +17,7 @@ namespace tickgrid::balancing {
 namespace {
 
 constexpr double kMessageNs = 15;
+constexpr double kMessageBytes = 7;
 /// Only one tile in this many throws embers, all of them to one place.
 constexpr double kEmberSampling = 4;
 /// A worker's id is its seat.
@@ -80,7 +81,9 @@ class Trial {
       const auto id = static_cast<u32>(workers_.size());
       const double slowness = std::pow(conditions_.speed_spread, dice_.uniform() - 0.5);
       workers_.push_back({Processor(slowness, conditions_.uncontended_speed, conditions_.theft, dice_)});
-      capacities_.push_back({ShardId{id}, conditions_.theft > 0 ? id : id / 4, conditions_.capacity_bytes,
+      if (conditions_.shared_hosts != 0) workers_.back().processor.share_host(u64{conditions_.seed} << 32 | id);
+      const bool has_machine = conditions_.theft > 0 || conditions_.shared_hosts != 0;
+      capacities_.push_back({ShardId{id}, has_machine ? id : id / 4, conditions_.capacity_bytes,
                              conditions_.slice_bytes, false, conditions_.threads});
       if (conditions_.seated != 0) capacities_.back().seat = id;
     }
@@ -180,8 +183,11 @@ class Trial {
     const Point origin = grid::origin_of(key);
     Worker& receiver = workers_[raw(table_.owner_of(grid::key_of({fly(origin.x), fly(origin.y)})))];
     receiver.processor.handle_messages(kMessageNs * fire_.embers_per_tile * kEmberSampling);
-    outcome_.cross_worker_share += &receiver != &sender;
     embers_ += 1;
+    if (&receiver == &sender) return;
+    outcome_.cross_worker_share += 1;
+    for (Worker* end : {&sender, &receiver})
+      end->processor.carry(kMessageBytes * fire_.embers_per_tile * kEmberSampling);
   }
 
   void step(Tick tick) {
@@ -218,6 +224,7 @@ class Trial {
       times_ms.push_back(busy.usual_ns / 1e6 / capacity.threads);
       times_by_id_ms[raw(capacity.id)] = noisy_ms;
       outcome.noisy_busiest_ms = std::max(outcome.noisy_busiest_ms, noisy_ms);
+      outcome.tick_ms = std::max(outcome.tick_ms, noisy_ms + busy.wire_ns / 1e6);
       outcome.noisy_mean_ms += noisy_ms / static_cast<double>(capacities_.size());
       const auto bytes = static_cast<double>(worker.tiles.size() * fire_.tile_bytes);
       outcome.fullest = std::max(outcome.fullest, bytes / static_cast<double>(capacity.capacity_bytes));

@@ -37,6 +37,8 @@ struct Conditions {
   /// If not 0, each worker has a one-core machine in a cloud. Time is stolen from it, so many times as often as was
   /// measured there, and moves take its processor's time.
   double theft = 0;
+  /// If not 0, each worker has a machine on a SharedHost, and its moves and its messages to others take time.
+  u32 shared_hosts = 0;
   /// If not 0, workers are spares until each of the others steps for this long, as in a real run.
   double enough_ms = 0;
   /// If not 0, the balancer is told each worker's seat, which is its id.
@@ -48,6 +50,7 @@ struct Conditions {
 };
 
 struct TickOutcome {
+  double tick_ms = 0;  ///< the longest that a worker took to step and to exchange its bytes
   double noisy_busiest_ms = 0;
   double noisy_mean_ms = 0;
   /// At each worker's usual speed, since a balancer cannot respond to faster changes.
