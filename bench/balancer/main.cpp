@@ -120,6 +120,7 @@ void apply(const std::string& setting, Case& trial) {
       {"noise_tolerance", &tuning.noise_tolerance},
       {"range_price", &tuning.range_price},
       {"distance_price", &tuning.distance_price},
+      {"bytes_for_a_place", &tuning.bytes_for_a_place},
       {"near_workers", &tuning.near_workers},
       {"outlier_distance", &tuning.outlier_distance},
       {"most_size", &tuning.most_size},

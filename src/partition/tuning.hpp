@@ -35,6 +35,9 @@ struct Tuning {
   double range_price = 0.007;
   /// The price of putting load out of reach of its owner's centre, as a multiple of the price of shipping it.
   double distance_price = 2;
+  /// The most bytes that it pays to ship so that a worker is in one place fewer. That saves it about ten neighbours,
+  /// and their frames take as much processor time in some 500 ticks as shipping this does.
+  double bytes_for_a_place = 48 * MiB;
   /// How many workers count as near a point.
   u32 near_workers = 6;
   /// Load is moved just for being distant once it is this many times as far from its owner as the near workers are.

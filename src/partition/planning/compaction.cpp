@@ -10,6 +10,12 @@ constexpr double kKeptShare = 0.8;
 /// Less than this share of an average load is not worth a move, unless it is a whole segment.
 constexpr double kLeastShare = 0.015;
 
+/// Whether shipping so many bytes pays, if it saves this share of the neighbours that a worker has in one place. What a
+/// neighbour costs does not grow with the workers, and what it takes to be rid of one does.
+bool is_repaid(const SearchContext& context, double bytes, double saved_share = 1) {
+  return bytes <= saved_share * context.tuning.bytes_for_a_place;
+}
+
 /// Compaction may fill a near worker to just below the point at which that one would shed load again.
 Constraints compacting(const SearchContext& context) {
   return {MoveReason::merge,
@@ -40,6 +46,7 @@ double room_around(const SearchContext& context, const MoveSearch& search, const
   // It is near the least that it keeps, so its time is not its load's, and it could take no other load either.
   if (2 * context.sheddable_ns(worker) < worker.load.work_ns) return 0;
   if (std::ranges::any_of(worker.segments, moved) || worker.load.bytes > worker.shippable_bytes()) return 0;
+  if (!is_repaid(context, worker.load.bytes)) return 0;
   Load room;
   for (const auto& [cells, other] : context.locality.around(*centre).workers) {
     if (other != index) room = room + search.room_of(other);
@@ -63,6 +70,8 @@ void merge_segments(const SearchContext& context) {
       if (target == kNone || target == segment.owner) continue;
       const std::optional<Candidate> candidate = search.whole(index, target);
       if (!candidate || candidate->price >= (best ? best->price : 0)) continue;
+      const double bytes = plan.forecast().shipped_bytes(segment.range);
+      if (!is_repaid(context, bytes, bytes / context.thresholds.mean.bytes - candidate->price)) continue;
       const auto is_near = [&](Point end) { return context.locality.is_near(target, context.locality.around(end)); };
       if (segment.empty() || std::ranges::all_of(segment.ends, is_near)) best = candidate;
     }
@@ -102,6 +111,9 @@ void shed_outliers(const SearchContext& context) {
   MoveSearch search(context, constraints);
   for (WorkerIndex source = 0; source < plan.workers().size(); ++source) {
     outliers = context.locality.outliers_of(source);
+    double bytes = 0;
+    for (const Range range : outliers) bytes += plan.forecast().shipped_bytes(range);
+    if (!is_repaid(context, bytes)) continue;
     for (const Range range : outliers) plan.isolate(range);
     const auto spare_ns = [&] {
       const WorkerLoad& worker = plan.workers()[source];

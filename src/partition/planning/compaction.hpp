@@ -1,4 +1,5 @@
-// The passes of a plan that keep each worker in one compact region. See journal/locality.md.
+// The passes of a plan that keep each worker in one compact region, as far as that repays the shipping. See
+// journal/locality.md and journal/shared-hosts.md.
 #pragma once
 
 #include "partition/planning/move_search.hpp"

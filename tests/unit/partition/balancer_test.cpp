@@ -282,6 +282,32 @@ TEST(Balancer, BringsWorkersThatAreInTwoPlacesIntoOne) {
   EXPECT_EQ(cluster.table, settled);
 }
 
+TEST(Balancer, LeavesLargeWorkersInTwoPlacesSinceShippingWouldCostMoreThanTheirNeighbours) {
+  // As above, but each worker holds 128 MiB of each fire.
+  constexpr TileKey kSecondFire = TileKey{1} << 30;
+  Table split;
+  for (const TileKey fire : {TileKey{0}, kSecondFire}) {
+    for (u32 id = 0; id < 16; ++id) split.rows.push_back({fire + id * 256, ShardId{id}});
+  }
+  Cluster cluster(16, overlay(row_of_tiles(0, 4096, 50'000), row_of_tiles(kSecondFire, 4096, 50'000)), split);
+  for (RangeLoad& tile : cluster.tiles) tile.bytes = 512 * KiB;
+  for (WorkerCapacity& capacity : cluster.capacities) capacity.slice_bytes = 16 * MiB;
+  cluster.settle();
+  EXPECT_EQ(cluster.table, split);
+}
+
+TEST(Balancer, MergesNoRangeWhoseShippingCostsMoreThanTheRangeDoes) {
+  const auto ranges_left = [](u64 tile_bytes) {
+    Cluster cluster(2, row_of_tiles(0, 1000, 50'000),
+                    {{{0, ShardId{0}}, {200, ShardId{1}}, {204, ShardId{0}}, {504, ShardId{1}}}});
+    for (RangeLoad& tile : cluster.tiles) tile.bytes = tile_bytes;
+    cluster.settle();
+    return cluster.table.rows.size();
+  };
+  EXPECT_EQ(ranges_left(32 * KiB), 2u);
+  EXPECT_EQ(ranges_left(2 * MiB), 4u);
+}
+
 TEST(Balancer, IgnoresDifferencesTooSmallToMatter) {
   Cluster cluster(2, row_of_tiles(0, 110, 2000), kHalves);
   cluster.settle();
