@@ -140,6 +140,7 @@ int run(const WorkerArguments& worker, scenario::Models models) {
   const u64 memory_bytes = worker.memory_bytes != 0 ? worker.memory_bytes : default_worker_memory(worker.sharers);
   require_room_for_threads(memory_bytes, worker.threads);
   hosting.threads = worker.threads;
+  hosting.link_threads = host::link_threads_for(worker.threads);
   // One core is left to the other roles.
   hosting.cores = (os::usable_cores() - 1) / worker.sharers;
   if (worker.numa_node) os::bind_to_numa_node(*worker.numa_node);
@@ -200,7 +201,6 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
   if (!role.begun_marks.empty()) options.wait_for_refusals = host::kAskForEndingEvery * 3 / 2;
   if (!role.cluster_file.empty()) {
     const ClusterFile cluster = ClusterFile::load(role.cluster_file);
-    // Those that are not in `all` may be meant to join later.
     options.expected_witnesses = std::ranges::count_if(cluster.machines, [&](const std::string& machine) {
       return cluster.is_lasting(machine) && !place_of(machine, cluster.no_store);
     });
@@ -222,6 +222,7 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
     options.read_first_chunk = std::bind_front(read_chunk, coordinator.beginning);
   }
   options.machines = coordinator.machines;
+  options.keeps_stops = coordinator.keeps_stops;
   return host.run(*protocol::make_coordinator(scenario, options));
 }
 

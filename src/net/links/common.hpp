@@ -1,7 +1,8 @@
-// What all the links of a process share.
+// What the links of a process, and of one of its threads, share.
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <vector>
 
 #include "net/links/channel.hpp"
@@ -16,26 +17,56 @@ inline constexpr std::size_t kTurnBytes = 512 * KiB;
 inline constexpr Duration kGreetingTimeout = 10s;
 
 struct LaneCounts {
-  u64 sent_messages = 0;
-  u64 sent_bytes = 0;
-  u64 received_messages = 0;
-  u64 received_bytes = 0;
-  u64 breaks = 0;
+  std::atomic<u64> sent_messages = 0;
+  std::atomic<u64> sent_bytes = 0;
+  std::atomic<u64> received_messages = 0;
+  std::atomic<u64> received_bytes = 0;
+  std::atomic<u64> breaks = 0;
+  std::atomic<u64> held_bytes = 0;
 };
 
+/// A part of a sum to which all the threads add.
+class PartOfSum {
+ public:
+  explicit PartOfSum(std::atomic<u64>& sum) : sum_(sum) {}
+  PartOfSum(const PartOfSum&) = delete;
+  ~PartOfSum() { set(0); }
+
+  void set(u64 part) { sum_ += part - std::exchange(part_, part); }
+
+ private:
+  std::atomic<u64>& sum_;
+  u64 part_ = 0;
+};
+
+/// For all the threads.
+struct LinkShared {
+  const Hello self;
+  const TlsContext tls;  ///< none: plain TCP
+  const u32 threads = 1;
+  const std::vector<Address> aliases;
+  /// How many links of the tick lane had a queue when they were last polled.
+  std::atomic<u64> queueing_links = 0;
+
+  std::array<LaneCounts, kLanes> lanes{};
+  std::atomic<u64> refusals = 0;
+  std::atomic<u64> dialled_links = 0;
+};
+
+/// For one thread.
 struct LinkCommon {
   asio::io_context& context;
   /// Links only append to these events, and never call the state machine.
   std::vector<protocol::Event>& events;
-  Hello self;
-  TlsContext tls;  ///< none: plain TCP
-  u32 threads = 1;
-  std::vector<Address> aliases;
+  LinkShared& shared;
 
-  std::array<LaneCounts, kLanes> lanes{};
-  u64 refusals = 0;
+  /// What has been read since the events were last handed to the loop, if this is another thread.
+  u64 fresh_bytes = 0;
+  /// For what follows the message being read. Short, because the start of the next body is copied out of it.
+  std::array<std::byte, 16 * KiB> overflow{};
 
   std::unique_ptr<Channel> make_channel(Tcp::socket& socket, Channel::End end) const;
+  LaneCounts& counts_of(protocol::Lane lane) { return shared.lanes.at(raw(lane)); }
   void note_refusal(std::string_view direction, std::string_view peer, const Refusal& refusal);
 };
 
