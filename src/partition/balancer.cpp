@@ -72,6 +72,7 @@ Goals Balancer::State::next_goals(const Situation& situation, const MovePlan& cu
                                     (tuning.imbalance_tolerance + wariness() * for_noise) * imbalance.value()),
               .negligible_ns =
                   caution * std::max(kNegligibleNs, kNegligibleShare * static_cast<double>(situation.policy.budget_ns)),
+              .period_ns = static_cast<double>(situation.policy.budget_ns),
               .shipping_ns = static_cast<double>(situation.policy.shipping_ns),
               .compact = may_move && situation.tick >= next_compaction};
   if (goals.compact) next_compaction = situation.tick + kTicksBetweenCompactions * (situation.policy.sliced ? 1 : 8);

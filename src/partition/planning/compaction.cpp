@@ -13,7 +13,7 @@ constexpr double kLeastShare = 0.015;
 /// Whether shipping so many bytes pays, if it saves this share of the neighbours that a worker has in one place. What a
 /// neighbour costs does not grow with the workers, and what it takes to be rid of one does.
 bool is_repaid(const SearchContext& context, double bytes, double saved_share = 1) {
-  return bytes <= saved_share * context.tuning.bytes_for_a_place;
+  return bytes <= saved_share * context.bytes_for_a_place;
 }
 
 /// Compaction may fill a near worker to just below the point at which that one would shed load again.

@@ -21,6 +21,7 @@ struct SearchContext {
   Locality& locality;
   const Thresholds& thresholds;
   const Tuning& tuning;
+  double bytes_for_a_place = 0;  ///< as in Tuning, with the slack that the run has now
 
   // Benefits and prices are measured in shares of an average worker's load.
   Load by_work() const { return {1 / thresholds.mean.work_ns, 0}; }

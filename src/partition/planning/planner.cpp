@@ -23,6 +23,10 @@ constexpr double kMostRequestedShare = 0.3;
 /// Tiles count as cheaper than others if those cost this many times as much for each byte.
 constexpr double kLeastContrast = 1.15;
 
+/// A run tidies freely while its steps leave this share of the period, and this much as freely if they leave nothing.
+constexpr double kAmpleSpareShare = 0.75;
+constexpr double kTidyingWithoutSlack = 0.25;
+
 /// The blocks in which a map has load.
 Ranges blocks_of(const LoadMap& map) {
   Ranges blocks;
@@ -59,6 +63,12 @@ Ranges join_close_runs(const Plan& plan, const Ranges& runs) {
   return joined;
 }
 
+/// Tidying repays slowly, and a run that has no time to spare pays for it at once.
+double bytes_for_a_place(const Goals& goals, const Thresholds& thresholds, const Tuning& tuning) {
+  const double spare_share = goals.period_ns > 0 ? 1 - thresholds.above_even_ns(1) / goals.period_ns : 0;
+  return tuning.bytes_for_a_place * std::clamp(spare_share / kAmpleSpareShare, kTidyingWithoutSlack, 1.0);
+}
+
 /// The passes that make up a plan. Each picks its sources and constraints, and leaves the rest to a MoveSearch.
 class Planner {
  public:
@@ -67,7 +77,7 @@ class Planner {
         goals_(goals),
         thresholds_(thresholds),
         locality_(plan, goals.reach, tuning),
-        context_{plan, locality_, thresholds, tuning} {}
+        context_{plan, locality_, thresholds, tuning, bytes_for_a_place(goals, thresholds, tuning)} {}
 
   void run() {
     spread_activations();

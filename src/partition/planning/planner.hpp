@@ -17,6 +17,7 @@ struct Goals {
   /// A worker is left alone until it is above an even share by this fraction of it, and also by this time.
   double tolerance = 0;
   double negligible_ns = 0;
+  double period_ns = 0;  ///< 0 in an unpaced run
   /// How long it takes a worker to ship its usual budget.
   double shipping_ns = 1;
   /// Whether tiles may move for no other reason than to make regions more compact.

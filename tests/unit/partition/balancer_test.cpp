@@ -27,7 +27,7 @@ class Cluster {
   }
 
   Situation situation() const {
-    return {tick_ + 1, table, capacities, {.balance = balance, .shipping_ns = shipping_ns}};
+    return {tick_ + 1, table, capacities, {.budget_ns = period_ns, .balance = balance, .shipping_ns = shipping_ns}};
   }
 
   /// Plans the next tick without a new sample.
@@ -65,6 +65,7 @@ class Cluster {
   std::vector<RangeLoad> tiles;
   Table table;
   std::vector<WorkerCapacity> capacities;
+  u64 period_ns = 0;
   bool balance = true;
   u64 shipping_ns = 25'000'000;
   /// If set, the time that a worker loses in a tick.
@@ -296,16 +297,25 @@ TEST(Balancer, LeavesLargeWorkersInTwoPlacesSinceShippingWouldCostMoreThanTheirN
   EXPECT_EQ(cluster.table, split);
 }
 
+/// Two workers step for 25 ms, and one has a scrap of four tiles within the other's range.
+bool merges_a_scrap(u64 tile_bytes, u64 period_ns) {
+  Cluster cluster(2, row_of_tiles(0, 1000, 50'000),
+                  {{{0, ShardId{0}}, {200, ShardId{1}}, {204, ShardId{0}}, {504, ShardId{1}}}});
+  for (RangeLoad& tile : cluster.tiles) tile.bytes = tile_bytes;
+  cluster.period_ns = period_ns;
+  cluster.settle();
+  return cluster.table.rows.size() == 2;
+}
+
 TEST(Balancer, MergesNoRangeWhoseShippingCostsMoreThanTheRangeDoes) {
-  const auto ranges_left = [](u64 tile_bytes) {
-    Cluster cluster(2, row_of_tiles(0, 1000, 50'000),
-                    {{{0, ShardId{0}}, {200, ShardId{1}}, {204, ShardId{0}}, {504, ShardId{1}}}});
-    for (RangeLoad& tile : cluster.tiles) tile.bytes = tile_bytes;
-    cluster.settle();
-    return cluster.table.rows.size();
-  };
-  EXPECT_EQ(ranges_left(32 * KiB), 2u);
-  EXPECT_EQ(ranges_left(2 * MiB), 4u);
+  EXPECT_TRUE(merges_a_scrap(32 * KiB, 100'000'000));
+  EXPECT_FALSE(merges_a_scrap(2 * MiB, 100'000'000));
+}
+
+TEST(Balancer, ShipsLessToTidyWhileTheRunHasNoSlack) {
+  EXPECT_TRUE(merges_a_scrap(256 * KiB, 100'000'000));
+  EXPECT_FALSE(merges_a_scrap(256 * KiB, 25'000'000));
+  EXPECT_FALSE(merges_a_scrap(256 * KiB, 0));
 }
 
 TEST(Balancer, IgnoresDifferencesTooSmallToMatter) {
