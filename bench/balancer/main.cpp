@@ -44,6 +44,7 @@ std::vector<Case> cases() {
   shared.sample_age = 8;
   shared.uncontended_speed = 1.2;
   shared.shared_hosts = 1;
+  const auto on_eight_cores = [&](Fire fire) { fire.cost_factor = 0.6; return fire; };
   Fire slow_storm = scenario("storm-600m");
   slow_storm.cost_factor = 1.4;
   Fire huge = steady(2'400'000);
@@ -87,10 +88,10 @@ std::vector<Case> cases() {
       {"large-storm", storm, large},
       {"large-storm-crowded", storm_start, crowded},
       {"large-cloud", slow_storm, cloud},
-      {"large-shared-ridges", scenario("ridges-2b"), shared},
-      {"large-shared-storm", storm, shared},
-      {"large-shared-peak", scenario("peak-2b"), shared},
-      {"large-shared-valleys", scenario("valleys-2b"), shared},
+      {"large-shared-ridges", on_eight_cores(scenario("ridges-2b")), shared},
+      {"large-shared-storm", on_eight_cores(storm), shared},
+      {"large-shared-peak", on_eight_cores(scenario("peak-2b")), shared},
+      {"large-shared-valleys", on_eight_cores(scenario("valleys-2b")), shared},
       {"large-2b", scenario("valleys-2b"), {.workers = 400, .sample_every = 4}},
       {"large-2000", huge, {.workers = 2000, .sample_every = 4}},
   };

@@ -34,13 +34,13 @@ constexpr double kCrowdingDeviation = 0.1;
 /// Packing, encrypting and sending, or the reverse, as measured on such machines.
 constexpr double kShippingNsPerByte = 12;
 
-constexpr double kSpellTicks = 50;
+constexpr double kSpellTicks = 100;
 /// The share of the variance in what hosts take that stays with a machine for a whole run.
-constexpr double kLastingShare = 0.35;
-constexpr double kMedianTaken = 0.13;
-constexpr double kMostTaken = 2.5;
-constexpr double kTakenDeviation = 1.2;
-constexpr double kTakenDeviationInSpell = 0.45;
+constexpr double kLastingShare = 0.3;
+constexpr double kMedianTaken = 0.25;
+constexpr double kMostTaken = 4.5;
+constexpr double kTakenDeviation = 1.25;
+constexpr double kTakenDeviationInSpell = 0.35;
 constexpr double kSharedHostsStallNs = 3e6;
 /// Threads wait for each other between the stages of a step: for this share of their work, and of what is taken.
 constexpr double kWaitingShare = 0.3;
