@@ -44,7 +44,7 @@ std::vector<Case> cases() {
   shared.sample_age = 8;
   shared.uncontended_speed = 1.2;
   shared.shared_hosts = 1;
-  const auto on_eight_cores = [&](Fire fire) { fire.cost_factor = 0.6; return fire; };
+  const auto on_eight_cores = [](Fire fire) { fire.cost_factor = 0.6; return fire; };
   Fire slow_storm = scenario("storm-600m");
   slow_storm.cost_factor = 1.4;
   Fire huge = steady(2'400'000);
@@ -111,6 +111,9 @@ void apply(const std::string& setting, Case& trial) {
       {"cost_trend_memory", &tuning.cost_trend_memory},
       {"imbalance_tolerance", &tuning.imbalance_tolerance},
       {"slowness_gain", &tuning.slowness_gain},
+      {"stretch_rise_gain", &tuning.stretch_rise_gain},
+      {"stretch_fall_gain", &tuning.stretch_fall_gain},
+      {"stretch_caution", &tuning.stretch_caution},
       {"anchor_gain", &tuning.anchor_gain},
       {"lead_ticks", &tuning.lead_ticks},
       {"most_trend_ticks", &tuning.most_trend_ticks},

@@ -13,6 +13,12 @@ struct Tuning {
   double slowness_gain = 0.5;
   /// How strongly a worker's slowness is drawn to what its Profile::speed says.
   double anchor_gain = 0.2;
+  /// How much of a rise in a worker's stretch is believed at once, and how much of a fall. Every tick waits for a
+  /// worker that is slower than was thought, while one that is faster costs each of the others only a little.
+  double stretch_rise_gain = 0.5;
+  double stretch_fall_gain = 0.03;
+  /// A stretch above 1 is raised to this power. Such a worker's steps vary more, and its messages are late too.
+  double stretch_caution = 1.3;
   /// Loads are balanced for this many ticks after the one being sealed.
   double lead_ticks = 2;
   /// However old the last sample is, its trends are followed for no longer than this.

@@ -77,9 +77,16 @@ Duration TileTimer::time_yardstick(const std::function<Instant()>& stopwatch) {
   return stopwatch() - began;
 }
 
+double TileTimer::overhead_ns() const {
+  std::array ranked = latest_overheads_ns_;
+  std::ranges::sort(ranked);
+  return std::max(outside_ns_ + spikes_ns_, ranked[1]) + slowed_ns_;
+}
+
 void TileTimer::end_tick(const Sums& tick, double busy_ns) {
   const double digest_ns = tick.tiles > 0 ? tick.digest_ns / tick.tiles : usual_digest_ns_;
   const double outside_ns = std::max(busy_ns - tick.step_ns, 0.0) / slowdown_at(digest_ns);
+  latest_overheads_ns_ = {outside_ns + tick.spike_ns, latest_overheads_ns_[0], latest_overheads_ns_[1]};
   outside_ns_ += std::min(outside_ns - outside_ns_, tick.cost_ns / 8 + 1e6) / 4;
   spikes_ns_ += (std::min(tick.spike_ns, 2 * tick.cost_ns) - spikes_ns_) / 48;
   const bool is_slowed = usual_digest_ns_ > 0 && digest_ns > kBeyondContention * usual_digest_ns_;

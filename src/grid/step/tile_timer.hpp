@@ -1,6 +1,7 @@
 // Estimates each tile's usual cost from noisy measurements of its step time.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <vector>
 
@@ -50,8 +51,9 @@ class TileTimer {
   /// `busy_ns` is all the threads' time in the tick, in tiles and outside them. No thread may be charging meanwhile.
   void end_tick(const Sums& tick, double busy_ns);
 
-  /// The usual time for a tick beyond the tiles' costs: messages, preemptions, and costs that come and go.
-  double overhead_ns() const { return outside_ns_ + spikes_ns_ + slowed_ns_; }
+  /// The time for a tick beyond the tiles' costs: messages, preemptions, and costs that come and go. It is the usual
+  /// time, or what two of the last three ticks have taken if that is more.
+  double overhead_ns() const;
   /// Digests a second on one thread, at the usual speed; 0 until a tick has had one.
   double speed() const { return usual_digest_ns_ > 0 ? 1e9 / usual_digest_ns_ : 0; }
 
@@ -63,6 +65,7 @@ class TileTimer {
   double usual_digest_ns_ = 0;
   double outside_ns_ = 0;
   double spikes_ns_ = 0;
+  std::array<double, 3> latest_overheads_ns_{};
   /// What a core that has become much slower adds to a tick, until that speed is the usual one and is in the costs.
   double slowed_ns_ = 0;
   bool is_slowed_ = false;

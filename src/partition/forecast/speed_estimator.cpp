@@ -10,6 +10,11 @@ constexpr double kUsualSpeedGain = 0.02;
 constexpr double kNoiseGain = 0.1;
 constexpr double kOverheadGain = 0.5;
 constexpr double kMostBusyPerCost = 4;
+/// A step takes some time however little there is to do. So the time that a worker loses is set against at least this
+/// share of the mean cost.
+constexpr double kLeastCostShare = 0.25;
+constexpr double kLeastStretch = 1 / kMostBusyPerCost;
+constexpr double kMostStretch = 8;
 
 bool known(double speed) { return std::isnormal(speed) && speed > 0; }
 
@@ -48,11 +53,11 @@ std::vector<SpeedEstimator::Scale> SpeedEstimator::observe(const LoadSample& sam
   }
   noise_.add(std::min(median_of(surprises), 0.2), kNoiseGain);
   std::erase_if(speeds_, [&](const auto& entry) { return entry.second.sampled != sample.tick; });
-  observe_overheads(sample);
+  observe_stretches(sample, tuning);
   return scales;
 }
 
-void SpeedEstimator::observe_overheads(const LoadSample& sample) {
+void SpeedEstimator::observe_stretches(const LoadSample& sample, const Tuning& tuning) {
   std::vector<double> costs_ns;
   double all_cost_ns = 0;
   double all_busy_ns = 0;
@@ -66,17 +71,21 @@ void SpeedEstimator::observe_overheads(const LoadSample& sample) {
   for (std::size_t i = 0; i < costs_ns.size(); ++i) {
     const Profile& profile = sample.profiles[i];
     if (profile.busy_ns == 0) continue;
-    Record& record = speeds_[profile.worker];
-    const double unexplained_ns = static_cast<double>(profile.busy_ns) - costs_ns[i] * busy_per_cost_.value();
-    record.overhead_ns = std::lerp(record.overhead_ns, unexplained_ns, kOverheadGain);
+    const double unexplained_ns = static_cast<double>(profile.busy_ns) / busy_per_cost_.value() - costs_ns[i];
+    const double least_cost_ns = kLeastCostShare * all_cost_ns / static_cast<double>(costs_ns.size()) + 1;
+    const double measured = 1 + unexplained_ns / std::max(costs_ns[i], least_cost_ns);
+    const double seen =
+        std::clamp(measured > 1 ? std::pow(measured, tuning.stretch_caution) : measured, kLeastStretch, kMostStretch);
+    double& stretch = speeds_[profile.worker].stretch;
+    stretch = std::lerp(stretch, seen, seen > stretch ? tuning.stretch_rise_gain : tuning.stretch_fall_gain);
   }
 }
 
 WorkerSpeed SpeedEstimator::speed_of(const WorkerCapacity& worker) const {
   const auto found = speeds_.find(worker.id);
   const Record record = found == speeds_.end() ? Record{} : found->second;
-  return {record.slowness.value() * busy_per_cost_.value() / worker.threads / worker.share,
-          record.overhead_ns / worker.threads};
+  return {record.slowness.value() * record.stretch * busy_per_cost_.value() / worker.threads / worker.share,
+          record.stretch};
 }
 
 }  // namespace tickgrid::partition

@@ -11,10 +11,12 @@ namespace tickgrid::partition {
 /// How long a worker takes for an amount of work, with all its threads.
 struct WorkerSpeed {
   double slowness = 1;
-  double overhead_ns = 0;  ///< the time that its tiles do not explain; negative if that is less than for most workers
+  /// The factor of `slowness` that its tiles' costs do not explain, such as time that its host takes. It is below 1 if
+  /// it loses less than most workers do.
+  double stretch = 1;
 
-  double time_ns(double work_ns) const { return work_ns * slowness + overhead_ns; }
-  double work_ns(double time_ns) const { return (time_ns - overhead_ns) / slowness; }
+  double time_ns(double work_ns) const { return work_ns * slowness; }
+  double work_ns(double time_ns) const { return time_ns / slowness; }
 };
 
 /// An exponential moving average that starts as the plain mean of its first samples.
@@ -52,11 +54,11 @@ class SpeedEstimator {
  private:
   struct Record {
     Smoothed slowness{1};
-    double overhead_ns = 0;
+    double stretch = 1;
     Tick sampled = 0;
   };
 
-  void observe_overheads(const LoadSample& sample);
+  void observe_stretches(const LoadSample& sample, const Tuning& tuning);
 
   std::unordered_map<ShardId, Record> speeds_;
   Smoothed usual_speed_;  ///< the Profile::speed that goes with slowness 1

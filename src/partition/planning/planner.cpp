@@ -275,7 +275,7 @@ double urgency_of(const WorkerLoad& source, const Thresholds& thresholds, const 
   if (source.bytes_above(1) > 0) return kUnlimited;
   // The time of a worker with a reduced share is overstated on purpose, and no tick waits for that part.
   // Nor does time that others take from it count, since shipping would only give them more to do.
-  const double time_ns = (source.time_ns() - std::max(source.speed.overhead_ns, 0.0)) * source.capacity.share;
+  const double time_ns = source.time_ns() / std::max(source.speed.stretch, 1.0) * source.capacity.share;
   return 1 + std::max(time_ns - thresholds.above_even_ns(1), 0.0) / goals.shipping_ns;
 }
 

@@ -26,7 +26,6 @@ Thresholds::Thresholds(const Plan& plan, double tolerance, double negligible_ns)
   double staying = 0;
   double threads = 0;
   double speed = 0;
-  double overhead_as_work_ns = 0;
   double capacity_bytes = 0;
   for (const WorkerLoad& worker : plan.workers()) {
     total = total + worker.load;
@@ -34,12 +33,11 @@ Thresholds::Thresholds(const Plan& plan, double tolerance, double negligible_ns)
     staying += 1;
     threads += worker.capacity.threads;
     speed += 1 / worker.speed.slowness;
-    overhead_as_work_ns += worker.speed.overhead_ns / worker.speed.slowness;
     capacity_bytes += worker.capacity_bytes();
   }
   mean = {std::max(total.work_ns / staying, 1.0), std::max(total.bytes / staying, 1.0)};
   mean_threads = threads / staying;
-  even_ns = std::max((total.work_ns + overhead_as_work_ns) / speed, 0.0);
+  even_ns = std::max(total.work_ns / speed, 0.0);
   even_ns = raised_for_slow_links(plan, even_ns, mean);
   slack_ns = std::max(even_ns * tolerance, negligible_ns);
 

@@ -115,6 +115,16 @@ TEST_F(TileTimerTest, TilesThatRiseTogetherAreBelievedAtOnce) {
   EXPECT_NEAR(tiles[510].cost_ns, 20'000, 1000);
 }
 
+TEST_F(TileTimerTest, AHostThatBeginsToTakeTheCoresShowsInTheSecondTick) {
+  for (const double expected_ms : {21, 61}) {
+    const std::vector<Tile> usual = tiles;
+    for (std::size_t tile = std::size_t(expected_ms); tile < tiles.size(); tile += 100) tiles[tile].work_ns += 4e6;
+    run(1);
+    EXPECT_NEAR(total_ms(), expected_ms, 2);
+    for (std::size_t tile = 0; tile < tiles.size(); ++tile) tiles[tile].work_ns = usual[tile].work_ns;
+  }
+}
+
 TEST_F(TileTimerTest, TimeThatIsStolenInEveryTickCounts) {
   for (int tick = 0; tick < 200; ++tick) {
     tiles[tick].work_ns += 10e6;

@@ -339,6 +339,23 @@ TEST(Balancer, LeavesSomeTilesToAWorkerThatLosesMoreTimeThanAStepTakes) {
   EXPECT_LE(cluster.tiles_of(0).size(), 3u);
 }
 
+TEST(Balancer, TakesWorkAtOnceFromAMachineWhoseHostTakesItsCoresAndGivesItBackSlowly) {
+  Cluster cluster(8, row_of_tiles(0, 8 * 200, 100'000), kAllOnOne);
+  double taken = 0;
+  cluster.preempted_ns = [&](u32 worker) {
+    return worker == 0 ? u64(taken * double(total_of(cluster.tiles_of(0)).cost_ns)) : 0;
+  };
+  cluster.settle();
+  taken = 2;
+  cluster.settle(8);
+  EXPECT_LT(cluster.tiles_of(0).size(), 200u / 3);
+  taken = 0;
+  cluster.settle(8);
+  EXPECT_LT(cluster.tiles_of(0).size(), 200u / 2) << "such a spell often comes back";
+  cluster.settle(200);
+  EXPECT_GT(cluster.tiles_of(0).size(), 150u);
+}
+
 TEST(Balancer, EmptiesNoWorkerForPreemptionsThatComeAndGo) {
   Cluster cluster = light_cluster();
   std::mt19937 dice;
