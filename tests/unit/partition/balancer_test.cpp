@@ -27,7 +27,7 @@ class Cluster {
   }
 
   Situation situation() const {
-    return {tick_ + 1, table, capacities, {.balance = balance, .shipping_ns = shipping_ns}};
+    return {tick_ + 1, table, capacities, {.budget_ns = period_ns, .balance = balance, .shipping_ns = shipping_ns}};
   }
 
   /// Plans the next tick without a new sample.
@@ -65,6 +65,7 @@ class Cluster {
   std::vector<RangeLoad> tiles;
   Table table;
   std::vector<WorkerCapacity> capacities;
+  u64 period_ns = 0;
   bool balance = true;
   u64 shipping_ns = 25'000'000;
   /// If set, the time that a worker loses in a tick.
@@ -282,6 +283,41 @@ TEST(Balancer, BringsWorkersThatAreInTwoPlacesIntoOne) {
   EXPECT_EQ(cluster.table, settled);
 }
 
+TEST(Balancer, LeavesLargeWorkersInTwoPlacesSinceShippingWouldCostMoreThanTheirNeighbours) {
+  // As above, but each worker holds 128 MiB of each fire.
+  constexpr TileKey kSecondFire = TileKey{1} << 30;
+  Table split;
+  for (const TileKey fire : {TileKey{0}, kSecondFire}) {
+    for (u32 id = 0; id < 16; ++id) split.rows.push_back({fire + id * 256, ShardId{id}});
+  }
+  Cluster cluster(16, overlay(row_of_tiles(0, 4096, 50'000), row_of_tiles(kSecondFire, 4096, 50'000)), split);
+  for (RangeLoad& tile : cluster.tiles) tile.bytes = 512 * KiB;
+  for (WorkerCapacity& capacity : cluster.capacities) capacity.slice_bytes = 16 * MiB;
+  cluster.settle();
+  EXPECT_EQ(cluster.table, split);
+}
+
+/// Two workers step for 25 ms, and one has a scrap of four tiles within the other's range.
+bool merges_a_scrap(u64 tile_bytes, u64 period_ns) {
+  Cluster cluster(2, row_of_tiles(0, 1000, 50'000),
+                  {{{0, ShardId{0}}, {200, ShardId{1}}, {204, ShardId{0}}, {504, ShardId{1}}}});
+  for (RangeLoad& tile : cluster.tiles) tile.bytes = tile_bytes;
+  cluster.period_ns = period_ns;
+  cluster.settle();
+  return cluster.table.rows.size() == 2;
+}
+
+TEST(Balancer, MergesNoRangeWhoseShippingCostsMoreThanTheRangeDoes) {
+  EXPECT_TRUE(merges_a_scrap(32 * KiB, 100'000'000));
+  EXPECT_FALSE(merges_a_scrap(2 * MiB, 100'000'000));
+}
+
+TEST(Balancer, ShipsLessToTidyWhileTheRunHasNoSlack) {
+  EXPECT_TRUE(merges_a_scrap(256 * KiB, 100'000'000));
+  EXPECT_FALSE(merges_a_scrap(256 * KiB, 25'000'000));
+  EXPECT_FALSE(merges_a_scrap(256 * KiB, 0));
+}
+
 TEST(Balancer, IgnoresDifferencesTooSmallToMatter) {
   Cluster cluster(2, row_of_tiles(0, 110, 2000), kHalves);
   cluster.settle();
@@ -301,6 +337,23 @@ TEST(Balancer, LeavesSomeTilesToAWorkerThatLosesMoreTimeThanAStepTakes) {
   cluster.settle();
   EXPECT_GE(cluster.tiles_of(0).size(), 1u);
   EXPECT_LE(cluster.tiles_of(0).size(), 3u);
+}
+
+TEST(Balancer, TakesWorkAtOnceFromAMachineWhoseHostTakesItsCoresAndGivesItBackSlowly) {
+  Cluster cluster(8, row_of_tiles(0, 8 * 200, 100'000), kAllOnOne);
+  double taken = 0;
+  cluster.preempted_ns = [&](u32 worker) {
+    return worker == 0 ? u64(taken * double(total_of(cluster.tiles_of(0)).cost_ns)) : 0;
+  };
+  cluster.settle();
+  taken = 2;
+  cluster.settle(8);
+  EXPECT_LT(cluster.tiles_of(0).size(), 200u / 3);
+  taken = 0;
+  cluster.settle(8);
+  EXPECT_LT(cluster.tiles_of(0).size(), 200u / 2) << "such a spell often comes back";
+  cluster.settle(200);
+  EXPECT_GT(cluster.tiles_of(0).size(), 150u);
 }
 
 TEST(Balancer, EmptiesNoWorkerForPreemptionsThatComeAndGo) {
