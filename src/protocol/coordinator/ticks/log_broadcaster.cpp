@@ -73,6 +73,10 @@ LogBroadcaster::UnderWay* LogBroadcaster::under_way_to(const Member& worker, Log
 
 void LogBroadcaster::tell(Instant now, const Member& worker, LogIndex known, bool pass_down, Route route) {
   const LogIndex end = context_.state().position().index;
+  // The log may still name a process whose successor now gets whatever is sent to that address.
+  const auto heard = context_.detector.workers().find(worker.id);
+  if (heard != context_.detector.workers().end() && heard->second.heartbeat.member.incarnation != worker.incarnation)
+    return;
   // Held-up heartbeats of several processes at one address arrive together, and all the answers reach the last.
   const auto latest = under_way_.find(worker.address);
   if (latest != under_way_.end() && latest->second.incarnation != worker.incarnation &&
