@@ -5,8 +5,10 @@
 #include <deque>
 
 #include "bundled.hpp"
+#include "checkers/log.hpp"
 #include "cluster.hpp"
 #include "protocol/codec.hpp"
+#include "protocol/coordinator/context.hpp"
 #include "protocol/input_in_parts.hpp"
 #include "protocol/timing/clients.hpp"
 #include "protocol/timing/leader.hpp"
@@ -358,6 +360,40 @@ TEST_F(LargeLog, RestartedWorkersAreSentItOnceEach) {
   for (Post* worker : cluster.posts_of(Role::worker)) worker->process.kill();
   EXPECT_TRUE(goes_on_within(15s));
   EXPECT_LT(sent_by_leader() - before, (kWorkers + 1) * log_bytes);
+}
+
+TEST_F(LargeLog, AWorkerIsNotSentWhatIsMeantForItsPredecessor) {
+  LogChecker log;
+  std::optional<WorkerHeartbeat> successor;
+  bool has_restarted = false;
+  int images = 0;
+  world.network.should_drop = [&](const Endpoint&, const Send& send) {
+    if (has_restarted) {
+      images += send.to == successor->member.address && delta_bytes(send.message) > log_bytes / 2;
+    } else if (const auto* heartbeat = std::get_if<WorkerHeartbeat>(&send.message)) {
+      if (raw(heartbeat->member.id) == kLastNode) successor = *heartbeat;
+    }
+    return false;
+  };
+  // The leader hears of the new process while it waits for etcd to confirm a restart that names the old one.
+  world.etcd.on_commit = [&](const Endpoint&, const Transaction& transaction) {
+    const std::optional<Entry> entry = log.commit(transaction);
+    if (!entry || log_bytes == 0 || has_restarted || protocol::find_change<Restart>(entry->schedule) == nullptr) return;
+    has_restarted = true;
+    successor->member.incarnation = Incarnation{raw(successor->member.incarnation) + 1};
+    successor->position = {};
+    successor->missed_update = true;
+    leader->deliver(Received{successor->member.address, *successor});
+  };
+  ASSERT_NO_FATAL_FAILURE(fill(2 * MiB));
+  for (const u32 worker : {0, 1, 2}) cluster.posts_of(Role::worker).at(worker)->process.kill();
+  ASSERT_TRUE(within(15s, [&] { return has_restarted; }));
+  ASSERT_TRUE(happens_within(1s, "generation_begun"));
+  world.timeline.run_until(now() + 10ms, [] { return false; });
+  ++successor->sequence;
+  leader->deliver(Received{successor->member.address, *successor});
+  world.timeline.run_until(now() + 10ms, [] { return false; });
+  EXPECT_EQ(images, 1);
 }
 
 TEST_F(LargeLog, ARestartedGatewayIsSentItOnceAndAgainAfterABreak) {
