@@ -69,6 +69,10 @@ To keep one version while behind would answer at once, but adds a quarter to the
 - `FullLinks.DoNotStarveTheSavingWhileTilesMove` needed two saves in a minute, and missed. A new order drops half-sent last copies, and the stores fetched those from their first byte. A repair now goes on from what has arrived.
 - `Versions.AreNotMadeByARunThatCanOnlyJustKeepThePace` met one step of 81 ms among steps of 85. That both left time to spare and lowered the expected cost of copies. The cost now follows a mean of recent steps.
 
+**A third is not mended.** At cf4dd0c0, `rebuilding.AllLinksFull.ARunThatIsBehindAndKeepsMovingTilesGoesOnSaving…` saw no save for over 40 s. The order waited 3 s for a newer tick, and the largest part then had its full share of its link for 31 s, at 400 KB/s to each store.
+Four chunks of 4 MB and three small ones cannot be dealt evenly to three stores: one got 14.0 MB of the quorum's copies, where the mean is 12.6. A better deal gains half a second, and over one is needed. Smaller chunks on slow links would gain three.
+That save took 37.5 s [before the pace](saves-that-yield.md#wrong-guesses), and 37.9 with a later draw, so the limit has little margin.
+
 ## Tests
 
 `LargeParts.TakeOnlyTheirEvenPaceFromLateTicks` replaces the test that late ticks gave a part nothing before its floor, which is what made the saved tick old.
