@@ -10,6 +10,18 @@ All were on one machine of 32 cores. Nothing was retried without a change.
 | 2c7b753d | stopped before its tests, since the run before had shown three more failures | no stage had failed |
 | 6ebc1a2c | passed: 7,210 tests in 2,334 s, with a warm cache | four clusters ran beside it for 12 s |
 | cfdbfe65 | one failure of 7,217 tests, in 2,238 s, on files that had passed: [the map showed an obeyed order as refused](bugs/bug-map-gives-up-on-a-slow-gateway.md). **The product's**, old | a sync took 5.14 s during that test |
+| cf4dd0c0 | not a whole run: the compilers' stages, and 4,192 tests of five suites, the first with their files in memory. Four simulated ones failed, after changes to the frames and the saves. None on real processes did | 24 cores, with builds on the others |
+
+## Expected failures that pass
+
+29 of 121 passed at cf4dd0c0. No fix was aimed at any, so none has moved to the ordinary suites.
+
+| tests | why they passed |
+| --- | --- |
+| 21 simulated ones, of K24, K45, K48, K53, K56, K57 and K59 | Each names seeds, which later changes have redrawn. Another case still shows each of those bugs, but for K59, which needs a fixed scenario. So do K53's repair, and K56's frozen machines and lasting faults. |
+| K41 and K101 | Chance. Each then failed twice of twice on the newest build. |
+| K15, K19 (two cases) and K100 | They are known to show only now and then. Other cases of K15 and K19 failed. |
+| K38 and K52 | They depend on the host's load, and passed in an earlier run too. They were not tried again. |
 
 ## Which kinds can still fail by chance
 
