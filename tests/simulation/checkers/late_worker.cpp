@@ -71,7 +71,7 @@ void LateWorkerChecker::see_frame(const Address& from, const Address& to, const 
   if (is_new) link.furthest = std::max(link.furthest, moment);
   // The link's failure may concern frames of the tick that the sender is stepping, which it has not sent yet.
   if (const std::optional<Moment> finished = std::exchange(link.failed_after, std::nullopt)) {
-    Moment latest = std::max({moment, link.furthest, has_replicas_ ? *finished : moment});
+    Moment latest = std::max({moment, link.furthest, *finished});
     if (finished->first == latest.first) latest.second = std::min(latest.second, finished->second + 1);
     link.repeats_excused_through = {latest.first, latest.second + 1};
   }
