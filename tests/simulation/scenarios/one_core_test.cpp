@@ -140,6 +140,7 @@ TEST(OneCoreMachines, AFrozenMachineReceivesLittleThatItDoesNotNeed) {
   Plan plan = one_core_plan(kMachines / 2, kNeighbours);
   plan.forwarding.seats.most_fully_linked = kMachines;
   const Intake frozen = intake_of_a_worker(plan, true);
+  fmt::print("{} needless messages, with {} neighbours\n", frozen.extra, frozen.neighbours);
   EXPECT_LT(frozen.extra, frozen.neighbours / 4);
 }
 

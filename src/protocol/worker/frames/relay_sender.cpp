@@ -14,6 +14,27 @@ constexpr u32 kAttemptsPerDoubling = 3;
 /// A copy is not repeated before it has had the time to arrive.
 constexpr u64 kCopiedBytesPerMs = 128 * KiB;
 
+/// Each relay passes on one copy before it can notice that the target has stopped. Senders know different parts of a
+/// large group, so they all keep to the same few of its members. Empty if the target is in no group.
+std::vector<ShardId> agreed_relays(const WorkerContext& context, const Layout& layout, const Member& target) {
+  const std::vector<ShardId> group =
+      partition::find_forwarding(layout.table, layout.table, context.kernel->schema().reach, target.shard, {},
+                                 forwarding_options(context, layout))
+          .group;
+  std::vector<std::pair<u64, ShardId>> shuffled;
+  for (const Member& member : *layout.roster) {
+    if (member.machine != target.machine && std::ranges::binary_search(group, member.shard))
+      shuffled.emplace_back(hash_pair(hash_text(target.address), raw(member.id)), member.shard);
+  }
+  std::ranges::sort(shuffled);
+  std::vector<ShardId> relays;
+  for (const auto& [order, shard] : shuffled) {
+    if (relays.size() < kAttemptsPerDoubling) relays.push_back(shard);
+  }
+  std::ranges::sort(relays);
+  return relays;
+}
+
 }  // namespace
 
 void RelaySender::heard_from(const Frame& frame, const Address& from) {
@@ -126,10 +147,13 @@ const Member* RelaySender::choose_relay(Instant now, const PeerLink& link, bool 
   // A copy would have to pass the slow link too, and would only crowd it further.
   if (link.second == Lane::tick && (context_.has_slow_link(own_machine) || context_.has_slow_link(far_machine)))
     return {};
-  const std::vector<ShardId> common =
-      !is_cut && (link.second == Lane::tick || are_blind) && target != layout.roster->end()
-          ? neighbours_.shared_with(target->shard, context_.kernel->schema().reach)
-          : neighbours_.receivers;
+  std::vector<ShardId> common;
+  if (is_cut || !(link.second == Lane::tick || are_blind) || target == layout.roster->end()) {
+    common = neighbours_.receivers;
+  } else {
+    if (neighbours_.forwarding.group.size() > kAttemptsPerDoubling) common = agreed_relays(context_, layout, *target);
+    if (common.empty()) common = neighbours_.shared_with(target->shard, context_.kernel->schema().reach);
+  }
   const std::map<WorkerId, u32>& tried = attempts_.at(link).tried;
   const u64 seed = hash_text(link.first);
   const auto way_in = ways_in_.find(link.first);
