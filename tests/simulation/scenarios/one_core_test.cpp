@@ -79,6 +79,8 @@ struct Intake {
   /// The parcels that it gets as a hub, without their copies; and the mean of all workers, with the copies.
   i64 passed_on = 0;
   double mean_passed_on = 0;
+  /// The part of `extra` with which the leader tries its link.
+  i64 probes = 0;
 };
 
 bool is_to_pass_on(const Parcel* parcel, const Address& receiver) {
@@ -96,11 +98,13 @@ Intake intake_of_a_worker(const Plan& plan, bool is_frozen, std::size_t ticks = 
   std::set<std::tuple<WorkerId, Tick, u32>> frames;
   std::set<WorkerId> neighbours;
   u64 receipts = 0;
+  i64 probes = 0;
   run.world().on_event = [&, others = run.world().on_event](Process& process, const Event& event) {
     others(process, event);
     const auto* arrival = std::get_if<Received>(&event);
     if (&process != &victim || arrival == nullptr) return;
     if (std::holds_alternative<Receipt>(arrival->message)) ++receipts;
+    if (std::holds_alternative<Probe>(arrival->message)) ++probes;
     if (const auto* frame = std::get_if<Frame>(&arrival->message)) {
       neighbours.insert(frame->sender);
       frames.emplace(frame->sender, frame->tick, frame->sequence);
@@ -132,7 +136,8 @@ Intake intake_of_a_worker(const Plan& plan, bool is_frozen, std::size_t ticks = 
           upkeep,
           run.now() - began,
           std::ssize(passed_on),
-          all_passed_on / plan.workers};
+          all_passed_on / plan.workers,
+          probes};
 }
 
 /// The checker excuses a copy of a frame if its link has stalled, and all the links to a frozen machine have.
@@ -140,8 +145,10 @@ TEST(OneCoreMachines, AFrozenMachineReceivesLittleThatItDoesNotNeed) {
   Plan plan = one_core_plan(kMachines / 2, kNeighbours);
   plan.forwarding.seats.most_fully_linked = kMachines;
   const Intake frozen = intake_of_a_worker(plan, true);
-  fmt::print("{} needless messages, with {} neighbours\n", frozen.extra, frozen.neighbours);
-  EXPECT_LT(frozen.extra, frozen.neighbours / 4);
+  fmt::print("{} extra messages, {} of them probes; {} neighbours\n", frozen.extra, frozen.probes, frozen.neighbours);
+  EXPECT_LT(frozen.extra - frozen.probes, frozen.neighbours / 4);
+  // A run that rebuilds has gone on without it, and it needs these to be taken back.
+  EXPECT_LE(frozen.probes, with_recovery_asked_for(plan).run.recovery == RecoveryMode::rebuild ? 3 : 0);
 }
 
 /// Routers greet each other and acknowledge parcels whether or not it is frozen, so those are counted apart.
