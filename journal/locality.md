@@ -1,5 +1,7 @@
 # Keeping each worker in one place
 
+Large workers now tidy only where [that repays the shipping](shared-hosts.md).
+
 **The problem.** A worker exchanges frames in every tick with everybody within reach of any of its ranges. The balancer gave
 excess load to whoever had the most room, so workers came to hold scraps of several fires. On `peak-2b`, 80 workers had 19
 neighbours each, where one range each, cut afresh every 10 ticks, has 11.6. But that cut moves 12.6 times the peak state.

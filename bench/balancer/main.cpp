@@ -44,7 +44,10 @@ std::vector<Case> cases() {
   shared.sample_age = 8;
   shared.uncontended_speed = 1.2;
   shared.shared_hosts = 1;
-  const auto on_eight_cores = [](Fire fire) { fire.cost_factor = 0.6; return fire; };
+  const auto on_eight_cores = [](Fire fire) {
+    fire.cost_factor = 0.6;
+    return fire;
+  };
   Fire slow_storm = scenario("storm-600m");
   slow_storm.cost_factor = 1.4;
   Fire huge = steady(2'400'000);
