@@ -70,8 +70,30 @@ TEST(SentLog, CountsTheArenasPagesAndGivesThemBackForTheNextTicks) {
     EXPECT_TRUE(logged.buffers.at(0).batches.text() == text_of(logged.tick)) << logged.tick;
   const u64 counted = log.bytes();
   log.forget_through(120);
+  EXPECT_EQ(log.warm_bytes(), counted) << "it will grow as far before the next save";
   EXPECT_EQ(spare_page_bytes(), 19 * kHugePageBytes) << "six fit in a page, and the last page is still open";
   EXPECT_GE(counted + grid::SendArena::kMostUncountedBytes, 20 * kHugePageBytes);
+}
+
+TEST(SentLog, CountsAllThePagesThatItHoldsThoughItsTrafficOrItsRoomComesAndGoes) {
+  for (const bool room_varies : {false, true}) {
+    release_spare_pages();
+    u64 counted = 0;
+    {
+      SentLog log(0);
+      for (Tick tick = 0; tick < 100; ++tick) {
+        const bool is_odd = tick % 2 != 0;
+        log.fit_into(room_varies && is_odd ? 60 * MiB : 1024 * MiB);
+        log.begin(tick, std::make_shared<const partition::Table>(), {ShardId{1}});
+        grid::SendBuffer buffer{1, Bytes::copy_of(std::string(!room_varies && is_odd ? KiB : 300 * KiB, 'x'))};
+        if (log.arena()) log.arena()->keep(buffer);
+        log.add(buffer);
+      }
+      counted = log.bytes();
+    }
+    EXPECT_GT(spare_page_bytes(), 0) << room_varies;
+    EXPECT_LE(spare_page_bytes(), counted + grid::SendArena::kMostUncountedBytes) << room_varies;
+  }
 }
 
 }  // namespace
