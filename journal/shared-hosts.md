@@ -54,7 +54,7 @@ The leader turns that into a factor, the worker's *stretch*, which rises by half
 
 ## What else failed, and what it costs
 
-- Scaling a transfer's urgency by how soon it repays changed nothing: the urgent ones are at costly fronts. No urgency at all gained 4 to 9% before the second change, and 1 to 5% with it, at the price of the balance in fast growth.
+- Scaling a transfer's urgency by how soon it repays changed nothing, presumably because the urgent ones are at costly fronts. No urgency at all gained 4 to 9% before the second change, and nothing with it.
 - Twice the tolerance, and half the slices, made `ridges-2b` worse.
 - **On 300 one-core machines (`large-cloud`), whose stalls are brief, the mean tick is 87 ms where it was 83**, and a fifth more is moved. The slowest tenth of the ticks is level. Half the rising gain gives 85.
 - On 24 workers of one machine the ticks are level, but `light-120m` has an imbalance of 1.40 where it had 1.34.
