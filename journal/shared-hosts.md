@@ -52,6 +52,17 @@ The leader turns that into a factor, the worker's *stretch*, which rises by half
 
 **Shedding fast lost the whole gain.** The machine that ships is the one that every tick waits for, and shipping makes it look slower still. So lost time makes no transfer urgent.
 
+## On real machines
+
+Two unpaced runs each, on one quiet set, with both changes and with neither. Such runs differ by about 15 ms, so only the bytes are beyond doubt.
+
+| | a tick, ms: with; without | shipped to tidy, GB: with; without |
+| --- | --- | --- |
+| `storm-2b` | 78 and 65; 82 and 84 | 0.4; 5 |
+| `ridges-2b` | 101 and 92; 105 and 96 | 1.9; 13 |
+
+In `ridges-2b` the longest step then has more work: it ran for 45 ms, against 36. One machine whose frames left slowly held up most ticks by 40 to 130 ms, which the balancer does not see.
+
 ## What else failed, and what it costs
 
 - Scaling a transfer's urgency by how soon it repays changed nothing, presumably because the urgent ones are at costly fronts. No urgency at all gained 4 to 9% before the second change, and nothing with it.
