@@ -42,6 +42,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Sweeps in place, and cheaper messages](step-cost.md)
 - [Where the runtime's time goes, and cheaper coarse windows](runtime-profile.md)
 - [The step at its roofline, and windows that are written once](step-roofline.md)
+- [A worker's threads pool their messages](pooled-messages.md)
 - [Queries are answered from the published tick](published-tick.md)
 - [Whole ticks wait to be due](two-cursors.md), so that a stall reaches no client, and workers keep [versions of the tiles](versions-of-tiles.md)
 - [Queries and checkpoints are served while a worker rests](resting.md), and [queries ride the tick](queries.md)
@@ -70,6 +71,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [What a tick costs a one-core machine beside its step](one-core-costs.md)
 - [What a frame costs a one-core machine](frame-cost.md), and [what an unpaced tick waits for](unpaced-cost.md)
 - [Saves take what the ticks leave](saves-that-yield.md), have [fewer bytes](fewer-saved-bytes.md), and [go faster while the run is ahead](saving-ahead.md)
+- [A save is an even trickle, and goes round starved machines](even-saves.md)
 - [Those saves and computing ahead, on real machines](real-runs-ahead.md), and [on one quiet machine](quiet-figures.md)
 - [Where the time goes on real machines](where-the-time-goes.md), and [halving the tick](halving-the-tick.md)
 - [What grew on the leader's thread](leader-costs.md), and [starting a thousand machines without all of them](large-cold-start.md)
@@ -78,6 +80,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Seeing a slow machine, and doing without it](slow-machines.md)
 - [Evicting a machine only if the run is better off](who-holds-the-run-up.md)
 - [Towards one judge of slow machines](one-judge.md)
+- [Balancing on machines that share their hosts](shared-hosts.md)
 - [Bulk bytes follow the delay](bulk-bytes.md), and [uploads once overlapped the ticks that had slack](younger-saves.md)
 - [Large buffers reuse their pages](spare-pages.md)
 - [Links](transport.md), [their encoding](encoding.md) and [their threads](link-threads.md); [payloads stay off the worker's loop](payloads-off-the-loop.md)

@@ -10,7 +10,20 @@ All were on one machine of 32 cores. Nothing was retried without a change.
 | 2c7b753d | stopped before its tests, since the run before had shown three more failures | no stage had failed |
 | 6ebc1a2c | passed: 7,210 tests in 2,334 s, with a warm cache | four clusters ran beside it for 12 s |
 | cfdbfe65 | one failure of 7,217 tests, in 2,238 s, on files that had passed: [the map showed an obeyed order as refused](bugs/bug-map-gives-up-on-a-slow-gateway.md). **The product's**, old | a sync took 5.14 s during that test |
-| cf4dd0c0 | not a whole run: the compilers' stages, and 4,192 tests of five suites, the first with their files in memory. Four simulated ones failed, after changes to the frames and the saves. None on real processes did | 24 cores, with builds on the others |
+| 9f21d71c | stopped after its compiling stages, which passed | 26 cores, with builds on the others |
+| cf4dd0c0 | not a whole run: 4,192 tests of five suites, the first with their files in memory. [Four simulated ones failed](#cf4dd0c0), and none on real processes | 24 cores, with builds on the others |
+
+## cf4dd0c0
+
+Changes to the step, the frames and the saves had redrawn every simulated scenario. The last row is from the unit suite alone, once the balancer's change had redrawn them again.
+
+| failure | cause | whose |
+| --- | --- | --- |
+| seed 30012 | [a worker was sent its predecessor's image](bugs/bug-image-for-a-dead-worker.md) | **the product's**, fixed |
+| `AllLinksFull.ARunThatIsBehind…`, with rebuilds | [no save for 40.09 s, against 40](even-saves.md#two-things-that-the-redrawn-scenarios-showed). It passes with the next draw, which is no fix | **the product's**, open as K150 |
+| `AFrozenMachineReceivesLittleThatItDoesNotNeed`, with rebuilds | a frozen machine got 5 frames that it did not need, where under 4 are allowed. It failed with the next draw too | **the product's** |
+| `ColdNetwork.TicksWaitIfEveryMachineIsDialled` | it made 100 ticks, where it demands fewer | not traced here |
+| seed 850 | `late-worker` | the checker's |
 
 ## Expected failures that pass
 

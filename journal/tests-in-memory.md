@@ -27,6 +27,8 @@ We cannot tell whether the tests or the host's other tenants caused that stall. 
 The images are sparse files on the queue's own tmpfs, so the size of `/dev/shm` does not matter. Such a disk wrote 1.1 to 1.3 GB/s and synced in 0.07 ms.
 It gave back all but 1 MB of a deleted file of 2 GB. Each job's `TMPDIR` is in its folder. The fault trials keep their plain tmpfs.
 
+All 2,018 cluster tests, with the sanitized ones, passed in their first run there. The fullest of a few looks found 7.4 GB in use.
+
 ## What it costs
 
 Syncs are quicker than on any real disk, so the cluster tests no longer meet a slow one by chance. The tests that slow or fail syncs on purpose are unchanged.

@@ -573,6 +573,9 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [The drop of an earlier release's table could not be undone](bug-dropped-table-could-not-return.md)
 - [A machine that had been frozen got a needless greeting](bug-needless-third-greeting.md)
 - [A stop left a large input's parts in the log](bug-stop-among-the-parts.md)
+- [The sent log's arenas took a worker past its memory limit](bug-arenas-pass-the-memory-limit.md)
+- [A restarted worker was sent the whole input log three times](bug-image-for-a-dead-worker.md)
+- [A save stalled itself after a hurry, and a sound worker was blamed](bug-save-rests-after-a-hurry.md)
 - [An added input skipped the trial of a live one](bug-added-input-skipped-its-trial.md)
 - [An amended run changed ticks that it vouched for](bug-amended-run-changed-ticks-that-it-vouched-for.md)
 - [An amended run forgot refusals and the pause](bug-amended-run-forgot-refusals.md)
