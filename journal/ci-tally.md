@@ -15,15 +15,16 @@ All were on one machine of 32 cores. Nothing was retried without a change.
 
 ## cf4dd0c0
 
-Changes to the step, the frames and the saves had redrawn every simulated scenario. The last row is from the unit suite alone, once the balancer's change had redrawn them again.
+Changes to the step, the frames and the saves had redrawn every simulated scenario. The last two rows are from the unit suite alone, once the balancer's change had redrawn them again.
 
 | failure | cause | whose |
 | --- | --- | --- |
 | seed 30012 | [a worker was sent its predecessor's image](bugs/bug-image-for-a-dead-worker.md) | **the product's**, fixed |
 | `AllLinksFull.ARunThatIsBehind…`, with rebuilds | [no save for 40.09 s, against 40](even-saves.md#two-things-that-the-redrawn-scenarios-showed). It passes with the next draw, which is no fix | **the product's**, open as K150 |
-| `AFrozenMachineReceivesLittleThatItDoesNotNeed`, with rebuilds | a frozen machine got 5 frames that it did not need, where under 4 are allowed. It failed with the next draw too | **the product's** |
-| `ColdNetwork.TicksWaitIfEveryMachineIsDialled` | it made 100 ticks, where it demands fewer | not traced here |
-| seed 850 | `late-worker` | the checker's |
+| `AFrozenMachineReceivesLittleThatItDoesNotNeed`, with rebuilds | three of its five messages were the probes that take a thawed worker back | the test's |
+| `ColdNetwork.TicksWaitIfEveryMachineIsDialled` | a control that rested on one draw. Its first tick came at 23 s, and relays then carried the frames round the slow machines | the test's |
+| `AFrozenMachineReceivesLittleThatItDoesNotNeed` | [senders tried different relays, each of which passed on a copy](bugs/bug-too-many-relays-to-a-frozen-machine.md) | **the product's**, old |
+| `simulation`, seed 850 | a resent old frame used up the excuse for a link that had failed, so a rightful copy of the current tick counted as needless | the checker's |
 
 ## Expected failures that pass
 
