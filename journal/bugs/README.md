@@ -576,6 +576,7 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [The sent log's arenas took a worker past its memory limit](bug-arenas-pass-the-memory-limit.md)
 - [A restarted worker was sent the whole input log three times](bug-image-for-a-dead-worker.md)
 - [A save stalled itself after a hurry, and a sound worker was blamed](bug-save-rests-after-a-hurry.md)
+- [A frozen machine got copies through up to seven relays](bug-too-many-relays-to-a-frozen-machine.md)
 - [An added input skipped the trial of a live one](bug-added-input-skipped-its-trial.md)
 - [An amended run changed ticks that it vouched for](bug-amended-run-changed-ticks-that-it-vouched-for.md)
 - [An amended run forgot refusals and the pause](bug-amended-run-forgot-refusals.md)
