@@ -10,3 +10,4 @@ That also replaced its note of what was on its way to the new process, so the ne
 **Fix.** The leader tells no process whose successor it has heard. That very draw passes, and is the same up to the second image.
 
 **Test.** `LargeLog.AWorkerIsNotSentWhatIsMeantForItsPredecessor`. Its first form passed without the fix, since it lacked the second heartbeat.
+This also fixes [K68's second case](bug-large-input-sent-three-times.md), whose story now passes.

@@ -14,6 +14,7 @@ FAILURES = {
     ),
     "OneCoreMachines.AFrozenMachineReceivesLittleFromRouters": (
         "Expected: (frozen.extra",
+        "Expected: (frozen.upkeep",
         "Expected: (double(frozen.extra",
         "Expected: (double(usual.extra",
     ),

@@ -30,9 +30,8 @@ run until coordinator0 -> worker1 ScheduleUpdate image
 run for 20ms
 
 release coordinator0 -> etcd Cutover
-run until coordinator0 -> worker1 ScheduleUpdate image
-
 run for 2s
+expect etcd commits Cutover
 expect no coordinator0 -> worker1 ScheduleUpdate image
 """
 
@@ -42,6 +41,6 @@ def test_an_input_that_an_image_has_repeated_is_not_sent_again(tmp_path):
     assert_story_holds(tmp_path, AFTER_A_RESTART)
 
 
-@known("expect no coordinator0 -> worker1", "K68: it is noted for the process that has died", strict=True)
-def test_a_process_at_a_dead_joiners_address_is_sent_no_third_image(tmp_path):
+def test_a_process_at_a_dead_joiners_address_is_sent_no_other_image(tmp_path):
+    """The control: what the leader sends directly is noted."""
     assert_story_holds(tmp_path, TO_A_JOINERS_SUCCESSOR)
