@@ -20,3 +20,17 @@ Before any change, each sent 7.0 MB a tick and its loop worked for 62 ms, agains
 2. What does each change gain by itself on real machines? The same eight answer that for all but the balancer's.
 3. Is the tick half of 3dd28d8b's, and does the paced run keep its targets? The slowest of 50 machines decides that, so it needs all 50.
 4. What do the changes cost `fire-2b` on those, and `storm-600m` on 150 machines of two cores?
+
+## Paced
+
+These are the first runs on the last set, with the forecasters, an input each second and a forced move every 30 s. Every tick was right.
+
+| | worst gap, ms | worst lag, s | oldest saved, s | queries' p50; p99, s |
+| --- | --- | --- | --- | --- |
+| `ridges-2b` | 296 | 4.4 | 26 | 0.48; 43 |
+| `storm-2b` | 280 | 0.45 | 28 | 0.21; 16 |
+| `fire-2b` | 120 | 0.02 | 6 | 0.09; 23 |
+
+## What stands in the way
+
+Every tick waits for the few machines whose hosts have taken their cores, or whose frames leave slowly.

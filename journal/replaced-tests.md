@@ -740,3 +740,16 @@ A third model that wrote none of them read these, and did not run them. No limit
 | A hung worker may be rebuilt instead of named (d069abd9) | As strict. Only a rebuild of that worker counts, where any rollback does. It could be one on a suspicion just before the fault. |
 | A second attempt after a rebuild (d069abd9) | **Looser**, and wholly taken back by 714ceabd. |
 | A checkpoint survives its leader, and ticks go round a cut path, only with rollbacks (714ceabd) | As strict as on 7f33610e, but **narrower than the guarantees**. Neither trial now runs with `init`'s default, under which a rebuild on suspicion can void that checkpoint or empty one end of the path. [The audit](audit-of-the-release.md) cuts paths and kills leaders with that default, but does not ask that the same checkpoint is saved. |
+
+## With the changes for speed
+
+A model that wrote none of these changes read them. Three are looser than they were, and say so.
+
+| test | change | the reading |
+| --- | --- | --- |
+| `AFrozenMachineReceivesLittleThatItDoesNotNeed` | The leader's probes are limited apart, to three, and only with rebuilds. | **Looser with rebuilds**: six messages in all, where it was three. The probes are needed to take the worker back. Without rebuilds it is stricter. |
+| `ColdNetwork.TicksWaitIfEveryMachineIsDialled` | The median of five draws must be slow, not the first. | It is a control, and promises nothing of the product. **One draw may now be fast**, but three must be slow. |
+| the checker `late-worker` | A failed link excuses copies through the tick after the sender's last, as with replicas. | **Looser for a link that was idle.** The peer in seed 850 was dead, so the copy was due. |
+| `LargeParts.TakeNothingFromLateTicks...` | It became `TakeOnlyTheirEvenPaceFromLateTicks`. | It asserted the rule that [even saves](even-saves.md) replace. The new one bounds the save from both sides. |
+| two of `shard_test.cpp` | They count all messages and bound each buffer, where they expected exactly three and one. | The number of buffers was the old outbox's. Both still show that messages leave before the step ends. |
+| K57's expected failure | It also expects the routers' upkeep to pass its limit. | It is one more limit of the same scenario, broken only with rebuilds. We did not find out which change made it show. |
