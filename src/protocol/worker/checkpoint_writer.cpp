@@ -190,7 +190,7 @@ Instant CheckpointWriter::advance(Instant now, bool have_time) {
   }
   const Instant next_release = release_chunks(now);
   set_windows(now);
-  const bool may_send = have_time || now >= insists_at();
+  const bool may_send = now >= sends_at(have_time);
   if (may_send && !unanswered_since_ && !uploader_.all_durable()) unanswered_since_ = now;
   stuck_ = unanswered_since_ && now - *unanswered_since_ > kStoresUnreachableAfter;
   if (!stored_ && part_.order != LogIndex{} && !snapshot_ && queued_.empty() && uploader_.all_durable()) {
@@ -209,16 +209,19 @@ Instant CheckpointWriter::insists_at() const {
   return makes_way_ ? kNever : std::min(pace_->due_at(), floor_->resumes_at());
 }
 
+Instant CheckpointWriter::sends_at(bool have_time) const {
+  const Instant rested_at = pace_ && trickles() ? pace_->rests_until() : Instant::min();
+  return std::max(have_time ? Instant::min() : insists_at(), rested_at);
+}
+
 Instant CheckpointWriter::send(Instant now, bool have_time) {
   if (!floor_ || !uploading()) return uploader_.advance(now, true, effects_);
-  const bool trickles = !presses_ && !hurries();
-  uploader_.trickle(trickles);
+  uploader_.trickle(trickles());
   for (;;) {
-    const Instant sends_at =
-        std::max(have_time ? Instant::min() : insists_at(), trickles ? pace_->rests_until() : Instant::min());
+    const Instant begins = sends_at(have_time);
     const bool is_behind = now >= pace_->due_at() && !makes_way_;
     uploader_.use_proven_windows(is_behind);
-    const Instant next = uploader_.advance(now, now < sends_at, effects_);
+    const Instant next = uploader_.advance(now, now < begins, effects_);
 
     const u64 sent_bytes = uploader_.take_sent_bytes();
     if (is_behind || floor_->least_window_bytes(now) > 0 || pressure_ > 0s) pressing_bytes_ += sent_bytes;
@@ -226,7 +229,7 @@ Instant CheckpointWriter::send(Instant now, bool have_time) {
     const auto all_bytes = u64(double(uploader_.remote_bytes()) / released);
     pace_->count(now, sent_bytes, all_bytes, have_time);
     floor_->count(now, sent_bytes, all_bytes);
-    if (sent_bytes == 0) return now < sends_at && uploading() ? std::min(next, sends_at) : next;
+    if (sent_bytes == 0) return now < begins && uploading() ? std::min(next, begins) : next;
   }
 }
 

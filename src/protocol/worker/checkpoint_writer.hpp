@@ -71,6 +71,9 @@ class CheckpointWriter {
   void set_windows(Instant now);
   /// From when on the part is sent even if the ticks have no time for it.
   Instant insists_at() const;
+  bool trickles() const { return !presses_ && !hurries(); }
+  /// When it may send again. The stores owe no answer for the time before that.
+  Instant sends_at(bool have_time) const;
   /// Sends what is due, and returns when more will be.
   Instant send(Instant now, bool have_time);
   /// Whether it is sent as fast as the windows allow.
