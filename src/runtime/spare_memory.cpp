@@ -1,9 +1,13 @@
 #include "runtime/spare_memory.hpp"
 
+#include <link.h>
 #include <malloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
-
+#include <bit>
+#include <span>
 #include <utility>
 
 #include "base/pages.hpp"
@@ -24,6 +28,23 @@ constexpr u64 kStepBytes = 3 * MiB;
 constexpr u64 kFreeHeapDivisor = 32;
 constexpr u64 kMostFreeHeapBytes = 256 * MiB;
 constexpr int kWarmingNiceness = 15;
+
+/// The program's code and constants count as resident once they have been read, and much of that was needed only to
+/// start. What is needed again comes back from the page cache.
+void release_program_pages() {
+  const auto release = [](dl_phdr_info* program, std::size_t, void*) {
+    const auto page = std::uintptr_t(::getpagesize());
+    for (const ElfW(Phdr) & segment : std::span(program->dlpi_phdr, program->dlpi_phnum)) {
+      if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
+      const std::uintptr_t from = program->dlpi_addr + segment.p_vaddr;
+      const std::uintptr_t first = (from + page - 1) / page * page;
+      const std::uintptr_t end = (from + segment.p_filesz) / page * page;
+      if (first < end) ::madvise(std::bit_cast<void*>(first), end - first, MADV_DONTNEED);
+    }
+    return 1;  // The program comes first, and its libraries are left alone.
+  };
+  ::dl_iterate_phdr(release, nullptr);
+}
 
 }  // namespace
 
@@ -57,6 +78,7 @@ void SpareMemory::shed() {
   if (resident < std::max(high_bytes_, floor_bytes_ + kStepBytes)) return;
   release_spare_pages();
   ::malloc_trim(0);
+  release_program_pages();
   floor_bytes_ = resident_bytes_();
 }
 
