@@ -676,3 +676,4 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [The fire of the trial with a tight memory limit just fitted](bug-tight-memory-trial-just-fitted.md)
 - [A failed trial's record could not tell a wrong tick from a missing input](bug-unclosed-record-excuses-wrong-ticks.md)
 - [A trial waited for copies of an archive that nobody needs](bug-trial-awaited-an-unlisted-archive.md)
+- [A full worker passed the least memory limit by 1 MiB](bug-program-pages-fill-the-least-limit.md)

@@ -10,3 +10,11 @@ and the status said that a worker could not reach the stores. Found by a model t
 **Tests.** `UploadPace.RestsOnlyBrieflyAfterHalfOfThePartHasGoneInAHurry` and `UploadPace.RestsOnlyBrieflyThoughItsSpreadIsHours`.
 
 **Cost.** None.
+
+## The first fix was not enough
+
+The model that tested the threads still had the sound worker evicted in two runs of four. A moment with time during a rest started the clock for the stores' answer, though nothing was sent.
+That clock now starts only when the part may really send. The script then passed four times of four.
+
+**No test in the suites shows this.** In our unit test the clock also started while a shut window held the part back, with nothing under way, and we did not get it to reach a rest.
+So that may be a second way to the same eviction. The rule that would close both is to start the clock only when a part is sent.
