@@ -50,7 +50,7 @@ There were three heads and two forecasters' machines of 4 cores. The machines sh
 | `ridges-2b`, ticks 700 to 899 | 173, 245, 181 | 126, **245**, 139 | **0.77** | 0.5 |
 | `storm-2b`, ticks 320 to 539 | 125, 95, 98 | 81, 87, 97 | **0.89** | 0.5 |
 
-The hosts took more in four of the six new runs than in the old run before each. The manual quotes the first pair of each, which are the new build's best.
+**The manual quotes the first pair of each, which flatter the new build.** It was written before the others had ended.
 
 ### Where the time goes
 
@@ -66,7 +66,7 @@ This is each scenario's median run. The limit is the workers' processor time in 
 | the loop's thread, on the median machine | 62 | **10** | 28 | **7** |
 | the median step; its threads' mean processor time | 53 | 42; 28 | 38 | 40; 29 |
 | the longest step; its processor time; its wait for a core | 109 | 93; 43; 22 | 66 | 64; 33; 15 |
-| the mean machine's cores: in programs; in the kernel; taken by its host; **idle** | 1.7; 0.9; 0.4; **5.0** | 1.7; 1.0; 0.5; **4.8** | 2.3; 0.8; 0.5; **4.4** | 2.7; 1.1; 0.6; **3.6** |
+| the mean machine's cores: in programs; in the kernel; taken by its host; **idle** | 1.7; 0.9; 0.4; **5.0** | 1.7; 1.0; 0.5; **4.9** | 2.3; 0.8; 0.5; **4.4** | 2.7; 1.1; 0.6; **3.6** |
 | MiB that it sends in a tick, with saves and moves | 17.1 | 11.9 | 7.9 | 8.3 |
 | the share of the time in which its disk had a request | 11% | 9% | 9% | 11% |
 | its worker's peak memory, MiB | 1,892 | 2,242 | 1,517 | 1,700 |
@@ -97,7 +97,7 @@ Each run had the forecasters, an input each second and a forced move every 30 s.
 
 Over half of a tick is the wait for frames from one to three machines. Which they are changes within 10 to 60 s.
 
-1. **The last machine's frames are late by as much as its step.** The latest marker of a tick took 40 to 105 ms after it was written in most runs, and the median one 2 to 7. In one run of `storm-2b`, one machine sent the latest in 166 of 211 ticks, though its steps were as short as any.
+1. **The last machine's frames are late by as much as its step.** The latest marker of a tick took 40 to 105 ms after it was written in most runs, and the median one 2 to 7. In one run of `storm-2b` on an earlier set, one machine sent the latest in 166 of 211 ticks, though its steps were as short as any.
    The balancer sees only steps, so such a machine keeps its share. It should count the time until the frames have arrived.
 2. **In `ridges-2b`, the longest step now has more work**: 43 ms of processor time against 28. Pulses of growth outrun the moves, and a machine that ships 3 MB a tick is later still.
    In the run of 245 ms, one worker had three times the median work and 15 MB of messages a tick, and took all 200 ticks to shed that. 3dd28d8b took 245 just before, for a starved machine. **We do not know whether the new balancer made that worse**, as it may by loading steady machines.
@@ -115,7 +115,17 @@ On 8 quiet machines with the same cells each, the tick is 41 to 46 ms, which is 
 | the same, paced: worst gap, ms; least reserve, ms; a worker's peak memory, MiB | 104; 410; 417 | 104; 364; 410 |
 | `fire-2b` on 50: the mean worker's cores; its peak memory, MiB; the highest peak | 0.55; 468; 852 | 0.58; 444; 1,067 |
 
-The bare lockstep on 100 of the 150 took 27 ms. Unpaced workers at full size peak 10 to 20% higher, since they keep memory that they will use again.
+The bare lockstep on 100 of the 150 took 27 ms. Unpaced workers at full size peak up to 20% higher, since they keep memory that they will use again.
+
+These are on a machine of 32 cores that ran nothing else, in turn, with `bench/measure.py SCENARIO --workers 4 --threads 6 --tick-ms 0`. Each is the median of three, with the worst.
+
+| | seconds, 3dd28d8b | the new build | the workers' peak MiB, 3dd28d8b | the new build |
+| --- | --- | --- | --- | --- |
+| `storm-120m` | 24.6 (24.9) | 24.9 (24.9) | 4,647 (4,844) | 4,617 (5,053) |
+| `light-120m` | 12.0 (12.1) | 11.5 (11.7) | 5,535 (5,616) | 6,222 (6,265) |
+| `fire-125m` | 4.15 (4.23) | **4.57 (4.59)** | 886 (900) | 928 (972) |
+
+**The wildfire on one machine is a tenth slower**, and takes a tenth more processor time.
 
 ## Wrong guesses, and our mistakes
 
