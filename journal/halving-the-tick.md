@@ -50,8 +50,6 @@ There were three heads and two forecasters' machines of 4 cores. The machines sh
 | `ridges-2b`, ticks 700 to 899 | 173, 245, 181 | 126, **245**, 139 | **0.77** | 0.5 |
 | `storm-2b`, ticks 320 to 539 | 125, 95, 98 | 81, 87, 97 | **0.89** | 0.5 |
 
-**The manual quotes the first pair of each, which flatter the new build.** It was written before the others had ended.
-
 ### Where the time goes
 
 This is each scenario's median run. The limit is the workers' processor time in a tick, less their loops', over all 400 cores.
@@ -75,7 +73,7 @@ The new limit includes the links' threads, which do what the loop did. The media
 
 ## Paced
 
-Each run had the forecasters, an input each second and a forced move every 30 s. The manual quotes the first of each.
+Each run had the forecasters, an input each second and a forced move every 30 s.
 
 | | worst gap, ms | gaps over 200 ms | worst lag, s | oldest saved, s | queries' p50; p99, s | failed queries | worst input delay, s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -125,7 +123,7 @@ These are on a machine of 32 cores that ran nothing else, in turn, with `bench/m
 | `light-120m` | 12.0 (12.1) | 11.5 (11.7) | 5,535 (5,616) | 6,222 (6,265) |
 | `fire-125m` | 4.15 (4.23) | **4.57 (4.59)** | 886 (900) | 928 (972) |
 
-**The wildfire on one machine is a tenth slower**, and takes a tenth more processor time.
+**The wildfire on one machine is a tenth slower**, and takes a tenth more processor time. A second comparison, with the build just before these changes, was too noisy to say whether they are the cause: 4.45 s against 4.40, and 4.15 against 4.24 with one worker.
 
 ## Wrong guesses, and our mistakes
 

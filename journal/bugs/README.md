@@ -677,3 +677,4 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A failed trial's record could not tell a wrong tick from a missing input](bug-unclosed-record-excuses-wrong-ticks.md)
 - [A trial waited for copies of an archive that nobody needs](bug-trial-awaited-an-unlisted-archive.md)
 - [A full worker passed the least memory limit by 1 MiB](bug-program-pages-fill-the-least-limit.md)
+- [A trial mended its own rot](bug-trial-mends-its-own-rot.md)

@@ -7,7 +7,7 @@ import pytest
 
 from faultlab.machine import crash_together, wait_until
 from faultlab.trial import PORT, WITH_ONE_REPLICA, in_each_mode, is_outside_the_protocol, under_load
-from local_etcd import flip_a_bit_after
+from local_etcd import database_of, flip_a_bit_after
 
 
 @in_each_mode
@@ -189,9 +189,14 @@ def test_a_member_rots_while_the_leader_is_killed(tmp_path):
     def is_set_aside(member):
         return (member.disk / "etcd" / "set-aside-1").exists()
 
+    def rot(folder):
+        """Only sound copies, since a second flip would mend the first. Returns whether any copy is damaged now."""
+        flip_a_bit_after(folder, b"606060,20", offset=-2)
+        return b"606060,30" in database_of(folder).read_bytes()
+
     def rot_and_kill(member):
         with member.at_a_standstill():
-            copies = not is_set_aside(member) and flip_a_bit_after(member.disk / "etcd", b"606060,")
+            copies = not is_set_aside(member) and rot(member.disk / "etcd")
         if copies:
             trial.leader().kill("coordinator")
             trial.having("worker")[0].kill("worker")
