@@ -14,7 +14,7 @@ All were on one machine of 32 cores. Nothing was retried without a change.
 | cf4dd0c0 | not a whole run: 4,192 tests of five suites, the first with their files in memory. [Four simulated ones failed](#cf4dd0c0), and none on real processes | 24 cores, with builds on the others |
 | 324afa1e | not a whole run: the fault trials in `restless`, and the known issues. Four failed: [a worker passed its memory limit](bugs/bug-program-pages-fill-the-least-limit.md), **the product's**; one of K68's cases had been fixed; and K57's scenario broke one more limit, with two seeds | the unit suite ran beside it |
 | 4b4f724d | not a whole run: the unit suite's 2,070 tests passed | the fault trials ran beside it |
-| 1173b293 | failed: [a trial mended its own rot](bugs/bug-trial-mends-its-own-rot.md). The test's, and perhaps the product's too | nothing ran beside its tests |
+| 1173b293 | one failure of 7,443 tests, in 2,565 s: [a trial mended its own rot](bugs/bug-trial-mends-its-own-rot.md). The test's, and perhaps the product's too | four trials ran beside its last minute |
 
 ## cf4dd0c0
 
