@@ -42,6 +42,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Sweeps in place, and cheaper messages](step-cost.md)
 - [Where the runtime's time goes, and cheaper coarse windows](runtime-profile.md)
 - [The step at its roofline, and windows that are written once](step-roofline.md)
+- [A worker's threads pool their messages](pooled-messages.md)
 - [Queries are answered from the published tick](published-tick.md)
 - [Whole ticks wait to be due](two-cursors.md), so that a stall reaches no client, and workers keep [versions of the tiles](versions-of-tiles.md)
 - [Queries and checkpoints are served while a worker rests](resting.md), and [queries ride the tick](queries.md)
@@ -70,17 +71,19 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [What a tick costs a one-core machine beside its step](one-core-costs.md)
 - [What a frame costs a one-core machine](frame-cost.md), and [what an unpaced tick waits for](unpaced-cost.md)
 - [Saves take what the ticks leave](saves-that-yield.md), have [fewer bytes](fewer-saved-bytes.md), and [go faster while the run is ahead](saving-ahead.md)
+- [A save is an even trickle, and goes round starved machines](even-saves.md)
 - [Those saves and computing ahead, on real machines](real-runs-ahead.md), and [on one quiet machine](quiet-figures.md)
-- [Where the time goes on real machines](where-the-time-goes.md)
+- [Where the time goes on real machines](where-the-time-goes.md), and [halving the tick](halving-the-tick.md)
 - [What grew on the leader's thread](leader-costs.md), and [starting a thousand machines without all of them](large-cold-start.md)
 - [Between machines, packets cost more than bytes](fewer-packets.md), so [small frames take two hops](forwarding.md)
 - [One overloaded machine](overload.md)
 - [Seeing a slow machine, and doing without it](slow-machines.md)
 - [Evicting a machine only if the run is better off](who-holds-the-run-up.md)
 - [Towards one judge of slow machines](one-judge.md)
+- [Balancing on machines that share their hosts](shared-hosts.md)
 - [Bulk bytes follow the delay](bulk-bytes.md), and [uploads once overlapped the ticks that had slack](younger-saves.md)
 - [Large buffers reuse their pages](spare-pages.md)
-- [Links](transport.md), and [their encoding](encoding.md)
+- [Links](transport.md), [their encoding](encoding.md) and [their threads](link-threads.md); [payloads stay off the worker's loop](payloads-off-the-loop.md)
 - [A store's writes and etcd's fsync](disk-writes.md)
 - [What a checkpoint costs the processors](checkpoint-cost.md), and [what etcd does](etcd-cost.md)
 - [A link within a machine is authenticated, and not encrypted](links-within-a-machine.md)
@@ -132,7 +135,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Simulated hosts that stall as real ones did](simulated-stalls.md)
 - [Transcripts that survive changes to the protocol](transcripts.md)
 - [Checking and measuring from outside](outside-checks.md)
-- [The checks ran side by side](ci-lanes.md), and now [build first, and run from one queue](ci-queue.md); [a shorter edit loop](edit-loop.md)
+- [The checks ran side by side](ci-lanes.md), and now [build first, and run from one queue](ci-queue.md), with [their files in memory](tests-in-memory.md); [a shorter edit loop](edit-loop.md)
 - [Unit tests that failed by chance](steady-unit-tests.md)
 - [Tests on real processes that failed by chance](steady-cluster-tests.md)
 - [Tests that were replaced or narrowed](replaced-tests.md), and who was right; [a fifth reading](fifth-reading-of-the-tests.md) and [a sixth](sixth-reading-of-the-tests.md)
@@ -142,7 +145,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [Seven failing seeds had three causes](seven-seeds.md)
 - [Verdicts on the known issues](known-issues-verdicts.md), with the proofs of what is impossible
 - [A third reading of the changed tests](third-reading-of-the-tests.md), and [a fourth](fourth-reading-of-the-tests.md)
-- [A second reading of the fixes after 3dd28d8b](second-reading-of-the-fixes-after-3dd28d8b.md), and [the tally of CI](ci-tally.md); [what reading them turned up](reading-the-fixes-after-3dd28d8b.md)
+- [A second reading of the fixes after 3dd28d8b](second-reading-of-the-fixes-after-3dd28d8b.md) and [of their mends](second-reading-of-the-mends.md), and [the tally of CI](ci-tally.md); [what reading them turned up](reading-the-fixes-after-3dd28d8b.md)
 - [The audit of slow ticks and branches](audit-of-slow-ticks-and-branches.md)
 - Independent trials of [the endings, the upgrades and long periods](trials-of-endings-and-periods.md), with Santa Ana through faults; of [clients and the map](audit-of-clients-and-the-map.md); of [the weather and the new physics](breaking-the-weather.md); and of [the vector reader](trial-of-the-vector-reader.md)
 - [The audit of the finished source](audit-of-the-finished-source.md)

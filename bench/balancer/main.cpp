@@ -37,6 +37,17 @@ std::vector<Case> cases() {
   cloud.theft = 1;
   cloud.seated = 1;
   cloud.enough_ms = 10;
+  Conditions shared = large;
+  shared.workers = 50;
+  shared.threads = 8;
+  shared.sample_every = 2;
+  shared.sample_age = 8;
+  shared.uncontended_speed = 1.2;
+  shared.shared_hosts = 1;
+  const auto on_eight_cores = [](Fire fire) {
+    fire.cost_factor = 0.6;
+    return fire;
+  };
   Fire slow_storm = scenario("storm-600m");
   slow_storm.cost_factor = 1.4;
   Fire huge = steady(2'400'000);
@@ -80,6 +91,10 @@ std::vector<Case> cases() {
       {"large-storm", storm, large},
       {"large-storm-crowded", storm_start, crowded},
       {"large-cloud", slow_storm, cloud},
+      {"large-shared-ridges", on_eight_cores(scenario("ridges-2b")), shared},
+      {"large-shared-storm", on_eight_cores(storm), shared},
+      {"large-shared-peak", on_eight_cores(scenario("peak-2b")), shared},
+      {"large-shared-valleys", on_eight_cores(scenario("valleys-2b")), shared},
       {"large-2b", scenario("valleys-2b"), {.workers = 400, .sample_every = 4}},
       {"large-2000", huge, {.workers = 2000, .sample_every = 4}},
   };
@@ -99,6 +114,9 @@ void apply(const std::string& setting, Case& trial) {
       {"cost_trend_memory", &tuning.cost_trend_memory},
       {"imbalance_tolerance", &tuning.imbalance_tolerance},
       {"slowness_gain", &tuning.slowness_gain},
+      {"stretch_rise_gain", &tuning.stretch_rise_gain},
+      {"stretch_fall_gain", &tuning.stretch_fall_gain},
+      {"stretch_caution", &tuning.stretch_caution},
       {"anchor_gain", &tuning.anchor_gain},
       {"lead_ticks", &tuning.lead_ticks},
       {"most_trend_ticks", &tuning.most_trend_ticks},
@@ -109,6 +127,7 @@ void apply(const std::string& setting, Case& trial) {
       {"noise_tolerance", &tuning.noise_tolerance},
       {"range_price", &tuning.range_price},
       {"distance_price", &tuning.distance_price},
+      {"bytes_for_a_place", &tuning.bytes_for_a_place},
       {"near_workers", &tuning.near_workers},
       {"outlier_distance", &tuning.outlier_distance},
       {"most_size", &tuning.most_size},
@@ -118,7 +137,8 @@ void apply(const std::string& setting, Case& trial) {
       {"contention", &conditions.contention},
       {"sample_every", &conditions.sample_every},
       {"sample_age", &conditions.sample_age},
-      {"sample_age", &conditions.sample_age},
+      {"shared_hosts", &conditions.shared_hosts},
+      {"budget_ns", &conditions.budget_ns},
       {"theft", &conditions.theft},
       {"enough_ms", &conditions.enough_ms},
       {"seated", &conditions.seated},
@@ -144,6 +164,7 @@ std::vector<Figure> figures_of(const Outcome& outcome, const Conditions& conditi
   double mean_ms = 0;
   double noisy_busiest_ms = 0;
   double noisy_mean_ms = 0;
+  double tick_ms = 0;
   double epochs = 0;
   Outcome loaded;
   for (const TickOutcome& tick : outcome.ticks | std::views::drop(kStartUpTicks)) {
@@ -151,18 +172,22 @@ std::vector<Figure> figures_of(const Outcome& outcome, const Conditions& conditi
     mean_ms += tick.mean_ms;
     noisy_busiest_ms += tick.noisy_busiest_ms;
     noisy_mean_ms += tick.noisy_mean_ms;
+    tick_ms += tick.tick_ms;
     epochs += tick.moves > 0;
     if (tick.median_ms >= 20) loaded.ticks.push_back(tick);
   }
   const auto most = [&](auto member) { return outcome.quantile(1, member); };
   const double peak_bytes = most(&TickOutcome::state_bytes);
   const auto ranges_each = [](const TickOutcome& tick) { return static_cast<double>(tick.ranges) / tick.workers; };
-  return {{"noisy", noisy_busiest_ms / noisy_mean_ms},
+  return {{"tick_ms", tick_ms / static_cast<double>(outcome.ticks.size() - kStartUpTicks)},
+          {"p90_ms", outcome.quantile(0.9, &TickOutcome::tick_ms)},
+          {"noisy", noisy_busiest_ms / noisy_mean_ms},
           {"usual", busiest_ms / mean_ms},
           {"mean_ms", noisy_mean_ms / static_cast<double>(outcome.ticks.size() - kStartUpTicks)},
           {"p95", loaded.quantile(0.95, balance_of, 0)},
           {"max_ms", most(&TickOutcome::busiest_ms)},
           {"moved", outcome.unforced_bytes() / peak_bytes},
+          {"merged", outcome.moved_bytes(MoveReason::merge) / peak_bytes},
           {"forced", outcome.moved_bytes(MoveReason::requested) / peak_bytes},
           {"ticks", static_cast<double>(outcome.ticks.size())},
           {"epochs", epochs},

@@ -2,6 +2,7 @@
 // columns.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -17,10 +18,13 @@ class TickTracer {
   /// it on when a cluster misses its pace. See journal/router.md.
   static bool is_wanted();
 
+  TickTracer();
+
   void note_arrival(Instant now, const protocol::Event& event);
   /// Call before the effects are carried out. It makes a step's job time itself.
   void note_effects(Instant now, protocol::Effects& effects);
-  void note_written();
+  /// Call after the sends. If they had markers, each thread that writes them should call the result once it has.
+  std::function<void()> note_sent();
 
  private:
   struct Marker {
@@ -31,19 +35,21 @@ class TickTracer {
     /// By how much it took longer than the quickest from that sender.
     Duration delay{};
   };
+  /// Sums over the threads that step.
   struct Clocks {
-    Instant wall;
+    Instant read_from;
+    Instant read_until;
     Duration running{};
-    /// The time for which other threads had the core.
+    /// The time for which other threads had their cores.
     Duration preempted{};
-
-    static Clocks of_this_thread();
+    i64 threads = 1;
   };
-  /// The differences in processor time mean something only if the worker has one thread.
+  class SteppingThreads;
   struct Step {
     std::mutex mutex;
     Clocks began;
     Clocks ended;
+    Instant written_at;
   };
   struct Row {
     Tick tick = kNoTick;
@@ -52,7 +58,6 @@ class TickTracer {
     std::shared_ptr<Step> step;
     Instant first_sent_at;
     Instant last_sent_at;
-    Instant written_at;
     /// The last to arrive before its own last markers were sent.
     Marker before_last_sent;
     u64 frames = 0;
@@ -63,6 +68,7 @@ class TickTracer {
   void begin_row(Instant now, Job& job);
   void log_row(Duration loop_time);
 
+  std::shared_ptr<SteppingThreads> stepping_threads_;
   Row row_;
   bool is_writing_markers_ = false;
   std::map<Tick, Marker> last_markers_;

@@ -13,6 +13,12 @@ struct Tuning {
   double slowness_gain = 0.5;
   /// How strongly a worker's slowness is drawn to what its Profile::speed says.
   double anchor_gain = 0.2;
+  /// How much of a rise in a worker's stretch is believed at once, and how much of a fall. Every tick waits for a
+  /// worker that is slower than was thought, while one that is faster costs each of the others only a little.
+  double stretch_rise_gain = 0.5;
+  double stretch_fall_gain = 0.03;
+  /// A stretch above 1 is raised to this power. Such a worker's steps vary more, and its messages are late too.
+  double stretch_caution = 1.3;
   /// Loads are balanced for this many ticks after the one being sealed.
   double lead_ticks = 2;
   /// However old the last sample is, its trends are followed for no longer than this.
@@ -35,6 +41,9 @@ struct Tuning {
   double range_price = 0.007;
   /// The price of putting load out of reach of its owner's centre, as a multiple of the price of shipping it.
   double distance_price = 2;
+  /// The most bytes that it pays to ship so that a worker is in one place fewer. That saves it about ten neighbours,
+  /// and their frames take as much processor time in some 500 ticks as shipping this does.
+  double bytes_for_a_place = 48 * MiB;
   /// How many workers count as near a point.
   u32 near_workers = 6;
   /// Load is moved just for being distant once it is this many times as far from its owner as the near workers are.

@@ -16,6 +16,7 @@ from cluster import TIMEOUT_S, ROOT, TINY, eventually, processes_in
 from harness.golden import golden_file
 from harness.local import TICKGRID, frozen, listed_processes
 from harness.network import Network
+from harness.series.critical_path import rows_of
 from harness.series.neighbours import neighbours
 from harness.series.plan import Plan, read_results
 from machines import machine_name
@@ -23,8 +24,9 @@ from machines import machine_name
 HEADS = 3
 WORKER_MACHINES = 4
 BASE_PORT = 13700
-# On a crowded host the balancer may take a machine for slow, and leave it without tiles.
-FIXED_TABLE = ["--balance", "off"]
+# On a crowded host the balancer may take a machine for slow, and leave it without tiles. So does a rebuild,
+# which a stall of under a second begins.
+FIXED_TABLE = ["--balance", "off", "--recovery", "rollback"]
 FIRE = {"scenario": str(ROOT / "scenarios/valleys-8m.toml")}
 
 
@@ -122,6 +124,25 @@ def test_runs_follow_each_other_and_are_reported(series):
         assert "neighbours" in machine and "neighbour_machines" in machine
 
 
+def test_a_run_can_be_made_again(series):
+    made = series({"machines": 3, "ticks": 120})
+    made.start("--only", 1, 1)
+    assert made.statuses() == [0] * len(made.hosts)
+    assert [run["totals"]["checked"] for run in made.report()[1]] == [120, 120]
+
+
+def test_a_traced_step_of_several_threads_runs_for_no_longer_than_it_lasts(series):
+    init = ["--workers-per-machine", "1", "--threads", "3", *FIXED_TABLE]
+    made = series({"machines": 3, "init": init, "ticks": 200, "env": {"TICKGRID_TRACE_TICKS": 1}, **FIRE})
+    made.start()
+    assert made.statuses()[0] == 0
+    (results,) = read_results([made.folder / "out"]).values()
+    rows = rows_of(list(results.values())).values()
+    # A row whose clocks went backwards is left out, as is the first of each thread.
+    assert len(rows) > 3 * 120
+    assert all(0 <= row.running <= row.ended - row.began + 1 for row in rows)
+
+
 def test_the_table_gives_the_neighbours_that_the_workers_count(series):
     made = series({"machines": 3, "init": ["--workers-per-machine", "3", *FIXED_TABLE], "ticks": 40, **FIRE})
     made.start()
@@ -171,7 +192,7 @@ def causes_of_long_gaps(gateway):
 
 def test_a_late_tick_is_traced_to_the_worker_that_stopped(series):
     # A reserve or a rebuild would hide the stop.
-    init = ["--workers-per-machine", "1", "--lead", "0", "--recovery", "rollback", *FIXED_TABLE]
+    init = ["--workers-per-machine", "1", "--lead", "0", *FIXED_TABLE]
     made = series({"tick_ms": 100, "ticks": 90, "init": init, "env": {"TICKGRID_LOG": "debug"}, **FIRE})
     made.start()
     last = len(made.hosts) - 1

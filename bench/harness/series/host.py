@@ -47,6 +47,8 @@ def end_node(node, cluster, name, scratch):
     with suppress(ChildProcessError):
         while True:
             os.wait()
+    # With this mark, a repetition of the run would take its empty data folders for a loss.
+    (cluster / "begun").unlink(missing_ok=True)
     cluster_name = re.search(r'^name = "(.*)"', (cluster / "cluster.toml").read_text(), re.M)[1]
     for memory_of_disk in Path("/dev/shm").glob(f"tickgrid-{cluster_name}-{name}"):
         memory_of_disk.unlink()
@@ -114,7 +116,8 @@ class ForecastersPart:
         return "a process of the forecasters exited" if self._forecasters.has_failed() else None
 
     def measure(self):
-        return {"query_stats": self._forecasters.query_stats(wait_s=10)}
+        # A process that is short of processor time takes seconds to get round its loop. The client waits for 45 s.
+        return {"query_stats": self._forecasters.query_stats(wait_s=30)}
 
     def close(self):
         self._forecasters.kill()

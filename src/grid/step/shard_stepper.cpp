@@ -37,9 +37,9 @@ std::shared_ptr<ShardStepper> ShardStepper::create(std::shared_ptr<Shard> shard,
 }
 
 ShardStepper::ShardStepper(std::shared_ptr<Shard> shard, Stopwatch stopwatch)
-    : shard_(std::move(shard)), stopwatch_(std::move(stopwatch)) {
+    : shard_(std::move(shard)), stopwatch_(std::move(stopwatch)), pool_(shard_->threads()) {
   for (u32 thread = 0; thread < shard_->threads(); ++thread)
-    steppers_.emplace_back(shard_->format(), shard_->tiles_, thread, stopwatch_, timer_);
+    steppers_.emplace_back(shard_->format(), shard_->tiles_, pool_, thread, stopwatch_, timer_);
 }
 
 Job ShardStepper::begin(TickPlan plan, std::shared_ptr<const PageSet> pages) {
@@ -75,10 +75,12 @@ Job ShardStepper::make_job(std::vector<Stage> planning) {
     tick_.reset();
   };
   Job job{"step", {serial_stage(start)}};
+  job.wants_all_threads = true;
   std::ranges::move(planning, std::back_inserter(job.stages));
   job.stages.insert(job.stages.end(),
                     {stage_for(shipping_),
                      stage_for(staying_),
+                     sending_stage(),
                      {finish_and_plan, [this](const JobThread& thread, std::size_t task) { clean_up(thread, task); }},
                      serial_stage(end)});
   return job;
@@ -94,6 +96,20 @@ Stage ShardStepper::stage_for(const TaskList& tasks) {
           .flush = [this](const JobThread& thread) { steppers_[thread.index].flush(thread); },
           .resume = [this](const JobThread& thread) { steppers_[thread.index].resume(); },
           .backwards = backwards_};
+}
+
+Stage ShardStepper::sending_stage() {
+  return {.prepare =
+              [this](const JobThread&) {
+                std::vector<Packet> packets;
+                for (TileStepper& stepper : steppers_)
+                  std::ranges::move(stepper.take_unsent(), std::back_inserter(packets));
+                unsent_ = pool_.drain(std::move(packets));
+                return unsent_.size();
+              },
+          .run = [this](const JobThread& thread,
+                        std::size_t task) { steppers_[thread.index].send_bundle(*tick_, std::move(unsent_[task])); },
+          .flush = [this](const JobThread& thread) { steppers_[thread.index].flush(thread); }};
 }
 
 /// Merges three lists that are in key order: the tiles that activate, the blocks with messages, and those with tiles.
@@ -189,15 +205,14 @@ PagesNeeded ShardStepper::pages_needed(const Kernel& model) {
 }
 
 std::size_t ShardStepper::plan_clean_up() {
-  consumed_messages_ = std::move(*messages_).release();
+  // Waking other threads to share this would take longer than it does.
   messages_.reset();
   relocating_ = shard_->tiles_.begin_compaction();
-  return consumed_messages_.size() + relocating_.size();
+  return relocating_.size();
 }
 
 void ShardStepper::clean_up(const JobThread& thread, std::size_t task) {
-  if (task < consumed_messages_.size()) return consumed_messages_[task].reset();
-  shard_->tiles_.writer(thread.index).relocate(*relocating_[task - consumed_messages_.size()]);
+  shard_->tiles_.writer(thread.index).relocate(*relocating_[task]);
 }
 
 SteppedTick step_and_wait(ShardStepper& stepper, TickPlan plan, const JobRunner& runner) {

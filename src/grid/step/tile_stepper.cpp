@@ -1,7 +1,6 @@
 #include "grid/step/tile_stepper.hpp"
 
 #include "grid/messages/sparse.hpp"
-#include "grid/messages/tight.hpp"
 
 namespace tickgrid::grid {
 namespace {
@@ -17,7 +16,7 @@ constexpr double kMostComingCost = 1000;
 
 }  // namespace
 
-TileStepper::TileStepper(const BatchFormat& format, Tiles& tiles, u32 thread, Stopwatch stopwatch,
+TileStepper::TileStepper(const BatchFormat& format, Tiles& tiles, MessagePool& pool, u32 thread, Stopwatch stopwatch,
                          const TileTimer& timer)
     : format_(format),
       tiles_(tiles),
@@ -25,7 +24,7 @@ TileStepper::TileStepper(const BatchFormat& format, Tiles& tiles, u32 thread, St
       stopwatch_(std::move(stopwatch)),
       timer_(timer),
       messages_(format),
-      outbox_(format, *this) {
+      outbox_(format, *this, pool) {
   step_.pages = &pages_;
   step_.make_room_to_send = [this] { post_if_many(); };
   step_.unshare_cells = [this] { unshare_planes(); };
@@ -49,20 +48,21 @@ void TileStepper::enter(TickContext& tick) {
 
 void TileStepper::step(TickContext& tick, const BlockWork& work, TileSet slots, const JobThread& thread) {
   if (tick_ == nullptr) enter(tick);
-  if (open_.work != &work) {
-    outbox_.end_block();
-    open(work);
-  }
+  if (open_.work != &work) open(work);
   if (open_.lacks_pages) return results_.lacking_pages.push_back({work.block, work.tiles, work.activating, slots});
   for_each_column(slots & open_.to_step, [&](int n) {
     step_tile(n);
     messages_.trim();
-    if (outbox_.is_full()) outbox_.flush();
   });
   for_each_column(slots & open_.leaving & ~open_.to_step, [&](int n) {
     if (work.tiles != nullptr && work.tiles->tiles[n] != nullptr) ship(*check_out(n));
   });
   emit_progress(thread);
+}
+
+void TileStepper::send_bundle(TickContext& tick, Bundle bundle) {
+  if (tick_ == nullptr) enter(tick);
+  outbox_.send(std::move(bundle));
 }
 
 void TileStepper::open(const BlockWork& work) {
@@ -151,7 +151,6 @@ void TileStepper::post_if_many() {
   if (step_.sent_words * sizeof(u32) < kSentScratchBytes) return;
   outbox_.post_cell_messages(step_);
   step_.sent_words = 0;
-  if (outbox_.is_full()) outbox_.flush();
 }
 
 std::byte* TileStepper::all_planes_of(TileRecord& tile) {
@@ -261,29 +260,32 @@ void TileStepper::send_shipment() {
 }
 
 void TileStepper::send(SendBuffer buffer) {
-  // Messages that leave are indexed by their receiver, which weighs them itself.
+  buffer.sizes = format_.measure(buffer.batches.span());
+  // Messages that leave are indexed by their receiver, which counts their weight.
   const bool stays = buffer.destination == tick_->plan.self;
-  const u64 sent_bytes = tick_->sent_bytes += stays ? weight_of(buffer.batches.span()) : buffer.batches.size();
+  const u64 sent_bytes = tick_->sent_bytes += stays ? buffer.sizes.weight : buffer.batches.size();
   if (sent_bytes > tick_->plan.most_sent_bytes(tiles_.weight())) {
     tick_->overflowed = true;
   } else if (stays) {
-    local_.add(format_, std::move(buffer.batches));
+    local_.add(format_, buffer.weighed());
   } else {
-    results_.cross_worker += format_.messages_in(buffer.batches.span());
+    results_.cross_worker += buffer.sizes.messages;
     if (std::ranges::binary_search(tick_->plan.remote, buffer.destination))
-      buffer.batches = tighten(format_, std::move(buffer.batches));
+      buffer.batches = format_.tighten(std::move(buffer.batches), buffer.sizes);
     remote_.push_back(std::move(buffer));
   }
 }
 
 void TileStepper::emit_progress(const JobThread& thread) {
+  if (const std::shared_ptr<SendArena>& arena = tick_->plan.arena) {
+    for (SendBuffer& buffer : remote_) arena->keep(buffer);
+  }
   if (!remote_.empty()) thread.emit(StepProgress{std::exchange(remote_, {}), tick_->sent_bytes});
 }
 
 void TileStepper::flush(const JobThread& thread) {
   send_shipment();
-  outbox_.end_block();
-  outbox_.flush();
+  outbox_.send_inner_sides();
   emit_progress(thread);
   results_.summary.sent += outbox_.take_ledger();
   local_.sort();

@@ -53,7 +53,7 @@ class TickLoop {
   const Neighbours& neighbours() const { return neighbours_; }
   bool lacks_frames_of(ShardId shard) const { return neighbours_.hears(shard) && !receiver_.has(shard); }
   /// Takes a crew's batches in place of a lost worker's frames of the awaited tick.
-  void take_in_place_of(const Member& lost, std::vector<Bytes> batches);
+  void take_in_place_of(const Member& lost, std::vector<grid::WeighedBatches> batches);
   /// Sends what the order's lost workers were to pass on by other ways.
   void go_round(const RebuildOrder& order);
   /// Whether it holds this tick whole and has not begun the next, or has retired.
@@ -90,7 +90,7 @@ class TickLoop {
   /// The step has stopped at blocks whose imported pages are not here yet.
   struct AwaitingPages {};
   struct AwaitingNeighbours {
-    std::vector<Bytes> received;  ///< and not yet given to the shard
+    std::vector<grid::WeighedBatches> received;  ///< and not yet given to the shard
   };
   struct Overflowed {
     std::vector<RangeLoad> load;
@@ -127,7 +127,7 @@ class TickLoop {
   Instant capture_beside_step(Instant now);
   u64 version_room_bytes() const;
   Tick first_needed_version(Instant now) const;
-  Duration cold_copy_time(u64 needed_version_bytes) const;
+  Duration cold_copy_time(u64 spoken_for_bytes) const;
   bool can_keep_version(Instant now) const;
   bool waits_for_packing() const;
   void release_versions_before(Tick tick);

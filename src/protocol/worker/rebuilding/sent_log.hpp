@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "grid/messages/router.hpp"
+#include "grid/messages/send_arena.hpp"
 #include "grid/step/tick_summary.hpp"
 #include "protocol/ids.hpp"
 
@@ -32,6 +32,13 @@ class SentLog {
   void add(const grid::SendBuffer& buffer);
   void finish(const grid::TickSummary& summary);
 
+  /// Where the buffers of the tick that has begun last should lie. Null until a tick has sent much, and whenever there
+  /// is little room.
+  std::shared_ptr<grid::SendArena> arena() const { return uses_arena_ ? arena_ : nullptr; }
+  /// How much memory should have been touched for the arena: what it holds and the next few ticks will add, or what it
+  /// held before it last forgot any, since it will grow as far again.
+  u64 warm_bytes() const;
+
   void forget_through(Tick tick);
   /// Forgets the oldest ticks until the rest fit.
   void fit_into(u64 bytes);
@@ -44,12 +51,20 @@ class SentLog {
   u64 bytes() const { return bytes_; }
 
  private:
+  void choose_memory(Tick tick);
   void count(u64 bytes);
 
   Tick first_tick_;
   Tick lacks_through_ = kNoTick;
   std::deque<LoggedTick> ticks_;
   u64 bytes_ = 0;
+  u64 room_bytes_ = 0;
+  u64 peak_bytes_ = 0;  ///< before it last forgot any
+  /// What the tick that has begun last has sent.
+  u64 latest_bytes_ = 0;
+  std::shared_ptr<grid::SendArena> arena_;
+  bool uses_arena_ = false;
+  Tick last_tick_in_arena_ = kNoTick;
 };
 
 }  // namespace tickgrid::protocol
