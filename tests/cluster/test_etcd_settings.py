@@ -35,6 +35,20 @@ def test_a_node_names_the_setting_that_an_external_etcd_lacks(
             etcd.kill()
 
 
+def test_an_etcd_without_its_json_gateway_is_named(machines, tmp_path):
+    client, peer = (f"{machine_name(20)}:{BASE_PORT + offset}" for offset in (0, 1))
+    settings = [f"{kind}-client-urls: http://{client}" for kind in ("listen", "advertise")]
+    settings += [f"listen-peer-urls: http://{peer}", f"data-dir: {tmp_path}/etcd", "enable-grpc-gateway: false"]
+    (tmp_path / "etcd.yml").write_text("\n".join(settings))
+    with subprocess.Popen(["etcd", f"--config-file={tmp_path}/etcd.yml"], stderr=subprocess.DEVNULL) as etcd:
+        try:
+            cluster = machines(TINY, 3, external_etcd=client, coordinators=machine_name(0), insecure=True)
+            cluster.start(0)
+            cluster.await_status("its advice", lambda now: "enable-grpc-gateway: true" in now["reason"])
+        finally:
+            etcd.kill()
+
+
 LAST_THREE = ["--machines", "m[1-6]", "--lasting", "m[4-6]", "--insecure"]
 
 

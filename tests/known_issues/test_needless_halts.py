@@ -1,9 +1,5 @@
 """Runs that wait for an operator, or cannot go back, though they need not."""
 
-import subprocess
-
-from cluster import TINY, eventually
-from machines import BASE_PORT, machine_name
 from showing import disc, known, some_machines, within
 from test_upgrades import Build
 
@@ -34,23 +30,6 @@ def test_a_branch_begins_beside_a_false_mark_with_no_name(start, tmp_path):
         branch.start(0, 1, 2)
         status = branch.await_status("a verdict", lambda now: "had begun" in now["reason"] or (now["tick"] or 0) > 15)
         assert "had begun" not in status["reason"]
-
-
-@known("assert within", "K111: a 404 is taken for an outage")
-def test_an_etcd_without_its_json_gateway_is_named(tmp_path):
-    client, peer = (f"{machine_name(20)}:{BASE_PORT + offset}" for offset in (0, 1))
-    settings = [f"{kind}-client-urls: http://{client}" for kind in ("listen", "advertise")]
-    settings += [f"listen-peer-urls: http://{peer}", f"data-dir: {tmp_path}/etcd", "enable-grpc-gateway: false"]
-    (tmp_path / "etcd.yml").write_text("\n".join(settings))
-    options = dict(external_etcd=client, coordinators=machine_name(0), insecure=True)
-    with subprocess.Popen(["etcd", f"--config-file={tmp_path}/etcd.yml"], stderr=subprocess.DEVNULL) as etcd:
-        try:
-            with some_machines(TINY, 3, tmp_path, **options) as machines:
-                machines.start(0)
-                eventually("its roles", lambda: "is machine" in machines.said(0))
-                assert within(8, lambda: "grpc-gateway" in machines.said(0) + machines.gateway.status()["reason"])
-        finally:
-            etcd.kill()
 
 
 @known("assert status != 200", "K126: the log takes entries that the run's own build may be unable to read")

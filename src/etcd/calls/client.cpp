@@ -16,6 +16,8 @@ std::string complaint_in(const std::string& error) {
   if (error.find("larger than max") != std::string::npos) return error + "; use etcd 3.4.21 or later";
   if (error.find("CommonName") != std::string::npos || error.find("user name is empty") != std::string::npos)
     return error + "; tickgrid cannot log in, so use an etcd without `auth enable`";
+  if (error.find("with status 404") != std::string::npos)
+    return error + "; an etcd 3.4 that has a --config-file needs `enable-grpc-gateway: true` in it";
   return {};
 }
 
@@ -49,11 +51,11 @@ protocol::TransactionResult EtcdClient::interpret(const protocol::Transaction& t
   if (answer.error.empty()) {
     if (auto result = transaction_result(transaction, prefix_, answer.body)) return *std::move(result);
   }
+  const std::string error = answer.error.empty() ? "etcd's answer to a transaction is malformed" : answer.error;
+  const std::string complaint = complaint_in(error);
   os::write_log_rate_limited(protocol::LogEvent::Level::warning, "etcd_unavailable",
-                             answer.error.empty() ? "etcd's answer to a transaction is malformed" : answer.error);
-  return {.id = transaction.id,
-          .outcome = protocol::TransactionResult::Outcome::unknown,
-          .complaint = complaint_in(answer.error)};
+                             complaint.empty() ? error : complaint);
+  return {.id = transaction.id, .outcome = protocol::TransactionResult::Outcome::unknown, .complaint = complaint};
 }
 
 void EtcdClient::add_metrics(os::MetricsPage& page) const {
