@@ -27,3 +27,7 @@ socket, and a missing key. They are now among the machine's troubles (`EtcdExit`
 
 **A search for the hang.** We flipped one bit near the head of a page of a single member's database, 580 times. etcd exited 332 times, and served 246 times. Twice, for the top byte of a page's count of
 overflow pages, it grew beyond 1 GB without serving, and we killed it. None merely stood still, so a rule against hangs would have had no real case to be tested on.
+
+**The one hang that we know is now found before the start** (K10). Both cases of that search had a page that claimed to reach far beyond the database's end, and etcd notes each such page as it opens the file.
+The supervisor now walks the database's trees before every start, and such a page is proof of damage, as a false applied index is. It reads 4 KiB of each page in use, which etcd is about to read anyway.
+`test_a_member_whose_database_would_hang_it_is_rebuilt` shows it. A hang for any other cause still looks like a cut link, and stays listed.

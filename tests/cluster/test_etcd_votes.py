@@ -197,6 +197,29 @@ def test_a_member_whose_database_is_beyond_its_log_is_not_started_to_make_a_quor
     etcd.assert_nothing_lost()
 
 
+def make_the_root_page_endless(member):
+    """Sets the top bit but one of its count of overflow pages. etcd then grows by gigabytes, and never serves."""
+    with open(database_of(member["data_dir"]), "r+b", buffering=0) as database:
+        metas = [struct.unpack_from("<Q24xQ", database.read(4096), 32) for _ in range(2)]
+        root, _ = max(metas, key=lambda meta: meta[1])
+        database.seek(root * 4096 + 15)
+        database.write(b"\x40")
+    return root
+
+
+def test_a_member_whose_database_would_hang_it_is_rebuilt(etcd):
+    before, victim = etcd.await_whole(), etcd.all_members()[0]
+    others = etcd.all_members()[1:]
+    etcd.freeze_supervisor(victim, *others)
+    kill_unnoticed(victim["pid"])
+    etcd.write_some(1, others[0])  # so that the others have a leader
+    page = make_the_root_page_endless(victim)
+    etcd.cluster.up.send_signal(signal.SIGCONT)
+    eventually("its verdict", lambda: f"whose page {page} reaches beyond its end" in etcd.cluster.complaints())
+    assert {name for name, identity in etcd.await_whole().items() if identity != before[name]} == {"etcd-0"}
+    etcd.assert_nothing_lost()
+
+
 def test_two_old_disks_wait_for_a_newer_one_that_cannot_start(etcd, tmp_path):
     *old, newest = etcd.leader_last()
     etcd.cluster.crash()

@@ -13,6 +13,7 @@ namespace {
 
 constexpr u64 kBranch = 1;
 constexpr u64 kLeaf = 2;
+constexpr u32 kHoldsBucket = 1;
 /// A damaged tree may have a loop.
 constexpr u32 kMostDepth = 8;
 /// The trees that are read here have only small values.
@@ -83,9 +84,33 @@ class Database {
     return all;
   }
 
+  /// etcd nests no buckets, so of the other trees' leaves only the heads matter.
+  std::optional<u64> find_endless_page() const {
+    const MetaPage meta = newest_meta();
+    std::vector<std::pair<u64, bool>> unseen{{meta.root, true}};
+    for (u64 seen = 0; !unseen.empty() && seen < meta.pages; ++seen) {
+      const auto [id, lists_buckets] = unseen.back();
+      unseen.pop_back();
+      const auto header = value_at<PageHeader>(read(id, 1));
+      if (id + header.overflow >= meta.pages) return id;
+      if (header.kind != kBranch && !lists_buckets) continue;
+      const std::string node = page(id);
+      for (u64 index = 0; index < header.elements; ++index) {
+        const u64 at = sizeof(PageHeader) + index * sizeof(LeafElement);
+        if (header.kind == kBranch) {
+          unseen.emplace_back(value_at<BranchElement>(node, at).child, lists_buckets);
+        } else if (const auto element = value_at<LeafElement>(node, at); element.flags == kHoldsBucket) {
+          const u64 bucket_root = value_at<BucketHeader>(node, at + element.key_offset + element.key_bytes).root;
+          if (bucket_root != 0) unseen.emplace_back(bucket_root, false);
+        }
+      }
+    }
+    return std::nullopt;
+  }
+
  private:
   std::string root_of(std::string_view bucket_name) const {
-    const std::string bucket = find(page(root()), bucket_name);
+    const std::string bucket = find(page(newest_meta().root), bucket_name);
     const u64 bucket_root = value_at<BucketHeader>(bucket).root;
     return bucket_root == 0 ? bucket.substr(sizeof(BucketHeader)) : page(bucket_root);
   }
@@ -101,7 +126,7 @@ class Database {
     return read(id, 1 + std::min(value_at<PageHeader>(read(id, 1)).overflow, kMostOverflow));
   }
 
-  u64 root() const {
+  MetaPage newest_meta() const {
     std::optional<MetaPage> newest;
     for (const u64 id : {0, 1}) {
       const std::string bytes = read(id, 1);
@@ -110,7 +135,7 @@ class Database {
       if (fnv1a(summed) != meta.checksum || meta.page_bytes != kPageBytes) continue;
       if (!newest || meta.transaction > newest->transaction) newest = meta;
     }
-    return newest.value().root;
+    return newest.value();
   }
 
   std::string find(const std::string& node, std::string_view key, u32 depth = 0) const {
@@ -140,6 +165,12 @@ u64 read_applied_index(const Path& database) try {
   return __builtin_bswap64(value_at<u64>(Database(database).get("meta", "consistent_index")));
 } catch (const std::exception&) {
   return 0;  // That proves nothing, and etcd will judge the file for itself.
+}
+
+std::optional<u64> find_endless_page(const Path& database) try {
+  return Database(database).find_endless_page();
+} catch (const std::exception&) {
+  return std::nullopt;
 }
 
 std::map<u64, std::string> read_peer_urls(const Path& database) try {

@@ -76,6 +76,15 @@ bool EtcdDisk::has_database() const { return fs::exists(database_in(folder_)) &&
 
 u64 EtcdDisk::applied_index() const { return read_applied_index(database_in(folder_)); }
 
+/// etcd skips every entry that its database claims to have applied. With a false claim it would vote and lead, serve
+/// nobody, and send that database to any member that is behind. A sound one is never ahead of its log.
+std::string EtcdDisk::find_silent_damage(const WalSummary& log) const {
+  if (const u64 applied = applied_index(); log.damage.empty() && applied > log.position.index)
+    return fmt::format("which claims to have applied entry {} though its log ends at {}", applied, log.position.index);
+  const std::optional<u64> page = find_endless_page(database_in(folder_));
+  return page ? fmt::format("whose page {} reaches beyond its end", *page) : "";
+}
+
 std::optional<Release> EtcdDisk::series() const { return parse_release(read_cluster_version(database_in(folder_))); }
 
 WalSummary EtcdDisk::read_log() const {

@@ -16,6 +16,9 @@ class EtcdDisk {
   bool has_database() const;
   /// The last entry that the database claims to have applied, or 0. etcd must not be running.
   u64 applied_index() const;
+  /// Damage to the database that etcd would not report, as a relative clause. It is empty if none is
+  /// found. etcd must not be running.
+  std::string find_silent_damage(const WalSummary& log) const;
   /// The series of releases to which its cluster has moved on, if the database says. No earlier one starts on it.
   std::optional<Release> series() const;
   /// A member without a quorum answers no request, so this is the only way to learn how far its log goes.

@@ -221,14 +221,9 @@ class EtcdService final : public supervisor::Service {
     log_ = log;
   }
 
-  /// etcd skips every entry that its database claims to have applied. With a false claim it would vote and lead, serve
-  /// nobody, and send that database to any member that is behind. A sound one is never ahead of its log.
   void check_database(const WalSummary& log) {
-    const u64 applied = disk_.applied_index();
-    const bool is_false = log.damage.empty() && applied > log.position.index;
-    if (has_false_database_.exchange(is_false) || !is_false) return;
-    report(fmt::format("has a damaged database, which claims to have applied entry {} though its log ends at {}",
-                       applied, log.position.index));
+    const std::string damage = disk_.find_silent_damage(log);
+    if (!has_false_database_.exchange(!damage.empty()) && !damage.empty()) report("has a damaged database, " + damage);
   }
 
   /// Throws until the log has been checked, so that the others are told nothing rather than something wrong.
