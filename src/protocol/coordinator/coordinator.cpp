@@ -21,7 +21,7 @@ class Coordinator final : public StateMachine {
       : scenario_(std::move(scenario)),
         options_(std::move(options)),
         etcd_(options_.etcd_members, effects_),
-        role_(std::in_place_type<Standby>, options_, scenario_.fingerprint, detector_, etcd_, effects_) {}
+        role_(std::in_place_type<Standby>, options_, scenario_.fingerprint, detector_, etcd_, effects_, patience_) {}
 
   void handle(Instant now, Event event) override {
     detector_.pass_time(now);
@@ -162,12 +162,14 @@ class Coordinator final : public StateMachine {
     if (auto* leader = std::get_if<Leader>(&role_)) {
       if (leader->handle(now, result)) return;
       effects_.warn("deposed", "a later term has begun");
-      role_.emplace<Standby>(options_, scenario_.fingerprint, detector_, etcd_, effects_, led_);
+      patience_.note_deposition(now);
+      role_.emplace<Standby>(options_, scenario_.fingerprint, detector_, etcd_, effects_, patience_, led_);
     } else if (std::optional<StoredLog> log = std::get<Standby>(role_).handle(now, result)) {
       effects_.info("leading",
                     fmt::format("term {}, from entry {}", raw(log->term()), raw(log->state().position().index)));
       detector_.belong_to(log->run());
       led_ = log->term();
+      patience_.note_lead(now);
       // The leader reports etcd's damaged members. Looking for them can wait until the first ticks are sealed.
       // Copies of a large log could fill its link for so long that it would be deposed.
       if (log->head().log_bytes <= kMostQuorumReadBytes)
@@ -183,6 +185,7 @@ class Coordinator final : public StateMachine {
   FailureDetector detector_;
   EtcdQuorum etcd_;
   std::optional<Term> led_;
+  TakeoverPatience patience_;
   Downlink downlink_{options_, detector_, effects_};
   std::variant<Standby, Leader> role_;
   Instant check_etcd_at_ = kNever;

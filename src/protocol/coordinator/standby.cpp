@@ -178,7 +178,8 @@ void Standby::see(const std::optional<std::string>& head) {
 
 void Standby::consider(Instant now, bool has_changed) {
   const TakeoverTiming timing = takeover_timing(options_.replicas, options_.period);
-  silent_.note_poll(sent_at_, now, !has_changed, timing.suspect_after);
+  const Duration suspect_after = patience_.timeout(now, now - silent_.since.value_or(now), timing.suspect_after);
+  silent_.note_poll(sent_at_, now, !has_changed, suspect_after);
   deaf_.note_poll(now, now, hears_more_than(now, head_), kLeaderDeafAfter);
   const u32 late_polls = std::max(silent_.late_polls, deaf_.late_polls);
   // The head may name an earlier process with this id, which cannot be alive. One that has deposed this one can.
@@ -197,7 +198,7 @@ void Standby::consider(Instant now, bool has_changed) {
     // The first late poll may have waited for an election, so the others are timed from its answer.
     send_at_ = (late_polls == 1 ? now : sent_at_) + timing.confirm_every;
   } else {
-    send_at_ = std::min(send_at_, *silent_.since + timing.suspect_after);
+    send_at_ = std::min(send_at_, *silent_.since + suspect_after);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/failure_detector.hpp"
+#include "protocol/coordinator/takeover_patience.hpp"
 #include "protocol/log/etcd_quorum.hpp"
 #include "protocol/log/stored_log.hpp"
 #include "protocol/roles.hpp"
@@ -17,8 +18,14 @@ void tell_standbys(const CoordinatorOptions& options, const StoredLog& log, Stor
 class Standby {
  public:
   Standby(const CoordinatorOptions& options, u64 scenario, const FailureDetector& detector, EtcdQuorum& etcd,
-          Effects& effects, std::optional<Term> led = std::nullopt)
-      : options_(options), scenario_(scenario), detector_(detector), etcd_(etcd), effects_(effects), led_(led) {}
+          Effects& effects, TakeoverPatience& patience, std::optional<Term> led = std::nullopt)
+      : options_(options),
+        scenario_(scenario),
+        detector_(detector),
+        etcd_(etcd),
+        effects_(effects),
+        patience_(patience),
+        led_(led) {}
 
   Instant advance(Instant now);
   /// Returns the log if this process now leads.
@@ -62,6 +69,7 @@ class Standby {
   const FailureDetector& detector_;
   EtcdQuorum& etcd_;
   Effects& effects_;
+  TakeoverPatience& patience_;
   /// The last term in which this process led.
   std::optional<Term> led_;
 

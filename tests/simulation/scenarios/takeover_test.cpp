@@ -285,6 +285,25 @@ TEST(KnownIssue, TicksAreSavedWithoutAWorkerThatReachesNoStoreThoughTheLeaderCha
   EXPECT_TRUE(saves_without_a_worker_that_cannot_load(true, 3s));
 }
 
+TEST(StarvedCoordinators, SettleOnALeaderAndAreQuickAgainOnceTheyAreFed) {
+  TakeoverRun run(plan_with(1, 4));
+  run.plan().severity = Severity::rough;
+  const Term first = run.term;
+  const std::vector<Post*> coordinators = run.cluster().posts_of(Role::coordinator);
+  // Each waits for its processor in turn.
+  for (std::size_t turn = 0; turn < 40; ++turn) {
+    coordinators.at(turn % 2)->process.pause(800ms);
+    run.pass(800ms);
+  }
+  EXPECT_LE(raw(run.term) - raw(first), 6U);
+
+  run.pass(15s);
+  run.shown.longest_wait = {};
+  run.silence_leader();
+  run.pass(kOutage);
+  EXPECT_LT(in_ms(run.shown.longest_wait), in_ms(kPeriod * 5 / 4));
+}
+
 /// The damaged member is silent until the new leader checks the members, so only that check can show its damage.
 bool new_leader_names_a_damaged_member(bool etcd_elects) {
   TakeoverRun run(plan_with(1, 4));
