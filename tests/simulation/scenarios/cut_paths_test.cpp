@@ -84,6 +84,28 @@ TEST(CutPaths, ToAllOtherWorkersCostOneShortHaltAndTheWorkerReturnsOnceTheyHeal)
   }
 }
 
+TEST(CutPaths, BetweenTheOnlyTwoWorkersThatStayLetADrainEndWithoutARollback) {
+  Plan plan = steady_plan(3, 10);
+  plan.run.recovery = RecoveryMode::rebuild;
+  CappedRun run(plan);
+  run.allow_rollbacks();
+  run.world().network.should_drop = [](const Endpoint& from, const Send& send) {
+    const auto stays = [](const Address& one) { return one.starts_with("worker0") || one.starts_with("worker1"); };
+    return stays(from.address) && stays(send.to);
+  };
+  Post& leaver = *run.cluster().posts_of(Role::worker).back();
+  leaver.process.on_end = [&leaver, supervise = leaver.process.on_end](bool drained) {
+    leaver.retired |= drained;
+    supervise(drained);
+  };
+  leaver.process.deliver(Terminate{});
+  ASSERT_TRUE(run.world().timeline.run_until(run.now() + 60s, [&] { return leaver.retired; }));
+  run.run_ticks(20);
+  EXPECT_LT(run.run_ticks(600), 1000);
+  EXPECT_EQ(run.evicted.size(), 1U);
+  EXPECT_EQ(run.events["generation_over"], 0);
+}
+
 TEST(KnownIssue, APathThatCarriesProbesButNoFramesCostsOneShortHalt) {
   CappedRun run(steady_plan(6, 10));
   run.allow_rollbacks();

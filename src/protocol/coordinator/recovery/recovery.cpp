@@ -156,9 +156,14 @@ void Recovery::evict_blockers(Instant now) {
   std::erase_if(measured, [&](const Member& one) { return !failed_links_.contains(one.machine); });
   if (!measured.empty()) do_without(now, {.workers = std::move(measured), .is_out_of_time = true});
   if (!blockers_.empty()) return;
-  const auto remedy = std::ranges::find_if(verdict->remedies, [&](const Roster& workers) {
-    return verdict->is_only_slow ? can_do_without_slow(workers) : can_do_without(workers, Leavers::included);
-  });
+  const auto find_remedy = [&](Leavers leavers) {
+    return std::ranges::find_if(verdict->remedies, [&](const Roster& workers) {
+      return verdict->is_only_slow ? can_do_without_slow(workers) : can_do_without(workers, leavers);
+    });
+  };
+  // A worker that is leaving or evicted counts as room only if nothing else would end the blockage.
+  auto remedy = find_remedy(Leavers::excluded);
+  if (remedy == verdict->remedies.end()) remedy = find_remedy(Leavers::included);
   if (remedy == verdict->remedies.end()) {
     if (!verdict->is_only_slow) quarantine_.note_no_remedy();
     // Once all have had their turn, the first may have theirs again.
