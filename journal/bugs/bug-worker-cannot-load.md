@@ -31,3 +31,10 @@ A wait for chunks that has outlasted the worker's turn by another 25 s is now ta
 `Blame.AWorkerThatCannotLoadLosesItsTurnThoughNoLeaderLastsLongEnoughToProbeTheStores` has terms of 5 and 8 s, and fails without this.
 
 With terms of 3 s the recovery ends too, after 100 s. But the worker is then given tiles again, and nothing is saved. That is an expected failure in `test_simulated.py`.
+
+## Logging a worker's eviction
+
+A single worker's eviction is now in the log, as a machine's is, so that a new leader gives it no tiles until a probe gets through. `ANewLeaderKeepsOutAWorkerThatCannotReachTheStoresAndNotItsMachine` shows that.
+
+It was not enough for terms of 3 s. A leader evicts a writer only once it has seen the stores take its own probe, and in that scenario one leader of 25 got so far, just as it was deposed.
+The probe's evidence would have to outlast a term too.

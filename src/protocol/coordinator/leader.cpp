@@ -34,8 +34,8 @@ Leader::Leader(LeaderContext context, Instant now)
       reviewed_at_(now),
       next_review_(now) {
   if (context_.metadata().builds.empty()) takes_charge_ = Build::Basis::first;
-  context_.quarantine.adopt(now, context_.metadata().slow_machines);
   const FailureDetector& detector = context_.detector;
+  context_.quarantine.adopt(now, context_.metadata().slow_machines, detector);
   for (const auto& [id, heard] : detector.stores()) trust_.cross_check(heard.heartbeat);
   trust_.weigh_strangers();
   for (const auto& [address, heard] : detector.gateways()) broadcaster_.hear(address, heard.heartbeat);

@@ -253,11 +253,29 @@ TEST_F(QuarantineTest, ANewLeaderFindsTheSlowMachinesInTheLog) {
   state.apply(entry);
 
   Quarantine next(effects);
-  next.adopt(now, state.metadata().slow_machines);
+  next.adopt(now, state.metadata().slow_machines, detector);
   EXPECT_EQ(next.list(), quarantine.list());
   Entry later;
   next.propose(state.metadata(), later);
   EXPECT_TRUE(later.metadata.empty());
+}
+
+TEST_F(QuarantineTest, ANewLeaderKeepsOutAWorkerThatCannotReachTheStoresAndNotItsMachine) {
+  const Member cut_off = worker_on(0);
+  const Member beside{.id = WorkerId{1}, .machine = cut_off.machine};
+  detector.hear(WorkerHeartbeat{.member = cut_off});
+  quarantine.add_unable_to_save(now, cut_off);
+  Entry entry{.index = LogIndex{1}};
+  RunState state;
+  quarantine.propose(state.metadata(), entry);
+  state.apply(entry);
+
+  Quarantine next(effects);
+  next.adopt(now, state.metadata().slow_machines, detector);
+  next.review(now, detector, Schedule(), false);
+  EXPECT_FALSE(next.may_take_tiles(cut_off));
+  EXPECT_TRUE(next.may_take_tiles(beside));
+  EXPECT_FALSE(next.avoids_stores_of(cut_off.machine));
 }
 
 }  // namespace

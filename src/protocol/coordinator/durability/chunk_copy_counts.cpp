@@ -344,7 +344,9 @@ ChunkCopyCounts::Testimonies ChunkCopyCounts::gather(const RunMetadata& metadata
     const auto heard = detector.stores().find(location.id);
     store.is_lasting =
         location.is_lasting && (heard == detector.stores().end() || heard->second.heartbeat.location.is_lasting);
-    store.is_named_as_slow = std::ranges::count(metadata.slow_machines, location.machine, &SlowMachine::machine) > 0;
+    store.is_named_as_slow = std::ranges::any_of(metadata.slow_machines, [&](const SlowMachine& slow) {
+      return !slow.worker && slow.machine == location.machine;
+    });
     if (detector.has_given_up_on(location.id) || detector.has_dead_disk(location.id)) continue;
     store.standing = leavers_.contains(location.id) ? Standing::leaving : Standing::staying;
   }

@@ -20,17 +20,25 @@ constexpr Duration kLongTick = 1s;
 
 bool may_be_the_link(SlowCause cause) { return cause == SlowCause::link || cause == SlowCause::lag; }
 
-}  // namespace
-
-void Quarantine::adopt(Instant now, std::span<const SlowMachine> machines) {
-  for (const SlowMachine& slow : machines) impose(now, {slow.machine}, slow.cause).share = slow.share;
+bool is_cut_path(SlowCause cause) {
+  return cause == SlowCause::stores_unreachable || cause == SlowCause::workers_unreachable;
 }
 
-/// The quarantine of a single worker is not logged, since the next checkpoint shows again whether it can reach the
-/// stores.
+}  // namespace
+
+void Quarantine::adopt(Instant now, std::span<const SlowMachine> machines, const FailureDetector& detector) {
+  for (const SlowMachine& slow : machines) {
+    if (slow.worker && !detector.workers().contains(*slow.worker)) continue;
+    Sanction& sanction = impose(now, {slow.machine, slow.worker}, slow.cause);
+    sanction.share = slow.share;
+    if (!slow.worker) continue;
+    sanction.incarnation = detector.workers().at(*slow.worker).heartbeat.member.incarnation;
+    sanction.must_pass_probe = slow.share == 0 && is_cut_path(slow.cause);
+  }
+}
+
 void Quarantine::propose(const RunMetadata& metadata, Entry& entry) const {
   std::vector<SlowMachine> machines = list();
-  std::erase_if(machines, [](const SlowMachine& slow) { return slow.worker.has_value(); });
   if (machines != metadata.slow_machines) entry.metadata.emplace_back(SlowMachines{std::move(machines)});
 }
 
@@ -129,7 +137,7 @@ void Quarantine::add_unable_to_save(Instant now, const Member& worker, SlowCause
   Sanction& sanction = impose(now, {worker.machine, worker.id}, cause);
   sanction.share = 0;
   sanction.incarnation = worker.incarnation;
-  sanction.must_pass_probe = cause == SlowCause::stores_unreachable || cause == SlowCause::workers_unreachable;
+  sanction.must_pass_probe = is_cut_path(cause);
   effects_.warn("worker_evicted", describe({worker.machine, worker.id, sanction.cause, 0}));
 }
 

@@ -19,7 +19,7 @@ class Quarantine {
       : effects_(effects), probe_(effects, std::move(own_machine)) {}
 
   /// Takes over what an earlier leader has put in the log.
-  void adopt(Instant now, std::span<const SlowMachine> machines);
+  void adopt(Instant now, std::span<const SlowMachine> machines, const FailureDetector& detector);
   /// Adds the list of machines to the entry, if it is not as in the log.
   void propose(const RunMetadata& metadata, Entry& entry) const;
 
