@@ -411,7 +411,11 @@ void LogLossGuard::propose(Entry& entry) const {
     entry.metadata.emplace_back(std::move(change));
   else if (logged.is_pending() && is_change_witnessed())
     entry.metadata.emplace_back(WitnessChange{.entry = logged.entry});
-  if (const Witnessed facts = witnessed(); facts != context_.metadata().witnessed) entry.metadata.emplace_back(facts);
+  // A manifest displaces a checkpoint that has not been announced, so the announcement goes before it.
+  const auto manifest =
+      std::ranges::find_if(entry.metadata, [](const auto& change) { return std::holds_alternative<Manifest>(change); });
+  if (const Witnessed facts = witnessed(); facts != context_.metadata().witnessed)
+    entry.metadata.emplace(manifest, facts);
 }
 
 Tick LogLossGuard::highest_horizon(const Entry& entry) const {
